@@ -1,0 +1,126 @@
+package record
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"math/bits"
+)
+
+// Where the fields of a batch's header begin.
+const (
+	atLength          = 8
+	atLeaderEpoch     = 12
+	atMagic           = 16
+	atChecksum        = 17
+	atAttributes      = 21
+	atLastOffsetDelta = 23
+	atBaseTimestamp   = 27
+	atMaxTimestamp    = 35
+	atProducer        = 43
+	atEpoch           = 51
+	atSequence        = 53
+	atCount           = 57
+
+	// HeaderBytes is the size of a batch without its records.
+	HeaderBytes = 61
+)
+
+// TargetBatchBytes is the size at which a Builder starts another batch. A
+// fetch returns whole batches, so this is how finely its limits can be met.
+const TargetBatchBytes = 128 << 10
+
+var (
+	be         = binary.BigEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// A Builder appends uncompressed batches, without a producer, for records
+// with consecutive offsets.
+type Builder struct {
+	buf   []byte
+	next  Offset
+	start int // of the open batch in buf
+	count int // records in the open batch; zero if none is open
+
+	baseTimestamp, maxTimestamp int64
+}
+
+// NewBuilder returns a Builder that appends to dst, starting at offset first.
+func NewBuilder(dst []byte, first Offset) Builder { return Builder{buf: dst, next: first} }
+
+// Add appends a copy of r.
+func (b *Builder) Add(r *Record) {
+	b.begin(r.Timestamp, nullableSize(r.Key)+nullableSize(r.Value)+
+		varintSize(int64(r.Headers.Count))+len(r.Headers.Wire))
+	b.buf = appendNullable(b.buf, r.Key)
+	b.buf = appendNullable(b.buf, r.Value)
+	b.buf = binary.AppendVarint(b.buf, int64(r.Headers.Count))
+	b.buf = append(b.buf, r.Headers.Wire...)
+}
+
+// AddBatch appends every record of a batch that Parse accepted.
+func (b *Builder) AddBatch(batch *Batch) {
+	for at := 0; at < len(batch.Records); {
+		var body []byte
+		body, at = nullableAt(batch.Records, at)
+		delta, rest := varintAt(body, 1)
+		_, rest = varintAt(body, rest)
+		b.begin(batch.BaseTimestamp+delta, len(body)-rest)
+		b.buf = append(b.buf, body[rest:]...)
+	}
+}
+
+// Len returns the length of the buffer so far.
+func (b *Builder) Len() int { return len(b.buf) }
+
+// Finish closes the open batch and returns the buffer.
+func (b *Builder) Finish() []byte {
+	if b.count == 0 {
+		return b.buf
+	}
+	batch := b.buf[b.start:]
+	be.PutUint64(batch, uint64(b.next-Offset(b.count)))
+	be.PutUint32(batch[atLength:], uint32(len(batch)-atLeaderEpoch))
+	be.PutUint32(batch[atLeaderEpoch:], math.MaxUint32)
+	batch[atMagic] = 2
+	be.PutUint32(batch[atLastOffsetDelta:], uint32(b.count-1))
+	be.PutUint64(batch[atBaseTimestamp:], uint64(b.baseTimestamp))
+	be.PutUint64(batch[atMaxTimestamp:], uint64(b.maxTimestamp))
+	for i := atProducer; i < atCount; i++ {
+		batch[i] = 0xff // producer, epoch and sequence are all -1
+	}
+	be.PutUint32(batch[atCount:], uint32(b.count))
+	be.PutUint32(batch[atChecksum:], crc32.Checksum(batch[atAttributes:], castagnoli))
+	b.count = 0
+	return b.buf
+}
+
+// begin writes a record up to its key. restBytes will follow.
+func (b *Builder) begin(timestamp int64, restBytes int) {
+	if b.count > 0 && (len(b.buf)-b.start+restBytes > TargetBatchBytes || !near(b.baseTimestamp, timestamp)) {
+		b.Finish()
+	}
+	if b.count == 0 {
+		b.start, b.baseTimestamp, b.maxTimestamp = len(b.buf), timestamp, timestamp
+		b.buf = append(b.buf, make([]byte, HeaderBytes)...)
+	}
+	timeDelta, offsetDelta := timestamp-b.baseTimestamp, int64(b.count)
+	b.buf = binary.AppendVarint(b.buf, int64(1+varintSize(timeDelta)+varintSize(offsetDelta)+restBytes))
+	b.buf = append(b.buf, 0)
+	b.buf = binary.AppendVarint(b.buf, timeDelta)
+	b.buf = binary.AppendVarint(b.buf, offsetDelta)
+	b.maxTimestamp = max(b.maxTimestamp, timestamp)
+	b.count++
+	b.next++
+}
+
+// near reports whether two timestamps can share a batch. Some clients keep
+// the difference in 32 bits, and some turn an absent base into a zero time.
+func near(base, t int64) bool {
+	return base == t || base >= 0 && t >= 0 && max(base-t, t-base) <= math.MaxInt32
+}
+
+func varintSize(v int64) int {
+	return (bits.Len64(uint64(v<<1^v>>63)|1) + 6) / 7
+}

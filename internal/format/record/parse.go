@@ -1,0 +1,146 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+)
+
+// Why Parse refuses a batch. Each has its own Kafka error code.
+var (
+	ErrCorrupt       = errors.New("corrupt record batch")
+	ErrInvalid       = errors.New("invalid record batch")
+	ErrTooLarge      = errors.New("record batch too large")
+	ErrCodec         = errors.New("unknown compression codec")
+	ErrOldFormat     = errors.New("message formats older than Kafka 0.11's are not supported")
+	ErrTransactional = errors.New("transactions are not supported")
+)
+
+// A ProducerID names an idempotent producer.
+type ProducerID int64
+
+// NoProducer is the ProducerID of a batch that is not deduplicated.
+const NoProducer ProducerID = -1
+
+// A Batch is what one producer sent to one partition in one request.
+type Batch struct {
+	Producer ProducerID
+	Epoch    int16
+	Sequence int32
+	Count    int32
+
+	BaseTimestamp int64
+	MaxTimestamp  int64  // found in the records, not taken from the header
+	Records       []byte // uncompressed and checked
+}
+
+const (
+	codecMask         = 0x07
+	transactionalMask = 0x30 // the transactional and control bits
+)
+
+// Parse checks that wire is exactly one sound batch whose records take at
+// most maxBytes uncompressed. If it was not compressed, Records aliases wire.
+func Parse(wire []byte, maxBytes int) (Batch, error) {
+	if err := checkHeader(wire); err != nil {
+		return Batch{}, err
+	}
+	b := Batch{
+		Producer:      ProducerID(be.Uint64(wire[atProducer:])),
+		Epoch:         int16(be.Uint16(wire[atEpoch:])),
+		Sequence:      int32(be.Uint32(wire[atSequence:])),
+		Count:         int32(be.Uint32(wire[atCount:])),
+		BaseTimestamp: int64(be.Uint64(wire[atBaseTimestamp:])),
+		Records:       wire[HeaderBytes:],
+	}
+	switch {
+	case b.Count <= 0 || int32(be.Uint32(wire[atLastOffsetDelta:])) != b.Count-1:
+		return Batch{}, fmt.Errorf("%w: its record count and last offset disagree", ErrInvalid)
+	case b.Producer < 0:
+		b.Producer, b.Epoch, b.Sequence = NoProducer, -1, -1
+	case b.Epoch < 0 || b.Sequence < 0:
+		return Batch{}, fmt.Errorf("%w: it has a producer id but no epoch or sequence", ErrInvalid)
+	}
+	if codec := wire[atAttributes+1] & codecMask; codec != 0 {
+		var err error
+		if b.Records, err = decompress(codec, b.Records, maxBytes); err != nil {
+			return Batch{}, err
+		}
+	}
+	if len(b.Records) > maxBytes {
+		return Batch{}, tooLarge(maxBytes)
+	}
+	return b, b.checkRecords()
+}
+
+// Compressed reports whether Parse would have to allocate for wire.
+func Compressed(wire []byte) bool {
+	return len(wire) >= HeaderBytes && wire[atAttributes+1]&codecMask != 0
+}
+
+func checkHeader(wire []byte) error {
+	if len(wire) > atMagic && wire[atMagic] < 2 {
+		return ErrOldFormat
+	}
+	batch, rest, err := Cut(wire)
+	switch {
+	case err != nil:
+		return err
+	case batch[atMagic] != 2:
+		return fmt.Errorf("%w: magic byte %d", ErrCorrupt, batch[atMagic])
+	case crc32.Checksum(batch[atAttributes:], castagnoli) != be.Uint32(batch[atChecksum:]):
+		return fmt.Errorf("%w: it fails its checksum", ErrCorrupt)
+	case len(rest) > 0:
+		return fmt.Errorf("%w: a request may hold only one batch for a partition", ErrInvalid)
+	case batch[atAttributes+1]&transactionalMask != 0:
+		return ErrTransactional
+	}
+	return nil
+}
+
+// checkRecords walks every field, because these records will share a batch
+// with other producers', and one bad length would spoil it for every consumer.
+func (b *Batch) checkRecords() error {
+	var r Record
+	b.MaxTimestamp = math.MinInt64
+	at := 0
+	for i := range int64(b.Count) {
+		var offsetDelta int64
+		start := at
+		offsetDelta, at = recordAt(b.Records, at, &r)
+		if at < 0 || offsetDelta != i || !canonical(b.Records[start:at], &r) {
+			return fmt.Errorf("%w: record %d of %d is missing or malformed", ErrInvalid, i, b.Count)
+		}
+		b.MaxTimestamp = max(b.MaxTimestamp, b.BaseTimestamp+r.Timestamp)
+	}
+	if at != len(b.Records) {
+		return fmt.Errorf("%w: it holds more than its %d records", ErrInvalid, b.Count)
+	}
+	return nil
+}
+
+// canonical reports whether r's headers are sound, and all the lengths that
+// are copied through to consumers have their shortest form. Clients differ in
+// how much padding they accept in a varint.
+func canonical(wire []byte, r *Record) bool {
+	size := 0
+	for at, i := 0, 0; i < r.Headers.Count; i++ {
+		var key, value []byte
+		key, at = nullableAt(r.Headers.Wire, at)
+		value, at = nullableAt(r.Headers.Wire, at)
+		if at < 0 || key == nil {
+			return false
+		}
+		size += nullableSize(key) + nullableSize(value)
+	}
+	_, at := varintAt(wire, 0)
+	_, at = varintAt(wire, at+1)
+	_, at = varintAt(wire, at)
+	return size == len(r.Headers.Wire) &&
+		len(wire)-at == nullableSize(r.Key)+nullableSize(r.Value)+varintSize(int64(r.Headers.Count))+size
+}
+
+func tooLarge(maxBytes int) error {
+	return fmt.Errorf("%w: its records take more than %d bytes uncompressed", ErrTooLarge, maxBytes)
+}
