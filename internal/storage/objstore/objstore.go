@@ -21,7 +21,7 @@ type Store interface {
 	Put(ctx context.Context, name string, data []byte) error
 
 	// Get returns exactly the bytes of r, which the caller then owns. A range
-	// that runs past the object's end is an error.
+	// that is empty or runs past the object's end is ErrRange.
 	Get(ctx context.Context, name string, r Range) ([]byte, error)
 
 	// List yields the objects whose names begin with prefix, in name order.
@@ -39,6 +39,11 @@ type Range struct {
 
 // Whole is the Range of all of an object.
 var Whole = Range{}
+
+// valid reports whether r names at least one byte, without overflow.
+func (r Range) valid() bool {
+	return r.Offset >= 0 && r.Length > 0 && r.Offset+r.Length > 0
+}
 
 // An Object is one line of a listing.
 type Object struct {

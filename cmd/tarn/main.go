@@ -1,0 +1,66 @@
+// Command tarn runs every kind of Tarn node, and the tools that work with them.
+//
+// Each command has a file of its own, which holds flags and wiring only. A
+// command's Run method may ask for a context.Context, which ends at the first
+// SIGINT or SIGTERM, and a *slog.Logger, which writes to stderr.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type cli struct {
+	LogLevel  slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"Format of logs: text or json."`
+
+	// A local cluster.
+
+	// Everyday use.
+
+	// Nodes.
+
+	// Testing a cluster.
+
+	Version versionCmd `cmd:"" help:"Print the version."`
+}
+
+func main() {
+	var flags cli
+	command := kong.Parse(&flags,
+		kong.Name("tarn"),
+		kong.Description("Tarn keeps one copy of each event, which is both a Kafka stream and an Iceberg table."),
+		kong.DefaultEnvars("TARN"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.ExplicitGroups([]kong.Group{
+			{Key: "local", Title: "A local cluster:"},
+			{Key: "everyday", Title: "Everyday use:"},
+			{Key: "nodes", Title: "One node, on any machine:"},
+			{Key: "lab", Title: "Testing a cluster:"},
+		}),
+	)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for a clean stop. A second one ends the process.
+	context.AfterFunc(ctx, stop)
+
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err := command.Run(flags.logger()); err != nil {
+		fmt.Fprintf(os.Stderr, "tarn: %v\n", err)
+		os.Exit(1)
+	}
+}
+
+func (c *cli) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
