@@ -32,6 +32,10 @@ const (
 	MaxBytes = 1 << 20
 )
 
+// commitTimeout is how long a Commit waits for an answer before it reports
+// ErrUnknown.
+const commitTimeout = 2 * time.Second
+
 // A Revision numbers the catalog's states. Each commit that writes makes one.
 type Revision int64
 
@@ -93,7 +97,8 @@ type Item struct {
 	Revision Revision
 }
 
-// A View holds the items of each range that was read, in key order.
+// A View holds the items of each range that was read, in key order, or last
+// key first for a Reverse range.
 type View struct {
 	Revision Revision
 	Ranges   [][]Item

@@ -1,5 +1,10 @@
 package catalog
 
+import (
+	"fmt"
+	"iter"
+)
+
 // A Txn applies Then, and tries each of Parts, if all of If holds. No key may
 // be written twice in one Txn.
 type Txn struct {
@@ -75,3 +80,81 @@ func Put(key string, value []byte) Op { return Op{keys: Key(key), value: value} 
 
 // Delete removes every key of r.
 func Delete(r Range) Op { return Op{keys: r, delete: true} }
+
+// Writes reports whether txn may write or delete a key of r.
+func (t Txn) Writes(r Range) bool {
+	for op := range t.ops() {
+		if r.Contains(op.keys.Start) || op.keys.Contains(r.Start) {
+			return true
+		}
+	}
+	return false
+}
+
+// ops yields the writes of t and of all its parts.
+func (t Txn) ops() iter.Seq[Op] {
+	return func(yield func(Op) bool) {
+		for _, op := range t.Then {
+			if !yield(op) {
+				return
+			}
+		}
+		for _, part := range t.Parts {
+			for _, op := range part.Then {
+				if !yield(op) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// check refuses what etcd would refuse, so that every Catalog takes the same
+// transactions, however its server is set up.
+func (t Txn) check() error {
+	inner, size := 0, condBytes(t.If)
+	for _, part := range t.Parts {
+		inner = max(inner, len(part.If), len(part.Then))
+		if part.Else != (Range{}) {
+			inner = max(inner, 1)
+		}
+		size += condBytes(part.If) + part.Else.bytes()
+	}
+	if n := max(len(t.If), len(t.Then)+len(t.Parts)) + inner; n > MaxOps {
+		return fmt.Errorf("%w: %d operations, and the limit is %d", ErrTooLarge, n, MaxOps)
+	}
+
+	puts := make(map[string]struct{}, len(t.Then)+len(t.Parts))
+	var deletes []Range
+	for op := range t.ops() {
+		size += op.keys.bytes() + len(op.value)
+		if op.delete {
+			deletes = append(deletes, op.keys)
+			continue
+		}
+		if _, twice := puts[op.keys.Start]; twice {
+			return fmt.Errorf("%w: key %q is written twice", ErrTooLarge, op.keys.Start)
+		}
+		puts[op.keys.Start] = struct{}{}
+	}
+	if size > MaxBytes {
+		return fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, size, MaxBytes)
+	}
+	for _, r := range deletes {
+		for key := range puts {
+			if r.Contains(key) {
+				return fmt.Errorf("%w: key %q is both written and deleted", ErrTooLarge, key)
+			}
+		}
+	}
+	return nil
+}
+
+func condBytes(conds []Cond) (n int) {
+	for _, c := range conds {
+		n += c.keys.bytes() + len(c.value)
+	}
+	return n
+}
+
+func (r Range) bytes() int { return len(r.Start) + len(r.End) }

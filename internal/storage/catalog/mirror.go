@@ -1,0 +1,175 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// mirrorPoll bounds how long a Mirror stays stale when its watch is silent.
+	mirrorPoll = 5 * time.Second
+	// mirrorRest is the least time between two refreshes that a watch asks for.
+	mirrorRest = 20 * time.Millisecond
+)
+
+// MirrorConfig says what a Mirror copies and whom it tells.
+type MirrorConfig struct {
+	// Range is the keys to copy. Only Start and End count.
+	Range Range
+	// Sentinel, if set, is a key in Range that every change to Range rewrites.
+	// It is then all that must be read to learn that nothing has changed.
+	Sentinel string
+	// OnChange gets all items in key order: first as they are, and then each
+	// time they differ. Calls never overlap. It may keep the items but must not
+	// change them, and must not call Sync.
+	OnChange func(items []Item)
+}
+
+// A Mirror keeps a local copy of a range.
+//
+// Each copy is the range as it was at one revision, and never older than the
+// copy before. The watch only says when to read: applying its changes would
+// let one lost event spoil every later copy.
+type Mirror struct {
+	cat   Catalog
+	cfg   MirrorConfig
+	fresh *Fresh[Revision]
+
+	// Only refresh touches these, and Fresh runs one refresh at a time.
+	items    []Item
+	sentinel Revision
+	revision Revision // zero before the first copy
+}
+
+// NewMirror returns a Mirror that is empty until Run or Sync is called.
+func NewMirror(cat Catalog, cfg MirrorConfig) *Mirror {
+	cfg.Range = Range{Start: cfg.Range.Start, End: cfg.Range.End}
+	m := &Mirror{cat: cat, cfg: cfg}
+	m.fresh = NewFresh(m.refresh)
+	return m
+}
+
+// Sync returns once OnChange has seen a state at least as new as the moment at
+// which Sync was called. It works with or without Run.
+func (m *Mirror) Sync(ctx context.Context) error {
+	_, err := m.fresh.Get(ctx)
+	return err
+}
+
+// Run keeps the copy up to date until ctx ends.
+func (m *Mirror) Run(ctx context.Context) {
+	changed := make(chan struct{}, 1)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { m.watch(ctx, changed) })
+
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-time.After(jitter(mirrorPoll)):
+		}
+		began := time.Now()
+		if m.Sync(ctx) != nil {
+			nudge(changed)
+			_ = sleep(ctx, jitter(mirrorPoll/10))
+		}
+		// Resting in proportion keeps many mirrors of a busy range from
+		// swamping the catalog.
+		_ = sleep(ctx, min(max(mirrorRest, 2*time.Since(began)), mirrorPoll/10))
+	}
+}
+
+func (m *Mirror) watch(ctx context.Context, changed chan<- struct{}) {
+	keys := m.cfg.Range
+	if m.cfg.Sentinel != "" {
+		keys = Key(m.cfg.Sentinel)
+	}
+	backoff := Backoff{Min: 50 * time.Millisecond, Max: time.Second}
+	for {
+		if rev, err := m.fresh.Get(ctx); err == nil {
+			_ = m.cat.Watch(ctx, keys, rev, func([]Change) {
+				backoff.Reset()
+				nudge(changed)
+			})
+		}
+		if backoff.Wait(ctx) != nil {
+			return
+		}
+	}
+}
+
+// refresh brings the copy up to date and returns the revision that it is of.
+func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
+	loaded := m.revision != 0
+	if loaded && m.cfg.Sentinel != "" {
+		view, err := m.cat.Read(ctx, Latest, Range{Start: m.cfg.Sentinel, KeysOnly: true})
+		if err != nil || view.First(0).Revision == m.sentinel {
+			return view.Revision, err
+		}
+	}
+	view, err := m.readChanged(ctx)
+	if errors.Is(err, ErrCompacted) {
+		view, err = m.cat.Read(ctx, Latest, m.cfg.Range)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if view.Revision < m.revision {
+		return 0, errors.New("catalog: its revision has gone back; it was restored or replaced, so restart this node")
+	}
+
+	items := view.Ranges[0]
+	changed := !loaded || !slices.EqualFunc(items, m.items, sameWrite)
+	m.items, m.revision, m.sentinel = items, view.Revision, 0
+	for _, it := range items {
+		if it.Key == m.cfg.Sentinel {
+			m.sentinel = it.Revision
+		}
+	}
+	if changed {
+		m.cfg.OnChange(items)
+	}
+	return view.Revision, nil
+}
+
+// readChanged reads the range, fetching only the values that m does not have.
+func (m *Mirror) readChanged(ctx context.Context) (View, error) {
+	keys := m.cfg.Range
+	keys.KeysOnly = len(m.items) > 0
+	view, err := m.cat.Read(ctx, Latest, keys)
+	if err != nil || !keys.KeysOnly {
+		return view, err
+	}
+
+	items, known := view.Ranges[0], m.items
+	var missing []Range
+	var places []int
+	for i, it := range items {
+		for len(known) > 0 && known[0].Key < it.Key {
+			known = known[1:]
+		}
+		if len(known) > 0 && sameWrite(known[0], it) {
+			items[i] = known[0]
+		} else {
+			missing, places = append(missing, Key(it.Key)), append(places, i)
+		}
+	}
+	if len(missing) == 0 {
+		return view, nil
+	}
+	values, err := m.cat.Read(ctx, view.Revision, missing...)
+	if err != nil {
+		return View{}, err
+	}
+	for j, i := range places {
+		items[i] = values.First(j)
+	}
+	return view, nil
+}
+
+func sameWrite(a, b Item) bool { return a.Key == b.Key && a.Revision == b.Revision }
