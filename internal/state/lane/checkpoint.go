@@ -1,0 +1,249 @@
+package lane
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Folder is where checkpoints' objects live in the bucket.
+const Folder = "checkpoints/"
+
+var (
+	checkpointFormat = envelope.Format{Tag: "CK", Version: 1}
+	spillFormat      = envelope.Format{Tag: "SP", Version: 1}
+)
+
+// A Checkpoint lets a lane's old entries leave the catalog. It names the
+// producers' state at Position, and the trimmed entries that are not folded
+// yet. The zero Checkpoint is a lane's before its first.
+// See docs/formats/checkpoint.md.
+type Checkpoint struct {
+	Position Position
+	TimeMs   int64
+	Ends     [Slots]record.Offset
+
+	Hot    Extent
+	Cold   []ColdRun // oldest first
+	ColdMs int64     // producers last heard before this time are in Cold
+	Spills []Spill   // oldest first
+
+	revision catalog.Revision
+}
+
+// An Extent is a part of an object.
+type Extent struct {
+	Object string
+	Range  objstore.Range
+}
+
+// A Spill is entries that were trimmed before their tables had them.
+type Spill struct {
+	Extent
+	Newest [Slots]Position // the last entry with records for each slot
+}
+
+// Folded says how far each slot of a lane is in its table.
+type Folded [Slots]Position
+
+// AllFolded is the progress of a slot whose records nobody needs.
+const AllFolded Position = math.MaxUint64
+
+// FoldedTo returns the progress in which slots are folded up to p, and the
+// others are of no interest.
+func FoldedTo(slots SlotSet, p Position) (f Folded) {
+	for slot := range f {
+		if f[slot] = AllFolded; slots.Has(Slot(slot)) {
+			f[slot] = p
+		}
+	}
+	return f
+}
+
+// Lacks reports whether e has records that are not folded.
+func (f *Folded) Lacks(e *Entry) bool {
+	for slot, run := range e.Runs {
+		if run.End > run.First && e.Position > f[slot] {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Folded) lacksSpill(s Spill) bool {
+	for slot, newest := range s.Newest {
+		if newest > f[slot] {
+			return true
+		}
+	}
+	return false
+}
+
+// Objects returns the objects that c names. Segments are named by entries.
+func (c *Checkpoint) Objects() (names []string) {
+	if c.Hot.Object != "" {
+		names = append(names, c.Hot.Object)
+	}
+	for _, run := range c.Cold {
+		names = append(names, run.Object)
+	}
+	for _, spill := range c.Spills {
+		names = append(names, spill.Object)
+	}
+	return names
+}
+
+// Behind returns the slots that wait for their table in at least n spills.
+func (c *Checkpoint) Behind(folded *Folded, n int) (set SlotSet) {
+	for slot := range Slots {
+		count := 0
+		for _, spill := range c.Spills {
+			if spill.Newest[slot] > folded[slot] {
+				count++
+			}
+		}
+		if count >= n {
+			set |= 1 << slot
+		}
+	}
+	return set
+}
+
+func decodeCheckpoint(item catalog.Item) (*Checkpoint, error) {
+	c := &Checkpoint{revision: item.Revision}
+	if item.Revision == 0 {
+		return c, nil
+	}
+	if err := checkpointFormat.Unmarshal(item.Value, c); err != nil {
+		return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
+	}
+	return c, nil
+}
+
+// Adopt lets go of the producers that c holds as cold. It does nothing if c is
+// ahead of s.
+func (s *State) Adopt(c *Checkpoint) {
+	if c.Position <= s.Head {
+		s.cold = c.Cold
+		maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.lastMs < c.ColdMs })
+	}
+}
+
+// An Image is a State frozen for a checkpoint, so that the lane can move on
+// while it is written.
+type Image struct {
+	lane      ID
+	base      *Checkpoint
+	next      Checkpoint
+	hot, idle []byte
+}
+
+// Image freezes s, which has adopted base, as base's successor. Idle producers
+// turn cold only when one is twice as idle as need be, so that runs are few.
+func (s *State) Image(base *Checkpoint) *Image {
+	im := &Image{lane: s.Lane, base: base, next: Checkpoint{Position: s.Head, TimeMs: s.TimeMs, Ends: s.Ends, ColdMs: base.ColdMs}}
+	idleMs := s.TimeMs - IdleAfter.Milliseconds()
+	for _, p := range s.hot {
+		if p.lastMs < idleMs-IdleAfter.Milliseconds() {
+			im.next.ColdMs = idleMs
+		}
+	}
+	var hot, idle []record.ProducerID
+	for _, id := range slices.Sorted(maps.Keys(s.hot)) {
+		if s.hot[id].lastMs < im.next.ColdMs {
+			idle = append(idle, id)
+		} else {
+			hot = append(hot, id)
+		}
+	}
+	im.hot, _ = appendProducers(make([]byte, 0, base.Hot.Range.Length*5/4), s.hot, hot, math.MaxInt)
+	if len(idle) > 0 {
+		im.idle, _ = appendProducers(nil, s.hot, idle, math.MaxInt)
+	}
+	return im
+}
+
+// Stage uploads an Image, and returns the checkpoint with the transaction that
+// installs it and trims the catalog. The caller adds the conditions that guard
+// the names which newName gave.
+//
+// entries are those in the catalog, as read with the Image's base. Entries
+// since the base stay in the catalog until they are folded, so that spills are
+// written only when a table is well behind.
+func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Folded, newName func() string) (*Checkpoint, catalog.Txn, error) {
+	next := im.next
+	var trim Position
+	var spilled []*Entry
+	for _, e := range entries {
+		lacked := folded.Lacks(e)
+		if e.Position >= next.Position || lacked && e.Position > im.base.Position {
+			break
+		}
+		if trim = e.Position; lacked {
+			spilled = append(spilled, e)
+		}
+	}
+
+	object, data := Folder+newName(), im.hot
+	next.Hot = Extent{object, objstore.Range{Length: int64(len(data))}}
+	next.Spills = slices.DeleteFunc(slices.Clone(im.base.Spills), func(s Spill) bool { return !folded.lacksSpill(s) })
+	if len(spilled) > 0 {
+		var spill Spill
+		spill, data = appendSpill(data, object, spilled)
+		next.Spills = append(next.Spills, spill)
+	}
+	err := l.Store.Put(ctx, object, data)
+
+	next.Cold = slices.DeleteFunc(slices.Clone(im.base.Cold), func(r ColdRun) bool { return forgettable(r.NewestMs, next.TimeMs) })
+	if err == nil && im.idle != nil {
+		next.Cold, err = l.addCold(ctx, next.Cold, im.idle, Folder+newName(), next.TimeMs)
+	}
+
+	key := im.lane.checkpointKey()
+	return &next, catalog.Txn{
+		If: []catalog.Cond{catalog.Unchanged(key, im.base.revision)},
+		Then: []catalog.Op{
+			catalog.Put(key, checkpointFormat.Marshal(&next)),
+			catalog.Delete(catalog.Range{Start: im.lane.entryKey(0), End: im.lane.entryKey(trim + 1)}),
+		},
+	}, err
+}
+
+func appendSpill(data []byte, object string, entries []*Entry) (Spill, []byte) {
+	spill, start := Spill{}, len(data)
+	data = binary.AppendUvarint(spillFormat.Begin(data), uint64(len(entries)))
+	for _, e := range entries {
+		data = envelope.AppendBytes(data, e.ForReading().Encode())
+		for slot, run := range e.Runs {
+			if run.End > run.First {
+				spill.Newest[slot] = e.Position
+			}
+		}
+	}
+	data = spillFormat.End(data, start)
+	spill.Extent = Extent{object, objstore.Range{Offset: int64(start), Length: int64(len(data) - start)}}
+	return spill, data
+}
+
+func decodeSpill(data []byte) ([]*Entry, error) {
+	payload, err := spillFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	r := envelope.NewReader(payload)
+	entries := make([]*Entry, r.Count())
+	for i := range entries {
+		if entries[i], err = DecodeEntry(r.Bytes()); err != nil {
+			return nil, err
+		}
+	}
+	return entries, r.Close()
+}

@@ -1,0 +1,188 @@
+package lane
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+var entryFormat = envelope.Format{Tag: "EN", Version: 1}
+
+// An Entry is one commit to a lane. See docs/formats/entry.md.
+type Entry struct {
+	Lane     ID
+	Position Position
+	TimeMs   int64 // never less than the previous entry's
+
+	Block      segment.Ref
+	BlockBytes int // uncompressed
+
+	// Runs covers every slot, also those that got nothing, so one entry is
+	// enough to know where each partition ends.
+	Runs  [Slots]Run
+	skips []skip
+
+	// progress tells which producer sent which offsets. Only Apply reads it.
+	progress []byte
+}
+
+// A Run is the offsets that one entry gave to one slot.
+type Run struct {
+	First, End   record.Offset
+	MaxTimestamp int64
+}
+
+// A skip is records that are in the block but got no offsets: duplicates and
+// refusals. from and to count the slot's records in the block.
+type skip struct {
+	slot     Slot
+	from, to record.Offset
+}
+
+// Filled returns the slots that got records.
+func (e *Entry) Filled() (set SlotSet) {
+	for slot, run := range e.Runs {
+		if run.End > run.First {
+			set |= 1 << slot
+		}
+	}
+	return set
+}
+
+// ForReading returns a copy of e that is smaller, but cannot be applied.
+func (e *Entry) ForReading() *Entry {
+	lean := *e
+	lean.progress = nil
+	return &lean
+}
+
+// Batches returns exactly the records of slot's Run, from the entry's block.
+// They are numbered from zero: add the Run's First.
+func (e *Entry) Batches(block *segment.Block, slot Slot) ([]byte, error) {
+	batches := block.Slot(int(slot))
+	var skips []skip
+	for _, s := range e.skips {
+		if s.slot == slot {
+			skips = append(skips, s)
+		}
+	}
+	var err error
+	if len(skips) > 0 {
+		batches, err = without(batches, skips)
+	}
+	var count record.Offset
+	for rest := batches; err == nil && len(rest) > 0; {
+		var batch record.Built
+		if batch, rest, err = record.Cut(rest); err == nil {
+			count = batch.End()
+		}
+	}
+	if run := e.Runs[slot]; err != nil || ID(block.Lane) != e.Lane || count != run.End-run.First {
+		return nil, fmt.Errorf("%w: %v does not hold what entry %d of lane %d says",
+			envelope.ErrCorrupt, e.Block, e.Position, e.Lane)
+	}
+	return batches, nil
+}
+
+func without(batches []byte, skips []skip) ([]byte, error) {
+	kept := record.NewBuilder(make([]byte, 0, len(batches)), 0)
+	err := record.Scan(batches, func(i record.Offset, r *record.Record) error {
+		for len(skips) > 0 && i >= skips[0].to {
+			skips = skips[1:]
+		}
+		if len(skips) == 0 || i < skips[0].from {
+			kept.Add(r)
+		}
+		return nil
+	})
+	return kept.Finish(), err
+}
+
+// Encode returns the entry's stored form.
+func (e *Entry) Encode() []byte {
+	b := entryFormat.Begin(make([]byte, 0, 256+len(e.progress)))
+	b = binary.AppendUvarint(b, uint64(e.Lane))
+	b = binary.AppendUvarint(b, uint64(e.Position))
+	b = binary.AppendVarint(b, e.TimeMs)
+	b = envelope.AppendBytes(b, e.Block.Segment)
+	b = binary.AppendUvarint(b, uint64(e.Block.Offset))
+	b = binary.AppendUvarint(b, uint64(e.Block.Length))
+	b = binary.AppendUvarint(b, uint64(e.BlockBytes))
+	for _, run := range e.Runs {
+		b = binary.AppendUvarint(b, uint64(run.First))
+		b = binary.AppendUvarint(b, uint64(run.End-run.First))
+		if run.End > run.First {
+			b = binary.AppendVarint(b, run.MaxTimestamp-e.TimeMs)
+		}
+	}
+	b = binary.AppendUvarint(b, uint64(len(e.skips)))
+	for _, s := range e.skips {
+		b = append(b, byte(s.slot))
+		b = binary.AppendUvarint(b, uint64(s.from))
+		b = binary.AppendUvarint(b, uint64(s.to))
+	}
+	return entryFormat.End(append(b, e.progress...), 0)
+}
+
+// DecodeEntry reverses Encode. The Entry aliases data until ForReading.
+func DecodeEntry(data []byte) (*Entry, error) {
+	payload, err := entryFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	r := envelope.NewReader(payload)
+	e := &Entry{
+		Lane:     ID(r.AtMost(math.MaxUint32)),
+		Position: Position(r.Uvarint()),
+		TimeMs:   r.Varint(),
+		Block: segment.Ref{
+			Segment: string(r.Bytes()),
+			Offset:  r.AtMost(math.MaxInt32),
+			Length:  r.AtMost(math.MaxInt32),
+		},
+		BlockBytes: int(r.AtMost(segment.MaxBlockBytes)),
+	}
+	for slot := range e.Runs {
+		run := &e.Runs[slot]
+		run.First = record.Offset(r.AtMost(math.MaxInt64 - math.MaxInt32))
+		if run.End = run.First + record.Offset(r.AtMost(math.MaxInt32)); run.End > run.First {
+			run.MaxTimestamp = r.Varint() + e.TimeMs
+		}
+	}
+	for range r.Count() {
+		e.skips = append(e.skips, skip{
+			slot: Slot(r.AtMost(Slots - 1)),
+			from: record.Offset(r.AtMost(math.MaxInt32)),
+			to:   record.Offset(r.AtMost(math.MaxInt32)),
+		})
+	}
+	if r.Len() > 0 {
+		e.progress = r.Take(r.Len())
+	}
+	return e, r.Close()
+}
+
+// DecodeEntries decodes catalog items, and checks each against its key.
+func DecodeEntries(items []catalog.Item) ([]*Entry, error) {
+	entries := make([]*Entry, len(items))
+	for i, item := range items {
+		id, position, err := ParseEntryKey(item.Key)
+		if err != nil {
+			return nil, err
+		}
+		e, err := DecodeEntry(item.Value)
+		if err == nil && (e.Lane != id || e.Position != position) {
+			err = fmt.Errorf("%w: it holds entry %d of lane %d", envelope.ErrCorrupt, e.Position, e.Lane)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
+		}
+		entries[i] = e
+	}
+	return entries, nil
+}

@@ -1,0 +1,106 @@
+// Package lane holds the commit order of the stream, and the rules for
+// extending it.
+//
+// A lane is a list of entries in the catalog. Each says which bytes of a
+// segment became which offsets, for up to Slots partitions at once.
+//
+// Invariants:
+//
+//   - Positions are dense, from 1. Entries never change.
+//   - Entries are trimmed from the front only, and the newest never is. So
+//     "nothing at or after position n" proves that n was never written, which
+//     "no key n" would not.
+//   - The checkpoint is at or after the last trimmed entry, and its spills hold
+//     every trimmed entry that some table still lacks.
+//   - A slot belongs to one partition for ever, even after its topic is deleted.
+package lane
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// An ID names a lane. IDs are never reused.
+type ID uint32
+
+// A Position numbers a lane's entries from 1. Zero is "before the first".
+type Position uint64
+
+// A Slot is a partition's place in its lane.
+type Slot uint8
+
+// Slots is the number of partitions that share a lane. It is part of the
+// stored formats.
+const Slots = 20
+
+// A SlotSet has one bit for each slot.
+type SlotSet uint32
+
+// Has reports whether slot is in s.
+func (s SlotSet) Has(slot Slot) bool { return s&(1<<slot) != 0 }
+
+// The catalog prefixes of all lanes. Each is followed by a lane's ID.
+const (
+	EntryPrefix      = "entry/"
+	CheckpointPrefix = "checkpoint/"
+)
+
+const (
+	idDigits       = 8
+	positionDigits = 12
+)
+
+func (id ID) entryPrefix() string { return fmt.Sprintf("%s%08x/", EntryPrefix, uint32(id)) }
+
+func (id ID) entryKey(p Position) string {
+	return fmt.Sprintf("%s%08x/%012x", EntryPrefix, uint32(id), uint64(p))
+}
+
+func (id ID) checkpointKey() string { return fmt.Sprintf("%s%08x", CheckpointPrefix, uint32(id)) }
+
+// After returns the keys of the entries after position p.
+func (id ID) After(p Position) catalog.Range {
+	r := catalog.Prefix(id.entryPrefix())
+	r.Start = id.entryKey(p + 1)
+	return r
+}
+
+// Newest returns the key of the lane's newest entry, which alone tells where
+// all of its partitions end.
+func (id ID) Newest() catalog.Range {
+	r := id.After(0)
+	r.Reverse, r.Limit = true, 1
+	return r
+}
+
+// Append returns the step that adds encoded entries after position head, or
+// else reads the entries that are there instead. With no entries it only
+// confirms that head is the newest.
+func (id ID) Append(head Position, entries [][]byte) catalog.Part {
+	later := id.After(head)
+	part := catalog.Part{If: []catalog.Cond{catalog.Empty(later)}, Else: later}
+	for i, e := range entries {
+		part.Then = append(part.Then, catalog.Put(id.entryKey(head+1+Position(i)), e))
+	}
+	return part
+}
+
+// Drop returns the deletions that remove a lane whose topics are all deleted.
+func (id ID) Drop() []catalog.Op {
+	return []catalog.Op{catalog.Delete(id.After(0)), catalog.Delete(catalog.Key(id.checkpointKey()))}
+}
+
+// ParseEntryKey returns the lane and position that an entry's key names.
+func ParseEntryKey(key string) (ID, Position, error) {
+	const atID = len(EntryPrefix)
+	if len(key) == atID+idDigits+1+positionDigits {
+		id, err1 := strconv.ParseUint(key[atID:atID+idDigits], 16, 32)
+		p, err2 := strconv.ParseUint(key[atID+idDigits+1:], 16, 64)
+		if err1 == nil && err2 == nil {
+			return ID(id), Position(p), nil
+		}
+	}
+	return 0, 0, fmt.Errorf("catalog key %q is not an entry's", key)
+}

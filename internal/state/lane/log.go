@@ -1,0 +1,166 @@
+package lane
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const maxParallelSpills = 32
+
+// Log reads lanes from the catalog and the store.
+//
+// An error that wraps objstore.ErrNotFound usually means that a newer
+// checkpoint has replaced the one that was read: read again.
+type Log struct {
+	Catalog catalog.Catalog
+	Store   objstore.Store
+}
+
+// A Query asks for a lane's entries that have records beyond Folded.
+type Query struct {
+	Lane   ID
+	Folded Folded
+	Limit  int // if not zero, stop at about this many entries
+}
+
+// A Tail answers a Query.
+type Tail struct {
+	Entries    []*Entry // in order, for reading only
+	Through    Position // nothing up to here is left out
+	More       bool     // the Limit cut it short
+	Checkpoint *Checkpoint
+}
+
+// Tails answers queries as of one catalog revision, spills included.
+//
+// An entry that its tables had by that revision may be gone. So an answer is
+// complete only if the query's Folded is no older than the tables' progress at
+// that revision; Run.First tells whether anything is missing.
+func (l Log) Tails(ctx context.Context, at catalog.Revision, queries ...Query) ([]Tail, error) {
+	ranges := make([]catalog.Range, 0, 2*len(queries))
+	for _, q := range queries {
+		entries := q.Lane.After(min(slices.Min(q.Folded[:]), 1<<(4*positionDigits)-2))
+		entries.Limit = q.Limit
+		ranges = append(ranges, catalog.Key(q.Lane.checkpointKey()), entries)
+	}
+	view, err := l.Catalog.Read(ctx, at, ranges...)
+	if err != nil {
+		return nil, err
+	}
+	tails := make([]Tail, len(queries))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelSpills)
+	for i, q := range queries {
+		group.Go(func() (err error) {
+			tails[i], err = l.tail(ctx, q, view.First(2*i), view.Ranges[2*i+1])
+			return err
+		})
+	}
+	return tails, group.Wait()
+}
+
+func (l Log) tail(ctx context.Context, q Query, checkpoint catalog.Item, items []catalog.Item) (t Tail, err error) {
+	if t.Checkpoint, err = decodeCheckpoint(checkpoint); err != nil {
+		return Tail{}, err
+	}
+	t.Through = slices.Min(q.Folded[:])
+	take := func(entries []*Entry) {
+		for _, e := range entries {
+			if t.Through = max(t.Through, e.Position); q.Folded.Lacks(e) {
+				t.Entries = append(t.Entries, e.ForReading())
+			}
+		}
+	}
+	spills := slices.DeleteFunc(slices.Clone(t.Checkpoint.Spills), func(s Spill) bool { return !q.Folded.lacksSpill(s) })
+	for width := 1; len(spills) > 0; width = min(2*width, maxParallelSpills) {
+		n := min(width, len(spills))
+		entries, err := l.readSpills(ctx, spills[:n])
+		if err != nil {
+			return Tail{}, err
+		}
+		take(entries)
+		if spills = spills[n:]; q.Limit > 0 && len(t.Entries) >= q.Limit {
+			t.More = true
+			return t, nil
+		}
+	}
+	entries, err := DecodeEntries(items)
+	take(entries)
+	t.More = q.Limit > 0 && len(items) == q.Limit
+	return t, err
+}
+
+func (l Log) readSpills(ctx context.Context, spills []Spill) ([]*Entry, error) {
+	entries := make([][]*Entry, len(spills))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, spill := range spills {
+		group.Go(func() error {
+			data, err := l.Store.Get(ctx, spill.Object, spill.Range)
+			if err != nil {
+				return err
+			}
+			if entries[i], err = decodeSpill(data); err != nil {
+				return fmt.Errorf("%s: %w", spill.Object, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(entries...), err
+}
+
+// Read returns a lane's checkpoint and all of its entries in the catalog.
+func (l Log) Read(ctx context.Context, id ID) (*Checkpoint, []*Entry, error) {
+	view, err := l.Catalog.Read(ctx, catalog.Latest, catalog.Key(id.checkpointKey()), id.After(0))
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := decodeCheckpoint(view.First(0))
+	if err != nil {
+		return nil, nil, err
+	}
+	entries, err := DecodeEntries(view.Ranges[1])
+	return c, entries, err
+}
+
+// ReadCheckpoint returns a lane's checkpoint.
+func (l Log) ReadCheckpoint(ctx context.Context, id ID) (*Checkpoint, error) {
+	item, err := catalog.Get(ctx, l.Catalog, id.checkpointKey())
+	if err != nil {
+		return nil, err
+	}
+	return decodeCheckpoint(item)
+}
+
+// Restore builds a lane's State from what Read returned.
+func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry) (*State, error) {
+	s := NewState(id)
+	s.Head, s.TimeMs, s.Ends, s.cold = c.Position, c.TimeMs, c.Ends, c.Cold
+	if c.Position > 0 {
+		if len(entries) == 0 || entries[len(entries)-1].Position < c.Position {
+			return nil, fmt.Errorf("%w: lane %d ends before its checkpoint", envelope.ErrCorrupt, id)
+		}
+		data, err := l.Store.Get(ctx, c.Hot.Object, c.Hot.Range)
+		if err != nil {
+			return nil, err
+		}
+		if err := decodeProducers(data, s.hot); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Hot.Object, err)
+		}
+	}
+	for _, e := range entries {
+		if e.Position > c.Position {
+			if err := s.Apply(e); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s, nil
+}

@@ -1,0 +1,147 @@
+package lane
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+)
+
+// Why a batch is refused. None of these wrote anything.
+var (
+	ErrOutOfOrder      = errors.New("sequence number is neither the next nor one of the last five batches'")
+	ErrStaleEpoch      = errors.New("producer epoch is older than one already seen")
+	ErrUnknownProducer = errors.New("an unknown producer must start at sequence number 0")
+)
+
+// remembered is how many batches of a producer can be retried, as in Kafka.
+const remembered = 5
+
+// A pair is what a lane remembers of one producer in one partition. Accepted
+// batches have consecutive sequence numbers, so only the next is kept. The
+// zero pair is an unknown producer.
+type pair struct {
+	offsets [remembered]record.Offset // newest first
+	counts  [remembered]int32         // zero past the oldest
+	next    int32
+	epoch   int16
+}
+
+type verdict uint8
+
+const (
+	refuse  verdict = iota
+	repeat          // a retry of a remembered batch
+	extend          // the next batch
+	restart         // the first batch of a producer or an epoch
+)
+
+// judge decides on b. A repeat comes with its offset, and a refusal with its reason.
+func (p *pair) judge(b *Batch) (verdict, record.Offset, error) {
+	switch known := p.counts[0] > 0; {
+	case known && b.Epoch < p.epoch:
+		return refuse, -1, ErrStaleEpoch
+	case known && b.Epoch == p.epoch:
+	case b.Sequence == 0:
+		return restart, -1, nil
+	case known:
+		return refuse, -1, ErrOutOfOrder
+	default:
+		return refuse, -1, ErrUnknownProducer
+	}
+	if b.Sequence == p.next {
+		return extend, -1, nil
+	}
+	sequence := p.next
+	for i, count := range p.counts {
+		sequence = (sequence - count) & math.MaxInt32
+		if sequence == b.Sequence && count == b.Count {
+			return repeat, p.offsets[i], nil
+		}
+	}
+	return refuse, -1, ErrOutOfOrder
+}
+
+func (p *pair) accept(offset record.Offset, count int32) {
+	for i := remembered - 1; i > 0; i-- {
+		p.offsets[i], p.counts[i] = p.offsets[i-1], p.counts[i-1]
+	}
+	p.offsets[0], p.counts[0] = offset, count
+	p.next = (p.next + count) & math.MaxInt32 // sequence numbers wrap to zero
+}
+
+// A Producer is what a lane remembers of one producer.
+type Producer struct {
+	lastMs int64   // the time of its newest entry
+	slots  SlotSet // which slots have a pair
+	pairs  []pair  // in slot order
+}
+
+func (p *Producer) rank(slot Slot) int { return bits.OnesCount32(uint32(p.slots) & (1<<slot - 1)) }
+
+// find returns nil if p is nil or has never written to slot.
+func (p *Producer) find(slot Slot) *pair {
+	if p == nil || !p.slots.Has(slot) {
+		return nil
+	}
+	return &p.pairs[p.rank(slot)]
+}
+
+// reset returns a zero pair for slot. Pairs are most of a broker's memory, so
+// the slice grows to fit and does not double.
+func (p *Producer) reset(slot Slot) *pair {
+	i := p.rank(slot)
+	if !p.slots.Has(slot) {
+		grown := make([]pair, len(p.pairs)+1)
+		copy(grown, p.pairs[:i])
+		copy(grown[i+1:], p.pairs[i:])
+		p.pairs, p.slots = grown, p.slots|1<<slot
+	}
+	p.pairs[i] = pair{}
+	return &p.pairs[i]
+}
+
+// appendTo encodes p. A nil p is a producer with no history.
+func (p *Producer) appendTo(b []byte) []byte {
+	if p == nil {
+		p = &Producer{}
+	}
+	b = binary.AppendVarint(b, p.lastMs)
+	b = binary.AppendUvarint(b, uint64(p.slots))
+	for i := range p.pairs {
+		pair := &p.pairs[i]
+		b = binary.AppendUvarint(b, uint64(pair.epoch))
+		b = binary.AppendUvarint(b, uint64(pair.next))
+		var newer record.Offset
+		for j, count := range pair.counts {
+			if b = binary.AppendUvarint(b, uint64(count)); count == 0 {
+				break
+			}
+			b = binary.AppendVarint(b, int64(pair.offsets[j]-newer))
+			newer = pair.offsets[j]
+		}
+	}
+	return b
+}
+
+func readProducer(r *envelope.Reader) *Producer {
+	p := &Producer{lastMs: r.Varint(), slots: SlotSet(r.AtMost(1<<Slots - 1))}
+	p.pairs = make([]pair, bits.OnesCount32(uint32(p.slots)))
+	for i := range p.pairs {
+		pair := &p.pairs[i]
+		pair.epoch = int16(r.AtMost(math.MaxInt16))
+		pair.next = int32(r.AtMost(math.MaxInt32))
+		var newer record.Offset
+		for j := range pair.counts {
+			if pair.counts[j] = int32(r.AtMost(math.MaxInt32)); pair.counts[j] == 0 {
+				break
+			}
+			newer += record.Offset(r.Varint())
+			pair.offsets[j] = newer
+		}
+	}
+	return p
+}

@@ -1,0 +1,179 @@
+package lane
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+)
+
+// An Offer is an uploaded block that asks for offsets.
+type Offer struct {
+	Block      segment.Ref
+	BlockBytes int
+	Batches    []Batch // as in the block: by slot, and then by arrival
+}
+
+// A Batch is what Sequence needs to know of a producer's batch.
+type Batch struct {
+	Producer     record.ProducerID
+	MaxTimestamp int64
+	Sequence     int32
+	Count        int32
+	Epoch        int16
+	Slot         Slot
+}
+
+// An Outcome is a batch's first offset, or -1 and the reason for refusing it.
+type Outcome struct {
+	Offset record.Offset
+	Err    error
+}
+
+// Recalled holds the answers to State.Forgotten. A nil value means that the
+// store has nothing either.
+type Recalled map[record.ProducerID]*Producer
+
+// Sequence gives offsets to the offers' batches in order, and returns an
+// outcome for each batch and an entry for each offer that added anything. A
+// batch that was accepted before gets its original offset and adds nothing.
+//
+// It leaves s unchanged: apply the entries once the catalog has taken them.
+// No outcome may be reported before the catalog has confirmed that s.Head is
+// the lane's newest entry, not even a refusal.
+func (s *State) Sequence(offers []Offer, recalled Recalled, nowMs int64) ([]*Entry, []Outcome) {
+	d := drafts.Get().(*draft)
+	defer d.release()
+	d.state, d.recalled = s, recalled
+	d.head, d.ends, d.timeMs = s.Head, s.Ends, max(s.TimeMs, nowMs)
+
+	total := 0
+	for i := range offers {
+		total += len(offers[i].Batches)
+	}
+	outcomes := make([]Outcome, total)
+	var entries []*Entry
+	rest := outcomes
+	for i := range offers {
+		if e := d.sequence(&offers[i], rest); e.Filled() != 0 {
+			d.head = e.Position
+			entries = append(entries, e)
+		}
+		rest = rest[len(offers[i].Batches):]
+	}
+	return entries, outcomes
+}
+
+// A draft is the changes that one call of Sequence would make to a State.
+type draft struct {
+	state    *State
+	recalled Recalled
+
+	head   Position
+	timeMs int64
+	ends   [Slots]record.Offset
+
+	changed  map[pairKey]int32 // into pairs
+	pairs    []pair
+	returned map[record.ProducerID]bool // their state is in an entry already
+
+	returns, items []byte // of the entry in the making
+	returnCount    int
+}
+
+type pairKey struct {
+	producer record.ProducerID
+	slot     int64 // no padding, so that the key hashes as plain memory
+}
+
+var drafts = sync.Pool{New: func() any {
+	return &draft{changed: map[pairKey]int32{}, returned: map[record.ProducerID]bool{}}
+}}
+
+func (d *draft) release() {
+	clear(d.changed)
+	clear(d.returned)
+	d.state, d.recalled, d.pairs = nil, nil, d.pairs[:0]
+	drafts.Put(d)
+}
+
+func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
+	e := &Entry{Lane: d.state.Lane, Position: d.head + 1, TimeMs: d.timeMs, Block: offer.Block, BlockBytes: offer.BlockBytes}
+	for slot, end := range d.ends {
+		e.Runs[slot] = Run{First: end, End: end}
+	}
+	d.returns, d.items, d.returnCount = d.returns[:0], d.items[:0], 0
+
+	var inBlock [Slots]record.Offset
+	var previous record.ProducerID
+	for i := range offer.Batches {
+		b := &offer.Batches[i]
+		run, count := &e.Runs[b.Slot], record.Offset(b.Count)
+		v, offset, err := d.decide(b, run.End)
+		if v == extend || v == restart {
+			if offset = run.End; offset == run.First {
+				run.MaxTimestamp = math.MinInt64
+			}
+			run.End += count
+			run.MaxTimestamp = max(run.MaxTimestamp, b.MaxTimestamp)
+			d.ends[b.Slot] = run.End
+			d.items, previous = appendItem(d.items, previous, b, v), b.Producer
+		} else {
+			e.addSkip(skip{b.Slot, inBlock[b.Slot], inBlock[b.Slot] + count})
+		}
+		inBlock[b.Slot] += count
+		outcomes[i] = Outcome{offset, err}
+	}
+
+	e.progress = make([]byte, 0, binary.MaxVarintLen32+len(d.returns)+len(d.items))
+	e.progress = binary.AppendUvarint(e.progress, uint64(d.returnCount))
+	e.progress = append(append(e.progress, d.returns...), d.items...)
+	return e
+}
+
+// decide judges b, and if it is accepted remembers that it began at offset.
+func (d *draft) decide(b *Batch, offset record.Offset) (verdict, record.Offset, error) {
+	if b.Producer == record.NoProducer {
+		return extend, offset, nil
+	}
+	producer, hot := d.state.hot[b.Producer]
+	if !hot {
+		producer = d.recalled[b.Producer]
+	}
+	key := pairKey{b.Producer, int64(b.Slot)}
+	i, ok := d.changed[key]
+	if !ok {
+		i = int32(len(d.pairs))
+		d.changed[key] = i
+		d.pairs = append(d.pairs, pair{})
+		if stored := producer.find(b.Slot); stored != nil {
+			d.pairs[i] = *stored
+		}
+	}
+	p := &d.pairs[i]
+	v, original, err := p.judge(b)
+	switch v {
+	case refuse, repeat:
+		return v, original, err
+	case restart:
+		*p = pair{epoch: b.Epoch}
+	}
+	p.accept(offset, b.Count)
+
+	if idle := !hot || d.timeMs-producer.lastMs >= IdleAfter.Milliseconds(); idle && !d.returned[b.Producer] {
+		d.returned[b.Producer] = true
+		d.returns = producer.appendTo(binary.AppendVarint(d.returns, int64(b.Producer)))
+		d.returnCount++
+	}
+	return v, offset, nil
+}
+
+func (e *Entry) addSkip(s skip) {
+	if n := len(e.skips); n > 0 && e.skips[n-1].slot == s.slot && e.skips[n-1].to == s.from {
+		e.skips[n-1].to = s.to
+		return
+	}
+	e.skips = append(e.skips, s)
+}

@@ -1,0 +1,140 @@
+package topic
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The names of the settings that Tarn acts on.
+const (
+	RetentionMs      = "retention.ms"
+	TableRetentionMs = "table.retention.ms"
+	TableLagMs       = "table.lag.ms"
+	MaxMessageBytes  = "max.message.bytes"
+)
+
+// Forever is the retention that a setting of -1 asks for.
+const Forever time.Duration = math.MaxInt64
+
+// Config holds the settings that were given for a topic, by their Kafka names.
+type Config map[string]string
+
+// A Setting describes one name that a Config may hold.
+type Setting struct {
+	Name, Default, Doc string
+	check              func(value string) error
+}
+
+const noEffect = "Accepted so that tools work. It has no effect on an object store."
+
+// Settings lists every setting, by name.
+var Settings = []Setting{
+	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
+	{"compression.type", "producer", noEffect, anything},
+	{"delete.retention.ms", "86400000", noEffect, anything},
+	{"file.delete.delay.ms", "60000", noEffect, anything},
+	{"flush.messages", "1", noEffect, anything},
+	{"flush.ms", "0", noEffect, anything},
+	{MaxMessageBytes, "1048588", "The largest batch that a producer may send.", between(1, 16<<20)},
+	{"message.timestamp.type", "CreateTime", "Only CreateTime. The table has the broker's time as well.", only("CreateTime", "producers' timestamps are always kept")},
+	{"min.insync.replicas", "1", noEffect, anything},
+	{"retention.bytes", "-1", "Only -1: retention is by time.", only("-1", "retention by size is not supported; use retention.ms")},
+	{RetentionMs, "604800000", "How long consumers can read an event; -1 is for ever.", between(-1, math.MaxInt64)},
+	{"segment.bytes", "1073741824", noEffect, anything},
+	{"segment.ms", "604800000", noEffect, anything},
+	{TableLagMs, "15000", "How far the table may lag. Longer makes fewer, larger files.", between(15_000, 900_000)},
+	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, or longer.", between(-1, math.MaxInt64)},
+	{"unclean.leader.election.enable", "false", noEffect, anything},
+}
+
+func anything(string) error { return nil }
+
+func only(allowed, reason string) func(string) error {
+	return func(value string) error {
+		if strings.TrimSpace(value) != allowed {
+			return fmt.Errorf("must be %s: %s", allowed, reason)
+		}
+		return nil
+	}
+}
+
+func between(low, high int64) func(string) error {
+	return func(value string) error {
+		if n, err := strconv.ParseInt(value, 10, 64); err != nil || n < low || n > high {
+			return fmt.Errorf("must be a whole number from %d to %d", low, high)
+		}
+		return nil
+	}
+}
+
+func setting(name string) (Setting, bool) {
+	i := slices.IndexFunc(Settings, func(s Setting) bool { return s.Name == name })
+	if i < 0 {
+		return Setting{}, false
+	}
+	return Settings[i], true
+}
+
+const maxValueBytes = 256
+
+// Validate returns ErrInvalidConfig, with the reason, if c cannot be honoured.
+func (c Config) Validate() error {
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		s, known := setting(name)
+		if !known {
+			return fmt.Errorf("%w: %.100q is unknown", ErrInvalidConfig, name)
+		}
+		if len(c[name]) > maxValueBytes {
+			return fmt.Errorf("%w: the value of %s is too long", ErrInvalidConfig, name)
+		}
+		if err := s.check(c[name]); err != nil {
+			return fmt.Errorf("%w: %s %v", ErrInvalidConfig, name, err)
+		}
+	}
+	if c.TableRetention() < c.Retention() {
+		return fmt.Errorf("%w: %s must be at least %s, since the table holds the stream's only copy",
+			ErrInvalidConfig, TableRetentionMs, RetentionMs)
+	}
+	return nil
+}
+
+// Value returns a setting, or its default.
+func (c Config) Value(name string) string {
+	if value, ok := c[name]; ok {
+		return value
+	}
+	if name == TableRetentionMs {
+		return c.Value(RetentionMs)
+	}
+	s, _ := setting(name)
+	return s.Default
+}
+
+func (c Config) number(name string) int64 {
+	n, _ := strconv.ParseInt(c.Value(name), 10, 64) // Validate has checked it
+	return n
+}
+
+func (c Config) duration(name string) time.Duration {
+	if ms := c.number(name); ms >= 0 && ms < Forever.Milliseconds() {
+		return time.Duration(ms) * time.Millisecond
+	}
+	return Forever
+}
+
+// Retention is how long the stream keeps an event.
+func (c Config) Retention() time.Duration { return c.duration(RetentionMs) }
+
+// TableRetention is how long the table keeps an event.
+func (c Config) TableRetention() time.Duration { return c.duration(TableRetentionMs) }
+
+// TableLag is how far the table may be behind the stream.
+func (c Config) TableLag() time.Duration { return c.duration(TableLagMs) }
+
+// MaxBatchBytes bounds a produced batch, as sent.
+func (c Config) MaxBatchBytes() int { return int(c.number(MaxMessageBytes)) }

@@ -1,0 +1,156 @@
+// Package topic holds the cluster's topics, and says which lane and slot each
+// partition has.
+package topic
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"strings"
+
+	"github.com/google/uuid"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+var (
+	ErrNotFound          = errors.New("no such topic")
+	ErrExists            = errors.New("topic already exists")
+	ErrInvalidName       = errors.New("invalid topic name")
+	ErrInvalidPartitions = errors.New("invalid number of partitions")
+	ErrInvalidConfig     = errors.New("invalid topic setting")
+)
+
+// MaxPartitions bounds one topic.
+const MaxPartitions = 50_000
+
+// An ID tells a topic from an earlier one of the same name.
+type ID = uuid.UUID
+
+// A Topic never changes once it is shared: a change makes a new value.
+// See docs/formats/topic.md.
+type Topic struct {
+	Name       string
+	ID         ID
+	Table      string // its name in the Iceberg catalog
+	Partitions int32
+	Spans      []Span
+	Config     Config `json:",omitempty"`
+	CreatedMs  int64
+}
+
+// A Cell numbers the slots of all lanes in one row, lane after lane.
+type Cell uint64
+
+// Lane returns the lane that c lies in.
+func (c Cell) Lane() lane.ID { return lane.ID(c / lane.Slots) }
+
+// Slot returns c's slot in its lane.
+func (c Cell) Slot() lane.Slot { return lane.Slot(c % lane.Slots) }
+
+// A Span gives consecutive cells to the next Count partitions. A topic has one
+// from its creation, and one more for each time that it grew.
+type Span struct {
+	First Cell
+	Count int32
+}
+
+// Has reports whether the topic has this partition.
+func (t *Topic) Has(partition int32) bool { return partition >= 0 && partition < t.Partitions }
+
+// Place returns the lane and slot of a partition that the topic Has.
+func (t *Topic) Place(partition int32) (lane.ID, lane.Slot) {
+	for _, span := range t.Spans {
+		if partition < span.Count {
+			cell := span.First + Cell(partition)
+			return cell.Lane(), cell.Slot()
+		}
+		partition -= span.Count
+	}
+	panic("topic: no such partition")
+}
+
+// A Share is a topic's part of one lane: consecutive partitions in consecutive slots.
+type Share struct {
+	Lane           lane.ID
+	FirstSlot      lane.Slot
+	FirstPartition int32
+	Count          int32
+}
+
+// Slots returns the share's slots.
+func (s Share) Slots() lane.SlotSet { return (1<<s.Count - 1) << s.FirstSlot }
+
+// Partitions yields each of the share's partitions with its slot.
+func (s Share) Partitions() iter.Seq2[int32, lane.Slot] {
+	return func(yield func(int32, lane.Slot) bool) {
+		for i := range s.Count {
+			if !yield(s.FirstPartition+i, s.FirstSlot+lane.Slot(i)) {
+				return
+			}
+		}
+	}
+}
+
+// Shares returns the topic's lanes, each once, in the order of both lane and
+// partition. Growing a topic adds shares and never changes one.
+func (t *Topic) Shares() (shares []Share) {
+	var partition int32
+	for _, span := range t.Spans {
+		for cell, left := span.First, span.Count; left > 0; {
+			n := min(left, lane.Slots-int32(cell.Slot()))
+			shares = append(shares, Share{cell.Lane(), cell.Slot(), partition, n})
+			cell, left, partition = cell+Cell(n), left-n, partition+n
+		}
+	}
+	return shares
+}
+
+// allocate takes count cells at or after free. Partitions that fit in what is
+// left of the open lane share it, if they may. Others start a lane, and if they
+// fill it they keep their last lane to themselves as well.
+func allocate(free Cell, count int32, mayShare bool) (Span, Cell) {
+	roundUp := func(c Cell) Cell { return (c + lane.Slots - 1) / lane.Slots * lane.Slots }
+	if !mayShare || int32(free.Slot())+count > lane.Slots {
+		free = roundUp(free)
+	}
+	span, free := Span{free, count}, free+Cell(count)
+	if count >= lane.Slots {
+		free = roundUp(free)
+	}
+	return span, free
+}
+
+var (
+	validName    = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
+	notTableChar = regexp.MustCompile(`[^a-z0-9_]`)
+)
+
+// A Spec asks for a new topic.
+type Spec struct {
+	Name       string
+	Partitions int32
+	Config     Config
+}
+
+// Validate checks all that does not depend on other topics.
+func (s Spec) Validate() error {
+	if !validName.MatchString(s.Name) || s.Name == "." || s.Name == ".." {
+		return fmt.Errorf("%w %q: use 1 to 249 letters, digits, dots, dashes and underscores", ErrInvalidName, s.Name)
+	}
+	if s.Partitions < 1 || s.Partitions > MaxPartitions {
+		return fmt.Errorf("%w: %d is not between 1 and %d", ErrInvalidPartitions, s.Partitions, MaxPartitions)
+	}
+	return s.Config.Validate()
+}
+
+// tableName returns a name that every engine can spell and no table has.
+func (s *Set) tableName(topic string) string {
+	base := notTableChar.ReplaceAllString(strings.ToLower(topic), "_")
+	name := base
+	for n := 2; s.byTable[name] != nil; n++ {
+		name = fmt.Sprintf("%s_%d", base, n)
+	}
+	return name
+}
