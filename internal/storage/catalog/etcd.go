@@ -1,0 +1,114 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+// DefaultPrefix is where a cluster keeps its keys unless told otherwise.
+const DefaultPrefix = "/tarn/"
+
+// EtcdConfig says how to reach an etcd cluster.
+type EtcdConfig struct {
+	Endpoints  []string    // the client address of each member, as host:port or a URL
+	Prefix     string      // put before every key; DefaultPrefix if empty
+	TLS        *tls.Config // nil for plain text, or the system's roots with https URLs
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Etcd is the Catalog kept in an etcd cluster.
+//
+// It speaks etcd's gRPC API directly. The stock client spreads calls over all
+// connected members, so one paused member stalls its share of them until a
+// keepalive fails, ten seconds or more later. Etcd sends everything to one
+// member that it has seen answering, the leader if it can. See router.
+type Etcd struct {
+	prefix  keyPrefix
+	router  *router
+	metrics etcdMetrics
+	stop    func()
+}
+
+// An etcdMember is the connection to one member.
+type etcdMember struct {
+	address string
+	conn    *grpc.ClientConn
+}
+
+func (m *etcdMember) kv() pb.KVClient { return pb.NewKVClient(m.conn) }
+
+// Dial returns at once; calls wait for the cluster to be reachable. Call Close
+// when done.
+func Dial(cfg EtcdConfig) (*Etcd, error) {
+	if len(cfg.Endpoints) == 0 {
+		return nil, errors.New("catalog: no address given")
+	}
+	var members []*etcdMember
+	closeAll := func() {
+		for _, m := range members {
+			m.conn.Close()
+		}
+	}
+	for _, endpoint := range cfg.Endpoints {
+		m, err := dialMember(endpoint, cfg.TLS)
+		if err != nil {
+			closeAll()
+			return nil, fmt.Errorf("catalog: address %q: %w", endpoint, err)
+		}
+		members = append(members, m)
+	}
+
+	e := &Etcd{prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
+	ctx, cancel := context.WithCancel(context.Background())
+	e.router = newRouter(ctx, members, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), e.metrics.reroutes)
+	var wg sync.WaitGroup
+	wg.Go(e.router.run)
+	e.stop = func() {
+		cancel()
+		wg.Wait()
+		closeAll()
+	}
+	return e, nil
+}
+
+// Close ends all calls and connections.
+func (e *Etcd) Close() { e.stop() }
+
+func dialMember(endpoint string, tlsConfig *tls.Config) (*etcdMember, error) {
+	address, secure := strings.CutPrefix(strings.TrimPrefix(endpoint, "http://"), "https://")
+	creds := insecure.NewCredentials()
+	if secure || tlsConfig != nil {
+		creds = credentials.NewTLS(tlsConfig)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(creds),
+		grpc.WithNoProxy(),
+		// gRPC may still resend a call that provably never reached the server.
+		grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		// Ten seconds is the least that gRPC allows.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+	)
+	return &etcdMember{address: address, conn: conn}, err
+}

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// Commit implements Catalog.
+func (e *Etcd) Commit(ctx context.Context, txn Txn) (Result, error) {
+	if err := txn.check(); err != nil {
+		return Result{}, err
+	}
+	began := time.Now()
+	resp, err := e.send(ctx, e.prefix.txn(txn))
+	e.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+
+	switch {
+	case errors.Is(err, rpctypes.ErrGRPCTooManyOps), errors.Is(err, rpctypes.ErrGRPCRequestTooLarge):
+		return Result{}, fmt.Errorf("%w: etcd's limits are below its defaults: %w", ErrTooLarge, err)
+	case err != nil:
+		// Even errors that sound final are not: etcd applies some of the
+		// writes that it answers with "database space exceeded".
+		e.metrics.txns.WithLabelValues("unknown").Inc()
+		return Result{}, fmt.Errorf("%w: %w", ErrUnknown, err)
+	case !resp.Succeeded:
+		e.metrics.txns.WithLabelValues("conflict").Inc()
+		return Result{}, ErrConflict
+	}
+	result := e.prefix.result(txn, resp)
+	e.metrics.applied(txn, result)
+	return result, nil
+}
+
+// send makes one attempt at req.
+func (e *Etcd) send(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	route, err := e.router.pick(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = e.router.call(ctx, route.leader, func(ctx context.Context) error {
+		resp, err = route.member.kv().Txn(ctx, req)
+		return err
+	})
+	return resp, err
+}

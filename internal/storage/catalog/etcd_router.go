@@ -1,0 +1,246 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	probeEvery      = time.Second            // while all is well
+	probeRest       = 50 * time.Millisecond  // while it is not
+	probeTimeout    = 400 * time.Millisecond // doubled while nobody answers in time
+	maxProbeTimeout = 4 * time.Second
+	slowCall        = 250 * time.Millisecond // a call that takes longer prompts a probe
+	warnEvery       = 30 * time.Second
+)
+
+var (
+	errRerouted = errors.New("catalog: member or leader changed")
+	errClosed   = errors.New("catalog: closed")
+	errNoLeader = errors.New("no member that can be reached has a leader")
+)
+
+// A route is the choice of one member during one leader's term.
+type route struct {
+	member *etcdMember
+	term   uint64
+	// current ends when calls move elsewhere. Reads and watches follow at once.
+	current context.Context
+	retire  context.CancelFunc
+	// leader ends when a new leader is seen. A commit waits for its answer
+	// until then, as leaving it costs the caller a search for its outcome.
+	leader context.Context
+}
+
+// A router chooses the member that calls go to. The choice is a hint: any
+// member gives right answers or none.
+type router struct {
+	open     context.Context
+	members  []*etcdMember
+	log      *slog.Logger
+	reroutes prometheus.Counter
+	prompt   chan struct{}
+
+	mu     sync.Mutex
+	route  *route
+	usable chan struct{} // closed while calls may use route
+	depose context.CancelFunc
+}
+
+func newRouter(open context.Context, members []*etcdMember, log *slog.Logger, reroutes prometheus.Counter) *router {
+	return &router{
+		open: open, members: members, log: log, reroutes: reroutes,
+		prompt: make(chan struct{}, 1), usable: make(chan struct{}),
+	}
+}
+
+// pick waits until there is a member worth calling.
+func (r *router) pick(ctx context.Context) (*route, error) {
+	r.mu.Lock()
+	usable := r.usable
+	r.mu.Unlock()
+	select {
+	case <-ctx.Done():
+		return nil, errors.Join(errNoLeader, ctx.Err())
+	case <-r.open.Done():
+	case <-usable:
+	}
+	if r.open.Err() != nil {
+		return nil, errClosed
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.route, ctx.Err()
+}
+
+// call runs fn once, and gives up on it when until ends.
+func (r *router) call(ctx, until context.Context, fn func(context.Context) error) error {
+	ctx, cancel := bind(ctx, until)
+	defer cancel()
+	slow := time.AfterFunc(slowCall, func() { nudge(r.prompt) })
+	defer slow.Stop()
+	err := fn(ctx)
+	if status.Code(err) == codes.Unavailable {
+		// Holding calls until the next probe spares them a certain failure.
+		r.hold()
+		nudge(r.prompt)
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// bind returns a context that also ends with until, and that makes a member
+// without a leader refuse the call instead of sitting on it.
+func bind(ctx, until context.Context) (context.Context, func()) {
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(until, func() { cancel(errRerouted) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+func (r *router) hold() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	select {
+	case <-r.usable:
+		r.usable = make(chan struct{})
+	default:
+	}
+}
+
+func (r *router) use(m *etcdMember, term uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if old := r.route; old == nil || old.member != m || old.term != term {
+		next := &route{member: m, term: term}
+		if old != nil {
+			old.retire()
+			r.reroutes.Inc()
+			if old.term == term {
+				next.leader = old.leader
+			} else {
+				r.depose()
+			}
+		}
+		if next.leader == nil {
+			next.leader, r.depose = context.WithCancel(r.open)
+		}
+		next.current, next.retire = context.WithCancel(next.leader)
+		r.route = next
+	}
+	select {
+	case <-r.usable:
+	default:
+		close(r.usable)
+	}
+}
+
+// run probes the members until the router is closed.
+func (r *router) run() {
+	timeout, lastWell, lastWarning := probeTimeout, time.Now(), time.Time{}
+	warn := func(msg string, args ...any) {
+		if time.Since(lastWarning) > warnEvery {
+			lastWarning = time.Now()
+			r.log.Warn(msg, args...)
+		}
+	}
+	for r.open.Err() == nil {
+		best, answers := r.probe(timeout)
+		wait := probeRest
+		switch {
+		case best.member != nil:
+			r.use(best.member, best.status.RaftTerm)
+			timeout, lastWell = probeTimeout, time.Now()
+			if wait = jitter(probeEvery); !best.leads() {
+				wait = slowCall // its leader may be about to be replaced
+			}
+			if alarms := best.status.Errors; len(alarms) > 0 {
+				warn("the catalog reports an alarm; see docs/catalog.md", "alarms", strings.Join(alarms, "; "))
+			}
+		case answers > 0:
+			r.hold()
+		default:
+			// Silence from all may be this process's own slowness.
+			timeout = min(2*timeout, maxProbeTimeout)
+		}
+		if time.Since(lastWell) > 2*maxProbeTimeout {
+			warn("waiting for the catalog: "+errNoLeader.Error(), "answering", answers, "members", len(r.members))
+		}
+		_ = sleep(r.open, probeRest)
+		select {
+		case <-r.open.Done():
+		case <-r.prompt:
+		case <-time.After(wait - probeRest):
+		}
+	}
+}
+
+type probeAnswer struct {
+	member *etcdMember
+	status *pb.StatusResponse
+}
+
+func (a probeAnswer) leads() bool { return a.status.Leader == a.status.Header.GetMemberId() }
+
+// probe returns the best member that has a leader, if any, and how many answered.
+func (r *router) probe(timeout time.Duration) (best probeAnswer, answers int) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithTimeout(r.open, timeout)
+	defer cancel()
+	replies := make(chan probeAnswer, len(r.members))
+	for _, m := range r.members {
+		wg.Go(func() {
+			status, _ := pb.NewMaintenanceClient(m.conn).Status(ctx, &pb.StatusRequest{})
+			replies <- probeAnswer{m, status}
+		})
+	}
+
+	r.mu.Lock()
+	inUse := r.route
+	r.mu.Unlock()
+	for range r.members {
+		a := <-replies
+		if a.status == nil {
+			continue
+		}
+		answers++
+		if a.status.Leader != 0 && !a.status.IsLearner && a.beats(best, inUse) {
+			best = a
+		}
+		// A deposed leader may not know it yet, but any majority does.
+		if best.member != nil && best.leads() && answers > len(r.members)/2 {
+			break
+		}
+	}
+	return best, answers
+}
+
+// beats prefers the later term, then the leader, then the member in use.
+func (a probeAnswer) beats(b probeAnswer, inUse *route) bool {
+	switch {
+	case b.member == nil:
+		return true
+	case a.status.RaftTerm != b.status.RaftTerm:
+		return a.status.RaftTerm > b.status.RaftTerm
+	case a.leads() != b.leads():
+		return a.leads()
+	}
+	return inUse != nil && inUse.member == a.member
+}
