@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// The store's keys have no flags, because any user of a machine can read a
+// process's arguments.
+const (
+	accessKeyVariable = "TARN_S3_ACCESS_KEY"
+	secretKeyVariable = "TARN_S3_SECRET_KEY"
+)
+
+// storeFlags say where the object store is.
+type storeFlags struct {
+	S3Endpoint []string `name:"s3-endpoint" env:"TARN_S3_ENDPOINT" group:"Object store" placeholder:"URL" help:"S3 endpoints, each of which serves the whole bucket. Default: Amazon S3. Keys come from TARN_S3_ACCESS_KEY and TARN_S3_SECRET_KEY, or else from the AWS SDK's standard chain."`
+	S3Bucket   string   `name:"s3-bucket" env:"TARN_S3_BUCKET" group:"Object store" default:"tarn" help:"Bucket that holds this cluster's objects."`
+	S3Region   string   `name:"s3-region" env:"TARN_S3_REGION" group:"Object store" default:"us-east-1" help:"Region of the bucket."`
+}
+
+func (f storeFlags) settings() objstore.S3Config {
+	return objstore.S3Config{
+		Endpoints: f.S3Endpoint,
+		Bucket:    f.S3Bucket,
+		Region:    f.S3Region,
+		AccessKey: os.Getenv(accessKeyVariable),
+		SecretKey: os.Getenv(secretKeyVariable),
+	}
+}
+
+func (f storeFlags) open(ctx context.Context, log *slog.Logger, reg prometheus.Registerer) (*objstore.S3, error) {
+	cfg := f.settings()
+	cfg.Metrics = reg
+	log.Debug("using the object store", "endpoints", cfg.Endpoints, "bucket", cfg.Bucket, "static_keys", cfg.AccessKey != "")
+	return objstore.NewS3(ctx, cfg)
+}

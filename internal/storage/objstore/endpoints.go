@@ -1,0 +1,125 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/logging"
+)
+
+const (
+	maxIdleConns = 512              // for each endpoint
+	idleTimeout  = 15 * time.Second // S3 drops idle connections after about 20 s
+	dialTimeout  = 3 * time.Second
+
+	// An endpoint that let maxStrikes requests in a row go unanswered is passed
+	// over, and given another chance every shunTime.
+	maxStrikes = 4
+	shunTime   = 2 * time.Second
+)
+
+// An endpoint is one address of the store. All of them answer for every object.
+type endpoint struct {
+	client       *s3.Client
+	strikes      atomic.Int64
+	shunnedUntil atomic.Pointer[time.Time]
+}
+
+func (e *endpoint) report(answered bool) {
+	if answered {
+		e.strikes.Store(0)
+	} else if e.strikes.Add(1) >= maxStrikes {
+		e.shunnedUntil.Store(new(time.Now().Add(shunTime)))
+	}
+}
+
+func (e *endpoint) shunned() bool {
+	until := e.shunnedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// pick returns the endpoint whose turn it is, or the next that is in good standing.
+func pick(endpoints []*endpoint, turn int) *endpoint {
+	for i := range endpoints {
+		if e := endpoints[(turn+i)%len(endpoints)]; !e.shunned() {
+			return e
+		}
+	}
+	return endpoints[turn%len(endpoints)]
+}
+
+func newEndpoints(ctx context.Context, cfg S3Config) ([]*endpoint, error) {
+	if (cfg.AccessKey == "") != (cfg.SecretKey == "") {
+		return nil, errors.New("objstore: give both an access key and a secret key, or neither")
+	}
+	httpClient := awshttp.NewBuildableClient().
+		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
+		WithTransportOptions(func(t *http.Transport) {
+			t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = 0, maxIdleConns, 0
+			t.IdleConnTimeout = idleTimeout
+			t.DisableCompression = true
+			// A hedge must not share a connection with the request that it doubts.
+			t.Protocols = new(http.Protocols)
+			t.Protocols.SetHTTP1(true)
+		})
+
+	base := aws.Config{
+		Region:      cfg.Region,
+		HTTPClient:  httpClient,
+		Credentials: credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
+	}
+	if cfg.AccessKey == "" {
+		var err error
+		base, err = config.LoadDefaultConfig(ctx, config.WithRegion(cfg.Region), config.WithHTTPClient(httpClient))
+		if err != nil {
+			return nil, fmt.Errorf("objstore: loading AWS settings: %w", err)
+		}
+	}
+	if base.Region == "" {
+		base.Region = "us-east-1"
+	}
+
+	if len(cfg.Endpoints) == 0 {
+		return []*endpoint{{client: s3.NewFromConfig(base, leanClient)}}, nil
+	}
+	var endpoints []*endpoint
+	for _, address := range cfg.Endpoints {
+		if u, err := url.Parse(address); err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
+			return nil, fmt.Errorf("objstore: endpoint %q is not of the form http(s)://host[:port]", address)
+		}
+		client := s3.NewFromConfig(base, leanClient, func(o *s3.Options) {
+			o.BaseEndpoint, o.UsePathStyle = &address, true
+		})
+		endpoints = append(endpoints, &endpoint{client: client})
+	}
+	return endpoints, nil
+}
+
+// leanClient turns off what race and Put do better: the SDK's retries, its
+// checksums, and the round trip that it spends before a large body.
+func leanClient(o *s3.Options) {
+	o.Retryer = aws.NopRetryer{}
+	o.RetryMaxAttempts = 0
+	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+	o.ContinueHeaderThresholdBytes = -1
+	o.Logger = logging.Nop{}
+}
+
+// unsignedPayload saves a SHA-256 of the body. The signature covers the body's
+// CRC32C instead.
+func unsignedPayload(o *s3.Options) {
+	o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+}
