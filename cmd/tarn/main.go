@@ -25,6 +25,7 @@ type cli struct {
 	// Everyday use.
 
 	// Nodes.
+	Store storeCmd `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
 
 	// Testing a cluster.
 

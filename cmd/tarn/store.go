@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/tarnhq/tarn/internal/lab/s3"
+	"github.com/tarnhq/tarn/internal/node/admin"
+)
+
+type storeCmd struct {
+	Dir     string   `required:"" type:"path" help:"Folder that holds this node's objects."`
+	StoreID string   `name:"store-id" required:"" help:"A name that this store's nodes share, and no other store has."`
+	Peers   []string `placeholder:"URL" help:"URLs of all the store's nodes, this one too, in the same order everywhere."`
+	Node    int      `help:"This node's place among the peers, from 0."`
+	Format  bool     `env:"-" help:"Prepare the folder for a new store, and exit."`
+
+	Listen   string `default:"127.0.0.1:9000" help:"Address for S3 requests."`
+	Admin    string `default:"127.0.0.1:9640" help:"Address for metrics, health checks and changes of profile."`
+	Bucket   string `default:"tarn" help:"Name of the store's one bucket."`
+	Profile  string `default:"standard" enum:"none,standard,storm" help:"Latency and errors: none, standard or storm."`
+	Seed     uint64 `default:"1" help:"Seed for latency and errors."`
+	Capacity int64  `placeholder:"BYTES" help:"Treat the disk as full at this many bytes."`
+}
+
+func (storeCmd) Help() string {
+	return fmt.Sprintf("Clients must sign with the keys in %s and %s.", accessKeyVariable, secretKeyVariable)
+}
+
+func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
+	identity := s3.Identity{Store: c.StoreID, Node: c.Node, Nodes: max(len(c.Peers), 1)}
+	if c.Format {
+		return s3.Format(c.Dir, identity)
+	}
+	accessKey, secretKey := os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
+	if accessKey == "" || secretKey == "" {
+		return fmt.Errorf("set %s and %s to the keys that clients must sign with", accessKeyVariable, secretKeyVariable)
+	}
+	adm, err := admin.Listen(c.Admin)
+	if err != nil {
+		return err
+	}
+	defer adm.Close()
+	server, err := s3.New(s3.Config{
+		Dir: c.Dir, Identity: identity, Peers: c.Peers, Capacity: c.Capacity,
+		Bucket: c.Bucket, AccessKey: accessKey, SecretKey: secretKey,
+		Profile: c.Profile, Seed: c.Seed,
+		Log: log, Metrics: adm.Registry,
+	})
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return err
+	}
+	adm.Handle("/store/", server.ControlHandler())
+	adm.SetReady(func(context.Context) error { return nil })
+	log.Info("store is ready", "listen", listener.Addr(), "profile", c.Profile, "seed", c.Seed)
+	return server.Serve(ctx, listener)
+}

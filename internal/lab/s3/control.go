@@ -1,0 +1,140 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+)
+
+// A Mode is whether a node works at all.
+type Mode string
+
+// The modes. A node starts in ModeServe.
+const (
+	ModeServe Mode = "serve"
+	ModeHang  Mode = "hang" // requests wait, and go on when the mode changes
+	ModeFail  Mode = "fail" // every request gets a 503
+)
+
+// conditions are the settings that can change while a node runs.
+type conditions struct {
+	mu      sync.Mutex
+	rand    *rand.Rand
+	profile Profile
+	mode    Mode
+	changed chan struct{} // closed when mode changes
+}
+
+func (c *conditions) draw() Fate {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.profile.Draw(c.rand)
+}
+
+// admit waits out ModeHang, and reports whether the request may be served.
+func (c *conditions) admit(ctx context.Context) bool {
+	for {
+		c.mu.Lock()
+		mode, changed := c.mode, c.changed
+		c.mu.Unlock()
+		if mode != ModeHang {
+			return mode == ModeServe
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// SetProfile applies to the requests that arrive after it.
+func (s *Server) SetProfile(name string) error {
+	profile, err := ProfileNamed(name)
+	if err != nil {
+		return err
+	}
+	s.conditions.mu.Lock()
+	defer s.conditions.mu.Unlock()
+	s.conditions.profile = profile
+	return nil
+}
+
+// SetMode applies to the requests that arrive after it, and to those that hang.
+func (s *Server) SetMode(mode Mode) error {
+	if mode != ModeServe && mode != ModeHang && mode != ModeFail {
+		return fmt.Errorf("no store mode is named %q: choose serve, hang or fail", mode)
+	}
+	c := &s.conditions
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(c.changed)
+	c.mode, c.changed = mode, make(chan struct{})
+	return nil
+}
+
+// ControlHandler serves the routes under /store/, for the node's admin port:
+//
+//	GET  /store/                 the profile and the mode
+//	POST /store/profile/{name}
+//	POST /store/mode/{name}
+func (s *Server) ControlHandler() http.Handler {
+	show := func(w http.ResponseWriter, _ *http.Request) {
+		s.conditions.mu.Lock()
+		profile, mode := s.conditions.profile.Name, s.conditions.mode
+		s.conditions.mu.Unlock()
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, "{\"profile\": %q, \"mode\": %q}\n", profile, mode)
+	}
+	change := func(set func(string) error) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if err := set(r.PathValue("name")); err != nil {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+				return
+			}
+			s.log.Info("store conditions changed", "by", r.URL.Path)
+			show(w, r)
+		}
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /store/{$}", show)
+	mux.Handle("POST /store/profile/{name}", change(s.SetProfile))
+	mux.Handle("POST /store/mode/{name}", change(func(name string) error { return s.SetMode(Mode(name)) }))
+	return mux
+}
+
+// Control changes one running store node, until it restarts.
+type Control struct {
+	Admin string // URL of the node's admin port
+}
+
+// SetProfile calls the node's SetProfile.
+func (c Control) SetProfile(ctx context.Context, name string) error {
+	return c.post(ctx, "/store/profile/"+name)
+}
+
+// SetMode calls the node's SetMode.
+func (c Control) SetMode(ctx context.Context, mode Mode) error {
+	return c.post(ctx, "/store/mode/"+string(mode))
+}
+
+func (c Control) post(ctx context.Context, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Admin+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // only for the message
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s%s: %s", c.Admin, path, strings.TrimSpace(string(body)))
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+// Package s3 is the stand-in object store: an S3 server on real disks that is as
+// slow and as unreliable as a Profile says. docs/object-store.md describes it.
+//
+// It serves one bucket, in path style. A key belongs to one node, chosen by its
+// hash; any node accepts any request, and passes on what is not its own.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+)
+
+const (
+	maxKeyBytes    = 1024
+	maxObjectBytes = 5 << 30
+
+	headerTimeout = 30 * time.Second
+	idleTimeout   = 2 * time.Minute
+	drainTimeout  = 2 * time.Second
+)
+
+// Config describes one node.
+type Config struct {
+	Dir      string // prepared by Format
+	Identity Identity
+	Peers    []string // the URLs of all nodes, in order; a lone node needs none
+	Capacity int64    // bytes at which the disk counts as full; 0 for the real limit
+
+	Bucket               string
+	AccessKey, SecretKey string
+
+	Profile string
+	Seed    uint64
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Server is one node of the store.
+type Server struct {
+	cfg        Config
+	log        *slog.Logger
+	complain   rate.Sometimes
+	disk       *disk
+	peers      []*peer // nil at this node's own place
+	conditions conditions
+	metrics    *metrics
+}
+
+// New opens a node's disk. It fails if that is empty, or another node's.
+func New(cfg Config) (*Server, error) {
+	id := cfg.Identity
+	if id.Node < 0 || id.Node >= id.Nodes || max(len(cfg.Peers), 1) != id.Nodes {
+		return nil, fmt.Errorf("%v does not fit a list of %d nodes", id, len(cfg.Peers))
+	}
+	if cfg.AccessKey == "" || cfg.SecretKey == "" {
+		return nil, errors.New("the store needs an access key and a secret key")
+	}
+	profile, err := ProfileNamed(cfg.Profile)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		cfg:      cfg,
+		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		complain: rate.Sometimes{Interval: time.Second},
+		conditions: conditions{
+			rand:    rand.New(rand.NewPCG(cfg.Seed, uint64(id.Node))),
+			profile: profile,
+			mode:    ModeServe,
+			changed: make(chan struct{}),
+		},
+	}
+	if err := s.connectPeers(); err != nil {
+		return nil, err
+	}
+	if s.disk, err = openDisk(cfg.Dir, id, cfg.Capacity); err != nil {
+		return nil, err
+	}
+	s.metrics = newMetrics(cfg.Metrics, s.disk)
+	return s, nil
+}
+
+// Serve answers requests until ctx ends, and then releases the disk.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer s.disk.close()
+	server := &http.Server{Handler: s, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		_ = server.Close()
+	}
+	<-failed
+	return nil
+}
+
+// An exchange is one client request that this node answers itself.
+type exchange struct {
+	w         http.ResponseWriter
+	r         *http.Request
+	key       string
+	query     url.Values
+	signature *signature
+	start     time.Time
+	fate      Fate
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := s.serve(w, r); err != nil {
+		s.fail(w, r, err)
+	}
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) (err error) {
+	if !s.conditions.admit(r.Context()) {
+		return errUnavailable
+	}
+	fromPeer, err := s.checkPeer(r)
+	if err != nil {
+		return err
+	}
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	if fromPeer && key == "" {
+		return s.answerPeer(w, r)
+	}
+	if owner := s.peers[s.owner(key)]; key != "" && owner != nil {
+		owner.proxy.ServeHTTP(w, r)
+		return nil
+	}
+
+	x := &exchange{w: w, r: r, key: key, query: r.URL.Query(), start: time.Now()}
+	if x.signature, err = verify(r, x.query, s.cfg.AccessKey, s.cfg.SecretKey, x.start); err != nil {
+		return err
+	}
+	op, handle := s.route(x)
+	switch {
+	case handle == nil:
+		return errNotImplemented
+	case bucket != s.cfg.Bucket:
+		return errNoSuchBucket
+	case len(key) > maxKeyBytes:
+		return errKeyTooLong
+	}
+	s.metrics.requests.WithLabelValues(op).Inc()
+	x.fate = s.conditions.draw()
+	if x.fate.Fault != NoFault {
+		s.metrics.faults.WithLabelValues(string(x.fate.Fault)).Inc()
+	}
+	return handle(x)
+}
+
+// route names the kind of a request, and its handler. A request for any feature
+// that is missing gets none: serving it as a plain one could destroy an object.
+func (s *Server) route(x *exchange) (op string, handle func(*exchange) error) {
+	method, header := x.r.Method, x.r.Header
+	if x.key == "" {
+		switch {
+		case method == http.MethodGet && x.query.Get("list-type") == "2":
+			return "list", s.list
+		case method == http.MethodPost && x.query.Has("delete"):
+			return "delete", s.deleteMany
+		case method == http.MethodHead, method == http.MethodGet && x.query.Has("location"):
+			return "head", s.describeBucket
+		}
+		return "", nil
+	}
+	for name := range x.query {
+		if name = strings.ToLower(name); !strings.HasPrefix(name, "x-") && !strings.HasPrefix(name, "response-") {
+			return "", nil
+		}
+	}
+	switch {
+	case method == http.MethodGet:
+		return "get", s.get
+	case method == http.MethodHead:
+		return "head", s.get
+	case header.Get("X-Amz-Copy-Source")+header.Get("If-Match")+header.Get("If-None-Match") != "":
+		return "", nil
+	case method == http.MethodPut:
+		return "put", s.put
+	case method == http.MethodDelete:
+		return "delete", s.deleteOne
+	}
+	return "", nil
+}
+
+// wait lets the request's latency pass, and returns its fault if that strikes
+// before it acts. The latency runs from the request's arrival, so real work is
+// part of it. The wait goes on if the client leaves: a slow PUT still lands.
+func (x *exchange) wait(size int64) error {
+	time.Sleep(time.Until(x.start.Add(x.fate.Latency(size))))
+	switch x.fate.Fault {
+	case Internal:
+		return errInternal
+	case SlowDown:
+		return errSlowDown
+	case ResetBefore:
+		return errReset
+	}
+	return nil
+}
+
+// reply ends a request that has acted, unless it is fated to lose its reply.
+func (x *exchange) reply(status int, body []byte) error {
+	if x.fate.Fault == ResetAfter {
+		return errReset
+	}
+	if body != nil {
+		x.w.Header().Set("Content-Type", "application/xml")
+		x.w.Header().Set("Content-Length", fmt.Sprint(len(body)))
+	}
+	x.w.WriteHeader(status)
+	_, _ = x.w.Write(body)
+	return nil
+}
