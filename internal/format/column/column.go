@@ -56,6 +56,12 @@ func (c *Column) Type() string {
 	return string(c.Kind)
 }
 
+// Holds reports whether c has the type of other, or the one that Iceberg lets
+// that type widen to. Children are not compared.
+func (c *Column) Holds(other *Column) bool {
+	return c.Type() == other.Type() || c.Kind == Long && other.Kind == Int || c.Kind == Double && other.Kind == Float
+}
+
 // LastID returns the highest field id in columns.
 func LastID(columns []Column) int {
 	last := 0

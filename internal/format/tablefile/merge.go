@@ -1,0 +1,212 @@
+package tablefile
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// maxWindowMemory bounds the decoded rows that a merge holds at once. A row
+// group whose runs fall into several windows is read once for each.
+const maxWindowMemory = 128 << 20
+
+// A Read is one row group that a merge needs.
+type Read struct {
+	File int // an index into the footers given to PlanMerge
+	Range
+}
+
+// A Merge joins files into one, sorted by partition and offset. It moves
+// values from column to column, and neither renders nor shreds them.
+type Merge struct {
+	layout  Layout
+	footers []*Footer
+	windows []window
+}
+
+// A window is a stretch of the output that is gathered in memory.
+type window struct {
+	parts  []*part
+	pieces []piece // in output order
+}
+
+// A part is the rows of one input row group that fall into one window. Inputs
+// and output are sorted alike, so those rows are adjacent.
+type part struct {
+	groupID
+	firstRow, rows int
+
+	vectors []column.Vector // of the output's columns, while the window is open
+	at      []column.Position
+}
+
+type groupID struct{ file, group int }
+
+// A piece is one run of an input.
+type piece struct {
+	Run
+	groupID
+	firstRow int
+	memory   int64
+	part     *part
+}
+
+// PlanMerge plans to join files, given in any order. Each partition's offsets
+// must join up. layout must be that of the newest file, or have grown from it.
+func PlanMerge(layout Layout, footers []*Footer) (*Merge, error) {
+	return planMerge(layout, footers, maxWindowMemory)
+}
+
+func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, error) {
+	var pieces []piece
+	for file, f := range footers {
+		if f.Layout > layout.Version {
+			return nil, fmt.Errorf("tablefile: cannot merge a file of layout %d into layout %d", f.Layout, layout.Version)
+		}
+		for group, g := range f.Groups {
+			row, rows := 0, int64(g.Rows())
+			for _, run := range g.Runs {
+				// Each column that the file lacks costs a level for each row.
+				memory := (g.memory/rows + int64(column.LastID(layout.Typed))) * int64(run.Rows())
+				pieces = append(pieces, piece{Run: run, groupID: groupID{file, group}, firstRow: row, memory: memory})
+				row += run.Rows()
+			}
+		}
+	}
+	slices.SortFunc(pieces, func(a, b piece) int {
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.First, b.First))
+	})
+	for i := 1; i < len(pieces); i++ {
+		if last, p := pieces[i-1], pieces[i]; !p.follows(last.Run) {
+			return nil, fmt.Errorf("tablefile: cannot merge: partition %d reaches offset %d and goes on at %d",
+				p.Partition, last.End, p.First)
+		}
+	}
+	m := &Merge{layout: layout, footers: footers}
+	for len(pieces) > 0 {
+		n := windowLength(pieces, footers, windowMemory)
+		m.windows, pieces = append(m.windows, newWindow(pieces[:n])), pieces[n:]
+	}
+	return m, nil
+}
+
+// windowLength takes the pieces that fit. It prefers to end where no row group
+// is half used, so that each is read once.
+func windowLength(pieces []piece, footers []*Footer, memory int64) int {
+	halfUsed := map[groupID]bool{}
+	for i, p := range pieces {
+		if memory -= p.memory; memory < 0 && i > 0 {
+			return i
+		}
+		halfUsed[p.groupID] = true
+		if runs := footers[p.file].Groups[p.group].Runs; p.Run == runs[len(runs)-1] {
+			delete(halfUsed, p.groupID)
+		}
+		if len(halfUsed) == 0 {
+			return i + 1
+		}
+	}
+	return len(pieces)
+}
+
+func newWindow(pieces []piece) window {
+	w := window{pieces: pieces}
+	parts := map[groupID]*part{}
+	for i := range pieces {
+		p := &pieces[i]
+		if p.part = parts[p.groupID]; p.part == nil {
+			p.part = &part{groupID: p.groupID, firstRow: p.firstRow}
+			parts[p.groupID], w.parts = p.part, append(w.parts, p.part)
+		}
+		p.part.rows += p.Rows()
+	}
+	return w
+}
+
+// Reads returns what Run will fetch, in order, so that it can be fetched ahead.
+func (m *Merge) Reads() []Read {
+	var reads []Read
+	for _, w := range m.windows {
+		for _, p := range w.parts {
+			reads = append(reads, m.readOf(p))
+		}
+	}
+	return reads
+}
+
+func (m *Merge) readOf(p *part) Read { return Read{p.file, m.footers[p.file].Groups[p.group].Range} }
+
+// Run writes the merged file to out, a row group at a time. It calls fetch for
+// each of Reads in turn, and is done with the bytes when it calls again.
+func (m *Merge) Run(out io.Writer, fetch func(Read) ([]byte, error)) (Info, error) {
+	f, err := newFile(m.layout)
+	if err != nil {
+		return Info{}, err
+	}
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	for _, w := range m.windows {
+		for _, p := range w.parts {
+			data, err := fetch(m.readOf(p))
+			if err != nil {
+				return Info{}, err
+			}
+			b, err := d.decode(m.footers[p.file], p.group, data)
+			if err == nil {
+				err = p.load(b, f.tree, m.layout.Enums)
+			}
+			if err != nil {
+				return Info{}, &InputError{p.file, err}
+			}
+		}
+		for _, p := range w.pieces {
+			f.addPiece(p)
+			if err := f.flush(out); err != nil {
+				return Info{}, err
+			}
+		}
+		for _, p := range w.parts {
+			p.vectors, p.at = nil, nil
+		}
+	}
+	info := f.finish()
+	return info, f.flush(out)
+}
+
+// An InputError tells which of a merge's files could not be used.
+type InputError struct {
+	File int
+	Err  error
+}
+
+func (e *InputError) Error() string { return fmt.Sprintf("input %d: %v", e.File, e.Err) }
+func (e *InputError) Unwrap() error { return e.Err }
+
+func (f *file) addPiece(p piece) {
+	if len(f.runs) > 0 {
+		newPartition := p.Partition != f.runs[len(f.runs)-1].Partition
+		if newPartition && f.groupBytes >= maxGroupBytes*2/3 || f.groupBytes+p.Bytes+rowOverhead*int64(p.Rows()) > maxGroupBytes ||
+			memoryOf(f.vectors) >= maxGroupMemory {
+			f.endGroup()
+		}
+	}
+	for i := range f.vectors {
+		src, from := &p.part.vectors[i], p.part.at[i]
+		p.part.at[i] = src.Advance(from, p.Rows())
+		f.vectors[i].Append(src, from, p.part.at[i])
+	}
+	f.addRun(p.Run)
+}
+
+// flush moves the finished bytes to out.
+func (f *file) flush(out io.Writer) error {
+	if len(f.out) == 0 {
+		return nil
+	}
+	_, err := out.Write(f.out)
+	f.taken, f.out = f.end(), f.out[:0]
+	return err
+}
