@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -40,3 +41,10 @@ func (f storeFlags) open(ctx context.Context, log *slog.Logger, reg prometheus.R
 	log.Debug("using the object store", "endpoints", cfg.Endpoints, "bucket", cfg.Bucket, "static_keys", cfg.AccessKey != "")
 	return objstore.NewS3(ctx, cfg)
 }
+
+// clusterFlags say which cluster a client command works with.
+type clusterFlags struct {
+	Cluster string `placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
+}
+
+func (f clusterFlags) load() (up.Info, error) { return up.Find(f.Cluster) }

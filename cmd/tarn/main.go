@@ -21,6 +21,7 @@ type cli struct {
 	LogFormat string     `default:"text" enum:"text,json" help:"Format of logs: text or json."`
 
 	// A local cluster.
+	Up upCmd `cmd:"" group:"local" help:"Run a whole cluster on this machine."`
 
 	// Everyday use.
 

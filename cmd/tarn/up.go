@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
+)
+
+type upCmd struct {
+	Dir          string        `placeholder:"D" help:"Folder for data, logs and cluster.json. A cluster that is there already resumes. Default: .tarn, which becomes the default cluster."`
+	Brokers      int           `default:"2" help:"Number of brokers."`
+	Compactors   int           `default:"1" help:"Number of compactors."`
+	Catalogs     int           `placeholder:"1" help:"Catalog members: 1, 3 or 5. Fixed when the folder is first used."`
+	Stores       int           `placeholder:"1" help:"Nodes of the stand-in object store. Fixed when the folder is first used."`
+	StoreProfile string        `default:"standard" enum:"none,standard,storm" help:"The store's latency and errors: none, standard or storm."`
+	StoreSeed    uint64        `default:"1" help:"Seed for the store's latency and errors."`
+	PortBase     int           `placeholder:"P" help:"Count all ports up from this one. Default: Kafka from 9092, Iceberg on 8181, the registry on 8081, the console on 8080."`
+	Grace        time.Duration `default:"1h" help:"How long old snapshots and replaced files are kept for running queries."`
+
+	BrokerFlags    string `placeholder:"FLAGS" help:"More flags for each broker, as in --broker-flags='--log-level debug'."`
+	CompactorFlags string `placeholder:"FLAGS" help:"More flags for each compactor."`
+	CatalogFlags   string `placeholder:"FLAGS" help:"More flags for each catalog member."`
+	StoreFlags     string `placeholder:"FLAGS" help:"More flags for each store node."`
+}
+
+func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
+	isDefault := c.Dir == ""
+	if isDefault {
+		c.Dir = up.DefaultDir
+	}
+	log.Info("starting the cluster", "dir", c.Dir)
+	cluster, err := up.Start(ctx, up.Config{
+		Dir:     c.Dir,
+		Brokers: c.Brokers, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
+		StoreProfile: c.StoreProfile, Seed: c.StoreSeed, PortBase: c.PortBase, Grace: c.Grace,
+		Flags: map[up.Role][]string{
+			up.Broker:    strings.Fields(c.BrokerFlags),
+			up.Compactor: strings.Fields(c.CompactorFlags),
+			up.Catalog:   strings.Fields(c.CatalogFlags),
+			up.Store:     strings.Fields(c.StoreFlags),
+		},
+		Log: log,
+	})
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	defer cluster.Stop()
+	if isDefault {
+		if err := up.SetDefault(c.Dir); err != nil {
+			log.Warn("commands in other folders will need --cluster", "err", err)
+		}
+	}
+
+	info := cluster.Info()
+	fmt.Printf(`Tarn is ready. Ctrl-C stops it.
+
+  Kafka         %s
+  Iceberg       %s
+  Registry      %s
+  Console       %s
+  Object store  %s (profile %s)
+  Details       %s
+`, strings.Join(info.Kafka, ","), info.Iceberg, info.Registry, info.Console, info.S3.Endpoint, c.StoreProfile, filepath.Join(c.Dir, up.InfoFile))
+	<-ctx.Done()
+	log.Info("stopping the cluster")
+	return nil
+}

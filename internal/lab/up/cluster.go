@@ -1,0 +1,275 @@
+// Package up runs a whole cluster on one machine, each node as its own process.
+// It is `tarn up`, and what tests and `tarn chaos` kill and pause nodes through.
+package up
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/node/admin"
+)
+
+const (
+	startTimeout     = 3 * time.Minute
+	maxStartFailures = 5 // of one node in a row, before Start gives up
+	pollInterval     = 25 * time.Millisecond
+	readyTimeout     = 3 * time.Second // for one answer
+	stopTimeout      = 30 * time.Second
+)
+
+// tiers are started in this order and stopped in the reverse, so that a broker
+// still has a store and a catalog while it drains.
+var tiers = [][]Role{{Store, Catalog}, {Broker, Compactor}}
+
+// A Cluster is running until Stop or Kill. It restarts any node that exits,
+// unless that node is held.
+type Cluster struct {
+	cfg       Config
+	info      Info
+	processes []*process // in the order of info.Nodes
+
+	cancel      context.CancelFunc
+	supervisors sync.WaitGroup
+	cleanups    []func()
+	ended       sync.Once
+
+	publishing sync.Mutex // orders the writes of InfoFile
+	published  bool
+}
+
+// Start returns once every node is ready. ctx bounds only that wait.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	cfg, err := cfg.complete()
+	if err != nil {
+		return nil, err
+	}
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	c := &Cluster{cfg: cfg, cancel: cancel}
+	if err = c.prepare(ctx); err == nil {
+		err = c.start(ctx, lifetime)
+	}
+	if err != nil {
+		c.Kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+// prepare takes the cluster's folder and ports, and makes its processes.
+func (c *Cluster) prepare(ctx context.Context) error {
+	cfg := c.cfg
+	if err := os.MkdirAll(filepath.Join(cfg.Dir, logsDir), 0o755); err != nil {
+		return err
+	}
+	lock, err := os.Open(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	c.cleanups = append(c.cleanups, func() { _ = lock.Close() })
+	patience, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if poll(patience, func() error { return syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }) != nil {
+		return fmt.Errorf("a cluster is already running in %s; stop it, or choose another --dir", cfg.Dir)
+	}
+	c.withdrawInfo() // that of a cluster that was killed
+
+	if cfg.FreePorts {
+		var release func()
+		if cfg.PortBase, release, err = ReservePorts(); err != nil {
+			return err
+		}
+		c.cleanups = append(c.cleanups, release)
+	}
+	settings, err := loadSettings(cfg)
+	if err != nil {
+		return err
+	}
+	plan := newPlan(cfg, &settings)
+	if err := plan.ports.awaitFree(ctx); err != nil {
+		return err
+	}
+	if err := settings.save(cfg.Dir); err != nil {
+		return err
+	}
+
+	c.info = plan.info
+	keys := []string{"TARN_S3_ACCESS_KEY=" + settings.AccessKey, "TARN_S3_SECRET_KEY=" + settings.SecretKey}
+	for _, n := range c.info.Nodes {
+		command := func() *exec.Cmd {
+			cmd := exec.Command(cfg.Binary, plan.args[n.Name]...)
+			cmd.Env = slices.Concat(os.Environ(), keys, cfg.Env[n.Role])
+			return cmd
+		}
+		c.processes = append(c.processes, &process{
+			node: n, command: command, log: cfg.Log, started: c.republish, wake: make(chan struct{}, 1),
+		})
+	}
+	return c.serveFront(c.info.Iceberg, c.info.Registry, c.info.Console)
+}
+
+func (c *Cluster) start(ctx, lifetime context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for _, roles := range tiers {
+		tier := c.tier(roles)
+		for _, p := range tier {
+			c.supervisors.Go(func() { p.supervise(lifetime) })
+		}
+		if err := awaitReady(ctx, tier, true); err != nil {
+			return err
+		}
+	}
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	c.published = true
+	return writeJSON(filepath.Join(c.cfg.Dir, InfoFile), c.Info())
+}
+
+func (c *Cluster) tier(roles []Role) []*process {
+	return slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return !slices.Contains(roles, p.node.Role) })
+}
+
+// Info describes the cluster as it is now.
+func (c *Cluster) Info() Info {
+	info := c.info
+	info.Nodes = slices.Clone(info.Nodes)
+	for i, p := range c.processes {
+		info.Nodes[i].PID, _, _ = p.state()
+	}
+	return info
+}
+
+func (c *Cluster) republish() {
+	c.publishing.Lock()
+	defer c.publishing.Unlock()
+	if !c.published {
+		return
+	}
+	if err := writeJSON(filepath.Join(c.cfg.Dir, InfoFile), c.Info()); err != nil {
+		c.cfg.Log.Error("cannot record a node's new pid", "err", err)
+	}
+}
+
+func (c *Cluster) withdrawInfo() { _ = os.Remove(filepath.Join(c.cfg.Dir, InfoFile)) }
+
+// Signal sends a signal to a node. The error wraps os.ErrProcessDone if the node
+// is down. A node that dies of the signal is restarted.
+func (c *Cluster) Signal(name string, sig os.Signal) error {
+	return c.with(name, func(p *process) error { return p.signal(sig) })
+}
+
+// Hold kills a node with SIGKILL, and keeps it down until Release. It returns
+// once the node is dead.
+func (c *Cluster) Hold(name string) error {
+	return c.with(name, func(p *process) error { p.hold(syscall.SIGKILL, stopTimeout)(); return nil })
+}
+
+// Drain is like Hold, but asks the node to stop with SIGTERM.
+func (c *Cluster) Drain(name string) error {
+	return c.with(name, func(p *process) error { p.hold(syscall.SIGTERM, stopTimeout)(); return nil })
+}
+
+// Release lets a held node start again. It does not wait for it.
+func (c *Cluster) Release(name string) error {
+	return c.with(name, func(p *process) error { p.release(); return nil })
+}
+
+func (c *Cluster) with(name string, do func(*process) error) error {
+	for _, p := range c.processes {
+		if p.node.Name == name {
+			return do(p)
+		}
+	}
+	return fmt.Errorf("the cluster has no node named %q", name)
+}
+
+// WaitReady waits until the named nodes are ready, or with no names, all that
+// are not held.
+func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
+	var chosen []*process
+	for _, name := range names {
+		if err := c.with(name, func(p *process) error { chosen = append(chosen, p); return nil }); err != nil {
+			return err
+		}
+	}
+	for _, p := range c.processes {
+		if _, _, held := p.state(); len(names) == 0 && !held {
+			chosen = append(chosen, p)
+		}
+	}
+	return awaitReady(ctx, chosen, false)
+}
+
+func awaitReady(ctx context.Context, processes []*process, impatient bool) error {
+	for _, p := range processes {
+		var hopeless *process
+		err := poll(ctx, func() error {
+			for _, other := range processes {
+				if _, failures, _ := other.state(); impatient && failures >= maxStartFailures {
+					hopeless = other
+					return nil
+				}
+			}
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readyTimeout)
+			defer cancel()
+			return admin.Ready(ctx, p.node.Admin)
+		})
+		if hopeless != nil {
+			return fmt.Errorf("%s cannot start. %s ends:\n%s", hopeless.node.Name, hopeless.node.Log, hopeless.node.LogTail(3))
+		}
+		if err != nil {
+			return fmt.Errorf("%s is not ready (%w). %s ends:\n%s", p.node.Name, err, p.node.Log, p.node.LogTail(10))
+		}
+	}
+	return nil
+}
+
+// Stop asks every node to stop, brokers and compactors first, and waits for them.
+func (c *Cluster) Stop() { c.end(syscall.SIGTERM, tiers) }
+
+// Kill sends SIGKILL to every node at once, and waits until they are dead.
+func (c *Cluster) Kill() { c.end(syscall.SIGKILL, [][]Role{slices.Concat(tiers...)}) }
+
+func (c *Cluster) end(sig os.Signal, order [][]Role) {
+	c.ended.Do(func() {
+		for _, roles := range slices.Backward(order) {
+			var waits []func()
+			for _, p := range c.tier(roles) {
+				waits = append(waits, p.hold(sig, stopTimeout))
+			}
+			for _, wait := range waits {
+				wait()
+			}
+		}
+		c.cancel()
+		c.supervisors.Wait()
+		if c.published {
+			c.withdrawInfo()
+		}
+		for _, cleanup := range slices.Backward(c.cleanups) {
+			cleanup()
+		}
+	})
+}
+
+// poll calls try until it succeeds. If ctx ends first, it returns try's last error.
+func poll(ctx context.Context, try func() error) error {
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package up
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/s3"
+)
+
+// Config describes a cluster.
+type Config struct {
+	Binary string // the tarn program; by default, the one that is running
+	Dir    string // data, logs and InfoFile; a cluster that is there already resumes
+
+	Brokers, Compactors int
+	// Catalogs and Stores are fixed when Dir is first used. Zero means as many
+	// as Dir has, or one in a new Dir.
+	Catalogs, Stores int
+
+	StoreProfile string        // by default, standard
+	Seed         uint64        // of the store's latency and errors
+	Grace        time.Duration // by default, an hour
+
+	// All ports count up from PortBase, or are chosen by ReservePorts if FreePorts
+	// is set. With neither, they are the usual ones.
+	PortBase  int
+	FreePorts bool
+
+	Flags map[Role][]string // more arguments for each role's nodes
+	Env   map[Role][]string // more variables, as NAME=value
+
+	Log *slog.Logger
+}
+
+// complete checks cfg and fills in its defaults.
+func (cfg Config) complete() (_ Config, err error) {
+	switch {
+	case cfg.Dir == "":
+		return cfg, errors.New("a cluster needs a folder")
+	case min(cfg.Brokers, cfg.Compactors, cfg.Stores) < 0:
+		return cfg, errors.New("a number of nodes cannot be negative")
+	case !slices.Contains([]int{0, 1, 3, 5}, cfg.Catalogs):
+		return cfg, errors.New("a catalog has 1, 3 or 5 members")
+	}
+	cfg.StoreProfile = cmp.Or(cfg.StoreProfile, "standard")
+	cfg.Grace = cmp.Or(cfg.Grace, time.Hour)
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if _, err := s3.ProfileNamed(cfg.StoreProfile); err != nil {
+		return cfg, err
+	}
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err == nil && cfg.Binary == "" {
+		cfg.Binary, err = os.Executable()
+	}
+	return cfg, err
+}

@@ -1,0 +1,81 @@
+package up
+
+import (
+	"context"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	probeTimeout  = time.Second
+	headerTimeout = 10 * time.Second
+)
+
+// A front stands where a deployment has a load balancer. It gives the Iceberg,
+// registry and console routes addresses that outlive any one broker.
+type front struct {
+	brokers   []Node
+	preferred atomic.Int64 // the broker that answered last
+	transport http.Transport
+}
+
+// serveFront listens on each of urls until the server is closed.
+func (c *Cluster) serveFront(urls ...string) error {
+	f := &front{brokers: c.info.Role(Broker)}
+	f.transport.DisableCompression, f.transport.MaxIdleConnsPerHost = true, 64
+	server := &http.Server{Handler: f, ReadHeaderTimeout: headerTimeout}
+	c.cleanups = append(c.cleanups, f.transport.CloseIdleConnections, func() { _ = server.Close() })
+	for _, url := range urls {
+		listener, err := net.Listen("tcp", hostPort(url))
+		if err != nil {
+			return err
+		}
+		c.cleanups = append(c.cleanups, func() { _ = listener.Close() }) // in case Serve has not begun
+		go func() { _ = server.Serve(listener) }()
+	}
+	return nil
+}
+
+func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	first := int(f.preferred.Load())
+	for i := range f.brokers {
+		i = (first + i) % len(f.brokers)
+		if !f.answers(r.Context(), f.brokers[i]) {
+			continue
+		}
+		f.preferred.Store(int64(i))
+		proxy := httputil.ReverseProxy{
+			Transport: &f.transport,
+			ErrorLog:  log.New(io.Discard, "", 0), // the client gets a 502
+			Rewrite: func(r *httputil.ProxyRequest) {
+				r.Out.URL.Scheme, r.Out.URL.Host = "http", hostPort(f.brokers[i].HTTP)
+			},
+		}
+		proxy.ServeHTTP(w, r)
+		return
+	}
+	http.Error(w, "no broker is answering", http.StatusServiceUnavailable)
+}
+
+// answers asks first, because a paused broker accepts a connection too, and a
+// request that was sent to one cannot safely be sent again.
+func (f *front) answers(ctx context.Context, broker Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, broker.HTTP, nil)
+	if err != nil {
+		return false
+	}
+	request.URL.Opaque = "*" // "OPTIONS *" is HTTP's ping
+	response, err := f.transport.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	_ = response.Body.Close()
+	return true
+}

@@ -1,0 +1,148 @@
+package up
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/lab/s3"
+)
+
+const (
+	settingsFile = "settings.json"
+	logsDir      = "logs"
+	bucket       = "tarn"
+	region       = "us-east-1"
+)
+
+// settings are what a cluster must find unchanged when it resumes.
+type settings struct {
+	StoreID   string `json:"store_id"`
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+	Stores    int    `json:"stores"`
+	Catalogs  int    `json:"catalogs"`
+	// PeerPorts are part of the catalog's own record of its members.
+	PeerPorts []int `json:"catalog_peer_ports"`
+	// Formatted is set once the store's disks are. From then on an empty disk is
+	// one that lost its data.
+	Formatted bool `json:"formatted"`
+}
+
+// loadSettings returns the settings of the cluster in cfg.Dir, or new ones.
+func loadSettings(cfg Config) (settings, error) {
+	var s settings
+	err := readJSON(filepath.Join(cfg.Dir, settingsFile), &s)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(cfg.Dir, nodeName(Catalog, 0))); err == nil {
+			return s, fmt.Errorf("%s holds a cluster's data but not its %s; put that back, or choose another --dir", cfg.Dir, settingsFile)
+		}
+		return settings{
+			StoreID:   strings.ToLower(rand.Text()[:12]),
+			AccessKey: "TARN" + rand.Text()[:16],
+			SecretKey: rand.Text(),
+			Stores:    cmp.Or(cfg.Stores, 1),
+			Catalogs:  cmp.Or(cfg.Catalogs, 1),
+		}, nil
+	}
+	if err == nil && (cmp.Or(cfg.Stores, s.Stores) != s.Stores || cmp.Or(cfg.Catalogs, s.Catalogs) != s.Catalogs) {
+		err = fmt.Errorf("the cluster in %s has --stores %d and --catalogs %d, which cannot change; leave those flags out, or choose another --dir",
+			cfg.Dir, s.Stores, s.Catalogs)
+	}
+	return s, err
+}
+
+// save makes the settings durable, and gives a new cluster's store its disks.
+func (s settings) save(dir string) error {
+	path := filepath.Join(dir, settingsFile)
+	if s.Formatted {
+		return nil
+	}
+	if err := writeJSON(path, s); err != nil {
+		return err
+	}
+	for i := range s.Stores {
+		if err := s3.Format(filepath.Join(dir, nodeName(Store, i)), s3.Identity{Store: s.StoreID, Node: i, Nodes: s.Stores}); err != nil {
+			return err
+		}
+	}
+	s.Formatted = true
+	return writeJSON(path, s)
+}
+
+// A plan is all that is decided about a cluster before anything runs.
+type plan struct {
+	info  Info
+	args  map[string][]string // by node name
+	ports ports
+}
+
+// newPlan lays out a cluster. It fills in s.PeerPorts for a new one.
+func newPlan(cfg Config, s *settings) *plan {
+	p := &plan{args: make(map[string][]string), ports: ports{next: cfg.PortBase, taken: slices.Clone(s.PeerPorts)}}
+	addresses := func(scheme string, count, usual int) []string {
+		list := make([]string, count)
+		for i := range list {
+			list[i] = scheme + loopback(p.ports.take(usual))
+		}
+		return list
+	}
+	p.info.Kafka = addresses("", cfg.Brokers, 9092)
+	p.info.Iceberg = addresses("http://", 1, 8181)[0]
+	p.info.Registry = addresses("http://", 1, 8081)[0]
+	p.info.Console = addresses("http://", 1, 8080)[0]
+	stores := addresses("http://", s.Stores, 9000)
+	p.info.S3 = S3{Endpoint: stores[0], Endpoints: stores, Bucket: bucket, Region: region, AccessKey: s.AccessKey, SecretKey: s.SecretKey}
+	p.info.Catalog = addresses("", s.Catalogs, 9370)
+	var members []string
+	for i := range s.Catalogs {
+		if i == len(s.PeerPorts) {
+			s.PeerPorts = append(s.PeerPorts, p.ports.take(9380))
+		}
+		members = append(members, nodeName(Catalog, i)+"="+loopback(s.PeerPorts[i]))
+	}
+
+	add := func(n Node, i int, args ...string) {
+		n.Name, n.Admin = nodeName(n.Role, i), addresses("http://", 1, 9640)[0]
+		n.Log = filepath.Join(cfg.Dir, logsDir, n.Name+".log")
+		args = append([]string{string(n.Role), "--admin", hostPort(n.Admin)}, args...)
+		if n.Role == Catalog || n.Role == Store {
+			n.Dir = filepath.Join(cfg.Dir, n.Name)
+			args = append(args, "--dir", n.Dir)
+		} else {
+			args = append(args, "--catalog", strings.Join(p.info.Catalog, ","), "--grace", cfg.Grace.String(),
+				"--s3-endpoint", strings.Join(stores, ","), "--s3-bucket", bucket, "--s3-region", region)
+		}
+		p.info.Nodes = append(p.info.Nodes, n)
+		p.args[n.Name] = append(args, cfg.Flags[n.Role]...)
+	}
+	for i, kafka := range p.info.Kafka {
+		web := addresses("http://", 1, 8200)[0]
+		add(Node{Role: Broker, Address: kafka, HTTP: web}, i,
+			"--id", strconv.Itoa(i), "--listen", kafka, "--advertise", kafka, "--http", hostPort(web))
+	}
+	for i := range cfg.Compactors {
+		add(Node{Role: Compactor}, i, "--name", nodeName(Compactor, i))
+	}
+	for i, address := range p.info.Catalog {
+		add(Node{Role: Catalog, Address: address}, i,
+			"--name", nodeName(Catalog, i), "--listen", address, "--members", strings.Join(members, ","))
+	}
+	for i, url := range stores {
+		add(Node{Role: Store, Address: hostPort(url)}, i,
+			"--store-id", s.StoreID, "--node", strconv.Itoa(i), "--peers", strings.Join(stores, ","), "--listen", hostPort(url),
+			"--bucket", bucket, "--profile", cfg.StoreProfile, "--seed", strconv.FormatUint(cfg.Seed, 10))
+	}
+	return p
+}
+
+func nodeName(role Role, i int) string { return string(role) + "-" + strconv.Itoa(i) }
+
+func hostPort(url string) string { return strings.TrimPrefix(url, "http://") }

@@ -1,0 +1,76 @@
+package harness
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// Client returns a franz-go client of the cluster, which closes when the test ends.
+func (c *Cluster) Client(options ...kgo.Opt) *kgo.Client {
+	c.t.Helper()
+	client, err := kgo.NewClient(append([]kgo.Opt{kgo.SeedBrokers(c.Info().Kafka...)}, options...)...)
+	c.must(err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// CreateTopic creates a topic. Each setting has the form name=value.
+func (c *Cluster) CreateTopic(topic string, partitions int32, settings ...string) {
+	c.t.Helper()
+	configs := make(map[string]*string)
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(setting, "=")
+		configs[name] = &value
+	}
+	client := c.Client()
+	defer client.Close()
+	_, err := kadm.NewClient(client).CreateTopic(c.context(), partitions, -1, configs, topic)
+	c.must(err)
+}
+
+// Command prepares a tarn command that works with this cluster.
+func (c *Cluster) Command(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(c.context(), c.cfg.Binary, args...)
+	cmd.Env = append(os.Environ(), "TARN_CLUSTER="+c.Dir)
+	return cmd
+}
+
+// Run runs a tarn command that must succeed, and returns its stdout.
+func (c *Cluster) Run(args ...string) string {
+	c.t.Helper()
+	return Output(c.t, c.Command(args...))
+}
+
+// Output runs a command that must succeed, and returns its stdout.
+func Output(t testing.TB, cmd *exec.Cmd) string {
+	t.Helper()
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	stdout, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v: %v\nstdout:\n%s\nstderr:\n%s", cmd, err, stdout, &stderr)
+	}
+	return string(stdout)
+}
+
+// Eventually calls try until it returns nil, and fails the test with try's last
+// error if that has not happened within Patience.
+func Eventually(t testing.TB, try func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
+		err := try()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("still, after %v: %v", Patience, err)
+		}
+	}
+}

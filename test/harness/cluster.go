@@ -1,0 +1,209 @@
+package harness
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/s3"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/node/admin"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Patience bounds every wait of the harness. It is there to end a test that is
+// stuck, and is far longer than anything takes on a slow, busy machine.
+const Patience = 2 * time.Minute
+
+// Options describe a cluster. The zero value is two brokers, one catalog member
+// and one store node on the standard profile, with no compactor.
+type Options struct {
+	Brokers, Compactors, Catalogs, Stores int
+
+	NoBrokers    bool // only the store and the catalog
+	StoreProfile string
+	Grace        time.Duration
+	Flags, Env   map[up.Role][]string
+}
+
+// A Cluster belongs to one test. Its methods fail that test when they cannot do
+// their work, so they must be called from the test's own goroutine. Nodes are
+// named broker-0, broker-1, compactor-0, catalog-0, store-0 and so on.
+type Cluster struct {
+	// Up is the running cluster, for other goroutines. StartAgain replaces it.
+	Up  *up.Cluster
+	Dir string
+
+	t   testing.TB
+	cfg up.Config
+}
+
+// Start returns a cluster that is ready, and kills it when the test ends. If any
+// node panicked or reported a data race, the test then fails.
+func Start(t testing.TB, o Options) *Cluster {
+	t.Helper()
+	binary := Binary(t)
+	Admit(t)
+	portBase, release, err := up.ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	dir, err := os.MkdirTemp("", "tarn-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !o.NoBrokers {
+		o.Brokers = cmp.Or(o.Brokers, 2)
+	}
+	c := &Cluster{t: t, Dir: dir, cfg: up.Config{
+		Binary: binary, Dir: dir, PortBase: portBase, Seed: 1,
+		Brokers: o.Brokers, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
+		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env,
+	}}
+	t.Cleanup(c.finish)
+	c.StartAgain()
+	return c
+}
+
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|http: panic serving`)
+
+func (c *Cluster) finish() {
+	if c.Up != nil {
+		c.Up.Kill()
+	}
+	logs, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*.log"))
+	for _, path := range logs {
+		data, _ := os.ReadFile(path)
+		if at := crash.FindIndex(data); at != nil {
+			c.t.Errorf("%s shows a crash or a race:\n%s", filepath.Base(path), bytes.TrimSpace(data[at[0]:min(at[0]+6000, len(data))]))
+		}
+	}
+	if c.t.Failed() {
+		for _, path := range logs {
+			c.t.Logf("the end of %s:\n%s", filepath.Base(path), up.Node{Log: path}.LogTail(25))
+		}
+		if os.Getenv("TARN_TEST_KEEP") == "1" {
+			c.t.Logf("kept %s", c.Dir)
+			return
+		}
+	}
+	_ = os.RemoveAll(c.Dir)
+}
+
+func (c *Cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *Cluster) context() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// Info is what the cluster's cluster.json says. Addresses never change.
+func (c *Cluster) Info() up.Info { return c.Up.Info() }
+
+// Node returns the node with a name.
+func (c *Cluster) Node(name string) up.Node {
+	c.t.Helper()
+	for _, n := range c.Info().Nodes {
+		if n.Name == name {
+			return n
+		}
+	}
+	c.t.Fatalf("the cluster has no node named %q", name)
+	return up.Node{}
+}
+
+// Kill ends a node with SIGKILL. It stays down until Restart.
+func (c *Cluster) Kill(name string) { c.t.Helper(); c.must(c.Up.Hold(name)) }
+
+// Drain ends a node with SIGTERM, and waits for it. It stays down until Restart.
+func (c *Cluster) Drain(name string) { c.t.Helper(); c.must(c.Up.Drain(name)) }
+
+// Restart kills those of the nodes that are running, starts them all, and waits
+// until they are ready.
+func (c *Cluster) Restart(names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		c.Kill(name)
+	}
+	for _, name := range names {
+		c.must(c.Up.Release(name))
+	}
+	c.must(c.Up.WaitReady(c.context(), names...))
+}
+
+// Pause freezes a node with SIGSTOP.
+func (c *Cluster) Pause(name string) { c.t.Helper(); c.must(c.Up.Signal(name, syscall.SIGSTOP)) }
+
+// Resume wakes a paused node.
+func (c *Cluster) Resume(name string) { c.t.Helper(); c.must(c.Up.Signal(name, syscall.SIGCONT)) }
+
+// KillAll sends SIGKILL to every node at once.
+func (c *Cluster) KillAll() { c.Up.Kill() }
+
+// StartAgain follows KillAll. It starts the cluster from the same folder and on
+// the same ports.
+func (c *Cluster) StartAgain() {
+	c.t.Helper()
+	cluster, err := up.Start(c.context(), c.cfg)
+	c.must(err)
+	c.Up = cluster
+}
+
+// Metrics reads a node's /metrics.
+func (c *Cluster) Metrics(name string) admin.Metrics {
+	c.t.Helper()
+	metrics, err := admin.Scrape(c.context(), c.Node(name).Admin)
+	c.must(err)
+	return metrics
+}
+
+// Sum adds up a metric over the nodes of a role, which must all be running. The
+// labels are as for admin.Metrics.Sum.
+func (c *Cluster) Sum(role up.Role, metric string, labels ...string) (sum float64) {
+	c.t.Helper()
+	for _, n := range c.Info().Role(role) {
+		sum += c.Metrics(n.Name).Sum(metric, labels...)
+	}
+	return sum
+}
+
+// SetStoreProfile changes the profile of every store node.
+func (c *Cluster) SetStoreProfile(profile string) {
+	c.t.Helper()
+	for _, n := range c.Info().Role(up.Store) {
+		c.must(s3.Control{Admin: n.Admin}.SetProfile(c.context(), profile))
+	}
+}
+
+// SetStoreMode makes every store node hang, fail or serve.
+func (c *Cluster) SetStoreMode(mode s3.Mode) {
+	c.t.Helper()
+	for _, n := range c.Info().Role(up.Store) {
+		c.must(s3.Control{Admin: n.Admin}.SetMode(c.context(), mode))
+	}
+}
+
+// Store returns a client of the cluster's bucket.
+func (c *Cluster) Store() objstore.Store {
+	c.t.Helper()
+	bucket := c.Info().S3
+	store, err := objstore.NewS3(c.t.Context(), objstore.S3Config{
+		Endpoints: bucket.Endpoints, Bucket: bucket.Bucket, Region: bucket.Region,
+		AccessKey: bucket.AccessKey, SecretKey: bucket.SecretKey,
+	})
+	c.must(err)
+	return store
+}

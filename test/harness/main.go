@@ -1,0 +1,109 @@
+// Package harness runs real Tarn clusters for end-to-end tests: the tarn program
+// built from this tree, each node a process, on free ports in a temporary folder.
+//
+// A test package that uses it needs
+//
+//	func TestMain(m *testing.M) { harness.Main(m) }
+//
+// Three variables change it. TARN_TEST_RACE=1 builds the nodes with the race
+// detector, TARN_TEST_BINARY names a program to use in place of building one, and
+// TARN_TEST_KEEP=1 keeps the folder of a test that fails.
+package harness
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// coresPerCluster sets how many clusters one test program runs at once.
+const coresPerCluster = 4
+
+var (
+	buildDir string // made and removed by Main
+	slots    = make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerCluster, 1))
+	admitted sync.Map // names of the top-level tests that hold a slot
+)
+
+// Main runs a package's tests, and removes what was built for them.
+func Main(m *testing.M) {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "tarn-build-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	code := m.Run()
+	_ = os.RemoveAll(buildDir)
+	os.Exit(code)
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("TARN_TEST_BINARY"); path != "" {
+		return filepath.Abs(path)
+	}
+	if buildDir == "" {
+		return "", fmt.Errorf("this package's TestMain must call harness.Main")
+	}
+	path := filepath.Join(buildDir, "tarn")
+	race := fmt.Sprintf("-race=%t", os.Getenv("TARN_TEST_RACE") == "1")
+	if out, err := exec.Command("go", "build", race, "-buildvcs=false", "-o", path, "github.com/tarnhq/tarn/cmd/tarn").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building tarn: %w\n%s", err, out)
+	}
+	return path, nil
+})
+
+// Binary returns the tarn program, which is built once for all tests.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Tool returns a program that `make tools` installs, such as kcat. A test that
+// lacks its tool fails: skipping would pass for having been tested.
+func Tool(t testing.TB, name string) string {
+	t.Helper()
+	for _, candidate := range []string{filepath.Join(Root(t), ".tools", "bin", name), name} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return path
+		}
+	}
+	t.Fatalf("%s is not installed; run `make tools`", name)
+	return ""
+}
+
+// Root returns the repository's top folder.
+func Root(t testing.TB) string {
+	t.Helper()
+	dir, err := os.Getwd()
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir
+		}
+	}
+	t.Fatal("the test is not running inside the repository")
+	return ""
+}
+
+// Admit waits until the machine has room for one more cluster. Start calls it; so
+// should a test that starts a cluster in another way. A test and its subtests
+// share one place, or a test with two clusters could wait for itself.
+func Admit(t testing.TB) {
+	name, _, _ := strings.Cut(t.Name(), "/")
+	if _, already := admitted.LoadOrStore(name, true); already {
+		return
+	}
+	slots <- struct{}{}
+	t.Cleanup(func() {
+		admitted.Delete(name)
+		<-slots
+	})
+}
