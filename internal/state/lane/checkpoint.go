@@ -28,12 +28,12 @@ var (
 // See docs/formats/checkpoint.md.
 type Checkpoint struct {
 	Position Position
-	TimeMs   int64
-	Ends     [Slots]record.Offset
+	Clock
+	Ends [Slots]record.Offset
 
 	Hot    Extent
 	Cold   []ColdRun // oldest first
-	ColdMs int64     // producers last heard before this time are in Cold
+	ColdMs int64     // producers last heard before this BusyMs are in Cold
 	Spills []Spill   // oldest first
 
 	revision catalog.Revision
@@ -133,7 +133,7 @@ func decodeCheckpoint(item catalog.Item) (*Checkpoint, error) {
 func (s *State) Adopt(c *Checkpoint) {
 	if c.Position <= s.Head {
 		s.cold = c.Cold
-		maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.lastMs < c.ColdMs })
+		maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.last.BusyMs < c.ColdMs })
 	}
 }
 
@@ -149,16 +149,16 @@ type Image struct {
 // Image freezes s, which has adopted base, as base's successor. Idle producers
 // turn cold only when one is twice as idle as need be, so that runs are few.
 func (s *State) Image(base *Checkpoint) *Image {
-	im := &Image{lane: s.Lane, base: base, next: Checkpoint{Position: s.Head, TimeMs: s.TimeMs, Ends: s.Ends, ColdMs: base.ColdMs}}
-	idleMs := s.TimeMs - IdleAfter.Milliseconds()
+	im := &Image{lane: s.Lane, base: base, next: Checkpoint{Position: s.Head, Clock: s.Clock, Ends: s.Ends, ColdMs: base.ColdMs}}
+	idleMs := s.BusyMs - IdleAfter.Milliseconds()
 	for _, p := range s.hot {
-		if p.lastMs < idleMs-IdleAfter.Milliseconds() {
+		if p.last.BusyMs < idleMs-IdleAfter.Milliseconds() {
 			im.next.ColdMs = idleMs
 		}
 	}
 	var hot, idle []record.ProducerID
 	for _, id := range slices.Sorted(maps.Keys(s.hot)) {
-		if s.hot[id].lastMs < im.next.ColdMs {
+		if s.hot[id].last.BusyMs < im.next.ColdMs {
 			idle = append(idle, id)
 		} else {
 			hot = append(hot, id)

@@ -89,7 +89,7 @@ func encodeColdRun(object string, all producers) (ColdRun, []byte) {
 		var previous record.ProducerID
 		for _, id := range ids[:taken] {
 			index, previous = binary.AppendUvarint(index, uint64(id-previous)), id
-			run.NewestMs = max(run.NewestMs, all[id].lastMs)
+			run.NewestMs = max(run.NewestMs, all[id].last.TimeMs)
 		}
 		ids = ids[taken:]
 	}
@@ -232,7 +232,7 @@ func (l Log) addCold(ctx context.Context, runs []ColdRun, idle []byte, object st
 		if err := l.readCold(ctx, runs[len(runs)-1], older); err != nil {
 			return nil, err
 		}
-		maps.DeleteFunc(older, func(_ record.ProducerID, p *Producer) bool { return forgettable(p.lastMs, nowMs) })
+		maps.DeleteFunc(older, func(_ record.ProducerID, p *Producer) bool { return forgettable(p.last.TimeMs, nowMs) })
 		maps.Copy(older, all)
 		all, runs = older, runs[:len(runs)-1]
 	}

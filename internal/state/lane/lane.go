@@ -67,13 +67,16 @@ func (id ID) After(p Position) catalog.Range {
 	return r
 }
 
-// Newest returns the key of the lane's newest entry, which alone tells where
-// all of its partitions end.
+// Newest returns the key, without its value, of the lane's newest entry. That
+// entry alone tells where all of the lane's partitions end.
 func (id ID) Newest() catalog.Range {
 	r := id.After(0)
-	r.Reverse, r.Limit = true, 1
+	r.Reverse, r.Limit, r.KeysOnly = true, 1, true
 	return r
 }
+
+// maxMissed bounds the entries that one failed Append reads.
+const maxMissed = 256
 
 // Append returns the step that adds encoded entries after position head, or
 // else reads the entries that are there instead. With no entries it only
@@ -81,6 +84,7 @@ func (id ID) Newest() catalog.Range {
 func (id ID) Append(head Position, entries [][]byte) catalog.Part {
 	later := id.After(head)
 	part := catalog.Part{If: []catalog.Cond{catalog.Empty(later)}, Else: later}
+	part.Else.Limit = maxMissed
 	for i, e := range entries {
 		part.Then = append(part.Then, catalog.Put(id.entryKey(head+1+Position(i)), e))
 	}

@@ -142,7 +142,7 @@ func (l Log) ReadCheckpoint(ctx context.Context, id ID) (*Checkpoint, error) {
 // Restore builds a lane's State from what Read returned.
 func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry) (*State, error) {
 	s := NewState(id)
-	s.Head, s.TimeMs, s.Ends, s.cold = c.Position, c.TimeMs, c.Ends, c.Cold
+	s.Head, s.Clock, s.Ends, s.cold = c.Position, c.Clock, c.Ends, c.Cold
 	if c.Position > 0 {
 		if len(entries) == 0 || entries[len(entries)-1].Position < c.Position {
 			return nil, fmt.Errorf("%w: lane %d ends before its checkpoint", envelope.ErrCorrupt, id)

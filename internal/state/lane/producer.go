@@ -75,9 +75,9 @@ func (p *pair) accept(offset record.Offset, count int32) {
 
 // A Producer is what a lane remembers of one producer.
 type Producer struct {
-	lastMs int64   // the time of its newest entry
-	slots  SlotSet // which slots have a pair
-	pairs  []pair  // in slot order
+	last  Clock   // at its newest entry
+	slots SlotSet // which slots have a pair
+	pairs []pair  // in slot order
 }
 
 func (p *Producer) rank(slot Slot) int { return bits.OnesCount32(uint32(p.slots) & (1<<slot - 1)) }
@@ -109,7 +109,8 @@ func (p *Producer) appendTo(b []byte) []byte {
 	if p == nil {
 		p = &Producer{}
 	}
-	b = binary.AppendVarint(b, p.lastMs)
+	b = binary.AppendVarint(b, p.last.TimeMs)
+	b = binary.AppendVarint(b, p.last.BusyMs)
 	b = binary.AppendUvarint(b, uint64(p.slots))
 	for i := range p.pairs {
 		pair := &p.pairs[i]
@@ -128,7 +129,7 @@ func (p *Producer) appendTo(b []byte) []byte {
 }
 
 func readProducer(r *envelope.Reader) *Producer {
-	p := &Producer{lastMs: r.Varint(), slots: SlotSet(r.AtMost(1<<Slots - 1))}
+	p := &Producer{last: Clock{r.Varint(), r.Varint()}, slots: SlotSet(r.AtMost(1<<Slots - 1))}
 	p.pairs = make([]pair, bits.OnesCount32(uint32(p.slots)))
 	for i := range p.pairs {
 		pair := &p.pairs[i]

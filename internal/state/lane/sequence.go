@@ -47,7 +47,7 @@ func (s *State) Sequence(offers []Offer, recalled Recalled, nowMs int64) ([]*Ent
 	d := drafts.Get().(*draft)
 	defer d.release()
 	d.state, d.recalled = s, recalled
-	d.head, d.ends, d.timeMs = s.Head, s.Ends, max(s.TimeMs, nowMs)
+	d.head, d.ends, d.clock = s.Head, s.Ends, s.at(nowMs)
 
 	total := 0
 	for i := range offers {
@@ -71,9 +71,9 @@ type draft struct {
 	state    *State
 	recalled Recalled
 
-	head   Position
-	timeMs int64
-	ends   [Slots]record.Offset
+	head  Position
+	clock Clock
+	ends  [Slots]record.Offset
 
 	changed  map[pairKey]int32 // into pairs
 	pairs    []pair
@@ -100,7 +100,7 @@ func (d *draft) release() {
 }
 
 func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
-	e := &Entry{Lane: d.state.Lane, Position: d.head + 1, TimeMs: d.timeMs, Block: offer.Block, BlockBytes: offer.BlockBytes}
+	e := &Entry{Lane: d.state.Lane, Position: d.head + 1, TimeMs: d.clock.TimeMs, Block: offer.Block, BlockBytes: offer.BlockBytes}
 	for slot, end := range d.ends {
 		e.Runs[slot] = Run{First: end, End: end}
 	}
@@ -162,7 +162,7 @@ func (d *draft) decide(b *Batch, offset record.Offset) (verdict, record.Offset, 
 	}
 	p.accept(offset, b.Count)
 
-	if idle := !hot || d.timeMs-producer.lastMs >= IdleAfter.Milliseconds(); idle && !d.returned[b.Producer] {
+	if idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds(); idle && !d.returned[b.Producer] {
 		d.returned[b.Producer] = true
 		d.returns = producer.appendTo(binary.AppendVarint(d.returns, int64(b.Producer)))
 		d.returnCount++

@@ -10,21 +10,37 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
-// IdleAfter is how long, in lane time, a producer must have been silent before
-// it may leave memory. The entry in which such a producer returns repeats its
+// IdleAfter is how long a lane must have been busy without a producer before
+// that producer may leave memory. The entry in which it returns repeats its
 // whole state, so applying an entry never has to look in the store. That makes
-// this a part of the stored format: it can be raised, but never lowered.
+// this a part of the stored format.
 const IdleAfter = 3 * time.Minute
+
+// A Clock is a lane's time, by its entries.
+type Clock struct {
+	TimeMs int64
+	// BusyMs leaves out the lane's pauses. Idleness is measured by it, or after
+	// an outage every producer would return at once and flood the catalog.
+	BusyMs int64
+}
+
+const longestBusyGapMs = 1000
+
+// at returns the clock at an entry that is made at nowMs.
+func (c Clock) at(nowMs int64) Clock {
+	gap := max(0, nowMs-c.TimeMs)
+	return Clock{c.TimeMs + gap, c.BusyMs + min(gap, longestBusyGapMs)}
+}
 
 // State is what a writer must know to extend a lane: the result of applying
 // every entry up to Head.
 //
 // A producer that is not in hot has its latest state in cold, or has none.
 type State struct {
-	Lane   ID
-	Head   Position
-	TimeMs int64
-	Ends   [Slots]record.Offset
+	Lane ID
+	Head Position
+	Clock
+	Ends [Slots]record.Offset
 
 	hot  map[record.ProducerID]*Producer
 	cold []ColdRun
@@ -79,6 +95,7 @@ func (s *State) Apply(e *Entry) error {
 	if e.Lane != s.Lane || e.Position != s.Head+1 || e.TimeMs < s.TimeMs {
 		r.Fail()
 	}
+	s.Clock = s.at(e.TimeMs)
 	for range r.Count() {
 		id := record.ProducerID(r.Varint())
 		s.hot[id] = readProducer(r)
@@ -88,7 +105,7 @@ func (s *State) Apply(e *Entry) error {
 		offset := s.Ends[slot]
 		for offset < run.End && r.Len() > 0 {
 			var count int32
-			id, count = s.applyItem(r, id, Slot(slot), offset, e.TimeMs)
+			id, count = s.applyItem(r, id, Slot(slot), offset)
 			offset += record.Offset(count)
 		}
 		if run.First != s.Ends[slot] || run.End != offset {
@@ -99,11 +116,11 @@ func (s *State) Apply(e *Entry) error {
 	if err := r.Close(); err != nil {
 		return fmt.Errorf("entry %d of lane %d does not follow entry %d: %w", e.Position, e.Lane, s.Head, err)
 	}
-	s.Head, s.TimeMs = e.Position, e.TimeMs
+	s.Head = e.Position
 	return nil
 }
 
-func (s *State) applyItem(r *envelope.Reader, id record.ProducerID, slot Slot, offset record.Offset, timeMs int64) (record.ProducerID, int32) {
+func (s *State) applyItem(r *envelope.Reader, id record.ProducerID, slot Slot, offset record.Offset) (record.ProducerID, int32) {
 	item, count := r.Uvarint(), int32(1)
 	if d := item >> itemFlagBits; item&itemFarID == 0 {
 		id += record.ProducerID(int64(d>>1) ^ -int64(d&1))
@@ -127,6 +144,6 @@ func (s *State) applyItem(r *envelope.Reader, id record.ProducerID, slot Slot, o
 		return id, count
 	}
 	pair.accept(offset, count)
-	producer.lastMs = timeMs
+	producer.last = s.Clock
 	return id, count
 }

@@ -1,0 +1,126 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// conflictPause scales the random wait after a lost race. The first conflict
+// is free, since it usually means only that the state was out of date.
+const conflictPause = 2 * time.Millisecond
+
+var errLost = errors.New("another entry took the position")
+
+// An attempt is one sequencing of some offers, at one head.
+type attempt struct {
+	head    lane.Position
+	entries []*lane.Entry
+	encoded [][]byte
+	oldest  cluster.Generation
+	slots   lane.SlotSet
+}
+
+// commit sequences offers until an attempt is taken, and returns its outcomes.
+// The segments are never rewritten: only the entries change.
+func (l *laneWriter) commit(ctx context.Context, offers []*offer) ([]lane.Outcome, error) {
+	a := attempt{oldest: cluster.NoObjects}
+	blocks := make([]lane.Offer, len(offers))
+	for i, o := range offers {
+		blocks[i], a.oldest, a.slots = o.Offer, min(a.oldest, o.upload.generation), a.slots|o.slots
+	}
+	for conflicts := 0; ; conflicts++ {
+		if err := l.prepare(ctx, blocks); err != nil {
+			return nil, err
+		}
+		var outcomes []lane.Outcome
+		a.head = l.state.Head
+		a.entries, outcomes = l.state.Sequence(blocks, l.recalled, l.w.cfg.Now().UnixMilli())
+		a.encoded = make([][]byte, len(a.entries))
+		for i, e := range a.entries {
+			a.encoded[i] = e.Encode()
+			l.noteEntry(len(a.encoded[i]))
+		}
+		if err := l.settle(ctx, &a); err != errLost {
+			return outcomes, err
+		}
+		l.w.metrics.conflicts.Inc()
+		if conflicts > 0 {
+			time.Sleep(rand.N(conflictPause << min(conflicts, 5)))
+		}
+	}
+}
+
+// settle sends a until it knows its fate. It returns nil if a was taken, and
+// errLost if it never can be and the state has moved on.
+//
+// After a send with an unknown outcome only the very same entries are sent
+// again. One read could not prove that the first send failed, as it may land
+// later. But all sends compete for one position, so whatever is found there
+// settles them all.
+func (l *laneWriter) settle(ctx context.Context, a *attempt) error {
+	inDoubt := false
+	giveUp := func(reason error) error {
+		if inDoubt {
+			return fmt.Errorf("%w: %v", ErrUnknown, reason)
+		}
+		return reason
+	}
+	backoff := catalog.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+	for {
+		if a.slots&^l.w.cfg.Topics.Current().Vacated(l.id) == 0 {
+			return topic.ErrNotFound
+		}
+		if ctx.Err() != nil {
+			return giveUp(fmt.Errorf("%w: the catalog did not take it in time", ErrRefused))
+		}
+		result, err := l.w.committer.send(ctx, l.id.Append(a.head, a.encoded), a.oldest, size(a.encoded))
+		switch {
+		case err == nil && result.Applied:
+			l.apply(a.entries)
+			return nil
+		case err == nil:
+			return l.catchUp(a, result.Else, inDoubt)
+		case errors.Is(err, ErrRefused):
+			return giveUp(err)
+		case errors.Is(err, catalog.ErrUnknown):
+			inDoubt = inDoubt || len(a.entries) > 0
+			l.w.metrics.unknowns.Inc()
+		}
+		_ = backoff.Wait(ctx)
+	}
+}
+
+// catchUp applies the entries that were found after a's head, and tells from
+// the first of them whether an earlier send of a was taken.
+func (l *laneWriter) catchUp(a *attempt, items []catalog.Item, inDoubt bool) error {
+	found, err := lane.DecodeEntries(items)
+	if err != nil || len(found) == 0 || found[0].Position != a.head+1 {
+		if l.state = nil; inDoubt {
+			return fmt.Errorf("%w: the entries that would tell are gone", ErrUnknown)
+		}
+		return errLost
+	}
+	l.apply(found)
+	if inDoubt && bytes.Equal(items[0].Value, a.encoded[0]) {
+		return nil
+	}
+	return errLost
+}
+
+func size(encoded [][]byte) int {
+	const keyBytes = 64 // generous, for each key that a part names
+	n := 4 * keyBytes
+	for _, e := range encoded {
+		n += keyBytes + len(e)
+	}
+	return n
+}

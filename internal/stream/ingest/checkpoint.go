@@ -1,0 +1,187 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A lane is checkpointed when its entries since the last time take a quarter
+// as much as the checkpoint would, within these bounds. The catalog then holds
+// at most twice that for each lane.
+const (
+	minCheckpointBytes = 160 << 10
+	maxCheckpointBytes = 512 << 10
+
+	checkpointTimeout = time.Minute
+	checkpointRest    = 2 * time.Second
+	backlogPoll       = time.Second
+)
+
+// A checkpointer is the part of a laneWriter that keeps the catalog small.
+// Brokers do this and not compactors: they have the state in memory already,
+// and the catalog cannot fill while the compactors are down.
+//
+// The slow steps run on a goroutine of their own, which hands the steps that
+// touch the state to the lane's goroutine as chores.
+type checkpointer struct {
+	chores chan func()
+	busy   bool
+
+	checkpointed lane.Position
+	stateBytes   int
+	entryBytes   int  // a moving average
+	backlogged   bool // the backlog may be over its bound, and nobody is watching it
+}
+
+func (l *laneWriter) noteCheckpoint(c *lane.Checkpoint) {
+	l.checkpointed, l.stateBytes = c.Position, int(c.Hot.Range.Length)
+	l.backlogged = len(c.Spills) >= l.w.cfg.MaxBacklog
+}
+
+func (l *laneWriter) noteEntry(bytes int) {
+	if l.entryBytes == 0 {
+		l.entryBytes = bytes
+	}
+	l.entryBytes += (bytes - l.entryBytes) / 16
+}
+
+// checkpointDue spreads lanes over a quarter of the period, so that those that
+// began together do not stay together.
+func (l *laneWriter) checkpointDue() bool {
+	if l.state == nil || l.state.Head <= l.checkpointed {
+		return false
+	}
+	bytes := min(max(l.stateBytes/4, minCheckpointBytes), maxCheckpointBytes)
+	period := min(bytes/max(l.entryBytes, 1), l.w.cfg.CheckpointEntries)
+	period -= period * int(l.id*37%64) / 256
+	return l.state.Head-l.checkpointed >= lane.Position(period)
+}
+
+// maintain starts whatever is due, unless something is under way.
+func (l *laneWriter) maintain(ctx context.Context) {
+	due := l.checkpointDue()
+	if l.busy || ctx.Err() != nil || !due && !l.backlogged {
+		return
+	}
+	l.busy, l.backlogged = true, false
+	l.w.tasks.Go(func() {
+		defer l.chore(ctx, func() { l.busy = false })
+		var err error
+		if due {
+			err = l.checkpoint(ctx)
+		} else {
+			err = l.watchBacklog(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			if !errors.Is(err, catalog.ErrConflict) {
+				l.w.metrics.checkpointErrors.Inc()
+				l.w.warn("cannot checkpoint a lane", "lane", l.id, "error", err)
+			}
+			rest := catalog.Backoff{Min: checkpointRest, Max: checkpointRest}
+			_ = rest.Wait(ctx)
+		}
+	})
+}
+
+// chore runs f on the lane's goroutine, and reports whether it ran.
+func (l *laneWriter) chore(ctx context.Context, f func()) bool {
+	done := make(chan struct{})
+	select {
+	case l.chores <- func() { f(); close(done) }:
+	case <-ctx.Done():
+		return false
+	}
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (l *laneWriter) checkpoint(running context.Context) error {
+	cfg := &l.w.cfg
+	ctx, cancel := context.WithTimeout(running, checkpointTimeout)
+	defer cancel()
+
+	base, entries, err := l.w.log.Read(ctx, l.id)
+	if err != nil {
+		return err
+	}
+	var image *lane.Image
+	if !l.chore(running, func() {
+		// Another broker may have done it already.
+		if l.adopt(base); l.checkpointDue() {
+			image = l.state.Image(base)
+		}
+	}) || image == nil {
+		return nil
+	}
+
+	topics := cfg.Topics.Current()
+	if topics.Dead(l.id) {
+		return nil
+	}
+	folded, err := cfg.Folded(ctx, l.id)
+	if err != nil {
+		return err
+	}
+	guard := append(cfg.Cluster.Guard(cfg.Cluster.Generation()), topics.Guard())
+	next, txn, err := l.w.log.Stage(ctx, image, entries, &folded, cfg.Cluster.NewName)
+	if err != nil {
+		return err
+	}
+	txn.If = append(txn.If, guard...)
+	if _, err := cfg.Catalog.Commit(ctx, txn); err != nil {
+		return err
+	}
+	l.w.metrics.checkpoints.Inc()
+	l.chore(running, func() { l.adopt(next) })
+	return nil
+}
+
+func (l *laneWriter) adopt(c *lane.Checkpoint) {
+	if l.state != nil && c.Position >= l.checkpointed {
+		l.state.Adopt(c)
+		l.noteCheckpoint(c)
+	}
+}
+
+// watchBacklog refuses the slots whose tables are too far behind, and returns
+// when there are none or another checkpoint is due.
+func (l *laneWriter) watchBacklog(ctx context.Context) error {
+	poll := catalog.Backoff{Min: backlogPoll, Max: backlogPoll}
+	for {
+		behind, err := l.readBacklog(ctx)
+		due := false
+		if err == nil {
+			l.w.mu.Lock()
+			l.behind = behind
+			l.w.mu.Unlock()
+		}
+		if !l.chore(ctx, func() {
+			due = l.checkpointDue()
+			l.backlogged = err != nil || behind != 0
+		}) || err != nil || behind == 0 || due {
+			return err
+		}
+		if err := poll.Wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *laneWriter) readBacklog(ctx context.Context) (lane.SlotSet, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	c, err := l.w.log.ReadCheckpoint(ctx, l.id)
+	if err != nil {
+		return 0, err
+	}
+	folded, err := l.w.cfg.Folded(ctx, l.id)
+	return c.Behind(&folded, l.w.cfg.MaxBacklog), err
+}

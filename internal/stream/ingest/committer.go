@@ -1,0 +1,150 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// gatherTime lets the lanes of a segment, which wake together, share a
+	// transaction.
+	gatherTime = time.Millisecond
+	// maxCommits bounds the transactions in flight. When the catalog is slow,
+	// lanes wait here and transactions grow, instead of multiplying.
+	maxCommits = 8
+
+	maxTxnParts = catalog.MaxOps - maxOffers - 4
+	maxTxnBytes = catalog.MaxBytes - 64<<10
+)
+
+var (
+	errSwept    = fmt.Errorf("%w: the broker stalled for so long that its segment may have been swept", ErrRefused)
+	errTooLarge = fmt.Errorf("%w: too many producers returned at once", ErrRefused)
+)
+
+// A committer packs many lanes' appends into each transaction, behind the
+// conditions that they all need.
+type committer struct {
+	w    *Writer
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting []*step
+}
+
+type step struct {
+	part   catalog.Part
+	oldest cluster.Generation
+	bytes  int
+
+	done   chan struct{}
+	result catalog.PartResult
+	err    error
+}
+
+func newCommitter(w *Writer) *committer { return &committer{w: w, wake: make(chan struct{}, 1)} }
+
+// send commits one lane's part. After catalog.ErrConflict it may be sent again,
+// and after ErrRefused that would be of no use; neither applied it.
+func (c *committer) send(ctx context.Context, part catalog.Part, oldest cluster.Generation, bytes int) (catalog.PartResult, error) {
+	if bytes > maxTxnBytes {
+		return catalog.PartResult{}, errTooLarge
+	}
+	s := &step{part: part, oldest: oldest, bytes: bytes, done: make(chan struct{})}
+	c.mu.Lock()
+	c.waiting = append(c.waiting, s)
+	c.mu.Unlock()
+	nudge(c.wake)
+
+	select {
+	case <-s.done:
+		return s.result, s.err
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.Index(c.waiting, s); i >= 0 {
+		c.waiting = slices.Delete(c.waiting, i, i+1)
+		return catalog.PartResult{}, catalog.ErrConflict
+	}
+	return catalog.PartResult{}, catalog.ErrUnknown
+}
+
+func (c *committer) run(ctx context.Context) {
+	inFlight := make(chan struct{}, maxCommits)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wake:
+		}
+		time.Sleep(gatherTime)
+		for more := true; more; {
+			inFlight <- struct{}{}
+			var steps []*step
+			if steps, more = c.take(); len(steps) == 0 {
+				<-inFlight
+				break
+			}
+			c.w.tasks.Go(func() {
+				defer func() { <-inFlight }()
+				c.commit(ctx, steps)
+			})
+		}
+	}
+}
+
+func (c *committer) take() (steps []*step, more bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := 0
+	for bytes := 0; n < min(len(c.waiting), maxTxnParts); n++ {
+		if bytes += c.waiting[n].bytes; bytes > maxTxnBytes {
+			break
+		}
+	}
+	steps = slices.Clone(c.waiting[:n])
+	c.waiting = slices.Delete(c.waiting, 0, n)
+	return steps, len(c.waiting) > 0
+}
+
+func (c *committer) commit(ctx context.Context, steps []*step) {
+	cfg := &c.w.cfg
+	ctx, cancel := context.WithTimeout(ctx, cfg.Timeout)
+	defer cancel()
+
+	txn, oldest := catalog.Txn{Parts: make([]catalog.Part, len(steps))}, cluster.NoObjects
+	for i, s := range steps {
+		txn.Parts[i], oldest = s.part, min(oldest, s.oldest)
+	}
+	txn.If = append(cfg.Cluster.Guard(oldest), cfg.Topics.Current().Guard())
+
+	began := time.Now()
+	result, err := cfg.Catalog.Commit(ctx, txn)
+	c.w.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+
+	var fence cluster.Fence
+	if errors.Is(err, catalog.ErrConflict) {
+		// A topic was deleted or the horizon rose. If these reads fail, the
+		// next commit conflicts too and repeats them.
+		_ = cfg.Topics.Sync(ctx)
+		_ = cfg.Cluster.Sync(ctx)
+		fence, _ = cfg.Cluster.Fence(ctx)
+	}
+	for i, s := range steps {
+		switch s.err = err; {
+		case err == nil:
+			s.result = result.Parts[i]
+		case s.oldest < fence.Horizon:
+			s.err = errSwept
+		}
+		close(s.done)
+	}
+}

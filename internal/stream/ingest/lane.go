@@ -1,0 +1,221 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// maxOffers is the most blocks that a lane commits at once. A lane that
+	// loses races makes larger commits, and so takes part in fewer.
+	maxOffers = 16
+	// idleLaneLife is how long the state of an unused lane stays in memory.
+	idleLaneLife = 2 * time.Minute
+)
+
+// A laneWriter commits one lane's offers, in order. Its goroutine alone
+// touches the lane's state.
+type laneWriter struct {
+	w    *Writer
+	id   lane.ID
+	wake chan struct{}
+
+	// Guarded by Writer.mu.
+	gathered []*Batch
+	queue    []*offer
+	running  bool
+	behind   lane.SlotSet // refused until their tables catch up
+
+	state    *lane.State   // nil if it must be loaded
+	recalled lane.Recalled // for the offers in hand; no checkpoint is adopted meanwhile
+	checkpointer
+}
+
+func newLaneWriter(w *Writer, id lane.ID) *laneWriter {
+	return &laneWriter{w: w, id: id, wake: make(chan struct{}, 1), checkpointer: checkpointer{chores: make(chan func(), 1)}}
+}
+
+func (l *laneWriter) run(ctx context.Context) {
+	idle := time.NewTimer(idleLaneLife)
+	defer idle.Stop()
+	for {
+		if front := l.front(); front != nil {
+			if l.state == nil {
+				l.preload(ctx, front.upload)
+			}
+			<-front.upload.done
+			l.write(ctx, l.take())
+			idle.Reset(idleLaneLife)
+		} else if ctx.Err() != nil && l.retire() {
+			return
+		}
+		l.maintain(ctx)
+		select {
+		case chore := <-l.chores:
+			chore()
+		case <-l.wake:
+		case <-ctx.Done():
+		case <-idle.C:
+			if !l.busy && l.retire() {
+				return
+			}
+			idle.Reset(idleLaneLife)
+		}
+	}
+}
+
+func (l *laneWriter) front() *offer {
+	l.w.mu.Lock()
+	defer l.w.mu.Unlock()
+	if len(l.queue) == 0 {
+		return nil
+	}
+	return l.queue[0]
+}
+
+// take removes the front offer, whose upload is done, and as many of those
+// after it as can be committed with it.
+func (l *laneWriter) take() []*offer {
+	l.w.mu.Lock()
+	defer l.w.mu.Unlock()
+	n, batches := 1, len(l.queue[0].batches)
+	for ; l.queue[0].upload.err == nil && n < min(len(l.queue), maxOffers) && l.queue[n].uploaded(); n++ {
+		if batches += len(l.queue[n].batches); batches > maxOfferBatches {
+			break
+		}
+	}
+	offers := slices.Clone(l.queue[:n])
+	if l.queue = slices.Delete(l.queue, 0, n); len(l.queue) > 0 {
+		nudge(l.wake)
+	}
+	return offers
+}
+
+func (o *offer) uploaded() bool {
+	select {
+	case <-o.upload.done:
+		return o.upload.err == nil
+	default:
+		return false
+	}
+}
+
+// retire reports whether the goroutine may end. The next flush starts another.
+func (l *laneWriter) retire() bool {
+	l.w.mu.Lock()
+	defer l.w.mu.Unlock()
+	if len(l.queue) > 0 {
+		return false
+	}
+	l.running, l.state, l.behind = false, nil, 0
+	return true
+}
+
+// write commits offers and answers their batches.
+func (l *laneWriter) write(ctx context.Context, offers []*offer) {
+	first := offers[0].upload
+	ctx, cancel := context.WithDeadline(ctx, first.flushed.Add(l.w.cfg.Timeout))
+	defer cancel()
+
+	var outcomes []lane.Outcome
+	err := first.err
+	if err == nil {
+		outcomes, err = l.commit(ctx, offers)
+	}
+	if l.recalled = nil; err != nil {
+		l.w.reportFailure(l.id, offers, err)
+		for _, o := range offers {
+			o.fail(err)
+		}
+		return
+	}
+	l.w.metrics.count(offers, outcomes)
+
+	// The commit saw no deletion that these topics do not show. Events for a
+	// deleted topic went into a slot that nobody reads, and are not confirmed.
+	vacated := l.w.cfg.Topics.Current().Vacated(l.id)
+	for _, o := range offers {
+		for i, b := range o.batches {
+			if vacated.Has(b.slot) {
+				b.finish(-1, topic.ErrNotFound)
+			} else {
+				b.finish(outcomes[i].Offset, outcomes[i].Err)
+			}
+		}
+		outcomes = outcomes[len(o.batches):]
+	}
+}
+
+// preload loads the state while the first upload is under way. If it fails,
+// prepare tries again and reports why.
+func (l *laneWriter) preload(ctx context.Context, u *upload) {
+	ctx, cancel := context.WithDeadline(ctx, u.flushed.Add(l.w.cfg.Timeout))
+	defer cancel()
+	_ = l.load(ctx)
+}
+
+func (l *laneWriter) load(ctx context.Context) error {
+	select {
+	case l.w.loads <- struct{}{}:
+		defer func() { <-l.w.loads }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	checkpoint, entries, err := l.w.log.Read(ctx, l.id)
+	if err != nil {
+		return err
+	}
+	if l.state, err = l.w.log.Restore(ctx, l.id, checkpoint, entries); err != nil {
+		return err
+	}
+	l.recalled = nil
+	l.noteCheckpoint(checkpoint)
+	l.w.metrics.loads.Inc()
+	return nil
+}
+
+// prepare gets all that Sequence needs into memory.
+func (l *laneWriter) prepare(ctx context.Context, offers []lane.Offer) error {
+	backoff := catalog.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
+	for {
+		var err error
+		if l.state == nil {
+			err = l.load(ctx)
+		} else if ids := l.state.Forgotten(offers, l.recalled); len(ids) == 0 {
+			return nil
+		} else if l.recalled != nil {
+			l.recalled = nil // ask for all of them together
+		} else {
+			l.w.metrics.recalls.Add(float64(len(ids)))
+			if l.recalled, err = l.w.log.Recall(ctx, l.state, ids); errors.Is(err, objstore.ErrNotFound) {
+				l.state = nil
+			}
+		}
+		if err != nil && backoff.Wait(ctx) != nil {
+			return fmt.Errorf("%w: cannot read the state of lane %d: %v", ErrRefused, l.id, err)
+		}
+	}
+}
+
+// apply moves the state past entries that the catalog holds. If they do not
+// follow on, because the ones between were trimmed, it must be loaded anew.
+func (l *laneWriter) apply(entries []*lane.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	l.w.cfg.Tail.Committed(entries)
+	for _, e := range entries {
+		if l.state.Apply(e) != nil {
+			l.state = nil
+			return
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+type metrics struct {
+	batches, records, segments, segmentBytes prometheus.Counter
+	conflicts, unknowns, loads, recalls      prometheus.Counter
+	checkpoints, checkpointErrors            prometheus.Counter
+	refused                                  *prometheus.CounterVec
+
+	uploadSeconds, commitSeconds, ackSeconds prometheus.Histogram
+}
+
+func newMetrics(reg prometheus.Registerer) *metrics {
+	f := promauto.With(reg)
+	counter := func(name, help string) prometheus.Counter {
+		return f.NewCounter(prometheus.CounterOpts{Name: "tarn_ingest_" + name + "_total", Help: help})
+	}
+	seconds := func(name, help string) prometheus.Histogram {
+		return f.NewHistogram(prometheus.HistogramOpts{
+			Name: "tarn_ingest_" + name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(0.002, 1.5, 21),
+		})
+	}
+	return &metrics{
+		batches:          counter("batches", "Batches acknowledged, retries included."),
+		records:          counter("records", "Records acknowledged, retries included."),
+		segments:         counter("segments", "Segments uploaded."),
+		segmentBytes:     counter("segment_bytes", "Bytes of segments uploaded."),
+		conflicts:        counter("conflicts", "Times that a lane had moved on, and was sequenced again."),
+		unknowns:         counter("unknown_commits", "Times that a lane's commit had an unknown outcome."),
+		loads:            counter("lane_loads", "Lane states rebuilt from a checkpoint and entries."),
+		recalls:          counter("producer_recalls", "Idle producers looked up in the store."),
+		checkpoints:      counter("checkpoints", "Lane checkpoints written."),
+		checkpointErrors: counter("checkpoint_errors", "Lane checkpoints that failed."),
+		refused: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tarn_ingest_failed_batches_total", Help: "Batches that were not acknowledged, by reason.",
+		}, []string{"reason"}),
+		uploadSeconds: seconds("upload", "Time from a flush until its segment is in the store."),
+		commitSeconds: seconds("commit", "Time of one catalog transaction."),
+		ackSeconds:    seconds("ack", "Time from a flush until a lane's batches are answered."),
+	}
+}
+
+func (m *metrics) count(offers []*offer, outcomes []lane.Outcome) {
+	batches, records, refused := 0, 0, 0
+	for _, o := range offers {
+		for i := range o.Batches {
+			if outcomes[batches+refused].Err != nil {
+				refused++
+				continue
+			}
+			batches, records = batches+1, records+int(o.Batches[i].Count)
+		}
+		m.ackSeconds.Observe(time.Since(o.upload.flushed).Seconds())
+	}
+	m.batches.Add(float64(batches))
+	m.records.Add(float64(records))
+	if refused > 0 {
+		m.refused.WithLabelValues("sequence").Add(float64(refused))
+	}
+}
+
+func (w *Writer) reportFailure(id lane.ID, offers []*offer, err error) {
+	reason := "refused"
+	switch {
+	case errors.Is(err, topic.ErrNotFound):
+		return
+	case errors.Is(err, ErrUnknown):
+		reason = "unknown"
+	}
+	for _, o := range offers {
+		w.metrics.refused.WithLabelValues(reason).Add(float64(len(o.batches)))
+	}
+	w.warn("cannot write batches", "lane", id, "error", err)
+}
+
+// warn logs at most once a second, since an outage fails every lane alike.
+func (w *Writer) warn(message string, args ...any) {
+	if now := time.Now().Unix(); w.warned.Swap(now) != now {
+		w.cfg.Log.Warn(message, args...)
+	}
+}

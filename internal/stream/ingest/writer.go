@@ -1,0 +1,263 @@
+// Package ingest is the write path: it gathers producers' batches, uploads them
+// as segments, and commits them to their lanes.
+//
+//	Submit ─► flush ─► upload ─► laneWriter ─► committer ─► Done
+//	          (one)    (each      (each lane,   (many lanes in
+//	                   segment)   in order)     one transaction)
+//
+// Uploads overlap and finish in any order. Each lane commits its blocks in the
+// order of their flushes, which is the order of Submit. Nothing is answered,
+// not even a duplicate, until the catalog has confirmed the state that the
+// answer came from, so any number of brokers can write one lane.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Besides these, a batch can fail with topic.ErrNotFound or one of lane's
+// refusals, none of which wrote it.
+var (
+	// ErrRefused: this attempt wrote nothing, and never will. Try again.
+	ErrRefused = errors.New("not written")
+	// ErrUnknown: it may be written, now or later. An idempotent retry finds out.
+	ErrUnknown = errors.New("timed out; it may have been written")
+
+	errStopping = fmt.Errorf("%w: the broker is stopping", ErrRefused)
+	errBehind   = fmt.Errorf("%w: the topic's table is too far behind; check the compactors", ErrRefused)
+)
+
+// Config is what a Writer needs. Settings left at zero take their defaults.
+type Config struct {
+	Catalog catalog.Catalog
+	Store   objstore.Store
+	Cluster *cluster.Cluster
+	Topics  *topic.Registry
+	Tail    Tail
+	// Folded reads how far a lane's slots are in their tables. It may answer
+	// with less than the truth, never more.
+	Folded  func(context.Context, lane.ID) (lane.Folded, error)
+	Now     func() time.Time
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+
+	// A flush comes FlushAfter the last one, or sooner once there is a whole
+	// segment, but never sooner than MinFlushAfter. The first bounds the cost
+	// of PUTs, and the second the load on the catalog.
+	FlushAfter, MinFlushAfter time.Duration
+	SegmentBytes              int // uncompressed
+	Codec                     segment.Codec
+	// Timeout is how long a batch may wait for the store and the catalog.
+	Timeout time.Duration
+	// CheckpointEntries is the most entries between two checkpoints of a lane.
+	CheckpointEntries int
+	// MaxBacklog is how many checkpoints a table may be behind before its
+	// topic's producers are refused.
+	MaxBacklog int
+}
+
+// A Tail is told what the Writer writes, so that consumers need not fetch it
+// from the store. Its methods must not block.
+type Tail interface {
+	// Staged offers a block that may be committed soon. It never changes.
+	Staged(segment.Ref, *segment.Block)
+	// Committed reports consecutive entries that the catalog holds.
+	Committed([]*lane.Entry)
+}
+
+// A Request is batches that are answered together.
+type Request struct {
+	Batches []Batch
+	// Done is called once, when every batch has its result. It must not block.
+	// Until then the Writer owns the batches and their bytes.
+	Done func()
+
+	waiting atomic.Int32
+}
+
+// A Batch is one partition's share of a Request.
+type Batch struct {
+	Topic     *topic.Topic
+	Partition int32
+	record.Batch
+
+	// Offset is that of the first record, or -1 if Err is set. A batch that is
+	// submitted with Err set is left out.
+	Offset record.Offset
+	Err    error
+
+	request *Request
+	slot    lane.Slot
+}
+
+func (b *Batch) finish(offset record.Offset, err error) {
+	b.Offset, b.Err = offset, err
+	b.request.release()
+}
+
+func (r *Request) release() {
+	if r.waiting.Add(-1) == 0 {
+		r.Done()
+	}
+}
+
+// A Writer is one broker's write path.
+type Writer struct {
+	cfg       Config
+	log       lane.Log
+	metrics   *metrics
+	committer *committer
+	loads     chan struct{} // bounds the lanes that load or checkpoint at once
+	tasks     sync.WaitGroup
+	warned    atomic.Int64  // when the last warning was logged
+	kick      chan struct{} // the gathered bytes went above zero, or above a segment
+
+	mu       sync.Mutex
+	lanes    map[lane.ID]*laneWriter
+	gathered []*laneWriter // those with batches for the next flush
+	bytes    int
+	stopped  bool
+}
+
+const maxParallelLoads = 128
+
+// New returns a Writer, which does nothing until it is Run.
+func New(cfg Config) *Writer {
+	cfg.FlushAfter = cmp.Or(cfg.FlushAfter, 200*time.Millisecond)
+	cfg.MinFlushAfter = min(cmp.Or(cfg.MinFlushAfter, 100*time.Millisecond), cfg.FlushAfter)
+	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 6<<20)
+	cfg.Timeout = cmp.Or(cfg.Timeout, 8*time.Second)
+	cfg.CheckpointEntries = cmp.Or(cfg.CheckpointEntries, 256)
+	cfg.MaxBacklog = cmp.Or(cfg.MaxBacklog, 240)
+	w := &Writer{
+		cfg:     cfg,
+		log:     lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
+		metrics: newMetrics(cfg.Metrics),
+		loads:   make(chan struct{}, maxParallelLoads),
+		kick:    make(chan struct{}, 1),
+		lanes:   map[lane.ID]*laneWriter{},
+	}
+	w.committer = newCommitter(w)
+	return w
+}
+
+// Submit queues r behind all that was submitted before. It never blocks: the
+// caller bounds the bytes that wait for an answer.
+func (w *Writer) Submit(r *Request) {
+	r.waiting.Store(int32(len(r.Batches)) + 1)
+	defer r.release()
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	before := w.bytes
+	for i := range r.Batches {
+		b := &r.Batches[i]
+		b.request = r
+		if err := w.gather(b); err != nil {
+			b.finish(-1, err)
+		}
+	}
+	if before == 0 || before < w.cfg.SegmentBytes && w.bytes >= w.cfg.SegmentBytes {
+		nudge(w.kick)
+	}
+}
+
+func (w *Writer) gather(b *Batch) error {
+	switch {
+	case b.Err != nil:
+		return b.Err
+	case !b.Topic.Has(b.Partition):
+		return topic.ErrNotFound
+	case w.stopped:
+		return errStopping
+	}
+	var id lane.ID
+	id, b.slot = b.Topic.Place(b.Partition)
+	l := w.lanes[id]
+	if l == nil {
+		l = newLaneWriter(w, id)
+		w.lanes[id] = l
+	}
+	if l.behind.Has(b.slot) {
+		w.metrics.refused.WithLabelValues("backlog").Inc()
+		return errBehind
+	}
+	if len(l.gathered) == 0 {
+		w.gathered = append(w.gathered, l)
+	}
+	l.gathered = append(l.gathered, b)
+	w.bytes += len(b.Records)
+	return nil
+}
+
+// Run writes until ctx ends, and then fails what is left. To stop without
+// failing anything, stop submitting and wait for the answers first.
+func (w *Writer) Run(ctx context.Context) {
+	defer w.tasks.Wait()
+	w.tasks.Go(func() { w.committer.run(ctx) })
+
+	for last := time.Now().Add(-w.cfg.FlushAfter); w.awaitFlush(ctx, last); {
+		last = time.Now()
+		w.flush(ctx)
+	}
+	w.mu.Lock()
+	w.stopped = true
+	w.mu.Unlock()
+	w.flush(ctx)
+}
+
+// burstTime is how long an idle broker waits for the rest of a burst.
+const burstTime = 5 * time.Millisecond
+
+// awaitFlush returns true when the next flush is due, and false if ctx ends.
+func (w *Writer) awaitFlush(ctx context.Context, last time.Time) bool {
+	var first time.Time
+	for {
+		w.mu.Lock()
+		bytes := w.bytes
+		w.mu.Unlock()
+
+		var due <-chan time.Time
+		if bytes > 0 {
+			if first.IsZero() {
+				first = time.Now()
+			}
+			after := w.cfg.FlushAfter
+			if bytes >= w.cfg.SegmentBytes {
+				after = w.cfg.MinFlushAfter
+			}
+			due = time.After(max(after-time.Since(last), burstTime-time.Since(first)))
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-due:
+			return true
+		case <-w.kick:
+		}
+	}
+}
+
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
