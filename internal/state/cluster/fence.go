@@ -8,6 +8,7 @@ import (
 	"path"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -18,6 +19,15 @@ import (
 // commit can newly name one of those. Age alone could not do this: a writer may
 // stall for any time between its upload and its commit.
 type Generation uint32
+
+// Tick is the least time that a generation lasts. So generations are a clock
+// that all nodes share, and that may run slow but never fast.
+const Tick = time.Second
+
+// After returns the first generation that begins at least d after g ends.
+func (g Generation) After(d time.Duration) Generation {
+	return Generation(min(int64(g)+1+int64((d+Tick-1)/Tick), math.MaxUint32))
+}
 
 // NoObjects is the oldest generation of a commit that names no new object.
 const NoObjects Generation = math.MaxUint32
@@ -79,6 +89,8 @@ func (c *Cluster) Fence(ctx context.Context) (Fence, error) {
 // given one if that is higher. A writer whose objects are older than the
 // horizon must do its work again, so the horizon should trail by longer than
 // the longest piece of work. It fails with ErrConflict if from is out of date.
+//
+// The caller must have had from for at least a Tick.
 func (c *Cluster) Advance(ctx context.Context, from Fence, horizon Generation) (Fence, error) {
 	next := Fence{Generation: from.Generation + 1, Horizon: max(from.Horizon, min(horizon, from.Generation+1))}
 	result, err := c.catalog.Commit(ctx, catalog.Txn{

@@ -1,0 +1,87 @@
+package iceberg
+
+import (
+	"encoding/json"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// A Schema is one version of a table's columns.
+type Schema struct {
+	ID      int
+	Columns []column.Column
+}
+
+// schemaJSON is a schema or a nested type in Iceberg's JSON.
+type schemaJSON struct {
+	Type     string      `json:"type"`
+	SchemaID *int        `json:"schema-id,omitempty"`
+	Fields   []fieldJSON `json:"fields,omitempty"`
+
+	ElementID       int   `json:"element-id,omitempty"`
+	Element         any   `json:"element,omitempty"`
+	ElementRequired *bool `json:"element-required,omitempty"`
+
+	KeyID         int   `json:"key-id,omitempty"`
+	Key           any   `json:"key,omitempty"`
+	ValueID       int   `json:"value-id,omitempty"`
+	Value         any   `json:"value,omitempty"`
+	ValueRequired *bool `json:"value-required,omitempty"`
+}
+
+type fieldJSON struct {
+	ID       int    `json:"id"`
+	Name     string `json:"name"`
+	Required bool   `json:"required"`
+	Type     any    `json:"type"`
+}
+
+// JSON returns the schema as metadata and manifests hold it.
+func (s Schema) JSON() json.RawMessage {
+	root := structType(s.Columns)
+	root.SchemaID = &s.ID
+	return mustMarshal(root)
+}
+
+func structType(columns []column.Column) schemaJSON {
+	t := schemaJSON{Type: string(column.Struct)}
+	for _, c := range columns {
+		t.Fields = append(t.Fields, fieldJSON{c.ID, c.Name, c.Required, typeOf(c)})
+	}
+	return t
+}
+
+func typeOf(c column.Column) any {
+	switch c.Kind {
+	case column.Struct:
+		return structType(c.Children)
+	case column.List:
+		e := c.Children[0]
+		return schemaJSON{Type: c.Type(), ElementID: e.ID, Element: typeOf(e), ElementRequired: &e.Required}
+	case column.Map:
+		k, v := c.Children[0], c.Children[1]
+		return schemaJSON{Type: c.Type(), KeyID: k.ID, Key: typeOf(k), ValueID: v.ID, Value: typeOf(v), ValueRequired: &v.Required}
+	}
+	return c.Type()
+}
+
+// scalars adds to kinds the columns that have one value a row. Engines prune by
+// no others, and Parquet counts an empty list as a null where Iceberg does not.
+func scalars(kinds map[int]column.Kind, columns []column.Column) map[int]column.Kind {
+	for _, c := range columns {
+		if c.Kind == column.Struct {
+			scalars(kinds, c.Children)
+		} else if !c.Nested() {
+			kinds[c.ID] = c.Kind
+		}
+	}
+	return kinds
+}
+
+func mustMarshal(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic("iceberg: " + err.Error())
+	}
+	return data
+}

@@ -1,0 +1,179 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// maxSnapshots bounds metadata.json, at about 1.3 MB. If it cuts the
+	// history short of the grace period, queries still get all of theirs: the
+	// sweep counts it from when an object ceases to be named.
+	maxSnapshots = 2048
+	// maxLog is how many earlier metadata.json stay named. DuckDB goes back to
+	// one if a commit landed after its transaction began.
+	maxLog = 100
+	// maxCachedEntries bounds the manifest entries that a Writer remembers.
+	maxCachedEntries = 2 * maxManifestFiles
+	// maxParallel bounds the requests of one commit or census.
+	maxParallel = 32
+)
+
+// Config is what a Writer needs.
+type Config struct {
+	Store   objstore.Store
+	Bucket  string
+	Cluster *cluster.Cluster
+	Grace   time.Duration    // how long a snapshot stays after the next one
+	Now     func() time.Time // for snapshots' timestamps only; time.Now if nil
+}
+
+// A Writer commits to one table, and remembers what it wrote. It is for one
+// goroutine at a time.
+type Writer struct {
+	cfg    Config
+	reader Reader
+	table  topic.ID
+
+	// The last commit's result, and its base in case the catalog refused it.
+	versions [2]version
+	entries  map[string][]iceberg.Entry // by manifest
+}
+
+// A version is a State with its metadata and manifest list. Its slices are
+// shared, and never changed.
+type version struct {
+	State
+	metadata  iceberg.Metadata
+	manifests []iceberg.Manifest // those with files
+}
+
+// NewWriter returns a Writer for a topic's table.
+func NewWriter(cfg Config, table topic.ID) *Writer {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	return &Writer{cfg: cfg, reader: Reader{cfg.Store, iceberg.Bucket(cfg.Bucket)}, table: table, entries: map[string][]iceberg.Entry{}}
+}
+
+// A Change is one snapshot: an append if it only adds, a delete if it only
+// removes, and otherwise a replace, which must keep the rows as they are.
+type Change struct {
+	Add    []iceberg.DataFile
+	Remove []iceberg.DataFile // only Object and Hour are read
+}
+
+// Commit uploads the metadata of the table that prev becomes by the changes,
+// and returns its State. With no changes it only sets the schema and expires
+// snapshots.
+//
+// The objects that it writes have the cluster's generation at the time of the
+// call, or a later one.
+func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, changes ...Change) (State, error) {
+	base, err := w.load(ctx, prev)
+	if err != nil {
+		return State{}, err
+	}
+	if schema.ID < prev.SchemaID {
+		return State{}, fmt.Errorf("table %s has schema %d, and cannot go back to %d", w.table, prev.SchemaID, schema.ID)
+	}
+	defer w.forget()
+	d := draft{Writer: w, version: base, schema: schema, uploads: map[string][]byte{}}
+	for _, change := range changes {
+		if err := d.apply(ctx, change); err != nil {
+			return State{}, fmt.Errorf("table %s: %w", w.table, err)
+		}
+	}
+	if prev.Metadata != "" && d.metadata.UpdatedMs > base.metadata.UpdatedMs {
+		d.metadata.Log = append(slices.Clip(d.metadata.Log), iceberg.LogEntry{URL: w.reader.Bucket.URL(prev.Metadata), TimeMs: base.metadata.UpdatedMs})
+	}
+	d.expire()
+	d.metadata.SetSchema(schema)
+	data := d.metadata.Encode()
+	d.Metadata, d.Checksum, d.SchemaID = w.folder()+iceberg.MetadataName(d.Sequence, w.cfg.Cluster.NewName()), checksum(data), schema.ID
+	d.uploads[d.Metadata] = data
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallel)
+	for object, data := range d.uploads {
+		group.Go(func() error { return w.cfg.Store.Put(ctx, object, data) })
+	}
+	if err := group.Wait(); err != nil {
+		w.versions = [...]version{base, {}}
+		return State{}, err
+	}
+	w.versions = [...]version{d.version, base}
+	return d.State, nil
+}
+
+// Due reports whether a Commit with no changes would expire a snapshot. A table
+// that gets no new events needs that, or its replaced files would stay for ever.
+func (w *Writer) Due(s State) bool { return s.Superseded != 0 && w.passed(s.Superseded) }
+
+// passed measures the grace period in generations, which no clock can hurry.
+func (w *Writer) passed(since cluster.Generation) bool {
+	return w.cfg.Cluster.Generation() >= since.After(w.cfg.Grace)
+}
+
+func (w *Writer) folder() string { return Folder(w.table) + "metadata/" }
+
+func (w *Writer) load(ctx context.Context, s State) (version, error) {
+	v := version{State: s}
+	if s.Metadata == "" {
+		// The earliest time that there is, since DuckDB refuses a table that
+		// is newer than its transaction and has no history.
+		v.metadata = iceberg.Metadata{UUID: w.table.String(), Location: Location(w.reader.Bucket, w.table), UpdatedMs: 1}
+		return v, nil
+	}
+	for _, known := range w.versions {
+		if known.State == s {
+			return known, nil
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { v.metadata, err = w.reader.Metadata(ctx, s); return err })
+	group.Go(func() (err error) { v.manifests, err = w.reader.Manifests(ctx, s); return err })
+	err := group.Wait()
+	return v, err
+}
+
+// read makes sure that the manifests' entries are in w.entries.
+func (w *Writer) read(ctx context.Context, manifests []iceberg.Manifest) error {
+	fetched := make([][]iceberg.Entry, len(manifests))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallel)
+	for i, m := range manifests {
+		if fetched[i] = w.entries[m.Object]; fetched[i] == nil {
+			group.Go(func() (err error) { fetched[i], err = w.reader.Entries(ctx, m); return err })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, m := range manifests {
+		w.entries[m.Object] = fetched[i]
+	}
+	return nil
+}
+
+// forget keeps the entries of the newest manifests, which are the next to be
+// rewritten.
+func (w *Writer) forget() {
+	keep, room := map[string]bool{}, maxCachedEntries
+	for _, m := range w.versions[0].manifests {
+		if n := len(w.entries[m.Object]); n <= room {
+			keep[m.Object], room = true, room-n
+		}
+	}
+	maps.DeleteFunc(w.entries, func(object string, _ []iceberg.Entry) bool { return !keep[object] })
+}
