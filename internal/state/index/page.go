@@ -1,0 +1,147 @@
+package index
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+var (
+	pageFormat   = envelope.Format{Tag: "IP", Version: 1}
+	startsFormat = envelope.Format{Tag: "IS", Version: 1}
+)
+
+const (
+	bandPartitions = BandLanes * lane.Slots
+	maxHeight      = 16
+)
+
+// A page is a list of Nodes in their chain's order. A band's section of the
+// head is a page that also says where the chain ends, which its files no longer
+// do once they have expired.
+type page struct {
+	nodes []*Node
+
+	next Serial
+	ends Offsets // from the band's first partition
+
+	stored []byte // kept for sections, which a commit copies if they are unchanged
+}
+
+// memory estimates what a cache pays for p.
+func (p *page) memory() int {
+	const nodeBytes, runBytes = 240, 32
+	size := nodeBytes + len(p.stored) + 8*len(p.ends)
+	for _, n := range p.nodes {
+		size += nodeBytes + runBytes*len(n.Runs)
+	}
+	return size
+}
+
+func (p *page) encode() []byte {
+	b := pageFormat.Begin(make([]byte, 0, p.memory()/4))
+	b = appendOffsets(binary.AppendUvarint(b, uint64(p.next)), p.ends)
+	b = binary.AppendUvarint(b, uint64(len(p.nodes)))
+	var runs runCodec
+	for _, n := range p.nodes {
+		b = envelope.AppendBytes(b, n.Object)
+		for _, v := range [...]int64{n.Size, n.Footer.Offset, n.Footer.Length, int64(n.Height), int64(n.Children), int64(n.From), int64(n.To)} {
+			b = binary.AppendUvarint(b, uint64(v))
+		}
+		b = binary.AppendVarint(binary.AppendVarint(b, n.MinCommit), n.MaxCommit)
+		b = runs.append(b, n.Runs, n.MaxCommit)
+	}
+	return pageFormat.End(b, 0)
+}
+
+func decodePage(data []byte) (*page, error) {
+	payload, err := pageFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	in := envelope.NewReader(payload)
+	p := &page{next: Serial(in.Uvarint()), ends: readOffsets(in)}
+	var runs runCodec
+	for left := in.Count(); left > 0 && in.Len() > 0; left-- {
+		n := &Node{
+			Object: string(in.Bytes()),
+			Size:   in.AtMost(math.MaxInt64),
+			Footer: objstore.Range{Offset: in.AtMost(math.MaxInt64), Length: in.AtMost(math.MaxInt64)},
+			Height: int(in.AtMost(maxHeight)), Children: int(in.AtMost(math.MaxInt32)),
+			From: Serial(in.Uvarint()), To: Serial(in.Uvarint()),
+			MinCommit: in.Varint(), MaxCommit: in.Varint(),
+		}
+		n.Runs = runs.read(in, n.MaxCommit)
+		p.nodes = append(p.nodes, n)
+	}
+	return p, in.Close()
+}
+
+// A runCodec stores each run against its partition's run before, which it
+// continues. A band's partitions are consecutive, so they do not collide.
+type runCodec struct {
+	ends [bandPartitions]record.Offset
+}
+
+func (c *runCodec) append(b []byte, runs []Run, timeMs int64) []byte {
+	b = binary.AppendUvarint(b, uint64(len(runs)))
+	var next int32
+	for _, r := range runs {
+		end := &c.ends[r.Partition%bandPartitions]
+		b = binary.AppendUvarint(b, uint64(r.Partition-next))
+		b = binary.AppendVarint(b, int64(r.First-*end))
+		b = binary.AppendUvarint(b, uint64(r.End-r.First))
+		b = binary.AppendVarint(b, r.MaxTimestamp-timeMs)
+		next, *end = r.Partition+1, r.End
+	}
+	return b
+}
+
+func (c *runCodec) read(in *envelope.Reader, timeMs int64) []Run {
+	runs := make([]Run, in.AtMost(bandPartitions))
+	var next int32
+	for i := range runs {
+		r := &runs[i]
+		r.Partition = next + int32(in.AtMost(topic.MaxPartitions))
+		end := &c.ends[r.Partition%bandPartitions]
+		r.First = *end + record.Offset(in.Varint())
+		r.End = r.First + record.Offset(in.AtMost(math.MaxInt64))
+		r.MaxTimestamp = in.Varint() + timeMs
+		next, *end = r.Partition+1, r.End
+	}
+	return runs
+}
+
+func encodeStarts(starts Offsets) []byte {
+	return startsFormat.End(appendOffsets(startsFormat.Begin(nil), starts), 0)
+}
+
+func decodeStarts(data []byte) (Offsets, error) {
+	payload, err := startsFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	in := envelope.NewReader(payload)
+	starts := readOffsets(in)
+	return starts, in.Close()
+}
+
+func appendOffsets(b []byte, offsets Offsets) []byte {
+	b = binary.AppendUvarint(b, uint64(len(offsets)))
+	for _, o := range offsets {
+		b = binary.AppendUvarint(b, uint64(o))
+	}
+	return b
+}
+
+func readOffsets(in *envelope.Reader) (offsets Offsets) {
+	for range in.Count() {
+		offsets = append(offsets, record.Offset(in.AtMost(math.MaxInt64)))
+	}
+	return offsets
+}

@@ -1,0 +1,118 @@
+package index
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"path"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+var proposalFormat = envelope.Format{Tag: "PR", Version: 1}
+
+// A Proposal offers one uploaded file to its table's next commit. It has either
+// Moves or Replaces. The file is the only object that it keeps from the sweep.
+type Proposal struct {
+	Key      string           `json:"-"`
+	Revision catalog.Revision `json:"-"`
+
+	Band   Band           `json:"band"`
+	Object string         `json:"object"`
+	Info   tablefile.Info `json:"info"` // without the Runs' Bytes
+
+	// Moves says which entries were folded into the file.
+	Moves []Move `json:"-"`
+
+	// Replaces names the files that were merged into it, in their chain's
+	// order. The first of them begins at From.
+	Replaces []string `json:"replaces,omitempty"`
+	From     Serial   `json:"from,omitempty"`
+}
+
+// A Move takes a table's position in a lane from From to To.
+type Move struct {
+	Lane     lane.ID
+	From, To lane.Position
+}
+
+// IsMerge reports whether the file holds rows that the table has already.
+func (p *Proposal) IsMerge() bool { return len(p.Replaces) > 0 }
+
+func (p *Proposal) continues(folded func(lane.ID) lane.Position) bool {
+	for _, m := range p.Moves {
+		if m.From != folded(m.Lane) || m.To <= m.From || BandOf(m.Lane) != p.Band {
+			return false
+		}
+	}
+	return len(p.Moves) > 0
+}
+
+// Put returns the write that offers p to a topic's table.
+func (p *Proposal) Put(id topic.ID) catalog.Op {
+	return catalog.Put(bandPrefix(id, p.Band)+path.Base(p.Object), p.encode())
+}
+
+// DataFile describes p's file for a manifest.
+func (p *Proposal) DataFile() iceberg.DataFile {
+	return iceberg.DataFile{
+		Object: p.Object, Hour: iceberg.HourOf(p.Info.MinCommit),
+		Size: p.Info.Size, Rows: p.Info.Rows, Splits: p.Info.Splits, Stats: p.Info.Stats,
+	}
+}
+
+// file returns the Node of p's file, without its place in the chain.
+func (p *Proposal) file() *Node {
+	n := &Node{
+		Object: p.Object, Size: p.Info.Size, Footer: objstore.Range(p.Info.Footer),
+		MinCommit: p.Info.MinCommit, MaxCommit: p.Info.MaxCommit, Runs: make([]Run, len(p.Info.Runs)),
+	}
+	for i, r := range p.Info.Runs {
+		n.Runs[i] = Run{r.Partition, r.First, r.End, r.MaxTimestamp}
+	}
+	return n
+}
+
+// encode packs the runs and the moves, which are most of a proposal, and leaves
+// the rest to JSON.
+func (p *Proposal) encode() []byte {
+	rest := *p
+	rest.Info.Runs = nil
+	text, _ := json.Marshal(&rest) // it has only numbers, strings and lists
+	b := envelope.AppendBytes(proposalFormat.Begin(nil), text)
+	b = new(runCodec).append(b, p.file().Runs, p.Info.MaxCommit)
+	b = binary.AppendUvarint(b, uint64(len(p.Moves)))
+	for _, m := range p.Moves {
+		b = binary.AppendUvarint(b, uint64(m.Lane))
+		b = binary.AppendUvarint(b, uint64(m.From))
+		b = binary.AppendUvarint(b, uint64(m.To))
+	}
+	return proposalFormat.End(b, 0)
+}
+
+func decodeProposal(data []byte) (*Proposal, error) {
+	payload, err := proposalFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	p, in := new(Proposal), envelope.NewReader(payload)
+	if err := json.Unmarshal(in.Bytes(), p); err != nil {
+		return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
+	}
+	runs := new(runCodec).read(in, p.Info.MaxCommit)
+	p.Info.Runs = make([]tablefile.Run, len(runs))
+	for i, r := range runs {
+		p.Info.Runs[i] = tablefile.Run{Partition: r.Partition, First: r.First, End: r.End, MaxTimestamp: r.MaxTimestamp}
+	}
+	for range in.Count() {
+		p.Moves = append(p.Moves, Move{lane.ID(in.AtMost(math.MaxUint32)), lane.Position(in.Uvarint()), lane.Position(in.Uvarint())})
+	}
+	return p, in.Close()
+}

@@ -1,0 +1,183 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A Reader reads file indexes through a cache. It loads only the band that it
+// is asked about, and is safe for concurrent use.
+type Reader struct {
+	store objstore.Store
+	cache *cache
+}
+
+// NewReader returns a Reader that caches about cacheBytes.
+func NewReader(store objstore.Store, cacheBytes int) *Reader {
+	return &Reader{store: store, cache: newCache(cacheBytes)}
+}
+
+// Walk yields a band's chain in order. It goes into the pages for which enter
+// holds, and yields the others whole. An error ends the sequence.
+func (r *Reader) Walk(ctx context.Context, root *Root, band Band, enter func(*Node) bool) iter.Seq2[*Node, error] {
+	return func(yield func(*Node, error) bool) {
+		s, ok := root.sectionOfBand(band)
+		if !ok {
+			return
+		}
+		if head, err := r.section(ctx, root, s); err != nil {
+			yield(nil, err)
+		} else {
+			r.walk(ctx, head.nodes, enter, yield)
+		}
+	}
+}
+
+func (r *Reader) walk(ctx context.Context, nodes []*Node, enter func(*Node) bool, yield func(*Node, error) bool) bool {
+	for _, n := range nodes {
+		if n.IsFile() || !enter(n) {
+			if !yield(n, nil) {
+				return false
+			}
+			continue
+		}
+		p, err := r.page(ctx, n)
+		if err != nil {
+			yield(nil, err)
+			return false
+		}
+		if !r.walk(ctx, p.nodes, enter, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// Files yields all of a table's files. Each partition's come in offset order.
+func (r *Reader) Files(ctx context.Context, root *Root) iter.Seq2[*Node, error] {
+	return func(yield func(*Node, error) bool) {
+		for _, band := range root.Bands() {
+			for n, err := range r.Walk(ctx, root, band, func(*Node) bool { return true }) {
+				if !yield(n, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Objects calls visit with every object that root's index names: its own, and
+// the table files. It caches only the names, so asking again is cheap even for
+// a table whose pages would not fit.
+func (r *Reader) Objects(ctx context.Context, root *Root, visit func(object string)) error {
+	if root.Starts != "" {
+		visit(root.Starts)
+	}
+	if root.head == "" {
+		return nil
+	}
+	visit(root.head)
+	sections, err := r.sections(ctx, root)
+	for i := 0; err == nil && i < len(sections); i++ {
+		err = r.objects(ctx, sections[i].nodes, visit)
+	}
+	return err
+}
+
+func (r *Reader) objects(ctx context.Context, nodes []*Node, visit func(string)) error {
+	for _, n := range nodes {
+		if visit(n.Object); n.IsFile() {
+			continue
+		}
+		p, err := r.cache.get(ctx, cacheKey{object: n.Object, namesOnly: true}, func() (*page, error) {
+			p, err := r.loadPage(ctx, n)
+			if err == nil {
+				for _, child := range p.nodes {
+					child.Runs = nil
+				}
+			}
+			return p, err
+		})
+		if err == nil {
+			err = r.objects(ctx, p.nodes, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) page(ctx context.Context, n *Node) (*page, error) {
+	return r.cache.get(ctx, cacheKey{object: n.Object}, func() (*page, error) { return r.loadPage(ctx, n) })
+}
+
+func (r *Reader) loadPage(ctx context.Context, n *Node) (*page, error) {
+	data, err := r.store.Get(ctx, n.Object, objstore.Range{Length: n.Size})
+	if err != nil {
+		return nil, err
+	}
+	p, err := decodePage(data)
+	if err == nil && !n.sums(p.nodes) {
+		err = fmt.Errorf("%w: the page is not the one that its parent describes", envelope.ErrCorrupt)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", n.Object, err)
+	}
+	return p, nil
+}
+
+// sums reports whether children cover exactly n's stretch, one level lower.
+func (n *Node) sums(children []*Node) bool {
+	at := n.From
+	for _, child := range children {
+		if child.From != at || child.Height != n.Height-1 {
+			return false
+		}
+		at = child.To
+	}
+	return at == n.To && len(children) == n.Children
+}
+
+func (r *Reader) section(ctx context.Context, root *Root, s section) (*page, error) {
+	return r.cache.get(ctx, cacheKey{object: root.head, offset: s.Offset}, func() (*page, error) {
+		data, err := r.store.Get(ctx, root.head, s.Range)
+		if err != nil {
+			return nil, err
+		}
+		return decodeSection(root.head, data)
+	})
+}
+
+// sections returns the whole head, for one GET at most.
+func (r *Reader) sections(ctx context.Context, root *Root) (pages []*page, err error) {
+	var head []byte
+	for _, s := range root.sections {
+		p, cached := r.cache.peek(cacheKey{object: root.head, offset: s.Offset})
+		if !cached && head == nil {
+			last := root.sections[len(root.sections)-1]
+			head, err = r.store.Get(ctx, root.head, objstore.Range{Length: last.Offset + last.Length})
+		}
+		if !cached && err == nil {
+			p, err = decodeSection(root.head, head[s.Offset:s.Offset+s.Length])
+		}
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, p)
+	}
+	return pages, nil
+}
+
+func decodeSection(object string, data []byte) (*page, error) {
+	p, err := decodePage(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", object, err)
+	}
+	p.stored = data
+	return p, nil
+}

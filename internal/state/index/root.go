@@ -1,0 +1,156 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+var rootFormat = envelope.Format{Tag: "RO", Version: 1}
+
+// A Root is one state of a table. The zero Root is an empty table. A Root does
+// not change once it is shared.
+type Root struct {
+	// Revision is the one that wrote the Root, or zero if it is not stored.
+	Revision catalog.Revision
+	// Commits counts the table's commits. Raising a start is not one.
+	Commits uint64
+	// Starts names the object with the partitions' starts, unless all are zero.
+	// While it stays the same, so do they.
+	Starts string
+	// Iceberg holds the same files as the index.
+	Iceberg snapshot.State
+
+	folded   map[lane.ID]lane.Position
+	head     string // the object with each chain's newest nodes
+	sections []section
+}
+
+// A section is one band's part of the head.
+type section struct {
+	band           Band
+	firstPartition int32
+	objstore.Range
+}
+
+// Folded returns the position up to which the table has a lane's records.
+// Later entries may have none for this table.
+func (r *Root) Folded(id lane.ID) lane.Position { return r.folded[id] }
+
+// Bands returns the bands that ever had a file, in order.
+func (r *Root) Bands() []Band {
+	bands := make([]Band, len(r.sections))
+	for i, s := range r.sections {
+		bands[i] = s.band
+	}
+	return bands
+}
+
+func (r *Root) sectionOfBand(band Band) (section, bool) {
+	i, found := slices.BinarySearchFunc(r.sections, band, func(s section, b Band) int { return cmp.Compare(s.band, b) })
+	if !found {
+		return section{}, false
+	}
+	return r.sections[i], true
+}
+
+// sectionOf returns the only section that can have a partition.
+func (r *Root) sectionOf(partition int32) (section, bool) {
+	for _, s := range slices.Backward(r.sections) {
+		if s.firstPartition <= partition {
+			return s, true
+		}
+	}
+	return section{}, false
+}
+
+// Swap returns the transaction that puts next in the place of r, and deletes
+// the proposals that are done with. The caller adds its guards.
+func (r *Root) Swap(id topic.ID, next *Root, done []*Proposal) catalog.Txn {
+	txn := catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(RootKey(id), r.Revision)},
+		Then: []catalog.Op{catalog.Put(RootKey(id), next.Encode())},
+	}
+	// Parts are how a transaction gets more than MaxOps writes.
+	for chunk := range slices.Chunk(done, catalog.MaxOps/2) {
+		var part catalog.Part
+		for _, p := range chunk {
+			part.Then = append(part.Then, catalog.Delete(catalog.Key(p.Key)))
+		}
+		txn.Parts = append(txn.Parts, part)
+	}
+	return txn
+}
+
+// Encode returns the Root's stored form.
+func (r *Root) Encode() []byte {
+	b := rootFormat.Begin(make([]byte, 0, 512+6*len(r.folded)))
+	b = binary.AppendUvarint(b, r.Commits)
+	b = envelope.AppendBytes(b, r.Starts)
+	b = envelope.AppendBytes(b, r.head)
+	state, _ := json.Marshal(r.Iceberg) // it has only numbers and strings
+	b = envelope.AppendBytes(b, state)
+	b = binary.AppendUvarint(b, uint64(len(r.sections)))
+	for _, s := range r.sections {
+		b = binary.AppendUvarint(b, uint64(s.band))
+		b = binary.AppendUvarint(b, uint64(s.firstPartition))
+		b = binary.AppendUvarint(b, uint64(s.Length))
+	}
+	b = binary.AppendUvarint(b, uint64(len(r.folded)))
+	var last lane.ID
+	for _, id := range slices.Sorted(maps.Keys(r.folded)) {
+		b = binary.AppendUvarint(b, uint64(id-last))
+		b = binary.AppendUvarint(b, uint64(r.folded[id]))
+		last = id
+	}
+	return rootFormat.End(b, 0)
+}
+
+// DecodeRoot decodes the item of a RootKey. An absent one gives the zero Root.
+func DecodeRoot(item catalog.Item) (*Root, error) {
+	root := &Root{Revision: item.Revision}
+	if item.Revision == 0 {
+		return root, nil
+	}
+	if err := root.decode(item.Value); err != nil {
+		return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
+	}
+	return root, nil
+}
+
+func (r *Root) decode(data []byte) error {
+	payload, err := rootFormat.Open(data)
+	if err != nil {
+		return err
+	}
+	in := envelope.NewReader(payload)
+	r.Commits, r.Starts, r.head = in.Uvarint(), string(in.Bytes()), string(in.Bytes())
+	if json.Unmarshal(in.Bytes(), &r.Iceberg) != nil {
+		in.Fail()
+	}
+	var offset int64
+	for range in.Count() {
+		s := section{band: Band(in.AtMost(math.MaxUint32)), firstPartition: int32(in.AtMost(math.MaxInt32))}
+		s.Range = objstore.Range{Offset: offset, Length: in.AtMost(math.MaxInt32)}
+		r.sections, offset = append(r.sections, s), offset+s.Length
+	}
+	lanes := in.Count()
+	r.folded = make(map[lane.ID]lane.Position, lanes)
+	var id lane.ID
+	for range lanes {
+		id += lane.ID(in.AtMost(math.MaxUint32))
+		r.folded[id] = lane.Position(in.Uvarint())
+	}
+	return in.Close()
+}
