@@ -1,0 +1,188 @@
+// Package ledger is what the catalog holds about a consumer group: a small
+// head, and a log of changes to its roster and its committed offsets.
+// See docs/formats/group.md.
+//
+// Every write for a group compares the revision of its head and rewrites it.
+// So of all writes planned from one state at most one ever applies, however
+// late the others arrive, and whoever sends them.
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	headPrefix = "groups/head/"
+	logPrefix  = "groups/log/"
+	// deletedKey is rewritten by every deletion and compared by every creation.
+	// An absent head alone would let a stalled creation revive a deleted group.
+	deletedKey = "groups/deleted"
+
+	// chunkBytes is the most that one transaction adds to a log.
+	chunkBytes = 256 << 10
+	// A log starts afresh from a snapshot once it has maxChunks keys of changes,
+	// or they outweigh twice the last snapshot and minLogBytes.
+	maxChunks   = 512
+	minLogBytes = 2 << 10
+)
+
+var (
+	headFormat  = envelope.Format{Tag: "GH", Version: 1}
+	chunkFormat = envelope.Format{Tag: "GL", Version: 1}
+)
+
+// An Owner is the broker process that last wrote for a group.
+type Owner struct {
+	Broker  int32
+	Process string
+}
+
+// A Head says which part of the log counts, and holds enough besides to route,
+// list and expire groups without reading their logs.
+type Head struct {
+	Owner Owner
+	// Since is the revision of the last write by any owner before this one.
+	Since catalog.Revision
+	// The log is chunks [First, Next). Others are left from unfinished writes.
+	First, Next uint64
+
+	Summary  roster.Summary
+	ActiveMs int64 // when it was last written
+}
+
+func headKey(name string) string { return headPrefix + url.PathEscape(name) }
+
+func logKeys(name string) catalog.Range {
+	return catalog.Prefix(logPrefix + url.PathEscape(name) + "/")
+}
+
+func chunkKey(name string, n uint64) string { return fmt.Sprintf("%s%016x", logKeys(name).Start, n) }
+
+// Heads reads the heads of the named groups. Those that do not exist are left out.
+func Heads(ctx context.Context, cat catalog.Catalog, names ...string) (map[string]Head, error) {
+	ranges := make([]catalog.Range, len(names))
+	for i, name := range names {
+		ranges[i] = catalog.Key(headKey(name))
+	}
+	return readHeads(ctx, cat, ranges...)
+}
+
+// AllHeads reads the head of every group.
+func AllHeads(ctx context.Context, cat catalog.Catalog) (map[string]Head, error) {
+	return readHeads(ctx, cat, catalog.Prefix(headPrefix))
+}
+
+func readHeads(ctx context.Context, cat catalog.Catalog, ranges ...catalog.Range) (map[string]Head, error) {
+	view, err := cat.Read(ctx, catalog.Latest, ranges...)
+	if err != nil {
+		return nil, err
+	}
+	heads := map[string]Head{}
+	for _, item := range slices.Concat(view.Ranges...) {
+		var head Head
+		name, err := url.PathUnescape(strings.TrimPrefix(item.Key, headPrefix))
+		if err == nil {
+			err = headFormat.Unmarshal(item.Value, &head)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
+		}
+		heads[name] = head
+	}
+	return heads, nil
+}
+
+// A Ledger is one group as it was read, with the changes made since.
+// After any error from Save, Check or Delete it is void: read it again.
+type Ledger struct {
+	Head    Head
+	Roster  *roster.Roster
+	Offsets *Offsets
+
+	name               string
+	revision, deletion catalog.Revision // of the head, and of deletedKey
+	claimed            bool             // Head.Owner has yet to be stored
+	snapshot, changes  weight           // the log's first record, and all after it
+}
+
+type weight struct{ chunks, bytes int }
+
+// Read loads a group. One that does not exist is empty.
+func Read(ctx context.Context, cat catalog.Catalog, name string) (*Ledger, error) {
+	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(headKey(name)), catalog.Key(deletedKey), logKeys(name))
+	if err != nil {
+		return nil, err
+	}
+	head := view.First(0)
+	l := &Ledger{Roster: roster.New(), Offsets: newOffsets(), name: name, revision: head.Revision, deletion: view.First(1).Revision}
+	if l.Exists() {
+		if err = headFormat.Unmarshal(head.Value, &l.Head); err == nil {
+			err = l.replay(view.Ranges[2])
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("group %q: %w", name, err)
+	}
+	return l, nil
+}
+
+func (l *Ledger) replay(items []catalog.Item) error {
+	var packed []byte
+	var size weight
+	for n := l.Head.First; n < l.Head.Next; n, items = n+1, items[1:] {
+		if len(items) == 0 || items[0].Key != chunkKey(l.name, n) {
+			return fmt.Errorf("%w: chunk %d of its log is missing", envelope.ErrCorrupt, n)
+		}
+		part, last, err := openChunk(items[0].Value)
+		if err != nil {
+			return err
+		}
+		packed, size = append(packed, part...), weight{size.chunks + 1, size.bytes + len(part)}
+		if !last {
+			continue
+		}
+		rec, err := unpack(packed)
+		if err != nil {
+			return err
+		}
+		if rec.roster != nil {
+			l.Roster.Apply(rec.roster)
+		}
+		for _, e := range rec.offsets {
+			l.Offsets.apply(e)
+		}
+		l.count(size)
+		packed, size = packed[:0], weight{}
+	}
+	if size.chunks > 0 {
+		return fmt.Errorf("%w: its log ends within a record", envelope.ErrCorrupt)
+	}
+	return nil
+}
+
+// count adds a record to the weight of the log.
+func (l *Ledger) count(w weight) {
+	if l.snapshot.chunks == 0 {
+		l.snapshot = w
+	} else {
+		l.changes = weight{l.changes.chunks + w.chunks, l.changes.bytes + w.bytes}
+	}
+}
+
+// Exists reports whether the catalog holds the group.
+func (l *Ledger) Exists() bool { return l.revision != 0 }
+
+// Claim makes owner the author of all further writes.
+func (l *Ledger) Claim(owner Owner) {
+	if l.Head.Owner != owner {
+		l.Head.Owner, l.Head.Since, l.claimed = owner, l.revision, true
+	}
+}

@@ -1,0 +1,258 @@
+// Package roster holds the rules of consumer group membership: who is in a
+// group, in which generation, and with which partitions.
+//
+// It does no I/O and reads no clock. The rules are Kafka's, so its errors are
+// Kafka's too. Whoever drives a Roster must store its Changes before letting
+// any of its answers out: then a roster rebuilt from the stored changes never
+// contradicts what a member was told.
+package roster
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// maxMembers bounds a group, counting those who only have an id so far.
+const maxMembers = 10_000
+
+// A Phase is where a group stands, under Kafka's name for it.
+type Phase string
+
+const (
+	Empty      Phase = "Empty"
+	Preparing  Phase = "PreparingRebalance"  // waiting for members to join
+	Completing Phase = "CompletingRebalance" // waiting for the leader's assignment
+	Stable     Phase = "Stable"
+)
+
+// A Header is what is stored about the group as a whole.
+type Header struct {
+	Phase        Phase
+	Generation   int32
+	ProtocolType string `json:",omitempty"`
+	Protocol     string `json:",omitempty"`
+	Leader       string `json:",omitempty"`
+}
+
+// A Member is what is stored about one member. Its slices and maps are
+// replaced and never edited, so a copy of a Member is a snapshot.
+type Member struct {
+	ID               string
+	InstanceID       string `json:",omitempty"` // set for a static member
+	ClientID         string `json:",omitempty"`
+	ClientHost       string `json:",omitempty"`
+	SessionTimeout   time.Duration
+	RebalanceTimeout time.Duration
+	Protocols        []Protocol `json:",omitempty"`
+	Assignment       []byte     `json:",omitempty"`
+}
+
+// A seat is a member with what only its coordinator knows.
+type seat struct {
+	Member
+	expires          time.Time // of its session, unless it is waiting
+	joining, syncing Ticket    // its request that waits for the others, or zero
+}
+
+// A Roster is one group's membership.
+//
+// A group is Empty exactly when it has no members. Its generation never falls.
+// No two members have the same InstanceID.
+type Roster struct {
+	Header
+	seats   map[string]*seat
+	invited map[string]time.Time // ids handed out but not yet used, with their expiry
+
+	deadline time.Time // when a rebalance stops waiting for stragglers
+	gather   time.Time // a new group's first rebalance does not end before this
+	replies  []Reply
+
+	storedHeader Header
+	stored       map[string]Member
+}
+
+// New returns an empty roster.
+func New() *Roster {
+	header := Header{Phase: Empty}
+	return &Roster{
+		Header: header, storedHeader: header,
+		seats: map[string]*seat{}, invited: map[string]time.Time{}, stored: map[string]Member{},
+	}
+}
+
+// Len returns the number of members.
+func (r *Roster) Len() int { return len(r.seats) }
+
+// A Summary is what a list of groups shows of each.
+type Summary struct {
+	Phase        Phase
+	ProtocolType string `json:",omitempty"`
+}
+
+// Summary describes the group as it is now.
+func (r *Roster) Summary() Summary { return Summary{Phase: r.Phase, ProtocolType: r.ProtocolType} }
+
+// Members returns the members in the order of their ids.
+func (r *Roster) Members() []Member {
+	members := make([]Member, 0, len(r.seats))
+	for _, s := range r.sorted() {
+		members = append(members, s.Member)
+	}
+	return members
+}
+
+func (r *Roster) sorted() []*seat {
+	seats := make([]*seat, 0, len(r.seats))
+	for _, id := range slices.Sorted(maps.Keys(r.seats)) {
+		seats = append(seats, r.seats[id])
+	}
+	return seats
+}
+
+// A Change leads from one stored roster to the next.
+type Change struct {
+	Header  Header
+	Members []Member `json:",omitempty"` // new or changed
+	Left    []string `json:",omitempty"`
+}
+
+// Changes returns what has changed since the last call, or nil. It finds that
+// by comparison, so no rule can forget to have its effect stored.
+func (r *Roster) Changes() *Change {
+	change := Change{Header: r.Header}
+	for id, s := range r.seats {
+		if old := r.stored[id]; !reflect.DeepEqual(&old, &s.Member) {
+			change.Members, r.stored[id] = append(change.Members, s.Member), s.Member
+		}
+	}
+	for id := range r.stored {
+		if r.seats[id] == nil {
+			change.Left = append(change.Left, id)
+			delete(r.stored, id)
+		}
+	}
+	if r.Header == r.storedHeader && change.Members == nil && change.Left == nil {
+		return nil
+	}
+	r.storedHeader = r.Header
+	return &change
+}
+
+// Apply replays a stored change. Call Resume after the last.
+func (r *Roster) Apply(change *Change) {
+	r.Header, r.storedHeader = change.Header, change.Header
+	for _, m := range change.Members {
+		r.seats[m.ID], r.stored[m.ID] = &seat{Member: m}, m
+	}
+	for _, id := range change.Left {
+		delete(r.seats, id)
+		delete(r.stored, id)
+	}
+}
+
+// Resume starts every timeout afresh. Members are not to blame for time in
+// which nobody was listening to them.
+func (r *Roster) Resume(now time.Time) {
+	for _, s := range r.seats {
+		s.heard(now)
+	}
+	r.deadline = now.Add(r.rebalanceTimeout())
+}
+
+func (s *seat) heard(now time.Time) { s.expires = now.Add(s.SessionTimeout) }
+
+func (s *seat) waiting() bool { return s.joining != 0 || s.syncing != 0 }
+
+// Tick applies the timeouts that have passed. It returns when the next one
+// passes, or the zero time if there is none.
+func (r *Roster) Tick(now time.Time) time.Time {
+	maps.DeleteFunc(r.invited, func(_ string, expires time.Time) bool { return !now.Before(expires) })
+	for _, s := range r.seats {
+		if !s.waiting() && !now.Before(s.expires) {
+			r.remove(now, s)
+		}
+	}
+	r.advance(now)
+
+	var next time.Time
+	consider := func(t time.Time) {
+		if t.After(now) && (next.IsZero() || t.Before(next)) {
+			next = t
+		}
+	}
+	for _, expires := range r.invited {
+		consider(expires)
+	}
+	for _, s := range r.seats {
+		consider(s.expires)
+	}
+	if r.Phase == Preparing || r.Phase == Completing {
+		consider(r.deadline)
+		consider(r.gather)
+	}
+	return next
+}
+
+// A Caller is who a request says it comes from.
+type Caller struct {
+	MemberID, InstanceID string
+	Generation           int32 // negative outside any generation
+}
+
+// find returns the member that a request names.
+func (r *Roster) find(memberID, instanceID string) (*seat, error) {
+	s := r.seats[memberID]
+	switch {
+	case s != nil && (instanceID == "" || instanceID == s.InstanceID):
+		return s, nil
+	case r.instance(instanceID) != nil:
+		return nil, kerr.FencedInstanceID
+	}
+	return nil, kerr.UnknownMemberID
+}
+
+// instance returns the static member with this instance id, or nil.
+func (r *Roster) instance(id string) *seat {
+	if id == "" {
+		return nil
+	}
+	for _, s := range r.seats {
+		if s.InstanceID == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// current returns the caller's seat if it is a member of this generation, and
+// takes the request as a sign of life.
+func (r *Roster) current(now time.Time, c Caller) (*seat, error) {
+	s, err := r.find(c.MemberID, c.InstanceID)
+	if err != nil {
+		return nil, err
+	}
+	if c.Generation != r.Generation {
+		return nil, kerr.IllegalGeneration
+	}
+	s.heard(now)
+	return s, nil
+}
+
+// MayCommit says whether the caller may commit offsets. Outside any generation
+// that is so only while the group has no members.
+func (r *Roster) MayCommit(now time.Time, c Caller) error {
+	if c.Generation < 0 && r.Phase == Empty {
+		return nil
+	}
+	if _, err := r.current(now, c); err != nil {
+		return err
+	}
+	if r.Phase == Completing {
+		return kerr.RebalanceInProgress // it has this generation, but not yet its partitions
+	}
+	return nil
+}

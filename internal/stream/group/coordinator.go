@@ -1,0 +1,206 @@
+// Package group coordinates consumer groups. See docs/groups.md.
+//
+// A broker keeps each group that it is asked about in memory, decides there,
+// and answers only once the catalog has taken the result by compare-and-swap.
+// If that fails or its outcome is unknown, the broker forgets the group and
+// refuses all who wait. It never tries the same request again, because by then
+// the client may have gone elsewhere and committed something newer.
+//
+// Errors are Kafka's. CoordinatorNotAvailable means that the request may still
+// take effect; every other one means that it did not.
+package group
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+const (
+	maxNameBytes = 1024
+	// maxGroups bounds the groups in one broker's memory, and maxQueued the
+	// requests that wait for one of them.
+	maxGroups = 100_000
+	maxQueued = 20_000
+	// catalogTimeout bounds each wait for the catalog.
+	catalogTimeout = 5 * time.Second
+)
+
+// A Router says which brokers are alive. *route.Router is one.
+type Router interface {
+	Self() route.Broker
+	Current() *route.Table
+	Sync(context.Context) error
+}
+
+// Config is what a Coordinator needs.
+type Config struct {
+	Catalog catalog.Catalog
+	Cluster *cluster.Cluster
+	Topics  *topic.Registry
+	Router  Router
+
+	// Retention is how long a group with no members and no commits is kept.
+	// Zero means seven days.
+	Retention time.Duration
+	// Now is the clock that Retention runs by. It must not jump ahead on one
+	// broker alone. If it is nil, no group ever expires.
+	Now func() time.Time
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Coordinator is one broker's part in all groups.
+type Coordinator struct {
+	cfg     Config
+	self    ledger.Owner
+	metrics metrics
+	parcels chan *parcel
+	mark    atomic.Int64
+
+	life    context.Context // of the groups' goroutines
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	groups map[string]*group
+}
+
+// New returns a Coordinator, which serves while Run runs.
+func New(cfg Config) *Coordinator {
+	if cfg.Retention == 0 {
+		cfg.Retention = defaultRetention
+	}
+	c := &Coordinator{
+		cfg:     cfg,
+		self:    ledger.Owner{Broker: cfg.Router.Self().ID, Process: rand.Text()[:12]},
+		metrics: newMetrics(cfg.Registerer),
+		parcels: make(chan *parcel),
+		groups:  map[string]*group{},
+	}
+	c.life, c.end = context.WithCancel(context.Background())
+	return c
+}
+
+// Run serves until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) {
+	c.running.Go(func() { c.carry(c.life) })
+	c.running.Go(func() { c.advanceMark(c.life) })
+	c.running.Go(func() { c.patrol(c.life) })
+	<-ctx.Done()
+	c.mu.Lock()
+	c.end()
+	c.mu.Unlock()
+	c.running.Wait()
+}
+
+// Find returns the coordinator of each of the named groups.
+func (c *Coordinator) Find(ctx context.Context, names ...string) ([]route.Broker, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	heads, err := ledger.Heads(ctx, c.cfg.Catalog, names...)
+	if err != nil {
+		return nil, kerr.CoordinatorNotAvailable
+	}
+	brokers := make([]route.Broker, len(names))
+	for i, name := range names {
+		brokers[i] = place(c.cfg.Router.Current(), name, heads[name])
+	}
+	return brokers, nil
+}
+
+// place says who should coordinate a group: the broker that last wrote for it,
+// for as long as that one is alive. A broker reads the list of the living afresh
+// before it takes a group, so two cannot keep taking it from each other.
+func place(routes *route.Table, name string, head ledger.Head) route.Broker {
+	owner := slices.IndexFunc(routes.Brokers, func(b route.Broker) bool { return b.ID == head.Owner.Broker })
+	if owner < 0 || head.Owner == (ledger.Owner{}) {
+		return routes.Coordinator(name)
+	}
+	return routes.Brokers[owner]
+}
+
+func (c *Coordinator) mine(name string, head ledger.Head) bool {
+	return place(c.cfg.Router.Current(), name, head).ID == c.self.Broker
+}
+
+// do has the group's goroutine serve k, and waits for the answer. If ctx ends
+// first, k may still run, so the caller must leave alone whatever k writes to.
+func (c *Coordinator) do(ctx context.Context, name string, k *call) error {
+	k.ctx, k.done = ctx, make(chan error, 1)
+	if err := c.enqueue(name, k); err != nil {
+		return err
+	}
+	select {
+	case err := <-k.done:
+		return err
+	case <-ctx.Done():
+		return kerr.CoordinatorNotAvailable
+	}
+}
+
+// ask is do for a request with a result, which it returns only on success.
+func ask[T any](ctx context.Context, c *Coordinator, name string, k call, decide func(*group, time.Time) (T, error)) (T, error) {
+	var result T
+	k.run = func(g *group, now time.Time) (err error) {
+		result, err = decide(g, now)
+		return err
+	}
+	if err := c.do(ctx, name, &k); err != nil {
+		var zero T
+		return zero, err
+	}
+	return result, nil
+}
+
+func (c *Coordinator) enqueue(name string, k *call) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g := c.groups[name]
+	switch {
+	case len(name) > maxNameBytes:
+		return kerr.InvalidGroupID
+	case c.life.Err() != nil:
+		return kerr.NotCoordinator
+	case g == nil && len(c.groups) >= maxGroups, g != nil && len(g.queue) >= maxQueued:
+		return kerr.CoordinatorLoadInProgress
+	case g == nil:
+		g = newGroup(c, name)
+		c.groups[name] = g
+		c.metrics.groups.Inc()
+		c.running.Go(func() { g.run(c.life) })
+	}
+	g.queue = append(g.queue, k)
+	select {
+	case g.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// dequeue takes g's next batch. If there is none and g is done, it retires g.
+func (c *Coordinator) dequeue(g *group, done bool) (batch []*call, retired bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(g.queue) == 0 && done {
+		delete(c.groups, g.name)
+		c.metrics.groups.Dec()
+		return nil, true
+	}
+	batch, g.queue = g.queue, nil
+	return batch, false
+}

@@ -1,0 +1,226 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// trustFor is how long after the catalog last confirmed a group's state a
+	// heartbeat is answered from memory. Nothing else ever is.
+	trustFor = 2 * time.Second
+	// keepFor is how long a group without members stays in memory.
+	keepFor = time.Minute
+	// A coordinator that wakes later than this was paused or stuck, and does
+	// not hold that time against the members.
+	maxLateness = time.Second
+	// After a write a group rests, so that its members' commits share the next.
+	restPerMember = 300 * time.Microsecond
+	maxRest       = 100 * time.Millisecond
+)
+
+// A call is one request to a group.
+type call struct {
+	// run decides in memory, on the group's goroutine. If it returns errLater,
+	// the answer is the roster's reply to the ticket that run took.
+	run func(g *group, now time.Time) error
+	// stale, if set, says whether run needs newer topics than these.
+	stale     func(*topic.Set) bool
+	heartbeat bool
+
+	ctx   context.Context
+	done  chan error
+	reply roster.Reply
+}
+
+var errLater = errors.New("the reply waits for other members")
+
+// A group is one consumer group in memory. Only its own goroutine touches it,
+// except for queue, which Coordinator.mu guards.
+type group struct {
+	*ledger.Ledger // nil until it is read, and after any failure
+
+	c     *Coordinator
+	name  string
+	queue []*call
+	wake  chan struct{}
+
+	topics    *topic.Set // by which the current batch is decided
+	deleting  bool       // the current batch deletes the group
+	confirmed time.Time  // when Ledger was last known to be current
+	due       time.Time  // the roster's next timeout, or zero
+	waiting   map[roster.Ticket]*call
+	tickets   roster.Ticket
+}
+
+func newGroup(c *Coordinator, name string) *group {
+	return &group{c: c, name: name, wake: make(chan struct{}, 1), waiting: map[roster.Ticket]*call{}}
+}
+
+// run serves batches of calls until the group is idle or forgotten.
+func (g *group) run(ctx context.Context) {
+	for idle := false; ; {
+		batch, retired := g.c.dequeue(g, g.Ledger == nil || idle)
+		if retired {
+			return
+		}
+		for more := true; more; more = len(batch) > 0 {
+			batch = g.serve(ctx, batch)
+		}
+		if idle = false; g.Ledger == nil {
+			continue
+		}
+		timeout := keepFor
+		if !g.due.IsZero() {
+			timeout = time.Until(g.due)
+		}
+		select {
+		case <-g.wake:
+		case <-ctx.Done():
+		case <-time.After(timeout):
+			idle = g.due.IsZero()
+		}
+	}
+}
+
+// serve decides a batch, stores the result, and only then answers. It returns
+// the calls that come after a deletion, which need the group read anew.
+func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
+	began := time.Now()
+	if err := g.prepare(ctx, batch); err != nil {
+		g.forget(batch, err)
+		return nil
+	}
+
+	now := time.Now()
+	if !g.due.IsZero() && now.Sub(g.due) > maxLateness {
+		g.Roster.Resume(now)
+	}
+	var answered []*call
+	var answers []error
+	for rest = batch; len(rest) > 0 && !g.deleting; rest = rest[1:] {
+		if k := rest[0]; k.ctx.Err() == nil {
+			if err := k.run(g, now); err != errLater {
+				answered, answers = append(answered, k), append(answers, err)
+			}
+		}
+	}
+	g.due = g.Roster.Tick(now)
+	replies := g.Roster.Replies()
+
+	needed := began // how recent the state must be that the answers rest on
+	if len(replies) == 0 && !slices.ContainsFunc(answered, func(k *call) bool { return !k.heartbeat }) {
+		needed = began.Add(-trustFor)
+	}
+	wrote, err := g.store(ctx, len(answered)+len(replies) > 0 && g.confirmed.Before(needed))
+	if err != nil {
+		g.forget(answered, err)
+		return rest
+	}
+	for i, k := range answered {
+		k.done <- answers[i]
+	}
+	for _, reply := range replies {
+		k := g.waiting[reply.Ticket]
+		delete(g.waiting, reply.Ticket)
+		k.reply = reply
+		k.done <- nil
+	}
+	if g.deleting || !g.Exists() && g.due.IsZero() {
+		g.forget(nil, nil)
+	} else if wrote {
+		sleep(ctx, min(maxRest, time.Duration(g.Roster.Len())*restPerMember))
+	}
+	return rest
+}
+
+// prepare makes sure that the group is in memory, that it is this broker's to
+// serve, and that the topics are new enough for the batch.
+func (g *group) prepare(ctx context.Context, batch []*call) error {
+	if ctx.Err() != nil {
+		return kerr.NotCoordinator
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	cfg, loading := &g.c.cfg, g.Ledger == nil
+	if loading {
+		if err := g.load(ctx); err != nil {
+			return err
+		}
+	}
+	if !g.c.mine(g.name, g.Head) {
+		return kerr.NotCoordinator
+	}
+	// A ledger may name topics that this broker has not heard of, and it would
+	// take them for deleted.
+	if loading || slices.ContainsFunc(batch, func(k *call) bool { return k.stale != nil && k.stale(cfg.Topics.Current()) }) {
+		if err := cfg.Topics.Sync(ctx); err != nil {
+			return err
+		}
+	}
+	g.topics = cfg.Topics.Current()
+	g.Claim(g.c.self)
+	return nil
+}
+
+func (g *group) load(ctx context.Context) error {
+	began := time.Now()
+	l, err := ledger.Read(ctx, g.c.cfg.Catalog, g.name)
+	if err != nil {
+		return err
+	}
+	g.c.metrics.loads.Inc()
+	l.Roster.Resume(time.Now())
+	g.Ledger, g.confirmed = l, began
+	return g.c.cfg.Router.Sync(ctx)
+}
+
+// store writes what has changed. If nothing has, and check is set, it asks the
+// catalog whether the group is still as it is in memory.
+func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
+	began := time.Now()
+	send := func(w ledger.Write) (catalog.Revision, error) { return g.c.send(ctx, w) }
+	if g.deleting {
+		return true, g.Delete(send)
+	}
+	if wrote, err = g.Save(g.topics, g.c.nowMs(), send); !wrote && check {
+		err = g.Check(send)
+	}
+	if wrote || check {
+		g.confirmed = began
+	}
+	return wrote, err
+}
+
+// forget drops what is in memory, and refuses batch and all who wait.
+func (g *group) forget(batch []*call, cause error) {
+	answer := kerr.CoordinatorNotAvailable
+	switch {
+	case cause == nil:
+	case errors.Is(cause, kerr.NotCoordinator):
+		answer = kerr.NotCoordinator
+	case errors.Is(cause, envelope.ErrCorrupt), errors.Is(cause, envelope.ErrVersion), errors.Is(cause, catalog.ErrTooLarge):
+		g.c.cfg.Logger.Error("cannot serve a group", "group", g.name, "error", cause)
+		fallthrough
+	default:
+		g.c.metrics.failures.Inc()
+	}
+	for _, k := range batch {
+		k.done <- answer
+	}
+	for _, k := range g.waiting {
+		k.done <- answer
+	}
+	clear(g.waiting)
+	g.Ledger, g.topics, g.due, g.deleting = nil, nil, time.Time{}, false
+}

@@ -1,0 +1,59 @@
+package group
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// markPeriod is how often the mark moves, and the least by which it trails.
+const markPeriod = 400 * time.Millisecond
+
+// ErrOldConnection refuses a change to offsets that may have been overtaken.
+// Close the connection after answering, so that the client asks again on a new
+// one: more such requests may be queued behind this one.
+var ErrOldConnection = fmt.Errorf("the connection is older than another coordinator's last write: %w", kerr.NotCoordinator)
+
+// A Mark is a moment in the catalog's history before a connection was opened.
+//
+// Compare-and-swap alone does not stop this:
+//
+//  1. A client sends offset 5 to broker A, which is paused before it reads it.
+//  2. The client gives up and commits 9 through B, in the same generation.
+//  3. B dies. A resumes, takes the group back, and only then reads the request.
+//
+// A's state is fresh and the request is valid. All that is wrong with it is
+// its age, and the only bound on that is the age of its connection. So offsets
+// are changed only over connections that were opened after the last write by
+// any other coordinator.
+type Mark catalog.Revision
+
+// Mark returns the mark for a connection that is being opened now.
+func (c *Coordinator) Mark() Mark { return Mark(c.mark.Load()) }
+
+// admit checks that nobody else can have written since a request was sent.
+func (g *group) admit(m Mark) error {
+	if catalog.Revision(m) < g.Head.Since {
+		g.c.metrics.oldConnections.Inc()
+		return ErrOldConnection
+	}
+	return nil
+}
+
+// advanceMark follows the catalog's revision until ctx ends. It holds each back
+// for a while, so that a broker that resumes from a pause has accepted the
+// connections that queued up meanwhile before its mark moves.
+func (c *Coordinator) advanceMark(ctx context.Context) {
+	for ctx.Err() == nil {
+		read, cancel := context.WithTimeout(ctx, catalogTimeout)
+		view, err := c.cfg.Catalog.Read(read, catalog.Latest, catalog.Key("groups/"))
+		cancel()
+		if sleep(ctx, markPeriod); err == nil {
+			c.mark.Store(int64(view.Revision))
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package group
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+)
+
+// maxIDPrefixBytes bounds the part of a member's id that its client chooses.
+const maxIDPrefixBytes = 200
+
+// Join waits for the group's next generation. It sets join.FreshID.
+func (c *Coordinator) Join(ctx context.Context, name string, join roster.Join) roster.Reply {
+	prefix := join.InstanceID
+	if prefix == "" {
+		prefix = join.ClientID
+	}
+	join.FreshID = strings.ToValidUTF8(prefix[:min(len(prefix), maxIDPrefixBytes)], "") + "-" + uuid.NewString()
+	return c.await(ctx, name, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Join(now, t, join) })
+}
+
+// Sync waits for the leader's assignment.
+func (c *Coordinator) Sync(ctx context.Context, name string, sync roster.Sync) roster.Reply {
+	return c.await(ctx, name, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Sync(now, t, sync) })
+}
+
+// await makes a request that the roster answers by ticket.
+func (c *Coordinator) await(ctx context.Context, name string, request func(*roster.Roster, time.Time, roster.Ticket)) roster.Reply {
+	if name == "" {
+		return roster.Reply{Err: kerr.InvalidGroupID}
+	}
+	k := new(call)
+	k.run = func(g *group, now time.Time) error {
+		g.tickets++
+		g.waiting[g.tickets] = k
+		request(g.Roster, now, g.tickets)
+		return errLater
+	}
+	if err := c.do(ctx, name, k); err != nil {
+		return roster.Reply{Err: err}
+	}
+	return k.reply
+}
+
+// Heartbeat keeps a member's session alive.
+func (c *Coordinator) Heartbeat(ctx context.Context, name string, who roster.Caller) error {
+	if name == "" {
+		return kerr.InvalidGroupID
+	}
+	return c.do(ctx, name, &call{heartbeat: true, run: func(g *group, now time.Time) error {
+		return g.Roster.Heartbeat(now, who)
+	}})
+}
+
+// Leave takes members out of the group, and returns an outcome for each.
+func (c *Coordinator) Leave(ctx context.Context, name string, members []roster.Caller) ([]error, error) {
+	if name == "" {
+		return nil, kerr.InvalidGroupID
+	}
+	return ask(ctx, c, name, call{}, func(g *group, now time.Time) ([]error, error) {
+		errs := make([]error, len(members))
+		for i, m := range members {
+			errs[i] = g.Roster.Leave(now, m.MemberID, m.InstanceID)
+		}
+		return errs, nil
+	})
+}

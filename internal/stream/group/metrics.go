@@ -1,0 +1,28 @@
+package group
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	groups                          prometheus.Gauge
+	offsets, txns, keys, bytes      prometheus.Counter
+	loads, failures, oldConnections prometheus.Counter
+}
+
+func newMetrics(reg prometheus.Registerer) metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "tarn_group_" + name + "_total", Help: help})
+	}
+	return metrics{
+		groups:         promauto.With(reg).NewGauge(prometheus.GaugeOpts{Name: "tarn_group_loaded", Help: "Groups in this broker's memory."}),
+		offsets:        counter("offsets", "Offsets that clients asked to commit."),
+		txns:           counter("catalog_txns", "Catalog transactions sent for groups."),
+		keys:           counter("catalog_keys", "Writes and deletions in those transactions."),
+		bytes:          counter("catalog_bytes", "Bytes of keys and values in those transactions."),
+		loads:          counter("loads", "Times that a group was read from the catalog."),
+		failures:       counter("failures", "Times that a group was forgotten, after a conflict or a catalog error."),
+		oldConnections: counter("old_connections", "Requests refused because another coordinator wrote after their connection was opened."),
+	}
+}

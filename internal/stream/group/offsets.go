@@ -1,0 +1,122 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// A Partition is named as clients name it.
+type Partition struct {
+	Topic string
+	Index int32
+}
+
+// resolve gives p its topic's id, if p exists.
+func (p Partition) resolve(topics *topic.Set) (ledger.Partition, bool) {
+	t := topics.ByName(p.Topic)
+	if t == nil || !t.Has(p.Index) {
+		return ledger.Partition{}, false
+	}
+	return ledger.Partition{Topic: t.ID, Index: p.Index}, true
+}
+
+// An Offset is a partition's committed offset.
+type Offset struct {
+	Partition
+	ledger.Offset
+}
+
+// always is the call.stale of a request whose answer hangs on which topics exist.
+func always(*topic.Set) bool { return true }
+
+// Commit stores offsets, and returns an outcome for each.
+func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who roster.Caller, offsets []Offset) ([]error, error) {
+	unknown := func(topics *topic.Set) bool {
+		return slices.ContainsFunc(offsets, func(o Offset) bool {
+			_, ok := o.resolve(topics)
+			return !ok
+		})
+	}
+	return ask(ctx, c, name, call{stale: unknown}, func(g *group, now time.Time) ([]error, error) {
+		if !g.Exists() && who.Generation >= 0 {
+			return nil, kerr.IllegalGeneration
+		}
+		if err := cmp.Or(g.admit(mark), g.Roster.MayCommit(now, who)); err != nil {
+			return nil, err
+		}
+		errs := make([]error, len(offsets))
+		for i, o := range offsets {
+			if p, ok := o.resolve(g.topics); !ok {
+				errs[i] = kerr.UnknownTopicOrPartition
+			} else if g.Offsets.Set(p, o.Offset) != nil {
+				errs[i] = kerr.OffsetMetadataTooLarge
+			}
+		}
+		c.metrics.offsets.Add(float64(len(offsets)))
+		return errs, nil
+	})
+}
+
+// Fetch returns an offset for each partition: -1 where none is committed. It
+// sees every commit that was acknowledged before it was called.
+func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
+	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]Offset, error) {
+		offsets := make([]Offset, len(partitions))
+		for i, p := range partitions {
+			id, _ := p.resolve(g.topics)
+			offset, ok := g.Offsets.Get(id)
+			if !ok {
+				offset = ledger.Offset{At: -1, LeaderEpoch: -1}
+			}
+			offsets[i] = Offset{p, offset}
+		}
+		return offsets, nil
+	})
+}
+
+// FetchAll is Fetch for all partitions that have an offset, in order.
+func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, error) {
+	offsets, err := ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
+		for p, offset := range g.Offsets.All() {
+			if t := g.topics.ByID(p.Topic); t != nil {
+				offsets = append(offsets, Offset{Partition{t.Name, p.Index}, offset})
+			}
+		}
+		return offsets, nil
+	})
+	slices.SortFunc(offsets, func(a, b Offset) int { return cmp.Or(cmp.Compare(a.Topic, b.Topic), cmp.Compare(a.Index, b.Index)) })
+	return offsets, err
+}
+
+// DeleteOffsets forgets the offsets of partitions that no member reads, and
+// returns an outcome for each.
+func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, mark Mark, partitions []Partition) ([]error, error) {
+	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]error, error) {
+		if !g.Exists() {
+			return nil, kerr.GroupIDNotFound
+		}
+		subscribed, err := g.Roster.Subscribed()
+		if err = cmp.Or(g.admit(mark), err); err != nil {
+			return nil, err
+		}
+		errs := make([]error, len(partitions))
+		for i, p := range partitions {
+			if id, ok := p.resolve(g.topics); !ok {
+				errs[i] = kerr.UnknownTopicOrPartition
+			} else if subscribed[p.Topic] {
+				errs[i] = kerr.GroupSubscribedToTopic
+			} else {
+				g.Offsets.Delete(id)
+			}
+		}
+		return errs, nil
+	})
+}
