@@ -26,7 +26,8 @@ type cli struct {
 	// Everyday use.
 
 	// Nodes.
-	Store storeCmd `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
+	Catalog catalogCmd `cmd:"" group:"nodes" help:"Run one member of the catalog."`
+	Store   storeCmd   `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
 
 	// Testing a cluster.
 

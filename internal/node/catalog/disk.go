@@ -1,0 +1,157 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+)
+
+// A disk is a member's folder:
+//
+//	lock                                held by the running process
+//	member/wal, member/snap             etcd's log and database
+//	member/<stage>.<cluster>.<name>     an empty file that says whose they are
+//	incoming/, replaced/                the new and the old member/ while a copy is installed
+type disk struct{ dir, name string }
+
+var stageNames = map[stage]string{stageWilling: "willing", stageFounded: "founded"}
+
+func (d disk) member() string   { return filepath.Join(d.dir, "member") }
+func (d disk) incoming() string { return filepath.Join(d.dir, "incoming") }
+func (d disk) replaced() string { return filepath.Join(d.dir, "replaced") }
+
+func walDir(member string) string       { return filepath.Join(member, "wal") }
+func databasePath(member string) string { return filepath.Join(member, "snap", "db") }
+
+func (d disk) marker(member string, s stage, cluster string) string {
+	return filepath.Join(member, stageNames[s]+"."+cluster+"."+d.name)
+}
+
+// open locks the folder and undoes an install that was cut short.
+func (d disk) open() (unlock func(), err error) {
+	if err := os.MkdirAll(d.dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(d.dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("folder %s is in use by another process: %w", d.dir, err)
+	}
+	if !fileutil.Exist(d.member()) && fileutil.Exist(d.replaced()) {
+		err = os.Rename(d.replaced(), d.member())
+	}
+	if err == nil {
+		err = errors.Join(os.MkdirAll(d.member(), 0o700), syncPath(d.dir), syncPath(filepath.Dir(d.dir)))
+	}
+	if err == nil {
+		err = errors.Join(os.RemoveAll(d.incoming()), os.RemoveAll(d.replaced()))
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return func() { lock.Close() }, nil
+}
+
+// install puts incoming/ in the place of member/.
+func (d disk) install() error {
+	if err := os.Rename(d.member(), d.replaced()); err != nil {
+		return err
+	}
+	if err := os.Rename(d.incoming(), d.member()); err != nil {
+		return err
+	}
+	if err := syncPath(d.dir); err != nil {
+		return err
+	}
+	return os.RemoveAll(d.replaced())
+}
+
+// identity reads the marker.
+func (d disk) identity() (report, error) {
+	self := report{Name: d.name}
+	files, err := os.ReadDir(d.member())
+	for _, file := range files {
+		for s, prefix := range stageNames {
+			parts := strings.SplitN(file.Name(), ".", 3)
+			if len(parts) != 3 || parts[0] != prefix {
+				continue
+			}
+			if parts[2] != d.name {
+				return self, fmt.Errorf("%s holds the disk of member %s, not of %s", d.dir, parts[2], d.name)
+			}
+			self.Stage, self.Cluster = s, parts[1]
+		}
+	}
+	return self, err
+}
+
+// advance moves the marker to the next stage of founding.
+func (d disk) advance(cluster string) error {
+	willing := d.marker(d.member(), stageWilling, cluster)
+	err := os.Rename(willing, d.marker(d.member(), stageFounded, cluster))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.WriteFile(willing, nil, 0o600)
+	}
+	return errors.Join(err, syncPath(d.member()))
+}
+
+// clearLog removes what an interrupted founding left.
+func (d disk) clearLog() error {
+	return errors.Join(os.RemoveAll(walDir(d.member())), os.RemoveAll(filepath.Dir(databasePath(d.member()))))
+}
+
+// inspect reports on the disk. One that cannot be read counts as lost, but is
+// left as it is until a copy replaces it.
+func (d disk) inspect(names []string, logger *slog.Logger) (report, error) {
+	self, err := d.identity()
+	if err != nil || !fileutil.Exist(walDir(d.member())) {
+		return self, err
+	}
+	log, err := readLog(d.member())
+	if err == nil && self.Stage != stageFounded {
+		err = errors.New("it has a log but does not say whose")
+	}
+	if err == nil && !log.begun() {
+		return self, nil
+	}
+	var stored []string
+	if err == nil {
+		stored, err = storedMembers(d.member())
+	}
+	if err != nil {
+		logger.Error("this member's disk is damaged", "dir", d.dir, "error", err)
+		self.Stage, self.Damaged = stageEmpty, true
+		return self, nil
+	}
+	// A database that has yet to apply the first entries knows only some.
+	if len(stored) > len(names) || log.state.GetTerm() > 1 && len(stored) > 0 && !slices.Equal(stored, names) {
+		return self, fmt.Errorf("this catalog was founded by %s, and its members cannot be changed to %s", list(stored), list(names))
+	}
+	self.Stage, self.Last, self.Term = stageLogged, log.last(), log.state.GetTerm()
+	return self, nil
+}
+
+// keep prepares the member's own log and database for a start.
+func (d disk) keep(term uint64, members map[string]string) error {
+	if err := forgoVote(d.member(), term); err != nil {
+		return err
+	}
+	return withDatabase(d.member(), func(db database) error {
+		db.readdress(members)
+		return nil
+	})
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const (
+	maintainEvery = 100 * time.Millisecond
+	// History is cut in small, frequent steps: a large one stalls commits.
+	compactEvery = 2 * time.Second
+	keepHistory  = 10 * time.Second
+	// A full database takes writes again once it is down to this share of its
+	// quota. With less slack the alarm would come straight back.
+	roomPercent = 80
+)
+
+// maintain looks after a running etcd until ctx ends or it stops.
+func (m *Member) maintain(ctx context.Context, etcd *server) error {
+	tick := time.NewTicker(maintainEvery)
+	defer tick.Stop()
+	var history history
+	var due time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-etcd.embedded.Err():
+			return fmt.Errorf("etcd failed: %w", err)
+		case <-etcd.StopNotify():
+			return errors.New("etcd has stopped")
+		case <-tick.C:
+		}
+		if !etcd.led() {
+			continue
+		}
+		m.override.Store(false)
+		if now := time.Now(); now.After(due) {
+			due = now.Add(compactEvery)
+			// Every member keeps samples, so that a new leader carries on at once.
+			old := history.sample(now, etcd.KV().Rev())
+			round, cancel := context.WithTimeout(ctx, compactEvery)
+			if err := errors.Join(compact(round, etcd, old), m.makeRoom(round, etcd)); err != nil {
+				m.log.Debug("maintenance failed and will be tried again", "error", err)
+			}
+			cancel()
+		}
+	}
+}
+
+// A history remembers when revisions were current.
+type history []historySample
+
+type historySample struct {
+	at       time.Time
+	revision int64
+}
+
+// sample notes the current revision, and returns the newest that was current
+// at least keepHistory ago, or zero.
+func (h *history) sample(now time.Time, revision int64) (old int64) {
+	*h = append(*h, historySample{now, revision})
+	for now.Sub((*h)[0].at) >= keepHistory {
+		old, *h = (*h)[0].revision, (*h)[1:]
+	}
+	return old
+}
+
+func compact(ctx context.Context, etcd *server, revision int64) error {
+	if !etcd.leads() || revision <= max(etcd.KV().FirstRev(), 1) {
+		return nil
+	}
+	_, err := etcd.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	return err
+}
+
+// makeRoom lifts the alarm with which a full etcd refuses writes. The quota
+// counts the file, which shrinks only when it is defragmented. That blocks the
+// member, so it is done only now, when writes are refused anyway.
+func (m *Member) makeRoom(ctx context.Context, etcd *server) error {
+	room := m.cfg.QuotaBytes / 100 * roomPercent
+	for _, alarm := range etcd.Alarms() {
+		if alarm.Alarm != pb.AlarmType_NOSPACE || etcd.Backend().SizeInUse() > room {
+			continue
+		}
+		if etcd.Backend().Size() > room {
+			// The alarm stays for a round, so that the others see it too.
+			return etcd.Defragment()
+		}
+		// Any member lifts any alarm, as the one that raised it may be dead.
+		// One that still lacks room raises it again.
+		lift := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
+		if _, err := etcd.Alarm(ctx, lift); err != nil {
+			return err
+		}
+		m.metrics.alarmsLifted.Inc()
+		m.log.Warn("the catalog was full, and has room again", "bytes", etcd.Backend().Size(), "quota", m.cfg.QuotaBytes)
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+const (
+	reportPath = "/tarn/v1/report"
+	copyPath   = "/tarn/v1/copy"
+
+	peerDialTimeout = time.Second
+	// peerIdleTimeout is how long another member may stay silent in an answer.
+	peerIdleTimeout = 10 * time.Second
+	// donorWait is how long a survey that has found a donor waits for more.
+	donorWait = 50 * time.Millisecond
+)
+
+func newPeerClient() (*http.Client, error) {
+	t, err := transport.NewTimeoutTransport(transport.TLSInfo{}, peerDialTimeout, peerIdleTimeout, peerIdleTimeout)
+	if err != nil {
+		return nil, err
+	}
+	t.Proxy, t.DisableKeepAlives = nil, true
+	return &http.Client{Transport: t}, nil
+}
+
+// servePeers listens for the other members. The port is this package's, not
+// etcd's, because a member must answer on it before etcd may start.
+func (m *Member) servePeers() (stop func(), err error) {
+	listener, err := transport.NewListenerWithOpts(m.cfg.PeerListen, "http",
+		transport.WithTimeout(rafthttp.ConnReadTimeout, peerIdleTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("peer port: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+reportPath, m.serveReport)
+	mux.HandleFunc("POST "+copyPath, m.serveCopy)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if etcd := m.etcd.Load(); etcd != nil {
+			etcd.peers.ServeHTTP(w, r)
+			return
+		}
+		http.Error(w, "recovering", http.StatusServiceUnavailable)
+	})
+	srv := &http.Server{Handler: mux}
+	var wg sync.WaitGroup
+	wg.Go(func() { _ = srv.Serve(listener) }) // retries accept errors itself
+	return func() {
+		srv.Close()
+		wg.Wait()
+	}, nil
+}
+
+func (m *Member) serveReport(w http.ResponseWriter, _ *http.Request) {
+	self, err := m.report()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	self.Override = m.override.Load()
+	_ = json.NewEncoder(w).Encode(self) // the other member will ask again
+}
+
+func (m *Member) report() (report, error) {
+	etcd := m.etcd.Load()
+	if etcd == nil {
+		if self := m.evidence.Load(); self != nil {
+			return *self, nil
+		}
+		return report{}, errors.New("starting")
+	}
+	// A leader may send entries before it stores them, and remembers who
+	// acknowledged what. Only once it has stepped down does its disk tell all,
+	// so look for a leader first and read the log second.
+	self := report{Name: m.cfg.Name, Cluster: etcd.cluster, Stage: stageLogged, Running: true, Led: etcd.led()}
+	if self.Led {
+		return self, nil
+	}
+	log, err := readLog(m.disk.member())
+	if err == nil && !log.begun() {
+		err = errors.New("starting")
+	}
+	self.Last, self.Term = log.last(), log.state.GetTerm()
+	return self, err
+}
+
+// survey returns the reports of the other members that answer. It does not
+// wait for slow ones once it has heard of a leader.
+func (m *Member) survey(ctx context.Context) map[string]report {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan report, len(m.names))
+	for _, name := range m.names {
+		if name != m.cfg.Name {
+			go func() { answers <- m.askReport(ctx, name) }()
+		}
+	}
+	reports := map[string]report{}
+	for range len(m.names) - 1 {
+		r := <-answers
+		if r.Name != "" {
+			reports[r.Name] = r
+		}
+		if r.Led {
+			defer time.AfterFunc(donorWait, cancel).Stop()
+		}
+	}
+	return reports
+}
+
+// askReport returns the zero report if the member does not give one.
+func (m *Member) askReport(ctx context.Context, name string) (r report) {
+	body, err := m.ask(ctx, http.MethodGet, name, reportPath)
+	if err == nil {
+		err = errors.Join(json.NewDecoder(body).Decode(&r), body.Close())
+	}
+	if err != nil || r.Name != name {
+		m.log.Debug("no report", "from", name, "answered_as", r.Name, "error", err)
+		return report{}
+	}
+	return r
+}
+
+func (m *Member) ask(ctx context.Context, method, name, path string) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+m.cfg.Members[name]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := m.peers.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
+		return nil, errors.New(strings.TrimSpace(string(text)))
+	}
+	return resp.Body, nil
+}

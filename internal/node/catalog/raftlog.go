@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+// A raftLog is what etcd would load from a member's write-ahead log.
+type raftLog struct {
+	ids     *pb.Metadata
+	base    position // the entries up to here are in the database
+	entries []*raftpb.Entry
+	state   *raftpb.HardState
+}
+
+func (l raftLog) last() position {
+	if n := len(l.entries); n > 0 {
+		return position{Term: l.entries[n-1].GetTerm(), Index: l.entries[n-1].GetIndex()}
+	}
+	return l.base
+}
+
+// begun reports whether the entries that name the first members were stored.
+func (l raftLog) begun() bool { return l.state.GetCommit() > 0 }
+
+// readLog reads a log without changing it, even while etcd appends to it.
+func readLog(member string) (raftLog, error) {
+	// A log that is open for reading closes itself at the end.
+	_, log, err := openLog(member, wal.OpenForRead)
+	return log, err
+}
+
+func openLog(member string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (*wal.WAL, raftLog, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir(member))
+	if err != nil {
+		return nil, raftLog{}, err
+	}
+	base := &walpb.Snapshot{}
+	if len(snapshots) > 0 {
+		base = snapshots[len(snapshots)-1]
+	}
+	w, err := open(zap.NewNop(), walDir(member), base)
+	if err != nil {
+		return nil, raftLog{}, err
+	}
+	log := raftLog{ids: &pb.Metadata{}, base: position{Term: base.GetTerm(), Index: base.GetIndex()}}
+	var ids []byte
+	if ids, log.state, log.entries, err = w.ReadAll(); err == nil {
+		err = proto.Unmarshal(ids, log.ids)
+	}
+	if err != nil {
+		w.Close()
+		return nil, raftLog{}, err
+	}
+	return w, log, nil
+}
+
+// forgoVote makes sure that the member gives no new vote in term or before,
+// where it may have given one that its disk does not show. It records a vote
+// for the member itself, which no candidate has.
+func forgoVote(member string, term uint64) error {
+	w, log, err := openLog(member, wal.Open)
+	// A crash can tear the last record, which was then never acknowledged.
+	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), walDir(member)) {
+		w, log, err = openLog(member, wal.Open)
+	}
+	if err != nil {
+		return err
+	}
+	if state := log.state; state.GetTerm() < term || state.GetVote() == 0 {
+		state.Term, state.Vote = new(max(term, state.GetTerm())), log.ids.NodeID
+		err = errors.Join(w.Save(state, nil), w.Sync())
+	}
+	return errors.Join(err, w.Close())
+}
+
+// createLog writes log as the write-ahead log of a member.
+func createLog(member string, log raftLog, voters []uint64) error {
+	ids, err := proto.Marshal(log.ids)
+	if err != nil {
+		return err
+	}
+	w, err := wal.Create(zap.NewNop(), walDir(member), ids)
+	if err != nil {
+		return err
+	}
+	base := &walpb.Snapshot{Index: &log.base.Index, Term: &log.base.Term, ConfState: &raftpb.ConfState{Voters: voters}}
+	return errors.Join(w.SaveSnapshot(base), w.Save(log.state, log.entries), w.Sync(), w.Close())
+}

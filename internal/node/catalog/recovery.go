@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+
+	store "github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// A wait is logged once it has lasted quietWait, and again every repeatWait.
+	quietWait  = 3 * time.Second
+	repeatWait = 30 * time.Second
+)
+
+// recover returns, with the name of the cluster, once the disk covers all that
+// an earlier process of this member could have promised. That stays true
+// however long this process then pauses, as it has promised nothing since.
+func (m *Member) recover(ctx context.Context) (cluster string, err error) {
+	backoff := store.Backoff{Min: 20 * time.Millisecond, Max: 400 * time.Millisecond}
+	nextLog := time.Now().Add(quietWait)
+	for {
+		next, err := m.nextStep(ctx)
+		if err != nil {
+			return "", err
+		}
+		switch next.action {
+		case actAdvance:
+			if next.cluster == "" {
+				next.cluster = strings.ToLower(rand.Text()[:12])
+			}
+			if err := m.disk.advance(next.cluster); err != nil {
+				return "", err
+			}
+			m.evidence.Store(nil)
+			backoff.Reset()
+			continue
+		case actFound:
+			m.log.Info("founding a new catalog", "catalog", next.cluster)
+			return next.cluster, m.disk.clearLog()
+		case actKeep:
+			m.log.Info("recovered: this member's log is the freshest")
+			return next.cluster, m.disk.keep(next.term, m.cfg.Members)
+		case actCopy:
+			m.waiting.Store(new("catching up from " + next.donor))
+			began := time.Now()
+			size, err := m.fetchCopy(ctx, next)
+			if err == nil {
+				m.log.Info("recovered: caught up from another member", "from", next.donor, "bytes", size, "took", time.Since(began).Round(time.Millisecond))
+				return next.cluster, m.disk.install()
+			}
+			next = wait("could not catch up from %s: %v", next.donor, err)
+		}
+
+		m.waiting.Store(&next.reason)
+		if time.Now().After(nextLog) {
+			nextLog = time.Now().Add(repeatWait)
+			m.log.Warn(next.reason)
+		}
+		if err := backoff.Wait(ctx); err != nil {
+			return "", err
+		}
+	}
+}
+
+// nextStep asks the others and decides.
+//
+// If they have a leader, the member's own log is not even read. The donor
+// commits a barrier and gives a copy of its state from after that. This member
+// is not running, so a majority without it has stored the barrier, and so all
+// that came before. No vote or acknowledgement that it has forgotten can
+// overturn that majority.
+func (m *Member) nextStep(ctx context.Context) (step, error) {
+	others := m.survey(ctx)
+	// Map order spreads the tries, in case a donor is stuck.
+	for _, other := range others {
+		if !other.Led {
+			continue
+		}
+		self, err := m.disk.identity()
+		if self.Cluster != "" && self.Cluster != other.Cluster {
+			return foreign(self, other), err
+		}
+		return step{action: actCopy, cluster: other.Cluster, donor: other.Name}, err
+	}
+
+	if m.evidence.Load() == nil {
+		self, err := m.disk.inspect(m.names, m.log)
+		if err != nil {
+			return step{}, fmt.Errorf("folder %s: %w", m.cfg.Dir, err)
+		}
+		m.evidence.Store(&self)
+	}
+	self := *m.evidence.Load()
+	self.Override = m.override.Load()
+	return decide(m.names, self, others), nil
+}

@@ -1,0 +1,105 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+)
+
+const (
+	// A dead leader is replaced after one to two election timeouts. That leaves
+	// time for a split vote within the three seconds that writes may stall.
+	heartbeatMs = 50
+	electionMs  = 750
+	// catchUpEntries lets a follower stall for five seconds at peak before it
+	// needs a whole database. They are held in memory.
+	catchUpEntries = 15_000
+	// handOverTimeout bounds how long a stopping leader looks for a successor.
+	handOverTimeout = time.Second
+)
+
+// A server is a started etcd.
+type server struct {
+	*etcdserver.EtcdServer
+	cluster  string
+	peers    http.Handler
+	embedded *embed.Etcd
+	clients  atomic.Pointer[grpc.Server]
+	stopping atomic.Bool
+}
+
+func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
+	listen, err := net.ResolveTCPAddr("tcp", cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("client port: %w", err)
+	}
+	if listen.IP == nil {
+		listen.IP = net.IPv4zero
+	}
+	var members []string
+	for name, address := range cfg.Members {
+		members = append(members, name+"=http://"+address)
+	}
+	s := &server{cluster: cluster}
+	logger := zap.New(etcdLog{log: log, stopping: &s.stopping})
+
+	c := embed.NewConfig()
+	c.Name, c.Dir = cfg.Name, cfg.Dir
+	c.InitialCluster, c.InitialClusterToken = strings.Join(members, ","), cluster
+	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, []url.URL{{Scheme: "http", Host: cfg.Members[cfg.Name]}}
+	c.ListenClientUrls = []url.URL{{Scheme: "http", Host: listen.String()}}
+	c.AdvertiseClientUrls = c.ListenClientUrls
+	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
+	c.QuotaBackendBytes = cfg.QuotaBytes
+	c.SnapshotCatchUpEntries = catchUpEntries
+	// Recovery reads all the log files that there are.
+	c.MaxWalFiles = 1
+	c.EnableGRPCGateway = false
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
+	c.ServiceRegister = s.clients.Store
+
+	if s.embedded, err = embed.StartEtcd(c); err != nil {
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	s.EtcdServer = s.embedded.Server
+	s.peers = etcdhttp.NewPeerHandler(logger, s.EtcdServer)
+	return s, nil
+}
+
+func (s *server) led() bool   { return s.Lead() != 0 }
+func (s *server) leads() bool { return s.Leader() == s.MemberID() }
+
+// stop hands over the leadership and cuts off clients. Left to itself, etcd
+// waits for several seconds for each.
+func (s *server) stop() {
+	s.stopping.Store(true)
+	handedOver := make(chan struct{})
+	go func() {
+		defer close(handedOver)
+		_ = s.TryTransferLeadershipOnShutdown() // the others hold an election instead
+	}()
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	select {
+	case <-handedOver:
+	case <-ctx.Done():
+	}
+	if clients := s.clients.Load(); clients != nil {
+		clients.Stop()
+	}
+	s.HardStop()
+	s.embedded.Close()
+	<-handedOver
+}
