@@ -1,0 +1,171 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// A step is what one scripted attempt does.
+type step struct {
+	after time.Duration
+	err   error
+}
+
+const (
+	ms      = time.Millisecond
+	forever = 1000 * time.Hour
+)
+
+var errBroken = errors.New("broken")
+
+func testHedger() *hedger { return newHedger(defaultPolicy, newMetrics(nil)) }
+
+// play races a call whose attempts follow script; later ones repeat its last
+// step. It returns the attempt that won, and when each one started.
+func play(h *hedger, size int64, script ...step) (winner int, starts []time.Duration, err error) {
+	var mu sync.Mutex
+	var seen []time.Duration
+	begin := time.Now()
+	winner, err = race(context.Background(), h, OpPut, size, func(ctx context.Context, n int) (int, error) {
+		mu.Lock()
+		seen = append(seen, time.Since(begin))
+		mu.Unlock()
+		s := script[min(n, len(script)-1)]
+		if err := sleep(ctx, s.after); err != nil {
+			return n, err
+		}
+		return n, s.err
+	})
+	mu.Lock()
+	defer mu.Unlock()
+	return winner, slices.Clone(seen), err
+}
+
+func TestAttemptsStartWhenTheyShould(t *testing.T) {
+	// A new hedger takes 200 ms for slow.
+	for name, c := range map[string]struct {
+		script []step
+		winner int
+		starts []time.Duration
+	}{
+		"a quick request is alone":    {[]step{{after: 150 * ms}}, 0, []time.Duration{0}},
+		"a slow request is hedged":    {[]step{{after: time.Second}, {after: 100 * ms}}, 1, []time.Duration{0, 200 * ms}},
+		"a slow hedge is hedged":      {[]step{{after: forever}, {after: forever}, {after: ms}}, 2, []time.Duration{0, 200 * ms, 400 * ms}},
+		"but only once":               {[]step{{after: 3 * time.Second}}, 0, []time.Duration{0, 200 * ms, 400 * ms}},
+		"an error is retried at once": {[]step{{50 * ms, errBroken}, {after: ms}}, 1, []time.Duration{0, 50 * ms}},
+		"a failure does not end a call whose hedge is still running": {
+			[]step{{210 * ms, errBroken}, {after: 100 * ms}, {after: forever}}, 1, []time.Duration{0, 200 * ms, 210 * ms}},
+		"a failed hedge does not end the call that it doubted": {
+			[]step{{after: 300 * ms}, {10 * ms, errBroken}, {after: forever}}, 0, []time.Duration{0, 200 * ms, 210 * ms}},
+		"attempts that hang are replaced": {
+			[]step{{after: forever}, {after: forever}, {after: forever}, {after: ms}}, 3, []time.Duration{0, 200 * ms, 400 * ms, attemptTimeout}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				winner, starts, err := play(testHedger(), 0, c.script...)
+				if err != nil || winner != c.winner || !slices.Equal(starts, c.starts) {
+					t.Errorf("attempt %d won with %v, of those started at %v; want %d, of %v", winner, err, starts, c.winner, c.starts)
+				}
+			})
+		})
+	}
+}
+
+func TestFailedPutRacingItsHedgeIsNeverASuccess(t *testing.T) {
+	steps := rapid.Custom(func(t *rapid.T) step {
+		return step{
+			after: rapid.SampledFrom([]time.Duration{0, ms, 199 * ms, 200 * ms, 400 * ms, attemptTimeout, forever}).Draw(t, "after"),
+			err:   rapid.SampledFrom([]error{errBroken, errBroken, finalError{errBroken}, context.Canceled, nil}).Draw(t, "err"),
+		}
+	})
+	rapid.Check(t, func(rt *rapid.T) {
+		script := rapid.SliceOfN(steps, 1, 6).Draw(rt, "script")
+		var winner int
+		var err error
+		synctest.Test(t, func(*testing.T) { winner, _, err = play(testHedger(), 0, script...) })
+		if s := script[min(winner, len(script)-1)]; err == nil && (s.err != nil || s.after == forever) {
+			rt.Fatalf("the call succeeded by attempt %d, which did not", winner)
+		}
+	})
+}
+
+func TestCallGivesUpOnAStoreThatHangsOrFails(t *testing.T) {
+	for _, s := range []step{{after: forever}, {ms, errBroken}} {
+		synctest.Test(t, func(t *testing.T) {
+			begin := time.Now()
+			_, starts, err := play(testHedger(), 0, s)
+			if took := time.Since(begin); !errors.Is(err, context.DeadlineExceeded) || took != callTimeout {
+				t.Errorf("%v: ended after %v with %v", s, took, err)
+			}
+			if limit := 10 + int(callTimeout/(maxBackoff/2)); len(starts) > limit {
+				t.Errorf("%v: %d attempts, want at most %d", s, len(starts), limit)
+			}
+		})
+	}
+}
+
+func TestRefusalIsNotRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, starts, err := play(testHedger(), 0, step{ms, finalError{errBroken}}); err != errBroken || len(starts) != 1 {
+			t.Errorf("%d attempts ended with %v", len(starts), err)
+		}
+	})
+}
+
+func TestHedgesCannotFeedAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 1000
+		h := testHedger()
+		var attempts atomic.Int64
+		var wg sync.WaitGroup
+		for range calls {
+			wg.Go(func() {
+				_, starts, _ := play(h, 0, step{after: 5 * time.Second})
+				attempts.Add(int64(len(starts)))
+			})
+		}
+		wg.Wait()
+		if n := attempts.Load(); n > calls+maxHedgesSaved {
+			t.Errorf("%d stalled calls made %d attempts", calls, n)
+		}
+	})
+}
+
+func TestThresholdFollowsTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := testHedger()
+		for _, usual := range []time.Duration{30 * ms, 900 * ms, 60 * ms} {
+			for range 2 * windowSize {
+				_, _, _ = play(h, 0, step{after: usual})
+			}
+			_, starts, _ := play(h, 0, step{after: forever}, step{after: ms})
+			if len(starts) != 2 || (starts[1]-usual).Abs() > ms {
+				t.Errorf("where %v is usual, attempts started at %v", usual, starts)
+			}
+		}
+	})
+}
+
+func TestLargeObjectIsHedgedOnlyWhenItStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 512 << 20
+		h := testHedger()
+		for range windowSize {
+			_, _, _ = play(h, 1<<20, step{after: 20 * ms})
+		}
+		if _, starts, err := play(h, size, step{after: 25 * time.Second}); err != nil || len(starts) != 1 {
+			t.Errorf("at 20 MiB/s: %d attempts, %v", len(starts), err)
+		}
+		if _, starts, err := play(h, size, step{after: forever}, step{after: 2 * time.Minute}); err != nil || len(starts) != 2 {
+			t.Errorf("after a stall: %d attempts, %v", len(starts), err)
+		}
+	})
+}
