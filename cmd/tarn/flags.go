@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tarnhq/tarn/internal/lab/client"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -48,3 +49,18 @@ type clusterFlags struct {
 }
 
 func (f clusterFlags) load() (up.Info, error) { return up.Find(f.Cluster) }
+
+// kafkaFlags are for commands that need only the Kafka protocol, and so can work
+// with a cluster that has no cluster.json.
+type kafkaFlags struct {
+	clusterFlags
+	Bootstrap []string `placeholder:"HOST:PORT" help:"Brokers to ask, in place of --cluster."`
+}
+
+func (f kafkaFlags) brokers() (client.Brokers, error) {
+	if len(f.Bootstrap) > 0 {
+		return f.Bootstrap, nil
+	}
+	info, err := f.load()
+	return info.Kafka, err
+}

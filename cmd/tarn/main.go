@@ -24,6 +24,10 @@ type cli struct {
 	Up upCmd `cmd:"" group:"local" help:"Run a whole cluster on this machine."`
 
 	// Everyday use.
+	Status  statusCmd  `cmd:"" group:"everyday" help:"Show the state of every node."`
+	Topic   topicCmd   `cmd:"" group:"everyday" help:"Create, list, describe or delete topics."`
+	Produce produceCmd `cmd:"" group:"everyday" help:"Write lines to a topic."`
+	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
 
 	// Nodes.
 	Catalog catalogCmd `cmd:"" group:"nodes" help:"Run one member of the catalog."`

@@ -1,0 +1,32 @@
+# Needs Go, make and a C compiler. What the tests need besides goes into .tools/.
+
+.PHONY: build test lint test-unit test-e2e tools clean
+.DELETE_ON_ERROR:
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/tarn ./cmd/tarn
+
+test: lint test-unit test-e2e
+
+lint:
+	@unformatted=$$(gofmt -l cmd internal test); \
+	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
+	go vet ./...
+	go tool staticcheck ./...
+
+test-unit: tools
+	go test -race -timeout 30m ./cmd/... ./internal/...
+
+# Real processes. Go cannot see that these tests depend on the program that they
+# build, hence -count. RACE=0 leaves the race detector out of the nodes.
+RACE ?= 1
+test-e2e: tools
+	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m ./test/...
+
+tools: .tools/bin/kcat
+
+.tools/bin/kcat:
+	scripts/install-kcat
+
+clean:
+	rm -rf bin .tools

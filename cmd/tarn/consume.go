@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"golang.org/x/term"
+
+	"github.com/tarnhq/tarn/internal/lab/client"
+)
+
+type consumeCmd struct {
+	kafkaFlags
+	Topic string `arg:"" help:"Topic to read."`
+
+	From      string  `default:"start" help:"Where each partition begins: start, end, an offset, --from=-N for its last N, a duration ago such as 10m, or an RFC 3339 time."`
+	Partition []int32 `short:"p" help:"Partitions to read. Default: all."`
+	Group     string  `short:"g" help:"Join this consumer group, resume from its offsets, and commit what was printed."`
+	Count     int     `short:"n" help:"Stop after this many events."`
+	Exit      bool    `short:"e" help:"Stop at the present end of the topic, in place of waiting for more."`
+	Format    string  `short:"f" default:"auto" enum:"auto,value,text,json" help:"value, text or json. auto is text on a terminal, and value elsewhere."`
+}
+
+func (c *consumeCmd) Run(ctx context.Context) error {
+	brokers, err := c.brokers()
+	if err != nil {
+		return err
+	}
+	if c.Format == "auto" {
+		c.Format = "value"
+		if term.IsTerminal(int(os.Stdout.Fd())) {
+			c.Format = "text"
+		}
+	}
+	return brokers.Consume(ctx, os.Stdout, client.Consumption{
+		Topic: c.Topic, Partitions: c.Partition, Group: c.Group, From: c.From, Count: c.Count, StopAtEnd: c.Exit, Format: c.Format,
+	})
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/tarnhq/tarn/internal/lab/client"
+)
+
+type topicCmd struct {
+	kafkaFlags
+	Create   topicCreateCmd   `cmd:"" help:"Create a topic."`
+	List     topicListCmd     `cmd:"" default:"1" aliases:"ls" help:"List the topics."`
+	Describe topicDescribeCmd `cmd:"" help:"Show a topic's settings and offsets."`
+	Delete   topicDeleteCmd   `cmd:"" help:"Delete a topic, with its events and its table."`
+}
+
+// ProvideBrokers is how kong gives the subcommands their client.Brokers.
+func (c *topicCmd) ProvideBrokers() (client.Brokers, error) { return c.brokers() }
+
+type topicCreateCmd struct {
+	Topic      string            `arg:"" help:"Name of the topic."`
+	Partitions int32             `short:"p" default:"1" help:"Number of partitions."`
+	Config     map[string]string `short:"c" placeholder:"NAME=VALUE" help:"A setting, such as retention.ms=3600000. May be repeated."`
+}
+
+func (c *topicCreateCmd) Run(ctx context.Context, brokers client.Brokers) error {
+	if err := brokers.CreateTopic(ctx, c.Topic, c.Partitions, c.Config); err != nil {
+		return err
+	}
+	_, err := fmt.Println("created", c.Topic)
+	return err
+}
+
+type topicListCmd struct{}
+
+func (topicListCmd) Run(ctx context.Context, brokers client.Brokers) error {
+	return brokers.ListTopics(ctx, os.Stdout)
+}
+
+type topicDescribeCmd struct {
+	Topic string `arg:"" help:"Name of the topic."`
+}
+
+func (c *topicDescribeCmd) Run(ctx context.Context, brokers client.Brokers) error {
+	return brokers.DescribeTopic(ctx, os.Stdout, c.Topic)
+}
+
+type topicDeleteCmd struct {
+	Topic string `arg:"" help:"Name of the topic."`
+}
+
+func (c *topicDeleteCmd) Run(ctx context.Context, brokers client.Brokers) error {
+	if err := brokers.DeleteTopic(ctx, c.Topic); err != nil {
+		return err
+	}
+	_, err := fmt.Println("deleted", c.Topic)
+	return err
+}

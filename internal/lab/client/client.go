@@ -1,0 +1,79 @@
+// Package client is the everyday commands: status, topic, produce and consume.
+// They use a stock Kafka client, so they can do nothing that a user's could not.
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	requestTimeout = 60 * time.Second
+)
+
+// Brokers are the Kafka addresses of one or more of a cluster's brokers.
+type Brokers []string
+
+// connect returns a client once a broker has answered it. Left alone, a Kafka
+// client would wait in silence for a cluster that is not there.
+func (b Brokers) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Client, error) {
+	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(b...), kgo.ClientID("tarn"))...)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := client.Ping(ctx); err != nil {
+		client.Close()
+		return nil, fmt.Errorf("no broker answers at %s (%w); see `tarn status`", strings.Join(b, ","), err)
+	}
+	return client, nil
+}
+
+// administer runs a few administrative requests.
+func (b Brokers) administer(ctx context.Context, do func(context.Context, *kadm.Client) error) error {
+	client, err := b.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return do(ctx, kadm.NewClient(client))
+}
+
+// lookUp returns a topic's metadata.
+func lookUp(ctx context.Context, admin *kadm.Client, topic string) (kadm.TopicDetail, error) {
+	topics, err := admin.ListTopics(ctx, topic)
+	if err != nil {
+		return kadm.TopicDetail{}, err
+	}
+	return topics[topic], topicError(topic, topics[topic].Err, "")
+}
+
+// topicError puts a broker's error about a topic into plain words.
+func topicError(topic string, err error, message string) error {
+	switch {
+	case err == nil:
+		return nil
+	case err == kerr.UnknownTopicOrPartition:
+		return fmt.Errorf("there is no topic %q; `tarn topic list` shows the topics, and `tarn topic create %s` makes it", topic, topic)
+	case err == kerr.TopicAlreadyExists:
+		return fmt.Errorf("topic %q exists already", topic)
+	case message != "":
+		return fmt.Errorf("topic %q: %s", topic, message)
+	}
+	return fmt.Errorf("topic %q: %w", topic, err)
+}
+
+// newTable aligns the tab-separated lines written to it, once it is flushed.
+func newTable(out io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// Consumption says which events to print, and how.
+type Consumption struct {
+	Topic      string
+	Partitions []int32 // none: all
+	Group      string  // if set, resume from its offsets and commit what was printed
+	From       string  // start, end, an offset, -N for the last N, a duration ago, or an RFC 3339 time
+	Count      int     // stop after this many; 0 for no limit
+	StopAtEnd  bool    // stop at the offsets that were last when the command began
+	Format     string  // value, text or json
+}
+
+// Consume prints events until c says to stop, or ctx ends.
+func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) error {
+	if c.Group != "" && len(c.Partitions) > 0 {
+		return errors.New("a group chooses its own partitions; give either --group or --partition")
+	}
+	var spans map[int32]span
+	if err := b.administer(ctx, func(ctx context.Context, admin *kadm.Client) (err error) {
+		spans, err = c.plan(ctx, admin)
+		return err
+	}); err != nil {
+		return err
+	}
+	client, err := b.connect(ctx, c.options(spans)...)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	maps.DeleteFunc(spans, func(_ int32, s span) bool { return s.start >= s.end })
+	buffered, printed := bufio.NewWriter(out), 0
+	for (c.Count == 0 || printed < c.Count) && (!c.StopAtEnd || len(spans) > 0) {
+		fetches := client.PollRecords(ctx, max(c.Count-printed, 0))
+		if ctx.Err() != nil {
+			break
+		}
+		var shown []*kgo.Record
+		for r := range fetches.RecordsAll() {
+			if c.StopAtEnd && r.Offset >= spans[r.Partition].end {
+				continue
+			}
+			if c.StopAtEnd && r.Offset+1 == spans[r.Partition].end {
+				delete(spans, r.Partition)
+			}
+			_, _ = buffered.Write(appendEvent(buffered.AvailableBuffer(), c.Format, r)) // Flush reports errors
+			shown = append(shown, r)
+		}
+		if err := errors.Join(buffered.Flush(), topicError(c.Topic, fetches.Err(), "")); err != nil {
+			return err
+		}
+		printed += len(shown)
+		client.MarkCommitRecords(shown...)
+	}
+	if c.Group == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	return client.CommitMarkedOffsets(ctx)
+}
+
+func (c Consumption) options(spans map[int32]span) []kgo.Opt {
+	starts := make(map[int32]kgo.Offset)
+	for partition, s := range spans {
+		starts[partition] = kgo.NewOffset().At(s.start)
+	}
+	if c.Group == "" {
+		return []kgo.Opt{kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{c.Topic: starts})}
+	}
+	// A partition for which the group has no offset begins where the plan says.
+	adjust := func(_ context.Context, assigned map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+		for partition, offset := range assigned[c.Topic] {
+			if start, ok := starts[partition]; ok && offset.EpochOffset().Offset < 0 {
+				assigned[c.Topic][partition] = start
+			}
+		}
+		return assigned, nil
+	}
+	return []kgo.Opt{kgo.ConsumerGroup(c.Group), kgo.ConsumeTopics(c.Topic), kgo.AutoCommitMarks(), kgo.AdjustFetchOffsetsFn(adjust)}
+}
+
+// plan returns, for each partition to be read, where to start and where it ends now.
+func (c Consumption) plan(ctx context.Context, admin *kadm.Client) (map[int32]span, error) {
+	if _, err := lookUp(ctx, admin, c.Topic); err != nil {
+		return nil, err
+	}
+	spans, err := listSpans(ctx, admin, c.Topic)
+	if err != nil {
+		return nil, err
+	}
+	for _, partition := range c.Partitions {
+		if _, ok := spans[partition]; !ok {
+			return nil, fmt.Errorf("topic %q has partitions 0 to %d, and no %d", c.Topic, len(spans)-1, partition)
+		}
+	}
+	startOf, err := c.parseFrom(ctx, admin)
+	if err != nil {
+		return nil, err
+	}
+	var committed kadm.OffsetResponses
+	if c.Group != "" {
+		if committed, err = admin.FetchOffsets(ctx, c.Group); err != nil && !errors.Is(err, kerr.GroupIDNotFound) {
+			return nil, fmt.Errorf("group %q: %w", c.Group, err)
+		}
+	}
+	for partition, s := range spans {
+		start := startOf(partition, s)
+		if o, ok := committed.Lookup(c.Topic, partition); ok && o.At >= 0 {
+			start = o.At
+		}
+		spans[partition] = span{min(max(start, s.start), s.end), s.end}
+		if len(c.Partitions) > 0 && !slices.Contains(c.Partitions, partition) {
+			delete(spans, partition)
+		}
+	}
+	return spans, nil
+}
+
+// parseFrom returns the function that gives a partition's first offset.
+func (c Consumption) parseFrom(ctx context.Context, admin *kadm.Client) (func(int32, span) int64, error) {
+	n, numberErr := strconv.ParseInt(c.From, 10, 64)
+	since, timeErr := time.Parse(time.RFC3339, c.From)
+	if ago, err := time.ParseDuration(c.From); err == nil {
+		since, timeErr = time.Now().Add(-ago.Abs()), nil
+	}
+	switch {
+	case c.From == "start", numberErr == nil && n >= 0:
+		return func(int32, span) int64 { return n }, nil
+	case c.From == "end", numberErr == nil:
+		return func(_ int32, s span) int64 { return s.end + n }, nil
+	case timeErr != nil:
+		return nil, fmt.Errorf("cannot start from %q: give start, end, an offset, -N for the last N, a duration such as 10m, or an RFC 3339 time", c.From)
+	}
+	found, err := admin.ListOffsetsAfterMilli(ctx, since.UnixMilli(), c.Topic)
+	return func(partition int32, _ span) int64 { return found[c.Topic][partition].Offset }, errors.Join(err, found.Error())
+}
