@@ -7,7 +7,11 @@
 // docs/formats/shape.md for the shapes.
 package shred
 
-import "github.com/tarnhq/tarn/internal/format/column"
+import (
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
 
 // A Layout is all that is needed to write a topic's table files. The zero
 // Layout has no schema and keeps each value whole. A Layout only grows: its
@@ -16,6 +20,10 @@ type Layout struct {
 	Version int             `json:"version"` // also the Iceberg schema id
 	Typed   []column.Column `json:"typed,omitempty"`
 	Enums   []Enum          `json:"enums,omitempty"`
+	Plans   []Plan          `json:"plans,omitempty"`
+
+	// PlainJSON is the id of the schema for values that are not framed, or 0.
+	PlainJSON int `json:"plain_json,omitempty"`
 }
 
 // An Enum gives the number that stands for each symbol on the wire.
@@ -23,3 +31,63 @@ type Enum map[string]int32
 
 // Columns returns all the table's columns: Tarn's own, and then the typed ones.
 func (l Layout) Columns() []column.Column { return append(column.Own(), l.Typed...) }
+
+// Knows reports whether l has a plan for a schema.
+func (l Layout) Knows(schemaID int) bool {
+	return slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.SchemaID == schemaID })
+}
+
+// A Plan maps one schema, or one message of a Protobuf schema, to columns.
+// Plans are stored instead of schemas, so that a new version of a parser
+// cannot change what a Layout means.
+type Plan struct {
+	SchemaID int    `json:"schema_id"`
+	Type     Type   `json:"type"`
+	Message  []int  `json:"message,omitempty"` // the index that Protobuf values begin with
+	Root     *Field `json:"root"`
+}
+
+// A Field is one node of a schema.
+type Field struct {
+	Name   string      `json:"name,omitempty"`
+	Column int         `json:"column,omitempty"` // a field id
+	Kind   column.Kind `json:"kind,omitempty"`   // as written; the column may be wider
+	Wire   wire        `json:"wire,omitempty"`
+	Fields []*Field    `json:"fields,omitempty"` // as a Column's Children, or a union's branches
+
+	Required bool  `json:"required,omitempty"` // JSON: a value without it does not fit
+	Nullable bool  `json:"nullable,omitempty"` // JSON: a value with null for it fits
+	Size     int   `json:"size,omitempty"`     // Avro: of a fixed
+	Enum     int   `json:"enum,omitempty"`     // an index into Enums
+	Number   int32 `json:"number,omitempty"`   // Protobuf
+	Oneof    int   `json:"oneof,omitempty"`    // Protobuf: which one it is in, from 1
+	Implicit bool  `json:"implicit,omitempty"` // Protobuf: absent means zero, not null
+
+	// Evolve moves these into the Layout's columns and Enums.
+	precision, scale int
+	symbols          Enum
+}
+
+// A wire says how a Field is encoded, where its Kind leaves that open. The
+// numbers are stored.
+type wire uint8
+
+const (
+	wireNatural   wire = iota
+	wireVarint         // Protobuf: int32, int64, uint64, bool
+	wireUint32         // Protobuf
+	wireZigzag         // Protobuf's sint, Avro's int and long
+	wireMillis         // Avro: a timestamp
+	wireFixed32        // float, and Protobuf's fixed32 and sfixed32
+	wireFixed64        // likewise
+	wireBytes          // string and bytes
+	wireFixed          // Avro
+	wireEnum           // a number that stands for a symbol
+	wireEmpty          // a record or message without fields: true where present
+	wireTimestamp      // google.protobuf.Timestamp
+	wireNull           // Avro: always null
+	wireOptional       // Avro: a union with one branch that is not null
+	wireUnion          // Avro: a struct with a field for each branch
+	wireText           // JSON: any value, kept as its text
+	wireBare           // JSON: a root whose only field is the whole value
+)

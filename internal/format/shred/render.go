@@ -17,6 +17,7 @@ type Renderer struct {
 	enums  []Enum
 	byID   []*source
 	byLeaf []*source
+	typed  []*source
 	open   []int // where each unfinished opBegin left room for a length
 }
 
@@ -32,7 +33,7 @@ type source struct {
 func NewRenderer(tree *column.Tree, enums []Enum, vectors []column.Vector) *Renderer {
 	r := &Renderer{enums: enums, byLeaf: make([]*source, len(vectors))}
 	r.byID = make([]*source, column.LastID(tree.Root.Column.Children)+1)
-	for id := range r.byID {
+	for id := column.FirstTypedID; id < len(r.byID); id++ {
 		n := tree.Node(id)
 		if n == nil {
 			continue
@@ -40,13 +41,23 @@ func NewRenderer(tree *column.Tree, enums []Enum, vectors []column.Vector) *Rend
 		s := &source{bytes: n.HoldsBytes, prefixes: prefixes(n.Name)}
 		if r.byID[id] = s; !n.Nested() {
 			s.vector, r.byLeaf[n.Lo] = &vectors[n.Lo], s
+			r.typed = append(r.typed, s)
 		}
 	}
 	return r
 }
 
-// Seek makes the given value the next one of a leaf.
+// Seek makes the given value the next one of a typed leaf.
 func (r *Renderer) Seek(leaf, value int) { r.byLeaf[leaf].next = value }
+
+// skipAll passes every value, and reports whether there were any left.
+func (r *Renderer) skipAll() (skipped bool) {
+	for _, s := range r.typed {
+		end := s.vector.Values()
+		s.next, skipped = end, skipped || s.next != end
+	}
+	return skipped
+}
 
 // Render appends the value that shape describes. It reports false if the
 // shape is malformed or asks for values that the columns lack.

@@ -20,9 +20,10 @@ type file struct {
 	schema  []byte // as the Footer holds it
 
 	// The open row group.
-	vectors    []column.Vector
-	runs       []Run
-	groupBytes int64
+	vectors      []column.Vector
+	runs         []Run
+	groupBytes   int64
+	groupEntries int // of the typed columns
 
 	out       []byte
 	taken     int64 // bytes of this file that came before out
@@ -56,7 +57,7 @@ func (f *file) resetGroup() {
 	for i := range f.vectors {
 		f.vectors[i].Reset()
 	}
-	f.runs, f.groupBytes = nil, 0
+	f.runs, f.groupBytes, f.groupEntries = nil, 0, 0
 }
 
 // addRun accounts for rows that were just added to the vectors.

@@ -189,7 +189,7 @@ func (f *file) addPiece(p piece) {
 	if len(f.runs) > 0 {
 		newPartition := p.Partition != f.runs[len(f.runs)-1].Partition
 		if newPartition && f.groupBytes >= maxGroupBytes*2/3 || f.groupBytes+p.Bytes+rowOverhead*int64(p.Rows()) > maxGroupBytes ||
-			memoryOf(f.vectors) >= maxGroupMemory {
+			f.groupEntries >= maxGroupEntries {
 			f.endGroup()
 		}
 	}
@@ -197,6 +197,9 @@ func (f *file) addPiece(p piece) {
 		src, from := &p.part.vectors[i], p.part.at[i]
 		p.part.at[i] = src.Advance(from, p.Rows())
 		f.vectors[i].Append(src, from, p.part.at[i])
+		if i >= ownLeaves {
+			f.groupEntries += p.part.at[i].Entry - from.Entry
+		}
 	}
 	f.addRun(p.Run)
 }

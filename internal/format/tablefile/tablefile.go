@@ -98,8 +98,8 @@ const (
 	// rowOverhead counts towards the bounds above, so that they also hold for
 	// events that are nearly empty.
 	rowOverhead = 48
-	// maxGroupMemory bounds rows that are far larger in columns than as events.
-	maxGroupMemory = 32 << 20
+	// maxGroupEntries bounds rows that are far larger in columns than as events.
+	maxGroupEntries = 4 << 20
 )
 
 func memoryOf(vectors []column.Vector) (size int) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // The milliseconds that every engine can show as a time: the years 1 to 9999.
@@ -18,9 +19,10 @@ const (
 // A Writer builds files of one Layout, one after another. Keep it for as long
 // as the Layout: it allocates little once its buffers have grown.
 type Writer struct {
-	file *file
-	rows int64
-	last Run
+	file     *file
+	shredder *shred.Shredder
+	rows     int64
+	last     Run
 }
 
 // NewWriter fails only for a malformed layout.
@@ -29,7 +31,11 @@ func NewWriter(layout Layout) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{file: f}, nil
+	shredder, err := shred.NewShredder(layout, f.tree, f.vectors)
+	if err != nil {
+		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
+	}
+	return &Writer{file: f, shredder: shredder}, nil
 }
 
 // Add appends an event. Partitions must ascend, and offsets be dense in each.
@@ -51,7 +57,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	w.addHeaders(r.Headers)
 	w.addValue(r.Value)
 
-	if w.file.addRun(run); w.file.groupBytes >= maxGroupBytes {
+	if w.file.addRun(run); w.file.groupBytes >= maxGroupBytes || w.file.groupEntries >= maxGroupEntries {
 		w.file.endGroup()
 	}
 	return nil
@@ -59,9 +65,14 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 
 func (w *Writer) addValue(value []byte) {
 	v := w.file.vectors
+	row := w.shredder.Shred(value)
+	if row.Shape != nil {
+		value = nil
+	}
 	addNullable(&v[valueLeaf], 0, value)
-	addNullable(&v[errorLeaf], 0, nil)
-	addNullable(&v[shapeLeaf], 0, nil)
+	addNullable(&v[errorLeaf], 0, row.Unfit)
+	addNullable(&v[shapeLeaf], 0, row.Shape)
+	w.file.groupEntries += row.Entries
 }
 
 func (w *Writer) addTimestamp(millis int64) {

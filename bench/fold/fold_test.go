@@ -1,0 +1,201 @@
+// Package fold measures table files on Larkfield's data:
+//
+//	go test ./bench/fold -bench . -cpu 1
+package fold
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
+)
+
+// The events are a hundredth of the peak, so each partition gets the peak's rate.
+const (
+	partitions     = larkfield.PeakPartitions / 100
+	eventsPerS     = larkfield.PeakEventsPerS / 100
+	lanePartitions = 20
+	foldS          = 5
+	schemaID       = 7
+	startMillis    = 1_800_000_000_000
+)
+
+var schemaTypes = map[larkfield.Format]shred.Type{
+	larkfield.JSON: shred.JSON, larkfield.Avro: shred.Avro, larkfield.Protobuf: shred.Protobuf,
+}
+
+// A sample is some consecutive folds of one topic.
+type sample struct {
+	name   string
+	layout tablefile.Layout
+	folds  [][]tablefile.Event
+	events int
+}
+
+func samples(tb testing.TB, folds int) (all []sample) {
+	for _, topic := range larkfield.Topics(partitions)[:4] {
+		layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: schemaID, Type: schemaTypes[topic.Format], Text: topic.Schema}})
+		check(tb, err)
+		s := sample{name: topic.Name, layout: layout}
+		feed, next := larkfield.NewFeed(topic, 1, schemaID), make([]record.Offset, topic.Partitions)
+		var source larkfield.Source
+		perFold, producers := int(topic.Share*eventsPerS*foldS), int(topic.Share*larkfield.PeakProducers)
+		for range folds {
+			var fold []tablefile.Event
+			for range perFold {
+				millis := startMillis + int64(s.events*foldS*1000/perFold)
+				made := source.Make(feed, larkfield.ID{Producer: uint32(s.events % producers), N: uint32(s.events / producers)}, millis)
+				e := tablefile.Event{Partition: made.Partition, Offset: next[made.Partition], CommitMillis: millis / 100 * 100}
+				e.Timestamp, e.Key, e.Value = millis, made.Key, made.Value
+				for _, h := range made.Headers {
+					e.Headers.Add(h.Key, h.Value)
+				}
+				e.Key, e.Value = bytes.Clone(e.Key), bytes.Clone(e.Value)
+				fold = append(fold, e)
+				next[made.Partition]++
+				s.events++
+			}
+			slices.SortStableFunc(fold, func(a, b tablefile.Event) int { return cmp.Compare(a.Partition, b.Partition) })
+			s.folds = append(s.folds, pack(fold))
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+// pack lays the events out in order, as a segment has them.
+func pack(events []tablefile.Event) []tablefile.Event {
+	arena := make([]byte, 0, 1024*len(events))
+	for i := range events {
+		for _, b := range []*[]byte{&events[i].Key, &events[i].Value, &events[i].Headers.Wire} {
+			arena = append(arena, *b...)
+			*b = arena[len(arena)-len(*b):]
+		}
+	}
+	return events
+}
+
+func check(tb testing.TB, err error) {
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func newWriter(tb testing.TB, layout tablefile.Layout) *tablefile.Writer {
+	w, err := tablefile.NewWriter(layout)
+	check(tb, err)
+	return w
+}
+
+// fold returns the files, with their total size and the number of typed rows.
+func (s *sample) fold(tb testing.TB, w *tablefile.Writer) (files [][]byte, size, typed int64) {
+	for _, events := range s.folds {
+		for i := range events {
+			e := &events[i]
+			if i > 0 && e.Partition/lanePartitions != events[i-1].Partition/lanePartitions {
+				w.Cut()
+			}
+			check(tb, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
+		}
+		data, info := w.Finish()
+		files, size, typed = append(files, data), size+info.Size, typed+info.Counts.Typed
+	}
+	return files, size, typed
+}
+
+func scan(tb testing.TB, files [][]byte, visit func(*tablefile.Event) error) {
+	for _, data := range files {
+		f, err := tablefile.Open(data)
+		check(tb, err)
+		for i, g := range f.Groups {
+			check(tb, f.Decode(i, g.Of(data), nil, visit))
+		}
+	}
+}
+
+func merge(tb testing.TB, layout tablefile.Layout, files [][]byte, out io.Writer) tablefile.Info {
+	var footers []*tablefile.Footer
+	for _, data := range files {
+		f, err := tablefile.Open(data)
+		check(tb, err)
+		footers = append(footers, f)
+	}
+	m, err := tablefile.PlanMerge(layout, footers)
+	check(tb, err)
+	info, err := m.Run(out, func(r tablefile.Read) ([]byte, error) { return r.Of(files[r.File]), nil })
+	check(tb, err)
+	return info
+}
+
+func TestLarkfieldIsKeptOnceAndSmallerThanRaw(t *testing.T) {
+	for _, s := range samples(t, 1) {
+		files, size, typed := s.fold(t, newWriter(t, s.layout))
+		_, rawSize, _ := s.fold(t, newWriter(t, tablefile.Layout{}))
+		if 100*typed < 99*int64(s.events) || size > rawSize {
+			t.Errorf("%s: %d of %d rows typed, in %d bytes against %d raw", s.name, typed, s.events, size, rawSize)
+		}
+		want := s.folds[0]
+		scan(t, files, func(e *tablefile.Event) error {
+			if !bytes.Equal(e.Value, want[0].Value) {
+				t.Fatalf("%s: got %q, want %q", s.name, e.Value, want[0].Value)
+			}
+			want = want[1:]
+			return nil
+		})
+		if len(want) > 0 {
+			t.Errorf("%s: %d events are missing", s.name, len(want))
+		}
+	}
+}
+
+// each runs a benchmark for every topic, typed and raw.
+func each(b *testing.B, folds int, run func(b *testing.B, s sample)) {
+	for _, s := range samples(b, folds) {
+		for i, name := range []string{"typed", "raw"} {
+			s.layout = []tablefile.Layout{s.layout, {}}[i]
+			b.Run(s.name+"/"+name, func(b *testing.B) {
+				run(b, s)
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*s.events), "ns/event")
+			})
+		}
+	}
+}
+
+func BenchmarkFold(b *testing.B) {
+	each(b, 2, func(b *testing.B, s sample) {
+		w := newWriter(b, s.layout)
+		_, size, typed := s.fold(b, w)
+		for b.Loop() {
+			s.fold(b, w)
+		}
+		b.ReportMetric(float64(size)/float64(s.events), "B/event")
+		b.ReportMetric(100*float64(typed)/float64(s.events), "%typed")
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	each(b, 2, func(b *testing.B, s sample) {
+		files, _, _ := s.fold(b, newWriter(b, s.layout))
+		for b.Loop() {
+			scan(b, files, func(*tablefile.Event) error { return nil })
+		}
+	})
+}
+
+func BenchmarkMerge(b *testing.B) {
+	each(b, 24, func(b *testing.B, s sample) {
+		files, _, _ := s.fold(b, newWriter(b, s.layout))
+		var info tablefile.Info
+		for b.Loop() {
+			info = merge(b, s.layout, files, io.Discard)
+		}
+		b.ReportMetric(float64(info.Size)/float64(s.events), "B/event")
+	})
+}

@@ -1,0 +1,165 @@
+package shred
+
+import (
+	"math"
+	"math/big"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+func (s *Shredder) avroRoot(root *field) {
+	if s.avroValue(root, 0); s.at < len(s.in) {
+		s.misfit(nil, "bytes follow the value")
+	}
+}
+
+// avroValue leaves a union's index and a block's count to the shape, which
+// already tells nulls and lengths apart.
+func (s *Shredder) avroValue(f *field, rep uint8) {
+	if s.broken {
+		f.addNull(rep)
+		return
+	}
+	start := s.at
+	switch f.Wire {
+	case wireNatural:
+		if f.Kind != column.Struct {
+			s.avroBlocks(f, rep)
+			return
+		}
+		for _, child := range f.children {
+			s.avroValue(child, rep)
+		}
+		s.endStruct(f, rep)
+	case wireNull:
+		f.addNull(rep)
+	case wireEmpty:
+		f.vector.AddNumber(rep, 1)
+		s.emit(opSkip, f, start, start)
+	case wireOptional, wireUnion:
+		s.avroUnion(f, rep)
+	case wireFixed32, wireFixed64:
+		s.fixed(f, rep)
+	case wireBytes, wireFixed:
+		s.avroBytes(f, rep)
+	default:
+		s.avroNumber(f, rep)
+	}
+}
+
+func (s *Shredder) avroUnion(f *field, rep uint8) {
+	index := s.zigzag(f)
+	if uint64(index) >= uint64(len(f.children)) {
+		s.stop(f, "the union has no such branch")
+	}
+	if s.broken {
+		f.addNull(rep)
+		return
+	}
+	branch := f.children[index]
+	if s.avroValue(branch, rep); branch.node == f.node {
+		return
+	}
+	for _, other := range f.children {
+		if other != branch && other.node != f.node {
+			other.addNull(rep)
+		}
+	}
+	s.endStruct(f, rep)
+}
+
+func (s *Shredder) avroBlocks(f *field, rep uint8) {
+	f.count = 0
+	for n := s.zigzag(f); n != 0; n = s.zigzag(f) {
+		if n < 0 {
+			n = -n
+			s.zigzag(f) // the block's size in bytes
+		}
+		for ; n != 0 && !s.broken; n-- {
+			rep := s.beginEntry(f, rep)
+			if s.avroValue(f.children[0], rep); f.Kind == column.Map {
+				s.avroValue(f.children[1], rep)
+				s.endMapEntry(f)
+			}
+		}
+	}
+	f.endList(rep)
+}
+
+func (s *Shredder) avroNumber(f *field, rep uint8) {
+	start := s.at
+	raw := s.uvarint(f)
+	n, code := int64(raw>>1)^-int64(raw&1), opZigzag
+	fits := !s.broken
+	switch {
+	case f.Wire == wireEnum:
+		if fits = fits && n == int64(int32(n)) && s.addSymbol(f, rep, int32(n)); fits {
+			s.emit(opZigzagEnum, f, start, s.at)
+			s.argument(uint32(f.Enum))
+			return
+		}
+	case f.Wire == wireMillis:
+		fits = fits && math.MinInt64/1000 <= n && n <= math.MaxInt64/1000
+		n, code = n*1000, opZigzagMillis
+	case f.Wire == wireVarint:
+		n, code, fits = int64(raw), opVarint, fits && raw <= 1
+	case f.Kind == column.Int || f.Kind == column.Date:
+		fits = fits && n == int64(int32(n))
+	}
+	if !fits {
+		s.reject(f, rep, "out of range")
+		return
+	}
+	f.vector.AddNumber(rep, n)
+	s.emit(code, f, start, s.at)
+}
+
+func (s *Shredder) avroBytes(f *field, rep uint8) {
+	start, size, code := s.at, int64(f.Size), opVerbatim
+	if f.Wire == wireBytes {
+		size, code = s.zigzag(f), opZigzagBytes
+	}
+	switch b := s.bytes(f, uint64(size)); {
+	case s.broken:
+		f.addNull(rep)
+	case f.Kind != column.Decimal:
+		if s.addBytes(f, rep, b) {
+			s.emit(code, f, start, s.at)
+		}
+	case !f.addDecimal(rep, column.TrimSign(b)):
+		s.reject(f, rep, "not a decimal of its precision")
+	case f.Wire == wireBytes && len(column.TrimSign(b)) == len(b):
+		s.emit(opDecimal, f, start, s.at)
+		s.argument(0)
+	default:
+		s.emit(opDecimal, f, s.at-len(b), s.at)
+		s.argument(uint32(len(b)))
+	}
+}
+
+// addDecimal reports false if b has more digits than f's column.
+func (f *field) addDecimal(rep uint8, b []byte) bool {
+	var buf [16]byte
+	if len(b) == 0 || len(b) > max(8, f.node.Width) {
+		return false
+	}
+	if f.node.Width == 0 {
+		n, limit := int64(unsigned(0, column.ExtendSign(buf[:0], b, 8))), int64(math.Pow10(f.node.Precision))
+		if n <= -limit || n >= limit {
+			return false
+		}
+		f.vector.AddNumber(rep, n)
+		return true
+	}
+	if len(b) == f.node.Width { // anything shorter is under the limit
+		n := new(big.Int).SetBytes(b)
+		if int8(b[0]) < 0 {
+			n.Sub(new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))), n)
+		}
+		if len(n.String()) > f.node.Precision {
+			return false
+		}
+	}
+	f.vector.AddBytes(rep, column.ExtendSign(buf[:0], b, f.node.Width))
+	return true
+}

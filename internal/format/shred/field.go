@@ -1,0 +1,129 @@
+package shred
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// A field is a Field tied to one Shredder's vectors.
+type field struct {
+	Field
+	node     *column.Node
+	vector   *column.Vector  // of a primitive
+	leaves   []column.Vector // all under it
+	children []*field
+	others   []*column.Node // the struct's columns that only other schemas have
+	path     string
+	id       []byte // as a shape spells it
+	symbols  map[int32][]byte
+
+	// seen is the last instance of its struct that had this field. Schemas do
+	// not recurse, so a field is in at most one open instance.
+	seen  uint64
+	count int                 // of a list's or map's entries in that instance
+	keys  map[string]struct{} // of a large map in that instance
+
+	// For JSON.
+	key      string // its name, quoted, with the colon
+	prefixes [prefixByte]string
+	byName   map[string]*field
+	first    *field // the member that came first last time
+	next     *field // the member that came after this one last time
+
+	// For Protobuf.
+	byNumber map[int32]*field
+	byTag    []*field // byNumber for the low numbers
+	wireType protowire.Type
+	split    bool // a message that came in several parts
+}
+
+const lowFieldNumbers = 64
+
+// compile also checks what the walks rely on, because a Layout is read from storage.
+func (s *Shredder) compile(p *Field, node *column.Node, path string) (*field, error) {
+	if p == nil || node == nil || !p.value().matches(node) {
+		return nil, fmt.Errorf("the plan for field %q does not match its column", path)
+	}
+	f := &field{
+		Field: *p, node: node, leaves: s.vectors[node.Lo:node.Hi], path: path,
+		id: protowire.AppendVarint(nil, uint64(node.ID)), prefixes: prefixes(node.Name), wireType: wireTypeOf(p),
+		key: prefixes(p.Name)[prefixName],
+	}
+	if !node.Nested() {
+		f.vector = &f.leaves[0]
+	}
+	if p.Wire == wireEnum {
+		if uint(p.Enum) >= uint(len(s.renderer.enums)) {
+			return nil, fmt.Errorf("field %q has no enum", path)
+		}
+		f.symbols = map[int32][]byte{}
+		for symbol, number := range s.renderer.enums[p.Enum] {
+			f.symbols[number] = []byte(symbol)
+		}
+	}
+	for _, c := range p.Fields {
+		child, err := s.compileChild(f, c)
+		if err != nil {
+			return nil, err
+		}
+		f.children = append(f.children, child)
+	}
+	if len(f.children) > 0 {
+		f.index()
+	}
+	return f, nil
+}
+
+func (s *Shredder) compileChild(parent *field, p *Field) (*field, error) {
+	switch {
+	case p == nil:
+		return s.compile(p, nil, parent.path)
+	case p.Wire == wireNull && (parent.Wire == wireOptional || parent.Wire == wireUnion):
+		return &field{Field: *p, node: parent.node, leaves: parent.leaves}, nil
+	case parent.Wire == wireOptional:
+		return s.compile(p, parent.node, parent.path)
+	}
+	node, path := s.tree.Node(p.Column), p.Name
+	if parent.path != "" {
+		path = parent.path + "." + path
+	}
+	if p.Column < column.FirstTypedID || node == nil || node.Parent != parent.node {
+		node = nil
+	}
+	return s.compile(p, node, path)
+}
+
+func (f *Field) matches(node *column.Node) bool {
+	if f.Kind == column.List || f.Kind == column.Map {
+		return node.Kind == f.Kind && len(f.Fields) == len(node.Children)
+	}
+	return node.Holds(&column.Column{Kind: f.Kind, Precision: node.Precision, Scale: node.Scale})
+}
+
+func (f *field) index() {
+	f.byName, f.byNumber = map[string]*field{}, map[int32]*field{}
+	for _, child := range f.children {
+		f.byName[child.Name], f.byNumber[child.Number] = child, child
+		if n := int(child.Number); 0 < n && n < lowFieldNumbers {
+			f.byTag = append(f.byTag, make([]*field, max(0, n+1-len(f.byTag)))...)
+			f.byTag[n] = child
+		}
+	}
+}
+
+// findOthers fills in the others of f and of all under it.
+func (f *field) findOthers() {
+	for _, n := range f.node.Children {
+		mine := slices.ContainsFunc(f.children, func(child *field) bool { return child.node == n })
+		if !mine && n.ID >= column.FirstTypedID {
+			f.others = append(f.others, n)
+		}
+	}
+	for _, child := range f.children {
+		child.findOthers()
+	}
+}

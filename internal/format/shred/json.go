@@ -1,0 +1,218 @@
+package shred
+
+import (
+	"math"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+var jsonExpectations = map[column.Kind]string{
+	column.Struct: "not an object", column.Map: "not an object", column.List: "not an array",
+	column.String: "not a string", column.Long: "not a 64-bit integer", column.Double: "not a number that fits a double",
+	column.Boolean: "not a boolean", column.Date: "not a date", column.TimestampTZ: "not a date and time",
+}
+
+func (s *Shredder) jsonRoot(root *field) {
+	s.peek()
+	if s.begin = s.at; root.Wire == wireBare {
+		s.jsonValue(root.children[0], 0)
+		s.endStruct(root, 0)
+	} else {
+		s.jsonValue(root, 0)
+	}
+	if s.peek(); s.at < len(s.in) {
+		s.misfit(nil, notJSON)
+	}
+}
+
+func (s *Shredder) jsonValue(f *field, rep uint8) {
+	c := s.peek()
+	start := s.at
+	switch {
+	case c == 'n':
+		s.skipValue(0)
+		if f.addNull(rep); !f.Nullable {
+			s.misfit(f, "must not be null")
+		} else if f.node.Parent != nil {
+			s.emitJSON(opNull, f, start, s.at)
+		}
+	case f.Wire == wireText:
+		if s.skipValue(0); s.broken {
+			f.addNull(rep)
+		} else if s.addBytes(f, rep, s.in[start:s.at]) {
+			s.emitJSON(opVerbatim, f, start, s.at)
+		}
+	case c == '"' && f.Kind == column.String:
+		s.jsonString(f, rep)
+	case c == '{' && f.Kind == column.Struct:
+		s.jsonObject(f, rep)
+	case c == '[' && f.Kind == column.List, c == '{' && f.Kind == column.Map:
+		s.jsonEntries(f, rep)
+	case (c == '-' || isDigit(c)) && s.jsonNumber(f, rep):
+	case (c == 't' || c == 'f') && f.Kind == column.Boolean && s.skipWord():
+		f.vector.AddNumber(rep, int64(len("false")-(s.at-start)))
+		s.emitJSON(opBoolean, f, start, s.at)
+	case c == '"' && s.jsonTime(f, rep):
+	default:
+		s.at = start
+		s.skipValue(0)
+		s.reject(f, rep, jsonExpectations[f.Kind])
+	}
+}
+
+// jsonObject leaves unknown members where they are, and they become literals.
+func (s *Shredder) jsonObject(f *field, rep uint8) {
+	s.instance++
+	instance, guess, found := s.instance, &f.first, 0
+	if s.at++; f.node.Parent != nil {
+		s.emitJSON(opObject, f, s.at-1, s.at)
+	}
+	for more := !s.take('}'); more; more = s.more('}') {
+		// Members mostly come in the order that they came in before.
+		member := *guess
+		if member == nil || !s.takeText(member.key) {
+			if member = f.byName[string(s.memberName())]; member == nil || s.broken {
+				s.skipValue(0)
+				continue
+			}
+			*guess = member
+		}
+		if member.seen == instance {
+			s.undo(member)
+		} else {
+			found++
+		}
+		member.seen, guess = instance, &member.next
+		s.jsonValue(member, rep)
+	}
+	for i := 0; found < len(f.children); i++ {
+		if member := f.children[i]; member.seen != instance {
+			if member.addNull(rep); member.Required {
+				s.misfit(member, "missing")
+			}
+			found++
+		}
+	}
+	s.endStruct(f, rep)
+}
+
+func (s *Shredder) jsonEntries(f *field, rep uint8) {
+	code, closer := opArray, byte(']')
+	if f.Kind == column.Map {
+		code, closer = opObject, '}'
+	}
+	s.at++
+	s.emitJSON(code, f, s.at-1, s.at)
+	f.count = 0
+	for more := !s.take(closer); more; more = s.more(closer) {
+		rep := s.beginEntry(f, rep)
+		if f.Kind == column.List {
+			s.jsonValue(f.children[0], rep)
+			continue
+		}
+		s.peek()
+		s.jsonString(f.children[0], rep)
+		s.expect(':')
+		s.jsonValue(f.children[1], rep)
+		s.endMapEntry(f)
+	}
+	f.endList(rep)
+}
+
+func (s *Shredder) jsonString(f *field, rep uint8) {
+	start := s.at
+	text, style, escaped, ok := s.text()
+	if !ok {
+		f.addNull(rep)
+		return
+	}
+	if f.vector.AddBytes(rep, text); escaped {
+		s.emitJSON(opEscaped, f, start, s.at)
+		s.argument(uint32(style))
+	} else {
+		s.emitJSON(opQuoted, f, start, s.at)
+	}
+}
+
+// jsonNumber reports false, having added nothing, if f cannot hold what comes
+// next. A spelling that no op gives becomes a literal.
+func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
+	var n number
+	start := s.at
+	if !n.scan(s.in[start:]) {
+		return false
+	}
+	if s.at += len(n.text); s.at == len(s.in) && start > s.begin {
+		return false // it may have been cut short
+	}
+	switch f.Kind {
+	case column.Long:
+		v, size, ok := n.integer()
+		if code := opInteger; ok {
+			if f.vector.AddNumber(rep, v); size == 0 {
+				code = opSkip
+			}
+			s.emitJSON(code, f, start, start+size)
+		}
+		return ok
+	case column.Double:
+		v, code, decimals, ok := n.double()
+		if !ok {
+			return false
+		}
+		if f.vector.AddNumber(rep, int64(math.Float64bits(v))); code == opSkip {
+			s.emitJSON(opSkip, f, start, start)
+		} else {
+			s.emitJSON(code, f, start, s.at)
+			s.argument(uint32(decimals))
+		}
+		return true
+	}
+	return false
+}
+
+// jsonTime reports false, having added nothing, if f cannot hold what comes next.
+func (s *Shredder) jsonTime(f *field, rep uint8) bool {
+	start := s.at
+	text, _, _, ok := s.text()
+	switch {
+	case ok && f.Kind == column.Date && len(text) == dateBytes:
+		days, ok := parseDate(text)
+		if ok {
+			f.vector.AddNumber(rep, days)
+			s.emitJSON(opDate, f, start, start+1+dateBytes)
+		}
+		return ok
+	case ok && f.Kind == column.TimestampTZ:
+		micros, arg, size, ok := parseTime(text)
+		if ok {
+			f.vector.AddNumber(rep, micros)
+			s.emitJSON(opTime, f, start, start+1+size)
+			s.argument(arg)
+		}
+		return ok
+	}
+	return false
+}
+
+// prefixOrder has each prefix before those that end it.
+var prefixOrder = [...]prefix{prefixNextName, prefixName, prefixNextSpacedName, prefixSpacedName, prefixComma, prefixSpacedComma}
+
+// emitJSON is emit with the prefixes of JSON.
+func (s *Shredder) emitJSON(code op, f *field, start, end int) {
+	if len(s.unfit) > 0 {
+		return
+	}
+	gap := s.in[s.shaped:start]
+	for _, p := range prefixOrder {
+		if text := f.prefixes[p]; len(gap) >= len(text) && string(gap[len(gap)-len(text):]) == text {
+			if len(gap) > len(text) {
+				s.literal(start - len(text))
+			}
+			s.shape, s.shaped = append(s.shape, byte(code)|byte(p)<<opBits), end
+			s.appendID(f)
+			return
+		}
+	}
+	s.emit(code, f, start, end)
+}

@@ -1,0 +1,181 @@
+package shred
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A jsonNode is a value in a JSON Schema document. Unlike a Go map it keeps
+// the order of properties, which becomes the order of columns. The methods
+// that only read accept nil.
+type jsonNode struct {
+	isObject, isArray bool
+	keys              []string
+	children          []*jsonNode
+	scalar            any
+
+	document *jsonNode
+	name     string // of a document
+	label    string // made from the first $ref that led here
+}
+
+// addDocument parses text, and lets $ref find it by name and by its $id.
+func (w *jsonWalk) addDocument(name, text string) (*jsonNode, error) {
+	if err := json.Unmarshal([]byte(text), new(json.RawMessage)); err != nil {
+		return nil, err // this also bounds the depth
+	}
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	root := &jsonNode{name: name}
+	if err := root.decode(decoder, root); err != nil {
+		return nil, err
+	}
+	if id := root.get("$id").text(); id != "" {
+		w.documents[strings.TrimSuffix(id, "#")] = root
+	}
+	w.documents[name] = root
+	return root, nil
+}
+
+func (n *jsonNode) decode(d *json.Decoder, document *jsonNode) error {
+	token, err := d.Token()
+	n.document, n.isObject, n.isArray = document, token == json.Delim('{'), token == json.Delim('[')
+	if !n.isObject && !n.isArray {
+		n.scalar = token
+		return err
+	}
+	seen := map[string]bool{}
+	for d.More() {
+		if n.isObject {
+			token, _ := d.Token() // the text is known to be JSON
+			key, _ := token.(string)
+			if seen[key] {
+				return errors.New("an object repeats the key " + strconv.Quote(key))
+			}
+			seen[key], n.keys = true, append(n.keys, key)
+		}
+		child := &jsonNode{}
+		if err := child.decode(d, document); err != nil {
+			return err
+		}
+		n.children = append(n.children, child)
+	}
+	_, err = d.Token()
+	return err
+}
+
+// resolve follows a $ref that occurs in from.
+func (w *jsonWalk) resolve(from *jsonNode, ref string) *jsonNode {
+	name, fragment, _ := strings.Cut(ref, "#")
+	n := from.document
+	if name != "" {
+		base, _ := path.Split(n.get("$id").text())
+		if n = cmp.Or(w.documents[name], w.documents[base+name], w.documents[path.Clean(name)]); n == nil {
+			n = from.document.find("$id", name)
+		}
+	}
+	fragment, err := url.PathUnescape(fragment)
+	if err != nil || fragment == "" {
+		return n
+	}
+	if fragment[0] != '/' {
+		return cmp.Or(n.find("$anchor", fragment), n.find("$id", "#"+fragment))
+	}
+	for step := range strings.SplitSeq(fragment[1:], "/") {
+		if i, err := strconv.Atoi(step); err == nil && 0 <= i && i < len(n.list()) {
+			n = n.children[i]
+		} else {
+			n = n.get(strings.NewReplacer("~1", "/", "~0", "~").Replace(step))
+		}
+	}
+	return n
+}
+
+// find returns the first object in n that has the given member.
+func (n *jsonNode) find(key, text string) *jsonNode {
+	if n == nil || n.get(key).text() == text {
+		return n
+	}
+	for _, child := range n.children {
+		if found := child.find(key, text); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+func (n *jsonNode) get(key string) *jsonNode {
+	if n != nil {
+		if i := slices.Index(n.keys, key); i >= 0 {
+			return n.children[i]
+		}
+	}
+	return nil
+}
+
+func (n *jsonNode) list() []*jsonNode {
+	if n == nil || !n.isArray {
+		return nil
+	}
+	return n.children
+}
+
+func (n *jsonNode) text() (s string) {
+	if n != nil {
+		s, _ = n.scalar.(string)
+	}
+	return s
+}
+
+// typeNames returns the types that schema n declares, or else those that its
+// other keywords suggest.
+func (n *jsonNode) typeNames() (names []string) {
+	switch declared := n.get("type"); {
+	case declared != nil && !declared.isArray:
+		return []string{declared.text()}
+	case declared != nil:
+		for _, name := range declared.children {
+			names = append(names, name.text())
+		}
+	case n.get("properties") != nil:
+		return []string{"object"}
+	case n.get("items") != nil:
+		return []string{"array"}
+	case n.get("const") != nil:
+		return []string{n.get("const").typeName()}
+	default:
+		for _, value := range n.get("enum").list() {
+			names = append(names, value.typeName())
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// typeName returns the type of the value n.
+func (n *jsonNode) typeName() string {
+	switch v := n.scalar.(type) {
+	case string:
+		return "string"
+	case bool:
+		return "boolean"
+	case json.Number:
+		if _, err := v.Int64(); err == nil {
+			return "integer"
+		}
+		return "number"
+	}
+	switch {
+	case n.isObject:
+		return "object"
+	case n.isArray:
+		return "array"
+	}
+	return "null"
+}

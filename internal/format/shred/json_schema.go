@@ -1,0 +1,227 @@
+package shred
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+func parseJSONSchema(s Schema) ([]Plan, error) {
+	w := jsonWalk{documents: map[string]*jsonNode{}}
+	for _, r := range s.References {
+		if _, err := w.addDocument(r.Name, r.Text); err != nil {
+			return nil, invalid(fmt.Errorf("reference %s: %w", r.Name, err))
+		}
+	}
+	main, err := w.addDocument("", s.Text)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	root, err := w.field(main, "#")
+	if err != nil {
+		return nil, err
+	}
+	if root = settle(root); root.Kind != column.Struct {
+		root = bare(root, wireBare)
+	}
+	return []Plan{{Type: JSON, Root: root}}, nil
+}
+
+type jsonWalk struct {
+	expansion
+	documents map[string]*jsonNode // by reference name and by $id
+}
+
+// While a schema is walked, a Field may be unsettled: with no Kind it is
+// unconstrained so far (or only null, if its Wire says so), and a Struct may
+// still lack fields, which an allOf can supply.
+
+// field walks n. name is how n was referred to, if it was.
+func (w *jsonWalk) field(n *jsonNode, name string) (*Field, error) {
+	if _, ok := n.scalar.(bool); ok {
+		return &Field{Nullable: true}, nil
+	}
+	if !n.isObject {
+		return nil, invalid(errors.New("a schema must be an object or a boolean"))
+	}
+	if name != "" {
+		if n.label == "" {
+			n.label = n.document.name + name
+		}
+		name = n.label
+	}
+	if err := w.enter(name); err != nil {
+		return nil, err
+	}
+	defer w.leave()
+
+	f, err := w.ownType(n)
+	if err != nil {
+		return nil, err
+	}
+	if ref := n.get("$ref").text(); ref != "" {
+		target := w.resolve(n, ref)
+		if target == nil {
+			return nil, invalid(fmt.Errorf("$ref %q leads nowhere", ref))
+		}
+		other, err := w.field(target, ref)
+		if err != nil {
+			return nil, err
+		}
+		f = combine(f, other, true)
+	}
+	for _, keyword := range []string{"allOf", "oneOf", "anyOf"} {
+		var joined *Field
+		for _, branch := range n.get(keyword).list() {
+			other, err := w.field(branch, "")
+			if err != nil {
+				return nil, err
+			}
+			joined = combine(joined, other, keyword == "allOf")
+		}
+		f = combine(f, joined, true)
+	}
+	for _, name := range n.get("required").list() {
+		if member := f.member(name.text()); member != nil && f.Kind == column.Struct {
+			member.Required = true
+		}
+	}
+	return f, nil
+}
+
+// ownType reads the keywords of n that do not lead to other schemas of the same value.
+func (w *jsonWalk) ownType(n *jsonNode) (*Field, error) {
+	var f *Field
+	for _, name := range n.typeNames() {
+		one := &Field{}
+		var err error
+		switch name {
+		case "null":
+			one.Wire, one.Nullable = wireNull, true
+		case "boolean":
+			one.Kind = column.Boolean
+		case "integer":
+			one.Kind = column.Long
+		case "number":
+			one.Kind = column.Double
+		case "string":
+			if one.Kind = stringFormats[n.get("format").text()]; one.Kind == "" {
+				one.Kind = column.String
+			}
+		case "array":
+			one.Kind, err = column.List, w.addItems(one, n)
+		case "object":
+			err = w.addProperties(one, n)
+		default:
+			err = invalid(fmt.Errorf("unknown type %q", name))
+		}
+		if err != nil {
+			return nil, err
+		}
+		f = combine(f, one, false)
+	}
+	if f == nil {
+		f = &Field{Nullable: true}
+	}
+	f.Nullable = f.Nullable || n.get("type") == nil && n.get("enum") == nil
+	return f, nil
+}
+
+var stringFormats = map[string]column.Kind{"date-time": column.TimestampTZ, "date": column.Date}
+
+func (w *jsonWalk) addItems(list *Field, n *jsonNode) error {
+	items := n.get("items")
+	if items == nil || items.isArray || n.get("prefixItems") != nil { // a tuple's items differ
+		items = &jsonNode{scalar: true}
+	}
+	return w.addChild(list, "element", items)
+}
+
+func (w *jsonWalk) addProperties(f *Field, n *jsonNode) error {
+	f.Kind = column.Struct
+	properties := n.get("properties")
+	if properties != nil && !properties.isObject {
+		return invalid(errors.New("properties must be an object"))
+	}
+	if properties != nil && len(properties.keys) > 0 {
+		for i, name := range properties.keys {
+			if err := w.addChild(f, name, properties.children[i]); err != nil {
+				return err
+			}
+		}
+	} else if values := n.get("additionalProperties"); values != nil && values.isObject && n.get("patternProperties") == nil {
+		f.Kind, f.Fields = column.Map, []*Field{{Name: "key", Kind: column.String}}
+		return w.addChild(f, "value", values)
+	}
+	return nil
+}
+
+func (w *jsonWalk) addChild(parent *Field, name string, n *jsonNode) error {
+	f, err := w.field(n, "")
+	if err == nil {
+		f.Name, parent.Fields = name, append(parent.Fields, f)
+	}
+	return err
+}
+
+func (f *Field) member(name string) *Field {
+	if i := slices.IndexFunc(f.Fields, func(m *Field) bool { return m.Name == name }); i >= 0 {
+		return f.Fields[i]
+	}
+	return nil
+}
+
+// combine returns a Field for values that fit both of a and b, or either. It
+// consumes them. Where no one type will do, the value is kept as text.
+func combine(a, b *Field, both bool) *Field {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	nullable, required := a.Nullable || b.Nullable, a.Required && b.Required
+	if both {
+		nullable, required = a.Nullable && b.Nullable, a.Required || b.Required
+	}
+	yields := func(f *Field) bool {
+		return f.Kind == "" || both && f.Wire == wireText
+	}
+	pair := func(x, y column.Kind) bool { return a.Kind == x && b.Kind == y || a.Kind == y && b.Kind == x }
+	switch {
+	case yields(b):
+	case yields(a):
+		a = b
+	case pair(column.Long, column.Double):
+		a.Kind = column.Double
+	case a.Kind != b.Kind || a.Wire != b.Wire:
+		a = &Field{Name: a.Name, Kind: column.String, Wire: wireText}
+	default:
+		for i, member := range a.Fields {
+			if other := b.member(member.Name); other != nil {
+				a.Fields[i] = combine(member, other, both)
+			} else if !both {
+				member.Required = false
+			}
+		}
+		for _, member := range b.Fields {
+			if a.member(member.Name) == nil {
+				member.Required = member.Required && both
+				a.Fields = append(a.Fields, member)
+			}
+		}
+	}
+	a.Nullable, a.Required = nullable, required
+	return a
+}
+
+// settle makes text of whatever the schema left open.
+func settle(f *Field) *Field {
+	if f.Kind == "" || f.Kind == column.Struct && len(f.Fields) == 0 {
+		f.Kind, f.Wire = column.String, wireText
+	}
+	for _, child := range f.Fields {
+		settle(child)
+	}
+	return f
+}

@@ -1,0 +1,290 @@
+package shred
+
+import (
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// The seconds that a google.protobuf.Timestamp may have: the years 1 to 9999.
+const (
+	minTimestampSeconds = -62135596800
+	maxTimestampSeconds = 253402300799
+)
+
+func wireTypeOf(f *Field) protowire.Type {
+	switch f.Wire {
+	case wireVarint, wireUint32, wireZigzag, wireEnum:
+		return protowire.VarintType
+	case wireFixed32:
+		return protowire.Fixed32Type
+	case wireFixed64:
+		return protowire.Fixed64Type
+	}
+	return protowire.BytesType
+}
+
+// messageIndex reads which of its schema's messages a value is. An empty list
+// stands for the first.
+func (s *Shredder) messageIndex() []int {
+	s.index = s.index[:0]
+	for n := s.zigzag(nil); n != 0 && !s.broken; n-- {
+		if s.index = append(s.index, int(s.zigzag(nil))); len(s.index) > column.MaxDepth {
+			s.stop(nil, cutShort)
+		}
+	}
+	if len(s.index) == 0 {
+		s.index = append(s.index, 0)
+	}
+	return s.index
+}
+
+// message walks to the end of s.in. Tags and unknown fields are left to the shape.
+func (s *Shredder) message(f *field, rep uint8) {
+	s.instance++
+	instance, start := s.instance, s.at
+	for s.at < len(s.in) {
+		number, wireType := s.tag(f)
+		child := f.numbered(number)
+		if child == nil || !child.accepts(wireType) {
+			if child != nil {
+				s.misfit(child, "the wrong wire type")
+			}
+			s.skipField(f, number, wireType)
+			continue
+		}
+		if child.Oneof != 0 {
+			s.clearOneof(f, child, instance)
+		}
+		again := child.seen == instance
+		if !again {
+			child.seen, child.count, child.split = instance, 0, false
+		}
+		switch {
+		case child.Kind == column.List || child.Kind == column.Map:
+			s.repeated(child, wireType, rep)
+		case again && child.Kind == column.Struct:
+			child.split = true
+			s.skipField(f, number, wireType)
+		case again:
+			s.undo(child)
+			fallthrough
+		default:
+			s.protobufValue(child, rep)
+		}
+	}
+	for _, child := range f.children {
+		s.endField(child, instance, start, rep)
+	}
+	s.endStruct(f, rep)
+}
+
+func (s *Shredder) tag(f *field) (protowire.Number, protowire.Type) {
+	number, wireType := protowire.DecodeTag(s.uvarint(f))
+	if !number.IsValid() {
+		s.stop(f, cutShort)
+		return 0, 0
+	}
+	return number, wireType
+}
+
+func (f *field) numbered(number protowire.Number) *field {
+	if int(number) < len(f.byTag) {
+		return f.byTag[number]
+	}
+	return f.byNumber[int32(number)]
+}
+
+// accepts allows a list to be packed or not, as parsers must.
+func (f *field) accepts(wireType protowire.Type) bool {
+	return wireType == f.wireType || f.Kind == column.List && wireType == f.children[0].wireType
+}
+
+func (s *Shredder) skipField(f *field, number protowire.Number, wireType protowire.Type) {
+	if size := protowire.ConsumeFieldValue(number, wireType, s.in[s.at:]); size < 0 {
+		s.stop(f, cutShort)
+	} else {
+		s.at += size
+	}
+}
+
+func (s *Shredder) clearOneof(f, winner *field, instance uint64) {
+	for _, other := range f.children {
+		if other.Oneof == winner.Oneof && other != winner && other.seen == instance {
+			s.undo(other)
+			other.seen = 0
+		}
+	}
+}
+
+// endField gives a field what it means for it to be absent, or in parts.
+func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
+	repeated := f.Kind == column.List || f.Kind == column.Map
+	switch {
+	case f.seen == instance && repeated:
+		f.endList(rep)
+	case f.seen == instance:
+		if f.split && !s.broken {
+			s.joinParts(f, start, rep)
+		}
+	case s.broken:
+		f.addNull(rep)
+	case repeated:
+		f.addLevels(rep, f.node.Def)
+	case f.Implicit:
+		f.addZero(rep)
+		s.emit(opSkip, f, s.at, s.at)
+	default:
+		f.addNull(rep)
+	}
+}
+
+// joinParts reads again a message that occurs more than once in s.in[start:].
+// The parts mean what they would mean if they were one.
+func (s *Shredder) joinParts(f *field, start int, rep uint8) {
+	if s.entries += len(s.in) - start; s.entries > maxRowEntries {
+		s.stop(f, "too many entries")
+		return
+	}
+	var joined []byte
+	for s.at = start; s.at < len(s.in); {
+		if number, wireType := s.tag(f); int32(number) == f.Number && wireType == protowire.BytesType {
+			joined = append(joined, s.bytes(f, s.uvarint(f))...)
+		} else {
+			s.skipField(f, number, wireType)
+		}
+	}
+	s.undo(f)
+	in := s.in
+	s.in, s.at, s.shaped = joined, 0, 0
+	s.message(f, rep)
+	s.in, s.at, s.shaped = in, len(in), len(in)
+}
+
+func (s *Shredder) repeated(f *field, wireType protowire.Type, rep uint8) {
+	switch element := f.children[0]; {
+	case f.Kind == column.Map:
+		rep := s.beginEntry(f, rep)
+		outer := s.enter(f)
+		s.message(f, rep)
+		s.leave(outer)
+		s.endMapEntry(f)
+	case wireType == element.wireType:
+		s.protobufValue(element, s.beginEntry(f, rep))
+	default:
+		outer := s.enter(f)
+		for s.at < len(s.in) {
+			s.protobufValue(element, s.beginEntry(f, rep))
+		}
+		s.leave(outer)
+	}
+}
+
+// enter reads a length and hides all input after it, until leave.
+func (s *Shredder) enter(f *field) (outer []byte) {
+	outer, start := s.in, s.at
+	size := s.uvarint(f)
+	if s.emit(opBegin, nil, start, s.at); size > uint64(len(s.in)-s.at) {
+		s.stop(f, cutShort)
+	} else {
+		s.in = s.in[:s.at+int(size)]
+	}
+	return outer
+}
+
+func (s *Shredder) leave(outer []byte) {
+	s.emit(opEnd, nil, s.at, s.at)
+	if s.in = outer; s.broken {
+		s.at = len(outer)
+	}
+}
+
+func (s *Shredder) protobufValue(f *field, rep uint8) {
+	switch {
+	case f.Wire == wireNatural:
+		outer := s.enter(f)
+		s.message(f, rep)
+		s.leave(outer)
+	case f.wireType == protowire.VarintType:
+		s.protobufNumber(f, rep)
+	case f.wireType == protowire.BytesType:
+		s.protobufBytes(f, rep)
+	default:
+		s.fixed(f, rep)
+	}
+}
+
+// protobufNumber cuts a varint down to its field's size, as parsers do.
+func (s *Shredder) protobufNumber(f *field, rep uint8) {
+	start, code := s.at, opVarint
+	n := s.uvarint(f)
+	switch {
+	case s.broken:
+		f.addNull(rep)
+		return
+	case f.Wire == wireEnum && s.addSymbol(f, rep, int32(n)):
+		s.emit(opVarintEnum, f, start, s.at)
+		s.argument(uint32(f.Enum))
+		return
+	case f.Wire == wireEnum: // from a newer schema, so it is not an error
+		s.scratch = strconv.AppendInt(s.scratch[:0], int64(int32(n)), 10)
+		f.vector.AddBytes(rep, s.scratch)
+		s.emit(opSkip, f, start, start)
+		return
+	case f.Wire == wireZigzag:
+		if f.Kind == column.Int {
+			n = uint64(uint32(n))
+		}
+		n, code = uint64(protowire.DecodeZigZag(n)), opZigzag
+	case f.Wire == wireUint32:
+		n = uint64(uint32(n))
+	case f.Kind == column.Int:
+		n = uint64(int32(n))
+	case f.Kind == column.Boolean:
+		n = min(n, 1)
+	}
+	f.addInteger(rep, n)
+	s.emit(code, f, start, s.at)
+}
+
+func (s *Shredder) protobufBytes(f *field, rep uint8) {
+	start := s.at
+	switch b := s.bytes(f, s.uvarint(f)); {
+	case s.broken:
+		f.addNull(rep)
+	case f.Wire == wireEmpty:
+		f.vector.AddNumber(rep, 1)
+		s.emit(opSkip, f, start, start)
+	case f.Wire == wireTimestamp:
+		seconds, nanos, ok := parseTimestampMessage(b)
+		if !ok {
+			s.reject(f, rep, "not a timestamp")
+			return
+		}
+		f.vector.AddNumber(rep, seconds*1e6+nanos/1000)
+		s.emit(opTimestamp, f, start, s.at)
+		s.argument(uint32(nanos % 1000))
+	case s.addBytes(f, rep, b):
+		s.emit(opVarintBytes, f, start, s.at)
+	}
+}
+
+func parseTimestampMessage(b []byte) (seconds, nanos int64, ok bool) {
+	for len(b) > 0 {
+		number, wireType, size := protowire.ConsumeField(b)
+		if size < 0 {
+			return 0, 0, false
+		}
+		_, _, tagSize := protowire.ConsumeTag(b)
+		switch n, _ := protowire.ConsumeVarint(b[tagSize:]); {
+		case wireType == protowire.VarintType && number == 1:
+			seconds = int64(n)
+		case wireType == protowire.VarintType && number == 2:
+			nanos = int64(int32(n))
+		}
+		b = b[size:]
+	}
+	return seconds, nanos, minTimestampSeconds <= seconds && seconds <= maxTimestampSeconds && 0 <= nanos && nanos < 1e9
+}
