@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ const maxParallelPuts = 32
 type Edit struct {
 	reader  *Reader
 	topic   *topic.Topic
+	shares  []topic.Share
 	base    *Root
 	newName func() string
 
@@ -45,9 +47,13 @@ type chain struct {
 	firstPartition int32
 }
 
-// Edit begins to change root, which is t's. newName names new objects.
+// Edit begins to change root, which is t's. t must be no older than the
+// proposals that are applied. newName names new objects.
 func (r *Reader) Edit(t *topic.Topic, root *Root, newName func() string) *Edit {
-	e := &Edit{reader: r, topic: t, base: root, newName: newName, folded: map[lane.ID]lane.Position{}, written: map[string]*page{}}
+	e := &Edit{
+		reader: r, topic: t, shares: t.Shares(), base: root, newName: newName,
+		folded: map[lane.ID]lane.Position{}, written: map[string]*page{},
+	}
 	maps.Copy(e.folded, root.folded)
 	return e
 }
@@ -66,12 +72,11 @@ func (e *Edit) chain(ctx context.Context, band Band) (*chain, error) {
 	}
 	c := e.chains[band]
 	if c == nil {
-		shares := e.topic.Shares()
-		i := slices.IndexFunc(shares, func(s topic.Share) bool { return BandOf(s.Lane) == band })
+		i := slices.IndexFunc(e.shares, func(s topic.Share) bool { return BandOf(s.Lane) == band })
 		if i < 0 {
 			return nil, fmt.Errorf("index: topic %s has no lane in band %d", e.topic.Name, band)
 		}
-		c = &chain{new(page), shares[i].FirstPartition}
+		c = &chain{new(page), e.shares[i].FirstPartition}
 		e.chains[band] = c
 	}
 	if c.stored != nil {
@@ -90,12 +95,8 @@ func (e *Edit) Append(ctx context.Context, p *Proposal) error {
 		return err
 	}
 	file := p.file()
-	for _, run := range file.Runs {
-		end := c.ends.At(run.Partition - c.firstPartition)
-		if run.First != end || run.End <= run.First || !e.moves(p, run.Partition) {
-			return fmt.Errorf("%w: %s has offsets %d to %d of partition %d, which ends at %d",
-				ErrMismatch, p.Object, run.First, run.End, run.Partition, end)
-		}
+	if err := e.check(c, p.Moves, file); err != nil {
+		return fmt.Errorf("%w: %s %v", ErrMismatch, p.Object, err)
 	}
 	for _, run := range file.Runs {
 		c.ends = c.ends.raised(run.Partition-c.firstPartition, run.End)
@@ -108,13 +109,34 @@ func (e *Edit) Append(ctx context.Context, p *Proposal) error {
 	return nil
 }
 
-// moves reports whether p moves the lane of a partition.
-func (e *Edit) moves(p *Proposal, partition int32) bool {
-	if !e.topic.Has(partition) {
-		return false
+// check makes sure that with file, the chain has every event of the moved lanes
+// exactly once.
+func (e *Edit) check(c *chain, moves []Move, file *Node) error {
+	runs := 0
+	for _, m := range moves {
+		i, found := slices.BinarySearchFunc(e.shares, m.Lane, func(s topic.Share, id lane.ID) int { return cmp.Compare(s.Lane, id) })
+		if !found {
+			return fmt.Errorf("is from lane %d, which is not the topic's", m.Lane)
+		}
+		var events int64
+		for partition := range e.shares[i].Partitions() {
+			end := c.ends.At(partition - c.firstPartition)
+			if run, ok := file.Run(partition); ok {
+				if run.First != end || run.End <= end {
+					return fmt.Errorf("has offsets %d to %d of partition %d, which ends at %d", run.First, run.End, partition, end)
+				}
+				end, runs = run.End, runs+1
+			}
+			events += int64(end)
+		}
+		if events != m.Events {
+			return fmt.Errorf("makes %d events in lane %d, where entry %d says %d", events, m.Lane, m.To, m.Events)
+		}
 	}
-	id, _ := e.topic.Place(partition)
-	return slices.ContainsFunc(p.Moves, func(m Move) bool { return m.Lane == id })
+	if runs == 0 || runs != len(file.Runs) {
+		return fmt.Errorf("has %d partitions, of which %d are in its lanes", len(file.Runs), runs)
+	}
+	return nil
 }
 
 // Replace puts a merged file in the place of its inputs, and returns those.

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"path"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -41,6 +41,14 @@ type Proposal struct {
 type Move struct {
 	Lane     lane.ID
 	From, To lane.Position
+	// Events is how many the table's partitions in the lane ever had, as entry
+	// To tells. It exposes a lost entry even in partitions that the file lacks.
+	Events int64
+}
+
+// FileName returns the object name of a topic's table file, given a new name.
+func FileName(id topic.ID, name string) string {
+	return snapshot.Folder(id) + "data/" + name + ".parquet"
 }
 
 // IsMerge reports whether the file holds rows that the table has already.
@@ -53,11 +61,6 @@ func (p *Proposal) continues(folded func(lane.ID) lane.Position) bool {
 		}
 	}
 	return len(p.Moves) > 0
-}
-
-// Put returns the write that offers p to a topic's table.
-func (p *Proposal) Put(id topic.ID) catalog.Op {
-	return catalog.Put(bandPrefix(id, p.Band)+path.Base(p.Object), p.encode())
 }
 
 // DataFile describes p's file for a manifest.
@@ -93,6 +96,7 @@ func (p *Proposal) encode() []byte {
 		b = binary.AppendUvarint(b, uint64(m.Lane))
 		b = binary.AppendUvarint(b, uint64(m.From))
 		b = binary.AppendUvarint(b, uint64(m.To))
+		b = binary.AppendUvarint(b, uint64(m.Events))
 	}
 	return proposalFormat.End(b, 0)
 }
@@ -112,7 +116,11 @@ func decodeProposal(data []byte) (*Proposal, error) {
 		p.Info.Runs[i] = tablefile.Run{Partition: r.Partition, First: r.First, End: r.End, MaxTimestamp: r.MaxTimestamp}
 	}
 	for range in.Count() {
-		p.Moves = append(p.Moves, Move{lane.ID(in.AtMost(math.MaxUint32)), lane.Position(in.Uvarint()), lane.Position(in.Uvarint())})
+		p.Moves = append(p.Moves, Move{
+			Lane: lane.ID(in.AtMost(math.MaxUint32)),
+			From: lane.Position(in.Uvarint()), To: lane.Position(in.Uvarint()),
+			Events: in.AtMost(math.MaxInt64),
+		})
 	}
 	return p, in.Close()
 }

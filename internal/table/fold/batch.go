@@ -1,0 +1,140 @@
+// Package fold turns entries into table files, and proposes them to their
+// tables.
+//
+// A Folder works on each of its bands in rounds. A round begins by reading from
+// the catalog where each table's files and proposals end, so a Folder has no
+// state that matters: any number may fold one band, and any may stop at any
+// point. The commit takes whichever proposal continues the table.
+//
+// An entry whose block cannot be read stops its lane there, and nothing else.
+package fold
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// A Job is entries to be folded for one table.
+type Job struct {
+	Topic   topic.ID
+	Layout  tablefile.Layout
+	Sources []Source
+}
+
+// A Source is a table's next entries in one lane. It must leave out none that
+// has records for the Share.
+type Source struct {
+	Share   topic.Share
+	After   lane.Position // where the table is in the lane
+	Entries []*lane.Entry
+}
+
+// A piece is the records that one entry has for one table.
+type piece struct {
+	job   *Job
+	share topic.Share
+	after lane.Position // that of the piece before
+	entry *lane.Entry
+}
+
+// A batch is pieces of one hour that are folded together, into one file for
+// each table. They are sorted by lane, slot and position.
+type batch []piece
+
+// cut divides jobs into batches of about maxBytes at most. It cuts across time,
+// not between lanes: then every batch reads whole runs of blocks, even a single
+// lane spreads over many cores, and all files of a band have the same shape.
+func cut(jobs []*Job, maxBytes int) (batches []batch) {
+	pieces := piecesOf(jobs)
+	slices.SortStableFunc(pieces, func(a, b piece) int {
+		return cmp.Or(cmp.Compare(a.entry.TimeMs, b.entry.TimeMs), cmp.Compare(a.entry.Lane, b.entry.Lane), cmp.Compare(a.entry.Position, b.entry.Position))
+	})
+	newBlock := func(i int) bool { return i == 0 || pieces[i].entry.Block != pieces[i-1].entry.Block }
+	total := 0
+	for i, p := range pieces {
+		if newBlock(i) {
+			total += p.entry.BlockBytes
+		}
+	}
+	even := total/(total/maxBytes+1) + 1
+
+	start, size := 0, 0
+	for i, p := range pieces {
+		if !newBlock(i) {
+			continue
+		}
+		if size >= even || iceberg.HourOf(p.entry.TimeMs) != iceberg.HourOf(pieces[start].entry.TimeMs) {
+			batches, start, size = append(batches, pieces[start:i]), i, 0
+		}
+		size += p.entry.BlockBytes
+	}
+	if start < len(pieces) {
+		batches = append(batches, pieces[start:])
+	}
+	for _, b := range batches {
+		slices.SortStableFunc(b, func(x, y piece) int {
+			return cmp.Or(cmp.Compare(x.share.Lane, y.share.Lane), cmp.Compare(x.share.FirstSlot, y.share.FirstSlot))
+		})
+	}
+	return batches
+}
+
+func piecesOf(jobs []*Job) (pieces []piece) {
+	for _, job := range jobs {
+		for _, source := range job.Sources {
+			after := source.After
+			for _, e := range source.Entries {
+				if e.Position > after && e.Filled()&source.Share.Slots() != 0 {
+					pieces, after = append(pieces, piece{job, source.Share, after, e}), e.Position
+				}
+			}
+		}
+	}
+	return pieces
+}
+
+// split returns b's stretches of equal key.
+func split[K comparable](b batch, key func(piece) K) (parts []batch) {
+	for start, i := 0, 1; i <= len(b); i++ {
+		if i == len(b) || key(b[i]) != key(b[start]) {
+			parts, start = append(parts, b[start:i]), i
+		}
+	}
+	return parts
+}
+
+func (b batch) lanes() []batch  { return split(b, func(p piece) lane.ID { return p.share.Lane }) }
+func (b batch) shares() []batch { return split(b, func(p piece) topic.Share { return p.share }) }
+
+// sizes returns the bytes of b's blocks, each counted once.
+func (b batch) sizes() (stored, plain int64) {
+	seen := map[lane.Position]bool{}
+	for _, inLane := range b.lanes() {
+		clear(seen)
+		for _, p := range inLane {
+			if !seen[p.entry.Position] {
+				seen[p.entry.Position] = true
+				stored, plain = stored+p.entry.Block.Length, plain+int64(p.entry.BlockBytes)
+			}
+		}
+	}
+	return stored, plain
+}
+
+// memory estimates the most that folding b holds at once: the blocks as stored,
+// one lane decompressed, a row group in columns, and the files.
+func (b batch) memory() int64 {
+	const maxGroupBytes = 24 << 20
+	stored, plain := b.sizes()
+	var widest int64
+	for _, inLane := range b.lanes() {
+		_, size := inLane.sizes()
+		widest = max(widest, size)
+	}
+	return 2*stored + widest + min(2*plain, maxGroupBytes)
+}

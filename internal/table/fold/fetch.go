@@ -1,0 +1,82 @@
+package fold
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// maxGapBytes is the most that a GET reads and throws away to save another.
+	maxGapBytes = 64 << 10
+	// A batch may take only some of an Encoder's GETs, so that one with a long
+	// backlog leaves room for those that are on time.
+	maxBatchGets = 128
+	maxGets      = 768
+)
+
+// A fetched block is still compressed.
+type fetched struct {
+	data []byte
+	err  error
+}
+
+// A get is one request, for blocks that lie close together in a segment.
+type get struct {
+	objstore.Range
+	blocks []segment.Ref
+}
+
+func planGets(b batch) (gets []get) {
+	refs := make([]segment.Ref, len(b))
+	for i, p := range b {
+		refs[i] = p.entry.Block
+	}
+	slices.SortFunc(refs, func(x, y segment.Ref) int {
+		return cmp.Or(cmp.Compare(x.Segment, y.Segment), cmp.Compare(x.Offset, y.Offset))
+	})
+	for _, ref := range slices.Compact(refs) {
+		if n := len(gets); n == 0 || ref.Segment != gets[n-1].blocks[0].Segment || ref.Offset > gets[n-1].Offset+gets[n-1].Length+maxGapBytes {
+			gets = append(gets, get{Range: objstore.Range{Offset: ref.Offset}})
+		}
+		g := &gets[len(gets)-1]
+		g.Length, g.blocks = max(g.Length, ref.Offset+ref.Length-g.Offset), append(g.blocks, ref)
+	}
+	return gets
+}
+
+// fetch reads b's blocks. Each succeeds or fails with its own request.
+func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
+	gets := planGets(b)
+	results := make([]fetched, len(gets))
+	turns := make(chan struct{}, maxBatchGets)
+	var wg sync.WaitGroup
+	for i, g := range gets {
+		turns <- struct{}{}
+		wg.Go(func() {
+			defer func() { <-turns }()
+			r := &results[i]
+			if r.err = e.gets.Acquire(ctx, 1); r.err == nil {
+				r.data, r.err = e.store.Get(ctx, g.blocks[0].Segment, g.Range)
+				e.gets.Release(1)
+			}
+		})
+	}
+	wg.Wait()
+
+	blocks := make(map[segment.Ref]fetched, len(b))
+	for i, g := range gets {
+		for _, ref := range g.blocks {
+			block := results[i]
+			if block.err == nil {
+				block.data = block.data[ref.Offset-g.Offset:][:ref.Length]
+			}
+			blocks[ref] = block
+		}
+	}
+	return blocks
+}

@@ -1,0 +1,211 @@
+package fold
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// maxPending is how many of a band's files may wait for a table's commit. It
+// keeps a table that cannot commit from filling the catalog.
+const maxPending = 16
+
+// A table is one topic's part in a round.
+type table struct {
+	*topic.Topic
+	shares   []topic.Share // in this band
+	interval int64
+
+	state   *index.Table
+	sources []Source
+	more    bool // there are entries beyond sources
+	failed  bool
+}
+
+// survey finds what there is to fold for the tables whose turn it is.
+func (b *band) survey(ctx context.Context) ([]*table, error) {
+	tables, err := b.awake(ctx, b.due())
+	if len(tables) == 0 {
+		return nil, err
+	}
+	var ranges []catalog.Range
+	for _, t := range tables {
+		ranges = append(ranges, index.BandRanges(t.ID, b.id)...)
+	}
+	view, err := b.Catalog.Read(ctx, catalog.Latest, ranges...)
+	if err != nil {
+		return nil, err
+	}
+	var readers []reader
+	each := len(ranges) / len(tables)
+	for i, t := range tables {
+		if t.state, err = index.DecodeTable(t.ID, view.Ranges[i*each:][:each]); err != nil {
+			b.giveUp(ctx, t, err)
+			continue
+		}
+		frontier := t.state.Frontier()
+		if t.failed = len(frontier.Pending) >= maxPending; t.failed {
+			continue
+		}
+		for _, share := range t.shares {
+			at := place{t.ID, share.Lane}
+			m := b.marks[at]
+			if after := frontier.Folded(share.Lane); after != m.after {
+				m.after, m.clear = after, after
+			}
+			if m.settled = m.after == t.state.Root.Folded(share.Lane); m.stuck <= m.after {
+				m.stuck = 0
+			}
+			b.marks[at], readers = m, append(readers, reader{t, share, m})
+		}
+	}
+	return tables, b.readTails(ctx, view.Revision, readers)
+}
+
+// due returns the band's tables that were not caught up in their current interval.
+func (b *band) due() (tables []*table) {
+	set, now := b.Topics.Current(), b.clock()
+	maps.DeleteFunc(b.served, func(id topic.ID, _ int64) bool { return set.ByID(id) == nil })
+	maps.DeleteFunc(b.marks, func(at place, _ mark) bool { return set.ByID(at.topic) == nil })
+	byID := map[topic.ID]*table{}
+	for i := range lane.ID(index.BandLanes) {
+		for _, tenant := range set.Tenants(b.id.FirstLane() + i) {
+			t := byID[tenant.Topic.ID]
+			if t == nil {
+				t = &table{Topic: tenant.Topic, interval: 1 + int64(now/interval(tenant.Topic, len(set.All())))}
+				if byID[t.ID] = t; b.served[t.ID] != t.interval {
+					tables = append(tables, t)
+				}
+			}
+			t.shares = append(t.shares, tenant.Share)
+		}
+	}
+	return tables
+}
+
+// awake leaves out the tables that are known to have everything. It makes an
+// idle band cost one small read.
+func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
+	var probes []catalog.Range
+	var owners []*table
+	active := map[*table]bool{}
+	for _, t := range tables {
+		active[t] = slices.ContainsFunc(t.shares, func(s topic.Share) bool { return !b.marks[place{t.ID, s.Lane}].settled })
+		for i := 0; i < len(t.shares) && !active[t]; i++ {
+			id := t.shares[i].Lane
+			probe := id.After(b.marks[place{t.ID, id}].clear)
+			probe.KeysOnly, probe.Limit = true, 1
+			probes, owners = append(probes, probe), append(owners, t)
+		}
+	}
+	if len(probes) > 0 {
+		view, err := b.Catalog.Read(ctx, catalog.Latest, probes...)
+		if err != nil {
+			return nil, err
+		}
+		for i, t := range owners {
+			active[t] = active[t] || len(view.Ranges[i]) > 0
+		}
+	}
+	return slices.DeleteFunc(tables, func(t *table) bool {
+		if !active[t] {
+			b.served[t.ID] = t.interval
+		}
+		return !active[t]
+	}), nil
+}
+
+// A reader is one table's wish for the next entries of one lane.
+type reader struct {
+	table *table
+	share topic.Share
+	mark
+}
+
+// queries lets the readers of a lane share a query, unless one is so far behind
+// that the others would get nothing from it.
+func queries(readers []reader) (qs []lane.Query, served [][]reader) {
+	slices.SortFunc(readers, func(a, b reader) int {
+		return cmp.Or(cmp.Compare(a.share.Lane, b.share.Lane), cmp.Compare(a.clear, b.clear))
+	})
+	for _, r := range readers {
+		if n := len(qs); n == 0 || qs[n-1].Lane != r.share.Lane || r.clear > served[n-1][0].clear+roundEntries/2 {
+			qs, served = append(qs, lane.Query{Lane: r.share.Lane, Folded: lane.FoldedTo(0, 0)}), append(served, nil)
+		}
+		q := &qs[len(qs)-1]
+		for _, slot := range r.share.Partitions() {
+			q.Folded[slot] = r.clear
+		}
+		q.Limit, served[len(qs)-1] = max(q.Limit, entryLimit(r.table.Topic)), append(served[len(qs)-1], r)
+	}
+	return qs, served
+}
+
+// readTails gives each table its sources, as of the revision of its state.
+func (b *band) readTails(ctx context.Context, at catalog.Revision, readers []reader) error {
+	qs, served := queries(readers)
+	if len(qs) == 0 {
+		return nil
+	}
+	log := lane.Log{Catalog: b.Catalog, Store: b.Store}
+	tails, err := log.Tails(ctx, at, qs...)
+	if err != nil && !damaged(err) {
+		return err
+	}
+	oneByOne := err != nil
+	horizons := map[*table]int64{}
+	for i, q := range qs {
+		if oneByOne {
+			if tails, err = log.Tails(ctx, at, q); damaged(err) {
+				b.faults.Inc()
+				b.Logger.Error("cannot read a lane's entries; its tables stay behind", "lane", q.Lane, "error", err)
+				continue
+			} else if err != nil {
+				return err
+			}
+		}
+		for _, r := range served[i] {
+			b.take(r, tails[min(i, len(tails)-1)], horizons)
+		}
+	}
+	for t, horizonMs := range horizons {
+		for i := range t.sources {
+			s := &t.sources[i]
+			s.Entries = slices.DeleteFunc(s.Entries, func(e *lane.Entry) bool { return e.TimeMs > horizonMs })
+		}
+	}
+	return nil
+}
+
+// take gives a reader its part of a tail. If the tail was cut short, the table's
+// other lanes must stop at the same time, its horizon, or the hours of a backlog
+// would be mixed in the chain, and could be neither merged nor expired.
+func (b *band) take(r reader, tail lane.Tail, horizons map[*table]int64) {
+	source := Source{Share: r.share, After: r.after}
+	for _, e := range tail.Entries {
+		if e.Position > r.clear && e.Filled()&r.share.Slots() != 0 && (r.stuck == 0 || e.Position <= r.stuck) {
+			source.Entries = append(source.Entries, e)
+		}
+	}
+	t := r.table
+	if len(source.Entries) == 0 {
+		t.more = t.more || tail.More && tail.Through > r.clear
+		r.clear = max(r.clear, tail.Through)
+		b.marks[place{t.ID, r.share.Lane}] = r.mark
+		return
+	}
+	t.sources = append(t.sources, source)
+	if tail.More && r.stuck == 0 {
+		lastMs := tail.Entries[len(tail.Entries)-1].TimeMs
+		if horizonMs, set := horizons[t]; !set || lastMs < horizonMs {
+			horizons[t] = lastMs
+		}
+		t.more = true
+	}
+}
