@@ -99,7 +99,7 @@ func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
 }
 
 // fetchCopy builds a complete member folder in incoming/ from the donor's state,
-// and returns the size of its database.
+// and returns how many bytes of database it received.
 func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err error) {
 	path := copyPath
 	if next.fresh != (position{}) {
@@ -122,10 +122,10 @@ func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err erro
 	entries, end, err := readCopy(gob.NewDecoder(body), file)
 	size, _ = file.Seek(0, io.SeekCurrent)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return 0, err
+		return size, err
 	}
 	if end.Cluster != next.cluster {
-		return 0, fmt.Errorf("it now belongs to catalog %s", end.Cluster)
+		return size, fmt.Errorf("it now belongs to catalog %s", end.Cluster)
 	}
 
 	err = withDatabase(dir, func(db database) error { return m.adopt(db, entries, end, next) })

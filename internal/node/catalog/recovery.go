@@ -3,7 +3,9 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -52,7 +54,13 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 				m.log.Info("recovered: caught up from another member", "from", next.donor, "bytes", size, "took", time.Since(began).Round(time.Millisecond))
 				return next.cluster, m.disk.install()
 			}
-			next = wait("could not catch up from %s: %v", next.donor, err)
+			next = wait("could not catch up from %s: %v", next.donor, errors.Join(err, os.RemoveAll(m.disk.incoming())))
+			// A full disk must not keep a donor sending copies all the time.
+			if size > 0 {
+				m.waiting.Store(&next.reason)
+				rest := store.Backoff{Min: 4 * time.Since(began), Max: repeatWait}
+				_ = rest.Wait(ctx)
+			}
 		}
 
 		m.waiting.Store(&next.reason)
