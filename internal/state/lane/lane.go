@@ -96,6 +96,13 @@ func (id ID) Drop() []catalog.Op {
 	return []catalog.Op{catalog.Delete(id.After(0)), catalog.Delete(catalog.Key(id.checkpointKey()))}
 }
 
+// Traces returns small reads that are all empty once a lane is dropped.
+func (id ID) Traces() []catalog.Range {
+	entry := id.After(0)
+	entry.Limit, entry.KeysOnly = 1, true
+	return []catalog.Range{entry, {Start: id.checkpointKey(), KeysOnly: true}}
+}
+
 // ParseEntryKey returns the lane and position that an entry's key names.
 func ParseEntryKey(key string) (ID, Position, error) {
 	const atID = len(EntryPrefix)
