@@ -47,7 +47,7 @@ type policy struct {
 }
 
 // defaultPolicy is chosen in journal/hedging.md.
-var defaultPolicy = policy{quantile: 0.92, maxMedians: 1.8, maxHedges: 2}
+var defaultPolicy = policy{quantile: 0.92, maxMedians: 1.8, maxHedges: 3}
 
 // A finalError is an answer that another attempt would only repeat.
 type finalError struct{ error }

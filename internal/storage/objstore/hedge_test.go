@@ -26,7 +26,9 @@ const (
 
 var errBroken = errors.New("broken")
 
-func testHedger() *hedger { return newHedger(defaultPolicy, newMetrics(nil)) }
+func testHedger() *hedger {
+	return newHedger(policy{quantile: 0.92, maxMedians: 1.8, maxHedges: 2}, newMetrics(nil))
+}
 
 // play races a call whose attempts follow script; later ones repeat its last
 // step. It returns the attempt that won, and when each one started.
@@ -122,14 +124,15 @@ func TestRefusalIsNotRetried(t *testing.T) {
 
 func TestHedgesCannotFeedAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const calls = 1000
+		const calls, outage = 1000, 5 * time.Second
 		h := testHedger()
 		var attempts atomic.Int64
 		var wg sync.WaitGroup
 		for range calls {
 			wg.Go(func() {
-				_, starts, _ := play(h, 0, step{after: 5 * time.Second})
-				attempts.Add(int64(len(starts)))
+				_, starts, _ := play(h, 0, step{after: outage})
+				during, _ := slices.BinarySearch(starts, outage) // once it ends, successes earn hedges again
+				attempts.Add(int64(during))
 			})
 		}
 		wg.Wait()

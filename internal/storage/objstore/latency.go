@@ -12,10 +12,12 @@ const (
 	// every windowStep. Until then it takes twice the nominal time for slow.
 	windowSize = 256
 	windowStep = 16
-	priorSlow  = 2.0
+	priorSlow  = 2
 
 	// minPatience keeps a very fast store from being hedged for scheduling noise.
 	minPatience = 25 * time.Millisecond
+	// slack keeps a very steady store from being hedged for its usual time.
+	slack = time.Millisecond
 )
 
 // nominal is roughly what a request to S3 takes. Latencies are kept as multiples
@@ -74,10 +76,11 @@ func (l *latencies) observe(op Op, size int64, took time.Duration) {
 func (l *latencies) slow(op Op, size int64, p policy) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	multiple := priorSlow
-	if w := l.windows[classOf(op, size)]; w != nil && len(w.sorted) > 0 {
-		n := len(w.sorted)
-		multiple = min(w.sorted[int(p.quantile*float64(n))], p.maxMedians*w.sorted[n/2])
+	w := l.windows[classOf(op, size)]
+	if w == nil || len(w.sorted) == 0 {
+		return priorSlow * nominal(size)
 	}
-	return max(time.Duration(multiple*float64(nominal(size))), minPatience)
+	n := len(w.sorted)
+	multiple := min(w.sorted[int(p.quantile*float64(n))], p.maxMedians*w.sorted[n/2])
+	return max(time.Duration(multiple*float64(nominal(size)))+slack, minPatience)
 }

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"flag"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -68,15 +69,16 @@ func simulate(t *testing.T, p policy, profileName string, segments int) (o outco
 	return o
 }
 
-// With -v, this prints the table in journal/hedging.md.
+var comparePolicies = flag.Bool("compare-policies", false, "with -v, print the table in journal/hedging.md")
+
 func TestDefaultPolicyCutsTheTailCheaply(t *testing.T) {
 	policies, segments := []policy{defaultPolicy}, 10_000
-	if testing.Verbose() {
+	if *comparePolicies {
 		never := math.Inf(1)
 		segments = 100_000
 		policies = append(policies,
-			policy{0.92, never, 0}, policy{0.92, 1.8, 1}, policy{0.92, 1.8, 3}, policy{0.92, never, 2},
-			policy{0.80, 1.8, 2}, policy{0.95, 1.8, 2}, policy{0.97, 2.5, 2}, policy{0.92, 1.5, 2})
+			policy{0.92, never, 0}, policy{0.92, 1.8, 1}, policy{0.92, 1.8, 2}, policy{0.92, never, 3},
+			policy{0.80, 1.8, 3}, policy{0.95, 1.8, 3}, policy{0.97, 2.5, 3})
 	}
 	for _, profile := range []string{"standard", "storm"} {
 		for _, p := range policies {
