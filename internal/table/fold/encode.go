@@ -32,7 +32,12 @@ type fault struct {
 
 // encode folds a batch. Each share is folded up to its first fault.
 func (e *Encoder) encode(ctx context.Context, b batch) (files []*file, faults []fault) {
-	blocks := laneBlocks{fetched: e.fetch(ctx, b), arena: e.arenas.Get().(*[]byte)}
+	fetched := e.fetch(ctx, b)
+	if err := e.cores.Acquire(ctx, 1); err != nil {
+		return nil, []fault{{b[0], err}}
+	}
+	defer e.cores.Release(1)
+	blocks := laneBlocks{fetched: fetched, arena: e.arenas.Get().(*[]byte)}
 	defer e.arenas.Put(blocks.arena)
 
 	open, lastLane := map[*Job]*file{}, map[*Job]lane.ID{}

@@ -1,7 +1,9 @@
 package fold
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +22,7 @@ const maxBatchBytes = 64 << 20
 type EncoderConfig struct {
 	Store       objstore.Store
 	MemoryBytes int64 // for all work in progress
+	Cores       int   // the most that it keeps busy; zero means no bound
 	Registerer  prometheus.Registerer
 }
 
@@ -30,6 +33,7 @@ type Encoder struct {
 	memoryBytes int64
 	memory      *semaphore.Weighted
 	gets        *semaphore.Weighted
+	cores       *semaphore.Weighted
 	writers     writerPool
 	arenas      sync.Pool // of *[]byte
 	rows        *prometheus.CounterVec
@@ -40,6 +44,7 @@ func NewEncoder(cfg EncoderConfig) *Encoder {
 	return &Encoder{
 		store: cfg.Store, memoryBytes: cfg.MemoryBytes,
 		memory: semaphore.NewWeighted(cfg.MemoryBytes), gets: semaphore.NewWeighted(maxGets),
+		cores:  semaphore.NewWeighted(int64(cmp.Or(cfg.Cores, math.MaxInt32))),
 		arenas: sync.Pool{New: func() any { return new([]byte) }},
 		rows: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_fold_rows_total", Help: "Rows written to table files, by how the value is kept: typed, raw or unfit.",

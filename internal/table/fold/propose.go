@@ -132,4 +132,3 @@ func damaged(err error) bool {
 	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, envelope.ErrVersion) ||
 		errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
 }
-

@@ -1,0 +1,104 @@
+package live
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// backdatedMs, the start of the year 2000, is the date of every answer. DuckDB
+// reads a table as of the start of its transaction by its own clock, and an
+// answer is always made after that. For the same reason an answer has one
+// snapshot only: given an older one, DuckDB would silently read that.
+const backdatedMs = 946_684_800_000
+
+// folder is below the table's location, which is all that engines get access to.
+func folder(id topic.ID) string { return snapshot.Folder(id) + "live/" }
+
+// contents is what an answer says.
+type contents struct {
+	uuid      uuid.UUID
+	layout    tablefile.Layout
+	base      snapshot.State
+	manifests []iceberg.Manifest // base's
+	tail      []iceberg.DataFile
+}
+
+func (c *contents) equal(other *contents) bool {
+	return c.uuid == other.uuid && c.layout.Version == other.layout.Version && c.base.List == other.base.List &&
+		slices.EqualFunc(c.tail, other.tail, func(a, b iceberg.DataFile) bool { return a.Object == b.Object })
+}
+
+// An answer is contents that have been published.
+type answer struct {
+	Table
+	contents   contents
+	generation cluster.Generation // of its own metadata
+}
+
+// publish makes last an answer with the given contents, unless it is one that
+// may still be used. Anything new gets new paths, since engines cache by path.
+func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c contents) error {
+	if last.contents.equal(&c) && last.generation >= m.horizon {
+		return nil
+	}
+	next := answer{contents: c, generation: l.cfg.Cluster.Generation()}
+	name, bucket, uploads := l.cfg.Cluster.NewName(), l.reader.Bucket, map[string][]byte{}
+	schema := iceberg.Schema{ID: c.layout.Version, Columns: c.layout.Columns()}
+	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: backdatedMs}
+	metadata.SetSchema(schema)
+	if len(c.manifests)+len(c.tail) > 0 {
+		s, err := c.snapshot(bucket, schema, folder(m.ID)+name, uploads)
+		if err != nil {
+			return err
+		}
+		metadata.Snapshots = []iceberg.Snapshot{s}
+	}
+	object := folder(m.ID) + iceberg.MetadataName(c.base.Sequence+1, name)
+	next.Table = Table{bucket.URL(object), metadata.Encode()}
+	uploads[object] = next.Metadata
+
+	group, ctx := errgroup.WithContext(ctx)
+	for object, data := range uploads {
+		group.Go(func() error { return l.cfg.Store.Put(ctx, object, data) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	*last = next
+	return nil
+}
+
+// snapshot adds to uploads the manifest of the tail, and a list of it with the
+// committed manifests.
+func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem string, uploads map[string][]byte) (s iceberg.Snapshot, err error) {
+	list, manifests := stem+"-list.avro", c.manifests
+	s = iceberg.Snapshot{
+		ID: iceberg.NewSnapshotID(), Sequence: c.base.Sequence + 1, TimeMs: backdatedMs, SchemaID: schema.ID, ListURL: bucket.URL(list),
+		Summary: iceberg.Summary{Operation: iceberg.Append, BuiltMs: time.Now().UnixMilli()},
+	}
+	sum, entries := &s.Summary, make([]iceberg.Entry, len(c.tail))
+	for i, f := range c.tail {
+		entries[i] = iceberg.Entry{Status: iceberg.Added, SnapshotID: s.ID, Sequence: s.Sequence, DataFile: f}
+		sum.AddedFiles, sum.AddedRows, sum.AddedBytes = sum.AddedFiles+1, sum.AddedRows+f.Rows, sum.AddedBytes+f.Size
+	}
+	sum.Files, sum.Rows, sum.Bytes = c.base.Files+sum.AddedFiles, c.base.Rows+sum.AddedRows, c.base.Bytes+sum.AddedBytes
+	if len(entries) > 0 {
+		data, tail, err := bucket.EncodeManifest(iceberg.Manifest{Object: stem + "-tail.avro", SnapshotID: s.ID, Sequence: s.Sequence}, schema, entries)
+		if err != nil {
+			return s, err
+		}
+		uploads[tail.Object], manifests = data, append([]iceberg.Manifest{tail}, manifests...)
+	}
+	uploads[list], err = bucket.EncodeList(&s, manifests)
+	return s, err
+}

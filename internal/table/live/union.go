@@ -1,0 +1,102 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// union loads one table of the namespace "live", one call at a time.
+type union struct {
+	*Loader
+	id topic.ID
+
+	pieces    []*piece // oldest first
+	list      string   // the committed manifest list that was read last
+	manifests []iceberg.Manifest
+	last      answer
+}
+
+func (u *union) load(ctx context.Context) (Table, error) {
+	select {
+	case u.builds <- struct{}{}:
+		defer func() { <-u.builds }()
+	case <-ctx.Done():
+		return Table{}, ctx.Err()
+	}
+	m, err := u.now(ctx, u.id, index.Ranges(u.id)...)
+	if err != nil {
+		return Table{}, err
+	}
+	// Engines tell tables apart by their UUID, and expect it never to change.
+	c := contents{uuid: uuid.NewSHA1(u.id, []byte("live")), base: m.Root.Iceberg}
+
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return u.coverTail(groupCtx, m, &c) })
+	if state := m.Root.Iceberg; state.List != u.list {
+		group.Go(func() error {
+			manifests, err := u.reader.Manifests(groupCtx, state)
+			if err == nil {
+				u.list, u.manifests = state.List, manifests
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Table{}, err
+	}
+	c.manifests = u.manifests
+	err = u.publish(ctx, &u.last, m, c)
+	return u.last.Table, err
+}
+
+// coverTail gives c the files that hold all that the table lacks, and a layout
+// that fits them.
+func (u *union) coverTail(ctx context.Context, m *moment, c *contents) error {
+	add := func(source string, files ...iceberg.DataFile) {
+		for _, f := range files {
+			u.rows.WithLabelValues(source).Add(float64(f.Rows))
+		}
+		c.tail = append(c.tail, files...)
+	}
+	frontier, covered := m.Frontier(), map[lane.ID]lane.Position{}
+	for _, p := range frontier.Pending {
+		add("proposed", p.DataFile())
+	}
+	shares := m.topic.Shares()
+	for _, share := range shares {
+		covered[share.Lane] = frontier.Folded(share.Lane)
+	}
+	if len(u.pieces) > maxPieces {
+		u.pieces = nil
+	}
+	u.pieces = slices.DeleteFunc(u.pieces, func(p *piece) bool { return p.generation < m.horizon || !p.extend(covered) })
+	for _, p := range u.pieces {
+		add("reused", p.files...)
+	}
+
+	sources, err := u.readTail(ctx, m.revision, shares, covered)
+	if err != nil {
+		return fmt.Errorf("topic %s: %w", m.topic.Name, err)
+	}
+	// After the entries, so that it knows every schema that they can use.
+	if c.layout, err = u.layout(ctx, m); err != nil {
+		return err
+	}
+	// What was finished is kept even if the rest fails, so a tail that outlasts
+	// one request is done by the next.
+	pieces, err := u.foldTail(ctx, u.id, c.layout, sources)
+	u.pieces = append(u.pieces, pieces...)
+	for _, p := range pieces {
+		add("folded", p.files...)
+	}
+	return err
+}
