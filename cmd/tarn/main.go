@@ -34,6 +34,7 @@ type cli struct {
 	Store   storeCmd   `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
 
 	// Testing a cluster.
+	Load loadCmd `cmd:"" group:"lab" help:"Send Larkfield's traffic, measure it, and check every promise."`
 
 	Version versionCmd `cmd:"" help:"Print the version."`
 }

@@ -41,6 +41,8 @@ type Topic struct {
 	Format Format
 	// Schema is the text for subject <Name>-value, or empty for Text.
 	Schema string
+	// KeyField is the schema's top-level string that repeats the event's key.
+	KeyField string
 
 	keys     int     // distinct keys
 	hotShare float64 // the busiest key's part of the topic
@@ -63,18 +65,19 @@ const (
 	smallTopics     = 50
 	smallFamily     = "small"
 	smallShare      = 0.05
+	smallKeys       = 20_000
 	splitPartitions = 10 // of each topic in ManyTables
 )
 
 func bigTopics() []Topic {
 	return []Topic{
-		{Name: "app_events", Share: 0.40, Format: JSON, Schema: appEventSchema,
+		{Name: "app_events", Share: 0.40, Format: JSON, Schema: appEventSchema, KeyField: "visit_id",
 			keys: 2_000_000, hotShare: 0.02, key: appendUUIDOf, value: appEvent},
-		{Name: "service_calls", Share: 0.25, Format: Protobuf, Schema: serviceCallSchema,
+		{Name: "service_calls", Share: 0.25, Format: Protobuf, Schema: serviceCallSchema, KeyField: "request_id",
 			keys: 10_000_000, hotShare: 0.02, key: appendRequestKey, value: serviceCall},
-		{Name: "driver_positions", Share: 0.20, Format: JSON, Schema: driverPositionSchema,
+		{Name: "driver_positions", Share: 0.20, Format: JSON, Schema: driverPositionSchema, KeyField: "driver_id",
 			keys: 300_000, hotShare: 0.001, key: appendDriverKey, value: driverPosition},
-		{Name: "order_events", Share: 0.10, Format: Avro, Schema: orderEventSchema,
+		{Name: "order_events", Share: 0.10, Format: Avro, Schema: orderEventSchema, KeyField: "merchant_id",
 			keys: 200_000, hotShare: 0.02, key: appendMerchantKey, value: orderEvent},
 	}
 }
@@ -112,8 +115,7 @@ func small(count, partitions int) []Topic {
 	big := bigTopics()
 	framed := big[2]
 	framed.Format = FramedJSON
-	logs := Topic{Format: Text, key: appendRequestKey, value: logLine}
-	kinds := []Topic{big[0], big[1], big[3], framed, logs}
+	kinds := []Topic{big[0], big[1], big[3], framed, TextTopic("", 0)}
 	names := []string{"partner_app", "partner_calls", "refunds", "fleet_positions", "audit_log"}
 
 	topics := make([]Topic, count)
@@ -121,10 +123,16 @@ func small(count, partitions int) []Topic {
 		t := kinds[i%len(kinds)]
 		t.Name = fmt.Sprintf("%s_%02d", names[i%len(kinds)], i/len(kinds))
 		t.Family, t.Partitions, t.Share = smallFamily, partitions, smallShare/float64(count)
-		t.keys, t.hotShare = 20_000, 0.02
+		t.keys, t.hotShare = smallKeys, 0.02
 		topics[i] = t
 	}
 	return topics
+}
+
+// TextTopic returns a topic of log lines that has no share of the traffic.
+func TextTopic(name string, partitions int) Topic {
+	return Topic{Name: name, Family: name, Partitions: partitions, Format: Text,
+		keys: smallKeys, hotShare: 0.02, key: appendRequestKey, value: logLine}
 }
 
 func part(total int, share float64) int {

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/load"
+	"github.com/tarnhq/tarn/internal/lab/verify"
+)
+
+type loadCmd struct {
+	clusterFlags
+	Workload string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray" help:"Traffic to send: ${enum}."`
+	Scale    float64       `default:"0.01" help:"Part of Larkfield's peak: 1.5M events/s from 600 producers over 20,000 partitions."`
+	Duration time.Duration `default:"30s" help:"How long to send. The final checks come after."`
+	Seed     *uint64       `placeholder:"N" help:"Seed of the data and the restarts. Default: a new one."`
+
+	Rate       float64       `group:"Apart from the scale" help:"Events a second."`
+	Producers  int           `group:"Apart from the scale" help:"Producers. Each kind of traffic gets at least one."`
+	Partitions int           `group:"Apart from the scale" help:"Partitions. Each topic gets at least one."`
+	Retention  time.Duration `help:"retention.ms of the topics, so that a long run fits a disk. Default: the cluster's."`
+
+	NoSchemas bool `group:"Checks" help:"Register no schemas, so that values stay binary in the tables."`
+	NoTables  bool `group:"Checks" help:"Check and measure the stream only."`
+	Untimed   bool `group:"Checks" help:"Do not count a p99 over 1 s, or table lag over 15 s, as a violation."`
+
+	Kafka    []string `group:"Another system" placeholder:"HOST:PORT" help:"Drive the Kafka cluster at these addresses instead, with no tables."`
+	Registry string   `group:"Another system" placeholder:"URL" help:"Its schema registry."`
+	Replicas int      `group:"Another system" help:"Replication factor of its topics."`
+
+	Timeline   string `type:"path" placeholder:"FILE" help:"Write each second's rates, latency and table lag to this CSV file."`
+	CPUProfile string `name:"cpu-profile" type:"path" placeholder:"FILE" help:"Write a CPU profile of the generator itself."`
+}
+
+func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
+	config := load.Config{Kafka: c.Kafka, Registry: c.Registry, Replicas: c.Replicas}
+	if len(c.Kafka) == 0 {
+		info, err := c.load()
+		if err != nil {
+			return err
+		}
+		config = load.For(info)
+	}
+	if c.NoSchemas {
+		config.Registry = ""
+	}
+	if c.NoTables {
+		config.Iceberg = ""
+	}
+	config.Workload, config.Scale, config.Duration, config.Seed = load.Workload(c.Workload), c.Scale, c.Duration, seedOr(c.Seed)
+	config.Rate, config.Producers, config.Partitions = c.Rate, c.Producers, c.Partitions
+	config.Retention, config.Untimed = c.Retention, c.Untimed
+	config.Log, config.Progress, config.OnViolation = log, os.Stderr, logViolation(log)
+
+	if c.CPUProfile != "" {
+		file, err := os.Create(c.CPUProfile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	report, err := load.Run(ctx, config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(printVerdict(report.Summary(), report, report.Violations), writeTimeline(c.Timeline, report))
+}
+
+// seedOr keeps drawn seeds short enough to type, and exact in any JSON reader.
+func seedOr(given *uint64) uint64 {
+	if given != nil {
+		return *given
+	}
+	return rand.Uint64N(1e9)
+}
+
+func logViolation(log *slog.Logger) func(verify.Violation) {
+	return func(v verify.Violation) { log.Error("violation", "promise", v.Promise, "detail", v.Detail) }
+}
+
+// printVerdict prints a summary for people and then one line of JSON.
+func printVerdict(summary string, report any, violations int) error {
+	fmt.Print(summary)
+	if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
+		return err
+	}
+	if violations > 0 {
+		return fmt.Errorf("%d violations; docs/testing.md explains each promise", violations)
+	}
+	return nil
+}
+
+func writeTimeline(path string, report *load.Report) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(report.WriteTimeline(file), file.Close())
+}

@@ -1,0 +1,143 @@
+// Package load drives a cluster with Larkfield's traffic, measures it, and
+// reports all that its clients send and get to a verify.Checker.
+//
+// The loop is open: every event has a time at which it is due, that time is
+// its timestamp, and its latency runs from then however late it is sent.
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wire"
+)
+
+// Workload is Larkfield's traffic or a variation of it.
+type Workload string
+
+const (
+	Larkfield  Workload = "larkfield"
+	Surge      Workload = "surge"       // twice the rate for a minute
+	Crowd      Workload = "crowd"       // ten times the producers, a tenth of them restarting each minute
+	ManyTables Workload = "many-tables" // the same partitions, ten to a topic
+	Spray      Workload = "spray"       // producers ignore Metadata's leaders
+)
+
+// The promised times.
+const (
+	maxLatencyP99 = time.Second
+	maxTableLag   = 15 * time.Second
+)
+
+const minSprayBrokers = 8
+
+// Node is a process whose CPU and memory are reported.
+type Node struct{ Name, Role, Admin string }
+
+// Config describes a run. Only Kafka, Scale and Duration are required.
+type Config struct {
+	Kafka []string
+	// Iceberg is the REST catalog's URL. If empty, tables are not checked.
+	Iceberg string
+	// Registry is the schema registry's URL. If empty, no schemas are registered.
+	Registry string
+	Nodes    []Node
+
+	Workload Workload
+	Scale    float64
+	// Rate, Producers and Partitions override what Scale gives.
+	Rate       float64
+	Producers  int
+	Partitions int
+	Duration   time.Duration
+	Seed       uint64
+
+	// Retention sets the topics' retention.ms.
+	Retention time.Duration
+	// Replicas is the topics' replication factor, for clusters that have one.
+	Replicas int
+	// Grace is how long the cluster promises to keep replaced files.
+	Grace time.Duration
+	// Leaderless says that any broker serves any partition, so the checks ask all of them.
+	Leaderless bool
+	// Untimed says that the cluster is not healthy, so that only lateness breaks no promise.
+	Untimed bool
+	// RequestTimeout is how long clients wait for a broker.
+	RequestTimeout time.Duration
+	// Patience is how long the end of a run waits without any progress.
+	Patience time.Duration
+
+	// During, if set, runs beside the traffic. Its context ends with the
+	// traffic, and the final checks wait for it to return.
+	During func(ctx context.Context)
+	// OnViolation, if set, hears at once of the first violations of each promise.
+	OnViolation func(verify.Violation)
+
+	Dial wire.DialFunc
+	HTTP *http.Client
+	// GetObject replaces S3 as the way to read table files.
+	GetObject func(ctx context.Context, url string) ([]byte, error)
+	Progress  io.Writer
+	Log       *slog.Logger
+}
+
+func (c Config) withDefaults() (Config, error) {
+	c.Workload = cmp.Or(c.Workload, Larkfield)
+	producers := larkfield.PeakProducers * c.Scale
+	if c.Workload == Crowd {
+		producers *= 10
+	}
+	c.Rate = cmp.Or(c.Rate, larkfield.PeakEventsPerS*c.Scale)
+	c.Producers = cmp.Or(c.Producers, int(math.Ceil(producers)))
+	c.Partitions = cmp.Or(c.Partitions, int(math.Ceil(larkfield.PeakPartitions*c.Scale)))
+	c.Replicas = cmp.Or(c.Replicas, -1)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, 30*time.Second)
+	c.Patience = cmp.Or(c.Patience, 90*time.Second)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	if c.Progress == nil {
+		c.Progress = io.Discard
+	}
+	if c.Dial == nil {
+		c.Dial = new(net.Dialer).DialContext
+	}
+	if c.HTTP == nil {
+		c.HTTP = &http.Client{Transport: &http.Transport{DialContext: c.Dial, MaxIdleConnsPerHost: 128}}
+	}
+	if len(c.Kafka) == 0 || c.Rate <= 0 || c.Producers <= 0 || c.Partitions <= 0 || c.Duration <= 0 {
+		return c, fmt.Errorf("a run needs a broker's address, and a positive scale and duration")
+	}
+	return c, nil
+}
+
+func (c Config) topics() []larkfield.Topic {
+	if c.Workload == ManyTables {
+		return larkfield.ManyTables(c.Partitions)
+	}
+	return larkfield.Topics(c.Partitions)
+}
+
+// restartsPerMinute is the share of producers that restart each minute.
+func (c Config) restartsPerMinute() float64 {
+	if c.Workload == Crowd {
+		return 0.10
+	}
+	return 0.02
+}
+
+// surge returns when the rate doubles and when it falls back, from the start.
+// A run of under two minutes surges for half its length.
+func (c Config) surge() (from, to time.Duration) {
+	if c.Workload != Surge {
+		return 0, 0
+	}
+	return c.Duration / 4, c.Duration/4 + min(time.Minute, c.Duration/2)
+}

@@ -1,0 +1,250 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wire"
+)
+
+// The Java consumer's defaults.
+const (
+	fetchWait           = 500 * time.Millisecond
+	fetchBytes          = 50 << 20
+	fetchPartitionBytes = 1 << 20
+)
+
+// position is where a reader is in one partition.
+type position struct {
+	cursor verify.Cursor
+	// next is cursor.Next after the last whole reply, for other goroutines to see.
+	next atomic.Int64
+	// place is the group's progress here, if the reader belongs to one.
+	place *place
+	told  int64 // the offset that the broker's fetch session has
+}
+
+func newPosition(p *verify.Partition, reader string, offset int64) *position {
+	at := &position{cursor: verify.Cursor{Partition: p, Reader: reader, Next: offset}}
+	at.next.Store(offset)
+	return at
+}
+
+// fetcher reads some partitions from one broker, as a stock consumer does: one
+// request at a time, incremental if the broker keeps sessions.
+type fetcher struct {
+	run       *run
+	address   string
+	positions []*position // grouped by topic
+	sink      *sink
+
+	client         *wire.Client
+	byTopic        map[string]map[int32]*position
+	session, epoch int32
+	scanner        wire.Scanner
+}
+
+// sink is where a reader's figures go. Any of its histograms may be nil.
+type sink struct {
+	events                *atomic.Int64
+	latency, stockLatency *histogram
+}
+
+func (r *run) newFetcher(address string, positions []*position, s *sink) *fetcher {
+	f := &fetcher{run: r, address: address, positions: positions, sink: s, client: r.wire.Client(), byTopic: map[string]map[int32]*position{}}
+	for _, at := range positions {
+		p := at.cursor.Partition
+		if f.byTopic[p.Topic.Name] == nil {
+			f.byTopic[p.Topic.Name] = map[int32]*position{}
+		}
+		f.byTopic[p.Topic.Name][p.Index] = at
+	}
+	return f
+}
+
+// fetch makes one request. After an error the caller should look for new routes.
+func (f *fetcher) fetch(ctx context.Context) error {
+	reply, err := wire.Ask[*kmsg.FetchResponse](ctx, f.client, f.address, f.request(), fetchWait)
+	if err == nil {
+		err = kerr.ErrorForCode(reply.ErrorCode)
+	}
+	if err != nil {
+		f.session, f.epoch = 0, 0
+		return err
+	}
+	if f.session = reply.SessionID; f.session != 0 {
+		f.epoch++
+	} else {
+		f.epoch = 0
+		// A broker fills a reply in the request's order, so without a turn the last partitions could starve.
+		f.positions = append(f.positions[1:], f.positions[0])
+	}
+
+	nowMs := time.Now().UnixMilli()
+	var expired []*position
+	for _, topic := range reply.Topics {
+		positions := f.byTopic[topic.Topic]
+		for i := range topic.Partitions {
+			got := &topic.Partitions[i]
+			if got.ErrorCode == 0 && len(got.RecordBatches) == 0 {
+				continue
+			}
+			switch at := positions[got.Partition]; {
+			case at == nil:
+				f.run.checker.Violate(verify.WellFormed, "%s sent %s/%d unasked", f.address, topic.Topic, got.Partition)
+			case got.ErrorCode == kerr.OffsetOutOfRange.Code:
+				expired = append(expired, at)
+			case got.ErrorCode != 0:
+				err = kerr.ErrorForCode(got.ErrorCode)
+			default:
+				f.deliver(at, got, nowMs)
+			}
+		}
+	}
+	if err == nil && len(expired) > 0 {
+		err = f.skipExpired(ctx, expired)
+	}
+	return err
+}
+
+func (f *fetcher) request() *kmsg.FetchRequest {
+	request := kmsg.NewPtrFetchRequest()
+	request.MaxWaitMillis, request.MinBytes, request.MaxBytes = int32(fetchWait.Milliseconds()), 1, fetchBytes
+	request.SessionID, request.SessionEpoch = f.session, f.epoch
+	want := kmsg.NewFetchRequestTopicPartition()
+	want.PartitionMaxBytes = fetchPartitionBytes
+	for i, at := range f.positions {
+		if f.session != 0 && at.told == at.cursor.Next {
+			continue
+		}
+		p := at.cursor.Partition
+		if n := len(request.Topics); n == 0 || request.Topics[n-1].Topic != p.Topic.Name {
+			room := min(len(f.positions)-i, len(f.byTopic[p.Topic.Name]))
+			request.Topics = append(request.Topics, kmsg.FetchRequestTopic{
+				Topic: p.Topic.Name, Partitions: make([]kmsg.FetchRequestTopicPartition, 0, room),
+			})
+		}
+		at.told, want.Partition, want.FetchOffset = at.cursor.Next, p.Index, at.cursor.Next
+		topic := &request.Topics[len(request.Topics)-1]
+		topic.Partitions = append(topic.Partitions, want)
+	}
+	return request
+}
+
+func (f *fetcher) deliver(at *position, got *kmsg.FetchResponseTopicPartition, nowMs int64) {
+	asked := at.cursor.Next
+	// What the group had before a rebalance is checked again, but counted once.
+	fresh, events := asked, int64(0)
+	if at.place != nil {
+		fresh = at.place.reached.Load()
+	}
+	err := f.scanner.Scan(got.RecordBatches, func(offset int64, e *larkfield.Event) {
+		if offset < asked && at.cursor.Next == asked {
+			return // the first batch may start early
+		}
+		producer := at.cursor.Read(offset, e)
+		if offset < fresh || producer == nil {
+			return
+		}
+		events++
+		if f.sink.latency != nil {
+			f.sink.latency.add(nowMs-e.TimestampMs, 1)
+			if producer.Stock {
+				f.sink.stockLatency.add(nowMs-e.TimestampMs, 1)
+			}
+		}
+	})
+	if err != nil {
+		f.run.checker.Violate(verify.WellFormed, "%v from %s: %v", at.cursor.Partition, f.address, err)
+	}
+	if at.cursor.Next > max(asked, got.HighWatermark) {
+		f.run.checker.Violate(verify.EndOffset, "%v: %s sent offset %d with a high watermark of %d",
+			at.cursor.Partition, f.address, at.cursor.Next-1, got.HighWatermark)
+	}
+	f.sink.events.Add(events)
+	at.publish()
+}
+
+func (at *position) publish() {
+	at.next.Store(at.cursor.Next)
+	if at.place != nil && at.cursor.Next > at.place.reached.Load() {
+		at.place.reached.Store(at.cursor.Next)
+	}
+}
+
+// skipExpired moves on readers that were told "out of range". A reader never
+// asks beyond what it has seen, so only retention can be the reason.
+func (f *fetcher) skipExpired(ctx context.Context, positions []*position) error {
+	partitions := make([]*verify.Partition, len(positions))
+	for i, at := range positions {
+		partitions[i] = at.cursor.Partition
+	}
+	starts, err := listOffsets(ctx, f.client, f.address, partitions, earliest)
+	if err != nil {
+		return err
+	}
+	for i, at := range positions {
+		if starts[i] <= at.cursor.Next {
+			f.run.checker.Violate(verify.Saved, "%v: %s called offset %d out of range, and then said that the earliest is %d",
+				partitions[i], f.address, at.cursor.Next, starts[i])
+			err = kerr.OffsetOutOfRange
+			continue
+		}
+		partitions[i].Started(starts[i])
+		at.cursor.Next = starts[i]
+		at.publish()
+	}
+	return err
+}
+
+// What ListOffsets can ask for.
+const (
+	latest   = -1
+	earliest = -2
+)
+
+// listOffsets asks one broker about partitions, and fails unless it answers for all.
+func listOffsets(ctx context.Context, client *wire.Client, address string, partitions []*verify.Partition, which int64) ([]int64, error) {
+	type key struct {
+		topic     string
+		partition int32
+	}
+	request, index := kmsg.NewPtrListOffsetsRequest(), map[key]int{}
+	for i, p := range partitions {
+		t := slices.IndexFunc(request.Topics, func(t kmsg.ListOffsetsRequestTopic) bool { return t.Topic == p.Topic.Name })
+		if t < 0 {
+			t, request.Topics = len(request.Topics), append(request.Topics, kmsg.ListOffsetsRequestTopic{Topic: p.Topic.Name})
+		}
+		want := kmsg.NewListOffsetsRequestTopicPartition()
+		want.Partition, want.Timestamp = p.Index, which
+		request.Topics[t].Partitions = append(request.Topics[t].Partitions, want)
+		index[key{p.Topic.Name, p.Index}] = i
+	}
+	reply, err := wire.Ask[*kmsg.ListOffsetsResponse](ctx, client, address, request, 0)
+	if err != nil {
+		return nil, err
+	}
+	offsets := make([]int64, len(partitions))
+	for _, topic := range reply.Topics {
+		for _, got := range topic.Partitions {
+			if err := kerr.ErrorForCode(got.ErrorCode); err != nil {
+				return nil, err
+			}
+			if i, asked := index[key{topic.Topic, got.Partition}]; asked {
+				offsets[i] = got.Offset
+				delete(index, key{topic.Topic, got.Partition})
+			}
+		}
+	}
+	if len(index) > 0 {
+		return nil, errIncomplete
+	}
+	return offsets, nil
+}

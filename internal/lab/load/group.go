@@ -1,0 +1,143 @@
+package load
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wire"
+)
+
+// group is a consumer group, and what its members have read between them.
+type group struct {
+	name   string
+	places map[string][]*place // by topic and partition
+	events atomic.Int64
+	// settled counts the members that are reading in a generation that has them all.
+	settled atomic.Int64
+	members int
+}
+
+// place is a group's progress in one partition.
+type place struct {
+	partition *verify.Partition
+	commits   *verify.Commits
+	reached   atomic.Int64
+}
+
+func newGroup(name string, topics []*verify.Topic, members int) *group {
+	g := &group{name: name, places: map[string][]*place{}, members: members}
+	for _, t := range topics {
+		for _, p := range t.Partitions {
+			g.places[t.Name] = append(g.places[t.Name], &place{partition: p, commits: p.Commits(name)})
+		}
+	}
+	return g
+}
+
+func (g *group) topicNames() []string { return slices.Sorted(maps.Keys(g.places)) }
+
+func (g *group) all() (all []*place) {
+	for _, topic := range g.topicNames() {
+		all = append(all, g.places[topic]...)
+	}
+	return all
+}
+
+// behind counts the events that the group has yet to read.
+func (g *group) behind() (events int64) {
+	for _, places := range g.places {
+		for _, p := range places {
+			events += max(0, p.partition.KnownEnd()-p.reached.Load())
+		}
+	}
+	return events
+}
+
+// assign gives each member a range of each topic, like Kafka's range assignor,
+// except that the members take turns to get the first range.
+func (g *group) assign(members []kmsg.JoinGroupResponseMember) []kmsg.SyncGroupRequestGroupAssignment {
+	shares := make([]kmsg.ConsumerMemberAssignment, len(members))
+	for turn, topic := range g.topicNames() {
+		size := len(g.places[topic])
+		for i := range members {
+			share := kmsg.ConsumerMemberAssignmentTopic{Topic: topic}
+			for p := i * size / len(members); p < (i+1)*size/len(members); p++ {
+				share.Partitions = append(share.Partitions, int32(p))
+			}
+			to := &shares[(i+turn)%len(members)]
+			to.Topics = append(to.Topics, share)
+		}
+	}
+	assignments := make([]kmsg.SyncGroupRequestGroupAssignment, len(members))
+	for i, m := range members {
+		// The count lets each member tell whether the group is complete.
+		shares[i].UserData = []byte{byte(len(members))}
+		assignments[i] = kmsg.SyncGroupRequestGroupAssignment{MemberID: m.MemberID, MemberAssignment: shares[i].AppendTo(nil)}
+	}
+	return assignments
+}
+
+func (g *group) findCoordinator(ctx context.Context, client *wire.Client) (string, error) {
+	request := kmsg.NewPtrFindCoordinatorRequest()
+	request.CoordinatorKey = g.name
+	client.Close() // the broker that it was talking to may be the trouble
+	reply, err := wire.Ask[*kmsg.FindCoordinatorResponse](ctx, client, wire.AnyBroker, request, 0)
+	if err != nil {
+		return "", err
+	}
+	return wire.Address(reply.Host, reply.Port), kerr.ErrorForCode(reply.ErrorCode)
+}
+
+// committed asks what the group has committed, and has the answer checked.
+func (g *group) committed(ctx context.Context, client *wire.Client, coordinator string, places []*place) (map[*place]int64, error) {
+	if len(places) == 0 {
+		return nil, nil
+	}
+	request, possible := kmsg.NewPtrOffsetFetchRequest(), map[*place][]int64{}
+	request.Group = g.name
+	for _, p := range places {
+		if n := len(request.Topics); n == 0 || request.Topics[n-1].Topic != p.partition.Topic.Name {
+			request.Topics = append(request.Topics, kmsg.OffsetFetchRequestTopic{Topic: p.partition.Topic.Name})
+		}
+		topic := &request.Topics[len(request.Topics)-1]
+		topic.Partitions = append(topic.Partitions, p.partition.Index)
+		possible[p] = p.commits.Possible()
+	}
+	reply, err := wire.Ask[*kmsg.OffsetFetchResponse](ctx, client, coordinator, request, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := kerr.ErrorForCode(reply.ErrorCode); err != nil {
+		return nil, err
+	}
+	offsets := map[*place]int64{}
+	for _, topic := range reply.Topics {
+		for _, got := range topic.Partitions {
+			if err := kerr.ErrorForCode(got.ErrorCode); err != nil {
+				return nil, err
+			}
+			if p := g.place(topic.Topic, got.Partition); possible[p] != nil {
+				p.commits.Fetched(possible[p], got.Offset)
+				offsets[p] = got.Offset
+			}
+		}
+	}
+	if len(offsets) < len(places) {
+		return nil, errIncomplete
+	}
+	return offsets, nil
+}
+
+// place returns nil for a partition that the group does not read.
+func (g *group) place(topic string, partition int32) *place {
+	if places := g.places[topic]; partition >= 0 && int(partition) < len(places) {
+		return places[partition]
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package load
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kfake"
+
+	"github.com/tarnhq/tarn/internal/lab/verify"
+)
+
+// fakeKafka is franz-go's in-memory Kafka: a broker that Tarn's authors did not write.
+func fakeKafka(t *testing.T, brokers int) (*kfake.Cluster, Config) {
+	cluster, err := kfake.NewCluster(kfake.NumBrokers(brokers))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Close)
+	return cluster, Config{
+		Kafka: cluster.ListenAddrs(), Rate: 2000, Producers: 20, Partitions: 100,
+		Duration: 3 * time.Second, Seed: 1, Untimed: true, Patience: 8 * time.Second,
+	}
+}
+
+func mustRun(t *testing.T, config Config) *Report {
+	t.Helper()
+	report, err := Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + report.Summary())
+	return report
+}
+
+func requireClean(t *testing.T, r *Report, events int64) {
+	t.Helper()
+	// kfake's error replies really do carry offset 0.
+	if r.Violations > r.ByPromise[verify.ErrorOffset] || r.Refused > 0 {
+		t.Errorf("%d violations, %d refused", r.Violations, r.Refused)
+	}
+	if slack := int64(r.Producers); r.Acked < events-slack || r.Acked > events+slack {
+		t.Errorf("%d events acknowledged, want %d", r.Acked, events)
+	}
+	if r.Checked.Reads < 2*r.Acked || r.Checked.ReadBack < r.Acked {
+		t.Errorf("checked %+v of %d events", r.Checked, r.Acked)
+	}
+	if r.Stock.ProducedShare < stockShare || float64(r.Stock.Consumed.Count) < stockShare/2*float64(r.Acked) {
+		t.Errorf("stock clients carried too little: %+v", r.Stock)
+	}
+}
+
+func TestAnHonestBrokerPassesEachWorkload(t *testing.T) {
+	for workload, events := range map[Workload]int64{Larkfield: 6000, Surge: 9000, Crowd: 6000, ManyTables: 6000} {
+		t.Run(string(workload), func(t *testing.T) {
+			t.Parallel()
+			_, config := fakeKafka(t, 3)
+			config.Workload = workload
+			requireClean(t, mustRun(t, config), events)
+		})
+	}
+}

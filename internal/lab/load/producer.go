@@ -1,0 +1,207 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wire"
+)
+
+// What stock producers do, with Larkfield's settings.
+const (
+	linger          = 50 * time.Millisecond
+	maxInFlight     = 5
+	maxBatchBytes   = 256 << 10
+	maxRequestBytes = 1 << 20
+	retryBackoff    = 100 * time.Millisecond
+	metadataMinAge  = 250 * time.Millisecond
+	metadataMaxAge  = 5 * time.Minute
+	sprayEvery      = 10 * time.Second
+)
+
+// producer is a lean idempotent producer. It sends what a stock one sends:
+// after each linger, one request to each broker with the oldest unsent batch
+// of every partition there. One goroutine owns all its state.
+type producer struct {
+	run      *run
+	family   *family
+	history  *verify.Producer
+	identity wire.Identity
+	source   larkfield.Source
+
+	made     uint32 // events so far
+	buffered int    // events not yet acknowledged
+	broken   bool   // the cluster refused something for good
+
+	queues  []queue // by the family's numbering of partitions
+	spare   []*batch
+	retries []retry
+
+	brokers   []*broker // indexed by queue.leader
+	byAddress map[string]*broker
+	replies   chan *request
+	links     sync.WaitGroup
+
+	routes     *wire.Routes
+	newRoutes  chan *wire.Routes
+	wantRoutes chan struct{}
+	sprayedAt  time.Time
+}
+
+// newProducer does what a stock producer does before its first send.
+func (r *run) newProducer(ctx context.Context, f *family) (*producer, error) {
+	client := r.wire.Client()
+	defer client.Close()
+	p := &producer{
+		run: r, family: f, history: r.checker.NewProducer(false),
+		queues: make([]queue, len(f.partitions)), byAddress: map[string]*broker{},
+		replies: make(chan *request, 8*maxInFlight), newRoutes: make(chan *wire.Routes), wantRoutes: make(chan struct{}, 1),
+	}
+	routes, err := persist(ctx, r, "metadata", func() (*wire.Routes, error) { return client.Routes(ctx, f.sizes) })
+	if err != nil {
+		return nil, err
+	}
+	p.route(routes)
+	p.identity, err = r.newIdentity(ctx, client)
+	return p, err
+}
+
+func (r *run) newIdentity(ctx context.Context, client *wire.Client) (wire.Identity, error) {
+	return persist(ctx, r, "producer id", func() (wire.Identity, error) {
+		reply, err := wire.Ask[*kmsg.InitProducerIDResponse](ctx, client, wire.AnyBroker, kmsg.NewPtrInitProducerIDRequest(), 0)
+		if err != nil {
+			return wire.Identity{}, err
+		}
+		if reply.ErrorCode != 0 {
+			client.Close()
+		}
+		return wire.Identity{ID: reply.ProducerID, Epoch: reply.ProducerEpoch}, kerr.ErrorForCode(reply.ErrorCode)
+	})
+}
+
+// produce sends the slot's events that are due before stop, calls handOver
+// when it has no more use for the slot, and returns once all are acknowledged.
+func (p *producer) produce(ctx context.Context, s *slot, stop time.Duration, handOver func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		p.links.Wait()
+		if s != nil {
+			handOver()
+		}
+		p.run.lose(int64(p.buffered))
+	}()
+	p.links.Go(func() { p.refreshRoutes(ctx) })
+
+	// Real producers do not linger in step.
+	sleep(ctx, rand.N(linger))
+	tick := time.NewTicker(linger)
+	defer tick.Stop()
+	for (s != nil || p.buffered > 0) && !p.broken {
+		select {
+		case <-ctx.Done():
+			return
+		case routes := <-p.newRoutes:
+			p.route(routes)
+		case r := <-p.replies:
+			p.settle(r)
+			p.send(ctx, r.link.broker)
+		case <-tick.C:
+			if s != nil {
+				if p.make(s, min(time.Since(p.run.started), stop)); s.doneBy(stop) {
+					s = nil
+					handOver()
+				}
+			}
+			if p.run.config.Workload == Spray && time.Since(p.sprayedAt) >= sprayEvery {
+				p.spray()
+			}
+			p.resume(time.Now())
+			for _, b := range p.brokers {
+				p.send(ctx, b)
+			}
+		}
+	}
+}
+
+// make adds the events that are due. Those that find the buffer full stay due.
+func (p *producer) make(s *slot, until time.Duration) {
+	for limit := s.maxBuffered(); p.buffered < limit; {
+		due, topic, ok := s.take(until)
+		if !ok {
+			return
+		}
+		id := larkfield.ID{Producer: p.history.ID, N: p.made}
+		e := p.source.Make(p.family.topics[topic].Feed, id, p.run.timestampMs(due))
+		p.made++
+		p.add(int32(p.family.firstOf[topic])+e.Partition, id, e)
+	}
+}
+
+func (p *producer) refreshRoutes(ctx context.Context) {
+	client := p.run.wire.Client()
+	defer client.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.wantRoutes:
+		case <-time.After(metadataMaxAge):
+		}
+		routes, err := persist(ctx, p.run, "metadata", func() (*wire.Routes, error) { return client.Routes(ctx, p.family.sizes) })
+		if err != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case p.newRoutes <- routes:
+		}
+		sleep(ctx, metadataMinAge)
+	}
+}
+
+// route points each partition at its leader.
+func (p *producer) route(routes *wire.Routes) {
+	p.routes = routes
+	if p.run.config.Workload == Spray {
+		p.spray()
+		return
+	}
+	index := p.learnBrokers()
+	for i, t := range p.family.topics {
+		for partition, leader := range routes.Leaders[t.Name] {
+			p.queues[p.family.firstOf[i]+partition].leader = index[leader]
+		}
+	}
+	p.relist()
+}
+
+// spray points each partition at any broker.
+func (p *producer) spray() {
+	index := p.learnBrokers()
+	for i := range p.queues {
+		p.queues[i].leader = index[rand.IntN(len(index))]
+	}
+	p.sprayedAt = time.Now()
+	p.relist()
+}
+
+// learnBrokers returns the place in p.brokers of each broker in p.routes.
+func (p *producer) learnBrokers() []uint16 {
+	index := make([]uint16, len(p.routes.Brokers))
+	for i, address := range p.routes.Brokers {
+		if p.byAddress[address] == nil {
+			b := &broker{address: address, index: uint16(len(p.brokers))}
+			p.byAddress[address], p.brokers = b, append(p.brokers, b)
+		}
+		index[i] = p.byAddress[address].index
+	}
+	return index
+}

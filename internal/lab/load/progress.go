@@ -1,0 +1,63 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// Second is one second of a run.
+type Second struct {
+	At       time.Duration
+	Acked    int64
+	Consumed int64 // by the slower of the two groups
+	// The latencies are of the events that were consumed in this second.
+	P50Ms, P99Ms int64
+	TableLag     time.Duration
+}
+
+// progressEvery is how many seconds make a line of progress.
+const progressEvery = 2
+
+func (r *run) showProgress(ctx context.Context) {
+	const layout = "%6v %10v %10v %7v %7v %10v %10v\n"
+	fmt.Fprintf(r.config.Progress, layout, "time", "acked/s", "read/s", "p50 ms", "p99 ms", "table lag", "violations")
+	ticks := time.NewTicker(time.Second)
+	defer ticks.Stop()
+	var acked, consumed int64
+	var before counts
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+		}
+		all := r.consumed.counts()
+		recent := all.since(before)
+		s := Second{
+			At:    time.Since(r.started).Round(time.Second),
+			Acked: r.acked.Load() - acked, Consumed: min(r.groups[0].events.Load(), r.groups[1].events.Load()) - consumed,
+			P50Ms: recent.quantile(0.5), P99Ms: recent.quantile(0.99),
+		}
+		lag := "-"
+		if r.tables != nil {
+			s.TableLag = r.tables.takeRecentLag()
+			lag = fmt.Sprintf("%.1f s", s.TableLag.Seconds())
+		}
+		before, acked, consumed = all, acked+s.Acked, consumed+s.Consumed
+		if r.timeline = append(r.timeline, s); len(r.timeline)%progressEvery == 0 {
+			fmt.Fprintf(r.config.Progress, layout, s.At, s.Acked, s.Consumed, s.P50Ms, s.P99Ms, lag, r.checker.Verdict().Violations)
+		}
+	}
+}
+
+// surgeRecovery is how long after the surge the latency was last over its promise.
+func (r *run) surgeRecovery() (took time.Duration) {
+	_, end := r.config.surge()
+	for _, s := range r.timeline {
+		if s.P99Ms > maxLatencyP99.Milliseconds() {
+			took = max(0, s.At-end)
+		}
+	}
+	return took
+}

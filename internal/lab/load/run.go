@@ -1,0 +1,256 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wire"
+)
+
+const (
+	// A consumer group has a member for each partitionsPerMember, within limits.
+	partitionsPerMember    = 2500
+	minMembers, maxMembers = 2, 64
+	startsAtOnce           = 32
+)
+
+// run is the state that all of a run's clients share.
+type run struct {
+	config  Config
+	wire    wire.Config
+	checker *verify.Checker
+	topics  []*verify.Topic // the workload's
+	probes  *verify.Topic
+	suffix  string
+	started time.Time
+	frames  sync.Pool
+
+	groups []*group // those that read from the start
+	replay *group
+	tables *tableWatch // nil if tables are not checked
+	meter  *meter
+
+	acked, stockAcked, batches, lost, restarts atomic.Int64
+	consumed, stockProduced, stockConsumed     latencies
+	replayedPerS                               atomic.Int64
+	timeline                                   []Second
+
+	troubleMu sync.Mutex
+	troubles  map[string]*Trouble
+}
+
+// Run drives the cluster for config.Duration, waits for it to catch up, and
+// checks it. An error means that the run could not be made, and says nothing
+// about the cluster's promises.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	config, err := config.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	feeds, suffix, err := setUp(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{config: config, suffix: suffix, troubles: map[string]*Trouble{}, meter: newMeter(config)}
+	r.frames.New = func() any { return new([]byte) }
+	r.checker = verify.New(verify.Config{Feeds: feeds, Retention: config.Retention, OnViolation: config.OnViolation})
+	r.topics, r.probes = r.checker.Topics[:len(feeds)-1], r.checker.Topics[len(feeds)-1]
+	r.wire = wire.Config{
+		Seeds: config.Kafka, Dial: config.Dial, ClientID: "larkfield", Timeout: config.RequestTimeout,
+		OnMalformed: func(err error) { r.checker.Violate(verify.WellFormed, "%v", err) },
+	}
+	if config.Iceberg != "" {
+		r.tables = newTableWatch(r)
+	}
+	report, err := r.drive(ctx)
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("stopped before the final checks, with %d violations so far: %w", r.checker.Verdict().Violations, ctx.Err())
+	}
+	return report, err
+}
+
+func (r *run) drive(ctx context.Context) (*Report, error) {
+	readers := newCrew(ctx)
+	defer readers.stop()
+	if err := r.startGroups(ctx, readers); err != nil {
+		return nil, err
+	}
+	slots := slots(r.config, families(r.topics))
+	senders, err := r.connectProducers(ctx, slots)
+	if err != nil {
+		return nil, err
+	}
+
+	report := &Report{Producers: len(slots)}
+	atStart := r.meter.read(ctx)
+	r.started = time.Now()
+	watchers := newCrew(ctx)
+	defer watchers.stop()
+	watchers.start(r.showProgress)
+	watchers.start(r.meter.watch)
+	readers.start(r.replayFromHalfTime)
+	if r.tables != nil {
+		r.tables.start(watchers)
+	}
+	producers := newCrew(ctx)
+	defer producers.stop()
+	for i, s := range slots {
+		producers.start(func(ctx context.Context) { r.fill(ctx, s, senders[i], producers) })
+	}
+	r.accompany(ctx)
+	atEnd, checkerGets := r.meter.read(ctx), int64(0)
+	if r.tables != nil {
+		checkerGets = r.tables.tables.Stats().Gets
+	}
+
+	r.drain(ctx, producers)
+	// The last events have as long as any other to be acknowledged.
+	report.elapsed = max(r.config.Duration, time.Since(r.started)-maxLatencyP99)
+	r.catchUp(ctx, report)
+	settled := r.meter.read(ctx)
+	watchers.stop()
+	readers.stop()
+	r.checkCommits(ctx)
+	report.Checked.ReadBack = r.readBack(ctx)
+
+	r.fillReport(report)
+	report.addCosts(atStart, atEnd, settled, checkerGets)
+	return report, nil
+}
+
+// accompany runs what lasts exactly as long as the traffic.
+func (r *run) accompany(ctx context.Context) {
+	beside := newCrew(ctx)
+	defer beside.stop()
+	beside.start(r.probe)
+	if r.tables != nil {
+		beside.start(r.tables.analyst)
+	}
+	if r.config.During != nil {
+		beside.start(r.config.During)
+	}
+	sleep(ctx, time.Until(r.started.Add(r.config.Duration)))
+}
+
+// startGroups returns once the groups have formed, because in real life they are there before the peak.
+func (r *run) startGroups(ctx context.Context, readers *crew) error {
+	members := min(max(r.config.Partitions/partitionsPerMember, minMembers), maxMembers)
+	for _, name := range []string{"fraud", "dispatch"} {
+		g := newGroup(name+r.suffix, r.checker.Topics, members)
+		r.groups = append(r.groups, g)
+		for range members {
+			s := &sink{events: &g.events, latency: r.consumed.shard(), stockLatency: r.stockProduced.shard()}
+			readers.start(func(ctx context.Context) { r.consume(ctx, g, s) })
+		}
+	}
+	stock := newGroup("audit"+r.suffix, stockTopics(r.topics), 1)
+	r.groups = append(r.groups, stock)
+	readers.start(func(ctx context.Context) {
+		if err := r.consumeStock(ctx, stock); err != nil {
+			r.trouble("stock consumer", err)
+		}
+	})
+	r.replay = newGroup("replay"+r.suffix, r.family(replayedTopic), minMembers)
+
+	if !r.await(ctx, func() (missing int64) {
+		for _, g := range r.groups {
+			missing += int64(g.members) - g.settled.Load()
+		}
+		return missing
+	}) {
+		unformed := slices.IndexFunc(r.groups, func(g *group) bool { return g.settled.Load() < int64(g.members) })
+		return fmt.Errorf("consumer group %s did not form: %v", r.groups[max(unformed, 0)].name, r.allTroubles())
+	}
+	return nil
+}
+
+func (r *run) family(name string) []*verify.Topic {
+	return slices.DeleteFunc(slices.Clone(r.topics), func(t *verify.Topic) bool { return t.Feed.Topic.Family != name })
+}
+
+func (r *run) replayFromHalfTime(ctx context.Context) {
+	if !sleep(ctx, r.config.Duration/2) {
+		return
+	}
+	var members sync.WaitGroup
+	defer members.Wait()
+	for range r.replay.members {
+		members.Go(func() { r.consume(ctx, r.replay, &sink{events: &r.replay.events}) })
+	}
+	// Its speed is taken from when it has formed until it is a second behind.
+	for r.replay.settled.Load() == 0 && sleep(ctx, awaitEvery/5) {
+	}
+	began, perS := time.Now(), 0.0
+	for _, t := range r.family(replayedTopic) {
+		perS += r.config.Rate * t.Feed.Topic.Share
+	}
+	for sleep(ctx, awaitEvery) {
+		r.replayedPerS.Store(int64(float64(r.replay.events.Load()) / time.Since(began).Seconds()))
+		if r.replay.behind() <= int64(math.Ceil(perS)) {
+			return
+		}
+	}
+}
+
+// sender is a producer of either kind.
+type sender interface {
+	produce(ctx context.Context, s *slot, stop time.Duration, handOver func())
+}
+
+func (r *run) newSender(ctx context.Context, s *slot) (sender, error) {
+	if s.stock {
+		return r.newStockProducer(s)
+	}
+	return r.newProducer(ctx, s.family)
+}
+
+func (r *run) connectProducers(ctx context.Context, slots []*slot) ([]sender, error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	senders := make([]sender, len(slots))
+	var group errgroup.Group
+	group.SetLimit(startsAtOnce)
+	for i, s := range slots {
+		group.Go(func() (err error) {
+			senders[i], err = r.newSender(ctx, s)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, errors.Join(fmt.Errorf("starting producers: %v", r.allTroubles()), err)
+	}
+	return senders, nil
+}
+
+// fill keeps a slot filled. At a restart the old producer finishes what it
+// holds while the new one starts, as in a rolling deployment.
+func (r *run) fill(ctx context.Context, s *slot, current sender, producers *crew) {
+	for {
+		handedOver, sender, stop := make(chan struct{}), current, s.nextRestart(r.config.restartsPerMinute())
+		producers.start(func(ctx context.Context) { sender.produce(ctx, s, stop, func() { close(handedOver) }) })
+		<-handedOver
+		if s.doneBy(r.config.Duration) || ctx.Err() != nil {
+			break
+		}
+		r.restarts.Add(1)
+		var err error
+		if current, err = r.newSender(ctx, s); err != nil {
+			break
+		}
+	}
+	r.lose(s.skipRest())
+}
+
+func (r *run) timestampMs(due time.Duration) int64 { return r.started.Add(due).UnixMilli() }
+
+// lose counts events that were due and will never be acknowledged.
+func (r *run) lose(events int64) { r.lost.Add(events) }

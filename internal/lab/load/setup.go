@@ -1,0 +1,123 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sr"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
+)
+
+const (
+	setupsAtOnce  = 16
+	topicsAtOnce  = 50
+	setupTimeout  = 5 * time.Minute
+	noRegistryID  = 1 // what framed values carry when there is no registry
+	probeTopic    = "probes"
+	probeSpread   = 4 // partitions
+	replayedTopic = "driver_positions"
+	analystsTopic = "order_events"
+)
+
+// setUp creates the topics and registers their schemas. A run needs empty
+// topics and deletes nothing, so if its names are taken it adds a suffix.
+func setUp(ctx context.Context, c Config) (feeds []*larkfield.Feed, suffix string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	client, err := kgo.NewClient(kgo.SeedBrokers(c.Kafka...), kgo.Dialer(c.Dial))
+	if err != nil {
+		return nil, "", err
+	}
+	defer client.Close()
+	admin := kadm.NewClient(client)
+
+	existing, err := admin.Metadata(ctx)
+	if err != nil {
+		return nil, "", fmt.Errorf("reaching the cluster at %v: %w", c.Kafka, err)
+	}
+	if c.Workload == Spray && len(existing.Brokers) < minSprayBrokers {
+		return nil, "", fmt.Errorf("spray needs at least %d brokers, and this cluster has %d", minSprayBrokers, len(existing.Brokers))
+	}
+	topics := append(c.topics(), larkfield.TextTopic(probeTopic, probeSpread)) // run.probes relies on its being last
+	taken := func(t larkfield.Topic) bool { return existing.Topics.Has(t.Name + suffix) }
+	for n := 2; slices.ContainsFunc(topics, taken); n++ {
+		suffix = "_run" + strconv.Itoa(n)
+	}
+	if suffix != "" {
+		c.Log.Info("the workload's topics exist already, so this run's get a suffix", "suffix", suffix)
+	}
+	for i := range topics {
+		topics[i].Name += suffix
+	}
+
+	if feeds, err = registerSchemas(ctx, c, topics); err != nil {
+		return nil, "", err
+	}
+	return feeds, suffix, createTopics(ctx, c, admin, topics)
+}
+
+func createTopics(ctx context.Context, c Config, admin *kadm.Client, topics []larkfield.Topic) error {
+	settings := map[string]*string{}
+	if c.Retention > 0 {
+		settings["retention.ms"] = new(strconv.FormatInt(c.Retention.Milliseconds(), 10))
+	}
+	bySize := map[int][]string{}
+	for _, t := range topics {
+		bySize[t.Partitions] = append(bySize[t.Partitions], t.Name)
+	}
+	for partitions, all := range bySize {
+		for names := range slices.Chunk(all, topicsAtOnce) {
+			replies, err := admin.CreateTopics(ctx, int32(partitions), int16(c.Replicas), settings, names...)
+			if err != nil {
+				return fmt.Errorf("creating topics: %w", err)
+			}
+			for _, r := range replies {
+				// The names were free, so "exists" answers the client's own retry.
+				if r.Err != nil && !errors.Is(r.Err, kerr.TopicAlreadyExists) {
+					return fmt.Errorf("creating topic %s: %w %s", r.Topic, r.Err, r.ErrMessage)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+var schemaTypes = map[larkfield.Format]sr.SchemaType{
+	larkfield.JSON: sr.TypeJSON, larkfield.FramedJSON: sr.TypeJSON, larkfield.Avro: sr.TypeAvro, larkfield.Protobuf: sr.TypeProtobuf,
+}
+
+func registerSchemas(ctx context.Context, c Config, topics []larkfield.Topic) ([]*larkfield.Feed, error) {
+	feeds := make([]*larkfield.Feed, len(topics))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupsAtOnce)
+	for i, t := range topics {
+		group.Go(func() (err error) {
+			id := noRegistryID
+			if c.Registry != "" && t.Schema != "" {
+				if id, err = registerSchema(ctx, c, t); err != nil {
+					return fmt.Errorf("registering the schema of %s (--no-schemas runs without): %w", t.Name, err)
+				}
+			}
+			feeds[i] = larkfield.NewFeed(t, c.Seed, id)
+			return nil
+		})
+	}
+	return feeds, group.Wait()
+}
+
+func registerSchema(ctx context.Context, c Config, t larkfield.Topic) (int, error) {
+	registry, err := sr.NewClient(sr.URLs(c.Registry), sr.HTTPClient(c.HTTP))
+	if err != nil {
+		return 0, err
+	}
+	return registry.RegisterSchema(ctx, t.Name+"-value", sr.Schema{Schema: t.Schema, Type: schemaTypes[t.Format]}, -1, -1)
+}

@@ -1,0 +1,70 @@
+package load
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Summary is the report for people.
+func (r *Report) Summary() string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	line := func(name, format string, args ...any) { fmt.Fprintf(w, name+"\t"+format+"\n", args...) }
+
+	line("workload", "%s, seed %d: %.0f events/s for %.0f s, %d producers (%d restarts), %d partitions in %d topics",
+		r.Workload, r.Seed, r.OfferedPerS, r.DurationS, r.Producers, r.Restarts, r.Partitions, r.Topics)
+	line("acknowledged", "%d events, %.0f a second, %.2f to a batch; %d refused", r.Acked, r.AckedPerS, r.RecordsPerBatch, r.Refused)
+	line("send to consume", "p50 %d ms, p99 %d ms, p99.9 %d ms, longest %d ms", r.P50Ms, r.P99Ms, r.P999Ms, r.MaxMs)
+	line("stock producers", "%.1f%% of events, p50 %d ms, p99 %d ms", 100*r.Stock.ProducedShare, r.Stock.Produced.P50Ms, r.Stock.Produced.P99Ms)
+	line("stock consumer", "%d events, p50 %d ms, p99 %d ms", r.Stock.Consumed.Count, r.Stock.Consumed.P50Ms, r.Stock.Consumed.P99Ms)
+	line("replay", "%d events/s until it caught up", r.ReplayedPerS)
+	if r.SurgeRecoveryS != nil {
+		line("surge", "latency was normal %.0f s after it", *r.SurgeRecoveryS)
+	}
+	line("stream checks", "%d reads, and %d events read again at the end", r.Checked.Reads, r.Checked.ReadBack)
+	if t := r.Checked.Tables; t != nil {
+		line("table checks", "%d snapshots, %d files, %d rows, %d of them compared with the stream", t.Snapshots, t.Files, t.Rows, t.ComparedRows)
+		line("tables", "lag at most %.1f s; %.0f bytes an event", r.TableLagMaxS, r.TableBytesPerEvent)
+		line("live loads", "%d, p50 %d ms, p99 %d ms; %d failed", r.LiveLoads.Count, r.LiveLoads.P50Ms, r.LiveLoads.P99Ms, r.LiveFailed)
+	} else {
+		line("table checks", "none")
+	}
+	if r.EventsPerCoreS > 0 {
+		line("store", "%.0f PUTs/s, %.0f GETs/s; grew by %.0f bytes an event", r.StorePutsPerS, r.StoreGetsPerS, r.StoredBytesPerEvent)
+		line("catalog", "%.0f transactions/s", r.CatalogTxnsPerS)
+		line("efficiency", "%.0f events for each CPU second of brokers, compactors and catalog", r.EventsPerCoreS)
+	}
+	for _, role := range slices.Sorted(maps.Keys(r.Cores)) {
+		line("  "+role, "%.2f cores; largest process %d MiB", r.Cores[role], r.PeakMemory[role]>>20)
+	}
+	for _, t := range r.Troubles {
+		line("retried", "%d × %s (last: %.160s)", t.Count, t.Kind, t.Last)
+	}
+	for _, v := range r.Examples {
+		line("VIOLATION", "%s: %.600s", v.Promise, v.Detail)
+	}
+	switch {
+	case r.Violations > 0:
+		line("verdict", "%d violations: %v", r.Violations, r.ByPromise)
+	case r.Timed:
+		line("verdict", "every promise that was checked was kept")
+	default:
+		line("verdict", "every promise that was checked was kept; lateness was not judged")
+	}
+	w.Flush()
+	return text.String()
+}
+
+// WriteTimeline writes a line of CSV for each second of the run.
+func (r *Report) WriteTimeline(w io.Writer) error {
+	rows := [][]string{{"second", "acked", "consumed", "p50_ms", "p99_ms", "table_lag_s"}}
+	for _, s := range r.Timeline {
+		rows = append(rows, strings.Fields(fmt.Sprintf("%.0f %d %d %d %d %.1f", s.At.Seconds(), s.Acked, s.Consumed, s.P50Ms, s.P99Ms, s.TableLag.Seconds())))
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}

@@ -1,0 +1,185 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/lab/verify"
+)
+
+const (
+	pollEvery    = 500 * time.Millisecond
+	analystEvery = 10 * time.Second
+	// maxWatched bounds the tables that are polled during a run. All are checked at its end.
+	maxWatched = 64
+	// maxUnchecked bounds the loads of one table that wait for their files to be read.
+	maxUnchecked = 120
+	// comparedRowsPerS is about how many rows are compared with the stream. Each costs some 3 µs.
+	comparedRowsPerS = 50_000
+	tablesAtOnce     = 32
+)
+
+// tableWatch follows the tables during a run.
+type tableWatch struct {
+	run     *run
+	tables  *verify.Tables
+	watched []*verify.Topic
+
+	mu                sync.Mutex
+	maxLag, recentLag time.Duration
+	laggard           string
+
+	liveLoads   latencies
+	liveLatency *histogram
+	liveFailed  atomic.Int64
+}
+
+func newTableWatch(r *run) *tableWatch {
+	w := &tableWatch{run: r, watched: slices.Clone(r.topics)}
+	w.liveLatency = w.liveLoads.shard()
+	w.tables = r.checker.Tables(verify.TablesConfig{
+		Catalog: r.config.Iceberg, HTTP: r.config.HTTP, Get: r.config.GetObject,
+		Grace: r.config.Grace, RowShare: comparedRowsPerS / r.config.Rate,
+	})
+	if len(w.watched) > maxWatched {
+		rand.New(rand.NewPCG(r.config.Seed, 0)).Shuffle(len(w.watched), func(i, j int) { w.watched[i], w.watched[j] = w.watched[j], w.watched[i] })
+		w.watched = w.watched[:maxWatched]
+	}
+	return w
+}
+
+// start polls each watched table. Reading a snapshot's files takes a while,
+// so that is done apart, or the worst lag could fall between two polls.
+func (w *tableWatch) start(watchers *crew) {
+	for _, topic := range w.watched {
+		loaded := make(chan *verify.Snapshot, maxUnchecked)
+		watchers.start(func(ctx context.Context) {
+			defer close(loaded)
+			w.poll(ctx, topic, loaded)
+		})
+		watchers.start(func(ctx context.Context) {
+			for snapshot := range loaded {
+				w.check(ctx, snapshot)
+			}
+		})
+	}
+}
+
+func (w *tableWatch) poll(ctx context.Context, topic *verify.Topic, loaded chan<- *verify.Snapshot) {
+	sleep(ctx, rand.N(pollEvery))
+	for lastLoaded := time.Now(); sleep(ctx, pollEvery); {
+		snapshot, err := w.tables.Load(ctx, verify.Committed, topic)
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			w.run.trouble("table load", err)
+			w.noteLag(topic, time.Since(lastLoaded)) // a table that cannot be loaded is no fresher for it
+		default:
+			lastLoaded = time.Now()
+			select {
+			case loaded <- snapshot:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// check returns nil if the snapshot could not be read.
+func (w *tableWatch) check(ctx context.Context, snapshot *verify.Snapshot) (coverage *verify.Coverage, behind bool) {
+	coverage, err := w.tables.Check(ctx, snapshot)
+	if err != nil {
+		if ctx.Err() == nil {
+			w.run.trouble("snapshot read", err)
+		}
+		return nil, true
+	}
+	lag, behind := snapshot.Lag(coverage)
+	if snapshot.Namespace == verify.Committed {
+		w.noteLag(snapshot.Topic, lag)
+	}
+	return coverage, behind
+}
+
+func (w *tableWatch) noteLag(topic *verify.Topic, lag time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.recentLag = max(w.recentLag, lag)
+	if lag > w.maxLag {
+		w.maxLag, w.laggard = lag, topic.Name
+	}
+}
+
+// takeRecentLag returns the worst lag found since the last call.
+func (w *tableWatch) takeRecentLag() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	lag := w.recentLag
+	w.recentLag = 0
+	return lag
+}
+
+// analyst loads the union read of the orders, on a schedule that slow answers do not stretch.
+func (w *tableWatch) analyst(ctx context.Context) {
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	topic := w.run.family(analystsTopic)[0]
+	for wait := min(analystEvery, w.run.config.Duration) / 2; sleep(ctx, wait); wait = analystEvery {
+		loads.Go(func() {
+			snapshot, err := w.tables.Load(ctx, verify.Live, topic)
+			switch {
+			case err == nil:
+				w.liveLatency.add(snapshot.Took.Milliseconds(), 1)
+				w.check(ctx, snapshot)
+			case ctx.Err() == nil:
+				w.liveFailed.Add(1)
+				w.run.trouble("live load", err)
+			}
+		})
+	}
+}
+
+// catchUp waits until the topics' tables in a namespace hold all that was
+// acknowledged, and returns what they hold together.
+func (w *tableWatch) catchUp(ctx context.Context, namespace string, topics []*verify.Topic) verify.Coverage {
+	final := make([]verify.Coverage, len(topics))
+	var group errgroup.Group
+	group.SetLimit(tablesAtOnce)
+	// Once one table has used up the patience, the rest get a single look.
+	var stuck atomic.Bool
+	for i, topic := range topics {
+		group.Go(func() error {
+			for progressed := time.Now(); ctx.Err() == nil; sleep(ctx, pollEvery) {
+				snapshot, err := w.tables.Load(ctx, namespace, topic)
+				if err != nil {
+					w.run.trouble("table load", err)
+				} else if coverage, behind := w.check(ctx, snapshot); coverage != nil {
+					if coverage.Rows > final[i].Rows {
+						progressed = time.Now()
+					}
+					if final[i] = *coverage; !behind || namespace == verify.Live {
+						break
+					}
+				}
+				if stuck.Load() || time.Since(progressed) > w.run.config.Patience {
+					stuck.Store(true)
+					w.run.checker.Violate(verify.Recovers, "%s.%s does not catch up; it holds %d rows, and loading it gives error %v",
+						namespace, topic.Name, final[i].Rows, err)
+					break
+				}
+			}
+			return nil
+		})
+	}
+	group.Wait()
+	var sum verify.Coverage
+	for _, c := range final {
+		sum.Rows, sum.Bytes, sum.Files = sum.Rows+c.Rows, sum.Bytes+c.Bytes, sum.Files+c.Files
+	}
+	return sum
+}

@@ -1,0 +1,141 @@
+// Package verify judges a cluster by what its clients sent and got back. It
+// knows Tarn's promises and public interfaces, and nothing of how Tarn works.
+//
+// Clients report to a Checker as things happen, in any order and from any
+// goroutine. It keeps no events: their seals (package larkfield) prove their
+// bytes, and two bytes for each offset remember which event belongs there.
+// docs/testing.md lists the promises and says what is sampled.
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
+)
+
+// Promise names one thing that the checker can find broken.
+type Promise string
+
+const (
+	Saved        Promise = "saved"         // an acknowledged event can be read until retention expires
+	OneValue     Promise = "one-value"     // acknowledgements, consumers and tables agree on an offset's event
+	SameBytes    Promise = "same-bytes"    // an event comes back exactly as it was sent
+	Dense        Promise = "dense"         // a reader gets every offset, in order
+	Once         Promise = "once"          // a retry adds no copy and gets the original offset
+	Ordered      Promise = "ordered"       // a producer's events keep their order in a partition
+	Sequenced    Promise = "sequenced"     // the next sequence number is taken, and a gap is not
+	Refusal      Promise = "refusal"       // an event that was refused for good is never read
+	ErrorOffset  Promise = "error-offset"  // an error reply carries offset -1
+	EndOffset    Promise = "end-offset"    // a partition's end never goes back
+	GroupOffset  Promise = "group-offset"  // a group gets back the offset that it committed
+	WellFormed   Promise = "well-formed"   // replies and files can be parsed, and their checksums match
+	ExactTable   Promise = "exact-table"   // a snapshot is one contiguous prefix of each partition
+	UnionRead    Promise = "union-read"    // live holds all that was acknowledged before it was loaded
+	FilesKept    Promise = "files-kept"    // a snapshot's files outlive it by the grace period
+	StreamInTime Promise = "stream-timely" // send to consume takes at most 1 s (p99) while healthy
+	TableInTime  Promise = "table-timely"  // snapshots lag by at most 15 s while healthy
+	Recovers     Promise = "recovers"      // once faults have ended, everything catches up
+)
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise Promise   `json:"promise"`
+	Detail  string    `json:"detail"`
+	Time    time.Time `json:"time"`
+}
+
+// examplesKept bounds how many violations of one promise are described. All are counted.
+const examplesKept = 5
+
+// Config describes a run.
+type Config struct {
+	// Feeds are the run's topics, which must be empty when it starts.
+	Feeds []*larkfield.Feed
+	// Retention is the topics' retention. Zero means that nothing may expire.
+	Retention time.Duration
+	// OnViolation, if set, hears at once of each violation that is kept as an example.
+	OnViolation func(Violation)
+}
+
+// Checker holds the history of one run.
+type Checker struct {
+	Topics []*Topic // in the order of Config.Feeds
+
+	config    Config
+	started   time.Time
+	producers producers
+
+	mu       sync.Mutex
+	counts   map[Promise]int
+	examples []Violation
+}
+
+// Topic is the history of one topic.
+type Topic struct {
+	Name       string
+	Feed       *larkfield.Feed
+	Partitions []*Partition
+}
+
+// New returns a Checker with an empty history.
+func New(config Config) *Checker {
+	c := &Checker{config: config, started: time.Now(), counts: map[Promise]int{}}
+	for _, feed := range config.Feeds {
+		t := &Topic{Name: feed.Topic.Name, Feed: feed}
+		for i := range feed.Topic.Partitions {
+			t.Partitions = append(t.Partitions, &Partition{
+				Topic: t, Index: int32(i), checker: c, lastRead: map[uint32]uint32{},
+			})
+		}
+		c.Topics = append(c.Topics, t)
+	}
+	return c
+}
+
+// Violate records a broken promise.
+func (c *Checker) Violate(promise Promise, format string, args ...any) {
+	c.mu.Lock()
+	c.counts[promise]++
+	if c.counts[promise] > examplesKept {
+		c.mu.Unlock()
+		return
+	}
+	v := Violation{Promise: promise, Detail: fmt.Sprintf(format, args...), Time: time.Now()}
+	c.examples = append(c.examples, v)
+	c.mu.Unlock()
+	if c.config.OnViolation != nil {
+		c.config.OnViolation(v)
+	}
+}
+
+// Verdict is what a Checker has found.
+type Verdict struct {
+	Violations int             `json:"violations"`
+	ByPromise  map[Promise]int `json:"violations_by_promise,omitempty"`
+	Examples   []Violation     `json:"violation_examples,omitempty"`
+}
+
+// Verdict returns the findings so far.
+func (c *Checker) Verdict() Verdict {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v := Verdict{ByPromise: maps.Clone(c.counts), Examples: slices.Clone(c.examples)}
+	for _, n := range c.counts {
+		v.Violations += n
+	}
+	return v
+}
+
+// RequireAllRead is for the end of a run, when consumers have had their time.
+// Every offset that the cluster acknowledged or showed must have been read.
+func (c *Checker) RequireAllRead() {
+	for _, t := range c.Topics {
+		for _, p := range t.Partitions {
+			p.requireAllRead()
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// The REST catalog's namespaces.
+const (
+	Committed = "tables"
+	Live      = "live"
+)
+
+const (
+	loadTimeout = time.Minute
+	// maxBytesInMemory bounds the table files that are being read at once.
+	maxBytesInMemory = 1 << 30
+)
+
+// ErrMissing is what TablesConfig.Get returns for an object that does not exist.
+var ErrMissing = errors.New("no such object")
+
+// TablesConfig says how to read tables.
+type TablesConfig struct {
+	// Catalog is the base URL of the Iceberg REST catalog.
+	Catalog string
+	HTTP    *http.Client
+	// Get reads a whole object by its URL. If nil, objects are read from S3,
+	// with the settings that the catalog hands out.
+	Get func(ctx context.Context, url string) ([]byte, error)
+	// Grace is how long a replaced snapshot must stay readable.
+	Grace time.Duration
+	// RowShare is the part of all row groups whose rows are compared with the
+	// stream. Partitions and offsets are read from every row regardless.
+	RowShare float64
+}
+
+// Tables checks snapshots, as a stock Iceberg reader finds them.
+type Tables struct {
+	checker *Checker
+	config  TablesConfig
+	memory  *semaphore.Weighted
+	topics  map[*Topic]*tableHistory
+
+	bucketOnce sync.Once
+	bucket     *bucket
+
+	snapshots, files, rows, comparedRows, gets atomic.Int64
+}
+
+// TableStats says how much was checked.
+type TableStats struct {
+	Snapshots    int64 `json:"snapshots"`
+	Files        int64 `json:"files"`
+	Rows         int64 `json:"rows"`
+	ComparedRows int64 `json:"rows_compared_with_stream"`
+	Gets         int64 `json:"store_gets"`
+}
+
+// Tables returns a reader of the run's tables.
+func (c *Checker) Tables(config TablesConfig) *Tables {
+	t := &Tables{checker: c, config: config, memory: semaphore.NewWeighted(maxBytesInMemory), topics: map[*Topic]*tableHistory{}}
+	for _, topic := range c.Topics {
+		t.topics[topic] = &tableHistory{}
+	}
+	return t
+}
+
+// Stats returns the counts so far.
+func (t *Tables) Stats() TableStats {
+	return TableStats{t.snapshots.Load(), t.files.Load(), t.rows.Load(), t.comparedRows.Load(), t.gets.Load()}
+}
+
+// Snapshot is one answer of the catalog.
+type Snapshot struct {
+	Topic     *Topic
+	Namespace string
+	// Asked is when the request was sent, and Took how long the answer took.
+	Asked time.Time
+	Took  time.Duration
+
+	id, sequence int64
+	manifestList string  // empty if the table has no snapshot yet
+	ackedEnds    []int64 // by partition, from before Asked
+}
+
+func (s *Snapshot) String() string {
+	return fmt.Sprintf("snapshot %d of %s.%s", s.id, s.Namespace, s.Topic.Name)
+}
+
+// Load asks the catalog for a table's current snapshot.
+func (t *Tables) Load(ctx context.Context, namespace string, topic *Topic) (*Snapshot, error) {
+	s := &Snapshot{Topic: topic, Namespace: namespace, ackedEnds: make([]int64, len(topic.Partitions))}
+	for i, p := range topic.Partitions {
+		s.ackedEnds[i] = p.AckedEnd()
+	}
+	s.Asked = time.Now()
+
+	var table struct {
+		Config   map[string]string `json:"config"`
+		Metadata struct {
+			Current   int64 `json:"current-snapshot-id"`
+			Snapshots []struct {
+				ID           int64  `json:"snapshot-id"`
+				Sequence     int64  `json:"sequence-number"`
+				ManifestList string `json:"manifest-list"`
+			} `json:"snapshots"`
+		} `json:"metadata"`
+	}
+	path := fmt.Sprintf("/v1/namespaces/%s/tables/%s?snapshots=refs", namespace, url.PathEscape(topic.Name))
+	if err := t.getJSON(ctx, path, &table); err != nil {
+		return nil, fmt.Errorf("loading %s.%s: %w", namespace, topic.Name, err)
+	}
+	s.Took = time.Since(s.Asked)
+	t.bucketOnce.Do(func() { t.bucket = newBucket(table.Config, t.config.HTTP) })
+
+	s.id = table.Metadata.Current
+	for _, listed := range table.Metadata.Snapshots {
+		if listed.ID == s.id {
+			s.sequence, s.manifestList = listed.Sequence, listed.ManifestList
+		}
+	}
+	if s.id > 0 && s.manifestList == "" {
+		t.checker.Violate(WellFormed, "%v is current, but not listed", s)
+	}
+	return s, nil
+}
+
+func (t *Tables) getJSON(ctx context.Context, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.config.Catalog+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := t.config.HTTP.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %.200s", response.Status, body)
+	}
+	return json.Unmarshal(body, into)
+}
+
+func (t *Tables) get(ctx context.Context, url string) (data []byte, err error) {
+	t.gets.Add(1)
+	if t.config.Get != nil {
+		data, err = t.config.Get(ctx, url)
+	} else {
+		data, err = t.bucket.get(ctx, url)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", url, err)
+	}
+	return data, nil
+}
