@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -126,7 +127,7 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 	if topics.Dead(l.id) {
 		return nil
 	}
-	folded, err := cfg.Folded(ctx, l.id)
+	folded, err := index.ReadFolded(ctx, cfg.Catalog, topics, l.id)
 	if err != nil {
 		return err
 	}
@@ -182,6 +183,6 @@ func (l *laneWriter) readBacklog(ctx context.Context) (lane.SlotSet, error) {
 	if err != nil {
 		return 0, err
 	}
-	folded, err := l.w.cfg.Folded(ctx, l.id)
+	folded, err := index.ReadFolded(ctx, l.w.cfg.Catalog, l.w.cfg.Topics.Current(), l.id)
 	return c.Behind(&folded, l.w.cfg.MaxBacklog), err
 }

@@ -51,9 +51,6 @@ type Config struct {
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
 	Tail    Tail
-	// Folded reads how far a lane's slots are in their tables. It may answer
-	// with less than the truth, never more.
-	Folded  func(context.Context, lane.ID) (lane.Folded, error)
 	Now     func() time.Time
 	Log     *slog.Logger
 	Metrics prometheus.Registerer

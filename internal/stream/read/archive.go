@@ -1,0 +1,222 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// A plan ends at whichever of these comes first.
+	planFiles   = 16
+	planOffsets = 20_000
+	planPieces  = 64
+
+	pageEntries = 1024
+	// maxLookups is how often a lookup starts again because the table moved
+	// under it. After that, what is missing is really missing.
+	maxLookups = 4
+
+	indexCacheBytes  = 64 << 20
+	footerCacheBytes = 32 << 20
+	pageCacheBytes   = 64 << 20
+	entryBytes       = 700 // in memory
+)
+
+var errGap = fmt.Errorf("%w: neither the table nor the log has it", envelope.ErrCorrupt)
+
+// An archive finds the offsets that are older than the followers' windows: in
+// table files, or in entries that are not folded yet.
+type archive struct {
+	r       *Reader
+	index   *index.Reader
+	footers *memo[string, *file]
+	pages   *memo[pageKey, lane.Tail]
+
+	mu     sync.Mutex
+	tables map[topic.ID]*table
+}
+
+// A pageKey names a lane's entries after a position.
+type pageKey struct {
+	lane  lane.ID
+	after lane.Position
+}
+
+func newArchive(r *Reader) *archive {
+	return &archive{
+		r:       r,
+		index:   index.NewReader(r.cfg.Store, indexCacheBytes),
+		footers: newMemo[string](footerCacheBytes, func(f *file) int { return f.footer.Size() }),
+		pages:   newMemo[pageKey](pageCacheBytes, func(t lane.Tail) int { return entryBytes * (1 + len(t.Entries)) }),
+		tables:  map[topic.ID]*table{},
+	}
+}
+
+// lookup calls find with the table as it is now, and again with a newer one if
+// find met something that a commit or a sweep has since taken away.
+func (a *archive) lookup(ctx context.Context, t *topic.Topic, find func(*index.Root, index.Offsets) error) error {
+	table := a.table(t.ID)
+	for try := 1; ; try++ {
+		root, err := table.root.Get(ctx)
+		if err != nil {
+			return err
+		}
+		starts, err := a.starts(ctx, table, root)
+		if err == nil {
+			err = find(root, starts)
+		}
+		if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, errGap) {
+			return err
+		}
+		if a.r.cfg.Topics.Sync(ctx) == nil && a.r.cfg.Topics.Current().ByID(t.ID) == nil {
+			return topic.ErrNotFound
+		}
+		if try == maxLookups {
+			return err
+		}
+	}
+}
+
+// plan fills p with at least one piece from p.offset, which is below the end.
+func (a *archive) plan(ctx context.Context, at place, p *plan) error {
+	return a.lookup(ctx, at.topic, func(root *index.Root, starts index.Offsets) (err error) {
+		resume := p.resume
+		if p.start, p.resume = starts.At(at.partition), 0; p.offset < p.start {
+			return ErrOutOfRange
+		}
+		if p.pieces, err = a.filePieces(ctx, root, at, p.offset); err == nil && len(p.pieces) == 0 {
+			err = a.walkEntries(ctx, at, max(resume, root.Folded(at.lane)), func(e piece) bool {
+				if e.End > p.offset {
+					p.pieces, p.resume = append(p.pieces, e), e.entry.Position
+				}
+				return len(p.pieces) < planPieces
+			}, func() bool { return len(p.pieces) > 0 })
+		}
+		if err != nil {
+			return err
+		}
+		// Stop at a gap, so that nothing can ever be skipped.
+		next := p.offset
+		for i, piece := range p.pieces {
+			if piece.First > next || piece.End <= next || i > 0 && piece.First != next {
+				p.pieces, p.resume = p.pieces[:i], 0
+				break
+			}
+			next = piece.End
+		}
+		if len(p.pieces) == 0 {
+			return errGap
+		}
+		return nil
+	})
+}
+
+// filePieces returns the next row groups of a partition, or none if offset is
+// past the table's end.
+func (a *archive) filePieces(ctx context.Context, root *index.Root, at place, offset record.Offset) ([]piece, error) {
+	found, err := a.index.Locate(ctx, root, at.partition, offset, planFiles)
+	for i, f := range found {
+		if f.End-offset >= planOffsets {
+			found = found[:i+1]
+			break
+		}
+	}
+	if err != nil || len(found) == 0 {
+		return nil, err
+	}
+	files, errs := make([]*file, len(found)), make([]error, len(found))
+	var reads errgroup.Group
+	for i, f := range found {
+		reads.Go(func() error {
+			files[i], errs[i] = a.open(ctx, f)
+			return nil
+		})
+	}
+	_ = reads.Wait()
+
+	var pieces []piece
+	for i := 0; i < len(files) && errs[i] == nil; i++ { // a later file's trouble can wait
+		pieces = files[i].appendPieces(pieces, at.partition, offset)
+	}
+	if len(pieces) == 0 && errs[0] == nil {
+		return nil, fmt.Errorf("%s: %w: it lacks offsets that the index gives it", found[0].Object, envelope.ErrCorrupt)
+	}
+	return pieces[:min(len(pieces), planPieces)], errs[0]
+}
+
+func (a *archive) open(ctx context.Context, f index.Piece) (*file, error) {
+	return a.footers.get(ctx, f.Object, func() (*file, error) {
+		data, err := a.r.cfg.Store.Get(ctx, f.Object, f.Footer)
+		if err != nil {
+			return nil, err
+		}
+		footer, err := tablefile.ParseFooter(data)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", f.Object, err)
+		}
+		return &file{f.Object, footer}, nil
+	})
+}
+
+// appendPieces appends a partition's row groups that end after offset.
+func (f *file) appendPieces(pieces []piece, partition int32, offset record.Offset) []piece {
+	for i := range f.footer.Groups {
+		runs := f.footer.Groups[i].Runs
+		if partition < runs[0].Partition || partition > runs[len(runs)-1].Partition {
+			continue
+		}
+		for _, run := range runs {
+			if run.Partition == partition && run.End > offset {
+				pieces = append(pieces, piece{Run: lane.Run{First: run.First, End: run.End, MaxTimestamp: run.MaxTimestamp}, file: f, group: i})
+			}
+		}
+	}
+	return pieces
+}
+
+// walkEntries calls visit with a partition's entries after a position, until it
+// returns false, or enough holds at the end of a page, or there are no more.
+// Entries that have been folded meanwhile may be left out.
+func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position, visit func(piece) bool, enough func() bool) error {
+	for {
+		// A kept page may end before the lane does, so only a page that was
+		// read for this walk can tell that there is no more.
+		key, fresh := pageKey{at.lane, after}, false
+		page, err := a.pages.get(ctx, key, func() (lane.Tail, error) {
+			fresh = true
+			tails, err := a.r.log.Tails(ctx, 0, lane.Query{Lane: at.lane, Folded: lane.FoldedTo(1<<lane.Slots-1, after), Limit: pageEntries})
+			if err != nil {
+				return lane.Tail{}, err
+			}
+			return tails[0], nil
+		})
+		if err != nil {
+			return err
+		}
+		for _, e := range page.Entries {
+			if run := e.Runs[at.slot]; run.End > run.First && !visit(piece{Run: run, entry: e}) {
+				return nil
+			}
+		}
+		if page.Through == after {
+			a.pages.forget(key)
+		}
+		if enough() || fresh && !page.More {
+			return nil
+		}
+		after = page.Through
+	}
+}

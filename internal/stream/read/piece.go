@@ -1,0 +1,175 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A piece is a run of one partition in one unit: an entry's block, or else a
+// file's row group.
+type piece struct {
+	lane.Run
+	entry *lane.Entry
+	file  *file
+	group int
+}
+
+// A file is a table file whose footer has been read.
+type file struct {
+	object string
+	footer *tablefile.Footer
+}
+
+func (p *piece) key() unitKey {
+	if p.entry != nil {
+		return blockKey(p.entry.Block)
+	}
+	return unitKey{p.file.object, p.file.footer.Groups[p.group].Offset}
+}
+
+// unitBytes returns the memory that p's whole unit takes when it is decoded.
+func (p *piece) unitBytes() (bytes int) {
+	const overhead = 512 // so that tiny units are bounded too
+	if p.entry != nil {
+		return p.entry.BlockBytes + overhead
+	}
+	for _, run := range p.file.footer.Groups[p.group].Runs {
+		bytes += batchBytes(run)
+	}
+	return bytes + overhead
+}
+
+// batchBytes estimates, from above, the size of a run as Kafka batches.
+func batchBytes(run tablefile.Run) int {
+	const recordFraming = 16
+	bytes := int(run.Bytes) + recordFraming*run.Rows()
+	return bytes + record.HeaderBytes*(1+bytes/record.TargetBatchBytes)
+}
+
+// batches returns p's records from its unit, numbered from zero.
+func (p *piece) batches(c *content, at place) ([]byte, error) {
+	if p.entry != nil {
+		return p.entry.Batches(c.block, at.slot)
+	}
+	return c.runs[at.partition], nil
+}
+
+// load fetches and decodes p's unit.
+func (r *Reader) load(ctx context.Context, p *piece) (*content, error) {
+	if p.entry != nil {
+		stored, err := r.blocks.get(ctx, p.entry.Block)
+		if err != nil {
+			return nil, err
+		}
+		block, err := segment.Decode(stored, nil)
+		if err != nil {
+			return nil, fmt.Errorf("%v: %w", p.entry.Block, err)
+		}
+		return &content{block: block}, nil
+	}
+
+	group := &p.file.footer.Groups[p.group]
+	stored, err := r.cfg.Store.Get(ctx, p.file.object, objstore.Range(group.Range))
+	if err != nil {
+		return nil, err
+	}
+	c := &content{runs: make(map[int32][]byte, len(group.Runs))}
+	runs := group.Runs
+	var builder record.Builder
+	err = p.file.footer.Decode(p.group, stored, nil, func(e *tablefile.Event) error {
+		if e.Offset == runs[0].First {
+			builder = record.NewBuilder(make([]byte, 0, batchBytes(runs[0])), 0)
+		}
+		if builder.Add(&e.Record); e.Offset+1 == runs[0].End {
+			c.runs[e.Partition], runs = builder.Finish(), runs[1:]
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", p.file.object, err)
+	}
+	return c, nil
+}
+
+const (
+	// joinTime is how long a block waits for others of its segment.
+	joinTime = 2 * time.Millisecond
+	// maxJoinGap is the most unwanted bytes that are worth saving a GET.
+	maxJoinGap = 512 << 10
+)
+
+// A blockLoader fetches nearby blocks of a segment with one GET. A fetch over
+// many lanes wants many blocks of the same segment at the same moment.
+type blockLoader struct {
+	store objstore.Store
+
+	mu      sync.Mutex
+	pending map[string]*blockBatch
+}
+
+type blockBatch struct {
+	wanted []*wantedBlock
+	done   chan struct{}
+}
+
+type wantedBlock struct {
+	segment.Ref
+	stored []byte
+	err    error
+}
+
+func (l *blockLoader) get(ctx context.Context, ref segment.Ref) ([]byte, error) {
+	want := &wantedBlock{Ref: ref}
+	l.mu.Lock()
+	batch, joined := l.pending[ref.Segment]
+	if !joined {
+		batch = &blockBatch{done: make(chan struct{})}
+		l.pending[ref.Segment] = batch
+	}
+	batch.wanted = append(batch.wanted, want)
+	l.mu.Unlock()
+
+	if !joined {
+		time.Sleep(joinTime)
+		l.mu.Lock()
+		delete(l.pending, ref.Segment)
+		l.mu.Unlock()
+		l.fetch(ctx, batch.wanted)
+		close(batch.done)
+	}
+	<-batch.done
+	return want.stored, want.err
+}
+
+func (l *blockLoader) fetch(ctx context.Context, wanted []*wantedBlock) {
+	slices.SortFunc(wanted, func(a, b *wantedBlock) int { return cmp.Compare(a.Offset, b.Offset) })
+	var gets sync.WaitGroup
+	defer gets.Wait()
+	for len(wanted) > 0 {
+		start, end, n := wanted[0].Offset, wanted[0].Offset, 0
+		for ; n < len(wanted) && wanted[n].Offset <= end+maxJoinGap; n++ {
+			end = max(end, wanted[n].Offset+wanted[n].Length)
+		}
+		near := wanted[:n]
+		gets.Go(func() {
+			data, err := l.store.Get(ctx, near[0].Segment, objstore.Range{Offset: start, Length: end - start})
+			for _, w := range near {
+				if w.err = err; err == nil {
+					// A copy, or a plain block would keep the whole GET in memory.
+					w.stored = slices.Clone(data[w.Offset-start:][:w.Length])
+				}
+			}
+		})
+		wanted = wanted[n:]
+	}
+}

@@ -1,0 +1,123 @@
+package read
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+const (
+	// maxPlans bounds the plans of one partition: two for each of the consumers
+	// that are at different offsets in it.
+	maxPlans = 16
+	// maxPlanning bounds the plans in the making.
+	maxPlanning = 512
+	planLife    = 10 * time.Second
+)
+
+// A plan is the consecutive pieces of a partition from some offset, or the
+// reason why there are none. It does not change once it is made.
+type plan struct {
+	offset record.Offset
+	began  uint64 // by Reader.clock, before the index was read
+
+	pieces []piece
+	start  record.Offset // of the partition
+	resume lane.Position // the entries after this hold what follows, if not zero
+	err    error
+
+	// Guarded by planner.mu.
+	made bool
+	used time.Time
+}
+
+func (p *plan) covers(offset record.Offset) bool {
+	return offset == p.offset || len(p.pieces) > 0 && p.pieces[0].First <= offset && offset < p.pieces[len(p.pieces)-1].End
+}
+
+func (p *plan) from(offset record.Offset) []piece {
+	return p.pieces[sort.Search(len(p.pieces), func(i int) bool { return p.pieces[i].End > offset }):]
+}
+
+// A planner makes plans in the background, and keeps them while they are used.
+type planner struct {
+	r *Reader
+
+	mu       sync.Mutex
+	plans    map[claimant][]*plan // oldest first
+	planning int
+}
+
+func newPlanner(r *Reader) *planner { return &planner{r: r, plans: map[claimant][]*plan{}} }
+
+// find returns the newest plan that covers offset, or nil.
+func (p *planner) find(at place, offset record.Offset, now time.Time) *plan {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, plan := range slices.Backward(p.plans[at.claimant()]) {
+		if plan.made && plan.covers(offset) {
+			plan.used = now
+			return plan
+		}
+	}
+	return nil
+}
+
+// request starts a plan from offset, unless one is in the making or too many
+// are. previous, if not nil, is the plan that ends there.
+func (p *planner) request(at place, offset record.Offset, previous *plan) {
+	p.mu.Lock()
+	plans := p.plans[at.claimant()]
+	if p.planning >= maxPlanning || slices.ContainsFunc(plans, func(other *plan) bool { return !other.made && other.offset == offset }) {
+		p.mu.Unlock()
+		return
+	}
+	if len(plans) == maxPlans {
+		stalest := slices.MinFunc(plans, func(a, b *plan) int { return a.used.Compare(b.used) })
+		plans = slices.DeleteFunc(plans, func(other *plan) bool { return other == stalest })
+	}
+	next := &plan{offset: offset, began: p.r.clock.Add(1), used: time.Now()}
+	p.plans[at.claimant()] = append(plans, next)
+	p.planning++
+	p.mu.Unlock()
+
+	if previous != nil {
+		next.resume = previous.resume
+	}
+	p.r.spawn(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		next.err = p.r.archive.plan(ctx, at, next)
+		if next.err != nil && next.err != ErrOutOfRange && next.err != topic.ErrNotFound {
+			next.err = p.r.unreadableError(at, next.err)
+		}
+		p.mu.Lock()
+		next.made, next.used = true, time.Now()
+		p.planning--
+		p.mu.Unlock()
+		p.r.loaded.raise()
+	})
+}
+
+func (p *planner) drop(at place, old *plan) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.plans[at.claimant()] = slices.DeleteFunc(p.plans[at.claimant()], func(other *plan) bool { return other == old })
+}
+
+func (p *planner) tidy(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for who, plans := range p.plans {
+		plans = slices.DeleteFunc(plans, func(plan *plan) bool { return plan.made && now.Sub(plan.used) > planLife })
+		if p.plans[who] = plans; len(plans) == 0 {
+			delete(p.plans, who)
+		}
+	}
+}

@@ -1,0 +1,174 @@
+// Package read is the read path: it finds where an offset lives, and serves it
+// as Kafka batches.
+//
+// An offset resolves to a piece: a run of one partition in a segment's block or
+// in a table file's row group. Recent pieces come from a follower, which keeps
+// the newest entries of a lane. Older ones come from a plan, made from the
+// table's file index and the entries that are not folded yet.
+//
+// A fetch never waits for one partition. It takes what is in memory, starts
+// loading what is not, and sleeps until something changes. The tail and replay
+// have a cache each, so replay cannot push out what live consumers need.
+//
+// Everything cached here is immutable, so being out of date can only mean
+// knowing less. The catalog is read afresh before any answer that says "no":
+// out of range, the latest offset, or a missing object.
+package read
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// ErrOutOfRange means that an offset is before its partition's start, or past
+// its end.
+var ErrOutOfRange = errors.New("offset out of range")
+
+const (
+	// catalogTimeout bounds the catalog reads that a request waits for.
+	catalogTimeout = 5 * time.Second
+	// loadTimeout bounds each piece of background work.
+	loadTimeout = 15 * time.Second
+	tidyPeriod  = time.Second
+)
+
+// Config is what a Reader needs. Sizes left at zero take their defaults.
+type Config struct {
+	Catalog catalog.Catalog
+	Store   objstore.Store
+	Topics  *topic.Registry
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+
+	TailBytes, ReplayBytes int
+}
+
+// A Reader is one broker's read path.
+type Reader struct {
+	cfg          Config
+	log          lane.Log
+	tail, replay *cache
+	blocks       *blockLoader
+	archive      *archive
+	plans        *planner
+
+	// loaded is raised whenever a load or a plan has ended.
+	loaded signal
+	// clock orders failures and plans.
+	clock atomic.Uint64
+
+	ctx    context.Context // of background work
+	cancel func()
+	tasks  sync.WaitGroup
+
+	mu        sync.RWMutex
+	followers map[lane.ID]*follower
+	stopped   bool
+
+	servedBytes, unreadable prometheus.Counter
+	complained              atomic.Int64
+}
+
+// New returns a Reader. Run it, to keep it tidy and to stop it.
+func New(cfg Config) *Reader {
+	metrics := promauto.With(cfg.Metrics)
+	r := &Reader{
+		cfg:       cfg,
+		log:       lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
+		followers: map[lane.ID]*follower{},
+		servedBytes: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tarn_read_served_bytes_total", Help: "Bytes of batches given to consumers.",
+		}),
+		unreadable: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tarn_read_unreadable_total", Help: "Reads that failed because an object that the index names is missing or corrupt.",
+		}),
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.tail = newCache(r, "tail", cmp.Or(cfg.TailBytes, 256<<20), maxTailLoads)
+	r.replay = newCache(r, "replay", cmp.Or(cfg.ReplayBytes, 256<<20), maxReplayLoads)
+	r.blocks = &blockLoader{store: cfg.Store, pending: map[string]*blockBatch{}}
+	r.archive = newArchive(r)
+	r.plans = newPlanner(r)
+	return r
+}
+
+// Run drops what is no longer used until ctx ends, and then stops all
+// background work.
+func (r *Reader) Run(ctx context.Context) {
+	ticker := time.NewTicker(tidyPeriod)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case now := <-ticker.C:
+			r.tail.tidy(now)
+			r.replay.tidy(now)
+			r.plans.tidy(now)
+			r.archive.tidy(now)
+			r.loaded.raise() // abandoned pieces may have made room
+			r.tidyFollowers(ctx, now)
+		}
+	}
+	r.mu.Lock()
+	r.stopped = true
+	r.mu.Unlock()
+	r.cancel()
+	r.tasks.Wait()
+}
+
+// spawn runs background work, unless the Reader has stopped.
+func (r *Reader) spawn(work func(context.Context)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if !r.stopped {
+		r.tasks.Go(func() { work(r.ctx) })
+	}
+}
+
+// Staged keeps a block that this broker is uploading.
+func (r *Reader) Staged(ref segment.Ref, block *segment.Block) {
+	r.tail.insert(blockKey(ref), &content{block: block}, cap(block.Data))
+}
+
+// Committed takes consecutive entries of one lane, and wakes the fetches that
+// wait for them.
+func (r *Reader) Committed(entries []*lane.Entry) { r.follower(entries[0].Lane).extend(entries) }
+
+// A signal wakes all who wait for it.
+type signal struct {
+	mu sync.Mutex
+	c  chan struct{}
+}
+
+// next returns a channel that the next raise closes.
+func (s *signal) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c == nil {
+		s.c = make(chan struct{})
+	}
+	return s.c
+}
+
+func (s *signal) raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c != nil {
+		close(s.c)
+		s.c = nil
+	}
+}

@@ -1,0 +1,250 @@
+package read
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// The timestamps that ask for something other than a time, as in Kafka.
+const (
+	Latest   = -1
+	Earliest = -2
+	Newest   = -3 // the first event with the largest timestamp
+)
+
+// A Seek asks for a partition's first offset whose timestamp is at least
+// Timestamp, and gets that event's Offset and Timestamp, or -1 for both if
+// there is none. A Seek that comes with Err set is left out.
+type Seek struct {
+	Topic     *topic.Topic
+	Partition int32
+	Timestamp int64
+
+	Offset record.Offset
+	Err    error
+}
+
+// ListOffsets answers seeks as of the moment of the call, or later.
+func (r *Reader) ListOffsets(ctx context.Context, seeks []Seek) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+
+	followers := map[lane.ID]*follower{}
+	var lanes []*follower
+	for i := range seeks {
+		s := &seeks[i]
+		if s.Err == nil && !s.Topic.Has(s.Partition) {
+			s.Err = topic.ErrNotFound
+		}
+		if s.Err == nil && s.Timestamp != Earliest {
+			if id, _ := s.Topic.Place(s.Partition); followers[id] == nil {
+				followers[id] = r.follower(id)
+				lanes = append(lanes, followers[id])
+			}
+		}
+	}
+	var refreshErr error
+	if len(lanes) > 0 {
+		_, refreshErr = r.refresh(ctx, lanes)
+	}
+
+	var searches errgroup.Group
+	searches.SetLimit(maxParallelSeeks)
+	defer searches.Wait()
+	for i := range seeks {
+		s, target := &seeks[i], seeks[i].Timestamp
+		if s.Offset, s.Timestamp = -1, -1; s.Err == nil && target != Earliest {
+			s.Err = refreshErr
+		}
+		if s.Err != nil {
+			continue
+		}
+		at := placeOf(s.Topic, s.Partition)
+		var end record.Offset
+		if target != Earliest {
+			end = followers[at.lane].window.Load().end(at.slot)
+		}
+		if target == Latest {
+			s.Offset = end
+			continue
+		}
+		searches.Go(func() error {
+			s.Err = r.archive.lookup(ctx, s.Topic, func(root *index.Root, starts index.Offsets) error {
+				search := search{r: r, place: at, root: root, from: starts.At(s.Partition), end: end}
+				return search.run(ctx, target, s)
+			})
+			if s.Err != nil && s.Err != topic.ErrNotFound {
+				s.Err = r.unreadableError(at, s.Err)
+			}
+			return nil
+		})
+	}
+}
+
+// maxParallelSeeks bounds one request's searches. They share their reads.
+const maxParallelSeeks = 1024
+
+// A search looks through the offsets of one partition, from from up to end.
+type search struct {
+	r *Reader
+	place
+	root      *index.Root
+	from, end record.Offset
+}
+
+func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
+	if target == Earliest {
+		answer.Offset = s.from
+		return nil
+	}
+	tail, err := s.tail(ctx)
+	if err == nil && target == Newest {
+		target, err = s.largest(ctx, tail)
+	}
+	if err != nil {
+		return err
+	}
+	for from := s.from; ; {
+		found, ok, err := s.r.archive.index.LocateTime(ctx, s.root, s.partition, from, target)
+		if err != nil {
+			return err
+		}
+		if !ok {
+			return s.scan(ctx, tail, target, answer)
+		}
+		file, err := s.r.archive.open(ctx, found)
+		if err != nil {
+			return err
+		}
+		if err := s.scan(ctx, file.appendPieces(nil, s.partition, from), target, answer); err != nil || answer.Offset >= 0 {
+			return err
+		}
+		from = found.End
+	}
+}
+
+// tail returns the pieces between the table's end and the partition's.
+func (s *search) tail(ctx context.Context) (pieces []piece, err error) {
+	next, err := s.r.archive.index.End(ctx, s.root, s.partition)
+	if err != nil || next >= s.end {
+		return nil, err
+	}
+	err = s.r.archive.walkEntries(ctx, s.place, s.root.Folded(s.lane), func(p piece) bool {
+		if p.First != next {
+			return false
+		}
+		if next = p.End; p.End > s.from {
+			pieces = append(pieces, p)
+		}
+		return next < s.end
+	}, func() bool { return false })
+	if err == nil && next < s.end {
+		err = errGap
+	}
+	return pieces, err
+}
+
+// largest returns the largest timestamp of the events that have not expired.
+// The piece that the start lies in may owe its own to one that has.
+func (s *search) largest(ctx context.Context, tail []piece) (int64, error) {
+	largest := int64(math.MinInt64)
+	first, err := s.r.archive.index.Locate(ctx, s.root, s.partition, s.from, 1)
+	if err != nil {
+		return 0, err
+	}
+	if len(first) > 0 {
+		file, err := s.r.archive.open(ctx, first[0])
+		if err != nil {
+			return 0, err
+		}
+		tail = slices.Concat(file.appendPieces(nil, s.partition, s.from), tail)
+		later, found, err := s.r.archive.index.MaxTimestamp(ctx, s.root, s.partition, first[0].End)
+		if err != nil {
+			return 0, err
+		}
+		if found {
+			largest = later
+		}
+	}
+	for i := range tail {
+		if p := &tail[i]; p.First >= s.from {
+			largest = max(largest, p.MaxTimestamp)
+		} else if err := s.each(ctx, p, func(_ record.Offset, timestamp int64) bool {
+			largest = max(largest, timestamp)
+			return true
+		}); err != nil {
+			return 0, err
+		}
+	}
+	return largest, nil
+}
+
+// scan answers with the first event of pieces that is at or after target.
+func (s *search) scan(ctx context.Context, pieces []piece, target int64, answer *Seek) error {
+	for i := 0; i < len(pieces) && answer.Offset < 0; i++ {
+		if pieces[i].MaxTimestamp < target {
+			continue
+		}
+		if err := s.each(ctx, &pieces[i], func(offset record.Offset, timestamp int64) bool {
+			if timestamp >= target {
+				answer.Offset, answer.Timestamp = offset, timestamp
+			}
+			return timestamp < target
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// each visits p's events that have not expired, until visit returns false.
+func (s *search) each(ctx context.Context, p *piece, visit func(record.Offset, int64) bool) error {
+	data, err := s.r.await(ctx, p, s.claimant())
+	if err != nil {
+		return err
+	}
+	batches, err := p.batches(data, s.place)
+	if err != nil {
+		return err
+	}
+	return record.Scan(batches, func(i record.Offset, r *record.Record) error {
+		if p.First+i >= s.from && !visit(p.First+i, r.Timestamp) {
+			return record.Stop
+		}
+		return nil
+	})
+}
+
+// await returns p's unit, loading it within the replay budget if need be.
+func (r *Reader) await(ctx context.Context, p *piece, who claimant) (*content, error) {
+	if data := r.tail.peek(p.key()).Load(); data != nil {
+		return data, nil
+	}
+	defer r.loaded.raise()
+	defer r.replay.release(p.key(), who)
+	for {
+		loaded := r.loaded.next()
+		data, failed := r.replay.ask(p, who, true, time.Now())
+		if failed.err != nil {
+			r.replay.forget(p.key())
+		}
+		if data != nil || failed.err != nil {
+			return data, failed.err
+		}
+		select {
+		case <-loaded:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("waiting for %s: %w", p.key().object, ctx.Err())
+		}
+	}
+}
