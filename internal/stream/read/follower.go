@@ -187,16 +187,13 @@ func (r *Reader) refresh(ctx context.Context, followers []*follower) (catalog.Re
 // watch keeps f, which has seen the given revision, current until it is dropped.
 func (f *follower) watch(after catalog.Revision) {
 	f.mu.Lock()
-	ctx, stop := context.WithCancel(f.r.ctx)
-	already := f.watched.Swap(true)
-	if !already {
-		f.stopWatch, f.fetched = stop, time.Now()
-	}
-	f.mu.Unlock()
-	if already {
-		stop()
+	if f.watched.Swap(true) {
+		f.mu.Unlock()
 		return
 	}
+	ctx, stop := context.WithCancel(f.r.ctx)
+	f.stopWatch, f.fetched = stop, time.Now()
+	f.mu.Unlock()
 	f.r.spawn(func(context.Context) {
 		backoff := catalog.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
 		for {
