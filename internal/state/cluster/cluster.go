@@ -11,7 +11,9 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -23,6 +25,8 @@ const (
 	generationKey = prefix + "generation"
 	horizonKey    = prefix + "horizon"
 )
+
+const joinTimeout = 15 * time.Second
 
 // ErrReplaced means that the catalog is no longer the one that this node
 // joined. All that the node remembers is void, so it must start again.
@@ -55,6 +59,21 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 	}
 	c.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(prefix), OnChange: c.observe})
 	return c, c.Sync(ctx)
+}
+
+// Await is Join for a node that is starting. It keeps trying while the catalog
+// or the store cannot be reached, and says so.
+func Await(ctx context.Context, cat catalog.Catalog, store objstore.Store, log *slog.Logger) (*Cluster, error) {
+	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
+	for {
+		try, cancel := context.WithTimeout(ctx, joinTimeout)
+		c, err := Join(try, cat, store)
+		cancel()
+		if err == nil || errors.Is(err, ErrMismatch) || backoff.Wait(ctx) != nil {
+			return c, err
+		}
+		log.Warn("waiting for the catalog and the object store", "error", err)
+	}
 }
 
 // Identity returns the identity under which the node joined.
