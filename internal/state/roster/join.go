@@ -11,8 +11,10 @@ import (
 const (
 	minSessionTimeout = time.Second
 	maxSessionTimeout = 30 * time.Minute
-	// maxMetadataBytes bounds all of one member's protocols.
-	maxMetadataBytes = 1 << 20
+	// maxMetadataBytes bounds all of one member's protocols, and
+	// maxGroupMetadataBytes those of all members.
+	maxMetadataBytes      = 1 << 20
+	maxGroupMetadataBytes = 64 << 20
 	// gatherFor is how long a new group waits for one more member, so that
 	// consumers that start together need only one rebalance.
 	gatherFor = time.Second
@@ -99,16 +101,24 @@ func (r *Roster) join(now time.Time, ticket Ticket, j Join) error {
 }
 
 func (r *Roster) admissible(j Join) error {
-	size := 0
+	size, named := j.metadataBytes(), wellFormed(j.InstanceID, j.ProtocolType)
 	for _, p := range j.Protocols {
-		size += len(p.Name) + len(p.Metadata)
+		named = named && wellFormed(p.Name)
+	}
+	total := size
+	for _, s := range r.seats {
+		if s.ID != j.ID {
+			total += s.metadataBytes()
+		}
 	}
 	switch {
 	case j.SessionTimeout < minSessionTimeout || j.SessionTimeout > maxSessionTimeout:
 		return kerr.InvalidSessionTimeout
-	case size > maxMetadataBytes || len(j.Protocols) > maxProtocols:
+	case !named, size > maxMetadataBytes, len(j.Protocols) > maxProtocols:
 		return kerr.InvalidRequest
-	case j.ProtocolType == "", r.Phase != Empty && j.ProtocolType != r.ProtocolType,
+	case total > maxGroupMetadataBytes:
+		return kerr.GroupMaxSizeReached
+	case j.ProtocolType == "", r.Phase != Empty && (r.Incremental || j.ProtocolType != r.ProtocolType),
 		!slices.ContainsFunc(j.Protocols, func(p Protocol) bool { return r.allSpeak(p.Name) }):
 		return kerr.InconsistentGroupProtocol
 	}

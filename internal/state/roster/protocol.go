@@ -5,6 +5,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 const (
@@ -27,6 +29,13 @@ func (m *Member) Metadata(protocol string) []byte {
 		return m.Protocols[i].Metadata
 	}
 	return nil
+}
+
+func (m *Member) metadataBytes() (n int) {
+	for _, p := range m.Protocols {
+		n += len(p.Metadata)
+	}
+	return n
 }
 
 func (m *Member) rank(protocol string) int {
@@ -81,11 +90,17 @@ func (r *Roster) subscription(s *seat) (topics []string) {
 
 // Subscribed returns the topics that some member reads. It fails if there are
 // members and they are not consumers, since then there is no telling.
-func (r *Roster) Subscribed() (map[string]bool, error) {
+func (r *Roster) Subscribed(all *topic.Set) (map[string]bool, error) {
 	if r.Phase != Empty && r.ProtocolType != consumerType {
 		return nil, kerr.NonEmptyGroup
 	}
 	topics := map[string]bool{}
+	if r.Incremental {
+		for _, d := range demandsOf(r.sorted(), all) {
+			topics[d.topic.Name] = true
+		}
+		return topics, nil
+	}
 	for _, s := range r.seats {
 		for _, name := range r.subscription(s) {
 			topics[name] = true

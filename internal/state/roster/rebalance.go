@@ -32,12 +32,28 @@ func (r *Roster) rebalanceTimeout() time.Duration {
 func (r *Roster) remove(now time.Time, s *seat) {
 	r.refuse(&s.joining, kerr.UnknownMemberID)
 	r.refuse(&s.syncing, kerr.UnknownMemberID)
-	delete(r.seats, s.ID)
-	r.rebalance(now)
+	if delete(r.seats, s.ID); r.Incremental {
+		r.outdate()
+	} else {
+		r.rebalance(now)
+	}
 }
 
 // advance moves a rebalance on, if it has nothing more to wait for.
 func (r *Roster) advance(now time.Time) {
+	switch {
+	case !r.Incremental:
+		r.advanceClassic(now)
+	case len(r.seats) == 0:
+		r.Phase = Empty
+	case r.settled():
+		r.Phase = Stable
+	default:
+		r.Phase = Reconciling
+	}
+}
+
+func (r *Roster) advanceClassic(now time.Time) {
 	if r.Phase == Completing && !now.Before(r.deadline) {
 		var idle []*seat // the leader is among them
 		for _, s := range r.seats {

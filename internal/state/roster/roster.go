@@ -12,21 +12,31 @@ import (
 	"reflect"
 	"slices"
 	"time"
+	"unicode/utf8"
 
-	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-// maxMembers bounds a group, counting those who only have an id so far.
-const maxMembers = 10_000
+const (
+	// maxMembers bounds a group, counting those who only have an id so far.
+	maxMembers   = 10_000
+	maxNameBytes = 1024
+)
+
+// wellFormed reports whether names that a client chose can be stored as they are.
+func wellFormed(names ...string) bool {
+	return !slices.ContainsFunc(names, func(s string) bool { return len(s) > maxNameBytes || !utf8.ValidString(s) })
+}
 
 // A Phase is where a group stands, under Kafka's name for it.
 type Phase string
 
 const (
-	Empty      Phase = "Empty"
-	Preparing  Phase = "PreparingRebalance"  // waiting for members to join
-	Completing Phase = "CompletingRebalance" // waiting for the leader's assignment
-	Stable     Phase = "Stable"
+	Empty       Phase = "Empty"
+	Preparing   Phase = "PreparingRebalance"  // waiting for members to join
+	Completing  Phase = "CompletingRebalance" // waiting for the leader's assignment
+	Reconciling Phase = "Reconciling"         // members of an incremental group are not all at their targets
+	Stable      Phase = "Stable"
 )
 
 // A Header is what is stored about the group as a whole.
@@ -36,6 +46,12 @@ type Header struct {
 	ProtocolType string `json:",omitempty"`
 	Protocol     string `json:",omitempty"`
 	Leader       string `json:",omitempty"`
+
+	// An Incremental group speaks the protocol of KIP-848. Its Generation rises
+	// whenever the targets go out of date, and Protocol is its assignor.
+	Incremental bool   `json:",omitempty"`
+	TargetEpoch int32  `json:",omitempty"` // the Generation that the targets are for
+	TopicsHash  uint64 `json:",omitempty"` // of the topics that the targets are for
 }
 
 // A Member is what is stored about one member. Its slices and maps are
@@ -47,8 +63,10 @@ type Member struct {
 	ClientHost       string `json:",omitempty"`
 	SessionTimeout   time.Duration
 	RebalanceTimeout time.Duration
-	Protocols        []Protocol `json:",omitempty"`
-	Assignment       []byte     `json:",omitempty"`
+
+	Protocols  []Protocol                 `json:",omitempty"` // in a classic group
+	Assignment []byte                     `json:",omitempty"` // in a classic group
+	Progress   `json:"Progress,omitzero"` // in an incremental group
 }
 
 // A seat is a member with what only its coordinator knows.
@@ -56,6 +74,8 @@ type seat struct {
 	Member
 	expires          time.Time // of its session, unless it is waiting
 	joining, syncing Ticket    // its request that waits for the others, or zero
+	revokeBy         time.Time // when it is put out if it is still Revoking
+	told             bool      // this coordinator has sent it its Assigned
 }
 
 // A Roster is one group's membership.
@@ -67,8 +87,9 @@ type Roster struct {
 	seats   map[string]*seat
 	invited map[string]time.Time // ids handed out but not yet used, with their expiry
 
-	deadline time.Time // when a rebalance stops waiting for stragglers
-	gather   time.Time // a new group's first rebalance does not end before this
+	deadline time.Time  // when a rebalance stops waiting for stragglers
+	gather   time.Time  // until when more members may arrive before partitions are shared out
+	topics   *topic.Set // as last compared with TopicsHash
 	replies  []Reply
 
 	storedHeader Header
@@ -91,10 +112,11 @@ func (r *Roster) Len() int { return len(r.seats) }
 type Summary struct {
 	Phase        Phase
 	ProtocolType string `json:",omitempty"`
+	Incremental  bool   `json:",omitempty"`
 }
 
 // Summary describes the group as it is now.
-func (r *Roster) Summary() Summary { return Summary{Phase: r.Phase, ProtocolType: r.ProtocolType} }
+func (r *Roster) Summary() Summary { return Summary{r.Phase, r.ProtocolType, r.Incremental} }
 
 // Members returns the members in the order of their ids.
 func (r *Roster) Members() []Member {
@@ -159,6 +181,7 @@ func (r *Roster) Apply(change *Change) {
 func (r *Roster) Resume(now time.Time) {
 	for _, s := range r.seats {
 		s.heard(now)
+		s.revokeBy = now.Add(s.RebalanceTimeout)
 	}
 	r.deadline = now.Add(r.rebalanceTimeout())
 }
@@ -172,7 +195,7 @@ func (s *seat) waiting() bool { return s.joining != 0 || s.syncing != 0 }
 func (r *Roster) Tick(now time.Time) time.Time {
 	maps.DeleteFunc(r.invited, func(_ string, expires time.Time) bool { return !now.Before(expires) })
 	for _, s := range r.seats {
-		if !s.waiting() && !now.Before(s.expires) {
+		if !s.waiting() && !now.Before(s.expires) || s.Revoking != nil && !now.Before(s.revokeBy) {
 			r.remove(now, s)
 		}
 	}
@@ -188,71 +211,13 @@ func (r *Roster) Tick(now time.Time) time.Time {
 		consider(expires)
 	}
 	for _, s := range r.seats {
-		consider(s.expires)
+		if consider(s.expires); s.Revoking != nil {
+			consider(s.revokeBy)
+		}
 	}
 	if r.Phase == Preparing || r.Phase == Completing {
 		consider(r.deadline)
 		consider(r.gather)
 	}
 	return next
-}
-
-// A Caller is who a request says it comes from.
-type Caller struct {
-	MemberID, InstanceID string
-	Generation           int32 // negative outside any generation
-}
-
-// find returns the member that a request names.
-func (r *Roster) find(memberID, instanceID string) (*seat, error) {
-	s := r.seats[memberID]
-	switch {
-	case s != nil && (instanceID == "" || instanceID == s.InstanceID):
-		return s, nil
-	case r.instance(instanceID) != nil:
-		return nil, kerr.FencedInstanceID
-	}
-	return nil, kerr.UnknownMemberID
-}
-
-// instance returns the static member with this instance id, or nil.
-func (r *Roster) instance(id string) *seat {
-	if id == "" {
-		return nil
-	}
-	for _, s := range r.seats {
-		if s.InstanceID == id {
-			return s
-		}
-	}
-	return nil
-}
-
-// current returns the caller's seat if it is a member of this generation, and
-// takes the request as a sign of life.
-func (r *Roster) current(now time.Time, c Caller) (*seat, error) {
-	s, err := r.find(c.MemberID, c.InstanceID)
-	if err != nil {
-		return nil, err
-	}
-	if c.Generation != r.Generation {
-		return nil, kerr.IllegalGeneration
-	}
-	s.heard(now)
-	return s, nil
-}
-
-// MayCommit says whether the caller may commit offsets. Outside any generation
-// that is so only while the group has no members.
-func (r *Roster) MayCommit(now time.Time, c Caller) error {
-	if c.Generation < 0 && r.Phase == Empty {
-		return nil
-	}
-	if _, err := r.current(now, c); err != nil {
-		return err
-	}
-	if r.Phase == Completing {
-		return kerr.RebalanceInProgress // it has this generation, but not yet its partitions
-	}
-	return nil
 }

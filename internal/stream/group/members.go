@@ -57,6 +57,20 @@ func (c *Coordinator) Heartbeat(ctx context.Context, name string, who roster.Cal
 	}})
 }
 
+// Beat is the one request of a member of an incremental group. It sets beat.FreshID.
+func (c *Coordinator) Beat(ctx context.Context, name string, beat roster.Beat) (roster.Pulse, error) {
+	if name == "" {
+		return roster.Pulse{}, kerr.InvalidRequest
+	}
+	k := call{heartbeat: true}
+	if beat.FreshID = uuid.NewString(); beat.Subscribes() {
+		k.stale = always // its topics may be brand new
+	}
+	return ask(ctx, c, name, k, func(g *group, now time.Time) (roster.Pulse, error) {
+		return g.Roster.Beat(now, g.topics, beat)
+	})
+}
+
 // Leave takes members out of the group, and returns an outcome for each.
 func (c *Coordinator) Leave(ctx context.Context, name string, members []roster.Caller) ([]error, error) {
 	if name == "" {

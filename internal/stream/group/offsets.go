@@ -103,7 +103,7 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, mark Mark,
 		if !g.Exists() {
 			return nil, kerr.GroupIDNotFound
 		}
-		subscribed, err := g.Roster.Subscribed()
+		subscribed, err := g.Roster.Subscribed(g.topics)
 		if err = cmp.Or(g.admit(mark), err); err != nil {
 			return nil, err
 		}

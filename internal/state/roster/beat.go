@@ -1,0 +1,232 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// In an incremental group (KIP-848) the coordinator does the assigning, and
+// members send nothing but beats. Each member moves towards its own target, so
+// the group never stops as a whole.
+
+const (
+	beatSession = 45 * time.Second // as in Kafka
+	// Members beat faster while partitions are on the move.
+	calmInterval = 3 * time.Second
+	busyInterval = 500 * time.Millisecond
+	// maxSubscriptionBytes bounds a member's topic names and pattern together.
+	maxSubscriptionBytes = 256 << 10
+)
+
+// The epochs with which a member comes and goes.
+const (
+	epochJoin  = 0
+	epochLeave = -1
+	epochAway  = -2 // a static member will be back
+)
+
+// Progress is what is stored about a member of an incremental group.
+//
+// No partition is in the Assigned or Revoking of two members at once.
+type Progress struct {
+	Epoch, PreviousEpoch int32
+	Rack                 string   `json:",omitempty"`
+	Topics               []string `json:",omitempty"` // sorted
+	Pattern              string   `json:",omitempty"`
+	Assignor             string   `json:",omitempty"`
+
+	Target   Partitions `json:",omitempty"` // what it is to have in the end
+	Assigned Partitions `json:",omitempty"` // what it was last told to have
+	Revoking Partitions `json:",omitempty"` // what it has yet to let go of
+}
+
+// A Beat is a member's heartbeat. What is nil or negative has not changed.
+type Beat struct {
+	Caller               // Generation is the member's epoch
+	FreshID              string
+	ClientID, ClientHost string
+
+	RebalanceTimeout        time.Duration
+	Rack, Pattern, Assignor *string
+	Topics                  []string
+	Owned                   Partitions
+}
+
+// Subscribes reports whether the beat says what the member reads.
+func (b *Beat) Subscribes() bool { return b.Topics != nil || b.Pattern != nil }
+
+// A Pulse answers a Beat.
+type Pulse struct {
+	MemberID string
+	Epoch    int32
+	Interval time.Duration
+	Assigned Partitions // nil if the member knows them already
+}
+
+// Beat takes a member in, out, or one step towards its target.
+func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
+	if err := b.validate(); err != nil {
+		return Pulse{}, err
+	}
+	if r.Phase != Empty && !r.Incremental {
+		return Pulse{}, kerr.GroupIDNotFound // Kafka's word for a group of the other kind
+	}
+	s, err := r.seatFor(now, b)
+	if err != nil {
+		return Pulse{}, err
+	}
+	defer r.advance(now)
+	s.heard(now)
+	switch b.Generation {
+	case epochLeave:
+		r.remove(now, s)
+		return Pulse{MemberID: s.ID, Epoch: epochLeave}, nil
+	case epochAway:
+		s.Epoch, s.Revoking = epochAway, nil
+		return Pulse{MemberID: s.ID, Epoch: epochAway}, nil
+	}
+
+	if s.subscribe(b) {
+		r.outdate()
+	}
+	r.retarget(now, topics)
+	before := s.Assigned
+	r.reconcile(now, s, b.Owned)
+
+	pulse := Pulse{MemberID: s.ID, Epoch: s.Epoch, Interval: calmInterval}
+	if !r.settled() {
+		pulse.Interval = busyInterval
+	}
+	// A client says everything again after a failure, when it may have missed a reply.
+	full := b.RebalanceTimeout >= 0 && b.Subscribes()
+	if full || !s.told || b.Generation != s.Epoch || !before.equal(s.Assigned) {
+		if pulse.Assigned, s.told = s.Assigned, true; s.Assigned == nil {
+			pulse.Assigned = Partitions{}
+		}
+	}
+	return pulse, nil
+}
+
+func (b *Beat) validate() error {
+	size := 0
+	for _, name := range b.Topics {
+		size += len(name) + 1
+	}
+	if b.Pattern != nil {
+		size += len(*b.Pattern)
+	}
+	switch {
+	case size > maxSubscriptionBytes, !wellFormed(b.MemberID, b.InstanceID),
+		b.Generation < epochAway, b.Generation == epochAway && b.InstanceID == "",
+		b.Generation != epochJoin && b.MemberID == "",
+		b.Generation == epochJoin && (b.RebalanceTimeout < 0 || !b.Subscribes() || len(b.Owned) > 0):
+		return kerr.InvalidRequest
+	case b.Assignor != nil && *b.Assignor != uniformAssignor && *b.Assignor != rangeAssignor:
+		return kerr.UnsupportedAssignor
+	}
+	if b.Pattern != nil {
+		if _, err := compile(*b.Pattern); err != nil {
+			return kerr.InvalidRegularExpression
+		}
+	}
+	return nil
+}
+
+// seatFor returns the seat of a beat's sender, making one if it joins.
+func (r *Roster) seatFor(now time.Time, b Beat) (*seat, error) {
+	if b.Generation != epochJoin {
+		s, err := r.find(b.MemberID, b.InstanceID)
+		switch {
+		case err != nil:
+			return nil, err
+		case b.Generation < 0 || b.Generation == s.Epoch:
+			return s, nil
+		case b.Generation == s.PreviousEpoch && s.Epoch > 0 && b.Owned.without(s.Assigned).without(s.Revoking) == nil:
+			return s, nil // it has only missed the reply with its new epoch
+		}
+		return nil, kerr.FencedMemberEpoch
+	}
+
+	id := cmp.Or(b.MemberID, b.FreshID)
+	s := cmp.Or(r.instance(b.InstanceID), r.seats[id])
+	switch {
+	case s == nil && len(r.seats) >= maxMembers:
+		return nil, kerr.GroupMaxSizeReached
+	case s == nil:
+		if r.Phase == Empty {
+			r.Header = Header{Phase: Reconciling, Generation: r.Generation, ProtocolType: consumerType, Incremental: true}
+			r.gather = now
+		}
+		s = &seat{Member: Member{InstanceID: b.InstanceID, SessionTimeout: beatSession}}
+		r.outdate()
+	case s.ID != id && (s.Epoch != epochAway || r.seats[id] != nil):
+		return nil, kerr.UnreleasedInstanceID
+	}
+	delete(r.seats, s.ID)
+	s.ID, s.ClientID, s.ClientHost, r.seats[id] = id, b.ClientID, b.ClientHost, s
+	s.Epoch, s.Revoking = epochJoin, nil // whoever joins holds nothing
+	return s, nil
+}
+
+// subscribe takes a beat's settings, and reports whether they bear on the targets.
+func (s *seat) subscribe(b Beat) (changed bool) {
+	if b.RebalanceTimeout >= 0 {
+		s.RebalanceTimeout = b.RebalanceTimeout
+	}
+	if b.Rack != nil {
+		s.Rack = *b.Rack
+	}
+	if topics := slices.Compact(slices.Sorted(slices.Values(b.Topics))); b.Topics != nil && !slices.Equal(topics, s.Topics) {
+		s.Topics, changed = topics, true
+	}
+	if b.Pattern != nil && *b.Pattern != s.Pattern {
+		s.Pattern, changed = *b.Pattern, true
+	}
+	if b.Assignor != nil && *b.Assignor != s.Assignor {
+		s.Assignor, changed = *b.Assignor, true
+	}
+	return changed
+}
+
+// reconcile moves a member on. It gives up partitions first, in its old epoch,
+// so that it can still commit for them. Only then does it get the new epoch,
+// and such of its new partitions as others have let go of.
+func (r *Roster) reconcile(now time.Time, s *seat, owned Partitions) {
+	holds := func(p Partitions) bool { return len(p) > 0 && (owned == nil || owned.meets(p)) }
+	if holds(s.Revoking) {
+		return
+	}
+	s.Revoking = nil
+	if lost := s.Assigned.without(s.Target); s.Epoch != epochJoin && holds(lost) {
+		s.Assigned, s.Revoking, s.revokeBy = s.Assigned.without(lost), lost, now.Add(s.RebalanceTimeout)
+		return
+	}
+	if s.Epoch != r.TargetEpoch {
+		s.Epoch, s.PreviousEpoch = r.TargetEpoch, s.Epoch
+	}
+	if s.Assigned.equal(s.Target) {
+		return
+	}
+	free := s.Target
+	for _, other := range r.seats {
+		if other != s {
+			free = free.without(other.Assigned).without(other.Revoking)
+		}
+	}
+	s.Assigned = free
+}
+
+// settled reports whether every member has reached its target.
+func (r *Roster) settled() bool {
+	for _, s := range r.seats {
+		if s.Epoch != epochAway && (s.Epoch != r.Generation || !s.Assigned.equal(s.Target)) {
+			return false
+		}
+	}
+	return true
+}
