@@ -34,11 +34,12 @@ const (
 //
 // No partition is in the Assigned or Revoking of two members at once.
 type Progress struct {
-	Epoch, PreviousEpoch int32
-	Rack                 string   `json:",omitempty"`
-	Topics               []string `json:",omitempty"` // sorted
-	Pattern              string   `json:",omitempty"`
-	Assignor             string   `json:",omitempty"`
+	Epoch         int32
+	PreviousEpoch int32    // the one that it is in if it has not heard of Epoch
+	Rack          string   `json:",omitempty"`
+	Topics        []string `json:",omitempty"` // sorted
+	Pattern       string   `json:",omitempty"`
+	Assignor      string   `json:",omitempty"`
 
 	Target   Partitions `json:",omitempty"` // what it is to have in the end
 	Assigned Partitions `json:",omitempty"` // what it was last told to have
@@ -97,6 +98,9 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 	r.retarget(now, topics)
 	before := s.Assigned
 	r.reconcile(now, s, b.Owned)
+	if b.Generation != s.Epoch {
+		s.PreviousEpoch = b.Generation
+	}
 
 	pulse := Pulse{MemberID: s.ID, Epoch: s.Epoch, Interval: calmInterval}
 	if !r.settled() {
@@ -206,10 +210,7 @@ func (r *Roster) reconcile(now time.Time, s *seat, owned Partitions) {
 		s.Assigned, s.Revoking, s.revokeBy = s.Assigned.without(lost), lost, now.Add(s.RebalanceTimeout)
 		return
 	}
-	if s.Epoch != r.TargetEpoch {
-		s.Epoch, s.PreviousEpoch = r.TargetEpoch, s.Epoch
-	}
-	if s.Assigned.equal(s.Target) {
+	if s.Epoch = r.TargetEpoch; s.Assigned.equal(s.Target) {
 		return
 	}
 	free := s.Target
