@@ -1,0 +1,62 @@
+package kafka
+
+// AlterConfigs, versions 0 to 2.
+//
+//   - Only topics can be altered. As in Kafka, a setting that the request leaves
+//     out goes back to its default.
+
+import (
+	"context"
+	"maps"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+var errNotATopic = refusal{kerr.InvalidRequest, "only a topic's settings can be changed; a broker's are its flags"}
+
+func (s *Server) alterConfigs(ctx context.Context, _ *caller, req *kmsg.AlterConfigsRequest) *kmsg.AlterConfigsResponse {
+	resp := kmsg.NewPtrAlterConfigsResponse()
+	for _, asked := range req.Resources {
+		answer := kmsg.AlterConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
+		answer.ErrorCode, answer.ErrorMessage = explained(s.configure(ctx, asked.ResourceType, asked.ResourceName, req.ValidateOnly,
+			func(config topic.Config) error {
+				clear(config)
+				for _, c := range asked.Configs {
+					if err := setConfig(config, c.Name, c.Value); err != nil {
+						return err
+					}
+				}
+				return nil
+			}))
+		resp.Resources = append(resp.Resources, answer)
+	}
+	return resp
+}
+
+func (s *Server) configure(ctx context.Context, kind kmsg.ConfigResourceType, name string, validateOnly bool, edit func(topic.Config) error) error {
+	if kind != kmsg.ConfigResourceTypeTopic {
+		return errNotATopic
+	}
+	return s.change(ctx, topicRef{name: name}, func(ctx context.Context, t *topic.Topic) error {
+		if !validateOnly {
+			return s.cfg.Topics.Configure(ctx, t.ID, edit)
+		}
+		config := topic.Config{}
+		maps.Copy(config, t.Config)
+		if err := edit(config); err != nil {
+			return err
+		}
+		return config.Validate()
+	})
+}
+
+func setConfig(config topic.Config, name string, value *string) error {
+	if value == nil {
+		return refusal{kerr.InvalidConfig, name + " needs a value"}
+	}
+	config[name] = *value
+	return nil
+}

@@ -1,0 +1,91 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// served lists every request that Tarn answers, with its versions. ApiVersions
+// advertises exactly this.
+func served() []*api {
+	return []*api{
+		newAPI(kmsg.Produce, 0, 13, (*conn).answerProduce),
+		newAPI(kmsg.Fetch, 4, 18, (*conn).answerFetch),
+		newAPI(kmsg.Metadata, 0, 13, (*conn).answerMetadata),
+		newAPI(kmsg.ApiVersions, 0, 4, (*conn).answerAPIVersions),
+		decoded(1, 6, (*Server).listOffsets),
+		decoded(0, 5, (*Server).initProducerID),
+
+		decoded(0, 7, (*Server).createTopics),
+		decoded(0, 6, (*Server).deleteTopics),
+		decoded(0, 3, (*Server).createPartitions),
+		decoded(0, 4, (*Server).describeConfigs),
+		decoded(0, 2, (*Server).alterConfigs),
+		decoded(0, 1, (*Server).incrementalAlterConfigs),
+		decoded(0, 1, (*Server).describeCluster),
+	}
+}
+
+// An api is one kind of request.
+type api struct {
+	key           kmsg.Key
+	oldest        int16
+	newest        int16
+	firstFlexible int16 // the version from which lengths are varints, and tags exist
+
+	// answer encodes the body of the reply. An error closes the connection.
+	answer func(*conn, *request, *encoder) error
+}
+
+func newAPI(key kmsg.Key, oldest, newest int16, answer func(*conn, *request, *encoder) error) *api {
+	a := &api{key: key, oldest: oldest, newest: newest, answer: answer}
+	for probe := key.Request(); a.firstFlexible <= newest; a.firstFlexible++ {
+		if probe.SetVersion(a.firstFlexible); probe.IsFlexible() {
+			break
+		}
+	}
+	return a
+}
+
+// decoded makes an api of a handler that works on kmsg's types. A connection's
+// handlers run one at a time, in order. One may block until ctx ends, which it
+// does when the client leaves or the server drains, and may keep parts of req.
+func decoded[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
+	var none Req
+	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
+		req, err := r.decode()
+		if err != nil {
+			return err
+		}
+		resp := handle(c.server, c.working, r.who, req.(Req))
+		resp.SetVersion(r.version)
+		return out.message(resp)
+	})
+}
+
+// An apiTable finds an api by its key.
+type apiTable []*api
+
+func newAPITable() apiTable {
+	table := make(apiTable, kmsg.MaxKey+1)
+	for _, a := range served() {
+		table[a.key] = a
+	}
+	return table
+}
+
+// find refuses what was not advertised. Kafka closes the connection then, since
+// it cannot know what the reply should look like. ApiVersions is the exception:
+// clients send it before they know the versions.
+func (t apiTable) find(key, version int16) (*api, error) {
+	if key < 0 || int(key) >= len(t) || t[key] == nil {
+		return nil, fmt.Errorf("%w: request %d (%s)", dropUnsupported, key, kmsg.NameForKey(key))
+	}
+	a := t[key]
+	if version < a.oldest || version > a.newest && a.key != kmsg.ApiVersions {
+		return nil, fmt.Errorf("%w: version %d of %s", dropUnsupported, version, a.key.Name())
+	}
+	return a, nil
+}

@@ -1,0 +1,190 @@
+package kafka
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxInFlight is high because librdkafka sends one partition in a request.
+	maxInFlight = 2048
+	// windowBytes bounds a connection's waiting requests other than Produce. One
+	// that is larger goes alone, so it cannot hoard memory behind a long poll.
+	windowBytes     = 256 << 10
+	readBufferBytes = 32 << 10
+
+	idleLimit   = 10 * time.Minute // as in Kafka
+	lingerLimit = time.Second
+)
+
+// A drop is a reason for which the server closes a connection.
+type drop string
+
+const (
+	dropMalformed   drop = "malformed"
+	dropOversized   drop = "oversized"
+	dropUnsupported drop = "unsupported"
+	dropStalled     drop = "stalled"
+	dropCrowded     drop = "too many connections"
+	dropUnheard     drop = "failed produce without acks"
+	dropPanic       drop = "panic"
+)
+
+func (d drop) Error() string { return string(d) }
+
+// A conn is one client's connection.
+type conn struct {
+	server *Server
+	socket net.Conn
+	queue  chan *request // from the reading goroutine to the writing one
+	window *semaphore.Weighted
+
+	// Each of these ends no later than the next.
+	reading phase // more requests will be taken
+	working phase // handlers may go on waiting
+	writing phase // replies can be delivered
+
+	// Only the reading goroutine uses these.
+	in  *bufio.Reader
+	who *caller
+
+	// Only the writing goroutine uses these.
+	out     *encoder // replies that are not written yet, or nil
+	session fetchSession
+	setback time.Time // when a batch was last failed in a way that invites a retry
+}
+
+// A phase is a part of a connection's life.
+type phase struct {
+	context.Context
+	end context.CancelFunc
+}
+
+func within(parent context.Context) phase {
+	ctx, end := context.WithCancel(parent)
+	return phase{ctx, end}
+}
+
+func newConn(s *Server, socket net.Conn) *conn {
+	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	c := &conn{
+		server: s,
+		socket: socket,
+		queue:  make(chan *request, maxInFlight),
+		window: semaphore.NewWeighted(windowBytes),
+		in:     bufio.NewReaderSize(socket, readBufferBytes),
+		who:    &caller{host: host},
+	}
+	c.writing = within(context.Background())
+	c.working = within(c.writing.Context)
+	c.reading = within(c.working.Context)
+	return c
+}
+
+// serve returns when every request that was read is finished with.
+func (c *conn) serve(draining context.Context) {
+	defer c.abort()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		c.writeReplies()
+	}()
+	defer context.AfterFunc(draining, c.drain)()
+
+	err := c.guarded(c.readRequests)
+	close(c.queue)
+	if c.reading.Err() == nil { // the client left, or is not worth waiting for
+		c.report(err)
+		c.working.end()
+	}
+	<-written
+	c.linger()
+}
+
+func (c *conn) drain() {
+	c.reading.end()
+	c.socket.SetReadDeadline(time.Now())
+	select {
+	case <-c.working.Done():
+	case <-time.After(drainPatience):
+		c.working.end()
+	}
+	select {
+	case <-c.writing.Done():
+	case <-time.After(drainLimit):
+		c.abort()
+	}
+}
+
+func (c *conn) abort() {
+	c.writing.end()
+	c.socket.Close()
+}
+
+// linger lets the client read its last replies. Closing a socket that has
+// unread input resets it, and a reset destroys what is still on its way.
+func (c *conn) linger() {
+	if tcp, ok := c.socket.(interface{ CloseWrite() error }); ok && tcp.CloseWrite() == nil {
+		c.socket.SetReadDeadline(time.Now().Add(lingerLimit))
+		io.Copy(io.Discard, c.socket)
+	}
+}
+
+// guarded turns a panic into an error, which closes this connection alone.
+func (c *conn) guarded(work func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.cfg.Logger.Error("a Kafka request panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("%w: %v", dropPanic, cause)
+		}
+	}()
+	return work()
+}
+
+// report says why the connection is being closed, unless the client did it.
+func (c *conn) report(err error) {
+	var reason drop
+	if errors.As(err, &reason) {
+		c.server.metrics.dropped.WithLabelValues(string(reason)).Inc()
+		c.server.metrics.logDrop(func() {
+			c.server.cfg.Logger.Info("closing a Kafka connection", "client", c.socket.RemoteAddr(), "reason", err)
+		})
+	}
+}
+
+// A client in the middle of a frame holds memory. It may be as slow as it likes
+// while nobody else needs that, and is dropped when somebody does.
+const (
+	stallCheck        = 500 * time.Millisecond
+	stallPatience     = 2 * time.Second
+	stallLimit        = time.Minute // without a single byte
+	minBytesPerSecond = 1 << 20
+)
+
+// transfer calls step, which moves bytes until its deadline, until it is done.
+func (c *conn) transfer(step func(deadline time.Time) (int64, error)) error {
+	began := time.Now()
+	var moved int64
+	for now, lastMoved := began, began; ; {
+		n, err := step(now.Add(stallCheck))
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if now = time.Now(); n > 0 {
+			moved, lastMoved = moved+n, now
+		}
+		slow := float64(moved) < (now.Sub(began)-stallPatience).Seconds()*minBytesPerSecond
+		if slow && c.server.short() || now.Sub(lastMoved) > stallLimit {
+			return fmt.Errorf("%w: it moved %d bytes of a frame in %v", dropStalled, moved, now.Sub(began).Round(time.Second))
+		}
+	}
+}

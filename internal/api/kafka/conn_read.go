@@ -1,0 +1,150 @@
+package kafka
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+const (
+	sizeBytes       = 4
+	minRequestBytes = 10 // key, version, correlation id, and the length of a client id
+
+	maxProduceBytes = 100 << 20 // Kafka's limit, which clients count on
+	maxControlBytes = 4 << 20   // for every other request
+
+	// decodedGrowth is about how much larger a request is once kmsg has decoded it.
+	decodedGrowth = 8
+	// requestCost is what a request takes beside its frame.
+	requestCost = 512
+)
+
+// readRequests queues requests until the input ends or the server drains.
+func (c *conn) readRequests() error {
+	for {
+		r, size, err := c.awaitRequest()
+		if err != nil {
+			return err
+		}
+		if err := c.take(r, size); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitRequest waits for the start of a frame. Announcing one earns no memory:
+// the client must first send all of it, or enough to fill the read buffer.
+func (c *conn) awaitRequest() (*request, int, error) {
+	head, err := c.peek(sizeBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	size := int(int32(be.Uint32(head)))
+	if size < minRequestBytes {
+		return nil, 0, fmt.Errorf("%w: a frame of %d bytes", dropMalformed, size)
+	}
+	if size > maxProduceBytes {
+		return nil, 0, fmt.Errorf("%w: a frame of %d bytes", dropOversized, size)
+	}
+	if head, err = c.peek(sizeBytes + 4); err != nil {
+		return nil, 0, err
+	}
+	version := int16(be.Uint16(head[sizeBytes+2:]))
+	a, err := c.server.apis.find(int16(be.Uint16(head[sizeBytes:])), version)
+	if err != nil {
+		return nil, 0, err
+	}
+	if size > maxControlBytes && a.key != kmsg.Produce {
+		return nil, 0, fmt.Errorf("%w: a %s of %d bytes", dropOversized, a.key.Name(), size)
+	}
+	if _, err = c.peek(min(sizeBytes+size, readBufferBytes)); err != nil {
+		return nil, 0, err
+	}
+	c.in.Discard(sizeBytes)
+	r := requests.Get().(*request)
+	r.api, r.version = a, version
+	return r, size, nil
+}
+
+func (c *conn) peek(n int) ([]byte, error) {
+	if c.in.Buffered() < n {
+		c.socket.SetReadDeadline(time.Now().Add(idleLimit))
+	}
+	// A drain ends the phase and then moves the deadline, so one of them is seen.
+	if err := c.reading.Err(); err != nil {
+		return nil, err
+	}
+	return c.in.Peek(n)
+}
+
+// take reads a request's frame and queues it. Every request passes here with its
+// header parsed, before anything is done for it.
+func (c *conn) take(r *request, size int) error {
+	queued := false
+	defer func() {
+		if !queued { // and not recycled: after a panic, the Writer may have it
+			r.memory.release()
+			r.produce.inflated.release()
+		}
+	}()
+	frame, err := c.makeRoom(r, size)
+	if err != nil {
+		return err
+	}
+	if err := c.fill(frame); err != nil {
+		return err
+	}
+	if err := r.parseHeader(frame, c.who); err != nil {
+		return err
+	}
+	c.who, r.arrived = r.who, time.Now()
+	c.server.metrics.receivedBytes.Add(float64(sizeBytes + size))
+	if r.api.key == kmsg.Produce {
+		if err := c.startProduce(r); err != nil {
+			return err
+		}
+	}
+	queued = true
+	c.queue <- r
+	return nil
+}
+
+// makeRoom waits until there is memory for a frame. Small requests other than
+// Produce live on the connection's window alone, so that heartbeats, metadata
+// and fetches go on while producers are held back.
+func (c *conn) makeRoom(r *request, size int) (frame []byte, err error) {
+	if r.api.key == kmsg.Produce {
+		r.memory, err = c.server.produced.claim(c.reading, frameCost(size)+requestCost)
+	} else {
+		r.window = int64(min(size+requestCost, windowBytes))
+		if err = c.window.Acquire(c.reading, r.window); err == nil && size > readBufferBytes {
+			r.memory, err = c.server.control.claim(c.reading, size*decodedGrowth)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.api.key != kmsg.Produce && r.api.key != kmsg.Fetch {
+		return make([]byte, size), nil
+	}
+	r.frame = newFrame(size)
+	return r.frame.bytes, nil
+}
+
+func (c *conn) fill(frame []byte) error {
+	if c.in.Buffered() >= len(frame) {
+		_, err := c.in.Read(frame)
+		return err
+	}
+	return c.transfer(func(deadline time.Time) (int64, error) {
+		c.socket.SetReadDeadline(deadline)
+		if err := c.reading.Err(); err != nil {
+			return 0, err
+		}
+		n, err := io.ReadFull(c.in, frame)
+		frame = frame[n:]
+		return int64(n), err
+	})
+}

@@ -1,0 +1,113 @@
+package kafka
+
+// CreateTopics, versions 0 to 7.
+//
+//   - The replication factor is checked and then ignored: durability is the object
+//     store's. Of a manual assignment, only the number of partitions counts.
+//   - The request's timeout is ignored. Success means that every broker knows the topic.
+//   - Compacted topics, and other settings that Tarn cannot honour, are refused.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// changeLimit bounds one change to the catalog.
+const changeLimit = 8 * time.Second
+
+var (
+	errRepeated    = refusal{kerr.InvalidRequest, "the request names this more than once"}
+	errReplication = refusal{kerr.InvalidReplicationFactor, "the replication factor must be -1, or 1 or more"}
+	errAssignment  = refusal{kerr.InvalidRequest, "give either an assignment, or partitions and a replication factor"}
+)
+
+func (s *Server) createTopics(ctx context.Context, _ *caller, req *kmsg.CreateTopicsRequest) *kmsg.CreateTopicsResponse {
+	times := tally(req.Topics, func(t kmsg.CreateTopicsRequestTopic) string { return t.Topic })
+	resp := kmsg.NewPtrCreateTopicsResponse()
+	for _, asked := range req.Topics {
+		answer := kmsg.NewCreateTopicsResponseTopic()
+		answer.Topic = asked.Topic
+		var t *topic.Topic
+		spec, err := s.specOf(asked)
+		if times[asked.Topic] > 1 {
+			err = errRepeated
+		}
+		if err == nil {
+			t, err = s.create(ctx, spec, req.ValidateOnly)
+		}
+		if answer.ErrorCode, answer.ErrorMessage = explained(err); err == nil {
+			answer.TopicID, answer.NumPartitions, answer.ReplicationFactor = t.ID, t.Partitions, 1
+			for _, setting := range topic.Settings {
+				answer.Configs = append(answer.Configs, kmsg.CreateTopicsResponseTopicConfig{
+					Name: setting.Name, Value: new(t.Config.Value(setting.Name)), Source: int8(sourceOf(t.Config, setting.Name)),
+				})
+			}
+		}
+		resp.Topics = append(resp.Topics, answer)
+	}
+	return resp
+}
+
+func (s *Server) specOf(asked kmsg.CreateTopicsRequestTopic) (topic.Spec, error) {
+	spec := topic.Spec{Name: asked.Topic, Partitions: asked.NumPartitions, Config: topic.Config{}}
+	switch {
+	case len(asked.ReplicaAssignment) > 0:
+		if asked.NumPartitions != -1 || asked.ReplicationFactor != -1 {
+			return spec, errAssignment
+		}
+		spec.Partitions = int32(len(asked.ReplicaAssignment))
+	case asked.ReplicationFactor == 0 || asked.ReplicationFactor < -1:
+		return spec, errReplication
+	case asked.NumPartitions == -1:
+		spec.Partitions = s.defaultPartitions()
+	}
+	for _, config := range asked.Configs {
+		if err := setConfig(spec.Config, config.Name, config.Value); err != nil {
+			return spec, err
+		}
+	}
+	return spec, spec.Validate()
+}
+
+func (s *Server) defaultPartitions() int32 { return max(s.cfg.AutoCreatePartitions, 1) }
+
+func (s *Server) create(ctx context.Context, spec topic.Spec, validateOnly bool) (*topic.Topic, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeLimit)
+	defer cancel()
+	if !validateOnly {
+		return s.cfg.Topics.Create(ctx, spec)
+	}
+	if err := s.cfg.Topics.Sync(ctx); err != nil {
+		return nil, err
+	}
+	if s.cfg.Topics.Current().ByName(spec.Name) != nil {
+		return nil, fmt.Errorf("%w: %s", topic.ErrExists, spec.Name)
+	}
+	return &topic.Topic{Partitions: spec.Partitions, Config: spec.Config}, nil
+}
+
+// autoCreate makes a topic that a client asked about.
+func (s *Server) autoCreate(ctx context.Context, name string) (*topic.Topic, error) {
+	_, err := s.create(ctx, topic.Spec{Name: name, Partitions: s.cfg.AutoCreatePartitions}, false)
+	if err == nil || errors.Is(err, topic.ErrExists) {
+		finder := s.topicFinder(ctx)
+		return finder.byName(name)
+	}
+	return nil, refusal{kerr.LeaderNotAvailable, err.Error()}
+}
+
+// tally counts how often each key occurs.
+func tally[T any, K comparable](items []T, key func(T) K) map[K]int {
+	times := make(map[K]int, len(items))
+	for _, item := range items {
+		times[key(item)]++
+	}
+	return times
+}

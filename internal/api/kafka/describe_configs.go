@@ -1,0 +1,106 @@
+package kafka
+
+// DescribeConfigs, versions 0 to 4.
+//
+//   - A topic has the settings in topic.Settings.
+//   - A broker shows, read-only, the few of Kafka's settings that tools ask about.
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+type describedConfig = kmsg.DescribeConfigsResponseResourceConfig
+
+// maxDescribedResources bounds a reply, which is far larger than its request.
+const maxDescribedResources = 20_000
+
+var (
+	errResourceType  = refusal{kerr.InvalidRequest, "only topics and brokers have settings"}
+	errManyResources = refusal{kerr.InvalidRequest, "the request names too many resources"}
+)
+
+func (s *Server) describeConfigs(ctx context.Context, _ *caller, req *kmsg.DescribeConfigsRequest) *kmsg.DescribeConfigsResponse {
+	finder := s.topicFinder(ctx)
+	finder.sync()
+	resp := kmsg.NewPtrDescribeConfigsResponse()
+	for i, asked := range req.Resources {
+		var configs []describedConfig
+		var err error
+		switch {
+		case i >= maxDescribedResources:
+			err = errManyResources
+		case asked.ResourceType == kmsg.ConfigResourceTypeTopic:
+			var t *topic.Topic
+			if t, err = finder.byName(asked.ResourceName); err == nil {
+				configs = topicConfigs(t, req)
+			}
+		case asked.ResourceType != kmsg.ConfigResourceTypeBroker:
+			err = errResourceType
+		case asked.ResourceName != "": // the empty name asks for cluster-wide changes, and there are none
+			configs = s.brokerConfigs()
+		}
+		if len(asked.ConfigNames) > 0 {
+			configs = slices.DeleteFunc(configs, func(c describedConfig) bool { return !slices.Contains(asked.ConfigNames, c.Name) })
+		}
+		answer := kmsg.DescribeConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName, Configs: configs}
+		answer.ErrorCode, answer.ErrorMessage = explained(err)
+		resp.Resources = append(resp.Resources, answer)
+	}
+	return resp
+}
+
+func topicConfigs(t *topic.Topic, req *kmsg.DescribeConfigsRequest) (configs []describedConfig) {
+	for _, setting := range topic.Settings {
+		c := describedConfig{
+			Name: setting.Name, Value: new(t.Config.Value(setting.Name)),
+			Source: sourceOf(t.Config, setting.Name), ConfigType: kmsg.ConfigTypeString,
+		}
+		c.IsDefault = c.Source == kmsg.ConfigSourceDefaultConfig
+		if _, err := strconv.ParseInt(*c.Value, 10, 64); err == nil {
+			c.ConfigType = kmsg.ConfigTypeLong
+		}
+		if req.IncludeSynonyms {
+			c.ConfigSynonyms = []kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{{Name: c.Name, Value: c.Value, Source: c.Source}}
+		}
+		if req.IncludeDocumentation {
+			c.Documentation = &setting.Doc
+		}
+		configs = append(configs, c)
+	}
+	return configs
+}
+
+func sourceOf(config topic.Config, name string) kmsg.ConfigSource {
+	if _, set := config[name]; set {
+		return kmsg.ConfigSourceDynamicTopicConfig
+	}
+	return kmsg.ConfigSourceDefaultConfig
+}
+
+func (s *Server) brokerConfigs() (configs []describedConfig) {
+	var defaults topic.Config
+	for _, pair := range [][2]string{
+		{"auto.create.topics.enable", strconv.FormatBool(s.cfg.AutoCreatePartitions > 0)},
+		{"connections.max.idle.ms", strconv.FormatInt(idleLimit.Milliseconds(), 10)},
+		{"default.replication.factor", "1"},
+		{"delete.topic.enable", "true"},
+		{"fetch.max.bytes", strconv.Itoa(maxFetchBytes)},
+		{"log.retention.ms", defaults.Value(topic.RetentionMs)},
+		{"max.connections", strconv.Itoa(cap(s.places))},
+		{"message.max.bytes", defaults.Value(topic.MaxMessageBytes)},
+		{"num.partitions", strconv.Itoa(int(s.defaultPartitions()))},
+		{"socket.request.max.bytes", strconv.Itoa(maxProduceBytes)},
+	} {
+		configs = append(configs, describedConfig{
+			Name: pair[0], Value: &pair[1], ReadOnly: true, Source: kmsg.ConfigSourceStaticBrokerConfig, ConfigType: kmsg.ConfigTypeString,
+		})
+	}
+	return configs
+}

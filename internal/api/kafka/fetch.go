@@ -1,0 +1,163 @@
+package kafka
+
+// Fetch, versions 4 to 18.
+//
+//   - Any broker serves any partition. Leader epochs, racks and replica ids are ignored.
+//   - Batches are not the ones that were produced: they are joined, uncompressed
+//     and without a producer. Each record is as it was.
+//   - There are no transactions, so both isolation levels read the same.
+//   - A session belongs to its connection (fetch_session.go).
+
+import (
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/read"
+)
+
+const (
+	maxFetchBytes      = 32 << 20
+	maxFetchWait       = 30 * time.Second
+	maxFetchPartitions = 100_000
+)
+
+// A fetchCall is one Fetch.
+type fetchCall struct {
+	limits                  read.Limits
+	sessionID, sessionEpoch int32
+	named, forgotten        []fetchPart // as the request has them
+
+	parts []fetchPart // what is read: named, or the session's
+	wants []read.Want // one for each of parts
+	shown []int       // which of parts the reply has
+}
+
+// A fetchKey is a partition, as a request names it.
+type fetchKey struct {
+	ref       topicRef
+	partition int32
+}
+
+// A fetchPart is a consumer's interest in one partition.
+type fetchPart struct {
+	fetchKey
+	maxBytes           int32
+	offset             record.Offset
+	toldStart, toldEnd int64 // in the last reply that had this partition
+}
+
+var fetchCalls = sync.Pool{New: func() any { return new(fetchCall) }}
+
+func (f *fetchCall) recycle() {
+	*f = fetchCall{named: f.named[:0], forgotten: f.forgotten[:0], wants: emptied(f.wants), shown: f.shown[:0]}
+	fetchCalls.Put(f)
+}
+
+func (c *conn) answerFetch(r *request, out *encoder) error {
+	f := fetchCalls.Get().(*fetchCall)
+	defer f.recycle()
+	finder := c.server.topicFinder(c.working)
+	if err := f.decode(r.decoder(), r.version, finder.set); err != nil {
+		return err
+	}
+	r.dropFrame()
+	r.memory.release() // a long poll must not keep others' requests out
+
+	incremental := f.sessionEpoch > 0
+	if problem := c.session.apply(f); problem != nil {
+		f.sessionID = 0
+		f.encode(out, r.version, problem.Code)
+		return nil
+	}
+	f.place(&finder)
+	if err := c.read(f, out); err != nil {
+		return err
+	}
+	for i := range f.wants {
+		w, part := &f.wants[i], &f.parts[i]
+		if w.Err != nil {
+			w.Batches, w.Err = nil, readError(w.Err)
+			c.server.metrics.failed(r, w.Err)
+		}
+		_, start := offsetOrError(w.Start, w.Err)
+		_, end := offsetOrError(w.End, w.Err)
+		if !incremental || w.Err != nil || len(w.Batches) > 0 || start != part.toldStart || end != part.toldEnd {
+			f.shown = append(f.shown, i)
+			part.toldStart, part.toldEnd = start, end
+		}
+	}
+	f.encode(out, r.version, 0)
+	return nil
+}
+
+// place makes a want for each part.
+func (f *fetchCall) place(finder *topicFinder) {
+	f.wants = emptied(f.wants)
+	var t *topic.Topic
+	for i := range f.parts {
+		part := &f.parts[i]
+		var err error
+		if t == nil || part.ref != f.parts[i-1].ref || !t.Has(part.partition) {
+			if t, err = finder.find(part.ref, part.partition); err != nil {
+				f.limits.MaxWait = 0 // as in Kafka, errors do not wait
+			}
+		}
+		f.wants = append(f.wants, read.Want{
+			Topic: t, Partition: part.partition, Offset: part.offset, MaxBytes: int(max(part.maxBytes, 0)), Err: err,
+		})
+	}
+}
+
+// read fills the wants, and claims memory for their batches. A claim made first
+// would be idle for the length of a long poll. So it is made afterwards, and if
+// that means waiting, the batches are let go meanwhile and read again.
+func (c *conn) read(f *fetchCall, out *encoder) (err error) {
+	c.poll(f)
+	size := 0
+	for i := range f.wants {
+		size += batchBytes(f.wants[i].Batches)
+	}
+	if size <= smallReplyBytes {
+		return nil
+	}
+	var ok bool
+	if out.memory, ok = c.server.replies.tryClaim(size); ok {
+		return nil
+	}
+	for i := range f.wants {
+		f.wants[i].Batches = nil
+	}
+	if out.memory, err = c.server.replies.claim(c.writing, size); err != nil {
+		return err
+	}
+	f.limits = read.Limits{MaxBytes: size}
+	c.poll(f)
+	return nil
+}
+
+var errLeaving = refusal{kerr.NotLeaderForPartition, "this broker is stopping"}
+
+// poll is cut short as soon as the connection stops reading. Its error then
+// sends the consumer to look for another broker.
+func (c *conn) poll(f *fetchCall) {
+	ctx := c.reading.Context
+	if ctx.Err() == nil {
+		c.server.cfg.Reader.Fetch(ctx, f.wants, f.limits)
+	}
+	if ctx.Err() != nil {
+		for i := range f.wants {
+			f.wants[i].Batches, f.wants[i].Err = nil, errLeaving
+		}
+	}
+}
+
+func batchBytes(batches []read.Shifted) (size int) {
+	for i := range batches {
+		size += len(batches[i].Built)
+	}
+	return size
+}

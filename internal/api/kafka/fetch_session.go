@@ -1,0 +1,82 @@
+package kafka
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// The epochs of a request that lists all of its partitions.
+const (
+	noSession  = -1
+	newSession = 0
+)
+
+// A fetchSession remembers a consumer's partitions, so that requests and replies
+// carry only those that changed (KIP-227).
+//
+// Kafka keeps sessions in a cache, which clients compete for. Here a connection
+// has one, which needs no lock and no eviction. A consumer that reconnects is
+// told that its session is gone, and starts another with one full request.
+type fetchSession struct {
+	id        int32 // zero if there is none
+	nextEpoch int32
+	parts     []fetchPart
+	index     map[fetchKey]int
+}
+
+// apply sets the partitions that f reads, and the session id of its reply.
+func (s *fetchSession) apply(f *fetchCall) *kerr.Error {
+	switch {
+	case f.sessionEpoch == noSession:
+		if f.sessionID == s.id {
+			*s = fetchSession{}
+		}
+		f.sessionID, f.parts = 0, f.named
+		return nil
+	case f.sessionEpoch == newSession:
+		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), index: make(map[fetchKey]int, len(f.named))}
+	case s.id == 0 || f.sessionID != s.id:
+		return kerr.FetchSessionIDNotFound
+	case f.sessionEpoch != s.nextEpoch:
+		return kerr.InvalidFetchSessionEpoch
+	}
+	s.update(f.named)
+	s.forget(f.forgotten)
+	if len(s.parts) > maxFetchPartitions {
+		*s = fetchSession{}
+		return kerr.FetchSessionIDNotFound
+	}
+	s.nextEpoch = s.nextEpoch%math.MaxInt32 + 1
+	f.sessionID, f.parts = s.id, s.parts
+	return nil
+}
+
+func (s *fetchSession) update(named []fetchPart) {
+	for _, part := range named {
+		if i, ok := s.index[part.fetchKey]; ok {
+			s.parts[i].offset, s.parts[i].maxBytes = part.offset, part.maxBytes
+		} else {
+			s.index[part.fetchKey] = len(s.parts)
+			s.parts = append(s.parts, part)
+		}
+	}
+}
+
+func (s *fetchSession) forget(forgotten []fetchPart) {
+	for _, part := range forgotten {
+		delete(s.index, part.fetchKey)
+	}
+	if len(s.index) == len(s.parts) {
+		return
+	}
+	s.parts = slices.DeleteFunc(s.parts, func(part fetchPart) bool {
+		_, kept := s.index[part.fetchKey]
+		return !kept
+	})
+	for i, part := range s.parts {
+		s.index[part.fetchKey] = i
+	}
+}

@@ -1,0 +1,87 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// syncLimit is short because clients can do much with topics that are out of
+// date, and nothing without an answer.
+const syncLimit = time.Second
+
+var (
+	errUnknownTopicID   = fmt.Errorf("%w id", topic.ErrNotFound)
+	errUnknownPartition = fmt.Errorf("%w partition", topic.ErrNotFound)
+)
+
+// A topicRef is how a request named a topic.
+type topicRef struct {
+	name string
+	id   topic.ID
+	byID bool
+}
+
+// A topicFinder looks up the topics of one request. It reads the catalog, once,
+// before it calls anything unknown: another broker may just have created it.
+type topicFinder struct {
+	ctx      context.Context
+	registry *topic.Registry
+	set      *topic.Set
+	synced   bool
+	stale    error // why set could not be brought up to date
+}
+
+func (s *Server) topicFinder(ctx context.Context) topicFinder {
+	return topicFinder{ctx: ctx, registry: s.cfg.Topics, set: s.cfg.Topics.Current()}
+}
+
+func (f *topicFinder) sync() {
+	if f.synced {
+		return
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, syncLimit)
+	defer cancel()
+	if err := f.registry.Sync(ctx); err != nil {
+		f.stale = fmt.Errorf("%w: %v", errStaleTopics, err)
+	}
+	f.synced, f.set = true, f.registry.Current()
+}
+
+func (f *topicFinder) byName(name string) (*topic.Topic, error) {
+	return f.find(topicRef{name: name}, 0)
+}
+
+func (f *topicFinder) byID(id topic.ID) (*topic.Topic, error) {
+	return f.find(topicRef{id: id, byID: true}, 0)
+}
+
+// find returns a topic that has the partition.
+func (f *topicFinder) find(ref topicRef, partition int32) (*topic.Topic, error) {
+	t, err := f.lookUp(ref, partition)
+	if err != nil {
+		f.sync()
+		t, err = f.lookUp(ref, partition)
+	}
+	if err != nil && f.stale != nil {
+		return nil, f.stale
+	}
+	return t, err
+}
+
+func (f *topicFinder) lookUp(ref topicRef, partition int32) (t *topic.Topic, err error) {
+	if ref.byID {
+		t, err = f.set.ByID(ref.id), errUnknownTopicID
+	} else {
+		t, err = f.set.ByName(ref.name), topic.ErrNotFound
+	}
+	switch {
+	case t == nil:
+		return nil, err
+	case !t.Has(partition):
+		return nil, errUnknownPartition
+	}
+	return t, nil
+}

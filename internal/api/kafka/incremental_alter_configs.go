@@ -1,0 +1,59 @@
+package kafka
+
+// IncrementalAlterConfigs, versions 0 and 1.
+//
+//   - Only topics can be altered.
+//   - The one setting that is a list, cleanup.policy, can only hold "delete".
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+const listSetting = "cleanup.policy"
+
+func (s *Server) incrementalAlterConfigs(ctx context.Context, _ *caller, req *kmsg.IncrementalAlterConfigsRequest) *kmsg.IncrementalAlterConfigsResponse {
+	resp := kmsg.NewPtrIncrementalAlterConfigsResponse()
+	for _, asked := range req.Resources {
+		answer := kmsg.IncrementalAlterConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
+		answer.ErrorCode, answer.ErrorMessage = explained(s.configure(ctx, asked.ResourceType, asked.ResourceName, req.ValidateOnly,
+			func(config topic.Config) error {
+				for _, c := range asked.Configs {
+					if err := alterConfig(config, c); err != nil {
+						return err
+					}
+				}
+				return nil
+			}))
+		resp.Resources = append(resp.Resources, answer)
+	}
+	return resp
+}
+
+func alterConfig(config topic.Config, c kmsg.IncrementalAlterConfigsRequestResourceConfig) error {
+	switch c.Op {
+	case kmsg.IncrementalAlterConfigOpSet:
+		return setConfig(config, c.Name, c.Value)
+	case kmsg.IncrementalAlterConfigOpDelete:
+		delete(config, c.Name)
+		return nil
+	case kmsg.IncrementalAlterConfigOpAppend, kmsg.IncrementalAlterConfigOpSubtract:
+		if c.Name != listSetting || c.Value == nil {
+			return refusal{kerr.InvalidConfig, "only a value of " + listSetting + " can be appended or subtracted"}
+		}
+		given := strings.Split(*c.Value, ",")
+		list := slices.DeleteFunc(strings.Split(config.Value(c.Name), ","), func(item string) bool { return slices.Contains(given, item) })
+		if c.Op == kmsg.IncrementalAlterConfigOpAppend {
+			list = append(list, given...)
+		}
+		config[c.Name] = strings.Join(list, ",")
+		return nil
+	}
+	return refusal{kerr.InvalidRequest, "unknown operation on " + c.Name}
+}

@@ -1,0 +1,202 @@
+package kafka
+
+// Metadata, versions 0 to 13.
+//
+//   - A partition's "leader" is where routing would like its clients to go. It is
+//     also its only replica, and its leader epoch is always -1.
+//   - Any broker will do as the controller.
+//   - If the catalog cannot be read, the answer comes from what was last seen, and
+//     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown.
+//   - Authorized operations are not reported.
+
+import (
+	"errors"
+	"math"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+const (
+	operationsNotGiven   = math.MinInt32
+	maxLayoutCacheBytes  = 64 << 20
+	layoutCost           = 1 << 10 // beside its bytes, since it keeps a topic and a routing alive
+	maxCreatedPerRequest = 16
+)
+
+// A described is one topic of a reply.
+type described struct {
+	ref   topicRef
+	topic *topic.Topic
+	err   error
+}
+
+func (c *conn) answerMetadata(r *request, out *encoder) error {
+	decoded, err := r.decode()
+	if err != nil {
+		return err
+	}
+	s, version := c.server, r.version
+	topics := c.describe(decoded.(*kmsg.MetadataRequest))
+	routes := s.routes(r.who)
+
+	if version >= 3 {
+		out.int32(0) // throttle
+	}
+	out.length(len(routes.Brokers))
+	for _, b := range routes.Brokers {
+		out.int32(b.ID)
+		out.string(b.Host)
+		out.int32(b.Port)
+		if version >= 1 {
+			out.stringOrNull(b.Zone)
+		}
+		out.noTags()
+	}
+	if version >= 2 {
+		out.string(s.cfg.ClusterID)
+	}
+	if version >= 1 {
+		out.int32(controller(routes))
+	}
+	out.length(len(topics))
+	for _, d := range topics {
+		s.encodeDescribed(out, version, d, routes)
+	}
+	if version >= 8 && version <= 10 {
+		out.int32(operationsNotGiven)
+	}
+	if version >= 13 {
+		out.int16(0) // error
+	}
+	out.noTags()
+	return nil
+}
+
+func controller(routes *route.Table) int32 { return routes.Brokers[0].ID }
+
+// describe finds the topics that a request asks about, each once.
+func (c *conn) describe(req *kmsg.MetadataRequest) (topics []described) {
+	all := req.Topics == nil || req.Version == 0 && len(req.Topics) == 0
+	if !all && len(req.Topics) == 0 {
+		return nil
+	}
+	finder := c.server.topicFinder(c.working)
+	finder.sync()
+	if all {
+		for _, t := range finder.set.All() {
+			topics = append(topics, described{topic: t})
+		}
+		return topics
+	}
+	mayCreate := 0
+	if c.server.cfg.AutoCreatePartitions > 0 && (req.AllowAutoTopicCreation || req.Version < 4) {
+		mayCreate = maxCreatedPerRequest
+	}
+	seen := make(map[topicRef]bool, len(req.Topics))
+	for _, asked := range req.Topics {
+		d := described{ref: topicRef{id: asked.TopicID, byID: true}}
+		if asked.Topic != nil && asked.TopicID == (topic.ID{}) {
+			d.ref = topicRef{name: *asked.Topic}
+		}
+		if seen[d.ref] {
+			continue
+		}
+		seen[d.ref] = true
+		if d.topic, d.err = finder.find(d.ref, 0); errors.Is(d.err, topic.ErrNotFound) && !d.ref.byID {
+			if err := (topic.Spec{Name: d.ref.name, Partitions: 1}).Validate(); err != nil {
+				d.err = err
+			} else if mayCreate > 0 {
+				mayCreate--
+				d.topic, d.err = c.server.autoCreate(c.working, d.ref.name)
+			}
+		}
+		topics = append(topics, d)
+	}
+	return topics
+}
+
+func (s *Server) encodeDescribed(out *encoder, version int16, d described, routes *route.Table) {
+	if d.err == nil {
+		d.ref = topicRef{name: d.topic.Name, id: d.topic.ID}
+	}
+	out.int16(errorCode(d.err))
+	if d.ref.byID && version >= 12 {
+		out.stringLength(-1)
+	} else {
+		out.string(d.ref.name)
+	}
+	if version >= 10 {
+		out.topicRef(topicRef{id: d.ref.id, byID: true})
+	}
+	if version >= 1 {
+		out.int8(0) // not internal
+	}
+	if d.err == nil {
+		out.share(s.layouts.get(layoutKey{d.topic, routes, version >= 5, version >= 7, out.flexible}))
+	} else {
+		out.length(0)
+	}
+	if version >= 8 {
+		out.int32(operationsNotGiven)
+	}
+	out.noTags()
+}
+
+// A layoutKey is all that the encoding of a topic's partitions depends on.
+// Topics and routings never change, so their addresses stand for them.
+type layoutKey struct {
+	topic                     *topic.Topic
+	routes                    *route.Table
+	offline, epochs, flexible bool // what the version has
+}
+
+// A layoutCache keeps encoded lists of partitions, because hundreds of clients
+// ask for the same thousands of them whenever a broker comes or goes.
+type layoutCache struct {
+	mu      sync.Mutex
+	layouts map[layoutKey][]byte
+	bytes   int
+}
+
+func (c *layoutCache) get(key layoutKey) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	layout, ok := c.layouts[key]
+	if !ok {
+		if c.layouts == nil || c.bytes > maxLayoutCacheBytes {
+			c.layouts, c.bytes = map[layoutKey][]byte{}, 0
+		}
+		layout = key.encode()
+		c.layouts[key] = layout
+		c.bytes += cap(layout) + layoutCost
+	}
+	return layout
+}
+
+func (k layoutKey) encode() []byte {
+	out := encoder{flexible: k.flexible}
+	out.length(int(k.topic.Partitions))
+	for partition := range k.topic.Partitions {
+		id, _ := k.topic.Place(partition)
+		leader := k.routes.Lane(id).ID
+		out.int16(0) // error
+		out.int32(partition)
+		out.int32(leader)
+		if k.epochs {
+			out.int32(noLeaderEpoch)
+		}
+		for range 2 { // all replicas, and those in sync
+			out.length(1)
+			out.int32(leader)
+		}
+		if k.offline {
+			out.length(0)
+		}
+		out.noTags()
+	}
+	return out.buf
+}

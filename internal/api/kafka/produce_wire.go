@@ -1,0 +1,75 @@
+package kafka
+
+import (
+	"fmt"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+)
+
+// A request with many more topics and partitions than it has room for batches is
+// an attempt to make a small frame take much memory.
+const spareProduceEntries = 64
+
+var errHollowProduce = fmt.Errorf("%w: a Produce names many partitions and has no records for them", dropMalformed)
+
+// decode leaves each partition's unchecked bytes in its batch's Records.
+func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error {
+	room := 2*len(in.src)/record.HeaderBytes + spareProduceEntries
+	p.transactional = version >= 3 && len(in.string()) > 0
+	p.acks = in.int16()
+	in.int32() // timeout
+	for range in.count(3) {
+		named := produceTopic{in.topicRef(version >= 13, known), in.count(6)}
+		if room -= 1 + named.count; room < 0 {
+			return errHollowProduce
+		}
+		p.topics = append(p.topics, named)
+		for range named.count {
+			p.Batches = append(p.Batches, ingest.Batch{Partition: in.int32(), Batch: record.Batch{Records: in.bytes()}})
+			in.skipTags()
+		}
+		in.skipTags()
+	}
+	in.skipTags()
+	return in.err()
+}
+
+func (p *produceCall) encode(out *encoder, version int16) {
+	rest := p.Batches
+	out.length(len(p.topics))
+	for _, named := range p.topics {
+		out.topicRef(named.ref)
+		out.length(named.count)
+		for i := range rest[:named.count] {
+			encodeProduced(out, version, &rest[i])
+		}
+		out.noTags()
+		rest = rest[named.count:]
+	}
+	if version >= 1 {
+		out.int32(0) // throttle
+	}
+	out.noTags()
+}
+
+func encodeProduced(out *encoder, version int16, b *ingest.Batch) {
+	code, offset := offsetOrError(b.Offset, b.Err)
+	out.int32(b.Partition)
+	out.int16(code)
+	out.int64(offset)
+	if version >= 2 {
+		out.int64(record.NoTimestamp) // log append time
+	}
+	if version >= 5 {
+		// Given a log start of -1 with UNKNOWN_PRODUCER_ID, Java resends the same
+		// batch until it times out, where it should start a new epoch.
+		out.int64(0)
+	}
+	if version >= 8 {
+		out.length(0) // errors of single records
+		out.stringOrNull(errorMessage(b.Err))
+	}
+	out.noTags()
+}

@@ -1,0 +1,81 @@
+package kafka
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// A caller is who sent a request. It never changes once it is shared.
+type caller struct {
+	clientID string
+	host     string
+}
+
+// A request lives from the reading of its frame to the encoding of its reply.
+type request struct {
+	api         *api
+	version     int16
+	correlation int32
+	who         *caller
+	arrived     time.Time
+
+	body   []byte
+	frame  *frame // holds body, unless a handler may keep parts of that
+	memory claim
+	window int64 // its share of the connection's window
+
+	produce *produceCall
+}
+
+var requests = sync.Pool{New: func() any {
+	r := &request{produce: &produceCall{done: make(chan struct{}, 1)}}
+	r.produce.Done = r.produced
+	return r
+}}
+
+func (r *request) flexible() bool { return r.version >= r.api.firstFlexible }
+
+// parseHeader reads what comes before the body in a frame.
+func (r *request) parseHeader(frame []byte, last *caller) error {
+	in := decoder{src: frame[4:]} // the key and version are known
+	r.correlation = in.int32()
+	r.who = last
+	if id := in.string(); string(id) != last.clientID {
+		who := *last
+		who.clientID = string(id)
+		r.who = &who
+	}
+	in.flexible = r.flexible() // the client id keeps its old form in all versions
+	in.skipTags()
+	r.body = in.src
+	return in.err()
+}
+
+func (r *request) decoder() decoder { return decoder{src: r.body, flexible: r.flexible()} }
+
+func (r *request) decode() (kmsg.Request, error) {
+	req := r.api.key.Request()
+	req.SetVersion(r.version)
+	if err := req.ReadFrom(r.body); err != nil {
+		return nil, fmt.Errorf("%w: %s version %d: %v", dropMalformed, r.api.key.Name(), r.version, err)
+	}
+	return req, nil
+}
+
+func (r *request) dropFrame() {
+	if r.frame != nil {
+		r.frame.recycle()
+	}
+	r.frame, r.body = nil, nil
+}
+
+func (r *request) recycle() {
+	r.dropFrame()
+	r.memory.release()
+	r.produce.reset()
+	*r = request{produce: r.produce}
+	requests.Put(r)
+}

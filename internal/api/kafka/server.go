@@ -1,0 +1,160 @@
+// Package kafka serves the Kafka protocol. It turns requests into plain calls
+// on the floors below, and their results into replies. It decides nothing.
+//
+// apis.go lists the requests, and each has a file of its own. A connection has
+// two goroutines. One reads (conn_read.go), and starts each Produce at once, so
+// that a producer's requests wait for the store together. The other
+// (conn_write.go) takes the requests in order: it waits for a Produce, carries
+// out any other, and writes the reply.
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+// Config is what a Server needs.
+type Config struct {
+	ClusterID   string
+	Topics      *topic.Registry
+	ProducerIDs ProducerIDs
+	Router      Router
+	Writer      Writer
+	Reader      Reader
+
+	// AutoCreatePartitions is the size of a topic that is created because a
+	// client asked for its metadata. With zero, none is.
+	AutoCreatePartitions int32
+
+	Limits     Limits
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// ProducerIDs is the part of cluster.ProducerIDs that a Server uses.
+type ProducerIDs interface {
+	Next(context.Context) (record.ProducerID, error)
+}
+
+// Router is the part of route.Router that a Server uses.
+type Router interface{ Current() *route.Table }
+
+// Writer is the part of ingest.Writer that a Server uses.
+type Writer interface{ Submit(*ingest.Request) }
+
+// Reader is the part of read.Reader that a Server uses.
+type Reader interface {
+	Fetch(context.Context, []read.Want, read.Limits)
+	ListOffsets(context.Context, []read.Seek)
+}
+
+// Limits bound a Server's memory. Zero takes the default.
+type Limits struct {
+	Connections int // 10,000
+	// RequestBytes is for requests, from their reading until they are carried
+	// out: 1 GiB. Half is for Produce as sent, three eighths are for what that
+	// decompresses to, and one eighth is for the rest.
+	RequestBytes int
+	// ResponseBytes is for replies, until the socket has taken them: 512 MiB.
+	ResponseBytes int
+}
+
+const (
+	acceptBackoff = 50 * time.Millisecond
+
+	// A drain lets requests finish by themselves for drainPatience, then
+	// interrupts those that can be, and after drainLimit gives up on replies.
+	drainPatience = time.Second
+	drainLimit    = 20 * time.Second
+)
+
+// A Server answers Kafka clients.
+type Server struct {
+	cfg     Config
+	apis    apiTable
+	metrics *metrics
+	layouts layoutCache
+	places  chan struct{} // one for each open connection
+
+	// A request takes from these in this order, and from none twice, so
+	// requests cannot wait for each other in a circle.
+	produced, inflated, control, replies *budget
+}
+
+// NewServer returns a Server that is ready to Serve.
+func NewServer(cfg Config) *Server {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	eighth := cmp.Or(cfg.Limits.RequestBytes, 1<<30) / 8
+	s := &Server{
+		cfg:      cfg,
+		apis:     newAPITable(),
+		places:   make(chan struct{}, cmp.Or(cfg.Limits.Connections, 10_000)),
+		produced: newBudget(4 * eighth),
+		inflated: newBudget(3 * eighth),
+		control:  newBudget(eighth),
+		replies:  newBudget(cmp.Or(cfg.Limits.ResponseBytes, 512<<20)),
+	}
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// Serve answers the listener's clients until ctx ends, and then drains: it
+// stops accepting and reading, answers every request that it has read, and
+// closes each connection. Clients then ask where to go, so take this broker out
+// of the routing first. The Writer and Reader must work until Serve returns.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	ctx, drain := context.WithCancel(ctx)
+	defer drain()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admit(ctx, socket, &conns)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("kafka: %w", err)
+		default: // out of file descriptors, most likely
+			s.cfg.Logger.Warn("cannot accept a Kafka client", "error", err)
+			time.Sleep(acceptBackoff)
+		}
+	}
+}
+
+func (s *Server) admit(draining context.Context, socket net.Conn, conns *sync.WaitGroup) {
+	select {
+	case s.places <- struct{}{}:
+		conns.Go(func() {
+			defer func() { <-s.places }()
+			newConn(s, socket).serve(draining)
+		})
+	default:
+		s.metrics.dropped.WithLabelValues(string(dropCrowded)).Inc()
+		socket.Close()
+	}
+}
+
+// short reports whether any request is waiting for memory.
+func (s *Server) short() bool {
+	return s.produced.short() || s.control.short() || s.replies.short()
+}
+
+// routes returns the routing to show to a client.
+func (s *Server) routes(*caller) *route.Table { return s.cfg.Router.Current() }
