@@ -1,0 +1,102 @@
+package kafka
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+)
+
+// summary lists a reply's partitions, each with its end and its events' offsets.
+func summary(resp *kmsg.FetchResponse) string {
+	var parts []string
+	for _, t := range resp.Topics {
+		for _, p := range t.Partitions {
+			var offsets []record.Offset
+			record.Scan(p.RecordBatches, func(offset record.Offset, _ *record.Record) error {
+				offsets = append(offsets, offset)
+				return nil
+			})
+			parts = append(parts, fmt.Sprintf("p%d end=%d %v", p.Partition, p.HighWatermark, offsets))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+func TestEveryVersionOfProduceAndFetch(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	var want []byte
+	for version := int16(0); version <= f.apis[kmsg.Produce].newest; version++ {
+		batch := batchOf(strings.Repeat("x", 400*int(version))) // some are copied and some are shared
+		req := f.produce(batch)
+		req.Version = version
+		expect(t, "offset", produced(ask[*kmsg.ProduceResponse](c, req))[0].BaseOffset, int64(version))
+		want = record.Built(batch).AppendShifted(want, record.Offset(version))
+	}
+	for version := f.apis[kmsg.Fetch].oldest; version <= f.apis[kmsg.Fetch].newest; version++ {
+		req := f.fetch(0, 0, 5, 0, 0)
+		req.Version = version
+		got := ask[*kmsg.FetchResponse](c, req).Topics[0].Partitions
+		expect(t, "the batches are the same", string(got[0].RecordBatches) == string(want), true)
+		for i, w := range []struct {
+			code int16
+			end  int64
+		}{{0, 14}, {0, 0}, {kerr.OffsetOutOfRange.Code, -1}, {0, 0}, {kerr.UnknownTopicOrPartition.Code, -1}} {
+			expect(t, "error", got[i].ErrorCode, w.code)
+			expect(t, "ends", [2]int64{got[i].HighWatermark, got[i].LastStableOffset}, [2]int64{w.end, w.end})
+		}
+	}
+}
+
+func TestSessionCarriesOnlyWhatChanged(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	var id, epoch int32
+	next := func(req *kmsg.FetchRequest) string {
+		req.SessionID, req.SessionEpoch = id, epoch
+		resp := ask[*kmsg.FetchResponse](c, req)
+		id, epoch = resp.SessionID, epoch+1
+		expect(t, "error", resp.ErrorCode, 0)
+		return summary(resp)
+	}
+	expect(t, "a full fetch", next(f.fetch(0, 0)), "p0 end=0 []; p1 end=0 []")
+	expect(t, "nothing new", next(f.fetch()), "")
+	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("a"), batchOf("b", "c")))
+	expect(t, "new events", next(f.fetch()), "p0 end=1 [0]; p1 end=2 [0 1]")
+	expect(t, "one partition moved on", next(f.fetch(1)), "p1 end=2 [0 1]")
+	expect(t, "one was added", next(f.fetch(1, 2, 0)), "p2 end=0 []")
+
+	forget := f.fetch()
+	forget.ForgottenTopics = []kmsg.FetchRequestForgottenTopic{{Topic: "t", Partitions: []int32{0, 3}}}
+	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("d"), batchOf("e")))
+	expect(t, "one was forgotten", next(forget), "p1 end=3 [2]")
+	expect(t, "it came back", next(f.fetch(2, 3)), "p0 end=2 []")
+
+	stale := f.fetch()
+	stale.SessionID, stale.SessionEpoch = id, epoch-1
+	expect(t, "an old epoch", ask[*kmsg.FetchResponse](c, stale).ErrorCode, kerr.InvalidFetchSessionEpoch.Code)
+	stale.SessionEpoch = epoch
+	expect(t, "another connection", ask[*kmsg.FetchResponse](f.dial(), stale).ErrorCode, kerr.FetchSessionIDNotFound.Code)
+	closing := f.fetch(2)
+	closing.SessionID = id
+	expect(t, "the id after closing", ask[*kmsg.FetchResponse](c, closing).SessionID, 0)
+	expect(t, "a closed session", ask[*kmsg.FetchResponse](c, stale).ErrorCode, kerr.FetchSessionIDNotFound.Code)
+}
+
+func TestListOffsetsAnswersEachPartitionInItsPlace(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("a", "b")))
+	got := ask[*kmsg.ListOffsetsResponse](c, &kmsg.ListOffsetsRequest{Version: 6, Topics: []kmsg.ListOffsetsRequestTopic{{
+		Topic:      "t",
+		Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: 9, Timestamp: -1}, {Timestamp: -1}, {Timestamp: -7}, {Timestamp: -2}},
+	}}}).Topics[0].Partitions
+	for i, want := range [][2]int64{{int64(kerr.UnknownTopicOrPartition.Code), -1}, {0, 2}, {int64(kerr.InvalidRequest.Code), -1}, {0, 0}} {
+		expect(t, "error and offset", [2]int64{int64(got[i].ErrorCode), got[i].Offset}, want)
+	}
+}

@@ -1,0 +1,152 @@
+package kafka
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+)
+
+func zstdOf(batch []byte) []byte {
+	return edited(batch, func(b *kmsg.RecordBatch) {
+		b.Attributes, b.Records = 4, must(zstd.NewWriter(nil)).EncodeAll(b.Records, nil)
+	})
+}
+
+func expectRefused(t *testing.T, got kmsg.ProduceResponseTopicPartition, want *kerr.Error) {
+	t.Helper()
+	if got.ErrorCode != want.Code || got.BaseOffset != -1 || got.ErrorMessage == nil {
+		t.Errorf("got %v at offset %d; want %s at -1, with a message", kerr.ErrorForCode(got.ErrorCode), got.BaseOffset, want.Message)
+	}
+}
+
+func TestBadBatchIsRefusedAndItsNeighboursAreWritten(t *testing.T) {
+	good := batchOf("a", "b")
+	flipped := batchOf("a")
+	flipped[len(flipped)-2] ^= 1
+	for name, c := range map[string]struct {
+		batch []byte
+		want  *kerr.Error
+	}{
+		"checksum":      {flipped, kerr.CorruptMessage},
+		"null":          {nil, kerr.CorruptMessage},
+		"cut short":     {good[:len(good)-1], kerr.CorruptMessage},
+		"record count":  {edited(good, func(b *kmsg.RecordBatch) { b.NumRecords, b.LastOffsetDelta = 3, 2 }), kerr.InvalidRecord},
+		"two batches":   {append(batchOf("a"), good...), kerr.InvalidRecord},
+		"transactional": {edited(good, func(b *kmsg.RecordBatch) { b.Attributes = 0x10 }), kerr.InvalidRecord},
+		"codec":         {edited(good, func(b *kmsg.RecordBatch) { b.Attributes = 7 }), kerr.UnsupportedCompressionType},
+		"not gzip":      {edited(good, func(b *kmsg.RecordBatch) { b.Attributes = 1 }), kerr.InvalidRecord},
+		"old format":    {edited(good, func(b *kmsg.RecordBatch) { b.Magic = 1 }), kerr.UnsupportedForMessageFormat},
+		"too large":     {batchOf(strings.Repeat("x", 1<<20+100)), kerr.MessageTooLarge},
+		"bomb":          {zstdOf(batchOf(strings.Repeat("x", maxInflatedBytes+1))), kerr.MessageTooLarge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			got := produced(ask[*kmsg.ProduceResponse](f.dial(), f.produce(good, c.batch, zstdOf(good))))
+			expectRefused(t, got[1], c.want)
+			expect(t, "the neighbours' errors", [2]int16{got[0].ErrorCode, got[2].ErrorCode}, [2]int16{})
+			f.log.locked(func() { expect(t, "partitions written", len(f.log.batches), 2) })
+		})
+	}
+}
+
+func TestRequestThatDecompressesToTooMuchIsWrittenInParts(t *testing.T) {
+	f := newFixture(t)
+	large := zstdOf(batchOf(strings.Repeat("x", maxInflatedBytes*2/3)))
+	got := produced(ask[*kmsg.ProduceResponse](f.dial(), f.produce(large, large)))
+	expect(t, "the first error", got[0].ErrorCode, 0)
+	expectRefused(t, got[1], kerr.NotLeaderForPartition)
+}
+
+func TestBadProduceIsRefused(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	for want, spoil := range map[*kerr.Error]func(*kmsg.ProduceRequest){
+		kerr.InvalidRequiredAcks:                func(r *kmsg.ProduceRequest) { r.Acks = 2 },
+		kerr.TransactionalIDAuthorizationFailed: func(r *kmsg.ProduceRequest) { r.TransactionID = new("x") },
+		kerr.UnknownTopicOrPartition:            func(r *kmsg.ProduceRequest) { r.Topics[0].Partitions[0].Partition = 4 },
+		kerr.UnknownTopicID:                     func(r *kmsg.ProduceRequest) { r.Version, r.Topics[0].TopicID = 13, topic.ID{1} },
+	} {
+		req := f.produce(batchOf("x"))
+		spoil(req)
+		expectRefused(t, produced(ask[*kmsg.ProduceResponse](c, req))[0], want)
+	}
+	f.log.locked(func() { expect(t, "partitions written", len(f.log.batches), 0) })
+}
+
+func TestWritersErrorsCarryNoOffset(t *testing.T) {
+	for cause, want := range map[error]*kerr.Error{
+		lane.ErrOutOfOrder:      kerr.OutOfOrderSequenceNumber,
+		lane.ErrStaleEpoch:      kerr.InvalidProducerEpoch,
+		lane.ErrUnknownProducer: kerr.UnknownProducerID,
+		topic.ErrNotFound:       kerr.UnknownTopicOrPartition,
+		ingest.ErrRefused:       kerr.NotLeaderForPartition,
+		ingest.ErrUnknown:       kerr.RequestTimedOut,
+		errors.New("other"):     kerr.KafkaStorageError,
+	} {
+		f := newFixture(t)
+		f.log.judge = func(*ingest.Batch) error { return fmt.Errorf("because: %w", cause) }
+		expectRefused(t, produced(ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf("x"))))[0], want)
+	}
+}
+
+func TestBatchBehindAFailedOneIsToldToRetry(t *testing.T) {
+	f := newFixture(t)
+	verdicts := []error{ingest.ErrRefused, lane.ErrUnknownProducer, lane.ErrOutOfOrder}
+	f.log.judge = func(*ingest.Batch) (err error) {
+		err, verdicts = verdicts[0], verdicts[1:]
+		return err
+	}
+	f.log.pause()
+	c := f.dial()
+	for range 3 {
+		c.send(f.produce(batchOf("x")))
+	}
+	f.await("all are in flight", func() bool { return f.log.holding() == 3 })
+	f.log.resume()
+	for range 3 {
+		expectRefused(t, produced(c.receive())[0], kerr.NotLeaderForPartition)
+	}
+}
+
+func TestProduceWithoutAcksIsSilentUntilItFails(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	unheard := f.produce(batchOf("x"))
+	unheard.Acks = 0
+	c.Write(framed(unheard, 99))
+	expect(t, "the next offset", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("y"))))[0].BaseOffset, 1)
+	unheard.Topics[0].Topic = "missing"
+	c.Write(framed(unheard, 99))
+	c.expectClosed()
+}
+
+func TestTopicFromAnotherBrokerIsKnownAtOnce(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	f.topic = must(f.others.Create(t.Context(), topic.Spec{Name: "new", Partitions: 1}))
+	expect(t, "a new topic's error", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
+	if err := f.others.Grow(t.Context(), f.topic.ID, 2); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "a new partition's error", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"), batchOf("y"))))[1].ErrorCode, 0)
+}
+
+func TestProducerIDsAreDistinctAndTransactionsAreRefused(t *testing.T) {
+	c := newFixture(t).dial()
+	first := ask[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{})
+	second := ask[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{Version: 5, ProducerID: first.ProducerID})
+	if first.ErrorCode != 0 || second.ErrorCode != 0 || first.ProducerID == second.ProducerID {
+		t.Errorf("got %+v and %+v", first, second)
+	}
+	refused := ask[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{TransactionalID: new("x")})
+	expect(t, "error", refused.ErrorCode, kerr.TransactionalIDAuthorizationFailed.Code)
+}
