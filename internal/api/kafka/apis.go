@@ -15,7 +15,7 @@ func served() []*api {
 		newAPI(kmsg.Fetch, 4, 18, (*conn).answerFetch),
 		newAPI(kmsg.Metadata, 0, 13, (*conn).answerMetadata),
 		newAPI(kmsg.ApiVersions, 0, 4, (*conn).answerAPIVersions),
-		decoded(1, 6, (*Server).listOffsets),
+		decoded(1, 7, (*Server).listOffsets),
 		decoded(0, 5, (*Server).initProducerID),
 
 		decoded(0, 7, (*Server).createTopics),

@@ -200,7 +200,7 @@ func (l *fakeLog) Fetch(ctx context.Context, wants []read.Want, limits read.Limi
 func (l *fakeLog) ListOffsets(_ context.Context, seeks []read.Seek) {
 	l.locked(func() {
 		for i := range seeks {
-			if seeks[i].Timestamp == read.Latest {
+			if seeks[i].Err == nil && seeks[i].Timestamp == read.Latest {
 				_, seeks[i].Offset = l.partition(seeks[i].Topic, seeks[i].Partition)
 			}
 		}

@@ -1,9 +1,9 @@
 package kafka
 
-// ListOffsets, versions 1 to 6.
+// ListOffsets, versions 1 to 7.
 //
 //   - Any broker answers for any partition, and leader epochs are ignored.
-//   - Later versions ask for the largest timestamp and about tiered storage.
+//   - Later versions ask about tiered storage, and are not advertised.
 
 import (
 	"context"
@@ -16,46 +16,33 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
-const (
-	latestTimestamp   = -1
-	earliestTimestamp = -2
+const listOffsetsLimit = 25 * time.Second // clients wait for 30
 
-	listOffsetsLimit = 25 * time.Second // clients wait for 30
-)
-
-var errTimestamp = refusal{kerr.InvalidRequest, "the timestamp must be -1, -2 or a time"}
+var errTimestamp = refusal{kerr.InvalidRequest, "the timestamp must be a time, or -1, -2 or -3"}
 
 func (s *Server) listOffsets(ctx context.Context, _ *caller, req *kmsg.ListOffsetsRequest) *kmsg.ListOffsetsResponse {
 	ctx, cancel := context.WithTimeout(ctx, listOffsetsLimit)
 	defer cancel()
 	finder := s.topicFinder(ctx)
-	resp := kmsg.NewPtrListOffsetsResponse()
 	var seeks []read.Seek
-	var answers []*kmsg.ListOffsetsResponseTopicPartition // one for each of seeks
 	for _, asked := range req.Topics {
-		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(asked.Partitions))
-		resp.Topics = append(resp.Topics, kmsg.ListOffsetsResponseTopic{Topic: asked.Topic, Partitions: partitions})
-		for i, p := range asked.Partitions {
+		for _, p := range asked.Partitions {
 			seek := read.Seek{Partition: p.Partition, Timestamp: p.Timestamp}
-			seek.Topic, seek.Err = finder.find(topicRef{name: asked.Topic}, p.Partition)
-			switch {
-			case p.Timestamp == latestTimestamp:
-				seek.Timestamp = read.Latest
-			case p.Timestamp == earliestTimestamp:
-				seek.Timestamp = read.Earliest
-			case p.Timestamp < 0:
+			if seek.Topic, seek.Err = finder.find(topicRef{name: asked.Topic}, p.Partition); p.Timestamp < read.Newest {
 				seek.Err = errTimestamp
 			}
-			if seek.Err != nil {
-				partitions[i] = listed(seek)
-			} else {
-				seeks, answers = append(seeks, seek), append(answers, &partitions[i])
-			}
+			seeks = append(seeks, seek)
 		}
 	}
 	s.cfg.Reader.ListOffsets(ctx, seeks)
-	for i, seek := range seeks {
-		*answers[i] = listed(seek)
+
+	resp := kmsg.NewPtrListOffsetsResponse()
+	for _, asked := range req.Topics {
+		answer := kmsg.ListOffsetsResponseTopic{Topic: asked.Topic}
+		for _, seek := range seeks[:len(asked.Partitions)] {
+			answer.Partitions = append(answer.Partitions, listed(seek))
+		}
+		resp.Topics, seeks = append(resp.Topics, answer), seeks[len(asked.Partitions):]
 	}
 	return resp
 }
