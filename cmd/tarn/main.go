@@ -30,6 +30,7 @@ type cli struct {
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
 
 	// Nodes.
+	Broker  brokerCmd  `cmd:"" group:"nodes" help:"Run a broker."`
 	Catalog catalogCmd `cmd:"" group:"nodes" help:"Run one member of the catalog."`
 	Store   storeCmd   `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
 

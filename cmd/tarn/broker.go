@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/node/admin"
+	"github.com/tarnhq/tarn/internal/node/broker"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+type brokerCmd struct {
+	ID        int32  `required:"" help:"This broker's Kafka node id, which no other running broker may have."`
+	Listen    string `default:"127.0.0.1:9092" help:"Address for Kafka clients."`
+	Advertise string `placeholder:"HOST:PORT" help:"Address that clients are told to use, if not the one in --listen."`
+	HTTP      string `default:"127.0.0.1:8181" help:"Address for the Iceberg catalog and the schema registry."`
+	Admin     string `default:"127.0.0.1:9641" help:"Address for metrics, health checks and profiles."`
+
+	MemoryMib            int           `default:"2560" help:"Memory that the process stays within."`
+	Grace                time.Duration `default:"1h" help:"How long a query may use the files that it was given. The same on every node."`
+	AutoCreatePartitions int32         `help:"Create a topic with this many partitions when a client asks for one that does not exist. Default: never."`
+
+	FlushAfter        time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
+	MinFlushAfter     time.Duration `group:"Tuning" default:"100ms" help:"Shortest time between segments. Shorter costs more commits."`
+	SegmentCodec      string        `group:"Tuning" default:"s2" enum:"s2,none" help:"Compression of segments: s2 or none."`
+	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
+	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
+
+	catalogFlags
+	storeFlags
+}
+
+func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
+	debug.SetMemoryLimit(int64(c.MemoryMib) << 20 * 9 / 10)
+	adm, err := admin.Listen(c.Admin)
+	if err != nil {
+		return err
+	}
+	defer adm.Close()
+	cfg := broker.Config{
+		MemoryBytes: c.MemoryMib << 20, Grace: c.Grace, AutoCreatePartitions: c.AutoCreatePartitions,
+		FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, CheckpointEntries: c.CheckpointEntries, MaxBacklog: c.MaxBacklog,
+		Codec: map[string]segment.Codec{"s2": segment.S2, "none": segment.Plain}[c.SegmentCodec],
+		Now:   time.Now, Log: log, Metrics: adm.Registry,
+	}
+	if cfg.Store, err = c.storeFlags.open(ctx, log, adm.Registry); err != nil {
+		return err
+	}
+	cat, err := c.catalogFlags.open(ctx, log, adm.Registry)
+	if err != nil {
+		return err
+	}
+	defer cat.Close()
+	cfg.Catalog = cat
+	if cfg.Kafka, err = net.Listen("tcp", c.Listen); err != nil {
+		return err
+	}
+	if cfg.HTTP, err = net.Listen("tcp", c.HTTP); err != nil {
+		return err
+	}
+	if cfg.Self, err = c.self(cmp.Or(c.Advertise, cfg.Kafka.Addr().String())); err != nil {
+		return err
+	}
+	b := broker.New(cfg)
+	adm.SetReady(b.Ready)
+	return b.Run(ctx)
+}
+
+func (c *brokerCmd) self(address string) (route.Broker, error) {
+	host, portText, _ := net.SplitHostPort(address)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return route.Broker{}, fmt.Errorf("clients cannot connect to %q; set --advertise to this broker's HOST:PORT", address)
+	}
+	return route.Broker{ID: c.ID, Host: host, Port: int32(port)}, nil
+}

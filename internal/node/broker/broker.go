@@ -1,0 +1,181 @@
+// Package broker is one broker process: its parts, and the order in which they
+// start, drain and stop. A broker has no disk and leads nothing.
+package broker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tarnhq/tarn/internal/api/kafka"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/group"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+const (
+	// leaveTime is how long a stopping broker goes on serving after it has left
+	// the routing, so that the others no longer send clients back to it.
+	leaveTime = 300 * time.Millisecond
+	// httpDrainTime is how long requests over HTTP may take to finish.
+	httpDrainTime = 5 * time.Second
+)
+
+// Config is what a Broker needs.
+type Config struct {
+	Self    route.Broker
+	Catalog catalog.Catalog
+	Store   objstore.Store
+	// Kafka and HTTP are closed by Run.
+	Kafka, HTTP net.Listener
+
+	// MemoryBytes is shared out among the queues and caches.
+	MemoryBytes int
+	// Grace is how long a query may go on using the files that it was given.
+	Grace                time.Duration
+	AutoCreatePartitions int32
+
+	// See ingest.Config.
+	FlushAfter, MinFlushAfter     time.Duration
+	Codec                         segment.Codec
+	CheckpointEntries, MaxBacklog int
+
+	Now     func() time.Time
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// share returns some sixteenths of the memory. The shares come to less than the
+// whole, since requests are copied into segments and the heap needs slack.
+func (c *Config) share(sixteenths int) int { return c.MemoryBytes / 16 * sixteenths }
+
+// A Broker serves Kafka clients and SQL engines.
+type Broker struct {
+	cfg    Config
+	router atomic.Pointer[route.Router] // set while it serves
+}
+
+// New returns a Broker that is ready to Run.
+func New(cfg Config) *Broker { return &Broker{cfg: cfg} }
+
+// Ready returns nil once clients are sent to this broker.
+func (b *Broker) Ready(context.Context) error {
+	switch router := b.router.Load(); {
+	case router == nil:
+		return errors.New("waiting for the catalog and the object store")
+	case !router.Announced():
+		return errors.New("not in the catalog's list of brokers")
+	}
+	return nil
+}
+
+// Run serves until ctx ends, and then drains: it sends clients elsewhere and
+// answers all that it has read.
+func (b *Broker) Run(ctx context.Context) error {
+	cfg := &b.cfg
+	defer cfg.Kafka.Close()
+	defer cfg.HTTP.Close()
+
+	member, err := cluster.Await(ctx, cfg.Catalog, cfg.Store, cfg.Log)
+	if err != nil {
+		return ignoreIfStopped(ctx, err)
+	}
+	topics, err := topic.Open(ctx, cfg.Catalog, member, cfg.Log)
+	if err != nil {
+		return ignoreIfStopped(ctx, err)
+	}
+	router := route.New(cfg.Catalog, topics, cfg.Self, cfg.Log)
+	if err := router.Sync(ctx); err != nil {
+		return ignoreIfStopped(ctx, err)
+	}
+	reader := read.New(read.Config{
+		Catalog: cfg.Catalog, Store: cfg.Store, Topics: topics, Log: cfg.Log, Metrics: cfg.Metrics,
+		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2),
+	})
+	writer := ingest.New(ingest.Config{
+		Catalog: cfg.Catalog, Store: cfg.Store, Cluster: member, Topics: topics, Tail: reader,
+		Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
+		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, Codec: cfg.Codec,
+		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog,
+	})
+	groups := group.New(group.Config{
+		Catalog: cfg.Catalog, Cluster: member, Topics: topics, Router: router,
+		Now: cfg.Now, Logger: cfg.Log, Registerer: cfg.Metrics,
+	})
+	server := kafka.NewServer(kafka.Config{
+		ClusterID: member.Identity().ID, Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),
+		Router: router, Writer: writer, Reader: reader, AutoCreatePartitions: cfg.AutoCreatePartitions,
+		Limits: kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1)},
+		Logger: cfg.Log, Registerer: cfg.Metrics,
+	})
+	routes := http.NewServeMux()
+
+	// The parts outlive ctx, because the drain needs them.
+	var parts sync.WaitGroup
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer parts.Wait()
+	defer stop(nil)
+	for _, run := range []func(context.Context){topics.Run, router.Run, reader.Run, writer.Run, groups.Run} {
+		parts.Go(func() { run(running) })
+	}
+	parts.Go(func() { stop(member.Run(running)) })
+
+	var servers sync.WaitGroup
+	serving, drain := context.WithCancel(running)
+	servers.Go(func() { stopOnError(stop, server.Serve(serving, cfg.Kafka)) })
+	servers.Go(func() { stopOnError(stop, serveHTTP(serving, cfg.HTTP, routes)) })
+	b.router.Store(router)
+	cfg.Log.Info("broker is ready", "id", cfg.Self.ID, "kafka", cfg.Kafka.Addr(), "http", cfg.HTTP.Addr())
+
+	select {
+	case <-running.Done():
+	case <-ctx.Done():
+		router.Leave()
+		time.Sleep(leaveTime)
+	}
+	drain()
+	servers.Wait()
+	return context.Cause(running)
+}
+
+func ignoreIfStopped(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func stopOnError(stop context.CancelCauseFunc, err error) {
+	if err != nil {
+		stop(err)
+	}
+}
+
+func serveHTTP(ctx context.Context, listener net.Listener, routes http.Handler) error {
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), httpDrainTime)
+	defer cancel()
+	_ = server.Shutdown(ctx)
+	<-failed
+	return server.Close()
+}
