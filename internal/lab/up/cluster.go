@@ -91,7 +91,7 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan := newPlan(cfg, &settings)
+	plan := newPlan(cfg, settings)
 	if err := plan.ports.awaitFree(ctx); err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -29,8 +28,6 @@ type settings struct {
 	SecretKey string `json:"secret_key"`
 	Stores    int    `json:"stores"`
 	Catalogs  int    `json:"catalogs"`
-	// PeerPorts are part of the catalog's own record of its members.
-	PeerPorts []int `json:"catalog_peer_ports"`
 	// Formatted is set once the store's disks are. From then on an empty disk is
 	// one that lost its data.
 	Formatted bool `json:"formatted"`
@@ -84,9 +81,9 @@ type plan struct {
 	ports ports
 }
 
-// newPlan lays out a cluster. It fills in s.PeerPorts for a new one.
-func newPlan(cfg Config, s *settings) *plan {
-	p := &plan{args: make(map[string][]string), ports: ports{next: cfg.PortBase, taken: slices.Clone(s.PeerPorts)}}
+// newPlan lays out a cluster.
+func newPlan(cfg Config, s settings) *plan {
+	p := &plan{args: make(map[string][]string), ports: ports{next: cfg.PortBase}}
 	addresses := func(scheme string, count, usual int) []string {
 		list := make([]string, count)
 		for i := range list {
@@ -101,12 +98,9 @@ func newPlan(cfg Config, s *settings) *plan {
 	stores := addresses("http://", s.Stores, 9000)
 	p.info.S3 = S3{Endpoint: stores[0], Endpoints: stores, Bucket: bucket, Region: region, AccessKey: s.AccessKey, SecretKey: s.SecretKey}
 	p.info.Catalog = addresses("", s.Catalogs, 9370)
-	var members []string
-	for i := range s.Catalogs {
-		if i == len(s.PeerPorts) {
-			s.PeerPorts = append(s.PeerPorts, p.ports.take(9380))
-		}
-		members = append(members, nodeName(Catalog, i)+"="+loopback(s.PeerPorts[i]))
+	members := addresses("", s.Catalogs, 9380)
+	for i, address := range members {
+		members[i] = nodeName(Catalog, i) + "=" + address
 	}
 
 	add := func(n Node, i int, args ...string) {

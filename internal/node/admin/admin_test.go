@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func listen(t *testing.T) *Server {
+	s, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	return s
+}
+
+func TestNodeIsHealthyBeforeItIsReady(t *testing.T) {
+	s := listen(t)
+	for _, path := range []string{"/healthz", "/metrics", "/debug/pprof/heap"} {
+		if _, err := get(t.Context(), s.URL()+path); err != nil {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+	if Ready(t.Context(), s.URL()) == nil {
+		t.Error("ready before SetReady")
+	}
+	s.SetReady(func(context.Context) error { return nil })
+	if err := Ready(t.Context(), s.URL()); err != nil {
+		t.Error(err)
+	}
+	s.SetReady(func(context.Context) error { return errors.New("draining") })
+	if err := Ready(t.Context(), s.URL()); err == nil || err.Error() != "draining" {
+		t.Errorf("got %v, want the node's reason", err)
+	}
+}
+
+func TestSumAddsTheSeriesWithTheGivenLabels(t *testing.T) {
+	s := listen(t)
+	counter := promauto.With(s.Registry).NewCounterVec(prometheus.CounterOpts{Name: "n"}, []string{"a", "b"})
+	counter.WithLabelValues("x", "x").Add(1)
+	counter.WithLabelValues("x", "y").Add(2)
+	counter.WithLabelValues("y", "x").Add(4)
+	m, err := Scrape(t.Context(), s.URL())
+	if got := [...]float64{m.Sum("n"), m.Sum("n", "a", "x"), m.Sum("n", "a", "x", "b", "y"), m.Sum("absent")}; err != nil || got != [...]float64{7, 3, 2, 0} {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

@@ -1,0 +1,91 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+func TestEverydayCommands(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	wantOutput := func(want string, args ...string) {
+		t.Helper()
+		if got := strings.Join(strings.Fields(c.Run(args...)), " "); !strings.Contains(got, want) {
+			t.Errorf("tarn %v printed %q, want %q in it", args, got, want)
+		}
+	}
+	wantLines := func(want string, args ...string) {
+		t.Helper()
+		if got := strings.Join(strings.Fields(c.Run(args...)), " "); got != want {
+			t.Errorf("tarn %v printed %q, want %q", args, got, want)
+		}
+	}
+	wantFailure := func(reason string, args ...string) {
+		t.Helper()
+		if out, err := c.Command(args...).CombinedOutput(); err == nil || !strings.Contains(string(out), reason) {
+			t.Errorf("tarn %v gave %v and %q, want a failure that says %q", args, err, out, reason)
+		}
+	}
+
+	wantFailure("tarn topic create orders", "produce", "orders", "x")
+	wantFailure("tarn topic create orders", "consume", "orders")
+	c.Run("topic", "create", "orders", "--partitions", "3", "--config", "retention.ms=3600000")
+	wantFailure("exists already", "topic", "create", "orders")
+	wantOutput("orders 3", "topic", "list")
+	wantLines("", "consume", "orders", "--exit")
+
+	produce := c.Command("produce", "orders", "--partition", "1", "--key-separator", ":", "--header", "from=test")
+	produce.Stdin = strings.NewReader("k:a\nb\nk:c\nk:d")
+	if got := harness.Output(t, produce); got != "4 saved in orders\n" {
+		t.Errorf("produce printed %q", got)
+	}
+	wantFailure("saved", "produce", "orders", "--partition", "7", "x")
+	wantOutput("events 4", "topic", "describe", "orders")
+	wantOutput("retention.ms 3600000", "topic", "describe", "orders")
+
+	wantLines("a b c d", "consume", "orders", "--exit")
+	wantLines("a b", "consume", "orders", "--count", "2")
+	wantLines("b c d", "consume", "orders", "--exit", "--from", "1")
+	wantLines("d", "consume", "orders", "--exit", "--from=-1")
+	wantLines("a b c d", "consume", "orders", "--exit", "--from", "1h")
+	wantLines("", "consume", "orders", "--exit", "--from", "2999-01-01T00:00:00Z")
+	wantLines("", "consume", "orders", "--exit", "--partition", "0,2")
+	wantFailure("cannot start from", "consume", "orders", "--from", "dawn")
+	wantLines("b c", "consume", "orders", "--group", "g", "--from", "1", "--count", "2")
+	wantLines("d", "consume", "orders", "--group", "g", "--exit")
+	wantLines("", "consume", "orders", "--group", "g", "--exit")
+
+	var event struct {
+		Partition, Offset int
+		Key, Value        string
+		Headers           []struct{ Key, Value string }
+	}
+	if err := json.Unmarshal([]byte(c.Run("consume", "orders", "-n", "1", "--format", "json")), &event); err != nil || fmt.Sprint(event) != "{1 0 k a [{from test}]}" {
+		t.Errorf("as JSON: %v, %v", event, err)
+	}
+
+	var many []string
+	for i := range 5000 {
+		many = append(many, fmt.Sprintf("%04d", i))
+	}
+	c.Run("topic", "create", "many", "-p", "8")
+	produce = c.Command("produce", "many", "-K", "0")
+	produce.Stdin = strings.NewReader("0" + strings.Join(many, "\n0") + "\n")
+	harness.Output(t, produce)
+	if got := slices.Sorted(strings.FieldsSeq(c.Run("consume", "many", "--exit"))); !slices.Equal(got, many) {
+		t.Errorf("read %d lines, not the %d that were sent", len(got), len(many))
+	}
+
+	c.Run("topic", "delete", "orders")
+	wantFailure("there is no topic", "topic", "describe", "orders")
+	wantOutput("Topics 1, with 8 partitions", "status")
+	c.Kill("broker-0")
+	wantFailure("broker-0 is down", "status")
+	c.Pause("store-0")
+	wantFailure("store-0 is silent", "status")
+}
