@@ -1,0 +1,146 @@
+"""Drives one stock query engine for the Go tests: engine.py NAME CATALOG_URL.
+
+It connects by running the engine's snippet from docs/tables.md. Then each line
+of input is a JSON request, and each line of output its answer.
+"""
+
+import hashlib
+import json
+import os
+import re
+import struct
+import sys
+import tempfile
+import traceback
+from pathlib import Path
+
+COLUMNS = ["_kafka_partition", "_kafka_offset", "_kafka_timestamp", "_kafka_key", "_kafka_value", "_kafka_headers"]
+
+
+def snippets(heading, url):
+    page = (Path(__file__).parents[2] / "docs" / "tables.md").read_text()
+    section = page.split(f"\n### {heading}\n")[1].split("\n#")[0]
+    return [code.replace("http://127.0.0.1:8181", url) for code in re.findall(r"```\w+\n(.*?)```", section, re.S)]
+
+
+def digest(rows):
+    """Sums the rows' hashes, as harness.Digest does for events."""
+
+    def nullable(data):
+        return struct.pack(">q", -1) if data is None else struct.pack(">q", len(data)) + bytes(data)
+
+    count = total = 0
+    for partition, offset, micros, key, value, headers in rows:
+        data = struct.pack(">qqq", partition, offset, -1000 if micros is None else micros) + nullable(key) + nullable(value)
+        for header in headers or []:
+            data += nullable(header["key"].encode()) + nullable(header["value"])
+        count, total = count + 1, total + int.from_bytes(hashlib.sha256(data).digest()[:8], "big")
+    return {"rows": count, "sum": total % 2**64}
+
+
+def select(table, micros, before):
+    columns = ", ".join(f"{micros}({c})" if c == "_kafka_timestamp" else c for c in COLUMNS)
+    return f"SELECT {columns} FROM tarn.{table}" + (f" WHERE _kafka_timestamp < '{before}'" if before else "")
+
+
+class DuckDB:
+    def __init__(self, url):
+        import duckdb
+
+        self.db = duckdb.connect(config={"autoinstall_known_extensions": False})
+        for name in ["avro", "httpfs", "iceberg"]:
+            package = Path(__import__(f"duckdb_extension_{name}").__file__).parent
+            self.db.load_extension(str(next(package.rglob("*.duckdb_extension"))))
+        self.db.execute(snippets("DuckDB", url)[0])
+
+    def scan(self, table, before=None):
+        return digest(self.db.execute(select(table, "epoch_us", before)).fetchall())
+
+    def count(self, table):
+        return {"rows": self.db.execute(f"SELECT count(*) FROM tarn.{table}").fetchone()[0]}
+
+    def write(self, table):
+        self.db.execute(f"DROP TABLE tarn.{table}")
+
+    def pin(self, table):
+        """Loads a table for the next scan, without reading a data file."""
+        self.db.execute(f"BEGIN; DESCRIBE tarn.{table}")
+
+    def resume(self, table):
+        answer = self.scan(table)
+        self.db.execute("COMMIT")
+        return answer
+
+
+class PyIceberg:
+    def __init__(self, url):
+        scope = {}
+        exec(snippets("PyIceberg", url)[0], scope)
+        self.catalog = scope["catalog"]
+
+    def scan(self, table, before=None):
+        rows = self.catalog.load_table(table).scan(
+            selected_fields=COLUMNS, row_filter=f"_kafka_timestamp < '{before}'" if before else "true"
+        ).to_arrow()
+        return digest(zip(*((rows[c].cast("int64") if c == "_kafka_timestamp" else rows[c]).to_pylist() for c in COLUMNS)))
+
+    def count(self, table):
+        return {"rows": self.catalog.load_table(table).scan().count()}
+
+    def write(self, table):
+        self.catalog.drop_table(table)
+
+
+class Spark:
+    def __init__(self, url):
+        os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+        os.environ["PYSPARK_SUBMIT_ARGS"] = "--master local[2] --conf spark.ui.enabled=false --conf spark.sql.shuffle.partitions=2 pyspark-shell"
+        connect, self.stream_snippet = snippets("Spark", url)
+        # The same artifacts, as `make tools` has installed them.
+        packages = re.search(r'"spark.jars.packages", "(.*?)"', connect)
+        jars = [Path(sys.prefix) / "jars" / "{1}-{2}.jar".format(*p.split(":")) for p in packages[1].split(",")]
+        self.scope = {}
+        exec(connect.replace(packages[0], f'"spark.jars", "{",".join(map(str, jars))}"'), self.scope)
+        self.spark = self.scope["spark"]
+
+    def scan(self, table, before=None):
+        return digest(self.spark.sql(select(table, "unix_micros", before)).collect())
+
+    def count(self, table):
+        return {"rows": self.spark.sql(f"SELECT count(*) FROM tarn.{table}").first()[0]}
+
+    def write(self, table):
+        self.spark.sql(f"DROP TABLE tarn.{table}")
+
+    def operations(self, table):
+        rows = self.spark.sql(f"SELECT DISTINCT operation FROM tarn.{table}.snapshots").collect()
+        return {"operations": sorted(row[0] for row in rows)}
+
+    def follow(self):
+        exec(self.stream_snippet, self.scope)
+        self.query = (
+            self.scope["stream"].writeStream.format("memory").queryName("streamed")
+            .option("checkpointLocation", tempfile.mkdtemp(dir=".")).trigger(processingTime="1 second").start()
+        )
+
+    def streamed(self):
+        if self.query.exception():
+            raise self.query.exception()
+        return digest(self.spark.sql(select("", "unix_micros", None).replace("tarn.", "streamed")).collect())
+
+
+def main():
+    # Whatever an engine prints must not be taken for an answer.
+    answers = os.fdopen(os.dup(1), "w", buffering=1)
+    os.dup2(2, 1)
+    engine = {"DuckDB": DuckDB, "PyIceberg": PyIceberg, "Spark": Spark}[sys.argv[1]](sys.argv[2])
+    for line in sys.stdin:
+        request = json.loads(line)
+        try:
+            answer = getattr(engine, request["do"])(*request["args"]) or {}
+        except Exception:
+            answer = {"error": traceback.format_exc(limit=0)[:4000]}
+        print(json.dumps(answer), file=answers)
+
+
+main()

@@ -1,0 +1,98 @@
+// Package interop tests Tarn against stock programs in other languages.
+package interop
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// An engine is a running engine.py.
+type engine struct {
+	t        *testing.T
+	name     string
+	requests io.Writer
+	answers  *json.Decoder
+	pipe     *os.File
+}
+
+type answer struct {
+	harness.Digest
+	Operations []string
+	Error      string
+}
+
+// startEngine needs the cluster to have a topic named orders.
+func startEngine(t *testing.T, c *harness.Cluster, name string) *engine {
+	t.Helper()
+	root, dir := harness.Root(t), t.TempDir()
+	cmd := exec.Command(filepath.Join(root, ".tools/engines/bin/python"), filepath.Join(root, "test/interop/engine.py"), name, c.Info().Iceberg)
+	log, err := os.Create(filepath.Join(dir, "log"))
+	check(t, err)
+	answers, stdout, err := os.Pipe()
+	check(t, err)
+	defer stdout.Close()
+	requests, err := cmd.StdinPipe()
+	check(t, err)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, stdout, log
+	cmd.Env = append(os.Environ(), "SPARK_LOCAL_DIRS="+dir, "PYSPARK_PYTHON="+cmd.Path, "PYSPARK_DRIVER_PYTHON="+cmd.Path)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that Spark's JVM ends with it
+	if err := cmd.Start(); err != nil {
+		t.Fatalf("%v; run `make tools`", err)
+	}
+	t.Cleanup(func() {
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+		_, _, _ = cmd.Wait(), log.Close(), answers.Close()
+		if text, _ := os.ReadFile(log.Name()); t.Failed() {
+			t.Logf("the end of %s's log:\n%s", name, text[max(0, len(text)-4000):])
+		}
+	})
+	return &engine{t, name, requests, json.NewDecoder(answers), answers}
+}
+
+// try calls a method of the engine's class.
+func (e *engine) try(method string, args ...string) (a answer, _ error) {
+	e.t.Helper()
+	check(e.t, json.NewEncoder(e.requests).Encode(map[string]any{"do": method, "args": append([]string{}, args...)}))
+	check(e.t, e.pipe.SetReadDeadline(time.Now().Add(2*harness.Patience)))
+	if err := e.answers.Decode(&a); err != nil {
+		e.t.Fatalf("%s gave no answer to %s %v: %v", e.name, method, args, err)
+	}
+	if a.Error != "" {
+		return a, errors.New(a.Error)
+	}
+	return a, nil
+}
+
+func (e *engine) do(method string, args ...string) answer {
+	e.t.Helper()
+	a, err := e.try(method, args...)
+	if err != nil {
+		e.t.Fatalf("%s: %s %v: %v", e.name, method, args, err)
+	}
+	return a
+}
+
+func (e *engine) expect(want harness.Digest, method string, args ...string) {
+	e.t.Helper()
+	if got := e.do(method, args...).Digest; got != want {
+		e.t.Errorf("%s: %s %v gives %+v, want %+v", e.name, method, args, got, want)
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
