@@ -1,4 +1,5 @@
-# Needs Go, make and a C compiler. What the tests need besides goes into .tools/.
+# Needs Go, make and a C compiler; the tests also Python, Java and Maven. What
+# they install goes into .tools/.
 
 .PHONY: build test lint test-unit test-e2e tools clean
 .DELETE_ON_ERROR:
@@ -23,7 +24,10 @@ RACE ?= 1
 test-e2e: tools
 	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m ./test/...
 
-tools: .tools/bin/kcat
+tools: .tools/bin/kcat .tools/engines/installed
+
+.tools/engines/installed: scripts/install-engines test/interop/requirements.txt
+	scripts/install-engines
 
 .tools/bin/kcat:
 	scripts/install-kcat

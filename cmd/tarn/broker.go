@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/node/broker"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -33,6 +34,10 @@ type brokerCmd struct {
 	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
 	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
 
+	EngineEndpoint  string `group:"Query engines" placeholder:"URL" help:"The store's address as engines should use it. Default: the broker's first."`
+	EngineAccessKey string `group:"Query engines" help:"A read-only key for the catalog to hand to engines. Default: the broker's own."`
+	EngineSecretKey string `group:"Query engines" help:"Its secret. Prefer the environment variable."`
+
 	catalogFlags
 	storeFlags
 }
@@ -50,6 +55,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		Codec: map[string]segment.Codec{"s2": segment.S2, "none": segment.Plain}[c.SegmentCodec],
 		Now:   time.Now, Log: log, Metrics: adm.Registry,
 	}
+	cfg.Engines = c.engines()
 	if cfg.Store, err = c.storeFlags.open(ctx, log, adm.Registry); err != nil {
 		return err
 	}
@@ -71,6 +77,17 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	b := broker.New(cfg)
 	adm.SetReady(b.Ready)
 	return b.Run(ctx)
+}
+
+func (c *brokerCmd) engines() objstore.S3Config {
+	settings := c.storeFlags.settings()
+	if c.EngineEndpoint != "" {
+		settings.Endpoints = []string{c.EngineEndpoint}
+	}
+	if c.EngineAccessKey != "" {
+		settings.AccessKey, settings.SecretKey = c.EngineAccessKey, c.EngineSecretKey
+	}
+	return settings
 }
 
 func (c *brokerCmd) self(address string) (route.Broker, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/api/kafka"
+	"github.com/tarnhq/tarn/internal/api/rest"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -24,6 +25,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
+	"github.com/tarnhq/tarn/internal/table/live"
 )
 
 const (
@@ -39,6 +41,8 @@ type Config struct {
 	Self    route.Broker
 	Catalog catalog.Catalog
 	Store   objstore.Store
+	// Engines is how query engines are told to reach the Store.
+	Engines objstore.S3Config
 	// Kafka and HTTP are closed by Run.
 	Kafka, HTTP net.Listener
 
@@ -121,7 +125,12 @@ func (b *Broker) Run(ctx context.Context) error {
 		Limits: kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1)},
 		Logger: cfg.Log, Registerer: cfg.Metrics,
 	})
+	tables := live.New(live.Config{
+		Catalog: cfg.Catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: member, Topics: topics,
+		MemoryBytes: int64(cfg.share(3)), Logger: cfg.Log, Registerer: cfg.Metrics,
+	})
 	routes := http.NewServeMux()
+	routes.Handle(rest.Prefix, rest.New(rest.Config{Topics: topics, Tables: tables, S3: cfg.Engines, Logger: cfg.Log}))
 
 	// The parts outlive ctx, because the drain needs them.
 	var parts sync.WaitGroup

@@ -48,9 +48,8 @@ const (
 	// DefaultMaxTailBytes is a few seconds' work for the cores that a load may use.
 	DefaultMaxTailBytes = 2 << 30
 
-	memoryBytes = 512 << 20 // for all folding by one Loader
-	maxBuilds   = 4         // tables whose tail is read and folded at once
-	maxTables   = 128       // whose last answers are remembered
+	maxBuilds = 4   // tables whose tail is read and folded at once
+	maxTables = 128 // whose last answers are remembered
 	// maxAttempts allows for a segment that is folded and swept during a load.
 	maxAttempts = 3
 )
@@ -64,6 +63,8 @@ type Config struct {
 	Topics  *topic.Registry
 	Schemas fold.Schemas
 
+	// MemoryBytes bounds all folding by the Loader.
+	MemoryBytes int64
 	// MaxTailBytes bounds the uncompressed blocks that one load folds. Zero
 	// means DefaultMaxTailBytes.
 	MaxTailBytes int64
@@ -112,7 +113,7 @@ func New(cfg Config) *Loader {
 		log:     lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		layouts: fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Logger: cfg.Logger},
 		// Half of the cores are always left to producers and consumers.
-		encoder: fold.NewEncoder(fold.EncoderConfig{Store: cfg.Store, MemoryBytes: memoryBytes, Cores: max(1, runtime.GOMAXPROCS(0)/2)}),
+		encoder: fold.NewEncoder(fold.EncoderConfig{Store: cfg.Store, MemoryBytes: cfg.MemoryBytes, Cores: max(1, runtime.GOMAXPROCS(0)/2)}),
 		builds:  make(chan struct{}, maxBuilds),
 		seconds: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tarn_live_load_seconds", Help: "Time to load a table.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
