@@ -1,0 +1,51 @@
+package group
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOffsetsExpireOnlyAfterAWholePeriodWithoutMembersOrCommits(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(true)
+		member := w.form(b, "g", 1)[0]
+		w.commit(b, member, 5)
+		for range 2 * time.Hour / (30 * time.Second) {
+			time.Sleep(30 * time.Second)
+			w.persist(func() error { return b.Heartbeat(w.Context(), "g", member) })
+		}
+		time.Sleep(time.Hour) // the member's session ends 45 s into this
+		w.expect(b, 5)
+		w.commit(b, outside, 5)
+		time.Sleep(time.Hour - time.Second)
+		w.expect(b, 5)
+
+		time.Sleep(maxPatrolPeriod + 2*time.Second)
+		if w.expect(b, -1); w.held() > 0 {
+			w.Errorf("%d bytes are left", w.held())
+		}
+	})
+}
+
+func TestGroupThatDiedWithItsCoordinatorExpires(t *testing.T) {
+	simulate(t, func(w *world) {
+		first := w.start(true)
+		w.commit(first, w.form(first, "g", 1)[0], 5)
+		first.kill()
+		w.start(true)
+		if time.Sleep(time.Hour + 3*maxPatrolPeriod); w.held() > 0 {
+			w.Errorf("%d bytes are left", w.held())
+		}
+	})
+}
+
+func TestExpiryRunsByTheGivenClockAlone(t *testing.T) {
+	simulate(t, func(w *world) {
+		stopped := time.Now()
+		w.clock = func() time.Time { return stopped }
+		b := w.start(true)
+		w.commit(b, outside, 5)
+		time.Sleep(2 * time.Hour)
+		w.expect(b, 5)
+	})
+}

@@ -1,0 +1,122 @@
+package group
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.start(true)
+		first := w.coordinator(w.start(true), "g")
+		other := w.brokers[1-first.self.Broker]
+		members := w.form(first, "g", 3)
+		w.commit(first, members[0], 5)
+		if err := other.Heartbeat(w.Context(), "g", members[0]); err != kerr.NotCoordinator {
+			w.Fatalf("the other broker said %v", err)
+		}
+
+		first.link.CutOff(true)
+		for _, m := range members {
+			w.persist(func() error { return other.Heartbeat(w.Context(), "g", m) })
+		}
+		w.expect(other, 5)
+		w.commit(other, members[1], 6)
+
+		// The group stays where it is, and the first broker soon says so.
+		first.link.CutOff(false)
+		time.Sleep(trustFor)
+		if first.Heartbeat(w.Context(), "g", members[0]) == nil || w.coordinator(first, "g") != other {
+			w.Fatal("the first broker still acts as coordinator")
+		}
+	})
+}
+
+func TestTwoCoordinatorsNeverHandOutOneGenerationTwice(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.start(false)
+		w.start(false)
+		for _, b := range w.brokers {
+			b.link.SetFaults(catalog.Faults{Latency: 20 * time.Millisecond, LoseReply: 0.05, LandLate: 0.05})
+		}
+		var rosters sync.Map // by generation
+		var generations atomic.Int32
+		var wg sync.WaitGroup
+		for range 4 {
+			wg.Go(func() {
+				for range 200 {
+					b, join := w.brokers[rand.N(2)], joinAs("")
+					join.SessionTimeout, join.RebalanceTimeout = time.Second, time.Second
+					// Each joins anew, so each leader is told of its generation once.
+					if reply := b.Join(w.Context(), "g", join); reply.Members != nil {
+						generations.Add(1)
+						if other, twice := rosters.LoadOrStore(reply.Generation, reply.Leader); twice {
+							w.Errorf("generation %d has leaders %s and %s", reply.Generation, other, reply.Leader)
+						}
+					}
+					time.Sleep(rand.N(3 * time.Second))
+				}
+			})
+		}
+		if wg.Wait(); generations.Load() < 20 {
+			w.Errorf("only %d generations began, which shows little", generations.Load())
+		}
+	})
+}
+
+func TestBrokersWithStaleRoutesSettleOnOneCoordinator(t *testing.T) {
+	simulate(t, func(w *world) {
+		// Each starts deaf, so the earlier ones do not hear of the later.
+		for range 3 {
+			w.start(true).link.SetFaults(catalog.Faults{Latency: time.Millisecond, DropWatch: 1})
+		}
+		for n := range 10 {
+			name := fmt.Sprint("g", n)
+			replies := make([]roster.Reply, len(w.brokers))
+			var wg sync.WaitGroup
+			for i, b := range w.brokers {
+				wg.Go(func() {
+					for range 5 {
+						if replies[i] = w.coordinator(b, name).Join(w.Context(), name, joinAs("")); replies[i].Err == nil {
+							return
+						}
+						time.Sleep(100 * time.Millisecond)
+					}
+				})
+			}
+			wg.Wait()
+			for _, reply := range replies {
+				if reply.Err != nil || reply.Generation != 1 {
+					w.Fatalf("%s: generation %d, %v", name, reply.Generation, reply.Err)
+				}
+			}
+		}
+	})
+}
+
+func TestOnlyAGroupWithoutMembersCanBeDeleted(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(true)
+		members := w.form(b, "g", 1)
+		w.commit(b, members[0], 5)
+		if err := b.Delete(w.Context(), "g", b.Mark()); err != kerr.NonEmptyGroup {
+			w.Fatalf("got %v", err)
+		}
+		must(b.Leave(w.Context(), "g", members))
+		for _, want := range []error{nil, kerr.GroupIDNotFound} {
+			if err := b.Delete(w.Context(), "g", b.Mark()); err != want {
+				w.Fatalf("got %v, want %v", err, want)
+			}
+		}
+		w.expect(b, -1)
+	})
+}

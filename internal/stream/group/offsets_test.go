@@ -1,0 +1,155 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// inAndOutOfGeneration runs a test with two brokers that both believe that they
+// coordinate, once for a member and once for a client outside any generation.
+func inAndOutOfGeneration(t *testing.T, test func(w *world, a, b *broker, who roster.Caller)) {
+	for _, kind := range []string{"member", "outsider"} {
+		t.Run(kind, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				a, b, who := w.start(false), w.start(false), outside
+				if kind == "member" {
+					who = w.form(a, "g", 1)[0]
+				}
+				w.commit(a, who, 1)
+				test(w, a, b, who)
+			})
+		})
+	}
+}
+
+func TestCoordinatorPausedBeforeItsWriteCannotOverwriteNewerOffsets(t *testing.T) {
+	inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+		land := a.holdNextWrite()
+		if w.try(a, who, 5) == nil {
+			w.Fatal("acknowledged a commit that the catalog has not taken")
+		}
+		w.commit(b, who, 9)
+		land()
+		w.expect(a, 9)
+		w.expect(b, 9)
+	})
+}
+
+func TestCoordinatorPausedBeforeItReadsRequestsCannotOverwriteNewerOffsets(t *testing.T) {
+	inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+		connection := a.Mark()
+		w.commit(b, who, 9)
+		time.Sleep(2 * time.Second)
+		// The first meets a's old state. The others meet a state that is fresh.
+		for at := range int64(4) {
+			if w.tryOver(a, connection, who, 2+at) == nil {
+				w.Fatalf("request %d was taken", at)
+			}
+			w.expect(a, 9)
+		}
+		w.commit(a, who, 10)
+		if err := w.tryOver(a, connection, who, 6); !errors.Is(err, ErrOldConnection) {
+			w.Fatalf("got %v", err)
+		}
+		w.expect(b, 10)
+	})
+}
+
+func TestCommitThatLandsLateCannotUndoALaterOne(t *testing.T) {
+	// Committing 1 again changes nothing, and must still shut out the late one.
+	for _, later := range []int64{9, 1} {
+		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+				land := a.holdNextWrite()
+				_ = w.try(a, who, 5)
+				w.commit(a, who, later)
+				land()
+				w.expect(b, later)
+			})
+		})
+	}
+}
+
+func TestDeposedCoordinatorGivesNoStaleOffset(t *testing.T) {
+	inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+		w.commit(b, who, 9)
+		w.expect(a, 9)
+		w.commit(b, who, 10)
+		w.expect(a, 10)
+	})
+}
+
+func TestOffsetsBelongToOneLifeOfATopic(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(false) // nor does it watch the topics
+		recreate := func() {
+			if err := w.topics.Delete(w.Context(), w.topics.Current().ByName("t").ID); err != nil {
+				w.Fatal(err)
+			}
+			must(w.topics.Create(w.Context(), topic.Spec{Name: "t", Partitions: 1}))
+		}
+		w.commit(b, outside, 5)
+		recreate()
+		w.expect(b, -1)
+		if all := must(b.FetchAll(w.Context(), "g")); len(all) > 0 {
+			w.Fatalf("got %v", all)
+		}
+
+		recreate()
+		w.commit(b, outside, 2) // b has yet to hear of it
+		w.expect(b, 2)
+
+		each := must(b.Commit(w.Context(), "g", b.Mark(), outside, []Offset{{Partition: Partition{"t", 1}}, {Partition: Partition{"u", 0}}}))
+		if each[0] != kerr.UnknownTopicOrPartition || each[1] != kerr.UnknownTopicOrPartition {
+			w.Fatalf("got %v", each)
+		}
+	})
+}
+
+func TestAcknowledgedOffsetsNeverGoBackUnderFaults(t *testing.T) {
+	simulate(t, func(w *world) {
+		for range 3 {
+			w.start(false)
+		}
+		for _, b := range w.brokers {
+			b.link.SetFaults(catalog.Faults{Latency: 20 * time.Millisecond, FailBefore: 0.05, LoseReply: 0.1, LandLate: 0.1, LateBy: time.Second})
+		}
+		var wg sync.WaitGroup
+		for partition := range int32(4) {
+			wg.Go(func() {
+				p, acked, acks, reads := Partition{"t", partition}, int64(-1), 0, 0
+				for at := range int64(1500) {
+					b := w.brokers[int(time.Now().Unix()/5)%3]
+					if rand.N(20) == 0 {
+						b = w.brokers[rand.N(3)]
+					}
+					if each, err := b.Commit(w.Context(), "g", b.Mark(), outside, []Offset{{p, ledger.Offset{At: at}}}); err == nil && each[0] == nil {
+						acked, acks = at, acks+1
+					}
+					if got, err := w.brokers[rand.N(3)].Fetch(w.Context(), "g", []Partition{p}); err == nil {
+						if got[0].At < acked || got[0].At > at {
+							w.Errorf("read %d, after %d was acknowledged or read and %d sent", got[0].At, acked, at)
+							return
+						}
+						acked, reads = got[0].At, reads+1
+					}
+				}
+				if acks < 50 || reads < 50 {
+					w.Errorf("only %d commits and %d reads succeeded, which shows little", acks, reads)
+				}
+			})
+		}
+		wg.Wait()
+	})
+}

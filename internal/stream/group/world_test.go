@@ -1,0 +1,185 @@
+package group
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+// A world is some brokers around one catalog, in virtual time. It has a topic
+// "t" of four partitions.
+type world struct {
+	*testing.T
+	catalog catalog.Catalog
+	store   objstore.Store
+	topics  *topic.Registry
+	brokers []*broker
+	clock   func() time.Time
+}
+
+type broker struct {
+	*Coordinator
+	link *catalog.Faulty
+	kill func()
+}
+
+// blind is a Router that never learns of other brokers, so its broker believes
+// that it coordinates every group.
+type blind struct{ *route.Router }
+
+func (blind) Sync(context.Context) error { return nil }
+
+var (
+	outside = roster.Caller{Generation: -1}
+	t0      = Partition{"t", 0}
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func simulate(t *testing.T, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, catalog: catalog.NewMemory(), store: objstore.NewMemory(), clock: time.Now}
+		w.topics = must(topic.Open(t.Context(), w.catalog, must(cluster.Join(t.Context(), w.catalog, w.store)), slog.Default()))
+		must(w.topics.Create(t.Context(), topic.Spec{Name: "t", Partitions: 4}))
+		test(w)
+	})
+}
+
+// start adds a broker, and gives the others time to notice.
+func (w *world) start(sighted bool) *broker {
+	ctx, stop := context.WithCancel(w.Context())
+	id, log := len(w.brokers), slog.New(slog.DiscardHandler)
+	link := catalog.NewFaulty(w.catalog, uint64(id), catalog.Faults{Latency: time.Millisecond})
+	c := must(cluster.Join(ctx, link, w.store))
+	topics := must(topic.Open(ctx, link, c, log))
+	router := route.New(link, topics, route.Broker{ID: int32(id)}, log)
+	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: blind{router}, Retention: time.Hour, Now: w.clock, Logger: log}
+
+	var running sync.WaitGroup
+	if sighted {
+		cfg.Router = router
+		running.Go(func() { router.Run(ctx) })
+		running.Go(func() { topics.Run(ctx) })
+	}
+	b := &broker{New(cfg), link, func() { link.CutOff(true); stop(); running.Wait(); link.Close() }}
+	running.Go(func() { b.Run(ctx) })
+	w.Cleanup(b.kill)
+	w.brokers = append(w.brokers, b)
+	time.Sleep(time.Second)
+	return b
+}
+
+// coordinator asks b where the group is.
+func (w *world) coordinator(b *broker, name string) *broker {
+	return w.brokers[must(b.Find(w.Context(), name))[0].ID]
+}
+
+// try commits one offset for t0, over a new connection.
+func (w *world) try(b *broker, who roster.Caller, at int64) error {
+	return w.tryOver(b, b.Mark(), who, at)
+}
+
+func (w *world) tryOver(b *broker, mark Mark, who roster.Caller, at int64) error {
+	each, err := b.Commit(w.Context(), "g", mark, who, []Offset{{t0, ledger.Offset{At: at}}})
+	if err != nil {
+		return err
+	}
+	return each[0]
+}
+
+// persist calls try until it succeeds, as a client would.
+func (w *world) persist(try func() error) {
+	w.Helper()
+	err := try()
+	for tries := 0; err != nil; tries++ {
+		if tries == 100 {
+			w.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+		err = try()
+	}
+}
+
+func (w *world) commit(b *broker, who roster.Caller, at int64) {
+	w.Helper()
+	w.persist(func() error { return w.try(b, who, at) })
+}
+
+func (w *world) expect(b *broker, want int64) {
+	w.Helper()
+	var got []Offset
+	w.persist(func() (err error) {
+		got, err = b.Fetch(w.Context(), "g", []Partition{t0})
+		return err
+	})
+	if got[0].At != want {
+		w.Fatalf("the committed offset is %d, want %d", got[0].At, want)
+	}
+}
+
+func joinAs(id string) roster.Join {
+	return roster.Join{ProtocolType: "test", Member: roster.Member{
+		ID: id, SessionTimeout: 45 * time.Second, RebalanceTimeout: time.Minute, Protocols: []roster.Protocol{{Name: "p"}},
+	}}
+}
+
+// form makes a stable group of n members.
+func (w *world) form(b *broker, name string, n int) []roster.Caller {
+	members := make([]roster.Caller, n)
+	var wg sync.WaitGroup
+	var failure atomic.Value
+	for i := range members {
+		wg.Go(func() {
+			joined := b.Join(w.Context(), name, joinAs(""))
+			members[i] = roster.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
+			if synced := b.Sync(w.Context(), name, roster.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
+				failure.Store(fmt.Sprint(joined.Err, synced.Err))
+			}
+		})
+	}
+	if wg.Wait(); failure.Load() != nil {
+		w.Fatal(failure.Load())
+	}
+	return members
+}
+
+// holdNextWrite makes b's next write report an unknown outcome, and returns the
+// function that lets it land.
+func (b *broker) holdNextWrite() (land func()) {
+	var held func() (catalog.Result, error)
+	b.link.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+		if held != nil || !txn.Writes(catalog.Prefix("groups/")) {
+			return send()
+		}
+		held = send
+		return catalog.Result{}, catalog.ErrUnknown
+	})
+	return func() { _, _ = held() }
+}
+
+func value(c prometheus.Counter) float64 {
+	var m dto.Metric
+	_ = c.Write(&m)
+	return m.GetCounter().GetValue()
+}
