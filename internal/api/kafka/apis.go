@@ -18,6 +18,18 @@ func served() []*api {
 		decoded(1, 7, (*Server).listOffsets),
 		decoded(0, 5, (*Server).initProducerID),
 
+		decoded(0, 6, (*Server).findCoordinator),
+		decoded(0, 9, (*Server).joinGroup),
+		decoded(0, 5, (*Server).syncGroup),
+		decoded(0, 4, (*Server).heartbeat),
+		decoded(0, 5, (*Server).leaveGroup),
+		decoded(0, 9, (*Server).offsetCommit),
+		decoded(0, 9, (*Server).offsetFetch),
+		decoded(0, 0, (*Server).offsetDelete),
+		decoded(0, 6, (*Server).describeGroups),
+		decoded(0, 5, (*Server).listGroups),
+		decoded(0, 2, (*Server).deleteGroups),
+
 		decoded(0, 7, (*Server).createTopics),
 		decoded(0, 6, (*Server).deleteTopics),
 		decoded(0, 3, (*Server).createPartitions),

@@ -36,6 +36,7 @@ const (
 	dropStalled     drop = "stalled"
 	dropCrowded     drop = "too many connections"
 	dropUnheard     drop = "failed produce without acks"
+	dropOld         drop = "older than its group's last move"
 	dropPanic       drop = "panic"
 )
 
@@ -82,7 +83,7 @@ func newConn(s *Server, socket net.Conn) *conn {
 		queue:  make(chan *request, maxInFlight),
 		window: semaphore.NewWeighted(windowBytes),
 		in:     bufio.NewReaderSize(socket, readBufferBytes),
-		who:    &caller{host: host},
+		who:    &caller{host: host, groups: &groupLink{mark: s.cfg.Groups.Mark()}},
 	}
 	c.writing = within(context.Background())
 	c.working = within(c.writing.Context)

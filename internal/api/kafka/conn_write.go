@@ -61,6 +61,9 @@ func (c *conn) reply(r *request) {
 	} else {
 		out.endFrame(start)
 	}
+	if r.who.groups.old {
+		err = dropOld
+	}
 	if err != nil {
 		c.flush()
 		c.report(err)

@@ -18,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -60,9 +61,14 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 		t.Fatal(err)
 	}
 	self := route.Broker{ID: 7, Host: "127.0.0.1", Port: int32(listener.Addr().(*net.TCPAddr).Port), Zone: "a"}
+	router := route.New(cat, topics, self, quiet)
+	groups := group.New(group.Config{Catalog: cat, Cluster: member, Topics: topics, Router: router, Logger: quiet})
+	var coordinating sync.WaitGroup
+	coordinating.Go(func() { groups.Run(t.Context()) })
+	t.Cleanup(coordinating.Wait)
 	cfg := Config{
 		ClusterID: "test", Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),
-		Router: route.New(cat, topics, self, quiet), Writer: f.log, Reader: f.log,
+		Router: router, Writer: f.log, Reader: f.log, Groups: groups,
 	}
 	for _, change := range adjust {
 		change(&cfg)

@@ -12,6 +12,7 @@ import (
 type caller struct {
 	clientID string
 	host     string
+	groups   *groupLink
 }
 
 // A request lives from the reading of its frame to the encoding of its reply.

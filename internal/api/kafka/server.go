@@ -22,6 +22,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -35,6 +36,7 @@ type Config struct {
 	Router      Router
 	Writer      Writer
 	Reader      Reader
+	Groups      *group.Coordinator
 
 	// AutoCreatePartitions is the size of a topic that is created because a
 	// client asked for its metadata. With zero, none is.

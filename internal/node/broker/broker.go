@@ -121,7 +121,7 @@ func (b *Broker) Run(ctx context.Context) error {
 	})
 	server := kafka.NewServer(kafka.Config{
 		ClusterID: member.Identity().ID, Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),
-		Router: router, Writer: writer, Reader: reader, AutoCreatePartitions: cfg.AutoCreatePartitions,
+		Router: router, Writer: writer, Reader: reader, Groups: groups, AutoCreatePartitions: cfg.AutoCreatePartitions,
 		Limits: kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1)},
 		Logger: cfg.Log, Registerer: cfg.Metrics,
 	})

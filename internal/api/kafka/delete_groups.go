@@ -1,0 +1,19 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// DeleteGroups, versions 0 to 2.
+
+func (s *Server) deleteGroups(ctx context.Context, who *caller, req *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
+	resp := new(kmsg.DeleteGroupsResponse)
+	for _, name := range req.Groups {
+		err := s.cfg.Groups.Delete(ctx, name, who.groups.mark)
+		who.dropIfOld(err)
+		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})
+	}
+	return resp
+}

@@ -1,0 +1,41 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/stream/group"
+)
+
+// DescribeGroups, versions 0 to 6. Before version 6 an unknown group is "Dead"
+// and not an error. As in Kafka, a group of the new protocol is unknown here.
+
+func (s *Server) describeGroups(ctx context.Context, _ *caller, req *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
+	resp := new(kmsg.DescribeGroupsResponse)
+	for _, name := range req.Groups {
+		d, err := s.cfg.Groups.Describe(ctx, name)
+		if d.Incremental {
+			d, err = group.Description{}, kerr.GroupIDNotFound
+		}
+		out := kmsg.NewDescribeGroupsResponseGroup()
+		out.Group, out.ErrorCode, out.State, out.ProtocolType = name, groupCode(err), string(d.Phase), d.ProtocolType
+		if errors.Is(err, kerr.GroupIDNotFound) {
+			if out.State = "Dead"; req.Version < 6 {
+				out.ErrorCode = 0
+			}
+		}
+		for _, m := range d.Members {
+			member := kmsg.DescribeGroupsResponseGroupMember{MemberID: m.ID, InstanceID: orNull(m.InstanceID), ClientID: m.ClientID, ClientHost: m.ClientHost}
+			if d.Phase == roster.Stable {
+				out.Protocol, member.ProtocolMetadata, member.MemberAssignment = d.Protocol, m.Metadata(d.Protocol), m.Assignment
+			}
+			out.Members = append(out.Members, member)
+		}
+		resp.Groups = append(resp.Groups, out)
+	}
+	return resp
+}

@@ -1,0 +1,50 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// FindCoordinator, versions 0 to 6. From version 4 it takes many keys.
+//
+// Only groups have coordinators. Asking for a transaction's gets an error that
+// clients do not retry.
+
+const groupKeyType = 0
+
+func (s *Server) findCoordinator(ctx context.Context, _ *caller, req *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {
+	keys := req.CoordinatorKeys
+	if req.Version < 4 {
+		keys = []string{req.CoordinatorKey}
+	}
+	resp := kmsg.NewPtrFindCoordinatorResponse()
+	resp.Coordinators = s.coordinators(ctx, req.CoordinatorType, keys)
+	if req.Version < 4 {
+		c := resp.Coordinators[0]
+		resp.ErrorCode, resp.ErrorMessage, resp.NodeID, resp.Host, resp.Port = c.ErrorCode, c.ErrorMessage, c.NodeID, c.Host, c.Port
+	}
+	return resp
+}
+
+func (s *Server) coordinators(ctx context.Context, keyType int8, keys []string) []kmsg.FindCoordinatorResponseCoordinator {
+	found := make([]kmsg.FindCoordinatorResponseCoordinator, len(keys))
+	refuse := func(code int16, why string) []kmsg.FindCoordinatorResponseCoordinator {
+		for i, key := range keys {
+			found[i] = kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, Port: -1, ErrorCode: code, ErrorMessage: &why}
+		}
+		return found
+	}
+	if keyType != groupKeyType {
+		return refuse(kerr.TransactionalIDAuthorizationFailed.Code, errTransactions.Error())
+	}
+	brokers, err := s.cfg.Groups.Find(ctx, keys...)
+	if err != nil {
+		return refuse(groupCode(err), "the catalog cannot be reached")
+	}
+	for i, b := range brokers {
+		found[i] = kmsg.FindCoordinatorResponseCoordinator{Key: keys[i], NodeID: b.ID, Host: b.Host, Port: b.Port}
+	}
+	return found
+}

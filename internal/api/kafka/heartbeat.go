@@ -1,0 +1,16 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+)
+
+// Heartbeat, versions 0 to 4.
+
+func (s *Server) heartbeat(ctx context.Context, _ *caller, req *kmsg.HeartbeatRequest) *kmsg.HeartbeatResponse {
+	member := roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
+	return &kmsg.HeartbeatResponse{ErrorCode: groupCode(s.cfg.Groups.Heartbeat(ctx, req.Group, member))}
+}

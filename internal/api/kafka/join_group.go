@@ -1,0 +1,47 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+)
+
+// JoinGroup, versions 0 to 9.
+//
+// Unlike Kafka, Tarn takes session timeouts from one second up, and rebalances
+// when a static member comes back with other topics.
+
+func (s *Server) joinGroup(ctx context.Context, who *caller, req *kmsg.JoinGroupRequest) *kmsg.JoinGroupResponse {
+	join := roster.Join{
+		Member: roster.Member{
+			ID: req.MemberID, InstanceID: orEmpty(req.InstanceID), ClientID: who.clientID, ClientHost: who.host,
+			SessionTimeout: millis(req.SessionTimeoutMillis), RebalanceTimeout: millis(req.RebalanceTimeoutMillis),
+		},
+		ProtocolType:      req.ProtocolType,
+		TwoSteps:          req.Version >= 4,
+		CanSkipAssignment: req.Version >= 9,
+	}
+	if req.Version == 0 {
+		join.RebalanceTimeout = join.SessionTimeout
+	}
+	for _, p := range req.Protocols {
+		join.Protocols = append(join.Protocols, roster.Protocol{Name: p.Name, Metadata: p.Metadata})
+	}
+	reply := s.cfg.Groups.Join(ctx, req.Group, join)
+
+	resp := kmsg.NewPtrJoinGroupResponse()
+	resp.ErrorCode, resp.MemberID = groupCode(reply.Err), reply.MemberID
+	if reply.Err != nil {
+		return resp
+	}
+	resp.Generation, resp.ProtocolType, resp.Protocol = reply.Generation, &reply.ProtocolType, &reply.Protocol
+	resp.LeaderID, resp.SkipAssignment = reply.Leader, reply.SkipAssignment
+	for _, m := range reply.Members {
+		resp.Members = append(resp.Members, kmsg.JoinGroupResponseMember{
+			MemberID: m.ID, InstanceID: orNull(m.InstanceID), ProtocolMetadata: m.Metadata(reply.Protocol),
+		})
+	}
+	return resp
+}

@@ -1,0 +1,31 @@
+package kafka
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// ListGroups, versions 0 to 5. As in Kafka, each broker lists its own groups.
+
+func (s *Server) listGroups(ctx context.Context, _ *caller, req *kmsg.ListGroupsRequest) *kmsg.ListGroupsResponse {
+	passes := func(filter []string, value string) bool {
+		return len(filter) == 0 || slices.ContainsFunc(filter, func(want string) bool { return strings.EqualFold(want, value) })
+	}
+	groups, err := s.cfg.Groups.List(ctx)
+	resp := &kmsg.ListGroupsResponse{ErrorCode: groupCode(err)}
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		g := groups[name]
+		out := kmsg.ListGroupsResponseGroup{Group: name, ProtocolType: g.ProtocolType, GroupState: string(g.Phase), GroupType: "classic"}
+		if g.Incremental {
+			out.GroupType = "consumer"
+		}
+		if passes(req.StatesFilter, out.GroupState) && passes(req.TypesFilter, out.GroupType) {
+			resp.Groups = append(resp.Groups, out)
+		}
+	}
+	return resp
+}

@@ -1,0 +1,43 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/stream/group"
+)
+
+// OffsetCommit, versions 0 to 9.
+//
+// The timestamps and retention times of old versions are ignored. A commit over
+// a connection that is older than the group's last move is refused, and the
+// connection closed: see group.Mark.
+
+func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
+	var offsets []group.Offset
+	for _, t := range req.Topics {
+		for _, p := range t.Partitions {
+			offsets = append(offsets, group.Offset{
+				Partition: group.Partition{Topic: t.Topic, Index: p.Partition},
+				Offset:    ledger.Offset{At: p.Offset, LeaderEpoch: p.LeaderEpoch, Metadata: orEmpty(p.Metadata)},
+			})
+		}
+	}
+	member := roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
+	each, err := s.cfg.Groups.Commit(ctx, req.Group, who.groups.mark, member, offsets)
+	who.dropIfOld(err)
+
+	resp, i := new(kmsg.OffsetCommitResponse), 0
+	for _, t := range req.Topics {
+		out := kmsg.OffsetCommitResponseTopic{Topic: t.Topic}
+		for _, p := range t.Partitions {
+			out.Partitions = append(out.Partitions, kmsg.OffsetCommitResponseTopicPartition{Partition: p.Partition, ErrorCode: outcome(err, each, i)})
+			i++
+		}
+		resp.Topics = append(resp.Topics, out)
+	}
+	return resp
+}

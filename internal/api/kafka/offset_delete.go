@@ -1,0 +1,35 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/stream/group"
+)
+
+// OffsetDelete, version 0.
+
+func (s *Server) offsetDelete(ctx context.Context, who *caller, req *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {
+	var partitions []group.Partition
+	for _, t := range req.Topics {
+		for _, p := range t.Partitions {
+			partitions = append(partitions, group.Partition{Topic: t.Topic, Index: p.Partition})
+		}
+	}
+	each, err := s.cfg.Groups.DeleteOffsets(ctx, req.Group, who.groups.mark, partitions)
+	who.dropIfOld(err)
+	resp := &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
+	if err != nil {
+		return resp
+	}
+	for _, t := range req.Topics {
+		out := kmsg.OffsetDeleteResponseTopic{Topic: t.Topic}
+		for _, p := range t.Partitions {
+			out.Partitions = append(out.Partitions, kmsg.OffsetDeleteResponseTopicPartition{Partition: p.Partition, ErrorCode: groupCode(each[0])})
+			each = each[1:]
+		}
+		resp.Topics = append(resp.Topics, out)
+	}
+	return resp
+}

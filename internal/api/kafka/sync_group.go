@@ -1,0 +1,28 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+)
+
+// SyncGroup, versions 0 to 5.
+
+func (s *Server) syncGroup(ctx context.Context, _ *caller, req *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
+	assignments := make(map[string][]byte, len(req.GroupAssignment))
+	for _, a := range req.GroupAssignment {
+		assignments[a.MemberID] = a.MemberAssignment
+	}
+	reply := s.cfg.Groups.Sync(ctx, req.Group, roster.Sync{
+		Caller:       roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation},
+		ProtocolType: orEmpty(req.ProtocolType), Protocol: orEmpty(req.Protocol),
+		Assignments: assignments,
+	})
+	return &kmsg.SyncGroupResponse{
+		ErrorCode:    groupCode(reply.Err),
+		ProtocolType: orNull(reply.ProtocolType), Protocol: orNull(reply.Protocol),
+		MemberAssignment: reply.Assignment,
+	}
+}
