@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -34,9 +35,7 @@ type brokerCmd struct {
 	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
 	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
 
-	EngineEndpoint  string `group:"Query engines" placeholder:"URL" help:"The store's address as engines should use it. Default: the broker's first."`
-	EngineAccessKey string `group:"Query engines" help:"A read-only key for the catalog to hand to engines. Default: the broker's own."`
-	EngineSecretKey string `group:"Query engines" help:"Its secret. Prefer the environment variable."`
+	EngineEndpoint string `placeholder:"URL" help:"The store's address for query engines, if not the first --s3-endpoint. They get the keys in TARN_ENGINE_ACCESS_KEY and TARN_ENGINE_SECRET_KEY, or else the broker's own."`
 
 	catalogFlags
 	storeFlags
@@ -84,8 +83,8 @@ func (c *brokerCmd) engines() objstore.S3Config {
 	if c.EngineEndpoint != "" {
 		settings.Endpoints = []string{c.EngineEndpoint}
 	}
-	if c.EngineAccessKey != "" {
-		settings.AccessKey, settings.SecretKey = c.EngineAccessKey, c.EngineSecretKey
+	if key := os.Getenv("TARN_ENGINE_ACCESS_KEY"); key != "" {
+		settings.AccessKey, settings.SecretKey = key, os.Getenv("TARN_ENGINE_SECRET_KEY")
 	}
 	return settings
 }

@@ -2,6 +2,7 @@ package interop
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -75,9 +76,9 @@ func TestEnginesReadWhatConsumersRead(t *testing.T) {
 			}
 			e.expect(committed, "scan", "tables.orders")
 
-			// DuckDB and Spark may refuse by themselves, from the list of endpoints.
-			if _, err := e.try("write", "tables.orders"); err == nil {
-				t.Error("a write was not refused")
+			// An engine may refuse by itself, from the list of endpoints.
+			if _, err := e.try("write", "tables.orders"); err == nil || !regexp.MustCompile("read-only|does not support endpoint").MatchString(err.Error()) {
+				t.Errorf("a write was not clearly refused: %v", err)
 			}
 			c.Restart("compactor-0")
 			awaitCommit(t, c, feed)
