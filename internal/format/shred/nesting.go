@@ -37,6 +37,8 @@ func (f *field) addZero(rep uint8) {
 	switch {
 	case f.Wire == wireEnum:
 		f.vector.AddBytes(rep, f.symbols[0])
+	case f.Wire == wireEmpty:
+		f.vector.AddNumber(rep, 1)
 	case f.node.HoldsBytes:
 		var zeros [16]byte
 		f.vector.AddBytes(rep, zeros[:f.node.Width])

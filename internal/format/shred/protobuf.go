@@ -65,7 +65,7 @@ func (s *Shredder) message(f *field, rep uint8) {
 		switch {
 		case child.Kind == column.List || child.Kind == column.Map:
 			s.repeated(child, wireType, rep)
-		case again && child.Kind == column.Struct:
+		case again && (child.Kind == column.Struct || child.Wire == wireTimestamp):
 			child.split = true
 			s.skipField(f, number, wireType)
 		case again:
@@ -133,6 +133,8 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 		f.addNull(rep)
 	case repeated:
 		f.addLevels(rep, f.node.Def)
+	case f.Implicit && f.Kind == column.Struct: // a map's value
+		s.message(f, rep)
 	case f.Implicit:
 		f.addZero(rep)
 		s.emit(opSkip, f, s.at, s.at)
@@ -158,8 +160,8 @@ func (s *Shredder) joinParts(f *field, start int, rep uint8) {
 	}
 	s.undo(f)
 	in := s.in
-	s.in, s.at, s.shaped = joined, 0, 0
-	s.message(f, rep)
+	s.in, s.at, s.shaped = protowire.AppendBytes(nil, joined), 0, 0
+	s.protobufValue(f, rep)
 	s.in, s.at, s.shaped = in, len(in), len(in)
 }
 

@@ -112,7 +112,7 @@ func (w *protobufWalk) addFields(parent *Field, m protoreflect.MessageDescriptor
 			return err
 		}
 		f.Name, f.Number = string(d.Name()), int32(d.Number())
-		f.Implicit = !d.HasPresence() && !d.IsList() && !d.IsMap() || m.IsMapEntry() && d.Message() == nil
+		f.Implicit = !d.HasPresence() && !d.IsList() && !d.IsMap() || m.IsMapEntry()
 		if oneof := d.ContainingOneof(); oneof != nil && !oneof.IsSynthetic() {
 			f.Oneof = oneof.Index() + 1
 		}

@@ -1,0 +1,145 @@
+package shred
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+func describe(columns []column.Column) string {
+	var parts []string
+	for _, c := range columns {
+		if parts = append(parts, c.Name+" "+c.Type()); c.Nested() {
+			parts[len(parts)-1] += "<" + describe(c.Children) + ">"
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func record(id int, fields string) Schema {
+	return Schema{ID: id, Type: Avro, Text: `{"type":"record","name":"R","fields":[` + fields + `]}`}
+}
+
+func object(id int, properties string) Schema {
+	return Schema{ID: id, Type: JSON, Text: `{"type":"object","properties":{` + properties + `}}`}
+}
+
+func with(s Schema, references ...Reference) Schema {
+	s.References = references
+	return s
+}
+
+func TestSchemasBecomeColumns(t *testing.T) {
+	for want, schemas := range map[string][]Schema{
+		"value string":             {{ID: 1, Text: `"string"`}, {ID: 2, Type: JSON, Text: `{"type":"object"}`}},
+		"a long, b double, c date": {record(1, `{"name":"a","type":"int"},{"name":"b","type":"float"}`), object(2, `"a":{"type":"integer"},"b":{"type":"number"},"c":{"type":"string","format":"date"}`)},
+		"a long, a_double double":  {object(1, `"a":{"type":"integer"}`), object(2, `"a":{"type":"number"}`), object(3, `"a":{"type":"number"}`)},
+		"a double":                 {object(1, `"a":{"type":"number"}`), object(2, `"a":{"type":"integer"}`)},
+		"a long, a_string_2 string, a_string boolean": {
+			object(1, `"a":{"type":"integer"}`), object(2, `"a":{"type":"string"},"a_string":{"type":"boolean"}`)},
+		"a list<element struct<x long, y boolean>>": {
+			object(1, `"a":{"items":{"properties":{"x":{"type":"integer"}}}}`), object(2, `"a":{"items":{"properties":{"y":{"type":"boolean"}}}}`)},
+		"a struct<x long, y double>, b string, c double, d string": {object(1, `
+			"a":{"allOf":[{"properties":{"x":{"const":1}}},{"properties":{"y":{"enum":[1,2.5]}}}]},
+			"b":{"type":["string","integer"]}, "c":{"anyOf":[{"type":"null"},{"type":"number"}]}, "d":{"enum":["x",null]}`)},
+		"a struct<cents long>": {with(object(1, `"a":{"$ref":"money.json"}`),
+			Reference{"money.json", `{"properties":{"cents":{"$ref":"units.json#/$defs/n"}}}`}, Reference{"units.json", `{"$defs":{"n":{"type":"integer"}}}`})},
+		"a struct<unit string>, b string": {with(record(1, `{"name":"a","type":"x.Money"},{"name":"b","type":["null","x.Unit"]}`),
+			Reference{"x.Money", `{"type":"record","name":"Money","namespace":"x","fields":[{"name":"unit","type":"Unit"}]}`},
+			Reference{"x.Unit", `{"type":"enum","name":"x.Unit","symbols":["EUR"]}`})},
+		"a struct<int int, string string>": {record(1, `{"name":"a","type":["int","null","string"]}`)},
+	} {
+		layout, err := Evolve(Layout{}, schemas)
+		if got := describe(layout.Typed); got != want || err != nil {
+			t.Errorf("got %s (%v), want %s", got, err, want)
+			continue
+		}
+		newTable(t, schemas...)
+	}
+}
+
+func TestEveryVersionFillsTheColumnsThatItHas(t *testing.T) {
+	tb := newTable(t,
+		record(1, `{"name":"a","type":"int"},{"name":"s","type":{"type":"record","name":"S","fields":[{"name":"x","type":"float"}]}}`),
+		object(2, `"a":{"type":"string"},"s":{"properties":{"x":{"type":"number"},"y":{"items":{"type":"boolean"}}}}`))
+	example{"old", string(frame(1, 2, 0, 0, 0xc0, 0x3f)), "typed", row{"a": int64(1), "a_string": nil, "s": row{"x": 1.5}}}.run(t, tb)
+	example{"new", `{"a":"1","s":{"y":[true]}}`, "typed", row{"a": nil, "a_string": "1", "s": row{"y": []any{true}}}}.run(t, tb)
+}
+
+func TestBareValuesGetOneColumn(t *testing.T) {
+	tb := newTable(t, Schema{ID: 1, Text: `["null","long"]`}, Schema{ID: 2, Type: JSON, Text: `{"type":"integer"}`})
+	example{"Avro", string(frame(1, 2, 14)), "typed", row{"value": int64(7)}}.run(t, tb)
+	example{"JSON", ` 7`, "typed", row{"value": int64(7)}}.run(t, tb)
+}
+
+func TestEvolveOnlyGrowsAndLeavesItsArgumentAlone(t *testing.T) {
+	first, second := record(1, `{"name":"a","type":"int"}`), record(2, `{"name":"b","type":"int"},{"name":"a","type":"long"}`)
+	old, err := Evolve(Layout{}, []Schema{first})
+	check(t, err)
+	before, _ := json.Marshal(old)
+	grown, err := Evolve(old, []Schema{second}) // the first version was deleted
+	check(t, err)
+	if after, _ := json.Marshal(old); string(before) != string(after) {
+		t.Errorf("the old layout became %s", after)
+	}
+	if grown.Version != old.Version+1 || !grown.Knows(1) || grown.Typed[0].ID != old.Typed[0].ID || describe(grown.Typed) != "a long, b int" {
+		t.Errorf("grew into %+v", grown)
+	}
+	if again, err := Evolve(grown, []Schema{first, second}); err != nil || again.Version != grown.Version {
+		t.Errorf("nothing was new, but got version %d and %v", again.Version, err)
+	}
+}
+
+func TestSchemaThatCannotBeATableIsRefusedWithTheReason(t *testing.T) {
+	doubling := `"d0":{"type":"integer"}`
+	for i := range 12 {
+		doubling += fmt.Sprintf(`,"d%d":{"properties":{"a":{"$ref":"#/$defs/d%d"},"b":{"$ref":"#/$defs/d%[2]d"}}}`, i+1, i)
+	}
+	for reason, s := range map[string]Schema{
+		"R contains itself":     record(1, `{"name":"next","type":["null","R"]}`),
+		"# contains itself":     object(1, `"next":{"$ref":"#"}`),
+		"Tree contains itself":  {ID: 1, Type: Protobuf, Text: `syntax = "proto3"; message Tree { repeated Tree twigs = 1; }`},
+		"is a group":            {ID: 1, Type: Protobuf, Text: `syntax = "proto2"; message M { optional group G = 1 {} }`},
+		`"_KAFKA_x" is reserve`: object(1, `"_KAFKA_x":{}`),
+		`"_file" is reserved`:   object(1, `"_file":{}`),
+		`"ID" from "id"`:        object(1, `"id":{},"ID":{}`),
+		`"a.b" from "a.b"`:      object(1, `"a":{"properties":{"b":{}}},"a.b":{}`),
+		"holds a quote":         object(1, `"a\"":{}`),
+		"more than 1000 fields": {ID: 1, Type: JSON, Text: `{"$ref":"#/$defs/d12","$defs":{` + doubling + `}}`},
+		"nests more than":       {ID: 1, Text: strings.Repeat(`{"type":"array","items":`, 40) + `"int"` + strings.Repeat("}", 40)},
+	} {
+		if _, err := Evolve(Layout{}, []Schema{s}); !errors.Is(err, ErrNotTable) || !strings.Contains(err.Error(), reason) {
+			t.Errorf("want %q, got %v", reason, err)
+		}
+	}
+	for _, s := range []Schema{
+		{ID: 1, Text: `{"type":"thing"}`}, {ID: 1, Type: JSON, Text: `{`}, object(1, `"a":{"$ref":"absent.json"}`), object(1, `"a":{"type":"text"}`),
+		{ID: 1, Type: Protobuf, Text: `syntax = "proto3"; import "absent.proto";`}, {ID: 1, Type: "XML"}, {Text: `"int"`},
+	} {
+		if _, err := Evolve(Layout{}, []Schema{s}); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%+v: %v", s, err)
+		}
+	}
+}
+
+// FuzzAcceptedSchemaCanShred matters because a layout that a Shredder refused
+// would stall its table.
+func FuzzAcceptedSchemaCanShred(f *testing.F) {
+	seeds := []Schema{schemaFile(f, 1, Avro, "all.avsc"), schemaFile(f, 2, JSON, "all.json"), schemaFile(f, 3, Protobuf, "all.proto")}
+	for i, s := range seeds {
+		f.Add(uint8(i), s.Text, []byte(`{"id":1}`))
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, text string, body []byte) {
+		base := seeds[int(kind/3)%len(seeds)]
+		schemas := []Schema{base, {ID: 4, Type: seeds[int(kind)%len(seeds)].Type, Text: text}}
+		if _, err := Evolve(Layout{}, schemas); err == nil {
+			tb := newTable(t, schemas...)
+			tb.shred(t, frame(4, body...))
+			tb.shred(t, frame(base.ID, body...))
+		}
+	})
+}
