@@ -66,10 +66,10 @@ func (c *cache) fill(key cacheKey, done chan struct{}, load func() (*page, error
 	return p, err
 }
 
-func (c *cache) peek(key cacheKey) (*page, bool) {
+func (c *cache) find(key cacheKey) (*page, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.pages.Peek(key)
+	return c.pages.Get(key)
 }
 
 func (c *cache) put(key cacheKey, p *page) {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -157,13 +158,16 @@ func (r *Reader) section(ctx context.Context, root *Root, s section) (*page, err
 func (r *Reader) sections(ctx context.Context, root *Root) (pages []*page, err error) {
 	var head []byte
 	for _, s := range root.sections {
-		p, cached := r.cache.peek(cacheKey{object: root.head, offset: s.Offset})
+		key := cacheKey{object: root.head, offset: s.Offset}
+		p, cached := r.cache.find(key)
 		if !cached && head == nil {
 			last := root.sections[len(root.sections)-1]
 			head, err = r.store.Get(ctx, root.head, objstore.Range{Length: last.Offset + last.Length})
 		}
 		if !cached && err == nil {
-			p, err = decodeSection(root.head, head[s.Offset:s.Offset+s.Length])
+			p, err = r.cache.get(ctx, key, func() (*page, error) {
+				return decodeSection(root.head, bytes.Clone(head[s.Offset:s.Offset+s.Length]))
+			})
 		}
 		if err != nil {
 			return nil, err

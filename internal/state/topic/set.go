@@ -131,3 +131,9 @@ func (s *Set) Vacated(id lane.ID) (slots lane.SlotSet) {
 // carries it, or a stalled node could acknowledge events for a topic that was
 // deleted and created again, or bring a deleted topic's keys back.
 func (s *Set) Guard() catalog.Cond { return catalog.Unchanged(deletedKey, s.deletion) }
+
+// Unchanged holds while t, which is of s, stays as it is. Expiry carries it, or
+// a stalled node could apply a retention that has been raised since.
+func (s *Set) Unchanged(t *Topic) catalog.Cond {
+	return catalog.Unchanged(namePrefix+t.Name, s.revisions[t.Name])
+}

@@ -65,7 +65,7 @@ func New(cfg Config) *Folder {
 
 // A Progress tells others how the folding of one band goes.
 type Progress struct {
-	Bytes  atomic.Int64 // of the events that were folded while on time
+	Bytes  atomic.Int64 // of the events that were folded
 	Behind atomic.Bool  // rounds follow one another without a rest
 }
 

@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,10 +58,9 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 		if err := b.propose(ctx, o.offers); err != nil {
 			return err
 		}
-		if failure = errors.Join(failure, o.err); !b.progress.Behind.Load() || len(batches) == 1 {
-			_, plain := batches[i].sizes()
-			b.progress.Bytes.Add(plain)
-		}
+		_, plain := batches[i].sizes()
+		b.progress.Bytes.Add(plain)
+		failure = cmp.Or(failure, o.err)
 	}
 	return failure
 }
@@ -100,7 +100,8 @@ func (b *band) propose(ctx context.Context, offers []index.Offer) error {
 	}
 	for _, o := range offers {
 		for _, m := range o.Moves {
-			b.marks[place{o.Topic, m.Lane}] = mark{after: m.To, clear: m.To}
+			at := place{o.Topic, m.Lane}
+			b.marks[at] = mark{after: m.To, clear: m.To, stuck: b.marks[at].stuck}
 		}
 		b.Proposed(o.Topic)
 	}

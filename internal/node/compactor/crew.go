@@ -1,0 +1,139 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// MemberPrefix is followed by the name of each working compactor.
+	MemberPrefix = "compactors/"
+	// weightPrefix is followed by a band, and holds its bytes a second, in
+	// decimal. It is only a hint, so a value that does not parse is left out.
+	weightPrefix = "weights/"
+
+	// memberTTL is how long a dead or paused compactor keeps its bands.
+	memberTTL = 3 * time.Second
+
+	// minWeight is what a band costs by merely being looked after.
+	minWeight = 256 << 10
+	// A new weight can move bands, so it is published only if it is this many
+	// times more or less than the old.
+	weightChange = 1.6
+)
+
+// A crew is this compactor's view of who does what.
+type crew struct {
+	name    string
+	catalog catalog.Catalog
+	cluster *cluster.Cluster
+	topics  *topic.Registry
+
+	mu      sync.Mutex
+	members []string
+	weights map[index.Band]int64
+	set     *topic.Set // that owners is of, or nil if it is out of date
+	owners  map[index.Band]string
+}
+
+func newCrew(name string, cat catalog.Catalog, c *cluster.Cluster, topics *topic.Registry) *crew {
+	return &crew{name: name, catalog: cat, cluster: c, topics: topics}
+}
+
+// Announce keeps this compactor among the members until ctx ends.
+func (c *crew) Announce(ctx context.Context) {
+	c.catalog.Announce(ctx, MemberPrefix+c.name, nil, memberTTL)
+}
+
+// Run follows the members and the weights until ctx ends.
+func (c *crew) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	for prefix, observe := range map[string]func([]catalog.Item){MemberPrefix: c.setMembers, weightPrefix: c.setWeights} {
+		wg.Go(func() {
+			catalog.NewMirror(c.catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), OnChange: observe}).Run(ctx)
+		})
+	}
+	wg.Wait()
+}
+
+func (c *crew) setMembers(items []catalog.Item) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.members, c.set = nil, nil
+	for _, item := range items {
+		c.members = append(c.members, strings.TrimPrefix(item.Key, MemberPrefix))
+	}
+}
+
+func (c *crew) setWeights(items []catalog.Item) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.weights, c.set = map[index.Band]int64{}, nil
+	for _, item := range items {
+		band, err1 := strconv.ParseUint(strings.TrimPrefix(item.Key, weightPrefix), 16, 32)
+		weight, err2 := strconv.ParseInt(string(item.Value), 10, 48)
+		if err1 == nil && err2 == nil {
+			c.weights[index.Band(band)] = weight
+		}
+	}
+}
+
+// assignment returns each band's owner. The map is shared, and never changes.
+func (c *crew) assignment() map[index.Band]string {
+	set := c.topics.Current()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if set != c.set {
+		weights := map[index.Band]int64{}
+		for id := range set.Lanes() {
+			if len(set.Tenants(id)) > 0 {
+				weights[index.BandOf(id)] = max(c.weights[index.BandOf(id)], minWeight)
+			}
+		}
+		c.set, c.owners = set, assign(c.members, weights)
+	}
+	return c.owners
+}
+
+// OwnsBand reports whether this compactor should fold and merge a band.
+func (c *crew) OwnsBand(band index.Band) bool { return c.assignment()[band] == c.name }
+
+// OwnsTable reports whether this compactor should commit a table. It goes with
+// the table's first band, so a small table is committed where it is folded.
+func (c *crew) OwnsTable(t *topic.Topic) bool {
+	first, _ := t.Place(0)
+	return c.OwnsBand(index.BandOf(first))
+}
+
+// Owns reports whether this compactor should do the job that key names.
+func (c *crew) Owns(key string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.members) > 0 && rank(c.members, key)[0] == c.name
+}
+
+// publish tells the others of bands whose rates have changed much.
+func (c *crew) publish(ctx context.Context, rates map[index.Band]int64) {
+	txn := catalog.Txn{If: c.cluster.Guard(cluster.NoObjects)}
+	c.mu.Lock()
+	for band, rate := range rates {
+		ratio := float64(max(rate, minWeight)) / float64(max(c.weights[band], minWeight))
+		if math.Max(ratio, 1/ratio) >= weightChange && len(txn.Then) < catalog.MaxOps {
+			txn.Then = append(txn.Then, catalog.Put(fmt.Sprintf("%s%08x", weightPrefix, uint32(band)), strconv.AppendInt(nil, rate, 10)))
+		}
+	}
+	c.mu.Unlock()
+	if len(txn.Then) > 0 {
+		_, _ = c.catalog.Commit(ctx, txn) // if it fails, the next measurement tries again
+	}
+}

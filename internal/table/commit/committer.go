@@ -1,0 +1,161 @@
+// Package commit publishes proposed files, as one snapshot for each table.
+//
+// One compare-and-swap of the table's root publishes the Iceberg metadata, the
+// file index and how far each lane is folded, and deletes the proposals. All
+// that comes before it is uploads, which nothing names if it fails. So any
+// number of Committers may work on one table, and any may stop at any point.
+package commit
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// Spacing is the least time between two commits of a table.
+	Spacing = 3 * time.Second
+
+	// pollEvery is how often a Committer looks for other compactors' proposals.
+	// A watch would send every proposal, whole, to every compactor.
+	pollEvery = time.Second
+	// maxParallel bounds the commits that are under way.
+	maxParallel = 256
+)
+
+// Config is what a Committer needs.
+type Config struct {
+	Catalog catalog.Catalog
+	Store   objstore.Store
+	Bucket  string
+	Cluster *cluster.Cluster
+	Topics  *topic.Registry
+	Index   *index.Reader
+	Grace   time.Duration
+
+	// Owns is the hint that says which tables to commit.
+	Owns func(*topic.Topic) bool
+	// Now is the clock for retention. See expire.Apply.
+	Now func() time.Time
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Committer commits the tables that it owns, each at its own pace.
+type Committer struct {
+	Config
+	nudges chan topic.ID
+	turns  chan struct{}
+
+	attempts, proposals *prometheus.CounterVec
+	expired            prometheus.Counter
+	lag, duration      prometheus.Histogram
+}
+
+// New returns a Committer.
+func New(cfg Config) *Committer {
+	auto := promauto.With(cfg.Registerer)
+	return &Committer{
+		Config: cfg, nudges: make(chan topic.ID, maxParallel), turns: make(chan struct{}, maxParallel),
+		attempts: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tarn_commit_attempts_total", Help: "Attempts to commit a table, by outcome: applied, conflict or failed.",
+		}, []string{"outcome"}),
+		proposals: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tarn_commit_proposals_total", Help: "Proposed files, by fate: appended, merged, stale or mismatched.",
+		}, []string{"fate"}),
+		expired: auto.NewCounter(prometheus.CounterOpts{Name: "tarn_commit_expired_files_total", Help: "Table files that retention dropped."}),
+		lag: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "tarn_commit_lag_seconds", Help: "Age of the oldest event that a commit adds.",
+			Buckets: []float64{2, 4, 5, 6, 7, 8, 9, 10, 12, 15, 30, 60, 300, 900},
+		}),
+		duration: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "tarn_commit_seconds", Help: "Time from reading a table's proposals to publishing them.",
+			Buckets: prometheus.ExponentialBuckets(0.0625, 2, 9),
+		}),
+	}
+}
+
+// Nudge says that a table has new proposals, sooner than polling would.
+func (c *Committer) Nudge(id topic.ID) {
+	select {
+	case c.nudges <- id:
+	default:
+	}
+}
+
+// Run commits until ctx ends.
+func (c *Committer) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	tables := map[topic.ID]*table{}
+	wake := func(t *topic.Topic) {
+		if t == nil || !c.Owns(t) {
+			return
+		}
+		tb := tables[t.ID]
+		if tb == nil {
+			tb = c.newTable(t.ID)
+			tables[t.ID] = tb
+		}
+		if tb.wishes.Add(1) == 1 {
+			wg.Go(func() { tb.serve(ctx) })
+		}
+	}
+
+	poll := time.NewTicker(pollEvery)
+	defer poll.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case id := <-c.nudges:
+			wake(c.Topics.Current().ByID(id))
+		case <-poll.C:
+			set := c.Topics.Current()
+			maps.DeleteFunc(tables, func(id topic.ID, tb *table) bool {
+				return tb.wishes.Load() == 0 && (set.ByID(id) == nil || !c.Owns(set.ByID(id)))
+			})
+			var proposed map[topic.ID]bool
+			for _, t := range set.All() {
+				if !c.Owns(t) {
+					continue
+				}
+				if proposed == nil {
+					proposed = c.proposed(ctx)
+				}
+				if tb := tables[t.ID]; tb == nil || proposed[t.ID] || tb.wantsTidying(t) {
+					wake(t)
+				}
+			}
+		}
+	}
+}
+
+// proposed returns the tables that have proposals, as far as it can tell.
+func (c *Committer) proposed(ctx context.Context) map[topic.ID]bool {
+	ctx, cancel := context.WithTimeout(ctx, Spacing)
+	defer cancel()
+	keys := catalog.Prefix(index.ProposalPrefix)
+	keys.KeysOnly = true
+	ids := map[topic.ID]bool{}
+	if view, err := c.Catalog.Read(ctx, catalog.Latest, keys); err == nil {
+		for _, item := range view.Ranges[0] {
+			if id, err := index.TopicOf(item.Key); err == nil {
+				ids[id] = true
+			}
+		}
+	}
+	return ids
+}

@@ -1,0 +1,164 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/table/expire"
+)
+
+// maxProposals bounds one commit.
+const maxProposals = 1024
+
+// A draft is a commit that is decided, but not uploaded.
+type draft struct {
+	topic *topic.Topic
+	base  *index.Table
+	edit  *index.Edit
+
+	// Streaming readers take appends and skip the rest, so each kind of change
+	// is a snapshot of its own.
+	expired, merged, appended snapshot.Change
+	refresh                   bool // the metadata changes even if no file does
+
+	done     []*index.Proposal  // taken or dropped
+	fates    []string           // of done
+	oldest   cluster.Generation // of the objects that the commit newly names
+	oldestMs int64              // of the appended events
+	more     bool               // work was left for the next commit
+}
+
+func (d *draft) changes() []snapshot.Change {
+	return slices.DeleteFunc([]snapshot.Change{d.expired, d.merged, d.appended}, func(c snapshot.Change) bool {
+		return len(c.Add)+len(c.Remove) == 0
+	})
+}
+
+func (d *draft) empty() bool {
+	return len(d.done) == 0 && len(d.expired.Remove) == 0 && !d.refresh && !d.edit.RaisedStarts()
+}
+
+func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, tidy bool) (*draft, error) {
+	d := &draft{topic: t, base: base, oldest: tb.Cluster.Generation(), edit: tb.Index.Edit(t, base.Root, tb.Cluster.NewName)}
+	if tidy {
+		if err := tb.tidy(ctx, d); err != nil {
+			// Trouble with a table's old pages must not keep new events out of it.
+			tb.report(ctx, t, "cannot apply retention", err)
+			d.edit = tb.Index.Edit(t, base.Root, tb.Cluster.NewName)
+		}
+	}
+	d.done = base.Proposals[:min(len(base.Proposals), maxProposals)]
+	d.more = d.more || len(d.done) < len(base.Proposals)
+	for _, p := range d.done {
+		fate, err := "stale", index.ErrStale
+		if p.Generation() >= tb.horizon {
+			fate, err = d.take(ctx, p)
+		}
+		switch {
+		case errors.Is(err, index.ErrStale):
+			fate = "stale"
+		case errors.Is(err, index.ErrMismatch):
+			fate = "mismatched"
+			tb.report(ctx, t, "refusing a file, so the table stays behind; this is a bug or damage", err)
+		case err != nil:
+			return nil, err
+		default:
+			d.oldest = min(d.oldest, p.Generation())
+		}
+		d.fates = append(d.fates, fate)
+	}
+	return d, nil
+}
+
+func (tb *table) report(ctx context.Context, t *topic.Topic, what string, err error) {
+	if ctx.Err() == nil {
+		tb.Logger.Error(what, "topic", t.Name, "error", err)
+	}
+}
+
+func (tb *table) tidy(ctx context.Context, d *draft) error {
+	d.refresh = tb.writer.Due(d.base.Root.Iceberg)
+	dropped, err := expire.Apply(ctx, tb.Index, d.edit, d.topic, d.base.Root, tb.Now())
+	d.expired.Remove, d.more = removals(dropped), len(dropped) > expire.MaxFiles/2
+	return err
+}
+
+func (d *draft) take(ctx context.Context, p *index.Proposal) (fate string, err error) {
+	if p.IsMerge() {
+		inputs, err := d.edit.Replace(ctx, p)
+		if err == nil {
+			d.merged.Add, d.merged.Remove = append(d.merged.Add, p.DataFile()), append(d.merged.Remove, removals(inputs)...)
+		}
+		return "merged", err
+	}
+	if err = d.edit.Append(ctx, p); err == nil {
+		if len(d.appended.Add) == 0 || p.Info.MinCommit < d.oldestMs {
+			d.oldestMs = p.Info.MinCommit
+		}
+		d.appended.Add = append(d.appended.Add, p.DataFile())
+	}
+	return "appended", err
+}
+
+func removals(files []*index.Node) []iceberg.DataFile {
+	out := make([]iceberg.DataFile, len(files))
+	for i, n := range files {
+		out[i] = iceberg.DataFile{Object: n.Object, Hour: iceberg.HourOf(n.MinCommit)}
+	}
+	return out
+}
+
+// publish uploads a draft and swaps it in.
+func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
+	next, err := tb.upload(ctx, d)
+	if err != nil {
+		return err
+	}
+	txn := d.base.Root.Swap(tb.id, next, d.done)
+	txn.If = append(append(txn.If, set.Unchanged(d.topic)), tb.Cluster.Guard(d.oldest)...)
+	if _, err := tb.Catalog.Commit(ctx, txn); err != nil {
+		return err
+	}
+	if next.Commits != tb.commits {
+		tb.commits, tb.readyAt = next.Commits, time.Now().Add(Spacing)
+		tb.attempts.WithLabelValues("applied").Inc()
+	}
+	for _, fate := range d.fates {
+		tb.proposals.WithLabelValues(fate).Inc()
+	}
+	tb.expired.Add(float64(len(d.expired.Remove)))
+	if len(d.appended.Add) > 0 {
+		tb.lag.Observe(time.Since(time.UnixMilli(d.oldestMs)).Seconds())
+	}
+	return nil
+}
+
+// upload writes the index and the Iceberg metadata side by side, as far as
+// either changes, and returns the root that names both.
+func (tb *table) upload(ctx context.Context, d *draft) (*index.Root, error) {
+	base, changes := d.base.Root, d.changes()
+	next, state, commits := new(*base), base.Iceberg, base.Commits
+	group, ctx := errgroup.WithContext(ctx)
+	if len(changes) > 0 || d.edit.RaisedStarts() {
+		group.Go(func() (err error) { next, err = d.edit.Write(ctx); return err })
+	}
+	if len(changes) > 0 || d.refresh {
+		commits++
+		schema := iceberg.Schema{ID: d.base.Layout.Version, Columns: d.base.Layout.Columns()}
+		group.Go(func() (err error) { state, err = tb.writer.Commit(ctx, base.Iceberg, schema, changes...); return err })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	next.Iceberg, next.Commits = state, commits
+	return next, nil
+}

@@ -1,0 +1,136 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// maxTidyEvery batches expiry, since each costs a snapshot and rewrites pages.
+const maxTidyEvery = time.Minute
+
+// A table is a Committer's work on one. Only the goroutine that serves it
+// touches more than the atomics.
+type table struct {
+	*Committer
+	id     topic.ID
+	writer *snapshot.Writer
+
+	wishes   atomic.Int64 // to look at the table, not yet served
+	tidiedAt atomic.Pointer[time.Time]
+
+	commits uint64    // the count in the root, when last seen
+	readyAt time.Time // Spacing after that count was first seen
+	horizon cluster.Generation
+}
+
+func (c *Committer) newTable(id topic.ID) *table {
+	return &table{Committer: c, id: id, writer: snapshot.NewWriter(snapshot.Config{
+		Store: c.Store, Bucket: c.Bucket, Cluster: c.Cluster, Grace: c.Grace,
+	}, id)}
+}
+
+// wantsTidying reports whether it is time to look for files and snapshots that
+// have expired. That keeps pace with a short grace period or retention.
+func (tb *table) wantsTidying(t *topic.Topic) bool {
+	last := tb.tidiedAt.Load()
+	return last == nil || time.Since(*last) >= max(Spacing, min(tb.Grace/4, t.Config.Retention()/4, maxTidyEvery))
+}
+
+// serve commits until no wish is left.
+func (tb *table) serve(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Until(tb.readyAt)):
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case tb.turns <- struct{}{}:
+		}
+		served := tb.wishes.Load()
+		again := tb.attempt(ctx)
+		if <-tb.turns; !again && tb.wishes.Add(-served) == 0 {
+			return
+		}
+	}
+}
+
+// attempt makes one commit if there is a reason to, and reports whether there
+// is more to do at readyAt. Whatever its outcome, the next reads the table anew.
+func (tb *table) attempt(ctx context.Context) (again bool) {
+	again, err := tb.commit(ctx)
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return again
+	case errors.Is(err, catalog.ErrConflict):
+		tb.attempts.WithLabelValues("conflict").Inc()
+		if fence, err := tb.Cluster.Fence(ctx); err == nil && tb.Cluster.Sync(ctx) == nil {
+			tb.horizon = fence.Horizon
+		}
+		tb.readyAt = time.Now().Add(pollEvery / 4)
+	default:
+		tb.attempts.WithLabelValues("failed").Inc()
+		if t := tb.Topics.Current().ByID(tb.id); t != nil {
+			tb.Logger.Error("cannot commit a table; will try again", "topic", t.Name, "error", err)
+		}
+		tb.readyAt = time.Now().Add(pollEvery)
+	}
+	t := tb.Topics.Current().ByID(tb.id)
+	return t != nil && tb.Owns(t)
+}
+
+func (tb *table) commit(ctx context.Context) (again bool, err error) {
+	began := time.Now()
+	state, err := index.ReadTable(ctx, tb.Catalog, tb.id)
+	if err == nil {
+		err = tb.Topics.Sync(ctx) // second, so that it has every partition of the proposals
+	}
+	set := tb.Topics.Current()
+	t := set.ByID(tb.id)
+	if err != nil || t == nil || !tb.Owns(t) {
+		return false, err
+	}
+	if tb.tooSoon(state.Root) {
+		return true, nil
+	}
+
+	tidy := tb.wantsTidying(t)
+	d, err := tb.draft(ctx, t, state, tidy)
+	if err == nil && !d.empty() {
+		err = tb.publish(ctx, set, d)
+		tb.duration.Observe(time.Since(began).Seconds())
+	}
+	if err != nil {
+		return false, err
+	}
+	if tidy && !d.more {
+		tb.tidiedAt.Store(&began)
+	}
+	return d.more, nil
+}
+
+// tooSoon keeps commits Spacing apart. It counts from when this node first saw
+// the last one, so it holds among any number of nodes with any clocks.
+func (tb *table) tooSoon(root *index.Root) bool {
+	if root.Commits == tb.commits {
+		return false
+	}
+	// Taking over from a dead compactor need not wait as well.
+	abandoned := tb.readyAt.IsZero() && time.Since(time.UnixMilli(root.Iceberg.TimeMs)) > 2*Spacing
+	if tb.commits = root.Commits; abandoned {
+		tb.readyAt = time.Now()
+		return false
+	}
+	tb.readyAt = time.Now().Add(Spacing)
+	return true
+}

@@ -1,0 +1,67 @@
+// Package expire applies retention to tables.
+//
+// An event's age is that of its commit, whatever its timestamp says. A file
+// expires when its newest event has, and only together with all files before it
+// in its chain, so every partition loses a prefix and no event goes early.
+package expire
+
+import (
+	"context"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// MaxFiles bounds the files that one commit drops.
+const MaxFiles = 2048
+
+// Apply raises the partitions' starts by retention.ms and drops files by
+// table.retention.ms, in an edit that began at root. It returns the files.
+//
+// now must not be ahead of the true time. The zero Time expires nothing.
+func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic.Topic, root *index.Root, now time.Time) (dropped []*index.Node, err error) {
+	leftStream, leftTable := olderThan(now, t.Config.Retention()), olderThan(now, t.Config.TableRetention())
+	if leftStream == nil {
+		return nil, nil
+	}
+	bands := root.Bands()
+	for i, band := range bands {
+		if err := raiseStarts(ctx, reader, edit, root, band, leftStream); err != nil {
+			return nil, err
+		}
+		if leftTable != nil {
+			files, err := edit.DropOldest(ctx, band, (MaxFiles-len(dropped))/(len(bands)-i), leftTable)
+			if err != nil {
+				return nil, err
+			}
+			dropped = append(dropped, files...)
+		}
+	}
+	return dropped, nil
+}
+
+// olderThan returns the test for a node's expiry, or nil if nothing can expire.
+func olderThan(now time.Time, retention time.Duration) func(*index.Node) bool {
+	if now.IsZero() || retention == topic.Forever {
+		return nil
+	}
+	cutoffMs := now.UnixMilli() - retention.Milliseconds()
+	return func(n *index.Node) bool { return n.MaxCommit < cutoffMs }
+}
+
+// raiseStarts moves the starts past a chain's expired front. That may be months
+// of files which the table keeps, so it takes whole pages where it can.
+func raiseStarts(ctx context.Context, reader *index.Reader, edit *index.Edit, root *index.Root, band index.Band, expired func(*index.Node) bool) error {
+	for n, err := range reader.Walk(ctx, root, band, func(page *index.Node) bool { return !expired(page) }) {
+		if err != nil || !expired(n) {
+			return err
+		}
+		for _, run := range n.Runs {
+			if err := edit.RaiseStart(ctx, run.Partition, run.End); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package expire
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// maxTries bounds how often DeleteRecords loses to a commit or reads a page that
+// has just been replaced.
+const maxTries = 8
+
+// A Deleter serves Kafka's DeleteRecords.
+type Deleter struct {
+	Catalog catalog.Catalog
+	Cluster *cluster.Cluster
+	Topics  *topic.Registry
+	Index   *index.Reader
+}
+
+// DeleteRecords raises partitions' log start offsets to at least those given,
+// and returns the starts of all the topic's partitions. The caller must have
+// checked that each exists, and that no offset is beyond its partition's end.
+//
+// Only the stream loses the events. SQL sees them until their files expire.
+func (d Deleter) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) (index.Offsets, error) {
+	backoff := catalog.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
+	for try := 1; ; try++ {
+		// Raising a start twice does no harm, so an unknown outcome is just tried again.
+		now, err := d.raise(ctx, id, starts)
+		again := errors.Is(err, catalog.ErrConflict) || errors.Is(err, catalog.ErrUnknown) || errors.Is(err, objstore.ErrNotFound)
+		if !again || try == maxTries {
+			return now, err
+		}
+		if err := errors.Join(backoff.Wait(ctx), d.Topics.Sync(ctx), d.Cluster.Sync(ctx)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record.Offset) (index.Offsets, error) {
+	set := d.Topics.Current()
+	t := set.ByID(id)
+	if t == nil {
+		return nil, topic.ErrNotFound
+	}
+	roots, _, err := index.ReadRoots(ctx, d.Catalog, catalog.Latest, id)
+	if err != nil {
+		return nil, err
+	}
+	root, generation := roots[0], d.Cluster.Generation()
+	edit := d.Index.Edit(t, root, d.Cluster.NewName)
+	for partition, start := range starts {
+		if err := edit.RaiseStart(ctx, partition, start); err != nil {
+			return nil, err
+		}
+	}
+	if !edit.RaisedStarts() {
+		return d.Index.Starts(ctx, root)
+	}
+	next, err := edit.Write(ctx)
+	if err != nil {
+		return nil, err
+	}
+	txn := root.Swap(id, next, nil)
+	txn.If = append(append(txn.If, set.Guard()), d.Cluster.Guard(generation)...)
+	if _, err := d.Catalog.Commit(ctx, txn); err != nil {
+		return nil, err
+	}
+	return d.Index.Starts(ctx, next)
+}
