@@ -9,11 +9,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -22,6 +22,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/fold"
+	"github.com/tarnhq/tarn/internal/table/merge"
+	"github.com/tarnhq/tarn/internal/table/sweep"
 )
 
 // Config is what a Compactor needs.
@@ -39,6 +41,10 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
+
+// share returns a percentage of the memory. The shares come to less than the
+// whole, since the heap needs slack.
+func (c *Config) share(percent int64) int64 { return c.MemoryBytes / 100 * percent }
 
 // A Compactor is one node.
 type Compactor struct {
@@ -59,52 +65,54 @@ func (c *Compactor) Ready(context.Context) error {
 
 // Run works until ctx ends. It fails only if trying again cannot help.
 func (c *Compactor) Run(ctx context.Context) error {
-	cfg := c.cfg
-	membership, topics, err := c.join(ctx)
+	err := c.run(ctx)
 	if ctx.Err() != nil {
 		return nil
-	} else if err != nil {
+	}
+	return err
+}
+
+func (c *Compactor) run(ctx context.Context) error {
+	cfg := c.cfg
+	member, err := cluster.Await(ctx, cfg.Catalog, cfg.Store, cfg.Logger)
+	if err != nil {
+		return err
+	}
+	topics, err := topic.Open(ctx, cfg.Catalog, member, cfg.Logger)
+	if err != nil {
 		return err
 	}
 
 	store := &watchedStore{Store: cfg.Store}
-	crew := newCrew(cfg.Name, cfg.Catalog, membership, topics)
+	pages := index.NewReader(store, int(cfg.share(5)))
+	crew := newCrew(cfg.Name, cfg.Catalog, member, topics)
 	committer := commit.New(commit.Config{
-		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: membership, Topics: topics,
-		Index: index.NewReader(store, int(cfg.MemoryBytes/16)), Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now,
+		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages,
+		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
+	bands := newBands(crew, cfg.Registerer, fold.New(fold.Config{
+		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics,
+		MemoryBytes: cfg.share(22), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	}))
+	merger := merge.New(merge.Config{
+		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Index: pages,
+		Grace: cfg.Grace, MemoryBytes: cfg.share(41), Owns: crew.OwnsBand, Busy: bands.Behind, Proposed: committer.Nudge,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
-	folder := fold.New(fold.Config{
-		Catalog: cfg.Catalog, Store: store, Cluster: membership, Topics: topics,
-		MemoryBytes: cfg.MemoryBytes / 4, Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	sweeper := sweep.New(sweep.Config{
+		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace,
+		Mine: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
-	bands := newBands(crew, folder, cfg.Registerer)
 
-	ctx, cancel := context.WithCancel(ctx)
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer cancel()
-	for _, run := range []func(context.Context){topics.Run, crew.Run, committer.Run, bands.Run} {
-		wg.Go(func() { run(ctx) })
+	parts, ctx := errgroup.WithContext(ctx)
+	announce := func(ctx context.Context) { store.whileAnswering(ctx, cfg.Logger, crew.Announce) }
+	for _, run := range []func(context.Context){topics.Run, crew.Run, announce, bands.Run, committer.Run, merger.Run} {
+		parts.Go(func() error { run(ctx); return nil })
 	}
-	wg.Go(func() { store.whileAnswering(ctx, cfg.Logger, crew.Announce) })
+	parts.Go(func() error { return member.Run(ctx) })
+	parts.Go(func() error { return sweeper.Run(ctx) })
 	c.working.Store(true)
 	defer c.working.Store(false)
-	return membership.Run(ctx)
-}
-
-// join waits for the catalog and the store.
-func (c *Compactor) join(ctx context.Context) (*cluster.Cluster, *topic.Registry, error) {
-	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
-	for {
-		var topics *topic.Registry
-		membership, err := cluster.Join(ctx, c.cfg.Catalog, c.cfg.Store)
-		if err == nil {
-			topics, err = topic.Open(ctx, c.cfg.Catalog, membership, c.cfg.Logger)
-		}
-		if err == nil || errors.Is(err, cluster.ErrMismatch) || backoff.Wait(ctx) != nil {
-			return membership, topics, err
-		}
-		c.cfg.Logger.Warn("cannot join the cluster yet", "error", err)
-	}
+	cfg.Logger.Info("compactor is ready", "name", cfg.Name)
+	return parts.Wait()
 }

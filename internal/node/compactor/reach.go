@@ -71,7 +71,9 @@ func (s *watchedStore) whileAnswering(ctx context.Context, log *slog.Logger, run
 		running, stop := context.WithCancel(ctx)
 		var wg sync.WaitGroup
 		wg.Go(func() { run(running) })
-		silent := await(func() bool { return !s.answered.Swap(false) && s.waiting.Load() > 0 && !s.probe(ctx) && !s.answered.Load() })
+		silent := await(func() bool {
+			return !s.answered.Swap(false) && s.waiting.Load() > 0 && !s.probe(ctx) && !s.answered.Load()
+		})
 		stop()
 		if wg.Wait(); !silent {
 			return

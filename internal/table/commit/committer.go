@@ -60,8 +60,8 @@ type Committer struct {
 	turns  chan struct{}
 
 	attempts, proposals *prometheus.CounterVec
-	expired            prometheus.Counter
-	lag, duration      prometheus.Histogram
+	expired             prometheus.Counter
+	lag, duration       prometheus.Histogram
 }
 
 // New returns a Committer.

@@ -69,6 +69,9 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 		case errors.Is(err, index.ErrMismatch):
 			fate = "mismatched"
 			tb.report(ctx, t, "refusing a file, so the table stays behind; this is a bug or damage", err)
+		case err != nil && p.IsMerge() && ctx.Err() == nil:
+			fate = "stale"
+			tb.report(ctx, t, "cannot apply a merge", err)
 		case err != nil:
 			return nil, err
 		default:

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/node/admin"
+	"github.com/tarnhq/tarn/internal/node/compactor"
+)
+
+type compactorCmd struct {
+	Name      string        `help:"This compactor's name, which decides its share of the work. Default: the host's name."`
+	Admin     string        `default:"127.0.0.1:9643" help:"Address for metrics, health checks and profiles."`
+	MemoryMib int64         `default:"2816" help:"Memory that the process stays within. With less than the default, merged files are smaller."`
+	Grace     time.Duration `default:"1h" help:"How long a query may use the files that it was given. The same on every node."`
+
+	catalogFlags
+	storeFlags
+}
+
+func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
+	debug.SetMemoryLimit(c.MemoryMib << 20 * 9 / 10)
+	if c.Name == "" {
+		if c.Name, err = os.Hostname(); err != nil {
+			return err
+		}
+	}
+	adm, err := admin.Listen(c.Admin)
+	if err != nil {
+		return err
+	}
+	defer adm.Close()
+	store, err := c.storeFlags.open(ctx, log, adm.Registry)
+	if err != nil {
+		return err
+	}
+	cat, err := c.catalogFlags.open(ctx, log, adm.Registry)
+	if err != nil {
+		return err
+	}
+	defer cat.Close()
+	node := compactor.New(compactor.Config{
+		Name: c.Name, Catalog: cat, Store: store, Bucket: c.S3Bucket, Grace: c.Grace, MemoryBytes: c.MemoryMib << 20,
+		Now: time.Now, Logger: log, Registerer: adm.Registry,
+	})
+	adm.SetReady(node.Ready)
+	return node.Run(ctx)
+}
