@@ -30,9 +30,10 @@ type cli struct {
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
 
 	// Nodes.
-	Broker  brokerCmd  `cmd:"" group:"nodes" help:"Run a broker."`
-	Catalog catalogCmd `cmd:"" group:"nodes" help:"Run one member of the catalog."`
-	Store   storeCmd   `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
+	Broker    brokerCmd    `cmd:"" group:"nodes" help:"Run a broker."`
+	Compactor compactorCmd `cmd:"" group:"nodes" help:"Run a compactor."`
+	Catalog   catalogCmd   `cmd:"" group:"nodes" help:"Run one member of the catalog."`
+	Store     storeCmd     `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
 
 	// Testing a cluster.
 	Load loadCmd `cmd:"" group:"lab" help:"Send Larkfield's traffic, measure it, and check every promise."`
