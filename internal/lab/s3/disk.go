@@ -17,8 +17,20 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// maxNameBytes is where an escaped key is cut into folders, to fit file systems.
-const maxNameBytes = 240
+const (
+	// A folder takes one change at a time, and a whole file system one rename
+	// between folders. So objects are spread over shards, and a body is received
+	// in the shard that will keep it, under a name that no escaped key can have.
+	shards      = 64
+	draftPrefix = "="
+
+	// maxNameBytes is where an escaped key is cut into folders, to fit file systems.
+	maxNameBytes = 240
+)
+
+func shardPath(dir string, shard int) string {
+	return filepath.Join(dir, objectsDir, fmt.Sprintf("%02d", shard))
+}
 
 // An object is a line of a listing.
 type object struct {
@@ -68,29 +80,31 @@ func openDisk(dir string, id Identity, capacity int64) (_ *disk, err error) {
 	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, fmt.Errorf("%s is in use by another store node: %w", dir, err)
 	}
-	incoming := filepath.Join(dir, incomingDir)
-	if err := errors.Join(os.RemoveAll(incoming), os.Mkdir(incoming, 0o755)); err != nil {
-		return nil, err
-	}
-	if err := d.loadIndex(); err != nil {
-		return nil, fmt.Errorf("cannot read the objects in %s; refusing to serve: %w", dir, err)
+	for shard := range shards {
+		if err := d.load(shardPath(dir, shard)); err != nil {
+			return nil, fmt.Errorf("cannot read the objects in %s; refusing to serve: %w", dir, err)
+		}
 	}
 	return d, nil
 }
 
 func (d *disk) close() { _ = d.lock.Close() }
 
-func (d *disk) loadIndex() error {
-	root := filepath.Join(d.dir, objectsDir)
+// load indexes a shard's objects, and removes the drafts that a crash left.
+func (d *disk) load(root string) error {
+	unmark := strings.NewReplacer("+/", "", "@", "")
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
+		}
+		if strings.HasPrefix(entry.Name(), draftPrefix) {
+			return os.Remove(path)
 		}
 		info, err := entry.Info()
 		if err != nil {
 			return err
 		}
-		key, err := url.PathUnescape(strings.NewReplacer("+/", "", "@", "").Replace(path[len(root)+1:]))
+		key, err := url.PathUnescape(unmark.Replace(path[len(root)+1:]))
 		if err != nil {
 			return err
 		}
@@ -110,7 +124,11 @@ func (d *disk) path(key string) string {
 	if name[0] == '.' {
 		name = "@" + name
 	}
-	return filepath.Join(d.dir, objectsDir, folders+name)
+	return filepath.Join(d.shard(key), folders+name)
+}
+
+func (d *disk) shard(key string) string {
+	return shardPath(d.dir, int(crc32.ChecksumIEEE([]byte(key))%shards))
 }
 
 func (d *disk) lockKey(key string) (unlock func()) {
@@ -122,7 +140,7 @@ func (d *disk) lockKey(key string) (unlock func()) {
 // receive makes a durable file of what write writes, which is not an object yet.
 // The caller must either publish or remove it.
 func (d *disk) receive(key string, write func(*os.File) (checksum uint32, size int64, err error)) (draft string, o object, err error) {
-	f, err := os.CreateTemp(filepath.Join(d.dir, incomingDir), "")
+	f, err := os.CreateTemp(d.shard(key), draftPrefix)
 	if err != nil {
 		return "", object{}, err
 	}
@@ -146,7 +164,7 @@ func (d *disk) receive(key string, write func(*os.File) (checksum uint32, size i
 
 // publish durably turns a received file into an object.
 func (d *disk) publish(draft string, o object) error {
-	root, path := filepath.Join(d.dir, objectsDir), d.path(o.Key)
+	root, path := d.shard(o.Key), d.path(o.Key)
 	if folder := filepath.Dir(path); folder != root {
 		if err := os.MkdirAll(folder, 0o755); err != nil {
 			return err

@@ -23,10 +23,10 @@ func TestPutSucceedsOnlyAfterSyncingFileAndFolder(t *testing.T) {
 		var synced []string
 		node.WatchSyncs(func(path string) error {
 			what := "file"
-			if path == filepath.Join(node.Config.Dir, "objects") {
+			if path == filepath.Dir(node.Path(key)) {
 				what = "folder"
 			}
-			if _, err := os.Stat(filepath.Join(node.Config.Dir, "objects", key)); err == nil {
+			if _, err := os.Stat(node.Path(key)); err == nil {
 				what += " after the rename"
 			}
 			if synced = append(synced, what); len(synced) == failAt+1 {
@@ -52,6 +52,10 @@ func TestRestartKeepsEveryObject(t *testing.T) {
 	want(t, signed(store.URLs[0], "PUT", "gone", ""), 200, "")
 	want(t, signed(store.URLs[0], "DELETE", "gone", ""), 204, "")
 	store.Nodes[0].Stop()
+	draft := filepath.Join(filepath.Dir(store.Nodes[0].Path("a")), "=1")
+	if err := os.WriteFile(draft, []byte("cut short by a crash"), 0o600); err != nil {
+		t.Fatal(err)
+	}
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -65,6 +69,9 @@ func TestRestartKeepsEveryObject(t *testing.T) {
 		}
 	}
 	want(t, signed(url, "GET", "gone", ""), 404, "NoSuchKey")
+	if _, err := os.Stat(draft); err == nil {
+		t.Error("a draft outlived the restart")
+	}
 }
 
 func TestNodeRefusesADiskThatIsNotItsOwn(t *testing.T) {
@@ -74,7 +81,7 @@ func TestNodeRefusesADiskThatIsNotItsOwn(t *testing.T) {
 	other.Nodes[0].Stop()
 	wiped := t.TempDir()
 	cfg := store.Nodes[0].Config
-	if err := s3.Format(wiped, cfg.Identity); err != nil || os.Remove(filepath.Join(wiped, "objects")) != nil {
+	if err := s3.Format(wiped, cfg.Identity); err != nil || os.Remove(filepath.Join(wiped, "objects", "63")) != nil {
 		t.Fatal(err)
 	}
 	for dir, reason := range map[string]string{
@@ -117,8 +124,8 @@ func TestFullDiskRefusesPutsUntilThereIsRoom(t *testing.T) {
 	want(t, signed(url, "PUT", "b", body), 507, "InsufficientStorage")
 	want(t, signed(url, "GET", "b", ""), 404, "NoSuchKey")
 	want(t, signed(url, "GET", "a", ""), 200, "")
-	if left, _ := os.ReadDir(filepath.Join(store.Nodes[0].Config.Dir, "incoming")); len(left) > 0 {
-		t.Errorf("the refused body was left behind: %v", left)
+	if left, _ := filepath.Glob(store.Nodes[0].Config.Dir + "/objects/*/*"); len(left) != 1 {
+		t.Errorf("the disk holds %v, want one object and not the refused body", left)
 	}
 	want(t, signed(url, "DELETE", "a", ""), 204, "")
 	want(t, signed(url, "PUT", "b", body), 200, "")

@@ -2,3 +2,6 @@ package s3
 
 // WatchSyncs calls watch in place of each fsync.
 func (s *Server) WatchSyncs(watch func(path string) error) { s.disk.sync = watch }
+
+// Path is the file that holds key.
+func (s *Server) Path(key string) string { return s.disk.path(key) }

@@ -9,11 +9,10 @@ import (
 	"path/filepath"
 )
 
-// A disk is a folder with these three entries.
+// A disk is a folder with these two entries.
 const (
 	identityFile = "identity.json"
-	objectsDir   = "objects"
-	incomingDir  = "incoming" // bodies that are not objects yet
+	objectsDir   = "objects" // holds the shards
 )
 
 // An Identity says which keys a disk holds. A node with any other disk would
@@ -35,19 +34,22 @@ func Format(dir string, id Identity) error {
 	if _, err := os.Stat(filepath.Join(dir, identityFile)); !errors.Is(err, fs.ErrNotExist) {
 		return checkIdentity(dir, id)
 	}
-	if objects, _ := os.ReadDir(filepath.Join(dir, objectsDir)); len(objects) > 0 {
+	if objects, _ := fs.Glob(os.DirFS(dir), objectsDir+"/*/*"); len(objects) > 0 {
 		return fmt.Errorf("%s holds objects of an unknown store; refusing to format it", dir)
 	}
-	for _, sub := range []string{objectsDir, incomingDir} {
-		if err := os.MkdirAll(filepath.Join(dir, sub), 0o755); err != nil {
+	for shard := range shards {
+		if err := os.MkdirAll(shardPath(dir, shard), 0o755); err != nil {
 			return err
 		}
+	}
+	if err := syncPath(filepath.Join(dir, objectsDir)); err != nil {
+		return err
 	}
 	data, err := json.Marshal(id)
 	if err != nil {
 		return err
 	}
-	draft := filepath.Join(dir, incomingDir, identityFile)
+	draft := filepath.Join(dir, draftPrefix+identityFile)
 	if err := os.WriteFile(draft, append(data, '\n'), 0o644); err != nil {
 		return err
 	}
