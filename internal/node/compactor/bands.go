@@ -16,7 +16,7 @@ import (
 const (
 	reassignEvery = 200 * time.Millisecond
 	// measureFor spans several rounds even of tables that are folded seldom.
-	measureFor = 9 * fold.Period
+	measureFor = 12 * fold.Period
 )
 
 // bands keeps a fold running for each band that this compactor owns.

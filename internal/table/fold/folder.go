@@ -19,7 +19,7 @@ import (
 )
 
 // Period is the time from one round of a band to the next.
-const Period = 3 * time.Second
+const Period = 2500 * time.Millisecond
 
 // Config is what a Folder needs.
 type Config struct {

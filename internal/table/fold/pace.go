@@ -13,9 +13,8 @@ const (
 	commitAllowance = 6 * time.Second
 	defaultLag      = 15 * time.Second
 
-	// Every table costs a file and a commit in each interval, so with many
-	// tables the intervals take up more of the default lag.
-	someTables = 128
+	// Every table costs a file and a commit in each interval, so with this many
+	// the intervals take up more of the default lag.
 	manyTables = 512
 
 	// roundEntries is how many entries of a lane one round takes, for each
@@ -36,10 +35,9 @@ func interval(t *topic.Topic, topics int) time.Duration {
 		return Period // its files also wait for the commit, which cannot follow each
 	case topics > manyTables:
 		return 3 * Period
-	case topics > someTables:
-		return 2 * Period
 	}
-	return Period
+	// Longer than from one commit to the next, so no file has to wait for one.
+	return 2 * Period
 }
 
 func entryLimit(t *topic.Topic) int {
