@@ -36,7 +36,8 @@ type cli struct {
 	Store     storeCmd     `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
 
 	// Testing a cluster.
-	Load loadCmd `cmd:"" group:"lab" help:"Send Larkfield's traffic, measure it, and check every promise."`
+	Load  loadCmd  `cmd:"" group:"lab" help:"Send Larkfield's traffic, measure it, and check every promise."`
+	Chaos chaosCmd `cmd:"" group:"lab" help:"Run a cluster under load and faults, and check every promise."`
 
 	Version versionCmd `cmd:"" help:"Print the version."`
 }

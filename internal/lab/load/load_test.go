@@ -18,7 +18,7 @@ func fakeKafka(t *testing.T, brokers int) (*kfake.Cluster, Config) {
 	t.Cleanup(cluster.Close)
 	return cluster, Config{
 		Kafka: cluster.ListenAddrs(), Rate: 2000, Producers: 20, Partitions: 100,
-		Duration: 3 * time.Second, Seed: 1, Untimed: true, Patience: 8 * time.Second,
+		Duration: 3 * time.Second, Seed: 1, Untimed: true,
 	}
 }
 
@@ -50,6 +50,7 @@ func requireClean(t *testing.T, r *Report, events int64) {
 }
 
 func TestAnHonestBrokerPassesEachWorkload(t *testing.T) {
+	t.Parallel()
 	for workload, events := range map[Workload]int64{Larkfield: 6000, Surge: 9000, Crowd: 6000, ManyTables: 6000} {
 		t.Run(string(workload), func(t *testing.T) {
 			t.Parallel()
@@ -57,5 +58,30 @@ func TestAnHonestBrokerPassesEachWorkload(t *testing.T) {
 			config.Workload = workload
 			requireClean(t, mustRun(t, config), events)
 		})
+	}
+}
+
+func TestASecondRunLeavesTheFirstOnesTopicsAlone(t *testing.T) {
+	t.Parallel()
+	_, config := fakeKafka(t, 1)
+	config.Duration = time.Second
+	for range 2 {
+		requireClean(t, mustRun(t, config), 2000)
+	}
+}
+
+func TestQuantilesAreExactOrSlightlyHigh(t *testing.T) {
+	for _, ms := range []int64{0, 1, 999, 2047, 2048, 2049, 5000, 61_234, 3_600_000} {
+		var l latencies
+		l.shard().add(ms, 1)
+		if got := l.counts().quantile(0.99); got < ms || got > ms+ms/1000 {
+			t.Errorf("%d ms came back as %d", ms, got)
+		}
+	}
+	var l latencies
+	l.shard().add(10, 98)
+	l.shard().add(never, 2)
+	if c := l.counts(); c.quantile(0.98) != 10 || c.quantile(0.99) < time.Hour.Milliseconds() {
+		t.Errorf("p98 %d, p99 %d", c.quantile(0.98), c.quantile(0.99))
 	}
 }

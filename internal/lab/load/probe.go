@@ -44,7 +44,7 @@ func (r *run) probe(ctx context.Context) {
 	if p.identity, err = r.newIdentity(ctx, p.client); err != nil {
 		return
 	}
-	for sleep(ctx, probeEvery) {
+	for ; ctx.Err() == nil; sleep(ctx, probeEvery) {
 		p.repeat(ctx)
 		if err := errors.Join(p.askEnds(ctx, r.probes), p.leaveGap(ctx), p.askEnds(ctx, r.someTopic())); err != nil && ctx.Err() == nil {
 			r.trouble("probe", err)
@@ -122,8 +122,9 @@ func (p *prober) repeat(ctx context.Context) {
 // leaveGap sends a batch that skips sequence numbers, which must be refused.
 func (p *prober) leaveGap(ctx context.Context) error {
 	id, partition, item := p.newItem()
-	if item.Sequence == 0 && !p.run.config.Leaderless {
-		return nil // Apache Kafka lets a producer start anywhere
+	// Apache Kafka lets a producer start anywhere, so there a gap needs a batch before it.
+	for item.Sequence == 0 && !p.run.config.Leaderless && ctx.Err() == nil {
+		id, partition, item = p.newItem()
 	}
 	routes, err := p.routes(ctx, partition.Topic)
 	if err != nil {

@@ -161,6 +161,7 @@ func (r *run) startGroups(ctx context.Context, readers *crew) error {
 	})
 	r.replay = newGroup("replay"+r.suffix, r.family(replayedTopic), minMembers)
 
+	r.config.Log.Info("waiting for the consumer groups to form")
 	if !r.await(ctx, func() (missing int64) {
 		for _, g := range r.groups {
 			missing += int64(g.members) - g.settled.Load()

@@ -119,6 +119,13 @@ type Verdict struct {
 	Examples   []Violation     `json:"violation_examples,omitempty"`
 }
 
+// Add records a violation that was found after the verdict was taken.
+func (v *Verdict) Add(promise Promise, detail string) {
+	v.Violations++
+	v.ByPromise[promise]++
+	v.Examples = append(v.Examples, Violation{Promise: promise, Detail: detail, Time: time.Now()})
+}
+
 // Verdict returns the findings so far.
 func (c *Checker) Verdict() Verdict {
 	c.mu.Lock()

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/chaos"
+	"github.com/tarnhq/tarn/internal/lab/load"
+	"github.com/tarnhq/tarn/internal/lab/up"
+)
+
+type chaosCmd struct {
+	Duration time.Duration `default:"2m" help:"How long to send traffic and cause faults. Healing and the final checks come after."`
+	Seed     *uint64       `placeholder:"N" help:"Seed of the faults, the data and the store's delays. Default: a new one."`
+	Faults   []chaos.Kind  `placeholder:"KIND" help:"Kinds of fault to draw from; docs/testing.md lists them. Default: all."`
+	MeanGap  time.Duration `default:"3s" help:"Average time between the starts of two faults."`
+
+	Workload  string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray" group:"Traffic" help:"Traffic to send: ${enum}."`
+	Scale     float64       `default:"0.05" group:"Traffic" help:"Part of Larkfield's peak."`
+	Retention time.Duration `group:"Traffic" help:"retention.ms of the topics. It must outlast the longest outage, or consumers miss events."`
+	NoSchemas bool          `group:"Traffic" help:"Register no schemas."`
+	Timeline  string        `group:"Traffic" type:"path" placeholder:"FILE" help:"Write each second's rates, latency and table lag to this CSV file."`
+
+	Dir        string        `group:"Cluster" type:"path" help:"Folder for the cluster, which is kept. Default: a temporary one, kept only if something went wrong."`
+	Brokers    int           `group:"Cluster" default:"4" help:"Brokers."`
+	Compactors int           `group:"Cluster" default:"2" help:"Compactors."`
+	Catalogs   int           `group:"Cluster" default:"3" help:"Catalog members."`
+	Stores     int           `group:"Cluster" default:"2" help:"Store nodes."`
+	Grace      time.Duration `group:"Cluster" default:"10s" help:"How long replaced files are kept. Short, so that pauses outlast sweeps."`
+}
+
+func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
+	dir, seed := c.Dir, seedOr(c.Seed)
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "tarn-chaos-"); err != nil {
+			return err
+		}
+		defer func() {
+			if err == nil || ctx.Err() != nil {
+				os.RemoveAll(dir)
+			} else {
+				log.Info("the cluster's logs and data are kept", "dir", dir)
+			}
+		}()
+	}
+	log.Info("starting a cluster", "dir", dir, "seed", seed)
+	report, err := chaos.Run(ctx, chaos.Config{
+		Cluster: up.Config{
+			Dir: dir, Brokers: c.Brokers, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
+			Seed: seed, Grace: c.Grace, FreePorts: true,
+		},
+		Load: load.Config{
+			Workload: load.Workload(c.Workload), Scale: c.Scale, Duration: c.Duration, Seed: seed,
+			Retention: c.Retention, OnViolation: logViolation(log),
+		},
+		NoSchemas: c.NoSchemas, Kinds: c.Faults, MeanGap: c.MeanGap, Progress: os.Stderr, Log: log,
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(printVerdict(report.Summary(), report, report.Violations), writeTimeline(c.Timeline, report.Report))
+}

@@ -1,0 +1,142 @@
+// Package chaos runs a cluster of real processes under Larkfield's traffic,
+// breaks it on a seeded schedule, heals it, and has package verify judge all
+// that the clients sent and got.
+package chaos
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/load"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/lab/verify"
+)
+
+const (
+	// healTimeout is how long nodes have to be ready once the faults have ended.
+	healTimeout = 90 * time.Second
+	// clientTimeout is shorter than many pauses, so that clients retry elsewhere
+	// while their first attempt is still inside a paused broker.
+	clientTimeout = 10 * time.Second
+)
+
+// NoCrash is broken by a node that panics, or in which the race detector finds a race.
+const NoCrash verify.Promise = "no-crash"
+
+// Config describes a run.
+type Config struct {
+	// Cluster is started for the run, and stopped after it.
+	Cluster up.Config
+	// Load is the traffic. Its addresses are filled in, and its seed is the schedule's too.
+	Load load.Config
+	// NoSchemas leaves values binary in the tables.
+	NoSchemas bool
+	// Kinds are the faults to draw from. Empty means all.
+	Kinds []Kind
+	// MeanGap is the average time from the start of one fault to that of the next.
+	MeanGap time.Duration
+
+	Progress io.Writer
+	Log      *slog.Logger
+}
+
+// Report is a load report with the faults that it ran under.
+type Report struct {
+	*load.Report
+	Faults       int          `json:"faults"`
+	FaultsByKind map[Kind]int `json:"faults_by_kind"`
+}
+
+// Run returns an error if the run could not be made, and a report otherwise.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	if config.MeanGap <= 0 {
+		return nil, errors.New("the gap between faults must be positive")
+	}
+	config.Cluster.StoreProfile = cmp.Or(config.Cluster.StoreProfile, "standard")
+	cluster, err := up.Start(ctx, config.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Kill()
+	info := cluster.Info()
+	faults, err := plan(config, info)
+	if err != nil {
+		return nil, err
+	}
+	n := newNemesis(cluster, config)
+
+	traffic, addresses := config.Load, load.For(info)
+	traffic.Kafka, traffic.Iceberg, traffic.Nodes, traffic.Leaderless = addresses.Kafka, addresses.Iceberg, addresses.Nodes, true
+	if !config.NoSchemas {
+		traffic.Registry = addresses.Registry
+	}
+	traffic.Untimed, traffic.Grace, traffic.RequestTimeout = true, config.Cluster.Grace, clientTimeout
+	traffic.Dial, traffic.Progress, traffic.Log = n.network.dial, config.Progress, config.Log
+	var unhealed error
+	traffic.During = func(during context.Context) {
+		n.run(during, faults)
+		healing, cancel := context.WithTimeout(ctx, healTimeout)
+		defer cancel()
+		unhealed = cluster.WaitReady(healing)
+	}
+	result, err := load.Run(ctx, traffic)
+	if err != nil {
+		return nil, err
+	}
+
+	report := &Report{Report: result, FaultsByKind: n.done}
+	for _, count := range n.done {
+		report.Faults += count
+	}
+	if unhealed != nil {
+		report.Add(verify.Recovers, unhealed.Error())
+	}
+	for _, node := range info.Nodes {
+		crash, err := firstCrash(node.Log)
+		if err != nil {
+			return nil, err
+		}
+		if crash != "" {
+			report.Add(NoCrash, fmt.Sprintf("%s: %s", node.Log, crash))
+		}
+	}
+	return report, nil
+}
+
+// firstCrash finds what a restart would otherwise hide.
+func firstCrash(log string) (string, error) {
+	file, err := os.Open(log)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	lines := bufio.NewScanner(file)
+	lines.Buffer(nil, 16<<20)
+	for lines.Scan() {
+		for _, sign := range []string{"panic: ", "fatal error: ", "WARNING: DATA RACE"} {
+			if strings.HasPrefix(lines.Text(), sign) {
+				return lines.Text(), nil
+			}
+		}
+	}
+	return "", lines.Err()
+}
+
+// Summary is the report for people.
+func (r *Report) Summary() string {
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(r.FaultsByKind)) {
+		kinds = append(kinds, fmt.Sprintf("%d %s", r.FaultsByKind[kind], kind))
+	}
+	return fmt.Sprintf("%d faults: %s\n%s", r.Faults, strings.Join(kinds, ", "), r.Report.Summary())
+}

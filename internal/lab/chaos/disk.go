@@ -1,0 +1,48 @@
+package chaos
+
+import (
+	"errors"
+	"os"
+)
+
+var errDiskBusy = errors.New("another member has not yet recovered from losing its disk")
+
+// emptyDisk brings a catalog member back with nothing.
+func (n *nemesis) emptyDisk(f running) error {
+	return n.loseDisk(f, func() error {
+		return n.whileDown(f, func() error {
+			f.wait()
+			return errors.Join(os.RemoveAll(f.node.Dir), os.MkdirAll(f.node.Dir, 0o700))
+		})
+	})
+}
+
+// oldDisk copies a member's disk, lets the member take part again, and then puts the copy back.
+func (n *nemesis) oldDisk(f running) error {
+	return n.loseDisk(f, func() error {
+		backup := f.node.Dir + ".old"
+		defer os.RemoveAll(backup)
+		if err := n.whileDown(f, func() error { return os.CopyFS(backup, os.DirFS(f.node.Dir)) }); err != nil {
+			return err
+		}
+		if err := n.cluster.WaitReady(f.ctx, f.node.Name); err != nil {
+			return err
+		}
+		f.wait()
+		return n.whileDown(f, func() error { return errors.Join(os.RemoveAll(f.node.Dir), os.Rename(backup, f.node.Dir)) })
+	})
+}
+
+// loseDisk keeps other disks safe until the member says that it is ready again.
+func (n *nemesis) loseDisk(f running, lose func() error) error {
+	select {
+	case n.disk <- struct{}{}:
+	default:
+		return errDiskBusy
+	}
+	err := lose()
+	if n.cluster.WaitReady(f.ctx, f.node.Name) == nil {
+		<-n.disk
+	}
+	return err
+}

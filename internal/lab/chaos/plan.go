@@ -1,0 +1,130 @@
+package chaos
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
+)
+
+// Kind names a kind of fault.
+type Kind string
+
+// kind says what a fault hits and for how long, and how to cause it.
+type kind struct {
+	name   Kind
+	weight int
+	// roles are those from which the target is drawn. With none, it has no target.
+	roles []up.Role
+	// whole says that it hits every node of the drawn role.
+	whole   bool
+	longest time.Duration
+	// cause returns once the fault has been undone, which it does early if its context ends.
+	cause func(n *nemesis, f running) error
+}
+
+var (
+	anyRole  = []up.Role{up.Broker, up.Broker, up.Compactor, up.Catalog, up.Store}
+	brokers  = []up.Role{up.Broker}
+	catalogs = []up.Role{up.Catalog}
+	stores   = []up.Role{up.Store}
+)
+
+// A long pause outlasts every lease, the clients' timeout, and the default grace period with its sweep.
+var kinds = []kind{
+	{"kill", 6, anyRole, false, 8 * time.Second, (*nemesis).kill},
+	{"drain", 2, anyRole, false, 4 * time.Second, (*nemesis).drain},
+	{"pause", 6, anyRole, false, 40 * time.Second, (*nemesis).pause},
+	{"kill-role", 1, anyRole, true, 4 * time.Second, (*nemesis).kill},
+	{"pause-role", 1, anyRole, true, 12 * time.Second, (*nemesis).pause},
+	{"kill-all", 1, nil, false, time.Second, (*nemesis).killAll},
+	{"storm", 1, stores, true, 20 * time.Second, (*nemesis).storm},
+	{"store-hang", 1, stores, true, 10 * time.Second, (*nemesis).hangStore},
+	{"store-fail", 1, stores, true, 10 * time.Second, (*nemesis).failStore},
+	{"empty-disk", 1, catalogs, false, 4 * time.Second, (*nemesis).emptyDisk},
+	{"old-disk", 1, catalogs, false, 10 * time.Second, (*nemesis).oldDisk},
+	{"client-cut", 2, brokers, false, 15 * time.Second, (*nemesis).cutClients},
+	{"lost-replies", 3, brokers, false, 5 * time.Second, (*nemesis).loseReplies},
+}
+
+// Kinds lists the faults that a run can draw from.
+func Kinds() (names []Kind) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+const shortestFault = 500 * time.Millisecond
+
+// fault is one step of a schedule.
+type fault struct {
+	kind       *kind
+	at, length time.Duration
+	targets    []up.Node
+}
+
+func (f fault) String() string {
+	var names []string
+	for _, node := range f.targets {
+		names = append(names, node.Name)
+	}
+	return fmt.Sprintf("%s %v for %v", f.kind.name, names, f.length.Round(100*time.Millisecond))
+}
+
+// plan draws a schedule, which depends only on the configuration. Faults
+// overlap, but not on one node.
+func plan(config Config, info up.Info) ([]fault, error) {
+	deck, err := deckOf(config.Kinds, info)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(config.Load.Seed, 0))
+	gap := func() time.Duration { return time.Duration((0.2 + 1.6*random.Float64()) * float64(config.MeanGap)) }
+
+	var faults []fault
+	busyUntil := map[string]time.Duration{}
+	for at := gap(); at < config.Load.Duration; at += gap() {
+		f := fault{kind: deck[random.IntN(len(deck))], at: at}
+		// Lengths are even on a log scale: short faults find races, and long ones find timeouts.
+		f.length = time.Duration(float64(shortestFault) * math.Pow(float64(f.kind.longest)/float64(shortestFault), random.Float64()))
+		if roles := f.kind.roles; roles != nil {
+			f.targets = slices.DeleteFunc(info.Role(roles[random.IntN(len(roles))]), func(n up.Node) bool { return busyUntil[n.Name] > at })
+			if len(f.targets) == 0 {
+				continue
+			}
+			if !f.kind.whole {
+				f.targets = []up.Node{f.targets[random.IntN(len(f.targets))]}
+			}
+		}
+		for _, node := range f.targets {
+			busyUntil[node.Name] = at + f.length
+		}
+		faults = append(faults, f)
+	}
+	return faults, nil
+}
+
+// deckOf has each wanted kind as many times as it weighs.
+func deckOf(wanted []Kind, info up.Info) (deck []*kind, err error) {
+	for _, name := range wanted {
+		if !slices.Contains(Kinds(), name) {
+			return nil, fmt.Errorf("there is no fault %q; choose from %v", name, Kinds())
+		}
+	}
+	for i := range kinds {
+		k := &kinds[i]
+		// No system survives the loss of its only disk.
+		survivable := !slices.Equal(k.roles, catalogs) || len(info.Role(up.Catalog)) >= 3
+		if survivable && (len(wanted) == 0 || slices.Contains(wanted, k.name)) {
+			deck = append(deck, slices.Repeat([]*kind{k}, k.weight)...)
+		}
+	}
+	if len(deck) == 0 {
+		return nil, fmt.Errorf("disk faults need at least three catalog members")
+	}
+	return deck, nil
+}

@@ -1,0 +1,166 @@
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wire"
+)
+
+// meddle returns a dial function that passes the replies to one kind of
+// request through change, which may return false to lose the connection.
+// It leaves the stock clients alone, since they would only hide the outcome.
+func meddle(key kmsg.Key, change func(kmsg.Response) bool) wire.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		broker, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		near, far := net.Pipe()
+		asked := make(chan kmsg.Request, 64)
+		go func() {
+			defer close(asked)
+			defer broker.Close()
+			for frame := readFrame(far); frame != nil; frame = readFrame(far) {
+				var request kmsg.Request
+				clientID := string(frame[14 : 14+binary.BigEndian.Uint16(frame[12:])])
+				if kmsg.Key(binary.BigEndian.Uint16(frame[4:])) == key && clientID == "larkfield" {
+					request = key.Request()
+					request.SetVersion(int16(binary.BigEndian.Uint16(frame[6:])))
+				}
+				asked <- request
+				broker.Write(frame)
+			}
+		}()
+		go func() {
+			defer far.Close()
+			const header = 9 // length, correlation id, tags
+			for request := range asked {
+				frame := readFrame(broker)
+				if frame == nil {
+					return
+				}
+				if request != nil {
+					reply := request.ResponseKind()
+					if reply.ReadFrom(frame[header:]) != nil || !change(reply) {
+						return
+					}
+					frame = reply.AppendTo(frame[:header:header])
+					binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
+				}
+				far.Write(frame)
+			}
+		}()
+		return near, nil
+	}
+}
+
+func readFrame(r io.Reader) []byte {
+	frame := make([]byte, 4)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return nil
+	}
+	frame = append(frame, make([]byte, binary.BigEndian.Uint32(frame))...)
+	if _, err := io.ReadFull(r, frame[4:]); err != nil {
+		return nil
+	}
+	return frame
+}
+
+// every returns a function that is true once in n calls.
+func every(n int64) func() bool {
+	var calls atomic.Int64
+	return func() bool { return calls.Add(1)%n == 0 }
+}
+
+func TestProducersRetryWithoutLossOrCopies(t *testing.T) {
+	lose, timeOut := every(11), every(11)
+	for name, change := range map[string]func(kmsg.Response) bool{
+		"lost replies": func(kmsg.Response) bool { return !lose() },
+		"written but timed out": func(r kmsg.Response) bool {
+			if first := &r.(*kmsg.ProduceResponse).Topics[0].Partitions[0]; timeOut() {
+				first.ErrorCode, first.BaseOffset = kerr.RequestTimedOut.Code, -1
+			}
+			return true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, config := fakeKafka(t, 3)
+			config.Dial = meddle(kmsg.Produce, change)
+			report := mustRun(t, config)
+			requireClean(t, report, 6000)
+			if len(report.Troubles) == 0 {
+				t.Error("nothing was retried")
+			}
+		})
+	}
+}
+
+func TestARunCatchesABrokerThatLies(t *testing.T) {
+	misplace, corrupt := every(50), every(50)
+	for promise, dial := range map[verify.Promise]wire.DialFunc{
+		verify.OneValue: meddle(kmsg.Produce, func(r kmsg.Response) bool {
+			if first := &r.(*kmsg.ProduceResponse).Topics[0].Partitions[0]; first.BaseOffset > 0 && misplace() {
+				first.BaseOffset--
+			}
+			return true
+		}),
+		verify.Sequenced: meddle(kmsg.Produce, func(r kmsg.Response) bool {
+			r.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode = 0
+			return true
+		}),
+		verify.WellFormed: meddle(kmsg.Fetch, func(r kmsg.Response) bool {
+			for _, topic := range r.(*kmsg.FetchResponse).Topics {
+				for _, p := range topic.Partitions {
+					if len(p.RecordBatches) > 0 && corrupt() {
+						p.RecordBatches[100]++
+					}
+				}
+			}
+			return true
+		}),
+		verify.EndOffset: meddle(kmsg.ListOffsets, func(r kmsg.Response) bool {
+			r.(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0].Offset = 0
+			return true
+		}),
+		verify.GroupOffset: meddle(kmsg.OffsetFetch, func(r kmsg.Response) bool {
+			r.(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0].Offset = verify.NoOffset
+			return true
+		}),
+	} {
+		t.Run(string(promise), func(t *testing.T) {
+			t.Parallel()
+			_, config := fakeKafka(t, 3)
+			config.Dial = dial
+			if report := mustRun(t, config); report.ByPromise[promise] == 0 {
+				t.Errorf("found only %v", report.ByPromise)
+			}
+		})
+	}
+}
+
+func TestLatencyRunsFromWhenAnEventWasDue(t *testing.T) {
+	t.Parallel()
+	_, config := fakeKafka(t, 1)
+	// Nothing can be sent while five requests wait, so later events are sent late.
+	var stalled atomic.Int64
+	config.Dial = meddle(kmsg.Produce, func(kmsg.Response) bool {
+		stalled.CompareAndSwap(0, time.Now().UnixMilli())
+		time.Sleep(time.Until(time.UnixMilli(stalled.Load()).Add(2500 * time.Millisecond)))
+		return true
+	})
+	config.Untimed = false
+	if report := mustRun(t, config); report.ByPromise[verify.StreamInTime] == 0 {
+		t.Errorf("a stall of 2.5 s gave a p99 of %d ms", report.P99Ms)
+	}
+}
