@@ -1,0 +1,275 @@
+// Package tabletest plays brokers and compactors one step at a time, in memory,
+// so that a test can put whatever it likes between any two steps.
+package tabletest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/fold"
+)
+
+// Bucket is the name of every World's bucket.
+const Bucket = "test"
+
+// A World is a cluster with no nodes. Its methods fail the test on any error
+// that they do not return.
+type World struct {
+	Catalog *catalog.Memory
+	Store   *objstore.Memory
+	Cluster *cluster.Cluster
+	Topics  *topic.Registry
+	Grace   time.Duration
+	Logger  *slog.Logger
+
+	t     testing.TB
+	ctx   context.Context
+	log   lane.Log
+	lanes map[lane.ID]*lane.State
+}
+
+// New returns a World with no topics.
+func New(t testing.TB, grace time.Duration) *World {
+	w := &World{
+		Catalog: catalog.NewMemory(), Store: objstore.NewMemory(), Grace: grace, Logger: slog.New(slog.DiscardHandler),
+		t: t, ctx: t.Context(), lanes: map[lane.ID]*lane.State{},
+	}
+	w.log = lane.Log{Catalog: w.Catalog, Store: w.Store}
+	var err error
+	w.Cluster, err = cluster.Join(w.ctx, w.Catalog, w.Store)
+	w.Must(err)
+	w.Topics, err = topic.Open(w.ctx, w.Catalog, w.Cluster, w.Logger)
+	w.Must(err)
+	return w
+}
+
+// Must fails the test on an error.
+func (w *World) Must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// Create makes a topic.
+func (w *World) Create(name string, partitions int32) *topic.Topic {
+	t, err := w.Topics.Create(w.ctx, topic.Spec{Name: name, Partitions: partitions})
+	w.Must(err)
+	return t
+}
+
+// Pass lets generations go by, and brings the horizon right up behind them.
+func (w *World) Pass(generations int) {
+	for range generations {
+		fence, err := w.Cluster.Fence(w.ctx)
+		w.Must(err)
+		_, err = w.Cluster.Advance(w.ctx, fence, fence.Generation+1)
+		w.Must(err)
+	}
+	w.Must(w.Cluster.Sync(w.ctx))
+}
+
+// Produce adds one event to each partition of the topics, and returns the segment.
+func (w *World) Produce(topics ...*topic.Topic) string {
+	w.t.Helper()
+	name, commit := w.Upload(topics...)
+	w.Must(commit())
+	return name
+}
+
+// Upload does the first half of Produce, and returns the second.
+func (w *World) Upload(topics ...*topic.Topic) (name string, commit func() error) {
+	slots := map[lane.ID]lane.SlotSet{}
+	for _, t := range topics {
+		for _, share := range t.Shares() {
+			slots[share.Lane] |= share.Slots()
+		}
+	}
+	generation := w.Cluster.Generation()
+	name = segment.Folder + w.Cluster.NewName()
+	var data []byte
+	offers := map[lane.ID]lane.Offer{}
+	for id, filled := range slots {
+		block, offer := segment.Block{Lane: uint32(id)}, lane.Offer{}
+		for slot := range lane.Slot(lane.Slots) {
+			if filled.Has(slot) {
+				b := record.NewBuilder(block.Data, 0)
+				b.Add(&record.Record{Timestamp: 1, Value: []byte(name)})
+				block.Data = b.Finish()
+				offer.Batches = append(offer.Batches, lane.Batch{Producer: record.NoProducer, MaxTimestamp: 1, Count: 1, Slot: slot})
+			}
+			block.Ends = append(block.Ends, len(block.Data))
+		}
+		start := len(data)
+		data = segment.Append(data, &block, segment.Plain)
+		offer.Block, offer.BlockBytes = segment.Ref{Segment: name, Offset: int64(start), Length: int64(len(data) - start)}, len(block.Data)
+		offers[id] = offer
+	}
+	w.Must(w.Store.Put(w.ctx, name, data))
+	return name, func() error {
+		txn, entries := catalog.Txn{If: w.Cluster.Guard(generation)}, []*lane.Entry{}
+		for id, offer := range offers {
+			if w.lanes[id] == nil {
+				w.lanes[id] = lane.NewState(id)
+			}
+			next, _ := w.lanes[id].Sequence([]lane.Offer{offer}, nil, time.Now().UnixMilli())
+			txn.Parts, entries = append(txn.Parts, id.Append(w.lanes[id].Head, [][]byte{next[0].Encode()})), append(entries, next[0])
+		}
+		if _, err := w.Catalog.Commit(w.ctx, txn); err != nil {
+			return err
+		}
+		for _, e := range entries {
+			w.Must(w.lanes[e.Lane].Apply(e))
+		}
+		return nil
+	}
+}
+
+// Checkpoint writes one for a lane as if nothing were folded. So the entries
+// before the previous checkpoint leave the catalog for a spill.
+func (w *World) Checkpoint(id lane.ID) *lane.Checkpoint {
+	base, entries, err := w.log.Read(w.ctx, id)
+	w.Must(err)
+	next, txn, err := w.log.Stage(w.ctx, w.lanes[id].Image(base), entries, new(lane.Folded), w.Cluster.NewName)
+	w.Must(err)
+	_, err = w.Catalog.Commit(w.ctx, txn)
+	w.Must(err)
+	return next
+}
+
+// Table reads what the catalog has of a topic's table.
+func (w *World) Table(t *topic.Topic) *index.Table {
+	table, err := index.ReadTable(w.ctx, w.Catalog, t.ID)
+	w.Must(err)
+	return table
+}
+
+// Propose folds all that neither a topic's table nor its proposals have, into
+// a file for each lane, and returns the files.
+func (w *World) Propose(t *topic.Topic) (files []string) {
+	table, encoder := w.Table(t), fold.NewEncoder(fold.EncoderConfig{Store: w.Store, MemoryBytes: 1 << 30})
+	for _, share := range t.Shares() {
+		after := table.Frontier().Folded(share.Lane)
+		tails, err := w.log.Tails(w.ctx, catalog.Latest, lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), after)})
+		w.Must(err)
+		entries, made := tails[0].Entries, []*index.Proposal{}
+		var mu sync.Mutex
+		job := fold.Job{Topic: t.ID, Layout: table.Layout, Sources: []fold.Source{{Share: share, After: after, Entries: entries}}}
+		w.Must(encoder.Fold(w.ctx, job, func(data []byte, info tablefile.Info) error {
+			p := &index.Proposal{Band: index.BandOf(share.Lane), Object: index.FileName(t.ID, w.Cluster.NewName()), Info: info}
+			mu.Lock()
+			made = append(made, p)
+			mu.Unlock()
+			return w.Store.Put(w.ctx, p.Object, data)
+		}))
+		// There are two if the test runs across the turn of an hour.
+		slices.SortFunc(made, func(a, b *index.Proposal) int { return cmp.Compare(a.Info.MinCommit, b.Info.MinCommit) })
+		for _, p := range made {
+			move := index.Move{Lane: share.Lane, From: after}
+			for _, run := range p.Info.Runs {
+				move.Events += int64(run.End)
+			}
+			for _, e := range entries {
+				if e.TimeMs <= p.Info.MaxCommit {
+					move.To, after = e.Position, e.Position
+				}
+			}
+			p.Moves, files = []index.Move{move}, append(files, p.Object)
+			w.Must(index.Propose(w.ctx, w.Catalog, w.Cluster, w.Topics, []index.Offer{{Topic: t.ID, Proposal: p}}))
+		}
+	}
+	return files
+}
+
+// Commit takes a topic's proposals into its table.
+func (w *World) Commit(t *topic.Topic) {
+	table := w.Table(t)
+	edit, change := index.NewReader(w.Store, 1<<20).Edit(t, table.Root, w.Cluster.NewName), snapshot.Change{}
+	for _, p := range table.Frontier().Pending {
+		w.Must(edit.Append(w.ctx, p))
+		change.Add = append(change.Add, p.DataFile())
+	}
+	next, err := edit.Write(w.ctx)
+	w.Must(err)
+	writer := snapshot.NewWriter(snapshot.Config{Store: w.Store, Bucket: Bucket, Cluster: w.Cluster, Grace: w.Grace}, t.ID)
+	next.Iceberg, err = writer.Commit(w.ctx, table.Root.Iceberg, iceberg.Schema{ID: table.Layout.Version, Columns: table.Layout.Columns()}, change)
+	w.Must(err)
+	_, err = w.Catalog.Commit(w.ctx, table.Root.Swap(t.ID, next, table.Proposals))
+	w.Must(err)
+}
+
+// Query reads the current snapshot of a metadata.json as an engine would. It
+// returns an error unless that has exactly the first events of each partition.
+func (w *World) Query(metadata []byte, t *topic.Topic, events int) error {
+	m, err := iceberg.DecodeMetadata(metadata)
+	if err != nil {
+		return err
+	}
+	var runs []tablefile.Run
+	if s := m.Current(); s != nil {
+		if runs, err = w.runs(s); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(runs, func(a, b tablefile.Run) int { return cmp.Compare(a.First, b.First) })
+	ends := make([]record.Offset, t.Partitions)
+	for _, run := range runs {
+		if run.First != ends[run.Partition] {
+			return fmt.Errorf("partition %d goes on from offset %d with %d", run.Partition, ends[run.Partition], run.First)
+		}
+		ends[run.Partition] = run.End
+	}
+	if slices.Min(ends) != record.Offset(events) || slices.Max(ends) != record.Offset(events) {
+		return fmt.Errorf("the partitions end at %v, not at %d", ends, events)
+	}
+	if s := m.Current(); s != nil && s.Summary.Rows != int64(events*len(ends)) {
+		return fmt.Errorf("the summary counts %d rows, not %d", s.Summary.Rows, events*len(ends))
+	}
+	return nil
+}
+
+func (w *World) runs(s *iceberg.Snapshot) (runs []tablefile.Run, _ error) {
+	reader := snapshot.Reader{Store: w.Store, Bucket: Bucket}
+	list, _ := reader.Bucket.Object(s.ListURL)
+	manifests, err := reader.List(w.ctx, list)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range manifests {
+		entries, err := reader.Entries(w.ctx, m)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			data, err := w.Store.Get(w.ctx, e.Object, objstore.Range{Length: e.Size})
+			if err != nil {
+				return nil, err
+			}
+			footer, err := tablefile.Open(data)
+			if err != nil {
+				return nil, err
+			}
+			for _, g := range footer.Groups {
+				runs = append(runs, g.Runs...)
+			}
+		}
+	}
+	return runs, nil
+}
