@@ -29,6 +29,8 @@ func served() []*api {
 		decoded(0, 6, (*Server).describeGroups),
 		decoded(0, 5, (*Server).listGroups),
 		decoded(0, 2, (*Server).deleteGroups),
+		decoded(0, 1, (*Server).consumerGroupHeartbeat),
+		decoded(0, 1, (*Server).consumerGroupDescribe),
 
 		decoded(0, 7, (*Server).createTopics),
 		decoded(0, 6, (*Server).deleteTopics),

@@ -1,0 +1,48 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+)
+
+// ConsumerGroupDescribe (KIP-848), versions 0 and 1. A classic group is not
+// found here, which sends clients on to DescribeGroups.
+
+const memberTypeConsumer = 1
+
+func (s *Server) consumerGroupDescribe(ctx context.Context, _ *caller, req *kmsg.ConsumerGroupDescribeRequest) *kmsg.ConsumerGroupDescribeResponse {
+	resp := new(kmsg.ConsumerGroupDescribeResponse)
+	for _, name := range req.Groups {
+		d, err := s.cfg.Groups.Describe(ctx, name)
+		if err == nil && !d.Incremental {
+			err = kerr.GroupIDNotFound
+		}
+		out := kmsg.NewConsumerGroupDescribeResponseGroup()
+		if out.Group, out.ErrorCode = name, groupCode(err); err == nil {
+			out.State, out.Epoch, out.AssignmentEpoch, out.AssignorName = string(d.Phase), d.Generation, d.TargetEpoch, d.Protocol
+			for _, m := range d.Members {
+				out.Members = append(out.Members, kmsg.ConsumerGroupDescribeResponseGroupMember{
+					MemberID: m.ID, InstanceID: orNull(m.InstanceID), RackID: orNull(m.Rack), MemberEpoch: m.Epoch,
+					ClientID: m.ClientID, ClientHost: m.ClientHost, MemberType: memberTypeConsumer,
+					SubscribedTopics: m.Topics, SubscribedTopicRegex: orNull(m.Pattern),
+					Assignment: s.namedAssignment(m.Assigned), TargetAssignment: s.namedAssignment(m.Target),
+				})
+			}
+		}
+		resp.Groups = append(resp.Groups, out)
+	}
+	return resp
+}
+
+func (s *Server) namedAssignment(partitions roster.Partitions) (a kmsg.Assignment) {
+	for _, t := range s.cfg.Topics.Current().All() {
+		if list := partitions[t.ID]; list != nil {
+			a.TopicPartitions = append(a.TopicPartitions, kmsg.AssignmentTopicPartition{TopicID: t.ID, Topic: t.Name, Partitions: list})
+		}
+	}
+	return a
+}

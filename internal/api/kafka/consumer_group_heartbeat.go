@@ -1,0 +1,47 @@
+package kafka
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// ConsumerGroupHeartbeat (KIP-848), versions 0 and 1.
+//
+// A group changes between this protocol and the classic one only while it has
+// no members, as in Kafka with group.consumer.migration.policy=disabled.
+
+func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *kmsg.ConsumerGroupHeartbeatRequest) *kmsg.ConsumerGroupHeartbeatResponse {
+	beat := roster.Beat{
+		Caller:   roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.MemberEpoch},
+		ClientID: who.clientID, ClientHost: who.host,
+		RebalanceTimeout: millis(req.RebalanceTimeoutMillis),
+		Rack:             req.RackID, Pattern: req.SubscribedTopicRegex, Assignor: req.ServerAssignor,
+		Topics: req.SubscribedTopicNames,
+	}
+	if req.Topics != nil {
+		owned := map[topic.ID][]int32{}
+		for _, t := range req.Topics {
+			owned[t.TopicID] = append(owned[t.TopicID], t.Partitions...)
+		}
+		beat.Owned = roster.NewPartitions(owned)
+	}
+	pulse, err := s.cfg.Groups.Beat(ctx, req.Group, beat)
+	if err != nil {
+		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: groupCode(err), ErrorMessage: new(err.Error())}
+	}
+
+	resp := &kmsg.ConsumerGroupHeartbeatResponse{
+		MemberID: &pulse.MemberID, MemberEpoch: pulse.Epoch, HeartbeatIntervalMillis: int32(pulse.Interval.Milliseconds()),
+	}
+	if pulse.Assigned != nil {
+		resp.Assignment = new(kmsg.ConsumerGroupHeartbeatResponseAssignment)
+		for id, partitions := range pulse.Assigned {
+			resp.Assignment.Topics = append(resp.Assignment.Topics, kmsg.ConsumerGroupHeartbeatResponseAssignmentTopic{TopicID: id, Partitions: partitions})
+		}
+	}
+	return resp
+}
