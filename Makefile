@@ -1,4 +1,4 @@
-# Needs Go, make and a C compiler; the tests also Python, Java and Maven. What
+# Needs Go, make and a C compiler; the tests also Python, Java, Maven and Node.js. What
 # they install goes into .tools/.
 
 .PHONY: build test lint test-unit test-e2e tools clean
@@ -24,10 +24,14 @@ RACE ?= 1
 test-e2e: tools
 	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m ./test/...
 
-tools: .tools/bin/kcat .tools/engines/installed
+tools: .tools/bin/kcat .tools/engines/installed .tools/clients/installed
 
 .tools/engines/installed: scripts/install-engines test/interop/requirements.txt
 	scripts/install-engines
+
+.tools/clients/installed: scripts/install-clients $(wildcard test/clients/programs/go/*) \
+		$(addprefix test/clients/programs/,requirements.txt package.json pom.xml)
+	scripts/install-clients
 
 .tools/bin/kcat:
 	scripts/install-kcat

@@ -22,6 +22,7 @@ type brokerCmd struct {
 	ID        int32  `required:"" help:"This broker's Kafka node id, which no other running broker may have."`
 	Listen    string `default:"127.0.0.1:9092" help:"Address for Kafka clients."`
 	Advertise string `placeholder:"HOST:PORT" help:"Address that clients are told to use, if not the one in --listen."`
+	Zone      string `help:"This broker's availability zone. Clients with zone=NAME in their client id are sent to brokers of that zone."`
 	HTTP      string `default:"127.0.0.1:8181" help:"Address for the Iceberg catalog and the schema registry."`
 	Admin     string `default:"127.0.0.1:9641" help:"Address for metrics, health checks and profiles."`
 
@@ -95,5 +96,5 @@ func (c *brokerCmd) self(address string) (route.Broker, error) {
 	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
 		return route.Broker{}, fmt.Errorf("clients cannot connect to %q; set --advertise to this broker's HOST:PORT", address)
 	}
-	return route.Broker{ID: c.ID, Host: host, Port: int32(port)}, nil
+	return route.Broker{ID: c.ID, Host: host, Port: int32(port), Zone: c.Zone}, nil
 }

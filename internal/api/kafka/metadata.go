@@ -4,6 +4,7 @@ package kafka
 //
 //   - A partition's "leader" is where routing would like its clients to go. It is
 //     also its only replica, and its leader epoch is always -1.
+//   - A client id can ask for a zone, or for more connections (caller.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown.
@@ -46,8 +47,9 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	if version >= 3 {
 		out.int32(0) // throttle
 	}
-	out.length(len(routes.Brokers))
-	for _, b := range routes.Brokers {
+	brokers := r.who.aliases.brokers(routes.Brokers)
+	out.length(len(brokers))
+	for _, b := range brokers {
 		out.int32(b.ID)
 		out.string(b.Host)
 		out.int32(b.Port)
@@ -64,7 +66,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	out.length(len(topics))
 	for _, d := range topics {
-		s.encodeDescribed(out, version, d, routes)
+		s.encodeDescribed(out, version, d, routes, r.who.aliases)
 	}
 	if version >= 8 && version <= 10 {
 		out.int32(operationsNotGiven)
@@ -119,7 +121,7 @@ func (c *conn) describe(req *kmsg.MetadataRequest) (topics []described) {
 	return topics
 }
 
-func (s *Server) encodeDescribed(out *encoder, version int16, d described, routes *route.Table) {
+func (s *Server) encodeDescribed(out *encoder, version int16, d described, routes *route.Table, aliases aliasCount) {
 	if d.err == nil {
 		d.ref = topicRef{name: d.topic.Name, id: d.topic.ID}
 	}
@@ -136,7 +138,7 @@ func (s *Server) encodeDescribed(out *encoder, version int16, d described, route
 		out.int8(0) // not internal
 	}
 	if d.err == nil {
-		out.share(s.layouts.get(layoutKey{d.topic, routes, version >= 5, version >= 7, out.flexible}))
+		out.share(s.layouts.get(layoutKey{d.topic, routes, aliases, version >= 5, version >= 7, out.flexible}))
 	} else {
 		out.length(0)
 	}
@@ -151,6 +153,7 @@ func (s *Server) encodeDescribed(out *encoder, version int16, d described, route
 type layoutKey struct {
 	topic                     *topic.Topic
 	routes                    *route.Table
+	aliases                   aliasCount
 	offline, epochs, flexible bool // what the version has
 }
 
@@ -182,7 +185,7 @@ func (k layoutKey) encode() []byte {
 	out.length(int(k.topic.Partitions))
 	for partition := range k.topic.Partitions {
 		id, _ := k.topic.Place(partition)
-		leader := k.routes.Lane(id).ID
+		leader := k.aliases.id(k.routes.Lane(id).ID, partition)
 		out.int16(0) // error
 		out.int32(partition)
 		out.int32(leader)

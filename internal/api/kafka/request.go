@@ -8,13 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// A caller is who sent a request. It never changes once it is shared.
-type caller struct {
-	clientID string
-	host     string
-	groups   *groupLink
-}
-
 // A request lives from the reading of its frame to the encoding of its reply.
 type request struct {
 	api         *api
@@ -45,9 +38,7 @@ func (r *request) parseHeader(frame []byte, last *caller) error {
 	r.correlation = in.int32()
 	r.who = last
 	if id := in.string(); string(id) != last.clientID {
-		who := *last
-		who.clientID = string(id)
-		r.who = &who
+		r.who = last.named(string(id))
 	}
 	in.flexible = r.flexible() // the client id keeps its old form in all versions
 	in.skipTags()

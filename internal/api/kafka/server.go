@@ -159,4 +159,4 @@ func (s *Server) short() bool {
 }
 
 // routes returns the routing to show to a client.
-func (s *Server) routes(*caller) *route.Table { return s.cfg.Router.Current() }
+func (s *Server) routes(who *caller) *route.Table { return s.cfg.Router.Current().InZone(who.zone) }

@@ -1,0 +1,52 @@
+package clients
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+func TestKafkasOwnTools(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	const (
+		tools   = "org.apache.kafka.tools."
+		topics  = tools + "TopicCommand"
+		groups  = tools + "consumer.group.ConsumerGroupCommand"
+		offsets = tools + "GetOffsetShell"
+		configs = "kafka.admin.ConfigCommand"
+	)
+	for _, step := range []struct{ tool, args, input, want string }{
+		{topics, "--create --topic t --partitions 1 --replication-factor 3 --config retention.ms=86400000", "", `Created topic t`},
+		{topics, "--list", "", `^t\n$`},
+		{tools + "ConsoleProducer", "--topic t", "a\nb\nc\n", ``},
+		{tools + "consumer.ConsoleConsumer", "--topic t --group g --from-beginning --max-messages 3", "", `a\nb\nc\n`},
+		{offsets, "--topic t", "", `^t:0:3\n$`},
+		{offsets, "--topic t --time earliest", "", `^t:0:0\n$`},
+		{groups, "--list", "", `^g\n$`},
+		{groups, "--describe --group g", "", `g +t +0 +3 +3 +0 `},
+		{groups, "--reset-offsets --group g --topic t --to-offset 1 --execute", "", `g +t +0 +1`},
+		{groups, "--describe --group g", "", `g +t +0 +1 +3 +2 `},
+		{groups, "--delete --group g", "", `successful`},
+		{topics, "--alter --topic t --partitions 30", "", ``},
+		{topics, "--describe --topic t", "", `(?s)PartitionCount: 30.*retention.ms=86400000.*Partition: 29\s+Leader: \d`},
+		{configs, "--alter --topic t --add-config table.lag.ms=60000 --delete-config retention.ms", "", `Completed`},
+		{configs, "--describe --topic t", "", `are:\n +table.lag.ms=60000 [^\n]*\n$`},
+		{configs, "--describe --broker 0 --all", "", `num.partitions=1`},
+		{tools + "ClusterTool", "cluster-id", "", `Cluster ID: \S+`},
+		{tools + "ProducerPerformance", "--topic t --num-records 5000 --record-size 100 --throughput -1", "", `5000 records sent`},
+		{tools + "ConsumerPerformance", "--topic t --num-records 5003 --timeout 100000", "", `, 5003, `},
+		{topics, "--delete --topic t", "", ``},
+		{topics, "--list", "", `^\s*$`},
+	} {
+		command := java(t, append([]string{step.tool}, strings.Fields(step.args+" --bootstrap-server "+c.Info().Kafka[0])...)...)
+		cmd := exec.CommandContext(patiently(t), command[0], command[1:]...)
+		cmd.Stdin = strings.NewReader(step.input)
+		if got := harness.Output(t, cmd); !regexp.MustCompile(step.want).MatchString(got) {
+			t.Fatalf("%s %s printed:\n%s\nwant %s", step.tool, step.args, got, step.want)
+		}
+	}
+}
