@@ -14,6 +14,7 @@ import (
 type upCmd struct {
 	Dir          string        `placeholder:"D" help:"Folder for data, logs and cluster.json. A cluster that is there already resumes. Default: .tarn, which becomes the default cluster."`
 	Brokers      int           `default:"2" help:"Number of brokers."`
+	Zones        []string      `placeholder:"A,B" help:"Availability zones, given to the brokers in turn."`
 	Compactors   int           `default:"1" help:"Number of compactors."`
 	Catalogs     int           `placeholder:"1" help:"Catalog members: 1, 3 or 5. Fixed when the folder is first used."`
 	Stores       int           `placeholder:"1" help:"Nodes of the stand-in object store. Fixed when the folder is first used."`
@@ -36,7 +37,7 @@ func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
 	log.Info("starting the cluster", "dir", c.Dir)
 	cluster, err := up.Start(ctx, up.Config{
 		Dir:     c.Dir,
-		Brokers: c.Brokers, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
+		Brokers: c.Brokers, Zones: c.Zones, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
 		StoreProfile: c.StoreProfile, Seed: c.StoreSeed, PortBase: c.PortBase, Grace: c.Grace,
 		Flags: map[up.Role][]string{
 			up.Broker:    strings.Fields(c.BrokerFlags),

@@ -27,6 +27,7 @@ type Options struct {
 	Brokers, Compactors, Catalogs, Stores int
 
 	NoBrokers    bool // only the store and the catalog
+	Zones        []string
 	StoreProfile string
 	Grace        time.Duration
 	Flags, Env   map[up.Role][]string
@@ -64,7 +65,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	c := &Cluster{t: t, Dir: dir, cfg: up.Config{
 		Binary: binary, Dir: dir, PortBase: portBase, Seed: 1,
-		Brokers: o.Brokers, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
+		Brokers: o.Brokers, Zones: o.Zones, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
 		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env,
 	}}
 	t.Cleanup(c.finish)

@@ -18,6 +18,7 @@ type Config struct {
 	Dir    string // data, logs and InfoFile; a cluster that is there already resumes
 
 	Brokers, Compactors int
+	Zones               []string // given to the brokers in turn
 	// Catalogs and Stores are fixed when Dir is first used. Zero means as many
 	// as Dir has, or one in a new Dir.
 	Catalogs, Stores int

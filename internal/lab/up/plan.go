@@ -121,6 +121,9 @@ func newPlan(cfg Config, s settings) *plan {
 		web := addresses("http://", 1, 8200)[0]
 		add(Node{Role: Broker, Address: kafka, HTTP: web}, i,
 			"--id", strconv.Itoa(i), "--listen", kafka, "--advertise", kafka, "--http", hostPort(web))
+		if name := nodeName(Broker, i); len(cfg.Zones) > 0 {
+			p.args[name] = append(p.args[name], "--zone", cfg.Zones[i%len(cfg.Zones)])
+		}
 	}
 	for i := range cfg.Compactors {
 		add(Node{Role: Compactor}, i, "--name", nodeName(Compactor, i))
