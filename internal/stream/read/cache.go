@@ -47,32 +47,48 @@ type unit struct {
 	// Guarded by cache.mu.
 	bytes    int
 	err      error
-	failedAt uint64     // by Reader.clock
-	claims   []claimant // who has asked for it and not read it yet
+	failedAt uint64   // by Reader.clock
+	claims   []demand // of those who have asked for it and not read it yet
+	rank     rank     // the highest of its claims
 	touched  time.Time
-	place    *list.Element // in claimed or in free
+	place    *list.Element // in the queue of its rank
 }
 
 // A claimant is a partition, by its cell.
 type claimant uint64
 
+// A rank is how much a unit is wanted.
+type rank uint8
+
+const (
+	free   rank = iota
+	ahead       // a partition will come to it
+	needed      // a partition is at it
+	ranks
+)
+
+type demand struct {
+	who  claimant
+	rank rank
+}
+
 // A cache holds units within a budget.
 //
 // Plain LRU collapses when more partitions replay than fit: each load evicts a
-// unit that nobody has read yet. So a unit that has been asked for is claimed,
-// and only free units are evicted. When claims fill the budget, loads wait.
-// Loads ahead of need stop at half of it, and so never block those in need.
+// unit that nobody has read yet. So a load evicts only units of a lower rank
+// than its own, and otherwise waits. Needed units are about to be read and
+// released, so some partition can always go on.
 type cache struct {
 	r                *Reader
 	budget, maxLoads int
 	loads            prometheus.Counter
 	nothing          atomic.Pointer[content]
 
-	mu                  sync.Mutex
-	units               map[unitKey]*unit
-	claimed, free       list.List // least recently used first
-	bytes, claimedBytes int
-	loading             int
+	mu      sync.Mutex
+	units   map[unitKey]*unit
+	queues  [ranks]list.List // least recently used first
+	bytes   [ranks]int
+	loading int
 }
 
 func newCache(r *Reader, name string, budget, maxLoads int) *cache {
@@ -86,7 +102,7 @@ func newCache(r *Reader, name string, budget, maxLoads int) *cache {
 	}, func() float64 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return float64(c.bytes)
+		return float64(c.bytesFrom(free))
 	})
 	return c
 }
@@ -95,7 +111,7 @@ func newCache(r *Reader, name string, budget, maxLoads int) *cache {
 func (c *cache) insert(key unitKey, data *content, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.makeRoom(bytes) {
+	if c.bytesFrom(ahead)+bytes <= c.budget {
 		c.add(key, bytes).content.Store(data)
 	}
 }
@@ -119,20 +135,20 @@ type failure struct {
 
 // ask claims p's unit, and starts to load it if there is room. It returns the
 // content or the failure if the load has ended, and otherwise neither.
-func (c *cache) ask(p *piece, who claimant, needed bool, now time.Time) (*content, failure) {
+func (c *cache) ask(p *piece, d demand, now time.Time) (*content, failure) {
 	c.mu.Lock()
 	u, start := c.units[p.key()], false
 	if u == nil {
-		if u, start = c.admit(p, needed), true; u == nil {
+		if u, start = c.admit(p, d.rank), true; u == nil {
 			c.mu.Unlock()
 			return nil, failure{}
 		}
 	}
-	if !slices.Contains(u.claims, who) {
-		c.setClaims(u, append(u.claims, who))
+	if !slices.Contains(u.claims, d) {
+		c.setClaims(u, append(u.claims, d))
 	}
 	u.touched = now
-	c.claimed.MoveToBack(u.place)
+	c.queues[u.rank].MoveToBack(u.place)
 	data, failed := u.content.Load(), failure{u.err, u.failedAt}
 	c.mu.Unlock()
 
@@ -143,18 +159,18 @@ func (c *cache) ask(p *piece, who claimant, needed bool, now time.Time) (*conten
 	return data, failed
 }
 
-func (c *cache) admit(p *piece, needed bool) *unit {
-	bytes, claimable, maxLoads := p.unitBytes(), c.budget, c.maxLoads
-	if !needed {
-		claimable, maxLoads = claimable/2, maxLoads/2
+// admit leaves a quarter of the cache to needed units, so that they seldom have
+// to evict what was loaded ahead.
+func (c *cache) admit(p *piece, rank rank) *unit {
+	bytes, budget, maxLoads := p.unitBytes(), c.budget, c.maxLoads
+	if rank == ahead {
+		budget, maxLoads = budget*3/4, maxLoads*3/4
 	}
-	if c.loading >= maxLoads || c.claimedBytes > 0 && c.claimedBytes+bytes > claimable {
+	if held := c.bytesFrom(rank); c.loading >= maxLoads || held > 0 && held+bytes > budget {
 		return nil
 	}
-	c.makeRoom(bytes)
-	u := c.add(p.key(), bytes)
 	c.loading++
-	return u
+	return c.add(p.key(), bytes)
 }
 
 func (c *cache) load(ctx context.Context, u *unit, p *piece) {
@@ -179,7 +195,7 @@ func (c *cache) release(key unitKey, who claimant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if u := c.units[key]; u != nil {
-		c.setClaims(u, slices.DeleteFunc(u.claims, func(other claimant) bool { return other == who }))
+		c.setClaims(u, slices.DeleteFunc(u.claims, func(d demand) bool { return d.who == who }))
 	}
 }
 
@@ -195,48 +211,61 @@ func (c *cache) forget(key unitKey) {
 func (c *cache) tidy(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for u := front(&c.claimed); u != nil && now.Sub(u.touched) > claimLife; u = front(&c.claimed) {
-		c.setClaims(u, nil)
-	}
-	for u := front(&c.free); u != nil && now.Sub(u.touched) > unitLife; u = front(&c.free) {
-		c.evict(u)
+	for rank, life := range [ranks]time.Duration{free: unitLife, ahead: claimLife, needed: claimLife} {
+		for u := c.oldest(rank); u != nil && now.Sub(u.touched) > life; u = c.oldest(rank) {
+			if u.rank == free {
+				c.evict(u)
+			} else {
+				c.setClaims(u, nil)
+			}
+		}
 	}
 }
 
+// bytesFrom returns the bytes of the units of at least the given rank.
+func (c *cache) bytesFrom(lowest rank) (sum int) {
+	for _, bytes := range c.bytes[lowest:] {
+		sum += bytes
+	}
+	return sum
+}
+
+// add makes room for a unit that has been found to deserve it.
 func (c *cache) add(key unitKey, bytes int) *unit {
+	for rank := range int(needed) {
+		for c.bytesFrom(free)+bytes > c.budget && c.oldest(rank) != nil {
+			c.evict(c.oldest(rank))
+		}
+	}
 	u := &unit{key: key, bytes: bytes, touched: time.Now()}
-	u.place = c.free.PushBack(u)
-	c.units[key], c.bytes = u, c.bytes+bytes
+	u.place = c.queues[free].PushBack(u)
+	c.units[key] = u
+	c.bytes[free] += bytes
 	return u
 }
 
-func (c *cache) setClaims(u *unit, claims []claimant) {
-	switch was, is := len(u.claims) > 0, len(claims) > 0; {
-	case is && !was:
-		u.place, c.claimedBytes = c.claimed.PushBack(c.free.Remove(u.place)), c.claimedBytes+u.bytes
-	case was && !is:
-		u.place, c.claimedBytes = c.free.PushBack(c.claimed.Remove(u.place)), c.claimedBytes-u.bytes
+func (c *cache) setClaims(u *unit, claims []demand) {
+	rank := free
+	for _, d := range claims {
+		rank = max(rank, d.rank)
 	}
-	u.claims = claims
-}
-
-func (c *cache) makeRoom(bytes int) bool {
-	for c.bytes+bytes > c.budget && c.free.Len() > 0 {
-		c.evict(front(&c.free))
+	if u.claims = claims; rank != u.rank {
+		c.queues[u.rank].Remove(u.place)
+		c.bytes[u.rank] -= u.bytes
+		u.rank, u.place = rank, c.queues[rank].PushBack(u)
+		c.bytes[rank] += u.bytes
 	}
-	return c.bytes+bytes <= c.budget
 }
 
 func (c *cache) evict(u *unit) {
-	c.setClaims(u, nil)
-	c.free.Remove(u.place)
+	c.queues[u.rank].Remove(u.place)
+	c.bytes[u.rank] -= u.bytes
 	delete(c.units, u.key)
-	c.bytes -= u.bytes
 	u.content.Store(nil)
 }
 
-func front(l *list.List) *unit {
-	if e := l.Front(); e != nil {
+func (c *cache) oldest(rank int) *unit {
+	if e := c.queues[rank].Front(); e != nil {
 		return e.Value.(*unit)
 	}
 	return nil

@@ -234,7 +234,7 @@ func (r *Reader) await(ctx context.Context, p *piece, who claimant) (*content, e
 	defer r.replay.release(p.key(), who)
 	for {
 		loaded := r.loaded.next()
-		data, failed := r.replay.ask(p, who, true, time.Now())
+		data, failed := r.replay.ask(p, demand{who, needed}, time.Now())
 		if failed.err != nil {
 			r.replay.forget(p.key())
 		}

@@ -124,9 +124,12 @@ func (w *walk) done() bool {
 // visit takes p from a cache, or asks for it. It returns a failure only for the
 // piece at the wanted offset: later ones get their turn.
 func (w *walk) visit(p *piece, c *cache) failure {
-	needed := w.next == w.want.Offset
-	data, failed := c.ask(p, w.claimant(), needed, w.now)
-	if needed && failed.err != nil {
+	d := demand{w.claimant(), ahead}
+	if w.next == w.want.Offset {
+		d.rank = needed
+	}
+	data, failed := c.ask(p, d, w.now)
+	if d.rank == needed && failed.err != nil {
 		return failed
 	}
 	if data == nil {

@@ -1,0 +1,323 @@
+package lane
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+type failer interface{ Fatalf(string, ...any) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A rig is one lane in memory, which any number of States can write.
+type rig struct {
+	Log
+	nowMs  int64
+	names  int
+	folded Folded
+}
+
+const rigLane = 3
+
+var ctx = context.Background()
+
+func newRig() *rig {
+	return &rig{Log: Log{catalog.NewMemory(), objstore.NewMemory()}, nowMs: 1_700_000_000_000}
+}
+
+func (r *rig) name() string { r.names++; return fmt.Sprint("object-", r.names) }
+
+func (r *rig) load() *State {
+	c, entries, err := r.Read(ctx, rigLane)
+	return must(r.Restore(ctx, rigLane, must(c, err), entries))
+}
+
+// write does what a broker does. It returns s, or the state that replaced it.
+func (r *rig) write(s *State, offers ...Offer) (*State, []Outcome) {
+	for {
+		recalled := must(r.Recall(ctx, s, s.Forgotten(offers, nil)))
+		entries, outcomes := s.Sequence(offers, recalled, r.nowMs)
+		var encoded [][]byte
+		for _, e := range entries {
+			encoded = append(encoded, e.Encode())
+		}
+		result := must(r.Catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{s.Lane.Append(s.Head, encoded)}})).Parts[0]
+		if !result.Applied {
+			if entries = must(DecodeEntries(result.Else)); entries[0].Position != s.Head+1 {
+				s, entries = r.load(), nil
+			}
+		}
+		for _, e := range entries {
+			must(0, s.Apply(e))
+		}
+		if result.Applied {
+			return s, outcomes
+		}
+	}
+}
+
+func (r *rig) send(s *State, b Batch) Outcome {
+	next, outcomes := r.write(s, Offer{Batches: []Batch{b}})
+	*s = *next
+	return outcomes[0]
+}
+
+func (r *rig) checkpoint(s *State) *Checkpoint {
+	base, entries, err := r.Read(ctx, rigLane)
+	if s.Adopt(must(base, err)); s.Head <= base.Position {
+		return base
+	}
+	next, txn, err := r.Stage(ctx, s.Image(base), entries, &r.folded, r.name)
+	must(r.Catalog.Commit(ctx, must(txn, err)))
+	s.Adopt(next)
+	return next
+}
+
+// keepBusy passes time with a commit every second.
+func (r *rig) keepBusy(s *State, d time.Duration) {
+	for range d / time.Second {
+		r.nowMs += 1000
+		r.send(s, Batch{Producer: record.NoProducer, Count: 1, Slot: Slots - 1})
+	}
+}
+
+// model is Kafka's rules, written as plainly as possible.
+type model struct {
+	ends    [Slots]record.Offset
+	history map[[2]int64][]modelBatch
+}
+
+type modelBatch struct {
+	Batch
+	offset record.Offset
+}
+
+func (m *model) write(b Batch) Outcome {
+	key := [2]int64{int64(b.Producer), int64(b.Slot)}
+	past := m.history[key]
+	if b.Producer != record.NoProducer {
+		switch n := len(past); {
+		case n == 0 && b.Sequence != 0:
+			return Outcome{-1, ErrUnknownProducer}
+		case n == 0:
+		case b.Epoch < past[0].Epoch:
+			return Outcome{-1, ErrStaleEpoch}
+		case b.Epoch > past[0].Epoch && b.Sequence == 0:
+			past = nil
+		case b.Epoch > past[0].Epoch:
+			return Outcome{-1, ErrOutOfOrder}
+		case b.Sequence != past[n-1].Sequence+past[n-1].Count:
+			for _, old := range past[max(0, n-5):] {
+				if old.Sequence == b.Sequence && old.Count == b.Count {
+					return Outcome{Offset: old.offset}
+				}
+			}
+			return Outcome{-1, ErrOutOfOrder}
+		}
+	}
+	offset := m.ends[b.Slot]
+	m.history[key], m.ends[b.Slot] = append(past, modelBatch{b, offset}), offset+record.Offset(b.Count)
+	return Outcome{Offset: offset}
+}
+
+// draw returns mostly next batches and retries, and some that are wrong.
+func (m *model) draw(t *rapid.T, slot Slot) Batch {
+	b := Batch{
+		Producer: rapid.SampledFrom([]record.ProducerID{record.NoProducer, 1, 2, 900, 1 << 50}).Draw(t, "producer"),
+		Count:    rapid.Int32Range(1, 3).Draw(t, "count"), Slot: slot,
+	}
+	past := m.history[[2]int64{int64(b.Producer), int64(slot)}]
+	if len(past) > 0 {
+		last := past[len(past)-1]
+		b.Epoch, b.Sequence = last.Epoch, last.Sequence+last.Count
+	}
+	switch kind := rapid.IntRange(0, 9).Draw(t, "kind"); {
+	case kind < 3 && len(past) > 0:
+		return rapid.SampledFrom(past[max(0, len(past)-7):]).Draw(t, "retry").Batch
+	case kind == 3:
+		b.Sequence = rapid.Int32Range(0, 5).Draw(t, "sequence")
+		b.Epoch = max(0, b.Epoch+rapid.Int16Range(-1, 1).Draw(t, "epoch"))
+	}
+	return b
+}
+
+func TestAnyBrokersGiveKafkasAnswersAcrossCheckpointsAndIdleness(t *testing.T) {
+	recalls := 0
+	rapid.Check(t, func(t *rapid.T) {
+		r, m := newRig(), &model{history: map[[2]int64][]modelBatch{}}
+		brokers := []*State{r.load(), r.load(), r.load()}
+		broker := func(t *rapid.T) **State { return &brokers[rapid.IntRange(0, 2).Draw(t, "broker")] }
+		write := func(t *rapid.T) {
+			var offers []Offer
+			var want, got []Outcome
+			for range rapid.IntRange(1, 3).Draw(t, "offers") {
+				var o Offer
+				slots := rapid.SliceOfN(rapid.SampledFrom([]Slot{0, 1, 7}), 1, 6).Draw(t, "slots")
+				for _, slot := range slices.Sorted(slices.Values(slots)) {
+					b := m.draw(t, slot)
+					o.Batches, want = append(o.Batches, b), append(want, m.write(b))
+				}
+				offers = append(offers, o)
+			}
+			s := broker(t)
+			recalls += len((*s).Forgotten(offers, nil))
+			if *s, got = r.write(*s, offers...); !slices.Equal(got, want) {
+				t.Fatalf("got %v, want %v", got, want)
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"write": write, "write again": write,
+			"restart":    func(t *rapid.T) { *broker(t) = r.load() },
+			"checkpoint": func(t *rapid.T) { r.checkpoint(*broker(t)) },
+			"clock":      func(t *rapid.T) { r.nowMs += rapid.Int64Range(-60_000, 60_000).Draw(t, "ms") },
+			"idle": func(t *rapid.T) {
+				r.keepBusy(*broker(t), rapid.SampledFrom([]time.Duration{IdleAfter / 2, 2*IdleAfter + time.Minute}).Draw(t, "for"))
+			},
+		})
+
+		// Nothing was folded, so every entry must still be there, in order.
+		var ends [Slots]record.Offset
+		var timeMs int64
+		for _, e := range must(r.Tails(ctx, catalog.Latest, Query{Lane: rigLane}))[0].Entries {
+			for slot, run := range e.Runs {
+				if run.First != ends[slot] || e.TimeMs < timeMs {
+					t.Fatalf("entry %d does not follow on", e.Position)
+				}
+				ends[slot], timeMs = run.End, e.TimeMs
+			}
+		}
+		if !slices.Equal(ends[:Slots-1], m.ends[:Slots-1]) {
+			t.Fatalf("the log ends at %v, want %v", ends, m.ends)
+		}
+	})
+	if recalls == 0 {
+		t.Error("no producer ever came back from the store")
+	}
+}
+
+func expect(t failer, got Outcome, offset record.Offset, err error) {
+	if got != (Outcome{offset, err}) {
+		t.Fatalf("got %v, want offset %d and error %v", got, offset, err)
+	}
+}
+
+func TestSequenceNumbersWrapToZero(t *testing.T) {
+	r := newRig()
+	s := r.load()
+	r.send(s, Batch{Producer: 1, Count: math.MaxInt32 - 1})
+	across := Batch{Producer: 1, Sequence: math.MaxInt32 - 1, Count: 3}
+	expect(t, r.send(s, across), math.MaxInt32-1, nil)
+	expect(t, r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1}), math.MaxInt32+2, nil)
+	expect(t, r.send(r.load(), across), math.MaxInt32-1, nil)
+}
+
+func TestAStalledWriterCannotRecreateATrimmedEntry(t *testing.T) {
+	r := newRig()
+	r.folded = FoldedTo(0, 0)
+	stalled, other := r.load(), r.load()
+	entries, _ := stalled.Sequence([]Offer{{Batches: []Batch{{Producer: 1, Count: 1}}}}, nil, r.nowMs)
+	part := stalled.Lane.Append(stalled.Head, [][]byte{entries[0].Encode()})
+
+	r.keepBusy(other, 5*time.Second)
+	r.checkpoint(other)
+	if _, left, _ := r.Read(ctx, rigLane); len(left) != 1 || left[0].Position != 5 {
+		t.Fatalf("%d entries are left, want just the newest", len(left))
+	}
+	if must(r.Catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{part}})).Parts[0].Applied {
+		t.Fatal("entry 1 was written twice")
+	}
+}
+
+func TestIdleProducersLeaveMemoryAndAreRememberedForADay(t *testing.T) {
+	r := newRig()
+	s := r.load()
+	const perRound = 8000 // enough for runs that are searched by their index
+	var crowd Offer
+	for round := range 5 {
+		crowd.Batches = nil
+		for slot := range Slot(6) {
+			for i := range perRound {
+				crowd.Batches = append(crowd.Batches, Batch{Producer: record.ProducerID(round*perRound + i), Count: 1, Slot: slot})
+			}
+		}
+		s, _ = r.write(s, crowd)
+		r.keepBusy(s, 2*IdleAfter+time.Minute)
+		if c := r.checkpoint(s); len(s.hot) > 0 || len(c.Cold) > 2 {
+			t.Fatalf("%d producers in memory, and %d runs", len(s.hot), len(c.Cold))
+		}
+	}
+	if ids := s.Forgotten([]Offer{{Batches: []Batch{{Producer: 5 * perRound}}}}, nil); len(ids) > 0 {
+		t.Error("a new producer has to be looked up")
+	}
+
+	r.nowMs += (23 * time.Hour).Milliseconds()
+	r.keepBusy(s, time.Second)
+	r.checkpoint(s)
+	expect(t, r.send(r.load(), Batch{Producer: 77, Count: 1, Slot: 2}), 77, nil)
+
+	r.nowMs += (3 * time.Hour).Milliseconds()
+	r.keepBusy(s, time.Second)
+	if c := r.checkpoint(s); len(c.Cold) > 0 {
+		t.Errorf("%d runs outlived their producers", len(c.Cold))
+	}
+	expect(t, r.send(s, Batch{Producer: 77, Sequence: 1, Count: 1}), -1, ErrUnknownProducer)
+}
+
+func TestAnEntryTakesAFewBytesForEachBatchEvenAfterAnOutage(t *testing.T) {
+	r := newRig()
+	s := r.load()
+	o := Offer{Block: segment.Ref{Segment: "log/g00000001-0123456789abcdef-1"}}
+	for slot := range Slot(Slots) {
+		for i := range 20 {
+			o.Batches = append(o.Batches, Batch{Producer: record.ProducerID((i*37 + int(slot)*11) % 600), Count: 1, Slot: slot, MaxTimestamp: r.nowMs})
+		}
+	}
+	s, _ = r.write(s, o)
+	for i := range o.Batches {
+		o.Batches[i].Sequence++
+	}
+	entries, _ := s.Sequence([]Offer{o}, nil, r.nowMs+time.Hour.Milliseconds())
+	if size := len(entries[0].Encode()); size > 3*len(o.Batches) {
+		t.Errorf("%d batches take %d bytes", len(o.Batches), size)
+	}
+}
+
+func TestSpillsGoOnceTheirOwnSlotsAreFolded(t *testing.T) {
+	r := newRig()
+	s := r.load()
+	r.send(s, Batch{Producer: record.NoProducer, Count: 1, Slot: 0})
+	var c *Checkpoint
+	for range 4 {
+		r.keepBusy(s, 10*time.Second)
+		c = r.checkpoint(s)
+	}
+	if behind := c.Behind(&r.folded, 3); behind != 1<<(Slots-1) {
+		t.Errorf("behind: %b", behind)
+	}
+	page := must(r.Tails(ctx, catalog.Latest, Query{Lane: rigLane, Limit: 5}))[0]
+	if !page.More || page.Through != 11 || len(page.Entries) != 11 {
+		t.Errorf("first page: %d entries through %d, more: %v", len(page.Entries), page.Through, page.More)
+	}
+
+	r.folded[0], r.folded[Slots-1] = 1, s.Head // slot 0's table is idle, and never gets further
+	r.keepBusy(s, time.Second)
+	if c = r.checkpoint(s); len(c.Spills) > 0 {
+		t.Errorf("%d spills are left", len(c.Spills))
+	}
+}

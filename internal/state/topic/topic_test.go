@@ -1,0 +1,136 @@
+package topic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/golden"
+)
+
+var ctx = context.Background()
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func twoRegistries() (catalog.Catalog, [2]*Registry) {
+	cat := catalog.NewMemory()
+	c := must(cluster.Join(ctx, cat, objstore.NewMemory()))
+	return cat, [2]*Registry{must(Open(ctx, cat, c, slog.Default())), must(Open(ctx, cat, c, slog.Default()))}
+}
+
+func TestAPartitionKeepsASlotThatNoOtherEverGets(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		_, nodes := twoRegistries()
+		type partition struct {
+			topic ID
+			index int32
+		}
+		owners, cells := map[Cell]partition{}, map[partition]Cell{}
+		dead := map[lane.ID]bool{}
+		count := rapid.Int32Range(1, 45)
+		t.Repeat(map[string]func(*rapid.T){
+			"change": func(t *rapid.T) {
+				r := nodes[rapid.IntRange(0, 1).Draw(t, "node")]
+				name := fmt.Sprint("t", rapid.IntRange(0, 5).Draw(t, "name"))
+				if _, err := r.Create(ctx, Spec{Name: name, Partitions: count.Draw(t, "partitions")}); errors.Is(err, ErrExists) {
+					if old := r.Current().ByName(name); rapid.Bool().Draw(t, "grow") {
+						must(0, r.Grow(ctx, old.ID, old.Partitions+count.Draw(t, "more")))
+					} else {
+						must(0, r.Delete(ctx, old.ID))
+					}
+				}
+			},
+			"": func(t *rapid.T) {
+				must(0, nodes[0].Sync(ctx))
+				set := nodes[0].Current()
+				for _, topic := range set.All() {
+					next, previous := int32(0), -1
+					for _, share := range topic.Shares() {
+						if int(share.Lane) <= previous || dead[share.Lane] || set.Vacated(share.Lane)&share.Slots() != 0 {
+							t.Fatalf("%s is in lane %d twice, or it is taken for dead", topic.Name, share.Lane)
+						}
+						previous = int(share.Lane)
+						for index, slot := range share.Partitions() {
+							p, cell := partition{topic.ID, index}, Cell(share.Lane)*lane.Slots+Cell(slot)
+							id, placed := topic.Place(index)
+							owner, used := owners[cell]
+							before, known := cells[p]
+							if index != next || id != share.Lane || placed != slot || used && owner != p || known && before != cell {
+								t.Fatalf("partition %d of %s is misplaced", index, topic.Name)
+							}
+							owners[cell], cells[p], next = p, cell, next+1
+						}
+					}
+					if next != topic.Partitions {
+						t.Fatalf("%s has shares for %d partitions", topic.Name, next)
+					}
+				}
+				for id := range set.Lanes() {
+					dead[id] = dead[id] || set.Dead(id)
+				}
+			},
+		})
+	})
+}
+
+func TestTablesGetDistinctPlainNames(t *testing.T) {
+	_, nodes := twoRegistries()
+	for i, want := range [][2]string{{"App.Events", "app_events"}, {"app-events", "app_events_2"}} {
+		if got := must(nodes[i].Create(ctx, Spec{Name: want[0], Partitions: 1})); got.Table != want[1] {
+			t.Errorf("%s has table %s", want[0], got.Table)
+		}
+	}
+	if set := nodes[1].Current(); set.ByTable("App.Events") != set.ByTable("app_events") {
+		t.Error("a topic's own name does not find its table")
+	}
+}
+
+func TestTheGuardFailsOnlyAfterADeletion(t *testing.T) {
+	cat, nodes := twoRegistries()
+	first := must(nodes[0].Create(ctx, Spec{Name: "a", Partitions: 1}))
+	guarded := catalog.Txn{If: []catalog.Cond{nodes[0].Current().Guard()}}
+	must(nodes[1].Create(ctx, Spec{Name: "b", Partitions: 1}))
+	must(cat.Commit(ctx, guarded))
+	must(0, nodes[1].Delete(ctx, first.ID))
+	if _, err := cat.Commit(ctx, guarded); !errors.Is(err, catalog.ErrConflict) {
+		t.Error(err)
+	}
+}
+
+func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		Spec
+		want error
+	}{
+		{Spec{"a", 1, Config{RetentionMs: "1000", TableRetentionMs: "-1"}}, nil},
+		{Spec{"a/b", 1, nil}, ErrInvalidName},
+		{Spec{"a", 0, nil}, ErrInvalidPartitions},
+		{Spec{"a", 1, Config{"cleanup.policy": "compact"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{"no.such": "1"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{TableRetentionMs: "1000"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{TableLagMs: "1"}}, ErrInvalidConfig},
+	} {
+		if err := c.Validate(); !errors.Is(err, c.want) {
+			t.Errorf("%v: got %v, want %v", c.Spec, err, c.want)
+		}
+	}
+}
+
+func TestStoredTopicHasNotChanged(t *testing.T) {
+	golden.Equal(t, "topic.golden", topicFormat.Marshal(&Topic{
+		Name: "a.b", ID: ID{1}, Table: "a_b", Partitions: 25, Spans: []Span{{3, 5}, {40, 20}}, Config: Config{RetentionMs: "1"}, CreatedMs: 7,
+	}))
+}
