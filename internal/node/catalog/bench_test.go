@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -140,6 +141,8 @@ func measure(b *testing.B, load *laneLoad, viaFollower bool) {
 	load.run(ctx)
 
 	b.ReportMetric(float64(leader.status().GetDbSize())/1e6, "db-MB")
+	b.ReportMetric(leader.metric("etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_sum")/1e3, "compacting-s")
+	b.ReportMetric(leader.metric("etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count"), "compactions")
 	var total float64
 	for _, p := range append(followers, leader) {
 		cmd := p.cmd
@@ -154,6 +157,13 @@ func measure(b *testing.B, load *laneLoad, viaFollower bool) {
 	b.ReportMetric(float64(load.unknown), "unknown")
 	b.ReportMetric(load.took[len(load.took)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(load.took[len(load.took)*99/100].Seconds()*1e3, "p99-ms")
+}
+
+// metric reads one of etcd's own.
+func (p *process) metric(name string) (value float64) {
+	_, rest, _ := strings.Cut(get("http://"+p.Config.Listen+"/metrics"), "\n"+name+" ")
+	must(fmt.Sscan(rest, &value))
+	return value
 }
 
 // BenchmarkLosingTheLeader logs, under load, how long writes stall when the
@@ -188,4 +198,30 @@ func BenchmarkLosingTheLeader(b *testing.B) {
 		restarts = append(restarts, since(began))
 	}
 	b.Logf("stall after a kill %v, after a pause %v; restarts %v; database %d MB", killed, paused, restarts, c.members[0].status().GetDbSize()/1e6)
+}
+
+// BenchmarkRestart logs how long a killed follower takes to be ready under
+// load, with recovery and as plain etcd would start it.
+func BenchmarkRestart(b *testing.B) {
+	c := startCluster(b, 3)
+	ctx, cancel := context.WithCancel(b.Context())
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { (&laneLoad{cat: c, shape: emptyRange, txns: 1000, parts: 10}).run(ctx) })
+	time.Sleep(*loadFor)
+
+	for round := range 2 {
+		leader, followers := c.roles()
+		p := followers[0]
+		c.kill(p)
+		p.Unguarded = round%2 == 1
+		began := time.Now()
+		c.start(p)
+		c.await("a start", func() bool { return p.report().Running })
+		started := time.Since(began)
+		c.awaitReady(p)
+		b.Logf("plain etcd=%v: started after %.1f s, ready after %.1f s; database %d MB",
+			p.Unguarded, started.Seconds(), time.Since(began).Seconds(), leader.status().GetDbSize()/1e6)
+	}
 }

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 const (
 	maintainEvery = 100 * time.Millisecond
-	// History is cut in small, frequent steps: a large one stalls commits.
-	compactEvery = 2 * time.Second
+	// A compaction reads every live key, however little it removes.
+	compactEvery = 5 * time.Second
 	keepHistory  = 10 * time.Second
 	// A full database takes writes again once it is down to this share of its
 	// quota. With less slack the alarm would come straight back.
@@ -71,11 +72,22 @@ func (h *history) sample(now time.Time, revision int64) (old int64) {
 }
 
 func compact(ctx context.Context, etcd *server, revision int64) error {
-	if !etcd.leads() || revision <= max(etcd.KV().FirstRev(), 1) {
+	if !etcd.leads() || revision <= max(etcd.KV().FirstRev(), 1) || compacting(etcd) {
 		return nil
 	}
 	_, err := etcd.Compact(ctx, &pb.CompactionRequest{Revision: revision})
 	return err
+}
+
+// compacting reports whether the last compaction is still under way. etcd would
+// queue the next one, and a queue that grows keeps ever more history on disk.
+func compacting(etcd *server) bool {
+	tx := etcd.Backend().ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	scheduled, _ := mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	return finished < scheduled
 }
 
 // makeRoom lifts the alarm with which a full etcd refuses writes. The quota

@@ -53,15 +53,18 @@ func TestCallsAndWatchesLeaveAPausedLeader(t *testing.T) {
 func TestHistoryIsKeptForAWhileAndThenCompacted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	old := c.put("k", nil)
-	replaced := time.Now()
-	c.put("k", nil)
-	c.await("compaction", func() bool {
-		_, err := c.Read(t.Context(), old, store.Key("k"))
-		return errors.Is(err, store.ErrCompacted)
-	})
-	if kept := time.Since(replaced); kept < keepHistory {
-		t.Errorf("history was kept for only %v", kept)
+	// The second compaction is asked for only if the first is seen to end.
+	for range 2 {
+		old := c.put("k", nil)
+		replaced := time.Now()
+		c.put("k", nil)
+		c.await("compaction", func() bool {
+			_, err := c.Read(t.Context(), old, store.Key("k"))
+			return errors.Is(err, store.ErrCompacted)
+		})
+		if kept := time.Since(replaced); kept < keepHistory {
+			t.Errorf("history was kept for only %v", kept)
+		}
 	}
 }
 
