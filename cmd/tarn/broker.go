@@ -28,6 +28,7 @@ type brokerCmd struct {
 
 	MemoryMib            int           `default:"2560" help:"Memory that the process stays within."`
 	Grace                time.Duration `default:"1h" help:"How long a query may use the files that it was given. The same on every node."`
+	GroupRetention       time.Duration `default:"168h" help:"How long a consumer group with no members and no commits keeps its offsets."`
 	AutoCreatePartitions int32         `help:"Create a topic with this many partitions when a client asks for one that does not exist. Default: never."`
 
 	FlushAfter        time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
@@ -50,7 +51,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	defer adm.Close()
 	cfg := broker.Config{
-		MemoryBytes: c.MemoryMib << 20, Grace: c.Grace, AutoCreatePartitions: c.AutoCreatePartitions,
+		MemoryBytes: c.MemoryMib << 20, Grace: c.Grace, GroupRetention: c.GroupRetention, AutoCreatePartitions: c.AutoCreatePartitions,
 		FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, CheckpointEntries: c.CheckpointEntries, MaxBacklog: c.MaxBacklog,
 		Codec: map[string]segment.Codec{"s2": segment.S2, "none": segment.Plain}[c.SegmentCodec],
 		Now:   time.Now, Log: log, Metrics: adm.Registry,

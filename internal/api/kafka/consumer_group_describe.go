@@ -15,8 +15,7 @@ import (
 const memberTypeConsumer = 1
 
 func (s *Server) consumerGroupDescribe(ctx context.Context, _ *caller, req *kmsg.ConsumerGroupDescribeRequest) *kmsg.ConsumerGroupDescribeResponse {
-	resp := new(kmsg.ConsumerGroupDescribeResponse)
-	for _, name := range req.Groups {
+	return &kmsg.ConsumerGroupDescribeResponse{Groups: forGroups(distinct(req.Groups), func(name string) kmsg.ConsumerGroupDescribeResponseGroup {
 		d, err := s.cfg.Groups.Describe(ctx, name)
 		if err == nil && !d.Incremental {
 			err = kerr.GroupIDNotFound
@@ -33,9 +32,8 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, _ *caller, req *kmsg
 				})
 			}
 		}
-		resp.Groups = append(resp.Groups, out)
-	}
-	return resp
+		return out
+	})}
 }
 
 func (s *Server) namedAssignment(partitions roster.Partitions) (a kmsg.Assignment) {

@@ -15,8 +15,7 @@ import (
 // and not an error. As in Kafka, a group of the new protocol is unknown here.
 
 func (s *Server) describeGroups(ctx context.Context, _ *caller, req *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
-	resp := new(kmsg.DescribeGroupsResponse)
-	for _, name := range req.Groups {
+	return &kmsg.DescribeGroupsResponse{Groups: forGroups(distinct(req.Groups), func(name string) kmsg.DescribeGroupsResponseGroup {
 		d, err := s.cfg.Groups.Describe(ctx, name)
 		if d.Incremental {
 			d, err = group.Description{}, kerr.GroupIDNotFound
@@ -35,7 +34,6 @@ func (s *Server) describeGroups(ctx context.Context, _ *caller, req *kmsg.Descri
 			}
 			out.Members = append(out.Members, member)
 		}
-		resp.Groups = append(resp.Groups, out)
-	}
-	return resp
+		return out
+	})}
 }

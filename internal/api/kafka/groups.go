@@ -2,12 +2,43 @@ package kafka
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
+
+// groupsAtOnce bounds how many groups one request has read at a time.
+const groupsAtOnce = 32
+
+// forGroups answers a request's groups side by side, since each may have to be
+// read from the catalog.
+func forGroups[Asked, Answer any](asked []Asked, answer func(Asked) Answer) []Answer {
+	answers := make([]Answer, len(asked))
+	var workers errgroup.Group
+	workers.SetLimit(groupsAtOnce)
+	for i := range asked {
+		workers.Go(func() error {
+			answers[i] = answer(asked[i])
+			return nil
+		})
+	}
+	_ = workers.Wait()
+	return answers
+}
+
+// distinct drops repeats, with which a small request could ask for a huge reply.
+func distinct[T comparable](list []T) []T {
+	seen := make(map[T]bool, len(list))
+	return slices.DeleteFunc(list, func(item T) bool {
+		repeat := seen[item]
+		seen[item] = true
+		return repeat
+	})
+}
 
 // groupCode returns the code of an error from the group coordinator.
 func groupCode(err error) int16 {

@@ -11,14 +11,16 @@ import (
 
 // OffsetFetch, versions 0 to 9. From version 8 it takes many groups.
 //
-// With no transactions, every offset is stable.
+// With no transactions, every offset is stable. Anybody may read offsets, so
+// the member and epoch of version 9 are not checked. What is asked twice is
+// answered once.
 
 func (s *Server) offsetFetch(ctx context.Context, _ *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
 	resp := new(kmsg.OffsetFetchResponse)
 	if req.Version >= 8 {
-		for _, g := range req.Groups {
-			resp.Groups = append(resp.Groups, s.groupOffsets(ctx, g))
-		}
+		resp.Groups = forGroups(mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
+			return s.groupOffsets(ctx, g)
+		})
 		return resp
 	}
 
@@ -41,6 +43,22 @@ func (s *Server) offsetFetch(ctx context.Context, _ *caller, req *kmsg.OffsetFet
 	return resp
 }
 
+// mergeGroups joins what a request asks of one group in several places.
+func mergeGroups(asked []kmsg.OffsetFetchRequestGroup) (merged []kmsg.OffsetFetchRequestGroup) {
+	places := map[string]int{}
+	for _, g := range asked {
+		switch i, seen := places[g.Group]; {
+		case !seen:
+			places[g.Group], merged = len(merged), append(merged, g)
+		case g.Topics == nil || merged[i].Topics == nil:
+			merged[i].Topics = nil
+		default:
+			merged[i].Topics = append(merged[i].Topics, g.Topics...)
+		}
+	}
+	return merged
+}
+
 // groupOffsets answers for one group. Null topics ask for all.
 func (s *Server) groupOffsets(ctx context.Context, req kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
 	var partitions []group.Partition
@@ -49,6 +67,7 @@ func (s *Server) groupOffsets(ctx context.Context, req kmsg.OffsetFetchRequestGr
 			partitions = append(partitions, group.Partition{Topic: t.Topic, Index: p})
 		}
 	}
+	partitions = distinct(partitions)
 	var offsets []group.Offset
 	var err error
 	if req.Topics == nil {

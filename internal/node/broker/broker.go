@@ -51,6 +51,8 @@ type Config struct {
 	// Grace is how long a query may go on using the files that it was given.
 	Grace                time.Duration
 	AutoCreatePartitions int32
+	// GroupRetention is how long a consumer group is kept once it is idle.
+	GroupRetention time.Duration
 
 	// See ingest.Config.
 	FlushAfter, MinFlushAfter     time.Duration
@@ -117,7 +119,7 @@ func (b *Broker) Run(ctx context.Context) error {
 	})
 	groups := group.New(group.Config{
 		Catalog: cfg.Catalog, Cluster: member, Topics: topics, Router: router,
-		Now: cfg.Now, Logger: cfg.Log, Registerer: cfg.Metrics,
+		Retention: cfg.GroupRetention, Now: member.Clock, Logger: cfg.Log, Registerer: cfg.Metrics,
 	})
 	server := kafka.NewServer(kafka.Config{
 		ClusterID: member.Identity().ID, Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),

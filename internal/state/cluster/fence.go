@@ -36,6 +36,12 @@ const NoObjects Generation = math.MaxUint32
 // Names made after the call have this generation or a later one.
 func (c *Cluster) Generation() Generation { return Generation(c.generation.Load()) }
 
+// Clock tells the time by generations. Only the difference between two readings
+// means anything, and no node's time of day enters into it.
+func (c *Cluster) Clock() time.Time {
+	return time.UnixMilli((int64(c.Generation()) + 1) * Tick.Milliseconds())
+}
+
 // NewName returns a name that no object ever had, to be used as (part of) the
 // last element of a path. Names sort by generation.
 func (c *Cluster) NewName() string {

@@ -1,15 +1,12 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"reflect"
 	"testing"
 	"time"
@@ -20,9 +17,8 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/golden"
 )
-
-var update = flag.Bool("update", false, "rewrite the golden files")
 
 type fixture struct {
 	*testing.T
@@ -179,22 +175,11 @@ func sampleRecord() record {
 	}
 }
 
-func golden(t *testing.T, name string, fresh []byte) []byte {
-	if name = "testdata/" + name; *update {
-		if err := os.WriteFile(name, fresh, 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return must(os.ReadFile(name))
-}
-
 func TestGoldenFilesStillRead(t *testing.T) {
 	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, roster.Summary{Phase: roster.Stable, ProtocolType: "consumer"}, 1_700_000_000_000}
-	if fresh := headFormat.Marshal(head); !bytes.Equal(golden(t, "head.v1", fresh), fresh) {
-		t.Error("the head's format has changed")
-	}
+	golden.Equal(t, "head.v1", headFormat.Marshal(head))
 	// Compressed bytes may differ between versions of the library, so compare the meaning.
-	packed, last, err := openChunk(golden(t, "chunk.v1", sealChunk(sampleRecord().pack(), true)))
+	packed, last, err := openChunk(golden.File(t, "chunk.v1", sealChunk(sampleRecord().pack(), true)))
 	if err != nil || !last || !reflect.DeepEqual(must(unpack(packed)), sampleRecord()) {
 		t.Errorf("the log's format has changed: %v", err)
 	}

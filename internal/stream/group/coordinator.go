@@ -82,7 +82,7 @@ type Coordinator struct {
 
 // New returns a Coordinator, which serves while Run runs.
 func New(cfg Config) *Coordinator {
-	if cfg.Retention == 0 {
+	if cfg.Retention <= 0 {
 		cfg.Retention = defaultRetention
 	}
 	c := &Coordinator{

@@ -30,7 +30,7 @@ func (c *Coordinator) expired(head ledger.Head) bool {
 
 // patrol looks after the groups that nobody asks about, until ctx ends.
 func (c *Coordinator) patrol(ctx context.Context) {
-	period := min(c.cfg.Retention/4, maxPatrolPeriod)
+	period := min(max(c.cfg.Retention/4, time.Second), maxPatrolPeriod)
 	for {
 		if sleep(ctx, period/2+rand.N(period/2+1)); ctx.Err() != nil {
 			return

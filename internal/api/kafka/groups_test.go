@@ -1,0 +1,102 @@
+package kafka
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func commitOf(group string, version int16, generation int32, member string, partitions ...int32) *kmsg.OffsetCommitRequest {
+	to := kmsg.OffsetCommitRequestTopic{Topic: "t"}
+	for _, p := range partitions {
+		to.Partitions = append(to.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: p, Offset: 42, Metadata: new("note")})
+	}
+	return &kmsg.OffsetCommitRequest{Version: version, Group: group, Generation: generation, MemberID: member, Topics: []kmsg.OffsetCommitRequestTopic{to}}
+}
+
+func TestGroupLifeInEveryVersion(t *testing.T) {
+	f := newFixture(t)
+	for version := range int16(10) {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			c, name := f.dial(), fmt.Sprint("g/", version)
+			c.TB = t
+
+			found := ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: min(version, 6), CoordinatorKey: name, CoordinatorKeys: []string{name}})
+			if version >= 4 {
+				found.NodeID = found.Coordinators[0].NodeID
+			}
+			expect(t, "coordinator", found.NodeID, 7)
+
+			join := &kmsg.JoinGroupRequest{
+				Version: version, Group: name, SessionTimeoutMillis: 600_000, RebalanceTimeoutMillis: 600_000,
+				ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p", Metadata: []byte("mine")}},
+			}
+			joined := ask[*kmsg.JoinGroupResponse](c, join)
+			if version >= 4 {
+				expect(t, "first join", joined.ErrorCode, kerr.MemberIDRequired.Code)
+				join.MemberID = joined.MemberID
+				joined = ask[*kmsg.JoinGroupResponse](c, join)
+			}
+			id := joined.MemberID
+			expect(t, "leader", joined.LeaderID, id)
+			expect(t, "metadata", string(joined.Members[0].ProtocolMetadata), "mine")
+
+			synced := ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{
+				Version: min(version, 5), Group: name, Generation: 1, MemberID: id,
+				GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: id, MemberAssignment: []byte("all")}},
+			})
+			expect(t, "assignment", string(synced.MemberAssignment), "all")
+			beat := ask[*kmsg.HeartbeatResponse](c, &kmsg.HeartbeatRequest{Version: min(version, 4), Group: name, Generation: 1, MemberID: id})
+			expect(t, "heartbeat", beat.ErrorCode, 0)
+
+			described := ask[*kmsg.DescribeGroupsResponse](c, &kmsg.DescribeGroupsRequest{Version: min(version, 6), Groups: []string{name, "absent", name}})
+			expect(t, "groups described", len(described.Groups), 2)
+			expect(t, "described", string(described.Groups[0].Members[0].MemberAssignment), "all")
+			expect(t, "absent", described.Groups[1].State, "Dead")
+			expect(t, "absent is an error", described.Groups[1].ErrorCode != 0, version >= 6)
+
+			// Version 0 of a commit cannot name a member.
+			committed := ask[*kmsg.OffsetCommitResponse](c, commitOf(name, max(version, 1), 1, id, 0, 99)).Topics[0].Partitions
+			expect(t, "commit", committed[0].ErrorCode, 0)
+			expect(t, "commit out of range", committed[1].ErrorCode, kerr.UnknownTopicOrPartition.Code)
+
+			left := ask[*kmsg.LeaveGroupResponse](c, &kmsg.LeaveGroupRequest{Version: min(version, 5), Group: name, MemberID: id, Members: []kmsg.LeaveGroupRequestMember{{MemberID: id}}})
+			expect(t, "leave", left.ErrorCode, 0)
+			expect(t, "commit from outside", ask[*kmsg.OffsetCommitResponse](c, commitOf(name, version, -1, "", 1)).Topics[0].Partitions[0].ErrorCode, 0)
+			expect(t, "offsets", fetchOffsets(c, name, version), "0=42note 1=42note 2=-1 ")
+		})
+	}
+}
+
+func fetchOffsets(c *client, group string, version int16) (text string) {
+	asked := []int32{0, 1, 2, 0}
+	resp := ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{
+		Version: version, Group: group, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "t", Partitions: asked}},
+		Groups: []kmsg.OffsetFetchRequestGroup{{Group: group, Topics: []kmsg.OffsetFetchRequestGroupTopic{{Topic: "t", Partitions: asked}}}},
+	})
+	if version >= 8 {
+		for _, p := range resp.Groups[0].Topics[0].Partitions {
+			text += fmt.Sprintf("%d=%d%s ", p.Partition, p.Offset, *p.Metadata)
+		}
+		return text
+	}
+	for _, p := range resp.Topics[0].Partitions {
+		text += fmt.Sprintf("%d=%d%s ", p.Partition, p.Offset, *p.Metadata)
+	}
+	return text
+}
+
+func TestOffsetFetchThatFailsCarriesNoOffset(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	ask[*kmsg.OffsetCommitResponse](c, commitOf("g", 9, -1, "", 0))
+	f.catalog.CutOff(true)
+	p := ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{
+		Version: 1, Group: "g", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "t", Partitions: []int32{0}}},
+	}).Topics[0].Partitions[0]
+	expect(t, "code", p.ErrorCode, kerr.CoordinatorNotAvailable.Code)
+	expect(t, "offset", p.Offset, -1)
+}
