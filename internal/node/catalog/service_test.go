@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -48,6 +49,17 @@ func TestCallsAndWatchesLeaveAPausedLeader(t *testing.T) {
 	if got := must(store.Get(t.Context(), direct, "k")).Revision; got != after {
 		t.Errorf("read revision %d, want %d", got, after)
 	}
+}
+
+func TestAClientThatIsCutOffFromTheLeaderUsesAFollower(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	_, followers := c.roles()
+	silent := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	c.Close()
+	c.Etcd = must(store.Dial(store.EtcdConfig{Endpoints: []string{silent.Addr().String(), followers[0].Config.Listen, followers[1].Config.Listen}}))
+	c.wantKept("k", c.put("k", nil))
 }
 
 func TestHistoryIsKeptForAWhileAndThenCompacted(t *testing.T) {

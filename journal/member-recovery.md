@@ -1,0 +1,51 @@
+# A restarting catalog member takes a copy before it starts
+
+## The problem
+
+Raft counts on a member to remember its votes and the entries that it acknowledged. One whose disk was wiped or put back does not, and etcd lets
+it vote all the same. `TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite` shows it on real processes: A and B commit while C lags, B's disk
+goes back, A is down; B and C elect a leader, and the write is gone. An old disk is whole and consistent, so nothing local can detect it. Every restart is a suspect.
+
+## Options
+
+Only the last was built. The others were ruled out by reading etcd, not by measuring.
+
+1. **Remove the member and add it as a learner**, as etcd's manual says. A voter cannot be demoted, so each restart would take a new identity, a whole
+   database and three changes of membership, and the process can die between any two. It also has nothing to offer when there is no quorum.
+2. **Start at once, but hold back votes** until caught up. etcd has no switch for that, so it means filtering its peer protocol. And a leader that remembers
+   how far the member had got makes it panic with `tocommit out of range`.
+3. **Catch up before etcd starts.** Build the member's folder from another's database, under the same identity. There is no change of membership, and
+   empty, old, damaged and good disks all take one path, which every restart therefore tests.
+
+## Why it is safe
+
+**With a leader elsewhere**, the donor commits a barrier first. The member is not running, so a majority without it stores the barrier and all before it.
+Every later quorum meets that majority, which refuses older terms and shorter logs, so no forgotten acknowledgement or vote for a later term can matter. A forgotten
+vote in the barrier's term or before could still make two leaders of one term. So the copy is written with that term, and with its vote already spent.
+
+**With no leader**, each committed entry is still on some disk, if only a minority have failed, and then the freshest log has it. The member hears from all, takes
+the freshest log and the highest term, and spends its vote likewise. Since nobody starts with less than the freshest log, no election needs to be rigged.
+
+In both cases the result holds however long the process then pauses, because it has promised nothing since. That is why the members need no agreement among themselves about who recovers when.
+
+**Founding** takes two rounds. With one, "A has begun, B and C are empty" could be a new catalog or two wiped disks. etcd derives its cluster id from the addresses and a
+token, so the token is drawn at random, and a disk from an earlier catalog at the same addresses is recognised.
+
+## What it costs
+
+`BenchmarkRestart`: a follower is killed and started under 10 MB of writes a second, the catalog's whole budget. The machine was overloaded (load average about 50 on 32 cores).
+
+| Start | Database MB | etcd started after, s | Ready after, s |
+|---|---|---|---|
+| With a copy | 576 | 4.7 | 9.1 |
+| Plain etcd | 657 | 3.8 | 7.8 |
+| With a copy | 579 | 6.7 | 12.9 |
+| Plain etcd | 625 | 4.2 | 8.9 |
+
+Copies of 473, 661 and 928 MB took 2.0, 3.0 and 6.4 s; the rest is etcd loading its database and catching up. At half that load on a quieter machine, restarts took
+from 0.7 s when the database was new to 4.6 s at 289 MB. The worst that we saw was 42 s, at 1.3 GB, while compactions were queueing (see
+[lane-commit-shape.md](lane-commit-shape.md)); plain etcd took 20 s at 1.5 GB in the same run.
+
+Sending only the missing entries would save the copy, at the price of a second path that empty disks could not use. At a third or so of the restart, it is not worth that yet.
+
+The real cost is in availability: two members of three cannot recover without the third. No design avoids that, since the third may hold the only copy of a write.
