@@ -1,0 +1,120 @@
+package iceberg_test
+
+import (
+	"encoding/json"
+	"reflect"
+	"testing"
+
+	ice "github.com/apache/iceberg-go"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/test/golden"
+)
+
+const bucket iceberg.Bucket = "b"
+
+var (
+	schema = iceberg.Schema{ID: 3, Columns: append(column.Own(),
+		column.Column{ID: 32, Name: "price", Kind: column.Decimal, Precision: 9, Scale: 2},
+		column.Column{ID: 33, Name: "at", Kind: column.Struct, Children: []column.Column{{ID: 34, Name: "lat", Kind: column.Double}}},
+		column.Column{ID: 35, Name: "tags", Kind: column.Map, Children: []column.Column{
+			{ID: 36, Name: "key", Kind: column.String, Required: true}, {ID: 37, Name: "value", Kind: column.Long},
+		}},
+	)}
+	entries = []iceberg.Entry{
+		{Status: iceberg.Added, SnapshotID: 1 << 62, Sequence: 9, DataFile: iceberg.DataFile{
+			Object: "t/a", Hour: 500_000, Size: 1 << 33, Rows: 10, Splits: []int64{4, 700},
+			Stats: []column.Stats{
+				{ID: column.PartitionID, Bytes: 5, Values: 10, Lower: []byte{0, 0, 0, 0}, Upper: []byte{7, 0, 0, 0}},
+				{ID: 34, Bytes: 80, Values: 10, Nulls: 2, NaNs: 1},
+				{ID: 37, Bytes: 9},
+			},
+		}},
+		{Status: iceberg.Existing, SnapshotID: 11, Sequence: 2, DataFile: iceberg.DataFile{Object: "t/b", Hour: 499_998, Size: 1, Rows: 20}},
+		{Status: iceberg.Deleted, SnapshotID: 1 << 62, Sequence: 1, DataFile: iceberg.DataFile{Object: "t/c", Hour: 499_999, Size: 2, Rows: 30}},
+	}
+	snapshot = iceberg.Snapshot{
+		ID: 1 << 62, ParentID: 11, Sequence: 9, TimeMs: 1_800_000_000_000, SchemaID: 3, ListURL: bucket.URL("t/list"),
+		Summary: iceberg.Summary{Operation: iceberg.Append, AddedFiles: 1, AddedRows: 10, Files: 2, Rows: 30, Manifests: 1, Generation: 7},
+	}
+)
+
+func same(t *testing.T, got, want any, err error) {
+	t.Helper()
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("error %v\n got %+v\nwant %+v", err, got, want)
+	}
+}
+
+func encode(t testing.TB) (manifest, list []byte, line iceberg.Manifest) {
+	manifest, line, err := bucket.EncodeManifest(iceberg.Manifest{Object: "t/m", SnapshotID: snapshot.ID, Sequence: snapshot.Sequence}, schema, entries)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if list, err = bucket.EncodeList(&snapshot, []iceberg.Manifest{line}); err != nil {
+		t.Fatal(err)
+	}
+	return manifest, list, line
+}
+
+// Avro files have a random marker, so the golden ones are read and not compared.
+func TestManifestsAndListsReadBack(t *testing.T) {
+	manifest, list, line := encode(t)
+	want := iceberg.Manifest{
+		Object: "t/m", SnapshotID: snapshot.ID, Sequence: 9, Size: int64(len(manifest)), MinSequence: 2,
+		MinHour: 499_998, MaxHour: 500_000, Files: [3]int32{1, 1, 1}, Rows: [3]int64{20, 10, 30},
+	}
+	same(t, line, want, nil)
+	for _, files := range [][2][]byte{{manifest, list}, {golden.File(t, "manifest.avro", manifest), golden.File(t, "list.avro", list)}} {
+		got, err := bucket.DecodeManifest(files[0])
+		same(t, got, entries, err)
+		want.Size = int64(len(files[0]))
+		lines, err := bucket.DecodeList(files[1])
+		same(t, lines, []iceberg.Manifest{want}, err)
+	}
+}
+
+func TestMetadataIsStable(t *testing.T) {
+	m := iceberg.Metadata{UUID: "8c9e6d5e-0000-4000-8000-000000000000", Location: bucket.URL("t"), UpdatedMs: snapshot.TimeMs}
+	m.SetSchema(schema)
+	golden.Equal(t, "empty.metadata.json", m.Encode())
+	m.Snapshots, m.Log = []iceberg.Snapshot{snapshot}, []iceberg.LogEntry{{URL: bucket.URL("t/old"), TimeMs: 5}}
+	golden.Equal(t, "metadata.json", m.Encode())
+	got, err := iceberg.DecodeMetadata(m.Encode())
+	same(t, got, m, err)
+}
+
+func TestSchemaStaysForAsLongAsASnapshotHasIt(t *testing.T) {
+	var m iceberg.Metadata
+	m.SetSchema(schema)
+	m.Snapshots = []iceberg.Snapshot{snapshot}
+	for _, id := range []int{4, 5, 5} {
+		m.SetSchema(iceberg.Schema{ID: id, Columns: schema.Columns})
+	}
+	var ids []int
+	for _, raw := range m.Schemas {
+		var s ice.Schema
+		err := json.Unmarshal(raw, &s)
+		same(t, s.HighestFieldID(), m.LastColumnID, err)
+		ids = append(ids, s.ID)
+	}
+	same(t, ids, []int{3, 5}, nil)
+}
+
+func TestHourOfRoundsDown(t *testing.T) {
+	same(t, []int32{iceberg.HourOf(-1), iceberg.HourOf(0), iceberg.HourOf(3_599_999), iceberg.HourOf(3_600_000)}, []int32{-1, 0, 0, 1}, nil)
+}
+
+func FuzzDecodersNeverPanic(f *testing.F) {
+	manifest, list, _ := encode(f)
+	f.Add(manifest)
+	f.Add(list)
+	f.Add(iceberg.Metadata{UUID: "u", Snapshots: []iceberg.Snapshot{snapshot}}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = bucket.DecodeManifest(data)
+		_, _ = bucket.DecodeManifestLean(data)
+		_, _ = bucket.DecodeList(data)
+		_, _ = iceberg.DecodeMetadata(data)
+	})
+}
