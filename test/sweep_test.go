@@ -2,16 +2,16 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
+	"io"
+	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -20,6 +20,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -47,73 +48,116 @@ func expectStream(t *testing.T, c *harness.Cluster, feed *harness.Feed, topic st
 	}
 }
 
-// startStallingBroker puts a broker in the place of broker-0 that is frozen as
-// soon as its first segment is in the store, before it hears so.
-func startStallingBroker(t *testing.T, c *harness.Cluster) (broker *os.Process, uploaded <-chan string) {
-	info, node := c.Info(), c.Node("broker-0")
-	store, err := url.Parse(info.S3.Endpoint)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var process atomic.Pointer[os.Process]
-	segments, proxy := make(chan string, 1), httputil.NewSingleHostReverseProxy(store)
-	var first atomic.Pointer[string]
-	proxy.ModifyResponse = func(response *http.Response) error {
-		object := strings.TrimPrefix(response.Request.URL.Path, "/"+info.S3.Bucket+"/")
-		if response.Request.Method == "PUT" && strings.HasPrefix(object, segment.Folder) && first.CompareAndSwap(nil, &object) {
-			defer func() { segments <- object }()
-			return process.Load().Signal(syscall.SIGSTOP)
-		}
-		return nil
-	}
-	door := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// A hedge would put the swept segment back, and hide a wrong commit.
-		if stalled := first.Load(); stalled != nil && r.Method == "PUT" && strings.HasSuffix(r.URL.Path, *stalled) {
+// A stall stands between a broker and the catalog. It holds back the first commit
+// that names a segment. A signal alone could not stop the broker at that point,
+// and a broker that wakes from a long pause would mostly just time out.
+type stall struct {
+	net.Listener
+	catalog string
+	once    sync.Once
+	held    chan string // the segment
+	release chan struct{}
+}
+
+var segmentName = regexp.MustCompile(segment.Folder + `g[0-9a-f]{8}-[0-9a-f]{16}-`)
+
+func (s *stall) serve(ctx context.Context) {
+	for {
+		broker, err := s.Accept()
+		if err != nil {
 			return
 		}
-		proxy.ServeHTTP(w, r)
-	}))
-	t.Cleanup(door.Close)
+		catalog, err := net.Dial("tcp", s.catalog)
+		if err != nil {
+			return
+		}
+		context.AfterFunc(ctx, func() { _, _ = broker.Close(), catalog.Close() })
+		go func() { _, _ = io.Copy(broker, catalog) }()
+		go func() {
+			defer catalog.Close()
+			for buf := make([]byte, 1<<20); ; {
+				n, err := broker.Read(buf)
+				if name := segmentName.Find(buf[:n]); name != nil {
+					s.once.Do(func() {
+						s.held <- string(name)
+						select {
+						case <-s.release:
+						case <-ctx.Done():
+						}
+					})
+				}
+				if _, _ = catalog.Write(buf[:n]); err != nil {
+					return
+				}
+			}
+		}()
+	}
+}
 
+// replaceBroker runs a broker in the place of broker-0, with another address for the catalog.
+func replaceBroker(t *testing.T, c *harness.Cluster, catalog string) *os.Process {
+	info, node := c.Info(), c.Node("broker-0")
 	c.Kill(node.Name)
 	cmd := exec.Command(harness.Binary(t), "broker", "--id=0", "--listen", node.Address, "--http", strings.TrimPrefix(node.HTTP, "http://"),
-		"--admin=127.0.0.1:0", "--catalog", strings.Join(info.Catalog, ","), "--s3-endpoint", door.URL, "--s3-bucket", info.S3.Bucket)
+		"--admin=127.0.0.1:0", "--catalog", catalog, "--s3-endpoint", info.S3.Endpoint, "--s3-bucket", info.S3.Bucket)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey), t.Output()
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
-	process.Store(cmd.Process)
-	return process.Load(), segments
+	return cmd.Process
 }
 
 func TestBrokerPausedAcrossASweepCannotCommitWhatWasSwept(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Grace: time.Second, StoreProfile: "none"})
 	feed, store := c.Feed("orders", 3), c.Store()
-	broker, uploaded := startStallingBroker(t, c)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	stall := &stall{Listener: listener, catalog: c.Info().Catalog[0], held: make(chan string, 1), release: make(chan struct{})}
+	go stall.serve(t.Context())
+	broker := replaceBroker(t, c, listener.Addr().String())
+	signal := func(s os.Signal) {
+		if err := broker.Signal(s); err != nil {
+			t.Fatal(err)
+		}
+	}
 
 	sent := make(chan error, 1)
 	go func() { sent <- feed.Send(100) }()
-	var swept string
+	var segments string // the start of the names of the broker's segments of that generation
 	select {
-	case swept = <-uploaded:
+	case segments = <-stall.held:
+		signal(syscall.SIGSTOP)
 	case err := <-sent:
-		t.Fatalf("the events were answered with no upload: %v", err)
+		t.Fatalf("the events were answered with no commit: %v", err)
 	}
 	harness.Eventually(t, func() error {
-		if len(listBucket(t, store, swept)) > 0 {
-			return fmt.Errorf("%s is not swept", swept)
+		if left := listBucket(t, store, segments); len(left) > 0 {
+			return fmt.Errorf("%v is not swept", left)
 		}
 		return nil
 	})
-	if err := broker.Signal(syscall.SIGCONT); err != nil {
-		t.Fatal(err)
-	}
+
+	// The commit arrives, and has its answer by the time that the sweep's own
+	// later ones have. Only then may the broker wake and call it off.
+	close(stall.release)
+	ticks := func() float64 { return c.Sum(up.Compactor, "tarn_sweep_passes_total", "kind", "clock") }
+	released := ticks()
+	harness.Eventually(t, func() error {
+		if ticks() < released+2 {
+			return errors.New("the sweep's clock stands still")
+		}
+		return nil
+	})
+	signal(syscall.SIGCONT)
 	if err := <-sent; err != nil {
 		t.Fatal(err)
 	}
-	// The broker could serve the stream from its memory, but not the compactor.
+	// The broker could serve the stream from its memory, but not the table.
 	awaitTable(t, c, feed, "tables.orders")
 	expectStream(t, c, feed, "orders")
 }
