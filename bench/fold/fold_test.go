@@ -7,7 +7,9 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -154,16 +156,28 @@ func TestLarkfieldIsKeptOnceAndSmallerThanRaw(t *testing.T) {
 	}
 }
 
+// measure reports CPU time, which a busy machine distorts less than wall time.
+func (s *sample) measure(b *testing.B, pass func()) {
+	cpu := func() int64 {
+		var usage syscall.Rusage
+		check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	runtime.GC()
+	start := cpu()
+	for b.Loop() {
+		pass()
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(cpu()-start)/float64(b.N*s.events), "ns/event")
+}
+
 // each runs a benchmark for every topic, typed and raw.
 func each(b *testing.B, folds int, run func(b *testing.B, s sample)) {
 	for _, s := range samples(b, folds) {
 		for i, name := range []string{"typed", "raw"} {
 			s.layout = []tablefile.Layout{s.layout, {}}[i]
-			b.Run(s.name+"/"+name, func(b *testing.B) {
-				run(b, s)
-				b.ReportMetric(0, "ns/op")
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*s.events), "ns/event")
-			})
+			b.Run(s.name+"/"+name, func(b *testing.B) { run(b, s) })
 		}
 	}
 }
@@ -172,9 +186,7 @@ func BenchmarkFold(b *testing.B) {
 	each(b, 2, func(b *testing.B, s sample) {
 		w := newWriter(b, s.layout)
 		_, size, typed := s.fold(b, w)
-		for b.Loop() {
-			s.fold(b, w)
-		}
+		s.measure(b, func() { s.fold(b, w) })
 		b.ReportMetric(float64(size)/float64(s.events), "B/event")
 		b.ReportMetric(100*float64(typed)/float64(s.events), "%typed")
 	})
@@ -183,9 +195,7 @@ func BenchmarkFold(b *testing.B) {
 func BenchmarkRead(b *testing.B) {
 	each(b, 2, func(b *testing.B, s sample) {
 		files, _, _ := s.fold(b, newWriter(b, s.layout))
-		for b.Loop() {
-			scan(b, files, func(*tablefile.Event) error { return nil })
-		}
+		s.measure(b, func() { scan(b, files, func(*tablefile.Event) error { return nil }) })
 	})
 }
 
@@ -193,9 +203,7 @@ func BenchmarkMerge(b *testing.B) {
 	each(b, 24, func(b *testing.B, s sample) {
 		files, _, _ := s.fold(b, newWriter(b, s.layout))
 		var info tablefile.Info
-		for b.Loop() {
-			info = merge(b, s.layout, files, io.Discard)
-		}
+		s.measure(b, func() { info = merge(b, s.layout, files, io.Discard) })
 		b.ReportMetric(float64(info.Size)/float64(s.events), "B/event")
 	})
 }
