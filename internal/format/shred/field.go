@@ -28,7 +28,7 @@ type field struct {
 	keys  map[string]struct{} // of a large map in that instance
 
 	// For JSON.
-	key      string // its name, quoted, with the colon
+	names    [2]pattern // prefixName and prefixNextName, unless the column has another name
 	prefixes [prefixByte]string
 	byName   map[string]*field
 	first    *field // the member that came first last time
@@ -51,7 +51,9 @@ func (s *Shredder) compile(p *Field, node *column.Node, path string) (*field, er
 	f := &field{
 		Field: *p, node: node, leaves: s.vectors[node.Lo:node.Hi], path: path,
 		id: protowire.AppendVarint(nil, uint64(node.ID)), prefixes: prefixes(node.Name), wireType: wireTypeOf(p),
-		key: prefixes(p.Name)[prefixName],
+	}
+	if p.Name == node.Name {
+		f.names = [...]pattern{newPattern(f.prefixes[prefixName]), newPattern(f.prefixes[prefixNextName])}
 	}
 	if !node.Nested() {
 		f.vector = &f.leaves[0]

@@ -67,10 +67,12 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 	if s.at++; f.node.Parent != nil {
 		s.emitJSON(opObject, f, s.at-1, s.at)
 	}
-	for more := !s.take('}'); more; more = s.more('}') {
-		// Members mostly come in the order that they came in before.
-		member := *guess
-		if member == nil || !s.takeText(member.key) {
+	for p := prefixName; ; p = prefixNextName {
+		member := s.guessMember(*guess, p)
+		if member == nil {
+			if p == prefixName && s.take('}') || p != prefixName && !s.more('}') {
+				break
+			}
 			if member = f.byName[string(s.memberName())]; member == nil || s.broken {
 				s.skipValue(0)
 				continue
@@ -83,7 +85,9 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 			found++
 		}
 		member.seen, guess = instance, &member.next
-		s.jsonValue(member, rep)
+		if member.Kind != column.String || !s.plainString(member, rep) {
+			s.jsonValue(member, rep)
+		}
 	}
 	for i := 0; found < len(f.children); i++ {
 		if member := f.children[i]; member.seen != instance {
@@ -94,6 +98,38 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 		}
 	}
 	s.endStruct(f, rep)
+}
+
+// guessMember passes a member's name if it is spelled compactly, and is the one
+// that came here last time or, since many are optional, the one after that.
+func (s *Shredder) guessMember(member *field, p prefix) *field {
+	rest := s.in[s.at:]
+	for try := 0; try < 2 && member != nil; try, member = try+1, member.next {
+		if name := &member.names[p-prefixName]; name.begins(rest) {
+			s.prefix, s.prefixStart = p, s.at
+			s.at += len(name.text)
+			s.prefixEnd = s.at
+			return member
+		}
+	}
+	return nil
+}
+
+// plainString is jsonValue for the commonest case. It reports false, having
+// done nothing, for any other.
+func (s *Shredder) plainString(f *field, rep uint8) bool {
+	in, start := s.in, s.at
+	if start >= len(in) || in[start] != '"' || f.Wire == wireText {
+		return false
+	}
+	end := skipPlain(in, start+1)
+	if end >= len(in) || in[end] != '"' {
+		return false
+	}
+	f.vector.AddBytes(rep, in[start+1:end])
+	s.at = end + 1
+	s.emitJSON(opQuoted, f, start, end+1)
+	return true
 }
 
 func (s *Shredder) jsonEntries(f *field, rep uint8) {
@@ -200,12 +236,19 @@ var prefixOrder = [...]prefix{prefixNextName, prefixName, prefixNextSpacedName, 
 
 // emitJSON is emit with the prefixes of JSON.
 func (s *Shredder) emitJSON(code op, f *field, start, end int) {
+	if start == s.prefixEnd && len(f.id) == 1 {
+		if s.shaped < s.prefixStart {
+			s.literal(s.prefixStart)
+		}
+		s.shape, s.shaped = append(s.shape, byte(code)|byte(s.prefix)<<opBits, f.id[0]), end
+		return
+	}
 	if len(s.unfit) > 0 {
 		return
 	}
 	gap := s.in[s.shaped:start]
-	for _, p := range prefixOrder {
-		if text := f.prefixes[p]; len(gap) >= len(text) && string(gap[len(gap)-len(text):]) == text {
+	for i := 0; i < len(prefixOrder) && len(gap) > 1; i++ {
+		if p, text := prefixOrder[i], f.prefixes[prefixOrder[i]]; len(gap) >= len(text) && string(gap[len(gap)-len(text):]) == text {
 			if len(gap) > len(text) {
 				s.literal(start - len(text))
 			}

@@ -39,6 +39,29 @@ func (s *Shredder) takeText(text string) bool {
 	return true
 }
 
+// A pattern is a short text that can be compared without a call. The zero
+// pattern begins nothing.
+type pattern struct {
+	words, masks [3]uint64
+	text         string
+}
+
+func newPattern(text string) pattern {
+	p := pattern{text: text}
+	for i := range min(len(text), 8*len(p.words)) {
+		p.words[i/8] |= uint64(text[i]) << (8 * (i % 8))
+		p.masks[i/8] |= 0xff << (8 * (i % 8))
+	}
+	return p
+}
+
+func (p *pattern) begins(b []byte) bool {
+	if len(b) >= 8*len(p.words) && uint(len(p.text)-1) < uint(8*len(p.words)) {
+		return (le.Uint64(b)^p.words[0])&p.masks[0]|(le.Uint64(b[8:])^p.words[1])&p.masks[1]|(le.Uint64(b[16:])^p.words[2])&p.masks[2] == 0
+	}
+	return p.text != "" && len(b) >= len(p.text) && string(b[:len(p.text)]) == p.text
+}
+
 func (s *Shredder) expect(c byte) {
 	if !s.take(c) {
 		s.stop(nil, notJSON)

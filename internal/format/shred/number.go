@@ -2,6 +2,7 @@ package shred
 
 import (
 	"bytes"
+	"math"
 	"strconv"
 )
 
@@ -16,6 +17,23 @@ var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1
 // appendShortest appends the shortest digits that identify f, without an
 // exponent, and pads them with zeros to the given number of decimals.
 func appendShortest(dst []byte, f float64, decimals int) []byte {
+	// No two decimals of up to 15 digits share a double, so if one of them
+	// gives f, it is the shortest once its last zeros are gone.
+	if millionths := int64(math.Abs(f)*1e6 + 0.5); math.Abs(f) < 1e9 && float64(millionths)/1e6 == math.Abs(f) && decimals <= 6 {
+		if math.Signbit(f) {
+			dst = append(dst, '-')
+		}
+		dst = strconv.AppendInt(dst, millionths/1e6, 10)
+		point, fraction := len(dst), int(millionths%1e6)
+		dst = appendTwoDigits(appendTwoDigits(appendTwoDigits(append(dst, '.'), fraction/10000), fraction/100%100), fraction%100)
+		for len(dst) > point+1+decimals && dst[len(dst)-1] == '0' {
+			dst = dst[:len(dst)-1]
+		}
+		if len(dst) == point+1 {
+			return dst[:point]
+		}
+		return dst
+	}
 	start := len(dst)
 	if dst = strconv.AppendFloat(dst, f, 'f', -1, 64); decimals == 0 {
 		return dst

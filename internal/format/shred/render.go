@@ -2,9 +2,7 @@ package shred
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
-	"strconv"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -26,7 +24,9 @@ type source struct {
 	vector   *column.Vector // nil for a nested column
 	next     int
 	bytes    bool
+	short    bool // it holds bytes, and its prefixes fit a stride
 	prefixes [prefixByte]string
+	padded   [prefixByte][stride]byte
 }
 
 // NewRenderer reads from vectors, one for each leaf of tree.
@@ -39,6 +39,10 @@ func NewRenderer(tree *column.Tree, enums []Enum, vectors []column.Vector) *Rend
 			continue
 		}
 		s := &source{bytes: n.HoldsBytes, prefixes: prefixes(n.Name)}
+		s.short = s.bytes && len(s.prefixes[prefixNextSpacedName]) <= stride
+		for p, text := range s.prefixes {
+			copy(s.padded[p][:], text)
+		}
 		if r.byID[id] = s; !n.Nested() {
 			s.vector, r.byLeaf[n.Lo] = &vectors[n.Lo], s
 			r.typed = append(r.typed, s)
@@ -59,75 +63,17 @@ func (r *Renderer) skipAll() (skipped bool) {
 	return skipped
 }
 
-// Render appends the value that shape describes. It reports false if the
-// shape is malformed or asks for values that the columns lack.
+// Render appends the value that shape describes, and may write anywhere in
+// dst's spare capacity. It reports false if the shape is malformed or asks for
+// values that the columns lack.
 func (r *Renderer) Render(dst, shape []byte) ([]byte, bool) {
 	if len(shape) == 0 || shape[0] != shapeVersion {
 		return dst, false
 	}
-	r.open = r.open[:0]
+	r.open, dst = r.open[:0], slices.Grow(dst, 3*stride)
 	for at := 1; at < len(shape); {
-		code, pre := op(shape[at]&opMask), prefix(shape[at]>>opBits)
-		at++
-		if code == opLiteral {
-			size := uint32(pre)
-			if size == 0 {
-				size, at = argumentAt(shape, at)
-			}
-			if int(size) > len(shape)-at {
-				return dst, false
-			}
-			dst = append(dst, shape[at:at+int(size)]...)
-			at += int(size)
-			continue
-		}
-		if pre == prefixByte && at < len(shape) {
-			dst = append(dst, shape[at])
-			at, pre = at+1, noPrefix
-		}
-		if code == opBegin {
-			r.open, dst = append(r.open, len(dst)), append(dst, 0)
-			continue
-		}
-		if code == opEnd && len(r.open) > 0 {
-			dst, r.open = fillLength(dst, r.open[len(r.open)-1]), r.open[:len(r.open)-1]
-			continue
-		}
-		var id, arg uint32
-		if id, at = argumentAt(shape, at); code >= opEscaped {
-			arg, at = argumentAt(shape, at)
-		}
-		if at > len(shape) || int(id) >= len(r.byID) || r.byID[id] == nil {
-			return dst, false
-		}
-		s := r.byID[id]
-		if pre != noPrefix {
-			dst = append(dst, s.prefixes[pre]...)
-		}
-		var n int64
-		var b []byte
-		if code >= opSkip {
-			switch v := s.vector; {
-			case v == nil || s.next >= v.Values():
-				return dst, false
-			case s.bytes:
-				b = v.At(s.next)
-			default:
-				n = v.Numbers[s.next]
-			}
-			s.next++
-		}
-		switch code {
-		case opSkip:
-		case opQuoted:
-			dst = append(append(append(dst, '"'), b...), '"')
-		case opVarintBytes:
-			dst = append(binary.AppendUvarint(dst, uint64(len(b))), b...)
-		case opZigzagBytes:
-			dst = append(binary.AppendVarint(dst, int64(len(b))), b...)
-		default:
-			var ok bool
-			if dst, ok = r.appendValue(dst, code, arg, n, b); !ok {
+		if dst, at = r.renderStrings(dst, shape, at); at < len(shape) {
+			if dst, at = r.step(dst, shape, at); at > len(shape) {
 				return dst, false
 			}
 		}
@@ -135,58 +81,117 @@ func (r *Renderer) Render(dst, shape []byte) ([]byte, bool) {
 	return dst, len(r.open) == 0
 }
 
-// appendValue renders n or b, whichever the column holds.
-func (r *Renderer) appendValue(dst []byte, code op, arg uint32, n int64, b []byte) ([]byte, bool) {
-	switch code {
-	case opObject:
-		return append(dst, '{'), true
-	case opArray:
-		return append(dst, '['), true
-	case opNull:
-		return append(dst, "null"...), true
-	case opVerbatim:
-		return append(dst, b...), true
-	case opEscaped:
-		return appendEscaped(dst, b, escapes(arg)), true
-	case opInteger:
-		return strconv.AppendInt(dst, n, 10), true
-	case opBoolean:
-		return strconv.AppendBool(dst, n != 0), true
-	case opShortest:
-		return appendShortest(dst, math.Float64frombits(uint64(n)), int(arg%maxDecimals)), true
-	case opRounded:
-		return strconv.AppendFloat(dst, math.Float64frombits(uint64(n)), 'f', int(arg%maxDecimals), 64), true
-	case opDate:
-		return appendDate(append(dst, '"'), n), true
-	case opTime:
-		return appendTime(append(dst, '"'), n, arg), true
-	case opVarint:
-		return binary.AppendUvarint(dst, unsigned(n, b)), true
-	case opZigzag:
-		return binary.AppendVarint(dst, n), true
-	case opZigzagMillis:
-		return binary.AppendVarint(dst, n/1000), true
-	case opFixed32:
-		return le.AppendUint32(dst, uint32(n)), true
-	case opFixed64:
-		return le.AppendUint64(dst, unsigned(n, b)), true
-	case opFloat32:
-		return le.AppendUint32(dst, math.Float32bits(float32(math.Float64frombits(uint64(n))))), true
-	case opVarintEnum, opZigzagEnum:
-		if int(arg) >= len(r.enums) {
-			return dst, false
+// stride is the longest string or prefix that renderStrings copies. It copies
+// that much whatever the length, which takes neither a call nor a branch.
+const stride = 48
+
+func copyStride(dst, src *[stride]byte) {
+	*(*[16]byte)(dst[:]) = *(*[16]byte)(src[:])
+	*(*[16]byte)(dst[16:]) = *(*[16]byte)(src[16:])
+	*(*[16]byte)(dst[32:]) = *(*[16]byte)(src[32:])
+}
+
+// renderStrings does what step does, for as long as the ops are short strings.
+// Those are most ops, and a loop without calls keeps its state in registers.
+func (r *Renderer) renderStrings(dst, shape []byte, at int) ([]byte, int) {
+	out, n := dst[:cap(dst)], len(dst)
+	for at+1 < len(shape) && n+3*stride <= len(out) {
+		code, pre, next := op(shape[at]&opMask), prefix(shape[at]>>opBits), at+1
+		if code != opQuoted && code != opVarintBytes && code != opZigzagBytes {
+			break
 		}
-		number, ok := r.enums[arg][string(b)]
-		if code == opZigzagEnum {
-			return binary.AppendVarint(dst, int64(number)), ok
+		if pre == prefixByte {
+			next++
 		}
-		return binary.AppendUvarint(dst, uint64(number)), ok
-	case opDecimal:
-		return appendDecimal(dst, n, b, int(arg%maxDecimalBytes)), true
-	case opTimestamp:
-		return appendTimestampMessage(dst, n, arg), true
+		if next >= len(shape) || shape[next] >= 0x80 || int(shape[next]) >= len(r.byID) {
+			break
+		}
+		s := r.byID[shape[next]]
+		if s == nil || !s.short || s.next+1 >= len(s.vector.Offsets) {
+			break
+		}
+		start, end := int(s.vector.Offsets[s.next]), int(s.vector.Offsets[s.next+1])
+		size, data := end-start, s.vector.Bytes
+		if size > stride || start+stride > cap(data) {
+			break
+		}
+		if pre == prefixByte {
+			out[n] = shape[at+1]
+			n++
+		} else {
+			copyStride((*[stride]byte)(out[n:]), &s.padded[pre])
+			n += len(s.prefixes[pre])
+		}
+		copyStride((*[stride]byte)(out[n+1:]), (*[stride]byte)(data[start:start+stride]))
+		switch code {
+		case opQuoted:
+			out[n], out[n+1+size] = '"', '"'
+			n++
+		case opVarintBytes:
+			out[n] = byte(size)
+		default:
+			out[n] = byte(size << 1)
+		}
+		n, at = n+1+size, next+1
+		s.next++
 	}
-	return dst, false
+	return out[:n], at
+}
+
+// step renders one op. If it cannot, the next position is past the end.
+func (r *Renderer) step(dst, shape []byte, at int) ([]byte, int) {
+	failed := len(shape) + 1
+	code, pre := op(shape[at]&opMask), prefix(shape[at]>>opBits)
+	if at++; code == opLiteral {
+		size := uint32(pre)
+		if size == 0 {
+			size, at = argumentAt(shape, at)
+		}
+		if int(size) > len(shape)-at {
+			return dst, failed
+		}
+		return append(dst, shape[at:at+int(size)]...), at + int(size)
+	}
+	if pre == prefixByte && at < len(shape) {
+		dst, at, pre = append(dst, shape[at]), at+1, noPrefix
+	}
+	if code == opBegin {
+		r.open = append(r.open, len(dst))
+		return append(dst, 0), at
+	}
+	if code == opEnd && len(r.open) > 0 {
+		dst, r.open = fillLength(dst, r.open[len(r.open)-1]), r.open[:len(r.open)-1]
+		return dst, at
+	}
+	var id, arg uint32
+	if id, at = argumentAt(shape, at); code >= opEscaped {
+		arg, at = argumentAt(shape, at)
+	}
+	if at > len(shape) || int(id) >= len(r.byID) || r.byID[id] == nil {
+		return dst, failed
+	}
+	s := r.byID[id]
+	if pre != noPrefix {
+		dst = append(dst, s.prefixes[pre]...)
+	}
+	var n int64
+	var b []byte
+	if code >= opSkip {
+		switch v := s.vector; {
+		case v == nil || s.next >= v.Values():
+			return dst, failed
+		case s.bytes:
+			b = v.At(s.next)
+		default:
+			n = v.Numbers[s.next]
+		}
+		s.next++
+	}
+	dst, ok := r.appendValue(dst, code, arg, n, b)
+	if !ok {
+		return dst, failed
+	}
+	return dst, at
 }
 
 // argumentAt reads a varint. If there is none, the next position is past the
@@ -211,40 +216,4 @@ func fillLength(dst []byte, at int) []byte {
 		return dst
 	}
 	return slices.Replace(dst, at, at+1, length...)
-}
-
-// unsigned returns n, or the low 64 bits of the wide decimal b if there is one.
-func unsigned(n int64, b []byte) uint64 {
-	if len(b) >= 8 {
-		return binary.BigEndian.Uint64(b[len(b)-8:])
-	}
-	return uint64(n)
-}
-
-// maxDecimalBytes bounds the padding of an Avro decimal.
-const maxDecimalBytes = 64
-
-// appendDecimal appends n, or the wide decimal b, in big-endian two's complement.
-func appendDecimal(dst []byte, n int64, b []byte, size int) []byte {
-	var buf [8]byte
-	if len(b) == 0 {
-		b = binary.BigEndian.AppendUint64(buf[:0], uint64(n))
-	}
-	if b = column.TrimSign(b); size == 0 {
-		dst = binary.AppendVarint(dst, int64(len(b)))
-	}
-	return column.ExtendSign(dst, b, size)
-}
-
-// appendTimestampMessage appends a google.protobuf.Timestamp with its length.
-func appendTimestampMessage(dst []byte, micros int64, nanos uint32) []byte {
-	seconds, micros := floorDivide(micros, 1e6)
-	at := len(dst)
-	if dst = append(dst, 0); seconds != 0 {
-		dst = binary.AppendUvarint(append(dst, 1<<3), uint64(seconds))
-	}
-	if n := uint64(micros)*1000 + uint64(nanos); n != 0 {
-		dst = binary.AppendUvarint(append(dst, 2<<3), n)
-	}
-	return fillLength(dst, at)
 }

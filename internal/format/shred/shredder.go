@@ -38,6 +38,10 @@ type Shredder struct {
 	undone  bool // values were taken back out of the columns, so the shape is wrong
 	entries int
 
+	// A prefix of JSON that has been recognised, and where it lies.
+	prefix                 prefix
+	prefixStart, prefixEnd int
+
 	scratch []byte
 	index   []int
 }
@@ -85,7 +89,9 @@ func (s *Shredder) Shred(value []byte) Row {
 	}
 	s.in, s.at, s.shaped, s.entries = value, 0, 0, len(s.typed)
 	s.shape, s.unfit, s.broken, s.undone = append(s.shape[:0], shapeVersion), s.unfit[:0], false, false
-	s.renderer.skipAll()
+	if s.prefixEnd = -1; len(s.typed) > 0 && len(s.typed[0].Def) == 0 {
+		s.renderer.skipAll() // the vectors were reset
+	}
 	if !s.walk() {
 		for i := range s.typed {
 			s.typed[i].AddLevels(0, 0)
@@ -96,6 +102,9 @@ func (s *Shredder) Shred(value []byte) Row {
 		row.Unfit = s.unfit
 	} else if s.literal(len(value)); !s.undone && s.rendersBack() {
 		row.Shape = s.shape
+	}
+	if row.Shape == nil {
+		s.renderer.skipAll()
 	}
 	s.in = nil
 	return row
@@ -182,6 +191,10 @@ func (s *Shredder) literal(end int) {
 // emit adds an op that renders in[start:end]. What lies between the last op
 // and start becomes its prefix and a literal.
 func (s *Shredder) emit(code op, f *field, start, end int) {
+	if start == s.shaped+1 && f != nil && len(f.id) == 1 {
+		s.shape, s.shaped = append(s.shape, byte(code)|byte(prefixByte)<<opBits, s.in[start-1], f.id[0]), end
+		return
+	}
 	if start > s.shaped {
 		s.literal(start - 1)
 		s.shape = append(s.shape, byte(code)|byte(prefixByte)<<opBits, s.in[start-1])

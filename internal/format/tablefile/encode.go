@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding/delta"
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -28,7 +27,7 @@ var (
 // An encoder writes a Vector as a column chunk: one data page of version 1,
 // after a dictionary page if the values repeat.
 type encoder struct {
-	zstd       *zstd.Encoder
+	compressor
 	dictionary dictionary
 	int32s     []int32
 	page       []byte
@@ -36,13 +35,7 @@ type encoder struct {
 	compressed []byte
 }
 
-var encoders = sync.Pool{New: func() any {
-	// Random ids have no matches, and without entropy coding they would be
-	// stored at twice their size.
-	return &encoder{zstd: must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true)))}
-}}
+var encoders = sync.Pool{New: func() any { return &encoder{compressor: newCompressor(), dictionary: newDictionary()} }}
 
 // appendChunk appends v, which will lie at the given offset of the file, and
 // describes it in meta.
@@ -84,7 +77,7 @@ func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, meta *
 
 // appendPage compresses e.page.
 func (e *encoder) appendPage(dst []byte, meta *format.ColumnMetaData, header format.PageHeader) []byte {
-	e.compressed = e.zstd.EncodeAll(e.page, e.compressed[:0])
+	e.compressed = e.appendFrame(e.compressed[:0], e.page)
 	header.UncompressedPageSize, header.CompressedPageSize = int32(len(e.page)), int32(len(e.compressed))
 	header.CRC = int32(crc32.ChecksumIEEE(e.compressed))
 	head := must(thrift.Marshal(&compact, &header))

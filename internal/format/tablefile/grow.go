@@ -20,7 +20,7 @@ func (p *part) load(b *batch, tree *column.Tree, enums []shred.Enum) error {
 	if err := checkGrown(b.tree.Root, tree); err != nil {
 		return err
 	}
-	p.vectors, p.at = column.NewVectors(tree), make([]column.Position, len(tree.Leaves))
+	p.at = make([]column.Position, len(tree.Leaves))
 	for i, leaf := range tree.Leaves {
 		known := nearest(b.tree, leaf)
 		src := &b.vectors[known.Lo]

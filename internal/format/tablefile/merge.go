@@ -22,9 +22,10 @@ type Read struct {
 // A Merge joins files into one, sorted by partition and offset. It moves
 // values from column to column, and neither renders nor shreds them.
 type Merge struct {
-	layout  Layout
-	footers []*Footer
-	windows []window
+	layout       Layout
+	footers      []*Footer
+	windows      []window
+	windowMemory int64
 }
 
 // A window is a stretch of the output that is gathered in memory.
@@ -85,7 +86,7 @@ func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, er
 				p.Partition, last.End, p.First)
 		}
 	}
-	m := &Merge{layout: layout, footers: footers}
+	m := &Merge{layout: layout, footers: footers, windowMemory: windowMemory}
 	for len(pieces) > 0 {
 		n := windowLength(pieces, footers, windowMemory)
 		m.windows, pieces = append(m.windows, newWindow(pieces[:n])), pieces[n:]
@@ -148,8 +149,13 @@ func (m *Merge) Run(out io.Writer, fetch func(Read) ([]byte, error)) (Info, erro
 	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
+	var held [][]column.Vector // for the parts of one window after another
 	for _, w := range m.windows {
-		for _, p := range w.parts {
+		for len(held) < len(w.parts) {
+			held = append(held, column.NewVectors(f.tree))
+		}
+		for i, p := range w.parts {
+			p.vectors = held[i]
 			data, err := fetch(m.readOf(p))
 			if err != nil {
 				return Info{}, err
@@ -171,9 +177,26 @@ func (m *Merge) Run(out io.Writer, fetch func(Read) ([]byte, error)) (Info, erro
 		for _, p := range w.parts {
 			p.vectors, p.at = nil, nil
 		}
+		held = recycle(held, m.windowMemory)
 	}
 	info := f.finish()
 	return info, f.flush(out)
+}
+
+// recycle empties vectors for the next window, and drops what would let them
+// grow past its bound.
+func recycle(held [][]column.Vector, memory int64) [][]column.Vector {
+	for i, vectors := range held {
+		for j := range vectors {
+			vectors[j].Reset()
+			memory -= int64(vectors[j].Capacity())
+		}
+		if memory < 0 {
+			clear(held[i:])
+			return held[:i]
+		}
+	}
+	return held
 }
 
 // An InputError tells which of a merge's files could not be used.
