@@ -24,9 +24,7 @@ type source struct {
 	vector   *column.Vector // nil for a nested column
 	next     int
 	bytes    bool
-	short    bool // it holds bytes, and its prefixes fit a stride
 	prefixes [prefixByte]string
-	padded   [prefixByte][stride]byte
 }
 
 // NewRenderer reads from vectors, one for each leaf of tree.
@@ -39,10 +37,6 @@ func NewRenderer(tree *column.Tree, enums []Enum, vectors []column.Vector) *Rend
 			continue
 		}
 		s := &source{bytes: n.HoldsBytes, prefixes: prefixes(n.Name)}
-		s.short = s.bytes && len(s.prefixes[prefixNextSpacedName]) <= stride
-		for p, text := range s.prefixes {
-			copy(s.padded[p][:], text)
-		}
 		if r.byID[id] = s; !n.Nested() {
 			s.vector, r.byLeaf[n.Lo] = &vectors[n.Lo], s
 			r.typed = append(r.typed, s)
@@ -63,79 +57,19 @@ func (r *Renderer) skipAll() (skipped bool) {
 	return skipped
 }
 
-// Render appends the value that shape describes, and may write anywhere in
-// dst's spare capacity. It reports false if the shape is malformed or asks for
-// values that the columns lack.
+// Render appends the value that shape describes. It reports false if the
+// shape is malformed or asks for values that the columns lack.
 func (r *Renderer) Render(dst, shape []byte) ([]byte, bool) {
 	if len(shape) == 0 || shape[0] != shapeVersion {
 		return dst, false
 	}
-	r.open, dst = r.open[:0], slices.Grow(dst, 3*stride)
+	r.open = r.open[:0]
 	for at := 1; at < len(shape); {
-		if dst, at = r.renderStrings(dst, shape, at); at < len(shape) {
-			if dst, at = r.step(dst, shape, at); at > len(shape) {
-				return dst, false
-			}
+		if dst, at = r.step(dst, shape, at); at > len(shape) {
+			return dst, false
 		}
 	}
 	return dst, len(r.open) == 0
-}
-
-// stride is the longest string or prefix that renderStrings copies. It copies
-// that much whatever the length, which takes neither a call nor a branch.
-const stride = 48
-
-func copyStride(dst, src *[stride]byte) {
-	*(*[16]byte)(dst[:]) = *(*[16]byte)(src[:])
-	*(*[16]byte)(dst[16:]) = *(*[16]byte)(src[16:])
-	*(*[16]byte)(dst[32:]) = *(*[16]byte)(src[32:])
-}
-
-// renderStrings does what step does, for as long as the ops are short strings.
-// Those are most ops, and a loop without calls keeps its state in registers.
-func (r *Renderer) renderStrings(dst, shape []byte, at int) ([]byte, int) {
-	out, n := dst[:cap(dst)], len(dst)
-	for at+1 < len(shape) && n+3*stride <= len(out) {
-		code, pre, next := op(shape[at]&opMask), prefix(shape[at]>>opBits), at+1
-		if code != opQuoted && code != opVarintBytes && code != opZigzagBytes {
-			break
-		}
-		if pre == prefixByte {
-			next++
-		}
-		if next >= len(shape) || shape[next] >= 0x80 || int(shape[next]) >= len(r.byID) {
-			break
-		}
-		s := r.byID[shape[next]]
-		if s == nil || !s.short || s.next+1 >= len(s.vector.Offsets) {
-			break
-		}
-		start, end := int(s.vector.Offsets[s.next]), int(s.vector.Offsets[s.next+1])
-		size, data := end-start, s.vector.Bytes
-		if size > stride || start+stride > cap(data) {
-			break
-		}
-		if pre == prefixByte {
-			out[n] = shape[at+1]
-			n++
-		} else {
-			copyStride((*[stride]byte)(out[n:]), &s.padded[pre])
-			n += len(s.prefixes[pre])
-		}
-		copyStride((*[stride]byte)(out[n+1:]), (*[stride]byte)(data[start:start+stride]))
-		switch code {
-		case opQuoted:
-			out[n], out[n+1+size] = '"', '"'
-			n++
-		case opVarintBytes:
-			out[n] = byte(size)
-		default:
-			out[n] = byte(size << 1)
-		}
-		n, at = n+1+size, next+1
-		s.next++
-	}
-	return out[:n], at
 }
 
 // step renders one op. If it cannot, the next position is past the end.
