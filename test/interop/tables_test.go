@@ -89,7 +89,7 @@ func TestEnginesReadWhatConsumersRead(t *testing.T) {
 
 func TestQueriesAndStreamsDoNotNoticeMerges(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Compactors: 2, Grace: 2 * time.Minute})
+	c := harness.Start(t, harness.Options{Compactors: 2, Grace: time.Minute}) // files first merge at this age
 	feed, tables := c.Feed("orders", 30), c.Tables()
 	duck, spark := startEngine(t, c, "DuckDB"), startEngine(t, c, "Spark")
 	spark.do("follow")
