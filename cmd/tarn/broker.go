@@ -33,7 +33,7 @@ type brokerCmd struct {
 
 	FlushAfter        time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
 	MinFlushAfter     time.Duration `group:"Tuning" default:"100ms" help:"Shortest time between segments. Shorter costs more commits."`
-	SegmentCodec      string        `group:"Tuning" default:"s2" enum:"s2,none" help:"Compression of segments: s2 or none."`
+	SegmentCodec      string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
 	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
 	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
 
@@ -53,7 +53,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	cfg := broker.Config{
 		MemoryBytes: c.MemoryMib << 20, Grace: c.Grace, GroupRetention: c.GroupRetention, AutoCreatePartitions: c.AutoCreatePartitions,
 		FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, CheckpointEntries: c.CheckpointEntries, MaxBacklog: c.MaxBacklog,
-		Codec: map[string]segment.Codec{"s2": segment.S2, "none": segment.Plain}[c.SegmentCodec],
+		Codec: map[string]segment.Codec{"minlz": segment.MinLZ, "none": segment.Plain}[c.SegmentCodec],
 		Now:   time.Now, Log: log, Metrics: adm.Registry,
 	}
 	cfg.Engines = c.engines()

@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 )
@@ -32,7 +32,7 @@ type Codec byte
 
 const (
 	Plain Codec = iota
-	S2
+	MinLZ
 )
 
 // A Ref locates one block.
@@ -65,6 +65,9 @@ func (b *Block) Slot(slot int) []byte {
 
 // Append encodes b onto the end of a segment.
 func Append(segment []byte, b *Block, codec Codec) []byte {
+	if len(b.Data) > minlz.MaxBlockSize {
+		codec = Plain
+	}
 	start := len(segment)
 	segment = format.Begin(segment)
 	atLength := len(segment)
@@ -74,10 +77,13 @@ func Append(segment []byte, b *Block, codec Codec) []byte {
 	for slot := range b.Ends {
 		segment = binary.AppendUvarint(segment, uint64(len(b.Slot(slot))))
 	}
-	if codec == S2 {
-		segment = slices.Grow(segment, s2.MaxEncodedLen(len(b.Data)))
-		packed := s2.Encode(segment[len(segment):cap(segment)], b.Data)
-		segment = segment[:len(segment)+len(packed)]
+	if codec == MinLZ {
+		segment = slices.Grow(segment, minlz.MaxEncodedLen(len(b.Data)))
+		packed, err := minlz.AppendEncoded(segment, b.Data, minlz.LevelFastestSIMD)
+		if err != nil {
+			return Append(segment[:start], b, Plain)
+		}
+		segment = packed
 	} else {
 		segment = append(segment, b.Data...)
 	}
@@ -94,7 +100,7 @@ func Decode(stored, scratch []byte) (*Block, error) {
 	}
 	r := envelope.NewReader(payload)
 	r.Take(4) // the length, for tools that walk a segment without its entries
-	codec := Codec(r.AtMost(int64(S2)))
+	codec := Codec(r.AtMost(int64(MinLZ)))
 	b := &Block{Lane: uint32(r.AtMost(1<<32 - 1)), Ends: make([]int, r.AtMost(maxSlots))}
 	size := 0
 	for slot := range b.Ends {
@@ -105,11 +111,11 @@ func Decode(stored, scratch []byte) (*Block, error) {
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
-	if codec == S2 {
-		if n, err := s2.DecodedLen(b.Data); err != nil || n != size {
+	if codec == MinLZ {
+		if n, err := minlz.DecodedLen(b.Data); err != nil || n != size {
 			return nil, fmt.Errorf("%w: block has the wrong length", envelope.ErrCorrupt)
 		}
-		if b.Data, err = s2.Decode(scratch[:cap(scratch)], b.Data); err != nil {
+		if b.Data, err = minlz.Decode(scratch[:cap(scratch)], b.Data); err != nil {
 			return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
 		}
 	}

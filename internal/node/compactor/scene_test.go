@@ -107,7 +107,7 @@ func (s *scene) send(topics ...*topic.Topic) string {
 			block.Data = b.Finish()
 			block.Ends = append(block.Ends, len(block.Data))
 		}
-		data = segment.Append(data, &block, segment.S2)
+		data = segment.Append(data, &block, segment.MinLZ)
 		offer.Block.Length, offer.BlockBytes = int64(len(data))-offer.Block.Offset, len(block.Data)
 		state := cmp.Or(s.lanes[id], lane.NewState(id))
 		entries, _ := state.Sequence([]lane.Offer{offer}, nil, time.Now().UnixMilli())

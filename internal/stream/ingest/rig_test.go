@@ -52,7 +52,7 @@ func (r *rig) start(seed uint64, edit func(*ingest.Config, *read.Config)) *broke
 	b.cluster = must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, b.cluster, log))
 	reading := read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Log: log}
-	writing := ingest.Config{Catalog: b.catalog, Store: b.store, Cluster: b.cluster, Topics: b.topics, Now: time.Now, Log: log, Codec: segment.S2}
+	writing := ingest.Config{Catalog: b.catalog, Store: b.store, Cluster: b.cluster, Topics: b.topics, Now: time.Now, Log: log, Codec: segment.MinLZ}
 	if edit != nil {
 		edit(&writing, &reading)
 	}
