@@ -63,17 +63,25 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, errors.New("the gap between faults must be positive")
 	}
 	config.Cluster.StoreProfile = cmp.Or(config.Cluster.StoreProfile, "standard")
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.Progress = cmp.Or(config.Progress, io.Discard)
+	switchboard := newSwitchboard()
+	defer switchboard.close()
+	config.Cluster.Detour = switchboard.detour
 	cluster, err := up.Start(ctx, config.Cluster)
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Kill()
+	if switchboard.err != nil {
+		return nil, switchboard.err
+	}
 	info := cluster.Info()
 	faults, err := plan(config, info)
 	if err != nil {
 		return nil, err
 	}
-	n := newNemesis(cluster, config)
+	n := newNemesis(cluster, switchboard, config)
 
 	traffic, addresses := config.Load, load.For(info)
 	traffic.Kafka, traffic.Iceberg, traffic.Nodes, traffic.Leaderless = addresses.Kafka, addresses.Iceberg, addresses.Nodes, true

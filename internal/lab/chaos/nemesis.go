@@ -17,9 +17,10 @@ const controlTimeout = 2 * time.Second
 
 // nemesis carries out a schedule.
 type nemesis struct {
-	cluster *up.Cluster
-	config  Config
-	network *network
+	cluster     *up.Cluster
+	config      Config
+	network     *network
+	switchboard *switchboard
 	// turns has a token for each node, so that a fault that runs late does not meet the next.
 	turns map[string]chan struct{}
 	// disk is the token for losing a catalog disk. Three members survive one loss at a time.
@@ -47,9 +48,9 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-func newNemesis(cluster *up.Cluster, config Config) *nemesis {
+func newNemesis(cluster *up.Cluster, switchboard *switchboard, config Config) *nemesis {
 	n := &nemesis{
-		cluster: cluster, config: config, network: newNetwork(),
+		cluster: cluster, config: config, network: newNetwork(), switchboard: switchboard,
 		turns: map[string]chan struct{}{}, disk: make(chan struct{}, 1), done: map[Kind]int{},
 	}
 	for _, node := range cluster.Info().Nodes {

@@ -28,6 +28,8 @@ type kind struct {
 
 var (
 	anyRole  = []up.Role{up.Broker, up.Broker, up.Compactor, up.Catalog, up.Store}
+	linked   = []up.Role{up.Broker, up.Broker, up.Compactor, up.Catalog}
+	workers  = []up.Role{up.Broker, up.Broker, up.Compactor}
 	brokers  = []up.Role{up.Broker}
 	catalogs = []up.Role{up.Catalog}
 	stores   = []up.Role{up.Store}
@@ -46,6 +48,11 @@ var kinds = []kind{
 	{"store-fail", 1, stores, true, 10 * time.Second, (*nemesis).failStore},
 	{"empty-disk", 1, catalogs, false, 4 * time.Second, (*nemesis).emptyDisk},
 	{"old-disk", 1, catalogs, false, 10 * time.Second, (*nemesis).oldDisk},
+	{"isolate", 3, linked, false, 30 * time.Second, partition(isolated)},
+	{"mute", 3, linked, false, 30 * time.Second, partition(muted)},
+	{"deafen", 3, linked, false, 20 * time.Second, partition(deafened)},
+	{"no-catalog", 2, workers, false, 30 * time.Second, partition(cutFrom(up.Catalog))},
+	{"no-store", 2, workers, false, 30 * time.Second, partition(cutFrom(up.Store))},
 	{"client-cut", 2, brokers, false, 15 * time.Second, (*nemesis).cutClients},
 	{"lost-replies", 3, brokers, false, 5 * time.Second, (*nemesis).loseReplies},
 }

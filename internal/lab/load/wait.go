@@ -95,7 +95,7 @@ func (r *run) trouble(what string, err error) {
 		r.troubles[what] = t
 	}
 	t.Count++
-	t.Last = err.Error()
+	t.Last, _, _ = strings.Cut(err.Error(), "\n")
 }
 
 func (r *run) allTroubles() (all []Trouble) {

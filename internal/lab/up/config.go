@@ -35,6 +35,11 @@ type Config struct {
 	Flags map[Role][]string // more arguments for each role's nodes
 	Env   map[Role][]string // more variables, as NAME=value
 
+	// Detour, if set, gives the address at which one node reaches another's
+	// host:port, so that a test can stand between them. Catalog members must
+	// agree on each other's addresses, so among them from is empty.
+	Detour func(from, to, address string) string
+
 	Log *slog.Logger
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -98,7 +99,8 @@ func newPlan(cfg Config, s settings) *plan {
 	stores := addresses("http://", s.Stores, 9000)
 	p.info.S3 = S3{Endpoint: stores[0], Endpoints: stores, Bucket: bucket, Region: region, AccessKey: s.AccessKey, SecretKey: s.SecretKey}
 	p.info.Catalog = addresses("", s.Catalogs, 9370)
-	members := addresses("", s.Catalogs, 9380)
+	peers := addresses("", s.Catalogs, 9380)
+	members := cfg.detours("", Catalog, "", peers)
 	for i, address := range members {
 		members[i] = nodeName(Catalog, i) + "=" + address
 	}
@@ -111,8 +113,8 @@ func newPlan(cfg Config, s settings) *plan {
 			n.Dir = filepath.Join(cfg.Dir, n.Name)
 			args = append(args, "--dir", n.Dir)
 		} else {
-			args = append(args, "--catalog", strings.Join(p.info.Catalog, ","), "--grace", cfg.Grace.String(),
-				"--s3-endpoint", strings.Join(stores, ","), "--s3-bucket", bucket, "--s3-region", region)
+			args = append(args, "--catalog", strings.Join(cfg.detours(n.Name, Catalog, "", p.info.Catalog), ","), "--grace", cfg.Grace.String(),
+				"--s3-endpoint", strings.Join(cfg.detours(n.Name, Store, "http://", stores), ","), "--s3-bucket", bucket, "--s3-region", region)
 		}
 		p.info.Nodes = append(p.info.Nodes, n)
 		p.args[n.Name] = append(args, cfg.Flags[n.Role]...)
@@ -130,7 +132,7 @@ func newPlan(cfg Config, s settings) *plan {
 	}
 	for i, address := range p.info.Catalog {
 		add(Node{Role: Catalog, Address: address}, i,
-			"--name", nodeName(Catalog, i), "--listen", address, "--members", strings.Join(members, ","))
+			"--name", nodeName(Catalog, i), "--listen", address, "--peer-listen", peers[i], "--members", strings.Join(members, ","))
 	}
 	for i, url := range stores {
 		add(Node{Role: Store, Address: hostPort(url)}, i,
@@ -138,6 +140,17 @@ func newPlan(cfg Config, s settings) *plan {
 			"--bucket", bucket, "--profile", cfg.StoreProfile, "--seed", strconv.FormatUint(cfg.Seed, 10))
 	}
 	return p
+}
+
+// detours returns the addresses of a role's nodes, as the node from must dial them.
+func (cfg Config) detours(from string, role Role, scheme string, addresses []string) []string {
+	list := slices.Clone(addresses)
+	if cfg.Detour != nil {
+		for i, address := range list {
+			list[i] = scheme + cfg.Detour(from, nodeName(role, i), hostPort(address))
+		}
+	}
+	return list
 }
 
 func nodeName(role Role, i int) string { return string(role) + "-" + strconv.Itoa(i) }

@@ -1,0 +1,171 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
+)
+
+const relayBytes = 64 << 10
+
+// rule reports whether what one node sends another is held back.
+type rule func(sender, receiver string) bool
+
+func isolated(node string) rule {
+	return func(sender, receiver string) bool { return sender == node || receiver == node }
+}
+
+func muted(node string) rule { return func(sender, _ string) bool { return sender == node } }
+
+func deafened(node string) rule { return func(_, receiver string) bool { return receiver == node } }
+
+func cutFrom(role up.Role) func(node string) rule {
+	return func(node string) rule {
+		return func(sender, receiver string) bool {
+			return sender == node && strings.HasPrefix(receiver, string(role)) || receiver == node && strings.HasPrefix(sender, string(role))
+		}
+	}
+}
+
+func partition(ruleFor func(node string) rule) func(*nemesis, running) error {
+	return func(n *nemesis, f running) error {
+		defer n.switchboard.impose(ruleFor(f.node.Name))()
+		f.wait()
+		return nil
+	}
+}
+
+// switchboard relays the connections between nodes. During a partition it
+// holds bytes back and tells nobody, and afterwards it delivers them, as TCP does.
+type switchboard struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	err     error // from detour
+
+	mu      sync.Mutex
+	rules   map[*rule]chan struct{} // each is closed when its rule is lifted
+	members map[string]string       // catalog members by the address of their relay
+}
+
+func newSwitchboard() *switchboard {
+	s := &switchboard{rules: map[*rule]chan struct{}{}, members: map[string]string{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+func (s *switchboard) close() {
+	s.cancel()
+	s.running.Wait()
+}
+
+func (s *switchboard) impose(r rule) (lift func()) {
+	lifted := make(chan struct{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rules[&r] = lifted
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.rules, &r)
+		close(lifted)
+	}
+}
+
+// obstacle returns nil if the way is clear, or else a channel that is closed when it may be.
+func (s *switchboard) obstacle(sender, receiver string) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for holds, lifted := range s.rules {
+		if (*holds)(sender, receiver) {
+			return lifted
+		}
+	}
+	return nil
+}
+
+// detour is for up.Config.
+func (s *switchboard) detour(from, to, address string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		s.err = errors.Join(s.err, err)
+		return address
+	}
+	if from == "" {
+		s.mu.Lock()
+		s.members[listener.Addr().String()] = to
+		s.mu.Unlock()
+	}
+	context.AfterFunc(s.ctx, func() { listener.Close() })
+	s.running.Go(func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			s.running.Go(func() { s.relay(caller, from, to, address) })
+		}
+	})
+	return listener.Addr().String()
+}
+
+func (s *switchboard) relay(caller net.Conn, from, to, address string) {
+	defer caller.Close()
+	defer context.AfterFunc(s.ctx, func() { caller.Close() })()
+	callee, err := new(net.Dialer).DialContext(s.ctx, "tcp", address)
+	if err != nil {
+		return
+	}
+	defer callee.Close()
+	defer context.AfterFunc(s.ctx, func() { callee.Close() })()
+
+	var first []byte
+	if from == "" {
+		first = make([]byte, relayBytes)
+		n, _ := caller.Read(first)
+		first = first[:n]
+		from = s.caller(first)
+	}
+	var directions sync.WaitGroup
+	directions.Go(func() { s.pump(caller, callee, from, to, first) })
+	s.pump(callee, caller, to, from, nil)
+	caller.Close()
+	directions.Wait()
+}
+
+// caller finds the member that made a Raft request, from the header in which etcd gives its own address.
+func (s *switchboard) caller(request []byte) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for address, name := range s.members {
+		if bytes.Contains(bytes.ToLower(request), []byte("x-peerurls: http://"+address+"\r")) {
+			return name
+		}
+	}
+	return ""
+}
+
+// pump passes on bytes, and then the end of the stream.
+func (s *switchboard) pump(source, sink net.Conn, sender, receiver string, held []byte) {
+	buffer := make([]byte, relayBytes)
+	for ended := false; ; {
+		for lifted := s.obstacle(sender, receiver); lifted != nil; lifted = s.obstacle(sender, receiver) {
+			select {
+			case <-lifted:
+			case <-s.ctx.Done():
+				return
+			}
+		}
+		if _, err := sink.Write(held); err != nil || ended {
+			sink.(*net.TCPConn).CloseWrite()
+			return
+		}
+		n, err := source.Read(buffer)
+		held, ended = buffer[:n], err != nil
+	}
+}

@@ -1,0 +1,34 @@
+package promises
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/chaos"
+	"github.com/tarnhq/tarn/internal/lab/load"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
+	t.Parallel()
+	binary := harness.Binary(t)
+	harness.Admit(t)
+	report, err := chaos.Run(t.Context(), chaos.Config{
+		Cluster: up.Config{
+			Binary: binary, Dir: t.TempDir(), FreePorts: true, Seed: 1,
+			Brokers: 3, Compactors: 2, Catalogs: 3, Stores: 1, Grace: 10 * time.Second,
+		},
+		Load:      load.Config{Rate: 1000, Producers: 10, Partitions: 100, Duration: 40 * time.Second, Seed: 1},
+		NoSchemas: true,
+		MeanGap:   2 * time.Second, Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + report.Summary())
+	requireKept(t, report.Report)
+	if report.Faults == 0 {
+		t.Error("no fault hit anything")
+	}
+}
