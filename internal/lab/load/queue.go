@@ -40,6 +40,8 @@ type batch struct {
 	doubtful bool // an attempt may have been written
 }
 
+const maxSpareBytes, maxSpares = 2 << 10, 1000
+
 type retry struct {
 	queue int32
 	at    time.Time
@@ -68,6 +70,14 @@ func (p *producer) add(index int32, id larkfield.ID, e *larkfield.Event) {
 	q.sequence++
 	p.buffered++
 	p.list(index)
+}
+
+// recycle keeps only small batches. Otherwise every spare would in time have
+// held the busiest partition's batch, and kept its size.
+func (p *producer) recycle(b *batch) {
+	if b.Size() <= maxSpareBytes && len(p.spare) < maxSpares {
+		p.spare = append(p.spare, b)
+	}
 }
 
 // sendable returns the batch that may be sent now, if any.
@@ -162,7 +172,8 @@ func (p *producer) settle(r *request) {
 			}
 			events, batches, b.acked = events+len(b.events), batches+1, true
 			for q.head != nil && q.head.acked {
-				p.spare, q.head = append(p.spare, q.head), q.head.next
+				p.recycle(q.head)
+				q.head = q.head.next
 			}
 			if q.head == nil {
 				q.tail = nil

@@ -17,7 +17,10 @@ import (
 const stockPace = 5 * time.Millisecond
 
 func (r *run) stockClient(options ...kgo.Opt) (*kgo.Client, error) {
-	return kgo.NewClient(append(options, kgo.SeedBrokers(r.config.Kafka...), kgo.Dialer(r.config.Dial), kgo.ClientID("larkfield-stock"))...)
+	// Without AlwaysRetryEOF, a new client whose first broker is killed takes that
+	// for a missing password, and fails all that it holds.
+	return kgo.NewClient(append(options, kgo.AlwaysRetryEOF(),
+		kgo.SeedBrokers(r.config.Kafka...), kgo.Dialer(r.config.Dial), kgo.ClientID("larkfield-stock"))...)
 }
 
 // stockProducer is an ordinary franz-go producer.

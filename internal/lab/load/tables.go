@@ -20,7 +20,7 @@ const (
 	maxWatched = 64
 	// maxUnchecked bounds the loads of one table that wait for their files to be read.
 	maxUnchecked = 120
-	// comparedRowsPerS is about how many rows are compared with the stream. Each costs some 3 µs.
+	// comparedRowsPerS is about how many rows are compared with the stream. Each costs about as much as producing it.
 	comparedRowsPerS = 50_000
 	tablesAtOnce     = 32
 )
