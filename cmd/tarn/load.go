@@ -25,6 +25,7 @@ type loadCmd struct {
 	Rate       float64       `group:"Apart from the scale" help:"Events a second."`
 	Producers  int           `group:"Apart from the scale" help:"Producers. Each kind of traffic gets at least one."`
 	Partitions int           `group:"Apart from the scale" help:"Partitions. Each topic gets at least one."`
+	Zones      []string      `placeholder:"A,B" help:"Zones, given to the producers and consumers in turn."`
 	Retention  time.Duration `help:"retention.ms of the topics, so that a long run fits a disk. Default: the cluster's."`
 
 	NoSchemas bool `group:"Checks" help:"Register no schemas, so that values stay binary in the tables."`
@@ -56,7 +57,7 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	config.Workload, config.Scale, config.Duration, config.Seed = load.Workload(c.Workload), c.Scale, c.Duration, seedOr(c.Seed)
 	config.Rate, config.Producers, config.Partitions = c.Rate, c.Producers, c.Partitions
-	config.Retention, config.Untimed = c.Retention, c.Untimed
+	config.Zones, config.Retention, config.Untimed = c.Zones, c.Retention, c.Untimed
 	config.Log, config.Progress, config.OnViolation = log, os.Stderr, logViolation(log)
 
 	if c.CPUProfile != "" {

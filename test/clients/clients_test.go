@@ -137,6 +137,11 @@ const (
 	keys       = 100
 )
 
+// with848 makes a program use the new group protocol.
+func with848(command []string) []string {
+	return append([]string{"env", "GROUP_PROTOCOL=consumer"}, command...)
+}
+
 func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 	for _, client := range []struct {
 		name       string
@@ -144,6 +149,8 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 		idempotent bool
 	}{
 		{"java", java(t, "programs/Client.java"), true},
+		{"java-kip848", with848(java(t, "programs/Client.java")), true},
+		{"librdkafka-kip848", with848([]string{installed(t, "bin/python"), "programs/with_librdkafka.py"}), true},
 		{"librdkafka", []string{installed(t, "bin/python"), "programs/with_librdkafka.py"}, true},
 		{"kafka-python", []string{installed(t, "bin/python"), "programs/with_kafka_python.py"}, true},
 		{"kafkajs", []string{"node", "programs/with_kafkajs.js"}, true},

@@ -17,7 +17,7 @@ func TestKafkasOwnTools(t *testing.T) {
 		topics  = tools + "TopicCommand"
 		groups  = tools + "consumer.group.ConsumerGroupCommand"
 		offsets = tools + "GetOffsetShell"
-		configs = "kafka.admin.ConfigCommand"
+		configs = tools + "ConfigCommand"
 	)
 	for _, step := range []struct{ tool, args, input, want string }{
 		{topics, "--create --topic t --partitions 1 --replication-factor 3 --config retention.ms=86400000", "", `Created topic t`},

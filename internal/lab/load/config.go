@@ -61,6 +61,9 @@ type Config struct {
 	Duration   time.Duration
 	Seed       uint64
 
+	// Zones, if any, are given to producers and readers in turn.
+	Zones []string
+
 	// Retention sets the topics' retention.ms.
 	Retention time.Duration
 	// Replicas is the topics' replication factor, for clusters that have one.

@@ -49,6 +49,7 @@ type producer struct {
 	replies   chan *request
 	links     sync.WaitGroup
 
+	asker      wire.Config // for Metadata
 	routes     *wire.Routes
 	newRoutes  chan *wire.Routes
 	wantRoutes chan struct{}
@@ -57,10 +58,11 @@ type producer struct {
 
 // newProducer does what a stock producer does before its first send.
 func (r *run) newProducer(ctx context.Context, f *family) (*producer, error) {
-	client := r.wire.Client()
+	asker := r.inNextZone()
+	client := asker.Client()
 	defer client.Close()
 	p := &producer{
-		run: r, family: f, history: r.checker.NewProducer(false),
+		run: r, family: f, asker: asker, history: r.checker.NewProducer(false),
 		queues: make([]queue, len(f.partitions)), byAddress: map[string]*broker{},
 		replies: make(chan *request, 8*maxInFlight), newRoutes: make(chan *wire.Routes), wantRoutes: make(chan struct{}, 1),
 	}
@@ -146,7 +148,7 @@ func (p *producer) make(s *slot, until time.Duration) {
 }
 
 func (p *producer) refreshRoutes(ctx context.Context) {
-	client := p.run.wire.Client()
+	client := p.asker.Client()
 	defer client.Close()
 	for {
 		select {

@@ -23,7 +23,8 @@ func (r *run) read(ctx context.Context, positions []*position, s *sink) {
 		topic := at.cursor.Partition.Topic
 		sizes[topic.Name] = len(topic.Partitions)
 	}
-	client := r.wire.Client()
+	asker := r.inNextZone()
+	client := asker.Client()
 	defer client.Close()
 	failed := make(chan struct{}, 1)
 	running := map[string]*fetching{}

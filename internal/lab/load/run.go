@@ -42,6 +42,7 @@ type run struct {
 	acked, stockAcked, batches, lost, restarts atomic.Int64
 	consumed, stockProduced, stockConsumed     latencies
 	replayedPerS                               atomic.Int64
+	zoneTurn                                   atomic.Int64
 	timeline                                   []Second
 
 	troubleMu sync.Mutex
@@ -255,3 +256,12 @@ func (r *run) timestampMs(due time.Duration) int64 { return r.started.Add(due).U
 
 // lose counts events that were due and will never be acknowledged.
 func (r *run) lose(events int64) { r.lost.Add(events) }
+
+// inNextZone returns the settings of a client whose Metadata names one zone's brokers.
+func (r *run) inNextZone() wire.Config {
+	config := r.wire
+	if zones := r.config.Zones; len(zones) > 0 {
+		config.ClientID += ",zone=" + zones[r.zoneTurn.Add(1)%int64(len(zones))]
+	}
+	return config
+}

@@ -34,7 +34,8 @@ public class Client {
     }
 
     static void consume(String brokers, String topic) {
-        Map<String, Object> settings = Map.of("bootstrap.servers", brokers, "group.id", topic, "auto.offset.reset", "earliest");
+        Map<String, Object> settings = Map.of("bootstrap.servers", brokers, "group.id", topic, "auto.offset.reset", "earliest",
+            "group.protocol", System.getenv().getOrDefault("GROUP_PROTOCOL", "classic"));
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(topic));
             while (true) {

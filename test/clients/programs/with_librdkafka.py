@@ -29,7 +29,12 @@ def produce(brokers, topic):
 
 
 def consume(brokers, topic):
-    consumer = Consumer({"bootstrap.servers": brokers, "group.id": topic, "auto.offset.reset": "earliest"})
+    consumer = Consumer({
+        "bootstrap.servers": brokers,
+        "group.id": topic,
+        "group.protocol": os.environ.get("GROUP_PROTOCOL", "classic"),
+        "auto.offset.reset": "earliest",
+    })
     consumer.subscribe([topic])
     while True:
         if (message := consumer.poll(1)) is not None:

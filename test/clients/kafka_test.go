@@ -1,0 +1,97 @@
+package clients
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+// startKafka runs one Apache Kafka node, and returns its address.
+func startKafka(t *testing.T) string {
+	port, release, err := up.ReservePorts()
+	check(t, err)
+	t.Cleanup(release)
+	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", port)
+	settings := filepath.Join(dir, "server.properties")
+	check(t, os.WriteFile(settings, fmt.Appendf(nil, `process.roles=broker,controller
+node.id=0
+listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+controller.listener.names=CONTROLLER
+controller.quorum.voters=0@127.0.0.1:%[2]d
+log.dirs=%s/log
+log.cleaner.enable=false
+log.retention.ms=-1
+auto.create.topics.enable=false
+`, address, port+1, dir), 0o600))
+	format := java(t, "kafka.tools.StorageTool", "format", "--cluster-id", "AAAAAAAAAAAAAAAAAAAAAg", "--config", settings)
+	harness.Output(t, exec.CommandContext(patiently(t), format[0], format[1:]...))
+	start(t, java(t), "kafka.Kafka", settings)
+	harness.Eventually(t, func() error {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	return address
+}
+
+// A subject is a broker that a script is played to.
+type subject struct {
+	t        *testing.T
+	broker   *kgo.Broker
+	producer int64
+}
+
+func newSubject(t *testing.T, address string) *subject {
+	// In Kafka 3.0's versions every request names its topics.
+	client, err := kgo.NewClient(kgo.SeedBrokers(address), kgo.MaxVersions(kversion.V3_0_0()))
+	check(t, err)
+	t.Cleanup(client.Close)
+	s := &subject{t: t, broker: client.SeedBrokers()[0]}
+	harness.Eventually(t, func() error {
+		resp, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(patiently(t), s.broker)
+		if err != nil || resp.ErrorCode != 0 {
+			return fmt.Errorf("no producer id: %+v, %v", resp, err)
+		}
+		s.producer = resp.ProducerID
+		return nil
+	})
+	return s
+}
+
+func ask[Resp kmsg.Response](s *subject, req kmsg.Request) Resp {
+	s.t.Helper()
+	resp, err := s.broker.Request(patiently(s.t), req)
+	check(s.t, err)
+	return resp.(Resp)
+}
+
+// batch returns two records, at the times 1000 and 2000, after some changes.
+func batch(changes ...func(*kmsg.RecordBatch)) []byte {
+	builder := record.NewBuilder(nil, 0)
+	builder.Add(&record.Record{Timestamp: 1000, Value: []byte("a")})
+	builder.Add(&record.Record{Timestamp: 2000, Value: []byte("b")})
+	var b kmsg.RecordBatch
+	b.ReadFrom(builder.Finish())
+	for _, change := range changes {
+		change(&b)
+	}
+	b.Length = int32(record.HeaderBytes - 12 + len(b.Records))
+	wire := b.AppendTo(nil)
+	binary.BigEndian.PutUint32(wire[17:], crc32.Checksum(wire[21:], crc32.MakeTable(crc32.Castagnoli)))
+	return wire
+}
