@@ -152,6 +152,7 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 		{"java-kip848", with848(java(t, "programs/Client.java")), true},
 		{"librdkafka-kip848", with848([]string{installed(t, "bin/python"), "programs/with_librdkafka.py"}), true},
 		{"librdkafka", []string{installed(t, "bin/python"), "programs/with_librdkafka.py"}, true},
+		{"librdkafka-connections", []string{"env", "CLIENT_ID=connections=8", installed(t, "bin/python"), "programs/with_librdkafka.py"}, true},
 		{"kafka-python", []string{installed(t, "bin/python"), "programs/with_kafka_python.py"}, true},
 		{"kafkajs", []string{"node", "programs/with_kafkajs.js"}, true},
 		{"sarama", []string{installed(t, "bin/go-clients"), "sarama"}, true},

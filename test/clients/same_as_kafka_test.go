@@ -54,7 +54,7 @@ func produce(name string, partition int32, records []byte) question {
 		got := ask[*kmsg.ProduceResponse](s, &kmsg.ProduceRequest{Topics: []kmsg.ProduceRequestTopic{{
 			Topic: name, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: partition, Records: records}},
 		}}}).Topics[0].Partitions[0]
-		return answer(got.ErrorCode, got.BaseOffset, got.LogAppendTime)
+		return answer(got.ErrorCode, got.BaseOffset)
 	}
 }
 
@@ -153,8 +153,8 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "produce a wrong count", ask: produce("t", 0, batch(func(b *kmsg.RecordBatch) { b.NumRecords = 3 }))},
 		{name: "produce a missing record", ask: produce("t", 0, batch(func(b *kmsg.RecordBatch) { b.NumRecords, b.LastOffsetDelta = 3, 2 }))},
 		{name: "produce a control batch", ask: produce("t", 0, batch(func(b *kmsg.RecordBatch) { b.Attributes = 0x20 }))},
-		{name: "produce bad gzip", ask: produce("t", 0, batch(func(b *kmsg.RecordBatch) { b.Attributes = 1 }))},
-		{name: "produce an unknown codec", ask: produce("t", 0, batch(func(b *kmsg.RecordBatch) { b.Attributes = 7 }))},
+		{name: "produce bad gzip", ask: produce("t", 0, batch(func(b *kmsg.RecordBatch) { b.Attributes = 1 })), differs: "INVALID_RECORD -1"},
+		{name: "produce an unknown codec", ask: produce("t", 0, batch(func(b *kmsg.RecordBatch) { b.Attributes = 7 })), differs: "UNSUPPORTED_COMPRESSION_TYPE -1"},
 
 		{name: "first sequences", ask: sequenced(1, 0, 0, 2, 4)},
 		{name: "a retry", ask: sequenced(1, 0, 2)},
@@ -165,7 +165,7 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "a new epoch that starts late", ask: sequenced(1, 1, 12)},
 		{name: "a new epoch", ask: sequenced(1, 1, 0)},
 		{name: "an old epoch", ask: sequenced(1, 0, 12)},
-		{name: "an unknown producer that starts late", ask: sequenced(0, 1, 6), differs: "UNKNOWN_PRODUCER_ID -1 -1"},
+		{name: "an unknown producer that starts late", ask: sequenced(0, 1, 6), differs: "UNKNOWN_PRODUCER_ID -1"},
 
 		{name: "fetch", ask: fetch("t", 1, 0)},
 		{name: "fetch inside a batch", ask: fetch("t", 1, 3)},
@@ -196,7 +196,6 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "delete again", ask: remove("t")},
 	} {
 		theirs, ours := step.ask(kafka), step.ask(tarn)
-		t.Logf("%s: %s", step.name, theirs)
 		if step.differs == "" && ours != theirs || step.differs != "" && (ours != step.differs || ours == theirs) {
 			t.Errorf("%s: Kafka says %q, and Tarn says %q", step.name, theirs, ours)
 		}

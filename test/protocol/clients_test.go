@@ -99,6 +99,19 @@ func TestKcatWithEveryCodecAndAcks(t *testing.T) {
 	}
 }
 
+func TestKcatOfAnyAgeMayAskForMoreConnections(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.CreateTopic("t", 20)
+	var input strings.Builder
+	for i := range 200 {
+		fmt.Fprintf(&input, "%d:x\n", i)
+	}
+	produce := exec.CommandContext(patiently(t), harness.Tool(t, "kcat"), "-P", "-K:", "-b", c.Info().Kafka[0], "-t", "t", "-X", "client.id=connections=16")
+	produce.Stdin = strings.NewReader(input.String())
+	harness.Output(t, produce)
+}
+
 // Without idempotence, a request that was written and not answered would be
 // sent again, and show up twice.
 func TestDrainFailsNoProduceAndRepeatsNone(t *testing.T) {

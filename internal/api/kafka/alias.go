@@ -1,6 +1,11 @@
 package kafka
 
-import "github.com/tarnhq/tarn/internal/stream/route"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
 
 const (
 	maxConnectionsPerBroker = 256
@@ -41,4 +46,19 @@ func (n aliasCount) id(broker, partition int32) int32 {
 		return broker
 	}
 	return firstAliasID + broker*maxConnectionsPerBroker + i
+}
+
+// confusedByAliases recognises librdkafka before 2.10, which tells brokers apart
+// by their address: given two ids for one, it renames it for ever. A binding
+// gives its own version, librdkafka's, or "OWN-rdkafka-VERSION".
+func confusedByAliases(software, version string) bool {
+	if !strings.Contains(software, "rdkafka") && !strings.HasPrefix(software, "confluent-kafka") {
+		return false
+	}
+	if _, inner, ok := strings.Cut(version, "rdkafka-"); ok {
+		version = inner
+	}
+	var major, minor int
+	fmt.Sscanf(version, "%d.%d", &major, &minor) // one that cannot be read counts as old
+	return major < 2 || major == 2 && minor < 10
 }

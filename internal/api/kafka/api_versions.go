@@ -15,8 +15,11 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	resp := kmsg.NewPtrApiVersionsResponse()
 	if r.version > r.api.newest {
 		resp.ErrorCode = kerr.UnsupportedVersion.Code
+	} else if decoded, err := r.decode(); err != nil {
+		return err
 	} else {
-		resp.Version = r.version
+		req := decoded.(*kmsg.ApiVersionsRequest)
+		resp.Version, c.plain = r.version, confusedByAliases(req.ClientSoftwareName, req.ClientSoftwareVersion)
 	}
 	for _, a := range c.server.apis {
 		if a != nil {

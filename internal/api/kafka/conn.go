@@ -61,6 +61,7 @@ type conn struct {
 	// Only the writing goroutine uses these.
 	out     *encoder // replies that are not written yet, or nil
 	session fetchSession
+	plain   bool      // the client cannot be shown aliases
 	setback time.Time // when a batch was last failed in a way that invites a retry
 }
 

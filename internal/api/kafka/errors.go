@@ -123,7 +123,7 @@ func readError(err error) error {
 		return nil
 	}
 	switch errorKind(err) {
-	case kerr.OffsetOutOfRange, kerr.UnknownTopicOrPartition, kerr.UnknownTopicID, kerr.InvalidRequest:
+	case kerr.OffsetOutOfRange, kerr.UnknownTopicOrPartition, kerr.UnknownTopicID, kerr.UnsupportedVersion:
 		return err
 	}
 	return refusal{kerr.NotLeaderForPartition, err.Error()}

@@ -96,7 +96,7 @@ func TestListOffsetsAnswersEachPartitionInItsPlace(t *testing.T) {
 		Topic:      "t",
 		Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: 9, Timestamp: -1}, {Timestamp: -1}, {Timestamp: -7}, {Timestamp: -2}},
 	}}}).Topics[0].Partitions
-	for i, want := range [][2]int64{{int64(kerr.UnknownTopicOrPartition.Code), -1}, {0, 2}, {int64(kerr.InvalidRequest.Code), -1}, {0, 0}} {
+	for i, want := range [][2]int64{{int64(kerr.UnknownTopicOrPartition.Code), -1}, {0, 2}, {int64(kerr.UnsupportedVersion.Code), -1}, {0, 0}} {
 		expect(t, "error and offset", [2]int64{int64(got[i].ErrorCode), got[i].Offset}, want)
 	}
 }

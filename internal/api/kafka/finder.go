@@ -54,10 +54,6 @@ func (f *topicFinder) byName(name string) (*topic.Topic, error) {
 	return f.find(topicRef{name: name}, 0)
 }
 
-func (f *topicFinder) byID(id topic.ID) (*topic.Topic, error) {
-	return f.find(topicRef{id: id, byID: true}, 0)
-}
-
 // find returns a topic that has the partition.
 func (f *topicFinder) find(ref topicRef, partition int32) (*topic.Topic, error) {
 	t, err := f.lookUp(ref, partition)

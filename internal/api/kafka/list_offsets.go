@@ -18,7 +18,7 @@ import (
 
 const listOffsetsLimit = 25 * time.Second // clients wait for 30
 
-var errTimestamp = refusal{kerr.InvalidRequest, "the timestamp must be a time, or -1, -2 or -3"}
+var errTimestamp = refusal{kerr.UnsupportedVersion, "the timestamp must be a time, or -1, -2 or -3"}
 
 func (s *Server) listOffsets(ctx context.Context, _ *caller, req *kmsg.ListOffsetsRequest) *kmsg.ListOffsetsResponse {
 	ctx, cancel := context.WithTimeout(ctx, listOffsetsLimit)

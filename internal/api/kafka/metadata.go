@@ -42,12 +42,15 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	s, version := c.server, r.version
 	topics := c.describe(decoded.(*kmsg.MetadataRequest))
-	routes := s.routes(r.who)
+	routes, aliases := s.routes(r.who), r.who.aliases
+	if c.plain {
+		aliases = 0
+	}
 
 	if version >= 3 {
 		out.int32(0) // throttle
 	}
-	brokers := r.who.aliases.brokers(routes.Brokers)
+	brokers := aliases.brokers(routes.Brokers)
 	out.length(len(brokers))
 	for _, b := range brokers {
 		out.int32(b.ID)
@@ -66,7 +69,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	out.length(len(topics))
 	for _, d := range topics {
-		s.encodeDescribed(out, version, d, routes, r.who.aliases)
+		s.encodeDescribed(out, version, d, routes, aliases)
 	}
 	if version >= 8 && version <= 10 {
 		out.int32(operationsNotGiven)

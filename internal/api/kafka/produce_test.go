@@ -37,8 +37,8 @@ func TestBadBatchIsRefusedAndItsNeighboursAreWritten(t *testing.T) {
 		want  *kerr.Error
 	}{
 		"checksum":      {flipped, kerr.CorruptMessage},
-		"null":          {nil, kerr.CorruptMessage},
-		"cut short":     {good[:len(good)-1], kerr.CorruptMessage},
+		"null":          {nil, kerr.InvalidRecord},
+		"cut short":     {good[:len(good)-1], kerr.InvalidRecord},
 		"record count":  {edited(good, func(b *kmsg.RecordBatch) { b.NumRecords, b.LastOffsetDelta = 3, 2 }), kerr.InvalidRecord},
 		"two batches":   {append(batchOf("a"), good...), kerr.InvalidRecord},
 		"transactional": {edited(good, func(b *kmsg.RecordBatch) { b.Attributes = 0x10 }), kerr.InvalidRecord},

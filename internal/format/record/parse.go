@@ -85,8 +85,8 @@ func checkHeader(wire []byte) error {
 	}
 	batch, rest, err := Cut(wire)
 	switch {
-	case err != nil:
-		return err
+	case err != nil: // not ErrCorrupt, which producers retry: no retry can mend this
+		return fmt.Errorf("%w: it is cut short", ErrInvalid)
 	case batch[atMagic] != 2:
 		return fmt.Errorf("%w: magic byte %d", ErrCorrupt, batch[atMagic])
 	case crc32.Checksum(batch[atAttributes:], castagnoli) != be.Uint32(batch[atChecksum:]):

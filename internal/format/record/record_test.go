@@ -141,8 +141,8 @@ func TestBadBatchesAreRefusedWithTheirReason(t *testing.T) {
 	}{
 		"good":             {good, nil},
 		"good, by hand":    {rawRecord(0, 0, 0, 1, 1, 2, 0, 1), nil},
-		"empty":            {nil, ErrCorrupt},
-		"cut short":        {good[:len(good)-1], ErrCorrupt},
+		"empty":            {nil, ErrInvalid},
+		"cut short":        {good[:len(good)-1], ErrInvalid},
 		"checksum":         {flipped, ErrCorrupt},
 		"two batches":      {slices.Concat(good, good), ErrInvalid},
 		"old magic":        {edited(func(b *kmsg.RecordBatch) { b.Magic = 1 }), ErrOldFormat},

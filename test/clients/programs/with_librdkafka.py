@@ -15,7 +15,11 @@ def show(error, message):
 
 
 def produce(brokers, topic):
-    producer = Producer({"bootstrap.servers": brokers, "enable.idempotence": True})
+    producer = Producer({
+        "bootstrap.servers": brokers,
+        "enable.idempotence": True,
+        "client.id": os.environ.get("CLIENT_ID", "rdkafka"),
+    })
 
     def feed():
         for line in sys.stdin:
