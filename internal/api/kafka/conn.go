@@ -50,9 +50,9 @@ type conn struct {
 	window *semaphore.Weighted
 
 	// Each of these ends no later than the next.
-	reading phase // more requests will be taken
-	working phase // handlers may go on waiting
-	writing phase // replies can be delivered
+	reading *phase // more requests will be taken
+	working *phase // handlers may go on waiting
+	writing *phase // replies can be delivered
 
 	// Only the reading goroutine uses these.
 	in  *bufio.Reader
@@ -71,9 +71,9 @@ type phase struct {
 	end context.CancelFunc
 }
 
-func within(parent context.Context) phase {
+func within(parent context.Context) *phase {
 	ctx, end := context.WithCancel(parent)
-	return phase{ctx, end}
+	return &phase{ctx, end}
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
@@ -100,7 +100,13 @@ func (c *conn) serve(draining context.Context) {
 		defer close(written)
 		c.writeReplies()
 	}()
-	defer context.AfterFunc(draining, c.drain)()
+	interrupted := make(chan struct{})
+	forgetDrain := context.AfterFunc(draining, func() {
+		c.reading.end()
+		c.socket.SetReadDeadline(time.Now())
+		close(interrupted)
+		c.hurry()
+	})
 
 	err := c.guarded(c.readRequests)
 	close(c.queue)
@@ -109,12 +115,14 @@ func (c *conn) serve(draining context.Context) {
 		c.working.end()
 	}
 	<-written
+	if !forgetDrain() {
+		<-interrupted // or its deadline could replace linger's
+	}
 	c.linger()
 }
 
-func (c *conn) drain() {
-	c.reading.end()
-	c.socket.SetReadDeadline(time.Now())
+// hurry ends a draining connection's remaining phases, unless they end by themselves.
+func (c *conn) hurry() {
 	select {
 	case <-c.working.Done():
 	case <-time.After(drainPatience):

@@ -9,6 +9,7 @@ package kafka
 //   - A session belongs to its connection (fetch_session.go).
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -53,7 +54,11 @@ type fetchPart struct {
 var fetchCalls = sync.Pool{New: func() any { return new(fetchCall) }}
 
 func (f *fetchCall) recycle() {
-	*f = fetchCall{named: f.named[:0], forgotten: f.forgotten[:0], wants: emptied(f.wants), shown: f.shown[:0]}
+	for i := range f.wants {
+		batches := f.wants[i].Batches
+		f.wants[i] = read.Want{Batches: emptied(batches[:cap(batches)])}
+	}
+	*f = fetchCall{named: f.named[:0], forgotten: f.forgotten[:0], wants: f.wants[:0], shown: f.shown[:0]}
 	fetchCalls.Put(f)
 }
 
@@ -96,7 +101,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 
 // place makes a want for each part.
 func (f *fetchCall) place(finder *topicFinder) {
-	f.wants = emptied(f.wants)
+	f.wants = slices.Grow(f.wants, len(f.parts))[:len(f.parts)]
 	var t *topic.Topic
 	for i := range f.parts {
 		part := &f.parts[i]
@@ -106,9 +111,8 @@ func (f *fetchCall) place(finder *topicFinder) {
 				f.limits.MaxWait = 0 // as in Kafka, errors do not wait
 			}
 		}
-		f.wants = append(f.wants, read.Want{
-			Topic: t, Partition: part.partition, Offset: part.offset, MaxBytes: int(max(part.maxBytes, 0)), Err: err,
-		})
+		w := &f.wants[i]
+		w.Topic, w.Partition, w.Offset, w.MaxBytes, w.Err = t, part.partition, part.offset, int(max(part.maxBytes, 0)), err
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -144,45 +143,4 @@ type failingWriter struct{ t *testing.T }
 func (w failingWriter) Write(line []byte) (int, error) {
 	w.t.Errorf("%s", line)
 	return len(line), nil
-}
-
-// instantWriter accepts everything and keeps nothing.
-type instantWriter struct{}
-
-func (instantWriter) Submit(r *ingest.Request) { r.Done() }
-
-// pipelined sends b.N copies of req, a few at a time, and skips the replies.
-func pipelined(b *testing.B, c *client, req kmsg.Request) {
-	frame := framed(req, 0)
-	c.SetDeadline(time.Time{})
-	var size [4]byte
-	reply := make([]byte, 64<<20)
-	b.ReportAllocs()
-	b.ResetTimer()
-	const inFlight = 5
-	for i := range b.N + inFlight {
-		if i < b.N {
-			c.Write(frame)
-		}
-		if i >= inFlight {
-			must(io.ReadFull(c, size[:]))
-			must(io.ReadFull(c, reply[:be.Uint32(size[:])]))
-		}
-	}
-}
-
-func wideFixture(b *testing.B, partitions int32, adjust ...func(*Config)) (*fixture, *kmsg.ProduceRequest) {
-	f := newFixture(b, adjust...)
-	f.topic = must(f.others.Create(b.Context(), topic.Spec{Name: "wide", Partitions: partitions}))
-	return f, f.produce(slices.Repeat([][]byte{batchOf(strings.Repeat("x", 620))}, int(partitions))...)
-}
-
-func BenchmarkProduceOf50Batches(b *testing.B) {
-	f, req := wideFixture(b, 50, func(cfg *Config) { cfg.Writer = instantWriter{} })
-	pipelined(b, f.dial(), req)
-}
-
-func BenchmarkMetadataOf20000Partitions(b *testing.B) {
-	f, _ := wideFixture(b, 20_000)
-	pipelined(b, f.dial(), &kmsg.MetadataRequest{Version: 12})
 }

@@ -1,0 +1,110 @@
+package kafka
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
+)
+
+// instantWriter accepts everything and keeps nothing.
+type instantWriter struct{}
+
+func (instantWriter) Submit(r *ingest.Request) { r.Done() }
+
+// pipelined sends b.N copies of req, a few at a time, and skips the replies.
+func pipelined(b *testing.B, c *client, req kmsg.Request) {
+	frame := framed(req, 0)
+	c.SetDeadline(time.Time{})
+	var size [4]byte
+	reply := make([]byte, 64<<20)
+	b.ReportAllocs()
+	b.ResetTimer()
+	const inFlight = 5
+	for i := range b.N + inFlight {
+		if i < b.N {
+			c.Write(frame)
+		}
+		if i >= inFlight {
+			must(io.ReadFull(c, size[:]))
+			must(io.ReadFull(c, reply[:be.Uint32(size[:])]))
+		}
+	}
+}
+
+func wideFixture(b *testing.B, partitions int32, adjust ...func(*Config)) (*fixture, *kmsg.ProduceRequest) {
+	f := newFixture(b, adjust...)
+	f.topic = must(f.others.Create(b.Context(), topic.Spec{Name: "wide", Partitions: partitions}))
+	return f, f.produce(slices.Repeat([][]byte{batchOf(strings.Repeat("x", 620))}, int(partitions))...)
+}
+
+func BenchmarkProduceOf50Batches(b *testing.B) {
+	f, req := wideFixture(b, 50, func(cfg *Config) { cfg.Writer = instantWriter{} })
+	pipelined(b, f.dial(), req)
+}
+
+func BenchmarkMetadataOf20000Partitions(b *testing.B) {
+	f, _ := wideFixture(b, 20_000)
+	pipelined(b, f.dial(), &kmsg.MetadataRequest{Version: 12})
+}
+
+// sparseReader has one batch for every tenth partition.
+type sparseReader struct {
+	Reader
+	batch []byte
+}
+
+func (r sparseReader) Fetch(_ context.Context, wants []read.Want, _ read.Limits) {
+	for i := 0; i < len(wants); i += 10 {
+		wants[i].Batches = append(wants[i].Batches, read.Shifted{Built: r.batch})
+	}
+}
+
+func BenchmarkFetchOf1000Partitions(b *testing.B) {
+	f, _ := wideFixture(b, 1000, func(cfg *Config) { cfg.Reader = sparseReader{batch: batchOf(strings.Repeat("x", 6200))} })
+	pipelined(b, f.dial(), f.fetch(make([]int64, 1000)...))
+}
+
+func BenchmarkProduceCodec(b *testing.B) {
+	f, req := wideFixture(b, 50)
+	wire := req.AppendTo(nil)
+	f.cfg.Topics.Sync(b.Context())
+	b.Run("by hand", func(b *testing.B) {
+		var p produceCall
+		out := encoder{flexible: true}
+		for b.ReportAllocs(); b.Loop(); p.reset() {
+			p.decode(decoder{src: wire, flexible: true}, req.Version, f.cfg.Topics.Current())
+			out.truncate(mark{})
+			p.encode(&out, req.Version)
+		}
+	})
+	b.Run("kmsg", func(b *testing.B) {
+		var out []byte
+		for b.ReportAllocs(); b.Loop(); {
+			in := kmsg.ProduceRequest{Version: req.Version}
+			in.ReadFrom(wire)
+			partitions := make([]kmsg.ProduceResponseTopicPartition, len(in.Topics[0].Partitions))
+			for i := range partitions {
+				partitions[i].Default()
+			}
+			resp := kmsg.ProduceResponse{Version: req.Version, Topics: []kmsg.ProduceResponseTopic{{Topic: "wide", Partitions: partitions}}}
+			out = resp.AppendTo(out[:0])
+		}
+	})
+}
+
+func BenchmarkLayoutOf20000PartitionsWithoutTheCache(b *testing.B) {
+	f, _ := wideFixture(b, 20_000)
+	f.cfg.Topics.Sync(b.Context())
+	for b.Loop() {
+		layoutKey{f.topic, f.cfg.Router.Current(), 0, true, true, true}.encode()
+	}
+}
