@@ -53,7 +53,7 @@ const (
 var reservedNames = []string{"_partition", "_file", "_pos", "_deleted", "_spec_id", "_row_id", "_last_updated_sequence_number"}
 
 // Evolve returns old with all the schemas that it lacks, which come oldest
-// first. Values that are not framed follow the last, if it is a JSON Schema.
+// first. Values that are not framed follow the last JSON Schema among them.
 // The Version rises by one if anything changed. old is left as it was.
 func Evolve(old Layout, schemas []Schema) (Layout, error) {
 	l := old

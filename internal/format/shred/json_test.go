@@ -48,6 +48,7 @@ var (
 		{"trailing bytes", `{"id":1}}`, notJSON, row{"id": int64(1)}},
 		{"empty", ``, notJSON, nil},
 		{"absurd nesting", `{"x":` + deepJSON + `,"id":1}`, "nested too deeply", row{"id": int64(1)}},
+		{"endless repeats", `{"id":1` + strings.Repeat(`,"stops":[]`, maxRowEntries/2) + `}`, "stops: too many entries", row{"id": int64(1)}},
 		{"a repeated map key", `{"scores":{"a":1,"a":2,"b":3}}`, "scores: a key is repeated", row{"scores": row{"a": 1.0, "b": 3.0}}},
 		{"unknown schema", string(frame(9)) + `{"id":1}`, "unknown schema id 9", row{"id": nil}},
 	}

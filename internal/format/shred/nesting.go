@@ -35,8 +35,6 @@ func (f *field) addNull(rep uint8) {
 
 func (f *field) addZero(rep uint8) {
 	switch {
-	case f.Wire == wireEnum:
-		f.vector.AddBytes(rep, f.symbols[0])
 	case f.Wire == wireEmpty:
 		f.vector.AddNumber(rep, 1)
 	case f.node.HoldsBytes:
@@ -94,12 +92,20 @@ func (s *Shredder) addSymbol(f *field, rep uint8, number int32) bool {
 	return ok
 }
 
+// charge counts work that the input's length does not bound.
+func (s *Shredder) charge(f *field, entries int) {
+	if s.entries += entries; s.entries > maxRowEntries {
+		s.stop(f, "too many entries")
+	}
+}
+
 // undo takes back f's last instance, because a later one replaces it.
 func (s *Shredder) undo(f *field) {
 	for i := range f.leaves {
 		f.leaves[i].Undo(f.node.Rep)
 	}
 	s.undone = true
+	s.charge(f, len(f.leaves))
 }
 
 // endStruct makes null the columns that f's schema does not have.
@@ -114,9 +120,7 @@ func (s *Shredder) endStruct(f *field, rep uint8) {
 // beginEntry returns the repetition level for the next entry of a list or map
 // that has had f.count of them.
 func (s *Shredder) beginEntry(f *field, rep uint8) uint8 {
-	if s.entries += len(f.leaves); s.entries > maxRowEntries {
-		s.stop(f, "too many entries")
-	}
+	s.charge(f, len(f.leaves))
 	if f.count++; f.count > 1 {
 		return f.node.Rep + 1
 	}

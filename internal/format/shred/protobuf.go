@@ -136,7 +136,9 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 	case f.Implicit && f.Kind == column.Struct: // a map's value
 		s.message(f, rep)
 	case f.Implicit:
-		f.addZero(rep)
+		if f.Wire != wireEnum || !s.addSymbol(f, rep, 0) {
+			f.addZero(rep)
+		}
 		s.emit(opSkip, f, s.at, s.at)
 	default:
 		f.addNull(rep)
@@ -146,8 +148,7 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 // joinParts reads again a message that occurs more than once in s.in[start:].
 // The parts mean what they would mean if they were one.
 func (s *Shredder) joinParts(f *field, start int, rep uint8) {
-	if s.entries += len(s.in) - start; s.entries > maxRowEntries {
-		s.stop(f, "too many entries")
+	if s.charge(f, len(s.in)-start); s.broken {
 		return
 	}
 	var joined []byte

@@ -203,10 +203,7 @@ func lookUp(v, dictionary *column.Vector, indexes []int32) error {
 		return errPage
 	}
 	if v.Leaf.HoldsBytes {
-		for _, i := range indexes {
-			v.Bytes = append(v.Bytes, dictionary.At(int(i))...)
-			v.Offsets = append(v.Offsets, uint32(len(v.Bytes)))
-		}
+		lookUpBytes(v, dictionary, indexes)
 		return nil
 	}
 	v.Numbers = slices.Grow(v.Numbers, len(indexes))[:len(indexes)]
@@ -214,6 +211,28 @@ func lookUp(v, dictionary *column.Vector, indexes []int32) error {
 		v.Numbers[at] = dictionary.Numbers[i]
 	}
 	return nil
+}
+
+func lookUpBytes(v, dictionary *column.Vector, indexes []int32) {
+	// Most values are short. Copying a fixed size and then stepping back takes
+	// neither a call nor a branch on the length.
+	const stride = 16
+	dictionary.Bytes = slices.Grow(dictionary.Bytes, stride)
+	from, starts := dictionary.Bytes[:cap(dictionary.Bytes)], dictionary.Offsets
+	offsets, size := slices.Grow(v.Offsets, len(indexes))[:len(indexes)+1], uint32(0)
+	for at, i := range indexes {
+		size += starts[i+1] - starts[i]
+		offsets[at+1] = size
+	}
+	to := slices.Grow(v.Bytes, int(size)+stride)[:size+stride]
+	for at, i := range indexes {
+		if start, end := starts[i], starts[i+1]; end-start <= stride {
+			*(*[stride]byte)(to[offsets[at]:]) = [stride]byte(from[start:])
+		} else {
+			copy(to[offsets[at]:], from[start:end])
+		}
+	}
+	v.Bytes, v.Offsets = to[:size], offsets
 }
 
 func readPlain(page []byte, v *column.Vector, n int) error {

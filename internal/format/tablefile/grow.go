@@ -10,7 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
-// load copies p's rows out of b, into the columns of a layout that may have
+// load moves p's rows out of b, into the columns of a layout that may have
 // grown since b was written. It refuses one that would change what b's shapes
 // render.
 func (p *part) load(b *batch, tree *column.Tree, enums []shred.Enum) error {
@@ -22,26 +22,37 @@ func (p *part) load(b *batch, tree *column.Tree, enums []shred.Enum) error {
 	}
 	p.at = make([]column.Position, len(tree.Leaves))
 	for i, leaf := range tree.Leaves {
-		known := nearest(b.tree, leaf)
-		src := &b.vectors[known.Lo]
-		from := src.Advance(column.Position{}, p.firstRow)
-		to := src.Advance(from, p.rows)
-		if known.ID == leaf.ID {
-			p.vectors[i].Append(src, from, to)
-			continue
+		if known := nearest(b.tree, leaf); known.ID != leaf.ID {
+			p.addNulls(&p.vectors[i], known, &b.vectors[known.Lo])
 		}
-		// A new column is null in each instance of the struct that gained it.
-		for e := from.Entry; e < to.Entry; e++ {
-			rep := uint8(0)
-			if src.Leaf.Rep > 0 {
-				rep = src.Rep[e]
-			}
-			if rep <= known.Rep {
-				p.vectors[i].AddLevels(rep, min(src.Def[e], known.Def))
-			}
+	}
+	whole := p.rows == len(b.vectors[partitionLeaf].Def)
+	for i := range b.vectors {
+		src := &b.vectors[i]
+		if dst := &p.vectors[tree.Node(src.Leaf.ID).Lo]; whole {
+			*dst, *src = *src, *dst
+			dst.Leaf, src.Leaf = src.Leaf, dst.Leaf
+		} else {
+			from := src.Advance(column.Position{}, p.firstRow)
+			dst.Append(src, from, src.Advance(from, p.rows))
 		}
 	}
 	return nil
+}
+
+// addNulls fills a new column: it is null in each instance of the struct that
+// gained it. Any old column under that struct tells where the instances are.
+func (p *part) addNulls(dst *column.Vector, parent *column.Node, old *column.Vector) {
+	from := old.Advance(column.Position{}, p.firstRow)
+	for e, end := from.Entry, old.Advance(from, p.rows).Entry; e < end; e++ {
+		rep := uint8(0)
+		if old.Leaf.Rep > 0 {
+			rep = old.Rep[e]
+		}
+		if rep <= parent.Rep {
+			dst.AddLevels(rep, min(old.Def[e], parent.Def))
+		}
+	}
 }
 
 // nearest returns the old tree's node for n, or for n's closest ancestor.

@@ -63,6 +63,7 @@ func PlanMerge(layout Layout, footers []*Footer) (*Merge, error) {
 
 func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, error) {
 	var pieces []piece
+	columns := int64(column.LastID(layout.Typed))
 	for file, f := range footers {
 		if f.Layout > layout.Version {
 			return nil, fmt.Errorf("tablefile: cannot merge a file of layout %d into layout %d", f.Layout, layout.Version)
@@ -71,7 +72,7 @@ func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, er
 			row, rows := 0, int64(g.Rows())
 			for _, run := range g.Runs {
 				// Each column that the file lacks costs a level for each row.
-				memory := (g.memory/rows + int64(column.LastID(layout.Typed))) * int64(run.Rows())
+				memory := (g.memory/rows + columns) * int64(run.Rows())
 				pieces = append(pieces, piece{Run: run, groupID: groupID{file, group}, firstRow: row, memory: memory})
 				row += run.Rows()
 			}
