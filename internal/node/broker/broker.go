@@ -103,10 +103,6 @@ func (b *Broker) Run(ctx context.Context) error {
 	if err != nil {
 		return ignoreIfStopped(ctx, err)
 	}
-	router := route.New(cfg.Catalog, topics, cfg.Self, cfg.Log)
-	if err := router.Sync(ctx); err != nil {
-		return ignoreIfStopped(ctx, err)
-	}
 	reader := read.New(read.Config{
 		Catalog: cfg.Catalog, Store: cfg.Store, Topics: topics, Log: cfg.Log, Metrics: cfg.Metrics,
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2),
@@ -117,6 +113,10 @@ func (b *Broker) Run(ctx context.Context) error {
 		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, Codec: cfg.Codec,
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog,
 	})
+	router := route.New(route.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Self: cfg.Self, Traffic: writer.Traffic, Log: cfg.Log})
+	if err := router.Sync(ctx); err != nil {
+		return ignoreIfStopped(ctx, err)
+	}
 	groups := group.New(group.Config{
 		Catalog: cfg.Catalog, Cluster: member, Topics: topics, Router: router,
 		Retention: cfg.GroupRetention, Now: member.Clock, Logger: cfg.Log, Registerer: cfg.Metrics,

@@ -73,7 +73,7 @@ func (w *world) start(sighted bool) *broker {
 	link := catalog.NewFaulty(w.catalog, uint64(id), catalog.Faults{Latency: time.Millisecond})
 	c := must(cluster.Join(ctx, link, w.store))
 	topics := must(topic.Open(ctx, link, c, log))
-	router := route.New(link, topics, route.Broker{ID: int32(id)}, log)
+	router := route.New(route.Config{Catalog: link, Topics: topics, Self: route.Broker{ID: int32(id)}, Log: log})
 	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: blind{router}, Retention: time.Hour, Now: w.clock, Logger: log}
 
 	var running sync.WaitGroup

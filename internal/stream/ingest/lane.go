@@ -32,6 +32,7 @@ type laneWriter struct {
 	gathered []*Batch
 	queue    []*offer
 	running  bool
+	work     int          // for Traffic
 	behind   lane.SlotSet // refused until their tables catch up
 
 	state    *lane.State   // nil if it must be loaded

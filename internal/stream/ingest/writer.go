@@ -201,7 +201,25 @@ func (w *Writer) gather(b *Batch) error {
 	}
 	l.gathered = append(l.gathered, b)
 	w.bytes += len(b.Records)
+	l.work += eventBytes + len(b.Records)
 	return nil
+}
+
+// eventBytes is the size at which a batch's bytes cost as much as the rest of it.
+const eventBytes = 600
+
+// Traffic returns the work that each lane has been given since the last call,
+// in ordinary events.
+func (w *Writer) Traffic() map[lane.ID]int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	traffic := map[lane.ID]int{}
+	for id, l := range w.lanes {
+		if l.work > 0 {
+			traffic[id], l.work = l.work/(2*eventBytes), 0
+		}
+	}
+	return traffic
 }
 
 // Run writes until ctx ends, and then fails what is left. To stop without

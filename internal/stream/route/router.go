@@ -3,7 +3,9 @@
 //
 // It is only a hint. Any broker serves any partition, and two brokers that
 // disagree cost conflicts in the catalog, never a wrong answer. So there is no
-// election: every broker computes the same table from the same list of brokers.
+// election: every broker computes the same table from the list of brokers and a
+// stored plan, which follows the load and changes as little as it can. Clients
+// move when they next ask for metadata.
 package route
 
 import (
@@ -17,12 +19,17 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
-	brokerPrefix = "brokers/"
+	prefix       = "routes/"
+	brokerPrefix = prefix + "broker/"
+	planKey      = prefix + "plan"
+
 	// brokerTTL is how long a dead broker stays in Metadata.
 	brokerTTL = 2 * time.Second
 )
@@ -37,28 +44,45 @@ type Broker struct {
 	Zone string `json:",omitempty"`
 }
 
+// Config is what a Router needs.
+type Config struct {
+	Catalog catalog.Catalog
+	Cluster *cluster.Cluster
+	Topics  *topic.Registry
+	Self    Broker
+	// Traffic returns the work that each lane has caused since the last call,
+	// in events. Without it, this broker takes no part in planning.
+	Traffic func() map[lane.ID]int
+	Log     *slog.Logger
+}
+
 // A Router announces one broker, and follows the others.
 type Router struct {
-	catalog catalog.Catalog
-	topics  *topic.Registry
-	self    Broker
-	log     *slog.Logger
-	mirror  *catalog.Mirror
+	cfg    Config
+	mirror *catalog.Mirror
 
 	leave   func()
 	leaving chan struct{}
-	members atomic.Pointer[[]Broker]
+	view    atomic.Pointer[view]
 
 	mu    sync.Mutex // held to replace table
 	table atomic.Pointer[Table]
 }
 
-// New returns a Router for the broker self.
-func New(cat catalog.Catalog, topics *topic.Registry, self Broker, log *slog.Logger) *Router {
-	r := &Router{catalog: cat, topics: topics, self: self, log: log, leaving: make(chan struct{})}
+// A view is what the catalog said about routing at one moment.
+type view struct {
+	members      []Broker
+	since        time.Time // when members last changed
+	plan         plan
+	planRevision catalog.Revision
+}
+
+// New returns a Router.
+func New(cfg Config) *Router {
+	r := &Router{cfg: cfg, leaving: make(chan struct{})}
 	r.leave = sync.OnceFunc(func() { close(r.leaving) })
-	r.members.Store(&[]Broker{})
-	r.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(brokerPrefix), OnChange: r.observe})
+	r.view.Store(&view{since: time.Now()})
+	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), OnChange: r.observe})
 	return r
 }
 
@@ -67,11 +91,14 @@ func (r *Router) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.mirror.Run(ctx) })
+	if r.cfg.Traffic != nil {
+		wg.Go(func() { r.plan(ctx) })
+	}
 
 	present, withdraw := context.WithCancel(ctx)
 	defer withdraw()
 	wg.Go(func() {
-		r.catalog.Announce(present, fmt.Sprintf("%s%010d", brokerPrefix, r.self.ID), brokerFormat.Marshal(r.self), brokerTTL)
+		r.cfg.Catalog.Announce(present, fmt.Sprintf("%s%010d", brokerPrefix, r.cfg.Self.ID), brokerFormat.Marshal(r.cfg.Self), brokerTTL)
 	})
 	select {
 	case <-r.leaving:
@@ -83,35 +110,42 @@ func (r *Router) Run(ctx context.Context) {
 func (r *Router) Leave() { r.leave() }
 
 // Self returns the broker that r announces.
-func (r *Router) Self() Broker { return r.self }
+func (r *Router) Self() Broker { return r.cfg.Self }
 
 // Announced reports whether the catalog lists this broker.
-func (r *Router) Announced() bool { return slices.Contains(*r.members.Load(), r.self) }
+func (r *Router) Announced() bool { return slices.Contains(r.view.Load().members, r.cfg.Self) }
 
 // Sync reads the list of brokers now.
 func (r *Router) Sync(ctx context.Context) error { return r.mirror.Sync(ctx) }
 
 func (r *Router) observe(items []catalog.Item) {
-	var members []Broker
+	old, next := r.view.Load(), &view{since: time.Now()}
 	for _, item := range items {
 		var b Broker
-		if err := brokerFormat.Unmarshal(item.Value, &b); err != nil {
-			r.log.Warn("ignoring a broker", "key", item.Key, "error", err)
-			continue
+		var err error
+		if item.Key == planKey {
+			next.planRevision, err = item.Revision, planFormat.Unmarshal(item.Value, &next.plan)
+		} else if err = brokerFormat.Unmarshal(item.Value, &b); err == nil {
+			next.members = append(next.members, b)
 		}
-		members = append(members, b)
+		if err != nil {
+			r.cfg.Log.Warn("ignoring a part of the routing", "key", item.Key, "error", err)
+		}
 	}
-	slices.SortFunc(members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
-	if !slices.Equal(members, *r.members.Load()) {
-		r.members.Store(&members)
+	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
+	if slices.Equal(next.members, old.members) {
+		if next.since = old.since; next.planRevision == old.planRevision {
+			return
+		}
 	}
+	r.view.Store(next)
 }
 
-// Current returns the routing for the brokers and topics as last seen. It is
-// the same pointer for as long as neither changes.
+// Current returns the routing as last seen. It is the same pointer for as long
+// as the brokers, the plan and the topics stay the same.
 func (r *Router) Current() *Table {
 	fresh := func(t *Table) bool {
-		return t != nil && t.members == r.members.Load() && t.topics == r.topics.Current()
+		return t != nil && t.from == r.view.Load() && t.topics == r.cfg.Topics.Current()
 	}
 	if t := r.table.Load(); fresh(t) {
 		return t
@@ -121,13 +155,12 @@ func (r *Router) Current() *Table {
 	if t := r.table.Load(); fresh(t) {
 		return t
 	}
-	members := r.members.Load()
-	brokers := *members
+	view := r.view.Load()
+	brokers := view.members
 	if len(brokers) == 0 {
-		brokers = []Broker{r.self}
+		brokers = []Broker{r.cfg.Self}
 	}
-	t := newTable(brokers, r.topics.Current())
-	t.members = members
+	t := newTable(view, brokers, r.cfg.Topics.Current())
 	r.table.Store(t)
 	return t
 }
