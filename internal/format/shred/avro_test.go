@@ -88,7 +88,7 @@ func avroColumns(n *column.Node, v any) any {
 
 func agreeOnAvro(t failer, tb *table, schema *avro.Schema, body []byte) Row {
 	result, columns := tb.shred(t, frame(1, body...))
-	// The avro package is the stricter about padded varints and block sizes.
+	// Only what both decoders accept can be compared.
 	var decoded any
 	if _, err := schema.Decode(bytes.Clone(body), &decoded); result.Unfit == nil && err == nil {
 		wantColumns(t, body, columns, avroColumns(tb.tree.Root, decoded))
