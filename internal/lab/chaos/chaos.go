@@ -85,6 +85,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 
 	traffic, addresses := config.Load, load.For(info)
 	traffic.Kafka, traffic.Iceberg, traffic.Nodes, traffic.Leaderless = addresses.Kafka, addresses.Iceberg, addresses.Nodes, true
+	for _, broker := range info.Role(up.Broker) {
+		traffic.UnionReaders = append(traffic.UnionReaders, broker.HTTP)
+	}
 	if !config.NoSchemas {
 		traffic.Registry = addresses.Registry
 	}

@@ -50,7 +50,10 @@ type Config struct {
 	Iceberg string
 	// Registry is the schema registry's URL. If empty, no schemas are registered.
 	Registry string
-	Nodes    []Node
+	// UnionReaders are REST catalogs that are asked, in turn and on top of the
+	// workload, for the union read of some topic twice a second.
+	UnionReaders []string
+	Nodes        []Node
 
 	Workload Workload
 	Scale    float64

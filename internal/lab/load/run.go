@@ -135,6 +135,7 @@ func (r *run) accompany(ctx context.Context) {
 	beside.start(r.probe)
 	if r.tables != nil {
 		beside.start(r.tables.analyst)
+		beside.start(r.tables.readUnions)
 	}
 	if r.config.During != nil {
 		beside.start(r.config.During)

@@ -28,7 +28,8 @@ func (r *Report) Summary() string {
 	}
 	line("stream checks", "%d reads, and %d events read again at the end", r.Checked.Reads, r.Checked.ReadBack)
 	if t := r.Checked.Tables; t != nil {
-		line("table checks", "%d snapshots, %d files, %d rows, %d of them compared with the stream", t.Snapshots, t.Files, t.Rows, t.ComparedRows)
+		line("table checks", "%d snapshots (%d of them live), %d files, %d rows, %d of them compared with the stream",
+			t.Snapshots, t.UnionReads, t.Files, t.Rows, t.ComparedRows)
 		line("tables", "lag at most %.1f s; %.0f bytes an event", r.TableLagMaxS, r.TableBytesPerEvent)
 		line("live loads", "%d, p50 %d ms, p99 %d ms; %d failed", r.LiveLoads.Count, r.LiveLoads.P50Ms, r.LiveLoads.P99Ms, r.LiveFailed)
 	} else {

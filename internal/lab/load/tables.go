@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,7 +45,7 @@ func newTableWatch(r *run) *tableWatch {
 	w := &tableWatch{run: r, watched: slices.Clone(r.topics)}
 	w.liveLatency = w.liveLoads.shard()
 	w.tables = r.checker.Tables(verify.TablesConfig{
-		Catalog: r.config.Iceberg, HTTP: r.config.HTTP, Get: r.config.GetObject,
+		HTTP: r.config.HTTP, Get: r.config.GetObject,
 		Grace: r.config.Grace, RowShare: comparedRowsPerS / r.config.Rate,
 	})
 	if len(w.watched) > maxWatched {
@@ -74,7 +75,7 @@ func (w *tableWatch) start(watchers *crew) {
 func (w *tableWatch) poll(ctx context.Context, topic *verify.Topic, loaded chan<- *verify.Snapshot) {
 	sleep(ctx, rand.N(pollEvery))
 	for lastLoaded := time.Now(); sleep(ctx, pollEvery); {
-		snapshot, err := w.tables.Load(ctx, verify.Committed, topic)
+		snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, verify.Committed, topic)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
@@ -90,14 +91,21 @@ func (w *tableWatch) poll(ctx context.Context, topic *verify.Topic, loaded chan<
 	}
 }
 
-// check returns nil if the snapshot could not be read.
+// check returns nil if the snapshot could not be read. It sits out a store's
+// outage, because snapshots that are made during one are the most interesting.
 func (w *tableWatch) check(ctx context.Context, snapshot *verify.Snapshot) (coverage *verify.Coverage, behind bool) {
-	coverage, err := w.tables.Check(ctx, snapshot)
-	if err != nil {
-		if ctx.Err() == nil {
-			w.run.trouble("snapshot read", err)
+	for began := time.Now(); ; sleep(ctx, pollEvery) {
+		var err error
+		if coverage, err = w.tables.Check(ctx, snapshot); err == nil {
+			break
 		}
-		return nil, true
+		if ctx.Err() != nil {
+			return nil, true
+		}
+		w.run.trouble("snapshot read", err)
+		if errors.Is(err, verify.ErrMissing) || errors.Is(err, verify.ErrUnparsable) || time.Since(began) > w.run.config.Patience {
+			return nil, true
+		}
 	}
 	lag, behind := snapshot.Lag(coverage)
 	if snapshot.Namespace == verify.Committed {
@@ -131,7 +139,7 @@ func (w *tableWatch) analyst(ctx context.Context) {
 	topic := w.run.family(analystsTopic)[0]
 	for wait := min(analystEvery, w.run.config.Duration) / 2; sleep(ctx, wait); wait = analystEvery {
 		loads.Go(func() {
-			snapshot, err := w.tables.Load(ctx, verify.Live, topic)
+			snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, verify.Live, topic)
 			switch {
 			case err == nil:
 				w.liveLatency.add(snapshot.Took.Milliseconds(), 1)
@@ -140,6 +148,26 @@ func (w *tableWatch) analyst(ctx context.Context) {
 				w.liveFailed.Add(1)
 				w.run.trouble("live load", err)
 			}
+		})
+	}
+}
+
+// readUnions goes to each broker's own catalog, since a broker that is cut off
+// or has just woken up is the one most likely to answer from a stale view.
+func (w *tableWatch) readUnions(ctx context.Context) {
+	var loads errgroup.Group
+	loads.SetLimit(tablesAtOnce)
+	defer loads.Wait()
+	catalogs := w.run.config.UnionReaders
+	for turn := 0; len(catalogs) > 0 && sleep(ctx, pollEvery); turn++ {
+		loads.TryGo(func() error {
+			topic := w.watched[rand.IntN(len(w.watched))]
+			if snapshot, err := w.tables.Load(ctx, catalogs[turn%len(catalogs)], verify.Live, topic); err == nil {
+				w.check(ctx, snapshot)
+			} else if ctx.Err() == nil {
+				w.run.trouble("live load", err)
+			}
+			return nil
 		})
 	}
 }
@@ -155,7 +183,7 @@ func (w *tableWatch) catchUp(ctx context.Context, namespace string, topics []*ve
 	for i, topic := range topics {
 		group.Go(func() error {
 			for progressed := time.Now(); ctx.Err() == nil; sleep(ctx, pollEvery) {
-				snapshot, err := w.tables.Load(ctx, namespace, topic)
+				snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, namespace, topic)
 				if err != nil {
 					w.run.trouble("table load", err)
 				} else if coverage, behind := w.check(ctx, snapshot); coverage != nil {

@@ -20,10 +20,11 @@ const (
 	memoLife = 30 * time.Second
 )
 
-var errUnparsable = errors.New("cannot be parsed")
+// ErrUnparsable means that a manifest or table file is not what it claims to be.
+var ErrUnparsable = errors.New("cannot be parsed")
 
 func unparsable(path string, err error) error {
-	return fmt.Errorf("%s %w: %w", path, errUnparsable, err)
+	return fmt.Errorf("%s %w: %w", path, ErrUnparsable, err)
 }
 
 // dataFile is what a manifest says about a table file.

@@ -28,7 +28,8 @@ type Coverage struct {
 }
 
 // Check reads a snapshot and judges it. An error means that it could not be
-// read, which by itself breaks no promise.
+// read, which by itself breaks no promise. Unless the error wraps ErrMissing or
+// ErrUnparsable, another try may succeed.
 func (t *Tables) Check(ctx context.Context, s *Snapshot) (*Coverage, error) {
 	history := t.topics[s.Topic]
 	history.mu.Lock()
@@ -48,6 +49,7 @@ func (t *Tables) Check(ctx context.Context, s *Snapshot) (*Coverage, error) {
 	coverage.ends = t.joinRuns(s, runs)
 
 	if s.Namespace == Live {
+		t.unionReads.Add(1)
 		t.requireEnds(s, coverage, s.ackedEnds, UnionRead, "was acknowledged before the load")
 		return coverage, nil
 	}
@@ -64,13 +66,13 @@ func (t *Tables) Check(ctx context.Context, s *Snapshot) (*Coverage, error) {
 
 func (t *Tables) judgeUnreadable(ctx context.Context, s *Snapshot, err error) {
 	switch {
-	case errors.Is(err, errUnparsable):
+	case errors.Is(err, ErrUnparsable):
 		t.checker.Violate(WellFormed, "%v: %v", s, err)
 	case !errors.Is(err, ErrMissing):
 	case time.Since(s.Asked) < t.config.Grace:
 		t.checker.Violate(FilesKept, "%v, %v after it was loaded: %v", s, time.Since(s.Asked), err)
 	default:
-		if again, _ := t.Load(ctx, s.Namespace, s.Topic); again != nil && again.manifestList == s.manifestList {
+		if again, _ := t.Load(ctx, s.catalog, s.Namespace, s.Topic); again != nil && again.manifestList == s.manifestList {
 			t.checker.Violate(FilesKept, "%v is still current: %v", s, err)
 		}
 	}

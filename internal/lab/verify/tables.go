@@ -32,9 +32,7 @@ var ErrMissing = errors.New("no such object")
 
 // TablesConfig says how to read tables.
 type TablesConfig struct {
-	// Catalog is the base URL of the Iceberg REST catalog.
-	Catalog string
-	HTTP    *http.Client
+	HTTP *http.Client
 	// Get reads a whole object by its URL. If nil, objects are read from S3,
 	// with the settings that the catalog hands out.
 	Get func(ctx context.Context, url string) ([]byte, error)
@@ -55,12 +53,13 @@ type Tables struct {
 	bucketOnce sync.Once
 	bucket     *bucket
 
-	snapshots, files, rows, comparedRows, gets atomic.Int64
+	snapshots, unionReads, files, rows, comparedRows, gets atomic.Int64
 }
 
 // TableStats says how much was checked.
 type TableStats struct {
 	Snapshots    int64 `json:"snapshots"`
+	UnionReads   int64 `json:"union_reads"`
 	Files        int64 `json:"files"`
 	Rows         int64 `json:"rows"`
 	ComparedRows int64 `json:"rows_compared_with_stream"`
@@ -78,7 +77,7 @@ func (c *Checker) Tables(config TablesConfig) *Tables {
 
 // Stats returns the counts so far.
 func (t *Tables) Stats() TableStats {
-	return TableStats{t.snapshots.Load(), t.files.Load(), t.rows.Load(), t.comparedRows.Load(), t.gets.Load()}
+	return TableStats{t.snapshots.Load(), t.unionReads.Load(), t.files.Load(), t.rows.Load(), t.comparedRows.Load(), t.gets.Load()}
 }
 
 // Snapshot is one answer of the catalog.
@@ -89,6 +88,7 @@ type Snapshot struct {
 	Asked time.Time
 	Took  time.Duration
 
+	catalog      string
 	id, sequence int64
 	manifestList string  // empty if the table has no snapshot yet
 	ackedEnds    []int64 // by partition, from before Asked
@@ -98,9 +98,9 @@ func (s *Snapshot) String() string {
 	return fmt.Sprintf("snapshot %d of %s.%s", s.id, s.Namespace, s.Topic.Name)
 }
 
-// Load asks the catalog for a table's current snapshot.
-func (t *Tables) Load(ctx context.Context, namespace string, topic *Topic) (*Snapshot, error) {
-	s := &Snapshot{Topic: topic, Namespace: namespace, ackedEnds: make([]int64, len(topic.Partitions))}
+// Load asks the REST catalog at a base URL for a table's current snapshot.
+func (t *Tables) Load(ctx context.Context, catalog, namespace string, topic *Topic) (*Snapshot, error) {
+	s := &Snapshot{Topic: topic, Namespace: namespace, catalog: catalog, ackedEnds: make([]int64, len(topic.Partitions))}
 	for i, p := range topic.Partitions {
 		s.ackedEnds[i] = p.AckedEnd()
 	}
@@ -118,7 +118,7 @@ func (t *Tables) Load(ctx context.Context, namespace string, topic *Topic) (*Sna
 		} `json:"metadata"`
 	}
 	path := fmt.Sprintf("/v1/namespaces/%s/tables/%s?snapshots=refs", namespace, url.PathEscape(topic.Name))
-	if err := t.getJSON(ctx, path, &table); err != nil {
+	if err := t.getJSON(ctx, catalog+path, &table); err != nil {
 		return nil, fmt.Errorf("loading %s.%s: %w", namespace, topic.Name, err)
 	}
 	s.Took = time.Since(s.Asked)
@@ -136,10 +136,10 @@ func (t *Tables) Load(ctx context.Context, namespace string, topic *Topic) (*Sna
 	return s, nil
 }
 
-func (t *Tables) getJSON(ctx context.Context, path string, into any) error {
+func (t *Tables) getJSON(ctx context.Context, url string, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.config.Catalog+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ type lake struct {
 // newLake starts with events 0 to 9 acknowledged at those offsets.
 func newLake(t *testing.T, retention time.Duration) *lake {
 	l := &lake{history: newHistory(retention), t: t, objects: map[string][]byte{}}
-	l.tables = l.Tables(TablesConfig{Catalog: "http://catalog", HTTP: &http.Client{Transport: l}, Get: l.get, RowShare: 1})
+	l.tables = l.Tables(TablesConfig{HTTP: &http.Client{Transport: l}, Get: l.get, RowShare: 1})
 	l.ack(0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	return l
 }
@@ -106,7 +106,7 @@ func (l *lake) publish(files ...[]plantedRow) {
 
 // check returns a nil Coverage for a snapshot that cannot be read.
 func (l *lake) check(namespace string) (*Snapshot, *Coverage) {
-	snapshot, err := l.tables.Load(l.t.Context(), namespace, l.Topics[0])
+	snapshot, err := l.tables.Load(l.t.Context(), "http://catalog", namespace, l.Topics[0])
 	l.must(err)
 	coverage, err := l.tables.Check(l.t.Context(), snapshot)
 	if err != nil {

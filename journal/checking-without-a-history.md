@@ -1,0 +1,41 @@
+# Checking every event without keeping a history
+
+**The problem.** Ten minutes at the peak is 900 million events, each acknowledged once and read at least twice. A recorded
+history at 16 bytes an operation would be over 40 GB, and judging it would take longer than the run.
+
+**Options.** Only the last was built; the others were ruled out by arithmetic.
+
+| Design | Memory for that run | Why not |
+|---|---|---|
+| Record everything, judge afterwards | over 40 GB | Too large; no finding until the end |
+| A hash of the event for each offset | 7.2 GB | Large, and says nothing of who sent it or in what order |
+| A running hash for each partition | almost none | Cannot judge a reader that starts in the middle, a table file, or an acknowledgement that comes out of order |
+| **Sealed events, and 16 bits for each offset** | 2 GB | Chosen |
+
+Each event carries a header with its producer, its number and a hash of all its bytes, so its bytes need no record. What
+remains is which event is at which offset, and for that 16 bits do: a bug that misplaces events misplaces more than one.
+Order and uniqueness belong to the log, so only an offset's first reader checks them. Because an event is a function of its
+id and time, a table row can be compared with the original by making it again.
+
+The header's 16 bytes are made to look random. A plain counter would have compressed to nothing and flattered the stored
+bytes per event.
+
+**What it found first.** It was first run against franz-go's `kfake`, and reported two things that are true of it: error
+replies carry offset 0, and a producer's first batch can be overtaken when leaders move, after which sequence 0 is refused.
+
+**Cost.** Making an event takes 0.6 to 1.4 µs by topic (`go test -bench Make ./internal/lab/larkfield`, idle machine). The
+whole generator used 0.9 cores at 75,000 events/s without tables and 1.2 with them, on a 32-core machine with a load average
+of 60 or more. That is 12 to 16 µs an event, against an aim of 5. Some of it does not grow with the rate (comparing 50,000
+rows a second was a fifth of one profile), but the figure at full scale on a quiet machine has not been measured.
+
+**Wrong guesses.**
+
+- The producer first recycled every batch's buffer. In time each buffer would have carried the busiest partition's batch and
+  kept that size. Only small ones are kept now.
+- A fault test required that no event be refused, and failed with 197 refused and no violation. A new franz-go client whose
+  first connection is closed takes that for a missing password, and fails all that it holds. The test is unchanged; the stock
+  clients now set `AlwaysRetryEOF`.
+
+**Several processes.** Not built. Seals need no shared state, and producer numbers can be given out in ranges. A process that
+reads a partition can judge bytes, order and uniqueness alone. What must be brought together is, for each partition, the marks
+that acknowledgements left in one process and reads left in another, and the acknowledged ends that a union read must cover.
