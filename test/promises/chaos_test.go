@@ -21,7 +21,12 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 		},
 		Load:      load.Config{Rate: 1000, Producers: 10, Partitions: 100, Duration: 40 * time.Second, Seed: 1},
 		NoSchemas: true,
-		MeanGap:   2 * time.Second, Progress: t.Output(),
+		// Naming the kinds keeps this seed's schedule as it is when new ones are added.
+		Kinds: []chaos.Kind{
+			"kill", "drain", "pause", "kill-role", "pause-role", "kill-all", "storm", "store-hang", "store-fail", "empty-disk",
+			"old-disk", "isolate", "mute", "deafen", "no-catalog", "no-store", "client-cut", "lost-replies",
+		},
+		MeanGap: 2 * time.Second, Progress: t.Output(),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -31,7 +31,7 @@ func TestASeedGivesOneScheduleWithEveryKindAndNoTwoFaultsOnANode(t *testing.T) {
 	schedule := func(seed uint64) []fault {
 		return must(plan(Config{Load: load.Config{Seed: seed, Duration: time.Hour}, MeanGap: 3 * time.Second}, info))
 	}
-	if fmt.Sprint(schedule(1)) != fmt.Sprint(schedule(1)) || fmt.Sprint(schedule(1)) == fmt.Sprint(schedule(2)) {
+	if first := fmt.Sprint(schedule(1)); first != fmt.Sprint(schedule(1)) || first == fmt.Sprint(schedule(2)) {
 		t.Error("the schedule does not follow from the seed")
 	}
 	missing, busyUntil := Kinds(), map[string]time.Duration{}

@@ -3,6 +3,10 @@ package chaos
 import (
 	"errors"
 	"os"
+	"slices"
+	"syscall"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
 )
 
 var errDiskBusy = errors.New("another member has not yet recovered from losing its disk")
@@ -31,6 +35,22 @@ func (n *nemesis) oldDisk(f running) error {
 		f.wait()
 		return n.whileDown(f, func() error { return errors.Join(os.RemoveAll(f.node.Dir), os.Rename(backup, f.node.Dir)) })
 	})
+}
+
+// fullDisk fails a node's writes to files. That includes its log, so a node
+// that gives up and exits, which is a fair response, does not count as a crash.
+func (n *nemesis) fullDisk(f running) error {
+	nodes := n.cluster.Info().Nodes
+	pid := nodes[slices.IndexFunc(nodes, func(node up.Node) bool { return node.Name == f.node.Name })].PID
+	allow, err := forbidWrites(pid)
+	if err != nil {
+		return err
+	}
+	f.wait()
+	if err := allow(); !errors.Is(err, syscall.ESRCH) {
+		return err
+	}
+	return nil
 }
 
 // loseDisk keeps other disks safe until the member says that it is ready again.

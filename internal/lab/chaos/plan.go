@@ -55,6 +55,8 @@ var kinds = []kind{
 	{"no-store", 2, workers, false, 30 * time.Second, partition(cutFrom(up.Store))},
 	{"client-cut", 2, brokers, false, 15 * time.Second, (*nemesis).cutClients},
 	{"lost-replies", 3, brokers, false, 5 * time.Second, (*nemesis).loseReplies},
+	{"full-disk", 2, []up.Role{up.Catalog, up.Store}, false, 10 * time.Second, (*nemesis).fullDisk},
+	{"twin", 2, []up.Role{up.Compactor}, false, 15 * time.Second, (*nemesis).twin},
 }
 
 // Kinds lists the faults that a run can draw from.
