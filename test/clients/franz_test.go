@@ -13,17 +13,27 @@ import (
 	"github.com/tarnhq/tarn/test/harness"
 )
 
-// These of franz-go's tests are not run, or skip themselves.
+// The first of these is not run, and the others skip themselves.
 const (
 	needTransactions = `TestTxnEtl`
-	needShareGroups  = `TestShareGroup.*`
+	needShareGroups  = `TestShareGroup.*|TestConsumeRegexShareSkipsInternal`
 	needSASL         = `TestSCRAMAuth.*|TestOAuthAuth`
+	needNoProduceV2  = `TestIssueProduceBrokerTooOldFailsRecords`
 )
+
+// These fail, and must fail with this complaint, because of two differences from
+// Kafka: fetched batches are not compressed, and offsets are not kept in a topic.
+var knownFailures = map[string]string{
+	"TestPooling":                        "did not put decompress",
+	"TestConsumeMaxDecompressBatchBytes": "got err <nil>, want ErrDecompressTooLarge",
+	"TestConsumeRegex":                   "topic __consumer_offsets is not in metadata",
+	"Test848RegexBrokerResolves":         "topic __consumer_offsets is not in metadata",
+}
 
 // The tests are those of the version in go.mod. Some wait for hundreds of
 // acknowledgements, one after another, within timeouts that were chosen for a
 // local disk. So this one cluster has a fast store, and flushes often.
-func TestFranzGosOwnTestsPass(t *testing.T) {
+func TestFranzGosOwnTests(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 3, Compactors: 1, StoreProfile: "none", Flags: map[up.Role][]string{
 		up.Broker: {"--flush-after", "5ms", "--min-flush-after", "1ms"},
@@ -33,19 +43,31 @@ func TestFranzGosOwnTestsPass(t *testing.T) {
 	cmd.Env = append(os.Environ(), "KGO_SEEDS="+strings.Join(c.Info().Kafka, ","), "KGO_TEST_RECORDS=50000", "KGO_LOG_LEVEL=none")
 	events, err := cmd.Output()
 
-	maySkip := regexp.MustCompile("^(" + needShareGroups + "|" + needSASL + ")(/|$)")
-	said, passed := map[string]string{}, 0
+	maySkip := regexp.MustCompile("^(" + needShareGroups + "|" + needSASL + "|" + needNoProduceV2 + ")(/|$)")
+	said, running := map[string]string{}, map[string]bool{}
+	var passed, failed int
 	for line := range bytes.Lines(events) {
 		var e struct{ Action, Test, Output string }
 		check(t, json.Unmarshal(line, &e))
-		switch said[e.Test] += e.Output; {
-		case e.Action == "fail", e.Action == "skip" && !maySkip.MatchString(e.Test):
-			t.Errorf("%s %s:\n%.3000s", e.Action, e.Test, said[e.Test])
-		case e.Action == "pass" && e.Test != "" && !strings.Contains(e.Test, "/"):
+		said[e.Test] += e.Output
+		complaint, known := knownFailures[e.Test]
+		switch {
+		case e.Test == "" || e.Action == "output" || e.Action == "pause" || e.Action == "cont":
+			continue
+		case e.Action == "run":
+			running[e.Test] = true
+			continue
+		case e.Action == "fail" && known && strings.Contains(said[e.Test], complaint):
+			failed++
+		case e.Action == "pass" && !known:
 			passed++
+		case e.Action != "skip" || !maySkip.MatchString(e.Test):
+			t.Errorf("%s %s:\n%.3000s", e.Action, e.Test, said[e.Test])
 		}
+		delete(running, e.Test)
 	}
-	if t.Logf("%d passed", passed); err != nil || passed == 0 {
-		t.Errorf("go test: %v", err)
+	t.Logf("%d tests and subtests passed", passed)
+	if len(running) > 0 || failed != len(knownFailures) {
+		t.Errorf("%d known failures were seen, and these did not end: %v (%v)", failed, running, err)
 	}
 }
