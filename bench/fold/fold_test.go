@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -135,10 +137,39 @@ func merge(tb testing.TB, layout tablefile.Layout, files [][]byte, out io.Writer
 	return info
 }
 
+// rawSize returns the size of the first fold as whole values in zstd Parquet.
+// It is another writer's, so that a worse raw layout cannot flatter the typed one.
+func (s *sample) rawSize(tb testing.TB) int64 {
+	type header struct {
+		Key   string `parquet:"key,dict"`
+		Value []byte `parquet:"value"`
+	}
+	type row struct {
+		Partition  int32 `parquet:"partition,dict"`
+		Offset     int64 `parquet:"offset,delta"`
+		Timestamp  int64 `parquet:"timestamp,delta"`
+		Commit     int64 `parquet:"commit,dict"`
+		Key, Value []byte
+		Headers    []header
+	}
+	var rows []row
+	for _, e := range s.folds[0] {
+		r := row{e.Partition, int64(e.Offset), 1000 * e.Timestamp, 1000 * e.CommitMillis, e.Key, e.Value, nil}
+		for key, value := range e.Headers.All() {
+			r.Headers = append(r.Headers, header{string(key), value})
+		}
+		rows = append(rows, r)
+	}
+	var out bytes.Buffer
+	check(tb, parquet.Write(&out, rows, parquet.Compression(&parquet.Zstd)))
+	return int64(out.Len())
+}
+
 func TestLarkfieldIsKeptOnceAndSmallerThanRaw(t *testing.T) {
 	for _, s := range samples(t, 1) {
 		files, size, typed := s.fold(t, newWriter(t, s.layout))
-		_, rawSize, _ := s.fold(t, newWriter(t, tablefile.Layout{}))
+		rawSize := s.rawSize(t)
+		t.Logf("%s: %d bytes an event typed, %d raw", s.name, size/int64(s.events), rawSize/int64(s.events))
 		if 100*typed < 99*int64(s.events) || size > rawSize {
 			t.Errorf("%s: %d of %d rows typed, in %d bytes against %d raw", s.name, typed, s.events, size, rawSize)
 		}

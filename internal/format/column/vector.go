@@ -97,13 +97,13 @@ type Position struct{ Entry, Value int }
 func (v *Vector) Advance(p Position, rows int) Position {
 	end := p.Entry + rows
 	if v.Leaf.Rep > 0 {
-		for end = p.Entry; end < len(v.Rep); end++ {
-			if v.Rep[end] == 0 {
-				if rows == 0 {
-					break
-				}
-				rows--
-			}
+		// Each row has an entry or more, so none of these stretches overshoots.
+		for end = p.Entry; rows > 0 && end < len(v.Rep); {
+			stretch := v.Rep[end:min(end+rows, len(v.Rep))]
+			end, rows = end+len(stretch), rows-Count(stretch, 0)
+		}
+		for end < len(v.Rep) && v.Rep[end] != 0 {
+			end++
 		}
 	}
 	return Position{end, p.Value + Count(v.Def[p.Entry:end], v.Leaf.Def)}

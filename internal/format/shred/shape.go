@@ -42,8 +42,6 @@ const (
 	opZigzagEnum
 	opDecimal   // argument: the size in bytes, or 0 for the shortest with its length
 	opTimestamp // argument: the nanoseconds below the microsecond
-
-	opCount
 )
 
 // A prefix is what comes just before a value. Spelling it in three bits keeps

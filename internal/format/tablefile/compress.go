@@ -17,6 +17,8 @@ const (
 	sampleBytes = 2 << 10
 	// minSampledBytes is the size below which sampling costs more than it saves.
 	minSampledBytes = 3 * sampleBytes
+	// Longer values repeat each other at distances that a sample cannot show.
+	maxSampledValueBytes = 48
 	// matchGainPercent is how much smaller matches must make the sample.
 	matchGainPercent = 25
 	// entropyGainPercent is the same for Huffman coding, against plain bytes.
@@ -44,9 +46,9 @@ func newCompressor() compressor {
 	}
 }
 
-// appendFrame appends page as one zstd frame.
-func (c *compressor) appendFrame(dst, page []byte) []byte {
-	if len(page) < minSampledBytes {
+// appendFrame appends page, which has the given number of values, as one zstd frame.
+func (c *compressor) appendFrame(dst, page []byte, values int) []byte {
+	if len(page) < minSampledBytes || len(page) > values*maxSampledValueBytes {
 		return c.zstd.EncodeAll(page, dst)
 	}
 	// A page begins with levels and lengths, which are not typical of it.

@@ -50,7 +50,7 @@ func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, meta *
 		distinct = &e.dictionary.values
 		e.page = appendPlain(e.page[:0], distinct)
 		meta.DictionaryPageOffset, meta.Encoding = offset, append(meta.Encoding, format.Plain)
-		dst = e.appendPage(dst, meta, format.PageHeader{
+		dst = e.appendPage(dst, distinct.Values(), meta, format.PageHeader{
 			Type:                 format.DictionaryPage,
 			DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{NumValues: int32(distinct.Values())}),
 		})
@@ -63,7 +63,7 @@ func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, meta *
 	e.appendLevels(v.Def, v.Leaf.Def)
 	encoding := e.appendValues(v, indexed)
 	meta.Encoding = append(meta.Encoding, encoding)
-	dst = e.appendPage(dst, meta, format.PageHeader{
+	dst = e.appendPage(dst, v.Values(), meta, format.PageHeader{
 		Type: format.DataPage,
 		DataPageHeader: thrift.New(format.DataPageHeader{
 			NumValues: int32(len(v.Def)), Encoding: encoding,
@@ -76,8 +76,8 @@ func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, meta *
 }
 
 // appendPage compresses e.page.
-func (e *encoder) appendPage(dst []byte, meta *format.ColumnMetaData, header format.PageHeader) []byte {
-	e.compressed = e.appendFrame(e.compressed[:0], e.page)
+func (e *encoder) appendPage(dst []byte, values int, meta *format.ColumnMetaData, header format.PageHeader) []byte {
+	e.compressed = e.appendFrame(e.compressed[:0], e.page, values)
 	header.UncompressedPageSize, header.CompressedPageSize = int32(len(e.page)), int32(len(e.compressed))
 	header.CRC = int32(crc32.ChecksumIEEE(e.compressed))
 	head := must(thrift.Marshal(&compact, &header))
