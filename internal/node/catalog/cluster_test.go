@@ -35,6 +35,7 @@ type process struct {
 	Admin     string
 	Unguarded bool // start etcd at once, as etcd's own command would
 	cmd       *exec.Cmd
+	stdin     io.Closer
 }
 
 func TestMain(m *testing.M) {
@@ -58,7 +59,7 @@ func TestMain(m *testing.M) {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 	}()
 	if p.Unguarded {
-		must(member.servePeers())
+		must(member.servePeers(check))
 		member.etcd.Store(must(startServer(member.cfg, must(member.disk.identity()).Cluster, member.log)))
 		<-ctx.Done()
 		return
@@ -77,13 +78,17 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// freeAddress avoids the ephemeral range, where a connection could take the
-// port while its member is down.
+// freeAddress returns one that nobody is likely to take while its member is
+// down: outside the ephemeral ports, and on a loopback address of its own where
+// the system has more than one.
 func freeAddress() string {
 	for {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10000+rand.IntN(22000))); err == nil {
-			l.Close()
-			return l.Addr().String()
+		own := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+		for _, host := range []string{own, "127.0.0.1"} {
+			if l, err := net.Listen("tcp", fmt.Sprint(host, ":", 10000+rand.IntN(22000))); err == nil {
+				l.Close()
+				return l.Addr().String()
+			}
 		}
 	}
 }
@@ -110,6 +115,11 @@ func newCluster(t testing.TB, n int) *cluster {
 	c.Etcd = must(store.Dial(store.EtcdConfig{Endpoints: endpoints}))
 	t.Cleanup(func() {
 		c.Close()
+		for _, p := range c.members {
+			if t.Failed() {
+				t.Logf("%s says %q, and to its peers %q", p.Config.Name, p.state(), get(p.reportURL()))
+			}
+		}
 		c.kill(c.members...)
 		c.logs.Close()
 		if logs := string(must(os.ReadFile(c.logs.Name()))); t.Failed() || strings.Contains(logs, "DATA RACE") {
@@ -131,7 +141,7 @@ func (c *cluster) start(members ...*process) {
 		p.cmd = exec.Command(os.Args[0])
 		p.cmd.Env = append(os.Environ(), processEnv+"="+string(must(json.Marshal(p))))
 		p.cmd.Stderr = c.logs
-		must(p.cmd.StdinPipe())
+		p.stdin = must(p.cmd.StdinPipe())
 		check(p.cmd.Start())
 	}
 }
@@ -156,6 +166,17 @@ func (c *cluster) kill(members ...*process) {
 		}
 		p.cmd = nil
 	}
+}
+
+// stop asks a member to stop, and waits until it has.
+func (c *cluster) stop(p *process) {
+	check(p.stdin.Close())
+	process := p.cmd.Process
+	defer time.AfterFunc(patience, func() { _ = process.Signal(syscall.SIGQUIT) }).Stop()
+	if err := p.cmd.Wait(); err != nil {
+		c.Errorf("member %s did not stop cleanly: %v", p.Config.Name, err)
+	}
+	p.cmd = nil
 }
 
 func (p *process) wipe() { check(os.RemoveAll(p.Config.Dir)) }
@@ -184,8 +205,10 @@ func get(url string) string {
 
 func (p *process) state() string { return get("http://" + p.Admin + "/ready") }
 
+func (p *process) reportURL() string { return "http://" + p.Config.Members[p.Config.Name] + reportPath }
+
 func (p *process) report() (r report) {
-	_ = json.Unmarshal([]byte(get("http://"+p.Config.Members[p.Config.Name]+reportPath)), &r)
+	_ = json.Unmarshal([]byte(get(p.reportURL())), &r)
 	return r
 }
 

@@ -20,7 +20,7 @@ const (
 	roomPercent = 80
 )
 
-// maintain looks after a running etcd until ctx ends or it stops.
+// maintain looks after a running etcd until ctx ends or it stops, and says which.
 func (m *Member) maintain(ctx context.Context, etcd *server) error {
 	tick := time.NewTicker(maintainEvery)
 	defer tick.Stop()
@@ -29,7 +29,7 @@ func (m *Member) maintain(ctx context.Context, etcd *server) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return context.Cause(ctx)
 		case err := <-etcd.embedded.Err():
 			return fmt.Errorf("etcd failed: %w", err)
 		case <-etcd.StopNotify():

@@ -90,26 +90,35 @@ func New(cfg Config) (*Member, error) {
 // Run recovers, then serves until ctx ends or etcd fails. After a failure the
 // process should exit and be started again.
 func (m *Member) Run(ctx context.Context) error {
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	err := m.run(running, fail)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (m *Member) run(ctx context.Context, fail func(error)) error {
 	unlock, err := m.disk.open()
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	stopPeers, err := m.servePeers()
+	stopPeers, err := m.servePeers(fail)
 	if err != nil {
 		return err
 	}
 	defer stopPeers()
 
 	cluster, err := m.recover(ctx)
-	if ctx.Err() != nil {
-		return nil
-	} else if err != nil {
-		return err
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 
 	// From here on the log can grow, so what was read from it is no evidence.
 	m.evidence.Store(nil)
+	m.waiting.Store(new("starting etcd"))
 	etcd, err := startServer(m.cfg, cluster, m.log)
 	if err != nil {
 		return err
@@ -117,7 +126,9 @@ func (m *Member) Run(ctx context.Context) error {
 	defer etcd.stop()
 	m.etcd.Store(etcd)
 	defer m.etcd.Store(nil)
-	return m.maintain(ctx, etcd)
+	err = m.maintain(ctx, etcd)
+	m.waiting.Store(new("stopping: " + err.Error()))
+	return err
 }
 
 // Ready returns nil if the member can answer a linearizable read now, and

@@ -37,7 +37,7 @@ func newPeerClient() (*http.Client, error) {
 
 // servePeers listens for the other members. The port is this package's, not
 // etcd's, because a member must answer on it before etcd may start.
-func (m *Member) servePeers() (stop func(), err error) {
+func (m *Member) servePeers(fail func(error)) (stop func(), err error) {
 	listener, err := transport.NewListenerWithOpts(m.cfg.PeerListen, "http",
 		transport.WithTimeout(rafthttp.ConnReadTimeout, peerIdleTimeout))
 	if err != nil {
@@ -55,7 +55,7 @@ func (m *Member) servePeers() (stop func(), err error) {
 	})
 	srv := &http.Server{Handler: mux}
 	var wg sync.WaitGroup
-	wg.Go(func() { _ = srv.Serve(listener) }) // retries accept errors itself
+	wg.Go(func() { fail(fmt.Errorf("peer port: %w", srv.Serve(listener))) })
 	return func() {
 		srv.Close()
 		wg.Wait()
@@ -78,7 +78,7 @@ func (m *Member) report() (report, error) {
 		if self := m.evidence.Load(); self != nil {
 			return *self, nil
 		}
-		return report{}, errors.New("starting")
+		return report{}, errors.New(*m.waiting.Load())
 	}
 	// A leader may send entries before it stores them, and remembers who
 	// acknowledged what. Only once it has stepped down does its disk tell all,
@@ -89,47 +89,56 @@ func (m *Member) report() (report, error) {
 	}
 	log, err := readLog(m.disk.member())
 	if err == nil && !log.begun() {
-		err = errors.New("starting")
+		err = errors.New("starting etcd")
 	}
 	self.Last, self.Term = log.last(), log.state.GetTerm()
 	return self, err
 }
 
-// survey returns the reports of the other members that answer. It does not
-// wait for slow ones once it has heard of a leader.
-func (m *Member) survey(ctx context.Context) map[string]report {
+// survey returns the reports of the other members that give one, and why the
+// rest did not. It does not wait for slow ones once it has heard of a leader.
+func (m *Member) survey(ctx context.Context) (reports map[string]report, silent []string) {
+	type answer struct {
+		report
+		err error
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan report, len(m.names))
+	answers := make(chan answer, len(m.names))
 	for _, name := range m.names {
 		if name != m.cfg.Name {
-			go func() { answers <- m.askReport(ctx, name) }()
+			go func() {
+				r, err := m.askReport(ctx, name)
+				answers <- answer{r, err}
+			}()
 		}
 	}
-	reports := map[string]report{}
+	reports = map[string]report{}
 	for range len(m.names) - 1 {
-		r := <-answers
-		if r.Name != "" {
-			reports[r.Name] = r
+		a := <-answers
+		if a.err != nil {
+			silent = append(silent, a.err.Error())
+			continue
 		}
-		if r.Led {
+		if reports[a.Name] = a.report; a.Led {
 			defer time.AfterFunc(donorWait, cancel).Stop()
 		}
 	}
-	return reports
+	return reports, silent
 }
 
-// askReport returns the zero report if the member does not give one.
-func (m *Member) askReport(ctx context.Context, name string) (r report) {
+func (m *Member) askReport(ctx context.Context, name string) (r report, err error) {
 	body, err := m.ask(ctx, http.MethodGet, name, reportPath)
 	if err == nil {
 		err = errors.Join(json.NewDecoder(body).Decode(&r), body.Close())
 	}
-	if err != nil || r.Name != name {
-		m.log.Debug("no report", "from", name, "answered_as", r.Name, "error", err)
-		return report{}
+	if err == nil && r.Name != name {
+		err = fmt.Errorf("its address belongs to %q", r.Name)
 	}
-	return r
+	if err != nil {
+		return report{}, fmt.Errorf("%s: %w", name, err)
+	}
+	return r, nil
 }
 
 func (m *Member) ask(ctx context.Context, method, name, path string) (io.ReadCloser, error) {

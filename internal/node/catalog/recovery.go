@@ -82,7 +82,7 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 // that came before. No vote or acknowledgement that it has forgotten can
 // overturn that majority.
 func (m *Member) nextStep(ctx context.Context) (step, error) {
-	others := m.survey(ctx)
+	others, silent := m.survey(ctx)
 	// Map order spreads the tries, in case a donor is stuck.
 	for _, other := range others {
 		if !other.Led {
@@ -104,5 +104,9 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 	}
 	self := *m.evidence.Load()
 	self.Override = m.override.Load()
-	return decide(m.names, self, others), nil
+	next := decide(m.names, self, others)
+	if next.action == actWait && len(silent) > 0 {
+		next.reason += " (" + strings.Join(silent, "; ") + ")"
+	}
+	return next, nil
 }

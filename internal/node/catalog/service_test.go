@@ -62,6 +62,26 @@ func TestAClientThatIsCutOffFromTheLeaderUsesAFollower(t *testing.T) {
 	c.wantKept("k", c.put("k", nil))
 }
 
+func TestAMemberStopsWhenAskedInAnyState(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	rev := c.put("k", nil)
+	leader, followers := c.roles()
+	c.stop(leader)
+	c.wantKept("k", rev)
+	c.stop(followers[0])
+	c.stop(followers[1]) // without a quorum
+
+	c.start(leader)
+	c.awaitSays("waiting for", leader)
+	c.stop(leader)
+
+	c.start(c.members...)
+	c.await("a start", func() bool { return leader.report().Running })
+	c.signal(syscall.SIGSTOP, followers...)
+	c.stop(leader) // most likely before its first election
+}
+
 func TestHistoryIsKeptForAWhileAndThenCompacted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
