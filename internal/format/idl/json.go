@@ -1,0 +1,205 @@
+package idl
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+var jsonTypes = []string{"null", "boolean", "integer", "number", "string", "array", "object"}
+
+// The keywords whose values are schemas, by how they hold them.
+var (
+	schemaKeywords = []string{"additionalProperties", "additionalItems", "items", "propertyNames", "contains", "not", "if", "then", "else", "unevaluatedProperties", "unevaluatedItems"}
+	listKeywords   = []string{"allOf", "anyOf", "oneOf", "prefixItems", "items"}
+	mapKeywords    = []string{"properties", "patternProperties", "dependentSchemas", "definitions", "$defs"}
+)
+
+// A jsonSchema is one node of a JSON Schema, of any draft from 4 on.
+type jsonSchema struct {
+	never    bool           // the schema "false"
+	keywords map[string]any // as decoded
+	// children are found by JSON pointer without the leading slash, such as
+	// "items" or "properties/city".
+	children map[string]*jsonSchema
+	ref      *jsonSchema
+}
+
+// A jsonLinker builds nodes, and then ties each $ref to its target.
+type jsonLinker struct {
+	targets map[string]*jsonSchema // by document + "#" + pointer or anchor
+	refs    []jsonRef
+}
+
+type jsonRef struct {
+	from         *jsonSchema
+	document, to string
+}
+
+func (s *Schema) parseJSON(text string, references []shred.Reference) error {
+	l := jsonLinker{targets: map[string]*jsonSchema{}}
+	for _, r := range references {
+		tree, _, err := decodeJSON(r.Text)
+		if err == nil {
+			_, err = l.build(tree, []string{r.Name + "#"})
+		}
+		if err != nil {
+			return fmt.Errorf("reference %s: %w", r.Name, err)
+		}
+	}
+	tree, compact, err := decodeJSON(text)
+	if err != nil {
+		return err
+	}
+	if s.parsed, err = l.build(tree, []string{"#"}); err != nil {
+		return err
+	}
+	if err := l.link(); err != nil {
+		return err
+	}
+	s.Text = compact
+	s.Canonical, err = json.Marshal(tree)
+	return err
+}
+
+// build makes the node that can be reached at each of addresses.
+func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
+	n := &jsonSchema{children: map[string]*jsonSchema{}}
+	switch t := tree.(type) {
+	case bool:
+		n.never = !t
+	case map[string]any:
+		n.keywords = t
+	default:
+		return nil, errors.New("a schema must be an object or a boolean")
+	}
+	document, _, _ := strings.Cut(addresses[len(addresses)-1], "#")
+	if id := strings.TrimSuffix(n.text("$id"), "#"); strings.HasPrefix(id, "#") {
+		l.targets[document+id] = n
+	} else if id != "" {
+		document, addresses = id, []string{addresses[0], id + "#"}
+	}
+	if anchor := n.text("$anchor"); anchor != "" {
+		l.targets[document+"#"+anchor] = n
+	}
+	for _, address := range addresses {
+		l.targets[address] = n
+	}
+	if to := n.text("$ref"); to != "" {
+		l.refs = append(l.refs, jsonRef{n, document, to})
+	}
+	for _, name := range n.typeNames() {
+		if !slices.Contains(jsonTypes, name) {
+			return nil, fmt.Errorf("%q is not a JSON type", name)
+		}
+	}
+	if len(addresses[0]) > maxPointerBytes {
+		return nil, errors.New("it nests too deeply")
+	}
+	subtrees := n.subtrees()
+	for _, pointer := range slices.Sorted(maps.Keys(subtrees)) {
+		below := make([]string, len(addresses))
+		for i, address := range addresses {
+			below[i] = address + "/" + pointer
+		}
+		child, err := l.build(subtrees[pointer], below)
+		if err != nil {
+			return nil, err
+		}
+		n.children[pointer] = child
+	}
+	return n, nil
+}
+
+// maxPointerBytes bounds the memory that the addresses of one schema take.
+const maxPointerBytes = 2048
+
+var pointerEscaper = strings.NewReplacer("~", "~0", "/", "~1")
+
+func (n *jsonSchema) subtrees() map[string]any {
+	found := map[string]any{}
+	for keyword, value := range n.keywords {
+		list, isList := value.([]any)
+		members, isMap := value.(map[string]any)
+		switch {
+		case isList && slices.Contains(listKeywords, keyword):
+			for i, tree := range list {
+				found[keyword+"/"+strconv.Itoa(i)] = tree
+			}
+		case isMap && slices.Contains(mapKeywords, keyword):
+			for name, tree := range members {
+				found[keyword+"/"+pointerEscaper.Replace(name)] = tree
+			}
+		case slices.Contains(schemaKeywords, keyword):
+			found[keyword] = value
+		}
+	}
+	return found
+}
+
+func (l *jsonLinker) link() error {
+	for _, r := range l.refs {
+		name, fragment, _ := strings.Cut(r.to, "#")
+		if plain, err := url.PathUnescape(fragment); err == nil {
+			fragment = plain
+		}
+		base, _ := path.Split(r.document)
+		for _, document := range []string{cmp.Or(name, r.document), base + name, path.Clean(name)} {
+			r.from.ref = cmp.Or(r.from.ref, l.targets[document+"#"+fragment])
+		}
+		if r.from.ref == nil {
+			return fmt.Errorf("$ref %q leads nowhere", r.to)
+		}
+	}
+	return nil
+}
+
+func (n *jsonSchema) text(keyword string) string {
+	text, _ := n.keywords[keyword].(string)
+	return text
+}
+
+func (n *jsonSchema) texts(keyword string) (texts []string) {
+	list, _ := n.keywords[keyword].([]any)
+	for _, item := range list {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	return texts
+}
+
+func (n *jsonSchema) typeNames() []string {
+	if name := n.text("type"); name != "" {
+		return []string{name}
+	}
+	return n.texts("type")
+}
+
+// list returns the schemas under a keyword such as anyOf.
+func (n *jsonSchema) list(keyword string) (list []*jsonSchema) {
+	for {
+		child := n.children[keyword+"/"+strconv.Itoa(len(list))]
+		if child == nil {
+			return list
+		}
+		list = append(list, child)
+	}
+}
+
+// member returns the schema under a keyword such as properties, or nil.
+func (n *jsonSchema) member(keyword, name string) *jsonSchema {
+	return n.children[keyword+"/"+pointerEscaper.Replace(name)]
+}
+
+func (n *jsonSchema) names(keyword string) []string {
+	members, _ := n.keywords[keyword].(map[string]any)
+	return slices.Sorted(maps.Keys(members))
+}

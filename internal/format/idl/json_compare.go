@@ -1,0 +1,143 @@
+package idl
+
+import (
+	"slices"
+)
+
+// maxJSONSteps bounds one comparison: alternatives multiply.
+const maxJSONSteps = 200_000
+
+// anything accepts every value.
+var anything = &jsonSchema{}
+
+// A jsonWalk shows that a reader accepts all that a writer does. That cannot
+// be decided in general, so where it is in doubt it says no.
+type jsonWalk struct {
+	steps int
+	open  map[[2]*jsonSchema]bool // pairs under way: a recursive schema meets them again
+}
+
+// A claim is that the writer's values pass the reader. All of the writer's
+// schemas hold at once, so any one of them may prove a point.
+type claim struct {
+	path   string
+	reader *jsonSchema
+	writer []*jsonSchema
+}
+
+func compareJSON(reader, writer *Schema) problems {
+	w := jsonWalk{open: map[[2]*jsonSchema]bool{}}
+	p := w.compare("#", reader.parsed.(*jsonSchema), writer.parsed.(*jsonSchema))
+	if w.steps > maxJSONSteps {
+		return problems{"the schemas have too many alternatives to compare"}
+	}
+	return p
+}
+
+// compare takes nil for a reader that accepts anything.
+func (w *jsonWalk) compare(path string, reader *jsonSchema, writer ...*jsonSchema) problems {
+	if reader == nil {
+		return nil
+	}
+	if len(writer) == 0 {
+		writer = []*jsonSchema{anything}
+	}
+	if len(writer) == 1 {
+		pair := [2]*jsonSchema{reader, writer[0]}
+		if w.open[pair] {
+			return nil
+		}
+		w.open[pair] = true
+		defer delete(w.open, pair)
+	}
+	all := flatten(nil, writer...)
+	var choices [][]*jsonSchema
+	for _, n := range all {
+		choices = append(choices, n.choices()...)
+	}
+	return w.eachAlternative(claim{path, reader, all}, choices)
+}
+
+// eachAlternative checks the claim for every way of making the writer's choices.
+func (w *jsonWalk) eachAlternative(c claim, choices [][]*jsonSchema) (p problems) {
+	if w.steps++; w.steps > maxJSONSteps || slices.ContainsFunc(c.writer, func(n *jsonSchema) bool { return n.never }) {
+		return nil
+	}
+	if len(choices) == 0 {
+		for _, t := range possibleTypes(c.writer) {
+			p.join(w.accepts(c, t, nil))
+		}
+		return p
+	}
+	for _, branch := range choices[0] {
+		next, rest := c, slices.Clip(choices[1:])
+		next.writer = flatten(slices.Clip(c.writer), branch)
+		for _, n := range next.writer[len(c.writer):] {
+			rest = append(rest, n.choices()...)
+		}
+		p.join(w.eachAlternative(next, rest))
+	}
+	return p
+}
+
+// accepts checks the claim for the writer's values of one type. within holds
+// the reader's branches that led here.
+func (w *jsonWalk) accepts(c claim, jsonType string, within []*jsonSchema) (p problems) {
+	if w.steps++; w.steps > maxJSONSteps || slices.Contains(within, c.reader) {
+		return nil
+	}
+	within = append(within, c.reader)
+	for _, n := range flatten(nil, c.reader) {
+		p.join(w.keywords(claim{c.path, n, c.writer}, jsonType))
+		for _, branches := range n.choices() {
+			if !slices.ContainsFunc(branches, func(branch *jsonSchema) bool {
+				return len(w.accepts(claim{c.path, branch, c.writer}, jsonType, within)) == 0
+			}) {
+				p.add(c.path, "none of the reader's alternatives takes every %s of the writer", jsonType)
+			}
+		}
+	}
+	return p
+}
+
+// flatten appends the nodes, and all that they include by $ref and allOf.
+func flatten(all []*jsonSchema, nodes ...*jsonSchema) []*jsonSchema {
+	for _, n := range nodes {
+		if n != nil && !slices.Contains(all, n) {
+			all = flatten(append(all, n), append(n.list("allOf"), n.ref)...)
+		}
+	}
+	return all
+}
+
+// choices treats oneOf as anyOf: its branches are taken not to overlap.
+func (n *jsonSchema) choices() (choices [][]*jsonSchema) {
+	for _, keyword := range []string{"anyOf", "oneOf"} {
+		if branches := n.list(keyword); len(branches) > 0 {
+			choices = append(choices, branches)
+		}
+	}
+	return choices
+}
+
+// possibleTypes returns the types that all nodes allow. Here "number" stands
+// only for those that are not integers.
+func possibleTypes(nodes []*jsonSchema) []string {
+	return slices.DeleteFunc(slices.Clone(jsonTypes), func(t string) bool {
+		return slices.ContainsFunc(nodes, func(n *jsonSchema) bool {
+			values, limited := n.values(t)
+			return !n.allows(t) || limited && len(values) == 0
+		})
+	})
+}
+
+func (n *jsonSchema) allows(jsonType string) bool {
+	names := n.typeNames()
+	return len(names) == 0 || slices.Contains(names, jsonType) || jsonType == "integer" && slices.Contains(names, "number")
+}
+
+func (p *problems) join(more problems) {
+	for _, text := range more {
+		p.add("", "%s", text)
+	}
+}

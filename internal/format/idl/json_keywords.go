@@ -1,0 +1,219 @@
+package idl
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math"
+	"reflect"
+	"regexp"
+	"slices"
+)
+
+// opaqueKeywords are not reasoned about: a reader may have one only if the
+// writer has it too, spelled the same. They are listed by the type they limit.
+var opaqueKeywords = map[string][]string{
+	"":       {"not", "if", "then", "else"},
+	"string": {"pattern"},
+	"array":  {"contains", "minContains", "maxContains", "unevaluatedItems"},
+	"object": {"propertyNames", "dependencies", "dependentRequired", "dependentSchemas", "unevaluatedProperties"},
+}
+
+// sizes names the keywords that limit each type's size, after "min" or "max".
+var sizes = map[string]string{"string": "Length", "array": "Items", "object": "Properties"}
+
+// keywords checks the reader's own keywords against the writer's values of one type.
+func (w *jsonWalk) keywords(c claim, jsonType string) (p problems) {
+	if c.reader.never {
+		return problems{c.path + ": the reader does not allow this, and the writer does"}
+	}
+	if !c.reader.allows(jsonType) {
+		return problems{fmt.Sprintf("%s: the reader takes only %v, and the writer allows more", c.path, c.reader.typeNames())}
+	}
+	if taken, limited := c.reader.values(jsonType); limited && !c.anyWriter(func(n *jsonSchema) bool {
+		written, limited := n.values(jsonType)
+		return limited && !slices.ContainsFunc(written, func(v string) bool { return !slices.Contains(taken, v) })
+	}) {
+		p.add(c.path, "the reader's enum or const lacks values that the writer allows")
+	}
+	for _, keyword := range slices.Concat(opaqueKeywords[""], opaqueKeywords[jsonType]) {
+		if value, ok := c.reader.keywords[keyword]; ok && !c.anyWriter(func(n *jsonSchema) bool { return reflect.DeepEqual(value, n.keywords[keyword]) }) {
+			p.add(c.path, "the reader's %q is new or has changed", keyword)
+		}
+	}
+	if size, ok := sizes[jsonType]; ok {
+		c.limit(&p, "max"+size, "", 1)
+		c.limit(&p, "min"+size, "", -1)
+	}
+	switch jsonType {
+	case "integer", "number":
+		c.numbers(&p, jsonType)
+	case "array":
+		p.join(w.arrays(c))
+	case "object":
+		p.join(w.objects(c))
+	}
+	return p
+}
+
+func (c claim) anyWriter(proves func(*jsonSchema) bool) bool {
+	return slices.ContainsFunc(c.writer, proves)
+}
+
+// below collects one schema from each of the writer's that has it.
+func (c claim) below(find func(*jsonSchema) []*jsonSchema) (found []*jsonSchema) {
+	for _, n := range c.writer {
+		found = append(found, find(n)...)
+	}
+	return slices.DeleteFunc(found, func(n *jsonSchema) bool { return n == nil })
+}
+
+// limit checks an upper limit, or a lower one if sign is -1.
+func (c claim) limit(p *problems, inclusive, exclusive string, sign float64) {
+	bound := func(n *jsonSchema) float64 {
+		least := math.Inf(1)
+		if v, ok := number(n.keywords[inclusive]); ok {
+			if least = sign * v; n.keywords[exclusive] == true { // as draft 4 has it
+				least = math.Nextafter(least, math.Inf(-1))
+			}
+		}
+		if v, ok := number(n.keywords[exclusive]); ok {
+			least = min(least, math.Nextafter(sign*v, math.Inf(-1)))
+		}
+		if exclusive == "" && sign < 0 {
+			least = min(least, 0) // no size is negative
+		}
+		return least
+	}
+	if !c.anyWriter(func(n *jsonSchema) bool { return bound(n) <= bound(c.reader) }) {
+		p.add(c.path, "the reader's %q is stricter than the writer's", inclusive)
+	}
+}
+
+func (c claim) numbers(p *problems, jsonType string) {
+	c.limit(p, "maximum", "exclusiveMaximum", 1)
+	c.limit(p, "minimum", "exclusiveMinimum", -1)
+	step, ok := number(c.reader.keywords["multipleOf"])
+	divides := func(v float64) bool { return v/step == math.Trunc(v/step) }
+	if ok && !(jsonType == "integer" && divides(1)) && !c.anyWriter(func(n *jsonSchema) bool {
+		v, ok := number(n.keywords["multipleOf"])
+		return ok && divides(v)
+	}) {
+		p.add(c.path, `the reader's "multipleOf" is stricter than the writer's`)
+	}
+}
+
+func (w *jsonWalk) arrays(c claim) (p problems) {
+	unique := func(n *jsonSchema) bool { return n.keywords["uniqueItems"] == true }
+	if unique(c.reader) && !c.anyWriter(unique) {
+		p.add(c.path, "the reader wants unique items and the writer does not")
+	}
+	longest := len(c.reader.tuple())
+	for _, n := range c.writer {
+		longest = max(longest, len(n.tuple()))
+	}
+	for i := range longest + 1 { // the last stands for all later items
+		p.join(w.compare(c.path+"/items", c.reader.item(i), c.below(func(n *jsonSchema) []*jsonSchema { return []*jsonSchema{n.item(i)} })...))
+	}
+	return p
+}
+
+func (n *jsonSchema) tuple() []*jsonSchema { return append(n.list("prefixItems"), n.list("items")...) }
+
+func (n *jsonSchema) item(i int) *jsonSchema {
+	if tuple := n.tuple(); i < len(tuple) {
+		return tuple[i]
+	} else if len(tuple) == 0 {
+		return n.children["items"]
+	}
+	return cmp.Or(n.children["items"], n.children["additionalItems"])
+}
+
+func (w *jsonWalk) objects(c claim) (p problems) {
+	for _, name := range c.reader.texts("required") {
+		property := c.reader.member("properties", name)
+		_, hasDefault := cmp.Or(property, anything).keywords["default"]
+		if !hasDefault && !c.anyWriter(func(n *jsonSchema) bool { return slices.Contains(n.texts("required"), name) }) {
+			p.add(c.path+"/"+name, "the reader requires this property and the writer does not")
+		}
+	}
+	names, patterns := c.reader.names("properties"), c.reader.names("patternProperties")
+	for _, n := range c.writer {
+		names, patterns = append(names, n.names("properties")...), append(patterns, n.names("patternProperties")...)
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		written := c.below(func(n *jsonSchema) []*jsonSchema { return n.property(name) })
+		for _, reader := range c.reader.property(name) {
+			more := w.compare(c.path+"/"+name, reader, written...)
+			if len(more) > 0 && len(written) == 0 {
+				more = problems{c.path + "/" + name + `: the writer allows any value here, because it lacks "additionalProperties": false`}
+			}
+			p.join(more)
+		}
+	}
+	// The empty pattern stands for the names that no other matches.
+	for _, pattern := range append(patterns, "") {
+		others := func(n *jsonSchema) []*jsonSchema {
+			return []*jsonSchema{cmp.Or(n.member("patternProperties", pattern), n.children["additionalProperties"])}
+		}
+		p.join(w.compare(c.path+"/"+cmp.Or(pattern, "*"), others(c.reader)[0], c.below(others)...))
+	}
+	return p
+}
+
+// property returns the schemas that a member of this name must pass.
+func (n *jsonSchema) property(name string) (found []*jsonSchema) {
+	if own := n.member("properties", name); own != nil {
+		found = append(found, own)
+	}
+	for _, pattern := range n.names("patternProperties") {
+		if matches, _ := regexp.MatchString(pattern, name); matches {
+			found = append(found, n.member("patternProperties", pattern))
+		}
+	}
+	if rest := n.children["additionalProperties"]; len(found) == 0 && rest != nil {
+		found = append(found, rest)
+	}
+	return found
+}
+
+// values returns the enum's or const's values of one type, if n has either.
+func (n *jsonSchema) values(jsonType string) (texts []string, limited bool) {
+	all, limited := n.keywords["enum"].([]any)
+	if one, ok := n.keywords["const"]; ok {
+		all, limited = []any{one}, true
+	}
+	for _, v := range all {
+		if typeOf(v) == jsonType {
+			text, _ := json.Marshal(v) // it came from JSON
+			texts = append(texts, string(text))
+		}
+	}
+	return texts, limited
+}
+
+func typeOf(value any) string {
+	switch value.(type) {
+	case bool:
+		return "boolean"
+	case string:
+		return "string"
+	case []any:
+		return "array"
+	case map[string]any:
+		return "object"
+	case json.Number:
+		if v, _ := number(value); v == math.Trunc(v) {
+			return "integer"
+		}
+		return "number"
+	}
+	return "null"
+}
+
+func number(value any) (float64, bool) {
+	text, _ := value.(json.Number)
+	v, err := text.Float64()
+	return v, err == nil
+}

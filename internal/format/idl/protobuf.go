@@ -1,0 +1,111 @@
+package idl
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/bufbuild/protocompile"
+	"github.com/jhump/protoreflect/v2/protoprint"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/descriptorpb"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+// mainFile is a path that no import can be expected to have.
+const mainFile = "<schema>"
+
+// parseProtobuf takes .proto source, or a FileDescriptorProto in base64, which
+// is what the Python and .NET serializers send.
+func (s *Schema) parseProtobuf(text string, references []shred.Reference) error {
+	if descriptor := decodeDescriptor(text); descriptor != nil {
+		file, err := compile(protocompile.SearchResult{Proto: descriptor}, references)
+		if err != nil {
+			return err
+		}
+		if text, err = (&protoprint.Printer{Compact: true}).PrintProtoToString(file); err != nil {
+			return err
+		}
+	}
+	file, err := compile(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
+	if err != nil {
+		return err
+	}
+	descriptor := describe(file)
+	putMapEntriesLast(descriptor.MessageType)
+	s.Text, s.parsed = text, file
+	s.Canonical, err = proto.MarshalOptions{Deterministic: true}.Marshal(descriptor)
+	return err
+}
+
+// Serialized returns a Protobuf schema as a FileDescriptorProto in base64, and
+// any other as its Text.
+func (s *Schema) Serialized() (string, error) {
+	file, ok := s.parsed.(protoreflect.FileDescriptor)
+	if !ok {
+		return s.Text, nil
+	}
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(describe(file))
+	return base64.StdEncoding.EncodeToString(data), err
+}
+
+// decodeDescriptor returns nil for source, which is never valid base64.
+func decodeDescriptor(text string) *descriptorpb.FileDescriptorProto {
+	data, err := base64.StdEncoding.DecodeString(text)
+	descriptor := new(descriptorpb.FileDescriptorProto)
+	if err != nil || len(data) == 0 || proto.Unmarshal(data, descriptor) != nil {
+		return nil
+	}
+	descriptor.Name = proto.String(mainFile)
+	return descriptor
+}
+
+func compile(main protocompile.SearchResult, references []shred.Reference) (protoreflect.FileDescriptor, error) {
+	find := func(path string) (protocompile.SearchResult, error) {
+		if path == mainFile {
+			return main, nil
+		}
+		for _, r := range slices.Backward(references) {
+			if r.Name == path {
+				return protocompile.SearchResult{Source: strings.NewReader(r.Text)}, nil
+			}
+		}
+		return protocompile.SearchResult{}, fmt.Errorf("%s: %w", path, fs.ErrNotExist)
+	}
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.WithStandardImports(protocompile.ResolverFunc(find))}
+	files, err := compiler.Compile(context.Background(), mainFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; register it and name it as a reference (in a serializer: skip.known.types=false)", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return files[0], nil
+}
+
+func describe(file protoreflect.FileDescriptor) *descriptorpb.FileDescriptorProto {
+	descriptor := protodesc.ToFileDescriptorProto(file)
+	descriptor.Name, descriptor.SourceCodeInfo = proto.String("default"), nil
+	return descriptor
+}
+
+// putMapEntriesLast hides where maps stood among nested messages, which
+// printing a descriptor does not preserve.
+func putMapEntriesLast(messages []*descriptorpb.DescriptorProto) {
+	var declared, entries []*descriptorpb.DescriptorProto
+	for _, m := range messages {
+		if putMapEntriesLast(m.NestedType); m.GetOptions().GetMapEntry() {
+			entries = append(entries, m)
+		} else {
+			declared = append(declared, m)
+		}
+	}
+	copy(messages, append(declared, entries...))
+}
