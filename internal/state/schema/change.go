@@ -1,0 +1,81 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// maxRecent is how many changes may pass before a writer can no longer find
+// out whether its own was made.
+const maxRecent = 128
+
+// A head counts the changes, and names the newest by their writers' tokens.
+type head struct {
+	Changes uint64   `json:"changes"`
+	Recent  []uint64 `json:"recent"` // oldest first
+}
+
+func (h head) after(token uint64) head {
+	recent := append(slices.Clip(h.Recent), token)
+	return head{Changes: h.Changes + 1, Recent: recent[max(0, len(recent)-maxRecent):]}
+}
+
+// change commits what plan decides from the latest Set, at most once.
+//
+// A commit whose outcome is unknown is settled by the head that it compared:
+//  1. If that head has moved, the commit can no longer land, and the tokens say
+//     whether it did.
+//  2. If not, the same commit is sent again, and at most one of them lands.
+func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, error)) (T, error) {
+	var none, result T
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+	token := rand.Uint64()
+	backoff := catalog.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
+	var txn catalog.Txn
+	var doubted *Set // what txn was planned from, while it may have landed
+	for {
+		s, err := r.Latest(ctx)
+		switch {
+		case err != nil && doubted != nil:
+			return none, fmt.Errorf("%w: %v", catalog.ErrUnknown, err)
+		case err != nil:
+			return none, err
+		case doubted != nil && slices.Contains(s.head.Recent, token):
+			return result, nil
+		case doubted != nil && s.head.Changes-doubted.head.Changes > maxRecent:
+			return none, catalog.ErrUnknown
+		case doubted == nil || s.revision != doubted.revision:
+			var e edit
+			if result, e, err = plan(s); err != nil {
+				return none, err
+			} else if e.subject == nil {
+				return result, nil
+			}
+			doubted, txn = nil, catalog.Txn{
+				If:   append(r.cfg.Cluster.Guard(cluster.NoObjects), catalog.Unchanged(headKey, s.revision)),
+				Then: append(e.ops(), catalog.Put(headKey, headFormat.Marshal(s.head.after(token)))),
+			}
+		}
+		switch _, err = r.cfg.Catalog.Commit(ctx, txn); {
+		case err == nil:
+			return result, nil
+		case errors.Is(err, catalog.ErrUnknown):
+			doubted = s
+		case !errors.Is(err, catalog.ErrConflict):
+			return none, err
+		}
+		_ = backoff.Wait(ctx) // if ctx has ended, Latest says so
+	}
+}

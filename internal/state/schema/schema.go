@@ -1,0 +1,119 @@
+// Package schema is the schema registry's state: what the catalog holds, and
+// the rules for changing it. See docs/registry.md and docs/formats/registry.md.
+//
+// Stored events name their schema by id, and outlive any subject. So an id is
+// never reused and its schema never removed: deletion only changes subjects.
+package schema
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// Why a request is refused. Nothing has changed. A schema that does not parse,
+// or cannot become a table, gives shred.ErrInvalid or shred.ErrNotTable.
+var (
+	ErrNoSubject         = errors.New("subject not found")
+	ErrNoVersion         = errors.New("version not found")
+	ErrNoSchema          = errors.New("schema not found")
+	ErrSubjectDeleted    = errors.New("the subject was soft deleted; set permanent=true to delete it permanently")
+	ErrSubjectNotDeleted = errors.New("the subject must be soft deleted first")
+	ErrVersionDeleted    = errors.New("the version was soft deleted; set permanent=true to delete it permanently")
+	ErrVersionNotDeleted = errors.New("the version must be soft deleted first")
+	ErrIncompatible      = errors.New("the schema being registered is incompatible with an earlier schema")
+	ErrReferenced        = errors.New("one or more references exist to the schema")
+	ErrNotPermitted      = errors.New("operation not permitted")
+	ErrInvalidSubject    = errors.New("invalid subject")
+	ErrInvalidLevel      = errors.New("invalid compatibility level")
+	ErrInvalidMode       = errors.New("invalid mode")
+)
+
+const (
+	// MaxTextBytes leaves room in one transaction for the escaped text and its subject.
+	MaxTextBytes = 256 << 10
+	// maxReferences bounds all that one schema needs, directly or not.
+	maxReferences   = 256
+	maxSubjectBytes = 512
+)
+
+// An ID names a schema. Framed values carry it.
+type ID int32
+
+// A Schema never changes.
+type Schema struct {
+	ID ID `json:"id"`
+	// GUID is a hash of the schema's canonical form and references, so every
+	// spelling of a schema has the same.
+	GUID       uuid.UUID   `json:"guid"`
+	Type       shred.Type  `json:"type"`
+	Text       string      `json:"text"`
+	References []Reference `json:"references,omitempty"`
+}
+
+// A Reference makes another subject's version available under a name.
+type Reference struct {
+	Name    string `json:"name"`
+	Subject string `json:"subject"`
+	Version int    `json:"version"`
+	ID      ID     `json:"id,omitempty"` // filled in by the registry
+}
+
+// Global is the name of the Subject that holds the default settings.
+const Global = ""
+
+// A Subject is a named history of schemas.
+type Subject struct {
+	Name     string    `json:"name"`
+	Versions []Version `json:"versions,omitempty"` // ascending
+	Level    Level     `json:"level,omitempty"`
+	Mode     Mode      `json:"mode,omitempty"`
+
+	// Retired are the schemas that were deleted while the topic with this id
+	// existed. Its events may use them, so its table still gets their columns.
+	Retired []ID     `json:"retired,omitempty"`
+	Topic   topic.ID `json:"topic,omitzero"`
+}
+
+// A Version is one step in a Subject's history.
+type Version struct {
+	Number int   `json:"number"`
+	ID     ID    `json:"id"`
+	State  State `json:"state,omitempty"`
+}
+
+// Latest stands for a subject's highest version number.
+const Latest = -1
+
+// A State says how far a Version is deleted. As an argument, it asks for the
+// versions that are deleted no further than that.
+type State uint8
+
+const (
+	Live State = iota
+	// Deleted versions are hidden unless they are asked for.
+	Deleted
+	// Purged versions are kept only if a schema refers to them, because a
+	// consumer follows references by subject and version.
+	Purged
+)
+
+// Upto returns the versions that are deleted no further than state.
+func (s *Subject) Upto(state State) []Version {
+	return slices.DeleteFunc(slices.Clone(s.Versions), func(v Version) bool { return v.State > state })
+}
+
+// A Mode says which changes a subject takes. The empty one means the default.
+type Mode string
+
+const (
+	ReadWrite Mode = "READWRITE"
+	ReadOnly  Mode = "READONLY"
+	// Import takes ids and version numbers from the caller, and checks no
+	// compatibility. It is for moving in from another registry.
+	Import Mode = "IMPORT"
+)
