@@ -15,9 +15,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/api/kafka"
+	"github.com/tarnhq/tarn/internal/api/registry"
 	"github.com/tarnhq/tarn/internal/api/rest"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -127,12 +129,17 @@ func (b *Broker) Run(ctx context.Context) error {
 		Limits: kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1)},
 		Logger: cfg.Log, Registerer: cfg.Metrics,
 	})
+	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Logger: cfg.Log})
 	tables := live.New(live.Config{
-		Catalog: cfg.Catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: member, Topics: topics,
+		Catalog: cfg.Catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: member, Topics: topics, Schemas: schemas,
 		MemoryBytes: int64(cfg.share(3)), Logger: cfg.Log, Registerer: cfg.Metrics,
 	})
 	routes := http.NewServeMux()
 	routes.Handle(rest.Prefix, rest.New(rest.Config{Topics: topics, Tables: tables, S3: cfg.Engines, Logger: cfg.Log}))
+	subjects := registry.New(registry.Config{Schemas: schemas, Logger: cfg.Log, Registerer: cfg.Metrics})
+	for _, prefix := range registry.Prefixes {
+		routes.Handle(prefix, subjects)
+	}
 
 	// The parts outlive ctx, because the drain needs them.
 	var parts sync.WaitGroup

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -90,8 +91,9 @@ func (c *Compactor) run(ctx context.Context) error {
 		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages,
 		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
+	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Logger: cfg.Logger})
 	bands := newBands(crew, cfg.Registerer, fold.New(fold.Config{
-		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics,
+		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Schemas: schemas,
 		MemoryBytes: cfg.share(22), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	}))
 	merger := merge.New(merge.Config{
