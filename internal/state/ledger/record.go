@@ -32,8 +32,7 @@ func unpack(packed []byte) (record, error) {
 	return decode(payload)
 }
 
-// encode stores each distinct metadata string once, since some clients send
-// their member id with every partition. It sorts rec.offsets.
+// encode sorts rec.offsets.
 func (rec record) encode() []byte {
 	var change []byte
 	if rec.roster != nil {
@@ -44,7 +43,6 @@ func (rec record) encode() []byte {
 	slices.SortFunc(rec.offsets, func(a, b edit) int {
 		return cmp.Or(bytes.Compare(a.Topic[:], b.Topic[:]), cmp.Compare(a.Index, b.Index))
 	})
-	numbers := map[string]uint64{}
 	for rest := rec.offsets; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].Topic == rest[0].Topic {
@@ -54,29 +52,17 @@ func (rec record) encode() []byte {
 		previous := int32(0)
 		for _, e := range rest[:n] {
 			out, previous = binary.AppendUvarint(out, uint64(e.Index-previous)), e.Index
-			switch number, seen := numbers[e.Metadata]; {
-			case e.deleted:
-				out = append(out, tagDeleted)
+			if e.deleted {
+				out = append(out, 0)
 				continue
-			case seen:
-				out = binary.AppendUvarint(out, tagFirstSeen+number)
-			default:
-				numbers[e.Metadata] = uint64(len(numbers))
-				out = envelope.AppendBytes(append(out, tagNew), e.Metadata)
 			}
+			out = envelope.AppendBytes(append(out, 1), e.Metadata)
 			out = binary.AppendVarint(binary.AppendVarint(out, int64(e.LeaderEpoch)), e.At)
 		}
 		rest = rest[n:]
 	}
 	return out
 }
-
-// An edit's tag says that it is a deletion, or what its metadata is.
-const (
-	tagDeleted   = iota
-	tagNew       // it follows
-	tagFirstSeen // the record's first distinct string; and so on upwards
-)
 
 func decode(payload []byte) (rec record, err error) {
 	r := envelope.NewReader(payload)
@@ -85,24 +71,14 @@ func decode(payload []byte) (rec record, err error) {
 			return record{}, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
 		}
 	}
-	var seen []string
 	for r.Len() > 0 {
 		var p Partition
 		copy(p.Topic[:], r.Take(len(topic.ID{})))
 		for range r.Count() {
 			p.Index += int32(r.AtMost(math.MaxInt32 - int64(p.Index)))
-			e := edit{Partition: p}
-			switch tag := r.AtMost(int64(tagFirstSeen + len(seen) - 1)); tag {
-			case tagDeleted:
-				e.deleted = true
-			case tagNew:
-				e.Metadata = string(r.Bytes())
-				seen = append(seen, e.Metadata)
-			default:
-				e.Metadata = seen[tag-tagFirstSeen]
-			}
+			e := edit{Partition: p, deleted: r.AtMost(1) == 0}
 			if !e.deleted {
-				e.LeaderEpoch, e.At = int32(r.Varint()), r.Varint()
+				e.Metadata, e.LeaderEpoch, e.At = string(r.Bytes()), int32(r.Varint()), r.Varint()
 			}
 			rec.offsets = append(rec.offsets, e)
 		}

@@ -113,7 +113,8 @@ func (c *Coordinator) Find(ctx context.Context, names ...string) ([]route.Broker
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	heads, err := ledger.Heads(ctx, c.cfg.Catalog, names...)
-	if err != nil {
+	// Old routes would send the client to the same wrong broker time after time.
+	if err != nil || c.cfg.Router.Sync(ctx) != nil {
 		return nil, kerr.CoordinatorNotAvailable
 	}
 	brokers := make([]route.Broker, len(names))

@@ -19,7 +19,7 @@ func TestCommitsOfTwentyThousandPartitionsTakeLittleOfTheCatalog(t *testing.T) {
 	const partitions, members, seconds = 20_000, 500, 10
 	simulate(t, func(w *world) {
 		must(w.topics.Create(w.Context(), topic.Spec{Name: "big", Partitions: partitions}))
-		b := w.start(true)
+		b := w.start(sighted)
 		b.link.SetFaults(catalog.Faults{Latency: 13 * time.Millisecond})
 		var wg sync.WaitGroup
 		start := make(chan struct{})
@@ -33,14 +33,14 @@ func TestCommitsOfTwentyThousandPartitionsTakeLittleOfTheCatalog(t *testing.T) {
 					<-start
 					time.Sleep(rand.N(time.Second))
 					for range seconds {
-						next := time.After(time.Second)
+						next := time.Now().Add(time.Second)
 						for i := range offsets {
 							offsets[i].At += 1 + rand.Int64N(150)
 						}
 						if _, err := b.Commit(w.Context(), name, b.Mark(), who, offsets); err != nil {
 							w.Error(err)
 						}
-						<-next
+						time.Sleep(time.Until(next))
 					}
 				})
 			}
@@ -52,7 +52,7 @@ func TestCommitsOfTwentyThousandPartitionsTakeLittleOfTheCatalog(t *testing.T) {
 		txns, keys, bytes = (value(m.txns)-txns)/seconds, (value(m.keys)-keys)/seconds, (value(m.bytes)-bytes)/seconds
 		report := fmt.Sprintf("a second: %.0f transactions, %.0f keys, %.0f KB; held: %d KB", txns, keys, bytes/1e3, w.held()/1e3)
 		// The catalog's whole budget is 3,000 transactions, 25,000 keys and 10 MB.
-		if w.Log(report); txns > 30 || keys > 250 || bytes > 600e3 {
+		if w.Log(report); txns > 30 || keys > 250 || bytes > 500e3 {
 			w.Error("that is too much")
 		}
 	})
@@ -68,7 +68,7 @@ func (w *world) held() (bytes int) {
 
 func TestManyGroupsShareTransactions(t *testing.T) {
 	simulate(t, func(w *world) {
-		b := w.start(true)
+		b := w.start(sighted)
 		each := func(do func(name string) error) {
 			var wg sync.WaitGroup
 			for n := range 1000 {
@@ -96,7 +96,7 @@ func TestManyGroupsShareTransactions(t *testing.T) {
 
 func TestIdleGroupsWriteNothingAndLeaveMemory(t *testing.T) {
 	simulate(t, func(w *world) {
-		b := w.start(true)
+		b := w.start(sighted)
 		w.commit(b, outside, 5)
 		member := w.form(b, "listening", 1)[0]
 		keys := value(b.metrics.keys)

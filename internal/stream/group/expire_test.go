@@ -7,7 +7,7 @@ import (
 
 func TestOffsetsExpireOnlyAfterAWholePeriodWithoutMembersOrCommits(t *testing.T) {
 	simulate(t, func(w *world) {
-		b := w.start(true)
+		b := w.start(sighted)
 		member := w.form(b, "g", 1)[0]
 		w.commit(b, member, 5)
 		for range 2 * time.Hour / (30 * time.Second) {
@@ -29,10 +29,10 @@ func TestOffsetsExpireOnlyAfterAWholePeriodWithoutMembersOrCommits(t *testing.T)
 
 func TestGroupThatDiedWithItsCoordinatorExpires(t *testing.T) {
 	simulate(t, func(w *world) {
-		first := w.start(true)
+		first := w.start(sighted)
 		w.commit(first, w.form(first, "g", 1)[0], 5)
 		first.kill()
-		w.start(true)
+		w.start(sighted)
 		if time.Sleep(time.Hour + 3*maxPatrolPeriod); w.held() > 0 {
 			w.Errorf("%d bytes are left", w.held())
 		}
@@ -43,7 +43,7 @@ func TestExpiryRunsByTheGivenClockAlone(t *testing.T) {
 	simulate(t, func(w *world) {
 		stopped := time.Now()
 		w.clock = func() time.Time { return stopped }
-		b := w.start(true)
+		b := w.start(sighted)
 		w.commit(b, outside, 5)
 		time.Sleep(2 * time.Hour)
 		w.expect(b, 5)

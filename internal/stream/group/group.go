@@ -82,7 +82,9 @@ func (g *group) run(ctx context.Context) {
 		}
 		timeout := keepFor
 		if !g.due.IsZero() {
-			timeout = time.Until(g.due)
+			if timeout = time.Until(g.due); timeout <= 0 {
+				continue
+			}
 		}
 		select {
 		case <-g.wake:

@@ -16,8 +16,8 @@ import (
 
 func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 	simulate(t, func(w *world) {
-		w.start(true)
-		first := w.coordinator(w.start(true), "g")
+		w.start(sighted)
+		first := w.coordinator(w.start(sighted), "g")
 		other := w.brokers[1-first.self.Broker]
 		members := w.form(first, "g", 3)
 		w.commit(first, members[0], 5)
@@ -43,8 +43,8 @@ func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 
 func TestTwoCoordinatorsNeverHandOutOneGenerationTwice(t *testing.T) {
 	simulate(t, func(w *world) {
-		w.start(false)
-		w.start(false)
+		w.start(blind)
+		w.start(blind)
 		for _, b := range w.brokers {
 			b.link.SetFaults(catalog.Faults{Latency: 20 * time.Millisecond, LoseReply: 0.05, LandLate: 0.05})
 		}
@@ -73,13 +73,14 @@ func TestTwoCoordinatorsNeverHandOutOneGenerationTwice(t *testing.T) {
 	})
 }
 
+// Each broker knows only of those that started before it, and has a member that
+// asks it alone where to go. So each begins by believing in another coordinator.
 func TestBrokersWithStaleRoutesSettleOnOneCoordinator(t *testing.T) {
-	simulate(t, func(w *world) {
-		// Each starts deaf, so the earlier ones do not hear of the later.
-		for range 3 {
-			w.start(true).link.SetFaults(catalog.Faults{Latency: time.Millisecond, DropWatch: 1})
-		}
-		for n := range 10 {
+	for n := range 10 {
+		simulate(t, func(w *world) {
+			for range 3 {
+				w.start(deaf)
+			}
 			name := fmt.Sprint("g", n)
 			replies := make([]roster.Reply, len(w.brokers))
 			var wg sync.WaitGroup
@@ -99,13 +100,27 @@ func TestBrokersWithStaleRoutesSettleOnOneCoordinator(t *testing.T) {
 					w.Fatalf("%s: generation %d, %v", name, reply.Generation, reply.Err)
 				}
 			}
+		})
+	}
+}
+
+func TestBrokerWithStaleRoutesDoesNotTakeAGroupFromALiveOne(t *testing.T) {
+	simulate(t, func(w *world) {
+		old, young := w.start(deaf), w.start(deaf)
+		name := "g"
+		for w.coordinator(young, name) != young {
+			name += "g"
+		}
+		member := w.form(young, name, 1)[0]
+		if err := old.Heartbeat(w.Context(), name, member); err != kerr.NotCoordinator {
+			w.Fatalf("the broker that has not heard of the coordinator said %v", err)
 		}
 	})
 }
 
 func TestOnlyAGroupWithoutMembersCanBeDeleted(t *testing.T) {
 	simulate(t, func(w *world) {
-		b := w.start(true)
+		b := w.start(sighted)
 		members := w.form(b, "g", 1)
 		w.commit(b, members[0], 5)
 		if err := b.Delete(w.Context(), "g", b.Mark()); err != kerr.NonEmptyGroup {

@@ -22,7 +22,7 @@ func inAndOutOfGeneration(t *testing.T, test func(w *world, a, b *broker, who ro
 	for _, kind := range []string{"member", "outsider"} {
 		t.Run(kind, func(t *testing.T) {
 			simulate(t, func(w *world) {
-				a, b, who := w.start(false), w.start(false), outside
+				a, b, who := w.start(blind), w.start(blind), outside
 				if kind == "member" {
 					who = w.form(a, "g", 1)[0]
 				}
@@ -92,7 +92,7 @@ func TestDeposedCoordinatorGivesNoStaleOffset(t *testing.T) {
 
 func TestOffsetsBelongToOneLifeOfATopic(t *testing.T) {
 	simulate(t, func(w *world) {
-		b := w.start(false) // nor does it watch the topics
+		b := w.start(blind) // nor does it watch the topics
 		recreate := func() {
 			if err := w.topics.Delete(w.Context(), w.topics.Current().ByName("t").ID); err != nil {
 				w.Fatal(err)
@@ -120,7 +120,7 @@ func TestOffsetsBelongToOneLifeOfATopic(t *testing.T) {
 func TestAcknowledgedOffsetsNeverGoBackUnderFaults(t *testing.T) {
 	simulate(t, func(w *world) {
 		for range 3 {
-			w.start(false)
+			w.start(blind)
 		}
 		for _, b := range w.brokers {
 			b.link.SetFaults(catalog.Faults{Latency: 20 * time.Millisecond, FailBefore: 0.05, LoseReply: 0.1, LandLate: 0.1, LateBy: time.Second})

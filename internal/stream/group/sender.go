@@ -84,6 +84,9 @@ func (c *Coordinator) commit(ctx context.Context, load []*parcel) {
 }
 
 func sleep(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(d):

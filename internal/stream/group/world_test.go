@@ -39,11 +39,18 @@ type broker struct {
 	kill func()
 }
 
-// blind is a Router that never learns of other brokers, so its broker believes
-// that it coordinates every group.
-type blind struct{ *route.Router }
+// A sight is how a broker learns of other brokers and of topics.
+type sight int
 
-func (blind) Sync(context.Context) error { return nil }
+const (
+	sighted sight = iota
+	deaf          // only when it asks
+	blind         // as deaf, and it believes that it is the only broker
+)
+
+type alone struct{ *route.Router }
+
+func (alone) Sync(context.Context) error { return nil }
 
 var (
 	outside = roster.Caller{Generation: -1}
@@ -67,20 +74,28 @@ func simulate(t *testing.T, test func(*world)) {
 }
 
 // start adds a broker, and gives the others time to notice.
-func (w *world) start(sighted bool) *broker {
+func (w *world) start(sight sight) *broker {
 	ctx, stop := context.WithCancel(w.Context())
 	id, log := len(w.brokers), slog.New(slog.DiscardHandler)
 	link := catalog.NewFaulty(w.catalog, uint64(id), catalog.Faults{Latency: time.Millisecond})
 	c := must(cluster.Join(ctx, link, w.store))
 	topics := must(topic.Open(ctx, link, c, log))
-	router := route.New(route.Config{Catalog: link, Topics: topics, Self: route.Broker{ID: int32(id)}, Log: log})
-	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: blind{router}, Retention: time.Hour, Now: w.clock, Logger: log}
+	routing := route.Config{Catalog: link, Topics: topics, Self: route.Broker{ID: int32(id)}, Log: log}
+	router := route.New(routing)
+	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router}, Retention: time.Hour, Now: w.clock, Logger: log}
 
 	var running sync.WaitGroup
-	if sighted {
-		cfg.Router = router
+	if sight != blind {
 		running.Go(func() { router.Run(ctx) })
+	}
+	switch sight {
+	case sighted:
+		cfg.Router = router
 		running.Go(func() { topics.Run(ctx) })
+	case deaf:
+		time.Sleep(time.Second)
+		cfg.Router = route.New(routing)
+		_ = cfg.Router.Sync(ctx)
 	}
 	b := &broker{New(cfg), link, func() { link.CutOff(true); stop(); running.Wait(); link.Close() }}
 	running.Go(func() { b.Run(ctx) })
