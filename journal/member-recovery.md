@@ -49,3 +49,12 @@ from 0.7 s when the database was new to 4.6 s at 289 MB. The worst that we saw w
 Sending only the missing entries would save the copy, at the price of a second path that empty disks could not use. At a third or so of the restart, it is not worth that yet.
 
 The real cost is in availability: two members of three cannot recover without the third. No design avoids that, since the third may hold the only copy of a write.
+
+## One failure that is not explained
+
+`TestNothingAcknowledgedIsLostWhileMembersAndDisksComeAndGo` kills, pauses, wipes and puts back members under writes. In one long run
+(`-churn.rounds=40 -churn.seed=18432901083775918508`, three members, round 19) a member that had been paused for 2 s never gave a report again and logged nothing, so the two that were
+recovering waited for it until the test gave up. No wrong answer was seen, but the run did not reach its final check, and the test recorded too little to say why.
+
+It did not come back in some 850 further rounds, 14 of the runs with that seed. Our guess was that a running member's log had become unreadable, but reading it twenty times a second through 150 rounds
+never failed three times in a row. We have not found the cause, so it may still be there. A member now exits if its peer port fails, a waiting member says why each silent one gave no report, and the test prints both.
