@@ -1,17 +1,9 @@
 package shred
 
 import (
-	"strconv"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tarnhq/tarn/internal/format/column"
-)
-
-// The seconds that a google.protobuf.Timestamp may have: the years 1 to 9999.
-const (
-	minTimestampSeconds = -62135596800
-	maxTimestampSeconds = 253402300799
 )
 
 func wireTypeOf(f *Field) protowire.Type {
@@ -217,77 +209,4 @@ func (s *Shredder) protobufValue(f *field, rep uint8) {
 	default:
 		s.fixed(f, rep)
 	}
-}
-
-// protobufNumber cuts a varint down to its field's size, as parsers do.
-func (s *Shredder) protobufNumber(f *field, rep uint8) {
-	start, code := s.at, opVarint
-	n := s.uvarint(f)
-	switch {
-	case s.broken:
-		f.addNull(rep)
-		return
-	case f.Wire == wireEnum && s.addSymbol(f, rep, int32(n)):
-		s.emit(opVarintEnum, f, start, s.at)
-		s.argument(uint32(f.Enum))
-		return
-	case f.Wire == wireEnum: // from a newer schema, so it is not an error
-		s.scratch = strconv.AppendInt(s.scratch[:0], int64(int32(n)), 10)
-		f.vector.AddBytes(rep, s.scratch)
-		s.emit(opSkip, f, start, start)
-		return
-	case f.Wire == wireZigzag:
-		if f.Kind == column.Int {
-			n = uint64(uint32(n))
-		}
-		n, code = uint64(protowire.DecodeZigZag(n)), opZigzag
-	case f.Wire == wireUint32:
-		n = uint64(uint32(n))
-	case f.Kind == column.Int:
-		n = uint64(int32(n))
-	case f.Kind == column.Boolean:
-		n = min(n, 1)
-	}
-	f.addInteger(rep, n)
-	s.emit(code, f, start, s.at)
-}
-
-func (s *Shredder) protobufBytes(f *field, rep uint8) {
-	start := s.at
-	switch b := s.bytes(f, s.uvarint(f)); {
-	case s.broken:
-		f.addNull(rep)
-	case f.Wire == wireEmpty:
-		f.vector.AddNumber(rep, 1)
-		s.emit(opSkip, f, start, start)
-	case f.Wire == wireTimestamp:
-		seconds, nanos, ok := parseTimestampMessage(b)
-		if !ok {
-			s.reject(f, rep, "not a timestamp")
-			return
-		}
-		f.vector.AddNumber(rep, seconds*1e6+nanos/1000)
-		s.emit(opTimestamp, f, start, s.at)
-		s.argument(uint32(nanos % 1000))
-	case s.addBytes(f, rep, b):
-		s.emit(opVarintBytes, f, start, s.at)
-	}
-}
-
-func parseTimestampMessage(b []byte) (seconds, nanos int64, ok bool) {
-	for len(b) > 0 {
-		number, wireType, size := protowire.ConsumeField(b)
-		if size < 0 {
-			return 0, 0, false
-		}
-		_, _, tagSize := protowire.ConsumeTag(b)
-		switch n, _ := protowire.ConsumeVarint(b[tagSize:]); {
-		case wireType == protowire.VarintType && number == 1:
-			seconds = int64(n)
-		case wireType == protowire.VarintType && number == 2:
-			nanos = int64(int32(n))
-		}
-		b = b[size:]
-	}
-	return seconds, nanos, minTimestampSeconds <= seconds && seconds <= maxTimestampSeconds && 0 <= nanos && nanos < 1e9
 }

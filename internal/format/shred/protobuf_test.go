@@ -19,6 +19,7 @@ var protobufExamples = []example{
 	{"an unknown enum number", "\x40\x09", "typed", row{"color": "9"}},
 	{"packed, unpacked and apart", "\x62\x02\x01\x02\x08\x07\x60\x03", "typed", row{"deltas": []any{int64(-1), int64(1), int64(-2)}}},
 	{"nanoseconds", "\x4a\x05\x08\x01\x10\xcf\x0f", "typed", row{"at": int64(1_000_001)}},
+	{"nanoseconds before seconds", "\x4a\x05\x10\xcf\x0f\x08\x01", "typed", row{"at": int64(1_000_001)}},
 	{"a map entry without a key", "\x72\x02\x12\x00", "typed", row{"places": row{"0": row{"lat": 0.0, "tags": []any{}}}}},
 
 	{"a padded varint", "\x08\x87\x00", "raw", row{"id": int64(7)}},
