@@ -38,9 +38,12 @@ and Fetch are written by hand and checked against kmsg in every version. All oth
 
 ## Errors that clients survive
 
-- When a batch fails, those in flight behind it come back as out of order, or from an unknown producer if it was the first.
-  librdkafka takes the second as fatal there, yet needs that same code to recover once it really has been forgotten. The connection
-  knows which it is: for 250 ms after a failure, both become "try again".
+- When a batch fails, those in flight behind it come back as out of order, or from an unknown producer if it was the first. Reading
+  librdkafka's `rd_kafka_handle_idempotent_Produce_error` shows that it takes the second as fatal there, yet needs that code to recover
+  once it really has been forgotten. On the first it starts a new epoch, in which a batch that had only timed out would be written twice.
+  So both become "try again" behind a failure. The first version did that for 250 ms after any failure on the connection, which is
+  wrong just when it matters: under back-pressure the next request waits in the socket for longer. Now the connection remembers
+  the failed sequence of each partition.
 - Sending the same script to Apache Kafka showed that a batch that is cut short should be `INVALID_RECORD`. We had
   `CORRUPT_MESSAGE`, which producers retry.
 - librdkafka silently stops compressing unless the broker advertises Produce version 0 and, for LZ4, FindCoordinator. The kcat test

@@ -59,10 +59,10 @@ type conn struct {
 	who *caller
 
 	// Only the writing goroutine uses these.
-	out     *encoder // replies that are not written yet, or nil
-	session fetchSession
-	plain   bool      // the client cannot be shown aliases
-	setback time.Time // when a batch was last failed in a way that invites a retry
+	out      *encoder // replies that are not written yet, or nil
+	session  fetchSession
+	plain    bool // the client cannot be shown aliases
+	setbacks setbacks
 }
 
 // A phase is a part of a connection's life.

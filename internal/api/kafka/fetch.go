@@ -37,15 +37,9 @@ type fetchCall struct {
 	shown []int       // which of parts the reply has
 }
 
-// A fetchKey is a partition, as a request names it.
-type fetchKey struct {
-	ref       topicRef
-	partition int32
-}
-
 // A fetchPart is a consumer's interest in one partition.
 type fetchPart struct {
-	fetchKey
+	partitionRef
 	maxBytes           int32
 	offset             record.Offset
 	toldStart, toldEnd int64 // in the last reply that had this partition

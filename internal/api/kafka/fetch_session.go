@@ -24,7 +24,7 @@ type fetchSession struct {
 	id        int32 // zero if there is none
 	nextEpoch int32
 	parts     []fetchPart
-	index     map[fetchKey]int
+	index     map[partitionRef]int
 }
 
 // apply sets the partitions that f reads, and the session id of its reply.
@@ -37,7 +37,7 @@ func (s *fetchSession) apply(f *fetchCall) *kerr.Error {
 		f.sessionID, f.parts = 0, f.named
 		return nil
 	case f.sessionEpoch == newSession:
-		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), index: make(map[fetchKey]int, len(f.named))}
+		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), index: make(map[partitionRef]int, len(f.named))}
 	case s.id == 0 || f.sessionID != s.id:
 		return kerr.FetchSessionIDNotFound
 	case f.sessionEpoch != s.nextEpoch:
@@ -56,10 +56,10 @@ func (s *fetchSession) apply(f *fetchCall) *kerr.Error {
 
 func (s *fetchSession) update(named []fetchPart) {
 	for _, part := range named {
-		if i, ok := s.index[part.fetchKey]; ok {
+		if i, ok := s.index[part.partitionRef]; ok {
 			s.parts[i].offset, s.parts[i].maxBytes = part.offset, part.maxBytes
 		} else {
-			s.index[part.fetchKey] = len(s.parts)
+			s.index[part.partitionRef] = len(s.parts)
 			s.parts = append(s.parts, part)
 		}
 	}
@@ -67,16 +67,16 @@ func (s *fetchSession) update(named []fetchPart) {
 
 func (s *fetchSession) forget(forgotten []fetchPart) {
 	for _, part := range forgotten {
-		delete(s.index, part.fetchKey)
+		delete(s.index, part.partitionRef)
 	}
 	if len(s.index) == len(s.parts) {
 		return
 	}
 	s.parts = slices.DeleteFunc(s.parts, func(part fetchPart) bool {
-		_, kept := s.index[part.fetchKey]
+		_, kept := s.index[part.partitionRef]
 		return !kept
 	})
 	for i, part := range s.parts {
-		s.index[part.fetchKey] = i
+		s.index[part.partitionRef] = i
 	}
 }

@@ -44,7 +44,7 @@ func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
 				return errWideFetch
 			}
 			for range count {
-				f.forgotten = append(f.forgotten, fetchPart{fetchKey: fetchKey{ref, in.int32()}})
+				f.forgotten = append(f.forgotten, fetchPart{partitionRef: partitionRef{ref, in.int32()}})
 			}
 			in.skipTags()
 		}
@@ -57,7 +57,7 @@ func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
 }
 
 func decodeFetchPart(in *decoder, version int16, ref topicRef) fetchPart {
-	part := fetchPart{fetchKey: fetchKey{ref, in.int32()}, toldStart: neverTold, toldEnd: neverTold}
+	part := fetchPart{partitionRef: partitionRef{ref, in.int32()}, toldStart: neverTold, toldEnd: neverTold}
 	if version >= 9 {
 		in.int32() // current leader epoch
 	}

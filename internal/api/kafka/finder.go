@@ -24,6 +24,12 @@ type topicRef struct {
 	byID bool
 }
 
+// A partitionRef is a partition, as a request names it.
+type partitionRef struct {
+	ref       topicRef
+	partition int32
+}
+
 // A topicFinder looks up the topics of one request. It reads the catalog, once,
 // before it calls anything unknown: another broker may just have created it.
 type topicFinder struct {

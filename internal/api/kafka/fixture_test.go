@@ -104,14 +104,14 @@ func (f *fixture) await(what string, holds func() bool) {
 // A fakeLog keeps partitions in memory, and can hold back its answers.
 type fakeLog struct {
 	mu      sync.Mutex
-	batches map[fetchKey][]read.Shifted
+	batches map[partitionRef][]read.Shifted
 	paused  bool
 	held    []*ingest.Request
 	polling int
 	judge   func(*ingest.Batch) error
 }
 
-func newFakeLog() *fakeLog { return &fakeLog{batches: map[fetchKey][]read.Shifted{}} }
+func newFakeLog() *fakeLog { return &fakeLog{batches: map[partitionRef][]read.Shifted{}} }
 
 func (l *fakeLog) locked(do func()) {
 	l.mu.Lock()
@@ -141,8 +141,8 @@ func (l *fakeLog) resume() {
 	})
 }
 
-func (l *fakeLog) partition(t *topic.Topic, partition int32) (key fetchKey, end record.Offset) {
-	key = fetchKey{topicRef{id: t.ID}, partition}
+func (l *fakeLog) partition(t *topic.Topic, partition int32) (key partitionRef, end record.Offset) {
+	key = partitionRef{topicRef{id: t.ID}, partition}
 	if all := l.batches[key]; len(all) > 0 {
 		end = all[len(all)-1].End() + all[len(all)-1].Shift
 	}

@@ -9,18 +9,17 @@ package kafka
 //   - The request's timeout is ignored: the Writer has its own.
 //   - A batch that is too old to be recognised as a retry is out of order. It is
 //     never DUPLICATE_SEQUENCE_NUMBER, which clients take for success.
+//   - A batch behind one that failed is told to try again (produce_setback.go).
 //   - The log start offset of a reply is not looked up, and says 0.
 //   - Transactions are refused.
 
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
@@ -30,8 +29,6 @@ const (
 	maxInflatedBytes = 32 << 20
 	// batchCost is what a batch takes until its reply is encoded.
 	batchCost = 160
-	// setbackEcho is how long a failure takes to reach a client, at the worst.
-	setbackEcho = 250 * time.Millisecond
 
 	maxPooledBatches = 4096
 )
@@ -39,7 +36,6 @@ const (
 var (
 	errAcks      = refusal{kerr.InvalidRequiredAcks, "acks must be 0, 1 or -1"}
 	errInflation = refusal{kerr.NotLeaderForPartition, "the request decompresses to too much; send this batch again"}
-	errFollowed  = refusal{kerr.NotLeaderForPartition, "an earlier batch failed; send this one again after it"}
 )
 
 // A produceCall is a Produce on its way through the Writer.
@@ -168,30 +164,19 @@ func (r *request) produced() {
 
 func (c *conn) answerProduce(r *request, out *encoder) error {
 	p := r.produce
-	for i := range p.Batches {
-		if b := &p.Batches[i]; b.Err != nil {
-			b.Err = c.softened(b.Err, r.arrived)
-			c.server.metrics.failed(r, b.Err)
-			if p.acks == 0 {
-				return fmt.Errorf("%w: %v", dropUnheard, b.Err)
+	rest := p.Batches
+	for _, named := range p.topics {
+		for i := range rest[:named.count] {
+			b := &rest[i]
+			if c.setbacks.review(named.ref, b); b.Err != nil {
+				c.server.metrics.failed(r, b.Err)
+				if p.acks == 0 {
+					return fmt.Errorf("%w: %v", dropUnheard, b.Err)
+				}
 			}
 		}
+		rest = rest[named.count:]
 	}
 	p.encode(out, r.version)
 	return nil
-}
-
-// softened spares a producer a verdict on its sequence when the gap is ours: a
-// batch before this one failed, and the producer had not heard yet. librdkafka
-// takes UNKNOWN_PRODUCER_ID there as fatal, and Sarama gives up on a batch that
-// is out of order. The retry, which comes in order, gets the plain truth.
-func (c *conn) softened(err error, arrived time.Time) error {
-	if errors.Is(err, lane.ErrOutOfOrder) || errors.Is(err, lane.ErrUnknownProducer) {
-		if arrived.Sub(c.setback) < setbackEcho {
-			return errFollowed
-		}
-	} else if kind := errorKind(err); kind.Retriable && kind != kerr.CorruptMessage {
-		c.setback = time.Now()
-	}
-	return err
 }

@@ -100,20 +100,28 @@ func TestWritersErrorsCarryNoOffset(t *testing.T) {
 
 func TestBatchBehindAFailedOneIsToldToRetry(t *testing.T) {
 	f := newFixture(t)
-	verdicts := []error{ingest.ErrRefused, lane.ErrUnknownProducer, lane.ErrOutOfOrder}
-	f.log.judge = func(*ingest.Batch) (err error) {
-		err, verdicts = verdicts[0], verdicts[1:]
-		return err
-	}
-	f.log.pause()
 	c := f.dial()
-	for range 3 {
-		c.send(f.produce(batchOf("x")))
-	}
-	f.await("all are in flight", func() bool { return f.log.holding() == 3 })
-	f.log.resume()
-	for range 3 {
-		expectRefused(t, produced(c.receive())[0], kerr.NotLeaderForPartition)
+	again, gap := kerr.NotLeaderForPartition.Code, kerr.OutOfOrderSequenceNumber.Code
+	for i, step := range []struct {
+		partition, sequence int32
+		verdict             error
+		want                int16
+	}{
+		{0, 10, ingest.ErrUnknown, kerr.RequestTimedOut.Code},
+		{0, 11, ingest.ErrRefused, again},
+		{0, 12, lane.ErrOutOfOrder, again},
+		{0, 13, lane.ErrUnknownProducer, again},
+		{0, 11, lane.ErrOutOfOrder, again},
+		{1, 12, lane.ErrOutOfOrder, gap}, // another partition
+		{0, 2, lane.ErrOutOfOrder, gap},  // before the failure
+		{0, 10, lane.ErrOutOfOrder, gap}, // the failed batch itself
+		{0, 10, nil, 0},
+		{0, 12, lane.ErrOutOfOrder, gap}, // the failure has been made good
+	} {
+		f.log.locked(func() { f.log.judge = func(*ingest.Batch) error { return step.verdict } })
+		req := f.produce(edited(batchOf("x"), func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = 1, 0, step.sequence }))
+		req.Topics[0].Partitions[0].Partition = step.partition
+		expect(t, fmt.Sprint("the error of step ", i), produced(ask[*kmsg.ProduceResponse](c, req))[0].ErrorCode, step.want)
 	}
 }
 

@@ -78,7 +78,7 @@ func TestFetchDecodesAsKmsgEncodes(t *testing.T) {
 			ref := drawRef(t, req.Version)
 			from := kmsg.FetchRequestTopic{Topic: ref.name, TopicID: ref.id, UnknownTags: drawTags(t)}
 			for range upTo(t, 4) {
-				part := fetchPart{fetchKey{ref, number()}, number(), 1 << 40, neverTold, neverTold}
+				part := fetchPart{partitionRef{ref, number()}, number(), 1 << 40, neverTold, neverTold}
 				named = append(named, part)
 				from.Partitions = append(from.Partitions, kmsg.FetchRequestTopicPartition{
 					Partition: part.partition, FetchOffset: int64(part.offset), PartitionMaxBytes: part.maxBytes,
@@ -87,8 +87,8 @@ func TestFetchDecodesAsKmsgEncodes(t *testing.T) {
 			}
 			req.Topics = append(req.Topics, from)
 			if req.Version >= 7 {
-				key := fetchKey{ref, number()}
-				req.SessionID, req.SessionEpoch, forgotten = number(), number(), append(forgotten, fetchPart{fetchKey: key})
+				key := partitionRef{ref, number()}
+				req.SessionID, req.SessionEpoch, forgotten = number(), number(), append(forgotten, fetchPart{partitionRef: key})
 				req.ForgottenTopics = append(req.ForgottenTopics, kmsg.FetchRequestForgottenTopic{
 					Topic: ref.name, TopicID: ref.id, Partitions: []int32{key.partition}, UnknownTags: drawTags(t),
 				})
