@@ -153,6 +153,8 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 		{"librdkafka-kip848", with848([]string{installed(t, "bin/python"), "programs/with_librdkafka.py"}), true},
 		{"librdkafka", []string{installed(t, "bin/python"), "programs/with_librdkafka.py"}, true},
 		{"librdkafka-connections", []string{"env", "CLIENT_ID=connections=8", installed(t, "bin/python"), "programs/with_librdkafka.py"}, true},
+		// Versions 2.1 to 2.6 have bugs in following a partition whose leader epoch does not rise.
+		{"librdkafka-2.6", []string{"env", "PYTHONPATH=" + installed(t, "older"), installed(t, "bin/python"), "programs/with_librdkafka.py"}, true},
 		{"kafka-python", []string{installed(t, "bin/python"), "programs/with_kafka_python.py"}, true},
 		{"kafkajs", []string{"node", "programs/with_kafkajs.js"}, true},
 		{"sarama", []string{installed(t, "bin/go-clients"), "sarama"}, true},
