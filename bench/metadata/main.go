@@ -165,8 +165,8 @@ func main() {
 		float64(t.store.puts.Load())/n, float64(t.store.bytes.Load())/n/1000, float64(t.store.gets.Load())/n)
 
 	census := snapshot.Census{Reader: snapshot.Reader{Store: t.store, Bucket: bucket}}
-	manifests := must(census.Manifests(ctx, t.state))
-	fmt.Printf("the table: %d files, %d manifests, %d snapshots\n", t.state.Files, len(manifests), len(must(census.Metadata(ctx, t.state)).Snapshots))
+	fmt.Printf("the table: %d files, %d manifests, %d snapshots\n", t.state.Files, len(must(census.Manifests(ctx, t.state))),
+		len(must(census.Metadata(ctx, t.state)).Snapshots))
 	var named []string
 	for _, kind := range []string{"cold", "warm"} {
 		start, gets := time.Now(), t.store.gets.Load()
@@ -175,7 +175,7 @@ func main() {
 	}
 	if *target != "" {
 		objects := []string{t.state.Metadata, t.state.List}
-		for _, m := range manifests {
+		for _, m := range must(census.List(ctx, t.state.List)) {
 			objects = append(objects, m.Object)
 		}
 		t.copyTo(must(up.ReadInfo(*target)).S3, objects)

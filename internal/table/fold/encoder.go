@@ -23,6 +23,7 @@ type EncoderConfig struct {
 	Store       objstore.Store
 	MemoryBytes int64 // for all work in progress
 	Cores       int   // the most that it keeps busy; zero means no bound
+	IdleWriters int   // kept for their buffers, beyond MemoryBytes; zero means maxIdleWriters
 	Registerer  prometheus.Registerer
 }
 
@@ -44,8 +45,9 @@ func NewEncoder(cfg EncoderConfig) *Encoder {
 	return &Encoder{
 		store: cfg.Store, memoryBytes: cfg.MemoryBytes,
 		memory: semaphore.NewWeighted(cfg.MemoryBytes), gets: semaphore.NewWeighted(maxGets),
-		cores:  semaphore.NewWeighted(int64(cmp.Or(cfg.Cores, math.MaxInt32))),
-		arenas: sync.Pool{New: func() any { return new([]byte) }},
+		cores:   semaphore.NewWeighted(int64(cmp.Or(cfg.Cores, math.MaxInt32))),
+		writers: writerPool{limit: cmp.Or(cfg.IdleWriters, maxIdleWriters)},
+		arenas:  sync.Pool{New: func() any { return new([]byte) }},
 		rows: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_fold_rows_total", Help: "Rows written to table files, by how the value is kept: typed, raw or unfit.",
 		}, []string{"value"}),

@@ -14,8 +14,9 @@ const maxIdleWriters = 64
 
 // A writerPool keeps the writers that were used last, for their buffers.
 type writerPool struct {
-	mu   sync.Mutex
-	idle []idleWriter // oldest first
+	limit int
+	mu    sync.Mutex
+	idle  []idleWriter // oldest first
 }
 
 type idleWriter struct {
@@ -40,7 +41,7 @@ func (p *writerPool) take(job *Job) (*tablefile.Writer, error) {
 func (p *writerPool) put(job *Job, w *tablefile.Writer) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.idle = append(p.idle, idleWriter{w, job.Topic, job.Layout.Version}); len(p.idle) > maxIdleWriters {
+	if p.idle = append(p.idle, idleWriter{w, job.Topic, job.Layout.Version}); len(p.idle) > p.limit {
 		p.idle = slices.Delete(p.idle, 0, 1)
 	}
 }

@@ -16,14 +16,18 @@ type moment struct {
 	*index.Table
 	revision catalog.Revision
 
-	// These are from a little later. A topic that exists then existed at the
-	// revision, and partitions that it has gained since were empty.
-	topic   *topic.Topic
-	horizon cluster.Generation
+	fence cluster.Fence // from just before
+	// topic is from just after. If it exists then it existed at the revision,
+	// and partitions that it has gained since were empty.
+	topic *topic.Topic
 }
 
-func (l *Loader) now(ctx context.Context, id topic.ID, ranges ...catalog.Range) (*moment, error) {
-	view, err := l.cfg.Catalog.Read(ctx, catalog.Latest, ranges...)
+func (l *Loader) now(ctx context.Context, id topic.ID) (*moment, error) {
+	fence, err := l.cfg.Cluster.Fence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view, err := l.cfg.Catalog.Read(ctx, catalog.Latest, index.Ranges(id)...)
 	if err != nil {
 		return nil, err
 	}
@@ -34,13 +38,11 @@ func (l *Loader) now(ctx context.Context, id topic.ID, ranges ...catalog.Range) 
 	if err := l.cfg.Topics.Sync(ctx); err != nil {
 		return nil, err
 	}
-	m := &moment{Table: table, revision: view.Revision, topic: l.cfg.Topics.Current().ByID(id)}
+	m := &moment{Table: table, revision: view.Revision, fence: fence, topic: l.cfg.Topics.Current().ByID(id)}
 	if m.topic == nil {
 		return nil, topic.ErrNotFound
 	}
-	fence, err := l.cfg.Cluster.Fence(ctx)
-	m.horizon = fence.Horizon
-	return m, err
+	return m, nil
 }
 
 // layout returns one that has every schema registered before the call.
@@ -87,7 +89,7 @@ func (c *committed) load(ctx context.Context) (Table, error) {
 // loadEmpty stands in for a table that has had no commit. Its metadata.json must
 // be stored all the same, because some engines open it.
 func (c *committed) loadEmpty(ctx context.Context) (Table, error) {
-	m, err := c.now(ctx, c.id, index.Ranges(c.id)...)
+	m, err := c.now(ctx, c.id)
 	if err != nil {
 		return Table{}, err
 	}

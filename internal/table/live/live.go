@@ -8,9 +8,9 @@
 // compactor.
 //
 // Nothing in the catalog names what this package writes, so the sweep sentences
-// it as soon as it is below the horizon. An object is therefore used again only
-// if the horizon, read after the load arrived, has not passed it. Its grace
-// period then still lies wholly ahead.
+// it as soon as it is below the horizon. An answer therefore names such an
+// object only if the horizon, read at the very end of the load, has not passed
+// it. Its grace period then still lies wholly ahead.
 package live
 
 import (
@@ -39,6 +39,8 @@ import (
 // ErrTooLarge means that a union read would have to fold more than it may.
 var ErrTooLarge = errors.New("the tail is too large for a union read; check that compactors are running, or query the namespace \"tables\"")
 
+var errOvertaken = errors.New("the load took so long that its files may be swept before a query has used them")
+
 // Damaged reports whether a load failed for a reason that will not pass.
 func Damaged(err error) bool {
 	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
@@ -50,7 +52,7 @@ const (
 
 	maxBuilds = 4   // tables whose tail is read and folded at once
 	maxTables = 128 // whose last answers are remembered
-	// maxAttempts allows for a segment that is folded and swept during a load.
+	// maxAttempts allows for the sweep overtaking a load.
 	maxAttempts = 3
 )
 
@@ -113,8 +115,10 @@ func New(cfg Config) *Loader {
 		log:     lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		layouts: fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Logger: cfg.Logger},
 		// Half of the cores are always left to producers and consumers.
-		encoder: fold.NewEncoder(fold.EncoderConfig{Store: cfg.Store, MemoryBytes: cfg.MemoryBytes, Cores: max(1, runtime.GOMAXPROCS(0)/2)}),
-		builds:  make(chan struct{}, maxBuilds),
+		encoder: fold.NewEncoder(fold.EncoderConfig{
+			Store: cfg.Store, MemoryBytes: cfg.MemoryBytes, Cores: max(1, runtime.GOMAXPROCS(0)/2), IdleWriters: maxBuilds,
+		}),
+		builds: make(chan struct{}, maxBuilds),
 		seconds: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tarn_live_load_seconds", Help: "Time to load a table.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
 		}, []string{"namespace", "outcome"}),
@@ -168,7 +172,7 @@ func retrying(load func(context.Context) (Table, error)) func(context.Context) (
 	return func(ctx context.Context) (table Table, err error) {
 		for range maxAttempts {
 			table, err = load(ctx)
-			if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, catalog.ErrCompacted) {
+			if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, catalog.ErrCompacted) && !errors.Is(err, errOvertaken) {
 				break
 			}
 		}

@@ -191,6 +191,22 @@ func TestLoadStartsAgainIfItsSegmentIsFoldedAndSwept(t *testing.T) {
 	}
 }
 
+func TestLoadThatWasPausedDoesNotNameWhatWasSweptMeanwhile(t *testing.T) {
+	b := newBroker(t, 0)
+	x := b.Create("x", 2)
+	b.Produce(x)
+	b.expect(x, 1)
+	b.Produce(x)
+	b.onSegmentGet(func(string) {
+		b.store.SetHook(nil)
+		for range 2 * graceTicks {
+			b.Pass(1)
+			b.sweep()
+		}
+	})
+	b.expect(x, 2)
+}
+
 func TestMissingSegmentIsAnErrorThatNamesIt(t *testing.T) {
 	b := newBroker(t, 0)
 	x := b.Create("x", 2)

@@ -48,7 +48,7 @@ type answer struct {
 // publish makes last an answer with the given contents, unless it is one that
 // may still be used. Anything new gets new paths, since engines cache by path.
 func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c contents) error {
-	if last.contents.equal(&c) && last.generation >= m.horizon {
+	if last.contents.equal(&c) && last.generation >= m.fence.Horizon {
 		return nil
 	}
 	next := answer{contents: c, generation: l.cfg.Cluster.Generation()}

@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -32,7 +32,7 @@ func (u *union) load(ctx context.Context) (Table, error) {
 	case <-ctx.Done():
 		return Table{}, ctx.Err()
 	}
-	m, err := u.now(ctx, u.id, index.Ranges(u.id)...)
+	m, err := u.now(ctx, u.id)
 	if err != nil {
 		return Table{}, err
 	}
@@ -54,8 +54,25 @@ func (u *union) load(ctx context.Context) (Table, error) {
 		return Table{}, err
 	}
 	c.manifests = u.manifests
-	err = u.publish(ctx, &u.last, m, c)
-	return u.last.Table, err
+	if err := u.publish(ctx, &u.last, m, c); err != nil {
+		return Table{}, err
+	}
+	return u.last.Table, u.confirm(ctx, m)
+}
+
+// confirm checks that the broker did not take so long, or was not paused for so
+// long, that the sweep has begun on what the answer names.
+func (u *union) confirm(ctx context.Context, m *moment) error {
+	oldest := min(m.fence.Generation, u.last.generation)
+	for _, p := range u.pieces {
+		oldest = min(oldest, p.generation)
+	}
+	fence, err := u.cfg.Cluster.Fence(ctx)
+	if err == nil && fence.Horizon > oldest {
+		// Or this node has missed generations, and names new objects as old ones.
+		return errors.Join(errOvertaken, u.cfg.Cluster.Sync(ctx))
+	}
+	return err
 }
 
 // coverTail gives c the files that hold all that the table lacks, and a layout
@@ -78,7 +95,7 @@ func (u *union) coverTail(ctx context.Context, m *moment, c *contents) error {
 	if len(u.pieces) > maxPieces {
 		u.pieces = nil
 	}
-	u.pieces = slices.DeleteFunc(u.pieces, func(p *piece) bool { return p.generation < m.horizon || !p.extend(covered) })
+	u.pieces = slices.DeleteFunc(u.pieces, func(p *piece) bool { return p.generation < m.fence.Horizon || !p.extend(covered) })
 	for _, p := range u.pieces {
 		add("reused", p.files...)
 	}

@@ -25,6 +25,10 @@ func (s *Sweeper) SweepLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Even with nothing to delete: a rollback shows only if it is behind a mark.
+	if err := s.cfg.Cluster.Mark(ctx); err != nil {
+		return err
+	}
 	if err := s.sweepFolder(ctx, "segments", segment.Folder, fence.Horizon, needed); err != nil {
 		return err
 	}
@@ -88,16 +92,6 @@ func progress(tenants []topic.Tenant, tables map[topic.ID]*index.Table) lane.Fol
 // generation, so that the listing can stop at the horizon.
 func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, horizon cluster.Generation, needed map[string]bool) error {
 	var doomed []string
-	flush := func() error {
-		if len(doomed) == 0 {
-			return nil
-		}
-		if err := s.cfg.Cluster.Mark(ctx); err != nil {
-			return err
-		}
-		defer func() { doomed = nil }()
-		return s.remove(ctx, kind, doomed)
-	}
 	for object, err := range s.cfg.Store.List(ctx, folder) {
 		if err != nil {
 			return err
@@ -108,12 +102,13 @@ func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, horizon 
 			doomed = append(doomed, object.Name)
 		}
 		if len(doomed) == maxDoomed {
-			if err := flush(); err != nil {
+			if err := s.remove(ctx, kind, doomed); err != nil {
 				return err
 			}
+			doomed = nil
 		}
 	}
-	return flush()
+	return s.remove(ctx, kind, doomed)
 }
 
 // dropKeys deletes the catalog keys of deleted topics' tables and of dead lanes.
