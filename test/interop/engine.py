@@ -4,6 +4,8 @@ It connects by running the engine's snippet from docs/tables.md. Then each line
 of input is a JSON request, and each line of output its answer.
 """
 
+import datetime
+import decimal
 import hashlib
 import json
 import os
@@ -43,6 +45,23 @@ def select(table, micros, before):
     return f"SELECT {columns} FROM tarn.{table}" + (f" WHERE _kafka_timestamp < '{before}'" if before else "")
 
 
+def plain(value):
+    """Gives a typed value one JSON form, whichever engine read it. Nulls are left out."""
+    if isinstance(value, dict):
+        return {str(k): plain(v) for k, v in value.items() if v is not None}
+    if isinstance(value, list):
+        return [plain(v) for v in value]
+    if isinstance(value, datetime.datetime):
+        return value.astimezone(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    if isinstance(value, (bytes, bytearray)):
+        return value.hex()
+    return str(value) if isinstance(value, (datetime.date, decimal.Decimal)) else value
+
+
+def arrow_values(table):
+    return {"values": plain(table.to_pylist(maps_as_pydicts="strict"))}
+
+
 class DuckDB:
     def __init__(self, url):
         import duckdb
@@ -58,6 +77,9 @@ class DuckDB:
 
     def count(self, table):
         return {"rows": self.db.execute(f"SELECT count(*) FROM tarn.{table}").fetchone()[0]}
+
+    def values(self, table, columns, where):
+        return arrow_values(self.db.execute(f"SELECT {columns} FROM tarn.{table} WHERE {where}").to_arrow_table())
 
     def write(self, table):
         self.db.execute(f"DROP TABLE tarn.{table}")
@@ -87,6 +109,9 @@ class PyIceberg:
     def count(self, table):
         return {"rows": self.catalog.load_table(table).scan().count()}
 
+    def values(self, table, columns, where):
+        return arrow_values(self.catalog.load_table(table).scan(selected_fields=columns.split(","), row_filter=where).to_arrow())
+
     def write(self, table):
         self.catalog.drop_table(table)
 
@@ -108,6 +133,9 @@ class Spark:
 
     def count(self, table):
         return {"rows": self.spark.sql(f"SELECT count(*) FROM tarn.{table}").first()[0]}
+
+    def values(self, table, columns, where):
+        return {"values": [plain(row.asDict(True)) for row in self.spark.sql(f"SELECT {columns} FROM tarn.{table} WHERE {where}").collect()]}
 
     def write(self, table):
         self.spark.sql(f"DROP TABLE tarn.{table}")

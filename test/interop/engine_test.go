@@ -29,6 +29,7 @@ type engine struct {
 type answer struct {
 	harness.Digest
 	Operations []string
+	Values     []map[string]any
 	Error      string
 }
 
