@@ -1,11 +1,15 @@
 # Needs Go, make and a C compiler; the tests also Python, Java, Maven and Node.js. What
 # they install goes into .tools/.
 
-.PHONY: build test lint test-unit test-e2e tools clean
+.PHONY: build demo test lint test-unit test-e2e tools clean
 .DELETE_ON_ERROR:
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tarn ./cmd/tarn
+	CGO_ENABLED=1 go build -trimpath -o bin/tarn-sql ./cmd/tarn-sql
+
+demo: build
+	@bin/tarn --log-level warn demo
 
 test: lint test-unit test-e2e
 

@@ -21,13 +21,15 @@ type cli struct {
 	LogFormat string     `default:"text" enum:"text,json" help:"Format of logs: text or json."`
 
 	// A local cluster.
-	Up upCmd `cmd:"" group:"local" help:"Run a whole cluster on this machine."`
+	Up   upCmd   `cmd:"" group:"local" help:"Run a whole cluster on this machine."`
+	Demo demoCmd `cmd:"" group:"local" help:"Run a cluster, feed it events, and show them as a stream and as tables."`
 
 	// Everyday use.
 	Status  statusCmd  `cmd:"" group:"everyday" help:"Show the state of every node."`
 	Topic   topicCmd   `cmd:"" group:"everyday" help:"Create, list, describe or delete topics."`
 	Produce produceCmd `cmd:"" group:"everyday" help:"Write lines to a topic."`
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
+	SQL     sqlCmd     `cmd:"" name:"sql" group:"everyday" passthrough:"" help:"Run SQL over topics."`
 
 	// Nodes.
 	Broker    brokerCmd    `cmd:"" group:"nodes" help:"Run a broker."`

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/tarnhq/tarn/internal/lab/demo"
+	"github.com/tarnhq/tarn/internal/lab/up"
+)
+
+type demoCmd struct {
+	Dir      string `placeholder:"D" help:"Folder for data, logs and cluster.json. Default: .tarn, which becomes the default cluster."`
+	PortBase int    `placeholder:"P" help:"Count all ports up from this one, if the usual ones are taken."`
+}
+
+func (c *demoCmd) Run(ctx context.Context, log *slog.Logger) error {
+	sql, err := findSQL()
+	if err != nil {
+		return err
+	}
+	err = demo.Run(ctx, demo.Config{Cluster: up.Config{Dir: c.Dir, PortBase: c.PortBase, Log: log}, SQL: sql, Out: os.Stdout})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}

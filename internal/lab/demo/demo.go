@@ -1,0 +1,152 @@
+// Package demo shows a newcomer what Tarn is: it starts a cluster, feeds it
+// courier events, and reads them as a stream and as tables. It uses only what
+// any client could.
+package demo
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
+)
+
+const (
+	eventsShown = 5
+	valueShown  = 84 // bytes
+	// readingTime lets a person keep up, and events gather.
+	readingTime = 3 * time.Second
+	// grace is short, so that a demo left running keeps few replaced files.
+	grace = 5 * time.Minute
+)
+
+const speedQuery = `SELECT city, count(*) AS positions, round(avg(speed), 1) AS avg_speed
+FROM driver_positions GROUP BY city ORDER BY positions DESC LIMIT 5`
+
+const itemsQuery = `SELECT item.name, sum(item.quantity) AS sold
+FROM (SELECT unnest(items) AS item FROM order_events) GROUP BY ALL ORDER BY sold DESC LIMIT 3`
+
+const freshQuery = `SELECT 'tables' AS namespace, count(*) AS events, now() - max(_kafka_timestamp) AS behind FROM tables.driver_positions
+UNION ALL SELECT 'live', count(*), now() - max(_kafka_timestamp) FROM live.driver_positions`
+
+// Config is what Run needs.
+type Config struct {
+	Cluster up.Config // with no Dir, it becomes the default cluster
+	SQL     string    // the path of tarn-sql
+	Out     io.Writer
+}
+
+type tour struct {
+	Config
+	info up.Info
+}
+
+// Run gives the tour, and then keeps the events flowing until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	t := &tour{Config: cfg}
+	t.say("Tarn keeps one copy of each event. That copy is both a Kafka stream and an Iceberg table.")
+	t.step(1, "Starting two brokers, a compactor, a catalog, and an object store that is as slow as S3.")
+	settings := cfg.Cluster
+	settings.Dir, settings.Brokers, settings.Compactors, settings.Grace = cmp.Or(settings.Dir, up.DefaultDir), 2, 1, grace
+	cluster, err := up.Start(ctx, settings)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	if cfg.Cluster.Dir == "" {
+		if err := up.SetDefault(settings.Dir); err != nil {
+			settings.Log.Warn("commands in other folders will need --cluster", "err", err)
+		}
+	}
+	t.info = cluster.Info()
+
+	t.step(2, "A Kafka producer sends %d events a second: couriers' positions in JSON, and orders in Avro.", eventsPerS)
+	f, err := newFeeder(ctx, t.info)
+	if err != nil {
+		return err
+	}
+	defer f.client.Close()
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return f.run(ctx) })
+	parts.Go(func() error { return t.give(ctx) })
+	return parts.Wait()
+}
+
+func (t *tour) give(ctx context.Context) error {
+	t.step(3, "A Kafka consumer gets them as a stream, byte for byte.\n")
+	if err := t.consume(ctx); err != nil {
+		return err
+	}
+	if err := t.ask(ctx, 4, "The same events are rows with typed columns. No connector, and no second copy.", speedQuery, itemsQuery); err != nil {
+		return err
+	}
+	if err := t.ask(ctx, 5, "Snapshots are committed every few seconds. The namespace live adds all that was acknowledged since.", freshQuery); err != nil {
+		return err
+	}
+	var cluster string
+	if t.Cluster.Dir != "" {
+		cluster = " --cluster " + t.Cluster.Dir
+	}
+	t.step(6, `Your turn. The events keep coming until you press Ctrl-C.
+
+   Kafka            %s
+   Schema registry  %s
+   Iceberg REST     %s   (DuckDB, Spark, PyIceberg: see docs/tables.md)
+
+   bin/tarn sql%[4]s
+   bin/tarn consume%[4]s driver_positions --from end
+   bin/tarn status%[4]s`, strings.Join(t.info.Kafka, ","), t.info.Registry, t.info.Iceberg, cluster)
+	return nil
+}
+
+func (t *tour) consume(ctx context.Context) error {
+	client, err := kgo.NewClient(kgo.SeedBrokers(t.info.Kafka...), kgo.ConsumeTopics(positions), kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for range eventsShown {
+		fetches := client.PollFetches(ctx)
+		if err := fetches.Err(); err != nil {
+			return err
+		}
+		if records := fetches.Records(); len(records) > 0 {
+			r := records[len(records)-1]
+			t.say("   partition %d, offset %4d, %3d ms old  %.*s…", r.Partition, r.Offset, time.Since(r.Timestamp).Milliseconds(), valueShown, r.Value)
+		}
+	}
+	return nil
+}
+
+func (t *tour) ask(ctx context.Context, number int, title string, queries ...string) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(readingTime):
+	}
+	t.step(number, "%s", title)
+	for _, query := range queries {
+		t.say("\n   $ tarn sql \"%s\"", strings.ReplaceAll(query, "\n", "\n"+strings.Repeat(" ", 15)))
+		answer, err := exec.CommandContext(ctx, t.SQL, "--iceberg", t.info.Iceberg, "--format", "table", "--verbose", query).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("tarn sql: %w: %s", err, answer)
+		}
+		for line := range strings.Lines(string(answer)) {
+			fmt.Fprint(t.Out, "   ", line)
+		}
+	}
+	return nil
+}
+
+func (t *tour) step(number int, format string, args ...any) {
+	t.say("\n%d. %s", number, fmt.Sprintf(format, args...))
+}
+
+func (t *tour) say(format string, args ...any) { fmt.Fprintf(t.Out, format+"\n", args...) }
