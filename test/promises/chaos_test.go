@@ -19,8 +19,7 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 			Binary: binary, Dir: t.TempDir(), FreePorts: true, Seed: 1,
 			Brokers: 3, Compactors: 2, Catalogs: 3, Stores: 1, Grace: 10 * time.Second,
 		},
-		Load:      load.Config{Rate: 1000, Producers: 10, Partitions: 100, Duration: 40 * time.Second, Seed: 1},
-		NoSchemas: true,
+		Load: load.Config{Rate: 1000, Producers: 10, Partitions: 100, Duration: 40 * time.Second, Seed: 1},
 		// Naming the kinds keeps this seed's schedule as it is when new ones are added.
 		Kinds: []chaos.Kind{
 			"kill", "drain", "pause", "kill-role", "pause-role", "kill-all", "storm", "store-hang", "store-fail", "empty-disk",

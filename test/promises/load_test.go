@@ -23,7 +23,7 @@ func requireKept(t *testing.T, r *load.Report) {
 func TestLoadEndsWithTheFiguresThatScriptsRelyOn(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1})
-	output := strings.TrimSpace(c.Run("load", "--scale", "0.001", "--duration", "5s", "--seed", "1", "--untimed", "--no-schemas"))
+	output := strings.TrimSpace(c.Run("load", "--scale", "0.001", "--duration", "5s", "--seed", "1", "--untimed"))
 	t.Log(output)
 	lastLine := []byte(output[strings.LastIndexByte(output, '\n')+1:])
 
@@ -35,6 +35,9 @@ func TestLoadEndsWithTheFiguresThatScriptsRelyOn(t *testing.T) {
 		}
 	}
 	requireKept(t, &report)
+	if tables := report.Checked.Tables; tables.RawRows > tables.ComparedRows/100 {
+		t.Errorf("%d of %d rows keep their raw value", tables.RawRows, tables.ComparedRows)
+	}
 	if figures["violations"] != 0.0 || figures["refused"] != 0.0 || figures["store_gets_per_s"] == nil {
 		t.Error("violations, refused or store_gets_per_s is missing")
 	}
@@ -55,7 +58,6 @@ func TestProducersThatIgnoreMetadataGetEveryPromise(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 8, Compactors: 1})
 	config := load.For(c.Info())
-	config.Registry = ""
 	config.Workload, config.Seed, config.Untimed = load.Spray, 1, true
 	config.Rate, config.Producers, config.Partitions, config.Duration = 1000, 10, 100, 12*time.Second
 	report, err := load.Run(t.Context(), config)

@@ -30,7 +30,8 @@ func (r *Report) Summary() string {
 	if t := r.Checked.Tables; t != nil {
 		line("table checks", "%d snapshots (%d of them live), %d files, %d rows, %d of them compared with the stream",
 			t.Snapshots, t.UnionReads, t.Files, t.Rows, t.ComparedRows)
-		line("tables", "lag at most %.1f s; %.0f bytes an event", r.TableLagMaxS, r.TableBytesPerEvent)
+		line("tables", "lag at most %.1f s; %.0f bytes an event; %.2f%% of rows are raw despite a schema",
+			r.TableLagMaxS, r.TableBytesPerEvent, ratio(100*float64(t.RawRows), float64(t.ComparedRows)))
 		line("live loads", "%d, p50 %d ms, p99 %d ms; %d failed", r.LiveLoads.Count, r.LiveLoads.P50Ms, r.LiveLoads.P99Ms, r.LiveFailed)
 	} else {
 		line("table checks", "none")

@@ -25,6 +25,9 @@ func (t *Tables) compareRows(topic *Topic, path string, group parquet.RowGroup, 
 	var source larkfield.Source
 	for i := range rows {
 		r, p := &rows[i], topic.Partitions[partitions[i]]
+		if r.raw != nil && topic.Feed.Topic.Schema != "" {
+			t.rawRows.Add(1)
+		}
 		var id larkfield.ID
 		named := len(r.headers) > 0
 		if named {

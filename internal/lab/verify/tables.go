@@ -53,7 +53,7 @@ type Tables struct {
 	bucketOnce sync.Once
 	bucket     *bucket
 
-	snapshots, unionReads, files, rows, comparedRows, gets atomic.Int64
+	snapshots, unionReads, files, rows, comparedRows, rawRows, gets atomic.Int64
 }
 
 // TableStats says how much was checked.
@@ -63,7 +63,9 @@ type TableStats struct {
 	Files        int64 `json:"files"`
 	Rows         int64 `json:"rows"`
 	ComparedRows int64 `json:"rows_compared_with_stream"`
-	Gets         int64 `json:"store_gets"`
+	// RawRows are the compared rows that keep a raw value although their topic's values have a schema.
+	RawRows int64 `json:"rows_compared_that_are_raw"`
+	Gets    int64 `json:"store_gets"`
 }
 
 // Tables returns a reader of the run's tables.
@@ -77,7 +79,10 @@ func (c *Checker) Tables(config TablesConfig) *Tables {
 
 // Stats returns the counts so far.
 func (t *Tables) Stats() TableStats {
-	return TableStats{t.snapshots.Load(), t.unionReads.Load(), t.files.Load(), t.rows.Load(), t.comparedRows.Load(), t.gets.Load()}
+	return TableStats{
+		Snapshots: t.snapshots.Load(), UnionReads: t.unionReads.Load(), Files: t.files.Load(), Rows: t.rows.Load(),
+		ComparedRows: t.comparedRows.Load(), RawRows: t.rawRows.Load(), Gets: t.gets.Load(),
+	}
 }
 
 // Snapshot is one answer of the catalog.
