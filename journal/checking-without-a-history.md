@@ -32,6 +32,8 @@ rows a second was a fifth of one profile), but the figure at full scale on a qui
 
 - The producer first recycled every batch's buffer. In time each buffer would have carried the busiest partition's batch and
   kept that size. Only small ones are kept now.
+- After a lost connection, the producer opened the next one before all the old one's requests had failed, so a second batch
+  could overtake a first. Tarn refused those batches, as it must. `kfake` took one, and a test on two cores caught it.
 - A fault test required that no event be refused, and failed with 197 refused and no violation. A new franz-go client whose
   first connection is closed takes that for a missing password, and fails all that it holds. The test is unchanged; the stock
   clients now set `AlwaysRetryEOF`.

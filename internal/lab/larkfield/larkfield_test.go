@@ -51,20 +51,16 @@ func TestBothLayoutsHaveAllPartitionsAndAllTraffic(t *testing.T) {
 }
 
 func TestEventsAverage620Bytes(t *testing.T) {
-	const n = 20_000
 	mean := 0.0
-	for i, topic := range Topics(PeakPartitions) {
-		size := 0
+	for _, topic := range Topics(PeakPartitions) {
+		size, n := 0, int(100_000*topic.Share)
 		each(topic, n, func(e *Event) {
 			size += len(e.Key) + len(e.Value)
 			for _, h := range e.Headers {
 				size += len(h.Key) + len(h.Value)
 			}
 		})
-		if i < 9 {
-			t.Logf("%s: %d bytes", topic.Name, size/n)
-		}
-		mean += topic.Share * float64(size) / n
+		mean += topic.Share * float64(size) / float64(n)
 	}
 	t.Logf("mean: %.1f bytes", mean)
 	near(t, "mean size", mean, 620, 0.01)

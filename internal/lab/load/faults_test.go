@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/lab/wire"
 )
@@ -162,5 +163,15 @@ func TestLatencyRunsFromWhenAnEventWasDue(t *testing.T) {
 	config.Untimed = false
 	if report := mustRun(t, config); report.ByPromise[verify.StreamInTime] == 0 {
 		t.Errorf("a stall of 2.5 s gave a p99 of %d ms", report.P99Ms)
+	}
+}
+
+func TestNothingIsSentUntilALostConnectionsRequestsAreBack(t *testing.T) {
+	to := &broker{inFlight: 1}
+	p := &producer{queues: make([]queue, 1), brokers: []*broker{to}}
+	p.add(0, larkfield.ID{}, &larkfield.Event{})
+	p.send(t.Context(), to)
+	if p.queues[0].inFlight > 0 {
+		t.Error("a batch was sent on a new connection")
 	}
 }

@@ -114,6 +114,9 @@ func (p *producer) relist() {
 
 // send fills the broker's free places with requests.
 func (p *producer) send(ctx context.Context, to *broker) {
+	if to.link == nil && to.inFlight > 0 {
+		return // or a batch on a new connection could overtake one that is failing with the old
+	}
 	for len(to.ready) > 0 && to.inFlight < maxInFlight {
 		r := to.newRequest()
 		size, taken := 0, 0
