@@ -144,6 +144,11 @@ func TestWorkThatStalledAcrossASweepCannotCommit(t *testing.T) {
 				s.start("x").catalog.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
 					if txn.Writes(catalog.Prefix(prefix)) && !stalled.Swap(true) {
 						time.Sleep(time.Minute)
+						defer func() {
+							if table := s.table(orders); table.Root.Revision != 0 || prefix == index.ProposalPrefix && len(table.Proposals) > 0 {
+								s.t.Error("the catalog names what was swept")
+							}
+						}()
 					}
 					return send()
 				})
