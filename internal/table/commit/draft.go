@@ -13,11 +13,16 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/expire"
 )
 
-// maxProposals bounds one commit.
-const maxProposals = 1024
+const (
+	// maxProposals bounds one commit.
+	maxProposals = 1024
+	// maxPins keeps a commit within the catalog's limit on conditions.
+	maxPins = catalog.MaxOps / 4
+)
 
 // A draft is a commit that is decided, but not uploaded.
 type draft struct {
@@ -33,6 +38,7 @@ type draft struct {
 	done     []*index.Proposal  // taken or dropped
 	fates    []string           // of done
 	oldest   cluster.Generation // of the objects that the commit newly names
+	pins     []catalog.Cond     // hold while the merged files are still proposed
 	oldestMs int64              // of the appended events
 	more     bool               // work was left for the next commit
 }
@@ -59,8 +65,11 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 	d.done = base.Proposals[:min(len(base.Proposals), maxProposals)]
 	d.more = d.more || len(d.done) < len(base.Proposals)
 	for _, p := range d.done {
+		// A large file can take so long to upload that its generation is below
+		// the horizon by now. It is safe all the same while its proposal stands.
+		pinned := p.IsMerge() && len(d.pins) < maxPins
 		fate, err := "stale", index.ErrStale
-		if p.Generation() >= tb.horizon {
+		if pinned || p.Generation() >= tb.horizon {
 			fate, err = d.take(ctx, p)
 		}
 		switch {
@@ -74,6 +83,8 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 			tb.report(ctx, t, "cannot apply a merge", err)
 		case err != nil:
 			return nil, err
+		case pinned:
+			d.pins = append(d.pins, catalog.Unchanged(p.Key, p.Revision))
 		default:
 			d.oldest = min(d.oldest, p.Generation())
 		}
@@ -127,7 +138,7 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 		return err
 	}
 	txn := d.base.Root.Swap(tb.id, next, d.done)
-	txn.If = append(append(txn.If, set.Unchanged(d.topic)), tb.Cluster.Guard(d.oldest)...)
+	txn.If = slices.Concat(txn.If, d.pins, tb.Cluster.Guard(d.oldest), []catalog.Cond{set.Unchanged(d.topic)})
 	if _, err := tb.Catalog.Commit(ctx, txn); err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ type band struct {
 	*Folder
 	id       index.Band
 	progress *Progress
-	served   map[topic.ID]int64 // the interval in which each table was last caught up
+	paces    map[topic.ID]pace
 	marks    map[place]mark
 }
 
@@ -94,7 +94,7 @@ type mark struct {
 
 // Run folds a band until ctx ends.
 func (f *Folder) Run(ctx context.Context, id index.Band, progress *Progress) {
-	b := &band{Folder: f, id: id, progress: progress, served: map[topic.ID]int64{}, marks: map[place]mark{}}
+	b := &band{Folder: f, id: id, progress: progress, paces: map[topic.ID]pace{}, marks: map[place]mark{}}
 	for ctx.Err() == nil {
 		began := b.clock()
 		more, err := b.round(ctx)
@@ -136,7 +136,7 @@ func (b *band) round(ctx context.Context) (more bool, err error) {
 	}
 	for _, t := range tables {
 		if more = more || t.more; !t.more && !t.failed {
-			b.served[t.ID] = t.interval
+			b.paces[t.ID] = pace{t.dueAt, fillTime(t.sources)}
 		}
 	}
 	return more, nil

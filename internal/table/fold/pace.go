@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -20,14 +21,40 @@ const (
 	// roundEntries is how many entries of a lane one round takes, for each
 	// defaultLag of the table's lag.
 	roundEntries    = 512
-	maxRoundEntries = 8192
+	maxRoundEntries = 2048
 )
 
-// interval returns how often a topic is folded, as a multiple of Period.
-func interval(t *topic.Topic, topics int) time.Duration {
+// A pace is how a table's last round in a band went.
+type pace struct {
+	servedAt time.Duration // by the band's clock
+	fill     time.Duration // about how long its events take to fill a batch
+}
+
+// due reports whether an interval has begun since the table was caught up.
+func (p pace) due(t *topic.Topic, topics int, now time.Duration) bool {
+	every := defaultInterval(t, topics)
 	if lag := t.Config.TableLag(); lag > defaultLag {
-		return (lag*9/10 - commitAllowance).Truncate(Period)
+		// Waiting for more than a batch saves no file, and makes a burst of work.
+		every = max(every, min((lag*9/10-commitAllowance).Truncate(Period), p.fill))
 	}
+	return now.Truncate(every) > p.servedAt
+}
+
+// fillTime rounds to a power of two of Period, so that the intervals of one
+// estimate begin together with those of the next.
+func fillTime(sources []Source) time.Duration {
+	var bytes, spanMs int64
+	for _, s := range sources {
+		for _, e := range s.Entries {
+			bytes, spanMs = bytes+int64(e.BlockBytes), max(spanMs, e.TimeMs-s.Entries[0].TimeMs)
+		}
+	}
+	perPeriod := bytes / (1 + spanMs/Period.Milliseconds())
+	return Period << min(bits.Len64(uint64(maxBatchBytes/(perPeriod+1))), 16)
+}
+
+// defaultInterval returns a multiple of Period.
+func defaultInterval(t *topic.Topic, topics int) time.Duration {
 	first, _ := t.Place(0)
 	last, _ := t.Place(t.Partitions - 1)
 	switch {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -19,8 +20,8 @@ const maxPending = 16
 // A table is one topic's part in a round.
 type table struct {
 	*topic.Topic
-	shares   []topic.Share // in this band
-	interval int64
+	shares []topic.Share // in this band
+	dueAt  time.Duration
 
 	state   *index.Table
 	sources []Source
@@ -71,15 +72,16 @@ func (b *band) survey(ctx context.Context) ([]*table, error) {
 // due returns the band's tables that were not caught up in their current interval.
 func (b *band) due() (tables []*table) {
 	set, now := b.Topics.Current(), b.clock()
-	maps.DeleteFunc(b.served, func(id topic.ID, _ int64) bool { return set.ByID(id) == nil })
+	maps.DeleteFunc(b.paces, func(id topic.ID, _ pace) bool { return set.ByID(id) == nil })
 	maps.DeleteFunc(b.marks, func(at place, _ mark) bool { return set.ByID(at.topic) == nil })
 	byID := map[topic.ID]*table{}
 	for i := range lane.ID(index.BandLanes) {
 		for _, tenant := range set.Tenants(b.id.FirstLane() + i) {
 			t := byID[tenant.Topic.ID]
 			if t == nil {
-				t = &table{Topic: tenant.Topic, interval: 1 + int64(now/interval(tenant.Topic, len(set.All())))}
-				if byID[t.ID] = t; b.served[t.ID] != t.interval {
+				t = &table{Topic: tenant.Topic, dueAt: now}
+				byID[t.ID] = t
+				if p, known := b.paces[t.ID]; !known || p.due(t.Topic, len(set.All()), now) {
 					tables = append(tables, t)
 				}
 			}
@@ -115,7 +117,7 @@ func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
 	}
 	return slices.DeleteFunc(tables, func(t *table) bool {
 		if !active[t] {
-			b.served[t.ID] = t.interval
+			b.paces[t.ID] = pace{t.dueAt, fillTime(nil)}
 		}
 		return !active[t]
 	}), nil

@@ -1,0 +1,41 @@
+package fold
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+func TestRoundsInAnHour(t *testing.T) {
+	long := topic.Config{topic.TableLagMs: "900000"}
+	for name, c := range map[string]struct {
+		partitions     int32
+		config         topic.Config
+		topics         int
+		bytesPerSecond int
+		want           int
+	}{
+		"several bands":                {1000, nil, 50, 1000, 1440},
+		"one band":                     {20, nil, 50, 1000, 720},
+		"one of many":                  {10, nil, 2000, 1000, 480},
+		"long lag":                     {20, long, 50, 1000, 4},
+		"long lag, but 64 MiB in 16 s": {20, long, 50, 4 << 20, 180},
+	} {
+		tp := &topic.Topic{Partitions: c.partitions, Spans: []topic.Span{{Count: c.partitions}}, Config: c.config}
+		var minute Source
+		for second := range int64(60) {
+			minute.Entries = append(minute.Entries, &lane.Entry{TimeMs: second * 1000, BlockBytes: c.bytesPerSecond})
+		}
+		p, rounds := pace{fill: fillTime([]Source{minute})}, 0
+		for now := Period; now <= time.Hour; now += Period {
+			if p.due(tp, c.topics, now) {
+				p.servedAt, rounds = now, rounds+1
+			}
+		}
+		if rounds != c.want {
+			t.Errorf("%s: got %d rounds, want %d", name, rounds, c.want)
+		}
+	}
+}
