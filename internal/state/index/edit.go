@@ -24,7 +24,12 @@ var (
 	ErrMismatch = errors.New("index: the file's offsets do not fit the table")
 )
 
-const maxParallelPuts = 32
+const (
+	maxParallelPuts = 32
+	// maxInlineBytes lets the root hold the head of a table of one lane. With
+	// thousands of those, that is a fifth of all PUTs.
+	maxInlineBytes = 8 << 10
+)
 
 // An Edit builds a table's next Root. After an error other than ErrStale and
 // ErrMismatch it must be dropped.
@@ -247,7 +252,9 @@ func (e *Edit) writeHead(ctx context.Context, root *Root, uploads map[string][]b
 		root.sections, head = append(root.sections, s), append(head, c.stored...)
 		e.reader.cache.put(cacheKey{object: root.head, offset: s.Offset}, c.page)
 	}
-	uploads[root.head] = head
+	if root.inline = head; len(head) > maxInlineBytes {
+		root.inline, uploads[root.head] = nil, head
+	}
 	return nil
 }
 

@@ -15,9 +15,9 @@ import (
 
 var (
 	sampleRoot = &Root{
-		Commits: 7, Starts: "s", head: "h", Iceberg: snapshot.State{Metadata: "m", Sequence: 9},
+		Commits: 7, Starts: "s", head: "h", inline: []byte("sections"), Iceberg: snapshot.State{Metadata: "m", Sequence: 9},
 		folded:   map[lane.ID]lane.Position{15: 300, 16: 2},
-		sections: []section{{0, 0, objstore.Range{Length: 50}}, {1, 20, objstore.Range{Offset: 50, Length: 200}}},
+		sections: []section{{0, 0, objstore.Range{Length: 3}}, {1, 20, objstore.Range{Offset: 3, Length: 5}}},
 	}
 	samplePage = &page{next: 12, ends: Offsets{400, 0, 9}, nodes: []*Node{
 		{Object: "p", Size: 80, Height: 1, Children: 3, From: 2, To: 11, MinCommit: 1000, MaxCommit: 2000, Runs: []Run{{20, 5, 300, -1}}},

@@ -95,7 +95,7 @@ func (m *model) verify(random *rand.Rand) {
 }
 
 func TestSeekReadsOnePageForEachLevelAsTheTreeGrowsAndShrinks(t *testing.T) {
-	m, random := newModel(t), rand.New(rand.NewPCG(1, 1))
+	m, random := newModelOf(t, 0, bandPartitions), rand.New(rand.NewPCG(1, 1))
 	seekReads := func() (gets int) {
 		m.commit()
 		m.verify(random)
@@ -105,7 +105,7 @@ func TestSeekReadsOnePageForEachLevelAsTheTreeGrowsAndShrinks(t *testing.T) {
 		must(t, err)
 		return gets
 	}
-	for _, level := range []struct{ files, reads int }{{maxHeadFiles, 1}, {fanout, 2}, {fanout * fanout, 3}, {fanout*fanout + 100, 4}} {
+	for _, level := range []struct{ files, reads int }{{2, 0}, {maxHeadFiles, 1}, {fanout, 2}, {fanout * fanout, 3}, {fanout*fanout + 100, 4}} {
 		for len(m.files[0]) < level.files {
 			if m.append(m.next(0, threeEach)); random.IntN(20) == 0 {
 				m.commit()
@@ -185,7 +185,7 @@ func TestFrontierTakesOneLineOfRivalProposals(t *testing.T) {
 }
 
 func TestDamagedPageIsAnErrorThatNamesIt(t *testing.T) {
-	m := newModel(t)
+	m := newModelOf(t, 0, bandPartitions)
 	for range 30 {
 		m.append(m.next(0, threeEach))
 	}

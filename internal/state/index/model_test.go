@@ -44,10 +44,12 @@ type model struct {
 }
 
 // newModel's topic has 70 partitions: 40 in band 0, and 30 in band 1.
-func newModel(t fataler) *model {
+func newModel(t fataler) *model { return newModelOf(t, 14*lane.Slots, 70) }
+
+func newModelOf(t fataler, first topic.Cell, partitions int32) *model {
 	m := &model{
 		t: t, store: objstore.NewMemory(), root: new(Root),
-		topic: &topic.Topic{Name: "orders", Partitions: 70, Spans: []topic.Span{{First: 14 * lane.Slots, Count: 70}}},
+		topic: &topic.Topic{Name: "orders", Partitions: partitions, Spans: []topic.Span{{First: first, Count: partitions}}},
 		files: map[Band][]*Proposal{}, serials: map[Band]Serial{}, positions: map[lane.ID]lane.Position{},
 		ends: map[int32]record.Offset{}, starts: map[int32]record.Offset{},
 	}

@@ -81,7 +81,9 @@ func (r *Reader) Objects(ctx context.Context, root *Root, visit func(object stri
 	if root.head == "" {
 		return nil
 	}
-	visit(root.head)
+	if root.inline == nil {
+		visit(root.head)
+	}
 	sections, err := r.sections(ctx, root)
 	for i := 0; err == nil && i < len(sections); i++ {
 		err = r.objects(ctx, sections[i].nodes, visit)
@@ -146,12 +148,19 @@ func (n *Node) sums(children []*Node) bool {
 
 func (r *Reader) section(ctx context.Context, root *Root, s section) (*page, error) {
 	return r.cache.get(ctx, cacheKey{object: root.head, offset: s.Offset}, func() (*page, error) {
-		data, err := r.store.Get(ctx, root.head, s.Range)
+		data, err := r.head(ctx, root, s.Range)
 		if err != nil {
 			return nil, err
 		}
 		return decodeSection(root.head, data)
 	})
+}
+
+func (r *Reader) head(ctx context.Context, root *Root, part objstore.Range) ([]byte, error) {
+	if root.inline != nil {
+		return root.inline[part.Offset:][:part.Length], nil
+	}
+	return r.store.Get(ctx, root.head, part)
 }
 
 // sections returns the whole head, for one GET at most.
@@ -162,7 +171,7 @@ func (r *Reader) sections(ctx context.Context, root *Root) (pages []*page, err e
 		p, cached := r.cache.find(key)
 		if !cached && head == nil {
 			last := root.sections[len(root.sections)-1]
-			head, err = r.store.Get(ctx, root.head, objstore.Range{Length: last.Offset + last.Length})
+			head, err = r.head(ctx, root, objstore.Range{Length: last.Offset + last.Length})
 		}
 		if !cached && err == nil {
 			p, err = r.cache.get(ctx, key, func() (*page, error) {

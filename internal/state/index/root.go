@@ -34,6 +34,7 @@ type Root struct {
 
 	folded   map[lane.ID]lane.Position
 	head     string // the object with each chain's newest nodes
+	inline   []byte // the head itself, if it is too small to be worth a PUT
 	sections []section
 }
 
@@ -95,10 +96,11 @@ func (r *Root) Swap(id topic.ID, next *Root, done []*Proposal) catalog.Txn {
 
 // Encode returns the Root's stored form.
 func (r *Root) Encode() []byte {
-	b := rootFormat.Begin(make([]byte, 0, 512+6*len(r.folded)))
+	b := rootFormat.Begin(make([]byte, 0, 512+len(r.inline)+6*len(r.folded)))
 	b = binary.AppendUvarint(b, r.Commits)
 	b = envelope.AppendBytes(b, r.Starts)
 	b = envelope.AppendBytes(b, r.head)
+	b = envelope.AppendBytes(b, r.inline)
 	state, _ := json.Marshal(r.Iceberg) // it has only numbers and strings
 	b = envelope.AppendBytes(b, state)
 	b = binary.AppendUvarint(b, uint64(len(r.sections)))
@@ -136,6 +138,9 @@ func (r *Root) decode(data []byte) error {
 	}
 	in := envelope.NewReader(payload)
 	r.Commits, r.Starts, r.head = in.Uvarint(), string(in.Bytes()), string(in.Bytes())
+	if n := in.Count(); n > 0 {
+		r.inline = in.Take(n)
+	}
 	if json.Unmarshal(in.Bytes(), &r.Iceberg) != nil {
 		in.Fail()
 	}
@@ -144,6 +149,9 @@ func (r *Root) decode(data []byte) error {
 		s := section{band: Band(in.AtMost(math.MaxUint32)), firstPartition: int32(in.AtMost(math.MaxInt32))}
 		s.Range = objstore.Range{Offset: offset, Length: in.AtMost(math.MaxInt32)}
 		r.sections, offset = append(r.sections, s), offset+s.Length
+	}
+	if r.inline != nil && int64(len(r.inline)) != offset {
+		in.Fail()
 	}
 	lanes := in.Count()
 	r.folded = make(map[lane.ID]lane.Position, lanes)

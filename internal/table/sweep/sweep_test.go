@@ -232,7 +232,8 @@ func TestDeletedTopicLeavesNothing(t *testing.T) {
 func TestTableThatCannotBeReadIsLeftAlone(t *testing.T) {
 	for _, suffix := range []string{".metadata.json", "-list.avro", "-m0.avro", ".head"} {
 		w := newWorld(t, grace)
-		damaged, sound := w.Create("damaged", 2), w.Create("sound", 2)
+		// A small table's head would be in its root.
+		damaged, sound := w.Create("damaged", 2000), w.Create("sound", 2)
 		w.Produce(damaged)
 		files := append(w.fold(damaged), w.orphan(damaged))
 		orphan := w.orphan(sound)
