@@ -23,6 +23,7 @@ type compactorCmd struct {
 
 func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	debug.SetMemoryLimit(c.MemoryMib << 20 * 9 / 10)
+	debug.SetGCPercent(200) // little stays live between rounds, so the default collects very often
 	if c.Name == "" {
 		if c.Name, err = os.Hostname(); err != nil {
 			return err

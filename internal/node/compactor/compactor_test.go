@@ -108,7 +108,7 @@ func TestTablesStayExactWhileCompactorsFail(t *testing.T) {
 					s.flow(5*time.Second, topics...)
 				}
 				s.caughtUp(2*time.Minute, topics...)
-				if s.log.hasError("refusing") || s.log.hasError("no such object") {
+				if s.log.hasError("refused") || s.log.hasError("no such object") {
 					s.t.Error("faults that cost only time were reported as damage")
 				}
 			})

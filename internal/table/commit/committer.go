@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -56,8 +57,9 @@ type Config struct {
 // A Committer commits the tables that it owns, each at its own pace.
 type Committer struct {
 	Config
-	nudges chan topic.ID
-	turns  chan struct{}
+	nudges     chan topic.ID
+	turns      chan struct{}
+	complaints rate.Sometimes // an outage fails every table at once
 
 	attempts, proposals *prometheus.CounterVec
 	expired             prometheus.Counter
@@ -69,6 +71,7 @@ func New(cfg Config) *Committer {
 	auto := promauto.With(cfg.Registerer)
 	return &Committer{
 		Config: cfg, nudges: make(chan topic.ID, maxParallel), turns: make(chan struct{}, maxParallel),
+		complaints: rate.Sometimes{Interval: pollEvery / 2},
 		attempts: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_commit_attempts_total", Help: "Attempts to commit a table, by outcome: applied, conflict or failed.",
 		}, []string{"outcome"}),

@@ -37,6 +37,7 @@ type draft struct {
 
 	done     []*index.Proposal  // taken or dropped
 	fates    []string           // of done
+	refused  error              // why a file did not fit
 	oldest   cluster.Generation // of the objects that the commit newly names
 	pins     []catalog.Cond     // hold while the merged files are still proposed
 	oldestMs int64              // of the appended events
@@ -76,8 +77,7 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 		case errors.Is(err, index.ErrStale):
 			fate = "stale"
 		case errors.Is(err, index.ErrMismatch):
-			fate = "mismatched"
-			tb.report(ctx, t, "refusing a file, so the table stays behind; this is a bug or damage", err)
+			fate, d.refused = "mismatched", err
 		case err != nil && p.IsMerge() && ctx.Err() == nil:
 			fate = "stale"
 			tb.report(ctx, t, "cannot apply a merge", err)
@@ -148,6 +148,9 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 	}
 	for _, fate := range d.fates {
 		tb.proposals.WithLabelValues(fate).Inc()
+	}
+	if d.refused != nil {
+		tb.report(ctx, d.topic, "refused a file, so the table stays behind; this is a bug or damage", d.refused)
 	}
 	tb.expired.Add(float64(len(d.expired.Remove)))
 	if len(d.appended.Add) > 0 {

@@ -47,10 +47,12 @@ func (tb *table) wantsTidying(t *topic.Topic) bool {
 // serve commits until no wish is left.
 func (tb *table) serve(ctx context.Context) {
 	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Until(tb.readyAt)):
+		if wait := time.Until(tb.readyAt); wait > 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -69,32 +71,30 @@ func (tb *table) serve(ctx context.Context) {
 // is more to do at readyAt. Whatever its outcome, the next reads the table anew.
 func (tb *table) attempt(ctx context.Context) (again bool) {
 	again, err := tb.commit(ctx)
-	switch {
-	case err == nil || ctx.Err() != nil:
+	if err == nil || ctx.Err() != nil {
 		return again
-	case errors.Is(err, catalog.ErrConflict):
+	}
+	before := tb.Topics.Current().ByID(tb.id)
+	_ = tb.Topics.Sync(ctx) // if it fails, so does the next attempt
+	t := tb.Topics.Current().ByID(tb.id)
+	if errors.Is(err, catalog.ErrConflict) || t != before {
 		tb.attempts.WithLabelValues("conflict").Inc()
 		if fence, err := tb.Cluster.Fence(ctx); err == nil && tb.Cluster.Sync(ctx) == nil {
 			tb.horizon = fence.Horizon
 		}
 		tb.readyAt = time.Now().Add(pollEvery / 4)
-	default:
+	} else if t != nil {
 		tb.attempts.WithLabelValues("failed").Inc()
-		if t := tb.Topics.Current().ByID(tb.id); t != nil {
-			tb.Logger.Error("cannot commit a table; will try again", "topic", t.Name, "error", err)
-		}
+		tb.complaints.Do(func() { tb.report(ctx, t, "cannot commit a table; will try again", err) })
 		tb.readyAt = time.Now().Add(pollEvery)
 	}
-	t := tb.Topics.Current().ByID(tb.id)
 	return t != nil && tb.Owns(t)
 }
 
 func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	began := time.Now()
 	state, err := index.ReadTable(ctx, tb.Catalog, tb.id)
-	if err == nil {
-		err = tb.Topics.Sync(ctx) // second, so that it has every partition of the proposals
-	}
+	// The topic may be older than the proposals, but then the commit fails.
 	set := tb.Topics.Current()
 	t := set.ByID(tb.id)
 	if err != nil || t == nil || !tb.Owns(t) {

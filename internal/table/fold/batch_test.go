@@ -35,7 +35,7 @@ func write(t *testing.T, store objstore.Store, times ...int64) (entries [3][]*la
 				block.Data = b.Finish()
 				block.Ends, e.Runs[slot].End = append(block.Ends, len(block.Data)), ends[id][slot]
 			}
-			data = segment.Append(data, &block, segment.S2)
+			data = segment.Append(data, &block, segment.MinLZ)
 			e.Block.Length, e.BlockBytes = int64(len(data))-e.Block.Offset, len(block.Data)
 			entries[id] = append(entries[id], e)
 		}

@@ -103,7 +103,7 @@ func (f *Folder) Run(ctx context.Context, id index.Band, progress *Progress) {
 		}
 		rest := began.Truncate(Period) + Period - b.clock()
 		progress.Behind.Store(more || b.clock()-began > Period)
-		if more && err == nil {
+		if more && err == nil || rest <= 0 {
 			continue
 		}
 		select {

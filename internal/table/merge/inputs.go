@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -19,12 +20,15 @@ const (
 	maxChunkBytes = 4 << 20
 	minChunks     = 4
 
-	maxParallelFooters = 64
+	// maxGets is for all merges together. Thousands of tables can come due at
+	// once, and must not take the store from folding.
+	maxGets = 64
 )
 
 // inputs reads a merge's files ahead, and several row groups in each GET.
 type inputs struct {
 	store      objstore.Store
+	gets       *semaphore.Weighted
 	files      []*index.Node
 	chunkBytes int64
 
@@ -47,13 +51,13 @@ type chunk struct {
 }
 
 // open reads the footers, and with them the files that are one chunk at most.
-func open(ctx context.Context, store objstore.Store, files []*index.Node) (*inputs, error) {
+func (m *Merger) open(ctx context.Context, files []*index.Node) (*inputs, error) {
 	in := &inputs{
-		store: store, files: files, chunkBytes: min(readBytes/int64(len(files)), maxChunkBytes),
+		store: m.Store, gets: m.gets, files: files, chunkBytes: min(readBytes/int64(len(files)), maxChunkBytes),
 		footers: make([]*tablefile.Footer, len(files)), whole: map[int]*chunk{},
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelFooters)
+	group.SetLimit(maxGets)
 	for i, f := range files {
 		c := &chunk{Range: f.Footer, file: i, ready: make(chan struct{})}
 		if f.Size <= in.chunkBytes {
@@ -73,8 +77,11 @@ func open(ctx context.Context, store objstore.Store, files []*index.Node) (*inpu
 }
 
 func (in *inputs) load(ctx context.Context, c *chunk) {
-	c.data, c.err = in.store.Get(ctx, in.files[c.file].Object, c.Range)
-	close(c.ready)
+	defer close(c.ready)
+	if c.err = in.gets.Acquire(ctx, 1); c.err == nil {
+		defer in.gets.Release(1)
+		c.data, c.err = in.store.Get(ctx, in.files[c.file].Object, c.Range)
+	}
 }
 
 // expect divides the reads that are to come into chunks.

@@ -58,7 +58,7 @@ func (m *Merger) join(ctx context.Context, layout tablefile.Layout, files []*ind
 	if err := m.yield(ctx); err != nil {
 		return tablefile.Info{}, err
 	}
-	in, err := open(ctx, m.Store, files)
+	in, err := m.open(ctx, files)
 	if err != nil {
 		return tablefile.Info{}, err
 	}

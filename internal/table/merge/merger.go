@@ -52,7 +52,7 @@ type Config struct {
 // A Merger merges the chains of the bands that it owns.
 type Merger struct {
 	Config
-	memory *semaphore.Weighted
+	memory, gets *semaphore.Weighted
 
 	inputs, files, fileBytes, failures prometheus.Counter
 }
@@ -63,7 +63,7 @@ func New(cfg Config) *Merger {
 		return promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{Name: "tarn_merge_" + name, Help: help})
 	}
 	return &Merger{
-		Config: cfg, memory: semaphore.NewWeighted(cfg.MemoryBytes),
+		Config: cfg, memory: semaphore.NewWeighted(cfg.MemoryBytes), gets: semaphore.NewWeighted(maxGets),
 		inputs:    counter("inputs_total", "Files that went into proposed merges."),
 		files:     counter("files_total", "Merged files that were proposed."),
 		fileBytes: counter("file_bytes_total", "Size of the merged files that were proposed."),
