@@ -2,10 +2,11 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // impairment is what is wrong between the clients and one broker.
@@ -17,7 +18,8 @@ const (
 	deaf               // requests arrive, and each reply is lost with its connection
 )
 
-var errReplyLost = errors.New("chaos: reply lost")
+// errReplyLost is a real network error, because stock clients retry no other kind.
+var errReplyLost = &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError("read", syscall.ECONNRESET)}
 
 // network stands between the load's clients and the cluster.
 type network struct {
