@@ -19,9 +19,9 @@ from pathlib import Path
 COLUMNS = ["_kafka_partition", "_kafka_offset", "_kafka_timestamp", "_kafka_key", "_kafka_value", "_kafka_headers"]
 
 
-def snippets(heading, url):
-    page = (Path(__file__).parents[2] / "docs" / "tables.md").read_text()
-    section = page.split(f"\n### {heading}\n")[1].split("\n#")[0]
+def snippets(heading, url, page="tables.md"):
+    text = (Path(__file__).parents[2] / "docs" / page).read_text()
+    section = text.split(f"## {heading}\n")[1].split("\n#")[0]
     return [code.replace("http://127.0.0.1:8181", url) for code in re.findall(r"```\w+\n(.*?)```", section, re.S)]
 
 
@@ -31,11 +31,14 @@ def digest(rows):
     def nullable(data):
         return struct.pack(">q", -1) if data is None else struct.pack(">q", len(data)) + bytes(data)
 
+    def key_bytes(key):
+        return key.encode() if isinstance(key, str) else key
+
     count = total = 0
     for partition, offset, micros, key, value, headers in rows:
         data = struct.pack(">qqq", partition, offset, -1000 if micros is None else micros) + nullable(key) + nullable(value)
         for header in headers or []:
-            data += nullable(header["key"].encode()) + nullable(header["value"])
+            data += nullable(key_bytes(header["key"])) + nullable(header["value"])
         count, total = count + 1, total + int.from_bytes(hashlib.sha256(data).digest()[:8], "big")
     return {"rows": count, "sum": total % 2**64}
 
@@ -104,7 +107,7 @@ class PyIceberg:
         rows = self.catalog.load_table(table).scan(
             selected_fields=COLUMNS, row_filter=f"_kafka_timestamp < '{before}'" if before else "true"
         ).to_arrow()
-        return digest(zip(*((rows[c].cast("int64") if c == "_kafka_timestamp" else rows[c]).to_pylist() for c in COLUMNS)))
+        return arrow_digest(rows)
 
     def count(self, table):
         return {"rows": self.catalog.load_table(table).scan().count()}
@@ -157,11 +160,61 @@ class Spark:
         return digest(self.spark.sql(select("", "unix_micros", None).replace("tarn.", "streamed")).collect())
 
 
+class SparkOnKafka:
+    def __init__(self, _):
+        from pyspark.sql import SparkSession
+
+        os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+        jars = ",".join(str(jar) for jar in (Path(sys.prefix) / "jars").iterdir() if "iceberg" not in jar.name)
+        self.spark = SparkSession.builder.master("local[2]").config("spark.jars", jars).config("spark.ui.enabled", False).getOrCreate()
+
+    def follow(self, brokers):
+        scope = {"spark": self.spark}
+        exec(snippets("Spark", "", "clients.md")[0].replace("127.0.0.1:9092", brokers), scope)
+        self.query = (
+            scope["stream"].writeStream.format("memory").queryName("streamed")
+            .option("checkpointLocation", tempfile.mkdtemp(dir=".")).start()
+        )
+
+    def streamed(self):
+        self.query.processAllAvailable()
+        return digest(self.spark.sql("SELECT partition, offset, unix_micros(timestamp), key, value, headers FROM streamed").collect())
+
+
+def arrow_digest(rows):
+    return digest(zip(*((rows[c].cast("int64") if c == "_kafka_timestamp" else rows[c]).to_pylist() for c in COLUMNS)))
+
+
+class Polars:
+    def __init__(self, url):
+        self.snippet = snippets("Polars", url)[0]
+
+    def scan(self, table):
+        scope = {}
+        exec(self.snippet.replace("live.orders", table), scope)
+        return arrow_digest(scope["orders"].select(COLUMNS).collect().to_arrow())
+
+
+class ClickHouse:
+    def __init__(self, url):
+        from chdb.session import Session
+
+        self.db = Session()
+        for statement in snippets("ClickHouse", url)[0].split(";")[:-1]:
+            self.db.query(statement)
+
+    def scan(self, table):
+        import pyarrow
+
+        rows = self.db.query(f"SELECT {', '.join(COLUMNS)} FROM tarn.`{table}` SETTINGS output_format_arrow_string_as_string = 0", "Arrow")
+        return arrow_digest(pyarrow.ipc.open_file(rows.bytes()).read_all())
+
+
 def main():
     # Whatever an engine prints must not be taken for an answer.
     answers = os.fdopen(os.dup(1), "w", buffering=1)
     os.dup2(2, 1)
-    engine = {"DuckDB": DuckDB, "PyIceberg": PyIceberg, "Spark": Spark}[sys.argv[1]](sys.argv[2])
+    engine = {"DuckDB": DuckDB, "PyIceberg": PyIceberg, "Spark": Spark, "SparkOnKafka": SparkOnKafka, "Polars": Polars, "ClickHouse": ClickHouse}[sys.argv[1]](sys.argv[2])
     for line in sys.stdin:
         request = json.loads(line)
         try:
