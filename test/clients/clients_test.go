@@ -54,7 +54,7 @@ func patiently(t *testing.T) context.Context {
 	return ctx
 }
 
-// A place is where an event is. A program that cannot tell says -1.
+// A place is where an event is.
 type place struct{ partition, offset int64 }
 
 type event struct {
@@ -188,7 +188,7 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 
 			log := readLog(t, c)
 			for _, e := range append(acked[:len(acked):len(acked)], read...) {
-				if e.offset >= 0 && log[e.place] != e.value {
+				if log[e.place] != e.value {
 					t.Fatalf("the client has %+v, and the log has %q there", e, log[e.place])
 				}
 			}

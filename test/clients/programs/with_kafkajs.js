@@ -5,22 +5,33 @@ const { Kafka, Partitioners, logLevel } = require('kafkajs')
 const [action, brokers, topic] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
 
+// Each send is for one partition. One that spans brokers can resolve without
+// having sent everything: see docs/clients.md.
 async function produce() {
-  const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
-  await producer.connect()
-  const waiting = []
+  const producer = kafka.producer({ idempotent: true })
+  const admin = kafka.admin()
+  await Promise.all([producer.connect(), admin.connect()])
+  const { partitions } = (await admin.fetchTopicMetadata({ topics: [topic] })).topics[0]
+  await admin.disconnect()
+  const partitioner = Partitioners.DefaultPartitioner()
+  const waiting = partitions.map(() => [])
   let open = true
-  readline.createInterface({ input: process.stdin }).on('line', line => waiting.push(line)).on('close', () => (open = false))
-  // KafkaJS does not batch by itself, and gives no offset for a single event.
-  while (open || waiting.length > 0) {
-    const lines = waiting.splice(0)
-    if (lines.length === 0) {
-      await new Promise(resolve => setTimeout(resolve, 10))
-      continue
+  readline.createInterface({ input: process.stdin }).on('close', () => (open = false)).on('line', value => {
+    const message = { key: value.split('-')[0], value }
+    const partition = partitioner({ topic, partitionMetadata: partitions, message })
+    waiting[partition].push({ ...message, partition })
+  })
+  await Promise.all(waiting.map(async queue => {
+    while (open || queue.length > 0) {
+      const messages = queue.splice(0)
+      if (messages.length === 0) {
+        await new Promise(resolve => setTimeout(resolve, 10))
+        continue
+      }
+      const [{ partition, baseOffset }] = await producer.send({ topic, messages })
+      messages.forEach(({ value }, i) => console.log(`${partition} ${Number(baseOffset) + i} ${value}`))
     }
-    await producer.send({ topic, messages: lines.map(line => ({ key: line.split('-')[0], value: line })) })
-    lines.forEach(line => console.log(-1, -1, line))
-  }
+  }))
   await producer.disconnect()
 }
 

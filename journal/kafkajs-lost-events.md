@@ -1,0 +1,24 @@
+# KafkaJS and the 18 missing events
+
+## The problem
+
+In one run of two, `TestClientsCarryOnThroughAKilledBroker/kafkajs` ended with 1,182 of 1,200 events consumed, though every `send`
+had resolved. That looked like acknowledged events being lost.
+
+## The cause
+
+KafkaJS keeps a map from broker to response across the retries of one `send`, and retries only to brokers without one. If the dead
+broker's partitions move to a broker that has answered, they are never sent, and `send` resolves.
+
+To show it without a race: send one message to each of 60 partitions on three brokers, with one broker paused, and kill that broker
+after the other two have answered. `send` resolved with a result for 40 partitions. Our test program had taken "resolved" to mean
+that every event was acknowledged, and printed no offsets.
+
+## Options
+
+- **Show KafkaJS new broker ids after a failure**, so that it sees no old response. Not built: KafkaJS does not say what it is, and
+  it would then also resend what had succeeded, with new sequences.
+- **One partition in each `send`.** A send then has one broker, and its result has the offset.
+
+The program now does the second, and the test checks each event's offset as it does for every other client. The events, their timing,
+the kill and the limits are as they were. Three runs of three passed. docs/clients.md warns users.
