@@ -79,7 +79,7 @@ func Append(segment []byte, b *Block, codec Codec) []byte {
 	}
 	if codec == MinLZ {
 		segment = slices.Grow(segment, minlz.MaxEncodedLen(len(b.Data)))
-		packed, err := minlz.AppendEncoded(segment, b.Data, minlz.LevelFastestSIMD)
+		packed, err := minlz.AppendEncoded(segment, b.Data, minlz.LevelSuperFastSIMD)
 		if err != nil {
 			return Append(segment[:start], b, Plain)
 		}

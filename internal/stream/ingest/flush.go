@@ -81,23 +81,25 @@ func (w *Writer) flush(ctx context.Context) {
 	}
 }
 
-var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// blockBuffers hold one encoded block at a time, which needs room for the
+// worst case. The segment is then allocated at its likely size.
+var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (w *Writer) upload(ctx context.Context, u *upload) {
 	defer close(u.done)
 	name := segment.Folder + w.cfg.Cluster.NewName()
 
-	buffer := segmentBuffers.Get().(*[]byte)
-	data := (*buffer)[:0]
+	buffer := blockBuffers.Get().(*[]byte)
+	data := make([]byte, 0, u.bytes*int(w.packedPercent.Load())/100)
 	for _, o := range u.offers {
-		block, start := o.build(), len(data)
-		data = segment.Append(data, block, w.cfg.Codec)
-		o.Block = segment.Ref{Segment: name, Offset: int64(start), Length: int64(len(data) - start)}
+		block := o.build()
+		*buffer = segment.Append((*buffer)[:0], block, w.cfg.Codec)
+		o.Block = segment.Ref{Segment: name, Offset: int64(len(data)), Length: int64(len(*buffer))}
+		data = append(data, *buffer...)
 		w.cfg.Tail.Staged(o.Block, block)
 	}
-	// A hedged PUT may read its bytes long after it has lost, so it gets a copy.
-	*buffer, data = data, slices.Clone(data)
-	segmentBuffers.Put(buffer)
+	blockBuffers.Put(buffer)
+	w.packedPercent.Store(max(int32(len(data)*105/u.bytes), w.packedPercent.Load()-1))
 	u.offers = nil
 
 	ctx, cancel := context.WithDeadline(ctx, u.flushed.Add(w.cfg.Timeout))
@@ -129,6 +131,7 @@ func (o *offer) build() *segment.Block {
 		sorted[ends[b.slot]] = b
 		ends[b.slot]++
 	}
+	warm(sorted)
 
 	size += record.HeaderBytes * (min(len(sorted), lane.Slots) + size/record.TargetBatchBytes)
 	block := &segment.Block{Lane: uint32(o.lane), Data: make([]byte, 0, size), Ends: make([]int, lane.Slots)}
@@ -150,4 +153,19 @@ func (o *offer) build() *segment.Block {
 	}
 	o.BlockBytes = len(block.Data)
 	return block
+}
+
+// warm reads the batches into the processor's cache. They lie scattered over
+// many requests and have gone cold since they were checked. Here the misses
+// overlap, whereas the copy would wait for each in turn.
+//
+//go:noinline
+func warm(batches []*Batch) (sum byte) {
+	const cacheLine, enough = 64, 1024
+	for _, b := range batches {
+		for i := 0; i < min(len(b.Records), enough); i += cacheLine {
+			sum += b.Records[i]
+		}
+	}
+	return sum
 }

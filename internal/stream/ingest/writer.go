@@ -126,6 +126,8 @@ type Writer struct {
 	warned    atomic.Int64  // when the last warning was logged
 	kick      chan struct{} // the gathered bytes went above zero, or above a segment
 
+	packedPercent atomic.Int32 // how large recent segments were, against their batches
+
 	mu       sync.Mutex
 	lanes    map[lane.ID]*laneWriter
 	gathered []*laneWriter // those with batches for the next flush

@@ -121,8 +121,9 @@ type fetch struct {
 }
 
 type cursor struct {
-	follower *follower
-	slot     lane.Slot
+	follower    *follower
+	slot        lane.Slot
+	lookedAhead bool
 }
 
 // A claim is a piece that this fetch took from a cache.
@@ -153,7 +154,7 @@ func (r *Reader) newFetch(wants []Want) *fetch {
 				f.followers[id] = last
 			}
 		}
-		f.cursors[i] = cursor{last, slot}
+		f.cursors[i] = cursor{follower: last, slot: slot}
 	}
 	return f
 }
@@ -205,9 +206,10 @@ func (f *fetch) collect() {
 			case w.Offset < w.Start || w.Offset > w.End:
 				w.Err = ErrOutOfRange
 			case w.Offset < w.End:
-				walk := walk{fetch: f, index: i, want: w, next: w.Offset}
+				walk := walk{fetch: f, index: i, want: w, next: w.Offset, lookedAhead: c.lookedAhead}
 				walk.place = place{w.Topic, w.Partition, c.follower.id, c.slot}
 				walk.run(window)
+				f.cursors[i].lookedAhead = c.lookedAhead || walk.aheadPieces > 1
 			}
 		}
 		f.failed = f.failed || w.Err != nil

@@ -22,6 +22,12 @@ const (
 	followerLife = 30 * time.Second
 	// pollAfter bounds the delay that a silent watch can cause.
 	pollAfter = 2 * time.Second
+
+	// A broker that writes a lane all the time learns of other writers from its
+	// own conflicts, and a watch would only echo its commits. So it drops the
+	// watch after soleRun commits in a row, each within soleGap of the last.
+	soleRun = 50
+	soleGap = 500 * time.Millisecond
 )
 
 // A follower keeps the newest entries of one lane. They come from this broker's
@@ -33,7 +39,7 @@ type follower struct {
 	// window is consecutive entries, up to the newest known. Elements are only
 	// ever added, so a copy of the slice stays valid without the lock.
 	window atomic.Pointer[window]
-	// watched is set once the window has been current and a watch keeps it so.
+	// watched is set once the window has been current and is kept so.
 	watched atomic.Bool
 
 	mu        sync.Mutex
@@ -41,6 +47,7 @@ type follower struct {
 	fetched   time.Time
 	heard     time.Time
 	stopWatch func()
+	ownRun    int // the newest entries that this broker wrote in quick succession
 }
 
 type window []*recent
@@ -110,7 +117,11 @@ func (f *follower) extend(entries []*lane.Entry) {
 		if e.Position > w.head()+1 {
 			w = nil
 		}
-		w = append(w, &recent{Entry: e.ForReading(), arrived: f.heard, block: f.r.tail.peek(blockKey(e.Block))})
+		next := &recent{Entry: e.ForReading(), arrived: f.heard, block: f.r.tail.peek(blockKey(e.Block))}
+		if f.ownRun++; next.block.Load() == nil || len(w) == 0 || f.heard.Sub(w[len(w)-1].arrived) > soleGap {
+			f.ownRun = 0
+		}
+		w = append(w, next)
 	}
 	if w.head() == head {
 		return
@@ -196,19 +207,13 @@ func (f *follower) watch(after catalog.Revision) {
 	f.mu.Unlock()
 	f.r.spawn(func(context.Context) {
 		backoff := catalog.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
+		pause := catalog.Backoff{Min: soleGap / 2, Max: soleGap / 2}
 		for {
-			_ = f.r.cfg.Catalog.Watch(ctx, f.id.After(0), after, func(changes []catalog.Change) {
-				var items []catalog.Item
-				for _, c := range changes {
-					if !c.Deleted {
-						items = append(items, c.Item)
-					}
-				}
-				if len(items) > 0 {
-					_ = f.extendWith(items) // the next poll meets the same error, and reports it
-				}
+			if f.watchUntilSole(ctx, after) {
 				backoff.Reset()
-			})
+			}
+			for f.sole() && pause.Wait(ctx) == nil {
+			}
 			for after = 0; after == 0; {
 				if backoff.Wait(ctx) != nil {
 					return
@@ -217,6 +222,34 @@ func (f *follower) watch(after catalog.Revision) {
 			}
 		}
 	})
+}
+
+// watchUntilSole reports whether the watch delivered anything before it ended.
+func (f *follower) watchUntilSole(ctx context.Context, after catalog.Revision) (worked bool) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	_ = f.r.cfg.Catalog.Watch(ctx, f.id.After(0), after, func(changes []catalog.Change) {
+		var items []catalog.Item
+		for _, c := range changes {
+			if !c.Deleted {
+				items = append(items, c.Item)
+			}
+		}
+		if len(items) > 0 {
+			_ = f.extendWith(items) // the next poll meets the same error, and reports it
+		}
+		if worked = true; f.sole() {
+			stop()
+		}
+	})
+	return worked
+}
+
+func (f *follower) sole() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w := *f.window.Load()
+	return f.ownRun >= soleRun && time.Since(w[len(w)-1].arrived) < soleGap
 }
 
 // tidyFollowers trims the windows, drops the lanes that nobody uses, and polls

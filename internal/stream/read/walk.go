@@ -31,6 +31,7 @@ type walk struct {
 	stopped bool          // nothing more can be returned
 
 	aheadPieces, aheadBytes int
+	lookedAhead             bool // in an earlier walk
 }
 
 func (w *walk) run(window window) {
@@ -117,8 +118,11 @@ func (w *walk) throughPlan(window window) {
 	}
 }
 
+// done reports whether to end the walk. A fetch that waits walks many times, but
+// has to look ahead only once.
 func (w *walk) done() bool {
-	return w.want.Err != nil || w.aheadPieces >= maxAheadPieces || w.aheadBytes >= maxAheadBytes
+	return w.want.Err != nil || w.aheadPieces >= maxAheadPieces || w.aheadBytes >= maxAheadBytes ||
+		w.stopped && w.lookedAhead
 }
 
 // visit takes p from a cache, or asks for it. It returns a failure only for the
