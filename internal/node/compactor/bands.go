@@ -35,7 +35,7 @@ type stint struct {
 	since    time.Time // when progress.Bytes was zero
 }
 
-func newBands(crew *crew, reg prometheus.Registerer, folder *fold.Folder) *bands {
+func newBands(crew *crew, folder *fold.Folder, reg prometheus.Registerer) *bands {
 	auto := promauto.With(reg)
 	return &bands{
 		crew: crew, folder: folder,

@@ -92,14 +92,15 @@ func (c *Compactor) run(ctx context.Context) error {
 		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Logger: cfg.Logger})
-	bands := newBands(crew, cfg.Registerer, fold.New(fold.Config{
+	folder := fold.New(fold.Config{
 		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Schemas: schemas,
-		MemoryBytes: cfg.share(22), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
-	}))
+		MemoryBytes: cfg.share(60), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
+	bands := newBands(crew, folder, cfg.Registerer)
 	merger := merge.New(merge.Config{
 		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Index: pages,
-		Grace: cfg.Grace, MemoryBytes: cfg.share(41), Owns: crew.OwnsBand, Busy: bands.Behind, Proposed: committer.Nudge,
-		Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Grace: cfg.Grace, MemoryBytes: fold.Lendable(folder.MemoryBytes), Owns: crew.OwnsBand, Busy: bands.Behind,
+		Borrow: folder.Reserve, Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	sweeper := sweep.New(sweep.Config{
 		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace,

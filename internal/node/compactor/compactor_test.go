@@ -3,6 +3,7 @@ package compactor
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -200,6 +201,31 @@ func TestDamagedSegmentStopsItsOwnTableLoudlyUntilItIsMended(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDamagedBlockStopsOnlyItsOwnLane(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 60, nil)
+		name := s.send(orders)
+		data, err := s.store.Get(s.t.Context(), name, objstore.Whole)
+		s.must(err)
+		data[10] ^= 1 // in the first block
+		s.must(s.store.Delete(s.t.Context(), name))
+		s.must(s.store.Put(s.t.Context(), name, data))
+		hurt := slices.Min(slices.Collect(maps.Keys(s.lanes)))
+		s.flow(5*time.Minute, orders)
+		s.start("x", func(c *Config) { c.MemoryBytes = 1 << 20 }) // many batches in each round
+		s.flow(time.Minute)
+		for partition, times := range s.sent[orders.ID] {
+			want := len(times)
+			if id, _ := orders.Place(partition); id == hurt {
+				want = 0
+			}
+			if got := s.audit[orders.ID].ends[partition]; int(got) != want {
+				s.t.Errorf("partition %d ends at %d, want %d", partition, got, want)
+			}
+		}
+	})
 }
 
 func TestTableThatCannotCommitHoldsUpNoOtherAndDoesNotFillTheCatalog(t *testing.T) {

@@ -21,7 +21,14 @@ func TestQuietTableEndsWithOneFileForEachBandAndHour(t *testing.T) {
 		topics := s.mixed(nil)
 		s.start("x")
 		s.start("y")
-		s.flow(4*time.Minute, topics...)
+		s.flow(15*time.Second, topics...) // the first round is off the beat
+		for range 4 * 60 * 4 {
+			// The hour's end cuts a round into two files, which may commit apart.
+			cut := time.Since(time.Now().Truncate(time.Hour)) < 15*time.Second
+			if s.flow(time.Millisecond, topics...); s.lag(topics[1]) > 6500*time.Millisecond && !cut {
+				s.t.Fatalf("merging holds up new events for %v at %v", s.lag(topics[1]), time.Now().UTC())
+			}
+		}
 		if n := len(s.audit[topics[0].ID].files); n > 3*20 {
 			s.t.Errorf("%d files while events flow", n)
 		}

@@ -138,7 +138,7 @@ func (c *Committer) Run(ctx context.Context) {
 				if proposed == nil {
 					proposed = c.proposed(ctx)
 				}
-				if tb := tables[t.ID]; tb == nil || proposed[t.ID] || tb.wantsTidying(t) {
+				if tb := tables[t.ID]; tb == nil || proposed[t.ID] || tb.wantsTidying(t) && !tb.active() {
 					wake(t)
 				}
 			}

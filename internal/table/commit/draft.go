@@ -154,6 +154,7 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 	}
 	tb.expired.Add(float64(len(d.expired.Remove)))
 	if len(d.appended.Add) > 0 {
+		tb.appendedAt.Store(new(time.Now()))
 		tb.lag.Observe(time.Since(time.UnixMilli(d.oldestMs)).Seconds())
 	}
 	return nil

@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +14,12 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// maxTidyEvery batches expiry, since each costs a snapshot and rewrites pages.
-const maxTidyEvery = time.Minute
+const (
+	// maxTidyEvery batches expiry, since each costs a snapshot and rewrites pages.
+	maxTidyEvery = time.Minute
+	// activeFor is longer than between two folds of a table with the default lag.
+	activeFor = 10 * time.Second
+)
 
 // A table is a Committer's work on one. Only the goroutine that serves it
 // touches more than the atomics.
@@ -23,8 +28,8 @@ type table struct {
 	id     topic.ID
 	writer *snapshot.Writer
 
-	wishes   atomic.Int64 // to look at the table, not yet served
-	tidiedAt atomic.Pointer[time.Time]
+	wishes               atomic.Int64 // to look at the table, not yet served
+	tidiedAt, appendedAt atomic.Pointer[time.Time]
 
 	commits uint64    // the count in the root, when last seen
 	readyAt time.Time // Spacing after that count was first seen
@@ -42,6 +47,13 @@ func (c *Committer) newTable(id topic.ID) *table {
 func (tb *table) wantsTidying(t *topic.Topic) bool {
 	last := tb.tidiedAt.Load()
 	return last == nil || time.Since(*last) >= max(Spacing, min(tb.Grace/4, t.Config.Retention()/4, maxTidyEvery))
+}
+
+// active reports whether new events are likely to come soon. Merges and expiry
+// then wait to go with those, which would otherwise have to wait for Spacing.
+func (tb *table) active() bool {
+	last := tb.appendedAt.Load()
+	return last != nil && time.Since(*last) < activeFor
 }
 
 // serve commits until no wish is left.
@@ -102,6 +114,9 @@ func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	}
 	if tb.tooSoon(state.Root) {
 		return true, nil
+	}
+	if tb.active() && !slices.ContainsFunc(state.Proposals, func(p *index.Proposal) bool { return !p.IsMerge() }) {
+		return false, nil
 	}
 
 	tidy := tb.wantsTidying(t)

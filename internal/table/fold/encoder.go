@@ -59,7 +59,7 @@ func NewEncoder(cfg EncoderConfig) *Encoder {
 func (e *Encoder) Fold(ctx context.Context, job Job, emit func(data []byte, info tablefile.Info) error) error {
 	group, running := errgroup.WithContext(ctx)
 	for _, b := range e.cut([]*Job{&job}) {
-		release, err := e.admit(running, b)
+		release, err := e.Reserve(running, b.memory())
 		if err != nil {
 			break
 		}
@@ -82,12 +82,12 @@ func (e *Encoder) cut(jobs []*Job) []batch {
 	return cut(jobs, int(min(maxBatchBytes, e.memoryBytes/8+1)))
 }
 
-// admit waits for the memory that b needs. Callers are served in turn, and one
-// that needs more than there is runs alone.
-func (e *Encoder) admit(ctx context.Context, b batch) (release func(), err error) {
-	need := min(b.memory(), e.memoryBytes)
-	if err := e.memory.Acquire(ctx, need); err != nil {
+// Reserve waits for some of the Encoder's memory. Callers are served in turn, and
+// one that needs more than there is runs alone.
+func (e *Encoder) Reserve(ctx context.Context, bytes int64) (release func(), err error) {
+	bytes = min(bytes, e.memoryBytes)
+	if err := e.memory.Acquire(ctx, bytes); err != nil {
 		return nil, err
 	}
-	return func() { e.memory.Release(need) }, nil
+	return func() { e.memory.Release(bytes) }, nil
 }

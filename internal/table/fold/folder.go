@@ -63,6 +63,15 @@ func New(cfg Config) *Folder {
 	}
 }
 
+// Lendable returns how much of its memory a Folder needs only to catch up. It goes
+// on folding even if that much is borrowed and never given back.
+func Lendable(memoryBytes int64) int64 { return memoryBytes / 10 * 7 }
+
+// Reserve lends out memory. Borrowers must together stay within Lendable.
+func (f *Folder) Reserve(ctx context.Context, bytes int64) (release func(), err error) {
+	return f.encoder.Reserve(ctx, bytes)
+}
+
 // A Progress tells others how the folding of one band goes.
 type Progress struct {
 	Bytes  atomic.Int64 // of the events that were folded

@@ -34,7 +34,7 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 	}
 	wg.Go(func() {
 		for i, batch := range batches {
-			release, err := b.encoder.admit(ctx, batch)
+			release, err := b.encoder.Reserve(ctx, min(batch.memory(), b.MemoryBytes-Lendable(b.MemoryBytes)))
 			if err != nil {
 				outcomes[i] <- outcome{err: err}
 				return
@@ -61,6 +61,10 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 		_, plain := batches[i].sizes()
 		b.progress.Bytes.Add(plain)
 		failure = cmp.Or(failure, o.err)
+	}
+	// Not sooner, or the first batch would commit alone and make the rest wait.
+	for _, job := range jobs {
+		b.Proposed(job.Topic)
 	}
 	return failure
 }
@@ -103,7 +107,6 @@ func (b *band) propose(ctx context.Context, offers []index.Offer) error {
 			at := place{o.Topic, m.Lane}
 			b.marks[at] = mark{after: m.To, clear: m.To, stuck: b.marks[at].stuck}
 		}
-		b.Proposed(o.Topic)
 	}
 	return nil
 }

@@ -33,9 +33,16 @@ func (m *Merger) merge(ctx context.Context, t *topic.Topic, band index.Band, lay
 		return err
 	}
 	defer m.memory.Release(need)
+	if err := m.yield(ctx); err != nil {
+		return err
+	}
+	release, err := m.Borrow(ctx, need)
+	if err != nil {
+		return err
+	}
+	defer release()
 
 	out := bytes.NewBuffer(make([]byte, 0, size+size/32))
-	var err error
 	if p.Info, err = m.join(ctx, layout, files, out); err != nil {
 		return err
 	}
@@ -55,9 +62,6 @@ func (m *Merger) merge(ctx context.Context, t *topic.Topic, band index.Band, lay
 }
 
 func (m *Merger) join(ctx context.Context, layout tablefile.Layout, files []*index.Node, out *bytes.Buffer) (tablefile.Info, error) {
-	if err := m.yield(ctx); err != nil {
-		return tablefile.Info{}, err
-	}
 	in, err := m.open(ctx, files)
 	if err != nil {
 		return tablefile.Info{}, err

@@ -41,9 +41,10 @@ type Config struct {
 	Grace       time.Duration
 	MemoryBytes int64 // below 1.1 GiB, files stay smaller than they should
 
-	Owns     func(index.Band) bool // the hint that says which bands to merge
-	Busy     func() bool           // merges stand still while it holds
-	Proposed func(topic.ID)        // is told of each table that has a new proposal
+	Owns     func(index.Band) bool                                              // the hint that says which bands to merge
+	Busy     func() bool                                                        // merges stand still while it holds
+	Borrow   func(ctx context.Context, bytes int64) (release func(), err error) // the memory of one merge
+	Proposed func(topic.ID)                                                     // is told of each table that has a new proposal
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
