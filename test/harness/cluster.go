@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/s3"
 	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -31,6 +32,9 @@ type Options struct {
 	StoreProfile string
 	Grace        time.Duration
 	Flags, Env   map[up.Role][]string
+
+	// WrongClocks runs the nodes on a build in which SetClock works.
+	WrongClocks bool
 }
 
 // A Cluster belongs to one test. Its methods fail that test when they cannot do
@@ -68,7 +72,12 @@ func Start(t testing.TB, o Options) *Cluster {
 		Brokers: o.Brokers, Zones: o.Zones, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
 		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env,
 	}}
+	if o.WrongClocks {
+		c.cfg.Binary, err = buildWithWrongClocks()
+		c.cfg.NodeEnv = wrongclock.Clocks(dir).Env
+	}
 	t.Cleanup(c.finish)
+	c.must(err)
 	c.StartAgain()
 	return c
 }
@@ -150,6 +159,12 @@ func (c *Cluster) Pause(name string) { c.t.Helper(); c.must(c.Up.Signal(name, sy
 
 // Resume wakes a paused node.
 func (c *Cluster) Resume(name string) { c.t.Helper(); c.must(c.Up.Signal(name, syscall.SIGCONT)) }
+
+// SetClock makes a node's time of day wrong by shift. See Options.WrongClocks.
+func (c *Cluster) SetClock(name string, shift time.Duration) {
+	c.t.Helper()
+	c.must(wrongclock.Clocks(c.Dir).Set(name, shift))
+}
 
 // KillAll sends SIGKILL to every node at once.
 func (c *Cluster) KillAll() { c.Up.Kill() }

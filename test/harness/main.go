@@ -11,6 +11,7 @@
 package harness
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,6 +20,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 )
 
 // coresPerCluster sets how many clusters one test program runs at once.
@@ -56,6 +59,8 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+var buildWithWrongClocks = sync.OnceValues(func() (string, error) { return wrongclock.Build(context.Background(), buildDir) })
 
 // Binary returns the tarn program, which is built once for all tests.
 func Binary(t testing.TB) string {

@@ -105,6 +105,9 @@ func (c *Cluster) prepare(ctx context.Context) error {
 		command := func() *exec.Cmd {
 			cmd := exec.Command(cfg.Binary, plan.args[n.Name]...)
 			cmd.Env = slices.Concat(os.Environ(), keys, cfg.Env[n.Role])
+			if cfg.NodeEnv != nil {
+				cmd.Env = append(cmd.Env, cfg.NodeEnv(n.Name)...)
+			}
 			return cmd
 		}
 		c.processes = append(c.processes, &process{

@@ -34,6 +34,8 @@ type Config struct {
 
 	Flags map[Role][]string // more arguments for each role's nodes
 	Env   map[Role][]string // more variables, as NAME=value
+	// NodeEnv, if set, gives still more variables to the node with a name.
+	NodeEnv func(name string) []string
 
 	// Detour, if set, gives the address at which one node reaches another's
 	// host:port, so that a test can stand between them. Catalog members must
