@@ -30,6 +30,7 @@ type cli struct {
 	Produce produceCmd `cmd:"" group:"everyday" help:"Write lines to a topic."`
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
 	SQL     sqlCmd     `cmd:"" name:"sql" group:"everyday" passthrough:"" help:"Run SQL over topics."`
+	Check   checkCmd   `cmd:"" group:"everyday" help:"Audit the stream, index, tables and objects against each other."`
 
 	// Nodes.
 	Broker    brokerCmd    `cmd:"" group:"nodes" help:"Run a broker."`

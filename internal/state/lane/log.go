@@ -164,3 +164,18 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 	}
 	return s, nil
 }
+
+// Verify reads the parts of a checkpoint that Restore leaves in the store.
+func (l Log) Verify(ctx context.Context, c *Checkpoint) error {
+	for _, run := range c.Cold {
+		if err := l.readCold(ctx, run, producers{}); err != nil {
+			return err
+		}
+	}
+	for spills := range slices.Chunk(c.Spills, maxParallelSpills) {
+		if _, err := l.readSpills(ctx, spills); err != nil {
+			return err
+		}
+	}
+	return nil
+}

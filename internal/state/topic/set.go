@@ -27,6 +27,9 @@ var (
 // Keys is the part of the catalog that NewSet reads.
 var Keys = catalog.Prefix(prefix)
 
+// Key is the part of Keys that holds one topic.
+func Key(name string) catalog.Range { return catalog.Key(namePrefix + name) }
+
 // A Set is all topics at one moment. It never changes.
 type Set struct {
 	all     []*Topic

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+type checkCmd struct {
+	Depth     check.Depth `default:"stream" enum:"names,files,stream" help:"How much to read. names: all but the events. files: also every event in the store. stream: also every event through the brokers."`
+	Bootstrap []string    `placeholder:"HOST:PORT" help:"Brokers of a cluster that has no cluster.json. The flags below then say where the rest is."`
+
+	clusterFlags
+	catalogFlags
+	storeFlags
+}
+
+func (c *checkCmd) Run(ctx context.Context, log *slog.Logger) error {
+	bucket := c.storeFlags.settings()
+	if len(c.Bootstrap) == 0 {
+		info, err := c.clusterFlags.load()
+		if err != nil {
+			return err
+		}
+		s3 := info.S3
+		c.Bootstrap, c.Catalog = info.Kafka, info.Catalog
+		bucket = objstore.S3Config{Endpoints: s3.Endpoints, Bucket: s3.Bucket, Region: s3.Region, AccessKey: s3.AccessKey, SecretKey: s3.SecretKey}
+	}
+	store, err := objstore.NewS3(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	cat, err := c.catalogFlags.open(ctx, log, nil)
+	if err != nil {
+		return err
+	}
+	defer cat.Close()
+	report, err := check.Run(ctx, check.Config{Catalog: cat, Store: store, Bucket: bucket.Bucket, Brokers: c.Bootstrap, Depth: c.Depth})
+	if err != nil && report.Violations == 0 {
+		return err // an audit that is not finished must not print "violations 0"
+	}
+	return errors.Join(printVerdict(report.Summary(), report, report.Violations), err)
+}

@@ -1,0 +1,73 @@
+package upkeep
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+func TestCheckNamesWhatWasDamagedAndFails(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Grace: time.Hour})
+	feed, store := c.Feed("orders", 30), c.Store()
+	must(t, feed.Send(3000))
+	file := awaitTable(t, c, feed, "orders").Files[0].Object
+	c.Kill("compactor-0")
+	must(t, feed.Send(500))
+	report, err := c.Check()
+	must(t, err)
+	if report.Rows != 3000 || report.TailEvents != 500 || report.EventsServed != 3500 {
+		t.Errorf("want 3000 rows, 500 more events, and all compared:\n%s", report.Summary())
+	}
+	expectNamed := func(object, how string) {
+		t.Helper()
+		report, err := c.Check()
+		named := func(v check.Violation) bool { return strings.Contains(v.What, object) && strings.Contains(v.What, how) }
+		if err == nil || report.Violations == 0 || !slices.ContainsFunc(report.Found, named) {
+			t.Errorf("want a failure that says %q of %s, got %v", how, object, err)
+		}
+	}
+
+	// The broker has the newest block in its memory. The store gets another, which
+	// is sound in itself and has the same size.
+	entries, err := lane.DecodeEntries(keys(t, dialCatalog(t, c), lane.EntryPrefix))
+	must(t, err)
+	ref := entries[len(entries)-1].Block
+	data, err := store.Get(t.Context(), ref.Segment, objstore.Whole)
+	must(t, err)
+	must(t, store.Put(t.Context(), ref.Segment, forge(t, data, ref)))
+	expectNamed(ref.Segment, "a broker serves other bytes")
+
+	must(t, store.Delete(t.Context(), file))
+	expectNamed(file, "is not in the bucket")
+}
+
+// forge changes one byte of one value in a block.
+func forge(t *testing.T, data []byte, ref segment.Ref) []byte {
+	for nth := range 1000 {
+		block, err := segment.Decode(slices.Clone(data[ref.Offset:][:ref.Length]), nil)
+		must(t, err)
+		must(t, record.Scan(block.Data, func(_ record.Offset, r *record.Record) error {
+			if len(r.Value) <= nth {
+				return nil
+			}
+			r.Value[nth] ^= 1
+			return record.Stop
+		}))
+		for _, codec := range []segment.Codec{segment.Plain, segment.MinLZ} {
+			if forged := segment.Append(nil, block, codec); int64(len(forged)) == ref.Length {
+				return slices.Concat(data[:ref.Offset], forged, data[ref.Offset+ref.Length:])
+			}
+		}
+	}
+	t.Fatal("no change keeps the block's size")
+	return nil
+}
