@@ -38,6 +38,8 @@ type jsonSchema struct {
 type jsonLinker struct {
 	targets map[string]*jsonSchema // by document + "#" + pointer or anchor
 	refs    []jsonRef
+
+	addressBytes int
 }
 
 type jsonRef struct {
@@ -102,7 +104,7 @@ func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
 			return nil, fmt.Errorf("%q is not a JSON type", name)
 		}
 	}
-	if len(addresses[0]) > maxPointerBytes {
+	if l.addressBytes += len(addresses[0]) + len(addresses[len(addresses)-1]); l.addressBytes > maxAddressBytes {
 		return nil, errors.New("it nests too deeply")
 	}
 	subtrees := n.subtrees()
@@ -120,8 +122,9 @@ func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
 	return n, nil
 }
 
-// maxPointerBytes bounds the memory that the addresses of one schema take.
-const maxPointerBytes = 2048
+// maxAddressBytes bounds the addresses of one schema, which grow with the
+// square of its depth.
+const maxAddressBytes = 8 << 20
 
 var pointerEscaper = strings.NewReplacer("~", "~0", "/", "~1")
 

@@ -1,11 +1,16 @@
 package idl
 
 import (
+	"fmt"
 	"slices"
 )
 
-// maxJSONSteps bounds one comparison: alternatives multiply.
-const maxJSONSteps = 200_000
+const (
+	// maxJSONSteps bounds one comparison: alternatives multiply.
+	maxJSONSteps = 200_000
+	// maxJSONDepth bounds how far two recursive schemas are unrolled before they repeat.
+	maxJSONDepth = 256
+)
 
 // anything accepts every value.
 var anything = &jsonSchema{}
@@ -14,7 +19,7 @@ var anything = &jsonSchema{}
 // be decided in general, so where it is in doubt it says no.
 type jsonWalk struct {
 	steps int
-	open  map[[2]*jsonSchema]bool // pairs under way: a recursive schema meets them again
+	open  map[string]bool // claims under way: a recursive schema meets them again
 }
 
 // A claim is that the writer's values pass the reader. All of the writer's
@@ -26,10 +31,10 @@ type claim struct {
 }
 
 func compareJSON(reader, writer *Schema) problems {
-	w := jsonWalk{open: map[[2]*jsonSchema]bool{}}
+	w := jsonWalk{open: map[string]bool{}}
 	p := w.compare("#", reader.parsed.(*jsonSchema), writer.parsed.(*jsonSchema))
 	if w.steps > maxJSONSteps {
-		return problems{"the schemas have too many alternatives to compare"}
+		return problems{"the schemas are too intricate to compare"}
 	}
 	return p
 }
@@ -42,15 +47,19 @@ func (w *jsonWalk) compare(path string, reader *jsonSchema, writer ...*jsonSchem
 	if len(writer) == 0 {
 		writer = []*jsonSchema{anything}
 	}
-	if len(writer) == 1 {
-		pair := [2]*jsonSchema{reader, writer[0]}
-		if w.open[pair] {
-			return nil
-		}
-		w.open[pair] = true
-		defer delete(w.open, pair)
-	}
 	all := flatten(nil, writer...)
+	key := fmt.Appendf(nil, "%p", reader)
+	for _, n := range all {
+		key = fmt.Appendf(key, "%p", n)
+	}
+	if w.open[string(key)] {
+		return nil
+	}
+	if w.steps += len(all); len(w.open) == maxJSONDepth {
+		w.steps += maxJSONSteps
+	}
+	w.open[string(key)] = true
+	defer delete(w.open, string(key))
 	var choices [][]*jsonSchema
 	for _, n := range all {
 		choices = append(choices, n.choices()...)

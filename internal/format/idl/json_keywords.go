@@ -32,7 +32,7 @@ func (w *jsonWalk) keywords(c claim, jsonType string) (p problems) {
 	}
 	if taken, limited := c.reader.values(jsonType); limited && !c.anyWriter(func(n *jsonSchema) bool {
 		written, limited := n.values(jsonType)
-		return limited && !slices.ContainsFunc(written, func(v string) bool { return !slices.Contains(taken, v) })
+		return limited && !slices.ContainsFunc(written, func(v string) bool { _, found := slices.BinarySearch(taken, v); return !found })
 	}) {
 		p.add(c.path, "the reader's enum or const lacks values that the writer allows")
 	}
@@ -141,6 +141,9 @@ func (w *jsonWalk) objects(c claim) (p problems) {
 	for _, n := range c.writer {
 		names, patterns = append(names, n.names("properties")...), append(patterns, n.names("patternProperties")...)
 	}
+	if w.steps += len(names) * len(patterns); w.steps > maxJSONSteps {
+		return p
+	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		written := c.below(func(n *jsonSchema) []*jsonSchema { return n.property(name) })
@@ -178,7 +181,7 @@ func (n *jsonSchema) property(name string) (found []*jsonSchema) {
 	return found
 }
 
-// values returns the enum's or const's values of one type, if n has either.
+// values returns the enum's or const's values of one type, sorted, if n has either.
 func (n *jsonSchema) values(jsonType string) (texts []string, limited bool) {
 	all, limited := n.keywords["enum"].([]any)
 	if one, ok := n.keywords["const"]; ok {
@@ -190,6 +193,7 @@ func (n *jsonSchema) values(jsonType string) (texts []string, limited bool) {
 			texts = append(texts, string(text))
 		}
 	}
+	slices.Sort(texts)
 	return texts, limited
 }
 

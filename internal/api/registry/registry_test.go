@@ -1,0 +1,132 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+func newHandlers(t *testing.T, cat catalog.Catalog) (handlers [2]http.Handler) {
+	log := slog.New(slog.DiscardHandler)
+	member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	topics, err := topic.Open(t.Context(), cat, member, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range handlers {
+		h := New(Config{Schemas: schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Logger: log}), Logger: log})
+		mux := http.NewServeMux()
+		for _, prefix := range Prefixes {
+			mux.Handle(prefix, h)
+		}
+		handlers[i] = mux
+	}
+	return handlers
+}
+
+// play runs lines of the form "METHOD path body -> status answer", each on the
+// next handler. In an answer, ... stands for anything.
+func play(t *testing.T, script string, handlers ...http.Handler) {
+	t.Helper()
+	for i, line := range strings.Split(strings.TrimSpace(script), "\n") {
+		request, want, _ := strings.Cut(strings.TrimSpace(line), " -> ")
+		words := append(strings.SplitN(request, " ", 3), "")
+		response := httptest.NewRecorder()
+		handlers[i%len(handlers)].ServeHTTP(response, httptest.NewRequestWithContext(context.Background(), words[0], words[1], strings.NewReader(words[2])))
+		got := fmt.Sprint(response.Code, " ", strings.TrimSpace(response.Body.String()))
+		if !regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(want), `\.\.\.`, ".*") + "$").MatchString(got) {
+			t.Errorf("%.200s\n got %s\nwant %s", request, got, want)
+		}
+	}
+}
+
+func TestEveryBrokerGivesTheAnswersAndCodesThatClientsExpect(t *testing.T) {
+	handlers := newHandlers(t, catalog.NewMemory())
+	play(t, `
+		GET /subjects -> 200 []
+		GET /subjects/s/versions -> 404 {"error_code":40401,...
+		GET /schemas/ids/1 -> 404 {"error_code":40403,...
+		POST /compatibility/subjects/s/versions/latest {"schema":"\"int\""} -> 200 {"is_compatible":true}
+		POST /subjects/s/versions {"schema":"\"int\""} -> 200 {..."id":1,"version":1}
+		GET /schemas/ids/1 -> 200 {"id":1,"guid":"...","schema":"\"int\""}
+		POST /subjects/a%2Fb/versions {"schema":"{\"type\":\"int\"}"} -> 200 {..."id":1,"version":1}
+		GET /schemas/ids/1/versions -> 200 [{"subject":"a/b","version":1},{"subject":"s","version":1}]
+		GET /subjects?offset=1&limit=5 -> 200 ["s"]
+		POST /subjects/s/versions {"schema":"\"string\""} -> 409 {"error_code":409,...BACKWARD...cannot read version 1...
+		POST /compatibility/subjects/s/versions/1?verbose=True {"schema":"\"string\""} -> 200 {"is_compatible":false,"messages":["..."]}
+		POST /subjects/s/versions {"schema":"\"long\""} -> 200 {..."id":2,"version":2}
+		GET /subjects/s/versions/latest/schema -> 200 "long"
+		GET /schemas?subjectPrefix=s&latestOnly=true -> 200 [{"subject":"s","version":2,"id":2,..."schema":"\"long\""}]
+		POST /subjects/s {"schema":"\"int\""} -> 200 {"subject":"s","version":1,"id":1,...
+		POST /subjects/s {"schema":"\"float\""} -> 404 {"error_code":40403,...
+		GET /subjects/s/versions/3 -> 404 {"error_code":40402,...
+		GET /subjects/s/versions/0 -> 422 {"error_code":42202,...
+		POST /subjects/s/versions {"schema":"nonsense"} -> 422 {"error_code":42201,...
+		POST /subjects/s/versions nonsense -> 400 {"error_code":400,...
+		POST /subjects/s/versions {"schema":"`+strings.Repeat("x", maxBodyBytes)+`"} -> 413 {"error_code":413,...
+		POST /subjects/s/versions {"schema":"\"long\"","ruleSet":{"domainRules":[{}]}} -> 422 {"error_code":42201,...rule sets"}
+		POST /subjects/:.other:s/versions {"schema":"\"int\""} -> 422 {"error_code":42208,...
+		POST /subjects/t-value/versions {"schemaType":"JSON","schema":"{\"properties\":{\"next\":{\"$ref\":\"#\"}}}"} -> 422 {"error_code":42201,...cannot become a table...contains itself...
+		GET /config -> 200 {"compatibilityLevel":"BACKWARD"}
+		GET /config/s -> 404 {"error_code":40408,...
+		PUT /config {"compatibility":"full"} -> 200 {"compatibility":"FULL"}
+		GET /config/s?defaultToGlobal=true -> 200 {"compatibilityLevel":"FULL"}
+		PUT /config/s {"compatibility":"sideways"} -> 422 {"error_code":42203,...
+		PUT /config/s {"compatibility":"NONE","alias":"t"} -> 422 {"error_code":42205,...
+		PUT /config/s {"compatibility":"NONE"} -> 200 {"compatibility":"NONE"}
+		DELETE /config/s -> 200 {"compatibilityLevel":"NONE"}
+		GET /mode/s -> 404 {"error_code":40409,...
+		PUT /mode/s {"mode":"asleep"} -> 422 {"error_code":42204,...
+		PUT /mode/s {"mode":"READONLY"} -> 200 {"mode":"READONLY"}
+		DELETE /subjects/s -> 422 {"error_code":42205,...
+		DELETE /mode/s -> 200 {"mode":"READONLY"}
+		DELETE /subjects/s/versions/2?permanent=true -> 404 {"error_code":40407,...
+		DELETE /subjects/s/versions/latest -> 200 2
+		DELETE /subjects/s/versions/2 -> 404 {"error_code":40406,...
+		GET /subjects/s/versions -> 200 [1]
+		GET /subjects/s/versions?deletedOnly=true -> 200 [2]
+		GET /subjects/s/versions/2?deleted=true -> 200 {"subject":"s","version":2,..."deleted":true}
+		DELETE /subjects/s?permanent=true -> 404 {"error_code":40405,...
+		DELETE /subjects/s -> 200 [1]
+		DELETE /subjects/s -> 404 {"error_code":40404,...
+		GET /subjects -> 200 ["a/b"]
+		GET /subjects?deleted=true -> 200 ["a/b","s"]
+		DELETE /subjects/s?permanent=true -> 200 [1,2]
+		DELETE /subjects/s -> 404 {"error_code":40401,...
+		GET /schemas/ids/2/subjects -> 200 []
+		GET /schemas/ids/2/schema -> 200 "long"
+		GET /associations/resources/-/t -> 404 {"error_code":404,...
+	`, handlers[:]...)
+}
+
+func TestWithoutTheCatalogOnlyKnownIdsAreAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat := catalog.NewFaulty(catalog.NewMemory(), 1, catalog.Faults{})
+		defer cat.Close()
+		h := newHandlers(t, cat)[0]
+		play(t, `
+			POST /subjects/s/versions {"schema":"\"int\""} -> 200 ...
+			GET /subjects -> 200 ["s"]`, h)
+		cat.SetFaults(catalog.Faults{FailBefore: 1})
+		play(t, `
+			GET /schemas/ids/1/schema -> 200 "int"
+			GET /schemas/ids/2 -> 500 ...
+			GET /subjects -> 500 ...
+			POST /subjects/s/versions {"schema":"\"long\""} -> 500 ...`, h)
+	})
+}

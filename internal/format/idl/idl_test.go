@@ -1,0 +1,254 @@
+package idl
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+type fataler interface {
+	Helper()
+	Fatalf(string, ...any)
+}
+
+func parse(t fataler, kind shred.Type, text string, references ...shred.Reference) *Schema {
+	t.Helper()
+	s, err := Parse(kind, text, references)
+	if err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+	return s
+}
+
+// A change says whether the new schema reads the old one's values, and the reverse.
+type change struct {
+	name, old, new    string
+	backward, forward bool
+}
+
+func checkChanges(t *testing.T, kind shred.Type, wrap string, changes []change) {
+	for _, c := range changes {
+		old, next := parse(t, kind, fmt.Sprintf(wrap, c.old)), parse(t, kind, fmt.Sprintf(wrap, c.new))
+		if reasons := next.CannotRead(old); c.backward != (len(reasons) == 0) {
+			t.Errorf("%s: backward should be %v; reasons: %q", c.name, c.backward, reasons)
+		}
+		if reasons := old.CannotRead(next); c.forward != (len(reasons) == 0) {
+			t.Errorf("%s: forward should be %v; reasons: %q", c.name, c.forward, reasons)
+		}
+		if reasons := append(old.CannotRead(old), next.CannotRead(next)...); len(reasons) > 0 {
+			t.Errorf("%s: a schema cannot read itself: %q", c.name, reasons)
+		}
+	}
+}
+
+func TestAvroChangesFollowSchemaResolution(t *testing.T) {
+	const a = `{"name":"a","type":"int"}`
+	checkChanges(t, shred.Avro, `{"type":"record","name":"R","fields":[%s]}`, []change{
+		{"field with default", a, a + `,{"name":"b","type":"int","default":0}`, true, true},
+		{"field without", a, a + `,{"name":"b","type":"int"}`, false, true},
+		{"promotion", a, `{"name":"a","type":"long"}`, true, false},
+		{"other type", a, `{"name":"a","type":"string"}`, false, false},
+		{"made optional", a, `{"name":"a","type":["null","int"]}`, true, false},
+		{"alias", a, `{"name":"b","aliases":["a"],"type":"int"}`, true, false},
+		{"symbol", `{"name":"e","type":{"type":"enum","name":"E","symbols":["A"]}}`, `{"name":"e","type":{"type":"enum","name":"E","symbols":["A","B"]}}`, true, false},
+	})
+}
+
+func TestProtobufChangesFollowTheWireFormat(t *testing.T) {
+	checkChanges(t, shred.Protobuf, `syntax = "proto3"; %s`, []change{
+		{"field", `message M { int32 a = 1; }`, `message M { int32 a = 1; string b = 2; }`, true, true},
+		{"renamed and widened", `message M { int32 a = 1; }`, `message M { optional int64 b = 1; }`, true, true},
+		{"zigzag", `message M { int32 a = 1; }`, `message M { sint32 a = 1; }`, false, false},
+		{"float", `message M { float a = 1; }`, `message M { double a = 1; }`, false, false},
+		{"message", `message M {}`, `message M {} message N {}`, true, false},
+		{"package", `package a; message M {}`, `package b; message M {}`, false, false},
+		{"nested", `message M { message N { int32 a = 1; } }`, `message M { message N { string a = 1; } }`, false, false},
+		{"other message", `message M { N n = 1; } message N {}`, `message M { M n = 1; } message N {}`, false, false},
+		{"repeated string", `message M { string a = 1; }`, `message M { repeated string a = 1; }`, true, true},
+		{"repeated number", `message M { int32 a = 1; }`, `message M { repeated int32 a = 1; }`, false, false},
+		{"renamed map", `message M { map<string, int32> a = 1; }`, `message M { map<string, int32> b = 1; }`, true, true},
+		{"map value", `message M { map<string, int32> a = 1; }`, `message M { map<string, string> a = 1; }`, false, false},
+		{"oneof member", `message M { oneof o { int32 a = 1; } }`, `message M { oneof o { int32 a = 1; int32 b = 2; } }`, true, false},
+		{"two into a oneof", `message M { int32 a = 1; int32 b = 2; }`, `message M { oneof o { int32 a = 1; int32 b = 2; } }`, false, true},
+	})
+	checkChanges(t, shred.Protobuf, `syntax = "proto2"; %s`, []change{
+		{"required", `message M {}`, `message M { required int32 a = 1; }`, false, false},
+	})
+}
+
+func TestJSONChangesMustAcceptEveryOldValue(t *testing.T) {
+	const closed = `"additionalProperties":false`
+	checkChanges(t, shred.JSON, `{%s}`, []change{
+		{"property, closed", closed, closed + `,"properties":{"a":{"type":"string"}}`, true, false},
+		{"property, open", `"type":"object"`, `"type":"object","properties":{"a":{"type":"string"}}`, false, true},
+		{"property of any type, open", ``, `"properties":{"a":{"title":"x"}}`, true, true},
+		{"property under a pattern", `"patternProperties":{"^x":{"type":"string"}}`, `"patternProperties":{"^x":{"type":"string"}},"properties":{"xa":{"type":"string"}}`, true, true},
+		{"required", `"properties":{"a":{}}`, `"properties":{"a":{}},"required":["a"]`, false, true},
+		{"required with a default", `"properties":{"a":{}}`, `"properties":{"a":{"default":1}},"required":["a"]`, true, true},
+		{"number", `"type":"integer"`, `"type":"number"`, true, false},
+		{"nullable", `"type":"string"`, `"oneOf":[{"type":"null"},{"type":"string"}]`, true, false},
+		{"respelled", `"type":["null","string"]`, `"anyOf":[{"type":"null"},{"type":"string"}]`, true, true},
+		{"enum", `"enum":["a"]`, `"type":"string","enum":["a","b"]`, true, false},
+		{"length", `"maxLength":3`, `"maxLength":4`, true, false},
+		{"exclusive", `"exclusiveMinimum":0`, `"minimum":0`, true, false},
+		{"multiple", `"multipleOf":4`, `"multipleOf":2`, true, false},
+		{"pattern", `"pattern":"a"`, ``, true, false},
+		{"tuple", `"items":[{"type":"string"}],"additionalItems":false`, `"items":{"type":"string"}`, true, false},
+		{"allOf", `"allOf":[{"type":"object"},{"required":["a"]}]`, `"type":"object","required":["a"]`, true, true},
+		{"recursion", `"properties":{"next":{"$ref":"#"},"a":{"type":"integer"}}`, `"properties":{"next":{"$ref":"#"},"a":{"type":"number"}}`, true, false},
+		{"behind a $ref", `"$ref":"#/$defs/a","$defs":{"a":{"type":"null"}}`, `"$ref":"#/$defs/a","$defs":{"a":{"type":"string"}}`, false, false},
+	})
+}
+
+// valid is a validator for the keywords that randomSchema uses.
+func valid(schema map[string]any, value any) bool {
+	sub := func(v any) map[string]any { return v.(map[string]any) }
+	if name, ok := schema["type"]; ok && name != typeOf(value) && !(name == "number" && typeOf(value) == "integer") {
+		return false
+	}
+	if x, isNumber := number(value); isNumber && schema["maximum"] != nil && x > schema["maximum"].(float64) {
+		return false
+	}
+	if members, isObject := value.(map[string]any); isObject {
+		a, hasA := members["a"]
+		rule, described := schema["properties"].(map[string]any)
+		_, hasB := members["b"]
+		if schema["required"] != nil && !hasA || described && hasA && !valid(sub(rule["a"]), a) ||
+			schema["additionalProperties"] == false && (hasB || hasA && !described) {
+			return false
+		}
+	}
+	if branches, ok := schema["anyOf"].([]any); ok && !valid(sub(branches[0]), value) && !valid(sub(branches[1]), value) {
+		return false
+	}
+	branches, ok := schema["allOf"].([]any)
+	return !ok || valid(sub(branches[0]), value) && valid(sub(branches[1]), value)
+}
+
+func randomSchema(t *rapid.T, depth int) map[string]any {
+	schema := map[string]any{}
+	for range rapid.IntRange(0, 3).Draw(t, "keywords") {
+		switch pick := rapid.IntRange(0, 6).Draw(t, "keyword"); {
+		case pick == 0:
+			schema["type"] = rapid.SampledFrom([]string{"null", "integer", "number", "object"}).Draw(t, "type")
+		case pick == 1:
+			schema["maximum"] = float64(rapid.IntRange(0, 2).Draw(t, "maximum"))
+		case pick == 2:
+			schema["required"] = []string{"a"}
+		case pick == 3 || depth == 0:
+			schema["additionalProperties"] = false
+		case pick == 4:
+			schema["properties"] = map[string]any{"a": randomSchema(t, depth-1)}
+		default:
+			schema[[]string{"anyOf", "allOf"}[pick-5]] = []any{randomSchema(t, depth-1), randomSchema(t, depth-1)}
+		}
+	}
+	return schema
+}
+
+func TestACompatibleJSONReaderTakesWhatTheWriterDoes(t *testing.T) {
+	values := []any{nil, "s", json.Number("0"), json.Number("0.5"), json.Number("2"), json.Number("3"), map[string]any{}, map[string]any{"b": nil}}
+	for range 2 {
+		for _, v := range values {
+			values = append(values, map[string]any{"a": v}, map[string]any{"a": v, "b": nil})
+		}
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		for range 20 {
+			reader, writer := randomSchema(t, 2), randomSchema(t, 2)
+			readerText, _ := json.Marshal(reader)
+			writerText, _ := json.Marshal(writer)
+			r, w := parse(t, shred.JSON, string(readerText)), parse(t, shred.JSON, string(writerText))
+			if reasons := r.CannotRead(r); len(reasons) > 0 {
+				t.Fatalf("%s cannot read itself: %q", readerText, reasons)
+			}
+			compatible := len(r.CannotRead(w)) == 0
+			for _, v := range values {
+				if compatible && valid(writer, v) && !valid(reader, v) {
+					t.Fatalf("%s is said to read %s, but refuses %v", readerText, writerText, v)
+				}
+			}
+		}
+	})
+}
+
+func TestSpellingDoesNotChangeASchemaButMeaningDoes(t *testing.T) {
+	for kind, texts := range map[shred.Type][3]string{
+		shred.Avro: {
+			`{"type":"record","name":"a.R","fields":[{"name":"x","type":"int","default":1},{"name":"r","type":["null","a.R"]}]}`,
+			`{"namespace":"a", "name":"R","type":"record","fields":[{"name":"x","default":1,"type":{"type":"int"}},{"name":"r","type":["null","R"]}]}`,
+			`{"type":"record","name":"a.R","fields":[{"name":"x","type":"int","default":2},{"name":"r","type":["null","a.R"]}]}`,
+		},
+		shred.JSON: {`{"type":"string","title":"a"}`, `{ "title":"a", "type":"string" }`, `{"type":"string","title":"b"}`},
+		shred.Protobuf: {
+			`syntax="proto3"; message A { B b = 1; } message B {}`,
+			"syntax = 'proto3';\n// A note.\nmessage A { .B b = 1; } message B {}",
+			`syntax="proto3"; message B {} message A { B b = 1; }`, // values name their message by its place
+		},
+	} {
+		first := parse(t, kind, texts[0]).Canonical
+		if !bytes.Equal(first, parse(t, kind, texts[1]).Canonical) || bytes.Equal(first, parse(t, kind, texts[2]).Canonical) {
+			t.Errorf("%s: only the first two should be the same", kind)
+		}
+	}
+}
+
+func TestADescriptorAndItsSourceAreOneSchema(t *testing.T) {
+	money := shred.Reference{Name: "money.proto", Text: `syntax = "proto3"; package m; message Money { int64 cents = 1; }`}
+	source := parse(t, shred.Protobuf, `syntax = "proto3"; package p;
+		import "money.proto"; import "google/protobuf/timestamp.proto"; option go_package = "x";
+		message Z {
+			message Y {} map<string, Y> ys = 9; message X {}
+			oneof o { int32 b = 7; m.Money a = 2; }
+			optional google.protobuf.Timestamp at_time = 3 [json_name = "t"];
+			enum E { B = 0; A = 1; }
+		}
+		message A {}`, money)
+	serialized, err := source.Serialized()
+	if err != nil {
+		t.Fatal(err)
+	}
+	descriptor := parse(t, shred.Protobuf, serialized, money)
+	if !bytes.Equal(source.Canonical, descriptor.Canonical) || !strings.Contains(descriptor.Text, "message Z") {
+		t.Errorf("the descriptor became:\n%s", descriptor.Text)
+	}
+	if first := descriptor.parsed.(protoreflect.FileDescriptor).Messages().Get(0).Name(); first != "Z" {
+		t.Errorf("message 0 is now %s", first)
+	}
+}
+
+var kinds = []shred.Type{shred.Avro, shred.Protobuf, shred.JSON}
+
+func TestAMistakeIsRefused(t *testing.T) {
+	for _, text := range []string{`{`, `{"type":"nothing"}`, `{"$ref":"#/nowhere"}`, `[1]`, `import "absent.proto";`, strings.Repeat(`{"not":`, 3000) + "{}" + strings.Repeat("}", 3000)} {
+		for _, kind := range append(kinds, "XML") {
+			if _, err := Parse(kind, text, nil); !errors.Is(err, shred.ErrInvalid) {
+				t.Errorf("%s %.30s: %v", kind, text, err)
+			}
+		}
+	}
+}
+
+func FuzzAnyTwoTextsCanBeCompared(f *testing.F) {
+	f.Add(`{"anyOf":[{"$ref":"#"},{"items":{"$ref":"#"}}]}`, `{"allOf":[{"$ref":"#"}],"items":{"allOf":[{"$ref":"#"},{}]}}`)
+	f.Add(`{"items":{"$ref":"#"}}`, `{"allOf":[{"items":{"$ref":"#/allOf/0"}},{"items":{"$ref":"#/allOf/1"}}]}`)
+	f.Add(`{"type":"array","items":"int"}`, `["null","int"]`)
+	f.Add(`syntax="proto3"; message M { M m = 1; }`, `CgFhIgMKAU0=`)
+	f.Fuzz(func(t *testing.T, a, b string) {
+		for _, kind := range kinds {
+			first, errA := Parse(kind, a, nil)
+			second, errB := Parse(kind, b, nil)
+			if errA == nil && errB == nil {
+				_, _ = first.CannotRead(second), second.CannotRead(first)
+			}
+		}
+	})
+}

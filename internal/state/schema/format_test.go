@@ -1,0 +1,56 @@
+package schema
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/golden"
+)
+
+func pin[T any](t *testing.T, name string, format envelope.Format, value T) {
+	golden.Equal(t, name, format.Marshal(value))
+	var back T
+	if err := format.Unmarshal(golden.File(t, name, format.Marshal(value)), &back); err != nil || !reflect.DeepEqual(back, value) {
+		t.Errorf("%s reads as %+v, %v", name, back, err)
+	}
+}
+
+// The schemas pin their GUIDs too: if one changed, a known schema would get a new id.
+func TestStoredFormatsDoNotChange(t *testing.T) {
+	r := New(newConfig())
+	must(r.Register(ctx, "part", record("a")))
+	for name, d := range map[string]Draft{
+		"avro":     {Text: `["null", "R"]`, References: []Reference{{Name: "R", Subject: "part", Version: 1}}},
+		"json":     {Type: shred.JSON, Text: `{"type": "object", "properties": {"a": {"maximum": 1.50}}}`},
+		"protobuf": {Type: shred.Protobuf, Text: `syntax = "proto3"; message M { map<string, M> m = 1; }`},
+	} {
+		schema := *must(r.Register(ctx, name, d)).Schema
+		schema.ID = 2
+		pin(t, name+".bin", schemaFormat, schema)
+	}
+	pin(t, "subject.bin", subjectFormat, Subject{
+		Name: "orders-value", Versions: []Version{{1, 7, Purged}, {2, 8, Deleted}, {3, 9, Live}},
+		Level: Full, Mode: ReadOnly, Retired: []ID{7, 8}, Topic: topic.ID{1},
+	})
+	pin(t, "head.bin", headFormat, head{Changes: 2, Recent: []uint64{1 << 63, 5}})
+}
+
+func FuzzASetThatDecodesCanBeUsed(f *testing.F) {
+	f.Add(`{"id":1,"type":"AVRO","text":"\"int\"","references":[{"id":1},{"id":5}]}`, `{"name":"s","versions":[{"number":1,"id":1}],"retired":[3]}`)
+	f.Fuzz(func(t *testing.T, schema, subject string) {
+		s, err := new(Set).next([]catalog.Item{
+			{Key: idKey(1), Value: schemaFormat.Seal([]byte(schema))},
+			{Key: subjectPrefix + "s", Value: subjectFormat.Seal([]byte(subject))},
+		})
+		if err != nil {
+			return
+		}
+		_, _ = grow(shred.Layout{}, s.tableSchemas("s", topic.ID{}), func(shred.Schema, error) {})
+		_, _, _ = s.register("s", Draft{}, must(s.resolve(record("a"), Live)))
+		_, _, _ = s.deleteSubject("s", false, topic.ID{})
+	})
+}
