@@ -2,12 +2,14 @@ package idl
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"pgregory.net/rapid"
 
@@ -207,7 +209,7 @@ func TestADescriptorAndItsSourceAreOneSchema(t *testing.T) {
 		import "money.proto"; import "google/protobuf/timestamp.proto"; option go_package = "x";
 		message Z {
 			message Y {} map<string, Y> ys = 9; message X {}
-			oneof o { int32 b = 7; m.Money a = 2; }
+			oneof o { int32 b_2_c = 7; m.Money a = 2; }
 			optional google.protobuf.Timestamp at_time = 3 [json_name = "t"];
 			enum E { B = 0; A = 1; }
 		}
@@ -216,7 +218,12 @@ func TestADescriptorAndItsSourceAreOneSchema(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	descriptor := parse(t, shred.Protobuf, serialized, money)
+	generated := decodeDescriptor(serialized)
+	for _, f := range generated.MessageType[0].Field[:3] {
+		f.JsonName = nil // as in generated code
+	}
+	data, _ := proto.Marshal(generated)
+	descriptor := parse(t, shred.Protobuf, base64.StdEncoding.EncodeToString(data), money)
 	if !bytes.Equal(source.Canonical, descriptor.Canonical) || !strings.Contains(descriptor.Text, "message Z") {
 		t.Errorf("the descriptor became:\n%s", descriptor.Text)
 	}

@@ -64,7 +64,27 @@ func decodeDescriptor(text string) *descriptorpb.FileDescriptorProto {
 		return nil
 	}
 	descriptor.Name = proto.String(mainFile)
+	addJSONNames(descriptor.Extension, descriptor.MessageType)
 	return descriptor
+}
+
+// addJSONNames gives fields their default JSON names. Generated code leaves
+// those out, and the compiler then takes them all for the same empty one.
+func addJSONNames(fields []*descriptorpb.FieldDescriptorProto, messages []*descriptorpb.DescriptorProto) {
+	for _, f := range fields {
+		words := strings.Split(f.GetName(), "_")
+		for i, word := range words {
+			if i > 0 && word != "" {
+				words[i] = strings.ToUpper(word[:1]) + word[1:]
+			}
+		}
+		if f.JsonName == nil {
+			f.JsonName = proto.String(strings.Join(words, ""))
+		}
+	}
+	for _, m := range messages {
+		addJSONNames(slices.Concat(m.Field, m.Extension), m.NestedType)
+	}
 }
 
 func compile(main protocompile.SearchResult, references []shred.Reference) (protoreflect.FileDescriptor, error) {

@@ -1,0 +1,199 @@
+package schemas
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sr"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+// A format has two versions of a schema. The second widens n and adds city.
+type format struct {
+	topic    string
+	kind     sr.SchemaType
+	versions [2]string
+	// encode takes no city for the first version.
+	encode func(n int64, city string) []byte
+}
+
+func optional(city string, prefix ...byte) []byte {
+	if city == "" {
+		return nil
+	}
+	return append(prefix, city...)
+}
+
+var formats = []format{
+	{"in_avro", sr.TypeAvro, [2]string{
+		`{"type":"record","name":"R","fields":[{"name":"n","type":"int"}]}`,
+		`{"type":"record","name":"R","fields":[{"name":"n","type":"long"},{"name":"city","type":"string","default":""}]}`,
+	}, func(n int64, city string) []byte {
+		return append(binary.AppendVarint(nil, n), optional(city, byte(2*len(city)))...)
+	}},
+	{"in_protobuf", sr.TypeProtobuf, [2]string{
+		`syntax = "proto3"; message R { int32 n = 1; }`,
+		`syntax = "proto3"; message R { int64 n = 1; string city = 2; }`,
+	}, func(n int64, city string) []byte {
+		return append(binary.AppendUvarint([]byte{0, 1 << 3}, uint64(n)), optional(city, 2<<3|2, byte(len(city)))...)
+	}},
+	{"in_json", sr.TypeJSON, [2]string{
+		`{"type":"object","properties":{"n":{"type":"integer"}},"additionalProperties":false}`,
+		`{"type":"object","properties":{"n":{"type":"integer"},"city":{"type":"string"}},"additionalProperties":false}`,
+	}, func(n int64, city string) []byte {
+		if city == "" {
+			return fmt.Appendf(nil, `{"n":%d}`, n)
+		}
+		return fmt.Appendf(nil, `{"n":%d,"city":"%s"}`, n, city)
+	}},
+}
+
+func topics() (names []string) {
+	for _, f := range formats {
+		names = append(names, f.topic)
+	}
+	return names
+}
+
+// Each key holds what the columns must, so SQL can check every row.
+const agrees = `concat(n, ' ', city) = decode(_kafka_key)`
+
+func (f format) event(id int, n int64, city string) *kgo.Record {
+	return &kgo.Record{Topic: f.topic, Key: fmt.Append(nil, n, " ", city), Value: frame(id, f.encode(n, city)...)}
+}
+
+func TestASchemaEvolvesAndIsDeletedWhileTrafficFlows(t *testing.T) {
+	t.Parallel()
+	s := start(t, harness.Options{Compactors: 2, Grace: 5 * time.Second})
+	var wg sync.WaitGroup
+	var stopped atomic.Bool
+	stop := func() { stopped.Store(true); wg.Wait() }
+	defer stop()
+	flow := func(f format, version int, base int64, city string) {
+		id := s.register(f.topic+"-value", f.kind, f.versions[version])
+		wg.Go(func() {
+			for n := base; n == base || !stopped.Load(); n += 2 {
+				if err := s.produce(f.event(id, n+1, city), f.event(id, n+2, city)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	awaitRows := func(f format, rows int64) (now int64) {
+		harness.Eventually(t, func() error {
+			contents, err := s.Tables().Read(t.Context(), "tables."+f.topic)
+			if now = contents.Rows; err == nil && now <= rows {
+				err = fmt.Errorf("%s has %d rows", f.topic, now)
+			}
+			return err
+		})
+		return now
+	}
+	for _, f := range formats {
+		s.CreateTopic(f.topic, 3)
+		flow(f, 0, 0, "")
+	}
+	rows := make([]int64, len(formats))
+	for i, f := range formats {
+		rows[i] = awaitRows(f, 0)
+	}
+	// No fold comes between the second version and its deletion.
+	s.Kill("compactor-0")
+	s.Pause("compactor-1")
+	for _, f := range formats {
+		flow(f, 1, 1<<40, "Oslo")
+		for _, how := range []sr.DeleteHow{sr.SoftDelete, sr.HardDelete} {
+			_, err := s.registry.DeleteSubject(t.Context(), f.topic+"-value", how)
+			check(t, err)
+		}
+	}
+	s.Restart("compactor-0")
+	s.Resume("compactor-1")
+	for i, f := range formats {
+		awaitRows(f, awaitRows(f, rows[i]))
+	}
+	stop()
+
+	expectTyped := func(namespace string) {
+		for _, f := range formats {
+			s.expect(`SELECT count(*) FILTER (`+agrees+` AND _kafka_value IS NULL), count(city) > 0, count(city) < count(*) FROM `+namespace+f.topic,
+				fmt.Sprint(s.acked[f.topic].Rows, ",true,true"))
+		}
+	}
+	expectTyped("live.")
+	s.expectStreamFromTables(topics()...)
+	expectTyped("tables.")
+}
+
+func TestASchemaMayArriveAfterTheFirstEvents(t *testing.T) {
+	t.Parallel()
+	s := start(t, harness.Options{Compactors: 1, Grace: 5 * time.Second})
+	s.CreateTopic("late", 1)
+	send := func(text string) { check(t, s.produce(&kgo.Record{Topic: "late", Value: []byte(text)})) }
+	send(`{"n": 1}`)
+	s.awaitFolded("late")
+	s.register("late-value", sr.TypeJSON, formats[2].versions[0])
+	s.expect("SELECT count(n) FROM late", "0")
+	send(`{"n": 2}`)
+	const query = "SELECT _kafka_offset, n, decode(_kafka_value)->>'n' FROM %s.late ORDER BY 1"
+	s.expect(fmt.Sprintf(query, "live"), "0,,1", "1,2,")
+	s.expectStreamFromTables("late")
+	s.expect(fmt.Sprintf(query, "tables"), "0,,1", "1,2,")
+}
+
+func TestABadValueKeepsItsRowAndItsBytesAndIsCounted(t *testing.T) {
+	t.Parallel()
+	s := start(t, harness.Options{Compactors: 1, Grace: 5 * time.Second})
+	total, unfit := 0, map[string][]string{}
+	for _, f := range formats {
+		s.CreateTopic(f.topic, 1)
+		id := s.register(f.topic+"-value", f.kind, f.versions[1])
+		good := f.encode(7, "Oslo")
+		bad := map[string][]byte{
+			"null":        nil,
+			"empty":       {},
+			"unknown id":  frame(9999, good...),
+			"no frame":    []byte("plain words"),
+			"cut short":   frame(id, good[:len(good)-2]...),
+			"not UTF-8":   frame(id, f.encode(7, "O\xff\xfe")...),
+			"half a head": {0, 0},
+		}
+		switch f.kind {
+		case sr.TypeJSON:
+			bad["wrong type"] = []byte(`{"n":"seven","city":"Oslo"}`)
+			bad["absurd nesting"] = []byte(`{"n":7,"x":` + strings.Repeat("[", 200_000) + strings.Repeat("]", 200_000) + `}`)
+		case sr.TypeProtobuf:
+			bad["absurd nesting"] = frame(id, slices.Concat(good, slices.Repeat([]byte{9<<3 | 3}, 200_000), slices.Repeat([]byte{9<<3 | 4}, 200_000))...)
+			bad["no such message"] = frame(id, append([]byte{2, 8}, good[1:]...)...)
+		case sr.TypeAvro:
+			bad["absurd length"] = frame(id, binary.AppendVarint([]byte{14}, 1<<50)...)
+		}
+		records := []*kgo.Record{f.event(id, 7, "Oslo")}
+		for name, value := range bad {
+			unfit[f.topic] = append(unfit[f.topic], fmt.Sprintf("%d,%s,%v", len(records), name, value == nil))
+			records = append(records, &kgo.Record{Topic: f.topic, Key: []byte(name), Value: value}, f.event(id, 7, "Oslo"))
+		}
+		check(t, s.produce(records...))
+		total += len(bad)
+	}
+	s.expectStreamFromTables(topics()...)
+	for _, f := range formats {
+		s.expect(`SELECT _kafka_offset, decode(_kafka_key), _kafka_value IS NULL FROM tables.`+f.topic+` WHERE _kafka_error IS NOT NULL ORDER BY 1`, unfit[f.topic]...)
+		s.expect(`SELECT count(*) FROM tables.`+f.topic+` WHERE _kafka_error IS NULL AND `+agrees, fmt.Sprint(len(unfit[f.topic])+1))
+	}
+	s.expect(`SELECT city FROM tables.in_json WHERE _kafka_key = 'wrong type'`, "Oslo")
+	// A fold that is done again counts its rows again.
+	if got := s.Sum(up.Compactor, "tarn_fold_rows_total", "value", "unfit"); got < float64(total) {
+		t.Errorf("the metric counts %v unfit values, want %d", got, total)
+	}
+}
