@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/lab/load"
+	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 )
 
@@ -32,6 +33,10 @@ type loadCmd struct {
 	NoTables  bool `group:"Checks" help:"Check and measure the stream only."`
 	Untimed   bool `group:"Checks" help:"Do not count a p99 over 1 s, or table lag over 15 s, as a violation."`
 
+	UnionReads     bool          `group:"Checks" help:"Also check a union read twice a second, through each broker in turn."`
+	Grace          time.Duration `group:"Checks" env:"-" help:"The cluster's --grace. A replaced file that vanishes sooner is a violation."`
+	RequestTimeout time.Duration `default:"30s" help:"How long a client waits for a broker before it tries another."`
+
 	Kafka    []string `group:"Another system" placeholder:"HOST:PORT" help:"Drive the Kafka cluster at these addresses instead, with no tables."`
 	Registry string   `group:"Another system" placeholder:"URL" help:"Its schema registry."`
 	Replicas int      `group:"Another system" help:"Replication factor of its topics."`
@@ -47,7 +52,11 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 		if err != nil {
 			return err
 		}
-		config = load.For(info)
+		if config = load.For(info); c.UnionReads {
+			for _, broker := range info.Role(up.Broker) {
+				config.UnionReaders = append(config.UnionReaders, broker.HTTP)
+			}
+		}
 	}
 	if c.NoSchemas {
 		config.Registry = ""
@@ -58,6 +67,7 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 	config.Workload, config.Scale, config.Duration, config.Seed = load.Workload(c.Workload), c.Scale, c.Duration, seedOr(c.Seed)
 	config.Rate, config.Producers, config.Partitions = c.Rate, c.Producers, c.Partitions
 	config.Zones, config.Retention, config.Untimed = c.Zones, c.Retention, c.Untimed
+	config.Grace, config.RequestTimeout = c.Grace, c.RequestTimeout
 	config.Log, config.Progress, config.OnViolation = log, os.Stderr, logViolation(log)
 
 	if c.CPUProfile != "" {
