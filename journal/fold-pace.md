@@ -1,0 +1,40 @@
+# How often to fold, and when to commit
+
+## The problem
+
+A table may commit once in 3 s, and should lag by less than 10 s. Lag is the wait for a round, the round, the wait for a commit, and the
+commit. All figures are from `tarn load` on the `standard` store, on a machine that was busy with other work (load 30 to 110 on 32 cores).
+
+## A round every 3 s
+
+This was the first design, and the obvious one. But from one commit to the next takes 3 s plus the commit, about 3.35 s, so files
+arrived slightly faster than commits. The wait for the commit grew each round until two files shared one. For small tables, which
+should have lagged by 4 s, 82% of commits had a lag between 4 and 7 s and 10% between 7 and 8 s (740 commits, scale 0.05).
+
+## The choice: 2.5 s or 5 s
+
+A table in one band is folded every 5 s. That is longer than a commit's cycle, so its file never waits, and it makes 40% fewer files and
+commits. A table in several bands always has a file waiting, whatever the period, so it gets the shorter one. With 20,000 partitions at
+scale 0.05, 66% of 574 commits then had a lag between 5 and 6 s, three were over 7 s, and the worst that a client saw was 7.2 s.
+
+## Two things that took the commit's turn
+
+- **Merges.** With a grace period of 10 s, 257 of 709 commits had no new events in them. Each made the next file wait, and small tables
+  went to 8–10 s. A merge or an expiry now waits for the next append, unless there has been none for 10 s.
+- **The first batch of a round.** A round that made several files told the committer after each, so the first went alone and the rest
+  waited 3 s. A test in virtual time showed it at the end of an hour. The committer is now told when the round is over.
+
+## Cutting a large round
+
+Rounds are cut by time, not by lane. Cutting by lane would need a GET for each piece of each segment, would leave one hot lane on one
+core, and would give files of changing shape. After a 30 s pause at 150,000 typed events a second, one compactor folded 430,000 to
+750,000 a second on about five cores. It was held there by its memory for folding, then 22% of the whole, so folding may now use
+merging's share while no merge does.
+
+We did not build a folder that fetches blocks as they are committed. At scale 0.05 a round takes half a second of the lag, and the bands' rounds
+are staggered, which evens out memory and requests as well.
+
+## Forty compactors
+
+With 8 brokers, 40 compactors and 20,000 partitions at scale 0.05, all on the one busy machine, compactors had one to three bands each
+and together made 37 files and 680 GETs a second. Every commit's lag was under 10 s, and the worst that a client saw was 10.4 s.
