@@ -33,6 +33,7 @@ const (
 // An endpoint is one address of the store. All of them answer for every object.
 type endpoint struct {
 	client       *s3.Client
+	skew         atomic.Int64 // how far its clock was last seen ahead of ours
 	strikes      atomic.Int64
 	shunnedUntil atomic.Pointer[time.Time]
 }
@@ -116,6 +117,7 @@ func leanClient(o *s3.Options) {
 	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	o.ContinueHeaderThresholdBytes = -1
 	o.Logger = logging.Nop{}
+	o.HTTPSignerV4 = skewedSigner{o.HTTPSignerV4}
 }
 
 // unsignedPayload saves a SHA-256 of the body. The signature covers the body's

@@ -143,7 +143,7 @@ func request[T any](ctx context.Context, s *S3, op Op, size int64, send func(con
 	first := rand.N(len(s.endpoints))
 	return race(ctx, s.hedger, op, size, func(ctx context.Context, n int) (T, error) {
 		e := pick(s.endpoints, first+n)
-		value, err := send(ctx, e.client)
+		value, err := sendSigned(ctx, e, send)
 		err = classify(err)
 		_, final := errors.AsType[finalError](err)
 		e.report(err == nil || final)
@@ -162,7 +162,7 @@ func classify(err error) error {
 		return finalError{ErrNotFound}
 	case "InvalidRange":
 		return finalError{ErrRange}
-	case "RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "OperationAborted":
+	case "RequestTimeout", "BadDigest", "IncompleteBody", "ExpiredToken", "OperationAborted", skewedCode:
 		return err
 	}
 	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
