@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 
+	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
@@ -90,3 +91,5 @@ func keys(t *testing.T, cat catalog.Catalog, prefix string) []catalog.Item {
 	must(t, err)
 	return view.Ranges[0]
 }
+
+func brokerFlags(flags ...string) map[up.Role][]string { return map[up.Role][]string{up.Broker: flags} }

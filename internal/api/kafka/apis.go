@@ -35,6 +35,7 @@ func served() []*api {
 		decoded(0, 7, (*Server).createTopics),
 		decoded(0, 6, (*Server).deleteTopics),
 		decoded(0, 3, (*Server).createPartitions),
+		decoded(0, 2, (*Server).deleteRecords),
 		decoded(0, 4, (*Server).describeConfigs),
 		decoded(0, 2, (*Server).alterConfigs),
 		decoded(0, 1, (*Server).incrementalAlterConfigs),

@@ -26,6 +26,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
+	"github.com/tarnhq/tarn/internal/table/expire"
 )
 
 // Config is what a Server needs.
@@ -36,6 +37,7 @@ type Config struct {
 	Router      Router
 	Writer      Writer
 	Reader      Reader
+	Deleter     expire.Deleter
 	Groups      *group.Coordinator
 
 	// AutoCreatePartitions is the size of a topic that is created because a

@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/api/rest"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -27,6 +28,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
+	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/live"
 )
 
@@ -36,6 +38,8 @@ const (
 	leaveTime = 300 * time.Millisecond
 	// httpDrainTime is how long requests over HTTP may take to finish.
 	httpDrainTime = 5 * time.Second
+	// deleterCacheBytes holds the partitions' starts that DeleteRecords raises.
+	deleterCacheBytes = 1 << 20
 )
 
 // Config is what a Broker needs.
@@ -126,8 +130,9 @@ func (b *Broker) Run(ctx context.Context) error {
 	server := kafka.NewServer(kafka.Config{
 		ClusterID: member.Identity().ID, Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),
 		Router: router, Writer: writer, Reader: reader, Groups: groups, AutoCreatePartitions: cfg.AutoCreatePartitions,
-		Limits: kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1)},
-		Logger: cfg.Log, Registerer: cfg.Metrics,
+		Deleter: expire.Deleter{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)},
+		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1)},
+		Logger:  cfg.Log, Registerer: cfg.Metrics,
 	})
 	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Logger: cfg.Log})
 	tables := live.New(live.Config{

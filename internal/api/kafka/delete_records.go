@@ -1,0 +1,68 @@
+package kafka
+
+// DeleteRecords, versions 0 to 2.
+//
+//   - Only the stream loses the events. SQL sees them until their files expire.
+//   - Any broker answers for any partition, and the request's timeout is ignored.
+//   - Other brokers may serve the deleted events for a few seconds more.
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/read"
+)
+
+// deleteAll is the offset that stands for a partition's end.
+const deleteAll = -1
+
+func (s *Server) deleteRecords(ctx context.Context, _ *caller, req *kmsg.DeleteRecordsRequest) *kmsg.DeleteRecordsResponse {
+	resp := kmsg.NewPtrDeleteRecordsResponse()
+	for _, asked := range req.Topics {
+		seeks := make([]read.Seek, len(asked.Partitions))
+		failed := s.change(ctx, topicRef{name: asked.Topic}, func(ctx context.Context, t *topic.Topic) error {
+			return s.raiseStarts(ctx, t, asked.Partitions, seeks)
+		})
+		answer := kmsg.DeleteRecordsResponseTopic{Topic: asked.Topic}
+		for i, seek := range seeks {
+			if seek.Err == nil {
+				seek.Err = failed
+			}
+			p := kmsg.DeleteRecordsResponseTopicPartition{Partition: asked.Partitions[i].Partition}
+			p.ErrorCode, p.LowWatermark = offsetOrError(seek.Offset, readError(seek.Err))
+			answer.Partitions = append(answer.Partitions, p)
+		}
+		resp.Topics = append(resp.Topics, answer)
+	}
+	return resp
+}
+
+// raiseStarts leaves each partition's new start, or its own error, in seeks.
+func (s *Server) raiseStarts(ctx context.Context, t *topic.Topic, asked []kmsg.DeleteRecordsRequestTopicPartition, seeks []read.Seek) error {
+	for i, p := range asked {
+		seeks[i] = read.Seek{Topic: t, Partition: p.Partition, Timestamp: read.Latest}
+	}
+	s.cfg.Reader.ListOffsets(ctx, seeks)
+	starts := map[int32]record.Offset{}
+	for i, p := range asked {
+		seek, offset := &seeks[i], record.Offset(p.Offset)
+		if offset == deleteAll {
+			offset = seek.Offset
+		}
+		if seek.Err == nil && (offset < 0 || offset > seek.Offset) {
+			seek.Err = read.ErrOutOfRange
+		}
+		if seek.Timestamp = read.Earliest; seek.Err == nil {
+			starts[p.Partition] = max(starts[p.Partition], offset)
+		}
+	}
+	if _, err := s.cfg.Deleter.DeleteRecords(ctx, t.ID, starts); err != nil {
+		return err
+	}
+	// Asking the Reader also makes this broker's fetches obey the new starts at once.
+	s.cfg.Reader.ListOffsets(ctx, seeks)
+	return nil
+}
