@@ -143,10 +143,10 @@ func (l Log) ReadCheckpoint(ctx context.Context, id ID) (*Checkpoint, error) {
 func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry) (*State, error) {
 	s := NewState(id)
 	s.Head, s.Clock, s.Ends, s.cold = c.Position, c.Clock, c.Ends, c.Cold
-	if c.Position > 0 {
-		if len(entries) == 0 || entries[len(entries)-1].Position < c.Position {
-			return nil, fmt.Errorf("%w: lane %d ends before its checkpoint", envelope.ErrCorrupt, id)
-		}
+	if c.Position > 0 && (len(entries) == 0 || entries[len(entries)-1].Position < c.Position) {
+		return nil, fmt.Errorf("%w: lane %d ends before its checkpoint", envelope.ErrCorrupt, id)
+	}
+	if c.Hot.Object != "" {
 		data, err := l.Store.Get(ctx, c.Hot.Object, c.Hot.Range)
 		if err != nil {
 			return nil, err

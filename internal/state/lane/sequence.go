@@ -162,7 +162,8 @@ func (d *draft) decide(b *Batch, offset record.Offset) (verdict, record.Offset, 
 	}
 	p.accept(offset, b.Count)
 
-	if idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds(); idle && !d.returned[b.Producer] {
+	idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds() || forgettable(producer.last.TimeMs, d.clock.TimeMs)
+	if idle && !d.returned[b.Producer] {
 		d.returned[b.Producer] = true
 		d.returns = producer.appendTo(binary.AppendVarint(d.returns, int64(b.Producer)))
 		d.returnCount++

@@ -1,0 +1,93 @@
+package expire
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// Passes come once a grace period, within these bounds.
+const minProducersPause, maxProducersPause = 2 * time.Second, 10 * time.Minute
+
+// Producers forgets the producers of lanes that have been quiet for a day. In a
+// lane that is written, the broker's checkpoints do that.
+type Producers struct {
+	Catalog catalog.Catalog
+	Cluster *cluster.Cluster
+	Topics  *topic.Registry
+	Grace   time.Duration
+	Mine    func() bool      // a hint: whether it is this node's turn
+	Past    func() time.Time // as for Apply
+	Logger  *slog.Logger
+}
+
+// Run works until ctx ends.
+func (p Producers) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(max(p.Grace, minProducersPause), maxProducersPause)):
+		}
+		if past := p.Past(); p.Mine() && !past.IsZero() {
+			if err := p.Forget(ctx, past); err != nil && ctx.Err() == nil {
+				p.Logger.Warn("cannot forget the producers of quiet lanes; will try again", "error", err)
+			}
+		}
+	}
+}
+
+// Forget makes one pass.
+func (p Producers) Forget(ctx context.Context, past time.Time) error {
+	topics := p.Topics.Current()
+	var ranges []catalog.Range
+	for id := range topics.Lanes() {
+		if newest := id.Newest(); !topics.Dead(id) {
+			newest.KeysOnly = false
+			ranges = append(ranges, newest)
+		}
+	}
+	if len(ranges) == 0 {
+		return nil
+	}
+	view, err := p.Catalog.Read(ctx, catalog.Latest, ranges...)
+	if err != nil {
+		return err
+	}
+	var errs []error
+	for _, items := range view.Ranges {
+		newest, err := lane.DecodeEntries(items)
+		if len(newest) > 0 && newest[0].Rests(past.UnixMilli()) {
+			err = p.rest(ctx, topics, newest[0].Lane, past)
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+func (p Producers) rest(ctx context.Context, topics *topic.Set, id lane.ID, past time.Time) error {
+	checkpoint, entries, err := lane.Log{Catalog: p.Catalog}.Read(ctx, id)
+	if err != nil {
+		return err
+	}
+	folded, err := index.ReadFolded(ctx, p.Catalog, topics, id)
+	if err != nil {
+		return err
+	}
+	txn, ok := lane.Rest(checkpoint, entries, &folded, past.UnixMilli())
+	if !ok {
+		return nil
+	}
+	txn.If = append(append(txn.If, topics.Guard()), p.Cluster.Guard(cluster.NoObjects)...)
+	if _, err := p.Catalog.Commit(ctx, txn); !errors.Is(err, catalog.ErrConflict) {
+		return err
+	}
+	return nil
+}
