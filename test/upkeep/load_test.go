@@ -1,0 +1,156 @@
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+
+	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/lab/load"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/node/admin"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+const (
+	grace = 8 * time.Second
+
+	merged  = "tarn_merge_files_total"
+	expired = "tarn_commit_expired_files_total"
+	swept   = "tarn_sweep_deleted_total"
+)
+
+func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted(t *testing.T) {
+	t.Parallel()
+	c := loadUnderFaults(t, 0, merged, swept)
+	awaitBucket(t, c, func(r check.Report) bool { return r.FileBytes > 0 && r.Bytes <= r.FileBytes*105/100 })
+	_, err := c.Check()
+	must(t, err)
+
+	admin, cat := kadm.NewClient(c.Client()), dialCatalog(t, c)
+	topics, err := admin.ListTopics(patiently(t))
+	must(t, err)
+	deleted, err := admin.DeleteTopics(patiently(t), topics.Names()...)
+	must(t, errors.Join(err, deleted.Error()))
+	awaitBucket(t, c, func(r check.Report) bool {
+		return len(list(t, c.Store(), snapshot.Root))+len(list(t, c.Store(), lane.Folder)) == 0
+	})
+	for _, prefix := range []string{index.RootPrefix, index.LayoutPrefix, index.ProposalPrefix, lane.EntryPrefix, lane.CheckpointPrefix} {
+		if left := keys(t, cat, prefix); len(left) > 0 {
+			t.Errorf("the catalog keeps %d keys such as %s", len(left), left[0].Key)
+		}
+	}
+}
+
+func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *testing.T) {
+	t.Parallel()
+	c := loadUnderFaults(t, 20*time.Second, merged, expired, swept)
+	// What stays is each table's empty snapshot, and producers' state for a day.
+	awaitBucket(t, c, func(r check.Report) bool { return r.Files == 0 && r.Bytes < 256<<10 })
+}
+
+// awaitBucket waits until everything is folded, nothing is unnamed, and settled holds.
+func awaitBucket(t *testing.T, c *harness.Cluster, settled func(check.Report) bool) {
+	t.Helper()
+	harness.Eventually(t, func() error {
+		r, err := c.Check("--depth", "names")
+		must(t, err)
+		if r.TailEvents > 0 || r.UnnamedObjects > 0 || !settled(r) {
+			return errors.New(r.Summary())
+		}
+		t.Logf("the bucket has %d bytes, and the table files %d", r.Bytes, r.FileBytes)
+		return nil
+	})
+}
+
+// loadUnderFaults runs Larkfield's traffic while compactors are killed, paused and
+// duplicated, and audits the cluster all the while. Each of the counters must
+// have moved during the faults.
+func loadUnderFaults(t *testing.T, retention time.Duration, counters ...string) *harness.Cluster {
+	c := harness.Start(t, harness.Options{Compactors: 2, Grace: grace})
+	moved, audits := map[string]bool{}, 0
+	cfg := load.For(c.Info())
+	cfg.Rate, cfg.Producers, cfg.Partitions, cfg.Seed = 4000, 10, 400, 5
+	cfg.Duration, cfg.Retention, cfg.Grace, cfg.Untimed = 70*time.Second, retention, grace, true
+	cfg.During = func(ctx context.Context) {
+		var auditing sync.WaitGroup
+		defer auditing.Wait()
+		auditing.Go(func() {
+			for ; ctx.Err() == nil; audits++ {
+				if _, err := c.Check(); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+		for step := 0; ctx.Err() == nil; step++ {
+			if err := harass(ctx, c, step); err != nil {
+				t.Error(err)
+			}
+			for _, node := range c.Info().Role(up.Compactor) {
+				if metrics, err := admin.Scrape(t.Context(), node.Admin); err == nil {
+					for _, counter := range counters {
+						moved[counter] = moved[counter] || metrics.Sum(counter) > 0
+					}
+				}
+			}
+		}
+	}
+	report, err := load.Run(t.Context(), cfg)
+	must(t, err)
+	if t.Logf("with %d audits:\n%s", audits, report.Summary()); report.Violations > 0 {
+		t.FailNow()
+	}
+	for _, counter := range counters {
+		if !moved[counter] {
+			t.Errorf("%s never moved", counter)
+		}
+	}
+	return c
+}
+
+// harass kills, duplicates and pauses each compactor in turn. A pause outlasts
+// the sweep's horizon.
+func harass(ctx context.Context, c *harness.Cluster, step int) error {
+	wait := func(d time.Duration) {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	name := fmt.Sprint("compactor-", step%2)
+	defer wait(2 * time.Second)
+	switch step % 3 {
+	case 0:
+		wait(3 * time.Second)
+		return errors.Join(c.Up.Hold(name), c.Up.Release(name), c.Up.WaitReady(context.WithoutCancel(ctx), name))
+	case 1:
+		info := c.Info()
+		twin := c.Command("compactor", "--name", name, "--admin", "127.0.0.1:0", "--grace", grace.String(),
+			"--catalog", strings.Join(info.Catalog, ","), "--s3-endpoint", info.S3.Endpoint, "--s3-bucket", info.S3.Bucket)
+		twin.Env = append(twin.Env, "TARN_S3_ACCESS_KEY="+info.S3.AccessKey, "TARN_S3_SECRET_KEY="+info.S3.SecretKey)
+		if err := twin.Start(); err != nil {
+			return err
+		}
+		wait(10 * time.Second)
+		_ = twin.Process.Kill()
+		if err := twin.Wait(); twin.ProcessState.Exited() {
+			return fmt.Errorf("the twin ended by itself: %v", err)
+		}
+		return nil
+	default:
+		err := c.Up.Signal(name, syscall.SIGSTOP)
+		wait(2*grace + 4*time.Second)
+		return errors.Join(err, c.Up.Signal(name, syscall.SIGCONT))
+	}
+}
