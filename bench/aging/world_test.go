@@ -63,7 +63,7 @@ func newWorld(t *testing.T) *world {
 	committer := commit.New(commit.Config{
 		Catalog: w.catalog, Store: w.meter, Bucket: "tarn", Cluster: w.member, Topics: w.topics, Index: w.pages, Grace: grace,
 		Owns: func(tp *topic.Topic) bool { only := w.only.Load(); return only == nil || only.ID == tp.ID },
-		Now:  time.Now, Logger: slog.Default(),
+		Now:  time.Now, Past: time.Now, Logger: slog.Default(),
 	})
 	var wg sync.WaitGroup
 	wg.Go(func() { committer.Run(t.Context()) })

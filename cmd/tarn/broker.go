@@ -50,11 +50,13 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer adm.Close()
+	clock, stopClock := startClock(c.storeFlags, c.catalogFlags, log, adm.Registry)
+	defer stopClock()
 	cfg := broker.Config{
 		MemoryBytes: c.MemoryMib << 20, Grace: c.Grace, GroupRetention: c.GroupRetention, AutoCreatePartitions: c.AutoCreatePartitions,
 		FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, CheckpointEntries: c.CheckpointEntries, MaxBacklog: c.MaxBacklog,
 		Codec: map[string]segment.Codec{"minlz": segment.MinLZ, "none": segment.Plain}[c.SegmentCodec],
-		Now:   time.Now, Log: log, Metrics: adm.Registry,
+		Now:   clock.Now, Log: log, Metrics: adm.Registry,
 	}
 	cfg.Engines = c.engines()
 	if cfg.Store, err = c.storeFlags.open(ctx, log, adm.Registry); err != nil {
@@ -76,7 +78,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	b := broker.New(cfg)
-	adm.SetReady(b.Ready)
+	adm.SetReady(func(ctx context.Context) error { return cmp.Or(b.Ready(ctx), clock.Ready()) })
 	return b.Run(ctx)
 }
 

@@ -43,9 +43,11 @@ func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer cat.Close()
+	clock, stopClock := startClock(c.storeFlags, c.catalogFlags, log, adm.Registry)
+	defer stopClock()
 	node := compactor.New(compactor.Config{
 		Name: c.Name, Catalog: cat, Store: store, Bucket: c.S3Bucket, Grace: c.Grace, MemoryBytes: c.MemoryMib << 20,
-		Now: time.Now, Logger: log, Registerer: adm.Registry,
+		Now: clock.Now, Past: clock.Past, Logger: log, Registerer: adm.Registry,
 	})
 	adm.SetReady(node.Ready)
 	return node.Run(ctx)

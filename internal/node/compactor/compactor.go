@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/commit"
+	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/merge"
 	"github.com/tarnhq/tarn/internal/table/sweep"
@@ -36,8 +37,8 @@ type Config struct {
 	Grace       time.Duration
 	MemoryBytes int64
 
-	// Now is the clock for retention. See expire.Apply.
-	Now func() time.Time
+	// See commit.Config.
+	Now, Past func() time.Time
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -89,7 +90,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	crew := newCrew(cfg.Name, cfg.Catalog, member, topics)
 	committer := commit.New(commit.Config{
 		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages,
-		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Past: cfg.Past, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Logger: cfg.Logger})
 	folder := fold.New(fold.Config{
@@ -100,16 +101,21 @@ func (c *Compactor) run(ctx context.Context) error {
 	merger := merge.New(merge.Config{
 		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Index: pages,
 		Grace: cfg.Grace, MemoryBytes: fold.Lendable(folder.MemoryBytes), Owns: crew.OwnsBand, Busy: bands.Behind,
-		Borrow: folder.Reserve, Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Borrow: folder.Reserve, Proposed: committer.Nudge, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	sweeper := sweep.New(sweep.Config{
 		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace,
 		Mine: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 
+	producers := expire.Producers{
+		Catalog: cfg.Catalog, Cluster: member, Topics: topics, Grace: cfg.Grace,
+		Mine: func() bool { return crew.Owns("producers") }, Past: cfg.Past, Logger: cfg.Logger,
+	}
+
 	parts, ctx := errgroup.WithContext(ctx)
 	announce := func(ctx context.Context) { store.whileAnswering(ctx, cfg.Logger, crew.Announce) }
-	for _, run := range []func(context.Context){topics.Run, crew.Run, announce, bands.Run, committer.Run, merger.Run} {
+	for _, run := range []func(context.Context){topics.Run, crew.Run, announce, bands.Run, committer.Run, merger.Run, producers.Run} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { return member.Run(ctx) })

@@ -179,7 +179,7 @@ func (s *scene) start(name string, options ...func(*Config)) *node {
 	}
 	n.store.SetFaults(objstore.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 200 * time.Millisecond})
 	cfg := Config{
-		Name: name, Catalog: n.catalog, Store: n.store, Bucket: "tarn", Grace: s.grace, MemoryBytes: 1 << 30, Now: time.Now,
+		Name: name, Catalog: n.catalog, Store: n.store, Bucket: "tarn", Grace: s.grace, MemoryBytes: 1 << 30, Now: time.Now, Past: time.Now,
 		Logger: slog.New(slog.NewTextHandler(&s.log, &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
 	}
 	for _, option := range options {

@@ -111,7 +111,7 @@ func TestDeleteRecordsMovesOnlyTheStreamsStart(t *testing.T) {
 		}
 		s.send(orders)
 		deleteTo(2, 2) // before the table exists
-		s.start("x", func(c *Config) { c.Now = func() time.Time { return time.Time{} } })
+		s.start("x", func(c *Config) { c.Past = func() time.Time { return time.Time{} } })
 		for i := range record.Offset(40) {
 			s.flow(time.Millisecond, orders)
 			deleteTo(3+i, 3+i)

@@ -41,9 +41,13 @@ func (l *laneWriter) commit(ctx context.Context, offers []*offer) ([]lane.Outcom
 		if err := l.prepare(ctx, blocks); err != nil {
 			return nil, err
 		}
+		nowMs, err := l.w.now(ctx)
+		if err != nil {
+			return nil, err
+		}
 		var outcomes []lane.Outcome
 		a.head = l.state.Head
-		a.entries, outcomes = l.state.Sequence(blocks, l.recalled, l.w.cfg.Now().UnixMilli())
+		a.entries, outcomes = l.state.Sequence(blocks, l.recalled, nowMs)
 		a.encoded = make([][]byte, len(a.entries))
 		for i, e := range a.entries {
 			a.encoded[i] = e.Encode()
@@ -55,6 +59,19 @@ func (l *laneWriter) commit(ctx context.Context, offers []*offer) ([]lane.Outcom
 		l.w.metrics.conflicts.Inc()
 		if conflicts > 0 {
 			time.Sleep(rand.N(conflictPause << min(conflicts, 5)))
+		}
+	}
+}
+
+// now waits for the time of day, since a wrong one could never be taken back.
+func (w *Writer) now(ctx context.Context) (ms int64, _ error) {
+	backoff := catalog.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+	for {
+		if now := w.cfg.Now(); !now.IsZero() {
+			return now.UnixMilli(), nil
+		}
+		if backoff.Wait(ctx) != nil {
+			return 0, fmt.Errorf("%w: the clocks do not agree on the time of day", ErrRefused)
 		}
 	}
 }

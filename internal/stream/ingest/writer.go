@@ -51,7 +51,7 @@ type Config struct {
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
 	Tail    Tail
-	Now     func() time.Time
+	Now     func() time.Time // for entries; while it is zero, commits wait
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 

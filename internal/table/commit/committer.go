@@ -47,8 +47,9 @@ type Config struct {
 
 	// Owns is the hint that says which tables to commit.
 	Owns func(*topic.Topic) bool
-	// Now is the clock for retention. See expire.Apply.
-	Now func() time.Time
+	// Now dates snapshots, and Past is the clock for retention: see expire.Apply.
+	// Either is the zero Time when it is not known.
+	Now, Past func() time.Time
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -101,7 +101,7 @@ func (tb *table) report(ctx context.Context, t *topic.Topic, what string, err er
 
 func (tb *table) tidy(ctx context.Context, d *draft) error {
 	d.refresh = tb.writer.Due(d.base.Root.Iceberg)
-	dropped, err := expire.Apply(ctx, tb.Index, d.edit, d.topic, d.base.Root, tb.Now())
+	dropped, err := expire.Apply(ctx, tb.Index, d.edit, d.topic, d.base.Root, tb.Past())
 	d.expired.Remove, d.more = removals(dropped), len(dropped) > expire.MaxFiles/2
 	return err
 }
@@ -155,7 +155,9 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 	tb.expired.Add(float64(len(d.expired.Remove)))
 	if len(d.appended.Add) > 0 {
 		tb.appendedAt.Store(new(time.Now()))
-		tb.lag.Observe(time.Since(time.UnixMilli(d.oldestMs)).Seconds())
+		if now := tb.Now(); !now.IsZero() {
+			tb.lag.Observe(now.Sub(time.UnixMilli(d.oldestMs)).Seconds())
+		}
 	}
 	return nil
 }

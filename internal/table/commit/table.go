@@ -38,7 +38,7 @@ type table struct {
 
 func (c *Committer) newTable(id topic.ID) *table {
 	return &table{Committer: c, id: id, writer: snapshot.NewWriter(snapshot.Config{
-		Store: c.Store, Bucket: c.Bucket, Cluster: c.Cluster, Grace: c.Grace,
+		Store: c.Store, Bucket: c.Bucket, Cluster: c.Cluster, Grace: c.Grace, Now: c.Now,
 	}, id)}
 }
 
@@ -141,7 +141,7 @@ func (tb *table) tooSoon(root *index.Root) bool {
 		return false
 	}
 	// Taking over from a dead compactor need not wait as well.
-	abandoned := tb.readyAt.IsZero() && time.Since(time.UnixMilli(root.Iceberg.TimeMs)) > 2*Spacing
+	abandoned := tb.readyAt.IsZero() && tb.Now().Sub(time.UnixMilli(root.Iceberg.TimeMs)) > 2*Spacing
 	if tb.commits = root.Commits; abandoned {
 		tb.readyAt = time.Now()
 		return false

@@ -45,6 +45,7 @@ type Config struct {
 	Busy     func() bool                                                        // merges stand still while it holds
 	Borrow   func(ctx context.Context, bytes int64) (release func(), err error) // the memory of one merge
 	Proposed func(topic.ID)                                                     // is told of each table that has a new proposal
+	Now      func() time.Time                                                   // for the Policy
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -160,7 +161,7 @@ func (m *Merger) tend(ctx context.Context, t *topic.Topic, c *chain) error {
 	}
 	// Two merges of this size fit in memory, so one computes while one uploads.
 	policy := NewPolicy(min(TargetBytes, m.MemoryBytes*5/16), m.Grace, t.Config.Retention())
-	merges, left, err := policy.Due(ctx, m.Index, table.Root, c.band, &c.settled, time.Now())
+	merges, left, err := policy.Due(ctx, m.Index, table.Root, c.band, &c.settled, m.Now())
 	if err == nil && left < 2 {
 		c.idleAt = table.Root.Revision
 	}
