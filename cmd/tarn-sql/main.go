@@ -1,43 +1,64 @@
-// Command tarn-sql is "tarn sql". It is a program of its own because DuckDB
-// needs cgo, and the servers do not.
+// Command tarn-sql is `tarn sql`. It is a program of its own because it embeds
+// DuckDB, which needs cgo, and tarn must stay static.
 package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
-	"github.com/tarnhq/tarn/internal/lab/query"
+	"github.com/tarnhq/tarn/internal/lab/shell"
 	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/table/query"
 )
 
 type cli struct {
-	Query string `arg:"" optional:"" help:"Statements to run. Default: those on stdin, with a prompt if that is a terminal."`
+	Query *string `arg:"" optional:"" help:"Statements to run. Without any: a prompt, or else the statements on stdin."`
 
-	Cluster string `placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
-	Iceberg string `placeholder:"URL" help:"A broker's Iceberg REST catalog, in place of --cluster."`
-	Format  string `short:"f" default:"table" enum:"table,csv,json" help:"table, csv, or json with one object a line."`
-	Verbose bool   `short:"v" help:"Say how many files were read, even if stderr is not a terminal."`
+	Format    string `default:"table" enum:"table,csv,json" help:"How to print results: table, csv or json."`
+	Verbose   bool   `help:"After each result, say on stderr how many files it needed. The prompt always does."`
+	Cluster   string `placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
+	Iceberg   string `placeholder:"URL" help:"The REST catalog to ask, in place of --cluster."`
+	TempDir   string `placeholder:"D" help:"Where to keep fetched data until the command ends. Default: the system's temporary folder."`
+	MaxDisk   size   `default:"8GiB" help:"The most to keep there."`
+	MaxMemory size   `placeholder:"SIZE" help:"DuckDB's memory limit. Default: most of the machine's."`
+	Sandbox   bool   `help:"Allow only queries, with no access to this machine's files."`
+}
+
+// size is a number of bytes, such as 500MB or 2GiB.
+type size int64
+
+func (s *size) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(string(text))
+	*s = size(n)
+	return err
 }
 
 func main() {
 	var flags cli
 	kong.Parse(&flags, kong.Name("tarn sql"), kong.DefaultEnvars("TARN"), kong.Description(
-		"Run DuckDB's SQL over topics. A topic's name means live.<topic>, which has every acknowledged event; tables.<topic> is the committed table."))
+		"Answer SQL over topics. A topic's name means live.<topic>, which has every acknowledged event; tables.<topic> is the committed table."))
+
+	// When a reader such as head leaves, there is still a folder to remove.
+	signal.Ignore(syscall.SIGPIPE)
 	if err := flags.run(); err != nil {
-		fmt.Fprintf(os.Stderr, "tarn: %v\n", err)
+		if !errors.Is(err, syscall.EPIPE) && !errors.Is(err, context.Canceled) {
+			fmt.Fprintf(os.Stderr, "tarn: %v\n", err)
+		}
 		os.Exit(1)
 	}
 }
 
-func (c *cli) run() error {
+func (c *cli) run() (err error) {
 	if c.Iceberg == "" {
 		info, err := up.Find(c.Cluster)
 		if err != nil {
@@ -45,37 +66,35 @@ func (c *cli) run() error {
 		}
 		c.Iceberg = info.Iceberg
 	}
-	cfg := query.Config{Catalog: c.Iceberg, Format: c.Format, Out: os.Stdout}
-	if isTerminal(os.Stderr) {
-		cfg.Progress, c.Verbose = os.Stderr, true
-	}
-	prompt := c.Query == "" && isTerminal(os.Stdin)
-	if c.Query == "" && !prompt {
+	interactive := c.Query == nil && term.IsTerminal(int(os.Stdin.Fd()))
+	if c.Query == nil && !interactive {
 		script, err := io.ReadAll(os.Stdin)
 		if err != nil {
 			return err
 		}
-		c.Query = string(script)
+		c.Query = new(string(script))
 	}
+	endings := []os.Signal{syscall.SIGTERM, syscall.SIGHUP}
+	if !interactive {
+		endings = append(endings, os.Interrupt)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), endings...)
+	defer stop()
 
-	// A reader that leaves early, as head does, must not leave files behind.
-	signal.Ignore(syscall.SIGPIPE)
-	session, err := query.Open(context.Background(), cfg)
+	engine, err := query.Open(ctx, query.Config{
+		Catalog: c.Iceberg, Dir: c.TempDir, DiskBytes: int64(c.MaxDisk), MemoryBytes: int64(c.MaxMemory), Sandbox: c.Sandbox,
+	})
 	if err != nil {
 		return err
 	}
-	defer session.Close()
-	if prompt {
-		return session.Prompt(context.Background(), os.Stdin, os.Stderr)
+	defer func() { err = errors.Join(err, engine.Close()) }()
+	sh := shell.Shell{Engine: engine, Format: c.Format, Verbose: c.Verbose || interactive, Out: os.Stdout, Err: os.Stderr}
+	if !interactive {
+		return sh.Run(ctx, *c.Query)
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	began := time.Now()
-	sum, err := session.Run(ctx, c.Query)
-	if err == nil && c.Verbose {
-		fmt.Fprintln(os.Stderr, sum.Describe(time.Since(began)))
+	var history string
+	if cache, err := os.UserCacheDir(); err == nil {
+		history = filepath.Join(cache, "tarn", "sql-history")
 	}
-	return err
+	return sh.Prompt(ctx, history)
 }
-
-func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -84,4 +85,53 @@ func mustMarshal(v any) []byte {
 		panic("iceberg: " + err.Error())
 	}
 	return data
+}
+
+// CurrentSchema returns the schema that the table is to be read with.
+func (m *Metadata) CurrentSchema() (Schema, error) {
+	for _, text := range m.Schemas {
+		var root schemaJSON
+		if err := json.Unmarshal(text, &root); err != nil {
+			return Schema{}, fmt.Errorf("iceberg: schema: %w", err)
+		}
+		if root.SchemaID != nil && *root.SchemaID == m.SchemaID {
+			table, err := columnOf(fieldJSON{Type: root})
+			return Schema{ID: m.SchemaID, Columns: table.Children}, err
+		}
+	}
+	return Schema{}, fmt.Errorf("iceberg: the metadata lacks its current schema, %d", m.SchemaID)
+}
+
+// columnOf undoes typeOf.
+func columnOf(f fieldJSON) (column.Column, error) {
+	c := column.Column{ID: f.ID, Name: f.Name, Required: f.Required}
+	if name, primitive := f.Type.(string); primitive {
+		c.Kind = column.Kind(name)
+		if _, err := fmt.Sscanf(name, "decimal(%d,%d)", &c.Precision, &c.Scale); err == nil {
+			c.Kind = column.Decimal
+		}
+		return c, nil
+	}
+	var t schemaJSON
+	if err := json.Unmarshal(mustMarshal(f.Type), &t); err != nil {
+		return c, fmt.Errorf("iceberg: the type of field %d: %w", f.ID, err)
+	}
+	isSet := func(b *bool) bool { return b != nil && *b }
+	switch c.Kind = column.Kind(t.Type); c.Kind {
+	case column.Struct:
+	case column.List:
+		t.Fields = []fieldJSON{{t.ElementID, "element", isSet(t.ElementRequired), t.Element}}
+	case column.Map:
+		t.Fields = []fieldJSON{{t.KeyID, "key", true, t.Key}, {t.ValueID, "value", isSet(t.ValueRequired), t.Value}}
+	default:
+		return c, fmt.Errorf("iceberg: field %d has the unknown type %q", f.ID, t.Type)
+	}
+	for _, field := range t.Fields {
+		child, err := columnOf(field)
+		if err != nil {
+			return c, err
+		}
+		c.Children = append(c.Children, child)
+	}
+	return c, nil
 }

@@ -1,0 +1,71 @@
+// Package shell is `tarn sql` as a person or a script meets it: the prompt, the
+// formats of results, and the progress bar.
+package shell
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/term"
+
+	"github.com/tarnhq/tarn/internal/table/query"
+)
+
+// A Shell runs statements, and prints their results.
+type Shell struct {
+	Engine  *query.Engine
+	Format  string    // one of Formats
+	Verbose bool      // follow each result with a line about its work
+	Out     io.Writer // for results
+	Err     io.Writer // for everything else
+}
+
+// Run runs a script, and stops at the first statement that fails.
+func (s *Shell) Run(ctx context.Context, script string) error {
+	statements, rest := query.Split(script)
+	if rest != "" {
+		statements = append(statements, rest)
+	}
+	for _, statement := range statements {
+		if err := s.run(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Shell) run(ctx context.Context, statement string) error {
+	began, bar := time.Now(), showProgress(s.Err)
+	defer bar.stop()
+	buffer := bufio.NewWriter(s.Out)
+	out := &result{printer: newPrinter(s.Format, buffer, terminalWidth(s.Out)), begin: bar.stop}
+	work, err := s.Engine.Run(ctx, query.Request{SQL: statement, JSON: s.Format == "json", Progress: bar.update}, out)
+	if err != nil {
+		return err
+	}
+	bar.stop()
+	if out.begun {
+		out.finish()
+	}
+	if err := buffer.Flush(); err != nil {
+		return err
+	}
+	if s.Verbose && out.begun {
+		fmt.Fprintln(s.Err, summary(out.rows, time.Since(began), work))
+	}
+	return nil
+}
+
+// terminalWidth returns 0 unless w is a terminal.
+func terminalWidth(w io.Writer) int {
+	if file, ok := w.(*os.File); ok {
+		if width, _, err := term.GetSize(int(file.Fd())); err == nil {
+			return width
+		}
+	}
+	return 0
+}

@@ -1,0 +1,88 @@
+package query
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"regexp"
+	"sync"
+)
+
+// An Output takes a statement's result.
+type Output interface {
+	// Columns is called once, before any row.
+	Columns(names []string) error
+	// Row may not keep the slice.
+	Row(values []sql.NullString) error
+}
+
+// Work is what a statement has fetched.
+type Work struct {
+	Files, ReadyFiles int   // that it needs, and that are here
+	SkippedFiles      int   // that cannot affect the answer
+	Bytes             int64 // from the store
+}
+
+type meter struct {
+	mu     sync.Mutex
+	work   Work
+	report func(Work)
+}
+
+func (m *meter) add(more Work) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w := &m.work
+	*w = Work{w.Files + more.Files, w.ReadyFiles + more.ReadyFiles, w.SkippedFiles + more.SkippedFiles, w.Bytes + more.Bytes}
+	if m.report != nil {
+		m.report(*w)
+	}
+}
+
+var (
+	subquery  = regexp.MustCompile(`(?i)^(\(|(select|from|with|values|table|describe|desc|show|summarize|pivot|unpivot)\b)`)
+	reporting = regexp.MustCompile(`(?i)^(explain|pragma|call|execute)\b`)
+)
+
+// answer runs a statement whose tables are in place. DuckDB renders the values
+// of a query, so that each type reads as it would be written in SQL.
+func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out Output) error {
+	isQuery := subquery.MatchString(statement)
+	switch {
+	case isQuery && asJSON:
+		statement = "SELECT to_json(COLUMNS(*))::VARCHAR FROM (\n" + statement + "\n)"
+	case isQuery:
+		statement = "SELECT COLUMNS(*)::VARCHAR FROM (\n" + statement + "\n)"
+	case !reporting.MatchString(statement):
+		return e.exec(ctx, statement)
+	}
+	rows, err := e.conn.QueryContext(ctx, statement)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	names, err := rows.Columns()
+	if err != nil {
+		return err
+	}
+	values, targets := make([]sql.NullString, len(names)), make([]any, len(names))
+	for i := range values {
+		targets[i] = &values[i]
+	}
+	for err = out.Columns(names); err == nil && rows.Next(); err = out.Row(values) {
+		if err := rows.Scan(targets...); err != nil {
+			return err
+		}
+		for i, v := range values {
+			// DuckDB writes NaN and Infinity bare, which JSON does not allow.
+			if asJSON && v.Valid && !(isQuery && json.Valid([]byte(v.String))) {
+				quoted, _ := json.Marshal(v.String) // a string cannot fail
+				values[i].String = string(quoted)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return rows.Err()
+}

@@ -1,0 +1,198 @@
+package query
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// The catalog's namespaces, which are schemas in SQL.
+const (
+	live      = "live"
+	committed = "tables"
+)
+
+const (
+	// A broker that stalls costs requestTimeout, and the next try may reach another.
+	requestTimeout  = 30 * time.Second
+	requestAttempts = 5
+	firstRetryDelay = 200 * time.Millisecond
+
+	manifestsKept   = 256
+	manifestsAtOnce = 32
+)
+
+var errNoTable = errors.New("no such table")
+
+// A table is one load of a table, and what a statement wants of it.
+type table struct {
+	namespace, name string
+	columns         []column.Column
+	snapshot        *iceberg.Snapshot // nil if nothing was ever committed
+	reader          snapshot.Reader
+	scans           []scan
+}
+
+func (t *table) fileCount() int {
+	if t.snapshot == nil {
+		return 0
+	}
+	return int(t.snapshot.Summary.Files)
+}
+
+type restCatalog struct {
+	url       string
+	manifests *lru.Cache[string, []iceberg.Entry] // objects never change
+
+	// The store is kept for as long as its settings are, for its connections and
+	// for what it has learned about latency.
+	store    objstore.Store
+	settings storeSettings
+}
+
+type storeSettings struct {
+	Endpoint  string `json:"s3.endpoint"`
+	Region    string `json:"client.region"`
+	AccessKey string `json:"s3.access-key-id"`
+	SecretKey string `json:"s3.secret-access-key"`
+	bucket    string
+}
+
+func newRESTCatalog(url string) *restCatalog {
+	manifests, _ := lru.New[string, []iceberg.Entry](manifestsKept) // only a size below one fails
+	return &restCatalog{url: strings.TrimSuffix(url, "/"), manifests: manifests}
+}
+
+func (c *restCatalog) list(ctx context.Context) (names []string, _ error) {
+	var reply struct{ Identifiers []struct{ Name string } }
+	err := c.get(ctx, live+"/tables", &reply)
+	for _, id := range reply.Identifiers {
+		names = append(names, id.Name)
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+func (c *restCatalog) load(ctx context.Context, namespace, name string) (*table, error) {
+	var reply struct {
+		Metadata iceberg.Metadata
+		Config   storeSettings
+	}
+	err := c.get(ctx, namespace+"/tables/"+url.PathEscape(name), &reply)
+	if lower := strings.ToLower(name); errors.Is(err, errNoTable) && lower != name {
+		return c.load(ctx, namespace, lower) // SQL's names have no case
+	}
+	if err != nil {
+		return nil, err
+	}
+	schema, err := reply.Metadata.CurrentSchema()
+	if err != nil {
+		return nil, err
+	}
+	s := reply.Config
+	if s.bucket, _, _ = strings.Cut(strings.TrimPrefix(reply.Metadata.Location, "s3://"), "/"); s != c.settings {
+		store, err := objstore.NewS3(ctx, objstore.S3Config{
+			Endpoints: strings.Fields(s.Endpoint), Bucket: s.bucket, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey,
+		})
+		if err != nil {
+			return nil, err
+		}
+		c.store, c.settings = store, s
+	}
+	return &table{
+		namespace: namespace, name: name, columns: schema.Columns, snapshot: reply.Metadata.Current(),
+		reader: snapshot.Reader{Store: c.store, Bucket: iceberg.Bucket(s.bucket)},
+	}, nil
+}
+
+// files returns the files that t's scans need.
+func (c *restCatalog) files(ctx context.Context, t *table) ([]iceberg.DataFile, error) {
+	if t.snapshot == nil || len(t.scans) == 0 {
+		return nil, nil
+	}
+	object, err := t.reader.Bucket.Object(t.snapshot.ListURL)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := t.reader.List(ctx, object)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([][]iceberg.Entry, len(manifests))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(manifestsAtOnce)
+	for i, m := range manifests {
+		if !t.mayNeed(m) {
+			continue
+		}
+		group.Go(func() (err error) {
+			var kept bool
+			if entries[i], kept = c.manifests.Get(m.Object); !kept {
+				if entries[i], err = t.reader.Entries(ctx, m); err == nil {
+					c.manifests.Add(m.Object, entries[i])
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return choose(t.scans, slices.Concat(entries...)), nil
+}
+
+func (c *restCatalog) get(ctx context.Context, path string, reply any) error {
+	for attempt := 1; ; attempt++ {
+		again, err := c.try(ctx, path, reply)
+		if !again || attempt == requestAttempts {
+			return err
+		}
+		select {
+		case <-time.After(firstRetryDelay << (attempt - 1)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *restCatalog) try(ctx context.Context, path string, reply any) (again bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/v1/namespaces/"+path, nil)
+	if err != nil {
+		return false, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return true, fmt.Errorf("cannot reach the catalog; see whether the cluster is running, with `tarn status`: %w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		if err := json.NewDecoder(response.Body).Decode(reply); err != nil {
+			return true, fmt.Errorf("reading the catalog's answer: %w", err)
+		}
+		return false, nil
+	}
+	var failure struct {
+		Error struct{ Type, Message string }
+	}
+	_ = json.NewDecoder(response.Body).Decode(&failure) // a proxy's page has neither
+	if failure.Error.Type == "NoSuchTableException" {
+		return false, errNoTable
+	}
+	return response.StatusCode > http.StatusInternalServerError, fmt.Errorf("the catalog at %s answered %s: %s", c.url, response.Status, failure.Error.Message)
+}

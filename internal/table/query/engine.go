@@ -1,0 +1,218 @@
+// Package query answers SQL over Tarn's tables with an embedded DuckDB. It is a
+// client of the REST catalog and the bucket, like any other engine, and it needs
+// cgo, so no node imports it. See docs/sql.md.
+//
+// The embedded DuckDB has no Iceberg or S3 extension, and may not download one.
+// So each statement goes through three steps, in one transaction:
+//
+//  1. DuckDB plans it over empty stand-ins for the tables. The plan says which
+//     columns it reads, and which filters the rows must pass (plan.go).
+//  2. Those columns of the files that could pass (prune.go) are fetched into
+//     sparse local copies (fetch.go, cache.go).
+//  3. Views over the copies replace the stand-ins (view.go), and it runs.
+//
+// The shared transaction makes now() the same instant in steps 1 and 3.
+package query
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/duckdb/duckdb-go/v2"
+)
+
+// DefaultDiskBytes is the default of Config.DiskBytes.
+const DefaultDiskBytes = 8 << 30
+
+// Config describes an Engine.
+type Config struct {
+	Catalog string // the URL of the REST catalog
+	Dir     string // in which to make the engine's own folder; by default, the system's temporary one
+
+	// DiskBytes bounds that folder. Three quarters are for fetched data, and the
+	// rest for sorts and joins that outgrow memory.
+	DiskBytes   int64
+	MemoryBytes int64 // DuckDB's limit; by default, its own
+
+	// Sandbox is for statements from someone who has no account on this machine.
+	// Only queries run, and they cannot reach its files, network or settings.
+	Sandbox bool
+}
+
+// An Engine is one session. It runs one statement at a time.
+type Engine struct {
+	sandbox bool
+	catalog *restCatalog
+	folder  *folder
+	cache   *cache
+	db      *sql.DB
+	conn    *sql.Conn
+
+	planningSetting string // switches off all optimizers but the planningOptimizers
+}
+
+// Open starts an Engine. It sends no request.
+func Open(ctx context.Context, cfg Config) (_ *Engine, err error) {
+	folder, err := newFolder(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	connector, err := duckdb.NewConnector("?autoinstall_known_extensions=false&autoload_known_extensions=false", nil)
+	if err != nil {
+		return nil, errors.Join(err, folder.remove())
+	}
+	diskBytes := cmp.Or(cfg.DiskBytes, DefaultDiskBytes)
+	e := &Engine{
+		sandbox: cfg.Sandbox, catalog: newRESTCatalog(cfg.Catalog), folder: folder,
+		cache: newCache(folder.path, diskBytes-diskBytes/4), db: sql.OpenDB(connector),
+	}
+	if e.conn, err = e.db.Conn(ctx); err == nil {
+		err = e.configure(ctx, cfg.MemoryBytes, diskBytes/4)
+	}
+	if err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	return e, nil
+}
+
+func (e *Engine) configure(ctx context.Context, memoryBytes, spillBytes int64) error {
+	var others string
+	err := e.conn.QueryRowContext(ctx, "SELECT string_agg(name) FROM duckdb_optimizers() WHERE name NOT IN "+list(planningOptimizers)).Scan(&others)
+	if err != nil {
+		return err
+	}
+	e.planningSetting = "SET disabled_optimizers = " + literal(others)
+
+	statements := []string{
+		"CREATE SCHEMA " + live, "CREATE SCHEMA " + committed, "SET search_path = 'main," + live + "'",
+		"SET TimeZone = 'UTC'",
+		"SET temp_directory = " + literal(filepath.Join(e.folder.path, "spill")),
+		fmt.Sprintf("SET max_temp_directory_size = '%dB'", spillBytes),
+		// A copy gains columns between statements, and a cache would keep its holes.
+		"SET enable_external_file_cache = false",
+	}
+	if memoryBytes > 0 {
+		statements = append(statements, fmt.Sprintf("SET memory_limit = '%dB'", memoryBytes))
+	}
+	if e.sandbox {
+		statements = append(statements,
+			"SET allowed_directories = "+list([]string{e.folder.path}), "SET enable_external_access = false",
+			"SET allowed_configs = ['disabled_optimizers']", "SET lock_configuration = true")
+	}
+	return e.exec(ctx, statements...)
+}
+
+// Close ends the session, and removes its folder.
+func (e *Engine) Close() error {
+	var err error
+	if e.conn != nil {
+		err = e.conn.Close()
+	}
+	return errors.Join(err, e.db.Close(), e.folder.remove())
+}
+
+// Tables returns the names of all topics' tables, in order.
+func (e *Engine) Tables(ctx context.Context) ([]string, error) { return e.catalog.list(ctx) }
+
+// A Request is one statement to run.
+type Request struct {
+	SQL  string
+	JSON bool // give each value as JSON, not as plain text
+
+	// Progress, if set, is called as data arrives, by one goroutine at a time.
+	Progress func(Work)
+}
+
+// Run runs a statement, and gives its result, if it has one, to out.
+func (e *Engine) Run(ctx context.Context, r Request, out Output) (_ Work, err error) {
+	statements, rest := Split(r.SQL + "\n;")
+	if rest != "" {
+		return Work{}, errors.New("the statement ends inside a quote or a comment")
+	}
+	if len(statements) != 1 {
+		return Work{}, fmt.Errorf("expected one statement, not %d", len(statements))
+	}
+	statement, err := e.admit(ctx, statements[0])
+	if err != nil {
+		return Work{}, err
+	}
+
+	if err := e.exec(ctx, "BEGIN"); err != nil {
+		return Work{}, err
+	}
+	defer func() {
+		if err != nil {
+			// This fails only if the statement has ended the transaction itself.
+			_ = e.exec(context.WithoutCancel(ctx), "ROLLBACK")
+			err = cmp.Or(ctx.Err(), err)
+		}
+	}()
+	tables, err := e.plan(ctx, statement)
+	if err != nil {
+		return Work{}, err
+	}
+	meter := &meter{report: r.Progress}
+	e.cache.begin()
+	var finish []string
+	for _, t := range tables {
+		if err := e.prepare(ctx, t, meter); err != nil {
+			return meter.work, fmt.Errorf("reading %s.%s: %w", t.namespace, t.name, err)
+		}
+		finish = append(finish, "DROP VIEW "+t.identifier())
+	}
+	if err := e.answer(ctx, statement, r.JSON, out); err != nil {
+		return meter.work, err
+	}
+	return meter.work, e.exec(ctx, append(finish, "COMMIT")...)
+}
+
+// admit returns the statement to give to DuckDB, if it may run.
+func (e *Engine) admit(ctx context.Context, statement string) (string, error) {
+	words := strings.Fields(strings.ToLower(statement))
+	if slices.Equal(words, []string{"show", "tables"}) {
+		names, err := e.Tables(ctx)
+		return "SELECT unnest(" + list(names) + "::VARCHAR[]) AS name UNION FROM (SHOW TABLES) ORDER BY name", err
+	}
+	if !e.sandbox {
+		return statement, nil
+	}
+	// DuckDB's own parser decides, because Split could be made to disagree with it.
+	var queries int
+	var reason string
+	err := e.conn.QueryRowContext(ctx, `
+		SELECT coalesce(json_array_length(tree, 'statements'), 0), if(tree->>'error_type' = 'parser', tree->>'error_message', 'only queries can run here')
+		FROM (SELECT json_serialize_sql(`+literal(statement)+`) AS tree)`).Scan(&queries, &reason)
+	if err == nil && queries != 1 {
+		err = errors.New(reason)
+	}
+	return statement, err
+}
+
+// prepare replaces a table's stand-in with a view of what the statement needs.
+func (e *Engine) prepare(ctx context.Context, t *table, meter *meter) error {
+	files, err := e.catalog.files(ctx, t)
+	if err != nil {
+		return err
+	}
+	meter.add(Work{Files: len(files), SkippedFiles: t.fileCount() - len(files)})
+	paths, err := e.fetch(ctx, t, files, meter)
+	if err != nil {
+		return err
+	}
+	return e.exec(ctx, "DROP TABLE "+t.identifier(), t.view(paths))
+}
+
+func (e *Engine) exec(ctx context.Context, statements ...string) error {
+	for _, s := range statements {
+		if _, err := e.conn.ExecContext(ctx, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}

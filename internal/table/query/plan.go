@@ -1,0 +1,223 @@
+package query
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// planningOptimizers move filters and choices of columns down to the scans. None
+// of them draws a conclusion from the stand-ins' being empty, as others do.
+var planningOptimizers = []string{"expression_rewriter", "filter_pushdown", "cte_inlining", "cte_filter_pusher", "unused_columns"}
+
+var (
+	missingTable = regexp.MustCompile(`Table with name "?(.+?)"? does not exist`)
+	explain      = regexp.MustCompile(`(?i)^explain\s+(analy[sz]e\s+)?`)
+)
+
+// A scan is one place where a plan reads a table.
+type scan struct {
+	columns []int // field ids, of the top level
+	filters []filter
+	rows    int64 // if positive, any this many rows will do
+}
+
+// operator is a node of the plan, as json_serialize_plan writes it.
+type operator struct {
+	Type     string
+	Children []operator
+
+	Limit  limitValue `json:"limit_val"`
+	Offset limitValue `json:"offset_val"`
+
+	Source       struct{ Schema, Table string } `json:"function_data"`
+	Columns      []columnIndex                  `json:"column_indexes"`
+	ByProjection bool                           `json:"table_filters_by_projection"`
+	TableFilters struct {
+		Filters []struct {
+			Key   int // into Columns
+			Value condition
+		}
+	} `json:"table_filters"`
+}
+
+type limitValue struct {
+	Type  string
+	Value uint64 `json:"constant_integer"`
+}
+
+type columnIndex struct {
+	Index    uint64
+	Kind     string        `json:"index_type"`
+	Children []columnIndex `json:"child_indexes"`
+	Type     planType
+}
+
+// plan loads the tables that a statement names, leaves a stand-in for each, and
+// returns them with their scans. DuckDB says which names it cannot find, so a
+// table is found in any kind of statement, and behind a view or a macro.
+func (e *Engine) plan(ctx context.Context, statement string) (tables []*table, _ error) {
+	for {
+		plan, failure, err := e.serialize(ctx, explain.ReplaceAllString(statement, ""))
+		if err != nil {
+			return nil, err
+		}
+		if plan != nil {
+			plan.findScans(tables, 0)
+			return tables, nil
+		}
+		if failure != "" && !missingTable.MatchString(failure) {
+			// Preparing shows the place of a mistake, before anything is fetched.
+			if err = e.check(ctx, statement); err != nil {
+				failure = err.Error()
+			}
+		}
+		if missing := missingTable.FindStringSubmatch(failure); missing != nil {
+			if tables, err = e.standIn(ctx, tables, missing[1], statement); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range tables {
+			t.scans = []scan{t.wholeScan()}
+		}
+		return tables, nil
+	}
+}
+
+// serialize returns the statement's plan, or else DuckDB's complaint about the
+// statement. With neither, the plan cannot be written down or understood.
+func (e *Engine) serialize(ctx context.Context, statement string) (_ *operator, failure string, err error) {
+	if err := e.exec(ctx, e.planningSetting); err != nil {
+		return nil, "", err
+	}
+	var text []byte
+	err = e.conn.QueryRowContext(ctx, "SELECT json_serialize_plan("+literal(statement)+", optimize := true, skip_null := true, skip_empty := true)::VARCHAR").Scan(&text)
+	if err != nil {
+		return nil, "", err
+	}
+	if err := e.exec(ctx, "RESET disabled_optimizers"); err != nil {
+		return nil, "", err
+	}
+	var reply struct {
+		Plans   []operator
+		Failure string `json:"error_message"`
+	}
+	if json.Unmarshal(text, &reply) != nil || len(reply.Plans) != 1 {
+		return nil, reply.Failure, nil
+	}
+	return &reply.Plans[0], "", nil
+}
+
+func (e *Engine) check(ctx context.Context, statement string) error {
+	prepared, err := e.conn.PrepareContext(ctx, statement)
+	if err != nil {
+		return err
+	}
+	return prepared.Close()
+}
+
+// standIn adds a table that DuckDB has missed. It does not say in which namespace,
+// so the text gives a guess. After a wrong guess it misses the name again.
+func (e *Engine) standIn(ctx context.Context, tables []*table, name, statement string) ([]*table, error) {
+	namespaces := []string{live, committed}
+	if regexp.MustCompile(`(?i)\b` + committed + `"?\s*\.\s*"?` + regexp.QuoteMeta(name) + `\b`).MatchString(statement) {
+		slices.Reverse(namespaces)
+	}
+	for _, namespace := range namespaces {
+		if find(tables, namespace, name) != nil {
+			continue
+		}
+		t, err := e.catalog.load(ctx, namespace, name)
+		if errors.Is(err, errNoTable) {
+			return nil, fmt.Errorf("there is no topic %q; SHOW TABLES lists them", name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return append(tables, t), e.exec(ctx, t.standIn())
+	}
+	return nil, fmt.Errorf("topic %q is only in the schemas %s and %s", name, live, committed)
+}
+
+func find(tables []*table, namespace, name string) *table {
+	for _, t := range tables {
+		if t.namespace == namespace && strings.EqualFold(t.name, name) {
+			return t
+		}
+	}
+	return nil
+}
+
+// findScans gives each table its scans. rows is how many of o's rows will do, or 0 for all.
+func (o *operator) findScans(tables []*table, rows int64) {
+	const constant, hugeLimit = "CONSTANT_VALUE", 1 << 60
+	switch {
+	case o.Type == "LOGICAL_GET":
+		if t := find(tables, o.Source.Schema, o.Source.Table); t != nil {
+			t.scans = append(t.scans, o.scanOf(t, rows))
+		}
+	case o.Type == "LOGICAL_LIMIT" && o.Limit.Type == constant && (o.Offset.Type == constant || o.Offset.Type == "UNSET"):
+		rows = int64(min(o.Limit.Value, hugeLimit) + min(o.Offset.Value, hugeLimit))
+	case o.Type != "LOGICAL_PROJECTION":
+		rows = 0
+	}
+	for _, child := range o.Children {
+		child.findScans(tables, rows)
+	}
+}
+
+func (o *operator) scanOf(t *table, rows int64) (s scan) {
+	for _, c := range o.Columns {
+		if c.Index < uint64(len(t.columns)) { // count(*) asks for a column past all others
+			s.columns = append(s.columns, t.columns[c.Index].ID)
+		}
+	}
+	for _, f := range o.TableFilters.Filters {
+		if !o.ByProjection || f.Key >= len(o.Columns) {
+			continue
+		}
+		if c := o.Columns[f.Key].resolve(t.columns); c != nil {
+			s.filters = append(s.filters, filter{c, f.Value})
+		}
+	}
+	if len(o.TableFilters.Filters) == 0 {
+		s.rows = rows
+	}
+	return s
+}
+
+// resolve returns the column, or field of a struct, that is read with no conversion.
+func (i columnIndex) resolve(columns []column.Column) *column.Column {
+	if i.Index >= uint64(len(columns)) {
+		return nil
+	}
+	switch c := &columns[i.Index]; {
+	case i.Kind == "PUSHDOWN_EXTRACT" && c.Kind == column.Struct && len(i.Children) == 1:
+		return i.Children[0].resolve(c.Children)
+	case i.Kind == "FULL_READ" && !c.Nested() && (i.Type.ID == "INVALID" || i.Type.is(c)):
+		return c
+	}
+	return nil
+}
+
+func (t *table) wholeScan() (s scan) {
+	for _, c := range t.columns {
+		s.columns = append(s.columns, c.ID)
+	}
+	return s
+}
+
+// reads reports whether any scan reads a column of the top level.
+func (t *table) reads(id int) bool {
+	return slices.ContainsFunc(t.scans, func(s scan) bool { return slices.Contains(s.columns, id) })
+}
