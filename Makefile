@@ -8,8 +8,9 @@ build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tarn ./cmd/tarn
 	CGO_ENABLED=1 go build -trimpath -o bin/tarn-sql ./cmd/tarn-sql
 
+# If the usual ports are taken: make demo ARGS='--port-base 19092'
 demo: build
-	@bin/tarn --log-level warn demo
+	@bin/tarn --log-level warn demo $(ARGS)
 
 test: lint test-unit test-e2e
 

@@ -32,8 +32,8 @@ require github.com/minio/minlz v1.3.3
 
 require (
 	github.com/clipperhouse/uax29/v2 v2.7.0 // indirect
-	github.com/mattn/go-runewidth v0.0.31 // indirect
-	github.com/peterh/liner v1.2.3 // indirect
+	github.com/mattn/go-runewidth v0.0.31
+	github.com/peterh/liner v1.2.3
 )
 
 require (

@@ -72,6 +72,25 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+var buildSQL = sync.OnceValue(func() error {
+	tarn, err := build()
+	if err != nil || os.Getenv("TARN_TEST_BINARY") != "" {
+		return err
+	}
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", tarn+"-sql", "github.com/tarnhq/tarn/cmd/tarn-sql").CombinedOutput(); err != nil {
+		return fmt.Errorf("building tarn-sql: %w\n%s", err, out)
+	}
+	return nil
+})
+
+// NeedSQL builds tarn-sql beside Binary, so that `tarn sql` works.
+func NeedSQL(t testing.TB) {
+	t.Helper()
+	if err := buildSQL(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // Tool returns a program that `make tools` installs, such as kcat. A test that
 // lacks its tool fails: skipping would pass for having been tested.
 func Tool(t testing.TB, name string) string {

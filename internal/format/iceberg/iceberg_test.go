@@ -102,6 +102,14 @@ func TestSchemaStaysForAsLongAsASnapshotHasIt(t *testing.T) {
 	same(t, ids, []int{3, 5}, nil)
 }
 
+func TestCurrentSchemaReadsBack(t *testing.T) {
+	m := iceberg.Metadata{Snapshots: []iceberg.Snapshot{{SchemaID: 1}}}
+	m.SetSchema(iceberg.Schema{ID: 1, Columns: column.Own()})
+	m.SetSchema(schema)
+	got, err := m.CurrentSchema()
+	same(t, got, schema, err)
+}
+
 func TestHourOfRoundsDown(t *testing.T) {
 	same(t, []int32{iceberg.HourOf(-1), iceberg.HourOf(0), iceberg.HourOf(3_599_999), iceberg.HourOf(3_600_000)}, []int32{-1, 0, 0, 1}, nil)
 }

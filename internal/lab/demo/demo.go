@@ -20,7 +20,7 @@ import (
 
 const (
 	eventsShown = 5
-	valueShown  = 84 // bytes
+	valueShown  = 56 // characters
 	// readingTime lets a person keep up, and events gather.
 	readingTime = 3 * time.Second
 	// grace is short, so that a demo left running keeps few replaced files.
@@ -28,13 +28,15 @@ const (
 )
 
 const speedQuery = `SELECT city, count(*) AS positions, round(avg(speed), 1) AS avg_speed
-FROM driver_positions GROUP BY city ORDER BY positions DESC LIMIT 5`
+FROM driver_positions
+GROUP BY city ORDER BY positions DESC LIMIT 5`
 
-const itemsQuery = `SELECT item.name, sum(item.quantity) AS sold
-FROM (SELECT unnest(items) AS item FROM order_events) GROUP BY ALL ORDER BY sold DESC LIMIT 3`
+const takingsQuery = `SELECT dropoff.country, sum(len(items)) AS items, sum(total) AS takings, currency
+FROM order_events WHERE occurred_at > now() - INTERVAL 1 MINUTE
+GROUP BY ALL ORDER BY items DESC LIMIT 3`
 
-const freshQuery = `SELECT 'tables' AS namespace, count(*) AS events, now() - max(_kafka_timestamp) AS behind FROM tables.driver_positions
-UNION ALL SELECT 'live', count(*), now() - max(_kafka_timestamp) FROM live.driver_positions`
+const freshQuery = `SELECT 'tables' AS namespace, count(*) AS events FROM tables.driver_positions
+UNION ALL SELECT 'live', count(*) FROM live.driver_positions`
 
 // Config is what Run needs.
 type Config struct {
@@ -84,10 +86,10 @@ func (t *tour) give(ctx context.Context) error {
 	if err := t.consume(ctx); err != nil {
 		return err
 	}
-	if err := t.ask(ctx, 4, "The same events are rows with typed columns. No connector, and no second copy.", speedQuery, itemsQuery); err != nil {
+	if err := t.ask(ctx, 4, "The same events are rows with typed columns. No connector, and no second copy.", speedQuery, takingsQuery); err != nil {
 		return err
 	}
-	if err := t.ask(ctx, 5, "Snapshots are committed every few seconds. The namespace live adds all that was acknowledged since.", freshQuery); err != nil {
+	if err := t.ask(ctx, 5, "A table is committed every few seconds. A query of live also sees what was acknowledged since.", freshQuery); err != nil {
 		return err
 	}
 	var cluster string

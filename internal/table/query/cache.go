@@ -21,6 +21,7 @@ var ErrTooLarge = errors.New("the query does not fit on the local disk")
 // and holes for the columns that no statement has read.
 type local struct {
 	path      string
+	layout    *layout
 	tailStart int64          // everything from here on has been fetched
 	missing   map[int][]span // by the field id of a top-level column; nil until the footer is here
 

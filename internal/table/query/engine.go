@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -172,12 +173,17 @@ func (e *Engine) Run(ctx context.Context, r Request, out Output) (_ Work, err er
 	return meter.work, e.exec(ctx, append(finish, "COMMIT")...)
 }
 
+var download = regexp.MustCompile(`(?i)^((force\s+)?install|update\s+extensions)\b`)
+
 // admit returns the statement to give to DuckDB, if it may run.
 func (e *Engine) admit(ctx context.Context, statement string) (string, error) {
 	words := strings.Fields(strings.ToLower(statement))
 	if slices.Equal(words, []string{"show", "tables"}) {
 		names, err := e.Tables(ctx)
 		return "SELECT unnest(" + list(names) + "::VARCHAR[]) AS name UNION FROM (SHOW TABLES) ORDER BY name", err
+	}
+	if download.MatchString(statement) {
+		return "", errors.New("no extensions are downloaded here; for those, connect your own DuckDB as docs/tables.md shows")
 	}
 	if !e.sandbox {
 		return statement, nil
@@ -201,11 +207,11 @@ func (e *Engine) prepare(ctx context.Context, t *table, meter *meter) error {
 		return err
 	}
 	meter.add(Work{Files: len(files), SkippedFiles: t.fileCount() - len(files)})
-	paths, err := e.fetch(ctx, t, files, meter)
+	copies, err := e.fetch(ctx, t, files, meter)
 	if err != nil {
 		return err
 	}
-	return e.exec(ctx, "DROP TABLE "+t.identifier(), t.view(paths))
+	return e.exec(ctx, "DROP TABLE "+t.identifier(), t.view(copies))
 }
 
 func (e *Engine) exec(ctx context.Context, statements ...string) error {

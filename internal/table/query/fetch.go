@@ -40,13 +40,12 @@ type fetcher struct {
 	gets  *semaphore.Weighted
 }
 
-// fetch brings the columns that t's scans read, and returns the paths of the copies.
-func (e *Engine) fetch(ctx context.Context, t *table, files []iceberg.DataFile, meter *meter) ([]string, error) {
+// fetch brings the columns that t's scans read, and returns the copies.
+func (e *Engine) fetch(ctx context.Context, t *table, files []iceberg.DataFile, meter *meter) ([]*local, error) {
 	f := &fetcher{t, e.cache, meter, semaphore.NewWeighted(getsAtOnce)}
-	paths, copies := make([]string, len(files)), make([]*local, len(files))
+	copies := make([]*local, len(files))
 	for i, file := range files {
 		copies[i] = e.cache.use(file.Object)
-		paths[i] = copies[i].path
 	}
 	failed := make([]string, len(files))
 	group, ctx := errgroup.WithContext(ctx)
@@ -66,7 +65,7 @@ func (e *Engine) fetch(ctx context.Context, t *table, files []iceberg.DataFile, 
 	}
 	err := group.Wait()
 	e.cache.forget(failed)
-	return paths, err
+	return copies, err
 }
 
 // fill adds to a copy the columns that it lacks.
@@ -136,7 +135,7 @@ func (f *fetcher) begin(ctx context.Context, file iceberg.DataFile, l *local, ou
 		}
 		have.start, tail = footerStart, append(before, tail...)
 	}
-	missing, err := columnSpans(tail[footerStart-have.start:len(tail)-trailerBytes], file.Rows, footerStart)
+	layout, missing, err := parseFooter(tail[footerStart-have.start:len(tail)-trailerBytes], file.Rows, footerStart)
 	if err != nil {
 		return fmt.Errorf("%s: its footer: %w", file.Object, err)
 	}
@@ -144,7 +143,7 @@ func (f *fetcher) begin(ctx context.Context, file iceberg.DataFile, l *local, ou
 		return err
 	}
 	_, err = out.WriteAt(tail, have.start)
-	l.missing, l.tailStart = missing, have.start
+	l.layout, l.missing, l.tailStart = layout, missing, have.start
 	return err
 }
 

@@ -18,6 +18,7 @@ var planningOptimizers = []string{"expression_rewriter", "filter_pushdown", "cte
 
 var (
 	missingTable = regexp.MustCompile(`Table with name "?(.+?)"? does not exist`)
+	pivot        = regexp.MustCompile(`(?i)\bpivot(_wider)?\b`)
 	explain      = regexp.MustCompile(`(?i)^explain\s+(analy[sz]e\s+)?`)
 )
 
@@ -72,10 +73,13 @@ func (e *Engine) plan(ctx context.Context, statement string) (tables []*table, _
 			plan.findScans(tables, 0)
 			return tables, nil
 		}
-		if failure != "" && !missingTable.MatchString(failure) {
-			// Preparing shows the place of a mistake, before anything is fetched.
+		if !missingTable.MatchString(failure) {
+			// This shows the place of a mistake, before anything is fetched.
 			if err = e.check(ctx, statement); err != nil {
 				failure = err.Error()
+				if err := e.beginAgain(ctx, tables); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if missing := missingTable.FindStringSubmatch(failure); missing != nil {
@@ -84,7 +88,8 @@ func (e *Engine) plan(ctx context.Context, statement string) (tables []*table, _
 			}
 			continue
 		}
-		if err != nil {
+		// A pivot's columns come from its rows, so a stand-in lacks them.
+		if err != nil && !pivot.MatchString(statement) {
 			return nil, err
 		}
 		for _, t := range tables {
@@ -118,12 +123,25 @@ func (e *Engine) serialize(ctx context.Context, statement string) (_ *operator, 
 	return &reply.Plans[0], "", nil
 }
 
+// check binds a statement without running it.
 func (e *Engine) check(ctx context.Context, statement string) error {
+	if subquery.MatchString(statement) && pivot.MatchString(statement) {
+		return e.exec(ctx, "DESCRIBE FROM ("+statement+"\n)") // preparing does not bind a pivot
+	}
 	prepared, err := e.conn.PrepareContext(ctx, statement)
 	if err != nil {
 		return err
 	}
 	return prepared.Close()
+}
+
+// beginAgain replaces a transaction that an error has aborted.
+func (e *Engine) beginAgain(ctx context.Context, tables []*table) error {
+	statements := []string{"ROLLBACK", "BEGIN"}
+	for _, t := range tables {
+		statements = append(statements, t.standIn())
+	}
+	return e.exec(ctx, statements...)
 }
 
 // standIn adds a table that DuckDB has missed. It does not say in which namespace,

@@ -2,7 +2,6 @@ package query
 
 import (
 	"cmp"
-	"fmt"
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -41,25 +40,37 @@ func (t *table) standIn() string {
 
 // view returns the statement that creates t from local copies of its files.
 //
-// Columns are found by field id, so an older file gives nulls for those that it
-// lacks, and is widened. Within a struct DuckDB goes by name, which is the same,
-// because Tarn never renames or drops a field. A column that the plan does not
-// read was not fetched, and is null.
-func (t *table) view(paths []string) string {
-	columns := join(t.columns, func(c column.Column) string {
-		if len(paths) > 0 && t.reads(c.ID) {
-			return identifier(c.Name)
+// Files that have the same schema are read together, and converted. DuckDB can
+// take mixed files and a wanted schema, but then it crashes on a field that an
+// older file's struct lacks.
+func (t *table) view(copies []*local) string {
+	var layouts []*layout
+	paths := map[uint64][]string{}
+	for _, l := range copies {
+		if paths[l.layout.hash] == nil {
+			layouts = append(layouts, l.layout)
 		}
-		return "NULL::" + sqlType(c) + " AS " + identifier(c.Name)
-	})
-	source := "WHERE false"
-	if len(paths) > 0 {
-		schema := join(t.columns, func(c column.Column) string {
-			return fmt.Sprintf("%d: {name: %s, type: %s, default_value: NULL}", c.ID, literal(c.Name), literal(sqlType(c)))
-		})
-		source = "FROM read_parquet(" + list(paths) + ", hive_partitioning = false, schema = MAP {" + schema + "})"
+		paths[l.layout.hash] = append(paths[l.layout.hash], l.path)
 	}
-	return "CREATE VIEW " + t.identifier() + " AS SELECT " + columns + " " + source
+	var parts []string
+	for _, l := range layouts {
+		parts = append(parts, t.convert(l.names)+" FROM read_parquet("+list(paths[l.hash])+", hive_partitioning = false)")
+	}
+	return "CREATE VIEW " + t.identifier() + " AS " + cmp.Or(strings.Join(parts, " UNION ALL "), t.convert(nil)+" WHERE false")
+}
+
+// convert selects t's columns from a file that has the given names for its field
+// ids. A column is null if the file lacks it, or if it was not fetched because the
+// plan does not read it. Within a struct a cast goes by name, which is the same as
+// by id, because Tarn never renames or drops a field.
+func (t *table) convert(names map[int]string) string {
+	return "SELECT " + join(t.columns, func(c column.Column) string {
+		source := "NULL"
+		if name, found := names[c.ID]; found && t.reads(c.ID) {
+			source = identifier(name)
+		}
+		return source + "::" + sqlType(c) + " AS " + identifier(c.Name)
+	})
 }
 
 func identifier(s string) string { return `"` + strings.ReplaceAll(s, `"`, `""`) + `"` }

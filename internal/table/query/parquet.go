@@ -7,7 +7,9 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -15,22 +17,34 @@ import (
 // A span is the bytes of a file from start up to end.
 type span struct{ start, end int64 }
 
-// columnSpans returns where each top-level column lies: one chunk for each row group,
-// and all of them before end.
-func columnSpans(footer []byte, rows, end int64) (map[int][]span, error) {
+// A layout is a file's own schema.
+type layout struct {
+	hash  uint64
+	names map[int]string // of the top-level columns, by field id
+}
+
+// parseFooter also returns where each top-level column lies: in one chunk for each
+// leaf and row group, and all of them before end.
+func parseFooter(footer []byte, rows, end int64) (*layout, map[int][]span, error) {
 	var file format.FileMetaData
 	if err := thrift.Unmarshal(new(thrift.CompactProtocol), footer, &file); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if file.NumRows != rows || len(file.Schema) == 0 {
-		return nil, fmt.Errorf("it has %d rows, and the manifest says %d", file.NumRows, rows)
+		return nil, nil, fmt.Errorf("it has %d rows, and the manifest says %d", file.NumRows, rows)
 	}
+	schema, err := thrift.Marshal(new(thrift.CompactProtocol), &format.FileMetaData{Schema: file.Schema})
+	if err != nil {
+		return nil, nil, err
+	}
+	l := &layout{xxhash.Sum64(schema), map[int]string{}}
 	// The schema is a tree in preorder, and a row group has a chunk for each leaf.
 	var owners []int
 	owner, unseen := 0, int32(0)
 	for _, node := range file.Schema[1:] {
 		if unseen == 0 {
 			owner, unseen = int(node.FieldID), 1
+			l.names[owner] = strings.Clone(node.Name) // or it might keep the footer alive
 		}
 		if unseen += node.NumChildren.V - 1; node.NumChildren.V == 0 {
 			owners = append(owners, owner)
@@ -39,18 +53,18 @@ func columnSpans(footer []byte, rows, end int64) (map[int][]span, error) {
 	spans := map[int][]span{}
 	for _, group := range file.RowGroups {
 		if len(group.Columns) != len(owners) {
-			return nil, fmt.Errorf("a row group has %d columns, and the schema %d", len(group.Columns), len(owners))
+			return nil, nil, fmt.Errorf("a row group has %d columns, and the schema %d", len(group.Columns), len(owners))
 		}
 		for i := range group.Columns {
 			chunk := &group.Columns[i].MetaData
 			start := cmp.Or(chunk.DictionaryPageOffset, chunk.DataPageOffset)
 			if size := chunk.TotalCompressedSize; start < 0 || size < 0 || size > end-start {
-				return nil, fmt.Errorf("it has a column of %d bytes at %d", size, start)
+				return nil, nil, fmt.Errorf("it has a column of %d bytes at %d", size, start)
 			}
 			spans[owners[i]] = append(spans[owners[i]], span{start, start + chunk.TotalCompressedSize})
 		}
 	}
-	return spans, nil
+	return l, spans, nil
 }
 
 // checkPages compares a chunk's pages with their checksums, which DuckDB ignores.

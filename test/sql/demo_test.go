@@ -1,0 +1,76 @@
+package sql
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+func TestTheDemoGivesItsTourAndRunsUntilInterrupted(t *testing.T) {
+	t.Parallel()
+	harness.NeedSQL(t)
+	harness.Admit(t)
+	ports, release, err := up.ReservePorts()
+	must(t, err)
+	t.Cleanup(release)
+	dir := t.TempDir()
+	tarn := func(args ...string) *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), harness.Binary(t), args...)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "HOME="+dir, "XDG_CACHE_HOME="+dir)
+		return cmd
+	}
+	screen, err := os.Create(filepath.Join(dir, "screen"))
+	must(t, err)
+	defer screen.Close()
+	demo := tarn("demo", "--port-base", fmt.Sprint(ports))
+	demo.Stdout, demo.Stderr = screen, screen
+	must(t, demo.Start())
+
+	for _, want := range []string{
+		`partition \d, offset +\d+.*"driver_id"`, // the stream
+		`│ London +│ +\d+ │ +[\d.]+ │`,           // JSON as columns
+		`│ +\d+ │ +\d+\.\d\d │ [A-Z]{3} +│`,      // Avro as columns
+		`│ live +│ +[1-9]\d* │`,
+		fmt.Sprintf(`Kafka +127.0.0.1:%d`, ports),
+	} {
+		harness.Eventually(t, func() error {
+			if shown, _ := os.ReadFile(screen.Name()); !regexp.MustCompile(want).Match(shown) {
+				return fmt.Errorf("nothing matches %s in:\n%s", want, shown)
+			}
+			return nil
+		})
+	}
+
+	// The commands that it suggests need no flags, and events keep coming.
+	count := func() string {
+		return harness.Output(t, tarn("sql", "--format", "csv", "SELECT count(*) FROM driver_positions"))
+	}
+	first := count()
+	harness.Eventually(t, func() error {
+		if count() == first {
+			return fmt.Errorf("the count stays at %q", first)
+		}
+		return nil
+	})
+	if settings := harness.Output(t, tarn("topic", "describe", "driver_positions")); !strings.Contains(settings, "3600000") {
+		t.Errorf("events are kept for more than an hour:\n%s", settings)
+	}
+
+	info, err := up.ReadInfo(filepath.Join(dir, up.DefaultDir))
+	must(t, err)
+	must(t, demo.Process.Signal(os.Interrupt))
+	must(t, demo.Wait())
+	for _, node := range info.Nodes {
+		if syscall.Kill(node.PID, 0) == nil {
+			t.Errorf("%s is still running", node.Name)
+		}
+	}
+}
