@@ -13,10 +13,11 @@ import (
 )
 
 type chaosCmd struct {
-	Duration time.Duration `default:"2m" help:"How long to send traffic and cause faults. Healing and the final checks come after."`
-	Seed     *uint64       `placeholder:"N" help:"Seed of the faults, the data and the store's delays. Default: a new one."`
-	Faults   []chaos.Kind  `placeholder:"KIND" help:"Kinds of fault to draw from; docs/testing.md lists them. Default: all."`
-	MeanGap  time.Duration `default:"3s" help:"Average time between the starts of two faults."`
+	Duration    time.Duration `default:"2m" help:"How long to send traffic and cause faults. Healing and the final checks come after."`
+	Seed        *uint64       `placeholder:"N" help:"Seed of the faults, the data and the store's delays. Default: a new one."`
+	Faults      []chaos.Kind  `placeholder:"KIND" help:"Kinds of fault to draw from; docs/testing.md lists them. Default: all."`
+	WrongClocks bool          `help:"Also set nodes' clocks a day wrong. This builds them anew, so it needs Go and must run in the repository."`
+	MeanGap     time.Duration `default:"3s" help:"Average time between the starts of two faults."`
 
 	Workload  string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray" group:"Traffic" help:"Traffic to send: ${enum}."`
 	Scale     float64       `default:"0.05" group:"Traffic" help:"Part of Larkfield's peak."`
@@ -56,7 +57,7 @@ func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 			Workload: load.Workload(c.Workload), Scale: c.Scale, Duration: c.Duration, Seed: seed,
 			Retention: c.Retention, OnViolation: logViolation(log),
 		},
-		NoSchemas: c.NoSchemas, Kinds: c.Faults, MeanGap: c.MeanGap, Progress: os.Stderr, Log: log,
+		NoSchemas: c.NoSchemas, Kinds: c.Faults, WrongClocks: c.WrongClocks, MeanGap: c.MeanGap, Progress: os.Stderr, Log: log,
 	})
 	if err != nil {
 		return err

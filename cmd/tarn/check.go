@@ -25,9 +25,7 @@ func (c *checkCmd) Run(ctx context.Context, log *slog.Logger) error {
 		if err != nil {
 			return err
 		}
-		s3 := info.S3
-		c.Bootstrap, c.Catalog = info.Kafka, info.Catalog
-		bucket = objstore.S3Config{Endpoints: s3.Endpoints, Bucket: s3.Bucket, Region: s3.Region, AccessKey: s3.AccessKey, SecretKey: s3.SecretKey}
+		c.Bootstrap, c.Catalog, bucket = info.Kafka, info.Catalog, info.S3.Config()
 	}
 	store, err := objstore.NewS3(ctx, bucket)
 	if err != nil {

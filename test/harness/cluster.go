@@ -215,11 +215,7 @@ func (c *Cluster) SetStoreMode(mode s3.Mode) {
 // Store returns a client of the cluster's bucket.
 func (c *Cluster) Store() objstore.Store {
 	c.t.Helper()
-	bucket := c.Info().S3
-	store, err := objstore.NewS3(c.t.Context(), objstore.S3Config{
-		Endpoints: bucket.Endpoints, Bucket: bucket.Bucket, Region: bucket.Region,
-		AccessKey: bucket.AccessKey, SecretKey: bucket.SecretKey,
-	})
+	store, err := objstore.NewS3(c.t.Context(), c.Info().S3.Config())
 	c.must(err)
 	return store
 }

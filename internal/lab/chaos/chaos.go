@@ -20,6 +20,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 )
 
 const (
@@ -43,6 +44,8 @@ type Config struct {
 	NoSchemas bool
 	// Kinds are the faults to draw from. Empty means all.
 	Kinds []Kind
+	// WrongClocks builds the nodes anew, with package wrongclock, so that their clocks can be set.
+	WrongClocks bool
 	// MeanGap is the average time from the start of one fault to that of the next.
 	MeanGap time.Duration
 
@@ -65,6 +68,13 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	config.Cluster.StoreProfile = cmp.Or(config.Cluster.StoreProfile, "standard")
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	config.Progress = cmp.Or(config.Progress, io.Discard)
+	if dir := config.Cluster.Dir; config.WrongClocks {
+		binary, err := wrongclock.Build(ctx, dir)
+		if err != nil {
+			return nil, err
+		}
+		config.Cluster.Binary, config.Cluster.NodeEnv = binary, wrongclock.Clocks(dir).Env
+	}
 	switchboard := newSwitchboard()
 	defer switchboard.close()
 	config.Cluster.Detour = switchboard.detour
@@ -111,6 +121,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	if unhealed != nil {
 		report.Add(verify.Recovers, unhealed.Error())
+	} else if err := report.audit(ctx, info); err != nil {
+		return nil, err
 	}
 	for _, node := range info.Nodes {
 		crash, err := firstCrash(node.Log)

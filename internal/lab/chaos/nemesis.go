@@ -25,6 +25,8 @@ type nemesis struct {
 	turns map[string]chan struct{}
 	// disk is the token for losing a catalog disk. Three members survive one loss at a time.
 	disk chan struct{}
+	// clock is the token for having a wrong one.
+	clock chan struct{}
 
 	mu   sync.Mutex
 	done map[Kind]int
@@ -51,7 +53,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 func newNemesis(cluster *up.Cluster, switchboard *switchboard, config Config) *nemesis {
 	n := &nemesis{
 		cluster: cluster, config: config, network: newNetwork(), switchboard: switchboard,
-		turns: map[string]chan struct{}{}, disk: make(chan struct{}, 1), done: map[Kind]int{},
+		turns: map[string]chan struct{}{}, disk: make(chan struct{}, 1), clock: make(chan struct{}, 1), done: map[Kind]int{},
 	}
 	for _, node := range cluster.Info().Nodes {
 		n.turns[node.Name] = make(chan struct{}, 1)

@@ -57,6 +57,7 @@ var kinds = []kind{
 	{"lost-replies", 3, brokers, false, 5 * time.Second, (*nemesis).loseReplies},
 	{"full-disk", 2, []up.Role{up.Catalog, up.Store}, false, 10 * time.Second, (*nemesis).fullDisk},
 	{"twin", 2, []up.Role{up.Compactor}, false, 15 * time.Second, (*nemesis).twin},
+	{wrongClock, 4, linked, false, 40 * time.Second, (*nemesis).setClock},
 }
 
 // Kinds lists the faults that a run can draw from.
@@ -87,7 +88,7 @@ func (f fault) String() string {
 // plan draws a schedule, which depends only on the configuration. Faults
 // overlap, but not on one node.
 func plan(config Config, info up.Info) ([]fault, error) {
-	deck, err := deckOf(config.Kinds, info)
+	deck, err := deckOf(config, info)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +119,11 @@ func plan(config Config, info up.Info) ([]fault, error) {
 }
 
 // deckOf has each wanted kind as many times as it weighs.
-func deckOf(wanted []Kind, info up.Info) (deck []*kind, err error) {
+func deckOf(config Config, info up.Info) (deck []*kind, err error) {
+	wanted := config.Kinds
+	if slices.Contains(wanted, wrongClock) && !config.WrongClocks {
+		return nil, fmt.Errorf("the fault %q needs --wrong-clocks", wrongClock)
+	}
 	for _, name := range wanted {
 		if !slices.Contains(Kinds(), name) {
 			return nil, fmt.Errorf("there is no fault %q; choose from %v", name, Kinds())
@@ -128,7 +133,7 @@ func deckOf(wanted []Kind, info up.Info) (deck []*kind, err error) {
 		k := &kinds[i]
 		// No system survives the loss of its only disk.
 		survivable := !slices.Equal(k.roles, catalogs) || len(info.Role(up.Catalog)) >= 3
-		if survivable && (len(wanted) == 0 || slices.Contains(wanted, k.name)) {
+		if survivable && (k.name != wrongClock || config.WrongClocks) && (len(wanted) == 0 || slices.Contains(wanted, k.name)) {
 			deck = append(deck, slices.Repeat([]*kind{k}, k.weight)...)
 		}
 	}

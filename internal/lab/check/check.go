@@ -37,6 +37,10 @@ const (
 	maxParallel     = 16 // at each level: tables, bands, objects
 	maxHeldBytes    = 1 << 30
 	indexCacheBytes = 256 << 20
+
+	// These keep an audit from crowding out the cluster's own work.
+	maxEventGets = 128
+	maxConsumers = 32
 )
 
 // A Depth says how much is read. Each includes those before it.
@@ -61,10 +65,10 @@ type Config struct {
 // An audit is one Run.
 type audit struct {
 	Config
-	index     *index.Reader
-	log       lane.Log
-	snapshots snapshot.Reader
-	memory    *semaphore.Weighted
+	index             *index.Reader
+	log               lane.Log
+	snapshots         snapshot.Reader
+	memory, consumers *semaphore.Weighted
 
 	// done holds the files and blocks that need not be read again in a later pass.
 	done           sync.Map
@@ -83,7 +87,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	a := &audit{
 		Config: cfg, index: index.NewReader(cfg.Store, indexCacheBytes), log: lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		snapshots: snapshot.Reader{Store: cfg.Store, Bucket: iceberg.Bucket(cfg.Bucket)}, memory: semaphore.NewWeighted(maxHeldBytes),
-		findings: map[finding]bool{}, named: map[string]bool{},
+		consumers: semaphore.NewWeighted(maxConsumers), findings: map[finding]bool{}, named: map[string]bool{},
 	}
 	err := a.run(ctx)
 	r := &a.report

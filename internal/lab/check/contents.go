@@ -102,7 +102,7 @@ func (a *audit) once(ctx context.Context, key any, object string, r objstore.Ran
 	if _, done := a.done.Load(key); done {
 		return nil, nil
 	}
-	held := min(r.Length, maxHeldBytes)
+	held := min(max(r.Length, maxHeldBytes/maxEventGets), maxHeldBytes)
 	if err := a.memory.Acquire(ctx, held); err != nil {
 		return nil, err
 	}

@@ -29,6 +29,10 @@ const (
 // ask repeats try, on one broker until that fails and then on another, until it
 // is done or has long made no progress.
 func (a *audit) ask(ctx context.Context, t *topic.Topic, try func(*wire.Client) (progress, done bool, err error)) error {
+	if err := a.consumers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.consumers.Release(1)
 	client := wire.Config{Seeds: a.Brokers, Dial: new(net.Dialer).DialContext, ClientID: "tarn-check", Timeout: brokerTimeout, OnMalformed: func(err error) {
 		a.violate(subjectOf(t), "%v", err)
 	}}.Client()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // InfoFile is the file in a cluster's folder that holds its Info. It exists from
@@ -42,6 +44,11 @@ type S3 struct {
 	Region    string   `json:"region"`
 	AccessKey string   `json:"access_key"`
 	SecretKey string   `json:"secret_key"`
+}
+
+// Config returns the settings of a client of the bucket.
+func (s S3) Config() objstore.S3Config {
+	return objstore.S3Config{Endpoints: s.Endpoints, Bucket: s.Bucket, Region: s.Region, AccessKey: s.AccessKey, SecretKey: s.SecretKey}
 }
 
 // A Node is one process. Only its PID changes when it restarts.

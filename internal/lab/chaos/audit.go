@@ -1,0 +1,37 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Sound is broken by what `tarn check` finds afterwards: damage that no client
+// has met yet.
+const Sound verify.Promise = "sound"
+
+// audit reads no events, since the load has compared them all.
+func (r *Report) audit(ctx context.Context, info up.Info) error {
+	store, err := objstore.NewS3(ctx, info.S3.Config())
+	if err != nil {
+		return err
+	}
+	cat, err := catalog.Dial(catalog.EtcdConfig{Endpoints: info.Catalog})
+	if err != nil {
+		return err
+	}
+	defer cat.Close()
+	found, err := check.Run(ctx, check.Config{Catalog: cat, Store: store, Bucket: info.S3.Bucket, Depth: check.Names})
+	for _, v := range found.Found {
+		r.Add(Sound, v.In+": "+v.What)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.Add(verify.Recovers, fmt.Sprint("the audit could not be finished: ", err))
+	}
+	return ctx.Err()
+}
