@@ -83,13 +83,19 @@ func (s *scene) entry(position lane.Position) catalog.Range {
 	return catalog.Key(lane.ID(0).After(position - 1).Start)
 }
 
-func (s *scene) indexHead() (head string) {
-	s.Must(index.NewReader(s.Store, 1<<20).Objects(s.t.Context(), s.Table(s.orders).Root, func(object string) {
-		if strings.HasSuffix(object, ".head") {
-			head = object
-		}
-	}))
-	return head
+// indexPage grows the table until its index no longer fits in the root.
+func (s *scene) indexPage() (page string) {
+	for page == "" {
+		s.Produce(s.orders)
+		s.Propose(s.orders)
+		s.Commit(s.orders)
+		s.Must(index.NewReader(s.Store, 1<<20).Objects(s.t.Context(), s.Table(s.orders).Root, func(object string) {
+			if strings.Contains(object, "/index/") {
+				page = object
+			}
+		}))
+	}
+	return page
 }
 
 // commit takes the proposal into the index and the snapshot, as each is told.
@@ -132,8 +138,8 @@ func TestEachKindOfDamageIsFoundAndNamed(t *testing.T) {
 		{"lost checkpoint", check.Names, func(s *scene) string { return s.remove(s.checkpoint.Hot.Object) }},
 		{"damaged producers", check.Names, func(s *scene) string { return s.change(s.checkpoint.Hot.Object, flip(4)) }},
 		{"damaged spill", check.Names, func(s *scene) string { return s.change(s.checkpoint.Spills[0].Object, flip(-9)) }},
-		{"lost index", check.Names, func(s *scene) string { return s.remove(s.indexHead()) }},
-		{"damaged index", check.Names, func(s *scene) string { return s.change(s.indexHead(), flip(20)) }},
+		{"lost index", check.Names, func(s *scene) string { return s.remove(s.indexPage()) }},
+		{"damaged index", check.Names, func(s *scene) string { return s.change(s.indexPage(), flip(20)) }},
 		{"lost manifest list", check.Names, func(s *scene) string { return s.remove(s.Table(s.orders).Root.Iceberg.List) }},
 		{"damaged metadata", check.Names, func(s *scene) string { return s.change(s.Table(s.orders).Root.Iceberg.Metadata, flip(50)) }},
 		{"damaged manifest", check.Names, func(s *scene) string {
