@@ -228,3 +228,23 @@ func TestASilentWatchCostsOnlyTime(t *testing.T) {
 		}
 	})
 }
+
+// A consumer that is behind is served from a fresh reading of the catalog, which
+// can reach further than a silent watch has taken the broker.
+func TestAFetchNeverGoesPastTheEndThatItReports(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
+		const events = 40 // more than a broker begins to follow
+		b.catalog.SetFaults(catalog.Faults{DropWatch: 1})
+		for i := range int32(events) {
+			a.produce(event(orders, 0, 1, i))
+		}
+		b.reader.Fetch(t.Context(), []read.Want{{Topic: orders, Offset: events, MaxBytes: 1 << 20}}, read.Limits{})
+		a.produce(event(orders, 0, 1, events))
+
+		wants := []read.Want{{Topic: orders, MaxBytes: 1 << 20}}
+		b.reader.Fetch(t.Context(), wants, read.Limits{MinBytes: 1 << 20, MaxBytes: 1 << 20, MaxWait: time.Second})
+		if w := wants[0]; len(w.Batches) != events+1 || w.End != events+1 {
+			t.Errorf("got %d events and an end of %d: %v", len(w.Batches), w.End, w.Err)
+		}
+	})
+}

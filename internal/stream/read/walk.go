@@ -147,6 +147,8 @@ func (w *walk) visit(p *piece, c *cache) failure {
 
 // take adds p's batches to the answer, until they pass the want's limit.
 func (w *walk) take(p *piece, data *content) {
+	// A plan reads the catalog itself, so it can know more than the window does.
+	w.want.End = max(w.want.End, p.End)
 	if w.next = p.End; w.stopped {
 		w.aheadPieces, w.aheadBytes = w.aheadPieces+1, w.aheadBytes+p.unitBytes()
 		return
