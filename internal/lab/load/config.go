@@ -14,6 +14,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/lab/larkfield"
@@ -38,6 +39,7 @@ const (
 	maxTableLag   = 15 * time.Second
 )
 
+// minSprayBrokers is how many writers of each lane make Spray a fair test of speed.
 const minSprayBrokers = 8
 
 // Node is a process whose CPU and memory are reported.
@@ -63,6 +65,14 @@ type Config struct {
 	Partitions int
 	Duration   time.Duration
 	Seed       uint64
+	// Topics replaces the workload's. It must have the families of the orders and the drivers.
+	Topics []larkfield.Topic
+	// LeanOnly leaves out the stock clients.
+	LeanOnly bool
+	// FetchBytes is the lean consumers' limit for a reply, and for each partition in it.
+	FetchBytes int32
+	// PollEvery is the time between two loads of a table.
+	PollEvery time.Duration
 
 	// Zones, if any, are given to producers and readers in turn.
 	Zones []string
@@ -85,6 +95,10 @@ type Config struct {
 	// During, if set, runs beside the traffic. Its context ends with the
 	// traffic, and the final checks wait for it to return.
 	During func(ctx context.Context)
+	// BeforeReadBack, if set, runs once everything has caught up.
+	BeforeReadBack func()
+	// ReadBackEverywhere reads each partition again through every broker, not just through one.
+	ReadBackEverywhere bool
 	// OnViolation, if set, hears at once of the first violations of each promise.
 	OnViolation func(verify.Violation)
 
@@ -108,6 +122,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.Replicas = cmp.Or(c.Replicas, -1)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 30*time.Second)
 	c.Patience = cmp.Or(c.Patience, 90*time.Second)
+	c.PollEvery = cmp.Or(c.PollEvery, 500*time.Millisecond)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.Progress == nil {
 		c.Progress = io.Discard
@@ -125,6 +140,9 @@ func (c Config) withDefaults() (Config, error) {
 }
 
 func (c Config) topics() []larkfield.Topic {
+	if c.Topics != nil {
+		return slices.Clone(c.Topics)
+	}
 	if c.Workload == ManyTables {
 		return larkfield.ManyTables(c.Partitions)
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -116,10 +117,10 @@ func (f *fetcher) fetch(ctx context.Context) error {
 
 func (f *fetcher) request() *kmsg.FetchRequest {
 	request := kmsg.NewPtrFetchRequest()
-	request.MaxWaitMillis, request.MinBytes, request.MaxBytes = int32(fetchWait.Milliseconds()), 1, fetchBytes
+	request.MaxWaitMillis, request.MinBytes, request.MaxBytes = int32(fetchWait.Milliseconds()), 1, cmp.Or(f.run.config.FetchBytes, fetchBytes)
 	request.SessionID, request.SessionEpoch = f.session, f.epoch
 	want := kmsg.NewFetchRequestTopicPartition()
-	want.PartitionMaxBytes = fetchPartitionBytes
+	want.PartitionMaxBytes = cmp.Or(f.run.config.FetchBytes, fetchPartitionBytes)
 	for i, at := range f.positions {
 		if f.session != 0 && at.told == at.cursor.Next {
 			continue
@@ -197,7 +198,7 @@ func (f *fetcher) skipExpired(ctx context.Context, positions []*position) error 
 			err = kerr.OffsetOutOfRange
 			continue
 		}
-		partitions[i].Started(starts[i])
+		partitions[i].Skipped(starts[i])
 		at.cursor.Next = starts[i]
 		at.publish()
 	}

@@ -142,7 +142,13 @@ func (r *run) readBack(ctx context.Context) int64 {
 	partitions := slices.DeleteFunc(r.allPartitions(), func(*verify.Partition) bool { return rand.Float64() >= share })
 	var events atomic.Int64
 	var brokers sync.WaitGroup
-	for address, partitions := range r.shareOut(ctx, partitions) {
+	shares := r.shareOut(ctx, partitions)
+	if r.config.ReadBackEverywhere && shares != nil {
+		for _, address := range r.config.Kafka {
+			shares[address] = partitions
+		}
+	}
+	for address, partitions := range shares {
 		brokers.Go(func() { r.readBackFrom(ctx, address, partitions, &sink{events: &events}) })
 	}
 	brokers.Wait()

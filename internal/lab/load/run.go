@@ -120,6 +120,9 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	settled := r.meter.read(ctx)
 	watchers.stop()
 	readers.stop()
+	if r.config.BeforeReadBack != nil {
+		r.config.BeforeReadBack()
+	}
 	r.checkCommits(ctx)
 	report.Checked.ReadBack = r.readBack(ctx)
 
@@ -154,13 +157,15 @@ func (r *run) startGroups(ctx context.Context, readers *crew) error {
 			readers.start(func(ctx context.Context) { r.consume(ctx, g, s) })
 		}
 	}
-	stock := newGroup("audit"+r.suffix, stockTopics(r.topics), 1)
-	r.groups = append(r.groups, stock)
-	readers.start(func(ctx context.Context) {
-		if err := r.consumeStock(ctx, stock); err != nil {
-			r.trouble("stock consumer", err)
-		}
-	})
+	if !r.config.LeanOnly {
+		stock := newGroup("audit"+r.suffix, stockTopics(r.topics), 1)
+		r.groups = append(r.groups, stock)
+		readers.start(func(ctx context.Context) {
+			if err := r.consumeStock(ctx, stock); err != nil {
+				r.trouble("stock consumer", err)
+			}
+		})
+	}
 	r.replay = newGroup("replay"+r.suffix, r.family(replayedTopic), minMembers)
 
 	r.config.Log.Info("waiting for the consumer groups to form")

@@ -64,7 +64,7 @@ func slots(c Config, families []*family) (all []*slot) {
 			}
 			s.next = s.random.Float64() * s.gap
 			// Going by a little more than the share keeps rounding on the right side of it.
-			if total += rate; stock < total*stockShare*1.1 {
+			if total += rate; !c.LeanOnly && stock < total*stockShare*1.1 {
 				s.stock, stock = true, stock+rate
 			}
 			all = append(all, s)

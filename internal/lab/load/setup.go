@@ -44,7 +44,7 @@ func setUp(ctx context.Context, c Config) (feeds []*larkfield.Feed, suffix strin
 	if err != nil {
 		return nil, "", fmt.Errorf("reaching the cluster at %v: %w", c.Kafka, err)
 	}
-	if c.Workload == Spray && len(existing.Brokers) < minSprayBrokers {
+	if c.Workload == Spray && !c.Untimed && len(existing.Brokers) < minSprayBrokers {
 		return nil, "", fmt.Errorf("spray needs at least %d brokers, and this cluster has %d", minSprayBrokers, len(existing.Brokers))
 	}
 	topics := append(c.topics(), larkfield.TextTopic(probeTopic, probeSpread)) // run.probes relies on its being last

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	pollEvery    = 500 * time.Millisecond
 	analystEvery = 10 * time.Second
 	// maxWatched bounds the tables that are polled during a run. All are checked at its end.
 	maxWatched = 64
@@ -73,8 +72,8 @@ func (w *tableWatch) start(watchers *crew) {
 }
 
 func (w *tableWatch) poll(ctx context.Context, topic *verify.Topic, loaded chan<- *verify.Snapshot) {
-	sleep(ctx, rand.N(pollEvery))
-	for lastLoaded := time.Now(); sleep(ctx, pollEvery); {
+	sleep(ctx, rand.N(w.run.config.PollEvery))
+	for lastLoaded := time.Now(); sleep(ctx, w.run.config.PollEvery); {
 		snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, verify.Committed, topic)
 		switch {
 		case ctx.Err() != nil:
@@ -94,7 +93,7 @@ func (w *tableWatch) poll(ctx context.Context, topic *verify.Topic, loaded chan<
 // check returns nil if the snapshot could not be read. It sits out a store's
 // outage, because snapshots that are made during one are the most interesting.
 func (w *tableWatch) check(ctx context.Context, snapshot *verify.Snapshot) (coverage *verify.Coverage, behind bool) {
-	for began := time.Now(); ; sleep(ctx, pollEvery) {
+	for began := time.Now(); ; sleep(ctx, w.run.config.PollEvery) {
 		var err error
 		if coverage, err = w.tables.Check(ctx, snapshot); err == nil {
 			break
@@ -159,7 +158,7 @@ func (w *tableWatch) readUnions(ctx context.Context) {
 	loads.SetLimit(tablesAtOnce)
 	defer loads.Wait()
 	catalogs := w.run.config.UnionReaders
-	for turn := 0; len(catalogs) > 0 && sleep(ctx, pollEvery); turn++ {
+	for turn := 0; len(catalogs) > 0 && sleep(ctx, w.run.config.PollEvery); turn++ {
 		loads.TryGo(func() error {
 			topic := w.watched[rand.IntN(len(w.watched))]
 			if snapshot, err := w.tables.Load(ctx, catalogs[turn%len(catalogs)], verify.Live, topic); err == nil {
@@ -182,7 +181,7 @@ func (w *tableWatch) catchUp(ctx context.Context, namespace string, topics []*ve
 	var stuck atomic.Bool
 	for i, topic := range topics {
 		group.Go(func() error {
-			for progressed := time.Now(); ctx.Err() == nil; sleep(ctx, pollEvery) {
+			for progressed := time.Now(); ctx.Err() == nil; sleep(ctx, w.run.config.PollEvery) {
 				snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, namespace, topic)
 				if err != nil {
 					w.run.trouble("table load", err)

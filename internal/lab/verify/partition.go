@@ -126,6 +126,15 @@ func (p *Partition) Started(start int64) {
 	}
 }
 
+// Skipped records that a reader was sent on to the earliest offset. If retention
+// allows that, nobody need have read what lies below.
+func (p *Partition) Skipped(start int64) {
+	p.Started(start)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.readEnd = max(p.readEnd, start)
+}
+
 // mayStartAt reports whether everything below start could have expired by now.
 func (p *Partition) mayStartAt(start int64, now time.Time) bool {
 	retention := p.checker.config.Retention

@@ -24,7 +24,9 @@ type Coverage struct {
 
 	manifestList string
 	sequence     int64
-	ends         []int64 // by partition
+	// By partition. An end outlasts the expiry of the rows below it.
+	ends    []int64
+	hasRows []bool
 }
 
 // Check reads a snapshot and judges it. An error means that it could not be
@@ -47,6 +49,9 @@ func (t *Tables) Check(ctx context.Context, s *Snapshot) (*Coverage, error) {
 	}
 	t.snapshots.Add(1)
 	coverage.ends = t.joinRuns(s, runs)
+	for _, end := range coverage.ends {
+		coverage.hasRows = append(coverage.hasRows, end > 0)
+	}
 
 	if s.Namespace == Live {
 		t.unionReads.Add(1)
@@ -113,7 +118,7 @@ func (t *Tables) requireEnds(s *Snapshot, c *Coverage, ends []int64, promise Pro
 	for i, p := range s.Topic.Partitions {
 		switch {
 		case c.ends[i] >= ends[i]:
-		case c.ends[i] == 0 && p.mayStartAt(ends[i], s.Asked.Add(s.Took)):
+		case s.mayHaveExpired(c, p, ends[i]):
 			c.ends[i] = ends[i]
 		default:
 			t.checker.Violate(promise, "%v ends %v at %d, but offset %d %s", s, p, c.ends[i], ends[i]-1, because)
@@ -121,11 +126,16 @@ func (t *Tables) requireEnds(s *Snapshot, c *Coverage, ends []int64, promise Pro
 	}
 }
 
+// mayHaveExpired reports whether retention explains that c has no rows of p below end.
+func (s *Snapshot) mayHaveExpired(c *Coverage, p *Partition, end int64) bool {
+	return !c.hasRows[p.Index] && p.mayStartAt(end, s.Asked.Add(s.Took))
+}
+
 // Lag is how long before the load the oldest event was sent that had been
 // acknowledged and that c lacks. It reports false if c lacks nothing.
 func (s *Snapshot) Lag(c *Coverage) (lag time.Duration, behind bool) {
 	for i, p := range s.Topic.Partitions {
-		if c.ends[i] < s.ackedEnds[i] {
+		if c.ends[i] < s.ackedEnds[i] && !s.mayHaveExpired(c, p, s.ackedEnds[i]) {
 			lag, behind = max(lag, s.Asked.Sub(p.sentAt(c.ends[i], 0))), true
 		}
 	}
