@@ -334,3 +334,25 @@ func TestTopicsMayGrowAndGoWhileTheyAreFolded(t *testing.T) {
 		}
 	})
 }
+
+func TestManyTablesKeepTheDefaultLag(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		var topics []*topic.Topic
+		for i := range 520 { // enough for the longest interval
+			topics = append(topics, s.create(fmt.Sprint("t", i), 10, nil))
+		}
+		s.start("x")
+		var worst time.Duration
+		for range 18 {
+			s.send(topics...)
+			time.Sleep(time.Second)
+			s.check()
+			for _, tp := range topics {
+				worst = max(worst, s.lag(tp))
+			}
+		}
+		if s.t.Log("the worst lag was", worst); worst > 12*time.Second {
+			s.t.Fail()
+		}
+	})
+}
