@@ -104,7 +104,7 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	for _, n := range c.info.Nodes {
 		command := func() *exec.Cmd {
 			cmd := exec.Command(cfg.Binary, plan.args[n.Name]...)
-			cmd.Env = slices.Concat(os.Environ(), keys, cfg.Env[n.Role])
+			cmd.Env = slices.Concat(cfg.threads(n.Role), os.Environ(), keys, cfg.Env[n.Role])
 			if cfg.NodeEnv != nil {
 				cmd.Env = append(cmd.Env, cfg.NodeEnv(n.Name)...)
 			}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -65,4 +66,14 @@ func (cfg Config) complete() (_ Config, err error) {
 		cfg.Binary, err = os.Executable()
 	}
 	return cfg, err
+}
+
+// threads keeps each of many brokers and compactors from acting as if it had
+// the machine to itself. Idle threads spin, and each has caches of its own.
+func (c Config) threads(role Role) []string {
+	if role != Broker && role != Compactor {
+		return nil
+	}
+	cores := runtime.GOMAXPROCS(0)
+	return []string{fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 4*cores/(c.Brokers+c.Compactors))))}
 }

@@ -60,7 +60,7 @@ func (c *crew) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	for prefix, observe := range map[string]func([]catalog.Item){MemberPrefix: c.setMembers, weightPrefix: c.setWeights} {
 		wg.Go(func() {
-			catalog.NewMirror(c.catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), OnChange: observe}).Run(ctx)
+			catalog.NewMirror(c.catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: observe}).Run(ctx)
 		})
 	}
 	wg.Wait()

@@ -57,7 +57,7 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 	if err := c.Verify(ctx); err != nil {
 		return nil, err
 	}
-	c.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(prefix), OnChange: c.observe})
+	c.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: c.observe})
 	return c, c.Sync(ctx)
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	probeEvery      = time.Second            // while all is well
+	probeEvery      = 5 * time.Second        // while all is well
 	probeRest       = 50 * time.Millisecond  // while it is not
 	probeTimeout    = 400 * time.Millisecond // doubled while nobody answers in time
 	maxProbeTimeout = 4 * time.Second

@@ -86,7 +86,12 @@ type announcement struct {
 	ttl   time.Duration
 	lease int64 // zero if there is none
 	put   bool  // the key was written under lease
+
+	renewals int
 }
+
+// checkEvery is how many renewals pass between looks at the key itself.
+const checkEvery = 8
 
 // renew extends the lease, and replaces whichever of lease and key is gone.
 func (a *announcement) renew(ctx context.Context) error {
@@ -98,6 +103,9 @@ func (a *announcement) renew(ctx context.Context) error {
 	req := a.etcd.prefix.txn(Txn{Then: []Op{Put(a.key, a.value)}})
 	if a.put {
 		// A predecessor that took the key back and then stopped has deleted it.
+		if a.renewals++; a.renewals%checkEvery != 0 {
+			return nil
+		}
 		if item, err := Get(ctx, a.etcd, a.key); err != nil || item.Revision != 0 {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	mirrorPoll = 5 * time.Second
 	// mirrorRest is the least time between two refreshes that a watch asks for.
 	mirrorRest = 20 * time.Millisecond
+	// fewItems are cheaper to read whole than with a second round trip.
+	fewItems = 4
 )
 
 // MirrorConfig says what a Mirror copies and whom it tells.
@@ -22,6 +25,10 @@ type MirrorConfig struct {
 	// Sentinel, if set, is a key in Range that every change to Range rewrites.
 	// It is then all that must be read to learn that nothing has changed.
 	Sentinel string
+	// Hint makes the copy follow the watch without reading. That spares the
+	// catalog a read by every node for every change. The price is that a lost
+	// event leaves the copy wrong until the next poll or Sync.
+	Hint bool
 	// OnChange gets all items in key order: first as they are, and then each
 	// time they differ. Calls never overlap. It may keep the items but must not
 	// change them, and must not call Sync.
@@ -31,8 +38,8 @@ type MirrorConfig struct {
 // A Mirror keeps a local copy of a range.
 //
 // Each copy is the range as it was at one revision, and never older than the
-// copy before. The watch only says when to read: applying its changes would
-// let one lost event spoil every later copy.
+// copy before. Unless it is a Hint, the watch only says when to read: applying
+// its changes would let one lost event spoil later copies.
 type Mirror struct {
 	cat   Catalog
 	cfg   MirrorConfig
@@ -42,6 +49,11 @@ type Mirror struct {
 	items    []Item
 	sentinel Revision
 	revision Revision // zero before the first copy
+
+	mu      sync.Mutex // held while OnChange runs
+	read    View       // the last copy that was read
+	watched []Change   // of a Hint: what the watch has brought since
+	shown   []Item
 }
 
 // NewMirror returns a Mirror that is empty until Run or Sync is called.
@@ -66,17 +78,25 @@ func (m *Mirror) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { m.watch(ctx, changed) })
 
+	poll := time.NewTimer(jitter(mirrorPoll))
+	defer poll.Stop()
 	for {
+		read := true
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
-		case <-time.After(jitter(mirrorPoll)):
+			read = !m.cfg.Hint
+		case <-poll.C:
 		}
 		began := time.Now()
-		if m.Sync(ctx) != nil {
-			nudge(changed)
-			_ = sleep(ctx, jitter(mirrorPoll/10))
+		switch {
+		case !read:
+			m.show(View{})
+		case m.Sync(ctx) == nil:
+			poll.Reset(jitter(mirrorPoll))
+		default:
+			poll.Reset(jitter(mirrorPoll / 10))
 		}
 		// Resting in proportion keeps many mirrors of a busy range from
 		// swamping the catalog.
@@ -92,8 +112,12 @@ func (m *Mirror) watch(ctx context.Context, changed chan<- struct{}) {
 	backoff := Backoff{Min: 50 * time.Millisecond, Max: time.Second}
 	for {
 		if rev, err := m.fresh.Get(ctx); err == nil {
-			_ = m.cat.Watch(ctx, keys, rev, func([]Change) {
-				backoff.Reset()
+			_ = m.cat.Watch(ctx, keys, rev, func(changes []Change) {
+				if backoff.Reset(); m.cfg.Hint {
+					m.mu.Lock()
+					m.watched = append(m.watched, changes...)
+					m.mu.Unlock()
+				}
 				nudge(changed)
 			})
 		}
@@ -124,23 +148,48 @@ func (m *Mirror) refresh(ctx context.Context) (Revision, error) {
 	}
 
 	items := view.Ranges[0]
-	changed := !loaded || !slices.EqualFunc(items, m.items, sameWrite)
 	m.items, m.revision, m.sentinel = items, view.Revision, 0
 	for _, it := range items {
 		if it.Key == m.cfg.Sentinel {
 			m.sentinel = it.Revision
 		}
 	}
-	if changed {
+	m.show(view)
+	return view.Revision, nil
+}
+
+// show calls OnChange if the copy has changed. read is zero unless it is new.
+func (m *Mirror) show(read View) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	first := m.read.Revision == 0
+	if read.Revision != 0 {
+		m.read = read
+	}
+	m.watched = slices.DeleteFunc(m.watched, func(c Change) bool { return c.Revision <= m.read.Revision })
+	items := m.read.Ranges[0]
+	if len(m.watched) > 0 {
+		items = slices.Clone(items)
+	}
+	for _, c := range m.watched {
+		i, found := slices.BinarySearchFunc(items, c.Key, func(it Item, key string) int { return strings.Compare(it.Key, key) })
+		if found {
+			items = slices.Delete(items, i, i+1)
+		}
+		if !c.Deleted {
+			items = slices.Insert(items, i, c.Item)
+		}
+	}
+	if first || !slices.EqualFunc(items, m.shown, sameWrite) {
+		m.shown = items
 		m.cfg.OnChange(items)
 	}
-	return view.Revision, nil
 }
 
 // readChanged reads the range, fetching only the values that m does not have.
 func (m *Mirror) readChanged(ctx context.Context) (View, error) {
 	keys := m.cfg.Range
-	keys.KeysOnly = len(m.items) > 0
+	keys.KeysOnly = len(m.items) > fewItems
 	view, err := m.cat.Read(ctx, Latest, keys)
 	if err != nil || !keys.KeysOnly {
 		return view, err

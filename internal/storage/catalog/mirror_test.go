@@ -123,3 +123,36 @@ func TestMirrorHearsOfAChangeWithoutPolling(t *testing.T) {
 		}
 	})
 }
+
+func TestAHintFollowsTheWatchWithoutReadingAndMendsWhatItLoses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat := NewMemory()
+		link := NewFaulty(cat, 1, Faults{})
+		var keys atomic.Value
+		mirror := NewMirror(link, MirrorConfig{Range: Prefix("k/"), Hint: true, OnChange: func(items []Item) {
+			joined := ""
+			for _, item := range items {
+				joined += item.Key[2:]
+			}
+			keys.Store(joined)
+		}})
+		ctx, stop := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer stop()
+		wg.Go(func() { mirror.Run(ctx) })
+		synctest.Wait()
+		change := func(want string, within time.Duration, ops ...Op) {
+			must(cat.Commit(ctx, Txn{Then: ops}))
+			if time.Sleep(within); keys.Load() != want {
+				t.Fatalf("the copy has %q, want %q", keys.Load(), want)
+			}
+		}
+
+		link.SetFaults(Faults{FailBefore: 1}) // no read works
+		change("bc", 2*mirrorRest, Put("k/c", nil), Put("k/b", nil))
+		change("ac", 2*mirrorRest, Put("k/a", nil), Delete(Key("k/b")), Put("k/c", nil))
+		link.SetFaults(Faults{DropWatch: 1})
+		change("c", 2*mirrorPoll, Delete(Key("k/a")))
+	})
+}

@@ -82,7 +82,7 @@ func New(cfg Config) *Router {
 	r := &Router{cfg: cfg, leaving: make(chan struct{})}
 	r.leave = sync.OnceFunc(func() { close(r.leaving) })
 	r.view.Store(&view{since: time.Now()})
-	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), OnChange: r.observe})
+	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: r.observe})
 	return r
 }
 
