@@ -16,8 +16,8 @@ const (
 	// gatherTime lets the lanes of a segment, which wake together, share a
 	// transaction.
 	gatherTime = time.Millisecond
-	// maxCommits bounds the transactions in flight. When the catalog is slow,
-	// lanes wait here and transactions grow, instead of multiplying.
+	// maxCommits bounds the transactions in flight. All but the first must be
+	// full, so when the catalog is slow they grow instead of multiplying.
 	maxCommits = 8
 
 	maxTxnParts = catalog.MaxOps - maxOffers - 4
@@ -35,8 +35,9 @@ type committer struct {
 	w    *Writer
 	wake chan struct{}
 
-	mu      sync.Mutex
-	waiting []*step
+	mu       sync.Mutex
+	waiting  []*step
+	inFlight int
 }
 
 type step struct {
@@ -78,7 +79,6 @@ func (c *committer) send(ctx context.Context, part catalog.Part, oldest cluster.
 }
 
 func (c *committer) run(ctx context.Context) {
-	inFlight := make(chan struct{}, maxCommits)
 	for {
 		select {
 		case <-ctx.Done():
@@ -86,22 +86,21 @@ func (c *committer) run(ctx context.Context) {
 		case <-c.wake:
 		}
 		time.Sleep(gatherTime)
-		for more := true; more; {
-			inFlight <- struct{}{}
-			var steps []*step
-			if steps, more = c.take(); len(steps) == 0 {
-				<-inFlight
-				break
-			}
+		for steps := c.take(); steps != nil; steps = c.take() {
 			c.w.tasks.Go(func() {
-				defer func() { <-inFlight }()
 				c.commit(ctx, steps)
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				if c.inFlight--; len(c.waiting) > 0 {
+					nudge(c.wake)
+				}
 			})
 		}
 	}
 }
 
-func (c *committer) take() (steps []*step, more bool) {
+// take returns the steps of the next transaction, or nil if none is due.
+func (c *committer) take() []*step {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := 0
@@ -110,9 +109,13 @@ func (c *committer) take() (steps []*step, more bool) {
 			break
 		}
 	}
-	steps = slices.Clone(c.waiting[:n])
+	if full := n < len(c.waiting); n == 0 || c.inFlight > 0 && !full || c.inFlight == maxCommits {
+		return nil
+	}
+	steps := slices.Clone(c.waiting[:n])
 	c.waiting = slices.Delete(c.waiting, 0, n)
-	return steps, len(c.waiting) > 0
+	c.inFlight++
+	return steps
 }
 
 func (c *committer) commit(ctx context.Context, steps []*step) {
