@@ -40,7 +40,7 @@ type checkpointer struct {
 
 func (l *laneWriter) noteCheckpoint(c *lane.Checkpoint) {
 	l.checkpointed, l.stateBytes = c.Position, int(c.Hot.Range.Length)
-	l.backlogged = len(c.Spills) >= l.w.cfg.MaxBacklog
+	l.backlogged = l.backlogged || len(c.Spills) >= l.w.cfg.MaxBacklog
 }
 
 func (l *laneWriter) noteEntry(bytes int) {
@@ -68,7 +68,8 @@ func (l *laneWriter) maintain(ctx context.Context) {
 	if l.busy || ctx.Err() != nil || !due && !l.backlogged {
 		return
 	}
-	l.busy, l.backlogged = true, false
+	// Only watchBacklog ends a refusal, so a checkpoint must leave it due.
+	l.busy, l.backlogged = true, l.backlogged && due
 	l.w.tasks.Go(func() {
 		defer l.chore(ctx, func() { l.busy = false })
 		var err error
