@@ -62,7 +62,7 @@ func TestTheSimulationCatchesEveryPlantedBug(t *testing.T) {
 		promises := strings.Fields(breaksLine.FindStringSubmatch(patch)[1])
 
 		// Without -trimpath, each copy would be compiled from nothing.
-		command := exec.Command("go", "test", "-trimpath", "-vet=off", "-timeout=1h", "./test/sim",
+		command := exec.Command("go", "test", "-trimpath", "-vet=off", "-timeout=1h", "-run=EveryPromise", "./test/sim",
 			"-seeds", *seeds, "-until", strings.Join(promises, ","))
 		command.Dir = dir
 		output, _ := command.CombinedOutput()

@@ -33,14 +33,18 @@ func (t tally) String() string {
 	return lines.String()
 }
 
+// Pooled codecs hold channels, which cannot pass from one bubble to another. So
+// inBubble empties the pools, and all seeds share a bubble.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	runtime.GC()
+	runtime.GC()
+	synctest.Test(t, test)
+}
+
 func TestEveryPromiseHoldsInSimulation(t *testing.T) {
-	// Pooled codecs hold channels, which cannot pass from one bubble to another.
-	// So the pools are emptied, and all seeds share a bubble.
-	runtime.GC()
-	runtime.GC()
 	total := tally{}
 	defer func() { t.Log(total) }()
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seeds && (*until == "" || !t.Failed()); seed++ {
 			s := newScenario(seed)
 			w, err := simulate(s)

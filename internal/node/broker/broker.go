@@ -120,7 +120,7 @@ func (b *Broker) Run(ctx context.Context) error {
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog,
 	})
 	router := route.New(route.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Self: cfg.Self, Traffic: writer.Traffic, Log: cfg.Log})
-	if err := router.Sync(ctx); err != nil {
+	if err := router.Await(ctx); err != nil {
 		return ignoreIfStopped(ctx, err)
 	}
 	groups := group.New(group.Config{

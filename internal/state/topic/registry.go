@@ -31,7 +31,7 @@ type Registry struct {
 	turn    chan struct{}         // this node's changes queue, and do not collide
 }
 
-// Open reads the topics.
+// Open reads the topics, and waits for the catalog if it must.
 func Open(ctx context.Context, cat catalog.Catalog, c *cluster.Cluster, log *slog.Logger) (*Registry, error) {
 	r := &Registry{catalog: cat, cluster: c, turn: make(chan struct{}, 1)}
 	r.current.Store(new(Set))
@@ -44,7 +44,10 @@ func Open(ctx context.Context, cat catalog.Catalog, c *cluster.Cluster, log *slo
 		}
 		r.current.Store(set)
 	}})
-	return r, r.Sync(ctx)
+	if err := r.mirror.Await(ctx); err != nil {
+		return nil, err
+	}
+	return r, *r.broken.Load()
 }
 
 // Run keeps Current up to date until ctx ends.

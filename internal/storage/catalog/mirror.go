@@ -71,6 +71,17 @@ func (m *Mirror) Sync(ctx context.Context) error {
 	return err
 }
 
+// Await is Sync for a node that is starting, and has nobody to report to. It
+// fails only if ctx ends.
+func (m *Mirror) Await(ctx context.Context) error {
+	backoff := Backoff{Min: 50 * time.Millisecond, Max: time.Second}
+	for {
+		if err := m.Sync(ctx); err == nil || backoff.Wait(ctx) != nil {
+			return err
+		}
+	}
+}
+
 // Run keeps the copy up to date until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
 	changed := make(chan struct{}, 1)

@@ -118,6 +118,9 @@ func (r *Router) Announced() bool { return slices.Contains(r.view.Load().members
 // Sync reads the list of brokers now.
 func (r *Router) Sync(ctx context.Context) error { return r.mirror.Sync(ctx) }
 
+// Await is Sync for a broker that is starting. It fails only if ctx ends.
+func (r *Router) Await(ctx context.Context) error { return r.mirror.Await(ctx) }
+
 func (r *Router) observe(items []catalog.Item) {
 	old, next := r.view.Load(), &view{since: time.Now()}
 	for _, item := range items {
