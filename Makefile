@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; the tests also Python, Java, Maven and Node.js. What
 # they install goes into .tools/.
 
-.PHONY: build demo test lint test-unit test-e2e tools clean
+.PHONY: build demo test lint test-unit test-e2e simulate planted fuzz tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -28,6 +28,18 @@ test-unit: tools
 RACE ?= 1
 test-e2e: tools
 	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m ./test/...
+
+# The long runs. docs/testing.md says what each one shows.
+SEEDS ?= 10000
+simulate:
+	scripts/simulate 1 $(SEEDS)
+
+planted:
+	go test -v -count 1 -timeout 2h ./test/planted -run Catches -seeds 2000
+
+FUZZ_TIME ?= 30s
+fuzz:
+	scripts/fuzz $(FUZZ_TIME)
 
 tools: .tools/bin/kcat .tools/engines/installed .tools/clients/installed
 
