@@ -7,13 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
 	"strconv"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/node/broker"
+	"github.com/tarnhq/tarn/internal/node/heap"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -44,7 +44,7 @@ type brokerCmd struct {
 }
 
 func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
-	debug.SetMemoryLimit(int64(c.MemoryMib) << 20 * 9 / 10)
+	heap.Bound(int64(c.MemoryMib) << 20)
 	adm, err := admin.Listen(c.Admin)
 	if err != nil {
 		return err

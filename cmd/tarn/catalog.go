@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/node/admin"
 	member "github.com/tarnhq/tarn/internal/node/catalog"
+	"github.com/tarnhq/tarn/internal/node/heap"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -23,6 +24,7 @@ type catalogCmd struct {
 }
 
 func (c *catalogCmd) Run(ctx context.Context, log *slog.Logger) error {
+	heap.UseHugePages(1 << 30)
 	adm, err := admin.Listen(c.Admin)
 	if err != nil {
 		return err

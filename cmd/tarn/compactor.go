@@ -4,11 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/node/compactor"
+	"github.com/tarnhq/tarn/internal/node/heap"
 )
 
 type compactorCmd struct {
@@ -22,8 +22,7 @@ type compactorCmd struct {
 }
 
 func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
-	debug.SetMemoryLimit(c.MemoryMib << 20 * 9 / 10)
-	debug.SetGCPercent(200) // little stays live between rounds, so the default collects very often
+	heap.Bound(c.MemoryMib << 20)
 	if c.Name == "" {
 		if c.Name, err = os.Hostname(); err != nil {
 			return err

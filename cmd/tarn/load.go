@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/node/heap"
 )
 
 type loadCmd struct {
@@ -46,6 +47,7 @@ type loadCmd struct {
 }
 
 func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
+	heap.UseHugePages(8 << 30)
 	config := load.Config{Kafka: c.Kafka, Registry: c.Registry, Replicas: c.Replicas}
 	if len(c.Kafka) == 0 {
 		info, err := c.load()
