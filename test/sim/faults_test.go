@@ -2,11 +2,13 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -89,7 +91,10 @@ var faults = []fault{
 	}},
 	{"hasty-horizon", (*world).compactors, false, strike.hurryHorizon},
 	{"history-compacted", (*world).compactors, false, func(s strike) { s.world.catalog.Compact() }},
-	{"topic-churn", (*world).brokers, false, func(s strike) { s.during(s.bystander("", 1+s.random.Int32N(30))) }},
+	// Deleting a topic fails every commit that is under way.
+	{"topic-churn", (*world).brokers, false, func(s strike) {
+		s.during(s.create(topic.Spec{Name: fmt.Sprint("bystander-", s.random.Uint64()), Partitions: 1 + s.random.Int32N(30)}))
+	}},
 }
 
 func (s strike) during(undo func()) {

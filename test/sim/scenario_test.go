@@ -2,19 +2,15 @@ package sim
 
 import (
 	"context"
-	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/check"
 	"github.com/tarnhq/tarn/internal/lab/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -89,7 +85,7 @@ func simulate(s *scenario) (*world, error) {
 	defer w.end()
 	time.Sleep(time.Second)
 	if s.Padding > 0 {
-		w.bystander("padding", s.Padding)
+		w.create(topic.Spec{Name: "padding", Partitions: s.Padding})
 	}
 
 	transport := &http.Transport{DialContext: w.dial, DisableCompression: true, ResponseHeaderTimeout: 10 * time.Second}
@@ -125,33 +121,4 @@ func simulate(s *scenario) (*world, error) {
 	w.count("union reads checked", report.Checked.Tables.UnionReads)
 	w.count("simulated seconds", int64(time.Since(w.began).Seconds()))
 	return w, nil
-}
-
-// settle lets the sweep do its worst before the last read, and audits what it leaves.
-func (w *world) settle() {
-	w.note("caught up")
-	time.Sleep(w.Grace + 4*time.Second)
-	w.restartAll(w.brokers())
-	report, err := check.Run(context.Background(), check.Config{Catalog: w.catalog, Store: w.store, Bucket: bucket, Depth: check.Files})
-	if err != nil || report.Violations > 0 {
-		w.violate(sound, "%v %v", report.Found, err)
-	}
-}
-
-// bystander creates a topic that no client uses. Deleting one fails every commit that is under way.
-func (w *world) bystander(name string, partitions int32) (remove func()) {
-	ctx := context.Background()
-	if name == "" {
-		name = fmt.Sprint("bystander-", rand.Uint64())
-	}
-	topics := must(topic.Open(ctx, w.catalog, must(cluster.Join(ctx, w.catalog, w.store)), slog.New(slog.DiscardHandler)))
-	created := must(topics.Create(ctx, topic.Spec{Name: name, Partitions: partitions}))
-	return func() { must(0, topics.Delete(ctx, created.ID)) }
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
