@@ -64,11 +64,11 @@ func TestTheSimulationCatchesEveryPlantedBug(t *testing.T) {
 		// Without -trimpath, each copy would be compiled from nothing.
 		command := exec.Command("go", "test", "-trimpath", "-vet=off", "-timeout=1h", "-run=EveryPromise", "./test/sim",
 			"-seeds", *seeds, "-until", strings.Join(promises, ","))
-		command.Dir = dir
+		command.Dir, command.Env = dir, append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 		output, _ := command.CombinedOutput()
 		for _, found := range violation.FindAllSubmatch(output, -1) {
 			if slices.Contains(promises, string(found[1])) {
-				t.Logf("caught as %s by seed %s", found[1], failedSeed.FindSubmatch(output)[1])
+				t.Logf("%s was caught as %s by seed %s", filepath.Base(t.Name()), found[1], failedSeed.FindSubmatch(output)[1])
 				return
 			}
 		}

@@ -86,7 +86,7 @@ var faults = []fault{
 	{"lost-replies", (*world).brokers, false, func(s strike) { s.during(all(s.ports[kafkaPort].reset, s.towardClients.shut())) }},
 	{"twin", (*world).compactors, false, func(s strike) { s.during(s.spawn(s.node, s.random.Uint64()).kill) }},
 	{"wrong-clock", anyNode, false, func(s strike) {
-		s.skew.Store(int64(between(s.random, time.Second, 1000*time.Hour)) * pick[int64](s.random, -1, 1))
+		s.skew.Store(int64(pick(s.random, 2*time.Second, time.Minute, 24*time.Hour, 1000*time.Hour)) * pick[int64](s.random, -1, 1))
 		s.during(func() { s.skew.Store(0) })
 	}},
 	{"hasty-horizon", (*world).compactors, false, strike.hurryHorizon},

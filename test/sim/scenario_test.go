@@ -48,7 +48,7 @@ func newScenario(seed uint64) *scenario {
 	s := &scenario{
 		Seed: seed, Brokers: pick(random, 1, 2, 2, 3, 3), Compactors: pick(random, 1, 2, 2),
 		Duration: 40 * time.Second, Grace: pick(random, 2*time.Second, 4*time.Second),
-		Retention:  pick(random, 0, 0, 0, 8*time.Second),
+		Retention:  pick(random, 0, 0, time.Hour, 8*time.Second),
 		FlushAfter: pick(random, 200*time.Millisecond, 400*time.Millisecond), MeanGap: pick(random, time.Second, 2*time.Second, 3*time.Second),
 		CheckpointEntries: pick(random, 2, 8, 32), MaxBacklog: pick(random, 4, 240, 240),
 		Workload: pick(random, load.Crowd, load.Spray), FetchBytes: pick[int32](random, 0, 0, 0, 3000),
@@ -92,7 +92,7 @@ func simulate(s *scenario) (*world, error) {
 	defer transport.CloseIdleConnections()
 	front := "http://" + anyBroker + ":" + httpPort
 	config := load.Config{
-		Iceberg: front, Dial: w.dial, HTTP: &http.Client{Transport: transport}, GetObject: w.store.getAsEngine,
+		Iceberg: front, Dial: w.dial, HTTP: &http.Client{Transport: engine{transport, w}}, GetObject: w.store.getAsEngine,
 		Workload: s.Workload, Topics: s.topics, Rate: 12, Producers: 4, Partitions: 1, Duration: s.Duration, Seed: s.Seed,
 		Retention: s.Retention, Grace: s.Grace, FetchBytes: s.FetchBytes, PollEvery: 2 * time.Second, RequestTimeout: 5 * time.Second,
 		LeanOnly: true, Leaderless: true, Untimed: true, ReadBackEverywhere: true,

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -50,4 +53,38 @@ func (s *watchedStore) getAsEngine(ctx context.Context, url string) ([]byte, err
 		err = verify.ErrMissing
 	}
 	return data, err
+}
+
+var manifestList = regexp.MustCompile(`"manifest-list":"s3://` + bucket + `/([^"]+)"`)
+
+// An engine is an http.RoundTripper that keeps each snapshot that it is given for
+// the whole grace period. The checker is done with one much sooner.
+type engine struct {
+	*http.Transport
+	world *world
+}
+
+func (e engine) RoundTrip(request *http.Request) (*http.Response, error) {
+	w, asked := e.world, time.Now()
+	response, err := e.Transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	if match, left := manifestList.FindSubmatch(body), w.Grace-time.Since(asked); match != nil && left > 0 {
+		w.count("snapshots kept for the grace", 1)
+		w.lives.Go(func() {
+			time.Sleep(left)
+			if _, err := w.store.Get(context.Background(), string(match[1]), objstore.Whole); err != nil {
+				w.violate(verify.FilesKept, "%v after %s: %v", w.Grace, request.URL, err)
+			}
+		})
+	}
+	answer := *response
+	answer.Body = io.NopCloser(bytes.NewReader(body))
+	return &answer, nil
 }
