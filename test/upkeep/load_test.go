@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/node/admin"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -55,8 +57,23 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *testing.T) {
 	t.Parallel()
 	c := loadUnderFaults(t, 20*time.Second, merged, expired, swept)
-	// What stays is each table's empty snapshot, and producers' state for a day.
-	awaitBucket(t, c, func(r check.Report) bool { return r.Files == 0 && r.Bytes < 256<<10 })
+	// What stays is each table's empty snapshot and starts, and producers' state for a day.
+	const bytesForATable = 16 << 10
+	kinds, store := regexp.MustCompile(`^(tables/[^/]+)/(?:metadata|index)/.*(\.metadata\.json|-list\.avro|-m0\.avro|\.starts)$`), c.Store()
+	awaitBucket(t, c, func(r check.Report) bool {
+		seen, checkpoints := map[string]bool{}, 0
+		for _, object := range list(t, store, "") {
+			switch kind := kinds.FindStringSubmatch(object.Name); {
+			case kind != nil && !seen[kind[1]+kind[2]]:
+				seen[kind[1]+kind[2]] = true
+			case strings.HasPrefix(object.Name, lane.Folder):
+				checkpoints++
+			case !strings.HasPrefix(object.Name, cluster.Folder):
+				return false
+			}
+		}
+		return r.Files == 0 && checkpoints <= r.Lanes && r.Bytes <= int64(r.Topics)*bytesForATable
+	})
 }
 
 // awaitBucket waits until everything is folded, nothing is unnamed, and settled holds.
