@@ -14,13 +14,13 @@ const wrongClock Kind = "wrong-clock"
 const day = 24 * time.Hour
 
 // setClock puts a node a day ahead and then a day behind. Tarn withstands one
-// wrong clock, so such faults take turns.
+// wrong clock, so a second such fault misses.
 func (n *nemesis) setClock(f running) error {
 	select {
 	case n.clock <- struct{}{}:
 		defer func() { <-n.clock }()
-	case <-f.ctx.Done():
-		return f.ctx.Err()
+	default:
+		return errors.New("another clock is wrong already")
 	}
 	clocks := wrongclock.Clocks(n.config.Cluster.Dir)
 	var errs []error
