@@ -15,19 +15,24 @@ demo: build
 test: lint test-unit test-e2e
 
 lint:
-	@unformatted=$$(gofmt -l cmd internal test); \
+	@unformatted=$$(gofmt -l bench cmd internal test); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
 	go vet ./...
 	go tool staticcheck ./...
 
+# In Go 1.26, the race detector can crash when two threads fire timers of one
+# synctest bubble. So the packages that use virtual time get one thread each.
+PACKAGES = go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(1) | grep $(2) testing/synctest | cut -d ' ' -f 1
+UNITS = ./cmd/... ./internal/... ./bench/... ./test/sim
 test-unit: tools
-	go test -race -timeout 30m ./cmd/... ./internal/...
+	go test -race -timeout 30m $$($(call PACKAGES,$(UNITS),-v))
+	go test -race -timeout 30m -cpu 1 $$($(call PACKAGES,$(UNITS)))
 
 # Real processes. Go cannot see that these tests depend on the program that they
 # build, hence -count. RACE=0 leaves the race detector out of the nodes.
 RACE ?= 1
 test-e2e: tools
-	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m ./test/...
+	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m $$($(call PACKAGES,./test/...,-v))
 
 # The long runs. docs/testing.md says what each one shows.
 SEEDS ?= 10000
