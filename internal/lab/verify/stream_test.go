@@ -146,3 +146,26 @@ func TestCheckerJudgesCommittedOffsets(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyEventsThatHaveExpiredNeedNoReader(t *testing.T) {
+	for name, test := range map[string]struct {
+		wait  time.Duration
+		start int64
+		want  []Promise
+	}{
+		"all expired": {time.Minute, 3, nil},
+		"one is left": {time.Minute, 2, []Promise{Saved}},
+		"too early":   {time.Second, 3, []Promise{Saved}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := newHistory(10 * time.Second)
+				h.ack(0, 0, 1, 2)
+				time.Sleep(test.wait)
+				h.partition.Skipped(test.start)
+				h.RequireAllRead()
+				h.requireBroken(t, test.want...)
+			})
+		})
+	}
+}

@@ -98,9 +98,13 @@ func (l *lake) publish(files ...[]plantedRow) {
 	}
 	var manifest, list bytes.Buffer
 	path := fmt.Sprintf("manifest-%d", l.sequence)
-	written, err := iceberg.WriteManifest(path, &manifest, 2, *iceberg.UnpartitionedSpec, iceberg.NewSchema(0), l.sequence, entries)
-	l.must(err)
-	l.must(iceberg.WriteManifestList(2, &list, l.sequence, nil, &l.sequence, 0, []iceberg.ManifestFile{written}))
+	var manifests []iceberg.ManifestFile
+	if len(entries) > 0 {
+		written, err := iceberg.WriteManifest(path, &manifest, 2, *iceberg.UnpartitionedSpec, iceberg.NewSchema(0), l.sequence, entries)
+		l.must(err)
+		manifests = append(manifests, written)
+	}
+	l.must(iceberg.WriteManifestList(2, &list, l.sequence, nil, &l.sequence, 0, manifests))
 	l.objects[path], l.objects[fmt.Sprintf("list-%d", l.sequence)] = manifest.Bytes(), list.Bytes()
 }
 
@@ -199,4 +203,28 @@ func TestASnapshotMayStartLateOnlyAfterRetention(t *testing.T) {
 			l.requireBroken(t, want...)
 		})
 	}
+}
+
+func TestAnEmptiedTableIsBehindUnlessAllThatItLacksMayHaveExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLake(t, time.Minute)
+		wantBehind := func(want bool, why string) {
+			t.Helper()
+			snapshot, coverage := l.check(Committed)
+			if _, behind := snapshot.Lag(coverage); behind != want {
+				t.Errorf("behind is %v, though %s", behind, why)
+			}
+		}
+		l.publish(l.rows(0, 5))
+		time.Sleep(2 * time.Minute)
+		wantBehind(true, "it keeps old rows and lacks newer ones")
+		l.publish()
+		wantBehind(false, "everything has expired")
+		for n := uint32(10); n < 12; n++ {
+			l.ack(int64(n), n)
+			time.Sleep(time.Second)
+		}
+		wantBehind(true, "new events have come")
+		l.requireBroken(t)
+	})
 }
