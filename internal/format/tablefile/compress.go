@@ -46,26 +46,65 @@ func newCompressor() compressor {
 	}
 }
 
+// A method is a way to write a page.
+type method uint8
+
+const (
+	stored method = iota
+	entropyCoded
+	matched
+)
+
+// A verdict is the method that suited a page. It holds for the same column's
+// next pages, as long as they are of about that size.
+type verdict struct {
+	method    method
+	pageBytes int
+}
+
 // appendFrame appends page, which has the given number of values, as one zstd frame.
-func (c *compressor) appendFrame(dst, page []byte, values int) []byte {
-	if len(page) < minSampledBytes || len(page) > values*maxSampledValueBytes {
-		return c.zstd.EncodeAll(page, dst)
-	}
-	// A page begins with levels and lengths, which are not typical of it.
-	sample := page[(len(page)-sampleBytes)*3/4:][:sampleBytes]
-	c.sample = c.zstd.EncodeAll(sample, c.sample[:0])
-	if 100*len(c.sample) > (100-entropyGainPercent)*sampleBytes {
+func (c *compressor) appendFrame(dst, page []byte, values int, last *verdict) []byte {
+	if len(page) < minHuffmanBytes {
 		return c.appendLiterals(dst, page, false)
 	}
-	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || 100*len(c.sample) < (100-matchGainPercent)*len(coded) {
+	if len(page) > values*maxSampledValueBytes {
 		return c.zstd.EncodeAll(page, dst)
 	}
-	return c.appendLiterals(dst, page, true)
+	if len(page) > 2*last.pageBytes || 2*len(page) < last.pageBytes {
+		if len(page) < minSampledBytes {
+			start := len(dst)
+			dst = c.zstd.EncodeAll(page, dst)
+			*last = verdict{c.judge(page, len(dst)-start), len(page)}
+			return dst
+		}
+		// A page begins with levels and lengths, which are not typical of it.
+		sample := page[(len(page)-sampleBytes)*3/4:][:sampleBytes]
+		c.sample = c.zstd.EncodeAll(sample, c.sample[:0])
+		*last = verdict{c.judge(sample, len(c.sample)), len(page)}
+	}
+	if last.method == matched {
+		return c.zstd.EncodeAll(page, dst)
+	}
+	return c.appendLiterals(dst, page, last.method == entropyCoded)
+}
+
+// judge returns the cheapest method that comes near to what zstd made of sample.
+func (c *compressor) judge(sample []byte, zstdBytes int) method {
+	if 100*zstdBytes > (100-entropyGainPercent)*len(sample) {
+		return stored
+	}
+	if coded, _, err := huff0.Compress4X(sample, &c.huffman); err != nil || 100*zstdBytes < (100-matchGainPercent)*len(coded) {
+		return matched
+	}
+	return entropyCoded
 }
 
 func (c *compressor) appendLiterals(dst, page []byte, huffman bool) []byte {
 	const zstdMagic, oneSegmentWithSize = 0xfd2fb528, 2<<6 | 1<<5
 	dst = le.AppendUint32(append(le.AppendUint32(dst, zstdMagic), oneSegmentWithSize), uint32(len(page)))
+	if len(page) == 0 {
+		return appendBlockHeader(dst, rawBlock, 0, true)
+	}
 	left := len(page)
 	for block := range slices.Chunk(page, literalBlockBytes) {
 		left -= len(block)

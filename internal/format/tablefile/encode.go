@@ -18,6 +18,9 @@ import (
 // deltas can repay their headers.
 const minEncodedValues = 16
 
+// minTellingValues is how many it needs to show that the next has few repeats too.
+const minTellingValues = 1024
+
 var (
 	deltaNumbers delta.BinaryPackedEncoding
 	deltaLengths delta.LengthByteArrayEncoding
@@ -37,20 +40,31 @@ type encoder struct {
 
 var encoders = sync.Pool{New: func() any { return &encoder{compressor: newCompressor(), dictionary: newDictionary()} }}
 
+// A habit is what one column's last chunk showed about it. Finding that out for
+// every chunk would take a fifth of the time to encode it.
+type habit struct {
+	unique                      bool // a dictionary did not pay
+	dictionary, indexes, values verdict
+}
+
 // appendChunk appends v, which will lie at the given offset of the file, and
 // describes it in meta.
-func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, meta *format.ColumnMetaData) ([]byte, summary) {
+func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, h *habit, meta *format.ColumnMetaData) ([]byte, summary) {
 	*meta = format.ColumnMetaData{
 		Type: physicalType(v.Leaf), PathInSchema: pathOf(v.Leaf), Codec: format.Zstd, NumValues: int64(len(v.Def)),
 		Encoding: []format.Encoding{format.RLE},
 	}
-	indexed := v.Values() >= minEncodedValues && meta.Type != format.Boolean && e.dictionary.build(v)
-	distinct := v
+	tried := v.Values() >= minEncodedValues && meta.Type != format.Boolean && !h.unique
+	indexed := tried && e.dictionary.build(v)
+	if tried && !indexed && v.Values() >= minTellingValues {
+		h.unique = true
+	}
+	distinct, data := v, &h.values
 	if indexed {
-		distinct = &e.dictionary.values
+		distinct, data = &e.dictionary.values, &h.indexes
 		e.page = appendPlain(e.page[:0], distinct)
 		meta.DictionaryPageOffset, meta.Encoding = offset, append(meta.Encoding, format.Plain)
-		dst = e.appendPage(dst, distinct.Values(), meta, format.PageHeader{
+		dst = e.appendPage(dst, distinct.Values(), &h.dictionary, meta, format.PageHeader{
 			Type:                 format.DictionaryPage,
 			DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{NumValues: int32(distinct.Values())}),
 		})
@@ -63,7 +77,7 @@ func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, meta *
 	e.appendLevels(v.Def, v.Leaf.Def)
 	encoding := e.appendValues(v, indexed)
 	meta.Encoding = append(meta.Encoding, encoding)
-	dst = e.appendPage(dst, v.Values(), meta, format.PageHeader{
+	dst = e.appendPage(dst, v.Values(), data, meta, format.PageHeader{
 		Type: format.DataPage,
 		DataPageHeader: thrift.New(format.DataPageHeader{
 			NumValues: int32(len(v.Def)), Encoding: encoding,
@@ -76,8 +90,8 @@ func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, meta *
 }
 
 // appendPage compresses e.page.
-func (e *encoder) appendPage(dst []byte, values int, meta *format.ColumnMetaData, header format.PageHeader) []byte {
-	e.compressed = e.appendFrame(e.compressed[:0], e.page, values)
+func (e *encoder) appendPage(dst []byte, values int, last *verdict, meta *format.ColumnMetaData, header format.PageHeader) []byte {
+	e.compressed = e.appendFrame(e.compressed[:0], e.page, values, last)
 	header.UncompressedPageSize, header.CompressedPageSize = int32(len(e.page)), int32(len(e.compressed))
 	header.CRC = int32(crc32.ChecksumIEEE(e.compressed))
 	head := must(thrift.Marshal(&compact, &header))

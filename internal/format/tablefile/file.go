@@ -12,6 +12,9 @@ import (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// habitGroups is for how many row groups a habit lasts. None outlasts its file.
+const habitGroups = 8
+
 // A file turns the rows in its vectors into row groups, and ends them with the
 // two footers. Folding and merging differ only in how they fill the vectors.
 type file struct {
@@ -31,6 +34,7 @@ type file struct {
 	groups    []Group
 	rowGroups []format.RowGroup
 	stats     []summary
+	habits    []habit
 }
 
 func newFile(layout Layout) (*file, error) {
@@ -44,6 +48,7 @@ func newFile(layout Layout) (*file, error) {
 		schema:  encodeSchema(layout),
 		vectors: column.NewVectors(tree),
 		stats:   make([]summary, len(tree.Leaves)),
+		habits:  make([]habit, len(tree.Leaves)),
 	}, nil
 }
 
@@ -83,6 +88,9 @@ func (f *file) endGroup() {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 
+	if len(f.groups)%habitGroups == 0 {
+		clear(f.habits)
+	}
 	start := f.end()
 	group := format.RowGroup{
 		FileOffset:     start,
@@ -94,7 +102,7 @@ func (f *file) endGroup() {
 	for i := range f.vectors {
 		chunk := &group.Columns[i].MetaData
 		var s summary
-		f.out, s = e.appendChunk(f.out, f.end(), &f.vectors[i], chunk)
+		f.out, s = e.appendChunk(f.out, f.end(), &f.vectors[i], &f.habits[i], chunk)
 		f.stats[i].add(f.tree.Leaves[i], s)
 		group.TotalByteSize += chunk.TotalUncompressedSize
 	}
