@@ -6,6 +6,7 @@ package fold
 import (
 	"bytes"
 	"cmp"
+	"hash/crc32"
 	"io"
 	"runtime"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/lab/larkfield"
@@ -236,5 +238,34 @@ func BenchmarkMerge(b *testing.B) {
 		var info tablefile.Info
 		s.measure(b, func() { info = merge(b, s.layout, files, io.Discard) })
 		b.ReportMetric(float64(info.Size)/float64(s.events), "B/event")
+	})
+}
+
+// BenchmarkFloor does what no design can avoid, once, to the four large topics
+// in Larkfield's proportions: a checksum, fast compression, columns and Parquet.
+func BenchmarkFloor(b *testing.B) {
+	const blockBytes = 64 << 10
+	castagnoli := crc32.MakeTable(crc32.Castagnoli)
+	all, total := samples(b, 2), sample{}
+	var writers []*tablefile.Writer
+	for _, s := range all {
+		writers, total.events = append(writers, newWriter(b, s.layout)), total.events+s.events
+		s.fold(b, writers[len(writers)-1])
+	}
+	var block, packed []byte
+	total.measure(b, func() {
+		for i, s := range all {
+			for _, events := range s.folds {
+				for j := range events {
+					e, start := &events[j], len(block)
+					block = append(append(append(block, e.Key...), e.Value...), e.Headers.Wire...)
+					if crc32.Checksum(block[start:], castagnoli); len(block) >= blockBytes {
+						packed = segment.Append(packed[:0], &segment.Block{Data: block, Ends: []int{len(block)}}, segment.MinLZ)
+						block = block[:0]
+					}
+				}
+			}
+			s.fold(b, writers[i])
+		}
 	})
 }
