@@ -21,6 +21,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/state/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -201,7 +202,7 @@ func TestBucketEndsUpWithOnlyWhatIsNamed(t *testing.T) {
 		for _, object := range listBucket(t, store, "") {
 			total += object.Size
 			switch name := object.Name; {
-			case slices.Contains(contents.Objects, name), strings.HasSuffix(table.Location, name), strings.HasPrefix(name, cluster.Folder):
+			case slices.Contains(contents.Objects, name), strings.HasSuffix(table.Location, name), strings.HasPrefix(name, cluster.Folder), strings.HasPrefix(name, backup.Folder):
 			case strings.HasPrefix(name, snapshot.Root+table.Metadata.UUID+"/index/"):
 				heads += strings.Count(name, ".head")
 			case strings.HasPrefix(name, lane.Folder):

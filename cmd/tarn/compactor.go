@@ -12,10 +12,11 @@ import (
 )
 
 type compactorCmd struct {
-	Name      string        `help:"This compactor's name, which decides its share of the work. Default: the host's name."`
-	Admin     string        `default:"127.0.0.1:9643" help:"Address for metrics, health checks and profiles."`
-	MemoryMib int64         `default:"2816" help:"Memory that the process stays within. With less than the default, merged files are smaller."`
-	Grace     time.Duration `default:"1h" help:"How long a query may use the files that it was given. The same on every node."`
+	Name        string        `help:"This compactor's name, which decides its share of the work. Default: the host's name."`
+	Admin       string        `default:"127.0.0.1:9643" help:"Address for metrics, health checks and profiles."`
+	MemoryMib   int64         `default:"2816" help:"Memory that the process stays within. With less than the default, merged files are smaller."`
+	Grace       time.Duration `default:"1h" help:"How long a query may use the files that it was given. The same on every node."`
+	BackupEvery time.Duration `default:"5m" help:"How often the catalog is backed up into the bucket. Tables, topics and schemas are recorded every second in between."`
 
 	catalogFlags
 	storeFlags
@@ -46,7 +47,7 @@ func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	defer stopClock()
 	node := compactor.New(compactor.Config{
 		Name: c.Name, Catalog: cat, Store: store, Bucket: c.S3Bucket, Grace: c.Grace, MemoryBytes: c.MemoryMib << 20,
-		Now: clock.Now, Past: clock.Past, Logger: log, Registerer: adm.Registry,
+		Now: clock.Now, Past: clock.Past, BackupEvery: c.BackupEvery, Logger: log, Registerer: adm.Registry,
 	})
 	adm.SetReady(node.Ready)
 	return node.Run(ctx)

@@ -38,6 +38,10 @@ type cli struct {
 	Catalog   catalogCmd   `cmd:"" group:"nodes" help:"Run one member of the catalog."`
 	Store     storeCmd     `cmd:"" group:"nodes" help:"Run a node of the stand-in object store."`
 
+	// The loss of the catalog.
+	Backup  backupCmd  `cmd:"" group:"recovery" help:"Back up the catalog, into the bucket or a file."`
+	Restore restoreCmd `cmd:"" group:"recovery" help:"Rebuild a lost catalog from its backups and the bucket."`
+
 	// Testing a cluster.
 	Load  loadCmd  `cmd:"" group:"lab" help:"Send Larkfield's traffic, measure it, and check every promise."`
 	Chaos chaosCmd `cmd:"" group:"lab" help:"Run a cluster under load and faults, and check every promise."`
@@ -56,6 +60,7 @@ func main() {
 			{Key: "local", Title: "A local cluster:"},
 			{Key: "everyday", Title: "Everyday use:"},
 			{Key: "nodes", Title: "One node, on any machine:"},
+			{Key: "recovery", Title: "Surviving the loss of the catalog:"},
 			{Key: "lab", Title: "Testing a cluster:"},
 		}),
 	)

@@ -105,6 +105,10 @@ func (b *Broker) Run(ctx context.Context) error {
 	if err != nil {
 		return ignoreIfStopped(ctx, err)
 	}
+	cfg.Catalog = member.Catalog()
+	if member.ReadOnly() {
+		cfg.Log.Warn(cluster.ErrReadOnly.Error())
+	}
 	topics, err := topic.Open(ctx, cfg.Catalog, member, cfg.Log)
 	if err != nil {
 		return ignoreIfStopped(ctx, err)

@@ -60,6 +60,7 @@ type step struct {
 	term    uint64   // the member must never again vote in this term or an earlier one
 	donor   string   // for actCopy
 	fresh   position // the least that the copy must reach
+	lossy   bool     // only an override allows it
 }
 
 func wait(format string, args ...any) step { return step{reason: fmt.Sprintf(format, args...)} }
@@ -113,7 +114,8 @@ func decide(names []string, self report, others map[string]report) step {
 	case logged.Name == "":
 		return found(self, all, cluster.Cluster)
 	}
-	if lost := below(stageFounded, all); len(lost) >= majority && !override {
+	lost := below(stageFounded, all)
+	if len(lost) >= majority && !override {
 		return tooManyLost(lost)
 	}
 
@@ -126,6 +128,7 @@ func decide(names []string, self report, others map[string]report) step {
 	}
 	if override {
 		next.term += overrideTerms
+		next.lossy = len(missing) > 0 || len(lost) >= majority
 	}
 	switch {
 	case self.Stage == stageLogged && self.Last == logged.Last:

@@ -45,14 +45,20 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 			return next.cluster, m.disk.clearLog()
 		case actKeep:
 			m.log.Info("recovered: this member's log is the freshest")
-			return next.cluster, m.disk.keep(next.term, m.cfg.Members)
+			if err := m.disk.keep(next.term, m.cfg.Members); err != nil {
+				return "", err
+			}
+			return next.cluster, m.confess(next)
 		case actCopy:
 			m.waiting.Store(new("catching up from " + next.donor))
 			began := time.Now()
 			size, err := m.fetchCopy(ctx, next)
 			if err == nil {
 				m.log.Info("recovered: caught up from another member", "from", next.donor, "bytes", size, "took", time.Since(began).Round(time.Millisecond))
-				return next.cluster, m.disk.install()
+				if err := m.disk.install(); err != nil {
+					return "", err
+				}
+				return next.cluster, m.confess(next)
 			}
 			next = wait("could not catch up from %s: %v", next.donor, errors.Join(err, os.RemoveAll(m.disk.incoming())))
 			// A full disk must not keep a donor sending copies all the time.

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/state/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -36,6 +37,7 @@ type Config struct {
 	Bucket      string
 	Grace       time.Duration
 	MemoryBytes int64
+	BackupEvery time.Duration // see backup.Config
 
 	// See commit.Config.
 	Now, Past func() time.Time
@@ -80,6 +82,14 @@ func (c *Compactor) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cfg.Catalog = member.Catalog()
+	if member.ReadOnly() {
+		cfg.Logger.Warn(cluster.ErrReadOnly.Error())
+		c.working.Store(true) // idle, and nothing is wrong with it
+		if err := member.AwaitWritable(ctx); err != nil {
+			return err
+		}
+	}
 	topics, err := topic.Open(ctx, cfg.Catalog, member, cfg.Logger)
 	if err != nil {
 		return err
@@ -103,8 +113,12 @@ func (c *Compactor) run(ctx context.Context) error {
 		Grace: cfg.Grace, MemoryBytes: fold.Lendable(folder.MemoryBytes), Owns: crew.OwnsBand, Busy: bands.Behind,
 		Borrow: folder.Reserve, Proposed: committer.Nudge, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
+	recorder := backup.NewRecorder(backup.Config{
+		Catalog: cfg.Catalog, Store: store, Cluster: member, BackupEvery: cfg.BackupEvery,
+		Mine: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
 	sweeper := sweep.New(sweep.Config{
-		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace,
+		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record,
 		Mine: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 
@@ -119,6 +133,7 @@ func (c *Compactor) run(ctx context.Context) error {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { return member.Run(ctx) })
+	parts.Go(func() error { return recorder.Run(ctx) })
 	parts.Go(func() error { return sweeper.Run(ctx) })
 	c.working.Store(true)
 	defer c.working.Store(false)

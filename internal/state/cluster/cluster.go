@@ -1,9 +1,10 @@
 // Package cluster ties one catalog to one bucket, and holds the fence that
 // every catalog write passes.
 //
-// The fence has two parts. The identity, with its epoch, stops a node from
-// writing to a catalog other than the one that it joined. The horizon stops a
-// stalled writer from naming an object that the sweep has since deleted.
+// The fence has three parts. The identity, with its epoch, stops a node from
+// writing to a catalog other than the one that it joined. The seal stops all
+// writing to a catalog that has lost something. The horizon stops a stalled
+// writer from naming an object that the sweep has since deleted.
 package cluster
 
 import (
@@ -12,6 +13,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,13 +22,25 @@ import (
 )
 
 const (
-	prefix        = "cluster/"
-	identityKey   = prefix + "identity"
+	prefix = "cluster/"
+
+	keptKey       = prefix + "kept"
 	generationKey = prefix + "generation"
 	horizonKey    = prefix + "horizon"
 )
 
-const joinTimeout = 15 * time.Second
+// IdentityKey is in every catalog that holds a cluster.
+const IdentityKey = prefix + "identity"
+
+// Keys is the part of the catalog that this package keeps the fence in.
+var Keys = catalog.Prefix(prefix)
+
+const (
+	joinTimeout = 15 * time.Second
+	// verifyEvery bounds how long a node goes on with an old catalog that is
+	// still up after a restore into another.
+	verifyEvery = 10 * time.Second
+)
 
 // ErrReplaced means that the catalog is no longer the one that this node
 // joined. All that the node remembers is void, so it must start again.
@@ -40,7 +54,11 @@ type Cluster struct {
 	identity Identity
 	stored   []byte // identity, as the catalog holds it
 	mirror   *catalog.Mirror
-	replaced chan struct{}
+	stopped  chan error // why the node must stop
+
+	seen     atomic.Int64 // the highest revision that the catalog has answered with
+	void     atomic.Bool  // the catalog has gone back
+	readOnly atomic.Bool
 
 	generation atomic.Uint32
 	writer     string // makes this process's names unique
@@ -50,14 +68,14 @@ type Cluster struct {
 // Join binds an empty catalog and an empty bucket together, or checks that
 // they belong together already. It returns ErrMismatch if they do not.
 func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
-	c := &Cluster{catalog: cat, store: store, writer: randomHex(8), replaced: make(chan struct{}, 1)}
+	c := &Cluster{catalog: cat, store: store, writer: randomHex(8), stopped: make(chan error, 1)}
 	if err := c.bind(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.Verify(ctx); err != nil {
 		return nil, err
 	}
-	c.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: c.observe})
+	c.mirror = catalog.NewMirror(c.Catalog(), catalog.MirrorConfig{Range: Keys, Hint: true, OnChange: c.observe})
 	return c, c.Sync(ctx)
 }
 
@@ -80,20 +98,32 @@ func Await(ctx context.Context, cat catalog.Catalog, store objstore.Store, log *
 func (c *Cluster) Identity() Identity { return c.identity }
 
 // Run follows the current generation until ctx ends, or until it must return
-// ErrReplaced.
+// ErrReplaced or ErrMismatch.
 func (c *Cluster) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	defer func() { cancel(); <-done }()
-	go func() {
-		defer close(done)
-		c.mirror.Run(ctx)
-	}()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { c.mirror.Run(ctx) })
+	wg.Go(func() {
+		for pause := (catalog.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
+			if err := c.Verify(ctx); errors.Is(err, ErrMismatch) {
+				c.stop(err)
+			}
+		}
+	})
 	select {
-	case <-c.replaced:
-		return ErrReplaced
+	case err := <-c.stopped:
+		return err
 	case <-ctx.Done():
 		return nil
+	}
+}
+
+func (c *Cluster) stop(reason error) {
+	select {
+	case c.stopped <- reason:
+	default:
 	}
 }
 
@@ -101,20 +131,22 @@ func (c *Cluster) Run(ctx context.Context) error {
 func (c *Cluster) Sync(ctx context.Context) error { return c.mirror.Sync(ctx) }
 
 func (c *Cluster) observe(items []catalog.Item) {
-	same := false
+	same, seal := false, ""
 	for _, item := range items {
 		switch item.Key {
-		case identityKey:
+		case IdentityKey:
 			same = string(item.Value) == string(c.stored)
+		case SealKey:
+			seal = string(item.Value)
 		case generationKey:
 			c.generation.Store(uint32(decodeGeneration(item.Value)))
 		}
 	}
+	c.readOnly.Store(seal != "")
 	if !same {
-		select {
-		case c.replaced <- struct{}{}:
-		default:
-		}
+		c.stop(ErrReplaced)
+	} else if seal == SealLost {
+		c.stop(errLost)
 	}
 }
 

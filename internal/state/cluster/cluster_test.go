@@ -31,7 +31,7 @@ func TestNodesThatStartTogetherJoinOneCluster(t *testing.T) {
 			t.Fatal(ids)
 		}
 	}
-	golden.Equal(t, "identity.golden", identityFormat.Marshal(Identity{"0123456789abcdef", 2, true}))
+	golden.Equal(t, "identity.golden", identityFormat.Marshal(Identity{ID: "0123456789abcdef", Epoch: 2, Bound: true}))
 }
 
 func TestACatalogThatIsNotTheBucketsIsRefused(t *testing.T) {

@@ -63,9 +63,14 @@ func GenerationOf(object string) (Generation, bool) {
 
 // Guard returns the conditions that every catalog write must carry. oldest is
 // the oldest generation among the objects that the write newly names, whoever
-// wrote them. Once they fail, they fail for ever.
+// wrote them. Once they fail, they fail for ever, unless the cluster is ReadOnly.
 func (c *Cluster) Guard(oldest Generation) []catalog.Cond {
-	conds := append(make([]catalog.Cond, 0, 4), catalog.Equal(identityKey, c.stored))
+	conds := append(make([]catalog.Cond, 0, 6),
+		catalog.Equal(IdentityKey, c.stored),
+		catalog.Empty(catalog.Key(SealKey)),
+		// Generations never fall, so this fails in an earlier copy of the catalog.
+		catalog.Above(generationKey, (max(c.Generation(), 1)-1).encode()),
+	)
 	if oldest != NoObjects {
 		conds = append(conds, catalog.Below(horizonKey, (oldest+1).encode()))
 	}
@@ -99,7 +104,7 @@ func (c *Cluster) Fence(ctx context.Context) (Fence, error) {
 // The caller must have had from for at least a Tick.
 func (c *Cluster) Advance(ctx context.Context, from Fence, horizon Generation) (Fence, error) {
 	next := Fence{Generation: from.Generation + 1, Horizon: max(from.Horizon, min(horizon, from.Generation+1))}
-	result, err := c.catalog.Commit(ctx, catalog.Txn{
+	result, err := c.Catalog().Commit(ctx, catalog.Txn{
 		If: append(c.Guard(NoObjects), catalog.Unchanged(generationKey, from.Revision)),
 		Then: []catalog.Op{
 			catalog.Put(generationKey, next.Generation.encode()),

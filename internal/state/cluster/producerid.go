@@ -66,7 +66,7 @@ func (p *ProducerIDs) Next(ctx context.Context) (record.ProducerID, error) {
 // take raises the counter. If the outcome is unknown the ids are left unused.
 func (p *ProducerIDs) take(ctx context.Context) error {
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxIDBackoff) {
-		item, err := catalog.Get(ctx, p.cluster.catalog, producerCounterKey)
+		item, err := catalog.Get(ctx, p.cluster.Catalog(), producerCounterKey)
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (p *ProducerIDs) take(ctx context.Context) error {
 				return err
 			}
 		}
-		_, err = p.cluster.catalog.Commit(ctx, catalog.Txn{
+		_, err = p.cluster.Catalog().Commit(ctx, catalog.Txn{
 			If:   append(p.cluster.Guard(NoObjects), catalog.Unchanged(producerCounterKey, item.Revision)),
 			Then: []catalog.Op{catalog.Put(producerCounterKey, counterFormat.Marshal(first+p.size))},
 		})

@@ -205,6 +205,21 @@ func (e *Edit) RaiseStart(ctx context.Context, partition int32, start record.Off
 	return nil
 }
 
+// LimitStarts lowers the starts that lie beyond their partitions' ends, and
+// reports whether there were any. Only a restore can leave such a start, and it
+// would hide the events that come next.
+func (e *Edit) LimitStarts(ctx context.Context, ends Offsets) (bool, error) {
+	old, err := e.reader.Starts(ctx, e.base)
+	starts := slices.Clone(old)
+	for partition, start := range starts {
+		starts[partition] = min(start, ends.At(int32(partition)))
+	}
+	if !slices.Equal(starts, old) {
+		e.starts = starts
+	}
+	return e.starts != nil, err
+}
+
 // RaisedStarts reports whether any start has moved.
 func (e *Edit) RaisedStarts() bool { return e.starts != nil }
 

@@ -21,7 +21,8 @@ const (
 // RootKey returns the key of a table's Root.
 func RootKey(id topic.ID) string { return RootPrefix + id.String() }
 
-func layoutKey(id topic.ID) string { return LayoutPrefix + id.String() }
+// LayoutKey returns the key of a table's layout.
+func LayoutKey(id topic.ID) string { return LayoutPrefix + id.String() }
 
 func proposalPrefix(id topic.ID) string { return ProposalPrefix + id.String() + "/" }
 
@@ -44,7 +45,7 @@ func TopicOf(key string) (topic.ID, error) {
 func Drop(id topic.ID) []catalog.Op {
 	return []catalog.Op{
 		catalog.Delete(catalog.Key(RootKey(id))),
-		catalog.Delete(catalog.Key(layoutKey(id))),
+		catalog.Delete(catalog.Key(LayoutKey(id))),
 		catalog.Delete(catalog.Prefix(proposalPrefix(id))),
 	}
 }

@@ -30,12 +30,12 @@ type Table struct {
 
 // Ranges returns the keys of one table.
 func Ranges(id topic.ID) []catalog.Range {
-	return []catalog.Range{catalog.Key(RootKey(id)), catalog.Key(layoutKey(id)), catalog.Prefix(proposalPrefix(id))}
+	return []catalog.Range{catalog.Key(RootKey(id)), catalog.Key(LayoutKey(id)), catalog.Prefix(proposalPrefix(id))}
 }
 
 // BandRanges is Ranges without the proposals of other bands.
 func BandRanges(id topic.ID, band Band) []catalog.Range {
-	return []catalog.Range{catalog.Key(RootKey(id)), catalog.Key(layoutKey(id)), catalog.Prefix(bandPrefix(id, band))}
+	return []catalog.Range{catalog.Key(RootKey(id)), catalog.Key(LayoutKey(id)), catalog.Prefix(bandPrefix(id, band))}
 }
 
 // AllRanges returns the keys of all tables, also those of deleted topics.
@@ -111,7 +111,7 @@ func (t *Table) add(item catalog.Item) (err error) {
 // t.Layout, the table's layout. Layouts thus form one line, and a field id can
 // never get two meanings. The caller adds its guards.
 func (t *Table) SetLayout(next tablefile.Layout) catalog.Txn {
-	key := layoutKey(t.ID)
+	key := LayoutKey(t.ID)
 	return catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(key, t.LayoutRevision)},
 		Then: []catalog.Op{catalog.Put(key, layoutFormat.Marshal(next))},

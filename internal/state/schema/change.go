@@ -20,11 +20,13 @@ const maxRecent = 128
 type head struct {
 	Changes uint64   `json:"changes"`
 	Recent  []uint64 `json:"recent"` // oldest first
+	// Skipped is the highest id that a restore has ruled out. See SkipIDs.
+	Skipped ID `json:"skipped,omitempty"`
 }
 
 func (h head) after(token uint64) head {
 	recent := append(slices.Clip(h.Recent), token)
-	return head{Changes: h.Changes + 1, Recent: recent[max(0, len(recent)-maxRecent):]}
+	return head{Changes: h.Changes + 1, Recent: recent[max(0, len(recent)-maxRecent):], Skipped: h.Skipped}
 }
 
 // change commits what plan decides from the latest Set, at most once.

@@ -68,6 +68,7 @@ func (s *Set) next(items []catalog.Item) (*Set, error) {
 			next.byID[schema.ID], next.byGUID[schema.GUID] = schema, cmp.Or(next.byGUID[schema.GUID], schema)
 			next.lastID = max(next.lastID, schema.ID)
 		}
+		next.lastID = max(next.lastID, next.head.Skipped)
 		if err != nil {
 			return nil, fmt.Errorf("catalog key %q: %w", item.Key, err)
 		}

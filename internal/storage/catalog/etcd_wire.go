@@ -48,11 +48,14 @@ func (p keyPrefix) compares(conds []Cond) []*pb.Compare {
 		case condUnchanged, condEmpty:
 			// Every key of a range must pass, and only absence has revision zero.
 			cmp.Target, cmp.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: int64(c.revision)}
+		case condEqual, condBelow, condAbove:
+			cmp.Target, cmp.TargetUnion = pb.Compare_VALUE, &pb.Compare_Value{Value: c.value}
+		}
+		switch c.kind {
 		case condBelow:
 			cmp.Result = pb.Compare_LESS
-			fallthrough
-		case condEqual:
-			cmp.Target, cmp.TargetUnion = pb.Compare_VALUE, &pb.Compare_Value{Value: c.value}
+		case condAbove:
+			cmp.Result = pb.Compare_GREATER
 		}
 		out[i] = cmp
 	}

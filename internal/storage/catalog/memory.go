@@ -121,6 +121,8 @@ func (m *Memory) hold(conds []Cond) bool {
 			ok = exists && bytes.Equal(items[0].Value, c.value)
 		case condBelow:
 			ok = exists && bytes.Compare(items[0].Value, c.value) < 0
+		case condAbove:
+			ok = exists && bytes.Compare(items[0].Value, c.value) > 0
 		}
 		if !ok {
 			return false

@@ -40,6 +40,7 @@ const (
 	condEmpty
 	condEqual
 	condBelow
+	condAbove
 )
 
 // A Cond is a condition on the catalog's state.
@@ -66,6 +67,11 @@ func Equal(key string, value []byte) Cond {
 // Below holds if key exists and its value sorts before limit, bytewise.
 func Below(key string, limit []byte) Cond {
 	return Cond{kind: condBelow, keys: Key(key), value: limit}
+}
+
+// Above holds if key exists and its value sorts after limit, bytewise.
+func Above(key string, limit []byte) Cond {
+	return Cond{kind: condAbove, keys: Key(key), value: limit}
 }
 
 // An Op is a write or a deletion.

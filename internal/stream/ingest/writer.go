@@ -186,6 +186,8 @@ func (w *Writer) gather(b *Batch) error {
 		return topic.ErrNotFound
 	case w.stopped:
 		return errStopping
+	case w.cfg.Cluster.ReadOnly():
+		return fmt.Errorf("%w: %w", ErrRefused, cluster.ErrReadOnly)
 	}
 	var id lane.ID
 	id, b.slot = b.Topic.Place(b.Partition)

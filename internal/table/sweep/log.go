@@ -26,13 +26,17 @@ func (s *Sweeper) SweepLog(ctx context.Context) error {
 		return err
 	}
 	// Even with nothing to delete: a rollback shows only if it is behind a mark.
-	if err := s.cfg.Cluster.Mark(ctx); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return err
 	}
-	if err := s.sweepFolder(ctx, "segments", segment.Folder, fence.Horizon, needed); err != nil {
+	kept, err := s.cfg.Cluster.Kept(ctx)
+	if err != nil {
 		return err
 	}
-	return s.sweepFolder(ctx, "checkpoints", lane.Folder, fence.Horizon, needed)
+	if err := s.sweepFolder(ctx, "segments", segment.Folder, kept, fence.Horizon, needed); err != nil {
+		return err
+	}
+	return s.sweepFolder(ctx, "checkpoints", lane.Folder, 0, fence.Horizon, needed)
 }
 
 // neededByLanes returns the checkpoints' objects, and the segments with records
@@ -89,8 +93,9 @@ func progress(tenants []topic.Tenant, tables map[topic.ID]*index.Table) lane.Fol
 }
 
 // sweepFolder deletes what is not needed from a folder whose names sort by
-// generation, so that the listing can stop at the horizon.
-func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, horizon cluster.Generation, needed map[string]bool) error {
+// generation, so that the listing can stop at the horizon. It keeps all that is
+// older than from.
+func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, from, horizon cluster.Generation, needed map[string]bool) error {
 	var doomed []string
 	for object, err := range s.cfg.Store.List(ctx, folder) {
 		if err != nil {
@@ -98,7 +103,7 @@ func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, horizon 
 		}
 		if g, ours := cluster.GenerationOf(object.Name); ours && g >= horizon {
 			break
-		} else if ours && !needed[object.Name] {
+		} else if ours && g >= from && !needed[object.Name] {
 			doomed = append(doomed, object.Name)
 		}
 		if len(doomed) == maxDoomed {

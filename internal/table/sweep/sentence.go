@@ -63,7 +63,7 @@ func (s *Sweeper) pronounce(ctx context.Context, objects []string) error {
 	if len(objects) == 0 {
 		return nil
 	}
-	if err := s.cfg.Cluster.Mark(ctx); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return err
 	}
 	// Read now: the generation in which the pass began may be long past.

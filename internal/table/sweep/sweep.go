@@ -6,8 +6,11 @@
 //  1. Read the horizon. No commit can now newly name an object below it.
 //  2. Read all that could name an object, at one revision of the catalog. An
 //     object below the horizon that is unnamed there is unnamed for ever.
-//  3. Check that the catalog is the bucket's own, and not an old copy of it.
-//  4. Delete.
+//  3. Leave a recovery root that is no older, so that no restore can name what
+//     is about to go.
+//  4. Check that the catalog is the bucket's own, and not an old copy of it. A
+//     restore that begins after this check finds the root.
+//  5. Delete.
 //
 // A verdict never goes stale, so sweepers may be paused, killed or duplicated at
 // any point. Segments and checkpoints go at once, since their readers ask the
@@ -62,6 +65,8 @@ type Config struct {
 	// Mine tells whether it is this node's turn. It is a hint that saves
 	// requests; nil means always.
 	Mine func() bool
+	// Record leaves a recovery root in the bucket. Without it there is none.
+	Record func(context.Context) error
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -136,6 +141,16 @@ func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, 
 			return nil
 		}
 	}
+}
+
+// confirm comes between a verdict and anything that acts on it.
+func (s *Sweeper) confirm(ctx context.Context) error {
+	if s.cfg.Record != nil {
+		if err := s.cfg.Record(ctx); err != nil {
+			return err
+		}
+	}
+	return s.cfg.Cluster.Mark(ctx)
 }
 
 // remove deletes objects that have been judged. Mark must have succeeded since.

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/restore"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// reachTimeout is how long a tool waits for the catalog's first answer.
+const reachTimeout = 30 * time.Second
+
+// durableFlags are for the tools that work on the catalog and the bucket directly.
+type durableFlags struct {
+	catalogFlags
+	storeFlags
+}
+
+func (f durableFlags) with(ctx context.Context, log *slog.Logger, do func(catalog.Catalog, objstore.Store) error) error {
+	store, err := f.storeFlags.open(ctx, log, nil)
+	if err != nil {
+		return err
+	}
+	cat, err := f.catalogFlags.open(ctx, log, nil)
+	if err != nil {
+		return err
+	}
+	defer cat.Close()
+	reach, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	if _, err := catalog.Get(reach, cat, cluster.IdentityKey); err != nil {
+		return fmt.Errorf("cannot reach the catalog at %v: %w", f.Catalog, err)
+	}
+	return do(cat, store)
+}
+
+type backupCmd struct {
+	To string `type:"path" placeholder:"FILE" help:"Write a copy to this file, which must not exist, as well as to the bucket."`
+	durableFlags
+}
+
+func (c *backupCmd) Run(ctx context.Context, log *slog.Logger) error {
+	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
+		member, err := cluster.Visit(ctx, cat, store)
+		if err != nil {
+			return err
+		}
+		image, object, err := backup.Save(ctx, member, store)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("backed up %d keys at revision %d to %s\n", len(image.Items), image.Revision, object)
+		if c.To == "" {
+			return nil
+		}
+		file, err := os.OpenFile(c.To, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(image.Encode())
+		return errors.Join(err, file.Sync(), file.Close())
+	})
+}
+
+type restoreCmd struct {
+	From            string        `xor:"step" type:"existingfile" placeholder:"FILE" help:"A backup to use besides those in the bucket."`
+	Accept          string        `xor:"step" env:"-" placeholder:"TOKEN" help:"Accept the account that a restore printed, and let the cluster take writes."`
+	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
+	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over."`
+	durableFlags
+}
+
+func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
+	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
+		switch {
+		case c.Accept != "":
+			return restore.Accept(ctx, cat, store, c.Accept)
+		case c.ReleaseSegments:
+			return restore.Release(ctx, cat, store)
+		}
+		cfg := restore.Config{Catalog: cat, Store: store, Quiet: c.QuietFor, Logger: log}
+		if c.From != "" {
+			data, err := os.ReadFile(c.From)
+			if err != nil {
+				return err
+			}
+			image, err := backup.Decode(data)
+			if err != nil {
+				return fmt.Errorf("%s: %w", c.From, err)
+			}
+			cfg.Backups = append(cfg.Backups, image)
+		}
+		account, err := restore.Run(ctx, cfg)
+		if err == nil {
+			fmt.Print(account)
+		}
+		return err
+	})
+}

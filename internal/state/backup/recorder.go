@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// rootEvery is well below the time between two commits of a table.
+	rootEvery = time.Second
+
+	defaultBackupEvery = 5 * time.Minute
+	// retryBackup keeps a backup that cannot be taken from burdening the catalog.
+	retryBackup = 30 * time.Second
+	// stepTimeout bounds the writing of one Image.
+	stepTimeout = 2 * time.Minute
+)
+
+// Config is what a Recorder needs.
+type Config struct {
+	Catalog catalog.Catalog
+	Store   objstore.Store
+	Cluster *cluster.Cluster
+
+	BackupEvery time.Duration // five minutes if zero
+	// Mine tells whether it is this node's turn. It is a hint that saves requests.
+	Mine func() bool
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Recorder keeps a recent backup in the bucket, and the roots that follow it.
+type Recorder struct {
+	cfg        Config
+	turn       chan struct{} // guards the next two
+	stored     catalog.Revision
+	backupDue  time.Time
+	complaints rate.Sometimes
+
+	images, bytes *prometheus.CounterVec
+	failures      prometheus.Counter
+}
+
+// NewRecorder returns a Recorder. The first Image that it writes is a backup.
+func NewRecorder(cfg Config) *Recorder {
+	cfg.BackupEvery = cmp.Or(cfg.BackupEvery, defaultBackupEvery)
+	auto := promauto.With(cfg.Registerer)
+	return &Recorder{
+		cfg: cfg, turn: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: retryBackup},
+		images:   auto.NewCounterVec(prometheus.CounterOpts{Name: "tarn_backup_images_total", Help: "Images of the catalog stored, by kind: backup or root."}, []string{"kind"}),
+		bytes:    auto.NewCounterVec(prometheus.CounterOpts{Name: "tarn_backup_bytes_total", Help: "Their size."}, []string{"kind"}),
+		failures: auto.NewCounter(prometheus.CounterOpts{Name: "tarn_backup_failures_total", Help: "Images that could not be stored."}),
+	}
+}
+
+// Run records until ctx ends. It fails only if the catalog turns out not to be
+// the bucket's own.
+func (r *Recorder) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(rootEvery):
+		}
+		if !r.cfg.Mine() {
+			continue
+		}
+		switch err := r.record(ctx, false); {
+		case err == nil || ctx.Err() != nil:
+		case errors.Is(err, cluster.ErrMismatch), errors.Is(err, cluster.ErrReplaced):
+			return err
+		default:
+			r.complain(err)
+		}
+	}
+}
+
+func (r *Recorder) complain(err error) {
+	r.failures.Inc()
+	r.complaints.Do(func() { r.cfg.Logger.Warn("cannot back up the catalog; will try again", "error", err) })
+}
+
+// Record returns once the bucket has an Image with all that a root covers, as of
+// the call or later.
+func (r *Recorder) Record(ctx context.Context) error { return r.record(ctx, true) }
+
+// record writes an Image if anything has changed. The fence moves every second,
+// and counts only if withFence.
+func (r *Recorder) record(ctx context.Context, withFence bool) error {
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+
+	if r.stored == 0 || !time.Now().Before(r.backupDue) {
+		err := r.backUp(ctx)
+		if err == nil || r.stored == 0 {
+			return err
+		}
+		r.complain(err) // roots can go on without it
+	}
+	im, err := takeRoot(ctx, r.cfg.Catalog, r.cfg.Cluster.Identity(), r.stored)
+	if err != nil || !slices.ContainsFunc(im.Items, func(item catalog.Item) bool {
+		return item.Revision > r.stored && (withFence || !cluster.Keys.Contains(item.Key))
+	}) {
+		return err
+	}
+	return r.store(ctx, im, "root")
+}
+
+func (r *Recorder) backUp(ctx context.Context) error {
+	r.backupDue = time.Now().Add(min(retryBackup, r.cfg.BackupEvery))
+	im, err := Take(ctx, r.cfg.Catalog)
+	if err == nil {
+		err = r.store(ctx, im, "backup")
+	}
+	if err != nil {
+		return err
+	}
+	r.backupDue = time.Now().Add(r.cfg.BackupEvery)
+	return prune(ctx, r.cfg.Store, im)
+}
+
+func (r *Recorder) store(ctx context.Context, im *Image, kind string) error {
+	if err := vouch(ctx, r.cfg.Cluster, im); err != nil {
+		return err
+	}
+	_, size, err := Put(ctx, r.cfg.Store, im)
+	if err != nil {
+		return err
+	}
+	r.stored = im.Revision
+	r.images.WithLabelValues(kind).Inc()
+	r.bytes.WithLabelValues(kind).Add(float64(size))
+	return nil
+}

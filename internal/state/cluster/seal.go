@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// SealKey stops every guarded write for as long as it exists. It holds
+	// SealLost, or else names the account of a restore that is not accepted yet.
+	SealKey = prefix + "seal"
+	// SealLost says that the catalog has lost writes. Only a restore lifts it.
+	SealLost = "lost"
+
+	acceptPoll = 500 * time.Millisecond
+)
+
+var (
+	// ErrReadOnly refuses a write, which was not applied.
+	ErrReadOnly = errors.New("the catalog was restored, and the cluster is read-only until an operator accepts what was lost (see docs/recovery.md)")
+
+	errLost = fmt.Errorf("the catalog has lost writes, and needs `tarn restore`: %w", ErrMismatch)
+)
+
+// ReadOnly reports whether the catalog was sealed when last seen.
+func (c *Cluster) ReadOnly() bool { return c.readOnly.Load() }
+
+// AwaitWritable returns once the cluster is no longer ReadOnly, or with Run's
+// errors. It is for use before Run.
+func (c *Cluster) AwaitWritable(ctx context.Context) error {
+	for c.ReadOnly() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-c.stopped:
+			return err
+		case <-time.After(acceptPoll):
+			_ = c.Sync(ctx) // if it fails, the cluster stays read-only
+		}
+	}
+	return nil
+}
+
+// Catalog returns the catalog that a node must do all its work through. It
+// passes on no answer from a catalog that has gone back in time, and makes Run
+// return.
+//
+// Guard alone would not do: an earlier copy of the catalog has the same
+// identity, and within one generation it would take a write and confirm it.
+func (c *Cluster) Catalog() catalog.Catalog { return watched{c.catalog, c} }
+
+type watched struct {
+	catalog.Catalog
+	c *Cluster
+}
+
+func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	seen := w.c.seen.Load()
+	view, err := w.Catalog.Read(ctx, at, ranges...)
+	if err == nil && at == catalog.Latest {
+		err = w.c.saw(ctx, view.Revision, catalog.Revision(seen))
+	}
+	if err != nil {
+		return catalog.View{}, err
+	}
+	return view, nil
+}
+
+func (w watched) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+	switch {
+	case w.c.void.Load():
+		return catalog.Result{}, errLost
+	case w.c.ReadOnly():
+		return catalog.Result{}, ErrReadOnly
+	}
+	seen := w.c.seen.Load()
+	result, err := w.Catalog.Commit(ctx, txn)
+	if err != nil {
+		return result, err
+	}
+	if err := w.c.saw(ctx, result.Revision, catalog.Revision(seen)); err != nil {
+		return catalog.Result{}, fmt.Errorf("%w: %w", catalog.ErrUnknown, err)
+	}
+	return result, nil
+}
+
+// saw notes the revision of an answer. least is the highest that any answer had
+// before the request was sent.
+func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) error {
+	switch {
+	case c.void.Load():
+		return errLost
+	case revision < least:
+		return c.wentBack(ctx, least)
+	}
+	for seen := c.seen.Load(); seen < int64(revision) && !c.seen.CompareAndSwap(seen, int64(revision)); {
+		seen = c.seen.Load()
+	}
+	return nil
+}
+
+// wentBack handles an answer from before a revision that the catalog is known
+// to have had. It always returns an error.
+//
+// The catalog is sealed, or it would catch up with that revision in time, and
+// nothing would give it away. That stops the whole cluster, so one read is not
+// proof enough: a deletion of nothing asks the leader's own log.
+func (c *Cluster) wentBack(ctx context.Context, known catalog.Revision) error {
+	probe, err := c.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(prefix + "probe"))}})
+	if err != nil || probe.Revision >= known {
+		return errors.Join(fmt.Errorf("the catalog answered from before revision %d, which it has had", known), err)
+	}
+	c.void.Store(true)
+	err = fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", probe.Revision, known, errors.Join(ErrMismatch, c.seal(ctx)))
+	c.stop(err)
+	return err
+}
+
+// seal marks the catalog as having lost writes, if it is the one that c joined.
+func (c *Cluster) seal(ctx context.Context) error {
+	_, err := c.catalog.Commit(ctx, catalog.Txn{
+		If:   []catalog.Cond{catalog.Equal(IdentityKey, c.stored)},
+		Then: []catalog.Op{catalog.Put(SealKey, []byte(SealLost))},
+	})
+	if errors.Is(err, catalog.ErrConflict) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+package lane
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// rebuiltSpill is how many entries go into each spill of a rebuilt lane.
+const rebuiltSpill = 512
+
+// Unfolded returns those of a lane's entries, as items, that some table lacks.
+// They are for reading only.
+func Unfolded(items []catalog.Item, folded *Folded) (lacked []catalog.Item, _ error) {
+	entries, err := DecodeEntries(items)
+	for i, e := range entries {
+		if folded.Lacks(e) {
+			lacked = append(lacked, catalog.Item{Key: items[i].Key, Value: e.ForReading().Encode(), Revision: items[i].Revision})
+		}
+	}
+	return lacked, err
+}
+
+// A Rebuild makes a lane anew after the catalog was lost. It starts from where
+// the lane's tables end, and knows no producers.
+type Rebuild struct {
+	Lane   ID
+	Folded Folded
+	Ends   [Slots]record.Offset
+	TimeMs int64 // of the newest event
+
+	tail []*Entry
+}
+
+// Extend takes those runs of e that continue their partitions. e must come after
+// the entries given before, and its segment must exist.
+func (r *Rebuild) Extend(e *Entry) {
+	e = e.ForReading()
+	for slot, run := range e.Runs {
+		if e.Position > r.Folded[slot] && run.First == r.Ends[slot] {
+			r.Ends[slot] = run.End
+		} else {
+			e.Runs[slot] = Run{First: r.Ends[slot], End: r.Ends[slot]}
+		}
+	}
+	if e.Filled() != 0 {
+		r.tail, r.TimeMs = append(r.tail, e), max(r.TimeMs, e.TimeMs)
+	}
+}
+
+// Stage uploads the lane's checkpoint, with the tail in spills, and returns the
+// writes that install it. The one entry in the catalog has no events. It comes
+// after all that any table has, and tells where the partitions end.
+func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) ([]catalog.Op, error) {
+	var head Position
+	for _, p := range r.Folded {
+		if p != AllFolded {
+			head = max(head, p)
+		}
+	}
+	if n := len(r.tail); n > 0 {
+		head = max(head, r.tail[n-1].Position)
+	}
+	if head == 0 {
+		return nil, nil
+	}
+	last := &Entry{Lane: r.Lane, Position: head + 1, TimeMs: r.TimeMs}
+	for slot, end := range r.Ends {
+		last.Runs[slot] = Run{First: end, End: end}
+	}
+
+	object := Folder + name
+	data, _ := appendProducers(nil, nil, nil, 0)
+	c := Checkpoint{Position: last.Position, Clock: Clock{TimeMs: r.TimeMs}, Ends: r.Ends, Hot: Extent{object, objstore.Range{Length: int64(len(data))}}}
+	for entries := range slices.Chunk(r.tail, rebuiltSpill) {
+		var spill Spill
+		spill, data = appendSpill(data, object, entries)
+		c.Spills = append(c.Spills, spill)
+	}
+	return []catalog.Op{
+		catalog.Put(r.Lane.checkpointKey(), checkpointFormat.Marshal(&c)),
+		catalog.Put(r.Lane.entryKey(last.Position), last.Encode()),
+	}, store.Put(ctx, object, data)
+}

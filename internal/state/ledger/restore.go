@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// Keys is the part of the catalog that holds groups.
+var Keys = catalog.Prefix("groups/")
+
+// Carry copies a group's offsets from a backup into a catalog that is being
+// restored, which nobody else writes to. It returns how many lay beyond their partition's end and were
+// lowered to it. end reports false for a partition that does not exist.
+//
+// The members are left behind. They know positions that may be gone, so each
+// must join again before it can commit.
+func Carry(ctx context.Context, from, to catalog.Catalog, topics *topic.Set, name string, end func(Partition) (int64, bool)) (lowered int, _ error) {
+	old, err := Read(ctx, from, name)
+	if err != nil {
+		return 0, err
+	}
+	l, err := Read(ctx, to, name)
+	if err != nil {
+		return 0, err
+	}
+	for p, offset := range old.Offsets.All() {
+		limit, ok := end(p)
+		if !ok {
+			continue
+		}
+		if offset.At > limit {
+			offset.At, lowered = limit, lowered+1
+		}
+		if err := l.Offsets.Set(p, offset); err != nil {
+			return 0, err
+		}
+	}
+	_, err = l.Save(topics, old.Head.ActiveMs, func(w Write) (catalog.Revision, error) {
+		result, err := to.Commit(ctx, catalog.Txn{Then: w.Then})
+		return result.Revision, err
+	})
+	return lowered, err
+}
