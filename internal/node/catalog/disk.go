@@ -21,10 +21,14 @@ import (
 //	incoming/, replaced/                the new and the old member/ while a copy is installed
 type disk struct{ dir, name string }
 
+// probeBytes is as much as a database grows by at once.
+const probeBytes = 16 << 20
+
 var stageNames = map[stage]string{stageWilling: "willing", stageFounded: "founded"}
 
 func (d disk) member() string   { return filepath.Join(d.dir, "member") }
 func (d disk) incoming() string { return filepath.Join(d.dir, "incoming") }
+func (d disk) probe() string    { return filepath.Join(d.dir, "probe") }
 func (d disk) replaced() string { return filepath.Join(d.dir, "replaced") }
 
 func walDir(member string) string       { return filepath.Join(member, "wal") }
@@ -125,6 +129,10 @@ func (d disk) inspect(names []string, logger *slog.Logger) (report, error) {
 		stored, err = storedMembers(d.member())
 	}
 	if err != nil {
+		// A good disk that is given up leaves the others less to spare.
+		if trouble := d.tryWrite(); trouble != nil {
+			return self, fmt.Errorf("cannot tell whether the disk is damaged or just full: %w", errors.Join(err, trouble))
+		}
 		logger.Error("this member's disk is damaged", "dir", d.dir, "error", err)
 		self.Stage, self.Damaged = stageEmpty, true
 		return self, nil
@@ -135,6 +143,16 @@ func (d disk) inspect(names []string, logger *slog.Logger) (report, error) {
 	}
 	self.Stage, self.Last, self.Term = stageLogged, log.last(), log.state.GetTerm()
 	return self, nil
+}
+
+// tryWrite fails if the disk is full or read-only, which keeps a good database
+// from being opened too.
+func (d disk) tryWrite() error {
+	err := os.WriteFile(d.probe(), make([]byte, probeBytes), 0o600)
+	if err == nil {
+		err = syncPath(d.probe())
+	}
+	return errors.Join(err, os.Remove(d.probe()))
 }
 
 // keep prepares the member's own log and database for a start.

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 )
 
 // DefaultQuotaBytes is the largest database that etcd recommends, and four
@@ -54,6 +55,8 @@ type Member struct {
 	evidence atomic.Pointer[report] // what the disk holds, while etcd is not started
 	etcd     atomic.Pointer[server]
 	override atomic.Bool
+
+	unreadable rate.Sometimes // spaces the complaints about its own log
 }
 
 // New checks cfg and returns a member that is ready to Run.
@@ -81,6 +84,8 @@ func New(cfg Config) (*Member, error) {
 		log:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		disk:  disk{dir: cfg.Dir, name: cfg.Name},
 		peers: peers,
+
+		unreadable: rate.Sometimes{Interval: repeatWait},
 	}
 	m.waiting.Store(new("starting"))
 	m.metrics = newMetrics(cfg.Registerer, m)
@@ -128,6 +133,7 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 	defer m.etcd.Store(nil)
 	err = m.maintain(ctx, etcd)
 	m.waiting.Store(new("stopping: " + err.Error()))
+	m.log.Info("stopping", "reason", err) // now, in case etcd never finishes stopping
 	return err
 }
 

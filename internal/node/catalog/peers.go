@@ -65,6 +65,9 @@ func (m *Member) servePeers(fail func(error)) (stop func(), err error) {
 func (m *Member) serveReport(w http.ResponseWriter, _ *http.Request) {
 	self, err := m.report()
 	if err != nil {
+		if self.Running {
+			m.unreadable.Do(func() { m.log.Warn("cannot tell a recovering member how far this member's log goes", "error", err) })
+		}
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -89,7 +92,7 @@ func (m *Member) report() (report, error) {
 	}
 	log, err := readLog(m.disk.member())
 	if err == nil && !log.begun() {
-		err = errors.New("starting etcd")
+		return report{}, errors.New("starting etcd")
 	}
 	self.Last, self.Term = log.last(), log.state.GetTerm()
 	return self, err

@@ -37,14 +37,24 @@ func readLog(member string) (raftLog, error) {
 	return log, err
 }
 
-func openLog(member string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (*wal.WAL, raftLog, error) {
+// newestSnapshot returns the snapshot that a log goes on from, and whether its
+// record is the last. etcd records its own snapshots and the leader's from two
+// goroutines, so an older one can come last, and the log has a gap after that.
+func newestSnapshot(member string) (newest *walpb.Snapshot, isLast bool, _ error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir(member))
+	newest, isLast = &walpb.Snapshot{}, true
+	for _, snapshot := range snapshots {
+		if isLast = snapshot.GetIndex() >= newest.GetIndex(); isLast {
+			newest = snapshot
+		}
+	}
+	return newest, isLast, err
+}
+
+func openLog(member string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (*wal.WAL, raftLog, error) {
+	base, _, err := newestSnapshot(member)
 	if err != nil {
 		return nil, raftLog{}, err
-	}
-	base := &walpb.Snapshot{}
-	if len(snapshots) > 0 {
-		base = snapshots[len(snapshots)-1]
 	}
 	w, err := open(zap.NewNop(), walDir(member), base)
 	if err != nil {
@@ -74,7 +84,12 @@ func forgoVote(member string, term uint64) error {
 	if err != nil {
 		return err
 	}
-	if state := log.state; state.GetTerm() < term || state.GetVote() == 0 {
+	// etcd goes by the last record.
+	base, isLast, err := newestSnapshot(member)
+	if err == nil && !isLast {
+		err = w.SaveSnapshot(base)
+	}
+	if state := log.state; err == nil && (state.GetTerm() < term || state.GetVote() == 0) {
 		state.Term, state.Vote = new(max(term, state.GetTerm())), log.ids.NodeID
 		err = errors.Join(w.Save(state, nil), w.Sync())
 	}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+)
+
+func entryAt(index uint64) []*raftpb.Entry {
+	return []*raftpb.Entry{{Term: new(uint64(2)), Index: &index}}
+}
+
+func stateAt(commit uint64) *raftpb.HardState {
+	return &raftpb.HardState{Term: new(uint64(2)), Commit: &commit}
+}
+
+func snapshotAt(index uint64) *walpb.Snapshot {
+	return &walpb.Snapshot{Term: new(uint64(2)), Index: &index, ConfState: &raftpb.ConfState{Voters: []uint64{1}}}
+}
+
+func writeLog(member string) {
+	log := raftLog{ids: &pb.Metadata{NodeID: new(uint64(1))}, base: position{2, 10}, entries: entryAt(11), state: stateAt(11)}
+	check(createLog(member, log, []uint64{1}))
+}
+
+// A member that wakes from a pause may get the leader's snapshot while it is
+// still taking one of its own.
+func TestALogWhoseSnapshotsAreOutOfOrderCanBeRead(t *testing.T) {
+	member := t.TempDir()
+	writeLog(member)
+	w, _, err := openLog(member, wal.Open)
+	check(errors.Join(err, w.SaveSnapshot(snapshotAt(50)), w.Save(stateAt(50), nil), w.SaveSnapshot(snapshotAt(11)), w.Save(stateAt(51), entryAt(51)), w.Close()))
+
+	if log, err := readLog(member); err != nil || log.last() != (position{2, 51}) {
+		t.Fatal(log.last(), err)
+	}
+	check(forgoVote(member, 2))
+	if all := must(wal.ValidSnapshotEntries(zap.NewNop(), walDir(member))); all[len(all)-1].GetIndex() != 50 {
+		t.Error("etcd would start from the older snapshot, and find a gap")
+	}
+}
+
+func TestADiskThatTakesNoWriteIsNotGivenUpAsDamaged(t *testing.T) {
+	d := disk{dir: t.TempDir(), name: "a"}
+	check(errors.Join(os.Mkdir(d.member(), 0o700), d.advance("c"), d.advance("c")))
+	writeLog(d.member()) // and no database can be opened
+	check(os.Symlink("/dev/full", d.probe()))
+	if self, err := d.inspect([]string{"a"}, slog.Default()); err == nil {
+		t.Errorf("on a full disk: %+v", self)
+	}
+	if self := must(d.inspect([]string{"a"}, slog.Default())); !self.Damaged {
+		t.Errorf("on a disk with room: %+v", self)
+	}
+}
