@@ -23,9 +23,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/restore"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -151,6 +153,9 @@ func (a *audit) forgiveDeleted(ctx context.Context) error {
 	return err
 }
 
+// ownFolders hold objects that the catalog never names.
+var ownFolders = []string{cluster.Folder, sweep.Folder, backup.Folder, restore.Folder}
+
 // weigh adds up the bucket. Under load the unnamed objects include all that are
 // newer than the audit's reading of the catalog.
 func (a *audit) weigh(ctx context.Context) error {
@@ -160,7 +165,8 @@ func (a *audit) weigh(ctx context.Context) error {
 			return err
 		}
 		r.Objects, r.Bytes = r.Objects+1, r.Bytes+object.Size
-		if !a.named[object.Name] && !strings.HasPrefix(object.Name, cluster.Folder) && !strings.HasPrefix(object.Name, sweep.Folder) {
+		inFolder := func(folder string) bool { return strings.HasPrefix(object.Name, folder) }
+		if !a.named[object.Name] && !slices.ContainsFunc(ownFolders, inFolder) {
 			r.UnnamedObjects, r.UnnamedBytes = r.UnnamedObjects+1, r.UnnamedBytes+object.Size
 		}
 	}

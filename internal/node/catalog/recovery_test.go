@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -124,6 +125,9 @@ func TestAnOperatorCanGiveUpOnAMissingMember(t *testing.T) {
 
 	get("http://" + l.b.Admin + "/override?accept=data-loss")
 	after := l.put("after", nil)
+	if seal := l.get(tarn.SealKey); string(seal.Value) != tarn.SealLost || seal.Revision >= after {
+		t.Errorf("a write at revision %d came before the seal %+v", after, seal)
+	}
 	if l.get("early").Revision == 0 {
 		t.Error("lost more than had to be lost")
 	}
@@ -176,6 +180,9 @@ func TestTwoWipedMembersDoNotFoundANewCatalog(t *testing.T) {
 
 	get("http://" + wiped[0].Admin + "/override?accept=data-loss")
 	c.wantKept("x", rev)
+	if c.get(tarn.SealKey).Revision == 0 {
+		t.Error("the catalog is not sealed")
+	}
 	c.wantSameData()
 }
 

@@ -261,10 +261,20 @@ func TestNothingGoesIfTheCatalogIsNotTheBuckets(t *testing.T) {
 	w.Must(sweep.New(w.cfg).SweepTables(t.Context()))
 	later := w.orphan(x)
 	w.Must(w.Topics.Delete(t.Context(), deleted.ID))
+	w.Pass(4 * int(w.Grace/cluster.Tick)) // now, since a catalog that is found out is sealed
 	w.put(cluster.Folder + w.Cluster.Identity().ID + "-0000-00000000ffffffff")
 
-	if err := w.sweepAll(); !errors.Is(err, cluster.ErrMismatch) {
-		t.Errorf("got %v", err)
+	before := w.Store.Objects("")
+	for range 2 {
+		s := sweep.New(w.cfg)
+		for _, err := range []error{s.SweepLog(t.Context()), s.SweepTables(t.Context())} {
+			if !errors.Is(err, cluster.ErrMismatch) {
+				t.Errorf("got %v", err)
+			}
+		}
+	}
+	if after := w.Store.Objects(""); !slices.Equal(before, after) {
+		t.Errorf("the bucket went from %v to %v", before, after)
 	}
 	w.expect(true, segment, sentenced, later)
 	if err := sweep.New(w.cfg).Run(t.Context()); !errors.Is(err, cluster.ErrMismatch) {

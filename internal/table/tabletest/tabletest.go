@@ -47,17 +47,26 @@ type World struct {
 
 // New returns a World with no topics.
 func New(t testing.TB, grace time.Duration) *World {
-	w := &World{
-		Catalog: catalog.NewMemory(), Store: objstore.NewMemory(), Grace: grace, Logger: slog.New(slog.DiscardHandler),
-		t: t, ctx: t.Context(), lanes: map[lane.ID]*lane.State{},
-	}
+	w := &World{Store: objstore.NewMemory(), Grace: grace, Logger: slog.New(slog.DiscardHandler), t: t, ctx: t.Context()}
+	w.MoveTo(catalog.NewMemory())
+	return w
+}
+
+// MoveTo makes the World forget all that it knows, and join cat.
+func (w *World) MoveTo(cat *catalog.Memory) {
+	w.Catalog, w.lanes = cat, map[lane.ID]*lane.State{}
 	w.log = lane.Log{Catalog: w.Catalog, Store: w.Store}
 	var err error
 	w.Cluster, err = cluster.Join(w.ctx, w.Catalog, w.Store)
 	w.Must(err)
 	w.Topics, err = topic.Open(w.ctx, w.Catalog, w.Cluster, w.Logger)
 	w.Must(err)
-	return w
+	for id := range w.Topics.Current().Lanes() {
+		checkpoint, entries, err := w.log.Read(w.ctx, id)
+		w.Must(err)
+		w.lanes[id], err = w.log.Restore(w.ctx, id, checkpoint, entries)
+		w.Must(err)
+	}
 }
 
 // Must fails the test on an error.
