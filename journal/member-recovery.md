@@ -58,3 +58,19 @@ recovering waited for it until the test gave up. No wrong answer was seen, but t
 
 It did not come back in some 850 further rounds, 14 of the runs with that seed. Our guess was that a running member's log had become unreadable, but reading it twenty times a second through 150 rounds
 never failed three times in a row. We have not found the cause, so it may still be there. A member now exits if its peer port fails, a waiting member says why each silent one gave no report, and the test prints both.
+
+### A second reading
+
+Somebody who had not written the package then looked for ways to be silent in both senses.
+
+- **A peer port that dies.** etcd's listener fails `Accept` if it cannot set keep-alive on a connection, and a pause fills the backlog with connections that
+  were given up. But 3,000 closed and reset ones were all accepted without an error, so on Linux this is not it.
+- **A log that cannot be read.** etcd records its own snapshots and the leader's from two goroutines. A member that wakes from a pause has a backlog to apply, and often a
+  snapshot to take in as well, since a leader that started from a copy has no older entries. If its own, older record lands last, then reading from the last record meets a gap, and does so
+  until the next snapshot. The error went only to the member that asked, and only when there was no leader. That fits all that was seen, and is rare enough.
+  We built such a log by hand and now read it (`TestALogWhoseSnapshotsAreOutOfOrderCanBeRead`). We have not seen etcd write one, so this is a likely cause and not a proven one.
+
+A member now also logs when it cannot read its own log, and why it stops before it begins to.
+
+The same reading found no hole in the argument above, but two beside it. A full disk keeps a good database from being opened, so it counted as damaged and could be
+overwritten from a shorter log; a member now tries a write before it says so. And an override lost writes without telling anyone: see [catalog-restore.md](catalog-restore.md).

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/golden"
@@ -70,5 +72,20 @@ func TestRecordersThatTakeTurnsAlwaysLeaveAWholeRoot(t *testing.T) {
 	}
 	if backups := slices.DeleteFunc(must(list(ctx, store)), func(s source) bool { return s.since != 0 }); len(backups) != keptBackups+1 {
 		t.Errorf("%d backups are kept", len(backups))
+	}
+}
+
+func TestRootsGoOnWhileNoBackupCanBeTaken(t *testing.T) {
+	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+	member := must(cluster.Join(ctx, cat, store))
+	topics := must(topic.Open(ctx, cat, member, slog.Default()))
+	must(topics.Create(ctx, topic.Spec{Name: "early", Partitions: 1}))
+	file := must(Take(ctx, cat))
+	must(topics.Create(ctx, topic.Spec{Name: "late", Partitions: 1}))
+	must(cat.Commit(ctx, catalog.Txn{Parts: []catalog.Part{lane.ID(0).Append(0, [][]byte{[]byte("damaged")})}}))
+
+	must(0, NewRecorder(Config{Catalog: cat, Store: store, Cluster: member, Logger: slog.New(slog.DiscardHandler)}).Record(ctx))
+	if found, _, err := must(Find(ctx, store, member.Identity().ID, file)).Root.Tables(); err != nil || len(found.All()) != 2 {
+		t.Error(found, err)
 	}
 }

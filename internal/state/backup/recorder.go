@@ -21,6 +21,9 @@ const (
 	// rootEvery is well below the time between two commits of a table.
 	rootEvery = time.Second
 
+	// emptyCatalog is the revision before any write, so a root since then has all values.
+	emptyCatalog catalog.Revision = 1
+
 	defaultBackupEvery = 5 * time.Minute
 	// retryBackup keeps a backup that cannot be taken from burdening the catalog.
 	retryBackup = 30 * time.Second
@@ -59,7 +62,7 @@ func NewRecorder(cfg Config) *Recorder {
 	cfg.BackupEvery = cmp.Or(cfg.BackupEvery, defaultBackupEvery)
 	auto := promauto.With(cfg.Registerer)
 	return &Recorder{
-		cfg: cfg, turn: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: retryBackup},
+		cfg: cfg, stored: emptyCatalog, turn: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: retryBackup},
 		images:   auto.NewCounterVec(prometheus.CounterOpts{Name: "tarn_backup_images_total", Help: "Images of the catalog stored, by kind: backup or root."}, []string{"kind"}),
 		bytes:    auto.NewCounterVec(prometheus.CounterOpts{Name: "tarn_backup_bytes_total", Help: "Their size."}, []string{"kind"}),
 		failures: auto.NewCounter(prometheus.CounterOpts{Name: "tarn_backup_failures_total", Help: "Images that could not be stored."}),
@@ -109,12 +112,12 @@ func (r *Recorder) record(ctx context.Context, withFence bool) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 
-	if r.stored == 0 || !time.Now().Before(r.backupDue) {
+	if !time.Now().Before(r.backupDue) {
 		err := r.backUp(ctx)
-		if err == nil || r.stored == 0 {
+		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		r.complain(err) // roots can go on without it
+		r.complain(err) // one damaged lane must stop neither the roots nor the sweep
 	}
 	im, err := takeRoot(ctx, r.cfg.Catalog, r.cfg.Cluster.Identity(), r.stored)
 	if err != nil || !slices.ContainsFunc(im.Items, func(item catalog.Item) bool {

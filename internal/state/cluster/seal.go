@@ -82,7 +82,12 @@ func (w watched) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, e
 	if err != nil {
 		return result, err
 	}
-	if err := w.c.saw(ctx, result.Revision, catalog.Revision(seen)); err != nil {
+	if result.Revision <= catalog.Revision(seen) && txn.Revised(result) {
+		err = w.c.condemn(ctx, result.Revision-1, catalog.Revision(seen))
+	} else {
+		err = w.c.saw(ctx, result.Revision, catalog.Revision(seen))
+	}
+	if err != nil {
 		return catalog.Result{}, fmt.Errorf("%w: %w", catalog.ErrUnknown, err)
 	}
 	return result, nil
@@ -106,16 +111,21 @@ func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) err
 // wentBack handles an answer from before a revision that the catalog is known
 // to have had. It always returns an error.
 //
-// The catalog is sealed, or it would catch up with that revision in time, and
-// nothing would give it away. That stops the whole cluster, so one read is not
-// proof enough: a deletion of nothing asks the leader's own log.
+// Much is at stake, so a read is not proof enough: a deletion of nothing asks the
+// leader's own log.
 func (c *Cluster) wentBack(ctx context.Context, known catalog.Revision) error {
 	probe, err := c.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(prefix + "probe"))}})
 	if err != nil || probe.Revision >= known {
 		return errors.Join(fmt.Errorf("the catalog answered from before revision %d, which it has had", known), err)
 	}
+	return c.condemn(ctx, probe.Revision, known)
+}
+
+// condemn stops this node, and seals the catalog. Otherwise that would catch up
+// with the known revision in time, and nothing would give it away.
+func (c *Cluster) condemn(ctx context.Context, now, known catalog.Revision) error {
 	c.void.Store(true)
-	err = fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", probe.Revision, known, errors.Join(ErrMismatch, c.seal(ctx)))
+	err := fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", now, known, errors.Join(ErrMismatch, c.seal(ctx)))
 	c.stop(err)
 	return err
 }

@@ -20,6 +20,10 @@ func copyOf(ctx context.Context, cat catalog.Catalog) *catalog.Memory {
 	return old
 }
 
+func revision(ctx context.Context, cat catalog.Catalog) catalog.Revision {
+	return must(cat.Read(ctx, catalog.Latest)).Revision
+}
+
 func write(ctx context.Context, c *Cluster, cat catalog.Catalog) error {
 	_, err := cat.Commit(ctx, catalog.Txn{If: c.Guard(NoObjects), Then: []catalog.Op{catalog.Put("k", nil)}})
 	return err
@@ -29,7 +33,8 @@ func TestACatalogThatGoesBackWithinAGenerationIsSealed(t *testing.T) {
 	ctx, cat, store := t.Context(), &swapped{catalog.NewMemory()}, objstore.NewMemory()
 	c, idle := must(Join(ctx, cat, store)), must(Join(ctx, cat, store))
 	old := copyOf(ctx, cat)
-	for range 10 {
+	// The copy lacks one revision only.
+	for revision(ctx, cat) <= revision(ctx, old) {
 		must(0, write(ctx, c, c.Catalog()))
 	}
 	cat.Catalog = old

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"iter"
+	"slices"
 )
 
 // A Txn applies Then, and tries each of Parts, if all of If holds. No key may
@@ -95,6 +96,17 @@ func (t Txn) Writes(r Range) bool {
 		}
 	}
 	return false
+}
+
+// Revised reports whether txn, with this result, is sure to have made a new revision.
+func (t Txn) Revised(result Result) bool {
+	puts := func(ops []Op) bool { return slices.ContainsFunc(ops, func(op Op) bool { return !op.delete }) }
+	for i, part := range t.Parts {
+		if result.Parts[i].Applied && puts(part.Then) {
+			return true
+		}
+	}
+	return puts(t.Then)
 }
 
 // ops yields the writes of t and of all its parts.
