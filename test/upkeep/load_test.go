@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/node/admin"
+	"github.com/tarnhq/tarn/internal/state/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -68,7 +69,7 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 				seen[kind[1]+kind[2]] = true
 			case strings.HasPrefix(object.Name, lane.Folder):
 				checkpoints++
-			case !strings.HasPrefix(object.Name, cluster.Folder):
+			case !strings.HasPrefix(object.Name, cluster.Folder) && !strings.HasPrefix(object.Name, backup.Folder):
 				return false
 			}
 		}
