@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"runtime/pprof"
 	"time"
@@ -38,6 +39,9 @@ type loadCmd struct {
 	Grace          time.Duration `group:"Checks" env:"-" help:"The cluster's --grace. A replaced file that vanishes sooner is a violation."`
 	RequestTimeout time.Duration `default:"30s" help:"How long a client waits for a broker before it tries another."`
 
+	Peers   []string `group:"Several processes" env:"-" placeholder:"HOST:PORT" help:"An address for each process of the run, in the same order everywhere. Each listens on its port, and prints the whole run's verdict."`
+	Process int      `group:"Several processes" help:"This process's place among the peers, from 0."`
+
 	Kafka    []string `group:"Another system" placeholder:"HOST:PORT" help:"Drive the Kafka cluster at these addresses instead, with no tables."`
 	Registry string   `group:"Another system" placeholder:"URL" help:"Its schema registry."`
 	Replicas int      `group:"Another system" help:"Replication factor of its topics."`
@@ -54,10 +58,24 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 		if err != nil {
 			return err
 		}
-		if config = load.For(info); c.UnionReads {
-			for _, broker := range info.Role(up.Broker) {
+		config = load.For(info)
+		for _, broker := range info.Role(up.Broker) {
+			if c.UnionReads {
 				config.UnionReaders = append(config.UnionReaders, broker.HTTP)
 			}
+			if len(c.Peers) > 1 {
+				config.Icebergs = append(config.Icebergs, broker.HTTP)
+			}
+		}
+	}
+	config.Peers, config.Process = c.Peers, c.Process
+	if len(c.Peers) > 1 && c.Process >= 0 && c.Process < len(c.Peers) {
+		_, port, err := net.SplitHostPort(c.Peers[c.Process])
+		if err != nil {
+			return err
+		}
+		if config.Listener, err = net.Listen("tcp", ":"+port); err != nil {
+			return err
 		}
 	}
 	if c.NoSchemas {

@@ -50,6 +50,9 @@ type Config struct {
 	Kafka []string
 	// Iceberg is the REST catalog's URL. If empty, tables are not checked.
 	Iceberg string
+	// Icebergs, if any, serve the same tables. Loads are spread over them, and
+	// move on after an error, as they would behind a load balancer.
+	Icebergs []string
 	// Registry is the schema registry's URL. If empty, no schemas are registered.
 	Registry string
 	// UnionReaders are REST catalogs that are asked, in turn and on top of the
@@ -73,6 +76,12 @@ type Config struct {
 	FetchBytes int32
 	// PollEvery is the time between two loads of a table.
 	PollEvery time.Duration
+
+	// Peers are the addresses of all the processes that share the run, if there
+	// are several. This one is number Process among them, and has Listener.
+	Peers    []string
+	Process  int
+	Listener net.Listener
 
 	// Zones, if any, are given to producers and readers in turn.
 	Zones []string
@@ -136,7 +145,17 @@ func (c Config) withDefaults() (Config, error) {
 	if len(c.Kafka) == 0 || c.Rate <= 0 || c.Producers <= 0 || c.Partitions <= 0 || c.Duration <= 0 {
 		return c, fmt.Errorf("a run needs a broker's address, and a positive scale and duration")
 	}
+	if c.Process < 0 || c.Process >= c.processes() || c.processes() > maxProcesses {
+		return c, fmt.Errorf("a run has up to %d processes, numbered from 0; this is number %d of %d", maxProcesses, c.Process, c.processes())
+	}
 	return c, nil
+}
+
+func (c Config) processes() int { return max(len(c.Peers), 1) }
+
+// shape is what a run's processes must agree on. The seed is process 0's.
+func (c Config) shape() string {
+	return fmt.Sprintln(c.processes(), c.Workload, c.Rate, c.Producers, c.Partitions, c.Duration, c.Retention, c.Untimed, c.Iceberg != "", c.Registry != "")
 }
 
 func (c Config) topics() []larkfield.Topic {

@@ -88,7 +88,7 @@ func (f *fetcher) fetch(ctx context.Context) error {
 		f.positions = append(f.positions[1:], f.positions[0])
 	}
 
-	nowMs := time.Now().UnixMilli()
+	nowMs := f.run.team.now().UnixMilli()
 	var expired []*position
 	for _, topic := range reply.Topics {
 		positions := f.byTopic[topic.Topic]
@@ -157,7 +157,7 @@ func (f *fetcher) deliver(at *position, got *kmsg.FetchResponseTopicPartition, n
 		events++
 		if f.sink.latency != nil {
 			f.sink.latency.add(nowMs-e.TimestampMs, 1)
-			if producer.Stock {
+			if producer.Stock.Load() {
 				f.sink.stockLatency.add(nowMs-e.TimestampMs, 1)
 			}
 		}

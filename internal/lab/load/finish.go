@@ -49,14 +49,15 @@ func (r *run) drain(ctx context.Context, producers *crew) {
 
 func (r *run) timed() bool { return !r.config.Untimed && r.config.Workload != Surge }
 
-// catchUp waits until tables and consumers have all that the cluster holds.
-func (r *run) catchUp(ctx context.Context, report *Report) {
+// catchUp waits until tables and consumers have all that the cluster
+// holds, and returns what is in the tables.
+func (r *run) catchUp(ctx context.Context) (tables verify.Coverage) {
 	if r.tables != nil {
 		r.tables.catchUp(ctx, verify.Live, r.topics[max(0, len(r.topics)-finalLiveTables):])
 	}
 	r.checkAllEnds(ctx)
 	if r.tables != nil {
-		report.tables = r.tables.catchUp(ctx, verify.Committed, r.checker.Topics)
+		tables = r.tables.catchUp(ctx, verify.Committed, r.checker.Topics)
 	}
 	for _, g := range append(slices.Clone(r.groups), r.replay) {
 		if !r.await(ctx, g.behind) {
@@ -64,6 +65,7 @@ func (r *run) catchUp(ctx context.Context, report *Report) {
 		}
 	}
 	r.checker.RequireAllRead()
+	return tables
 }
 
 // shareOut gives each partition to a broker that must be able to serve it.
@@ -101,9 +103,9 @@ func insist[T any](ctx context.Context, r *run, what string, attempt func(contex
 	return value
 }
 
-func (r *run) allPartitions() (all []*verify.Partition) {
+func (r *run) ownPartitions() (all []*verify.Partition) {
 	for _, t := range r.checker.Topics {
-		all = append(all, t.Partitions...)
+		all = append(all, t.Own...)
 	}
 	return all
 }
@@ -111,7 +113,7 @@ func (r *run) allPartitions() (all []*verify.Partition) {
 func (r *run) checkAllEnds(ctx context.Context) {
 	var brokers sync.WaitGroup
 	defer brokers.Wait()
-	for address, partitions := range r.shareOut(ctx, r.allPartitions()) {
+	for address, partitions := range r.shareOut(ctx, r.ownPartitions()) {
 		brokers.Go(func() {
 			client := r.wire.Client()
 			defer client.Close()
@@ -130,7 +132,7 @@ func (r *run) checkCommits(ctx context.Context) {
 			if err != nil {
 				return nil, err
 			}
-			return g.committed(ctx, client, coordinator, g.all())
+			return g.committed(ctx, client, coordinator, g.all(r.config.Process))
 		})
 	}
 }
@@ -138,8 +140,8 @@ func (r *run) checkCommits(ctx context.Context) {
 // readBack reads partitions again from their start, now that they are folded,
 // and returns how many events it checked.
 func (r *run) readBack(ctx context.Context) int64 {
-	share := maxReadBack / float64(r.acked.Load()+1)
-	partitions := slices.DeleteFunc(r.allPartitions(), func(*verify.Partition) bool { return rand.Float64() >= share })
+	share := maxReadBack / float64(r.acked.Load()*int64(r.config.processes())+1)
+	partitions := slices.DeleteFunc(r.ownPartitions(), func(*verify.Partition) bool { return rand.Float64() >= share })
 	var events atomic.Int64
 	var brokers sync.WaitGroup
 	shares := r.shareOut(ctx, partitions)

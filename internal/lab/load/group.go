@@ -20,7 +20,8 @@ type group struct {
 	events atomic.Int64
 	// settled counts the members that are reading in a generation that has them all.
 	settled atomic.Int64
-	members int
+	// Each process that judges some of the partitions has as many members as the others.
+	members, membersHere int
 }
 
 // place is a group's progress in one partition.
@@ -30,21 +31,31 @@ type place struct {
 	reached   atomic.Int64
 }
 
-func newGroup(name string, topics []*verify.Topic, members int) *group {
-	g := &group{name: name, places: map[string][]*place{}, members: members}
+func (r *run) newGroup(name string, topics []*verify.Topic, atLeast int) *group {
+	g, judges := &group{name: name + r.suffix, places: map[string][]*place{}}, map[int]bool{}
 	for _, t := range topics {
 		for _, p := range t.Partitions {
-			g.places[t.Name] = append(g.places[t.Name], &place{partition: p, commits: p.Commits(name)})
+			g.places[t.Name] = append(g.places[t.Name], &place{partition: p, commits: p.Commits(g.name)})
+			judges[p.Judge] = true
 		}
+	}
+	each := (atLeast + len(judges) - 1) / len(judges)
+	if g.members = each * len(judges); judges[r.config.Process] {
+		g.membersHere = each
 	}
 	return g
 }
 
 func (g *group) topicNames() []string { return slices.Sorted(maps.Keys(g.places)) }
 
-func (g *group) all() (all []*place) {
+// placesOf returns a process's part of a topic.
+func (g *group) placesOf(process int, topic string) []*place {
+	return slices.DeleteFunc(slices.Clone(g.places[topic]), func(p *place) bool { return p.partition.Judge != process })
+}
+
+func (g *group) all(process int) (all []*place) {
 	for _, topic := range g.topicNames() {
-		all = append(all, g.places[topic]...)
+		all = append(all, g.placesOf(process, topic)...)
 	}
 	return all
 }
@@ -60,18 +71,28 @@ func (g *group) behind() (events int64) {
 }
 
 // assign gives each member a range of each topic, like Kafka's range assignor,
-// except that the members take turns to get the first range.
+// except that the members take turns to get the first range, and that a
+// partition goes only to a member in the process that judges it.
 func (g *group) assign(members []kmsg.JoinGroupResponseMember) []kmsg.SyncGroupRequestGroupAssignment {
-	shares := make([]kmsg.ConsumerMemberAssignment, len(members))
+	shares, byProcess := make([]kmsg.ConsumerMemberAssignment, len(members)), map[int][]*kmsg.ConsumerMemberAssignment{}
+	for i, m := range members {
+		var about kmsg.ConsumerMemberMetadata
+		if about.ReadFrom(m.ProtocolMetadata) == nil && len(about.UserData) == 1 {
+			process := int(about.UserData[0])
+			byProcess[process] = append(byProcess[process], &shares[i])
+		}
+	}
 	for turn, topic := range g.topicNames() {
-		size := len(g.places[topic])
-		for i := range members {
-			share := kmsg.ConsumerMemberAssignmentTopic{Topic: topic}
-			for p := i * size / len(members); p < (i+1)*size/len(members); p++ {
-				share.Partitions = append(share.Partitions, int32(p))
+		for process, takers := range byProcess {
+			places := g.placesOf(process, topic)
+			for i := range takers {
+				share := kmsg.ConsumerMemberAssignmentTopic{Topic: topic}
+				for _, p := range places[i*len(places)/len(takers) : (i+1)*len(places)/len(takers)] {
+					share.Partitions = append(share.Partitions, p.partition.Index)
+				}
+				to := takers[(i+turn)%len(takers)]
+				to.Topics = append(to.Topics, share)
 			}
-			to := &shares[(i+turn)%len(members)]
-			to.Topics = append(to.Topics, share)
 		}
 	}
 	assignments := make([]kmsg.SyncGroupRequestGroupAssignment, len(members))

@@ -3,6 +3,7 @@ package load
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -65,7 +66,19 @@ func (c counts) since(earlier counts) counts {
 	for i, count := range earlier {
 		difference[i] -= count
 	}
-	return difference
+	for len(difference) > 0 && difference[len(difference)-1] == 0 {
+		difference = difference[:len(difference)-1]
+	}
+	return slices.Clone(difference)
+}
+
+// plus may reuse c.
+func (c counts) plus(other counts) counts {
+	c = append(c, make(counts, max(0, len(other)-len(c)))...)
+	for i, count := range other {
+		c[i] += count
+	}
+	return c
 }
 
 // quantile returns the top of the bucket that holds it, or 0 if nothing was counted.

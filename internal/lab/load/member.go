@@ -152,7 +152,7 @@ func (m *member) ask(ctx context.Context, request func() error) error {
 }
 
 func (m *member) join(ctx context.Context, assignment *kmsg.ConsumerMemberAssignment) error {
-	subscription := kmsg.ConsumerMemberMetadata{Topics: m.group.topicNames()}
+	subscription := kmsg.ConsumerMemberMetadata{Topics: m.group.topicNames(), UserData: []byte{byte(m.run.config.Process)}}
 	joined, err := wire.Ask[*kmsg.JoinGroupResponse](ctx, m.client, m.coordinator, &kmsg.JoinGroupRequest{
 		Group: m.group.name, MemberID: m.id, ProtocolType: protocolType,
 		SessionTimeoutMillis: int32(sessionTimeout.Milliseconds()), RebalanceTimeoutMillis: int32(rebalanceTimeout.Milliseconds()),

@@ -56,7 +56,12 @@ type reading struct {
 	nodes map[Node]nodeReading
 }
 
-func newMeter(config Config) *meter { return &meter{config: config, nodes: map[Node]nodeReading{}} }
+func newMeter(config Config) *meter {
+	if config.Process != 0 {
+		config.Nodes = nil
+	}
+	return &meter{config: config, nodes: map[Node]nodeReading{}}
+}
 
 func (m *meter) watch(ctx context.Context) {
 	for sleep(ctx, scrapeEvery) {

@@ -45,8 +45,12 @@ func (r *run) probe(ctx context.Context) {
 		return
 	}
 	for ; ctx.Err() == nil; sleep(ctx, probeEvery) {
-		p.repeat(ctx)
-		if err := errors.Join(p.askEnds(ctx, r.probes), p.leaveGap(ctx), p.askEnds(ctx, r.someTopic())); err != nil && ctx.Err() == nil {
+		var err error
+		if len(r.probes.Own) > 0 {
+			p.repeat(ctx)
+			err = errors.Join(p.askEnds(ctx, r.probes), p.leaveGap(ctx))
+		}
+		if err := errors.Join(err, p.askEnds(ctx, r.someTopic())); err != nil && ctx.Err() == nil {
 			r.trouble("probe", err)
 		}
 	}
@@ -54,9 +58,9 @@ func (r *run) probe(ctx context.Context) {
 
 // someTopic draws a topic in proportion to its traffic.
 func (r *run) someTopic() *verify.Topic {
-	left := rand.Float64()
+	left := rand.Float64() / float64(r.config.processes())
 	for _, t := range r.topics {
-		if left -= t.Feed.Topic.Share; left < 0 {
+		if left -= ownShare(t); left < 0 {
 			return t
 		}
 	}
@@ -167,14 +171,17 @@ func (p *prober) send(ctx context.Context, routes *wire.Routes, partition *verif
 
 // askEnds asks a broker where some of the topic's partitions start and end.
 func (p *prober) askEnds(ctx context.Context, t *verify.Topic) error {
+	if len(t.Own) == 0 {
+		return nil
+	}
 	routes, err := p.routes(ctx, t)
 	if err != nil {
 		return err
 	}
-	from := rand.IntN(max(1, len(t.Partitions)-probedEnds+1))
-	address := p.run.brokerFor(routes, t.Partitions[from])
+	from := rand.IntN(max(1, len(t.Own)-probedEnds+1))
+	address := p.run.brokerFor(routes, t.Own[from])
 	var partitions []*verify.Partition
-	for _, partition := range t.Partitions[from:min(from+probedEnds, len(t.Partitions))] {
+	for _, partition := range t.Own[from:min(from+probedEnds, len(t.Own))] {
 		if p.run.config.Leaderless || routes.Leader(t.Name, partition.Index) == address {
 			partitions = append(partitions, partition)
 		}

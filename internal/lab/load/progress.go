@@ -12,8 +12,19 @@ type Second struct {
 	Acked    int64
 	Consumed int64 // by the slower of the two groups
 	// The latencies are of the events that were consumed in this second.
+	Latencies    counts
 	P50Ms, P99Ms int64
+	// LongestAckMs is the longest that an event acknowledged in this second had waited.
+	LongestAckMs int64
 	TableLag     time.Duration
+}
+
+func (s *Second) add(other Second) {
+	s.Acked += other.Acked
+	s.Consumed += other.Consumed
+	s.Latencies = s.Latencies.plus(other.Latencies)
+	s.P50Ms, s.P99Ms = s.Latencies.quantile(0.5), s.Latencies.quantile(0.99)
+	s.LongestAckMs, s.TableLag = max(s.LongestAckMs, other.LongestAckMs), max(s.TableLag, other.TableLag)
 }
 
 // progressEvery is how many seconds make a line of progress.
@@ -37,7 +48,7 @@ func (r *run) showProgress(ctx context.Context) {
 		s := Second{
 			At:    time.Since(r.started).Round(time.Second),
 			Acked: r.acked.Load() - acked, Consumed: min(r.groups[0].events.Load(), r.groups[1].events.Load()) - consumed,
-			P50Ms: recent.quantile(0.5), P99Ms: recent.quantile(0.99),
+			Latencies: recent, P50Ms: recent.quantile(0.5), P99Ms: recent.quantile(0.99), LongestAckMs: r.longestAckMs.Swap(0),
 		}
 		lag := "-"
 		if r.tables != nil {
@@ -52,9 +63,9 @@ func (r *run) showProgress(ctx context.Context) {
 }
 
 // surgeRecovery is how long after the surge the latency was last over its promise.
-func (r *run) surgeRecovery() (took time.Duration) {
+func (r *run) surgeRecovery(timeline []Second) (took time.Duration) {
 	_, end := r.config.surge()
-	for _, s := range r.timeline {
+	for _, s := range timeline {
 		if s.P99Ms > maxLatencyP99.Milliseconds() {
 			took = max(0, s.At-end)
 		}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -156,7 +157,7 @@ func (p *producer) settle(r *request) {
 		p.run.trouble("produce", r.err)
 		to.drop(r.link)
 	}
-	events, batches := 0, 0
+	events, batches, oldestMs := 0, 0, int64(math.MaxInt64)
 	for i, b := range r.batches {
 		index := b.queue
 		q, partition, item := &p.queues[index], p.family.partitions[index], &r.Items[i]
@@ -174,6 +175,7 @@ func (p *producer) settle(r *request) {
 				partition.Acked(item.Offset+int64(n), larkfield.ID{Producer: p.history.ID, N: event}, b.FirstMs)
 			}
 			events, batches, b.acked = events+len(b.events), batches+1, true
+			oldestMs = min(oldestMs, b.FirstMs)
 			for q.head != nil && q.head.acked {
 				p.recycle(q.head)
 				q.head = q.head.next
@@ -192,6 +194,7 @@ func (p *producer) settle(r *request) {
 		p.list(index)
 	}
 	p.buffered -= events
+	p.run.noteAck(oldestMs)
 	p.run.acked.Add(int64(events))
 	p.run.batches.Add(int64(batches))
 	to.spare = append(to.spare, r)

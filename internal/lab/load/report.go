@@ -1,8 +1,9 @@
 package load
 
 import (
+	"fmt"
 	"math"
-	"time"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/lab/verify"
 )
@@ -19,6 +20,7 @@ type Report struct {
 	Topics      int      `json:"topics"`
 	Partitions  int      `json:"partitions"`
 	Producers   int      `json:"producers"`
+	Processes   int      `json:"generator_processes"`
 	Restarts    int64    `json:"producer_restarts"`
 	// Timed says whether lateness counted as a violation, and Typed whether schemas were registered.
 	Timed bool `json:"timed"`
@@ -47,9 +49,6 @@ type Report struct {
 	Checked  Checked   `json:"checked"`
 	Troubles []Trouble `json:"retried_errors,omitempty"`
 	Timeline []Second  `json:"-"`
-
-	elapsed time.Duration
-	tables  verify.Coverage
 }
 
 // Latency sums up a distribution.
@@ -59,8 +58,7 @@ type Latency struct {
 	P99Ms int64 `json:"p99_ms"`
 }
 
-func latencyOf(l *latencies) Latency {
-	c := l.counts()
+func latencyOf(c counts) Latency {
 	return Latency{Count: c.total(), P50Ms: c.quantile(0.5), P99Ms: c.quantile(0.99)}
 }
 
@@ -93,67 +91,71 @@ type Costs struct {
 	TableBytesPerEvent  float64 `json:"table_bytes_per_event"`
 
 	Cores map[string]float64 `json:"cpu_cores_by_role"`
+	// These are of one process.
+	MedianCores  map[string]float64 `json:"median_cpu_cores_by_role"`
+	BusiestCores map[string]float64 `json:"busiest_cpu_cores_by_role"`
 	// PeakMemory is the resident bytes of each role's largest process.
 	PeakMemory map[string]int64 `json:"peak_memory_bytes_by_role"`
 }
 
-func (r *run) fillReport(report *Report) {
+func (r *run) report(t tally, producers int) *Report {
 	c := r.config
-	report.Workload, report.Seed, report.OfferedPerS = c.Workload, c.Seed, c.Rate
-	report.DurationS, report.RetentionS = c.Duration.Seconds(), c.Retention.Seconds()
-	report.Topics, report.Partitions = len(r.topics), len(r.allPartitions())-probeSpread
-	report.Restarts, report.Timed, report.Typed = r.restarts.Load(), r.timed(), c.Registry != ""
+	var refused latencies
+	refused.shard().add(never, 2*t.Lost) // once for each group
+	all := refused.counts().plus(t.Consumed)
+	report := &Report{
+		Verdict: t.Verdict, Troubles: t.Troubles, Timeline: t.Timeline, Costs: costsOf(t),
 
-	report.Acked, report.Refused = r.acked.Load(), r.lost.Load()
-	report.AckedPerS = ratio(float64(report.Acked), report.elapsed.Seconds())
-	report.RecordsPerBatch = ratio(float64(report.Acked), float64(r.batches.Load()))
+		Workload: c.Workload, Seed: c.Seed, OfferedPerS: c.Rate, DurationS: c.Duration.Seconds(), RetentionS: c.Retention.Seconds(),
+		Topics: len(r.topics), Producers: producers, Processes: c.processes(), Restarts: t.Restarts, Timed: r.timed(), Typed: c.Registry != "",
 
-	r.consumed.shard().add(never, 2*report.Refused) // once for each group
-	all := r.consumed.counts()
-	report.P50Ms, report.P99Ms, report.P999Ms, report.MaxMs = all.quantile(0.5), all.quantile(0.99), all.quantile(0.999), all.quantile(1)
+		Acked: t.Acked, Refused: t.Lost, AckedPerS: ratio(float64(t.Acked), t.Elapsed.Seconds()),
+		RecordsPerBatch: ratio(float64(t.Acked), float64(t.Batches)), ReplayedPerS: t.ReplayedPerS,
+		P50Ms: all.quantile(0.5), P99Ms: all.quantile(0.99), P999Ms: all.quantile(0.999), MaxMs: all.quantile(1),
+		Stock: Stock{
+			ProducedShare: ratio(float64(t.StockAcked), float64(t.Acked)),
+			Produced:      latencyOf(t.StockProduced), Consumed: latencyOf(t.StockConsumed),
+		},
+		Checked: Checked{Reads: t.Reads, ReadBack: t.ReadBack},
+	}
+	for _, topic := range r.topics {
+		report.Partitions += len(topic.Partitions)
+	}
 	if r.timed() && report.P99Ms > maxLatencyP99.Milliseconds() {
-		r.checker.Violate(verify.StreamInTime, "send to consume took %d ms at p99", report.P99Ms)
+		report.Add(verify.StreamInTime, fmt.Sprintf("send to consume took %d ms at p99", report.P99Ms))
 	}
-	report.Stock = Stock{
-		ProducedShare: ratio(float64(r.stockAcked.Load()), float64(report.Acked)),
-		Produced:      latencyOf(&r.stockProduced), Consumed: latencyOf(&r.stockConsumed),
-	}
-	report.ReplayedPerS = r.replayedPerS.Load()
 	if c.Workload == Surge {
-		report.SurgeRecoveryS = new(r.surgeRecovery().Seconds())
+		report.SurgeRecoveryS = new(r.surgeRecovery(t.Timeline).Seconds())
 	}
-	for _, g := range r.groups {
-		report.Checked.Reads += g.events.Load()
-	}
-	report.Checked.Reads += r.replay.events.Load()
-
-	if w := r.tables; w != nil {
-		report.TableLagMaxS = ratio(w.maxLag.Seconds(), 1)
-		if r.timed() && w.maxLag > maxTableLag {
-			r.checker.Violate(verify.TableInTime, "table %s lagged by %.1f s", w.laggard, w.maxLag.Seconds())
+	if r.tables != nil {
+		report.TableLagMaxS = ratio(t.MaxLag.Seconds(), 1)
+		if r.timed() && t.MaxLag > maxTableLag {
+			report.Add(verify.TableInTime, fmt.Sprintf("table %s lagged by %.1f s", t.Laggard, t.MaxLag.Seconds()))
 		}
-		report.LiveLoads, report.LiveFailed = latencyOf(&w.liveLoads), w.liveFailed.Load()
-		report.Checked.Tables = new(w.tables.Stats())
+		report.LiveLoads, report.LiveFailed, report.Checked.Tables = latencyOf(t.LiveLoads), t.LiveFailed, &t.Tables
 	}
-	report.Verdict, report.Troubles, report.Timeline = r.checker.Verdict(), r.allTroubles(), r.timeline
+	return report
 }
 
-func (report *Report) addCosts(atStart, atEnd, settled reading, checkerGets int64) {
-	seconds, events := atEnd.at.Sub(atStart.at).Seconds(), float64(report.Acked)
-	report.Costs = Costs{
-		EventsPerCoreS:      ratio(events, settled.since(atStart, cpuSeconds, "broker", "compactor", "catalog")),
-		StorePutsPerS:       ratio(atEnd.since(atStart, storePuts), seconds),
-		StoreGetsPerS:       ratio(max(0, atEnd.since(atStart, storeGets)-float64(checkerGets)), seconds),
-		CatalogTxnsPerS:     ratio(atEnd.since(atStart, catalogTxns), seconds),
-		StoredBytesPerEvent: ratio(settled.since(atStart, storedBytes), events),
-		TableBytesPerEvent:  ratio(float64(report.tables.Bytes), float64(report.tables.Rows)),
-		Cores:               map[string]float64{},
-		PeakMemory:          map[string]int64{},
+func costsOf(t tally) Costs {
+	u, events := t.Usage, float64(t.Acked)
+	costs := Costs{
+		EventsPerCoreS: ratio(events, u.ClusterCPUSeconds),
+		StorePutsPerS:  ratio(u.PutsPerS, 1), StoreGetsPerS: ratio(max(0, u.GetsPerS), 1), CatalogTxnsPerS: ratio(u.TxnsPerS, 1),
+		StoredBytesPerEvent: ratio(u.StoredBytes, events),
+		TableBytesPerEvent:  ratio(float64(t.TableBytes), float64(t.TableRows)),
+		Cores:               map[string]float64{}, MedianCores: map[string]float64{}, BusiestCores: map[string]float64{},
+		PeakMemory: u.PeakMemory,
 	}
-	for node, last := range settled.nodes {
-		report.Cores[node.Role] = ratio(atEnd.since(atStart, cpuSeconds, node.Role), seconds)
-		report.PeakMemory[node.Role] = max(report.PeakMemory[node.Role], int64(last.peakBytes))
+	for role, each := range u.Cores {
+		slices.Sort(each)
+		sum := 0.0
+		for _, cores := range each {
+			sum += cores
+		}
+		costs.Cores[role], costs.MedianCores[role], costs.BusiestCores[role] = ratio(sum, 1), ratio(each[len(each)/2], 1), ratio(each[len(each)-1], 1)
 	}
+	return costs
 }
 
 // ratio is rounded to three places, and is 0 where JSON has no number for it.

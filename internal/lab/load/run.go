@@ -26,13 +26,15 @@ const (
 // run is the state that all of a run's clients share.
 type run struct {
 	config  Config
+	team    *team
 	wire    wire.Config
 	checker *verify.Checker
 	topics  []*verify.Topic // the workload's
 	probes  *verify.Topic
 	suffix  string
-	started time.Time
 	frames  sync.Pool
+
+	started, startedByTeam time.Time
 
 	groups []*group // those that read from the start
 	replay *group
@@ -42,6 +44,7 @@ type run struct {
 	acked, stockAcked, batches, lost, restarts atomic.Int64
 	consumed, stockProduced, stockConsumed     latencies
 	replayedPerS                               atomic.Int64
+	longestAckMs                               atomic.Int64 // in this second
 	zoneTurn                                   atomic.Int64
 	timeline                                   []Second
 
@@ -57,13 +60,24 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	feeds, suffix, err := setUp(ctx, config)
+	ctx, lose := context.WithCancelCause(ctx)
+	defer lose(nil)
+	team, err := meet(ctx, config, lose)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{config: config, suffix: suffix, troubles: map[string]*Trouble{}, meter: newMeter(config)}
+	defer team.close()
+	feeds, suffix, err := setUpTogether(ctx, &config, team)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{config: config, team: team, suffix: suffix, troubles: map[string]*Trouble{}, meter: newMeter(config)}
 	r.frames.New = func() any { return new([]byte) }
-	r.checker = verify.New(verify.Config{Feeds: feeds, Retention: config.Retention, OnViolation: config.OnViolation})
+	r.checker = verify.New(verify.Config{
+		Feeds: feeds, Retention: config.Retention, OnViolation: config.OnViolation, Process: config.Process, Processes: config.processes(),
+	})
+	team.checker.Store(r.checker)
+	team.await(ctx) // nobody has news before all can hear it
 	r.topics, r.probes = r.checker.Topics[:len(feeds)-1], r.checker.Topics[len(feeds)-1]
 	r.wire = wire.Config{
 		Seeds: config.Kafka, Dial: config.Dial, ClientID: "larkfield", Timeout: config.RequestTimeout,
@@ -74,7 +88,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report, err := r.drive(ctx)
 	if ctx.Err() != nil {
-		return nil, fmt.Errorf("stopped before the final checks, with %d violations so far: %w", r.checker.Verdict().Violations, ctx.Err())
+		return nil, fmt.Errorf("stopped before the final checks, with %d violations so far: %w", r.checker.Verdict().Violations, context.Cause(ctx))
 	}
 	return report, err
 }
@@ -85,15 +99,20 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	if err := r.startGroups(ctx, readers); err != nil {
 		return nil, err
 	}
-	slots := slots(r.config, families(r.topics))
+	all := slots(r.config, families(r.topics))
+	var slots []*slot
+	for i := r.config.Process; i < len(all); i += r.config.processes() {
+		slots = append(slots, all[i])
+	}
 	senders, err := r.connectProducers(ctx, slots)
 	if err != nil {
 		return nil, err
 	}
 
-	report := &Report{Producers: len(slots)}
+	r.team.await(ctx)
 	atStart := r.meter.read(ctx)
-	r.started = time.Now()
+	r.team.await(ctx)
+	r.started, r.startedByTeam = time.Now(), r.team.now()
 	watchers := newCrew(ctx)
 	defer watchers.stop()
 	watchers.start(r.showProgress)
@@ -115,20 +134,22 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 
 	r.drain(ctx, producers)
 	// The last events have as long as any other to be acknowledged.
-	report.elapsed = max(r.config.Duration, time.Since(r.started)-maxLatencyP99)
-	r.catchUp(ctx, report)
-	settled := r.meter.read(ctx)
+	mine := tally{Elapsed: max(r.config.Duration, time.Since(r.started)-maxLatencyP99)}
+	r.team.await(ctx) // now every acknowledgement has reached its judge
+	final := r.catchUp(ctx)
+	r.team.await(ctx)
+	mine.TableRows, mine.TableBytes = final.Rows, final.Bytes
+	mine.Usage = usageOf(atStart, atEnd, r.meter.read(ctx), checkerGets)
 	watchers.stop()
 	readers.stop()
 	if r.config.BeforeReadBack != nil {
 		r.config.BeforeReadBack()
 	}
 	r.checkCommits(ctx)
-	report.Checked.ReadBack = r.readBack(ctx)
+	mine.ReadBack = r.readBack(ctx)
 
-	r.fillReport(report)
-	report.addCosts(atStart, atEnd, settled, checkerGets)
-	return report, nil
+	r.count(&mine)
+	return r.report(r.total(ctx, mine), len(all)), nil
 }
 
 // accompany runs what lasts exactly as long as the traffic.
@@ -150,15 +171,15 @@ func (r *run) accompany(ctx context.Context) {
 func (r *run) startGroups(ctx context.Context, readers *crew) error {
 	members := min(max(r.config.Partitions/partitionsPerMember, minMembers), maxMembers)
 	for _, name := range []string{"fraud", "dispatch"} {
-		g := newGroup(name+r.suffix, r.checker.Topics, members)
+		g := r.newGroup(name, r.checker.Topics, members)
 		r.groups = append(r.groups, g)
-		for range members {
+		for range g.membersHere {
 			s := &sink{events: &g.events, latency: r.consumed.shard(), stockLatency: r.stockProduced.shard()}
 			readers.start(func(ctx context.Context) { r.consume(ctx, g, s) })
 		}
 	}
-	if !r.config.LeanOnly {
-		stock := newGroup("audit"+r.suffix, stockTopics(r.topics), 1)
+	if !r.config.LeanOnly && r.config.Process == r.config.processes()-1 {
+		stock := r.newGroup("audit", stockTopics(r.topics), 1)
 		r.groups = append(r.groups, stock)
 		readers.start(func(ctx context.Context) {
 			if err := r.consumeStock(ctx, stock); err != nil {
@@ -166,16 +187,16 @@ func (r *run) startGroups(ctx context.Context, readers *crew) error {
 			}
 		})
 	}
-	r.replay = newGroup("replay"+r.suffix, r.family(replayedTopic), minMembers)
+	r.replay = r.newGroup("replay", r.family(replayedTopic), minMembers)
 
 	r.config.Log.Info("waiting for the consumer groups to form")
 	if !r.await(ctx, func() (missing int64) {
 		for _, g := range r.groups {
-			missing += int64(g.members) - g.settled.Load()
+			missing += int64(g.membersHere) - g.settled.Load()
 		}
 		return missing
 	}) {
-		unformed := slices.IndexFunc(r.groups, func(g *group) bool { return g.settled.Load() < int64(g.members) })
+		unformed := slices.IndexFunc(r.groups, func(g *group) bool { return g.settled.Load() < int64(g.membersHere) })
 		return fmt.Errorf("consumer group %s did not form: %v", r.groups[max(unformed, 0)].name, r.allTroubles())
 	}
 	return nil
@@ -186,12 +207,12 @@ func (r *run) family(name string) []*verify.Topic {
 }
 
 func (r *run) replayFromHalfTime(ctx context.Context) {
-	if !sleep(ctx, r.config.Duration/2) {
+	if r.replay.membersHere == 0 || !sleep(ctx, r.config.Duration/2) {
 		return
 	}
 	var members sync.WaitGroup
 	defer members.Wait()
-	for range r.replay.members {
+	for range r.replay.membersHere {
 		members.Go(func() { r.consume(ctx, r.replay, &sink{events: &r.replay.events}) })
 	}
 	// Its speed is taken from when it has formed until it is a second behind.
@@ -199,7 +220,7 @@ func (r *run) replayFromHalfTime(ctx context.Context) {
 	}
 	began, perS := time.Now(), 0.0
 	for _, t := range r.family(replayedTopic) {
-		perS += r.config.Rate * t.Feed.Topic.Share
+		perS += r.config.Rate * ownShare(t)
 	}
 	for sleep(ctx, awaitEvery) {
 		r.replayedPerS.Store(int64(float64(r.replay.events.Load()) / time.Since(began).Seconds()))
@@ -258,7 +279,25 @@ func (r *run) fill(ctx context.Context, s *slot, current sender, producers *crew
 	r.lose(s.skipRest())
 }
 
-func (r *run) timestampMs(due time.Duration) int64 { return r.started.Add(due).UnixMilli() }
+func (r *run) timestampMs(due time.Duration) int64 { return r.startedByTeam.Add(due).UnixMilli() }
+
+// noteAck records that an event with this timestamp has just been acknowledged.
+func (r *run) noteAck(timestampMs int64) {
+	took := r.team.now().UnixMilli() - timestampMs
+	for longest := r.longestAckMs.Load(); took > longest && !r.longestAckMs.CompareAndSwap(longest, took); {
+		longest = r.longestAckMs.Load()
+	}
+}
+
+// ownShare is about how much of all traffic is in the topic's partitions that this process judges.
+func ownShare(t *verify.Topic) float64 {
+	return t.Feed.Topic.Share * float64(len(t.Own)) / float64(len(t.Partitions))
+}
+
+// judged returns the topics of which this process judges a part.
+func judged(topics []*verify.Topic) []*verify.Topic {
+	return slices.DeleteFunc(slices.Clone(topics), func(t *verify.Topic) bool { return len(t.Own) == 0 })
+}
 
 // lose counts events that were due and will never be acknowledged.
 func (r *run) lose(events int64) { r.lost.Add(events) }

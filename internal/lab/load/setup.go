@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,34 @@ const (
 	analystsTopic = "order_events"
 )
 
+// setUpTogether lets process 0 set up, and gives the others its seed and topics.
+func setUpTogether(ctx context.Context, c *Config, t *team) (feeds []*larkfield.Feed, suffix string, err error) {
+	if c.Process == 0 {
+		if feeds, suffix, err = setUp(ctx, *c); err != nil {
+			return nil, "", err
+		}
+	}
+	type choice struct {
+		Seed   uint64
+		Suffix string
+	}
+	chosen := gather(ctx, t, choice{c.Seed, suffix})[0]
+	if c.Process != 0 && ctx.Err() == nil {
+		// Registering a schema again only returns its id.
+		c.Seed = chosen.Seed
+		feeds, err = registerSchemas(ctx, *c, namedTopics(*c, chosen.Suffix))
+	}
+	return feeds, chosen.Suffix, cmp.Or(err, context.Cause(ctx))
+}
+
+func namedTopics(c Config, suffix string) []larkfield.Topic {
+	topics := append(c.topics(), larkfield.TextTopic(probeTopic, probeSpread)) // run.probes relies on its being last
+	for i := range topics {
+		topics[i].Name += suffix
+	}
+	return topics
+}
+
 // setUp creates the topics and registers their schemas. A run needs empty
 // topics and deletes nothing, so if its names are taken it adds a suffix.
 func setUp(ctx context.Context, c Config) (feeds []*larkfield.Feed, suffix string, err error) {
@@ -47,18 +76,14 @@ func setUp(ctx context.Context, c Config) (feeds []*larkfield.Feed, suffix strin
 	if c.Workload == Spray && !c.Untimed && len(existing.Brokers) < minSprayBrokers {
 		return nil, "", fmt.Errorf("spray needs at least %d brokers, and this cluster has %d", minSprayBrokers, len(existing.Brokers))
 	}
-	topics := append(c.topics(), larkfield.TextTopic(probeTopic, probeSpread)) // run.probes relies on its being last
-	taken := func(t larkfield.Topic) bool { return existing.Topics.Has(t.Name + suffix) }
-	for n := 2; slices.ContainsFunc(topics, taken); n++ {
+	taken := func(t larkfield.Topic) bool { return existing.Topics.Has(t.Name) }
+	for n := 2; slices.ContainsFunc(namedTopics(c, suffix), taken); n++ {
 		suffix = "_run" + strconv.Itoa(n)
 	}
 	if suffix != "" {
 		c.Log.Info("the workload's topics exist already, so this run's get a suffix", "suffix", suffix)
 	}
-	for i := range topics {
-		topics[i].Name += suffix
-	}
-
+	topics := namedTopics(c, suffix)
 	if feeds, err = registerSchemas(ctx, c, topics); err != nil {
 		return nil, "", err
 	}

@@ -106,7 +106,7 @@ func (r *run) consumeStock(ctx context.Context, g *group) error {
 	var e larkfield.Event
 	for ctx.Err() == nil {
 		fetches := client.PollFetches(ctx)
-		nowMs := time.Now().UnixMilli()
+		nowMs := r.team.now().UnixMilli()
 		fetches.EachError(func(_ string, _ int32, err error) {
 			if ctx.Err() == nil {
 				r.trouble("stock fetch", err)

@@ -42,7 +42,8 @@ func (r *Report) Summary() string {
 		line("efficiency", "%.0f events for each CPU second of brokers, compactors and catalog", r.EventsPerCoreS)
 	}
 	for _, role := range slices.Sorted(maps.Keys(r.Cores)) {
-		line("  "+role, "%.2f cores; largest process %d MiB", r.Cores[role], r.PeakMemory[role]>>20)
+		line("  "+role, "%.2f cores; median process %.2f, busiest %.2f; largest %d MiB",
+			r.Cores[role], r.MedianCores[role], r.BusiestCores[role], r.PeakMemory[role]>>20)
 	}
 	for _, t := range r.Troubles {
 		line("retried", "%d × %s (last: %.160s)", t.Count, t.Kind, t.Last)
@@ -64,9 +65,14 @@ func (r *Report) Summary() string {
 
 // WriteTimeline writes a line of CSV for each second of the run.
 func (r *Report) WriteTimeline(w io.Writer) error {
-	rows := [][]string{{"second", "acked", "consumed", "p50_ms", "p99_ms", "table_lag_s"}}
-	for _, s := range r.Timeline {
-		rows = append(rows, strings.Fields(fmt.Sprintf("%.0f %d %d %d %d %.1f", s.At.Seconds(), s.Acked, s.Consumed, s.P50Ms, s.P99Ms, s.TableLag.Seconds())))
+	rows := [][]string{{"second", "acked", "consumed", "p50_ms", "p99_ms", "table_lag_s", "longest_ack_ms", "last_minute_p99_ms"}}
+	var minute counts
+	for i, s := range r.Timeline {
+		if minute = minute.plus(s.Latencies); i >= 60 {
+			minute = minute.since(r.Timeline[i-60].Latencies)
+		}
+		rows = append(rows, strings.Fields(fmt.Sprintf("%.0f %d %d %d %d %.1f %d %d",
+			s.At.Seconds(), s.Acked, s.Consumed, s.P50Ms, s.P99Ms, s.TableLag.Seconds(), s.LongestAckMs, minute.quantile(0.99))))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

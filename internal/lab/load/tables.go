@@ -3,8 +3,8 @@ package load
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +30,7 @@ type tableWatch struct {
 	run     *run
 	tables  *verify.Tables
 	watched []*verify.Topic
+	spread  maphash.Seed
 
 	mu                sync.Mutex
 	maxLag, recentLag time.Duration
@@ -38,10 +39,11 @@ type tableWatch struct {
 	liveLoads   latencies
 	liveLatency *histogram
 	liveFailed  atomic.Int64
+	failedLoads atomic.Uint64
 }
 
 func newTableWatch(r *run) *tableWatch {
-	w := &tableWatch{run: r, watched: slices.Clone(r.topics)}
+	w := &tableWatch{run: r, spread: maphash.MakeSeed(), watched: judged(r.topics)}
 	w.liveLatency = w.liveLoads.shard()
 	w.tables = r.checker.Tables(verify.TablesConfig{
 		HTTP: r.config.HTTP, Get: r.config.GetObject,
@@ -52,6 +54,19 @@ func newTableWatch(r *run) *tableWatch {
 		w.watched = w.watched[:maxWatched]
 	}
 	return w
+}
+
+// load keeps a table at one catalog for as long as no load fails.
+func (w *tableWatch) load(ctx context.Context, namespace string, topic *verify.Topic) (*verify.Snapshot, error) {
+	catalog := w.run.config.Iceberg
+	if all := w.run.config.Icebergs; len(all) > 0 {
+		catalog = all[maphash.Comparable(w.spread, [2]any{topic, w.failedLoads.Load()})%uint64(len(all))]
+	}
+	snapshot, err := w.tables.Load(ctx, catalog, namespace, topic)
+	if err != nil {
+		w.failedLoads.Add(1)
+	}
+	return snapshot, err
 }
 
 // start polls each watched table. Reading a snapshot's files takes a while,
@@ -74,7 +89,7 @@ func (w *tableWatch) start(watchers *crew) {
 func (w *tableWatch) poll(ctx context.Context, topic *verify.Topic, loaded chan<- *verify.Snapshot) {
 	sleep(ctx, rand.N(w.run.config.PollEvery))
 	for lastLoaded := time.Now(); sleep(ctx, w.run.config.PollEvery); {
-		snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, verify.Committed, topic)
+		snapshot, err := w.load(ctx, verify.Committed, topic)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
@@ -136,9 +151,9 @@ func (w *tableWatch) analyst(ctx context.Context) {
 	var loads sync.WaitGroup
 	defer loads.Wait()
 	topic := w.run.family(analystsTopic)[0]
-	for wait := min(analystEvery, w.run.config.Duration) / 2; sleep(ctx, wait); wait = analystEvery {
+	for wait := min(analystEvery, w.run.config.Duration) / 2; len(topic.Own) > 0 && sleep(ctx, wait); wait = analystEvery {
 		loads.Go(func() {
-			snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, verify.Live, topic)
+			snapshot, err := w.load(ctx, verify.Live, topic)
 			switch {
 			case err == nil:
 				w.liveLatency.add(snapshot.Took.Milliseconds(), 1)
@@ -158,7 +173,7 @@ func (w *tableWatch) readUnions(ctx context.Context) {
 	loads.SetLimit(tablesAtOnce)
 	defer loads.Wait()
 	catalogs := w.run.config.UnionReaders
-	for turn := 0; len(catalogs) > 0 && sleep(ctx, w.run.config.PollEvery); turn++ {
+	for turn := 0; len(catalogs) > 0 && len(w.watched) > 0 && sleep(ctx, w.run.config.PollEvery); turn++ {
 		loads.TryGo(func() error {
 			topic := w.watched[rand.IntN(len(w.watched))]
 			if snapshot, err := w.tables.Load(ctx, catalogs[turn%len(catalogs)], verify.Live, topic); err == nil {
@@ -179,10 +194,10 @@ func (w *tableWatch) catchUp(ctx context.Context, namespace string, topics []*ve
 	group.SetLimit(tablesAtOnce)
 	// Once one table has used up the patience, the rest get a single look.
 	var stuck atomic.Bool
-	for i, topic := range topics {
+	for i, topic := range judged(topics) {
 		group.Go(func() error {
 			for progressed := time.Now(); ctx.Err() == nil; sleep(ctx, w.run.config.PollEvery) {
-				snapshot, err := w.tables.Load(ctx, w.run.config.Iceberg, namespace, topic)
+				snapshot, err := w.load(ctx, namespace, topic)
 				if err != nil {
 					w.run.trouble("table load", err)
 				} else if coverage, behind := w.check(ctx, snapshot); coverage != nil {

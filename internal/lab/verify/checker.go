@@ -59,6 +59,8 @@ type Config struct {
 	Retention time.Duration
 	// OnViolation, if set, hears at once of each violation that is kept as an example.
 	OnViolation func(Violation)
+	// Processes is how many Checkers share the run, if several, and Process is this one's number.
+	Process, Processes int
 }
 
 // Checker holds the history of one run.
@@ -68,6 +70,7 @@ type Checker struct {
 	config    Config
 	started   time.Time
 	producers producers
+	outboxes  []outbox // by process
 
 	mu       sync.Mutex
 	counts   map[Promise]int
@@ -79,13 +82,17 @@ type Topic struct {
 	Name       string
 	Feed       *larkfield.Feed
 	Partitions []*Partition
+	// Own are the partitions that this Checker judges. They are neighbours.
+	Own []*Partition
+
+	index int32
 }
 
 // New returns a Checker with an empty history.
 func New(config Config) *Checker {
-	c := &Checker{config: config, started: time.Now(), counts: map[Promise]int{}}
+	c := &Checker{config: config, started: time.Now(), counts: map[Promise]int{}, outboxes: make([]outbox, max(config.Processes, 1))}
 	for _, feed := range config.Feeds {
-		t := &Topic{Name: feed.Topic.Name, Feed: feed}
+		t := &Topic{Name: feed.Topic.Name, Feed: feed, index: int32(len(c.Topics))}
 		for i := range feed.Topic.Partitions {
 			t.Partitions = append(t.Partitions, &Partition{
 				Topic: t, Index: int32(i), checker: c, lastRead: map[uint32]uint32{},
@@ -93,6 +100,7 @@ func New(config Config) *Checker {
 		}
 		c.Topics = append(c.Topics, t)
 	}
+	c.shareOut()
 	return c
 }
 

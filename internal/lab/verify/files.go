@@ -59,6 +59,7 @@ func (t *Tables) scanFile(topic *Topic, f dataFile, data []byte) (runs []run, er
 			switch last := len(runs) - 1; {
 			case partitions[i] < 0 || partitions[i] >= int64(len(topic.Partitions)):
 				return nil, fmt.Errorf("%s has no partition %d", topic.Name, partitions[i])
+			case !topic.Partitions[partitions[i]].judgedHere():
 			case last >= 0 && runs[last].partition == int32(partitions[i]) && runs[last].end == offset:
 				runs[last].end++
 			default:

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -47,7 +48,10 @@ func (t *Tables) readSnapshot(ctx context.Context, s *Snapshot, c *Coverage) ([]
 		return nil, unparsable(s.manifestList, err)
 	}
 	history := t.topics[s.Topic]
-	files, err := gather(ctx, &history.manifests, manifests, iceberg.ManifestFile.FilePath, t.readManifest)
+	files, err := gather(ctx, &history.manifests, manifests, iceberg.ManifestFile.FilePath,
+		func(ctx context.Context, m iceberg.ManifestFile) ([]dataFile, error) {
+			return t.readManifest(ctx, s, m)
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +62,7 @@ func (t *Tables) readSnapshot(ctx context.Context, s *Snapshot, c *Coverage) ([]
 		func(ctx context.Context, f dataFile) ([]run, error) { return t.readFile(ctx, s.Topic, f) })
 }
 
-func (t *Tables) readManifest(ctx context.Context, manifest iceberg.ManifestFile) ([]dataFile, error) {
+func (t *Tables) readManifest(ctx context.Context, s *Snapshot, manifest iceberg.ManifestFile) ([]dataFile, error) {
 	data, err := t.get(ctx, manifest.FilePath())
 	if err != nil {
 		return nil, err
@@ -70,12 +74,23 @@ func (t *Tables) readManifest(ctx context.Context, manifest iceberg.ManifestFile
 	if err != nil {
 		return nil, unparsable(manifest.FilePath(), err)
 	}
-	files := make([]dataFile, len(entries))
-	for i, entry := range entries {
-		f := entry.DataFile()
-		files[i] = dataFile{path: f.FilePath(), rows: f.Count(), bytes: f.FileSizeBytes()}
+	var files []dataFile
+	for _, entry := range entries {
+		if f := entry.DataFile(); !s.belongsToOthers(f) {
+			files = append(files, dataFile{path: f.FilePath(), rows: f.Count(), bytes: f.FileSizeBytes()})
+		}
 	}
 	return files, nil
+}
+
+// belongsToOthers reports whether a file's bounds say that other processes judge
+// all its rows. If the bounds are too narrow, those rows show up as missing.
+func (s *Snapshot) belongsToOthers(f iceberg.DataFile) bool {
+	own, lower, upper := s.Topic.Own, f.LowerBoundValues()[s.partitionField], f.UpperBoundValues()[s.partitionField]
+	if len(own) == len(s.Topic.Partitions) || len(lower) != 4 || len(upper) != 4 {
+		return false
+	}
+	return int32(binary.LittleEndian.Uint32(upper)) < own[0].Index || int32(binary.LittleEndian.Uint32(lower)) > own[len(own)-1].Index
 }
 
 // memo remembers what objects hold, which is safe because objects never change.

@@ -34,6 +34,8 @@ type stamp struct {
 type Partition struct {
 	Topic *Topic
 	Index int32
+	// Judge is the process that keeps this history. In the others it stays empty.
+	Judge int
 
 	checker *Checker
 
@@ -51,6 +53,12 @@ func (p *Partition) String() string { return fmt.Sprintf("%s/%d", p.Topic.Name, 
 // Acked records that the cluster acknowledged an event at an offset. The event
 // was due to be sent at sentMs, in Unix milliseconds.
 func (p *Partition) Acked(offset int64, id larkfield.ID, sentMs int64) {
+	if !p.judgedHere() {
+		p.checker.outboxes[p.Judge].add(func(news *News) {
+			news.Acks = append(news.Acks, Ack{Topic: p.Topic.index, Partition: p.Index, Offset: offset, SentMs: sentMs, Event: id})
+		})
+		return
+	}
 	p.mu.Lock()
 	agrees := p.place(offset, id)
 	if agrees && offset >= p.ackedEnd {

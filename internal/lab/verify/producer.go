@@ -14,6 +14,9 @@ const (
 
 	fatesPerWord = 32
 	wordsPerPage = 256
+
+	// maxProducers bounds the ids that other processes can have given out.
+	maxProducers = 1 << 22
 )
 
 // Producer is the history of one producer, from its start to its stop. A
@@ -21,7 +24,7 @@ const (
 type Producer struct {
 	ID uint32
 	// Stock tells an ordinary client library from the generator's own.
-	Stock bool
+	Stock atomic.Bool
 
 	fates growing[[wordsPerPage]atomic.Uint64]
 }
@@ -34,15 +37,24 @@ type producers struct {
 // NewProducer starts a producer's history. Its events are numbered from 0 in
 // the order in which it sends them.
 func (c *Checker) NewProducer(stock bool) *Producer {
-	id := c.producers.count.Add(1) - 1
+	id := c.producerID(c.producers.count.Add(1) - 1)
 	p := c.producers.byID.at(int(id))
-	p.ID, p.Stock = id, stock
+	p.ID = id
+	if stock {
+		p.Stock.Store(true)
+		c.tellOthers(func(news *News) { news.StockProducers = append(news.StockProducers, id) })
+	}
 	return p
 }
 
-// producer returns nil for an id that NewProducer never gave out.
+// producerID is the id of this process's nth producer.
+func (c *Checker) producerID(n uint32) uint32 {
+	return n*uint32(len(c.outboxes)) + uint32(c.config.Process)
+}
+
+// producer returns nil for an id that NewProducer cannot have given out.
 func (c *Checker) producer(id uint32) *Producer {
-	if id >= c.producers.count.Load() {
+	if id >= c.producerID(c.producers.count.Load()) && (id >= maxProducers || int(id)%len(c.outboxes) == c.config.Process) {
 		return nil
 	}
 	return c.producers.byID.at(int(id))
@@ -58,6 +70,11 @@ func (p *Producer) addFate(n uint32, fate uint64) uint64 {
 // Refused records that the cluster said that it did not write the event, in
 // answer to every attempt, and that the producer will not try again.
 func (c *Checker) Refused(id larkfield.ID) {
+	c.tellOthers(func(news *News) { news.Refused = append(news.Refused, id) })
+	c.noteRefusal(id)
+}
+
+func (c *Checker) noteRefusal(id larkfield.ID) {
 	if c.producer(id.Producer).addFate(id.N, fateRefused)&fateRead != 0 {
 		c.Violate(Refusal, "%v was read, and then refused", id)
 	}

@@ -23,8 +23,13 @@ func (t *Tables) compareRows(topic *Topic, path string, group parquet.RowGroup, 
 		return err
 	}
 	var source larkfield.Source
+	var compared int64
 	for i := range rows {
 		r, p := &rows[i], topic.Partitions[partitions[i]]
+		if !p.judgedHere() {
+			continue
+		}
+		compared++
 		if r.raw != nil && topic.Feed.Topic.Schema != "" {
 			t.rawRows.Add(1)
 		}
@@ -48,7 +53,7 @@ func (t *Tables) compareRows(topic *Topic, path string, group parquet.RowGroup, 
 			t.checker.Violate(OneValue, "%s: offset %d of %v holds %v, but the stream has another event", path, offsets[i], p, id)
 		}
 	}
-	t.comparedRows.Add(int64(len(rows)))
+	t.comparedRows.Add(compared)
 	return nil
 }
 

@@ -93,10 +93,11 @@ type Snapshot struct {
 	Asked time.Time
 	Took  time.Duration
 
-	catalog      string
-	id, sequence int64
-	manifestList string  // empty if the table has no snapshot yet
-	ackedEnds    []int64 // by partition, from before Asked
+	catalog        string
+	id, sequence   int64
+	partitionField int     // the id of the column _kafka_partition
+	manifestList   string  // empty if the table has no snapshot yet
+	ackedEnds      []int64 // by partition, from before Asked
 }
 
 func (s *Snapshot) String() string {
@@ -114,7 +115,13 @@ func (t *Tables) Load(ctx context.Context, catalog, namespace string, topic *Top
 	var table struct {
 		Config   map[string]string `json:"config"`
 		Metadata struct {
-			Current   int64 `json:"current-snapshot-id"`
+			Current int64 `json:"current-snapshot-id"`
+			Schemas []struct {
+				Fields []struct {
+					ID   int    `json:"id"`
+					Name string `json:"name"`
+				} `json:"fields"`
+			} `json:"schemas"`
 			Snapshots []struct {
 				ID           int64  `json:"snapshot-id"`
 				Sequence     int64  `json:"sequence-number"`
@@ -129,6 +136,13 @@ func (t *Tables) Load(ctx context.Context, catalog, namespace string, topic *Top
 	s.Took = time.Since(s.Asked)
 	t.bucketOnce.Do(func() { t.bucket = newBucket(table.Config, t.config.HTTP) })
 
+	for _, schema := range table.Metadata.Schemas {
+		for _, field := range schema.Fields {
+			if field.Name == "_kafka_partition" {
+				s.partitionField = field.ID
+			}
+		}
+	}
 	s.id = table.Metadata.Current
 	for _, listed := range table.Metadata.Snapshots {
 		if listed.ID == s.id {
