@@ -55,8 +55,8 @@ func TestALieToOneProcessIsCaughtByTheOneThatReads(t *testing.T) {
 		if c.Process == 0 {
 			// The orders are late in the list of topics, so process 0 reads none of them.
 			c.Dial = meddle(kmsg.Produce, func(r kmsg.Response) bool {
-				if topic := &r.(*kmsg.ProduceResponse).Topics[0]; topic.Topic == analystsTopic {
-					topic.Partitions[0].BaseOffset++
+				if topic := &r.(*kmsg.ProduceResponse).Topics[0]; topic.Topic == analystsTopic && topic.Partitions[0].BaseOffset > 0 {
+					topic.Partitions[0].BaseOffset--
 				}
 				return true
 			})
