@@ -232,6 +232,28 @@ func TestADescriptorAndItsSourceAreOneSchema(t *testing.T) {
 	}
 }
 
+// A value says which message it is by counting through the nested ones, among
+// which each map has an entry.
+func TestNestedMessagesKeepTheirNumbersBesideAMap(t *testing.T) {
+	for _, body := range []string{
+		`message A {} message B {} map<string, A> m = 1;`,
+		`message A {} map<string, A> m = 1; message B {}`,
+		`map<string, A> m = 1; message A {} message B {}`,
+		`oneof o { int32 i = 5; group G = 6 {} } message A { message C {} map<int32, C> n = 1; message D {} } optional int32 j = 2;
+			map<string, A> m = 1; enum E { X = 0; } message B {} repeated group H = 7 {} extensions 100 to 200; message F {}`,
+	} {
+		source := parse(t, shred.Protobuf, `syntax = "proto2"; message Z { `+body+` }`)
+		serialized, err := source.Serialized()
+		if err != nil {
+			t.Fatal(err)
+		}
+		kept := parse(t, shred.Protobuf, serialized)
+		if again, _ := kept.Serialized(); again != serialized {
+			t.Errorf("%s was renumbered:\n%s", body, kept.Text)
+		}
+	}
+}
+
 var kinds = []shred.Type{shred.Avro, shred.Protobuf, shred.JSON}
 
 func TestAMistakeIsRefused(t *testing.T) {

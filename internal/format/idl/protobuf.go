@@ -65,7 +65,37 @@ func decodeDescriptor(text string) *descriptorpb.FileDescriptorProto {
 	}
 	descriptor.Name = proto.String(mainFile)
 	addJSONNames(descriptor.Extension, descriptor.MessageType)
+	descriptor.SourceCodeInfo = new(descriptorpb.SourceCodeInfo)
+	for i, m := range descriptor.MessageType {
+		placeNested(descriptor.SourceCodeInfo, m, []int32{fileMessagesTag, int32(i)})
+	}
 	return descriptor
+}
+
+// The fields of descriptor.proto through which a location's path leads.
+const fileMessagesTag, messageFieldsTag, messageNestedTag = 4, 2, 3
+
+// placeNested tells the printer where m's nested messages stand among its fields.
+// A value names its message by number, and each map and group takes a number
+// too. Left to itself, the printer would give them the first ones.
+func placeNested(info *descriptorpb.SourceCodeInfo, m *descriptorpb.DescriptorProto, path []int32) {
+	place := func(tag int32, i, line, column int) []int32 {
+		at := append(slices.Clip(path), tag, int32(i))
+		info.Location = append(info.Location, &descriptorpb.SourceCodeInfo_Location{Path: at, Span: []int32{int32(line), int32(column), int32(column + 1)}})
+		return at
+	}
+	for i := range m.Field {
+		place(messageFieldsTag, i, i+1, 0)
+	}
+	line := 0
+	for i, nested := range m.NestedType {
+		declaredBy := slices.IndexFunc(m.Field, func(f *descriptorpb.FieldDescriptorProto) bool {
+			return (nested.GetOptions().GetMapEntry() || f.GetType() == descriptorpb.FieldDescriptorProto_TYPE_GROUP) &&
+				strings.HasSuffix("."+f.GetTypeName(), "."+nested.GetName())
+		})
+		line = max(line, declaredBy+1)
+		placeNested(info, nested, place(messageNestedTag, i, line, i+1))
+	}
 }
 
 // addJSONNames gives fields their default JSON names. Generated code leaves
@@ -100,6 +130,9 @@ func compile(main protocompile.SearchResult, references []shred.Reference) (prot
 		return protocompile.SearchResult{}, fmt.Errorf("%s: %w", path, fs.ErrNotExist)
 	}
 	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.WithStandardImports(protocompile.ResolverFunc(find))}
+	if main.Proto != nil {
+		compiler.SourceInfoMode = protocompile.SourceInfoStandard // or it drops placeNested's work
+	}
 	files, err := compiler.Compile(context.Background(), mainFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; register it and name it as a reference (in a serializer: skip.known.types=false)", err)
@@ -117,7 +150,7 @@ func describe(file protoreflect.FileDescriptor) *descriptorpb.FileDescriptorProt
 }
 
 // putMapEntriesLast hides where maps stood among nested messages, which
-// printing a descriptor does not preserve.
+// serializers that print their descriptors as source do not preserve.
 func putMapEntriesLast(messages []*descriptorpb.DescriptorProto) {
 	var declared, entries []*descriptorpb.DescriptorProto
 	for _, m := range messages {

@@ -43,7 +43,7 @@ func parseProtobuf(s Schema) ([]Plan, error) {
 	for i, m := range messages {
 		if i == 0 {
 			plans = nil
-		} else if parts[m.FullName()] {
+		} else if parts[m.FullName()] || besideAMap(m.MessageDescriptor) {
 			continue
 		}
 		root := &Field{Kind: column.Struct}
@@ -53,6 +53,22 @@ func parseProtobuf(s Schema) ([]Plan, error) {
 		plans = append(plans, Plan{Type: Protobuf, Message: m.index, Root: root})
 	}
 	return plans, nil
+}
+
+// besideAMap reports whether m is nested in a message that has a map. A map takes
+// a number among the nested messages, and clients disagree on which, so a value's
+// index could mean another message than m.
+func besideAMap(m protoreflect.MessageDescriptor) bool {
+	parent, nested := m.Parent().(protoreflect.MessageDescriptor)
+	if !nested {
+		return false
+	}
+	for i := range parent.Fields().Len() {
+		if parent.Fields().Get(i).IsMap() {
+			return true
+		}
+	}
+	return besideAMap(parent)
 }
 
 type indexedMessage struct {

@@ -58,6 +58,15 @@ func TestMessageIndexChoosesTheMessage(t *testing.T) {
 	}
 }
 
+// Clients disagree on the number of such a message, so any guess could be wrong.
+func TestMessageNestedBesideAMapIsKeptWhole(t *testing.T) {
+	tb := newTable(t, Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3";
+		message Z { map<string, int32> m = 1; message A { int32 a = 1; message C { int32 c = 1; } } message B { int32 b = 1; } }`})
+	for _, index := range []string{"\x04\x00\x02", "\x04\x00\x04", "\x06\x00\x02\x00"} {
+		example{"nested", string(frame(1)) + index + "\x08\x01", "the message index names no message that has columns", nil}.run(t, tb)
+	}
+}
+
 func allMessage(t failer) protoreflect.MessageDescriptor {
 	compiler := protocompile.Compiler{Resolver: protocompile.WithStandardImports(&protocompile.SourceResolver{})}
 	files, err := compiler.Compile(context.Background(), "testdata/all.proto")
