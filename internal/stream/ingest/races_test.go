@@ -248,3 +248,37 @@ func TestAFetchNeverGoesPastTheEndThatItReports(t *testing.T) {
 		}
 	})
 }
+
+func TestABrokerThatIsCutOffDoesNotKeepAConsumerWaiting(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
+		fetch := func(offset record.Offset) read.Want {
+			wants := []read.Want{{Topic: orders, Offset: offset, MaxBytes: 1 << 20}}
+			b.reader.Fetch(t.Context(), wants, roomy)
+			return wants[0]
+		}
+		poll := func(offset record.Offset, until func(read.Want) bool) bool {
+			for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+				if until(fetch(offset)) {
+					return true
+				}
+			}
+			return false
+		}
+		b.produce(event(orders, 0, 1, 0))
+		if poll(1, func(w read.Want) bool { return w.Err != nil }) {
+			t.Error("a quiet lane was taken for a lost one")
+		}
+		b.catalog.CutOff(true)
+		a.produce(event(orders, 0, 1, 1))
+		if !poll(1, func(w read.Want) bool { return w.Err != nil && w.Err != read.ErrOutOfRange }) {
+			t.Error("the consumer is still told that there is nothing new")
+		}
+		if w := fetch(0); len(w.Batches) != 1 {
+			t.Errorf("what the broker has is not served: %v", w.Err)
+		}
+		b.catalog.CutOff(false)
+		if !poll(1, func(w read.Want) bool { return len(w.Batches) == 1 }) || fetch(2).Err != nil {
+			t.Error("the broker does not recover")
+		}
+	})
+}

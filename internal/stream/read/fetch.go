@@ -22,6 +22,10 @@ const (
 	loadPatience = 2 * time.Second
 )
 
+// errLost sends a consumer to look for another broker. Told that there is nothing
+// new, it would stay with one that is cut off.
+var errLost = errors.New("cannot tell whether there are newer events: the catalog cannot be read")
+
 // A Want is one partition of a fetch.
 type Want struct {
 	Topic     *topic.Topic
@@ -205,6 +209,8 @@ func (f *fetch) collect() {
 			switch {
 			case w.Offset < w.Start || w.Offset > w.End:
 				w.Err = ErrOutOfRange
+			case w.Offset == w.End && c.follower.lost.Load():
+				w.Err = errLost
 			case w.Offset < w.End:
 				walk := walk{fetch: f, index: i, want: w, next: w.Offset, lookedAhead: c.lookedAhead}
 				walk.place = place{w.Topic, w.Partition, c.follower.id, c.slot}

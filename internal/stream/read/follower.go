@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -22,6 +23,8 @@ const (
 	followerLife = 30 * time.Second
 	// pollAfter bounds the delay that a silent watch can cause.
 	pollAfter = 2 * time.Second
+	// lostAfter is how long polls may fail before consumers are told so.
+	lostAfter = 5 * time.Second
 
 	// A broker that writes a lane all the time learns of other writers from its
 	// own conflicts, and a watch would only echo its commits. So it drops the
@@ -41,6 +44,8 @@ type follower struct {
 	window atomic.Pointer[window]
 	// watched is set once the window has been current and is kept so.
 	watched atomic.Bool
+	// lost is set while the lane cannot be read, and may be moving on unseen.
+	lost atomic.Bool
 
 	mu        sync.Mutex
 	waiters   map[chan struct{}]struct{}
@@ -108,6 +113,7 @@ func (f *follower) extend(entries []*lane.Entry) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.heard = time.Now()
+	f.lost.Store(false)
 	w := *f.window.Load()
 	head := w.head()
 	for _, e := range entries {
@@ -189,8 +195,11 @@ func (r *Reader) refresh(ctx context.Context, followers []*follower) (catalog.Re
 		}
 	}
 	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, ranges...)
-	for i := 0; err == nil && i < len(followers); i++ {
-		err = followers[i].extendWith(view.Ranges[i])
+	if err != nil {
+		return 0, err
+	}
+	for i, f := range followers {
+		err = cmp.Or(err, f.extendWith(view.Ranges[i]))
 	}
 	return view.Revision, err
 }
@@ -283,6 +292,11 @@ func (r *Reader) tidyFollowers(ctx context.Context, now time.Time) {
 	if len(quiet) > 0 {
 		if _, err := r.refresh(ctx, quiet); err != nil && ctx.Err() == nil {
 			r.complain("cannot read the newest entries", err)
+			for _, f := range quiet {
+				f.mu.Lock()
+				f.lost.Store(time.Since(f.heard) > lostAfter)
+				f.mu.Unlock()
+			}
 		}
 	}
 }
