@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -11,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
 func metadataFor(version int16, names ...string) *kmsg.MetadataRequest {
@@ -47,6 +49,27 @@ func TestBrokerWithoutCatalogCallsNoTopicUnknown(t *testing.T) {
 	resp := ask[*kmsg.MetadataResponse](f.dial(), metadataFor(12, "t", "maybe"))
 	expect(t, "the known topic's partitions", len(resp.Topics[0].Partitions), 4)
 	expect(t, "the other's error", resp.Topics[1].ErrorCode, kerr.LeaderNotAvailable.Code)
+}
+
+// A client that knows one broker keeps asking that one where to go.
+func TestBrokerThatStaysCutOffSendsClientsToOthers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	other := route.New(route.Config{Catalog: f.catalog, Topics: f.others, Self: route.Broker{ID: 8, Host: "elsewhere", Zone: "b"}, Log: f.cfg.Logger})
+	var routers sync.WaitGroup
+	t.Cleanup(routers.Wait)
+	routers.Go(func() { other.Run(t.Context()) })
+	routers.Go(func() { f.cfg.Router.(*route.Router).Run(t.Context()) })
+	f.await("both are listed", func() bool { return len(f.cfg.Router.Current().Brokers) == 2 })
+	client := f.dial()
+	metadata := func() *kmsg.MetadataResponse { return ask[*kmsg.MetadataResponse](client, metadataFor(12, "t")) }
+
+	f.catalog.CutOff(true)
+	expect(t, "brokers after one failed read", len(metadata().Brokers), 2)
+	f.await("it leaves itself out", func() bool { return len(metadata().Brokers) == 1 })
+	expect(t, "the leader", metadata().Topics[0].Partitions[0].Leader, 8)
+	f.catalog.CutOff(false)
+	f.await("it is back", func() bool { return len(metadata().Brokers) == 2 })
 }
 
 func TestAutoCreationNeedsBothSidesToWantIt(t *testing.T) {

@@ -7,7 +7,8 @@ package kafka
 //   - A client id can ask for a zone, or for more connections (caller.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
-//     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown.
+//     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that
+//     goes on, the broker leaves itself out (contact.go).
 //   - Authorized operations are not reported.
 
 import (
@@ -91,6 +92,7 @@ func (c *conn) describe(req *kmsg.MetadataRequest) (topics []described) {
 	}
 	finder := c.server.topicFinder(c.working)
 	finder.sync()
+	c.server.contact.note(finder.stale)
 	if all {
 		for _, t := range finder.set.All() {
 			topics = append(topics, described{topic: t})

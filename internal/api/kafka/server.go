@@ -92,6 +92,7 @@ type Server struct {
 	apis    apiTable
 	metrics *metrics
 	layouts layoutCache
+	contact contact
 	places  chan struct{} // one for each open connection
 
 	// A request takes from these in this order, and from none twice, so
@@ -161,4 +162,10 @@ func (s *Server) short() bool {
 }
 
 // routes returns the routing to show to a client.
-func (s *Server) routes(who *caller) *route.Table { return s.cfg.Router.Current().InZone(who.zone) }
+func (s *Server) routes(who *caller) *route.Table {
+	table := s.cfg.Router.Current()
+	if s.contact.lost() {
+		table = table.Others()
+	}
+	return table.InZone(who.zone)
+}

@@ -164,6 +164,9 @@ func (r *Router) Current() *Table {
 		brokers = []Broker{r.cfg.Self}
 	}
 	t := newTable(view, brokers, r.cfg.Topics.Current())
+	if others := slices.DeleteFunc(slices.Clone(brokers), func(b Broker) bool { return b.ID == r.cfg.Self.ID }); len(others) > 0 {
+		t.others = sync.OnceValue(func() *Table { return newTable(view, others, t.topics) })
+	}
 	r.table.Store(t)
 	return t
 }

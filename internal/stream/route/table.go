@@ -13,8 +13,9 @@ type Table struct {
 	Brokers []Broker // by id; never empty
 
 	*spread
-	from  *view
-	zones map[string]func() *Table
+	from   *view
+	zones  map[string]func() *Table
+	others func() *Table
 }
 
 func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
@@ -27,6 +28,15 @@ func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 		}
 	}
 	return t
+}
+
+// Others returns the routing that the other brokers will have made if they have
+// lost sight of this one, or t if there are none.
+func (t *Table) Others() *Table {
+	if t.others == nil {
+		return t
+	}
+	return t.others()
 }
 
 // InZone returns the routing that keeps every lane in a zone, or t if the zone
