@@ -14,6 +14,9 @@ To show it without a race: send one message to each of 60 partitions on three br
 after the other two have answered. `send` resolved with a result for 40 partitions. Our test program had taken "resolved" to mean
 that every event was acknowledged, and printed no offsets.
 
+It is not Tarn's replies that do it. Against `kfake`, another implementation of Kafka's protocol, moving one of three brokers'
+partitions to a second made a `send` of 60 partitions resolve with 40 as well.
+
 ## Options
 
 - **Show KafkaJS new broker ids after a failure**, so that it sees no old response. Not built: KafkaJS does not say what it is, and
@@ -22,3 +25,7 @@ that every event was acknowledged, and printed no offsets.
 
 The program now does the second, and the test checks each event's offset as it does for every other client. The events, their timing,
 the kill and the limits are as they were. Three runs of three passed. docs/clients.md warns users.
+
+That left sends which span brokers untested, so `kafkajs-across-brokers` sends as the program first did. It takes as acknowledged only
+the partitions in the result, sends the rest again, and has every offset checked. It allows duplicates: by KafkaJS's source, a retry
+also resends, with new sequence numbers, what another broker has yet to answer.

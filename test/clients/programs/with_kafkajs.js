@@ -5,8 +5,22 @@ const { Kafka, Partitioners, logLevel } = require('kafkajs')
 const [action, brokers, topic] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
 
-// Each send is for one partition. One that spans brokers can resolve without
-// having sent everything: see docs/clients.md.
+// A send that spans brokers can resolve without having sent everything: see
+// docs/clients.md. So each is for one partition, or else its result is checked.
+const acrossBrokers = Boolean(process.env.ACROSS_BROKERS)
+
+async function send(producer, messages) {
+  while (messages.length > 0) {
+    const offsets = new Map((await producer.send({ topic, messages })).map(r => [r.partition, Number(r.baseOffset)]))
+    for (const { partition, value } of messages.filter(m => offsets.has(m.partition))) {
+      console.log(`${partition} ${offsets.get(partition)} ${value}`)
+      offsets.set(partition, offsets.get(partition) + 1)
+    }
+    messages = messages.filter(m => !offsets.has(m.partition))
+    if (messages.length > 0 && !acrossBrokers) throw new Error('a send for one partition resolved without it')
+  }
+}
+
 async function produce() {
   const producer = kafka.producer({ idempotent: true })
   const admin = kafka.admin()
@@ -19,7 +33,7 @@ async function produce() {
   readline.createInterface({ input: process.stdin }).on('close', () => (open = false)).on('line', value => {
     const message = { key: value.split('-')[0], value }
     const partition = partitioner({ topic, partitionMetadata: partitions, message })
-    waiting[partition].push({ ...message, partition })
+    waiting[acrossBrokers ? 0 : partition].push({ ...message, partition })
   })
   await Promise.all(waiting.map(async queue => {
     while (open || queue.length > 0) {
@@ -28,8 +42,7 @@ async function produce() {
         await new Promise(resolve => setTimeout(resolve, 10))
         continue
       }
-      const [{ partition, baseOffset }] = await producer.send({ topic, messages })
-      messages.forEach(({ value }, i) => console.log(`${partition} ${Number(baseOffset) + i} ${value}`))
+      await send(producer, messages)
     }
   }))
   await producer.disconnect()
