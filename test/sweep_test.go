@@ -215,7 +215,12 @@ func TestBucketEndsUpWithOnlyWhatIsNamed(t *testing.T) {
 		if files := table.Metadata.Current().Summary.Bytes; heads > 1 || checkpoints > 3 || total > files*105/100 {
 			return fmt.Errorf("%d index heads, %d checkpoints, and %d bytes for %d of table files", heads, checkpoints, total, files)
 		}
-		return nil
+		// A small head is in the root, and then even one in the bucket is too many.
+		report, err := c.Check("--depth", "names")
+		if err == nil && report.UnnamedObjects > 0 {
+			err = errors.New(report.Summary())
+		}
+		return err
 	})
 	c.Restart("broker-0", "broker-1")
 	expectStream(t, c, feed, "orders")

@@ -170,7 +170,8 @@ func (s *sample) rawSize(tb testing.TB) int64 {
 func TestLarkfieldIsKeptOnceAndSmallerThanRaw(t *testing.T) {
 	for _, s := range samples(t, 1) {
 		files, size, typed := s.fold(t, newWriter(t, s.layout))
-		rawSize := s.rawSize(t)
+		_, ownRawSize, _ := s.fold(t, newWriter(t, tablefile.Layout{}))
+		rawSize := min(ownRawSize, s.rawSize(t))
 		t.Logf("%s: %d bytes an event typed, %d raw", s.name, size/int64(s.events), rawSize/int64(s.events))
 		if 100*typed < 99*int64(s.events) || size > rawSize {
 			t.Errorf("%s: %d of %d rows typed, in %d bytes against %d raw", s.name, typed, s.events, size, rawSize)

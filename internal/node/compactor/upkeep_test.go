@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/expire"
 )
 
@@ -21,11 +22,14 @@ func TestQuietTableEndsWithOneFileForEachBandAndHour(t *testing.T) {
 		topics := s.mixed(nil)
 		s.start("x")
 		s.start("y")
-		s.flow(15*time.Second, topics...) // the first round is off the beat
-		for range 4 * 60 * 4 {
-			// The hour's end cuts a round into two files, which may commit apart.
-			cut := time.Since(time.Now().Truncate(time.Hour)) < 15*time.Second
-			if s.flow(time.Millisecond, topics...); s.lag(topics[1]) > 6500*time.Millisecond && !cut {
+		for began := time.Now(); time.Since(began) < 4*time.Minute+15*time.Second; {
+			// The first round is off the beat, and the hour's end cuts a round into
+			// two files. Either may have to wait for one more commit.
+			limit := 6500 * time.Millisecond
+			if min(time.Since(began), time.Since(time.Now().Truncate(time.Hour))) < 15*time.Second {
+				limit += commit.Spacing
+			}
+			if s.flow(time.Millisecond, topics...); s.lag(topics[1]) > limit {
 				s.t.Fatalf("merging holds up new events for %v at %v", s.lag(topics[1]), time.Now().UTC())
 			}
 		}

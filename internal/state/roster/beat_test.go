@@ -74,6 +74,8 @@ func settle(t interface{ Fatalf(string, ...any) }, s *stage, topics *topic.Set, 
 		for _, c := range consumers {
 			if !c.unsure {
 				c.owned = c.told
+			} else {
+				c.owned = c.owned.without(c.owned.without(c.told))
 			}
 			if err := c.beat(s, topics, false); err != nil {
 				t.Fatalf("%s: %v", c.id, err)
@@ -116,6 +118,8 @@ func TestNoPartitionEverHasTwoOwnersAndAllEndWithOne(t *testing.T) {
 				// a partition that the member has not yet said that it owns.
 				if c := pick(t); !c.unsure {
 					c.owned = c.told
+				} else {
+					c.owned = c.owned.without(c.owned.without(c.told))
 				}
 			},
 			"resubscribe": func(t *rapid.T) {

@@ -125,7 +125,7 @@ func TestRefusalIsNotRetried(t *testing.T) {
 func TestHedgesCannotFeedAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const calls, outage = 1000, 5 * time.Second
-		h := testHedger()
+		h := newHedger(defaultPolicy, newMetrics(nil))
 		var attempts atomic.Int64
 		var wg sync.WaitGroup
 		for range calls {
