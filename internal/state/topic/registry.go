@@ -83,10 +83,15 @@ func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
 
 // Delete removes a topic. Its lanes, table and objects are left for the sweep.
 func (r *Registry) Delete(ctx context.Context, id ID) error {
-	return r.change(ctx, func(s *Set, _ *Cell) ([]catalog.Op, error) {
+	return r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
 		t := s.ByID(id)
 		if t == nil {
 			return nil, ErrNotFound
+		}
+		// The sweep keeps nothing for a lane without topics, not even its
+		// checkpoint, so such a lane must never get one again.
+		if tenants := s.Tenants(free.Lane()); len(tenants) == 1 && tenants[0].Topic == t {
+			*free = free.roundedUp()
 		}
 		return []catalog.Op{catalog.Delete(catalog.Key(namePrefix + t.Name)), catalog.Put(deletedKey, nil)}, nil
 	})

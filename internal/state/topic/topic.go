@@ -49,6 +49,9 @@ func (c Cell) Lane() lane.ID { return lane.ID(c / lane.Slots) }
 // Slot returns c's slot in its lane.
 func (c Cell) Slot() lane.Slot { return lane.Slot(c % lane.Slots) }
 
+// roundedUp returns the first cell at or after c that begins a lane.
+func (c Cell) roundedUp() Cell { return (c + lane.Slots - 1) / lane.Slots * lane.Slots }
+
 // A Span gives consecutive cells to the next Count partitions. A topic has one
 // from its creation, and one more for each time that it grew.
 type Span struct {
@@ -111,13 +114,12 @@ func (t *Topic) Shares() (shares []Share) {
 // left of the open lane share it, if they may. Others start a lane, and if they
 // fill it they keep their last lane to themselves as well.
 func allocate(free Cell, count int32, mayShare bool) (Span, Cell) {
-	roundUp := func(c Cell) Cell { return (c + lane.Slots - 1) / lane.Slots * lane.Slots }
 	if !mayShare || int32(free.Slot())+count > lane.Slots {
-		free = roundUp(free)
+		free = free.roundedUp()
 	}
 	span, free := Span{free, count}, free+Cell(count)
 	if count >= lane.Slots {
-		free = roundUp(free)
+		free = free.roundedUp()
 	}
 	return span, free
 }

@@ -229,6 +229,24 @@ func TestDeletedTopicLeavesNothing(t *testing.T) {
 	}
 }
 
+func TestNewTopicNeverGetsALaneWhoseCheckpointWasSwept(t *testing.T) {
+	w := newWorld(t, grace)
+	gone := w.Create("x", 2) // leaves room in its lane
+	w.Produce(gone)
+	w.Checkpoint(0)
+	w.Must(w.Topics.Delete(t.Context(), gone.ID))
+	w.Must(w.sweepAll())
+	w.expect(false, lane.Folder)
+
+	id, _ := w.Create("x", 2).Place(0)
+	log := lane.Log{Catalog: w.Catalog, Store: w.Store}
+	checkpoint, entries, err := log.Read(t.Context(), id)
+	w.Must(err)
+	if _, err := log.Restore(t.Context(), id, checkpoint, entries); err != nil {
+		t.Errorf("no broker can write the new topic: %v", err)
+	}
+}
+
 func TestTableThatCannotBeReadIsLeftAlone(t *testing.T) {
 	for _, suffix := range []string{".metadata.json", "-list.avro", "-m0.avro", ".head"} {
 		w := newWorld(t, grace)
