@@ -15,3 +15,19 @@ One line for each: what went wrong, what found it, and the test that now fails w
   The simulation now keeps every snapshot that it is given for the whole grace period, and the planted bug was caught by seed 22.
 - Nor did 150 seeds catch retention by a wrong clock: with a retention of 8 s, early is hard to tell from due, and few clocks were
   wrong by the default's week. With a retention of an hour and larger errors, seed 47 did.
+
+## By reading
+
+Each was then shown by the test that is named, which failed before the fix.
+
+- **A new topic could be unwritable for ever.** The sweep deleted the checkpoint object of a lane with no topics. If the lane still had
+  free slots, its checkpoint key stayed, and the next small topic was put there. Deleting a topic and creating it again was enough.
+  Such a lane is now closed. `TestNewTopicNeverGetsALaneWhoseCheckpointWasSwept`.
+- **A broker cut off from the catalog told consumers that there was nothing new**, for as long as the fault lasted. It now answers
+  with an error that sends them to look for another. `TestABrokerThatIsCutOffDoesNotKeepAConsumerWaiting`.
+- **That broker also kept naming itself in Metadata**, so a client with no other connection was sent back to it. After five seconds
+  it now leaves itself out. The price: after an outage of the whole catalog, some lanes have two writers until clients next
+  ask. `TestBrokerThatStaysCutOffSendsClientsToOthers`.
+- **A Protobuf value could be typed as the wrong message.** A map takes a number among the nested messages, and printing a descriptor
+  moved it to the front. The order is now kept. Source that a client has printed may have lost it already, so messages nested beside
+  a map get no columns. `TestNestedMessagesKeepTheirNumbersBesideAMap`, `TestMessageNestedBesideAMapIsKeptWhole`.
