@@ -74,3 +74,6 @@ A member now also logs when it cannot read its own log, and why it stops before 
 
 The same reading found no hole in the argument above, but two beside it. A full disk keeps a good database from being opened, so it counted as damaged and could be
 overwritten from a shorter log; a member now tries a write before it says so. And an override lost writes without telling anyone: see [catalog-restore.md](catalog-restore.md).
+
+One run of `TestAFullCatalogTakesWritesAgainOnceThereIsRoom` on an overloaded machine then never lifted its alarm. The database counts freed pages only after further commits, and a full catalog
+makes none (`TestRoomThatTheLastCommitFreedIsSeen`), so a member under an alarm now commits before it looks. That fits the failed run, which logged too little to prove it.

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 const (
@@ -90,13 +92,26 @@ func compacting(etcd *server) bool {
 	return finished < scheduled
 }
 
+// sizeInUse counts the pages that the last compaction freed as free. The database
+// does so only after further commits, and a full one has no reason to make any.
+func sizeInUse(db backend.Backend) int64 {
+	for range 2 {
+		tx := db.BatchTx()
+		tx.LockOutsideApply()
+		tx.UnsafeCreateBucket(schema.Alarm) // it exists, but this counts as a change
+		tx.Unlock()
+		db.ForceCommit()
+	}
+	return db.SizeInUse()
+}
+
 // makeRoom lifts the alarm with which a full etcd refuses writes. The quota
 // counts the file, which shrinks only when it is defragmented. That blocks the
 // member, so it is done only now, when writes are refused anyway.
 func (m *Member) makeRoom(ctx context.Context, etcd *server) error {
 	room := m.cfg.QuotaBytes / 100 * roomPercent
 	for _, alarm := range etcd.Alarms() {
-		if alarm.Alarm != pb.AlarmType_NOSPACE || etcd.Backend().SizeInUse() > room {
+		if alarm.Alarm != pb.AlarmType_NOSPACE || sizeInUse(etcd.Backend()) > room {
 			continue
 		}
 		if etcd.Backend().Size() > room {
