@@ -31,3 +31,6 @@ Each was then shown by the test that is named, which failed before the fix.
 - **A Protobuf value could be typed as the wrong message.** A map takes a number among the nested messages, and printing a descriptor
   moved it to the front. The order is now kept. Source that a client has printed may have lost it already, so messages nested beside
   a map get no columns. `TestNestedMessagesKeepTheirNumbersBesideAMap`, `TestMessageNestedBesideAMapIsKeptWhole`.
+- **Two legal batches could spoil a lane for ever.** Millions of empty records, by turns without a timestamp, each took a batch header
+  in the block. That outgrew what an entry may name, so the entry was committed and could never be decoded. A batch now has at most
+  2²⁰ records. `TestBatchesThatSwellInABlockCannotSpoilALane`.

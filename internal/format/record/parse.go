@@ -35,6 +35,10 @@ type Batch struct {
 	Records       []byte // uncompressed and checked
 }
 
+// maxRecords bounds what a batch can grow to in a Builder, where each record may
+// need a header of its own, ten times its size. A block must hold the result.
+const maxRecords = 1 << 20
+
 const (
 	codecMask         = 0x07
 	transactionalMask = 0x30 // the transactional and control bits
@@ -116,6 +120,9 @@ func (b *Batch) checkRecords() error {
 	}
 	if at != len(b.Records) {
 		return fmt.Errorf("%w: it holds more than its %d records", ErrInvalid, b.Count)
+	}
+	if b.Count > maxRecords {
+		return fmt.Errorf("%w: it has more than %d records", ErrTooLarge, maxRecords)
 	}
 	return nil
 }
