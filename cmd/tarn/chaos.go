@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/lab/chaos"
@@ -18,6 +19,7 @@ type chaosCmd struct {
 	Faults      []chaos.Kind  `placeholder:"KIND" help:"Kinds of fault to draw from; docs/testing.md lists them. Default: all."`
 	WrongClocks bool          `help:"Also set nodes' clocks a day wrong. This builds them anew, so it needs Go and must run in the repository."`
 	MeanGap     time.Duration `default:"3s" help:"Average time between the starts of two faults."`
+	Drill       chaos.Drill   `enum:",surge,store-hang,store-fail" default:"" placeholder:"NAME" help:"In place of the faults, one minute of surge, store-hang or store-fail, and time the way back to normal. Needs --duration 140s or more."`
 
 	Workload  string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray" group:"Traffic" help:"Traffic to send: ${enum}."`
 	Scale     float64       `default:"0.05" group:"Traffic" help:"Part of Larkfield's peak."`
@@ -26,6 +28,8 @@ type chaosCmd struct {
 	Timeline  string        `group:"Traffic" type:"path" placeholder:"FILE" help:"Write each second's rates, latency and table lag to this CSV file."`
 
 	Dir        string        `group:"Cluster" type:"path" help:"Folder for the cluster, which is kept. Default: a temporary one, kept only if something went wrong."`
+	Program    string        `group:"Cluster" type:"existingfile" help:"The tarn program that the nodes run, such as one built with -race. Default: this one."`
+	MemoryMib  int           `group:"Cluster" default:"2560" help:"Memory that each broker and compactor must stay within."`
 	Brokers    int           `group:"Cluster" default:"4" help:"Brokers."`
 	Compactors int           `group:"Cluster" default:"2" help:"Compactors."`
 	Catalogs   int           `group:"Cluster" default:"3" help:"Catalog members."`
@@ -50,17 +54,31 @@ func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	log.Info("starting a cluster", "dir", dir, "seed", seed)
 	report, err := chaos.Run(ctx, chaos.Config{
 		Cluster: up.Config{
-			Dir: dir, Brokers: c.Brokers, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
+			Binary: c.Program, Dir: dir, Brokers: c.Brokers, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
 			Seed: seed, Grace: c.Grace, FreePorts: true,
 		},
 		Load: load.Config{
 			Workload: load.Workload(c.Workload), Scale: c.Scale, Duration: c.Duration, Seed: seed,
 			Retention: c.Retention, OnViolation: logViolation(log),
 		},
-		NoSchemas: c.NoSchemas, Kinds: c.Faults, WrongClocks: c.WrongClocks, MeanGap: c.MeanGap, Progress: os.Stderr, Log: log,
+		NoSchemas: c.NoSchemas, Kinds: c.Faults, WrongClocks: c.WrongClocks, MeanGap: c.MeanGap,
+		Drill: c.Drill, MemoryMiB: c.MemoryMib, Witnesses: true, SQLProgram: withSQL(log), Progress: os.Stderr, Log: log,
 	})
 	if err != nil {
 		return err
 	}
 	return errors.Join(printVerdict(report.Summary(), report, report.Violations), writeTimeline(c.Timeline, report.Report))
+}
+
+// withSQL returns this program, if it can answer SQL.
+func withSQL(log *slog.Logger) string {
+	self, err := os.Executable()
+	if err == nil {
+		_, err = os.Stat(filepath.Join(filepath.Dir(self), "tarn-sql"))
+	}
+	if err != nil {
+		log.Warn("SQL answers will not be checked; `make build` puts tarn-sql beside tarn", "reason", err)
+		return ""
+	}
+	return self
 }

@@ -14,7 +14,9 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/lab/load"
@@ -48,6 +50,14 @@ type Config struct {
 	WrongClocks bool
 	// MeanGap is the average time from the start of one fault to that of the next.
 	MeanGap time.Duration
+	// Drill, if set, replaces the schedule.
+	Drill Drill
+	// MemoryMiB, if set, is the limit of each broker and compactor, and they are held to it.
+	MemoryMiB int
+	// Witnesses adds clients that check the registry, groups and new topics.
+	Witnesses bool
+	// SQLProgram adds one that changes a schema and asks SQL. It is a tarn program with tarn-sql beside it.
+	SQLProgram string
 
 	Progress io.Writer
 	Log      *slog.Logger
@@ -58,6 +68,10 @@ type Report struct {
 	*load.Report
 	Faults       int          `json:"faults"`
 	FaultsByKind map[Kind]int `json:"faults_by_kind"`
+	// Witnessed counts the rounds in which a witness got all its answers.
+	Witnessed map[verify.Promise]int `json:"witnessed,omitempty"`
+	// RecoveryS is the time from a drill's end to normal service.
+	RecoveryS *float64 `json:"recovery_s,omitempty"`
 }
 
 // Run returns an error if the run could not be made, and a report otherwise.
@@ -74,6 +88,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			return nil, err
 		}
 		config.Cluster.Binary, config.Cluster.NodeEnv = binary, wrongclock.Clocks(dir).Env
+	}
+	if config.Drill == SurgeDrill {
+		config.Load.Workload = load.Surge
+	}
+	if config.MemoryMiB > 0 {
+		config.Cluster.Flags = withMemoryLimit(config.Cluster.Flags, config.MemoryMiB)
 	}
 	switchboard := newSwitchboard()
 	defer switchboard.close()
@@ -103,9 +123,19 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	traffic.Untimed, traffic.Grace, traffic.RequestTimeout = true, config.Cluster.Grace, clientTimeout
 	traffic.Dial, traffic.Progress, traffic.Log = n.network.dial, config.Progress, config.Log
+	stand := newStand(info, n.network.dial, config.Load.OnViolation)
+	var witnesses []witness
+	if config.Witnesses {
+		if witnesses, err = stand.call(ctx, config.SQLProgram); err != nil {
+			return nil, err
+		}
+	}
 	var unhealed error
 	traffic.During = func(during context.Context) {
+		var watching sync.WaitGroup
+		watching.Go(func() { stand.watch(during, witnesses) })
 		n.run(during, faults)
+		watching.Wait()
 		healing, cancel := context.WithTimeout(ctx, healTimeout)
 		defer cancel()
 		unhealed = cluster.WaitReady(healing)
@@ -118,6 +148,14 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	report := &Report{Report: result, FaultsByKind: n.done}
 	for _, count := range n.done {
 		report.Faults += count
+	}
+	stand.conclude(ctx, witnesses)
+	stand.testify(report)
+	if config.Drill != "" {
+		report.judgeDrill(config.Load.Duration)
+	}
+	if self, _ := os.Executable(); config.MemoryMiB > 0 && !hasRaceDetector(cmp.Or(config.Cluster.Binary, self)) {
+		report.judgeMemory(cluster.Info(), config.MemoryMiB)
 	}
 	if unhealed != nil {
 		report.Add(verify.Recovers, unhealed.Error())
@@ -134,6 +172,15 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 	}
 	return report, nil
+}
+
+func withMemoryLimit(flags map[up.Role][]string, mib int) map[up.Role][]string {
+	limited := map[up.Role][]string{}
+	maps.Copy(limited, flags)
+	for _, role := range []up.Role{up.Broker, up.Compactor} {
+		limited[role] = append(slices.Clone(flags[role]), "--memory-mib", strconv.Itoa(mib))
+	}
+	return limited
 }
 
 // firstCrash finds what a restart would otherwise hide.
@@ -157,9 +204,20 @@ func firstCrash(log string) (string, error) {
 
 // Summary is the report for people.
 func (r *Report) Summary() string {
-	var kinds []string
-	for _, kind := range slices.Sorted(maps.Keys(r.FaultsByKind)) {
-		kinds = append(kinds, fmt.Sprintf("%d %s", r.FaultsByKind[kind], kind))
+	summary := fmt.Sprintf("%d faults: %s\n", r.Faults, listCounts(r.FaultsByKind))
+	if len(r.Witnessed) > 0 {
+		summary += fmt.Sprintf("Witnesses' rounds: %s\n", listCounts(r.Witnessed))
 	}
-	return fmt.Sprintf("%d faults: %s\n%s", r.Faults, strings.Join(kinds, ", "), r.Report.Summary())
+	if r.RecoveryS != nil {
+		summary += fmt.Sprintf("Service was normal again %.0f s after the drill\n", *r.RecoveryS)
+	}
+	return summary + r.Report.Summary()
+}
+
+func listCounts[Name ~string](counts map[Name]int) string {
+	var list []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		list = append(list, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	return strings.Join(list, ", ")
 }

@@ -51,6 +51,7 @@ var kinds = []kind{
 	{"isolate", 3, linked, false, 30 * time.Second, partition(isolated)},
 	{"mute", 3, linked, false, 30 * time.Second, partition(muted)},
 	{"deafen", 3, linked, false, 20 * time.Second, partition(deafened)},
+	{"split-catalog", 2, catalogs, false, 30 * time.Second, (*nemesis).splitCatalog},
 	{"no-catalog", 2, workers, false, 30 * time.Second, partition(cutFrom(up.Catalog))},
 	{"no-store", 2, workers, false, 30 * time.Second, partition(cutFrom(up.Store))},
 	{"client-cut", 2, brokers, false, 15 * time.Second, (*nemesis).cutClients},
@@ -88,6 +89,9 @@ func (f fault) String() string {
 // plan draws a schedule, which depends only on the configuration. Faults
 // overlap, but not on one node.
 func plan(config Config, info up.Info) ([]fault, error) {
+	if config.Drill != "" {
+		return planDrill(config, info)
+	}
 	deck, err := deckOf(config, info)
 	if err != nil {
 		return nil, err
@@ -138,7 +142,7 @@ func deckOf(config Config, info up.Info) (deck []*kind, err error) {
 		}
 	}
 	if len(deck) == 0 {
-		return nil, fmt.Errorf("disk faults need at least three catalog members")
+		return nil, fmt.Errorf("faults of the catalog need at least three catalog members")
 	}
 	return deck, nil
 }

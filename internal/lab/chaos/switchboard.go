@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 
@@ -38,6 +39,19 @@ func partition(ruleFor func(node string) rule) func(*nemesis, running) error {
 		f.wait()
 		return nil
 	}
+}
+
+// splitCatalog cuts a member from the next one, while all others still reach both:
+// first only what it sends, and then both ways.
+func (n *nemesis) splitCatalog(f running) error {
+	members := n.cluster.Info().Role(up.Catalog)
+	at := slices.IndexFunc(members, func(m up.Node) bool { return m.Name == f.node.Name })
+	a, b := f.node.Name, members[(at+1)%len(members)].Name
+	for _, way := range [][2]string{{a, b}, {b, a}} {
+		defer n.switchboard.impose(func(sender, receiver string) bool { return way == [2]string{sender, receiver} })()
+		sleep(f.ctx, f.length/2)
+	}
+	return nil
 }
 
 // switchboard relays the connections between nodes. During a partition it

@@ -1,0 +1,156 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/internal/lab/wire"
+)
+
+// The promises that Larkfield's traffic does not put to the test.
+const (
+	Registry    verify.Promise = "registry"     // every broker knows a confirmed schema, under one id and one version
+	CommitFence verify.Promise = "commit-fence" // no earlier or refused commit replaces an acknowledged one
+	Generation  verify.Promise = "generation"   // a generation is handed out once, and an old one cannot commit
+	FreshTopic  verify.Promise = "fresh-topic"  // a topic that is made again holds what was sent to it, and nothing older
+	SQL         verify.Promise = "sql"          // tarn sql shows each acknowledged event in the columns of its own schema
+)
+
+const (
+	witnessEvery = 200 * time.Millisecond
+	// witnessTimeout is short, so that many requests are given up on and land later.
+	witnessTimeout = 3 * time.Second
+	// lastRounds is how many rounds each witness must complete once the faults have ended.
+	lastRounds    = 4
+	setUpAttempts = 5
+)
+
+// A witness is a slow client that knows exactly what it may be told. It asks
+// one thing at a time, of any broker. An error from a round is one that a fault
+// can explain; a wrong answer goes to the checker.
+type witness struct {
+	promise verify.Promise
+	round   func(context.Context) error
+}
+
+// stand is what witnesses share.
+type stand struct {
+	brokers []up.Node
+	wire    wire.Config
+	http    *http.Client
+	checker *verify.Checker
+
+	mu     sync.Mutex
+	rounds map[verify.Promise]int // that were completed
+}
+
+func newStand(info up.Info, dial wire.DialFunc, onViolation func(verify.Violation)) *stand {
+	s := &stand{
+		brokers: info.Role(up.Broker), rounds: map[verify.Promise]int{},
+		checker: verify.New(verify.Config{OnViolation: onViolation}),
+		http:    &http.Client{Timeout: witnessTimeout, Transport: &http.Transport{DisableKeepAlives: true}},
+	}
+	s.wire = wire.Config{
+		Seeds: info.Kafka, Dial: dial, ClientID: "witness", Timeout: witnessTimeout,
+		OnMalformed: func(err error) { s.checker.Violate(verify.WellFormed, "%v", err) },
+	}
+	return s
+}
+
+// call returns the witnesses. That of SQL needs the tarn program, with tarn-sql beside it.
+func (s *stand) call(ctx context.Context, sqlProgram string) (all []witness, err error) {
+	for _, topic := range []string{committedTopic, evolvingTopic} {
+		// "Exists" answers an earlier attempt, on a machine that was too busy to reply in time.
+		for attempt := 0; attempt < setUpAttempts && (attempt == 0 || err != nil); attempt++ {
+			if err = s.create(ctx, topic); errors.Is(err, kerr.TopicAlreadyExists) {
+				err = nil
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("creating topic %s: %w", topic, err)
+		}
+	}
+	registry := newRegistryHistory(s)
+	for i := range 2 {
+		name := fmt.Sprint("witness-", i)
+		all = append(all,
+			witness{Registry, registry.round},
+			witness{CommitFence, newCommitter(s, name).round},
+			witness{FreshTopic, (&recreator{stand: s, name: name}).round})
+	}
+	all = append(all, witness{Generation, (&joiner{stand: s}).round})
+	if sqlProgram != "" {
+		evolving := newEvolution(s, sqlProgram)
+		all = append(all, witness{"", evolving.write}, witness{SQL, evolving.query})
+	}
+	return all, nil
+}
+
+func (s *stand) anyBroker() up.Node { return s.brokers[rand.IntN(len(s.brokers))] }
+
+// watch returns when ctx ends.
+func (s *stand) watch(ctx context.Context, witnesses []witness) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	for _, w := range witnesses {
+		all.Go(func() {
+			for sleep(ctx, witnessEvery) {
+				_ = s.hear(ctx, w) // faults are expected
+			}
+		})
+	}
+}
+
+// conclude is for a healed cluster, in which every witness must get its answers.
+func (s *stand) conclude(ctx context.Context, witnesses []witness) {
+	patient, cancel := context.WithTimeout(ctx, healTimeout)
+	defer cancel()
+	var all sync.WaitGroup
+	defer all.Wait()
+	for _, w := range witnesses {
+		all.Go(func() {
+			var failure error
+			for done := 0; done < lastRounds; {
+				if err := s.hear(patient, w); err == nil {
+					done++
+				} else if patient.Err() == nil {
+					failure = err
+				}
+				if !sleep(patient, witnessEvery) {
+					s.checker.Violate(verify.Recovers, "the witness of %q kept failing after the faults had ended: %v", w.promise, failure)
+					return
+				}
+			}
+		})
+	}
+}
+
+// testify adds what the witnesses found to a report.
+func (s *stand) testify(r *Report) {
+	found := s.checker.Verdict()
+	r.Witnessed = s.rounds
+	r.Violations += found.Violations
+	r.Examples = append(r.Examples, found.Examples...)
+	for promise, count := range found.ByPromise {
+		r.ByPromise[promise] += count
+	}
+}
+
+func (s *stand) hear(ctx context.Context, w witness) error {
+	err := w.round(ctx)
+	if err == nil && w.promise != "" {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.rounds[w.promise]++
+	}
+	return err
+}
