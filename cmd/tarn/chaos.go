@@ -19,6 +19,7 @@ type chaosCmd struct {
 	Faults      []chaos.Kind  `placeholder:"KIND" help:"Kinds of fault to draw from; docs/testing.md lists them. Default: all."`
 	WrongClocks bool          `help:"Also set nodes' clocks a day wrong. This builds them anew, so it needs Go and must run in the repository."`
 	MeanGap     time.Duration `default:"3s" help:"Average time between the starts of two faults."`
+	Longest     time.Duration `help:"Bound on the length of a fault. With a short --mean-gap, it lets the cluster serve between faults."`
 	Drill       chaos.Drill   `enum:",surge,store-hang,store-fail" default:"" placeholder:"NAME" help:"In place of the faults, one minute of surge, store-hang or store-fail, and time the way back to normal. Needs --duration 140s or more."`
 
 	Workload  string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray" group:"Traffic" help:"Traffic to send: ${enum}."`
@@ -61,7 +62,7 @@ func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 			Workload: load.Workload(c.Workload), Scale: c.Scale, Duration: c.Duration, Seed: seed,
 			Retention: c.Retention, OnViolation: logViolation(log),
 		},
-		NoSchemas: c.NoSchemas, Kinds: c.Faults, WrongClocks: c.WrongClocks, MeanGap: c.MeanGap,
+		NoSchemas: c.NoSchemas, Kinds: c.Faults, WrongClocks: c.WrongClocks, MeanGap: c.MeanGap, Longest: c.Longest,
 		Drill: c.Drill, MemoryMiB: c.MemoryMib, Witnesses: true, SQLProgram: withSQL(log), Progress: os.Stderr, Log: log,
 	})
 	if err != nil {

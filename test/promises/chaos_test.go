@@ -7,6 +7,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/chaos"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/test/harness"
 )
 
@@ -34,5 +35,31 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 	requireKept(t, report.Report)
 	if report.Faults == 0 {
 		t.Error("no fault hit anything")
+	}
+}
+
+func TestRegistryGroupsNewTopicsAndSQLKeepTheirPromisesUnderFaults(t *testing.T) {
+	t.Parallel()
+	binary := harness.Binary(t)
+	harness.NeedSQL(t)
+	harness.Admit(t)
+	report, err := chaos.Run(t.Context(), chaos.Config{
+		Cluster: up.Config{
+			Binary: binary, Dir: t.TempDir(), FreePorts: true, Seed: 2,
+			Brokers: 3, Compactors: 1, Catalogs: 3, Stores: 1, Grace: 10 * time.Second,
+		},
+		Load:    load.Config{Rate: 200, Producers: 10, Partitions: 100, Duration: 30 * time.Second, Seed: 2},
+		Kinds:   []chaos.Kind{"kill", "pause", "isolate", "mute", "deafen", "split-catalog", "no-catalog"},
+		MeanGap: 2 * time.Second, Witnesses: true, SQLProgram: binary, Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + report.Summary())
+	requireKept(t, report.Report)
+	for _, promise := range []verify.Promise{chaos.Registry, chaos.CommitFence, chaos.Generation, chaos.FreshTopic, chaos.SQL} {
+		if report.Witnessed[promise] == 0 {
+			t.Errorf("nothing was seen of %q", promise)
+		}
 	}
 }

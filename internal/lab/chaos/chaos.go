@@ -50,6 +50,8 @@ type Config struct {
 	WrongClocks bool
 	// MeanGap is the average time from the start of one fault to that of the next.
 	MeanGap time.Duration
+	// Longest, if set, bounds each fault, so that a dense schedule is not one long outage.
+	Longest time.Duration
 	// Drill, if set, replaces the schedule.
 	Drill Drill
 	// MemoryMiB, if set, is the limit of each broker and compactor, and they are held to it.
@@ -68,6 +70,8 @@ type Report struct {
 	*load.Report
 	Faults       int          `json:"faults"`
 	FaultsByKind map[Kind]int `json:"faults_by_kind"`
+	// AckedUnderFaults leaves out the events that had to wait until the cluster was healed.
+	AckedUnderFaults int64 `json:"acked_under_faults"`
 	// Witnessed counts the rounds in which a witness got all its answers.
 	Witnessed map[verify.Promise]int `json:"witnessed,omitempty"`
 	// RecoveryS is the time from a drill's end to normal service.
@@ -149,6 +153,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	for _, count := range n.done {
 		report.Faults += count
 	}
+	for _, second := range report.Timeline {
+		if second.At <= config.Load.Duration {
+			report.AckedUnderFaults += second.Acked
+		}
+	}
 	stand.conclude(ctx, witnesses)
 	stand.testify(report)
 	if config.Drill != "" {
@@ -204,12 +213,12 @@ func firstCrash(log string) (string, error) {
 
 // Summary is the report for people.
 func (r *Report) Summary() string {
-	summary := fmt.Sprintf("%d faults: %s\n", r.Faults, listCounts(r.FaultsByKind))
+	summary := fmt.Sprintf("%d faults: %s\n%d events were acknowledged before the healing\n", r.Faults, listCounts(r.FaultsByKind), r.AckedUnderFaults)
 	if len(r.Witnessed) > 0 {
-		summary += fmt.Sprintf("Witnesses' rounds: %s\n", listCounts(r.Witnessed))
+		summary += fmt.Sprintf("witnesses' rounds: %s\n", listCounts(r.Witnessed))
 	}
 	if r.RecoveryS != nil {
-		summary += fmt.Sprintf("Service was normal again %.0f s after the drill\n", *r.RecoveryS)
+		summary += fmt.Sprintf("service was normal again %.0f s after the drill\n", *r.RecoveryS)
 	}
 	return summary + r.Report.Summary()
 }

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -104,7 +105,8 @@ func plan(config Config, info up.Info) ([]fault, error) {
 	for at := gap(); at < config.Load.Duration; at += gap() {
 		f := fault{kind: deck[random.IntN(len(deck))], at: at}
 		// Lengths are even on a log scale: short faults find races, and long ones find timeouts.
-		f.length = time.Duration(float64(shortestFault) * math.Pow(float64(f.kind.longest)/float64(shortestFault), random.Float64()))
+		longest := min(f.kind.longest, cmp.Or(config.Longest, f.kind.longest))
+		f.length = time.Duration(float64(shortestFault) * math.Pow(float64(longest)/float64(shortestFault), random.Float64()))
 		if roles := f.kind.roles; roles != nil {
 			f.targets = slices.DeleteFunc(info.Role(roles[random.IntN(len(roles))]), func(n up.Node) bool { return busyUntil[n.Name] > at })
 			if len(f.targets) == 0 {
