@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; the tests also Python, Java, Maven and Node.js. What
 # they install goes into .tools/.
 
-.PHONY: build demo test lint test-unit test-e2e simulate planted fuzz tools clean
+.PHONY: build demo test lint test-unit test-e2e promises simulate planted fuzz tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -35,6 +35,9 @@ test-e2e: tools
 	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m $$($(call PACKAGES,./test/...,-v))
 
 # The long runs. docs/testing.md says what each one shows.
+promises:
+	scripts/check-promises $(SEED)
+
 SEEDS ?= 10000
 simulate:
 	scripts/simulate 1 $(SEEDS)

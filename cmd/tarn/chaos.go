@@ -20,7 +20,7 @@ type chaosCmd struct {
 	WrongClocks bool          `help:"Also set nodes' clocks a day wrong. This builds them anew, so it needs Go and must run in the repository."`
 	MeanGap     time.Duration `default:"3s" help:"Average time between the starts of two faults."`
 	Longest     time.Duration `help:"Bound on the length of a fault. With a short --mean-gap, it lets the cluster serve between faults."`
-	Drill       chaos.Drill   `enum:",surge,store-hang,store-fail" default:"" placeholder:"NAME" help:"In place of the faults, one minute of surge, store-hang or store-fail, and time the way back to normal. Needs --duration 140s or more."`
+	Drill       chaos.Drill   `enum:",surge,store-hang,store-fail" default:"" placeholder:"NAME" help:"In place of the faults, one minute of surge, store-hang or store-fail, and time the way back to normal. Needs --duration 135s or more."`
 
 	Workload  string        `default:"larkfield" enum:"larkfield,surge,crowd,many-tables,spray" group:"Traffic" help:"Traffic to send: ${enum}."`
 	Scale     float64       `default:"0.05" group:"Traffic" help:"Part of Larkfield's peak."`
@@ -60,7 +60,7 @@ func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 		},
 		Load: load.Config{
 			Workload: load.Workload(c.Workload), Scale: c.Scale, Duration: c.Duration, Seed: seed,
-			Retention: c.Retention, OnViolation: logViolation(log),
+			Retention: c.Retention, ReadBackEverywhere: c.Drill == "", OnViolation: logViolation(log),
 		},
 		NoSchemas: c.NoSchemas, Kinds: c.Faults, WrongClocks: c.WrongClocks, MeanGap: c.MeanGap, Longest: c.Longest,
 		Drill: c.Drill, MemoryMiB: c.MemoryMib, Witnesses: true, SQLProgram: withSQL(log), Progress: os.Stderr, Log: log,

@@ -46,7 +46,7 @@ func drillSpan(duration time.Duration) (from, to time.Duration) {
 func planDrill(config Config, info up.Info) ([]fault, error) {
 	from, to := drillSpan(config.Load.Duration)
 	if config.Load.Duration-to < maxRecovery+normalFor*time.Second {
-		return nil, fmt.Errorf("a drill of %v leaves too little time to see it end; use --duration 140s", config.Load.Duration)
+		return nil, fmt.Errorf("a drill of %v leaves too little time to see it end; use --duration 135s", config.Load.Duration)
 	}
 	if config.Drill == SurgeDrill {
 		return nil, nil

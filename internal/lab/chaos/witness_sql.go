@@ -5,11 +5,15 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 )
 
 const (
@@ -30,8 +34,9 @@ type evolution struct {
 	sent       int64
 	schema, id int // the last one that was confirmed
 
-	mu    sync.Mutex
-	acked map[int64]int64 // events by offset
+	mu      sync.Mutex
+	acked   map[int64]int64 // events by offset
+	refused []int64         // events of which a broker said that nothing was written
 }
 
 func newEvolution(s *stand, program string) *evolution {
@@ -52,19 +57,20 @@ func (e *evolution) write(ctx context.Context) error {
 	e.sent++
 	framed := binary.BigEndian.AppendUint32([]byte{0}, uint32(e.id))
 	offset, err := e.produce(ctx, evolvingTopic, binary.AppendVarint(binary.AppendVarint(framed, event), event))
-	if err != nil {
-		return err
-	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.acked[offset] = event
-	return nil
+	if err == nil {
+		e.acked[offset] = event
+	} else if errors.Is(err, kerr.NotLeaderForPartition) {
+		e.refused = append(e.refused, event)
+	}
+	return err
 }
 
 func (e *evolution) query(ctx context.Context) error {
 	sleep(ctx, queryEvery)
 	e.mu.Lock()
-	acked := maps.Clone(e.acked)
+	acked, refused := maps.Clone(e.acked), slices.Clone(e.refused)
 	e.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
@@ -78,14 +84,14 @@ func (e *evolution) query(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, &complaint)
 	}
-	if err := checkRows(output, acked); err != nil {
+	if err := checkRows(output, acked, refused); err != nil {
 		e.checker.Violate(SQL, "through %s: %v", broker.Name, err)
 	}
 	return nil
 }
 
-// checkRows holds an answer against the events that were acknowledged before it was asked for.
-func checkRows(output []byte, acked map[int64]int64) error {
+// checkRows holds an answer against the events that were acknowledged or refused before it was asked for.
+func checkRows(output []byte, acked map[int64]int64, refused []int64) error {
 	var rows []map[string]*int64
 	if err := json.Unmarshal(output, &rows); err != nil {
 		return err
@@ -105,6 +111,9 @@ func checkRows(output []byte, acked map[int64]int64) error {
 		want := map[string]int64{"_kafka_offset": int64(offset), "n": event, fmt.Sprint("c", schemaOf(event)): event}
 		if !maps.Equal(got, want) {
 			return fmt.Errorf("row %d is %v, and should be %v", offset, got, want)
+		}
+		if slices.Contains(refused, event) {
+			return fmt.Errorf("event %d was refused as not written, and has offset %d", event, offset)
 		}
 		if seen[event] {
 			return fmt.Errorf("event %d was sent once, and has a second row at offset %d", event, offset)

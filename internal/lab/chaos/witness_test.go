@@ -55,14 +55,15 @@ func TestARegistryThatContradictsItselfIsCaught(t *testing.T) {
 func TestAWrongSQLAnswerIsCaught(t *testing.T) {
 	const first = `{"_kafka_offset":0,"n":0,"c1":0,"c2":null}`
 	for answer, right := range map[string]bool{
-		`[` + first + `,{"_kafka_offset":1,"n":3,"c1":null,"c2":3}]`: true,
+		`[` + first + `,{"_kafka_offset":1,"n":3,"c1":null,"c2":3}]`:                        true,
+		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":3},{"_kafka_offset":2,"n":4,"c2":4}]`: false,
 		`[` + first + `]`: false,
 		`[` + first + `,{"_kafka_offset":2,"n":3,"c2":3}]`:                                  false,
 		`[` + first + `,{"_kafka_offset":1,"n":3,"c1":3}]`:                                  false,
 		`[` + first + `,{"_kafka_offset":1,"n":null,"c2":null}]`:                            false,
 		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":3},{"_kafka_offset":2,"n":3,"c2":3}]`: false,
 	} {
-		if err := checkRows([]byte(answer), map[int64]int64{0: 0, 1: 3}); (err == nil) != right {
+		if err := checkRows([]byte(answer), map[int64]int64{0: 0, 1: 3}, []int64{4}); (err == nil) != right {
 			t.Errorf("%s: %v", answer, err)
 		}
 	}
