@@ -1,29 +1,27 @@
-// Package aging simulates the metadata of days of Larkfield's peak traffic, and
-// compares what things cost at the end with what they cost after one hour:
+// Package aging simulates the metadata of days of Larkfield's traffic, and
+// compares what things cost at the end with what they cost after one hour. It
+// also measures the commits of small tables.
 //
 //	go test ./bench/aging -v -timeout 30m -args -days 7
+//	go test ./bench/aging -v -args -small-tables 20
 //
-// The commit, the merge policy and expiry are the real code, in virtual time.
-// There are no events: files are proposed, but not written. The first and the
-// last hour of the largest table have real folding's pace. In between, and for
-// the other tables, folded files are minutes long. It is a test only because
-// virtual time needs one.
+// The commit, the merge policy, expiry and a broker's start are the real code, in
+// virtual time. There are no events: files are proposed, but not written. In the
+// first and the last hour, every fold and merge of the largest table is committed.
+// Otherwise the merge policy runs ahead of the commit, which sees only the files
+// that remain. These are tests only because virtual time needs one.
 package aging
 
 import (
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"testing/synctest"
-	"text/tabwriter"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/lab/larkfield"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -32,119 +30,68 @@ import (
 )
 
 var (
-	days = flag.Float64("days", 0, "days to simulate")
-	dump = flag.String("dump", "", "folder for the largest table's final metadata, for plan.py")
+	days       = flag.Float64("days", 0, "days to simulate")
+	alwaysPeak = flag.Bool("always-peak", false, "keep the peak rate around the clock")
+	dump       = flag.String("dump", "", "folder for the largest table's final metadata, for plan.py")
 )
 
 const (
-	coarseStep, coarseFile = 30 * time.Minute, 90 * time.Second
-	measureFor             = 20 * time.Minute
-	mergeEvery             = 6 // rounds of folding
-	seeks                  = 1000
+	skimEvery  = time.Hour
+	measureFor = 20 * time.Minute
 )
-
-type figure struct {
-	name  string
-	value float64
-}
 
 func TestAging(t *testing.T) {
 	if *days == 0 {
 		t.Skip("a benchmark; give -days")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		w, began := newWorld(t), time.Now()
+		w, began := newWorld(t, larkfield.Topics(larkfield.PeakPartitions), time.Hour, fold.Period), time.Now()
 		largest := w.topics.Current().ByName("app_events")
 		young := w.liveAnHour(largest)
-		for step := 1; time.Since(began).Hours() < *days*24; step++ {
-			time.Sleep(coarseStep)
-			w.stepAll()
-			if step%24 == 0 {
+		for step, end := 1, began.Add(time.Duration(*days*24)*time.Hour); time.Now().Before(end); step++ {
+			w.step(w.topics.Current().All(), w.skim)
+			if time.Sleep(min(skimEvery, time.Until(end))); step%12 == 0 {
 				w.collect()
 			}
 		}
+		w.catchUp()
 		old := w.liveAnHour(largest)
-
-		out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintf(out, "simulated\tafter 1 h\tafter %.0f h\tratio\n", time.Since(began).Hours())
-		for i, f := range young {
-			fmt.Fprintf(out, "%s\t%.1f\t%.1f\t%.2f\n", f.name, f.value, old[i].value, old[i].value/f.value)
-		}
-		must(t, out.Flush())
+		must(t, compare("after 1 h", fmt.Sprintf("after %.0f h", *days*24+1), young, old))
 		if *dump != "" {
 			w.dump(largest)
 		}
 	})
 }
 
-// stepAll brings every table up to now, merges included.
-func (w *world) stepAll() {
-	for _, merging := range []bool{false, true} {
-		w.step(w.topics.Current().All(), coarseFile, merging)
-		time.Sleep(10 * time.Second)
-	}
+// catchUp commits all that there is up to now, unmerged files included.
+func (w *world) catchUp() {
+	w.step(w.topics.Current().All(), w.skim, w.fold)
+	time.Sleep(30 * time.Second)
 }
 
 // liveAnHour folds one table at the real pace, and measures the end of that.
 func (w *world) liveAnHour(t *topic.Topic) []figure {
-	live := func(d time.Duration) {
-		for round := range int(d / fold.Period) {
-			time.Sleep(fold.Period)
-			w.step([]*topic.Topic{t}, fold.Period, round%mergeEvery == 0)
-		}
-	}
 	w.only.Store(t)
 	for range 2 {
-		live((time.Hour - measureFor) / 2)
+		w.live([]*topic.Topic{t}, (time.Hour-measureFor)/2)
 		w.collect()
 	}
-	commits, cpu := w.root(t).Commits, cpuTime()
-	puts, putBytes, gets := w.meter.puts.Load(), w.meter.putBytes.Load(), w.meter.gets.Load()
-	live(measureFor)
-	n := float64(w.root(t).Commits - commits)
-	figures := []figure{
-		{"commit: CPU ms, with proposing", float64((cpuTime() - cpu).Microseconds()) / 1000 / n},
-		{"commit: requests", float64(w.meter.puts.Load()-puts+w.meter.gets.Load()-gets) / n},
-		{"commit: KiB written", float64(w.meter.putBytes.Load()-putBytes) / 1024 / n},
-	}
+	figures := w.commits([]*topic.Topic{t}, measureFor)
 	w.only.Store(nil)
-	w.stepAll()
+	w.catchUp()
 	w.collect()
-	return append(append(figures, w.seek(t)...), w.sizes()...)
-}
+	figures = append(figures, w.sizes()...)
 
-// seek finds random offsets, as a broker that has just started would.
-func (w *world) seek(t *topic.Topic) []figure {
-	ctx, root, m := w.t.Context(), w.root(t), &meter{Store: w.store}
-	starts, err := w.pages.Starts(ctx, root)
-	must(w.t, err)
-	for range seeks {
-		partition := rand.Int32N(t.Partitions)
-		end, err := w.pages.End(ctx, root, partition)
-		must(w.t, err)
-		offset := starts.At(partition) + record.Offset(rand.Int64N(int64(end-starts.At(partition))))
-		pieces, err := index.NewReader(m, 1<<20).Locate(ctx, root, partition, offset, 1)
-		if must(w.t, err); len(pieces) != 1 || offset < pieces[0].First || offset >= pieces[0].End {
-			w.t.Fatalf("offset %d of partition %d is in %v", offset, partition, pieces)
-		}
-	}
-	const inFile = 2 // the footer and a row group
-	return []figure{
-		{"seek: GETs in a row, the file's included", float64(m.gets.Load())/seeks + inFile},
-		{"seek: KiB of index read", float64(m.getBytes.Load()) / seeks / 1024},
-	}
+	w.only.Store(new(topic.Topic)) // nothing may expire while virtual time goes on seeks
+	defer w.only.Store(nil)
+	return append(append(figures, w.start()...), w.seek(t)...)
 }
 
 func (w *world) sizes() []figure {
 	ctx := w.t.Context()
-	view, err := w.catalog.Read(ctx, catalog.Latest, index.AllRanges()...)
+	view, err := w.catalog.Read(ctx, catalog.Latest, catalog.Range{Start: "\x00", End: "\xff"})
 	must(w.t, err)
-	var catalogBytes, files, fileBytes, metadataBytes float64
-	for _, items := range view.Ranges {
-		for _, item := range items {
-			catalogBytes += float64(len(item.Key) + len(item.Value))
-		}
-	}
+	var files, fileBytes, metadataBytes float64
 	for _, t := range w.topics.Current().All() {
 		state := w.root(t).Iceberg
 		files, fileBytes = files+float64(state.Files), fileBytes+float64(state.Bytes)
@@ -153,9 +100,10 @@ func (w *world) sizes() []figure {
 		metadataBytes += float64(object.Size)
 	}
 	return []figure{
-		{"catalog: KiB for all tables", catalogBytes / 1024},
+		{"catalog: KiB, without the lanes", float64(bytesOf(view)) / 1024},
 		{"table files", files},
 		{"table files: mean MiB", fileBytes / files / (1 << 20)},
+		{"table files: TB", fileBytes / 1e12},
 		{"index and Iceberg metadata: MiB", metadataBytes / (1 << 20)},
 	}
 }
@@ -163,7 +111,7 @@ func (w *world) sizes() []figure {
 // dump writes what an engine reads to plan a query.
 func (w *world) dump(t *topic.Topic) {
 	ctx, state := w.t.Context(), w.root(t).Iceberg
-	manifests, err := snapshot.Reader{Store: w.store, Bucket: "tarn"}.Manifests(ctx, state)
+	manifests, err := snapshot.Reader{Store: w.store, Bucket: bucket}.Manifests(ctx, state)
 	must(w.t, err)
 	names := []string{state.Metadata, state.List}
 	for _, m := range manifests {
@@ -176,10 +124,4 @@ func (w *world) dump(t *topic.Topic) {
 		must(w.t, os.MkdirAll(filepath.Dir(path), 0o755))
 		must(w.t, os.WriteFile(path, data, 0o644))
 	}
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

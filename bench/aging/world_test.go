@@ -11,9 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/lab/larkfield"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -22,14 +25,23 @@ import (
 	"github.com/tarnhq/tarn/internal/table/merge"
 )
 
-const grace = time.Hour
+const (
+	bucket     = "tarn"
+	mergeEvery = 15 * time.Second
+)
 
-// A world is the metadata of Larkfield's cluster, with a real Committer.
+var schemaTypes = map[larkfield.Format]shred.Type{
+	larkfield.JSON: shred.JSON, larkfield.FramedJSON: shred.JSON, larkfield.Avro: shred.Avro, larkfield.Protobuf: shred.Protobuf,
+}
+
+// A world is the metadata of a cluster, with a real Committer.
 type world struct {
-	t       *testing.T
+	t                *testing.T
+	grace, foldEvery time.Duration
+
 	catalog *catalog.Memory
 	store   *objstore.Memory
-	meter   *meter // the Committer's door to the store
+	meter   meter // the Committer's
 	member  *cluster.Cluster
 	topics  *topic.Registry
 	pages   *index.Reader
@@ -40,28 +52,24 @@ type world struct {
 	only     atomic.Pointer[topic.Topic] // if set, no other table commits
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T, specs []larkfield.Topic, grace, foldEvery time.Duration) *world {
 	w := &world{
-		t: t, catalog: catalog.NewMemory(), store: objstore.NewMemory(), ticked: time.Now(),
+		t: t, grace: grace, foldEvery: foldEvery, catalog: catalog.NewMemory(), store: objstore.NewMemory(), ticked: time.Now(),
 		chains: map[topic.ID][]*chain{}, censuses: map[topic.ID]*snapshot.Census{},
 	}
-	w.meter = &meter{Store: w.store}
-	w.pages = index.NewReader(w.meter, 140<<20)
+	store := meteredStore{w.store, &w.meter}
+	w.pages = index.NewReader(store, 140<<20)
 	var err error
 	w.member, err = cluster.Join(t.Context(), w.catalog, w.store)
 	must(t, err)
 	w.topics, err = topic.Open(t.Context(), w.catalog, w.member, slog.Default())
 	must(t, err)
-	for _, spec := range larkfield.Topics(partitions) {
-		tp, err := w.topics.Create(t.Context(), topic.Spec{Name: spec.Name, Partitions: int32(spec.Partitions)})
-		must(t, err)
-		_, err = w.catalog.Commit(t.Context(), (&index.Table{ID: tp.ID}).SetLayout(layout()))
-		must(t, err)
-		w.chains[tp.ID] = chainsOf(tp)
-		w.censuses[tp.ID] = &snapshot.Census{Reader: snapshot.Reader{Store: w.store, Bucket: "tarn"}}
+	schemas := schema.New(schema.Config{Catalog: w.catalog, Cluster: w.member, Topics: w.topics, Logger: slog.Default()})
+	for _, spec := range specs {
+		w.create(spec, schemas)
 	}
 	committer := commit.New(commit.Config{
-		Catalog: w.catalog, Store: w.meter, Bucket: "tarn", Cluster: w.member, Topics: w.topics, Index: w.pages, Grace: grace,
+		Catalog: meteredCatalog{w.catalog, &w.meter}, Store: store, Bucket: bucket, Cluster: w.member, Topics: w.topics, Index: w.pages, Grace: grace,
 		Owns: func(tp *topic.Topic) bool { only := w.only.Load(); return only == nil || only.ID == tp.ID },
 		Now:  time.Now, Past: time.Now, Logger: slog.Default(),
 	})
@@ -71,15 +79,81 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
+func (w *world) create(spec larkfield.Topic, schemas *schema.Registry) {
+	ctx := w.t.Context()
+	t, err := w.topics.Create(ctx, topic.Spec{Name: spec.Name, Partitions: int32(spec.Partitions)})
+	must(w.t, err)
+	if spec.Schema != "" {
+		_, err = schemas.Register(ctx, spec.Name+"-value", schema.Draft{Type: schemaTypes[spec.Format], Text: spec.Schema})
+		must(w.t, err)
+	}
+	must(w.t, schemas.Sync(ctx))
+	layout, err := schemas.Evolve(t.Name, tablefile.Layout{})
+	must(w.t, err)
+	_, err = w.catalog.Commit(ctx, (&index.Table{ID: t.ID}).SetLayout(layout))
+	must(w.t, err)
+	w.chains[t.ID] = w.chainsOf(t, spec, layout)
+	w.censuses[t.ID] = &snapshot.Census{Reader: snapshot.Reader{Store: w.store, Bucket: bucket}}
+}
+
 func (w *world) root(t *topic.Topic) *index.Root {
 	roots, _, err := index.ReadRoots(w.t.Context(), w.catalog, catalog.Latest, t.ID)
 	must(w.t, err)
 	return roots[0]
 }
 
-// step proposes what has come due for some tables: folded files of at most span
-// each and, if it is asked to, the merges that the real policy wants.
-func (w *world) step(topics []*topic.Topic, span time.Duration, merging bool) {
+// live folds and merges some tables at the real pace.
+func (w *world) live(topics []*topic.Topic, d time.Duration) {
+	for merged, end := time.Now(), time.Now().Add(d); time.Now().Before(end); {
+		if time.Sleep(w.foldEvery); time.Since(merged) < min(mergeEvery, w.grace/2) {
+			w.step(topics, w.fold)
+		} else {
+			merged = time.Now()
+			w.step(topics, w.fold, w.merge)
+		}
+	}
+}
+
+// commits measures those that some tables make in a while.
+func (w *world) commits(topics []*topic.Topic, d time.Duration) []figure {
+	count := func() (n float64) {
+		for _, t := range topics {
+			n += float64(w.root(t).Commits)
+		}
+		return n
+	}
+	before, cpu := count(), cpuMs()
+	w.meter.reset()
+	w.live(topics, d)
+	n := count() - before
+	return append([]figure{{"commit: CPU ms, with proposing", (cpuMs() - cpu) / n}}, w.meter.figures("commit", n)...)
+}
+
+// A task returns what has come due in a chain.
+type task func(context.Context, *chain, *index.Root) ([]index.Offer, error)
+
+func (w *world) fold(_ context.Context, c *chain, _ *index.Root) ([]index.Offer, error) {
+	return c.fold(), nil
+}
+
+func (w *world) skim(_ context.Context, c *chain, _ *index.Root) ([]index.Offer, error) {
+	return c.skim(w.policy(c.topic)), nil
+}
+
+func (w *world) merge(ctx context.Context, c *chain, root *index.Root) (offers []index.Offer, _ error) {
+	merges, _, err := w.policy(c.topic).Due(ctx, w.pages, root, c.band, &c.settled, time.Now())
+	for _, files := range merges {
+		offers = append(offers, c.merged(files))
+	}
+	return offers, err
+}
+
+func (w *world) policy(t *topic.Topic) merge.Policy {
+	return merge.NewPolicy(merge.TargetBytes, w.grace, t.Config.Retention())
+}
+
+// step proposes what the tasks find in some tables.
+func (w *world) step(topics []*topic.Topic, tasks ...task) {
 	ctx := w.t.Context()
 	fence, err := w.member.Fence(ctx)
 	for ; err == nil && w.ticked.Before(time.Now()); w.ticked = w.ticked.Add(cluster.Tick) {
@@ -91,20 +165,16 @@ func (w *world) step(topics []*topic.Topic, span time.Duration, merging bool) {
 
 	var group errgroup.Group
 	for _, t := range topics {
-		root, policy := w.root(t), merge.NewPolicy(merge.TargetBytes, grace, t.Config.Retention())
+		root := w.root(t)
 		group.Go(func() error {
 			var offers []index.Offer
 			for _, c := range w.chains[t.ID] {
-				offers = append(offers, c.fold(span, w.member.NewName)...)
-				if !merging {
-					continue
-				}
-				merges, _, err := policy.Due(ctx, w.pages, root, c.band, &c.settled, time.Now())
-				if err != nil {
-					return err
-				}
-				for _, files := range merges {
-					offers = append(offers, c.merged(files, w.member.NewName))
+				for _, task := range tasks {
+					due, err := task(ctx, c, root)
+					if err != nil {
+						return err
+					}
+					offers = append(offers, due...)
 				}
 			}
 			return index.Propose(ctx, w.catalog, w.member, w.topics, offers)
@@ -139,23 +209,4 @@ func (w *world) collect() {
 		})
 	}
 	must(w.t, group.Wait())
-}
-
-// A meter counts requests and their bytes.
-type meter struct {
-	objstore.Store
-	puts, putBytes, gets, getBytes atomic.Int64
-}
-
-func (m *meter) Put(ctx context.Context, name string, data []byte) error {
-	m.puts.Add(1)
-	m.putBytes.Add(int64(len(data)))
-	return m.Store.Put(ctx, name, data)
-}
-
-func (m *meter) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
-	data, err := m.Store.Get(ctx, name, r)
-	m.gets.Add(1)
-	m.getBytes.Add(int64(len(data)))
-	return data, err
 }
