@@ -87,6 +87,20 @@ func TestEnginesReadWhatConsumersRead(t *testing.T) {
 	}
 }
 
+// DuckDB then goes back to a stored metadata.json, which it must unpack itself.
+func TestDuckDBReadsATableAsItWasWhenItsTransactionBegan(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Compactors: 1})
+	feed, duck := c.Feed("orders", 3), startEngine(t, c, "DuckDB")
+	check(t, feed.Send(100))
+	awaitCommit(t, c, feed)
+	_, before := feed.Acked()
+	duck.do("pin", "live.orders")
+	check(t, feed.Send(100))
+	awaitCommit(t, c, feed)
+	duck.expect(before, "resume", "tables.orders")
+}
+
 func TestQueriesAndStreamsDoNotNoticeMerges(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 2, Grace: time.Minute}) // files first merge at this age

@@ -22,6 +22,7 @@ const (
 	partitionFieldID = 1000
 	partitionName    = "_kafka_commit_hour"
 	sortOrderID      = 1
+	dataContent      = 0 // as opposed to delete files
 
 	hourMs = int64(time.Hour / time.Millisecond)
 )

@@ -2,7 +2,10 @@ package iceberg_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	ice "github.com/apache/iceberg-go"
@@ -47,20 +50,14 @@ func same(t *testing.T, got, want any, err error) {
 	}
 }
 
-func encode(t testing.TB) (manifest, list []byte, line iceberg.Manifest) {
-	manifest, line, err := bucket.EncodeManifest(iceberg.Manifest{Object: "t/m", SnapshotID: snapshot.ID, Sequence: snapshot.Sequence}, schema, entries)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if list, err = bucket.EncodeList(&snapshot, []iceberg.Manifest{line}); err != nil {
-		t.Fatal(err)
-	}
-	return manifest, list, line
+func encode() (manifest, list []byte, line iceberg.Manifest) {
+	manifest, line = bucket.EncodeManifest(iceberg.Manifest{Object: "t/m", SnapshotID: snapshot.ID, Sequence: snapshot.Sequence}, schema, entries)
+	return manifest, bucket.EncodeList(&snapshot, []iceberg.Manifest{line}), line
 }
 
 // Avro files have a random marker, so the golden ones are read and not compared.
 func TestManifestsAndListsReadBack(t *testing.T) {
-	manifest, list, line := encode(t)
+	manifest, list, line := encode()
 	want := iceberg.Manifest{
 		Object: "t/m", SnapshotID: snapshot.ID, Sequence: 9, Size: int64(len(manifest)), MinSequence: 2,
 		MinHour: 499_998, MaxHour: 500_000, Files: [3]int32{1, 1, 1}, Rows: [3]int64{20, 10, 30},
@@ -72,6 +69,39 @@ func TestManifestsAndListsReadBack(t *testing.T) {
 		want.Size = int64(len(files[0]))
 		lines, err := bucket.DecodeList(files[1])
 		same(t, lines, []iceberg.Manifest{want}, err)
+	}
+}
+
+func TestManifestOfManyBlocksReadsBack(t *testing.T) {
+	many := slices.Repeat(entries, 20_000)
+	manifest, _ := bucket.EncodeManifest(iceberg.Manifest{Object: "t/m", SnapshotID: snapshot.ID, Sequence: snapshot.Sequence}, schema, many)
+	if got, err := bucket.DecodeManifest(manifest); err != nil || !reflect.DeepEqual(got, many) {
+		t.Errorf("got %d entries of %d, or other ones; error %v", len(got), len(many), err)
+	}
+}
+
+// A table's history grows at its end, expires at its front, and loses commits
+// that the catalog refused.
+func TestPackedMetadataIsTheMetadataWhateverWasPackedBefore(t *testing.T) {
+	random, packer := rand.New(rand.NewPCG(1, 0)), new(iceberg.Packer)
+	m := iceberg.Metadata{UUID: "u"}
+	m.SetSchema(iceberg.Schema{Columns: []column.Column{{ID: 1, Name: `"snapshots":[`, Kind: column.Long}}})
+	for i := range 600 {
+		got, err := iceberg.Unpack(packer.Pack(m))
+		if err != nil || string(got) != string(m.Encode()) {
+			t.Fatalf("step %d: error %v\n got %s\nwant %s", i, err, got, m.Encode())
+		}
+		switch n := random.IntN(min(len(m.Snapshots), 40) + 1); random.IntN(40) {
+		case 0:
+			m.Snapshots, m.Log = m.Snapshots[n:], m.Log[n:]
+		case 1:
+			m.Snapshots, m.Log = m.Snapshots[:len(m.Log)-n], m.Log[:len(m.Log)-n]
+		}
+		for range 1 + random.IntN(2) {
+			s := snapshot
+			s.ID, s.TimeMs = random.Int64(), int64(i)
+			m.Snapshots, m.Log = append(m.Snapshots, s), append(m.Log, iceberg.LogEntry{URL: fmt.Sprint(s.ID), TimeMs: s.TimeMs})
+		}
 	}
 }
 
@@ -115,7 +145,7 @@ func TestHourOfRoundsDown(t *testing.T) {
 }
 
 func FuzzDecodersNeverPanic(f *testing.F) {
-	manifest, list, _ := encode(f)
+	manifest, list, _ := encode()
 	f.Add(manifest)
 	f.Add(list)
 	f.Add(iceberg.Metadata{UUID: "u", Snapshots: []iceberg.Snapshot{snapshot}}.Encode())
@@ -124,5 +154,6 @@ func FuzzDecodersNeverPanic(f *testing.F) {
 		_, _ = bucket.DecodeManifestLean(data)
 		_, _ = bucket.DecodeList(data)
 		_, _ = iceberg.DecodeMetadata(data)
+		_, _ = iceberg.Unpack(data)
 	})
 }

@@ -2,8 +2,10 @@ package iceberg
 
 import (
 	"bytes"
+	_ "embed"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 
 	ice "github.com/apache/iceberg-go"
 )
@@ -25,25 +27,33 @@ type Manifest struct {
 // Live returns the number of files that m puts in a table.
 func (m *Manifest) Live() int { return int(m.Files[Existing] + m.Files[Added]) }
 
+//go:embed list.avsc
+var listSchema string
+
 // EncodeList returns the manifest list of a snapshot.
-func (b Bucket) EncodeList(s *Snapshot, manifests []Manifest) ([]byte, error) {
-	lines := make([]ice.ManifestFile, len(manifests))
-	for i, m := range manifests {
-		lower, upper := binary.LittleEndian.AppendUint32(nil, uint32(m.MinHour)), binary.LittleEndian.AppendUint32(nil, uint32(m.MaxHour))
-		lines[i] = ice.NewManifestFile(formatVersion, b.URL(m.Object), m.Size, 0, m.SnapshotID).
-			SequenceNum(m.Sequence, m.MinSequence).
-			ExistingFiles(m.Files[Existing]).AddedFiles(m.Files[Added]).DeletedFiles(m.Files[Deleted]).
-			ExistingRows(m.Rows[Existing]).AddedRows(m.Rows[Added]).DeletedRows(m.Rows[Deleted]).
-			Partitions([]ice.FieldSummary{{ContainsNaN: new(false), LowerBound: &lower, UpperBound: &upper}}).
-			Build()
-	}
-	var parent *int64
+func (b Bucket) EncodeList(s *Snapshot, manifests []Manifest) []byte {
+	parent := "null"
 	if s.ParentID != 0 {
-		parent = &s.ParentID
+		parent = strconv.FormatInt(s.ParentID, 10)
 	}
-	var out bytes.Buffer
-	err := ice.WriteManifestList(formatVersion, &out, s.ID, parent, &s.Sequence, 0, lines)
-	return out.Bytes(), err
+	out := newContainer(listSchema,
+		"snapshot-id", strconv.FormatInt(s.ID, 10), "parent-snapshot-id", parent, "sequence-number", strconv.FormatInt(s.Sequence, 10))
+	for _, m := range manifests {
+		const specID, no = 0, 0
+		out.text(b.URL(m.Object))
+		out.longs(m.Size, specID, dataContent, m.Sequence, m.MinSequence, m.SnapshotID)
+		out.longs(int64(m.Files[Added]), int64(m.Files[Existing]), int64(m.Files[Deleted]))
+		optionalArray(out, [][2]int32{{m.MinHour, m.MaxHour}}, func(bounds [2]int32) {
+			out.longs(no, present, no) // neither null nor NaN
+			for _, hour := range bounds {
+				out.longs(present)
+				out.bytes(binary.LittleEndian.AppendUint32(nil, uint32(hour)))
+			}
+		})
+		out.longs(m.Rows[Added], m.Rows[Existing], m.Rows[Deleted], absent)
+		out.endRecord()
+	}
+	return out.finish()
 }
 
 // DecodeList reverses EncodeList.

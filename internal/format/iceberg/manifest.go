@@ -3,12 +3,13 @@ package iceberg
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
+	_ "embed"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
+	"strconv"
 
 	ice "github.com/apache/iceberg-go"
 
@@ -33,34 +34,23 @@ type Entry struct {
 	DataFile
 }
 
-var partitionSpec = ice.NewPartitionSpec(ice.PartitionField{
-	SourceIDs: []int{column.CommitTimeID}, FieldID: partitionFieldID, Name: partitionName, Transform: ice.HourTransform{},
-})
+//go:embed manifest.avsc
+var manifestSchema string
 
 // EncodeManifest returns a manifest of at least one entry, and the line that
 // describes it in a manifest list. Of m, the caller gives Object, SnapshotID
 // and Sequence.
-func (b Bucket) EncodeManifest(m Manifest, schema Schema, entries []Entry) ([]byte, Manifest, error) {
-	var iceSchema ice.Schema
-	if err := json.Unmarshal(schema.JSON(), &iceSchema); err != nil {
-		return nil, m, err
-	}
-	var out bytes.Buffer
-	w, err := ice.NewManifestWriter(formatVersion, &out, partitionSpec, &iceSchema, m.SnapshotID)
-	if err != nil {
-		return nil, m, err
-	}
-	write := [...]func(ice.ManifestEntry) error{Existing: w.Existing, Added: w.Add, Deleted: w.Delete}
+func (b Bucket) EncodeManifest(m Manifest, schema Schema, entries []Entry) ([]byte, Manifest) {
+	out := newContainer(manifestSchema, "content", "data",
+		"schema", string(schema.JSON()), "schema-id", strconv.Itoa(schema.ID),
+		"partition-spec", string(mustMarshal(partitionFields())), "partition-spec-id", "0")
 	kinds := scalars(map[int]column.Kind{}, schema.Columns)
 	m.MinSequence, m.MinHour, m.MaxHour = m.Sequence, math.MaxInt32, math.MinInt32
-	for _, e := range entries {
-		file, err := b.toIceberg(&e.DataFile, kinds)
-		if err == nil {
-			err = write[e.Status](ice.NewManifestEntry(ice.ManifestEntryStatus(e.Status), &e.SnapshotID, &e.Sequence, &e.Sequence, file))
-		}
-		if err != nil {
-			return nil, m, fmt.Errorf("%s: %w", e.Object, err)
-		}
+	for i := range entries {
+		e := &entries[i]
+		out.longs(int64(e.Status), present, e.SnapshotID, present, e.Sequence, present, e.Sequence)
+		b.writeFile(out, &e.DataFile, kinds)
+		out.endRecord()
 		m.Files[e.Status]++
 		m.Rows[e.Status] += e.Rows
 		m.MinHour, m.MaxHour = min(m.MinHour, e.Hour), max(m.MaxHour, e.Hour)
@@ -68,42 +58,51 @@ func (b Bucket) EncodeManifest(m Manifest, schema Schema, entries []Entry) ([]by
 			m.MinSequence = min(m.MinSequence, e.Sequence)
 		}
 	}
-	err = w.Close()
-	m.Size = int64(out.Len())
-	return out.Bytes(), m, err
+	data := out.finish()
+	m.Size = int64(len(data))
+	return data, m
 }
 
-func (b Bucket) toIceberg(f *DataFile, kinds map[int]column.Kind) (ice.DataFile, error) {
-	builder, err := ice.NewDataFileBuilder(partitionSpec, ice.EntryContentData, b.URL(f.Object), ice.ParquetFile,
-		map[int]any{partitionFieldID: f.Hour}, nil, nil, f.Rows, f.Size)
-	if err != nil {
-		return nil, err
-	}
-	n := len(f.Stats)
-	sizes, values, nulls, nans := make(map[int]int64, n), make(map[int]int64, n), make(map[int]int64, n), map[int]int64{}
-	lower, upper := make(map[int][]byte, n), make(map[int][]byte, n)
-	for _, s := range f.Stats {
-		sizes[s.ID] = s.Bytes
-		kind, scalar := kinds[s.ID]
-		if !scalar {
+// writeFile writes the fields of manifest.avsc's data_file, in order.
+func (b Bucket) writeFile(out *container, f *DataFile, kinds map[int]column.Kind) {
+	out.longs(dataContent)
+	out.text(b.URL(f.Object))
+	out.text("PARQUET")
+	out.longs(f.Rows, f.Size)
+
+	var all, scalar, floating, lower, upper []*column.Stats
+	for i := range f.Stats {
+		s := &f.Stats[i]
+		all = append(all, s)
+		kind, ok := kinds[s.ID]
+		if !ok {
 			continue
 		}
-		values[s.ID], nulls[s.ID] = s.Values, s.Nulls
-		if kind == column.Float || kind == column.Double {
-			nans[s.ID] = s.NaNs
+		if scalar = append(scalar, s); kind == column.Float || kind == column.Double {
+			floating = append(floating, s)
 		}
 		if s.Lower != nil {
-			lower[s.ID] = s.Lower
+			lower = append(lower, s)
 		}
 		if s.Upper != nil {
-			upper[s.ID] = s.Upper
+			upper = append(upper, s)
 		}
 	}
-	if len(f.Splits) > 0 {
-		builder.SplitOffsets(f.Splits)
+	optionalArray(out, all, func(s *column.Stats) { out.longs(int64(s.ID), s.Bytes) })
+	optionalArray(out, scalar, func(s *column.Stats) { out.longs(int64(s.ID), s.Values) })
+	optionalArray(out, scalar, func(s *column.Stats) { out.longs(int64(s.ID), s.Nulls) })
+	optionalArray(out, floating, func(s *column.Stats) { out.longs(int64(s.ID), s.NaNs) })
+	optionalArray(out, lower, func(s *column.Stats) { out.longs(int64(s.ID)); out.bytes(s.Lower) })
+	optionalArray(out, upper, func(s *column.Stats) { out.longs(int64(s.ID)); out.bytes(s.Upper) })
+
+	out.longs(absent) // key_metadata
+	if len(f.Splits) == 0 {
+		out.longs(absent)
+	} else {
+		optionalArray(out, f.Splits, func(split int64) { out.longs(split) })
 	}
-	return builder.ColumnSizes(sizes).ValueCounts(values).NullValueCounts(nulls).NaNValueCounts(nans).
-		LowerBoundValues(lower).UpperBoundValues(upper).SortOrderID(sortOrderID).Build(), nil
+	out.longs(absent) // equality_ids
+	out.longs(present, sortOrderID, present, int64(f.Hour))
 }
 
 // DecodeManifest reverses EncodeManifest.

@@ -102,12 +102,18 @@ func MetadataName(sequence int64, unique string) string {
 
 type object = map[string]any
 
+func partitionFields() []object {
+	return []object{{"source-id": column.CommitTimeID, "field-id": partitionFieldID, "name": partitionName, "transform": "hour"}}
+}
+
+// logged is a line of the snapshot-log.
+type logged struct {
+	ID     int64 `json:"snapshot-id"`
+	TimeMs int64 `json:"timestamp-ms"`
+}
+
 // Encode returns the whole metadata.json.
 func (m Metadata) Encode() []byte {
-	type logged struct {
-		ID     int64 `json:"snapshot-id"`
-		TimeMs int64 `json:"timestamp-ms"`
-	}
 	ascending := func(id int) object {
 		return object{"source-id": id, "transform": "identity", "direction": "asc", "null-order": "nulls-first"}
 	}
@@ -128,9 +134,7 @@ func (m Metadata) Encode() []byte {
 		Properties      object   `json:"properties"`
 	}{
 		Version: formatVersion, Metadata: m, Refs: object{}, SnapshotLog: make([]logged, len(m.Snapshots)),
-		Specs: []object{{"spec-id": 0, "fields": []object{
-			{"source-id": column.CommitTimeID, "field-id": partitionFieldID, "name": partitionName, "transform": "hour"},
-		}}},
+		Specs:           []object{{"spec-id": 0, "fields": partitionFields()}},
 		LastPartitionID: partitionFieldID,
 		OrderID:         sortOrderID,
 		Orders:          []object{{"order-id": sortOrderID, "fields": []object{ascending(column.PartitionID), ascending(column.OffsetID)}}},

@@ -3,7 +3,6 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -53,16 +52,14 @@ func (d *draft) apply(ctx context.Context, c Change) error {
 		d.NewestMs = max(d.NewestMs, f.NewestMs())
 	}
 	// New files come first: Spark's streaming offsets count through the list.
-	err = errors.Join(d.writeByHour(added), d.writeByHour(survivors))
+	d.writeByHour(added)
+	d.writeByHour(survivors)
 	for _, group := range plan.merged {
 		var entries []iceberg.Entry
 		for _, m := range group {
 			entries = appendExisting(entries, d.entries[m.Object])
 		}
-		err = errors.Join(err, d.write(entries))
-	}
-	if err != nil {
-		return err
+		d.write(entries)
 	}
 	older := slices.Concat(plan.kept, untouched)
 	slices.SortStableFunc(older, func(a, b iceberg.Manifest) int { return cmp.Compare(b.MaxHour, a.MaxHour) })
@@ -97,7 +94,8 @@ func (d *draft) remove(searched []iceberg.Manifest, files []iceberg.DataFile) (u
 	for object := range wanted {
 		return nil, nil, fmt.Errorf("cannot remove %s, which it does not have", object)
 	}
-	return untouched, survivors, d.write(removed)
+	d.write(removed)
+	return untouched, survivors, nil
 }
 
 func appendExisting(dst, entries []iceberg.Entry) []iceberg.Entry {
@@ -110,7 +108,7 @@ func appendExisting(dst, entries []iceberg.Entry) []iceberg.Entry {
 
 // writeByHour writes entries so that an hour with many files has manifests of
 // its own, which queries of other hours skip. Thin hours share one.
-func (d *draft) writeByHour(entries []iceberg.Entry) error {
+func (d *draft) writeByHour(entries []iceberg.Entry) {
 	slices.SortStableFunc(entries, func(a, b iceberg.Entry) int { return cmp.Compare(a.Hour, b.Hour) })
 	for len(entries) > 0 {
 		n := min(len(entries), thinFiles)
@@ -120,21 +118,18 @@ func (d *draft) writeByHour(entries []iceberg.Entry) error {
 		if last := entries[n-1].Hour; n > thinFiles && last != entries[0].Hour {
 			n = slices.IndexFunc(entries, func(e iceberg.Entry) bool { return e.Hour == last })
 		}
-		if err := d.write(entries[:n:n]); err != nil {
-			return err
-		}
+		d.write(entries[:n:n])
 		entries = entries[n:]
 	}
-	return nil
 }
 
 // write adds a manifest to the snapshot, and its entries to the summary.
-func (d *draft) write(entries []iceberg.Entry) error {
+func (d *draft) write(entries []iceberg.Entry) {
 	if len(entries) == 0 {
-		return nil
+		return
 	}
 	m := iceberg.Manifest{Object: manifestOf(d.List, len(d.written)), SnapshotID: d.next.ID, Sequence: d.next.Sequence}
-	data, m, err := d.reader.Bucket.EncodeManifest(m, d.schema, entries)
+	data, m := d.reader.Bucket.EncodeManifest(m, d.schema, entries)
 	d.uploads[m.Object], d.entries[m.Object], d.written = data, entries, append(d.written, m)
 	s := &d.next.Summary
 	for _, e := range entries {
@@ -145,11 +140,10 @@ func (d *draft) write(entries []iceberg.Entry) error {
 			s.DeletedFiles, s.DeletedRows, s.DeletedBytes = s.DeletedFiles+1, s.DeletedRows+e.Rows, s.DeletedBytes+e.Size
 		}
 	}
-	return err
 }
 
 // finish writes the snapshot's manifest list, and makes the snapshot current.
-func (d *draft) finish(manifests []iceberg.Manifest) (err error) {
+func (d *draft) finish(manifests []iceberg.Manifest) error {
 	s := &d.next.Summary
 	switch {
 	case s.DeletedFiles == 0:
@@ -167,10 +161,10 @@ func (d *draft) finish(manifests []iceberg.Manifest) (err error) {
 
 	d.next.TimeMs = max(d.metadata.UpdatedMs+1, min(d.cfg.Now().UnixMilli(), d.NewestMs+maxLead.Milliseconds()))
 	d.SnapshotID, d.Sequence, d.TimeMs, d.metadata.UpdatedMs = d.next.ID, d.next.Sequence, d.next.TimeMs, d.next.TimeMs
-	d.metadata.Snapshots = append(slices.Clip(d.metadata.Snapshots), d.next)
+	d.metadata.Snapshots = append(d.metadata.Snapshots, d.next)
 	d.manifests = withFiles(manifests)
-	d.uploads[d.List], err = d.reader.Bucket.EncodeList(&d.next, manifests)
-	return err
+	d.uploads[d.List] = d.reader.Bucket.EncodeList(&d.next, manifests)
+	return nil
 }
 
 // expire drops the snapshots whose successor has been there for the grace

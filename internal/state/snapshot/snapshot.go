@@ -67,13 +67,17 @@ type Reader struct {
 	Bucket iceberg.Bucket
 }
 
-// MetadataJSON returns a State's metadata.json, checked but not decoded.
+// MetadataJSON returns a State's metadata.json, checked and unpacked.
 func (r Reader) MetadataJSON(ctx context.Context, s State) ([]byte, error) {
 	data, err := r.Store.Get(ctx, s.Metadata, objstore.Whole)
-	if err == nil && checksum(data) != s.Checksum {
+	if err != nil {
+		return nil, err
+	}
+	if checksum(data) != s.Checksum {
 		return nil, fmt.Errorf("%w: %s fails its checksum", envelope.ErrCorrupt, s.Metadata)
 	}
-	return data, err
+	data, err = iceberg.Unpack(data)
+	return data, naming(s.Metadata, err)
 }
 
 // Metadata returns a State's metadata.json.

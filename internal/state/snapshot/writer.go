@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +15,7 @@ import (
 )
 
 const (
-	// maxSnapshots bounds metadata.json, at about 1.3 MB. If it cuts the
+	// maxSnapshots bounds metadata.json, at 1.3 MB unpacked. If it cuts the
 	// history short of the grace period, queries still get all of theirs: the
 	// sweep counts it from when an object ceases to be named.
 	maxSnapshots = 2048
@@ -48,10 +47,11 @@ type Writer struct {
 	// The last commit's result, and its base in case the catalog refused it.
 	versions [2]version
 	entries  map[string][]iceberg.Entry // by manifest
+	packer   iceberg.Packer
 }
 
-// A version is a State with its metadata and manifest list. Its slices are
-// shared, and never changed.
+// A version is a State with its metadata and manifest list. A commit appends to
+// the history of its base in place, so a base can have only one successor.
 type version struct {
 	State
 	metadata  iceberg.Metadata
@@ -87,6 +87,7 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 	if schema.ID < prev.SchemaID {
 		return State{}, fmt.Errorf("table %s has schema %d, and cannot go back to %d", w.table, prev.SchemaID, schema.ID)
 	}
+	w.versions = [...]version{base, {}}
 	defer w.forget()
 	d := draft{Writer: w, version: base, schema: schema, uploads: map[string][]byte{}}
 	for _, change := range changes {
@@ -95,12 +96,14 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 		}
 	}
 	if prev.Metadata != "" && d.metadata.UpdatedMs > base.metadata.UpdatedMs {
-		d.metadata.Log = append(slices.Clip(d.metadata.Log), iceberg.LogEntry{URL: w.reader.Bucket.URL(prev.Metadata), TimeMs: base.metadata.UpdatedMs})
+		d.metadata.Log = append(d.metadata.Log, iceberg.LogEntry{URL: w.reader.Bucket.URL(prev.Metadata), TimeMs: base.metadata.UpdatedMs})
 	}
 	d.expire()
-	d.metadata.SetSchema(schema)
-	data := d.metadata.Encode()
-	d.Metadata, d.Checksum, d.SchemaID = w.folder()+iceberg.MetadataName(d.Sequence, w.cfg.Cluster.NewName()), checksum(data), schema.ID
+	if len(d.metadata.Schemas) != 1 || d.metadata.SchemaID != schema.ID {
+		d.metadata.SetSchema(schema)
+	}
+	data := w.packer.Pack(d.metadata)
+	d.Metadata, d.Checksum, d.SchemaID = w.folder()+iceberg.PackedName(d.Sequence, w.cfg.Cluster.NewName()), checksum(data), schema.ID
 	d.uploads[d.Metadata] = data
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -109,7 +112,6 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 		group.Go(func() error { return w.cfg.Store.Put(ctx, object, data) })
 	}
 	if err := group.Wait(); err != nil {
-		w.versions = [...]version{base, {}}
 		return State{}, err
 	}
 	w.versions = [...]version{d.version, base}
@@ -167,11 +169,11 @@ func (w *Writer) read(ctx context.Context, manifests []iceberg.Manifest) error {
 }
 
 // forget keeps the entries of the newest manifests, which are the next to be
-// rewritten.
+// rewritten. Those of older hours would add up, with thousands of tables.
 func (w *Writer) forget() {
 	keep, room := map[string]bool{}, maxCachedEntries
 	for _, m := range w.versions[0].manifests {
-		if n := len(w.entries[m.Object]); n <= room {
+		if n := len(w.entries[m.Object]); n <= room && m.MinHour >= iceberg.HourOf(w.versions[0].NewestMs)-1 {
 			keep[m.Object], room = true, room-n
 		}
 	}

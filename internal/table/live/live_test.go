@@ -251,6 +251,10 @@ func TestNamespacesAreTwoTablesThatKeepTheirIdentity(t *testing.T) {
 		for _, table := range []live.Table{committed, b.expect(x, events)} {
 			stored, err := b.Store.Get(t.Context(), strings.TrimPrefix(table.Location, "s3://test/"), objstore.Whole)
 			b.Must(err)
+			if strings.HasSuffix(table.Location, ".gz.metadata.json") {
+				stored, err = iceberg.Unpack(stored)
+				b.Must(err)
+			}
 			m, err := iceberg.DecodeMetadata(stored)
 			b.Must(err)
 			uuids[m.UUID] = true

@@ -57,11 +57,7 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: backdatedMs}
 	metadata.SetSchema(schema)
 	if len(c.manifests)+len(c.tail) > 0 {
-		s, err := c.snapshot(bucket, schema, folder(m.ID)+name, uploads)
-		if err != nil {
-			return err
-		}
-		metadata.Snapshots = []iceberg.Snapshot{s}
+		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, folder(m.ID)+name, uploads)}
 	}
 	object := folder(m.ID) + iceberg.MetadataName(c.base.Sequence+1, name)
 	next.Table = Table{bucket.URL(object), metadata.Encode()}
@@ -80,9 +76,9 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 
 // snapshot adds to uploads the manifest of the tail, and a list of it with the
 // committed manifests.
-func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem string, uploads map[string][]byte) (s iceberg.Snapshot, err error) {
+func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem string, uploads map[string][]byte) iceberg.Snapshot {
 	list, manifests := stem+"-list.avro", c.manifests
-	s = iceberg.Snapshot{
+	s := iceberg.Snapshot{
 		ID: iceberg.NewSnapshotID(), Sequence: c.base.Sequence + 1, TimeMs: backdatedMs, SchemaID: schema.ID, ListURL: bucket.URL(list),
 		Summary: iceberg.Summary{Operation: iceberg.Append, BuiltMs: time.Now().UnixMilli()},
 	}
@@ -93,12 +89,9 @@ func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem s
 	}
 	sum.Files, sum.Rows, sum.Bytes = c.base.Files+sum.AddedFiles, c.base.Rows+sum.AddedRows, c.base.Bytes+sum.AddedBytes
 	if len(entries) > 0 {
-		data, tail, err := bucket.EncodeManifest(iceberg.Manifest{Object: stem + "-tail.avro", SnapshotID: s.ID, Sequence: s.Sequence}, schema, entries)
-		if err != nil {
-			return s, err
-		}
+		data, tail := bucket.EncodeManifest(iceberg.Manifest{Object: stem + "-tail.avro", SnapshotID: s.ID, Sequence: s.Sequence}, schema, entries)
 		uploads[tail.Object], manifests = data, append([]iceberg.Manifest{tail}, manifests...)
 	}
-	uploads[list], err = bucket.EncodeList(&s, manifests)
-	return s, err
+	uploads[list] = bucket.EncodeList(&s, manifests)
+	return s
 }

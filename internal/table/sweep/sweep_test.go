@@ -73,7 +73,7 @@ func (w *world) fold(t *topic.Topic) []string {
 
 func (w *world) query(t *topic.Topic, events int) {
 	w.t.Helper()
-	data, err := w.Store.Get(w.t.Context(), w.Table(t).Root.Iceberg.Metadata, objstore.Whole)
+	data, err := snapshot.Reader{Store: w.Store}.MetadataJSON(w.t.Context(), w.Table(t).Root.Iceberg)
 	w.Must(errors.Join(err, w.Query(data, t, events)))
 }
 
