@@ -81,6 +81,29 @@ func TestTablesKeepUpAndCommitAtMostEveryThreeSeconds(t *testing.T) {
 	})
 }
 
+// Snapshots of a backlog are dated by their events, so they look old when new.
+func TestTakeoverDuringCatchUpWaitsThreeSeconds(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 3, nil)
+		s.send(orders)
+		time.Sleep(time.Hour)
+		first := s.start("x")
+		for s.table(orders).Root.Commits == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		committed := time.Now()
+		first.stop()
+		s.send(orders)
+		s.start("x")
+		for s.table(orders).Root.Commits == 1 && time.Since(committed) < time.Minute {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if gap := time.Since(committed); gap < commit.Spacing || gap > 10*time.Second {
+			s.t.Errorf("the next commit came after %v", gap)
+		}
+	})
+}
+
 func TestTablesStayExactWhileCompactorsFail(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

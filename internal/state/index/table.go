@@ -52,6 +52,25 @@ func ReadTable(ctx context.Context, cat catalog.Catalog, id topic.ID) (*Table, e
 	return DecodeTable(id, view.Ranges)
 }
 
+// Reread is ReadTable for one who has read the table before. It neither fetches
+// nor decodes a layout that is the same, which is most of a small table's bytes.
+func (t *Table) Reread(ctx context.Context, cat catalog.Catalog) (*Table, error) {
+	ranges := Ranges(t.ID)
+	ranges[1].KeysOnly = true
+	view, err := cat.Read(ctx, catalog.Latest, ranges...)
+	if err != nil {
+		return nil, err
+	}
+	if view.First(1).Revision != t.LayoutRevision {
+		return ReadTable(ctx, cat, t.ID)
+	}
+	next, err := DecodeTable(t.ID, slices.Delete(view.Ranges, 1, 2))
+	if err == nil {
+		next.Layout, next.LayoutRevision = t.Layout, t.LayoutRevision
+	}
+	return next, err
+}
+
 // DecodeTable decodes what was read of Ranges or BandRanges.
 func DecodeTable(id topic.ID, ranges [][]catalog.Item) (*Table, error) {
 	t := &Table{ID: id, Root: new(Root)}

@@ -10,7 +10,9 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,6 +63,9 @@ type Committer struct {
 	nudges     chan topic.ID
 	turns      chan struct{}
 	complaints rate.Sometimes // an outage fails every table at once
+
+	polls   []sighting   // of the last Spacing; they belong to Run
+	settled atomic.Int64 // a revision that the catalog had before those
 
 	attempts, proposals *prometheus.CounterVec
 	expired             prometheus.Counter
@@ -131,14 +136,9 @@ func (c *Committer) Run(ctx context.Context) {
 			maps.DeleteFunc(tables, func(id topic.ID, tb *table) bool {
 				return tb.wishes.Load() == 0 && (set.ByID(id) == nil || !c.Owns(set.ByID(id)))
 			})
-			var proposed map[topic.ID]bool
-			for _, t := range set.All() {
-				if !c.Owns(t) {
-					continue
-				}
-				if proposed == nil {
-					proposed = c.proposed(ctx)
-				}
+			owned := slices.DeleteFunc(slices.Clone(set.All()), func(t *topic.Topic) bool { return !c.Owns(t) })
+			proposed := c.poll(ctx, len(owned) > 0)
+			for _, t := range owned {
 				if tb := tables[t.ID]; tb == nil || proposed[t.ID] || tb.wantsTidying(t) && !tb.active() {
 					wake(t)
 				}
@@ -147,19 +147,34 @@ func (c *Committer) Run(ctx context.Context) {
 	}
 }
 
-// proposed returns the tables that have proposals, as far as it can tell.
-func (c *Committer) proposed(ctx context.Context) map[topic.ID]bool {
+// poll returns the tables that have proposals, as far as it can tell. A Committer
+// with no tables asks only for the revision, to be ready for a takeover.
+func (c *Committer) poll(ctx context.Context, hasTables bool) map[topic.ID]bool {
 	ctx, cancel := context.WithTimeout(ctx, Spacing)
 	defer cancel()
 	keys := catalog.Prefix(index.ProposalPrefix)
-	keys.KeysOnly = true
+	if keys.KeysOnly = true; !hasTables {
+		keys = catalog.Key(index.ProposalPrefix)
+	}
+	view, err := c.Catalog.Read(ctx, catalog.Latest, keys)
+	if err != nil {
+		return nil
+	}
+	c.polls = append(c.polls, sighting{view.Revision, time.Now()})
+	for ; time.Since(c.polls[0].at) >= Spacing && len(c.polls) > 1; c.polls = c.polls[1:] {
+		c.settled.Store(int64(c.polls[0].revision))
+	}
 	ids := map[topic.ID]bool{}
-	if view, err := c.Catalog.Read(ctx, catalog.Latest, keys); err == nil {
-		for _, item := range view.Ranges[0] {
-			if id, err := index.TopicOf(item.Key); err == nil {
-				ids[id] = true
-			}
+	for _, item := range view.Ranges[0] {
+		if id, err := index.TopicOf(item.Key); err == nil {
+			ids[id] = true
 		}
 	}
 	return ids
+}
+
+// A sighting says that a revision was in the catalog by some time.
+type sighting struct {
+	revision catalog.Revision
+	at       time.Time
 }

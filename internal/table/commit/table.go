@@ -31,13 +31,14 @@ type table struct {
 	wishes               atomic.Int64 // to look at the table, not yet served
 	tidiedAt, appendedAt atomic.Pointer[time.Time]
 
-	commits uint64    // the count in the root, when last seen
-	readyAt time.Time // Spacing after that count was first seen
+	known   *index.Table // only its ID and layout
+	commits uint64       // the count in the root, when last seen
+	readyAt time.Time    // Spacing after that count was first seen
 	horizon cluster.Generation
 }
 
 func (c *Committer) newTable(id topic.ID) *table {
-	return &table{Committer: c, id: id, writer: snapshot.NewWriter(snapshot.Config{
+	return &table{Committer: c, id: id, known: &index.Table{ID: id}, writer: snapshot.NewWriter(snapshot.Config{
 		Store: c.Store, Bucket: c.Bucket, Cluster: c.Cluster, Grace: c.Grace, Now: c.Now,
 	}, id)}
 }
@@ -105,13 +106,14 @@ func (tb *table) attempt(ctx context.Context) (again bool) {
 
 func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	began := time.Now()
-	state, err := index.ReadTable(ctx, tb.Catalog, tb.id)
+	state, err := tb.known.Reread(ctx, tb.Catalog)
 	// The topic may be older than the proposals, but then the commit fails.
 	set := tb.Topics.Current()
 	t := set.ByID(tb.id)
 	if err != nil || t == nil || !tb.Owns(t) {
 		return false, err
 	}
+	tb.known.Layout, tb.known.LayoutRevision = state.Layout, state.LayoutRevision
 	if tb.tooSoon(state.Root) {
 		return true, nil
 	}
@@ -134,16 +136,15 @@ func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	return d.more, nil
 }
 
-// tooSoon keeps commits Spacing apart. It counts from when this node first saw
-// the last one, so it holds among any number of nodes with any clocks.
+// tooSoon keeps commits Spacing apart. It counts from when this node knew the
+// last one to be in the catalog, so it holds among any number of nodes with any
+// clocks. A snapshot's date would not do: during catch-up it lies in the past.
 func (tb *table) tooSoon(root *index.Root) bool {
 	if root.Commits == tb.commits {
 		return false
 	}
 	// Taking over from a dead compactor need not wait as well.
-	abandoned := tb.readyAt.IsZero() && tb.Now().Sub(time.UnixMilli(root.Iceberg.TimeMs)) > 2*Spacing
-	if tb.commits = root.Commits; abandoned {
-		tb.readyAt = time.Now()
+	if tb.commits = root.Commits; root.Revision <= catalog.Revision(tb.settled.Load()) {
 		return false
 	}
 	tb.readyAt = time.Now().Add(Spacing)
