@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -92,7 +93,7 @@ func (w *world) wantEvents(t *topic.Topic, n int) {
 	w.t.Helper()
 	w.Produce(t)
 	w.fold(t)
-	w.Must(w.Query(must(w.Store.Get(w.ctx, w.Table(t).Root.Iceberg.Metadata, objstore.Whole)), t, n+1))
+	w.Must(w.Query(must(snapshot.Reader{Store: w.Store}.MetadataJSON(w.ctx, w.Table(t).Root.Iceberg)), t, n+1))
 }
 
 func TestEachTopicOfALaneKeepsTheMoreOfItsTableAndItsTail(t *testing.T) {
