@@ -29,6 +29,9 @@ const (
 	maxMerges = 8
 	// maxPlanFiles is how far into a backlog one pass looks.
 	maxPlanFiles = 2 * maxInputs
+	// tablesPerS bounds how many of a cluster's tables are merged in a second.
+	// However small its files, a merge costs more requests than a fold and its commit.
+	tablesPerS = 32
 )
 
 // Config is what a Merger needs.
@@ -94,7 +97,7 @@ func (m *Merger) Run(ctx context.Context) {
 	work.SetLimit(maxChains)
 	defer work.Wait()
 	chains := map[chainID]*chain{}
-	tick := time.NewTicker(min(waitFor(m.Grace)/2, maxPassEvery))
+	tick := time.NewTicker(m.passEvery())
 	defer tick.Stop()
 	for {
 		select {
@@ -102,9 +105,17 @@ func (m *Merger) Run(ctx context.Context) {
 			return
 		case <-tick.C:
 			m.pass(ctx, chains, &work)
+			tick.Reset(m.passEvery())
 		}
 	}
 }
+
+// pace is the grace period, unless there are too many tables to keep up with it.
+func (m *Merger) pace() time.Duration {
+	return max(m.Grace, time.Duration(len(m.Topics.Current().All()))*time.Second/tablesPerS)
+}
+
+func (m *Merger) passEvery() time.Duration { return min(waitFor(m.pace())/2, maxPassEvery) }
 
 // pass starts work on each chain that may have changed.
 func (m *Merger) pass(ctx context.Context, chains map[chainID]*chain, work *errgroup.Group) {
@@ -160,7 +171,7 @@ func (m *Merger) tend(ctx context.Context, t *topic.Topic, c *chain) error {
 		return err
 	}
 	// Two merges of this size fit in memory, so one computes while one uploads.
-	policy := NewPolicy(min(TargetBytes, m.MemoryBytes*5/16), m.Grace, t.Config.Retention())
+	policy := NewPolicy(min(TargetBytes, m.MemoryBytes*5/16), m.pace(), t.Config.Retention())
 	merges, left, err := policy.Due(ctx, m.Index, table.Root, c.band, &c.settled, m.Now())
 	if err == nil && left < 2 {
 		c.idleAt = table.Root.Revision
