@@ -7,6 +7,7 @@ One line for each: what went wrong, what found it, and the test that now fails w
 | A fetch carried offsets above its own high watermark. A consumer that was behind was served from a fresh reading of the catalog, while the end came from a watch that had fallen silent | Simulation, `end-offset`, 1 seed of 240 | `TestAFetchNeverGoesPastTheEndThatItReports` |
 | A topic that was refused for its backlog stayed refused after its table had caught up. A checkpoint ended the watch on the backlog, found it short, and left nobody to lift the refusal. Only two idle minutes would have, which a busy neighbour in the lane prevents | Simulation, `recovers`, 1 seed of 630 | `TestATableThatCatchesUpDuringACheckpointIsNoLongerRefused` |
 | A broker or compactor exited if one read of the catalog failed just after it had joined. The etcd client retries most failures itself, so this was rare on real processes | Simulation, `no-crash`, 2 seeds of 630 | `TestNodesThatStartWhileReadsFailKeepTrying` |
+| A compactor reported a segment as missing that another had folded and swept. It raises that alarm at the second failure, and had counted an outage of the store as the first | Simulation, `no-alarm`, 1 seed of 4,250 | `TestSegmentThatAnotherFoldedAfterAnOutageIsNotReportedMissing` |
 
 ## In the checker
 

@@ -19,7 +19,6 @@ import (
 func script(t *testing.T, prepare func(*process), test func(*testing.T, *world)) {
 	inBubble(t, func(t *testing.T) {
 		w := newWorld(&scenario{Brokers: 2, Compactors: 1, Grace: time.Second, CheckpointEntries: 2})
-		w.abort = func() {}
 		for _, n := range w.nodes {
 			run := n.run
 			n.run = func(ctx context.Context, n *node, p *process) error {

@@ -44,7 +44,7 @@ type world struct {
 	store   *watchedStore
 	nodes   []*node // the brokers first
 	lives   sync.WaitGroup
-	abort   context.CancelFunc // ends the run at its first violation
+	abort   context.CancelFunc // ends the run
 
 	mu         sync.Mutex
 	diary      []string
@@ -93,7 +93,7 @@ func (w *world) runBroker(ctx context.Context, n *node, p *process) error {
 func (w *world) runCompactor(ctx context.Context, n *node, p *process) error {
 	return compactor.New(compactor.Config{
 		Name: n.name, Catalog: catalogDoor{p.catalog, p}, Store: p.store, Bucket: bucket,
-		Grace: w.Grace, MemoryBytes: 1 << 30, Now: p.clock.Now, Past: p.clock.Past, Logger: p.logger(),
+		Grace: w.Grace, BackupEvery: 15 * time.Second, MemoryBytes: 1 << 30, Now: p.clock.Now, Past: p.clock.Past, Logger: p.logger(),
 	}).Run(ctx)
 }
 
@@ -188,7 +188,9 @@ func (w *world) record(v verify.Violation) {
 		return
 	}
 	w.note("VIOLATION %s: %s", v.Promise, v.Detail)
-	w.abort()
+	if *until != "" {
+		w.abort()
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.violations = append(w.violations, v)
@@ -203,7 +205,8 @@ type logWriter struct{ p *process }
 func (l logWriter) Write(line []byte) (int, error) {
 	if _, text, _ := strings.Cut(strings.TrimSpace(string(line)), " "); !l.p.dead.Load() {
 		l.p.world.note("%s %s", l.p.name, text)
-		if strings.Contains(text, "run tarn check") || strings.Contains(text, "cannot fold an entry") && !strings.Contains(text, "injected") && !strings.Contains(text, "context") {
+		outage := strings.Contains(text, "injected") || strings.Contains(text, "context")
+		if strings.Contains(text, "run tarn check") || strings.Contains(text, "cannot fold an entry") && !outage {
 			l.p.world.violate(noAlarm, "%s %s", l.p.name, text)
 		}
 	}

@@ -99,6 +99,7 @@ type mark struct {
 	clear   lane.Position // those up to here have nothing for the table
 	settled bool          // after is committed, not just proposed
 	stuck   lane.Position // this one could not be folded
+	missing bool          // because its segment was gone
 }
 
 // Run folds a band until ctx ends.

@@ -115,17 +115,19 @@ func (b *band) propose(ctx context.Context, offers []index.Offer) error {
 // entry, and its files for the other lanes do not depend on it.
 //
 // The first failure is not reported: a Folder that was paused finds segments
-// gone that others have folded since. The second follows a fresh survey.
+// gone that others have folded since. An object is missing only if a survey still
+// names it after the store was seen without it.
 func (b *band) note(f fault) {
 	at := place{f.job.Topic, f.share.Lane}
 	m := b.marks[at]
+	missing := errors.Is(f.err, objstore.ErrNotFound)
 	switch position := f.entry.Position; {
-	case m.stuck == position:
+	case m.stuck == position && (m.missing || !missing):
 		b.faults.Inc()
 		b.Logger.Error("cannot fold an entry; its table stays behind in this lane until it can be read",
 			"table", f.job.Topic, "lane", f.share.Lane, "position", position, "error", f.err)
-	case m.stuck == 0 || position < m.stuck:
-		m.stuck = position
+	case m.stuck == 0 || position <= m.stuck:
+		m.stuck, m.missing = position, missing
 		b.marks[at] = m
 	}
 }
