@@ -17,8 +17,8 @@ Only the last was built. The others were ruled out by counting and reasoning, no
 3. **One node reads what has changed from the catalog each second, and stores it as one object.** What was read is committed. Topics, schemas and layouts come along, all of one revision.
    The commit path does not change. The sweep calls the same code before it acts, so the newest root never names anything that is gone, however far behind the recording is.
 
-The cost of the third is a PUT for the root and a LIST, a PUT and a DELETE for its mark, each second, whatever the number of tables. With 2,000 tables of one partition and two files each
-(`TestTwoThousandTablesCostOneObjectAndAreRestored`), a root has 193 KB when all have changed and 56 KB when one has. Older tables have larger roots, which we have not measured.
+The cost of the third is a PUT for the root and a LIST, a PUT and a DELETE for its mark, each second, and a LIST and a DELETE now and then to prune, whatever the number of tables. With 2,000 tables of one partition and two files each
+(`TestTwoThousandTablesCostOneObjectAndAreRestored`), a root has 248 KB with all values and 56 KB when one table has changed. Older tables have larger roots, which we have not measured.
 
 Those 56 KB are the names of all keys. Listing only deletions would be smaller, but is right only on top of the very image that the writer had in mind, and another
 compactor may have pruned that. With all names, any older images will do.
@@ -45,4 +45,6 @@ member appends it to its own log before etcd starts.
 
 - At first two restores that drew the same epoch stopped each other. Then one that stalled before its mark could, on waking, stop a cluster that had long been accepted. A rival now counts
   only while a catalog is sealed (`TestARestoreThatStallsCannotHarmOneThatOvertookIt`).
+- Roots were kept back to the third backup. An idle cluster of 55 empty tables, swept every few seconds, then held 1.7 MB, more than half of it roots. Now a root with all
+  values takes the place of a chain that has grown heavy, and the same cluster has 0.3 MB under `backups/`, most of it in its three backups.
 - We expected a read-only cluster to leave the bucket untouched, and the first test said so. But a union read uploads its answer even when there is no tail. Those files are allowed.

@@ -97,9 +97,10 @@ func awaitRefusal(t *testing.T, c *harness.Cluster, names ...string) {
 // awaitRoot waits until the bucket has a recovery root from after the call. One
 // may have been under way, and the sweep asks for one on every pass.
 func awaitRoot(t *testing.T, c *harness.Cluster) {
-	before := len(objects(c, backup.Folder))
+	seen := objects(c, backup.Folder)
+	before := len(seen)
 	harness.Eventually(t, func() error {
-		if len(objects(c, backup.Folder)) < before+2 {
+		if maps.Copy(seen, objects(c, backup.Folder)); len(seen) < before+2 {
 			return errors.New("no new recovery root")
 		}
 		return nil

@@ -63,17 +63,23 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 	kinds, store := regexp.MustCompile(`^(tables/[^/]+)/(?:metadata|index)/.*(\.metadata\.json|-list\.avro|-m0\.avro|\.starts)$`), c.Store()
 	awaitBucket(t, c, func(r check.Report) bool {
 		seen, checkpoints := map[string]bool{}, 0
+		var rest, backups int64 // the catalog's backups outlive what they describe, so they have an allowance of their own
 		for _, object := range list(t, store, "") {
+			if strings.HasPrefix(object.Name, backup.Folder) {
+				backups += object.Size
+				continue
+			}
+			rest += object.Size
 			switch kind := kinds.FindStringSubmatch(object.Name); {
 			case kind != nil && !seen[kind[1]+kind[2]]:
 				seen[kind[1]+kind[2]] = true
 			case strings.HasPrefix(object.Name, lane.Folder):
 				checkpoints++
-			case !strings.HasPrefix(object.Name, cluster.Folder) && !strings.HasPrefix(object.Name, backup.Folder):
+			case !strings.HasPrefix(object.Name, cluster.Folder):
 				return false
 			}
 		}
-		return r.Files == 0 && checkpoints <= r.Lanes && r.Bytes <= int64(r.Topics)*bytesForATable
+		return r.Files == 0 && checkpoints <= r.Lanes && rest <= int64(r.Topics)*bytesForATable && backups <= int64(r.Topics)*bytesForATable/2
 	})
 }
 

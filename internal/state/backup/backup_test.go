@@ -70,6 +70,9 @@ func TestRecordersThatTakeTurnsAlwaysLeaveAWholeRoot(t *testing.T) {
 			t.Fatalf("step %d: found %v in place of %v", step, got, want)
 		}
 	}
+	if n := len(must(list(ctx, store))); n > 20 {
+		t.Errorf("%d images are kept", n)
+	}
 	if backups := slices.DeleteFunc(must(list(ctx, store)), func(s source) bool { return s.since != 0 }); len(backups) != keptBackups+1 {
 		t.Errorf("%d backups are kept", len(backups))
 	}

@@ -24,6 +24,10 @@ const (
 	// emptyCatalog is the revision before any write, so a root since then has all values.
 	emptyCatalog catalog.Revision = 1
 
+	// chainWeight is how many times its own size may follow a whole Image, before
+	// a root has all values again. It bounds what the bucket holds.
+	chainWeight = 2
+
 	defaultBackupEvery = 5 * time.Minute
 	// retryBackup keeps a backup that cannot be taken from burdening the catalog.
 	retryBackup = 30 * time.Second
@@ -48,8 +52,9 @@ type Config struct {
 // A Recorder keeps a recent backup in the bucket, and the roots that follow it.
 type Recorder struct {
 	cfg        Config
-	turn       chan struct{} // guards the next two
+	turn       chan struct{} // guards the next three
 	stored     catalog.Revision
+	allowance  int // bytes of roots before the next with all values
 	backupDue  time.Time
 	complaints rate.Sometimes
 
@@ -119,7 +124,11 @@ func (r *Recorder) record(ctx context.Context, withFence bool) error {
 		}
 		r.complain(err) // one damaged lane must stop neither the roots nor the sweep
 	}
-	im, err := takeRoot(ctx, r.cfg.Catalog, r.cfg.Cluster.Identity(), r.stored)
+	since := r.stored
+	if r.allowance <= 0 {
+		since = emptyCatalog
+	}
+	im, err := takeRoot(ctx, r.cfg.Catalog, r.cfg.Cluster.Identity(), since)
 	if err != nil || !slices.ContainsFunc(im.Items, func(item catalog.Item) bool {
 		return item.Revision > r.stored && (withFence || !cluster.Keys.Contains(item.Key))
 	}) {
@@ -138,7 +147,7 @@ func (r *Recorder) backUp(ctx context.Context) error {
 		return err
 	}
 	r.backupDue = time.Now().Add(r.cfg.BackupEvery)
-	return prune(ctx, r.cfg.Store, im)
+	return nil
 }
 
 func (r *Recorder) store(ctx context.Context, im *Image, kind string) error {
@@ -152,5 +161,11 @@ func (r *Recorder) store(ctx context.Context, im *Image, kind string) error {
 	r.stored = im.Revision
 	r.images.WithLabelValues(kind).Inc()
 	r.bytes.WithLabelValues(kind).Add(float64(size))
+	if r.allowance -= size; im.Since <= emptyCatalog {
+		r.allowance = chainWeight * size
+		if err := prune(ctx, r.cfg.Store, im); err != nil && ctx.Err() == nil {
+			r.complain(err) // the next one deletes them
+		}
+	}
 	return nil
 }

@@ -93,23 +93,26 @@ func list(ctx context.Context, store objstore.Store) (all []source, _ error) {
 	return all, nil
 }
 
-// prune deletes the Images that are older than the last keptBackups before
-// newest, which is a stored backup.
+// prune deletes what newest, which is stored and has all its values, makes
+// needless. It spares the roots back to the previous such Image, and keptBackups.
 func prune(ctx context.Context, store objstore.Store, newest *Image) error {
 	all, err := list(ctx, store)
 	if err != nil {
 		return err
 	}
 	var stale []string
-	kept := 0
+	backups, passedWhole := 0, false
 	for _, s := range all {
-		switch {
-		case s.compare(newest.source()) >= 0:
-		case kept == keptBackups:
-			stale = append(stale, s.object)
-		case s.since == 0:
-			kept++
+		if s.compare(newest.source()) >= 0 {
+			continue
 		}
+		if s.since == 0 {
+			backups++
+		}
+		if s.since == 0 && newest.IsBackup() && backups > keptBackups || s.since != 0 && passedWhole {
+			stale = append(stale, s.object)
+		}
+		passedWhole = passedWhole || s.since <= emptyCatalog
 	}
 	return store.Delete(ctx, stale...)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -306,13 +307,13 @@ func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
 	for _, changed := range [][]*topic.Topic{topics, topics[:1]} {
 		w.Produce(changed...)
 		w.fold(changed...)
-		before := len(w.Store.Objects(backup.Folder))
+		before := w.Store.Objects(backup.Folder)
 		w.Must(w.recorder.Record(w.ctx))
-		stored := w.Store.Objects(backup.Folder)
-		if len(stored) != before+1 {
-			t.Errorf("%d objects", len(stored)-before)
+		stored := slices.DeleteFunc(w.Store.Objects(backup.Folder), func(o objstore.Object) bool { return slices.Contains(before, o) })
+		if len(stored) != 1 {
+			t.Fatalf("%d objects", len(stored))
 		}
-		t.Logf("a root for %d commits has %d bytes", len(changed), stored[len(stored)-1].Size)
+		t.Logf("a root for %d commits has %d bytes", len(changed), stored[0].Size)
 	}
 	w.restore()
 	w.wantEvents(topics[0], 2)
