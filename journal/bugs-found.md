@@ -35,3 +35,5 @@ Each was then shown by the test that is named, which failed before the fix.
 - **Two legal batches could spoil a lane for ever.** Millions of empty records, by turns without a timestamp, each took a batch header
   in the block. That outgrew what an entry may name, so the entry was committed and could never be decoded. A batch now has at most
   2²⁰ records. `TestBatchesThatSwellInABlockCannotSpoilALane`.
+- In a test: with the horizon's guard removed, `TestBrokerPausedAcrossASweepCannotCommitWhatWasSwept` still passed one run of two. It
+  never saw whether the commit that it had held back was judged. It now sends that commit itself, and failed three runs of three.

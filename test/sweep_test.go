@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -18,9 +19,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/state/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -56,7 +60,7 @@ type stall struct {
 	net.Listener
 	catalog string
 	once    sync.Once
-	held    chan string // the segment
+	held    chan []byte // the HTTP/2 frames that were read with it
 	release chan struct{}
 }
 
@@ -78,9 +82,9 @@ func (s *stall) serve(ctx context.Context) {
 			defer catalog.Close()
 			for buf := make([]byte, 1<<20); ; {
 				n, err := broker.Read(buf)
-				if name := segmentName.Find(buf[:n]); name != nil {
+				if segmentName.Match(buf[:n]) {
 					s.once.Do(func() {
-						s.held <- string(name)
+						s.held <- slices.Clone(buf[:n])
 						select {
 						case <-s.release:
 						case <-ctx.Done():
@@ -93,6 +97,34 @@ func (s *stall) serve(ctx context.Context) {
 			}
 		}()
 	}
+}
+
+// commitAgain sends the commit that frames hold, and reports whether it applied.
+// The original may have run out of time by now, and then the catalog would drop
+// it without a look at its conditions.
+func commitAgain(t *testing.T, catalog string, frames []byte) bool {
+	const frameHeaderBytes, messageHeaderBytes = 9, 5
+	var payload []byte
+	for !segmentName.Match(payload) {
+		end := frameHeaderBytes + binary.BigEndian.Uint32(frames)>>8
+		payload, frames = frames[frameHeaderBytes:end], frames[end:]
+	}
+	var commit etcdserverpb.TxnRequest
+	if err := proto.Unmarshal(payload[messageHeaderBytes:], &commit); err != nil {
+		t.Fatal(err)
+	}
+	conn, err := grpc.NewClient(catalog, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	reply, err := etcdserverpb.NewKVClient(conn).Txn(ctx, &commit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return reply.Succeeded
 }
 
 // replaceBroker runs a broker in the place of broker-0, with another address for the catalog.
@@ -118,7 +150,7 @@ func TestBrokerPausedAcrossASweepCannotCommitWhatWasSwept(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	stall := &stall{Listener: listener, catalog: c.Info().Catalog[0], held: make(chan string, 1), release: make(chan struct{})}
+	stall := &stall{Listener: listener, catalog: c.Info().Catalog[0], held: make(chan []byte, 1), release: make(chan struct{})}
 	go stall.serve(t.Context())
 	broker := replaceBroker(t, c, listener.Addr().String())
 	signal := func(s os.Signal) {
@@ -129,13 +161,14 @@ func TestBrokerPausedAcrossASweepCannotCommitWhatWasSwept(t *testing.T) {
 
 	sent := make(chan error, 1)
 	go func() { sent <- feed.Send(100) }()
-	var segments string // the start of the names of the broker's segments of that generation
+	var frames []byte
 	select {
-	case segments = <-stall.held:
+	case frames = <-stall.held:
 		signal(syscall.SIGSTOP)
 	case err := <-sent:
 		t.Fatalf("the events were answered with no commit: %v", err)
 	}
+	segments := string(segmentName.Find(frames)) // all of the broker's, of that generation
 	harness.Eventually(t, func() error {
 		if left := listBucket(t, store, segments); len(left) > 0 {
 			return fmt.Errorf("%v is not swept", left)
@@ -143,17 +176,10 @@ func TestBrokerPausedAcrossASweepCannotCommitWhatWasSwept(t *testing.T) {
 		return nil
 	})
 
-	// The commit arrives, and has its answer by the time that the sweep's own
-	// later ones have. Only then may the broker wake and call it off.
+	if commitAgain(t, stall.catalog, frames) {
+		t.Fatal("the catalog took a commit that names a swept segment")
+	}
 	close(stall.release)
-	ticks := func() float64 { return c.Sum(up.Compactor, "tarn_sweep_passes_total", "kind", "clock") }
-	released := ticks()
-	harness.Eventually(t, func() error {
-		if ticks() < released+2 {
-			return errors.New("the sweep's clock stands still")
-		}
-		return nil
-	})
 	signal(syscall.SIGCONT)
 	if err := <-sent; err != nil {
 		t.Fatal(err)
