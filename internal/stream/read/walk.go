@@ -111,7 +111,8 @@ func (w *walk) throughPlan(window window) {
 	if w.next >= w.want.End {
 		return
 	}
-	if entries := window.from(w.slot, w.next); entries != nil {
+	// A row group can end inside an entry's run, whose start must not be repeated.
+	if entries := window.from(w.slot, w.next); entries != nil && entries[0].Runs[w.slot].First == w.next {
 		w.throughWindow(entries)
 	} else if w.r.plans.find(w.place, w.next, w.now) == nil {
 		w.r.plans.request(w.place, w.next, plan)
