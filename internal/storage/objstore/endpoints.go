@@ -16,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyauth "github.com/aws/smithy-go/auth"
+	smithyendpoints "github.com/aws/smithy-go/endpoints"
 	"github.com/aws/smithy-go/logging"
 )
 
@@ -101,11 +103,40 @@ func newEndpoints(ctx context.Context, cfg S3Config) ([]*endpoint, error) {
 			return nil, fmt.Errorf("objstore: endpoint %q is not of the form http(s)://host[:port]", address)
 		}
 		client := s3.NewFromConfig(base, leanClient, func(o *s3.Options) {
-			o.BaseEndpoint, o.UsePathStyle = &address, true
+			o.BaseEndpoint, o.UsePathStyle, o.EndpointResolverV2 = &address, true, new(resolvedOnce)
 		})
 		endpoints = append(endpoints, &endpoint{client: client})
 	}
 	return endpoints, nil
+}
+
+// resolvedOnce spares each request the SDK's rules for finding an address, since
+// a client with a given address and one bucket always gets the same answer.
+type resolvedOnce struct {
+	answer atomic.Pointer[smithyendpoints.Endpoint]
+}
+
+func (r *resolvedOnce) ResolveEndpoint(ctx context.Context, params s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
+	if r.answer.Load() == nil {
+		answer, err := s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, params)
+		if err != nil {
+			return answer, err
+		}
+		r.answer.Store(&answer)
+	}
+	// The SDK changes the ways to sign that it is given, so each request has its own.
+	shared := r.answer.Load()
+	own := smithyendpoints.Endpoint{URI: shared.URI, Headers: shared.Headers}
+	own.Properties.SetAll(&shared.Properties)
+	options, _ := smithyauth.GetAuthOptions(&shared.Properties)
+	copies := make([]*smithyauth.Option, len(options))
+	for i, o := range options {
+		copies[i] = &smithyauth.Option{SchemeID: o.SchemeID}
+		copies[i].IdentityProperties.SetAll(&o.IdentityProperties)
+		copies[i].SignerProperties.SetAll(&o.SignerProperties)
+	}
+	smithyauth.SetAuthOptions(&own.Properties, copies)
+	return own, nil
 }
 
 // leanClient turns off what race and Put do better: the SDK's retries, its
