@@ -50,6 +50,11 @@ type Config struct {
 // whole, since the heap needs slack.
 func (c *Config) share(percent int64) int64 { return c.MemoryBytes / 100 * percent }
 
+func (c *Config) foldBytes() int64 { return c.share(60) }
+
+// MergeBytes returns how much of the memory merges may use.
+func (c *Config) MergeBytes() int64 { return fold.Lendable(c.foldBytes()) }
+
 // A Compactor is one node.
 type Compactor struct {
 	cfg     Config
@@ -105,12 +110,12 @@ func (c *Compactor) run(ctx context.Context) error {
 	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Logger: cfg.Logger})
 	folder := fold.New(fold.Config{
 		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Schemas: schemas,
-		MemoryBytes: cfg.share(60), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	bands := newBands(crew, folder, cfg.Registerer)
 	merger := merge.New(merge.Config{
 		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Index: pages,
-		Grace: cfg.Grace, MemoryBytes: fold.Lendable(folder.MemoryBytes), Owns: crew.OwnsBand, Busy: bands.Behind,
+		Grace: cfg.Grace, MemoryBytes: cfg.MergeBytes(), Owns: crew.OwnsBand, Busy: bands.Behind,
 		Borrow: folder.Reserve, Proposed: committer.Nudge, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	recorder := backup.NewRecorder(backup.Config{

@@ -170,8 +170,7 @@ func (m *Merger) tend(ctx context.Context, t *topic.Topic, c *chain) error {
 	if err != nil || slices.ContainsFunc(table.Proposals, (*index.Proposal).IsMerge) {
 		return err
 	}
-	// Two merges of this size fit in memory, so one computes while one uploads.
-	policy := NewPolicy(min(TargetBytes, m.MemoryBytes*5/16), m.pace(), t.Config.Retention())
+	policy := NewPolicy(TargetFor(m.MemoryBytes), m.pace(), t.Config.Retention())
 	merges, left, err := policy.Due(ctx, m.Index, table.Root, c.band, &c.settled, m.Now())
 	if err == nil && left < 2 {
 		c.idleAt = table.Root.Revision

@@ -14,7 +14,8 @@ import (
 
 const (
 	// TargetBytes of inputs make a file of 256 to 512 MiB, even if it shrinks.
-	TargetBytes = 340 << 20
+	// It is the most at which two merges fit in a default compactor's memory.
+	TargetBytes = 352 << 20
 	maxInputs   = 256
 
 	// Folded files gather for the grace period before their first merge, within
@@ -35,6 +36,10 @@ type Policy struct {
 	// newest event, so this is how late retention can be.
 	MaxSpan time.Duration
 }
+
+// TargetFor returns the target at which two merges fit in a Merger's memory, so
+// that one computes while the other uploads.
+func TargetFor(memoryBytes int64) int64 { return min(TargetBytes, memoryBytes*5/16) }
 
 // NewPolicy returns the policy that keeps pace with a grace period and a retention.
 func NewPolicy(targetBytes int64, grace, retention time.Duration) Policy {
