@@ -32,6 +32,7 @@ import (
 var (
 	days       = flag.Float64("days", 0, "days to simulate")
 	alwaysPeak = flag.Bool("always-peak", false, "keep the peak rate around the clock")
+	memoryMiB  = flag.Int64("memory-mib", 2816, "a compactor's, which bounds the size of merged files")
 	dump       = flag.String("dump", "", "folder for the largest table's final metadata, for plan.py")
 )
 
@@ -67,6 +68,13 @@ func TestAging(t *testing.T) {
 func (w *world) catchUp() {
 	w.step(w.topics.Current().All(), w.skim, w.fold)
 	time.Sleep(30 * time.Second)
+	for _, t := range w.topics.Current().All() {
+		for _, c := range w.chains[t.ID] {
+			if got := w.root(t).Folded(c.shares[0].Lane); got != c.position {
+				w.t.Fatalf("band %d of %s is committed up to %d, but proposed up to %d", c.band, t.Name, got, c.position)
+			}
+		}
+	}
 }
 
 // liveAnHour folds one table at the real pace, and measures the end of that.

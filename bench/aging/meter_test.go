@@ -3,6 +3,7 @@ package aging
 import (
 	"context"
 	"fmt"
+	"iter"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -64,6 +65,22 @@ func (m meteredStore) Get(ctx context.Context, name string, r objstore.Range) ([
 	data, err := m.Store.Get(ctx, name, r)
 	m.pass(&m.gets, len(data))
 	return data, err
+}
+
+func (m meteredStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	const pageObjects = 1000
+	return func(yield func(objstore.Object, error) bool) {
+		m.pass(&m.gets, 0)
+		n := 0
+		for object, err := range m.Store.List(ctx, prefix) {
+			if n++; n%pageObjects == 0 {
+				m.pass(&m.gets, 0)
+			}
+			if !yield(object, err) {
+				return
+			}
+		}
+	}
 }
 
 type meteredCatalog struct {

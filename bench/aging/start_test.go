@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	starts, seeks = 100, 2000
+	starts, seeks = 300, 2000
 
 	// A broker locates this many files at once, and then reads a footer and a row
 	// group. Those two are not stored here, and have the size of a merged file's.

@@ -1,6 +1,7 @@
 package aging
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -148,7 +149,7 @@ func (c *chain) release(n int) (offers []index.Offer) {
 		}
 	}
 	for _, f := range c.held[:n] {
-		p := &index.Proposal{Band: c.band, Object: index.FileName(c.topic.ID, c.member.NewName())}
+		p := &index.Proposal{Band: c.band, Object: c.newName()}
 		next := c.position + 1 + lane.Position(f.MaxCommit-f.MinCommit)/200
 		var runs []tablefile.Run
 		for _, share := range c.shares {
@@ -168,9 +169,17 @@ func (c *chain) release(n int) (offers []index.Offer) {
 	return offers
 }
 
+// newName gives names that sort in order, since files that are proposed together
+// are committed in that order. Real folding proposes a table's one by one.
+func (c *chain) newName() string {
+	name := c.member.NewName()
+	count := strings.LastIndex(name, "-") + 1
+	return index.FileName(c.topic.ID, fmt.Sprintf("%s%06s", name[:count], name[count:]))
+}
+
 // merged proposes the file that a merge would make.
 func (c *chain) merged(files []*index.Node) index.Offer {
-	p := &index.Proposal{Band: c.band, Object: index.FileName(c.topic.ID, c.member.NewName()), From: files[0].From}
+	p := &index.Proposal{Band: c.band, Object: c.newName(), From: files[0].From}
 	first, last := files[0], files[len(files)-1]
 	runs := make([]tablefile.Run, len(first.Runs))
 	for i, run := range first.Runs {

@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/node/compactor"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -149,7 +150,8 @@ func (w *world) merge(ctx context.Context, c *chain, root *index.Root) (offers [
 }
 
 func (w *world) policy(t *topic.Topic) merge.Policy {
-	return merge.NewPolicy(merge.TargetBytes, w.grace, t.Config.Retention())
+	node := compactor.Config{MemoryBytes: *memoryMiB << 20}
+	return merge.NewPolicy(merge.TargetFor(node.MergeBytes()), w.grace, t.Config.Retention())
 }
 
 // step proposes what the tasks find in some tables.
