@@ -12,7 +12,10 @@ build:
 demo: build
 	@bin/tarn --log-level warn demo $(ARGS)
 
-test: lint test-unit test-e2e
+# With the cores for it, the suites run side by side, and so do the packages of test/.
+JOBS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 12 + 1 )))
+test: lint tools
+	$(MAKE) --keep-going --jobs $(JOBS) test-e2e test-virtual test-unit
 
 lint:
 	@unformatted=$$(gofmt -l bench cmd internal test); \
@@ -20,19 +23,22 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 
-# In Go 1.26, the race detector can crash when two threads fire timers of one
-# synctest bubble. So the packages that use virtual time get one thread each.
-PACKAGES = go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(1) | grep $(2) testing/synctest | cut -d ' ' -f 1
-UNITS = ./cmd/... ./internal/... ./bench/... ./test/sim
+# $(call packages,PATTERNS,) lists those whose tests use virtual time, and with -v the others.
+packages = $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(1) | grep $(2) testing/synctest | cut -d ' ' -f 1)
+
 test-unit: tools
-	go test -race -timeout 30m $$($(call PACKAGES,$(UNITS),-v))
-	go test -race -timeout 30m -cpu 1 $$($(call PACKAGES,$(UNITS)))
+	go test -race -timeout 30m $(call packages,./cmd/... ./internal/... ./bench/...,-v)
+
+# In Go 1.26, the race detector can crash when two threads fire timers of one
+# synctest bubble. So each package gets one thread.
+test-virtual:
+	go test -race -timeout 60m -cpu 1 $(call packages,./...,)
 
 # Real processes. Go cannot see that these tests depend on the program that they
 # build, hence -count. RACE=0 leaves the race detector out of the nodes.
 RACE ?= 1
 test-e2e: tools
-	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p 1 -timeout 60m $$($(call PACKAGES,./test/...,-v))
+	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p $(JOBS) -timeout 60m $(call packages,./test/...,-v)
 
 # The long runs. docs/testing.md says what each one shows.
 promises:
