@@ -76,11 +76,17 @@ func (b *bands) Run(ctx context.Context) {
 				delete(stints, band)
 				continue
 			}
-			if s.progress.Behind.Load() {
+			behind := s.progress.Behind.Load()
+			if behind {
 				late++
 			}
 			if took := time.Since(s.since); took >= measureFor {
-				rates[band], s.since = int64(float64(s.progress.Bytes.Swap(0))/took.Seconds()), time.Now()
+				rate := int64(float64(s.progress.Bytes.Swap(0)) / took.Seconds())
+				// A band that is behind has more to do than was done. Calling it light
+				// would move bands, and throw away the very rounds that are slow.
+				if s.since = time.Now(); !behind || rate > b.crew.weight(band) {
+					rates[band] = rate
+				}
 			}
 		}
 		b.behind.Store(late > 0)

@@ -105,6 +105,12 @@ func (c *crew) assignment() map[index.Band]string {
 	return c.owners
 }
 
+func (c *crew) weight(band index.Band) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.weights[band]
+}
+
 // OwnsBand reports whether this compactor should fold and merge a band.
 func (c *crew) OwnsBand(band index.Band) bool { return c.assignment()[band] == c.name }
 

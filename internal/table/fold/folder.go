@@ -75,7 +75,7 @@ func (f *Folder) Reserve(ctx context.Context, bytes int64) (release func(), err 
 // A Progress tells others how the folding of one band goes.
 type Progress struct {
 	Bytes  atomic.Int64 // of the events that were folded
-	Behind atomic.Bool  // rounds follow one another without a rest
+	Behind atomic.Bool  // rounds follow one another without a rest, or this one has outlasted its Period
 }
 
 // A band is what a Folder remembers of one between rounds. It only saves work.
@@ -107,7 +107,9 @@ func (f *Folder) Run(ctx context.Context, id index.Band, progress *Progress) {
 	b := &band{Folder: f, id: id, progress: progress, paces: map[topic.ID]pace{}, marks: map[place]mark{}}
 	for ctx.Err() == nil {
 		began := b.clock()
+		overdue := time.AfterFunc(Period, func() { progress.Behind.Store(true) })
 		more, err := b.round(ctx)
+		overdue.Stop()
 		if err != nil && ctx.Err() == nil {
 			f.Logger.Warn("cannot fold now; will try again", "band", id, "error", err)
 		}

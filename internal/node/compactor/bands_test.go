@@ -1,0 +1,64 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// starved stands in for a compactor that is short of CPU: its folds take long, and it is otherwise well.
+type starved struct {
+	objstore.Store
+	abandoned *atomic.Int64
+}
+
+const starvedFold = 3 * measureFor / 2
+
+func (s starved) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	if strings.HasPrefix(name, segment.Folder) {
+		select {
+		case <-ctx.Done():
+			s.abandoned.Add(1)
+		case <-time.After(starvedFold):
+		}
+	}
+	return s.Store.Get(ctx, name, r)
+}
+
+func TestSlowRoundDoesNotMakeItsBandLookIdleAndMove(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		wide := s.create("wide", 2500, nil)
+		for range 20 {
+			s.send(wide)
+		}
+		heavy := fmt.Sprintf("%s%08x", weightPrefix, 0)
+		_, err := s.catalog.Commit(s.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(heavy, []byte("100000000"))}})
+		s.must(err)
+
+		var abandoned atomic.Int64
+		for _, name := range []string{"x", "y"} {
+			s.start(name, func(cfg *Config) { cfg.Store = starved{cfg.Store, &abandoned} })
+		}
+		time.Sleep(5 * time.Second) // while the two find each other, bands do move
+		abandoned.Store(0)
+		s.caughtUp(2*starvedFold, wide)
+		if n := abandoned.Load(); n > 0 {
+			s.t.Errorf("%d reads were thrown away", n)
+		}
+
+		s.flow(3 * measureFor)
+		view, err := s.catalog.Read(s.t.Context(), catalog.Latest, catalog.Key(heavy))
+		s.must(err)
+		if weight, err := strconv.Atoi(string(view.Ranges[0][0].Value)); err != nil || weight > minWeight {
+			s.t.Errorf("a band that has caught up and is idle weighs %d (%v)", weight, err)
+		}
+	})
+}
