@@ -1,6 +1,7 @@
 package aging
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -124,7 +125,7 @@ func compare(firstName, secondName string, first, second []figure) error {
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(out, "simulated\t%s\t%s\tratio\n", firstName, secondName)
 	for i, f := range first {
-		fmt.Fprintf(out, "%s\t%.1f\t%.1f\t%.2f\n", f.name, f.value, second[i].value, second[i].value/f.value)
+		fmt.Fprintf(out, "%s\t%.1f\t%.1f\t%.2f\n", f.name, f.value, second[i].value, cmp.Or(second[i].value, 1)/cmp.Or(f.value, 1))
 	}
 	return out.Flush()
 }

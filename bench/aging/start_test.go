@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	starts, seeks = 300, 2000
+	starts, seeks = 500, 2000
 
 	// A broker locates this many files at once, and then reads a footer and a row
 	// group. Those two are not stored here, and have the size of a merged file's.
@@ -42,6 +44,9 @@ func (w *world) slowMeter() *meter {
 
 // start runs real brokers until they are ready.
 func (w *world) start() []figure {
+	// Collecting this heap, which holds the whole store, is no work of a broker's.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	m, cpu := w.slowMeter(), cpuMs()
 	var took time.Duration
 	for range starts {

@@ -142,6 +142,7 @@ func (s *S3) Delete(ctx context.Context, names ...string) error {
 func request[T any](ctx context.Context, s *S3, op Op, size int64, send func(context.Context, *s3.Client) (T, error)) (T, error) {
 	first := rand.N(len(s.endpoints))
 	return race(ctx, s.hedger, op, size, func(ctx context.Context, n int) (T, error) {
+		growStack(0)
 		e := pick(s.endpoints, first+n)
 		value, err := sendSigned(ctx, e, send)
 		err = classify(err)
@@ -149,6 +150,15 @@ func request[T any](ctx context.Context, s *S3, op Op, size int64, send func(con
 		e.report(err == nil || final)
 		return value, err
 	})
+}
+
+// growStack gives a new goroutine the stack that the SDK needs, while there is
+// next to nothing on it. Otherwise it is copied several times, a hundred frames deep.
+//
+//go:noinline
+func growStack(i int) byte {
+	var room [40 << 10]byte
+	return room[i]
 }
 
 // classify marks the errors that are not worth another attempt.
