@@ -5,8 +5,8 @@
 **Choice.** Run the real brokers and compactors, and the very clients and checker of `tarn load`, in a `testing/synctest` bubble.
 Writing a smaller workload for the simulation would have made a second checker to trust. `load.Config` needed six settings instead.
 
-**Cost.** 240 seeds took 200 CPU-seconds on a busy machine, for about 58 simulated seconds each. The profile was flat but for
-Iceberg manifests, whose writing took 15%. Each process runs with `GOMAXPROCS=1`.
+**Cost.** 240 seeds took 200 CPU-seconds on a busy machine, for about 58 simulated seconds each; later, 10,000 took 0.4 s each.
+The profile was flat but for Iceberg manifests, whose writing took 15%. Each process runs with `GOMAXPROCS=1`.
 
 **What it gives up.**
 
