@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/lab/wire"
 )
@@ -34,10 +33,10 @@ type producer struct {
 	family   *family
 	history  *verify.Producer
 	identity wire.Identity
-	source   larkfield.Source
 
 	made     uint32 // events so far
 	buffered int    // events not yet acknowledged
+	warmed   byte   // keeps the compiler from dropping the reads of warm
 	broken   bool   // the cluster refused something for good
 
 	queues  []queue // by the family's numbering of partitions
@@ -130,20 +129,6 @@ func (p *producer) produce(ctx context.Context, s *slot, stop time.Duration, han
 				p.send(ctx, b)
 			}
 		}
-	}
-}
-
-// make adds the events that are due. Those that find the buffer full stay due.
-func (p *producer) make(s *slot, until time.Duration) {
-	for limit := s.maxBuffered(); p.buffered < limit; {
-		due, topic, ok := s.take(until)
-		if !ok {
-			return
-		}
-		id := larkfield.ID{Producer: p.history.ID, N: p.made}
-		e := p.source.Make(p.family.topics[topic].Feed, id, p.run.timestampMs(due))
-		p.made++
-		p.add(int32(p.family.firstOf[topic])+e.Partition, id, e)
 	}
 }
 

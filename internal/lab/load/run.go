@@ -33,6 +33,7 @@ type run struct {
 	probes  *verify.Topic
 	suffix  string
 	frames  sync.Pool
+	trays   sync.Pool
 
 	started, startedByTeam time.Time
 
@@ -72,6 +73,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	r := &run{config: config, team: team, suffix: suffix, troubles: map[string]*Trouble{}, meter: newMeter(config)}
+	r.trays.New = func() any { return new(tray) }
 	r.frames.New = func() any { return new([]byte) }
 	r.checker = verify.New(verify.Config{
 		Feeds: feeds, Retention: config.Retention, OnViolation: config.OnViolation, Process: config.Process, Processes: config.processes(),

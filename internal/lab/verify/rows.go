@@ -92,7 +92,20 @@ func readRows(group parquet.RowGroup, keyField string) ([]row, error) {
 			}
 		})
 	}
-	own := func(v parquet.Value) []byte { return append([]byte{}, v.ByteArray()...) }
+	const arenaBytes, usualHeaders = 64 << 10, 3
+	arena := []byte{}
+	own := func(v parquet.Value) []byte {
+		b := v.ByteArray()
+		if len(b) > cap(arena)-len(arena) {
+			arena = make([]byte, 0, max(len(b), arenaBytes))
+		}
+		arena = append(arena, b...)
+		return arena[len(arena)-len(b) : len(arena) : len(arena)]
+	}
+	headers := make([]larkfield.Header, usualHeaders*len(rows))
+	for i := range rows {
+		rows[i].headers = headers[usualHeaders*i:][:0:usualHeaders]
+	}
 
 	// A file from before its topic had a schema has no typed columns.
 	err := scan(keyField, "", func(r *row, _ int, v parquet.Value) { r.keyField = own(v) })

@@ -36,6 +36,15 @@ type Batch struct {
 // Reset empties the batch and keeps its memory.
 func (b *Batch) Reset() { b.Count, b.records = 0, b.records[:0] }
 
+// Warm reads each cache line of the records, and returns a sum of no meaning.
+func (b *Batch) Warm() (sum byte) {
+	const lineBytes = 64
+	for at := 0; at < len(b.records); at += lineBytes {
+		sum += b.records[at]
+	}
+	return sum
+}
+
 // Size is the batch's length on the wire.
 func (b *Batch) Size() int { return headerBytes + len(b.records) }
 
