@@ -34,6 +34,7 @@ type compressor struct {
 	zstd    *zstd.Encoder
 	huffman huff0.Scratch
 	sample  []byte
+	off     bool // every page is stored as it is
 }
 
 func newCompressor() compressor {
@@ -64,7 +65,7 @@ type verdict struct {
 
 // appendFrame appends page, which has the given number of values, as one zstd frame.
 func (c *compressor) appendFrame(dst, page []byte, values int, last *verdict) []byte {
-	if len(page) < minHuffmanBytes {
+	if c.off || len(page) < minHuffmanBytes {
 		return c.appendLiterals(dst, page, false)
 	}
 	if len(page) > values*maxSampledValueBytes {
