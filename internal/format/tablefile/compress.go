@@ -34,7 +34,6 @@ type compressor struct {
 	zstd    *zstd.Encoder
 	huffman huff0.Scratch
 	sample  []byte
-	off     bool // every page is stored as it is
 }
 
 func newCompressor() compressor {
@@ -65,7 +64,7 @@ type verdict struct {
 
 // appendFrame appends page, which has the given number of values, as one zstd frame.
 func (c *compressor) appendFrame(dst, page []byte, values int, last *verdict) []byte {
-	if c.off || len(page) < minHuffmanBytes {
+	if len(page) < minHuffmanBytes {
 		return c.appendLiterals(dst, page, false)
 	}
 	if len(page) > values*maxSampledValueBytes {

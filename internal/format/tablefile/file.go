@@ -19,7 +19,6 @@ const habitGroups = 8
 // two footers. Folding and merging differ only in how they fill the vectors.
 type file struct {
 	version int
-	light   bool // a merge will soon rewrite it, so it is not compressed
 	tree    *column.Tree
 	schema  []byte // as the Footer holds it
 
@@ -88,7 +87,6 @@ func (f *file) endGroup() {
 	f.begin()
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	e.off = f.light
 
 	if len(f.groups)%habitGroups == 0 {
 		clear(f.habits)

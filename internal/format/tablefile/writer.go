@@ -35,7 +35,6 @@ func NewWriter(layout Layout) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
 	}
-	f.light = true
 	return &Writer{file: f, shredder: shredder}, nil
 }
 
