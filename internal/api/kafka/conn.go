@@ -55,14 +55,16 @@ type conn struct {
 	writing *phase // replies can be delivered
 
 	// Only the reading goroutine uses these.
-	in  *bufio.Reader
-	who *caller
+	in           *bufio.Reader
+	who          *caller
+	produceMoves moves
 
 	// Only the writing goroutine uses these.
-	out      *encoder // replies that are not written yet, or nil
-	session  fetchSession
-	plain    bool // the client cannot be shown aliases
-	setbacks setbacks
+	out        *encoder // replies that are not written yet, or nil
+	session    fetchSession
+	plain      bool // the client cannot be shown aliases
+	setbacks   setbacks
+	fetchMoves moves
 }
 
 // A phase is a part of a connection's life.

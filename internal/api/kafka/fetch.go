@@ -73,6 +73,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 		return nil
 	}
 	f.place(&finder)
+	c.redirectFetch(r, f)
 	if err := c.read(f, out); err != nil {
 		return err
 	}

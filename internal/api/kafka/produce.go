@@ -2,7 +2,7 @@ package kafka
 
 // Produce, versions 0 to 13.
 //
-//   - Any broker takes any partition.
+//   - Any broker takes any partition, but for one refusal after a move (moves.go).
 //   - acks=1 is acks=all. With acks=0 a failure closes the connection, as in Kafka.
 //   - Versions 0 to 2 take only the record format of Kafka 0.11 and later. They are
 //     advertised because librdkafka does not compress for a broker without them.
@@ -78,6 +78,7 @@ func (c *conn) startProduce(r *request) error {
 		}
 	}
 	p.inflated.shrink(p.check())
+	c.redirectProduce(r)
 	c.server.cfg.Writer.Submit(&p.Request)
 	return nil
 }

@@ -52,7 +52,7 @@ func (s *setbacks) review(ref topicRef, b *ingest.Batch) {
 		if recent && last.before(b.Sequence) || time.Since(s.full) < setbackLife {
 			b.Err = errFollowed
 		}
-	case errors.Is(b.Err, ingest.ErrRefused), errors.Is(b.Err, ingest.ErrUnknown):
+	case errors.Is(b.Err, ingest.ErrRefused), errors.Is(b.Err, ingest.ErrUnknown), b.Err == errMoved:
 		if !recent || !last.before(b.Sequence) {
 			last.sequence = b.Sequence
 		}

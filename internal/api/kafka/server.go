@@ -55,7 +55,10 @@ type ProducerIDs interface {
 }
 
 // Router is the part of route.Router that a Server uses.
-type Router interface{ Current() *route.Table }
+type Router interface {
+	Current() *route.Table
+	Self() route.Broker
+}
 
 // Writer is the part of ingest.Writer that a Server uses.
 type Writer interface{ Submit(*ingest.Request) }

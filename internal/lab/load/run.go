@@ -77,6 +77,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r.frames.New = func() any { return new([]byte) }
 	r.checker = verify.New(verify.Config{
 		Feeds: feeds, Retention: config.Retention, OnViolation: config.OnViolation, Process: config.Process, Processes: config.processes(),
+		Replayed: replayedTopic,
 	})
 	team.checker.Store(r.checker)
 	team.await(ctx) // nobody has news before all can hear it

@@ -151,7 +151,12 @@ func (w *tableWatch) analyst(ctx context.Context) {
 	var loads sync.WaitGroup
 	defer loads.Wait()
 	topic := w.run.family(analystsTopic)[0]
-	for wait := min(analystEvery, w.run.config.Duration) / 2; len(topic.Own) > 0 && sleep(ctx, wait); wait = analystEvery {
+	// The processes that judge the topic take turns.
+	first, last := topic.Partitions[0].Judge, topic.Partitions[len(topic.Partitions)-1].Judge
+	for turn, wait := 0, min(analystEvery, w.run.config.Duration)/2; sleep(ctx, wait); turn, wait = turn+1, analystEvery {
+		if len(topic.Own) == 0 || first+turn%(last-first+1) != w.run.config.Process {
+			continue
+		}
 		loads.Go(func() {
 			snapshot, err := w.load(ctx, verify.Live, topic)
 			switch {

@@ -61,6 +61,8 @@ type Config struct {
 	OnViolation func(Violation)
 	// Processes is how many Checkers share the run, if several, and Process is this one's number.
 	Process, Processes int
+	// Replayed names a family of topics that is read more than the others. Every process gets a part of it.
+	Replayed string
 }
 
 // Checker holds the history of one run.
@@ -100,7 +102,9 @@ func New(config Config) *Checker {
 		}
 		c.Topics = append(c.Topics, t)
 	}
-	c.shareOut()
+	replayed := func(t *Topic) bool { return t.Feed.Topic.Family == config.Replayed }
+	c.shareOut(slices.DeleteFunc(slices.Clone(c.Topics), replayed))
+	c.shareOut(slices.DeleteFunc(slices.Clone(c.Topics), func(t *Topic) bool { return !replayed(t) }))
 	return c
 }
 

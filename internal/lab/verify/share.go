@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math"
 	"sync"
 
 	"github.com/tarnhq/tarn/internal/lab/larkfield"
@@ -37,10 +38,13 @@ func (o *outbox) add(change func(*News)) {
 }
 
 // shareOut gives each process neighbouring partitions with about the same traffic.
-func (c *Checker) shareOut() {
-	before, processes := 0.0, len(c.outboxes)
-	for _, t := range c.Topics {
-		share := t.Feed.Topic.Share
+func (c *Checker) shareOut(topics []*Topic) {
+	before, total, processes := 0.0, math.SmallestNonzeroFloat64, len(c.outboxes)
+	for _, t := range topics {
+		total += t.Feed.Topic.Share
+	}
+	for _, t := range topics {
+		share := t.Feed.Topic.Share / total
 		for i, p := range t.Partitions {
 			middle := before + share*(float64(i)+0.5)/float64(len(t.Partitions))
 			if p.Judge = min(int(middle*float64(processes)), processes-1); p.judgedHere() {

@@ -23,6 +23,9 @@ const (
 	// settleTime is how long the brokers must have stayed the same before the
 	// plan follows them. A broker that restarts within it gets its lanes back.
 	settleTime = 15 * time.Second
+	// restTime lets the reports from around a move be replaced. They count a
+	// moved lane twice or not at all, and would cause further moves.
+	restTime = 2*planPeriod + 5*time.Second
 )
 
 var (
@@ -54,7 +57,7 @@ func (r *Router) plan(ctx context.Context) {
 				reported = now
 			}
 		}
-		if t := r.Current(); err == nil && t.Brokers[0] == r.cfg.Self && time.Since(t.from.since) > settleTime {
+		if t := r.Current(); err == nil && t.Brokers[0] == r.cfg.Self && time.Since(t.from.since) > settleTime && time.Since(t.from.planned) > restTime {
 			err = r.replan(ctx, t)
 		}
 		if cancel(); err != nil && !errors.Is(err, catalog.ErrConflict) {

@@ -5,7 +5,7 @@
 // disagree cost conflicts in the catalog, never a wrong answer. So there is no
 // election: every broker computes the same table from the list of brokers and a
 // stored plan, which follows the load and changes as little as it can. Clients
-// move when they next ask for metadata.
+// move when they next ask for metadata, which a broker prompts them to do.
 package route
 
 import (
@@ -75,6 +75,7 @@ type view struct {
 	since        time.Time // when members last changed
 	plan         plan
 	planRevision catalog.Revision
+	planned      time.Time // when the plan last changed
 }
 
 // New returns a Router.
@@ -136,6 +137,9 @@ func (r *Router) observe(items []catalog.Item) {
 		}
 	}
 	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
+	if next.planned = old.planned; next.planRevision != old.planRevision {
+		next.planned = time.Now()
+	}
 	if slices.Equal(next.members, old.members) {
 		if next.since = old.since; next.planRevision == old.planRevision {
 			return

@@ -56,6 +56,16 @@ func (t *Table) Lane(id lane.ID) Broker {
 	return t.candidates[t.owners[id]]
 }
 
+// LanesOf returns the lanes that are routed to a broker.
+func (t *Table) LanesOf(broker int32) (lanes []lane.ID) {
+	for id, owner := range t.owners {
+		if owner != nobody && t.candidates[owner].ID == broker {
+			lanes = append(lanes, lane.ID(id))
+		}
+	}
+	return lanes
+}
+
 // Coordinator returns the broker for a consumer group.
 func (t *Table) Coordinator(group string) Broker {
 	h := fnv.New64a()
