@@ -43,10 +43,10 @@ with ThreadPoolExecutor(16) as pool:
     list(pool.map(upload, (p for p in folder.rglob("*") if p.is_file())))
 
 location = url(next(folder.rglob("*.metadata.json")))
-for hours_ago in (1, 12, 84, 160):
-    began = time.monotonic()
+for hours_ago in (12, 1, 25, 49, 84, 145, 160):  # the peak is 1 h ago, and so 25, 49 and 145
+    began, cpu = time.monotonic(), time.process_time()
     table = StaticTable.from_metadata(location, settings)
     start = datetime.fromtimestamp(table.metadata.last_updated_ms / 1000, timezone.utc) - timedelta(hours=hours_ago)
     hour = f"_kafka_commit_time >= '{start.isoformat()}' AND _kafka_commit_time < '{(start + timedelta(hours=1)).isoformat()}'"
     files = list(table.scan(row_filter=hour).plan_files())
-    print(f"the hour from {hours_ago} h ago: {len(files)} files in {time.monotonic() - began:.2f} s")
+    print(f"the hour from {hours_ago} h ago: {len(files)} files in {time.monotonic() - began:.2f} s, with {time.process_time() - cpu:.2f} s of CPU")

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -185,9 +186,9 @@ func (w *world) step(topics []*topic.Topic, tasks ...task) {
 	must(w.t, group.Wait())
 }
 
-// collect deletes what no root names, so that seven days fit in memory. Nothing
-// is under way when it runs, since the store takes no virtual time.
+// collect deletes what no root names, so that seven days fit in memory.
 func (w *world) collect() {
+	synctest.Wait() // for commits under way, which take no virtual time
 	ctx, reader := w.t.Context(), index.NewReader(w.store, 1<<20)
 	var group errgroup.Group
 	for _, t := range w.topics.Current().All() {
