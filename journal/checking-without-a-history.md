@@ -38,6 +38,17 @@ rows a second was a fifth of one profile), but the figure at full scale on a qui
   first connection is closed takes that for a missing password, and fails all that it holds. The test is unchanged; the stock
   clients now set `AlwaysRetryEOF`.
 
-**Several processes.** Not built. Seals need no shared state, and producer numbers can be given out in ranges. A process that
-reads a partition can judge bytes, order and uniqueness alone. What must be brought together is, for each partition, the marks
-that acknowledgements left in one process and reads left in another, and the acknowledged ends that a union read must cover.
+**Several processes.** At the peak the generator needs over 20 cores and moves 3 GB/s, so it must be spread over machines without changing
+what is sent: every producer still writes to all of its topic's partitions.
+
+| Design | Why not |
+|---|---|
+| A process for each topic | One topic is 40% of the load |
+| Each keeps its own marks, and they are compared at the end | Union reads and table lag need the acknowledged ends during the run |
+| **A judge for each partition, which is sent the others' acknowledgements** | Chosen, and the only one built. No check had to change |
+
+The consumer groups' assignor gives a partition only to a member in its judge, and a judge skips table files whose bounds lie outside its partitions.
+A test lies about offsets to one process, in a topic that only another reads, and requires the violation in everybody's verdict.
+
+At first each judge had one stretch of all partitions, so the replayed topic fell to 4 processes of 16. When the replay began, their live consumers
+fell up to 12 s behind. With that topic shared out over all of 26 processes, the p99 is over a second for a few seconds.
