@@ -9,6 +9,7 @@ One line for each: what went wrong, what found it, and the test that now fails w
 | A broker or compactor exited if one read of the catalog failed just after it had joined. The etcd client retries most failures itself, so this was rare on real processes | Simulation, `no-crash`, 2 seeds of 630 | `TestNodesThatStartWhileReadsFailKeepTrying` |
 | A compactor reported a segment as missing that another had folded and swept. It raises that alarm at the second failure, and had counted an outage of the store as the first | Simulation, `no-alarm`, 1 seed of 4,250 | `TestSegmentThatAnotherFoldedAfterAnOutageIsNotReportedMissing` |
 | Compactors that were short of CPU did not catch up. A band's weight was what had been folded in 30 s, so a slower round made it look idle; bands then moved, which cancelled the rounds. The catalog's log showed one weight go 8, 0, 13, 6, 0 MB/s, and 9 million rows were encoded for a backlog of 7.5. A band that is behind can now only get heavier | `tarn chaos` on race-detector nodes, `recovers`, seed 109 | `TestSlowRoundDoesNotMakeItsBandLookIdleAndMove` |
+| With that fixed, the same run still showed no progress for 90 s. Every batch of a backlog began at once on about four cores, so rounds took 100 s, and one round's files had waited so long that the sweep's horizon refused them. A round now starts with two batches, and widens while they are quick | The same | `TestStarvedCompactorFinishesTheOldestFilesFirst` |
 
 ## In the checker
 

@@ -62,3 +62,36 @@ func TestSlowRoundDoesNotMakeItsBandLookIdleAndMove(t *testing.T) {
 		}
 	})
 }
+
+// oneCore makes each fold need some seconds of a single core, which all folds share evenly.
+type oneCore struct {
+	objstore.Store
+	sharing *atomic.Int64
+}
+
+func (s oneCore) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	if strings.HasPrefix(name, segment.Folder) {
+		s.sharing.Add(1)
+		defer s.sharing.Add(-1)
+		for left := 15 * time.Second; left > 0 && ctx.Err() == nil; left -= time.Second / time.Duration(s.sharing.Load()) {
+			time.Sleep(time.Second)
+		}
+	}
+	return s.Store.Get(ctx, name, r)
+}
+
+func TestStarvedCompactorFinishesTheOldestFilesFirst(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 3, nil)
+		for range 12 { // a batch for each hour
+			s.send(orders)
+			time.Sleep(time.Hour)
+		}
+		s.start("x", func(cfg *Config) { cfg.Store = oneCore{cfg.Store, new(atomic.Int64)} })
+		s.flow(time.Minute)
+		if s.table(orders).Root.Commits == 0 {
+			s.t.Error("after the time of four batches, none is in the table")
+		}
+		s.caughtUp(3*time.Minute, orders)
+	})
+}

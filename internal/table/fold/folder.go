@@ -85,6 +85,8 @@ type band struct {
 	progress *Progress
 	paces    map[topic.ID]pace
 	marks    map[place]mark
+	// quickBatches is how many the last round had, if it was quick. So many may start at once.
+	quickBatches int
 }
 
 // A place is a table's share of a lane.

@@ -6,10 +6,19 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Batches that share too few cores all finish late and together, and the table
+// stands still until then. So a round starts with few, and each one that is
+// quick makes room for two.
+const (
+	firstBatches = 2
+	quick        = 4 * Period
 )
 
 // An outcome is what became of one batch.
@@ -19,7 +28,7 @@ type outcome struct {
 	err    error
 }
 
-// fold works on as many batches at once as memory allows, and proposes their
+// fold works on as many batches at once as memory and speed allow, and proposes their
 // files in order.
 func (b *band) fold(ctx context.Context, jobs []*Job) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -32,8 +41,15 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 	for i := range outcomes {
 		outcomes[i] = make(chan outcome, 1)
 	}
+	began, first := time.Now(), max(firstBatches, b.quickBatches)
+	b.quickBatches = 0
+	turns := make(chan struct{}, first+2*len(batches))
+	for range first {
+		turns <- struct{}{}
+	}
 	wg.Go(func() {
 		for i, batch := range batches {
+			<-turns // every batch gives its turn back, even if ctx has ended
 			release, err := b.encoder.Reserve(ctx, min(batch.memory(), b.MemoryBytes-Lendable(b.MemoryBytes)))
 			if err != nil {
 				outcomes[i] <- outcome{err: err}
@@ -41,7 +57,12 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 			}
 			wg.Go(func() {
 				defer release()
+				started := time.Now()
 				outcomes[i] <- b.upload(ctx, batch)
+				turns <- struct{}{}
+				if time.Since(started) < quick {
+					turns <- struct{}{}
+				}
 			})
 		}
 	})
@@ -61,6 +82,9 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 		_, plain := batches[i].sizes()
 		b.progress.Bytes.Add(plain)
 		failure = cmp.Or(failure, o.err)
+	}
+	if time.Since(began) < quick {
+		b.quickBatches = len(batches)
 	}
 	// Not sooner, or the first batch would commit alone and make the rest wait.
 	for _, job := range jobs {
