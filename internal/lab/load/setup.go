@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -144,5 +145,12 @@ func registerSchema(ctx context.Context, c Config, t larkfield.Topic) (int, erro
 	if err != nil {
 		return 0, err
 	}
-	return registry.RegisterSchema(ctx, t.Name+"-value", sr.Schema{Schema: t.Schema, Type: schemaTypes[t.Format]}, -1, -1)
+	// Like Confluent's clients, try again when the registry says that it timed out.
+	const tries = 4
+	for try := 1; ; try++ {
+		id, err := registry.RegisterSchema(ctx, t.Name+"-value", sr.Schema{Schema: t.Schema, Type: schemaTypes[t.Format]}, -1, -1)
+		if reply, ok := errors.AsType[*sr.ResponseError](err); !ok || reply.StatusCode < http.StatusInternalServerError || try == tries {
+			return id, err
+		}
+	}
 }

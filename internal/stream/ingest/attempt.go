@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -13,10 +12,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
-
-// conflictPause scales the random wait after a lost race. The first conflict
-// is free, since it usually means only that the state was out of date.
-const conflictPause = 2 * time.Millisecond
 
 var errLost = errors.New("another entry took the position")
 
@@ -29,38 +24,31 @@ type attempt struct {
 	slots   lane.SlotSet
 }
 
-// commit sequences offers until an attempt is taken, and returns its outcomes.
-// The segments are never rewritten: only the entries change.
+// commit sequences offers, and returns their outcomes if the catalog takes the
+// result. After errLost they can be sequenced again: the segments are never
+// rewritten, only the entries.
 func (l *laneWriter) commit(ctx context.Context, offers []*offer) ([]lane.Outcome, error) {
 	a := attempt{oldest: cluster.NoObjects}
 	blocks := make([]lane.Offer, len(offers))
 	for i, o := range offers {
 		blocks[i], a.oldest, a.slots = o.Offer, min(a.oldest, o.upload.generation), a.slots|o.slots
 	}
-	for conflicts := 0; ; conflicts++ {
-		if err := l.prepare(ctx, blocks); err != nil {
-			return nil, err
-		}
-		nowMs, err := l.w.now(ctx)
-		if err != nil {
-			return nil, err
-		}
-		var outcomes []lane.Outcome
-		a.head = l.state.Head
-		a.entries, outcomes = l.state.Sequence(blocks, l.recalled, nowMs)
-		a.encoded = make([][]byte, len(a.entries))
-		for i, e := range a.entries {
-			a.encoded[i] = e.Encode()
-			l.noteEntry(len(a.encoded[i]))
-		}
-		if err := l.settle(ctx, &a); err != errLost {
-			return outcomes, err
-		}
-		l.w.metrics.conflicts.Inc()
-		if conflicts > 0 {
-			time.Sleep(rand.N(conflictPause << min(conflicts, 5)))
-		}
+	if err := l.prepare(ctx, blocks); err != nil {
+		return nil, err
 	}
+	nowMs, err := l.w.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var outcomes []lane.Outcome
+	a.head = l.state.Head
+	a.entries, outcomes = l.state.Sequence(blocks, l.recalled, nowMs)
+	a.encoded = make([][]byte, len(a.entries))
+	for i, e := range a.entries {
+		a.encoded[i] = e.Encode()
+		l.noteEntry(len(a.encoded[i]))
+	}
+	return outcomes, l.settle(ctx, &a)
 }
 
 // now waits for the time of day, since a wrong one could never be taken back.

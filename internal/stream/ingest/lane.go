@@ -100,6 +100,17 @@ func (l *laneWriter) take() []*offer {
 	return offers
 }
 
+// putBack makes offers that lost a race the next to be taken, with any that have
+// been uploaded since. There is no pause: the loser has just been told the
+// lane's newest entries, and its chance of winning only falls as they age.
+func (l *laneWriter) putBack(offers []*offer) {
+	l.w.metrics.conflicts.Inc()
+	l.w.mu.Lock()
+	defer l.w.mu.Unlock()
+	l.queue = slices.Insert(l.queue, 0, offers...)
+	nudge(l.wake)
+}
+
 func (o *offer) uploaded() bool {
 	select {
 	case <-o.upload.done:
@@ -131,7 +142,11 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 	if err == nil {
 		outcomes, err = l.commit(ctx, offers)
 	}
-	if l.recalled = nil; err != nil {
+	if l.recalled = nil; err == errLost {
+		l.putBack(offers)
+		return
+	}
+	if err != nil {
 		l.w.reportFailure(l.id, offers, err)
 		for _, o := range offers {
 			o.fail(err)

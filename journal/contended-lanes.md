@@ -1,0 +1,36 @@
+# Eight brokers racing for every lane
+
+## The problem
+
+In `spray`, producers ignore Metadata, so every broker writes every lane. At a twentieth of the scale it passed (p99
+869 ms). At a quarter, on a quiet 32-core machine with CPU to spare, it collapsed: p50 2.1 s, p99 11.3 s, and 313,000 of
+375,000 events a second acknowledged. No answer was wrong.
+
+## The model
+
+`TestContentionModel` (`go test ./internal/stream/ingest -run ContentionModel -v -contention`) runs the real write path in
+virtual time: 8 brokers, 250 lanes, a 5 ms round trip, and a catalog that applies one transaction at a time at a cost
+for each lane in it. It shows the same collapse. The figures are the time until a request over all lanes is answered.
+
+| After a lost race | 10 µs a lane: p50, p99 ms | 30 µs a lane: p50, p99 ms |
+|---|---|---|
+| Wait a random, growing time (first built, 1e015f6) | 246, 858 | 2,636, 4,479 |
+| Do not wait | 196, 301 | 2,027, 4,128 |
+| **Do not wait, and take along what was uploaded meanwhile** | 198, 306 | 1,028, 2,304 |
+| The same, with no limit on transactions that are not full | 185, 286 | 796, 1,462 |
+| The same, with one transaction at a time | 218, 324 | 813, 2,229 |
+
+## The wrong guess
+
+Back-off is the textbook answer to contention, and here it was the cause. A failed commit returns the entries that it
+missed, so the loser is never better informed than at that moment. Sleeping *after* that only lets its state go stale,
+and the broker that has lost most often sleeps longest and is the surest to lose again.
+
+We kept the limit on small transactions although the model prefers none. The model has no cost for a transaction as
+such, whereas a real catalog's CPU goes mostly by transactions ([lane-commit-shape.md](lane-commit-shape.md)).
+
+## What is left
+
+Each commit still costs the catalog two to three attempts, and the model still degrades once that fills it. The design
+that avoids the race is to hand an uploaded block's description to the lane's usual broker, which sequences it, and to
+race only when that broker does not answer. It needs calls between brokers, which Tarn has none of yet.
