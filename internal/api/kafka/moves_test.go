@@ -32,7 +32,9 @@ func TestAClientIsToldOnceThatItsLaneHasMoved(t *testing.T) {
 	defer stop()
 	other := route.New(route.Config{Catalog: f.catalog, Topics: f.others, Self: route.Broker{ID: 8}, Log: slog.New(slog.DiscardHandler)})
 	running.Go(func() { other.Run(ctx) })
-	f.await("the lane has moved", func() bool { return f.cfg.Router.(*route.Router).Sync(ctx) == nil && f.cfg.Router.Current().Brokers[0].ID == 8 })
+	f.await("the lane has moved", func() bool {
+		return f.cfg.Router.(*route.Router).Sync(ctx) == nil && f.cfg.Router.Current().Brokers[0].ID == 8
+	})
 
 	expect(t, "a write with no sequence number", write(c, batchOf("y")), 0)
 	for _, want := range []int16{kerr.NotLeaderForPartition.Code, 0} {
