@@ -44,11 +44,13 @@ func (s *Server) topicFinder(ctx context.Context) topicFinder {
 	return topicFinder{ctx: ctx, registry: s.cfg.Topics, set: s.cfg.Topics.Current()}
 }
 
-func (f *topicFinder) sync() {
+func (f *topicFinder) sync() { f.syncWithin(syncLimit) }
+
+func (f *topicFinder) syncWithin(limit time.Duration) {
 	if f.synced {
 		return
 	}
-	ctx, cancel := context.WithTimeout(f.ctx, syncLimit)
+	ctx, cancel := context.WithTimeout(f.ctx, limit)
 	defer cancel()
 	if err := f.registry.Sync(ctx); err != nil {
 		f.stale = fmt.Errorf("%w: %v", errStaleTopics, err)

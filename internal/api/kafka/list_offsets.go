@@ -16,7 +16,10 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
-const listOffsetsLimit = 25 * time.Second // clients wait for 30
+const (
+	listOffsetsLimit     = 25 * time.Second // clients wait for 30
+	listOffsetsSyncLimit = 5 * time.Second
+)
 
 var errTimestamp = refusal{kerr.UnsupportedVersion, "the timestamp must be a time, or -1, -2 or -3"}
 
@@ -24,12 +27,15 @@ func (s *Server) listOffsets(ctx context.Context, _ *caller, req *kmsg.ListOffse
 	ctx, cancel := context.WithTimeout(ctx, listOffsetsLimit)
 	defer cancel()
 	finder := s.topicFinder(ctx)
+	finder.syncWithin(listOffsetsSyncLimit) // the name may have passed to a new topic
 	var seeks []read.Seek
 	for _, asked := range req.Topics {
 		for _, p := range asked.Partitions {
 			seek := read.Seek{Partition: p.Partition, Timestamp: p.Timestamp}
 			if seek.Topic, seek.Err = finder.find(topicRef{name: asked.Topic}, p.Partition); p.Timestamp < read.Newest {
 				seek.Err = errTimestamp
+			} else if finder.stale != nil && p.Timestamp != read.Earliest {
+				seek.Err = finder.stale
 			}
 			seeks = append(seeks, seek)
 		}
