@@ -6,6 +6,7 @@ FOLDER is what -dump wrote. It is copied into the bucket of a running cluster th
 no compactor (the sweep would delete it), so every read pays the store's latency.
 """
 
+import gzip
 import json
 import pathlib
 import subprocess
@@ -39,10 +40,16 @@ def upload(path):
     )
 
 
+# The REST catalog answers with the unpacked metadata. Left to open the packed file
+# itself, PyIceberg would make a request for every 8 KiB.
+packed = next(folder.rglob("*.gz.metadata.json"))
+metadata = packed.with_name("unpacked.metadata.json")
+metadata.write_bytes(gzip.decompress(packed.read_bytes()))
+
 with ThreadPoolExecutor(16) as pool:
     list(pool.map(upload, (p for p in folder.rglob("*") if p.is_file())))
 
-location = url(next(folder.rglob("*.metadata.json")))
+location = url(metadata)
 for hours_ago in (12, 1, 25, 49, 84, 145, 160):  # the peak is 1 h ago, and so 25, 49 and 145
     began, cpu = time.monotonic(), time.process_time()
     table = StaticTable.from_metadata(location, settings)
