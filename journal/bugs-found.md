@@ -11,6 +11,7 @@ One line for each: what went wrong, what found it, and the test that now fails w
 | Compactors that were short of CPU did not catch up. A band's weight was what had been folded in 30 s, so a slower round made it look idle; bands then moved, which cancelled the rounds. The catalog's log showed one weight go 8, 0, 13, 6, 0 MB/s, and 9 million rows were encoded for a backlog of 7.5. A band that is behind can now only get heavier | `tarn chaos` on race-detector nodes, `recovers`, seed 109 | `TestSlowRoundDoesNotMakeItsBandLookIdleAndMove` |
 | With that fixed, the same run still showed no progress for 90 s. Every batch of a backlog began at once on about four cores, so rounds took 100 s, and one round's files had waited so long that the sweep's horizon refused them. A round now starts with two batches, and widens while they are quick | The same | `TestStarvedCompactorFinishesTheOldestFilesFirst` |
 | After a topic was deleted and made again, a broker that had not yet heard gave the old topic's end for the new one: it read the lane afresh, but not the topics | `tarn chaos`, `fresh-topic`, seed 115 | `TestEndOffsetIsNeverThatOfADeletedNamesake` |
+| A compactor that took over a table during catch-up committed 1 s after the last commit, not 3 s. It judged that commit's age by the snapshot's date, which follows the events. It now goes by the catalog's revision of 3 s ago | Reading the code | `TestTakeoverDuringCatchUpWaitsThreeSeconds` |
 
 ## In the checker
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-After seven days of Larkfield's peak, `app_events` has some 55,000 files, and the index needs an offset range for each of their 320
-partitions: 17 million ranges. A commit changes it every three seconds, merging replaces stretches near its end, expiry cuts its front,
+After seven days of Larkfield's traffic, `app_events` has some 70,000 files, and the index needs an offset range for each of their 320
+partitions: 22 million ranges. A commit changes it every three seconds, merging replaces stretches near its end, expiry cuts its front,
 and a broker wants one partition of it. None of these may cost more than twice what it does after an hour.
 
 ## Bands
@@ -31,28 +31,19 @@ side, and the bytes are also decoded by every broker that reads a recent file.
 
 ## Seven days
 
-    go test ./bench/aging -v -timeout 30m -args -days 7 -dump FOLDER
+[docs/compactor.md](../docs/compactor.md#after-seven-days-simulated) has the figures. A cold seek reads 2.8 times the index that it does
+after an hour, since there is a second level and its pages are full. We left that: at 10 ms a MiB it is 2 ms of 838, and the whole seek
+takes 1.57 times as long. A smaller fanout would save bytes and add a request, which costs fifty times as much.
 
-Simulated: the real commit, merge policy and expiry in virtual time, with no events, at an assumed 55 stored bytes an event. The run was
-made before small heads moved into the root, which does not affect the largest table.
+What the benchmark got wrong on the way:
 
-| | After 1 h | After 169 h | Ratio |
-|---|---|---|---|
-| A commit: CPU ms, with proposing | 31.6 | 34.0 | 1.07 |
-| A commit: requests | 6.7 | 8.4 | 1.26 |
-| A commit: KiB written | 1,727 | 1,981 | 1.15 |
-| A cold seek: GETs in a row | 4.0 | 5.0 | 1.25 |
-| A cold seek: KiB of index read | 101 | 247 | 2.46 |
-| All tables' keys in the catalog, KiB | 92 | 99 | 1.07 |
-| Table files | 1,786 | 128,634 | |
-| Index and Iceberg metadata, MiB | 197 | 1,162 | |
-
-A seek reads two and a half times the bytes, but at 100 ms a request and 10 ms a MiB it is the requests that count. A broker's start
-reads no index, only roots. With that metadata in the `standard` store, PyIceberg planned one-hour queries in 0.9 to 1.2 s, and the
-newest hour, with its 1,879 files, in 2.3 s (`bench/aging/plan.py`).
-
-**The assumption is too kind.** `tarn load`'s events have so far taken 140 bytes each in folded files. At that size there would be
-about 2.5 times as many files, which is over our aim of 200,000 even if all had 512 MiB.
+- **It assumed 55 bytes an event** and the peak all day, and gave 128,634 files; the table above is from then. Files really take 135.
+- **It lost files silently.** With real sizes it gave 189,017 files, but they came to 58.4 TB where the traffic makes 60.9. It proposes many
+  files of a band at once, which are taken in the order of their names, and a name's counter is not padded. So now and then a band's files
+  were dropped as stale, and all its later ones. It now fails unless all that it proposed is committed. The true count would have left
+  almost no room, so merged files went from 340 to 352 MiB.
+- **It charged a broker's start for the benchmark's own heap.** The CPU ratio was 1.54 and 2.18 in two runs, with the same requests and
+  bytes. With the collector off it was 1.71 and 0.95, so it is still mostly noise.
 
 ## Small tables
 

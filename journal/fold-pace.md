@@ -44,4 +44,4 @@ and together made 37 files and 680 GETs a second. Every commit's lag was under 1
 In virtual time, with every request to the store taking 50 to 200 ms, the worst lag of 2,000 tables was 8 s, sampled once a second. On
 real processes we have not met the 15 s yet: two runs of `many-tables` gave 25 s and 38 s, on a machine so overloaded (load 70 to 400)
 that the stream missed its own promise as well. Each fold of a table costs four PUTs and roughly 10 to 20 ms of CPU there, of which the
-largest parts are the S3 client and encoding the manifest.
+largest parts are the S3 client and encoding the manifest. [small-tables.md](small-tables.md) goes on from there.

@@ -34,5 +34,5 @@ PyIceberg, against the `standard` store, loading the seven-day table and plannin
 
 - A filter on the producer's time alone reads all manifests. A manifest can be skipped only by partition values, and partitioning
   by that time would scatter a partition's offsets.
-- Nearly all that a commit writes is the list of snapshots in metadata.json. It depends on the grace period and not on the table,
-  so a cluster with thousands of busy tables should have a shorter grace period, or a longer `table.lag.ms`.
+- Nearly all that a commit writes is the list of snapshots in metadata.json. It depends on the grace period and not on the table. The
+  figures above are from before it was gzipped; see [small-tables.md](small-tables.md).

@@ -12,9 +12,9 @@ want few files. Figures are from the policy alone, run over three hours of files
   first would rewrite every row twice whenever the grace period is short, as it is in every benchmark that has to fit a disk.
 - **Other bands have tiers by rows, not by bytes.** A tiny file is mostly footer, so its size says little about what a merge gains. At
   the default grace period a small table's rows are rewritten at most twice, and it ends with one file an hour.
-- **340 MiB of inputs**, not 256. Seven days at 55 bytes an event would be about 197,000 files of 256 MiB, with no room for error; the
-  aging benchmark gives 128,634. More would not fit: the store takes an object in one piece, so a merge holds its whole output, and two
-  merges must fit so that one computes while the other uploads.
+- **352 MiB of inputs**, not 256. A week of Larkfield is 61 TB when merged, which would be 227,000 files of 256 MiB; the aging benchmark
+  gives 188,594. More would not fit: the store takes an object in one piece, so a merge holds its whole output, and two merges must fit
+  so that one computes while the other uploads.
 - **A file spans at most a quarter of the retention.** Otherwise a short retention would never expire anything, because old rows would
   keep being merged with new ones.
 
