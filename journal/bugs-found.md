@@ -12,6 +12,7 @@ One line for each: what went wrong, what found it, and the test that now fails w
 | With that fixed, the same run still showed no progress for 90 s. Every batch of a backlog began at once on about four cores, so rounds took 100 s, and one round's files had waited so long that the sweep's horizon refused them. A round now starts with two batches, and widens while they are quick | The same | `TestStarvedCompactorFinishesTheOldestFilesFirst` |
 | After a topic was deleted and made again, a broker that had not yet heard gave the old topic's end for the new one: it read the lane afresh, but not the topics | `tarn chaos`, `fresh-topic`, seed 115 | `TestEndOffsetIsNeverThatOfADeletedNamesake` |
 | A compactor that took over a table during catch-up committed 1 s after the last commit, not 3 s. It judged that commit's age by the snapshot's date, which follows the events. It now goes by the catalog's revision of 3 s ago | Reading the code | `TestTakeoverDuringCatchUpWaitsThreeSeconds` |
+| A Protobuf descriptor with an extension of nothing made the registry's request panic | Fuzzing, after a minute | `FuzzAnyTwoTextsCanBeCompared`, with the input in its `testdata/` |
 
 ## In the checker
 

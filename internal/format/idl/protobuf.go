@@ -26,11 +26,8 @@ const mainFile = "<schema>"
 // is what the Python and .NET serializers send.
 func (s *Schema) parseProtobuf(text string, references []shred.Reference) error {
 	if descriptor := decodeDescriptor(text); descriptor != nil {
-		file, err := compile(protocompile.SearchResult{Proto: descriptor}, references)
-		if err != nil {
-			return err
-		}
-		if text, err = (&protoprint.Printer{Compact: true}).PrintProtoToString(file); err != nil {
+		var err error
+		if text, err = sourceOf(descriptor, references); err != nil {
 			return err
 		}
 	}
@@ -43,6 +40,21 @@ func (s *Schema) parseProtobuf(text string, references []shred.Reference) error 
 	s.Text, s.parsed = text, file
 	s.Canonical, err = proto.MarshalOptions{Deterministic: true}.Marshal(descriptor)
 	return err
+}
+
+// sourceOf prints a descriptor. The compiler lets through some that no source
+// could give, such as an extension of nothing, and the printer panics on those.
+func sourceOf(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (text string, err error) {
+	file, err := compile(protocompile.SearchResult{Proto: descriptor}, references)
+	if err != nil {
+		return "", err
+	}
+	defer func() {
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("the descriptor is malformed: %v", reason)
+		}
+	}()
+	return (&protoprint.Printer{Compact: true}).PrintProtoToString(file)
 }
 
 // Serialized returns a Protobuf schema as a FileDescriptorProto in base64, and
