@@ -13,6 +13,7 @@ One line for each: what went wrong, what found it, and the test that now fails w
 | After a topic was deleted and made again, a broker that had not yet heard gave the old topic's end for the new one: it read the lane afresh, but not the topics | `tarn chaos`, `fresh-topic`, seed 115 | `TestEndOffsetIsNeverThatOfADeletedNamesake` |
 | A compactor that took over a table during catch-up committed 1 s after the last commit, not 3 s. It judged that commit's age by the snapshot's date, which follows the events. It now goes by the catalog's revision of 3 s ago | Reading the code | `TestTakeoverDuringCatchUpWaitsThreeSeconds` |
 | A Protobuf descriptor with an extension of nothing made the registry's request panic | Fuzzing, after a minute | `FuzzAnyTwoTextsCanBeCompared`, with the input in its `testdata/` |
+| An emptied bucket stayed larger than it need be for a quarter of an hour. The last three backups had been taken during a backlog, and held its entries. They are now taken anew once a cluster is quiet | `make test`, on an overloaded machine | `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty`, when there is such a backlog |
 
 ## In the checker
 

@@ -79,6 +79,9 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 				return false
 			}
 		}
+		if r.Files == 0 {
+			t.Logf("backups take %d bytes, and the rest %d", backups, rest)
+		}
 		return r.Files == 0 && checkpoints <= r.Lanes && rest <= int64(r.Topics)*bytesForATable && backups <= int64(r.Topics)*bytesForATable/2
 	})
 }

@@ -29,6 +29,10 @@ const (
 	chainWeight = 2
 
 	defaultBackupEvery = 5 * time.Minute
+	// When nothing has changed for this part of BackupEvery, all the backups that
+	// are kept are taken anew. One from a backlog can be larger than all else
+	// that an idle cluster stores.
+	quietPart = 10
 	// retryBackup keeps a backup that cannot be taken from burdening the catalog.
 	retryBackup = 30 * time.Second
 	// stepTimeout bounds the writing of one Image.
@@ -52,10 +56,12 @@ type Config struct {
 // A Recorder keeps a recent backup in the bucket, and the roots that follow it.
 type Recorder struct {
 	cfg        Config
-	turn       chan struct{} // guards the next three
+	turn       chan struct{} // guards the next five
 	stored     catalog.Revision
 	allowance  int // bytes of roots before the next with all values
 	backupDue  time.Time
+	changed    time.Time
+	outdated   int // backups that may be from before changed
 	complaints rate.Sometimes
 
 	images, bytes *prometheus.CounterVec
@@ -117,7 +123,8 @@ func (r *Recorder) record(ctx context.Context, withFence bool) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 
-	if !time.Now().Before(r.backupDue) {
+	if quiet := r.outdated > 0 && time.Since(r.changed) > r.cfg.BackupEvery/quietPart; quiet || !time.Now().Before(r.backupDue) {
+		r.outdated = max(0, r.outdated-1)
 		err := r.backUp(ctx)
 		if err == nil || ctx.Err() != nil {
 			return err
@@ -129,10 +136,13 @@ func (r *Recorder) record(ctx context.Context, withFence bool) error {
 		since = emptyCatalog
 	}
 	im, err := takeRoot(ctx, r.cfg.Catalog, r.cfg.Cluster.Identity(), since)
-	if err != nil || !slices.ContainsFunc(im.Items, func(item catalog.Item) bool {
-		return item.Revision > r.stored && (withFence || !cluster.Keys.Contains(item.Key))
-	}) {
+	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(im.Items, func(item catalog.Item) bool { return item.Revision > r.stored && !cluster.Keys.Contains(item.Key) }) {
+		r.changed, r.outdated = time.Now(), keptBackups+1
+	} else if !withFence || im.Revision <= r.stored {
+		return nil
 	}
 	return r.store(ctx, im, "root")
 }
