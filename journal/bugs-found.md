@@ -41,5 +41,7 @@ Each was then shown by the test that is named, which failed before the fix.
 - **Two legal batches could spoil a lane for ever.** Millions of empty records, by turns without a timestamp, each took a batch header
   in the block. That outgrew what an entry may name, so the entry was committed and could never be decoded. A batch now has at most
   2²⁰ records. `TestBatchesThatSwellInABlockCannotSpoilALane`.
+- **A new consumer could be given a deleted namesake's events**, by a broker that had not yet heard of the new topic. A Fetch by name
+  that does not carry on from the last reply now reads the topics afresh. `TestNewConsumerNeverGetsADeletedNamesakesEvents`.
 - In a test: with the horizon's guard removed, `TestBrokerPausedAcrossASweepCannotCommitWhatWasSwept` still passed one run of two. It
   never saw whether the commit that it had held back was judged. It now sends that commit itself, and failed three runs of three.

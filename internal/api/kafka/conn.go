@@ -62,6 +62,7 @@ type conn struct {
 	// Only the writing goroutine uses these.
 	out        *encoder // replies that are not written yet, or nil
 	session    fetchSession
+	bookmarks  bookmarks
 	plain      bool // the client cannot be shown aliases
 	setbacks   setbacks
 	fetchMoves moves

@@ -73,10 +73,12 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 		return nil
 	}
 	f.place(&finder)
+	c.bookmarks.confirmNames(f, &finder)
 	c.redirectFetch(r, f)
 	if err := c.read(f, out); err != nil {
 		return err
 	}
+	c.bookmarks.note(f)
 	for i := range f.wants {
 		w, part := &f.wants[i], &f.parts[i]
 		if w.Err != nil {

@@ -57,3 +57,25 @@ func TestCommitIsNeverStoredForADeletedNamesake(t *testing.T) {
 	req := &kmsg.OffsetFetchRequest{Version: 7, Group: "g", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "t", Partitions: []int32{0}}}}
 	expect(t, "the committed offset", ask[*kmsg.OffsetFetchResponse](f.dial(), req).Topics[0].Partitions[0].Offset, 3)
 }
+
+func TestNewConsumerNeverGetsADeletedNamesakesEvents(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	client := f.dial()
+	fetch := func(offset int64) kmsg.FetchResponseTopicPartition {
+		asked := kmsg.FetchRequestTopic{Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}}}
+		req := &kmsg.FetchRequest{Version: 12, SessionEpoch: -1, MaxBytes: 1 << 20, Topics: []kmsg.FetchRequestTopic{asked}}
+		return ask[*kmsg.FetchResponse](client, req).Topics[0].Partitions[0]
+	}
+	ask[*kmsg.ProduceResponse](client, f.produce(batchOf("a", "b")))
+	expect(t, "whether the old topic has events", len(fetch(0).RecordBatches) > 0, true)
+
+	f.recreate()
+	f.catalog.CutOff(true)
+	expect(t, "the error for carrying on without the catalog", fetch(2).ErrorCode, 0)
+	expect(t, "whether a broker that cannot know says to retry", kerr.IsRetriable(kerr.ErrorForCode(fetch(0).ErrorCode)), true)
+	f.catalog.CutOff(false)
+	got := fetch(0)
+	expect(t, "the error for the new topic", got.ErrorCode, 0)
+	expect(t, "the bytes of the new topic", len(got.RecordBatches), 0)
+}
