@@ -18,6 +18,8 @@ One line for each: what went wrong, what found it, and the test that now fails w
 ## In the checker
 
 - It waited for ever for a table to "catch up" with events that had all expired. The simulation's retention of seconds showed that.
+- The cure for that took any earliest offset as read, even one beyond the partition's end, and so excused events that were written later.
+  Reading showed it. `TestAnEarliestOffsetBeyondTheEndIsNotExpiry`
 - It did not catch a sweep with no grace period in 150 seeds, because it reads each snapshot at once and each file only once.
   The simulation now keeps every snapshot that it is given for the whole grace period, and the planted bug was caught by seed 22.
 - Nor did 150 seeds catch retention by a wrong clock: with a retention of 8 s, early is hard to tell from due, and few clocks were

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -146,10 +145,10 @@ func registerSchema(ctx context.Context, c Config, t larkfield.Topic) (int, erro
 		return 0, err
 	}
 	// Like Confluent's clients, try again when the registry says that it timed out.
-	const tries = 4
+	const tries, timedOut = 4, 50002
 	for try := 1; ; try++ {
 		id, err := registry.RegisterSchema(ctx, t.Name+"-value", sr.Schema{Schema: t.Schema, Type: schemaTypes[t.Format]}, -1, -1)
-		if reply, ok := errors.AsType[*sr.ResponseError](err); !ok || reply.StatusCode < http.StatusInternalServerError || try == tries {
+		if reply, ok := errors.AsType[*sr.ResponseError](err); !ok || reply.ErrorCode != timedOut || try == tries {
 			return id, err
 		}
 	}

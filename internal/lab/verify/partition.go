@@ -135,9 +135,11 @@ func (p *Partition) Started(start int64) {
 }
 
 // Skipped records that a reader was sent on to the earliest offset. If retention
-// allows that, nobody need have read what lies below.
+// allows that, nobody need have read what lies below. The partition must have come
+// that far, or this would excuse events that are not written yet.
 func (p *Partition) Skipped(start int64) {
 	p.Started(start)
+	p.reached(start)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.readEnd = max(p.readEnd, start)

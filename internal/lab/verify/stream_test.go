@@ -169,3 +169,16 @@ func TestOnlyEventsThatHaveExpiredNeedNoReader(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEarliestOffsetBeyondTheEndIsNotExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHistory(10 * time.Second)
+		h.ack(0, 0, 1, 2)
+		time.Sleep(time.Minute)
+		h.partition.Skipped(10)
+		h.ack(3, 3, 4) // nobody will read these
+		h.partition.Ended("a broker", h.partition.KnownEnd(), 5)
+		h.RequireAllRead()
+		h.requireBroken(t, EndOffset)
+	})
+}
