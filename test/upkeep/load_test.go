@@ -58,12 +58,12 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *testing.T) {
 	t.Parallel()
 	c := loadUnderFaults(t, 20*time.Second, merged, expired, swept)
-	// What stays is each table's empty snapshot and starts, and producers' state for a day.
+	// What stays is each table's empty snapshot and starts, producers' state for a day, and the catalog's backups.
 	const bytesForATable = 16 << 10
 	kinds, store := regexp.MustCompile(`^(tables/[^/]+)/(?:metadata|index)/.*(\.metadata\.json|-list\.avro|-m0\.avro|\.starts)$`), c.Store()
 	awaitBucket(t, c, func(r check.Report) bool {
 		seen, checkpoints := map[string]bool{}, 0
-		var rest, backups int64 // the catalog's backups outlive what they describe, so they have an allowance of their own
+		var rest, backups int64
 		for _, object := range list(t, store, "") {
 			if strings.HasPrefix(object.Name, backup.Folder) {
 				backups += object.Size
@@ -82,7 +82,7 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 		if r.Files == 0 {
 			t.Logf("backups take %d bytes, and the rest %d", backups, rest)
 		}
-		return r.Files == 0 && checkpoints <= r.Lanes && rest <= int64(r.Topics)*bytesForATable && backups <= int64(r.Topics)*bytesForATable/2
+		return r.Files == 0 && checkpoints <= r.Lanes && rest+backups <= int64(r.Topics)*bytesForATable
 	})
 }
 
