@@ -14,6 +14,7 @@ One line for each: what went wrong, what found it, and the test that now fails w
 | A compactor that took over a table during catch-up committed 1 s after the last commit, not 3 s. It judged that commit's age by the snapshot's date, which follows the events. It now goes by the catalog's revision of 3 s ago | Reading the code | `TestTakeoverDuringCatchUpWaitsThreeSeconds` |
 | A Protobuf descriptor with an extension of nothing made the registry's request panic | Fuzzing, after a minute | `FuzzAnyTwoTextsCanBeCompared`, with the input in its `testdata/` |
 | An emptied bucket stayed larger than it need be for a quarter of an hour. The last three backups had been taken during a backlog, and held its entries. They are now taken anew once a cluster is quiet | `make test`, on an overloaded machine | `TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty`, when there is such a backlog |
+| Clients stayed at a broker for five minutes after their lane had been routed elsewhere, so a hot broker stayed hot and moved lanes had two writers. Slow, never wrong: see [moving-clients.md](moving-clients.md) | 200 brokers at 1.5M events/s, their metrics | `TestAClientIsToldOnceThatItsLaneHasMoved` |
 
 ## In the checker
 
