@@ -298,7 +298,10 @@ func TestAnOverrideNeedsARestoreWhichKeepsWhatIsLeft(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return response.Body.Close()
+		if response.Body.Close(); response.StatusCode != http.StatusOK { // the port opens before the route is there
+			return errors.New(response.Status)
+		}
+		return nil
 	})
 	awaitRefusal(t, c, "broker-0", "broker-1")
 
