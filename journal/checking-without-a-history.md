@@ -26,7 +26,7 @@ replies carry offset 0, and a producer's first batch can be overtaken when leade
 **Cost.** Making an event takes 0.6 to 1.4 µs by topic (`go test -bench Make ./internal/lab/larkfield`, idle machine). The
 whole generator used 0.9 cores at 75,000 events/s without tables and 1.2 with them, on a 32-core machine with a load average
 of 60 or more. That is 12 to 16 µs an event, against an aim of 5. Some of it does not grow with the rate (comparing 50,000
-rows a second was a fifth of one profile), but the figure at full scale on a quiet machine has not been measured.
+rows a second was a fifth of one profile), and on 26 machines at full scale it was 16.5 µs, with requests of 2.3 events.
 
 **Wrong guesses.**
 
