@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; the tests also Python, Java, Maven and Node.js. What
 # they install goes into .tools/.
 
-.PHONY: build demo test lint test-unit test-e2e promises simulate planted fuzz tools clean
+.PHONY: build bench demo test lint test-unit test-e2e promises simulate planted fuzz tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -16,6 +16,12 @@ demo: build
 JOBS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 12 + 1 )))
 test: lint tools
 	$(MAKE) --keep-going --jobs $(JOBS) test-e2e test-virtual test-unit
+
+# docs/benchmarks.md, in about 35 minutes. The default scale fills 32 cores.
+SCALE ?= 0.45
+RUN_SECONDS ?= 120
+bench: build
+	@bench/all $(SCALE) $(RUN_SECONDS) 2>bin/bench.log | tee bin/bench.csv
 
 lint:
 	@unformatted=$$(gofmt -l bench cmd internal test); \

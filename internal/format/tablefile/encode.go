@@ -40,8 +40,8 @@ type encoder struct {
 
 var encoders = sync.Pool{New: func() any { return &encoder{compressor: newCompressor(), dictionary: newDictionary()} }}
 
-// A habit is what one column's last chunk showed about it. Finding that out for
-// every chunk would take a fifth of the time to encode it.
+// A habit is what one column's last chunk showed about it, which spares the next
+// a sample and a vain attempt at a dictionary.
 type habit struct {
 	unique                      bool // a dictionary did not pay
 	dictionary, indexes, values verdict
