@@ -33,4 +33,5 @@ No one part broke at the higher rates. The machine ran out of CPU (7 to 13% idle
 it is at 0.45. The scale 1 runs were also the first on a new virtual machine, whose untouched memory is slow.
 
 **The wrong guess.** Eight quiet cores at scale 0.15 gave 65,000 events a core-second, so we expected scale 1 to need 33
-cores and nearly fit. On the full machine the same work takes 1.6 times the CPU time.
+cores and nearly fit. This machine gave 37,000 to 40,000 at every scale from 0.1 up, and its floor grows by half under
+load, so figures from two machines cannot be compared.

@@ -39,7 +39,7 @@ The profile gains about 3%, makes the compiler build every dependency again, and
 
 Copying row groups would avoid most of the merge, at twenty times the bytes for a replay
 ([merging-table-files.md](merging-table-files.md)). Skipping the comparison would give up exact replay. Neither would
-reach the target: compactors that cost nothing would leave 24 µs an event on the machine, where scale 1 allows 21.
+reach the target: compactors that cost nothing would leave 25 µs an event on the machine, where scale 1 allows 21.
 
 ## The generator (b4d5787)
 
