@@ -19,3 +19,10 @@ want few files. Figures are from the policy alone, run over three hours of files
   keep being merged with new ones.
 
 What one rewrite costs, and why it encodes rows again, is in [merging-table-files.md](merging-table-files.md).
+
+## On real processes
+
+    bench/run --brokers 4 --compactors 1 --grace 10s -- --rate 100000 --producers 40 --partitions 800 --duration 110s --untimed
+
+gives `app_events` one band of 40,000 events a second. At d57f18f the run made merged files of 304 and 326 MiB, with no violation, and
+`tarn check --depth names` found nothing. The compactor reached 2,457 MiB of its 2,816.
