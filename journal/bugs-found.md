@@ -18,6 +18,8 @@ One line for each: what went wrong, what found it, and the test that now fails w
 
 ## In the checker
 
+- On a busy machine a run of three seconds could end before the probe had left its first gap, so `TestARunCatchesABrokerThatLies` failed
+  once. The probe now finishes its first round even if the traffic has ended.
 - It waited for ever for a table to "catch up" with events that had all expired. The simulation's retention of seconds showed that.
 - The cure for that took any earliest offset as read, even one beyond the partition's end, and so excused events that were written later.
   Reading showed it. `TestAnEarliestOffsetBeyondTheEndIsNotExpiry`

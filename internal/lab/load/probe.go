@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	probeEvery   = 500 * time.Millisecond
-	probeTimeout = 5 * time.Second
+	probeEvery     = 500 * time.Millisecond
+	probeTimeout   = 5 * time.Second
+	firstProbeTime = 20 * time.Second
 	// probeGap is so wide that the gap is still one however late the request lands.
 	probeGap = 1_000_000
 	// probedEnds is how many neighbouring partitions are asked for their ends each time.
@@ -40,19 +41,29 @@ func (r *run) probe(ctx context.Context) {
 	config.Timeout = min(config.Timeout, probeTimeout)
 	p := &prober{run: r, client: config.Client(), history: r.checker.NewProducer(false)}
 	defer p.client.Close()
+
+	// The first round may outlast the traffic, or a short run on a slow machine
+	// would pass without these checks having been made.
+	first, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer time.AfterFunc(firstProbeTime, func() { context.AfterFunc(ctx, stop) }).Stop()
 	var err error
-	if p.identity, err = r.newIdentity(ctx, p.client); err != nil {
+	if p.identity, err = r.newIdentity(first, p.client); err != nil {
 		return
 	}
-	for ; ctx.Err() == nil; sleep(ctx, probeEvery) {
-		var err error
-		if len(r.probes.Own) > 0 {
-			p.repeat(ctx)
-			err = errors.Join(p.askEnds(ctx, r.probes), p.leaveGap(ctx))
-		}
-		if err := errors.Join(err, p.askEnds(ctx, r.someTopic())); err != nil && ctx.Err() == nil {
-			r.trouble("probe", err)
-		}
+	for p.round(first); sleep(ctx, probeEvery); {
+		p.round(ctx)
+	}
+}
+
+func (p *prober) round(ctx context.Context) {
+	var err error
+	if r := p.run; len(r.probes.Own) > 0 {
+		p.repeat(ctx)
+		err = errors.Join(p.askEnds(ctx, r.probes), p.leaveGap(ctx))
+	}
+	if err := errors.Join(err, p.askEnds(ctx, p.run.someTopic())); err != nil && ctx.Err() == nil {
+		p.run.trouble("probe", err)
 	}
 }
 
