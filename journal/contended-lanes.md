@@ -22,12 +22,25 @@ for each lane in it. It shows the same collapse. The figures are the time until 
 
 ## The wrong guess
 
-Back-off is the textbook answer to contention, and here it was the cause. A failed commit returns the entries that it
+Back-off is the textbook answer to contention, and in the model it was the cause. A failed commit returns the entries that it
 missed, so the loser is never better informed than at that moment. Sleeping *after* that only lets its state go stale,
 and the broker that has lost most often sleeps longest and is the surest to lose again.
 
 We kept the limit on small transactions although the model prefers none. The model has no cost for a transaction as
 such, whereas a real catalog's CPU goes mostly by transactions ([lane-commit-shape.md](lane-commit-shape.md)).
+
+## On real processes it helped much less
+
+Eight brokers and four compactors on 32 cores, one run of 40 s each. The two columns are from different machines of the same kind.
+
+| `spray` | Before | After (b588e25) |
+|---|---|---|
+| Scale 0.1: p50, p99 | 472, 1,242 ms | 593, 1,227 ms |
+| Scale 0.25: p50, p99 | 2,101, 11,303 ms | 1,941, 6,395 ms |
+| Scale 0.25: acknowledged, of 375,000 a second | 313,000 | 356,000 |
+
+So the model's threefold gain did not appear, and both scales are still late. Back-off was one cause, and not the main one. The model leaves out
+the consumers' GETs of other brokers' blocks and the producers' limit of five requests, and the real runs have not been profiled.
 
 ## What is left
 
