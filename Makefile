@@ -1,7 +1,7 @@
-# Needs Go, make and a C compiler; the tests also Python, Java, Maven and Node.js. What
-# they install goes into .tools/.
+# Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
+# it installs goes into .tools/. See test/README.md.
 
-.PHONY: build bench demo test lint test-unit test-e2e test-outside promises simulate planted fuzz modules tools clean
+.PHONY: build bench bench-analysts demo test test-all test-rest nodes lint test-unit test-formats test-virtual test-e2e test-bounds test-outside promises simulate planted fuzz modules tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -12,13 +12,6 @@ build:
 demo: build
 	@bin/tarn --log-level warn demo $(ARGS)
 
-# With the cores for it, the first two suites run side by side, and so do the packages of test/.
-# Those come last and alone, because real nodes have deadlines and the others fill every core.
-JOBS ?= $(shell echo $$(( $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) / 12 + 1 )))
-test: modules lint
-	$(call twice,$(MAKE) tools)
-	$(MAKE) --keep-going --jobs $(JOBS) test-virtual test-unit; unit=$$?; $(MAKE) test-e2e && exit $$unit
-
 # docs/benchmarks.md and benchmarks-kafka.md, in over an hour. At the default scale the largest runs fill 32 cores.
 SCALE ?= 0.45
 RUN_SECONDS ?= 60
@@ -26,6 +19,47 @@ KAFKA_SHARE ?= $(shell awk "BEGIN {print ($(SCALE) < 0.45 ? $(SCALE) / 0.45 : 1)
 bench: build
 	@bench/all $(SCALE) $(RUN_SECONDS) 2>bin/bench.log | tee bin/bench.csv
 	@bench/kafka/all $(KAFKA_SHARE) 2>>bin/bench.log | tee bin/bench-kafka.csv
+	@$(MAKE) --no-print-directory bench-analysts
+
+# docs/benchmarks-analysts.md, in half an hour.
+bench-analysts: build .tools/engines/installed .tools/jvm/installed
+	@bench/analysts/run --topic-config order_events:table.bloom.columns=order_id $(ARGS) 2>>bin/bench.log | tee bin/bench-analysts.csv
+
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+
+# $(call packages,PATTERNS,) lists those whose tests use virtual time, and with -v the others.
+packages = $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(1) | grep $(2) testing/synctest | cut -d ' ' -f 1)
+UNITS = ./cmd/... ./internal/... ./bench/...
+
+# No test needs debugging information, and a cold build is a seventh shorter without it.
+LEAN = -gcflags=all=-dwarf=false
+GO_TEST = go test $(LEAN) -vet=off
+
+# $(call e2e,NAME) runs tests on real processes, with the nodes that are in bin/NAME. Go cannot see that
+# they depend on those, hence -count. All packages start at once, and the harness limits their clusters.
+e2e = TARN_TEST_BINARY=$(CURDIR)/bin/$(1)/tarn TARN_TEST_SLOTS=$(CURDIR)/bin/slots $(GO_TEST) -count 1 -p 32
+
+nodes: modules
+	go build $(LEAN) -ldflags=-w -buildvcs=false -o bin/test/ ./cmd/...
+
+# The quick tier: all but the tests that test/tier marks. Real nodes have deadlines, so they
+# come last, when nothing else fills the cores. Many of the others wait, hence more than one a core.
+# Under -short, rapid would cut its checks to a fifth and its steps to a half; the variables undo that.
+test: nodes
+	RAPID_CHECKS=500 RAPID_STEPS=60 $(GO_TEST) -short -p $$(($(CORES) + 2)) $(UNITS) $(call packages,./test/...,); units=$$?; \
+	$(call e2e,test) -short -timeout 15m $(call packages,./test/...,-v) && exit $$units
+
+test-all: test
+	$(MAKE) test-rest
+
+# What test-all adds. Every suite runs, even after one has failed. test/clients runs franz-go's own tests too.
+test-rest: modules
+	$(call twice,go list -deps -test github.com/twmb/franz-go/pkg/kgo >/dev/null && go list -deps tool >/dev/null)
+	($(call twice,$(MAKE) tools)) & tools=$$!; \
+	$(MAKE) test-formats & formats=$$!; \
+	$(MAKE) --keep-going --jobs $$(($(CORES) / 12 + 1)) test-virtual test-unit lint; units=$$?; \
+	wait $$tools && $(MAKE) --keep-going test-e2e test-bounds test-outside; e2e=$$?; \
+	wait $$formats && exit $$((units | e2e))
 
 lint:
 	@unformatted=$$(gofmt -l bench cmd internal test); \
@@ -33,31 +67,37 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 
-# $(call packages,PATTERNS,) lists those whose tests use virtual time, and with -v the others.
-packages = $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(1) | grep $(2) testing/synctest | cut -d ' ' -f 1)
+test-unit:
+	$(GO_TEST) -race -timeout 30m $$(echo "$(call packages,$(UNITS),-v)" | grep -v /internal/format/)
 
-test-unit: tools
-	go test -race -timeout 30m $(call packages,./cmd/... ./internal/... ./bench/...,-v)
+# These only compute, some for ten minutes with the race detector, so they run beside all the rest.
+test-formats:
+	$(GO_TEST) -race -timeout 60m -exec $(CURDIR)/scripts/each-test-apart $(call packages,./internal/format/...,-v)
 
 # In Go 1.26, the race detector can crash when two threads fire timers of one
-# synctest bubble. So each package gets one thread. The store's contract runs in
+# synctest bubble. So each test gets one thread. The store's contract runs in
 # real time, against real servers in its own process, and one would starve it.
 test-virtual:
-	go test -race -timeout 60m -cpu 1 -skip '^TestStoreContract$$' $(call packages,./...,)
-	go test -race -timeout 30m -run '^TestStoreContract$$' ./internal/storage/objstore
+	$(GO_TEST) -race -timeout 60m -cpu 1 -exec $(CURDIR)/scripts/each-test-apart -skip '^TestStoreContract$$' $(call packages,./...,)
+	$(GO_TEST) -race -timeout 30m -run '^TestStoreContract$$' ./internal/storage/objstore
 
-# Real processes. Go cannot see that these tests depend on the program that they
-# build, hence -count. RACE=0 leaves the race detector out of the nodes.
+# Every test on real processes. RACE=0 leaves the race detector out of the nodes.
 RACE ?= 1
-test-e2e: tools
-	TARN_TEST_RACE=$(RACE) go test -race -count 1 -p $(JOBS) -timeout 60m $(call packages,./test/...,-v)
+test-e2e: tools nodes
+	go build $(LEAN) -ldflags=-w -race=$(RACE) -buildvcs=false -o bin/race/ ./cmd/tarn
+	cp -f bin/test/tarn-sql bin/race/
+	TARN_TEST_RACE=$(RACE) $(call e2e,race) -race -timeout 4h $(call packages,./test/...,-v)
+
+# The attacks again, on nodes without the race detector: only those can be held to their memory bound, or filled to the default limits.
+test-bounds: nodes
+	$(call e2e,test) -timeout 1h ./test/bystander
 
 # The end-to-end tests again, on servers that others wrote. docs/testing.md says why some are left out.
-outside = go test -count 1 -p $(JOBS) -timeout 60m -skip '^Test(Store|EverydayCommands|AnOverride)'
-test-outside: tools
-	TARN_TEST_OUTSIDE=moto,etcd $(outside) ./test \
-		$(addprefix ./test/,folding groups interop protocol restore schemas sql stream)
-	TARN_TEST_OUTSIDE=gofakes3,etcd $(outside) ./test/clients ./test/upkeep
+outside = $(call e2e,test) -timeout 2h -skip '^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|TrinoAndFlink|TheDemoSays)'
+test-outside: tools nodes
+	TARN_TEST_OUTSIDE=gofakes3,etcd $(outside) ./test/clients ./test/upkeep & gofakes3=$$!; \
+	TARN_TEST_OUTSIDE=moto,etcd $(outside) ./test $(addprefix ./test/,folding groups interop protocol restore schemas sql stream); \
+	moto=$$?; wait $$gofakes3 && exit $$moto
 
 # The long runs. docs/testing.md says what each one shows.
 promises:
@@ -77,19 +117,40 @@ fuzz:
 # A download that fails once says nothing about the code. No test gets a second try.
 twice = $(1) || { sleep 30; $(1); }
 
-# test/clients runs franz-go's own tests too.
 modules:
-	$(call twice,go list -deps -test ./... github.com/twmb/franz-go/pkg/kgo >/dev/null && go list -deps tool >/dev/null)
+	$(call twice,go list -deps -test ./... >/dev/null)
 
-tools: .tools/bin/kcat .tools/bin/chromium .tools/bin/etcd .tools/bin/moto_server .tools/bin/gofakes3 .tools/bin/promtool \
-	.tools/bin/kubernetes-validate .tools/engines/installed .tools/clients/installed
+# The oldest release from which a cluster can be upgraded.
+OLDEST = 0abc5be
+
+TOOLS = .tools/bin/kcat .tools/bin/chromium .tools/bin/etcd .tools/bin/moto_server .tools/bin/gofakes3 .tools/bin/promtool \
+	.tools/bin/kubernetes-validate .tools/bin/tarn-$(OLDEST) .tools/engines/installed .tools/clients/installed \
+	.tools/json-sets/installed
+
+# Trino and Flink take as long as all the others together, so they are installed beside them.
+tools:
+	$(MAKE) --no-print-directory .tools/jvm/installed & jvm=$$!; \
+	$(MAKE) --no-print-directory $(TOOLS); others=$$?; \
+	wait $$jvm && exit $$others
 
 .tools/engines/installed: scripts/install-engines test/interop/requirements.txt
 	scripts/install-engines
 
+.tools/jvm/installed: scripts/install-jvm-engines $(wildcard test/interop/jvm/*)
+	scripts/install-jvm-engines
+
+.tools/json-sets/installed: scripts/install-json-sets test/interop/json_sets.py
+	scripts/install-json-sets
+
 .tools/clients/installed: scripts/install-clients $(wildcard test/clients/programs/go/*) \
 		$(addprefix test/clients/programs/,requirements.txt package.json pom.xml)
 	scripts/install-clients
+
+.tools/bin/tarn-$(OLDEST):
+	rm -rf .tools/$(OLDEST) && mkdir -p .tools/$(OLDEST)
+	git archive $(OLDEST) go.mod go.sum cmd internal | tar -x -C .tools/$(OLDEST)
+	go build -C .tools/$(OLDEST) -buildvcs=false -o $(CURDIR)/$@ ./cmd/tarn
+	rm -rf .tools/$(OLDEST)
 
 .tools/bin/etcd: go.mod
 	go build -o $@ go.etcd.io/etcd/server/v3

@@ -10,6 +10,7 @@ figures are from when it was made, and it says where an option was only argued a
 |---|---|
 | [one-copy](one-copy.md) | The table's files are the stream's only copy: typed columns, and the bytes between them |
 | [no-transactions](no-transactions.md) | Transactions are refused, so that every offset is a row |
+| [format-levels](format-levels.md) | The cluster has a format level, kept in the bytes that every write compares, and there is one way to write the catalog |
 
 ## Writing
 
@@ -21,17 +22,27 @@ figures are from when it was made, and it says where an option was only argued a
 | [producer-progress](producer-progress.md) | Who sent each batch is kept in the catalog's entry, not in the segment |
 | [idle-producers](idle-producers.md) | Idle producers move to the store, and the entry of one that returns repeats its whole state |
 | [quiet-lanes](quiet-lanes.md) | A quiet lane's producers are forgotten by appending an empty entry |
+| [catalog-limits](catalog-limits.md) | What clients keep in the catalog is counted where it is held, and nodes stop short of the quota so that deleting goes on |
 | [spills](spills.md) | Entries that no table has yet move to the store, and a topic that is about three hours behind is refused |
 | [hedging](hedging.md) | A request to the store is hedged up to three times, after the p92 or 1.8 medians |
+| [overloaded-store](overloaded-store.md) | An overdue request is replaced only while others succeed quickly, or else once a second |
+| [flush-pace](flush-pace.md) | An allowance of PUTs follows a broker's traffic, and buys twins before it buys more flushes |
+| [slow-store](slow-store.md) | When the store is slow for everybody the queue stays in the node, and one slow endpoint is passed over |
+| [idle-brokers](idle-brokers.md) | An idle broker wakes seldom, polls large ranges less often, and gives its memory back |
 | [contended-lanes](contended-lanes.md) | A broker that loses a lane's race does not back off, and batches are relayed so that there is seldom a race |
-| [broker-cpu](broker-cpu.md) | A commit's cache misses overlap and blocks are built in a reused buffer; sockets are still read at once |
+| [broker-cpu](broker-cpu.md) | A commit's cache misses overlap and blocks are built in a reused buffer; sockets were still read at once |
+| [sockets-once-a-flush](sockets-once-a-flush.md) | A producer that trickles small requests is read once, just before each flush |
 
 ## Routing
 
 | Entry | What was decided |
 |---|---|
 | [routing-in-runs](routing-in-runs.md) | Brokers get runs of neighbouring lanes, by load, from a stored plan |
-| [moving-clients](moving-clients.md) | A client learns that a lane has moved by having one partition refused, once |
+| [few-writers](few-writers.md) | Writes go to as many brokers as the load needs, with a topic's lanes together, and the rest are spares |
+| [moving-clients](moving-clients.md) | A client learns that a lane has moved by having one partition refused, once, at the moment when that costs it least |
+| [sick-brokers](sick-brokers.md) | Nodes are compared only when one doubts itself, and each reading only with the same observer's others |
+| [silent-brokers](silent-brokers.md) | The other brokers tell clients when one has gone silent, and knock at leaders before naming them to franz-go |
+| [order-without-idempotence](order-without-idempotence.md) | After a move, the old broker refuses a batch without a sequence number if another broker has written to its partition |
 | [leaving-the-routing](leaving-the-routing.md) | Two lookouts notice a dead broker, and one that has lost the store leaves only if another has not |
 | [zones](zones.md) | A client names its zone in its id, and each zone has a broker for every lane |
 
@@ -41,6 +52,7 @@ figures are from when it was made, and it says where an option was only argued a
 |---|---|
 | [replay-cache](replay-cache.md) | Claims on the replay cache are ranked, so a load that is needed can always go on |
 | [pacing-replay](pacing-replay.md) | Replay is paced by a rule and not by feedback: an allowance, or 2.25 times its lanes' rate |
+| [replay-on-spares](replay-on-spares.md) | A long replay is sent to a spare broker as its preferred read replica, and back when it has caught up |
 | [late-consumers](late-consumers.md) | A consumer that is slowed by its round trips must ask for more; the broker does not send more than it is asked for |
 | [group-commits](group-commits.md) | A group is a log of changes with snapshots, and rests between writes |
 | [group-fencing](group-fencing.md) | Every write compares a group's head, and offsets change only over a connection newer than another coordinator's last write |
@@ -50,16 +62,19 @@ figures are from when it was made, and it says where an option was only argued a
 | Entry | What was decided |
 |---|---|
 | [kafka-connections](kafka-connections.md) | Two goroutines serve a connection, only Produce runs ahead, and only Produce and Fetch are coded by hand |
-| [librdkafka-connections](librdkafka-connections.md) | A client may ask for more broker ids, so that librdkafka is fast with idempotence on |
-| [kafkajs-lost-events](kafkajs-lost-events.md) | KafkaJS can resolve a send that it never finished; we warn of it and do not work around it |
+| [librdkafka-connections](librdkafka-connections.md) | A producer that starves is shown more broker ids, so that librdkafka is fast with idempotence on |
+| [kafkajs-lost-events](kafkajs-lost-events.md) | KafkaJS can resolve a send that it never finished; we warn of it, and give it no cause that we can avoid |
 
 ## Schemas and table files
 
 | Entry | What was decided |
 |---|---|
 | [schema-registry](schema-registry.md) | One head key orders all changes and settles lost replies, and an id is never removed |
+| [awkward-schemas](awkward-schemas.md) | No limit of a table refuses a schema: fields without a column are JSON in `_kafka_extra`, and rows are typed by the id that they name |
 | [shapes](shapes.md) | The bytes between typed fields are a small program in each row, not a table of templates |
 | [exact-shapes](exact-shapes.md) | Each step of a shape is proven, and every row is still rendered back and compared |
+| [kafka-extra](kafka-extra.md) | What no column holds is JSON that is nested as the event is, and the shape points into it |
+| [inferred-columns](inferred-columns.md) | Columns are inferred from what a layout leaves over, and numbers are doubles unless they are ids or times |
 | [table-file-writer](table-file-writer.md) | Parquet is written from column vectors, and a sample decides how each page is compressed |
 | [merging-table-files](merging-table-files.md) | A merge moves values between columns, and does not copy row groups |
 | [table-side-cpu](table-side-cpu.md) | Huge pages, merging by dictionary indexes and reused Huffman codes are kept; uncompressed folds and profile-guided builds are not |
@@ -70,14 +85,22 @@ figures are from when it was made, and it says where an option was only argued a
 |---|---|
 | [proposals](proposals.md) | Any compactor proposes files through the catalog, and one for each table commits them |
 | [assigning-bands](assigning-bands.md) | Each compactor works out who owns a band, by rendezvous hashing with bounded loads |
+| [slow-compactors](slow-compactors.md) | A slow compactor is judged like a broker, and by how long its batches wait for a processor |
 | [fold-pace](fold-pace.md) | A band has a round every 2.5 s, a table of one band is folded less often, and merges ride with appends |
 | [file-index](file-index.md) | Files hold fixed bands of 16 lanes, and each band's list is a small head over a tree |
-| [merge-policy](merge-policy.md) | A busy band is rewritten once, and others in tiers by rows |
+| [costly-tables](costly-tables.md) | A value's work is bounded by its bytes, a table that is too much work gets rounds of its own, and nothing holds a whole backlog |
+| [merge-policy](merge-policy.md) | A busy band is rewritten once, into files of 600 MiB, and others in tiers by rows |
+| [page-groups](page-groups.md) | Engines read row groups of a million rows, and consumers one page of each column |
+| [backfill](backfill.md) | The index knows which files have leftovers, and a row that is shredded again never loses a cell |
+| [trimming](trimming.md) | Deleted records leave the table in rounds, each to starts that are fixed when it begins |
+| [user-columns-first](user-columns-first.md) | Only the Iceberg schema changes its order, under ids of their own; the shape is not in it |
 | [iceberg-metadata-with-age](iceberg-metadata-with-age.md) | Manifests follow the hours, and the sweep reads two manifest lists |
 | [small-tables](small-tables.md) | Tarn writes Iceberg's Avro itself and gzips metadata.json from kept pieces, so that a small commit is cheap |
 | [union-reads](union-reads.md) | A broker folds only the part of the tail that no file has yet |
 | [large-tails](large-tails.md) | A broker asks the compactors to fold a large tail now, and waits for their proposals |
 | [embedded-sql](embedded-sql.md) | `tarn sql` fetches only the columns that DuckDB's plan reads |
+| [skipping-in-sql](skipping-in-sql.md) | `tarn sql` gives DuckDB a footer with only the pages that it fetched, and finds a key by reading, not by a hash |
+| [planning-by-event-time](planning-by-event-time.md) | Manifest lists hold the hours of each manifest's events, and a broker plans for an engine that asks |
 
 ## Time and deletion
 
@@ -92,8 +115,12 @@ figures are from when it was made, and it says where an option was only argued a
 | Entry | What was decided |
 |---|---|
 | [catalog-client](catalog-client.md) | Tarn speaks etcd's gRPC itself, and sends everything to the leader |
+| [slow-catalog-leader](slow-catalog-leader.md) | Members time each other, and one asks for the leadership when it would commit four times as fast |
 | [member-recovery](member-recovery.md) | A member that restarts takes a copy before etcd starts, and never trusts its own disk alone |
+| [damage-faults](damage-faults.md) | Damage is done through the store's own API, the checker reads tables as they were written, and holes are judged afterwards |
+| [member-damage](member-damage.md) | A member checks each record as etcd reads it, and no database is opened or copied unverified |
 | [catalog-restore](catalog-restore.md) | One recovery root for all tables is read back from the catalog, and a restored cluster is read-only until its loss is accepted |
+| [transcript](transcript.md) | The catalog's changes go into the bucket four times a second, by whichever node needs them there; a restore skips what may have been given out since |
 
 ## Security
 
@@ -103,6 +130,19 @@ figures are from when it was made, and it says where an option was only argued a
 | [store-access](store-access.md) | Engines get temporary keys for one table's folder |
 | [tls](tls.md) | A connection remembers its rights, deadlines go under TLS, and Tarn serves the catalog's ports itself |
 | [console-sql](console-sql.md) | Each of the console's queries runs in a process of its own |
+| [sql-in-a-box](sql-in-a-box.md) | Landlock, a limit on files and a watch on the folder hold the console's SQL, and not DuckDB's settings alone |
+
+## Damage
+
+| Entry | What was decided |
+|---|---|
+| [read-back](read-back.md) | Sums of hashes follow each event, and every file is decoded and rendered before it counts |
+| [cheaper-checks](cheaper-checks.md) | Reading back and table loads got cheaper; lanes stay as wide, and compactors stay dearer than before the checks |
+| [holes](holes.md) | An offset may have no event. Runs count such holes by cause, and consumers never get an empty batch |
+| [repair](repair.md) | A repair writes offsets again from whatever holds them, and commits that itself |
+| [lost-producers](lost-producers.md) | A lane that has lost its producers' state refuses them, and takes new ones |
+| [scrubbing](scrubbing.md) | Compactors scrub their own bands, in two passes that share one rate |
+| [manifest-checksums](manifest-checksums.md) | A manifest's checksum is its Avro marker, and committers rebuild what is damaged |
 
 ## Operating
 
@@ -118,6 +158,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [checking-without-a-history](checking-without-a-history.md) | Events are sealed and each offset takes 16 bits, so that every event is checked as it passes |
 | [simulation](simulation.md) | The real nodes and the real checker run in virtual time, with traps at chosen calls |
 | [outside-servers](outside-servers.md) | The tests also run on a stock etcd, moto and gofakes3 |
+| [test-tiers](test-tiers.md) | `make test` is `go test -short` on clusters that share the machine, and `make test-all` is the rest |
 | [bugs-found](bugs-found.md) | No decision: each bug, what found it, and the test that now guards against it |
 
 ## Measuring
@@ -130,3 +171,5 @@ figures are from when it was made, and it says where an option was only argued a
 | [against-kafka](against-kafka.md) | Tarn is compared with Kafka at the cheapest setting that keeps the same promise |
 | [generator-cpu](generator-cpu.md) | The generator makes events as it sends them; a checksum in assembly was taken out again |
 | [stand-in-disk-layout](stand-in-disk-layout.md) | The stand-in store spreads its objects over 64 folders |
+| [fair-sharing](fair-sharing.md) | A broker waits for what it will allocate, sheds what is kept, and serves tenants in turn |
+| [dear-requests](dear-requests.md) | The work for a schema or a pattern is counted before it is done, and few are parsed at once |

@@ -32,3 +32,4 @@ producer than the last, and lies untouched for 50 ms between being checked and b
 
 Reading sockets only just before a flush would halve the system calls and most wake-ups. It also puts the reading and
 checking of a whole flush, some 25 ms, into every event's latency, and the p99 has no room for that.
+(That guess was wrong. It is built now: see [sockets-once-a-flush](sockets-once-a-flush.md).)

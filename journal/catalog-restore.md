@@ -1,9 +1,11 @@
 # One recovery root for all tables, read back from the catalog
 
+From format level 2 [the transcript](transcript.md) takes the root's place, and lost offsets are skipped.
+
 ## The problem
 
 A backup of the catalog names index pages, table files and segments. Every commit replaces a table's head page, and merges replace its files, so
-after one grace period the sweep has deleted part of what any backup names. `TestABackupFromBeforeAMergeAndASweepIsRolledForward` waits for just that.
+after one grace period the sweep has deleted part of what any backup names. `TestAtLevelOneABackupFromBeforeAMergeAndASweepIsRolledForward` waits for just that.
 A restore must therefore find each table's newest commit in the bucket, and must not mistake an upload that lost its compare-and-swap for one.
 
 ## Options

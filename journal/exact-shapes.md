@@ -37,3 +37,5 @@ no test said so. All twelve are now caught.
 We put the whole comparison back (23b44c1), for every row, and kept the proofs. The table file is the only copy of an event, and the
 saving was 7% of a compactor, or 2% of a machine that runs everything. A test that at first missed half of the holes
 that we made for it is not evidence enough to spend the one guard that needs no foresight.
+
+**Later.** The comparison moved to where a file is [read back](read-back.md), which renders every row from the encoded bytes.

@@ -66,15 +66,28 @@ a connection from an hour ago are the same bytes. No rule can take one and refus
 | Take it unless the client has closed the connection | A client that has died closes nothing |
 | **If the group has ever moved, refuse it with an error that is retried on the same connection** | Chosen, and the only one built. It costs such a client one round trip |
 
-A client counts as having waited once a request of its begins to arrive when all before it are answered. Our own tests opened with bare commits, and now ask twice as clients do.
+Our own tests opened with bare commits, and now ask twice as clients do.
+
+## Requests that arrive one by one
+
+At first a client counted as having waited once a request of its began to arrive when all before it were answered. But a network can deliver old requests like that. On real processes,
+a heartbeat and commits of 5, 6 and 7, each sent after the reply before it, replaced 101. And an opening `DeleteGroups` was let through by choice, since KafkaJS gives up at the error; it deleted 101.
+
+| For a client that has neither logged in nor opened with `ApiVersions` | Why not |
+|---|---|
+| Take a commit if it only moves offsets forward | A held commit then undoes a rewind, and events are skipped |
+| Raise the generation when a group moves | A rebalance at every failover, and nothing for commits from outside a generation |
+| Take only a request that repeats a refused one | Sarama, by our reading, follows a refusal with newer offsets, and would never get through |
+| **Take one that repeats a refused one, or the fourth in a row** | Chosen, and the only one built |
+
+`DeleteGroups` now gets the same challenge, unless the group has been idle for 15 minutes, about as long as Linux resends a segment. That is a clock, and it is there only so that KafkaJS can delete old groups.
 
 ## What is left
 
-That a client has waited is provable only under TLS or SCRAM, where it must answer a nonce. No Kafka request echoes anything of an earlier reply on its connection. So a client that
-sends two commits without waiting, of which the network delivers the second after we have refused the first, looks like one that asks again. A proxy that keeps a request and passes it on
-over a new connection looks like a new client. And an opening `DeleteGroups` is let through by choice: KafkaJS sends one, and gives up at this error.
+That a client has waited is provable only under TLS or SCRAM, where it must answer a nonce. No Kafka request echoes anything of an earlier reply on its connection. So the same commit
+twice, delivered on either side of our refusal, looks like a client that asks again. A proxy that keeps a request and passes it on over a new connection looks like a new client.
 
-Apache Kafka has all three, by our reading of its protocol; we did not run them there. It keeps a generation when a coordinator moves and checks nothing else, so it takes a late commit whenever
+Apache Kafka has all of these, by our reading of its protocol; we did not run them there. It keeps a generation when a coordinator moves and checks nothing else, so it takes a late commit whenever
 the broker that reads it is the coordinator.
 
 ## Wrong guesses

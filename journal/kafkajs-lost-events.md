@@ -29,3 +29,11 @@ the kill and the limits are as they were. Three runs of three passed. docs/clien
 That left sends which span brokers untested, so `kafkajs-across-brokers` sends as the program first did. It takes as acknowledged only
 the partitions in the result, sends the rest again, and has every offset checked. It allows duplicates: by KafkaJS's source, a retry
 also resends, with new sequence numbers, what another broker has yet to answer.
+
+## Two causes that were ours
+
+With `connections=80` in its client id, KafkaJS resolved sends for a single partition without having made them. By its source, it shares one broker object among
+the ids of an address, and then looks for the partitions of the wrong id. And the refusal that announces [a move](moving-clients.md) can set off the fault above, with no broker dead.
+
+KafkaJS does not name its software, and nearly every other client does. So since 7e0183a a producer with no name is shown no aliases, and is not told of moves.
+Its idempotent batches are relayed until it refreshes its metadata.

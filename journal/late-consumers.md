@@ -41,10 +41,35 @@ So we believe that it was those machines' network. **It is not proven**: the lat
 
 | Option | |
 |---|---|
-| Send a late consumer more than it asked for. The protocol lets the first batch of a reply exceed the limit, and Tarn joins batches itself | Not built. Somebody who sets a limit means it |
+| Send a late consumer more than it asked for. The protocol lets the first batch of a reply exceed the limit, and Tarn joins batches itself | Not at first: somebody who sets a limit means it. [Built later](#one-large-batch), for the default alone |
 | Compress replies to a late consumer | Not built. Some clients lack the codecs, so it stays a topic's choice (`compression.type`) |
 | Give the load larger fetches by default | No. It should read as a stock consumer does |
 | **Tell users to raise the limit, and have the load say where a late consumer's time goes** | Chosen ([clients](../docs/clients.md), `lab/load/effort.go`) |
+
+## One large batch
+
+Advice reaches few users, and on its defaults a consumer 60 ms away read 18,000 events/s of a partition, whatever the broker did.
+
+| Option | |
+|---|---|
+| Compress, and apply the limit afterwards | Argued only. Three to four times, which is not enough, and KafkaJS and kafka-python lack the codecs unless more is installed |
+| Ignore the limit when it is 1 MiB, and send 8 MiB of ordinary batches | 150,000 events/s in a trial with franz-go. But Kafka never sends such a reply, so no client has been tested with one |
+| **Join the partition into one batch, and put it first in the reply** | Chosen (`api/kafka/fetch_catchup.go`). Kafka does that whenever a producer wrote a large batch, so every client takes it. It costs a copy |
+
+Three guards keep the limits that clients rely on. The reply's own limit holds. A partition limit other than 1 MiB holds. And the size doubles only while the consumer comes back
+for the next offset after 5 to 500 ms: a single request, a near consumer and a slow one, whose `max.poll.interval.ms` a large batch could break, get what they asked for.
+
+The read path needed a change too. It loaded ahead only to the end of a plan, about 20,000 events, and then stood still for a GET. Now it walks on into the next plan.
+
+`go run ./bench/late`: 800,000 events in table files, nothing cached, the `standard` store, 60 ms added by a proxy (so TCP's own window plays no part). One run on a shared machine, in events/s:
+
+| franz-go | Java | librdkafka |
+|---|---|---|
+| 166,000 | 162,000 | 205,000 |
+
+Again with [page groups](../docs/formats/tablefile.md), also one run on a shared machine: 180,000, 176,000 and 177,000. That broker was idle. A busy one paces the consumer, or [sends it to a spare](replay-on-spares.md).
+
+Only one partition of a reply can have such a batch. Two that are behind share it, since it goes to the one that is further behind.
 
 ## Wrong guesses
 

@@ -50,6 +50,20 @@ Sending only the missing entries would save the copy, at the price of a second p
 
 The real cost is in availability: two members of three cannot recover without the third. No design avoids that, since the third may hold the only copy of a write.
 
+## One member paused and another restarted
+
+That stops the catalog until the paused member is back: 28 s in an outside test, with two good disks up. We looked for a way to carry on, by argument only.
+
+Say A runs, B is silent and C restarts. Two histories look the same to A and C. In one, C's disk is as it was. In the other, A was cut off for a while,
+B and C committed a write, and then C's disk was put back. Going on is right in the first and loses an acknowledged write in the second. Checksums do not help, as an old disk is a sound one.
+
+- **A was the leader, and heard from C until it died.** That rules out the second history only if no election fits between the last heartbeat and the death. That is a lease, so it rests on clocks, and A may have been paused itself.
+- **C tells A where its log ends, as it stops.** A's memory is then evidence from outside C's disk, and it is safe, provided that A forgets it as soon as any later process of C
+  could have run. But it covers only an orderly stop, which is the one case in which the operator could have looked at B's `/readyz` first. A kill, a crash or damage leaves no such message.
+  It would be a third way to start, taken too rarely to be trusted, in the code where a mistake loses data.
+
+So it stays. Five members carry on through exactly this.
+
 ## One failure that is not explained
 
 `TestNothingAcknowledgedIsLostWhileMembersAndDisksComeAndGo` kills, pauses, wipes and puts back members under writes. In one long run
@@ -73,7 +87,7 @@ Somebody who had not written the package then looked for ways to be silent in bo
 A member now also logs when it cannot read its own log, and why it stops before it begins to.
 
 The same reading found no hole in the argument above, but two beside it. A full disk keeps a good database from being opened, so it counted as damaged and could be
-overwritten from a shorter log; a member now tries a write before it says so. And an override lost writes without telling anyone: see [catalog-restore.md](catalog-restore.md).
+overwritten from a shorter log; a member then tried a write before it said so, and now examines its disk without writing. And an override lost writes without telling anyone: see [catalog-restore.md](catalog-restore.md).
 
 One run of `TestAFullCatalogTakesWritesAgainOnceThereIsRoom` on an overloaded machine then never lifted its alarm. The database counts freed pages only after further commits, and a full catalog
 makes none (`TestRoomThatTheLastCommitFreedIsSeen`), so a member under an alarm now commits before it looks. That fits the failed run, which logged too little to prove it.

@@ -32,7 +32,7 @@ connections all died are done within two seconds of becoming overdue (`TestCalls
 
 Nothing limits a node's requests by how fast the store is. With a queue of over 30 s calls still fail. And a commit whose uploads take longer
 than the sweep's horizon trails (20 s in this test, at most 45 s) is refused, and starts again. Both cost time and no data, and tables did catch up
-in every run that we let finish. A limit that adapts to the store's latency would cure both. We did not build it.
+in every run that we let finish. A limit that adapts to the store's latency would cure both. That came later: see [slow-store](slow-store.md).
 
 ## Wrong guesses
 

@@ -22,6 +22,9 @@ At first only loads from table files were paced. With one broker and 22,000 even
 segment would slow a live consumer that has stalled for a few seconds, and should catch up at once. So a consumer is paced
 from the time that it reads a table file until it reaches the tail. The same replay then ran at 80,000.
 
+That still paced live consumers after a failover: the new writer has only seconds of a lane in memory, and the rest may be folded already. So one that is under 20 s behind
+reads table files unpaced too, unless its lane is being replayed.
+
 At first the rule was also one sum for all replays of a lane, and was charged for bytes that were looked at, not for those
 returned. So eight replays together each read at 0.15 to 0.35 times their lane's rate, one that waited for large fetches at 0.1, and one
 that took small ones at 0.16: none would ever have reached the tail (`TestEveryReplayGainsOnItsLane`, in simulated time). Now
@@ -29,5 +32,5 @@ each replay earns its own 2.25 times. The broker counts them by the paced fetche
 
 ## What it costs
 
-A backfill on a busy cluster is slower than it could be, unless `--replay-mib` is raised. Replays share the
+Where there is a spare broker, a long replay [goes there instead](replay-on-spares.md). Otherwise a backfill on a busy cluster is slower than it could be, unless `--replay-mib` is raised. Replays share the
 16 MiB/s, and many at once load a broker as that many more live consumers would, 2.25 times over. The effect on producers is in [the benchmarks](../docs/benchmarks.md).

@@ -38,6 +38,22 @@ The limit, `--max-backlog`, is 240 spills. It counts what costs the catalog and 
 entries, reaches it sooner. The number was not varied. A spill adds about 230 bytes to a key that must fit a transaction of 1 MiB, so the limit
 cannot go much beyond 4,000.
 
+## Memory through the longest outage
+
+`bench/backlog` writes to 1,000 lanes in every flush with the compactors stopped, until producers are refused, and then starts them. A backlog costs by
+its entries, so it flushes every 40 ms, and three hours take 45 minutes. One run, at f4b7c1a, on eight cores: 54.7 million entries, all of them
+in the table seven minutes after two compactors had come back.
+
+| Most resident memory | Measured | Bound |
+|---|---|---|
+| Brokers | 2,365 and 2,349 MiB | 2,560 |
+| Compactors, the sweep's owner among them | 2,011 and 1,668 MiB | 2,816 |
+| The catalog's one member, with its mapped database | 11,484 MiB | None |
+
+We had not expected the last. Each checkpoint rewrites a key that grows to 55 kB, and etcd keeps recent Raft entries in memory by their number and not
+their size. The database file reached about 3 GB too. A real outage writes at a fifth to two fifths of that rate, which we did not run. The Kubernetes
+manifest gave a member 8 GiB, and now gives it 16. Keeping the list of spills in the store would remove the cause.
+
 ## What went wrong
 
 A topic could stay refused after its table had caught up: a checkpoint ended the watch on the backlog, and left nobody to lift the refusal. The

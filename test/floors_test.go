@@ -1,7 +1,11 @@
 package test
 
 import (
+	"io/fs"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +16,7 @@ import (
 const internal = "github.com/tarnhq/tarn/internal/"
 
 // floors are the folders of internal/, from the ground up.
-var floors = []string{"storage", "format", "state", "table", "stream", "api", "node", "lab"}
+var floors = []string{"storage", "format", "state", "table", "stream", "recovery", "api", "node", "lab"}
 
 // doors are the only packages that may import the clients of durable storage.
 var doors = map[string][]string{
@@ -22,7 +26,7 @@ var doors = map[string][]string{
 
 // The rule is for the program. A test may import what it needs to set its scene.
 func TestPackagesImportOnlyFromFloorsBelow(t *testing.T) {
-	list := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, internal+"...")
+	list := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../internal/...")
 	floorOf := func(pkg string) int {
 		folder, _, _ := strings.Cut(pkg, "/")
 		return slices.Index(floors, folder)
@@ -52,5 +56,36 @@ func TestPackagesImportOnlyFromFloorsBelow(t *testing.T) {
 	}
 	if checked == 0 {
 		t.Error("found no imports to check")
+	}
+}
+
+// unfenced are the only files that may hold a catalog which takes writes without
+// the fence: the fence itself, what hands a connection to it, and a restore, whose
+// catalog holds no cluster yet.
+var unfenced = []string{
+	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalog/", "lab/", "table/tabletest/",
+	"/restore/", "recovery/repair/repair.go", "state/ledger/restore.go",
+}
+
+var writableCatalog = regexp.MustCompile(`\bcatalog\.(Catalog|Etcd|Memory)\b`)
+
+func TestOnlyTheFenceCanWriteToTheCatalog(t *testing.T) {
+	holders := 0
+	err := filepath.WalkDir(filepath.Join(harness.Root(t), "internal"), func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		if !writableCatalog.Match(source) {
+			return err
+		}
+		holders++
+		if !slices.ContainsFunc(unfenced, func(allowed string) bool { return strings.Contains(path, allowed) }) {
+			t.Errorf("%s must take a catalog.Reader, and write with cluster.Cluster.Commit", path)
+		}
+		return nil
+	})
+	if err != nil || holders == 0 {
+		t.Errorf("found %d files that hold a catalog: %v", holders, err)
 	}
 }

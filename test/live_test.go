@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // askLive has several analysts at each broker make some union reads at once.
@@ -60,6 +61,7 @@ func awaitTable(t *testing.T, c *harness.Cluster, feed *harness.Feed, name strin
 }
 
 func TestLiveShowsEveryAcknowledgedEventWithOrWithoutCompactors(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{
 		Compactors: 2, Grace: time.Minute,

@@ -17,11 +17,13 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/s3/s3test"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // The store must never be gentler than stated. It may be slower only by what the
 // machine adds, which is measured alongside on a route that has no profile.
 func TestStoreProcessHasTheStatedLatencyAndErrors(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const requests, atOnce = 8000, 100
 	c := harness.Start(t, harness.Options{NoBrokers: true})

@@ -25,12 +25,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/state/backup"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func listBucket(t *testing.T, store objstore.Store, prefix string) (objects []objstore.Object) {
@@ -190,6 +191,7 @@ func TestBrokerPausedAcrossASweepCannotCommitWhatWasSwept(t *testing.T) {
 }
 
 func TestBucketEndsUpWithOnlyWhatIsNamed(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 2, Grace: 5 * time.Second})
 	feed, doomed, store, tables := c.Feed("orders", 60), c.Feed("doomed", 25), c.Store(), c.Tables()

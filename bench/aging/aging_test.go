@@ -2,7 +2,8 @@
 // compares what things cost at the end with what they cost after one hour. It
 // also measures the commits of small tables.
 //
-//	go test ./bench/aging -v -timeout 30m -args -days 7
+//	go test ./bench/aging -v -timeout 30m -args -days 7 -dump /tmp/week
+//	go test ./bench/aging -v -args -plan /tmp/week
 //	go test ./bench/aging -v -args -small-tables 20
 //
 // The commit, the merge policy, expiry and a broker's start are the real code, in
@@ -33,7 +34,7 @@ var (
 	days       = flag.Float64("days", 0, "days to simulate")
 	alwaysPeak = flag.Bool("always-peak", false, "keep the peak rate around the clock")
 	memoryMiB  = flag.Int64("memory-mib", 2816, "a compactor's, which bounds the size of merged files")
-	dump       = flag.String("dump", "", "folder for the largest table's final metadata, for plan.py")
+	dump       = flag.String("dump", "", "folder for the largest table's final metadata, for -plan")
 )
 
 const (

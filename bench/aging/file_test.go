@@ -9,7 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
 
-const groupRows = 4 << 20 / eventBytes
+const groupRows = 1 << 20
 
 // describe gives a file as many row groups and statistics as a real one has.
 func describe(layout tablefile.Layout, runs []tablefile.Run, rowBytes, minMs, maxMs int64) tablefile.Info {

@@ -1,59 +1,77 @@
-"""Times PyIceberg's planning of one-hour queries over the aging benchmark's metadata.
+"""Times the planning of one hour, in each engine, on the table that TestPlanning serves. It prints CSV.
 
-    .tools/engines/bin/python bench/aging/plan.py CLUSTER.JSON FOLDER
-
-FOLDER is what -dump wrote. It is copied into the bucket of a running cluster that has
-no compactor (the sweep would delete it), so every read pays the store's latency.
+The table has no data files. So the SQL engines also ask for a negative offset, which no file's
+statistics allow: they read the same manifests, and then have nothing to scan.
 """
 
-import gzip
-import json
-import pathlib
-import subprocess
+import statistics
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from types import SimpleNamespace
 
-from pyiceberg.table import StaticTable
+import engines
+import yardstick
+from pyiceberg.catalog import load_catalog
 
-s3 = json.loads(pathlib.Path(sys.argv[1]).read_text())["s3"]
-folder = pathlib.Path(sys.argv[2])
-settings = {
-    "s3.endpoint": s3["endpoint"],
-    "s3.region": s3["region"],
-    "s3.access-key-id": s3["access_key"],
-    "s3.secret-access-key": s3["secret_key"],
-}
+# The peak is 1 h before the table's end, and so 25, 49 and 145.
+HOURS_AGO = [25, 84, 145]
+TRINO_PORT_BASE = 18800
 
-
-def url(path):
-    return f"s3://{s3['bucket']}/{path.relative_to(folder)}"
-
-
-def upload(path):
-    # PyIceberg would upload in parts, which the stand-in store does not take.
-    subprocess.run(
-        ["curl", "-sSf", "--retry", "9", "--retry-all-errors", "--aws-sigv4", f"aws:amz:{s3['region']}:s3", "-K", "-",
-         "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-T", path, f"{s3['endpoint']}/{s3['bucket']}/{path.relative_to(folder)}"],
-        input=f"user = \"{s3['access_key']}:{s3['secret_key']}\"", text=True, check=True,
-    )
+url, folder = sys.argv[1], Path(sys.argv[2])
+table = yardstick.connect(url).load_table("tables.app_events")
+end = datetime.fromtimestamp(table.metadata.last_updated_ms / 1000, UTC)
+print(f"{table.current_snapshot().summary['total-data-files']} files in {len(table.current_snapshot().manifests(table.io))} manifests", file=sys.stderr)
 
 
-# The REST catalog answers with the unpacked metadata. Left to open the packed file
-# itself, PyIceberg would make a request for every 8 KiB.
-packed = next(folder.rglob("*.gz.metadata.json"))
-metadata = packed.with_name("unpacked.metadata.json")
-metadata.write_bytes(gzip.decompress(packed.read_bytes()))
+def report(engine, plan, prepare=lambda: None):
+    for column in ["_kafka_timestamp", "_kafka_commit_time"]:
+        seconds = []
+        for hours in HOURS_AGO:
+            prepare()
+            began = time.monotonic()
+            plan(column, end - timedelta(hours=hours), end - timedelta(hours=hours - 1))
+            seconds.append(time.monotonic() - began)
+        print(f"{engine},{column},{statistics.median(seconds):.2f},{' '.join(f'{s:.2f}' for s in seconds)}", flush=True)
 
-with ThreadPoolExecutor(16) as pool:
-    list(pool.map(upload, (p for p in folder.rglob("*") if p.is_file())))
 
-location = url(metadata)
-for hours_ago in (12, 1, 25, 49, 84, 145, 160):  # the peak is 1 h ago, and so 25, 49 and 145
-    began, cpu = time.monotonic(), time.process_time()
-    table = StaticTable.from_metadata(location, settings)
-    start = datetime.fromtimestamp(table.metadata.last_updated_ms / 1000, timezone.utc) - timedelta(hours=hours_ago)
-    hour = f"_kafka_commit_time >= '{start.isoformat()}' AND _kafka_commit_time < '{(start + timedelta(hours=1)).isoformat()}'"
-    files = list(table.scan(row_filter=hour).plan_files())
-    print(f"the hour from {hours_ago} h ago: {len(files)} files in {time.monotonic() - began:.2f} s, with {time.process_time() - cpu:.2f} s of CPU")
+def pyiceberg(mode):
+    def plan(column, since, until):
+        catalog = load_catalog("tarn", type="rest", uri=url, **{"scan-planning-mode": mode, "s3.retry-strategy-impl": "yardstick.ten_attempts"})
+        hour = f"{column} >= '{since.isoformat()}' AND {column} < '{until.isoformat()}'"
+        files = {task.file.file_path for task in catalog.load_table("tables.app_events").scan(row_filter=hour).plan_files()}
+        assert files and planned.setdefault((column, since), files) == files, "the catalog and PyIceberg chose different files"
+
+    return plan
+
+
+def sql(engine):
+    def plan(column, since, until):
+        # DuckDB skips no manifests for a time that has no zone.
+        kind = "TIMESTAMPTZ" if isinstance(engine, engines.DuckDB) else "TIMESTAMP"
+        hour = f"{column} >= {kind} '{yardstick.sql_time(since)}' AND {column} < {kind} '{yardstick.sql_time(until)}'"
+        engine.ask(f"SELECT max(_kafka_partition) FROM {engine.catalog}tables.app_events WHERE {hour} AND _kafka_offset < 0")
+
+    return plan
+
+
+print("engine,column,seconds,all_seconds")
+planned = {}
+report("pyiceberg", pyiceberg("client"))
+report("pyiceberg through the catalog", pyiceberg("server"))
+
+io = table.io.properties
+benchmark = SimpleNamespace(
+    url=url,
+    s3={"endpoint": io["s3.endpoint"], "region": io["client.region"], "access_key": io["s3.access-key-id"], "secret_key": io["s3.secret-access-key"]},
+    options=SimpleNamespace(dir=folder, port_base=TRINO_PORT_BASE, tarn_sql=Path(__file__).resolve().parents[2] / "bin/tarn-sql"),
+)
+for name, kind in engines.ENGINES.items():
+    engine = kind(benchmark)
+    try:
+        engine.prepare()
+        engine.ask("SELECT 1")
+        report(name, sql(engine), engine.prepare)
+    finally:
+        engine.close()

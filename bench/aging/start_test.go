@@ -22,10 +22,11 @@ import (
 const (
 	starts, seeks = 500, 2000
 
-	// A broker locates this many files at once, and then reads a footer and a row
-	// group. Those two are not stored here, and have the size of a merged file's.
+	// A broker locates this many files at once, and then reads a footer and a page
+	// group. Those two are not stored here, and have the size of a merged file's. The
+	// group's ranges are fetched side by side, and count as one request.
 	locatedFiles            = 16
-	footerBytes, groupBytes = 16 << 10, groupRows * 133
+	footerBytes, groupBytes = 200 << 10, 879 << 10
 )
 
 // slowMeter returns a meter with the latencies of the standard store, slow
@@ -51,8 +52,8 @@ func (w *world) start() []figure {
 	var took time.Duration
 	for range starts {
 		b := broker.New(broker.Config{
-			Self:    route.Broker{ID: 1, Host: "broker", Port: 9092},
-			Catalog: meteredCatalog{w.catalog, m}, Store: meteredStore{w.store, m}, Engines: objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
+			Self:       route.Broker{ID: 1, Host: "broker", Port: 9092},
+			RawCatalog: meteredCatalog{w.catalog, m}, Store: meteredStore{w.store, m}, Engines: objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
 			Kafka: newDeafListener(), HTTP: newDeafListener(),
 			MemoryBytes: 1 << 30, GroupRetention: time.Hour, Now: time.Now, Logger: slog.New(slog.DiscardHandler),
 		})

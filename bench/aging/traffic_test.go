@@ -38,17 +38,17 @@ func eventsPerS(at time.Time) float64 {
 // A weight is the bytes that an event takes in a folded and in a merged file.
 type weight struct{ folded, merged int64 }
 
-// weightOf returns what bench/fold measures; see journal/merging-table-files.md.
+// weightOf returns what bench/fold measures; see journal/page-groups.md.
 func weightOf(t larkfield.Topic) weight {
 	switch {
 	case t.Format == larkfield.Protobuf:
-		return weight{153, 144}
+		return weight{138, 121}
 	case t.Format == larkfield.Avro:
-		return weight{222, 209}
+		return weight{213, 188}
 	case strings.Contains(t.Name, "positions"):
-		return weight{98, 88}
+		return weight{96, 71}
 	}
-	return weight{146, 133} // app_events; a fifth of the small topics are text, and get this too
+	return weight{145, 121} // app_events; a fifth of the small topics are text, and get this too
 }
 
 // A chain stands in for the folding and merging of one band of one table. It

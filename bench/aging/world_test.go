@@ -62,7 +62,7 @@ func newWorld(t *testing.T, specs []larkfield.Topic, grace, foldEvery time.Durat
 	store := meteredStore{w.store, &w.meter}
 	w.pages = index.NewReader(store, 140<<20)
 	var err error
-	w.member, err = cluster.Join(t.Context(), w.catalog, w.store)
+	w.member, err = cluster.Join(t.Context(), meteredCatalog{w.catalog, &w.meter}, w.store)
 	must(t, err)
 	w.topics, err = topic.Open(t.Context(), w.catalog, w.member, slog.Default())
 	must(t, err)
@@ -90,7 +90,7 @@ func (w *world) create(spec larkfield.Topic, schemas *schema.Registry) {
 		must(w.t, err)
 	}
 	must(w.t, schemas.Sync(ctx))
-	layout, err := schemas.Evolve(t.Name, tablefile.Layout{})
+	layout, err := schemas.Evolve(t.Name, tablefile.Layout{}, nil)
 	must(w.t, err)
 	_, err = w.catalog.Commit(ctx, (&index.Table{ID: t.ID}).SetLayout(layout))
 	must(w.t, err)
@@ -152,7 +152,7 @@ func (w *world) merge(ctx context.Context, c *chain, root *index.Root) (offers [
 
 func (w *world) policy(t *topic.Topic) merge.Policy {
 	node := compactor.Config{MemoryBytes: *memoryMiB << 20}
-	return merge.NewPolicy(merge.TargetFor(node.MergeBytes()), w.grace, t.Config.Retention())
+	return merge.NewPolicy(node.MergeBytes(), w.grace, t.Config.Retention())
 }
 
 // step proposes what the tasks find in some tables.
@@ -180,7 +180,7 @@ func (w *world) step(topics []*topic.Topic, tasks ...task) {
 					offers = append(offers, due...)
 				}
 			}
-			return index.Propose(ctx, w.catalog, w.member, w.topics, offers)
+			return index.Propose(ctx, w.member, w.topics, offers)
 		})
 	}
 	must(w.t, group.Wait())

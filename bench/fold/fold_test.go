@@ -6,6 +6,7 @@ package fold
 import (
 	"bytes"
 	"cmp"
+	"flag"
 	"hash/crc32"
 	"io"
 	"runtime"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -22,10 +24,9 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/larkfield"
 )
 
-// The events are a hundredth of the peak, so each partition gets the peak's rate.
+var partitions = flag.Int("partitions", larkfield.PeakPartitions/100, "of all topics; each gets the peak's rate")
+
 const (
-	partitions     = larkfield.PeakPartitions / 100
-	eventsPerS     = larkfield.PeakEventsPerS / 100
 	lanePartitions = 20
 	foldMs         = 2500 // fold.Period
 	schemaID       = 7
@@ -40,15 +41,19 @@ var schemaTypes = map[larkfield.Format]shred.Type{
 type sample struct {
 	name   string
 	layout tablefile.Layout
+	level  level.Level
 	folds  [][]tablefile.Event
 	events int
+	json   bool
+	survey *shred.Survey // of the last fold
 }
 
 func samples(tb testing.TB, folds int) (all []sample) {
-	for _, topic := range larkfield.Topics(partitions)[:4] {
-		layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: schemaID, Type: schemaTypes[topic.Format], Text: topic.Schema}})
+	eventsPerS := float64(*partitions) * larkfield.PeakEventsPerS / larkfield.PeakPartitions
+	for _, topic := range larkfield.Topics(*partitions)[:4] {
+		layout, err := shred.Evolve(shred.Layout{Extra: true}, []shred.Schema{{ID: schemaID, Type: schemaTypes[topic.Format], Text: topic.Schema}})
 		check(tb, err)
-		s := sample{name: topic.Name, layout: layout}
+		s := sample{name: topic.Name, layout: layout, level: level.Newest, json: topic.Format == larkfield.JSON}
 		feed, next := larkfield.NewFeed(topic, 1, schemaID), make([]record.Offset, topic.Partitions)
 		var source larkfield.Source
 		perFold, producers := int(topic.Share*eventsPerS*foldMs/1000), int(topic.Share*larkfield.PeakProducers)
@@ -102,6 +107,10 @@ func newWriter(tb testing.TB, layout tablefile.Layout) *tablefile.Writer {
 // fold returns the files, with their total size and the number of typed rows.
 func (s *sample) fold(tb testing.TB, w *tablefile.Writer) (files [][]byte, size, typed int64) {
 	for _, events := range s.folds {
+		w.SkipAudit()
+		w.SetOptions(tablefile.Options{Level: s.level})
+		s.survey = new(shred.Survey) // a layout with a schema ignores it
+		w.Survey(s.survey)
 		for i := range events {
 			e := &events[i]
 			if i > 0 && e.Partition/lanePartitions != events[i-1].Partition/lanePartitions {
@@ -109,7 +118,8 @@ func (s *sample) fold(tb testing.TB, w *tablefile.Writer) (files [][]byte, size,
 			}
 			check(tb, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		}
-		data, info := w.Finish()
+		data, info, err := w.Finish(s.level)
+		check(tb, err)
 		files, size, typed = append(files, data), size+info.Size, typed+info.Counts.Typed
 	}
 	return files, size, typed
@@ -125,16 +135,16 @@ func scan(tb testing.TB, files [][]byte, visit func(*tablefile.Event) error) {
 	}
 }
 
-func merge(tb testing.TB, layout tablefile.Layout, files [][]byte, out io.Writer) tablefile.Info {
+func (s *sample) merge(tb testing.TB, files [][]byte, out io.Writer) tablefile.Info {
 	var footers []*tablefile.Footer
 	for _, data := range files {
 		f, err := tablefile.Open(data)
 		check(tb, err)
 		footers = append(footers, f)
 	}
-	m, err := tablefile.PlanMerge(layout, footers)
+	m, err := tablefile.PlanMerge(s.layout, footers)
 	check(tb, err)
-	info, err := m.Run(out, func(r tablefile.Read) ([]byte, error) { return r.Of(files[r.File]), nil })
+	info, err := m.Run(out, tablefile.Options{Level: s.level}, func(r tablefile.Read) ([]byte, error) { return r.Of(files[r.File]), nil })
 	check(tb, err)
 	return info
 }
@@ -190,20 +200,21 @@ func TestLarkfieldIsKeptOnceAndSmallerThanRaw(t *testing.T) {
 	}
 }
 
+func cpuTime(tb testing.TB) (nanos int64) {
+	var usage syscall.Rusage
+	check(tb, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
 // measure reports CPU time, which a busy machine distorts less than wall time.
 func (s *sample) measure(b *testing.B, pass func()) {
-	cpu := func() int64 {
-		var usage syscall.Rusage
-		check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return usage.Utime.Nano() + usage.Stime.Nano()
-	}
 	runtime.GC()
-	start := cpu()
+	start := cpuTime(b)
 	for b.Loop() {
 		pass()
 	}
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(cpu()-start)/float64(b.N*s.events), "ns/event")
+	b.ReportMetric(float64(cpuTime(b)-start)/float64(b.N*s.events), "ns/event")
 }
 
 // each runs a benchmark for every topic, typed and raw.
@@ -241,7 +252,7 @@ func benchmarkMerge(b *testing.B, folds int) {
 	each(b, folds, func(b *testing.B, s sample) {
 		files, _, _ := s.fold(b, newWriter(b, s.layout))
 		var info tablefile.Info
-		s.measure(b, func() { info = merge(b, s.layout, files, io.Discard) })
+		s.measure(b, func() { info = s.merge(b, files, io.Discard) })
 		b.ReportMetric(float64(info.Size)/float64(s.events), "B/event")
 	})
 }

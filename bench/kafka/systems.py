@@ -60,7 +60,7 @@ class Tarn(System):
     def start(self, args):
         self.spawn("up", "up", [
             TARN, "up", "--dir", self.folder / "cluster", "--port-base", str(PORT), "--catalogs", "3",
-            "--brokers", "3", "--compactors", "2", "--no-sql",
+            "--brokers", str(args.tarn_brokers), "--compactors", "2", "--no-sql",
         ])
         info = self.folder / "cluster/cluster.json"
         self.wait_until(info.exists)

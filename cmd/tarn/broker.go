@@ -3,11 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -25,32 +27,34 @@ type brokerCmd struct {
 	ID        int32  `required:"" placeholder:"N" help:"This broker's Kafka node id, which no other running broker may have."`
 	Listen    string `default:"127.0.0.1:9092" help:"Address for Kafka clients."`
 	Advertise string `placeholder:"HOST:PORT" help:"Address that clients are told to use, if not the one in --listen."`
-	Zone      string `placeholder:"NAME" help:"This broker's availability zone. Clients with zone=NAME in their client id are sent to brokers of that zone."`
+	Machine   string `placeholder:"NAME" help:"The machine that this broker runs on, if the host in --advertise does not tell. Writers are spread over machines."`
 	HTTP      string `default:"127.0.0.1:8181" help:"Address for the Iceberg catalog, the schema registry and the console."`
 	SQL       string `placeholder:"URL" help:"Where 'tarn-sql --serve' listens, for the console's SQL page."`
 	Admin     string `default:"127.0.0.1:9641" help:"Address for metrics, health checks and profiles."`
 
+	Writers              string        `default:"auto" enum:"auto,all" help:"Which brokers are sent writes: auto is as many as the load needs, and the rest stand ready; all is every one, which costs more PUTs and CPU. If any broker says all, all write."`
 	MemoryMib            int           `default:"2560" help:"MiB of memory that the process stays within."`
 	GroupRetention       time.Duration `default:"168h" help:"How long a consumer group with no members and no commits keeps its offsets."`
 	AutoCreatePartitions int32         `placeholder:"N" help:"Create a topic with this many partitions when a client asks for one that does not exist. Default: never."`
 	FetchCodec           string        `default:"uncompressed" enum:"uncompressed,gzip,snappy,lz4,zstd" help:"How to compress what consumers fetch from topics with no compression.type: uncompressed, gzip, snappy, lz4 or zstd."`
 
+	WriterEvents      int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts. Default: 32000 for each core, up to 64000."`
 	FlushAfter        time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
-	MinFlushAfter     time.Duration `group:"Tuning" default:"100ms" help:"Shortest time between segments. Shorter costs more commits."`
+	MinFlushAfter     time.Duration `group:"Tuning" default:"50ms" help:"Shortest time between segments, for a fast store or an idle broker. Shorter costs more commits."`
+	PutsPerGib        int           `group:"Tuning" default:"512" help:"PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
 	SegmentCodec      string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
-	ReplayMib         int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit."`
+	ReplayMib         int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit, unless it shares its machine with a writer."`
 	Relay             bool          `group:"Tuning" default:"true" negatable:"" help:"Hand batches for other brokers' partitions on to them, within the zone. Without it, brokers race for the partitions that they share."`
 	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
 	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
-	DelegateMib       int64         `group:"Tuning" placeholder:"N" help:"A union read asks the compactors to fold a tail of this many MiB, if several can share it. Default: 48 for every two cores, up to 384."`
+	DelegateMib       int64         `group:"Tuning" placeholder:"N" help:"A union read delegates its tail to idle brokers in parts of about this many MiB, or more if the tail is long. Smaller parts are quicker, and cost more requests. Default: 12."`
 
 	EngineEndpoint string        `group:"Query engines" placeholder:"URL" help:"The store's address for query engines, if not the first --s3-endpoint."`
 	EngineRole     string        `group:"Query engines" placeholder:"ARN" help:"A role that can read the bucket. Engines get its keys, narrowed to one table. Without it they bring their own to a secured cluster, and an open one hands out TARN_ENGINE_ACCESS_KEY and TARN_ENGINE_SECRET_KEY, or else the broker's."`
 	EngineKeyLife  time.Duration `group:"Query engines" default:"15m" help:"How long the keys of --engine-role last, and so how long a reader can outlast their rights. Amazon's least is 15m."`
 	STSEndpoint    string        `name:"sts-endpoint" env:"TARN_STS_ENDPOINT" group:"Query engines" placeholder:"URL" help:"Where to ask for those keys. Default: at --s3-endpoint, or else Amazon's STS."`
 
-	SuperUser         []string `group:"Security" default:"admin" placeholder:"NAME" help:"Users to whom ACLs do not apply. The same on every broker. Default: ${default}."`
-	AdminPasswordFile string   `group:"Security" type:"path" placeholder:"FILE" help:"A password for the user admin, who is made if the cluster never had users. Or set TARN_ADMIN_PASSWORD."`
+	AdminPasswordFile string `group:"Security" type:"path" placeholder:"FILE" help:"A password for the user admin, who is made if the cluster never had users. Or set TARN_ADMIN_PASSWORD."`
 
 	workerFlags
 }
@@ -62,7 +66,23 @@ func (c *brokerCmd) Validate() error {
 	if c.MaxBacklog < 1 || c.MaxBacklog > mostBacklog {
 		return fmt.Errorf("--max-backlog must be from 1 to %d", mostBacklog)
 	}
+	if c.WriterEvents < 0 {
+		return errors.New("--writer-events must not be negative")
+	}
+	if c.PutsPerGib < 1 {
+		return fmt.Errorf("--puts-per-gib must be at least 1, not %d", c.PutsPerGib)
+	}
 	return nil
+}
+
+// A writer's events take a third of its cores at most, so that it can bear a surge until spares have been recruited.
+const eventsPerCore, mostWriterEvents = 32_000, 64_000
+
+func (c *brokerCmd) writerEvents() int {
+	if c.Writers == "all" {
+		return 0
+	}
+	return cmp.Or(c.WriterEvents, min(eventsPerCore*runtime.GOMAXPROCS(0), mostWriterEvents))
 }
 
 func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -83,15 +103,16 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 func (c *brokerCmd) config(ctx context.Context, log *slog.Logger, w worker) (cfg broker.Config, err error) {
 	cfg = broker.Config{
-		Catalog: w.catalog, Store: w.store, Engines: c.engines(), DialLookout: route.Dial,
+		RawCatalog: w.catalog, FirstLevel: c.FirstLevel, Store: w.store, Engines: c.engines(), DialLookout: route.Dial, DialHelper: w.tls.DialAsNode,
 		SQL: c.SQL, Members: w.catalog.Members, Gatherer: w.admin.Registry,
 		MemoryBytes: c.MemoryMib << 20, GroupRetention: c.GroupRetention, AutoCreatePartitions: c.AutoCreatePartitions,
-		ReplayBytesPerSecond: c.ReplayMib << 20, FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter,
+		ReplayBytesPerSecond: c.ReplayMib << 20, FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, PutsPerGiB: c.PutsPerGib,
 		CheckpointEntries: c.CheckpointEntries, MaxBacklog: c.MaxBacklog, DelegateBytes: c.DelegateMib << 20,
-		Now: w.clock.Now, Logger: log, Registerer: w.admin.Registry,
+		WriterEvents: c.writerEvents(), Busy: busyGauge(), Limits: w.limits, Now: w.clock.Now, Logger: log, Registerer: w.admin.Registry,
 	}
 	cfg.Codec = map[string]segment.Codec{"minlz": segment.MinLZ, "none": segment.Plain}[c.SegmentCodec]
 	cfg.FetchCodec, _ = record.CodecNamed(c.FetchCodec)
+	cfg.DialPing = w.tls.DialAsNode
 	if c.Relay {
 		cfg.DialRelay = w.tls.DialAsNode
 	}
@@ -116,8 +137,9 @@ func (c *brokerCmd) listen(cfg *broker.Config, source *certs.Source) (err error)
 	if err != nil {
 		return err
 	}
-	cfg.HTTP = certs.Listen(plain, source.Server())
+	cfg.HTTP = certs.Listen(plain, source.SharedHTTP())
 	cfg.Self, err = c.self(cmp.Or(c.Advertise, cfg.Kafka.Addr().String()))
+	cfg.Self.HTTPPort = int32(plain.Addr().(*net.TCPAddr).Port)
 	return err
 }
 
@@ -146,5 +168,5 @@ func (c *brokerCmd) self(address string) (route.Broker, error) {
 	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
 		return route.Broker{}, fmt.Errorf("clients cannot connect to %q; set --advertise to this broker's HOST:PORT", address)
 	}
-	return route.Broker{ID: c.ID, Host: host, Port: int32(port), Zone: c.Zone}, nil
+	return route.Broker{ID: c.ID, Host: host, Port: int32(port), Zone: c.Zone, Machine: c.Machine}, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/node/compactor"
 	"github.com/tarnhq/tarn/internal/node/heap"
+	"github.com/tarnhq/tarn/internal/table/merge"
 )
 
 type compactorCmd struct {
@@ -16,6 +17,11 @@ type compactorCmd struct {
 	MemoryMib   int64         `default:"2816" help:"MiB of memory that the process stays within. With less than the default, merged files are smaller."`
 	Grace       time.Duration `default:"1h" help:"How long old snapshots and replaced files are kept for running queries. The same on every compactor."`
 	BackupEvery time.Duration `default:"5m" help:"How often the catalog is backed up into the bucket. Tables, topics and schemas are recorded every second in between."`
+	ScrubMib    float64       `name:"scrub-mib-s" default:"4" help:"MiB a second at which stored objects are read back to find damage. 0 turns that off."`
+	ScrubEvery  time.Duration `help:"Least time between two passes over the same objects. Default: half of --grace."`
+
+	BackfillMib uint16 `name:"backfill-mib-s" default:"32" help:"MiB of events a second, on average, that may be read to fill new columns in for old rows. 0 pauses that."`
+	TrimMib     uint16 `name:"trim-mib-s" default:"32" help:"The same for rewriting the files that DeleteRecords has passed in part. With 0, only whole files are dropped."`
 
 	workerFlags
 }
@@ -29,11 +35,20 @@ func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	return c.with(ctx, log, func(w worker) error {
 		node := compactor.New(compactor.Config{
-			Name: c.Name, Catalog: w.catalog, Store: w.store, Bucket: c.S3Bucket,
-			Grace: c.Grace, MemoryBytes: c.MemoryMib << 20, BackupEvery: c.BackupEvery,
+			Name: c.Name, RawCatalog: w.catalog, FirstLevel: c.FirstLevel, Store: w.store, Bucket: c.S3Bucket, Secured: w.tls != nil,
+			Limits: w.limits, Grace: c.Grace, MemoryBytes: c.MemoryMib << 20, BackupEvery: c.BackupEvery,
+			BackfillBytesPerS: rewriteRate(c.BackfillMib), TrimBytesPerS: rewriteRate(c.TrimMib),
+			ScrubBytesPerSecond: int64(c.ScrubMib * (1 << 20)), ScrubEvery: c.ScrubEvery,
 			Now: w.clock.Now, Past: w.clock.Past, Logger: log, Registerer: w.admin.Registry, Gatherer: w.admin.Registry,
 		})
 		w.admin.SetReady(node.Ready)
 		return node.Run(ctx)
 	}, "compactor", c.Admin)
+}
+
+func rewriteRate(mibPerS uint16) int64 {
+	if mibPerS == 0 {
+		return merge.Off
+	}
+	return int64(mibPerS) << 20
 }

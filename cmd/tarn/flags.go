@@ -58,6 +58,8 @@ type catalogFlags struct {
 	CatalogCert   string   `group:"Catalog" type:"path" placeholder:"FILE" help:"Certificate to show to the catalog. A node's default is its --tls-cert."`
 	CatalogKey    string   `group:"Catalog" type:"path" placeholder:"FILE" help:"That certificate's key."`
 	CatalogCA     string   `name:"catalog-ca" group:"Catalog" type:"path" placeholder:"FILE" help:"The catalog's authorities. A node's default is its --tls-ca."`
+
+	nearby string // the member in this node's zone, if any
 }
 
 // tls returns a node's own TLS, which may be nil, but for what the flags say.
@@ -77,7 +79,7 @@ func (f catalogFlags) tls(log *slog.Logger, node *certs.Source) (*certs.Source, 
 // dial returns at once. Close the result when done.
 func (f catalogFlags) dial(source *certs.Source, log *slog.Logger, reg prometheus.Registerer) (*catalog.Etcd, error) {
 	cfg := catalog.EtcdConfig{
-		Endpoints: f.Catalog, Prefix: f.CatalogPrefix, Logger: log, Registerer: reg,
+		Endpoints: f.Catalog, Nearby: f.nearby, Prefix: f.CatalogPrefix, KeepRoom: true, Logger: log, Registerer: reg,
 		User: os.Getenv("TARN_CATALOG_USER"), Password: os.Getenv("TARN_CATALOG_PASSWORD"),
 	}
 	if source != nil {

@@ -32,7 +32,11 @@ type loadCmd struct {
 	Zones      []string      `placeholder:"ZONE" help:"Zones, given to the producers and consumers in turn."`
 	Retention  time.Duration `help:"retention.ms of the topics, so that a long run fits a disk. Default: the cluster's."`
 
-	NoSchemas bool `group:"Checks" help:"Register no schemas, so that values stay binary in the tables."`
+	LiveRate    float64  `group:"Analysts" placeholder:"N" help:"More loads of live tables a second, all through one address. Each is timed and checked."`
+	LiveTables  []string `group:"Analysts" placeholder:"TOPIC" help:"The tables that they pick from. Default: all."`
+	SmallTopics int      `group:"Analysts" placeholder:"N" help:"How many topics share the traffic of larkfield's 50 small ones."`
+
+	NoSchemas bool `group:"Checks" help:"Register no schemas, so that JSON gets inferred columns and the rest stays binary."`
 	NoTables  bool `group:"Checks" help:"Check and measure the stream only."`
 	Untimed   bool `group:"Checks" help:"Do not count a p99 over 1 s, or table lag over 15 s, as a violation."`
 
@@ -73,6 +77,9 @@ func (c *loadCmd) Run(ctx context.Context, log *slog.Logger) error {
 	config.Rate, config.Producers, config.Partitions, config.HotRate = c.Rate, c.Producers, c.Partitions, c.HotRate
 	config.Zones, config.Retention, config.Untimed = c.Zones, c.Retention, c.Untimed
 	config.Grace, config.RequestTimeout, config.FetchBytes = c.Grace, c.RequestTimeout, c.FetchMiB<<20
+	config.LiveRate = c.LiveRate
+	config.LiveTables = c.LiveTables
+	config.SmallTopics = c.SmallTopics
 	config.Logger, config.Progress, config.OnViolation = log, os.Stderr, logViolation(log)
 
 	if c.CPUProfile != "" {
@@ -104,6 +111,7 @@ func (c *loadCmd) target() (load.Config, error) {
 	}
 	config := load.For(info)
 	for _, broker := range info.Role(up.Broker) {
+		config.Standbys = append(config.Standbys, broker.HTTP)
 		if c.UnionReads {
 			config.UnionReaders = append(config.UnionReaders, broker.HTTP)
 		}

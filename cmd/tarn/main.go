@@ -27,13 +27,18 @@ type cli struct {
 
 	// Everyday use.
 	Status  statusCmd  `cmd:"" group:"everyday" help:"Show the state of every node."`
+	Node    nodeCmd    `cmd:"" group:"everyday" help:"Show which nodes are avoided and why, or drain one."`
 	Topic   topicCmd   `cmd:"" group:"everyday" help:"Create, list, describe or delete topics."`
 	Produce produceCmd `cmd:"" group:"everyday" help:"Write lines to a topic."`
 	Consume consumeCmd `cmd:"" group:"everyday" help:"Print the events of a topic."`
 	User    userCmd    `cmd:"" group:"everyday" help:"Set, list or delete the users of a secured cluster."`
 	ACL     aclCmd     `cmd:"" name:"acl" group:"everyday" help:"Grant, list or withdraw the rights of users."`
+	Quota   quotaCmd   `cmd:"" group:"everyday" help:"List, set or delete the limits on how fast clients may go."`
 	SQL     sqlCmd     `cmd:"" name:"sql" group:"everyday" passthrough:"" help:"Run SQL over topics."`
 	Check   checkCmd   `cmd:"" group:"everyday" help:"Audit the stream, index, tables and objects against each other."`
+	Upgrade upgradeCmd `cmd:"" group:"everyday" help:"Raise the cluster's format level, once every node can read it."`
+	Limits  limitsCmd  `cmd:"" group:"everyday" help:"Show what each user keeps in the catalog, and free it."`
+	Repair  repairCmd  `cmd:"" group:"everyday" help:"Mend the damage that check finds."`
 
 	// Nodes.
 	Broker    brokerCmd    `cmd:"" group:"nodes" help:"Run a broker."`

@@ -12,9 +12,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tarnhq/tarn/internal/lab/up"
-	"github.com/tarnhq/tarn/internal/state/backup"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/restore"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -101,6 +101,7 @@ type restoreCmd struct {
 	From            string        `xor:"step" type:"existingfile" placeholder:"FILE" help:"A backup to use besides those in the bucket."`
 	Accept          string        `xor:"step" env:"-" placeholder:"TOKEN" help:"Accept the account that a restore printed, and let the cluster take writes."`
 	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
+	Upgrade         bool          `env:"-" help:"Restore at the newest format level, as after tarn upgrade. A cluster at level 1 cannot skip the offsets of lost events."`
 	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over."`
 	durableFlags
 }
@@ -113,7 +114,7 @@ func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
 		case c.ReleaseSegments:
 			return restore.Release(ctx, cat, store)
 		}
-		cfg := restore.Config{Catalog: cat, Store: store, Quiet: c.QuietFor, Logger: log}
+		cfg := restore.Config{Catalog: cat, Store: store, Quiet: c.QuietFor, Upgrade: c.Upgrade, Logger: log}
 		if c.From != "" {
 			data, err := os.ReadFile(c.From)
 			if err != nil {

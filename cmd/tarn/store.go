@@ -22,7 +22,7 @@ type storeCmd struct {
 	Listen   string `default:"127.0.0.1:9000" help:"Address for S3 requests."`
 	Admin    string `default:"127.0.0.1:9640" help:"Address for metrics, health checks and changes of profile."`
 	Bucket   string `default:"tarn" help:"Name of the store's one bucket."`
-	Profile  string `default:"standard" enum:"none,standard,storm" help:"Latency and errors: none, standard or storm."`
+	Profile  string `default:"standard" enum:"none,standard,storm,spells,fast" help:"Latency and errors: none, standard, storm, spells or fast."`
 	Seed     uint64 `default:"1" help:"Seed for latency and errors."`
 	Capacity int64  `placeholder:"BYTES" help:"Treat the disk as full at this many bytes."`
 

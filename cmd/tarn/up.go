@@ -15,16 +15,19 @@ import (
 type upCmd struct {
 	Dir          string        `placeholder:"DIR" help:"Folder for data, logs and cluster.json. A cluster that is there already resumes. Default: .tarn, which becomes the default cluster."`
 	Brokers      int           `default:"2" help:"Number of brokers."`
-	Zones        []string      `placeholder:"ZONE" help:"Availability zones, given to the brokers in turn."`
+	Zones        []string      `placeholder:"ZONE" help:"Availability zones, given in turn to the brokers, the compactors and the catalog's members."`
+	Writers      string        `placeholder:"auto" enum:",auto,all" default:"" help:"Which brokers are sent writes: auto is as many as the load needs, and all is every one."`
 	Compactors   int           `default:"1" help:"Number of compactors."`
 	Catalogs     int           `placeholder:"1" help:"Catalog members: 1, 3 or 5. Fixed when the folder is first used."`
 	Stores       int           `placeholder:"1" help:"Nodes of the stand-in object store. Fixed when the folder is first used."`
-	StoreProfile string        `default:"standard" enum:"none,standard,storm" help:"The store's latency and errors: none, standard or storm."`
+	StoreProfile string        `default:"standard" enum:"none,standard,storm,spells,fast" help:"The store's latency and errors: none, standard, storm, spells or fast."`
 	StoreSeed    uint64        `default:"1" help:"Seed for the store's latency and errors."`
 	PortBase     int           `placeholder:"PORT" help:"Count all ports up from this one. Default: Kafka from 9092, Iceberg on 8181, the registry on 8081, the console on 8080."`
 	Grace        time.Duration `default:"1h" help:"How long old snapshots and replaced files are kept for running queries."`
 	Secure       bool          `help:"Make a local CA and the user admin, and demand TLS and credentials on every port. The folder stays secured."`
 	NoSQL        bool          `name:"no-sql" help:"Do not start tarn-sql for the console's SQL page, even if it is beside tarn or on the PATH."`
+	Servers      string        `env:"-" placeholder:"PROGRAM" help:"Run brokers, compactors and the catalog with another release's tarn. The stand-in store stays this one's, so that releases can be compared."`
+	levelFlag
 
 	// No variable sets these: one that is meant for a real cluster must not draw a trial into it.
 	S3Bucket   string   `name:"s3-bucket" env:"-" group:"Outside servers" placeholder:"NAME" help:"Use this bucket in place of the stand-in. Keys come from TARN_S3_ACCESS_KEY and TARN_S3_SECRET_KEY, or else from the AWS SDK's standard chain."`
@@ -39,6 +42,23 @@ type upCmd struct {
 	StoreFlags     string `placeholder:"FLAGS" help:"More flags for each store node."`
 }
 
+// brokerFlags passes on --writers only if it was given, since --servers may name a release without it.
+func (c *upCmd) brokerFlags() []string {
+	flags := strings.Fields(c.BrokerFlags)
+	if c.Writers != "" {
+		flags = append(flags, "--writers", c.Writers)
+	}
+	return flags
+}
+
+// nodeBinary returns a node's program, or nothing for the one that is running.
+func (c *upCmd) nodeBinary(name string) string {
+	if strings.HasPrefix(name, string(up.Store)) {
+		return ""
+	}
+	return c.Servers
+}
+
 func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
 	isDefault := c.Dir == ""
 	if isDefault {
@@ -50,15 +70,15 @@ func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	log.Info("starting the cluster", "dir", c.Dir)
 	cluster, err := up.Start(ctx, up.Config{
-		Dir: c.Dir, SQL: sql,
+		Dir: c.Dir, SQL: sql, NodeBinary: c.nodeBinary,
 		Brokers: c.Brokers, Zones: c.Zones, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
-		StoreProfile: c.StoreProfile, Seed: c.StoreSeed, PortBase: c.PortBase, Grace: c.Grace, Secure: c.Secure,
+		StoreProfile: c.StoreProfile, Seed: c.StoreSeed, PortBase: c.PortBase, Grace: c.Grace, Secure: c.Secure, FirstLevel: c.FirstLevel,
 		Outside: up.Outside{Catalog: c.Catalog, Etcd: c.Etcd, S3: up.S3{
 			Bucket: c.S3Bucket, Endpoints: c.S3Endpoint, Region: c.S3Region,
 			AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
 		}},
 		Flags: map[up.Role][]string{
-			up.Broker:    strings.Fields(c.BrokerFlags),
+			up.Broker:    c.brokerFlags(),
 			up.Compactor: strings.Fields(c.CompactorFlags),
 			up.Catalog:   strings.Fields(c.CatalogFlags),
 			up.Store:     strings.Fields(c.StoreFlags),

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -11,15 +13,21 @@ import (
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/node/clock"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // workerFlags are for the nodes that have no disk: brokers and compactors.
 type workerFlags struct {
+	Zone         string   `placeholder:"NAME" help:"This node's availability zone. Clients with zone=NAME in their client id are sent to brokers of that zone."`
+	CatalogZones []string `group:"Catalog" placeholder:"ZONE" help:"The zone of each member in --catalog, in the same order. A node then reads from the member in its own --zone."`
+
 	catalogFlags
 	storeFlags
 	secureFlags
+	levelFlag
+	limitFlags
 }
 
 // A worker is what such a node starts from.
@@ -29,11 +37,18 @@ type worker struct {
 	store   *objstore.S3
 	catalog *catalog.Etcd
 	clock   *clock.Clock
+	limits  *limit.Guard
 }
 
 // with keeps a worker until run returns, so that it outlasts a drain. The other
 // addresses are those that run will listen on.
 func (f workerFlags) with(ctx context.Context, log *slog.Logger, run func(worker) error, role, adminAddress string, others ...string) (err error) {
+	if len(f.CatalogZones) > 0 && len(f.CatalogZones) != len(f.Catalog) {
+		return fmt.Errorf("--catalog-zones names %d zones, and --catalog %d members", len(f.CatalogZones), len(f.Catalog))
+	}
+	if i := slices.Index(f.CatalogZones, f.Zone); i >= 0 {
+		f.nearby = f.Catalog[i]
+	}
 	var w worker
 	if w.admin, w.tls, err = f.secure(log, role, adminAddress, others...); err != nil {
 		return err
@@ -50,6 +65,7 @@ func (f workerFlags) with(ctx context.Context, log *slog.Logger, run func(worker
 		return err
 	}
 	defer w.catalog.Close()
+	w.limits = f.guard(w.catalog, log, w.admin.Registry)
 
 	w.clock = clock.New(clock.Config{Own: time.Now, Witnesses: f.witnesses(catalogTLS), Logger: log, Registerer: w.admin.Registry})
 	ticking, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -40,6 +40,9 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
+            - {name: TARN_MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            # Kubernetes copies this label from the node since 1.35. Before that it is empty, which means no zones.
+            - {name: TARN_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             - {name: TARN_ADMIN_PASSWORD, valueFrom: {secretKeyRef: {name: tarn-secrets, key: admin-password}}}
             - {name: TARN_ADMIN_TOKEN, valueFrom: {secretKeyRef: {name: tarn-secrets, key: admin-token}}}
             - {name: TARN_METRICS_TOKEN, valueFrom: {secretKeyRef: {name: tarn-secrets, key: metrics-token}}}

@@ -54,8 +54,8 @@ spec:
           readinessProbe: {httpGet: {path: /readyz, port: admin, scheme: HTTPS}, periodSeconds: 5, timeoutSeconds: 3}
           livenessProbe: {httpGet: {path: /healthz, port: admin, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
           resources:
-            requests: {cpu: "2", memory: 8Gi}
-            limits: {memory: 8Gi}
+            requests: {cpu: "2", memory: 16Gi}
+            limits: {memory: 16Gi}
           securityContext:
             readOnlyRootFilesystem: true
             allowPrivilegeEscalation: false

@@ -5,6 +5,8 @@ metadata: {name: tarn}
 data:
   TARN_S3_BUCKET: CHANGE-ME
   TARN_S3_REGION: us-east-1
+  # A role that can read the bucket. Without it, ACLs do not bind query engines: see docs/s3.md.
+  TARN_ENGINE_ROLE: arn:aws:iam::CHANGE-ME:role/tarn-reader
   TARN_CATALOG: catalog-0.catalog.tarn.svc:2379,catalog-1.catalog.tarn.svc:2379,catalog-2.catalog.tarn.svc:2379
   TARN_MEMBERS: catalog-0=catalog-0.catalog.tarn.svc:2380,catalog-1=catalog-1.catalog.tarn.svc:2380,catalog-2=catalog-2.catalog.tarn.svc:2380
   TARN_TLS_CERT: /etc/tarn/tls/tls.crt

@@ -18,9 +18,35 @@ groups:
         annotations:
           summary: "Events cannot be put into their table, because something stored is damaged."
           runbook: docs/operations.md#tarnfolddamaged
+      - alert: TarnDamageFound
+        expr: sum by (job) (tarn_scrub_damaged) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Scrubbing found stored objects that are missing or damaged. Run tarn repair."
+          runbook: docs/operations.md#tarndamagefound
+      - alert: TarnProducersHeld
+        expr: sum by (job) (increase(tarn_ingest_failed_batches_total{reason="held"}[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Producers are refused, because their lane has lost their sequence numbers."
+          runbook: docs/operations.md#tarnproducersheld
+      - alert: TarnChecksumMismatch
+        expr: |
+          sum by (job, instance) (increase(tarn_table_mismatches_total[1h])) > 0
+          or sum by (job, instance) (increase(tarn_ingest_mismatches_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} wrote events that did not read back as they were produced, and did not use them."
+          runbook: docs/operations.md#tarnchecksummismatch
+      - alert: TarnIcebergMetadataRebuilt
+        expr: sum by (job) (increase(tarn_commit_metadata_rebuilds_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A table's Iceberg metadata was lost or damaged, and has been rebuilt."
+          runbook: docs/operations.md#tarnicebergmetadatarebuilt
       - alert: TarnProducesFailing
         expr: |
-          sum by (job) (rate(tarn_ingest_failed_batches_total{reason=~"refused|unknown"}[2m]))
+          sum by (job) (rate(tarn_ingest_failed_batches_total{reason=~"overloaded|refused|unknown"}[2m]))
           > 0.01 * sum by (job) (rate(tarn_ingest_batches_total[2m]))
         for: 2m
         labels: {severity: critical}
@@ -110,6 +136,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps restarting."
           runbook: docs/operations.md#tarnnoderestarting
+      - alert: TarnNodeAvoided
+        expr: max by (job, node, reason) (max_over_time(tarn_node_avoided{reason!="drained"}[2m])) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} gets no work, because it is much slower than its peers: {{ $labels.reason }}."
+          runbook: docs/operations.md#tarnnodeavoided
       - alert: TarnBrokerSaturated
         expr: |
           max by (job, instance) (avg_over_time(tarn_kafka_memory_waiters[2m])) >= 1
@@ -170,6 +203,24 @@ groups:
         annotations:
           summary: "The catalog has raised an alarm, and refuses writes."
           runbook: docs/operations.md#tarncatalogalarm
+      - alert: TarnCatalogDiskDamaged
+        expr: time() - (tarn_catalog_member_last_damage_timestamp_seconds > 0) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of catalog member {{ $labels.instance }} was found damaged."
+          runbook: docs/operations.md#tarncatalogdiskdamaged
+      - alert: TarnCatalogMembersDiffer
+        expr: max by (job) (tarn_catalog_member_differing_members) > 0 or sum by (job) (increase(tarn_catalog_member_copies_refused_total[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A catalog member holds other data than the rest, or has offered a damaged copy."
+          runbook: docs/operations.md#tarncatalogmembersdiffer
+      - alert: TarnCatalogKeyUnreadable
+        expr: max by (job) (tarn_catalog_unreadable_keys) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} keys of topics or schemas cannot be read."
+          runbook: docs/operations.md#tarncatalogkeyunreadable
       - alert: TarnCatalogFilling
         expr: max by (job) (tarn_catalog_used_bytes / (tarn_catalog_quota_bytes > 0)) > 0.5
         for: 2m
@@ -177,6 +228,25 @@ groups:
         annotations:
           summary: "The catalog uses {{ $value | humanizePercentage }} of its quota."
           runbook: docs/operations.md#tarncatalogfilling
+      - alert: TarnLimitReached
+        # A user's series begins with the first refusal, which increase() alone would miss.
+        expr: |
+          sum by (job, kind, user) (
+            increase(tarn_limit_refusals_total[10m]) > 0
+            or (tarn_limit_refusals_total > 0 unless tarn_limit_refusals_total offset 10m)
+          )
+        labels: {severity: warning}
+        annotations:
+          summary: "User {{ $labels.user }} is refused by the limit on {{ $labels.kind }}."
+          runbook: docs/operations.md#tarnlimitreached
+      - alert: TarnLimitNear
+        # A node that is no longer asked for more keeps its last figure.
+        expr: max by (job, kind) (tarn_limit_used_ratio and changes(tarn_limit_used_ratio[1h]) > 0) > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster uses {{ $value | humanizePercentage }} of its limit on {{ $labels.kind }}."
+          runbook: docs/operations.md#tarnlimitnear
       - alert: TarnCatalogSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tarn_catalog_commit_seconds_bucket[5m]))) > 0.25
         for: 10m
@@ -184,6 +254,13 @@ groups:
         annotations:
           summary: "The p99 of commits to the catalog is {{ $value | humanizeDuration }}."
           runbook: docs/operations.md#tarncatalogslow
+      - alert: TarnCatalogMemberSlow
+        expr: avg_over_time(tarn_catalog_member_slow[2m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Catalog member {{ $labels.instance }} is too slow to lead."
+          runbook: docs/operations.md#tarncatalogmemberslow
       - alert: TarnReadOnly
         expr: max by (job) (tarn_cluster_read_only) == 1
         for: 1m
@@ -192,12 +269,27 @@ groups:
           summary: "The cluster is read-only until an operator accepts its restore."
           runbook: docs/operations.md#tarnreadonly
       - alert: TarnBackupMissing
-        expr: sum by (job) (increase(tarn_backup_images_total{kind="backup"}[20m])) == 0
+        expr: |
+          sum by (job) (increase(tarn_backup_images_total{kind="backup"}[20m])) == 0
+          and sum by (job) (increase(tarn_backup_images_total{kind!="backup"}[20m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The catalog has not been backed up for half an hour."
           runbook: docs/operations.md#tarnbackupmissing
+      - alert: TarnTranscriptBehind
+        expr: max by (job) (tarn_backup_stalled_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The catalog's changes do not reach the bucket."
+          runbook: docs/operations.md#tarntranscriptbehind
+      - alert: TarnBackupValueDamaged
+        expr: sum by (job) (increase(tarn_backup_damaged_reads_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A value in the catalog is damaged, and is not backed up."
+          runbook: docs/operations.md#tarnbackupvaluedamaged
       - alert: TarnSweepFailing
         expr: |
           sum by (job, kind) (increase(tarn_sweep_failures_total[30m])) > 0

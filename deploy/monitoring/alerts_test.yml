@@ -20,6 +20,38 @@ tests:
       - expr: *firing
         eval_time: 3m
         exp_samples: [{labels: '{alertname="TarnFoldDamaged"}', value: 1}]
+  - name: TarnDamageFound
+    interval: 1m
+    input_series:
+      - {series: 'tarn_scrub_damaged{job="tarn", instance="a", kind="file"}', values: '0x9 1x100'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TarnDamageFound"}', value: 1}]
+  - name: TarnProducersHeld
+    interval: 1m
+    input_series:
+      - {series: 'tarn_ingest_failed_batches_total{job="tarn", instance="a", reason="held"}', values: '0x9 1x100'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TarnProducersHeld"}', value: 1}]
+  - name: TarnChecksumMismatch
+    interval: 1m
+    input_series:
+      - {series: 'tarn_table_mismatches_total{job="tarn", instance="a", stage="merge"}', values: '0x9 1x100'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TarnChecksumMismatch"}', value: 1}]
+  - name: TarnIcebergMetadataRebuilt
+    interval: 1m
+    input_series:
+      - {series: 'tarn_commit_metadata_rebuilds_total{job="tarn", instance="a"}', values: '0x9 1x100'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TarnIcebergMetadataRebuilt"}', value: 1}]
   - name: TarnProducesFailing
     interval: 1m
     input_series:
@@ -205,6 +237,46 @@ tests:
       - expr: *firing
         eval_time: 2m
         exp_samples: [{labels: '{alertname="TarnCatalogAlarm"}', value: 1}]
+  - name: TarnNodeAvoided
+    interval: 1m
+    input_series:
+      - {series: 'tarn_node_avoided{job="tarn", instance="a", node="broker-3", reason="store"}', values: '1x130'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TarnNodeAvoided"}', value: 1}]
+  - name: TarnCatalogMemberSlow
+    interval: 1m
+    input_series:
+      - {series: 'tarn_catalog_member_slow{job="tarn", instance="a"}', values: '1x130'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="TarnCatalogMemberSlow"}', value: 1}]
+  - name: TarnCatalogDiskDamaged
+    interval: 1m
+    input_series:
+      - {series: 'tarn_catalog_member_last_damage_timestamp_seconds{job="tarn", instance="a"}', values: '30x130'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="TarnCatalogDiskDamaged"}', value: 1}]
+  - name: TarnCatalogMembersDiffer
+    interval: 1m
+    input_series:
+      - {series: 'tarn_catalog_member_differing_members{job="tarn", instance="a"}', values: '1x130'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="TarnCatalogMembersDiffer"}', value: 1}]
+  - name: TarnCatalogKeyUnreadable
+    interval: 1m
+    input_series:
+      - {series: 'tarn_catalog_unreadable_keys{job="tarn", instance="a"}', values: '1x130'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="TarnCatalogKeyUnreadable"}', value: 1}]
   - name: TarnCatalogFilling
     interval: 1m
     input_series:
@@ -214,6 +286,25 @@ tests:
       - expr: *firing
         eval_time: 3m
         exp_samples: [{labels: '{alertname="TarnCatalogFilling"}', value: 1}]
+  - name: TarnLimitReached
+    interval: 1m
+    input_series:
+      - {series: 'tarn_limit_refusals_total{job="tarn", instance="a", kind="topics", user="eve"}', values: '1x130'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TarnLimitReached"}', value: 1}]
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+  - name: TarnLimitNear
+    interval: 1m
+    input_series:
+      - {series: 'tarn_limit_used_ratio{job="tarn", instance="a", kind="topics"}', values: '0.7 0.9x130'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="TarnLimitNear"}', value: 1}]
   - name: TarnCatalogSlow
     interval: 1m
     input_series:
@@ -242,6 +333,22 @@ tests:
       - expr: *firing
         eval_time: 40m
         exp_samples: [{labels: '{alertname="TarnBackupMissing"}', value: 1}]
+  - name: TarnTranscriptBehind
+    interval: 1m
+    input_series:
+      - {series: 'tarn_backup_stalled_seconds{job="tarn", instance="a"}', values: '0+60x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TarnTranscriptBehind"}', value: 1}]
+  - name: TarnBackupValueDamaged
+    interval: 1m
+    input_series:
+      - {series: 'tarn_backup_damaged_reads_total{job="tarn", instance="a"}', values: '0 0 1x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TarnBackupValueDamaged"}', value: 1}]
   - name: TarnSweepFailing
     interval: 1m
     input_series:

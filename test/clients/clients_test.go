@@ -24,6 +24,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -136,6 +137,7 @@ func with848(command []string) []string {
 }
 
 func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
+	tier.Outside(t)
 	for _, client := range []struct {
 		name       string
 		command    []string
@@ -217,6 +219,11 @@ func expectOnceAndInOrder(t *testing.T, log map[place]string, sent int) {
 	if len(log) != sent {
 		t.Errorf("%d events were sent, and the log has %d", sent, len(log))
 	}
+	expectInOrder(t, log)
+}
+
+func expectInOrder(t *testing.T, log map[place]string) {
+	t.Helper()
 	for partition := range int64(partitions) {
 		last := -1
 		for at := (place{partition, 0}); log[at] != ""; at.offset++ {

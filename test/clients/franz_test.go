@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/login"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // The first of these is not run, the next two are run apart, and the others skip themselves.
@@ -32,13 +34,37 @@ var knownFailures = map[string]string{
 	"TestConsumeMaxDecompressBatchBytes": "want offset 0 through 3",
 }
 
+// gaveUp is what a group test logs when a commit in an older epoch is refused. It then passes without its checks.
+const gaveUp = "skipping validation"
+
+// withPatchedFranzGo returns a go.mod like ours, but with a copy of franz-go in which a race in its own test is mended.
+func withPatchedFranzGo(t *testing.T) string {
+	const module = "github.com/twmb/franz-go"
+	dir := t.TempDir()
+	patched, modFile := filepath.Join(dir, "franz-go"), filepath.Join(dir, "go.mod")
+	original := harness.Output(t, exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module))
+	harness.Must(t, os.CopyFS(patched, os.DirFS(strings.TrimSpace(original))))
+
+	patch, err := filepath.Abs("testdata/franz-go-commit-before-rebalance.patch")
+	harness.Must(t, err)
+	harness.Output(t, exec.Command("git", "-C", patched, "apply", patch))
+
+	for _, name := range []string{"go.mod", "go.sum"} {
+		text, err := os.ReadFile(filepath.Join(harness.Root(t), name))
+		harness.Must(t, err, os.WriteFile(filepath.Join(dir, name), text, 0o644))
+	}
+	harness.Output(t, exec.Command("go", "mod", "edit", "-replace", module+"="+patched, modFile))
+	return modFile
+}
+
 // The tests are those of the version in go.mod. Some expect compressed fetches
 // and an offsets topic, which are there on request.
 func TestFranzGosOwnTests(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 3, Compactors: 1, Flags: map[up.Role][]string{up.Broker: {"--fetch-codec", "lz4"}}})
 	c.CreateTopic("__consumer_offsets", 20)
-	cmd := exec.CommandContext(t.Context(), "go", "test", "-json", "-count", "1", "-timeout", "15m", "-parallel", "16",
+	cmd := exec.CommandContext(t.Context(), "go", "test", "-json", "-count", "1", "-timeout", "15m", "-parallel", "16", "-modfile", withPatchedFranzGo(t),
 		"-skip", "^("+needTransactions+"|"+needUsers+"|"+needFastStore+")$", "github.com/twmb/franz-go/pkg/kgo")
 	cmd.Env = append(os.Environ(), "KGO_SEEDS="+strings.Join(c.Info().Kafka, ","), "KGO_TEST_RECORDS=50000", "KGO_LOG_LEVEL=none")
 	events, err := cmd.Output()
@@ -57,6 +83,8 @@ func TestFranzGosOwnTests(t *testing.T) {
 		case e.Action == "run":
 			running[e.Test] = true
 			continue
+		case strings.Contains(said[e.Test], gaveUp):
+			t.Errorf("%s did not check its results:\n%.3000s", e.Test, said[e.Test])
 		case e.Action == "fail" && known && strings.Contains(said[e.Test], complaint):
 			failed++
 		case e.Action == "pass" && !known:
@@ -74,6 +102,7 @@ func TestFranzGosOwnTests(t *testing.T) {
 
 // This one waits for thousands of acknowledgements, one after another.
 func TestFranzGosOwnTestThatNeedsAFastStore(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 3, StoreProfile: "none", Flags: map[up.Role][]string{
 		up.Broker: {"--flush-after", "5ms", "--min-flush-after", "1ms"},
@@ -87,6 +116,7 @@ func TestFranzGosOwnTestThatNeedsAFastStore(t *testing.T) {
 
 // These dial without TLS, and Tarn takes no password in the clear. So they go through a tunnel.
 func TestFranzGosOwnLoginTests(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	tunnel, err := net.Listen("tcp", "127.0.0.1:0")
 	harness.Must(t, err)

@@ -3,12 +3,16 @@ package clients
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const longMs = 300_000 // no session ends by itself
@@ -160,8 +164,93 @@ func beat(group, member string, epoch int32, changes ...func(*kmsg.ConsumerGroup
 	}
 }
 
+// A follower is a KIP-848 member that keeps track of its epoch and its share of the topic named wide.
+type follower struct {
+	id    string
+	epoch int32
+	topic [16]byte
+	told  []int32
+	owned []int32
+}
+
+// step sends one heartbeat.
+func (f *follower) step(s *subject, epoch int32) {
+	req := &kmsg.ConsumerGroupHeartbeatRequest{
+		Group: "k", MemberID: f.id, MemberEpoch: epoch, RebalanceTimeoutMillis: longMs,
+		SubscribedTopicNames: []string{"wide"}, Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{},
+	}
+	if len(f.owned) > 0 {
+		req.Topics = append(req.Topics, kmsg.ConsumerGroupHeartbeatRequestTopic{TopicID: f.topic, Partitions: f.owned})
+	}
+	resp, err := req.RequestWith(patiently(s.t), s.newest)
+	harness.Must(s.t, err)
+	harness.Must(s.t, kerr.ErrorForCode(resp.ErrorCode))
+	f.epoch = resp.MemberEpoch
+	if resp.Assignment != nil {
+		f.told = nil
+		for _, t := range resp.Assignment.Topics {
+			f.topic, f.told = t.TopicID, t.Partitions
+		}
+	}
+}
+
+// await beats until f is told to have count partitions. It does not yet say that it has them.
+func (f *follower) await(s *subject, count int) {
+	harness.Eventually(s.t, func() error {
+		if f.step(s, f.epoch); len(f.told) != count {
+			return fmt.Errorf("%s is told to have %v", f.id, f.told)
+		}
+		return nil
+	})
+}
+
+func (f *follower) obey(s *subject) {
+	f.owned = f.told
+	f.step(s, f.epoch)
+}
+
+// commitsAcrossEpochs plays KIP-1251: a has four partitions, and b joins and later leaves.
+func commitsAcrossEpochs(s *subject) string {
+	a, b := &follower{id: "a"}, &follower{id: "b"}
+	var said []string
+	try := func(what string, epoch int32, partitions ...int32) {
+		topic := kmsg.OffsetCommitRequestTopic{Topic: "wide", TopicID: a.topic}
+		for _, p := range partitions {
+			topic.Partitions = append(topic.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: p, Offset: 42})
+		}
+		req := &kmsg.OffsetCommitRequest{Group: "k", MemberID: a.id, Generation: epoch, Topics: []kmsg.OffsetCommitRequestTopic{topic}}
+		resp, err := s.newest.Request(patiently(s.t), req)
+		harness.Must(s.t, err)
+		said = append(said, what+": "+answer(resp.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode))
+	}
+	a.step(s, 0)
+	a.await(s, 4)
+	a.obey(s)
+	first := a.epoch
+
+	b.step(s, 0)
+	a.await(s, 2)
+	kept := a.told[0]
+	lost := a.owned[slices.IndexFunc(a.owned, func(p int32) bool { return !slices.Contains(a.told, p) })]
+	try("one that it is to give up", first, lost)
+	a.obey(s)
+	try("old epoch, kept", first, kept)
+	try("old epoch, let go of", first, lost)
+	try("old epoch, one of each", first, kept, lost)
+
+	b.step(s, -1)
+	a.await(s, 4)
+	a.obey(s)
+	try("old epoch, kept while it gained others", first, kept)
+	try("old epoch, lost and regained", first, lost)
+	try("a future epoch", a.epoch+1, kept)
+	try("its own epoch", a.epoch, lost)
+	return strings.Join(said, "; ")
+}
+
 // Each line that differs is in docs/compatibility.md.
 func TestGroupAnswersAreKafkas(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	type (
 		joining = *kmsg.JoinGroupRequest
@@ -235,6 +324,12 @@ func TestGroupAnswersAreKafkas(t *testing.T) {
 		{name: "heartbeat as the replaced member", ask: heartbeat("s", "first", 1, "pod")},
 		{name: "heartbeat as its successor", ask: heartbeat("s", "second", 1, "pod")},
 
+		{name: "join with an unreadable subscription", ask: join("e", "e", static, func(r joining) { r.Protocols[0].Metadata = nil })},
+		{name: "sync with it", ask: assign("e", "e", 1)},
+		{name: "commit with it", ask: commit("e", "e", 1, "t", 0, "")},
+		{name: "delete offsets that it may be using", ask: forget("e", "t")},
+		{name: "fetch those", ask: committed("e", "t", 0)},
+
 		{name: "beat in an unknown group", ask: beat("n", "m", 5), differs: "UNKNOWN_MEMBER_ID 0"},
 		{name: "beat with no group", ask: beat("", "m", 0)},
 		{name: "beat with no id", ask: beat("n", "", 0)},
@@ -249,5 +344,8 @@ func TestGroupAnswersAreKafkas(t *testing.T) {
 		{name: "delete a beating group", ask: disband("n")},
 		{name: "leave by beating", ask: beat("n", "p", -1)},
 		{name: "beat in a live classic group", ask: beat("s", "m", 0), differs: "GROUP_ID_NOT_FOUND 0"},
+
+		{name: "create a wide topic", ask: create("wide", 4, 1)},
+		{name: "commit across epochs", ask: commitsAcrossEpochs},
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A question is asked of both brokers. Its answer is an error, and what matters of the rest.
@@ -141,6 +142,7 @@ func remove(name string) question {
 
 // Each line that differs is in docs/compatibility.md.
 func TestAnswersAreKafkas(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	flipped := batch()
 	flipped[len(flipped)-2] ^= 1

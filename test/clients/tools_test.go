@@ -9,9 +9,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestKafkasOwnTools(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	const (
@@ -60,6 +62,7 @@ func TestKafkasOwnTools(t *testing.T) {
 }
 
 func TestJavaReadsWhatBrokersCompress(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1})
 	value := strings.Repeat("courier ", 20_000) // more than one block of any codec

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A frame is the part of the cluster's stream that the plots are drawn from.
@@ -64,6 +65,7 @@ func TestEveryBrokerPlotsTheWholeCluster(t *testing.T) {
 }
 
 func TestTheClusterPageOutlivesItsNodes(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 2, Compactors: 1, Catalogs: 3})
 	feed := c.Feed("orders", 40)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/login"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func (p *page) signIn(user login.Login) {
@@ -19,6 +20,7 @@ func (p *page) signIn(user login.Login) {
 }
 
 func TestAUserSeesOnlyWhatTheirACLsAllow(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Secure: true, SQL: true})
 	for _, topic := range []string{"orders", "salaries"} {

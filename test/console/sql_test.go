@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/login"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // postSQL may be called from any goroutine.
@@ -60,6 +62,7 @@ func awaitQueries(t *testing.T, dir string, want int) {
 const endless = "SELECT count(*) FROM range(1000000000000000) WHERE hash(range) = 1"
 
 func TestTheSQLPageAnswersStopsAndOutlivesItsServer(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c, dir := startSQL(t, "TARN_MAX_TIME=1h")
 	p := browse(t, c.Info().Console)
@@ -96,6 +99,7 @@ func TestTheSQLPageAnswersStopsAndOutlivesItsServer(t *testing.T) {
 }
 
 func TestSQLCannotReachTheHostsFilesOrNetwork(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const secret = "the secret itself"
 	c, dir := startSQL(t, "AWS_SECRET_ACCESS_KEY="+secret, "SECRET="+secret)
@@ -178,6 +182,7 @@ func TestSQLCannotReachTheHostsFilesOrNetwork(t *testing.T) {
 }
 
 func TestAQueryIsBoundedInMemoryAndRows(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c, dir := startSQL(t, "TARN_MAX_MEMORY=512MiB", "TARN_MAX_DISK=64MiB", "TARN_MAX_ROWS=100")
 	for sql, want := range map[string]string{
@@ -197,7 +202,33 @@ func TestAQueryIsBoundedInMemoryAndRows(t *testing.T) {
 	awaitQueries(t, dir, 0)
 }
 
+func TestAQueryThatWritesFilesIsHeldToItsDisk(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c, dir := startSQL(t, "TARN_MAX_DISK=64MiB")
+	const (
+		gigabyte = "(SELECT repeat('x', 1000) FROM range(1000000))"
+		own      = "(parse_dirpath(current_setting('temp_directory')) || '/big')"
+	)
+	hidden := func(options string) string {
+		statement := "WITH x AS (COPY " + gigabyte + " TO " + own + options + ") FROM x"
+		return "FROM json_execute_serialized_sql(json_serialize_sql('" + strings.ReplaceAll(statement, "'", "''") + "'))"
+	}
+	for sql, want := range map[string]string{
+		hidden(""):                         "File too large|more than 64 MiB of disk",
+		hidden(" (FILE_SIZE_BYTES '4MB')"): "more than 64 MiB of disk",
+		"\ufeffWITH x AS (COPY (SELECT 1) TO " + own + ") FROM x": "Error",
+	} {
+		status, answer := askSQL(t, c, sql)
+		if status != http.StatusUnprocessableEntity || !regexp.MustCompile(want).MatchString(answer) {
+			t.Errorf("%s gave %d: %.500s", sql, status, answer)
+		}
+	}
+	awaitQueries(t, dir, 0)
+}
+
 func TestQueriesAreBoundedInTimeAndNumber(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c, dir := startSQL(t, "TARN_MAX_TIME=10s", "TARN_MAX_QUERIES=1")
 	var running sync.WaitGroup

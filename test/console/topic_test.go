@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func produce(t *testing.T, c *harness.Cluster, records ...*kgo.Record) {
@@ -45,6 +47,7 @@ func orders(id int, partition int32, n int, city string) (records []*kgo.Record)
 }
 
 func TestATopicsPageFollowsEventsFromTheLogIntoTheTable(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1})
 	c.CreateTopic("orders", 2)
@@ -89,7 +92,23 @@ func TestATopicsPageFollowsEventsFromTheLogIntoTheTable(t *testing.T) {
 	p.await(".notice", "There is no such topic")
 }
 
+func TestATopicsPageShowsInferredColumnsAndCountsRowsThatHaveMore(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1})
+	c.CreateTopic("orders", 1)
+	for _, value := range []string{`{"total":10}`, `{"total":12.5}`, `{"total":"free"}`} {
+		produce(t, c, &kgo.Record{Topic: "orders", Value: []byte(value)})
+	}
+	p := browse(t, c.Info().Console)
+	p.open("#/topics/orders")
+	p.await(".facts", "in table files 3 .*Rows with _kafka_extra 1 ")
+	p.await("#schema", "columns are inferred .*total double .*_kafka_extra string")
+	p.picture("inferred")
+}
+
 func TestHostileTextStaysText(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, SQL: true})
 	const attack = `"'><img src=x onerror=pwned=1><script>pwned=1</script>`
@@ -144,6 +163,7 @@ func TestHostileTextStaysText(t *testing.T) {
 }
 
 func TestALargeClustersPagesStaySmall(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1})
 	c.CreateTopic("orders", 20_000)
@@ -183,4 +203,31 @@ func TestALargeClustersPagesStaySmall(t *testing.T) {
 		p.click(".index button", rows)
 	}
 	p.await(".index button", "^17,345 9 9 17,346 0 0 ")
+}
+
+func TestTheConsoleSaysWhichColumnsAreIncomplete(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, SQL: true, Grace: 5 * time.Second})
+	c.CreateTopic("orders", 1)
+	produce(t, c, orders(1, 0, 30, "Oslo")...) // before their schema
+	p := browse(t, c.Info().Console)
+	p.open("#/topics/orders")
+	p.await(".facts", "in table files 30 ")
+
+	c.Kill("compactor-0")
+	register(t, c, "orders", orderSchema)
+	p.await("#backfill", "^Backfill: 30 older rows to go. Incomplete until then: city.$")
+	p.picture("backfill")
+	p.click("nav a", "SQL")
+	p.ask("SELECT count(city) AS cities FROM orders")
+	p.await(".answer", "^Warning: in orders, column city is incomplete .* cities 0$")
+
+	c.Restart("compactor-0")
+	p.open("#/topics/orders")
+	p.await(".facts", "in table files 30 ")
+	p.await("#backfill", "^$")
+	p.click("nav a", "SQL")
+	p.ask("SELECT count(city) AS cities, hex(max(_kafka_original)) AS original FROM orders")
+	p.await(".answer", "^cities original 30 0000000001084F736C6F$")
 }

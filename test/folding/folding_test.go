@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/sweep"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // twoBands is enough partitions for two compactors to share one table.
@@ -68,6 +69,7 @@ func checkHistory(t *testing.T, c *harness.Cluster, feed *harness.Feed, name str
 }
 
 func TestEverySnapshotIsAPrefixWhenCompactorsAreKilledAtEachStage(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	feed := c.Feed("orders", twoBands)
@@ -83,6 +85,7 @@ func TestEverySnapshotIsAPrefixWhenCompactorsAreKilledAtEachStage(t *testing.T) 
 }
 
 func TestCompactorThatResumesAfterAnotherDidItsWorkAddsNothing(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	feed := c.Feed("orders", twoBands)
@@ -108,6 +111,7 @@ func TestCompactorThatResumesAfterAnotherDidItsWorkAddsNothing(t *testing.T) {
 }
 
 func TestCompactorsWithTheSameLanesCommitEachEventOnce(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 3, Flags: map[up.Role][]string{up.Compactor: {"--name", "namesake"}}})
 	feed := c.Feed("orders", twoBands)
@@ -124,6 +128,7 @@ func TestCompactorsWithTheSameLanesCommitEachEventOnce(t *testing.T) {
 }
 
 func TestTablesCatchUpAfterEveryCompactorWasStopped(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	// Frequent checkpoints push the backlog out of the catalog, into spills.
 	c := harness.Start(t, harness.Options{Compactors: 2, Flags: map[up.Role][]string{up.Broker: {"--checkpoint-entries", "8"}}})

@@ -124,13 +124,19 @@ func (p *compactor) proxy(target string) string {
 				}
 				return p.stalled.Load() && !awaitsReply.Load()
 			})
-			reply := sync.OnceFunc(func() { close(p.reached) })
-			go p.copy(client, server, func([]byte) (hold bool) {
+			reached := sync.OnceFunc(func() { close(p.reached) })
+			replied := func() {
 				if awaitsReply.Load() {
-					reply()
+					reached()
 				}
-				return p.stalled.Load()
-			})
+			}
+			go func() {
+				defer replied() // one of the store's errors is to reset the connection
+				p.copy(client, server, func([]byte) (hold bool) {
+					replied()
+					return p.stalled.Load()
+				})
+			}()
 		}
 	}()
 	return listener.Addr().String()

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 var kinds = map[string][]kgo.Opt{
@@ -77,6 +78,7 @@ func TestStaticMemberRestartsWithoutARebalance(t *testing.T) {
 }
 
 func TestKcatResumesWhereItsGroupLeftOff(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	w := newCrew(t, c, "orders")
@@ -96,7 +98,8 @@ func TestKcatResumesWhereItsGroupLeftOff(t *testing.T) {
 
 func TestGroupAdministration(t *testing.T) {
 	t.Parallel()
-	ctx, w := patiently(t), newCrew(t, harness.Start(t, harness.Options{}), "orders")
+	w := newCrew(t, harness.Start(t, harness.Options{}), "orders")
+	ctx := patiently(t)
 	m := w.hire()
 	w.flow()
 	expect := func(what string, got, want any) {

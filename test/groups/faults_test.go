@@ -71,8 +71,8 @@ func commitRequest(group, memberID string, generation int32, at int64) []byte {
 	}, 0)
 }
 
-// outcome reads the reply to a commit.
-func (w wire) outcome() error {
+// read reads a reply.
+func (w wire) read(resp kmsg.Response) error {
 	var header [8]byte
 	if _, err := io.ReadFull(w, header[:]); err != nil {
 		return err
@@ -81,8 +81,13 @@ func (w wire) outcome() error {
 	if _, err := io.ReadFull(w, body); err != nil {
 		return err
 	}
+	return resp.ReadFrom(body)
+}
+
+// outcome reads the reply to a commit.
+func (w wire) outcome() error {
 	resp := kmsg.OffsetCommitResponse{Version: commitVersion}
-	if err := resp.ReadFrom(body); err != nil {
+	if err := w.read(&resp); err != nil {
 		return err
 	}
 	return kerr.ErrorForCode(resp.Topics[0].Partitions[0].ErrorCode)
@@ -241,4 +246,64 @@ func backlog() int {
 	text, _ := os.ReadFile("/proc/sys/net/core/somaxconn")
 	n, _ := strconv.Atoi(strings.TrimSpace(string(text)))
 	return min(max(n, 128), 4096)
+}
+
+// returned makes a group go to the other broker and come back, with 101 as its last
+// commit. It returns a connection to the coordinator that a proxy could have held back.
+func returned(t *testing.T, name string) (*crew, wire) {
+	c := harness.Start(t, harness.Options{})
+	w := newCrew(t, c, name)
+	commit := func(index int, at int64) {
+		harness.Eventually(t, func() error { return dial(t, c.Info().Kafka[index]).persist(commitRequest(name, "", -1, at)) })
+	}
+	a := w.coordinator()
+	commit(a, 1)
+	c.Kill(broker(a))
+	commit(1-a, 100)
+	c.Restart(broker(a))
+	c.Kill(broker(1 - a))
+	commit(a, 101)
+	return w, dial(t, c.Info().Kafka[a])
+}
+
+// ask sends a request of a version without tagged fields, and returns the reply.
+func (w wire) ask(t *testing.T, req kmsg.Request) kmsg.Response {
+	_, err := w.Write(kmsg.NewRequestFormatter().AppendRequest(nil, req, 0))
+	harness.Must(t, err)
+	resp := req.ResponseKind()
+	harness.Must(t, w.read(resp))
+	return resp
+}
+
+// The client sent all of these at once, long ago. The network delivers each just after the reply to the one before.
+func TestCommitsThatArriveOneByOneCannotOverwriteNewerOffsets(t *testing.T) {
+	t.Parallel()
+	w, conn := returned(t, "trickle")
+	conn.ask(t, &kmsg.HeartbeatRequest{Group: w.name, MemberID: "gone"})
+	for _, at := range []int64{5, 6, 7} {
+		_, err := conn.Write(commitRequest(w.name, "", -1, at))
+		harness.Must(t, err)
+		if conn.outcome() == nil {
+			t.Errorf("the commit of offset %d was acknowledged", at)
+		}
+	}
+	w.expectOffset(101)
+
+	// A client that is still there gets through, even if it never sends the same offset twice.
+	_, err := conn.Write(commitRequest(w.name, "", -1, 102))
+	harness.Must(t, err, conn.outcome())
+}
+
+func TestDeletionThatAProxyHeldBackCannotRemoveNewerOffsets(t *testing.T) {
+	t.Parallel()
+	w, conn := returned(t, "doomed")
+	remove := func() error {
+		resp := conn.ask(t, &kmsg.DeleteGroupsRequest{Groups: []string{w.name}})
+		return kerr.ErrorForCode(resp.(*kmsg.DeleteGroupsResponse).Groups[0].ErrorCode)
+	}
+	if remove() == nil {
+		t.Error("the deletion was acknowledged")
+	}
+	w.expectOffset(101)
+	harness.Must(t, remove()) // a client that is still there asks again
 }

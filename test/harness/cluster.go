@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/lab/s3"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // Patience bounds every wait of the harness. It is there to end a test that is
@@ -32,7 +34,11 @@ type Options struct {
 	Zones        []string
 	StoreProfile string
 	Grace        time.Duration
+	Level        level.Level // the cluster's format level; by default, the highest
 	Flags, Env   map[up.Role][]string
+
+	// Prepare fills the cluster's folder before the first start.
+	Prepare func(dir string) error
 
 	// Bucket and Catalog are as in up.Outside. Etcd runs the catalog's members with etcd's own program.
 	Bucket  up.S3
@@ -46,8 +52,10 @@ type Options struct {
 	// SQL runs tarn-sql for the console, under the name "sql".
 	SQL bool
 
-	// WrongClocks runs the nodes on a build in which SetClock works.
+	// WrongClocks runs the nodes on a build in which SetClock and SlowDisk work.
 	WrongClocks bool
+	// Planted runs them on a build that has these bugs of test/planted.
+	Planted []string
 }
 
 // A Cluster belongs to one test. Its methods fail that test when they cannot do
@@ -67,7 +75,13 @@ type Cluster struct {
 // node panicked or reported a data race, the test then fails.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
+	if o.WrongClocks {
+		tier.Slow(t) // it compiles everything again
+	}
 	binary := Binary(t)
+	if len(o.Planted) > 0 {
+		binary = buildPlanted(t, o.Planted)
+	}
 	if o.SQL {
 		NeedSQL(t)
 	}
@@ -87,7 +101,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	c := &Cluster{t: t, Dir: dir, cfg: up.Config{
 		Binary: binary, Dir: dir, PortBase: portBase, Seed: 1,
 		Brokers: o.Brokers, Zones: o.Zones, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
-		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env, Secure: o.Secure, Detour: o.Detour,
+		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env, Secure: o.Secure, Detour: o.Detour, FirstLevel: o.Level,
 	}}
 	if o.SQL {
 		c.cfg.SQL = binary + "-sql"
@@ -107,6 +121,9 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	t.Cleanup(c.finish)
 	c.must(err)
+	if o.Prepare != nil {
+		c.must(o.Prepare(dir))
+	}
 	c.StartAgain()
 	return c
 }
@@ -206,8 +223,21 @@ func (c *Cluster) SetClock(name string, shift time.Duration) {
 	c.must(wrongclock.Clocks(c.Dir).Set(name, shift))
 }
 
+// SlowDisk adds delay to each of a node's syncs. See Options.WrongClocks.
+func (c *Cluster) SlowDisk(name string, delay time.Duration) {
+	c.t.Helper()
+	c.must(wrongclock.Clocks(c.Dir).SlowDisk(name, delay))
+}
+
 // KillAll sends SIGKILL to every node at once.
 func (c *Cluster) KillAll() { c.Up.Kill() }
+
+// Resize sets how many brokers and compactors StartAgain starts.
+func (c *Cluster) Resize(brokers, compactors int) {
+	c.cfg.Brokers = brokers
+	c.cfg.Compactors = compactors
+	c.http = nil // it gives credentials only to the nodes that it knows
+}
 
 // StartAgain follows KillAll. It starts the cluster from the same folder and on
 // the same ports.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	commands "github.com/tarnhq/tarn/internal/lab/client"
 )
 
 // A Digest sums up a set of events, in any order. It covers every byte of them
@@ -61,8 +64,10 @@ type Feed struct {
 func (c *Cluster) Feed(topic string, partitions int32, settings ...string) *Feed {
 	c.t.Helper()
 	c.CreateTopic(topic, partitions, settings...)
+	// Without AlwaysRetryEOF, a new client whose first broker is killed takes that for a missing password.
+	client := c.Client(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.AlwaysRetryEOF())
 	return &Feed{
-		cluster: c, client: c.Client(kgo.RecordPartitioner(kgo.ManualPartitioner())), topic: topic, partitions: partitions,
+		cluster: c, client: client, topic: topic, partitions: partitions,
 		random: rand.New(rand.NewPCG(1, 2)), ends: Ends{},
 	}
 }
@@ -150,22 +155,29 @@ func (c *Cluster) Stream(topic string, visit func(*kgo.Record)) {
 	ends, err := kadm.NewClient(client).ListEndOffsets(ctx, topic)
 	c.must(err)
 	c.must(ends.Error())
-	open := Ends{}
-	for partition, end := range ends[topic] {
-		if end.Offset > starts[topic][partition].Offset {
-			open[partition] = end.Offset
-		}
+	positions := Ends{} // of the partitions that are not read to their ends
+	for partition, start := range starts[topic] {
+		positions[partition] = start.Offset
 	}
-	for len(open) > 0 {
-		fetches := client.PollFetches(ctx)
+	for {
+		maps.DeleteFunc(positions, func(partition int32, at int64) bool { return at >= ends[topic][partition].Offset })
+		if len(positions) == 0 {
+			return
+		}
+		poll, cancel := context.WithTimeout(ctx, commands.QuietAfter)
+		fetches := client.PollFetches(poll)
+		cancel()
+		c.must(ctx.Err())
+		if errors.Is(fetches.Err0(), context.DeadlineExceeded) {
+			commands.PassHoles(ctx, client, topic, positions)
+			continue
+		}
 		c.must(fetches.Err())
 		fetches.EachRecord(func(r *kgo.Record) {
-			if r.Offset < open[r.Partition] {
+			if r.Offset < ends[topic][r.Partition].Offset {
 				visit(r)
 			}
-			if r.Offset+1 == open[r.Partition] {
-				delete(open, r.Partition)
-			}
+			positions[r.Partition] = r.Offset + 1
 		})
 	}
 }

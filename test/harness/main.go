@@ -5,35 +5,31 @@
 //
 //	func TestMain(m *testing.M) { harness.Main(m) }
 //
-// Four variables change it. TARN_TEST_RACE=1 builds the nodes with the race
+// Five variables change it. TARN_TEST_RACE=1 builds the nodes with the race
 // detector, TARN_TEST_BINARY names a program to use in place of building one,
+// TARN_TEST_SLOTS names a folder through which packages share the limit on clusters,
 // TARN_TEST_KEEP=1 keeps the folder of a test that fails, and
 // TARN_TEST_OUTSIDE=moto,etcd runs every cluster on outside servers: see WithOutside.
 package harness
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/lab/wrongclock"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
-// coresPerCluster sets how many clusters one test program runs at once.
-const coresPerCluster = 4
+var buildDir string // made and removed by Main
 
-var (
-	buildDir string // made and removed by Main
-	slots    = make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerCluster, 1))
-	admitted sync.Map // names of the tests that hold a slot
-)
+var errNoMain = errors.New("this package's TestMain must call harness.Main")
 
 // Main runs a package's tests, and removes what was built for them.
 func Main(m *testing.M) {
@@ -58,7 +54,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return filepath.Abs(path)
 	}
 	if buildDir == "" {
-		return "", fmt.Errorf("this package's TestMain must call harness.Main")
+		return "", errNoMain
 	}
 	path := filepath.Join(buildDir, "tarn")
 	race := fmt.Sprintf("-race=%t", os.Getenv("TARN_TEST_RACE") == "1")
@@ -100,9 +96,11 @@ func NeedSQL(t testing.TB) {
 }
 
 // Tool returns a program that `make tools` installs, such as kcat. A test that
-// lacks its tool fails: skipping would pass for having been tested.
+// asks for one belongs to `make test-all`, and fails there if the tool is missing:
+// skipping would pass for having been tested.
 func Tool(t testing.TB, name string) string {
 	t.Helper()
+	tier.Outside(t)
 	for _, candidate := range []string{filepath.Join(Root(t), ".tools", "bin", name), name} {
 		if path, err := exec.LookPath(candidate); err == nil {
 			return path
@@ -123,21 +121,4 @@ func Root(t testing.TB) string {
 	}
 	t.Fatal("the test is not running inside the repository")
 	return ""
-}
-
-// Admit waits until the machine has room for one more cluster. Start calls it; so
-// should a test that starts a cluster in another way. A test that has a place
-// shares it with its subtests, or a test with two clusters could wait for itself.
-func Admit(t testing.TB) {
-	for name := t.Name(); name != "."; name = path.Dir(name) {
-		if _, has := admitted.Load(name); has {
-			return
-		}
-	}
-	slots <- struct{}{}
-	admitted.Store(t.Name(), true)
-	t.Cleanup(func() {
-		admitted.Delete(t.Name())
-		<-slots
-	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -27,12 +28,15 @@ type Tables struct {
 	URL    string // of the catalog
 	HTTP   *http.Client
 	reader snapshot.Reader
+
+	// Deleted is how far DeleteRecords has got. A partition may begin anywhere up to there.
+	Deleted Ends
 }
 
 // Tables returns a reader of the cluster's tables.
 func (c *Cluster) Tables() Tables {
 	c.t.Helper()
-	return Tables{c.Info().Iceberg, c.HTTP(), snapshot.Reader{Store: c.Store(), Bucket: iceberg.Bucket(c.Info().S3.Bucket)}}
+	return Tables{URL: c.Info().Iceberg, HTTP: c.HTTP(), reader: snapshot.Reader{Store: c.Store(), Bucket: iceberg.Bucket(c.Info().S3.Bucket)}}
 }
 
 // A Table is the catalog's answer to one load.
@@ -64,7 +68,9 @@ func (ts Tables) Load(ctx context.Context, name string) (table Table, _ error) {
 // Contents is what a snapshot holds.
 type Contents struct {
 	Digest
+	Firsts  Ends // of the partitions that do not begin at offset 0
 	Ends    Ends
+	Holes   hole.Counts
 	Files   []iceberg.DataFile
 	Objects []string // all that was read
 }
@@ -89,8 +95,8 @@ func (ts Tables) Read(ctx context.Context, name string) (Contents, error) {
 }
 
 // Scan reads every row of a snapshot, which may be nil. It fails unless each
-// partition is there from offset 0 with no gap and no repeat, and the sizes and
-// counts in the metadata are exact.
+// partition is there from offset 0 (but see Deleted) with no repeat and no gap but its recorded
+// holes, and the sizes and counts in the metadata are exact.
 func (ts Tables) Scan(ctx context.Context, s *iceberg.Snapshot) (c Contents, err error) {
 	if c.Ends = (Ends{}); s == nil {
 		return c, nil
@@ -100,12 +106,12 @@ func (ts Tables) Scan(ctx context.Context, s *iceberg.Snapshot) (c Contents, err
 	}
 	var mu sync.Mutex
 	var runs []tablefile.Run
-	group, ctx := errgroup.WithContext(ctx)
+	group, scanning := errgroup.WithContext(ctx)
 	group.SetLimit(32)
 	for _, f := range c.Files {
 		c.Objects = append(c.Objects, f.Object)
 		group.Go(func() error {
-			digest, fileRuns, err := ts.scanFile(ctx, f)
+			digest, fileRuns, err := ts.scanFile(scanning, f)
 			mu.Lock()
 			defer mu.Unlock()
 			c.Rows, c.Sum, runs = c.Rows+digest.Rows, c.Sum+digest.Sum, append(runs, fileRuns...)
@@ -115,17 +121,50 @@ func (ts Tables) Scan(ctx context.Context, s *iceberg.Snapshot) (c Contents, err
 	if err := group.Wait(); err != nil {
 		return c, err
 	}
-	slices.SortFunc(runs, func(a, b tablefile.Run) int { return cmp.Compare(a.First, b.First) })
-	for _, run := range runs {
-		if end := c.Ends[run.Partition]; int64(run.First) != end {
-			return c, fmt.Errorf("snapshot %d: partition %d goes on from offset %d with %d", s.Sequence, run.Partition, end, run.First)
-		}
-		c.Ends[run.Partition] = int64(run.End)
+	ranges, err := ts.reader.Ranges(ctx, s)
+	if err != nil {
+		return c, err
+	}
+	if err := c.join(runs, ranges, ts.Deleted); err != nil {
+		return c, fmt.Errorf("snapshot %d: %w", s.Sequence, err)
 	}
 	if c.Rows != s.Summary.Rows {
 		return c, fmt.Errorf("snapshot %d has %d rows, but its summary says %d", s.Sequence, c.Rows, s.Summary.Rows)
 	}
 	return c, nil
+}
+
+// join sets c's ends and holes from its files' runs, and the ranges that it names.
+func (c *Contents) join(runs []tablefile.Run, ranges iceberg.Ranges, deleted Ends) error {
+	c.Firsts = Ends{}
+	// Holes that are in no file leave a gap between runs. Their number settles it below.
+	hasHoles := map[int32]bool{}
+	for _, r := range ranges {
+		hasHoles[r.Partition] = !r.Holes.IsZero()
+	}
+	rows := map[int32]int64{}
+	slices.SortFunc(runs, func(a, b tablefile.Run) int { return cmp.Compare(a.First, b.First) })
+	for _, run := range runs {
+		end, begun := c.Ends[run.Partition]
+		if first := int64(run.First); !begun && 0 < first && first <= deleted[run.Partition] {
+			c.Firsts[run.Partition] = first
+			end = first
+		}
+		dense := int64(run.First) == end && run.Holes.IsZero()
+		if int64(run.First) < end || !dense && !hasHoles[run.Partition] {
+			return fmt.Errorf("partition %d goes on from offset %d with %d, and holes: %v", run.Partition, end, run.First, run.Holes)
+		}
+		c.Ends[run.Partition] = int64(run.End)
+		rows[run.Partition] += int64(run.Rows())
+	}
+	for _, r := range ranges {
+		if int64(r.First) > deleted[r.Partition] || int64(r.End) < c.Ends[r.Partition] || r.Rows() != rows[r.Partition] {
+			return fmt.Errorf("partition %d has %d rows up to offset %d, but its range is %+v", r.Partition, rows[r.Partition], c.Ends[r.Partition], r)
+		}
+		c.Ends[r.Partition] = int64(r.End)
+	}
+	c.Holes = ranges.Holes()
+	return nil
 }
 
 func (ts Tables) plan(ctx context.Context, s *iceberg.Snapshot, c *Contents) error {

@@ -5,6 +5,7 @@ from docs/security-http.md. Then each line of input is a JSON request, and each 
 of output its answer.
 """
 
+import base64
 import datetime
 import decimal
 import hashlib
@@ -12,10 +13,13 @@ import json
 import os
 import re
 import struct
+import subprocess
 import sys
 import tempfile
 import traceback
 from pathlib import Path
+
+import trino_server
 
 COLUMNS = ["_kafka_partition", "_kafka_offset", "_kafka_timestamp", "_kafka_key", "_kafka_value", "_kafka_headers"]
 
@@ -28,6 +32,19 @@ def snippets(heading, url, page="tables.md"):
     text = (Path(__file__).parents[2] / "docs" / page).read_text()
     section = text.split(f"## {heading}\n")[1].split("\n#")[0]
     return [code.replace("http://127.0.0.1:8181", url) for code in re.findall(r"```\w+\n(.*?)```", section, re.S)]
+
+
+def statements(snippet):
+    """Splits a snippet of SQL where a line ends with a semicolon and the next is not indented."""
+    return [statement for statement in re.split(r";\n(?! )", snippet) if statement.strip()]
+
+
+def lookup_snippets(engine, key):
+    return [code.replace("KEY", key) for code in snippets(engine, "", "lookups.md")]
+
+
+def offsets(rows):
+    return {"offsets": sorted(row[0] for row in rows)}
 
 
 def digest(rows):
@@ -70,6 +87,12 @@ def arrow_values(table):
     return {"values": plain(table.to_pylist(maps_as_pydicts="strict"))}
 
 
+def arrow_star(table, column):
+    """Sums up SELECT *: its columns, its rows, and one column's values if it has that."""
+    values = table[column].to_pylist() if column in table.column_names else []
+    return {"values": [{"columns": table.column_names, "rows": table.num_rows, "sum": sum(v or 0 for v in values)}]}
+
+
 class DuckDB:
     def __init__(self, url):
         import duckdb
@@ -79,6 +102,10 @@ class DuckDB:
             package = Path(__import__(f"duckdb_extension_{name}").__file__).parent
             self.db.load_extension(str(next(package.rglob("*.duckdb_extension"))))
         self.db.execute(snippets("DuckDB", url)[0])
+        self.db.execute(lookup_snippets("DuckDB", "")[0])
+
+    def lookup(self, key):
+        return offsets(self.db.execute(lookup_snippets("DuckDB", key)[1]).fetchall())
 
     def scan(self, table, before=None):
         return digest(self.db.execute(select(table, "epoch_us", before)).fetchall())
@@ -88,6 +115,9 @@ class DuckDB:
 
     def values(self, table, columns, where):
         return arrow_values(self.db.execute(f"SELECT {columns} FROM tarn.{table} WHERE {where}").to_arrow_table())
+
+    def star(self, table, column):
+        return arrow_star(self.db.execute(f"SELECT * FROM tarn.{table}").to_arrow_table(), column)
 
     def write(self, table):
         self.db.execute(f"DROP TABLE tarn.{table}")
@@ -114,6 +144,11 @@ class PyIceberg:
         exec(snippets("PyIceberg", url)[0], scope)
         self.catalog = scope["catalog"]
 
+    def lookup(self, key):
+        scope = {"catalog": self.catalog}
+        exec(lookup_snippets("PyIceberg", key)[0], scope)
+        return {"offsets": sorted(scope["events"]["_kafka_offset"].to_pylist())}
+
     def scan(self, table, before=None):
         rows = self.catalog.load_table(table).scan(
             selected_fields=COLUMNS, row_filter=f"_kafka_timestamp < '{before}'" if before else "true"
@@ -126,8 +161,27 @@ class PyIceberg:
     def values(self, table, columns, where):
         return arrow_values(self.catalog.load_table(table).scan(selected_fields=columns.split(","), row_filter=where).to_arrow())
 
+    def star(self, table, column):
+        return arrow_star(self.catalog.load_table(table).scan().to_arrow(), column)
+
+    def properties(self, table):
+        return {"values": [dict(self.catalog.load_table(table).properties)]}
+
     def write(self, table):
         self.catalog.drop_table(table)
+
+
+class PyIcebergPlanned(PyIceberg):
+    """Leaves the planning to the catalog."""
+
+    def __init__(self, url):
+        scope = {}
+        exec(snippets("Planning in the catalog", url)[0], scope)
+        self.catalog = scope["catalog"]
+        assert self.catalog.supports_server_side_planning()
+
+    def count(self, table, before):
+        return {"rows": self.catalog.load_table(table).scan(row_filter=f"_kafka_timestamp < '{before}'").count()}
 
 
 class Spark:
@@ -143,6 +197,13 @@ class Spark:
         exec(connect.replace(packages[0], f'"spark.jars", "{",".join(map(str, jars))}"'), self.scope)
         self.spark = self.scope["spark"]
 
+    def lookup(self, key):
+        functions, query = lookup_snippets("Spark", key)
+        defined = self.spark.catalog.functionExists("kafka_partition")
+        for statement in statements(query if defined else functions + query):
+            rows = self.spark.sql(statement).collect()
+        return offsets(rows)
+
     def scan(self, table, before=None):
         return digest(self.spark.sql(select(table, "unix_micros", before)).collect())
 
@@ -151,6 +212,12 @@ class Spark:
 
     def values(self, table, columns, where):
         return {"values": [plain(row.asDict(True)) for row in self.spark.sql(f"SELECT {columns} FROM tarn.{table} WHERE {where}").collect()]}
+
+    def star(self, table, column):
+        return arrow_star(self.spark.sql(f"SELECT * FROM tarn.{table}").toArrow(), column)
+
+    def properties(self, table):
+        return {"values": [{row.key: row.value for row in self.spark.sql(f"SHOW TBLPROPERTIES tarn.{table}").collect()}]}
 
     def write(self, table):
         self.spark.sql(f"DROP TABLE tarn.{table}")
@@ -200,6 +267,94 @@ class SparkOnKafka:
         return digest(self.spark.sql("SELECT partition, offset, unix_micros(timestamp), key, value, headers FROM streamed").collect())
 
 
+def encoded_digest(rows, decode):
+    """Is digest for rows whose bytes came as text, and whose headers as lists."""
+
+    def nullable(text):
+        return None if text is None else decode(text)
+
+    return digest(
+        (partition, offset, micros, nullable(key), nullable(value), [{"key": k, "value": nullable(v)} for k, v, *_ in headers or []])
+        for partition, offset, micros, key, value, headers in rows
+    )
+
+
+class Trino:
+    def __init__(self, url):
+        store = json.loads(os.environ["TARN_STORE"])
+        catalog, example = snippets("Trino", url)
+        catalog = re.sub(r"https?://127.0.0.1:9000", store["endpoint"], catalog)
+        catalog = catalog.replace("ACCESS_KEY", store["access_key"]).replace("SECRET_KEY", store["secret_key"])
+        self.trino = trino_server.Trino(Path.cwd() / "trino", catalog, os.environ["TARN_TRINO_PORT"], cores=2, heap="1g")
+        self.trino.ask(statements(example)[0])
+
+    def scan(self, table, before=None):
+        micros = "CAST(round(to_unixtime(_kafka_timestamp) * 1000) AS bigint) * 1000"
+        where = f" WHERE _kafka_timestamp < from_iso8601_timestamp('{before}')" if before else ""
+        columns = ", ".join(COLUMNS).replace("_kafka_timestamp", micros)
+        return encoded_digest(self.trino.ask(f"SELECT {columns} FROM tarn.{table}{where}"), base64.b64decode)
+
+    def count(self, table):
+        return {"rows": self.trino.ask(f"SELECT count(*) FROM tarn.{table}")[0][0]}
+
+    def lookup(self, key):
+        return offsets(self.trino.ask(lookup_snippets("Trino", key)[0].rstrip(";\n")))
+
+    def write(self, table):
+        self.trino.ask(f"DROP TABLE tarn.{table}")
+
+
+class Flink:
+    def __init__(self, url):
+        libraries = [trino_server.JVM / "classes", trino_server.JVM / "flink/*", *(Path(sys.prefix) / "jars").glob("kafka-clients-*"), Path.cwd()]
+        classes = os.pathsep.join(map(str, libraries))
+        Path("KafkaPartition.java").write_text(lookup_snippets("Flink", "")[0])
+        subprocess.run(["javac", "-proc:none", "-cp", classes, "KafkaPartition.java"], check=True)
+        command = ["java", "-Xmx1g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", f"-Djava.io.tmpdir={Path.cwd()}", "-cp", classes, "FlinkSql"]
+        self.flink = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8")
+        connect, self.stream_snippet = snippets("Flink", url)
+        catalog, example = statements(connect)
+        self.ask(catalog, streaming=True)
+        self.ask(catalog)
+        self.ask(example)
+
+    def send(self, sql, streaming=False, limit=2**62):
+        print(json.dumps({"sql": sql, "streaming": streaming, "limit": limit}), file=self.flink.stdin, flush=True)
+
+    def receive(self):
+        answer = json.loads(self.flink.stdout.readline())
+        if "error" in answer:
+            raise RuntimeError("\n".join(line for line in answer["error"].splitlines() if not line.startswith("\t")))
+        return answer["rows"]
+
+    def ask(self, sql, streaming=False):
+        self.send(sql, streaming)
+        return self.receive()
+
+    def scan(self, table, before=None):
+        seconds = before and int(datetime.datetime.fromisoformat(before).timestamp())
+        where = f" WHERE _kafka_timestamp < TO_TIMESTAMP_LTZ({seconds}, 0)" if before else ""
+        return encoded_digest(self.ask(f"SELECT {', '.join(COLUMNS)} FROM tarn.{table}{where}"), bytes.fromhex)
+
+    def count(self, table):
+        return {"rows": self.ask(f"SELECT count(*) FROM tarn.{table}")[0][0]}
+
+    def lookup(self, key):
+        function, query = statements(lookup_snippets("Flink", key)[1])
+        self.ask(function)
+        return offsets(self.ask(query))
+
+    def write(self, table):
+        self.ask(f"DROP TABLE tarn.{table}")
+
+    def follow(self, rows):
+        """Starts a streaming query, which streamed() waits for until it has given so many rows."""
+        self.send(statements(self.stream_snippet)[0].replace("SELECT *", "SELECT " + ", ".join(COLUMNS)), streaming=True, limit=int(rows))
+
+    def streamed(self):
+        return encoded_digest(self.receive(), bytes.fromhex)
+
+
 def arrow_digest(rows):
     return digest(zip(*((rows[c].cast("int64") if c == "_kafka_timestamp" else rows[c]).to_pylist() for c in COLUMNS)))
 
@@ -212,6 +367,11 @@ class Polars:
         scope = {}
         exec(self.snippet.replace("live.orders", table), scope)
         return arrow_digest(scope["orders"].select(COLUMNS).collect().to_arrow())
+
+    def star(self, table, column):
+        scope = {}
+        exec(self.snippet.replace("live.orders", table), scope)
+        return arrow_star(scope["orders"].collect().to_arrow(), column)
 
 
 class ClickHouse:
@@ -227,6 +387,12 @@ class ClickHouse:
 
         rows = self.db.query(f"SELECT {', '.join(COLUMNS)} FROM tarn.`{table}` SETTINGS output_format_arrow_string_as_string = 0", "Arrow")
         return arrow_digest(pyarrow.ipc.open_file(rows.bytes()).read_all())
+
+    def star(self, table, column):
+        import pyarrow
+
+        rows = self.db.query(f"SELECT * FROM tarn.`{table}`", "Arrow")
+        return arrow_star(pyarrow.ipc.open_file(rows.bytes()).read_all(), column)
 
 
 def ten_attempts():
@@ -253,7 +419,8 @@ def main():
     answers = os.fdopen(os.dup(1), "w", buffering=1)
     os.dup2(2, 1)
     os.environ["PYICEBERG_CATALOG__TARN__S3__RETRY_STRATEGY_IMPL"] = "__main__.ten_attempts"
-    engine = {"DuckDB": DuckDB, "PyIceberg": PyIceberg, "Spark": Spark, "SparkOnKafka": SparkOnKafka, "Polars": Polars, "ClickHouse": ClickHouse}[sys.argv[1]](sys.argv[2])
+    engines = [DuckDB, PyIceberg, PyIcebergPlanned, Spark, SparkOnKafka, Trino, Flink, Polars, ClickHouse]
+    engine = {kind.__name__: kind for kind in engines}[sys.argv[1]](sys.argv[2])
     for line in sys.stdin:
         request = json.loads(line)
         try:

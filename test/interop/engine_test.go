@@ -4,6 +4,7 @@ package interop
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -36,6 +37,7 @@ type engine struct {
 
 type answer struct {
 	harness.Digest
+	Offsets    []int64
 	Operations []string
 	Values     []map[string]any
 	Error      string
@@ -56,7 +58,12 @@ func startEngine(t *testing.T, c *harness.Cluster, name string, env ...string) *
 	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, stdout, log
 	cmd.Env = append(os.Environ(), "SPARK_LOCAL_DIRS="+dir, "PYSPARK_PYTHON="+cmd.Path, "PYSPARK_DRIVER_PYTHON="+cmd.Path)
 	cmd.Env = append(cmd.Env, env...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that Spark's JVM ends with it
+	if name == "Trino" {
+		store, err := json.Marshal(c.Info().S3)
+		harness.Must(t, err)
+		cmd.Env = append(cmd.Env, "TARN_STORE="+string(store), fmt.Sprint("TARN_TRINO_PORT=", harness.FreePort(t)))
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that its JVM ends with it
 	if err := cmd.Start(); err != nil {
 		t.Fatalf("%v; run `make tools`", err)
 	}
@@ -79,15 +86,20 @@ func startEngine(t *testing.T, c *harness.Cluster, name string, env ...string) *
 // try calls a method of the engine's class.
 func (e *engine) try(method string, args ...string) (a answer, _ error) {
 	e.t.Helper()
-	harness.Must(e.t, json.NewEncoder(e.requests).Encode(map[string]any{"do": method, "args": append([]string{}, args...)}))
-	harness.Must(e.t, e.pipe.SetReadDeadline(time.Now().Add(2*harness.Patience)))
-	if err := e.answers.Decode(&a); err != nil {
-		e.t.Fatalf("%s gave no answer to %s %v: %v", e.name, method, args, err)
-	}
+	e.call(&a, method, args...)
 	if a.Error != "" {
 		return a, errors.New(a.Error)
 	}
 	return a, nil
+}
+
+func (e *engine) call(reply any, method string, args ...string) {
+	e.t.Helper()
+	harness.Must(e.t, json.NewEncoder(e.requests).Encode(map[string]any{"do": method, "args": append([]string{}, args...)}))
+	harness.Must(e.t, e.pipe.SetReadDeadline(time.Now().Add(2*harness.Patience)))
+	if err := e.answers.Decode(reply); err != nil {
+		e.t.Fatalf("%s gave no answer to %s %v: %v", e.name, method, args, err)
+	}
 }
 
 func (e *engine) do(method string, args ...string) answer {

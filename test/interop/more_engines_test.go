@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestPolarsAndClickHouseReadBothNamespaces(t *testing.T) {
+	tier.Outside(t)
 	for _, name := range []string{"Polars", "ClickHouse"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -30,6 +32,7 @@ func TestPolarsAndClickHouseReadBothNamespaces(t *testing.T) {
 }
 
 func TestSparkStreamsATopicAsKafka(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 3, Compactors: 1})
 	feed := c.Feed("orders", 50)

@@ -10,9 +10,11 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestEnginesReadASecuredClusterAsAnOrdinaryUser(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	const keyLife = 20 * time.Second
 	c := harness.Start(t, harness.Options{Secure: true, Compactors: 1, Flags: map[up.Role][]string{up.Broker: {"--engine-key-life", keyLife.String()}}})
@@ -28,9 +30,25 @@ func TestEnginesReadASecuredClusterAsAnOrdinaryUser(t *testing.T) {
 	c.Run("acl", "allow", "ana", "read", "--topic", "orders")
 	ana, truststore := c.AddUser("ana"), filepath.Join(t.TempDir(), "tarn.p12")
 	harness.Output(t, exec.Command("keytool", "-importcert", "-noprompt", "-file", ana.CA, "-keystore", truststore, "-storepass", "changeit"))
+	java := []string{"JAVA_TOOL_OPTIONS=-Djavax.net.ssl.trustStore=" + truststore + " -Djavax.net.ssl.trustStorePassword=changeit"}
 	trust := map[string][]string{
 		"PyIceberg": {"SSL_CERT_FILE=" + ana.CA, "REQUESTS_CA_BUNDLE=" + ana.CA},
-		"Spark":     {"JAVA_TOOL_OPTIONS=-Djavax.net.ssl.trustStore=" + truststore + " -Djavax.net.ssl.trustStorePassword=changeit"},
+		"Spark":     java,
+		"Trino":     java,
+		"Flink":     java,
+	}
+	for _, name := range []string{"Trino", "Flink"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := startEngine(t, c, name, append(trust[name], "TARN_PASSWORD="+ana.Password, "TARN_CA="+ana.CA)...)
+			e.expect(all, "scan", "live.orders")
+			e.expect(committed, "scan", "committed.orders")
+			for _, table := range []string{"live.whereabouts", "committed.whereabouts"} {
+				if _, err := e.try("scan", table); err == nil || !regexp.MustCompile("does not exist|not found").MatchString(err.Error()) {
+					t.Errorf("another's table %s gives %v", table, err)
+				}
+			}
+		})
 	}
 	for name, renewsInAQuery := range map[string]bool{"DuckDB": false, "PyIceberg": false, "Spark": true} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // awaitCommit waits until the committed table has all that was acknowledged.
@@ -34,6 +35,7 @@ func awaitSnapshot(t *testing.T, c *harness.Cluster, what string, want func(*ice
 }
 
 func TestEnginesReadWhatConsumersRead(t *testing.T) {
+	tier.Outside(t)
 	for _, name := range []string{"DuckDB", "PyIceberg", "Spark"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,6 +91,7 @@ func TestEnginesReadWhatConsumersRead(t *testing.T) {
 
 // DuckDB then goes back to a stored metadata.json, which it must unpack itself.
 func TestDuckDBReadsATableAsItWasWhenItsTransactionBegan(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1})
 	feed, duck := c.Feed("orders", 3), startEngine(t, c, "DuckDB")
@@ -102,6 +105,7 @@ func TestDuckDBReadsATableAsItWasWhenItsTransactionBegan(t *testing.T) {
 }
 
 func TestQueriesAndStreamsDoNotNoticeMerges(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 2, Grace: time.Minute}) // files first merge at this age
 	feed, tables := c.Feed("orders", 30), c.Tables()

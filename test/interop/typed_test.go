@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const (
@@ -76,6 +77,7 @@ func (ts *trips) expect(e *engine, columns, where string, first, end int) {
 }
 
 func TestEnginesReadTypedValuesAcrossASchemaChangeAndAMerge(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1, Grace: time.Minute})
 	c.CreateTopic("orders", 1)

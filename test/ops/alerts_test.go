@@ -10,6 +10,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const monitoring = "deploy/monitoring/"
@@ -32,6 +33,7 @@ func rules(t *testing.T) (all []rule) {
 }
 
 func TestPromtoolAcceptsTheRulesAndTheirTestsPass(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	for _, args := range []string{"check config --syntax-only prometheus.yml", "check rules --lint-fatal alerts.yml", "test rules alerts_test.yml"} {
 		cmd := exec.Command(harness.Tool(t, "promtool"), strings.Fields(args)...)

@@ -10,9 +10,11 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestBashCompletesCommandsFlagsAndChoices(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	// Runs what the script registers, as bash does at a tab.
 	const tab = `source <(tarn completion bash); [[ $(complete -p tarn) =~ -C\ \'?([a-z]+) ]] && COMP_LINE=$1 ${BASH_REMATCH[1]}`
@@ -20,7 +22,7 @@ func TestBashCompletesCommandsFlagsAndChoices(t *testing.T) {
 		"tarn co":                   "compactor completion consume",
 		"tarn topic de":             "delete describe",
 		"tarn broker --s3-b":        "--s3-bucket",
-		"tarn up --store-profile s": "standard storm",
+		"tarn up --store-profile s": "spells standard storm",
 	} {
 		cmd := exec.Command("bash", "-c", tab, "bash", line)
 		cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(harness.Binary(t))+":"+os.Getenv("PATH"))

@@ -14,9 +14,11 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestTheManifestsFitKubernetesSchemas(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	cmd := exec.Command(harness.Tool(t, "kubernetes-validate"), append([]string{"--strict"}, manifests(t)...)...)
 	cmd.Dir = inRepository(t, "deploy/kubernetes")
@@ -58,6 +60,7 @@ type container struct {
 }
 
 func TestThePodsMakeASecuredCluster(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	var processes []process
 	configMaps := map[string]map[string]string{}
@@ -70,6 +73,7 @@ func TestThePodsMakeASecuredCluster(t *testing.T) {
 			for i := range o.Spec.Replicas {
 				c, pod := o.Spec.Template.Spec.Containers[0], fmt.Sprint(o.Metadata.Name, "-", i)
 				fields := map[string]string{"metadata.name": pod, "metadata.labels['apps.kubernetes.io/pod-index']": strconv.Itoa(i)}
+				fields["metadata.labels['topology.kubernetes.io/zone']"] = fmt.Sprint("zone-", i)
 				env := maps.Clone(configMaps[c.EnvFrom[0].ConfigMapRef.Name])
 				for _, v := range c.Env {
 					env[v.Name] = fields[v.ValueFrom.FieldRef.FieldPath] + secrets[v.ValueFrom.SecretKeyRef.Key]
@@ -105,6 +109,7 @@ func units(t *testing.T, machine int) (processes []process) {
 }
 
 func TestTheUnitsMakeASecuredCluster(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	var processes []process
 	for machine := range 3 {
@@ -119,6 +124,7 @@ func TestTheUnitsMakeASecuredCluster(t *testing.T) {
 }
 
 func TestTheUnitsDoNotStartUntilTheirSecretsAreFilledIn(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	dir := certificates(t)
 	for _, p := range units(t, 0) {
@@ -130,6 +136,7 @@ func TestTheUnitsDoNotStartUntilTheirSecretsAreFilledIn(t *testing.T) {
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	if _, err := exec.LookPath("systemd-analyze"); err != nil {
 		t.Skip("this machine has no systemd")

@@ -8,12 +8,14 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // maxLines is for a node's whole life, so that nothing is logged for each request.
 const maxLines = 20
 
 func TestAHealthyClusterAndACleanStopLogNoWarning(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	t.Run("open", func(t *testing.T) { expectQuiet(t, false) })
 	t.Run("secured", func(t *testing.T) { expectQuiet(t, true) })

@@ -73,6 +73,9 @@ func rehearse(t *testing.T, processes []process) {
 	var nodes []*exec.Cmd
 	var admins, brokers []string
 	for _, p := range processes {
+		if p.args[0] == "broker" && (p.env["TARN_ENGINE_ROLE"] == "" || p.env["TARN_ZONE"] == "") {
+			t.Errorf("the broker on %s lacks its engine role or its zone", p.host)
+		}
 		folders := strings.NewReplacer(tlsDir, tls, dataDir, t.TempDir(), "CHANGE-ME", bucket.Bucket)
 		cmd := p.command(t, func(s string) string {
 			return folders.Replace(address.ReplaceAllStringFunc(s, func(a string) string { return local(p.host, a) }))

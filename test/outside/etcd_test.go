@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // startEtcd runs one member with etcd's defaults, but for flags, and returns its client address.
@@ -35,6 +36,7 @@ func startEtcd(t *testing.T, flags ...string) string {
 
 // One segment has more lanes than one of etcd's transactions may have operations.
 func TestEtcdsDefaultLimitsAreEnoughForALargeTopic(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Catalog: []string{startEtcd(t)}})
 	feed := c.Feed("wide", 300*lane.Slots)
@@ -46,6 +48,7 @@ func TestEtcdsDefaultLimitsAreEnoughForALargeTopic(t *testing.T) {
 }
 
 func TestAFullEtcdRefusesEventsAndRaisesTheAlarm(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, Catalog: []string{startEtcd(t, "--quota-backend-bytes=1000000")}})
 	c.CreateTopic("wide", 100*lane.Slots)
@@ -78,6 +81,7 @@ func TestAFullEtcdRefusesEventsAndRaisesTheAlarm(t *testing.T) {
 
 // This is the hazard of docs/etcd.md. Members of `tarn catalog` would wait for catalog-0.
 func TestEtcdLosesWritesToOneOldDiskAndTheNodesThenStop(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Catalogs: 3, Etcd: true})
 	feed := c.Feed("orders", 3)

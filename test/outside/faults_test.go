@@ -8,11 +8,13 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // The faults leave out lost disks, which etcd by itself does not survive, and
 // the death of moto, which keeps its objects in memory.
 func TestEveryPromiseHoldsUnderFaultsOnMotoAndStandAloneEtcd(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	binary := harness.Binary(t)
 	harness.Admit(t)

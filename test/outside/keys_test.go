@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const roles = "arn:aws:iam::123456789012:role/"
@@ -82,6 +83,7 @@ func (a account) agent(t *testing.T) string {
 }
 
 func TestKeysComeFromEachLinkOfTheStandardChain(t *testing.T) {
+	tier.Outside(t)
 	a := openAccount(t)
 	for name, c := range map[string]struct {
 		variables []string
@@ -110,6 +112,7 @@ func TestKeysComeFromEachLinkOfTheStandardChain(t *testing.T) {
 
 // A moto that checks signatures fails on the unsigned request for these keys, so this one checks none.
 func TestKeysComeFromAWebIdentity(t *testing.T) {
+	tier.Outside(t)
 	bucket := harness.StartS3(t, "moto")
 	bucket.AccessKey, bucket.SecretKey = "", ""
 	forgetKeys(t, bucket.Endpoint)
@@ -121,6 +124,7 @@ func TestKeysComeFromAWebIdentity(t *testing.T) {
 }
 
 func TestAClusterNeedsNoMoreThanThePolicyOfTheGuide(t *testing.T) {
+	tier.Outside(t)
 	a := openAccount(t)
 	t.Setenv("AWS_CONFIG_FILE", a.profile(t))
 	c := harness.Start(t, harness.Options{

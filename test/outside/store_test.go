@@ -12,10 +12,12 @@ import (
 
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // These are the corners that a small cluster seldom reaches.
 func TestOtherServersAnswerAsTheStandInDoes(t *testing.T) {
+	tier.Outside(t)
 	for _, server := range harness.S3Servers {
 		t.Run(server, func(t *testing.T) {
 			t.Parallel()

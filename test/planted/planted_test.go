@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const root = "../.."
@@ -49,6 +51,7 @@ func apply(t *testing.T, dir, patch string, flags ...string) {
 }
 
 func TestEveryPatchStillApplies(t *testing.T) {
+	tier.Outside(t)
 	eachPatch(t, func(t *testing.T, patch string) { apply(t, root, patch, "--check") })
 }
 
@@ -78,7 +81,7 @@ func TestTheSimulationCatchesEveryPlantedBug(t *testing.T) {
 
 func copyTree(t *testing.T) string {
 	dir := t.TempDir()
-	for _, folder := range []string{"internal", "test/sim"} {
+	for _, folder := range []string{"internal", "test/sim", "test/tier"} {
 		if err := os.CopyFS(filepath.Join(dir, folder), os.DirFS(filepath.Join(root, folder))); err != nil {
 			t.Fatal(err)
 		}

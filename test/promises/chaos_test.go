@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
@@ -39,6 +40,7 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 }
 
 func TestRegistryGroupsNewTopicsAndSQLKeepTheirPromisesUnderFaults(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	binary := harness.Binary(t)
 	harness.NeedSQL(t)
@@ -65,6 +67,7 @@ func TestRegistryGroupsNewTopicsAndSQLKeepTheirPromisesUnderFaults(t *testing.T)
 }
 
 func TestChangesOfRightsHoldUnderFaults(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	binary := harness.Binary(t)
 	harness.Admit(t)

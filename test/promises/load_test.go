@@ -9,19 +9,28 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func requireKept(t *testing.T, r *load.Report) {
 	t.Helper()
+	requireKeptBut(t, r, 0)
+}
+
+// requireKeptBut does not expect to read again the events that the test destroyed and a repair gave up.
+// That no others were given up is one of the promises that r has checked.
+func requireKeptBut(t *testing.T, r *load.Report, givenUp int64) {
+	t.Helper()
 	if r.Violations > 0 || r.Refused > 0 {
 		t.Errorf("%d violations, and %d events refused", r.Violations, r.Refused)
 	}
-	if c := r.Checked; r.Acked == 0 || c.Reads < 2*r.Acked || c.Tables.ComparedRows < r.Acked || c.ReadBack < r.Acked {
+	if c := r.Checked; r.Acked == 0 || c.Reads < 2*r.Acked || c.Tables.ComparedRows < r.Acked || c.ReadBack < r.Acked-givenUp {
 		t.Errorf("of %d events, checked only %+v and %+v", r.Acked, c, *c.Tables)
 	}
 }
 
 func TestLoadEndsWithTheFiguresThatScriptsRelyOn(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1})
 	output := strings.TrimSpace(c.Run("load", "--scale", "0.001", "--duration", "5s", "--seed", "1", "--untimed"))
@@ -56,6 +65,7 @@ func TestLoadEndsWithTheFiguresThatScriptsRelyOn(t *testing.T) {
 }
 
 func TestProducersThatIgnoreMetadataGetEveryPromise(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, flag := range []string{"--relay", "--no-relay"} {
 		t.Run(flag, func(t *testing.T) {

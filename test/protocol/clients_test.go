@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestFranzGoWithEveryCodecAndAcks(t *testing.T) {
@@ -63,6 +64,7 @@ func TestClientsOfOlderKafkas(t *testing.T) {
 }
 
 func TestKcatWithEveryCodecAndAcks(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	kcat := harness.Tool(t, "kcat")
 	c := harness.Start(t, harness.Options{})
@@ -100,6 +102,7 @@ func TestKcatWithEveryCodecAndAcks(t *testing.T) {
 }
 
 func TestKcatOfAnyAgeMayAskForMoreConnections(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	c.CreateTopic("t", 20)

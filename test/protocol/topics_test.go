@@ -13,9 +13,11 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestConsumersGetTheTopicsCodecOrElseTheBrokers(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Flags: map[up.Role][]string{up.Broker: {"--fetch-codec", "lz4"}}})
 	value := strings.Repeat("courier ", 100)

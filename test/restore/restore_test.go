@@ -19,10 +19,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/lab/up"
-	"github.com/tarnhq/tarn/internal/state/backup"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func must[T any](v T, err error) T {
@@ -87,14 +89,14 @@ func awaitRefusal(t *testing.T, c *harness.Cluster, names ...string) {
 	}
 }
 
-// awaitRoot waits until the bucket has a recovery root from after the call. One
-// may have been under way, and the sweep asks for one on every pass.
-func awaitRoot(t *testing.T, c *harness.Cluster) {
-	seen := objects(c, backup.Folder)
-	before := len(seen)
+// awaitSweep waits for a whole pass of the sweep, after which the bucket has an image
+// from after the call.
+func awaitSweep(t *testing.T, c *harness.Cluster) {
+	passes := func() float64 { return c.Sum(up.Compactor, "tarn_sweep_passes_total", "kind", "log") }
+	before := passes()
 	harness.Eventually(t, func() error {
-		if maps.Copy(seen, objects(c, backup.Folder)); len(seen) < before+2 {
-			return errors.New("no new recovery root")
+		if passes() < before+2 {
+			return errors.New("no whole pass of the sweep yet")
 		}
 		return nil
 	})
@@ -125,9 +127,10 @@ func register(t *testing.T, c *harness.Cluster, subject, field string) (id int) 
 	return id
 }
 
-func TestABackupFromBeforeAMergeAndASweepIsRolledForward(t *testing.T) {
+func TestAtLevelOneABackupFromBeforeAMergeAndASweepIsRolledForward(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Compactors: 1, Grace: 2 * time.Second, Flags: map[up.Role][]string{up.Compactor: {"--backup-every", "1h"}}})
+	c := harness.Start(t, harness.Options{Level: level.Oldest, Compactors: 1, Grace: 2 * time.Second, Flags: map[up.Role][]string{up.Compactor: {"--backup-every", "1h"}}})
 	ctx, admin := t.Context(), kadm.NewClient(c.Client())
 	orders := c.Feed("orders", 30)
 	harness.Must(t, orders.Send(300))
@@ -152,7 +155,7 @@ func TestABackupFromBeforeAMergeAndASweepIsRolledForward(t *testing.T) {
 	saved := acked(orders)
 	awaitTable(t, c, "tables.orders", saved)
 	awaitTable(t, c, "tables.clicks", acked(clicks))
-	awaitRoot(t, c)
+	awaitSweep(t, c)
 	for name := range objects(c, backup.Folder) {
 		if strings.HasSuffix(name, ".backup") {
 			harness.Must(t, c.Store().Delete(ctx, name)) // so that only the file is left
@@ -249,6 +252,7 @@ func TestABackupFromBeforeAMergeAndASweepIsRolledForward(t *testing.T) {
 }
 
 func TestACatalogThatIsPutBackUnderRunningNodesTakesNoWrite(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Compactors: 1})
 	feed := c.Feed("orders", 4)
@@ -259,7 +263,7 @@ func TestACatalogThatIsPutBackUnderRunningNodesTakesNoWrite(t *testing.T) {
 	c.Restart("catalog-0")
 	harness.Must(t, feed.Send(100))
 	awaitTable(t, c, "tables.orders", acked(feed))
-	awaitRoot(t, c)
+	awaitSweep(t, c)
 
 	c.Kill("catalog-0")
 	harness.Must(t, errors.Join(os.RemoveAll(dir), os.Rename(copied, dir)))

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -24,7 +23,6 @@ type scene struct {
 	t        *testing.T
 	registry *sr.Client
 	producer *kgo.Client
-	sql      func() string
 
 	mu    sync.Mutex
 	acked map[string]*harness.Digest
@@ -34,11 +32,6 @@ func start(t *testing.T, options harness.Options) *scene {
 	c := harness.Start(t, options)
 	return &scene{
 		Cluster: c, t: t, registry: newRegistry(t, c.Info().Registry), producer: c.Client(), acked: map[string]*harness.Digest{},
-		sql: sync.OnceValue(func() string {
-			path := filepath.Join(t.TempDir(), "tarn-sql")
-			harness.Output(t, exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/tarnhq/tarn/cmd/tarn-sql"))
-			return path
-		}),
 	}
 }
 
@@ -114,7 +107,8 @@ func (s *scene) expectStreamFromTables(topics ...string) {
 // expect compares a query's rows, in CSV.
 func (s *scene) expect(query string, want ...string) {
 	s.t.Helper()
-	csv := harness.Output(s.t, exec.CommandContext(s.t.Context(), s.sql(), "--cluster", s.Dir, "--format", "csv", query))
+	harness.NeedSQL(s.t)
+	csv := harness.Output(s.t, exec.CommandContext(s.t.Context(), harness.Binary(s.t)+"-sql", "--cluster", s.Dir, "--format", "csv", query))
 	if _, got, _ := strings.Cut(strings.TrimSpace(csv), "\n"); got != strings.Join(want, "\n") {
 		s.t.Errorf("%s\n got:\n%s\nwant:\n%s", query, got, strings.Join(want, "\n"))
 	}

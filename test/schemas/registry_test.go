@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func expectCode(t *testing.T, err error, code int, reason string) {
@@ -58,10 +59,8 @@ func TestFranzGoManagesSubjects(t *testing.T) {
 	}
 	_, err = r.CreateSchema(ctx, "orders-value", order("string total = 1;"))
 	harness.Must(t, err)
-	_, err = r.CreateSchema(ctx, "orders-value", order("Order parent = 2;"))
-	expectCode(t, err, 42201, "Order contains itself")
-	_, err = r.CreateSchema(ctx, "orders-value", order("string TOTAL = 2;"))
-	expectCode(t, err, 42201, `cannot tell the field "TOTAL" from "total"`)
+	_, err = r.CreateSchema(ctx, "orders-value", order("Absent parent = 2;"))
+	expectCode(t, err, 42201, "Absent")
 	harness.Must(t, r.ResetCompatibility(ctx, "orders-value")[0].Err)
 
 	_, err = r.DeleteSubject(ctx, money.Subject, sr.SoftDelete)
@@ -143,6 +142,7 @@ func TestWhatOneBrokerConfirmsEveryBrokerHasThroughCrashes(t *testing.T) {
 }
 
 func TestPythonsSerializersRoundTripAndFillColumns(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	s := start(t, harness.Options{})
 	topics := []string{"in_avro", "in_json", "in_protobuf"}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A format has two versions of a schema. The second widens n and adds city.
@@ -72,6 +73,7 @@ func (f format) event(id int, n int64, city string) *kgo.Record {
 }
 
 func TestASchemaEvolvesAndIsDeletedWhileTrafficFlows(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	s := start(t, harness.Options{Compactors: 2, Grace: 5 * time.Second})
 	var wg sync.WaitGroup
@@ -136,19 +138,26 @@ func TestASchemaEvolvesAndIsDeletedWhileTrafficFlows(t *testing.T) {
 }
 
 func TestASchemaMayArriveAfterTheFirstEvents(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	s := start(t, harness.Options{Compactors: 1, Grace: 5 * time.Second})
-	s.CreateTopic("late", 1)
+	s.CreateTopic("late", 1, "table.columns=schema")
 	send := func(text string) { harness.Must(t, s.produce(&kgo.Record{Topic: "late", Value: []byte(text)})) }
 	send(`{"n": 1}`)
 	s.awaitFolded("late")
 	s.register("late-value", sr.TypeJSON, formats[2].versions[0])
-	s.expect("SELECT count(n) FROM late", "0")
 	send(`{"n": 2}`)
-	const query = "SELECT _kafka_offset, n, decode(_kafka_value)->>'n' FROM %s.late ORDER BY 1"
-	s.expect(fmt.Sprintf(query, "live"), "0,,1", "1,2,")
+	// The old row is filled in at some moment. Until then its value is whole, and never in both places.
+	s.expect("SELECT _kafka_offset, concat(n, decode(_kafka_value)->>'n') FROM live.late ORDER BY 1", "0,1", "1,2")
+	s.expect("SELECT n FROM live.late WHERE _kafka_offset = 1", "2")
+	harness.Eventually(t, func() error {
+		if filled := s.Run("sql", "--format", "csv", "SELECT count(*) AS typed FROM tables.late WHERE _kafka_value IS NULL"); filled != "typed\n2\n" {
+			return fmt.Errorf("the table has %q", filled)
+		}
+		return nil
+	})
 	s.expectStreamFromTables("late")
-	s.expect(fmt.Sprintf(query, "tables"), "0,,1", "1,2,")
+	s.expect("SELECT _kafka_offset, n, _kafka_value IS NULL FROM tables.late ORDER BY 1", "0,1,true", "1,2,true")
 }
 
 func TestABadValueKeepsItsRowAndItsBytesAndIsCounted(t *testing.T) {
@@ -170,7 +179,7 @@ func TestABadValueKeepsItsRowAndItsBytesAndIsCounted(t *testing.T) {
 		}
 		switch f.kind {
 		case sr.TypeJSON:
-			bad["wrong type"] = []byte(`{"n":"seven","city":"Oslo"}`)
+			bad["null for a number"] = []byte(`{"n":null,"city":"Oslo"}`)
 			bad["absurd nesting"] = []byte(`{"n":7,"x":` + strings.Repeat("[", 200_000) + strings.Repeat("]", 200_000) + `}`)
 		case sr.TypeProtobuf:
 			bad["absurd nesting"] = frame(id, slices.Concat(good, slices.Repeat([]byte{9<<3 | 3}, 200_000), slices.Repeat([]byte{9<<3 | 4}, 200_000))...)
@@ -191,7 +200,7 @@ func TestABadValueKeepsItsRowAndItsBytesAndIsCounted(t *testing.T) {
 		s.expect(`SELECT _kafka_offset, decode(_kafka_key), _kafka_value IS NULL FROM tables.`+f.topic+` WHERE _kafka_error IS NOT NULL ORDER BY 1`, unfit[f.topic]...)
 		s.expect(`SELECT count(*) FROM tables.`+f.topic+` WHERE _kafka_error IS NULL AND `+agrees, fmt.Sprint(len(unfit[f.topic])+1))
 	}
-	s.expect(`SELECT city FROM tables.in_json WHERE _kafka_key = 'wrong type'`, "Oslo")
+	s.expect(`SELECT city FROM tables.in_json WHERE _kafka_key = 'null for a number'`, "Oslo")
 	// A fold that is done again counts its rows again.
 	if got := s.Sum(up.Compactor, "tarn_fold_rows_total", "value", "unfit"); got < float64(total) {
 		t.Errorf("the metric counts %v unfit values, want %d", got, total)

@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func replace(t *testing.T, path string, data []byte) {
@@ -46,6 +47,7 @@ func awaitServed(t *testing.T, c *harness.Cluster, ca, node certs.Pair) {
 }
 
 func TestCertificatesAndTheCAChangeUnderTraffic(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	needOwnCatalog(t)
 	c := harness.Start(t, harness.Options{Secure: true, Compactors: 1, Catalogs: 3, Stores: 2})

@@ -12,9 +12,11 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestAnEtcdWithTLSAndItsOwnUsersCanBeTheCatalog(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	env := map[up.Role][]string{}
 	c := harness.Start(t, harness.Options{Secure: true, Etcd: true, Brokers: 1, StoreProfile: "none", Env: env})

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -150,6 +151,7 @@ func TestNoHTTPServerGoesRoundTheGate(t *testing.T) {
 		"internal/node/admin/admin.go":   "tried above",
 		"cmd/tarn-sql/serve.go":          "tried above",
 		"internal/lab/up/front.go":       "tried above",
+		"internal/lab/chaos/damage.go":   "only `tarn chaos` runs it, and the store behind it checks every signature",
 		"internal/lab/s3/server.go":      "every request must be signed",
 		"internal/node/catalog/peers.go": "every connection needs a node's certificate",
 		"internal/node/catalog/tls.go":   "likewise",
@@ -190,4 +192,28 @@ func TestTokenHoldsAtEveryBrokerUntilThePasswordChanges(t *testing.T) {
 	w.setPassword("ana", "a new password")
 	w.Resume("broker-1")
 	everywhere(http.StatusUnauthorized)
+}
+
+// No user may use the route by which they do: the first test here tries it.
+func TestBrokersFoldPartsOfEachOthersUnionReads(t *testing.T) {
+	t.Parallel()
+	w := startWeb(t, harness.Options{Brokers: 2})
+	parts := func(what string) float64 { return w.Sum(up.Broker, "tarn_live_parts_total", "outcome", what) }
+	// A broker keeps a part if it is the idler one, or if the table is its to fold. So try more tables.
+	for i := 0; parts("sent") == 0; i++ {
+		name := fmt.Sprint(secret, i)
+		feed := w.Feed(name, 1, "table.lag.ms=900000")
+		for _, n := range w.Info().Role(up.Broker) {
+			w.must(feed.Send(1))
+			harness.Eventually(t, func() error {
+				return w.expect(http.StatusOK, w.admin, "GET", n.HTTP+"/v1/namespaces/live/tables/"+name)
+			})
+		}
+		if i == 100 {
+			t.Fatal("neither broker ever asked the other")
+		}
+	}
+	if failed := parts("failed"); failed > 0 {
+		t.Errorf("%v parts failed", failed)
+	}
 }

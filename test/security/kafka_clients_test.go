@@ -17,6 +17,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/login"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func installed(t *testing.T, path string) string {
@@ -24,6 +25,7 @@ func installed(t *testing.T, path string) string {
 }
 
 func TestKafkasOwnToolsManageUsersAndACLs(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1})
 	admin := c.Info().Security
@@ -85,6 +87,7 @@ else:
 `
 
 func TestStockClientsLogInWithEveryMechanism(t *testing.T) {
+	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Secure: true})
 	c.CreateTopic("t", 1)

@@ -111,6 +111,10 @@ func kafkaRules(id [16]byte) []kafkaRule {
 		rule(&kmsg.DeleteTopicsRequest{TopicNames: []string{t}, Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: id}}}, topic(access.Delete)),
 
 		rule(&kmsg.DescribeClientQuotasRequest{}, cluster(access.DescribeConfigs)),
+		rule(&kmsg.AlterClientQuotasRequest{Entries: []kmsg.AlterClientQuotasRequestEntry{{
+			Entity: []kmsg.AlterClientQuotasRequestEntryEntity{{Type: "user", Name: new("nobody")}},
+			Ops:    []kmsg.AlterClientQuotasRequestEntryOp{{Key: "producer_byte_rate", Value: 1}},
+		}}}, cluster(access.AlterConfigs)),
 		rule(&kmsg.DescribeUserSCRAMCredentialsRequest{}, cluster(access.Describe)),
 		rule(&kmsg.AlterUserSCRAMCredentialsRequest{Upsertions: []kmsg.AlterUserSCRAMCredentialsRequestUpsertion{{
 			Name: "intruder", Mechanism: 1, Iterations: 4096, Salt: []byte("salt"), SaltedPassword: bytes.Repeat([]byte{1}, 32),

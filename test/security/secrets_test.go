@@ -13,9 +13,11 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/login"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestEveryCommandWorksAndNoSecretShowsInArgumentsLogsOrMetrics(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	debug := []string{"--log-level", "debug"}
 	flags := map[up.Role][]string{up.Broker: debug, up.Compactor: debug, up.Store: debug, up.Catalog: debug}

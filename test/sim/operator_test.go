@@ -3,13 +3,19 @@ package sim
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/lab/check"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
 // rejoinTime is long enough for a healed broker to be listed by all, and for a
@@ -20,12 +26,61 @@ const rejoinTime = 8 * time.Second
 func (w *world) settle() {
 	w.note("caught up")
 	time.Sleep(rejoinTime)
+	w.awaitPardons()
 	w.requireAllListed()
 	w.restartAll(w.brokers())
 	report, err := check.Run(context.Background(), check.Config{Catalog: w.catalog, Store: w.store, Bucket: bucket, Depth: check.Files})
 	if err != nil || report.Violations > 0 {
 		w.violate(sound, "%v %v", report.Found, err)
 	}
+	if !w.Holes && !w.AcceptLoss && !report.Holes.IsZero() {
+		w.violate(sound, "nobody asked for holes, and there are %v", report.Holes)
+	}
+	for cause, n := range report.Holes.All() {
+		w.count("holes "+cause.String(), n)
+	}
+}
+
+// awaitPardons waits for the brokers that a fault has got avoided, for as long as docs/slow-nodes.md
+// says that they may be. Meanwhile every broker must be announced, and all others listed.
+func (w *world) awaitPardons() {
+	const firstHold, longestRetest = 15 * time.Second, 16 * time.Second
+	avoided := func() map[string]health.Verdict {
+		verdicts := must(checkup.Read(context.Background(), w.catalog, "broker")).Verdicts
+		maps.DeleteFunc(verdicts, func(_ string, v health.Verdict) bool { return v.Share() > 0 })
+		return verdicts
+	}
+	verdicts := avoided()
+	if len(verdicts) == 0 {
+		return
+	}
+	w.note("still avoided: %v", verdicts)
+	w.count("avoided brokers", int64(len(verdicts)))
+	announced := must(w.catalog.Read(context.Background(), catalog.Latest, route.Announcements)).Ranges[0]
+	if len(announced) != w.Brokers {
+		w.violate(verify.Recovers, "only %d brokers are announced", len(announced))
+	}
+	if len(verdicts) > max(w.Brokers/3, 1) {
+		w.violate(verify.Recovers, "over a third of %d brokers are avoided: %v", w.Brokers, verdicts)
+	}
+	for _, n := range w.brokers() {
+		listed := w.listedBy(n)
+		for _, other := range w.brokers() {
+			_, isAvoided := verdicts[other.name]
+			if !isAvoided && !slices.Contains(listed, other.name+":"+kafkaPort) {
+				w.violate(verify.Recovers, "%s sends clients only to %v, with %v avoided", n.name, listed, verdicts)
+			}
+		}
+	}
+
+	var hold time.Duration
+	for _, v := range verdicts {
+		hold = max(hold, firstHold<<(2*(v.Strikes-1)), firstHold<<v.Failures)
+	}
+	for deadline := time.Now().Add(hold + longestRetest); len(avoided()) > 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Second)
+	}
+	time.Sleep(rejoinTime)
 }
 
 func (w *world) requireAllListed() {

@@ -57,13 +57,10 @@ type trap struct {
 func (w *world) newProcess(name string, seed uint64) *process {
 	p := &process{
 		world: w, name: name, ended: make(chan struct{}),
-		catalog: catalog.NewFaulty(w.catalog, seed, calmCatalog), store: objstore.NewFaulty(w.store, seed),
+		catalog: catalog.NewFaulty(w.link, seed, calmCatalog), store: objstore.NewFaulty(w.nodesStore(), seed),
 	}
 	p.ports = map[string]*port{kafkaPort: newPort(&p.fromClients, &p.towardClients), httpPort: newPort(&p.fromClients, &p.towardClients)}
 	p.catalog.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (result catalog.Result, err error) {
-		if txn.Writes(catalog.Key("hurry")) {
-			w.count("union reads delegated", 1)
-		}
 		if p.around("commit", func() { result, err = send() }) != nil {
 			return catalog.Result{}, fmt.Errorf("%w: %w", catalog.ErrUnknown, errDead)
 		}

@@ -31,8 +31,17 @@ type scenario struct {
 	Padding int32
 	// IntoHour is when the run begins, so that some cut their files at the hour.
 	IntoHour time.Duration
-	// DelegateBytes, if set, is so small that union reads leave every tail of two bands to the compactors.
+	// DelegateBytes, if set, is so small that union reads cut their tails into a part for each entry.
 	DelegateBytes int64
+	// DamageEvery, if set, and AcceptLoss are as in damage.Config.
+	DamageEvery time.Duration
+	AcceptLoss  bool
+	// ScrubBytesPerS, if set, has compactors scrub.
+	ScrubBytesPerS int64
+	// Holes says that an operator makes holes all the while.
+	Holes bool
+	// WriterEvents, if set, has only as many brokers write as the load needs.
+	WriterEvents int
 
 	topics []larkfield.Topic
 	faults []fault
@@ -100,8 +109,11 @@ func simulate(s *scenario) (*world, error) {
 		Iceberg: front, Dial: w.dial, HTTP: &http.Client{Transport: engine{transport, w}}, GetObject: w.store.getAsEngine,
 		Workload: s.Workload, Topics: s.topics, Rate: 12, Producers: 4, Partitions: 1, Duration: s.Duration, Seed: s.Seed,
 		Retention: s.Retention, Grace: s.Grace, FetchBytes: s.FetchBytes, PollEvery: 2 * time.Second, RequestTimeout: 5 * time.Second,
-		LeanOnly: true, Leaderless: true, Untimed: true, ReadBackEverywhere: true,
+		LeanOnly: true, HearLateAcks: true, Leaderless: true, Untimed: true, ReadBackEverywhere: true,
 		During: w.torment, BeforeReadBack: w.settle, OnViolation: w.record,
+	}
+	if s.Holes {
+		w.addHoles(&config)
 	}
 	if s.Typed {
 		config.Registry = front
@@ -110,11 +122,18 @@ func simulate(s *scenario) (*world, error) {
 		config.Kafka = append(config.Kafka, n.name+":"+kafkaPort)
 		config.UnionReaders = append(config.UnionReaders, "http://"+n.name+":"+httpPort)
 	}
+	if w.vandal != nil {
+		w.addDamage(ctx, &config)
+	}
 	report, err := load.Run(ctx, config)
 	if err != nil {
 		return w, err
 	}
-	if report.Refused > 0 {
+	forgotten := false
+	if w.vandal != nil {
+		forgotten = w.judgeDamage(ctx)
+	}
+	if report.Refused > 0 && !forgotten {
 		w.violate(verify.Recovers, "%d events were never acknowledged: %v", report.Refused, report.Troubles)
 	}
 	for _, trouble := range report.Troubles {

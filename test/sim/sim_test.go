@@ -41,7 +41,9 @@ func inBubble(t *testing.T, test func(*testing.T)) {
 	synctest.Test(t, test)
 }
 
-func TestEveryPromiseHoldsInSimulation(t *testing.T) {
+func TestEveryPromiseHoldsInSimulation(t *testing.T) { runSeeds(t, newScenario) }
+
+func runSeeds(t *testing.T, newScenario func(seed uint64) *scenario) tally {
 	total := tally{}
 	defer func() { t.Log(total) }()
 	inBubble(t, func(t *testing.T) {
@@ -58,4 +60,5 @@ func TestEveryPromiseHoldsInSimulation(t *testing.T) {
 			}
 		}
 	})
+	return total
 }

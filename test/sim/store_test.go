@@ -31,7 +31,7 @@ func folderOf(name string) string {
 }
 
 func (s *watchedStore) Put(ctx context.Context, name string, data []byte) error {
-	if old, err := s.Get(ctx, name, objstore.Whole); err == nil && !bytes.Equal(old, data) {
+	if old, err := s.Get(ctx, name, objstore.Whole); err == nil && !bytes.Equal(old, data) && !s.world.damaged(name) {
 		s.world.violate(writeOnce, "%s was overwritten", name)
 	}
 	s.world.count("put "+folderOf(name), 1)
@@ -79,7 +79,7 @@ func (e engine) RoundTrip(request *http.Request) (*http.Response, error) {
 		w.count("snapshots kept for the grace", 1)
 		w.lives.Go(func() {
 			time.Sleep(left)
-			if _, err := w.store.Get(context.Background(), string(match[1]), objstore.Whole); err != nil {
+			if _, err := w.store.Get(context.Background(), string(match[1]), objstore.Whole); err != nil && !w.damaged(string(match[1])) {
 				w.violate(verify.FilesKept, "%v after %s: %v", w.Grace, request.URL, err)
 			}
 		})

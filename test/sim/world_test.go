@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/lab/damage"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/node/broker"
 	"github.com/tarnhq/tarn/internal/node/compactor"
@@ -41,8 +43,10 @@ type world struct {
 	*scenario
 	began   time.Time
 	catalog *catalog.Memory
+	link    catalog.Catalog // how nodes reach it
 	store   *watchedStore
-	nodes   []*node // the brokers first
+	vandal  *damage.Vandal // nil in a run without damage
+	nodes   []*node        // the brokers first
 	lives   sync.WaitGroup
 	abort   context.CancelFunc // ends the run
 
@@ -65,7 +69,11 @@ type node struct {
 
 func newWorld(s *scenario) *world {
 	w := &world{scenario: s, began: time.Now(), catalog: catalog.NewMemory(), tally: tally{}}
+	w.link = w.catalog
 	w.store = newWatchedStore(w)
+	if s.DamageEvery > 0 {
+		w.vandal = w.newVandal()
+	}
 	for i := range int32(s.Brokers) {
 		w.nodes = append(w.nodes, &node{name: fmt.Sprint("broker-", i), id: i, run: w.runBroker})
 	}
@@ -80,14 +88,14 @@ func (w *world) compactors() []*node { return w.nodes[w.Brokers:] }
 
 func (w *world) runBroker(ctx context.Context, n *node, p *process) error {
 	return broker.New(broker.Config{
-		Self:    route.Broker{ID: n.id, Host: n.name, Port: 9092},
-		Catalog: catalogDoor{p.catalog, p}, Store: p.store,
+		Self:       route.Broker{ID: n.id, Host: n.name, Port: 9092, HTTPPort: int32(must(strconv.Atoi(httpPort)))},
+		RawCatalog: catalogDoor{p.catalog, p}, Store: p.store,
 		Engines:   objstore.S3Config{Bucket: bucket, Endpoints: []string{"http://store"}},
-		DialRelay: w.relayDialer(p),
-		Kafka:     p.ports[kafkaPort], HTTP: p.ports[httpPort],
+		DialRelay: w.relayDialer(p), DialHelper: w.helperDialer(p),
+		Kafka: p.ports[kafkaPort], HTTP: p.ports[httpPort],
 		MemoryBytes: 512 << 20, GroupRetention: time.Hour, Codec: segment.MinLZ,
 		FlushAfter: w.FlushAfter, CheckpointEntries: w.CheckpointEntries, MaxBacklog: w.MaxBacklog, DelegateBytes: w.DelegateBytes,
-		Now: p.clock.Now, Logger: p.logger(),
+		WriterEvents: w.WriterEvents, Now: p.clock.Now, Logger: p.logger(),
 	}).Run(ctx)
 }
 
@@ -96,6 +104,18 @@ func (w *world) relayDialer(p *process) func(context.Context, string) (net.Conn,
 	if w.Seed%2 == 1 {
 		return nil
 	}
+	return w.brokerDialer(p)
+}
+
+func (w *world) helperDialer(p *process) func(context.Context, string) (net.Conn, error) {
+	dial := w.brokerDialer(p)
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		w.count("connections for parts of union reads", 1)
+		return dial(ctx, address)
+	}
+}
+
+func (w *world) brokerDialer(p *process) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		if err := p.frozen.pass(ctx); err != nil {
 			return nil, err
@@ -106,8 +126,9 @@ func (w *world) relayDialer(p *process) func(context.Context, string) (net.Conn,
 
 func (w *world) runCompactor(ctx context.Context, n *node, p *process) error {
 	return compactor.New(compactor.Config{
-		Name: n.name, Catalog: catalogDoor{p.catalog, p}, Store: p.store, Bucket: bucket,
-		Grace: w.Grace, BackupEvery: 15 * time.Second, MemoryBytes: 1 << 30, Now: p.clock.Now, Past: p.clock.Past, Logger: p.logger(),
+		Name: n.name, RawCatalog: catalogDoor{p.catalog, p}, Store: p.store, Bucket: bucket,
+		ScrubBytesPerSecond: w.ScrubBytesPerS,
+		Grace:               w.Grace, BackupEvery: 15 * time.Second, MemoryBytes: 1 << 30, Now: p.clock.Now, Past: p.clock.Past, Logger: p.logger(),
 	}).Run(ctx)
 }
 
@@ -220,9 +241,17 @@ func (l logWriter) Write(line []byte) (int, error) {
 	if _, text, _ := strings.Cut(strings.TrimSpace(string(line)), " "); !l.p.dead.Load() {
 		l.p.world.note("%s %s", l.p.name, text)
 		outage := strings.Contains(text, "injected") || strings.Contains(text, "context")
-		if strings.Contains(text, "run tarn check") || strings.Contains(text, "cannot fold an entry") && !outage {
-			l.p.world.violate(noAlarm, "%s %s", l.p.name, text)
+		if strings.Contains(text, "checksum mismatch") || strings.Contains(text, "run tarn check") || strings.Contains(text, "cannot fold an entry") && !outage {
+			l.p.world.alarm(l.p.name, text)
 		}
 	}
 	return len(line), nil
+}
+
+func (w *world) alarm(node, text string) {
+	if w.vandal != nil {
+		w.count("alarms of damage", 1)
+		return
+	}
+	w.violate(noAlarm, "%s %s", node, text)
 }

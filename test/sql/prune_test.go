@@ -15,6 +15,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const (
@@ -94,6 +95,7 @@ func parcels(t *testing.T) session {
 }
 
 func TestPruningAndSchemaChanges(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	whole := parcels(t)
 	run := func(name string, test func(session)) {

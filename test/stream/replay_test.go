@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 var sweeping = harness.Options{Compactors: 2, Grace: 5 * time.Second, Flags: map[up.Role][]string{up.Broker: {"--checkpoint-entries=4"}}}
@@ -86,6 +87,7 @@ func TestTableFilesAloneGiveBackTheSameBytes(t *testing.T) {
 // Each pass begins in table files and ends in the log, while folding, merging
 // and sweeping move the boundary between them.
 func TestConsumersCrossFromTableToLogWhileTheBoundaryMoves(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, sweeping)
 	feed := c.Feed("orders", 45)

@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/s3"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func awaitBrokers(t *testing.T, c *harness.Cluster, n int) {
@@ -101,6 +102,7 @@ func leaveBroker0While(t *testing.T, fault func(http.ResponseWriter, *http.Reque
 }
 
 func TestNoBrokerLeavesWhenTheStoreIsDownForAll(t *testing.T) {
+	tier.Slow(t)
 	c := harness.Start(t, harness.Options{Brokers: 3})
 	feed := c.Feed("events", 20) // one lane, so two brokers are idle and notice nothing
 	stop := feed.Flow(100)

@@ -9,9 +9,11 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestWithoutCompactorsTheCatalogStaysSmallAndOnlyTopicsThatAreBehindAreRefused(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const checkpointEntries, maxBacklog = 4, 12
 	c := harness.Start(t, harness.Options{Compactors: 1, Grace: 4 * time.Second, Flags: brokerFlags(

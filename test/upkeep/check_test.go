@@ -2,6 +2,8 @@ package upkeep
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
@@ -64,18 +66,35 @@ func TestCheckNamesWhatWasDamagedAndFails(t *testing.T) {
 	expectNamed(file, "is not in the bucket", func([]byte) error { return store.Delete(t.Context(), file) })
 }
 
+// reseal gives each record batch the checksum of what it holds now.
+func reseal(t *testing.T, batches []byte) {
+	const checksumAt, coveredFrom = 17, 21
+	for len(batches) > 0 {
+		batch, rest, err := record.Cut(batches)
+		harness.Must(t, err)
+		binary.BigEndian.PutUint32(batch[checksumAt:], crc32.Checksum(batch[coveredFrom:], crc32.MakeTable(crc32.Castagnoli)))
+		batches = rest
+	}
+}
+
 // forge changes one byte of one value in a block.
 func forge(t *testing.T, data []byte, ref segment.Ref) []byte {
 	for nth := range 1000 {
 		block, err := segment.Decode(slices.Clone(data[ref.Offset:][:ref.Length]), nil)
 		harness.Must(t, err)
+		var value []byte
 		harness.Must(t, record.Scan(block.Data, func(_ record.Offset, r *record.Record) error {
 			if len(r.Value) <= nth {
 				return nil
 			}
-			r.Value[nth] ^= 1
+			value = r.Value
 			return record.Stop
 		}))
+		if value == nil {
+			break
+		}
+		value[nth] ^= 1 // only now, since Scan checks the batch's checksum
+		reseal(t, block.Data)
 		for _, codec := range []segment.Codec{segment.Plain, segment.MinLZ} {
 			if forged := segment.Append(nil, block, codec); int64(len(forged)) == ref.Length {
 				return slices.Concat(data[:ref.Offset], forged, data[ref.Offset+ref.Length:])

@@ -14,12 +14,14 @@ import (
 	"github.com/tarnhq/tarn/internal/node/clock"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const day = 24 * time.Hour
 
 // Each clock jumps while its node runs, and the node is then restarted with it.
 func TestOneClockADayAheadOrBehindExpiresNothingEarly(t *testing.T) {
+	tier.Slow(t)
 	for _, node := range []string{"broker-0", "compactor-0", "catalog-0", "store-0", "store-1"} {
 		t.Run(node, func(t *testing.T) {
 			t.Parallel()
@@ -110,6 +112,7 @@ func expectDatedSince(t *testing.T, c *harness.Cluster, feed *harness.Feed, topi
 
 // Here every clock moves, so a day has really passed.
 func TestQuietLaneForgetsItsProducersAfterADay(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{
 		Brokers: 1, Compactors: 1, Grace: 4 * time.Second, WrongClocks: true, Flags: brokerFlags("--checkpoint-entries=4"),

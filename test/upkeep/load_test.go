@@ -18,12 +18,13 @@ import (
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/node/admin"
-	"github.com/tarnhq/tarn/internal/state/backup"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const (
@@ -35,6 +36,7 @@ const (
 )
 
 func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := loadUnderFaults(t, 0, merged, swept)
 	awaitBucket(t, c, func(r check.Report) bool { return r.FileBytes > 0 && r.Bytes <= r.FileBytes*105/100 })
@@ -57,6 +59,7 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 }
 
 func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := loadUnderFaults(t, 20*time.Second, merged, expired, swept)
 	// What stays is each table's empty snapshot and starts, producers' state for a day, and the catalog's backups.

@@ -5,7 +5,10 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/api/shed"
 )
 
 const (
@@ -38,13 +41,16 @@ func (p *pace) step(sure int64, move func() (int64, error)) (int64, error) {
 func paced(next http.Handler, patience time.Duration, maxBodyBytes int64) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
+		held := heldBy(r)
 		if r.Body != http.NoBody {
 			// For a body that the handler leaves unread, which net/http then reads.
 			_ = control.SetReadDeadline(time.Now().Add(patience))
 			r = r.WithContext(r.Context())
-			r.Body = &pacedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBodyBytes), pace: pace{patience, patience, control.SetReadDeadline}}
+			body := &pacedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBodyBytes), pace: pace{patience, patience, control.SetReadDeadline}, held: held}
+			defer func() { held.Free(int(body.cost.Load())) }()
+			r.Body = body
 		}
-		next.ServeHTTP(&pacedReply{w, pace{patience, patience, control.SetWriteDeadline}}, r)
+		next.ServeHTTP(&pacedReply{w, pace{patience, patience, control.SetWriteDeadline}, held}, r)
 		// For what is still buffered, which may have to wait for that body.
 		_ = control.SetWriteDeadline(time.Now().Add(2 * patience))
 	})
@@ -53,6 +59,8 @@ func paced(next http.Handler, patience time.Duration, maxBodyBytes int64) http.H
 type pacedBody struct {
 	io.ReadCloser
 	pace
+	held  *shed.Conn[string]
+	cost  atomic.Int64 // of what has been read, perhaps by another goroutine than the handler's
 	ended error
 }
 
@@ -67,17 +75,22 @@ func (b *pacedBody) Read(p []byte) (int, error) {
 		return int64(n), err
 	})
 	b.ended = err
+	b.cost.Add(n * bodyGrowth)
+	b.held.Hold(int(n * bodyGrowth))
 	return int(n), err
 }
 
 type pacedReply struct {
 	http.ResponseWriter
 	pace
+	held *shed.Conn[string]
 }
 
 func (w *pacedReply) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *pacedReply) Write(p []byte) (written int, err error) {
+	w.held.Hold(len(p) * replyGrowth)
+	defer w.held.Free(len(p) * replyGrowth)
 	for first := true; err == nil && (first || written < len(p)); first = false {
 		part := p[written:min(written+stepBytes, len(p))]
 		_, err = w.step(int64(len(part)), func() (int64, error) {

@@ -25,6 +25,11 @@ const (
 type Limits struct {
 	Connections int   // 2,048
 	BodyBytes   int64 // 4 MiB
+	// MemoryBytes is for connections, the bodies of their requests, and replies that
+	// they have not read: 256 MiB. Beyond it, the host with the most loses connections.
+	MemoryBytes int
+	// Shedding, if set, is told of each such connection.
+	Shedding func(host string, heldBytes int)
 	// Patience is how long a client may take over its handshake, over its
 	// headers, and for each stall in a body or a reply: 10 s.
 	Patience time.Duration
@@ -37,9 +42,14 @@ type Limits struct {
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, limits Limits) error {
 	patience := cmp.Or(limits.Patience, 10*time.Second)
 	crowd := &crowd{limit: cmp.Or(limits.Connections, 2048), places: map[net.Conn]*list.Element{}}
+	memory := newMemory(limits)
 	server := &http.Server{
-		Handler:           paced(handler, patience, cmp.Or(limits.BodyBytes, 4<<20)),
-		ConnState:         crowd.track,
+		Handler:     paced(handler, patience, cmp.Or(limits.BodyBytes, 4<<20)),
+		ConnContext: memory.open,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			memory.track(conn, state)
+			crowd.track(conn, state)
+		},
 		ReadHeaderTimeout: patience,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -85,14 +95,17 @@ type crowd struct {
 }
 
 func (c *crowd) track(conn net.Conn, state http.ConnState) {
-	evicted := c.move(conn, state)
-	// Closing TLS would first send an alert, and wait for a client that does not read.
-	if secure, ok := evicted.(interface{ NetConn() net.Conn }); ok {
-		evicted = secure.NetConn()
+	if evicted := c.move(conn, state); evicted != nil {
+		cut(evicted)
 	}
-	if evicted != nil {
-		_ = evicted.Close()
+}
+
+// cut closes a connection at once. Closing TLS would first send an alert, and wait for a client that does not read.
+func cut(conn net.Conn) {
+	if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		conn = secure.NetConn()
 	}
+	_ = conn.Close()
 }
 
 func (c *crowd) move(conn net.Conn, state http.ConnState) (evicted net.Conn) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/pulse"
 )
 
@@ -18,6 +20,8 @@ const (
 	firstFrames, firstFrameEvery = 8, 250 * time.Millisecond
 	// memberTimeout is the longest that a dead member of the catalog delays a frame.
 	memberTimeout = time.Second
+	// standingsTimeout is the same for a slow catalog.
+	standingsTimeout = 500 * time.Millisecond
 )
 
 type frame struct {
@@ -58,6 +62,9 @@ func (c *Console) streamCluster(w http.ResponseWriter, r *http.Request) {
 		next := time.After(pulse.Step)
 		members, _ := c.members.get(ctx, struct{}{}, pulse.Step/2, c.askMembers) // fails only if ctx has ended
 		f := frame{View: c.monitor.Look(), Broker: c.cfg.Broker, Members: members, ReadOnly: c.cfg.Cluster.ReadOnly()}
+		if standings, err := c.standings.get(ctx, struct{}{}, pulse.Step/2, c.readStandings); err == nil {
+			f.Nodes = markAvoided(f.Nodes, standings)
+		}
 		if ctx.Err() != nil || json.NewEncoder(w).Encode(f) != nil || http.NewResponseController(w).Flush() != nil {
 			return
 		}
@@ -91,4 +98,34 @@ func (c *Console) askMembers(ctx context.Context) ([]member, error) {
 		members = append(members, member{m.Address, health, m.Trouble, m.Role, m.Term, m.Bytes})
 	}
 	return members, nil
+}
+
+// avoided is the health of a node that is up, and has less than its share of the work.
+const avoided pulse.Health = "avoided"
+
+// readStandings leaves out a role that cannot be read, since the page says when the catalog is down.
+func (c *Console) readStandings(ctx context.Context) (map[pulse.Role]*checkup.Standings, error) {
+	ctx, cancel := context.WithTimeout(ctx, standingsTimeout)
+	defer cancel()
+	all := map[pulse.Role]*checkup.Standings{}
+	for _, role := range []pulse.Role{pulse.Broker, pulse.Compactor} {
+		if standings, err := checkup.Read(ctx, c.cfg.Catalog, string(role)); err == nil {
+			all[role] = standings
+		}
+	}
+	return all, nil
+}
+
+func markAvoided(nodes []pulse.Node, standings map[pulse.Role]*checkup.Standings) []pulse.Node {
+	nodes = slices.Clone(nodes)
+	for i, node := range nodes {
+		if standings[node.Role] == nil || node.Health != pulse.Up {
+			continue
+		}
+		if why := standings[node.Role].Describe(node.Name); why != "" {
+			nodes[i].Health = avoided
+			nodes[i].Trouble = why
+		}
+	}
+	return nodes
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/pulse"
@@ -37,7 +38,7 @@ const (
 // Config is what a Console needs.
 type Config struct {
 	Broker  string // this one's name
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Store   objstore.Store
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
@@ -62,6 +63,7 @@ type Console struct {
 	requests, streams chan struct{}
 	groups            groupCache
 	members           memo[struct{}, []member]
+	standings         memo[struct{}, map[pulse.Role]*checkup.Standings]
 	surveys           memo[topic.ID, *survey]
 	lags              memo[topic.ID, *lags]
 	layouts           memo[topic.ID, *layout]

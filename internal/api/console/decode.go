@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
 
 const (
@@ -34,6 +35,8 @@ type event struct {
 	// Decoded is set if Value is the event's row of the table, and not its own bytes.
 	Decoded bool   `json:"decoded,omitempty"`
 	Unfit   string `json:"unfit,omitempty"`
+	// Extra is what the event has beyond the table's columns, as they are now.
+	Extra *content `json:"extra,omitempty"`
 }
 
 type header struct {
@@ -107,7 +110,9 @@ func (d decoder) event(partition int32, offset record.Offset, r *record.Record) 
 	for i := range d.vectors {
 		d.vectors[i].Reset()
 	}
-	switch row := d.shredder.Shred(r.Value); {
+	row := d.shredder.ShredNamed(r.Value, tablefile.SchemaHeader(r.Headers))
+	e.Extra = show(row.Extra, maxValueBytes)
+	switch {
 	case row.Unfit != nil:
 		e.Unfit = show(row.Unfit, maxKeyBytes).Text
 	case e.Value.Form == "json":

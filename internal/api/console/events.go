@@ -133,6 +133,8 @@ func (c *Console) fetch(ctx context.Context, wants []read.Want, end func(int32) 
 					}
 					return nil
 				}))
+				// A batch may also cover a hole after its last event.
+				w.Offset = max(w.Offset, min(batch.End()+batch.Shift, end(w.Partition)))
 			}
 			if w.Err != nil {
 				return w.Err

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
@@ -60,16 +61,44 @@ func (c *Console) drawIndex(r *http.Request, t *topic.Topic) (any, error) {
 	}
 	whole := p.row(0, t.Partitions)
 	reply := struct {
-		InTable record.Offset `json:"in_table"`
-		InLog   record.Offset `json:"in_log"`
-		Files   int64         `json:"files"`
-		Bytes   int64         `json:"bytes"`
-		Rows    []row         `json:"rows"`
-	}{whole.InTable, whole.InLog, s.root.Iceberg.Files, s.root.Iceberg.Bytes, nil}
+		InTable   record.Offset `json:"in_table"`
+		InLog     record.Offset `json:"in_log"`
+		Files     int64         `json:"files"`
+		Bytes     int64         `json:"bytes"`
+		ExtraRows int64         `json:"extra_rows"`
+		Backfill  *backfill     `json:"backfill,omitempty"`
+		Rows      []row         `json:"rows"`
+	}{InTable: whole.InTable, InLog: whole.InLog, Files: s.root.Iceberg.Files, Bytes: s.root.Iceberg.Bytes, ExtraRows: tableOf(s.root).ExtraRows}
+	if reply.Backfill, err = c.backfill(r.Context(), t, s.root); err != nil {
+		return nil, err
+	}
 	for width := rowWidth(to - from); from < to; from += width {
 		reply.Rows = append(reply.Rows, p.row(from, min(from+width, to)))
 	}
 	return reply, nil
+}
+
+// A backfill tells which columns old rows have yet to catch up with.
+type backfill struct {
+	Rows    int64    `json:"rows"`
+	Columns []string `json:"columns"`
+}
+
+// backfill returns nil if no column is incomplete.
+func (c *Console) backfill(ctx context.Context, t *topic.Topic, root *index.Root) (*backfill, error) {
+	l, err := c.layout(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	schema := root.Iceberg.Schema(c.cfg.Cluster.Level(), l.Layout)
+	if schema.Backfill, err = c.index.Backfill(ctx, root, l.Layout); err != nil {
+		return nil, err
+	}
+	columns := schema.Incomplete()
+	if len(columns) == 0 {
+		return nil, nil
+	}
+	return &backfill{Rows: schema.Backfill.Rows, Columns: columns}, nil
 }
 
 // rowWidth returns the least round number of partitions that needs no more than maxRows.
@@ -89,6 +118,7 @@ func (p picture) row(from, to int32) row {
 		r.Start += p.starts.At(partition)
 		r.InLog += max(p.ends.At(partition)-p.starts.At(partition), 0)
 	}
+	var folded record.Offset // events and holes
 	for _, chain := range p.chains {
 		if chain.FirstPartition >= to || chain.FirstPartition+int32(len(chain.Ends)) <= from {
 			continue
@@ -97,7 +127,9 @@ func (p picture) row(from, to int32) row {
 			next := piece{commitMs: n.MinCommit}
 			for _, run := range n.Runs {
 				if from <= run.Partition && run.Partition < to {
-					next.Events += max(run.End-max(run.First, p.starts.At(run.Partition)), 0)
+					offsets := max(run.End-max(run.First, p.starts.At(run.Partition)), 0)
+					folded += offsets
+					next.Events += min(offsets, record.Offset(run.Rows()))
 				}
 			}
 			if n.IsFile() {
@@ -109,7 +141,7 @@ func (p picture) row(from, to int32) row {
 		}
 	}
 	// A survey that was made before the topic grew lacks the new partitions.
-	r.InLog = max(r.InLog-r.InTable, 0)
+	r.InLog = max(r.InLog-folded, 0)
 	slices.SortStableFunc(r.Pieces, func(a, b piece) int { return cmp.Compare(a.commitMs, b.commitMs) })
 	r.Pieces = joinSlivers(r.Pieces, r.InTable)
 	return r

@@ -26,15 +26,16 @@ const (
 )
 
 type topicFacts struct {
-	Name        string `json:"name"`
-	Table       string `json:"table"`
-	Partitions  int32  `json:"partitions"`
-	RetentionMs int64  `json:"retention_ms"` // -1 is for ever
-	TableLagMs  int64  `json:"table_lag_ms"`
+	Name         string `json:"name"`
+	Table        string `json:"table"`
+	Partitions   int32  `json:"partitions"`
+	RetentionMs  int64  `json:"retention_ms"` // -1 is for ever
+	TableLagMs   int64  `json:"table_lag_ms"`
+	TableColumns string `json:"table_columns"`
 }
 
 func factsOf(t *topic.Topic) topicFacts {
-	f := topicFacts{t.Name, t.Table, t.Partitions, t.Config.Retention().Milliseconds(), t.Config.TableLag().Milliseconds()}
+	f := topicFacts{t.Name, t.Table, t.Partitions, t.Config.Retention().Milliseconds(), t.Config.TableLag().Milliseconds(), t.Config.TableColumns()}
 	if t.Config.Retention() == topic.Forever {
 		f.RetentionMs = -1
 	}
@@ -45,10 +46,13 @@ type tableFacts struct {
 	Rows  int64 `json:"rows"`
 	Files int64 `json:"files"`
 	Bytes int64 `json:"bytes"`
+	// ExtraRows have values beyond their typed columns.
+	ExtraRows int64 `json:"extra_rows"`
 }
 
 func tableOf(root *index.Root) tableFacts {
-	return tableFacts{root.Iceberg.Rows, root.Iceberg.Files, root.Iceberg.Bytes}
+	s := root.Iceberg
+	return tableFacts{Rows: s.Rows, Files: s.Files, Bytes: s.Bytes, ExtraRows: min(max(s.ExtraRows, 0), s.Rows)}
 }
 
 // number reads a parameter that lies from least to most, or is absent.
@@ -125,15 +129,18 @@ func (c *Console) layout(ctx context.Context, t *topic.Topic) (*layout, error) {
 		if err != nil {
 			return nil, err
 		}
-		l := &layout{}
-		if l.Layout, err = c.cfg.Schemas.Evolve(t.Name, table.Layout); err == nil {
-			l.tree, err = column.NewTree(l.Columns())
+		l := &layout{Layout: table.Layout}
+		if t.Config.TableColumns() != topic.ColumnsNone {
+			if l.Layout, err = c.cfg.Schemas.Evolve(t.Name, table.Layout, nil); err != nil {
+				return nil, err
+			}
 		}
+		l.tree, err = column.NewTree(l.Columns())
 		return l, err
 	})
 }
 
-// typed returns the columns that come from schemas.
+// typed returns the columns that come from schemas or from inference.
 func (l *layout) typed() []*column.Node {
 	all := l.tree.Root.Children
 	return all[len(all)-len(l.Typed):]
@@ -146,11 +153,11 @@ type shownColumn struct {
 	Children []shownColumn `json:"children,omitempty"`
 }
 
-func showColumns(columns []column.Column, own bool) (shown []shownColumn) {
+func showColumns(columns []column.Column) (shown []shownColumn) {
 	for _, c := range columns {
-		s := shownColumn{Name: c.Name, Type: c.Type(), Own: own}
-		if !own {
-			s.Children = showColumns(c.Children, own)
+		s := shownColumn{Name: c.Name, Type: c.Type(), Own: c.ID < column.FirstTypedID}
+		if !s.Own {
+			s.Children = showColumns(c.Children)
 		}
 		shown = append(shown, s)
 	}
@@ -162,11 +169,16 @@ func (c *Console) describeTopic(r *http.Request, t *topic.Topic) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	roots, _, err := index.ReadRoots(r.Context(), c.cfg.Catalog, catalog.Latest, t.ID)
+	if err != nil {
+		return nil, err
+	}
+	shown := roots[0].Iceberg.Schema(c.cfg.Cluster.Level(), l.Layout)
 	reply := struct {
 		topicFacts
 		Columns []shownColumn  `json:"columns"`
 		Schema  map[string]any `json:"schema,omitempty"`
-	}{topicFacts: factsOf(t), Columns: append(showColumns(l.Typed, false), showColumns(column.Own(), true)...)}
+	}{topicFacts: factsOf(t), Columns: showColumns(shown.Columns)}
 	schemas := c.cfg.Schemas.Current()
 	if v, err := schemas.Version(t.Name+"-value", schema.Latest, schema.Live); err == nil {
 		s := schemas.ByID(v.ID)

@@ -14,9 +14,9 @@ var (
 	errOtherSite = errors.New("a page of another site may not use this route")
 )
 
-// checkBrowser refuses what a page of another site can make a browser send. The
+// CheckBrowser refuses what a page of another site can make a browser send. The
 // browser would add a password that it remembers, and it can reach loopback.
-func checkBrowser(r *http.Request, secured bool) error {
+func CheckBrowser(r *http.Request, secured bool) error {
 	// A GET can start a build too, so only following a link is let through.
 	site := r.Header.Get("Sec-Fetch-Site")
 	if (site == "cross-site" || site == "same-site") && r.Header.Get("Sec-Fetch-Dest") != "document" || crossOrigin.Check(r) != nil {

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -129,6 +130,16 @@ func (g *Router) Secured() bool {
 	return g.cfg.Access.Secured() || g.cfg.Token+g.cfg.MonitorToken != ""
 }
 
+// Account returns to whose share of this node a request counts: its user's, or in an
+// open cluster its host's.
+func (g *Router) Account(r *http.Request) string {
+	if session := CallerOf(r).Session; session != nil && g.Secured() {
+		return session.User()
+	}
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return host
+}
+
 func (g *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.mux.ServeHTTP(w, r) }
 
 var (
@@ -141,8 +152,12 @@ func (g *Router) admit(r *http.Request, rule Rule) (_ Caller, status int, err er
 	if rule.public {
 		return nobody, 0, nil
 	}
-	if err := checkBrowser(r, g.Secured()); err != nil {
+	if err := CheckBrowser(r, g.Secured()); err != nil {
 		return nobody, http.StatusForbidden, err
+	}
+	// Only a node's certificate is ever verified: see certs.Source.SharedHTTP.
+	if rule.node && (!g.Secured() || r.TLS != nil && len(r.TLS.VerifiedChains) > 0) {
+		return nobody, 0, nil
 	}
 	var caller Caller
 	session, err := g.identify(r, rule)

@@ -10,6 +10,7 @@ import (
 type Rule struct {
 	text            string
 	public, monitor bool
+	node            bool
 	allows          func(*access.Rights, *http.Request) bool
 }
 
@@ -25,6 +26,8 @@ var (
 	Operator = Where("an operator", func(rights *access.Rights, _ *http.Request) bool { return rights.Super() })
 	// Monitor also admits the holder of Config.MonitorToken.
 	Monitor = Rule{text: "an operator or a monitor", monitor: true, allows: Operator.allows}
+	// Node admits a caller with a node's certificate, and no user of a secured cluster.
+	Node = Rule{text: "a node's certificate", node: true, allows: func(*access.Rights, *http.Request) bool { return false }}
 )
 
 // Where admits users for whom allows reports true. text completes "it needs".

@@ -55,7 +55,7 @@ func TestBrokerWithoutCatalogCallsNoTopicUnknown(t *testing.T) {
 func TestBrokerThatStaysCutOffSendsClientsToOthers(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	other := route.New(route.Config{Catalog: f.catalog, Topics: f.others, Self: route.Broker{ID: 8, Host: "elsewhere", Zone: "b"}, Logger: f.cfg.Logger})
+	other := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: route.Broker{ID: 8, Host: "elsewhere", Zone: "b"}, Logger: f.cfg.Logger})
 	var routers sync.WaitGroup
 	t.Cleanup(routers.Wait)
 	routers.Go(func() { other.Run(t.Context()) })

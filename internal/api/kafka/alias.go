@@ -1,9 +1,24 @@
 package kafka
 
-import (
-	"fmt"
-	"strings"
+// Showing a client each broker under several ids.
+//
+// librdkafka puts one partition in a request, and with idempotence keeps five
+// requests in flight on a connection. That is some twenty requests a second to
+// an object store. But it opens a connection for each broker id, and any broker
+// takes any partition, so more ids at the same address lift the limit.
+//
+// A producer gets them when a broker has seen it starve (produce_starved.go), or when
+// its client id asks. See journal/librdkafka-connections.md.
 
+import (
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/fanout"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -13,52 +28,112 @@ const (
 	maxAliasedID            = firstAliasID/maxConnectionsPerBroker - 1
 )
 
-// An aliasCount is how many more ids a client is shown for each broker.
-//
-// librdkafka puts one partition in a request, and with idempotence keeps five
-// requests in flight on a connection. That is some fifteen requests a second to
-// an object store. But it opens a connection for each broker id, and any broker
-// takes any partition, so more ids at the same address lift the limit.
-// See journal/librdkafka-connections.md.
-type aliasCount int32
+// An aliasing deals partitions out to a broker's ids: run neighbours at a time, to
+// count ids in turn. The zero value leaves them all to its own.
+type aliasing struct{ run, count int32 }
 
-// brokers returns each of real, followed by its aliases.
-func (n aliasCount) brokers(real []route.Broker) []route.Broker {
-	if n == 0 {
-		return real
+func granted(g fanout.Grant, t *topic.Topic) aliasing {
+	if !g.Covers(t.ID) {
+		return aliasing{}
 	}
-	var all []route.Broker
-	for _, b := range real {
-		for i := range int32(n) + 1 {
-			alias := b
-			if alias.ID = n.id(b.ID, i); i == 0 || alias.ID != b.ID {
-				all = append(all, alias)
-			}
-		}
-	}
-	return all
+	return aliasing{run: g.Run, count: maxConnectionsPerBroker}
 }
 
-// id returns the id under which a broker takes a partition.
-func (n aliasCount) id(broker, partition int32) int32 {
-	i := partition % (int32(n) + 1)
+// leader returns the id under which a partition's broker takes it.
+func (a aliasing) leader(routes *route.Table, t *topic.Topic, partition int32) int32 {
+	id, slot := t.Place(partition)
+	broker := routes.Lane(id).ID
+	if a.count == 0 {
+		return broker
+	}
+	// Counting by lanes puts small topics side by side, as if they were one.
+	place := int64(id)*lane.Slots + int64(slot)
+	return aliasID(broker, int32(place/int64(a.run)%int64(a.count)))
+}
+
+func aliasID(broker, i int32) int32 {
 	if i == 0 || broker > maxAliasedID {
 		return broker
 	}
 	return firstAliasID + broker*maxConnectionsPerBroker + i
 }
 
-// confusedByAliases recognises librdkafka before 2.10, which tells brokers apart
-// by their address: given two ids for one, it renames it for ever. A binding
-// gives its own version, librdkafka's, or "OWN-rdkafka-VERSION".
-func confusedByAliases(software, version string) bool {
-	if !strings.Contains(software, "rdkafka") && !strings.HasPrefix(software, "confluent-kafka") {
-		return false
+// aliases are those of one client.
+type aliases struct {
+	asked int32 // the connections to each broker that its id asks for
+	grant fanout.Grant
+}
+
+// aliasesFor chooses them for a reply to Metadata.
+func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics []described) aliases {
+	software := c.clientSoftware()
+	if software == oldLibrdkafka || software == unnamed {
+		return aliases{}
 	}
-	if _, inner, ok := strings.Cut(version, "rdkafka-"); ok {
-		version = inner
+	if who.connections > 1 {
+		return aliases{asked: who.connections}
 	}
-	var major, minor int
-	fmt.Sscanf(version, "%d.%d", &major, &minor) // one that cannot be read counts as old
-	return major < 2 || major == 2 && minor < 10
+	// A consumer or an admin client may have the producer's host and id. Only a producer would have topics created.
+	producer := c.starvation.produced.Load() || req.AllowAutoTopicCreation && len(req.Topics) > 0
+	if software != librdkafka || !producer {
+		return aliases{}
+	}
+
+	client := c.fanoutClient(who)
+	grant := c.server.cfg.Fanout.Of(client)
+	if grant.Run == 0 {
+		return aliases{}
+	}
+	// It may write to more topics than were seen while it starved.
+	var named []*topic.Topic
+	for _, d := range topics {
+		if d.err == nil && len(req.Topics) > 0 {
+			named = append(named, d.topic)
+		}
+	}
+	next := extended(grant, named, grant.Run, c.server.cfg.Topics.Current())
+	if grant.Aging() || !equalGrants(next, grant) {
+		_ = c.server.cfg.Fanout.Replace(c.working, client, grant, next) // or the old one serves
+	}
+	return aliases{grant: c.server.cfg.Fanout.Of(client)}
+}
+
+func (a aliases) of(t *topic.Topic) aliasing {
+	if a.asked > 1 {
+		return aliasing{run: 1, count: a.asked}
+	}
+	return granted(a.grant, t)
+}
+
+// brokers returns the real ones, and then their aliases. The list does not depend on
+// which topics were asked about, since librdkafka closes the connections that one lacks.
+func (a aliases) brokers(routes *route.Table, topics *topic.Set) []route.Broker {
+	ids := map[int32]route.Broker{}
+	if a.asked > 1 {
+		for _, b := range routes.Brokers {
+			for i := int32(1); i < a.asked && routes.Writes(b.ID); i++ {
+				ids[aliasID(b.ID, i)] = b
+			}
+		}
+	}
+	for _, id := range a.grant.Topics {
+		t := topics.ByID(id)
+		if t == nil {
+			continue
+		}
+		dealt := a.of(t)
+		for partition := range t.Partitions {
+			id, _ := t.Place(partition)
+			ids[dealt.leader(routes, t, partition)] = routes.Lane(id)
+		}
+	}
+
+	all := slices.Clip(routes.Brokers)
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		if alias := ids[id]; alias.ID != id {
+			alias.ID = id
+			all = append(all, alias)
+		}
+	}
+	return all
 }

@@ -15,16 +15,24 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	resp := kmsg.NewPtrApiVersionsResponse()
 	if r.version > r.api.newest {
 		resp.ErrorCode = kerr.UnsupportedVersion.Code
-	} else if decoded, err := r.decode(); err != nil {
+	} else if _, err := c.decode(r); err != nil {
 		return err
 	} else {
-		req := decoded.(*kmsg.ApiVersionsRequest)
-		resp.Version, c.plain = r.version, confusedByAliases(req.ClientSoftwareName, req.ClientSoftwareVersion)
+		resp.Version = r.version
 	}
+	// Newer versions begin with the same two fields, and franz-go does not ask again. Older ones are empty.
+	in := r.decoder()
+	name := string(in.string())
+	version := string(in.string())
+	c.software.Store(int32(softwareOf(name, version)))
+	c.steering.knownClient = outlivesReplicas(name, version)
+
 	for _, a := range c.server.apis {
 		if a != nil {
 			resp.ApiKeys = append(resp.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: int16(a.key), MinVersion: a.oldest, MaxVersion: a.newest})
 		}
 	}
+	c.charge(r, 0)
+	resp.ThrottleMillis = r.throttleMillis
 	return out.message(resp)
 }

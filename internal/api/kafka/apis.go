@@ -51,6 +51,7 @@ func served() []*api {
 		decoded(0, 0, (*Server).describeUsers),
 		decoded(0, 0, (*Server).alterUsers),
 		decoded(0, 1, (*Server).describeClientQuotas),
+		decoded(0, 1, (*Server).alterClientQuotas),
 	}
 }
 
@@ -60,13 +61,20 @@ type api struct {
 	oldest        int16
 	newest        int16
 	firstFlexible int16 // the version from which lengths are varints, and tags exist
+	appetite      appetite
+	outlines      []outlined // by version; Produce and Fetch are decoded by hand, and have none
 
 	// answer encodes the body of the reply. An error closes the connection.
 	answer func(*conn, *request, *encoder) error
 }
 
 func newAPI(key kmsg.Key, oldest, newest int16, answer func(*conn, *request, *encoder) error) *api {
-	a := &api{key: key, oldest: oldest, newest: newest, answer: answer}
+	a := &api{key: key, oldest: oldest, newest: newest, answer: answer, appetite: appetites[key]}
+	if key != kmsg.Produce && key != kmsg.Fetch {
+		for version := range newest + 1 {
+			a.outlines = append(a.outlines, outlineOf(key, version))
+		}
+	}
 	for probe := key.Request(); a.firstFlexible <= newest; a.firstFlexible++ {
 		if probe.SetVersion(a.firstFlexible); probe.IsFlexible() {
 			break
@@ -81,12 +89,16 @@ func newAPI(key kmsg.Key, oldest, newest int16, answer func(*conn, *request, *en
 func decoded[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
 	var none Req
 	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
-		req, err := r.decode()
+		req, err := c.decode(r)
 		if err != nil {
 			return err
 		}
-		resp := handle(c.server, c.working, r.who, req.(Req))
+		resp := handle(c.server, c.charging(r.who), r.who, req.(Req))
 		resp.SetVersion(r.version)
+		c.charge(r, 0)
+		if throttled, ok := any(resp).(kmsg.SetThrottleResponse); ok {
+			throttled.SetThrottle(r.throttleMillis)
+		}
 		return out.message(resp)
 	})
 }

@@ -84,7 +84,7 @@ func BenchmarkProduceCodec(b *testing.B) {
 		for b.ReportAllocs(); b.Loop(); p.reset() {
 			p.decode(newDecoder(wire, true), req.Version, f.cfg.Topics.Current())
 			out.truncate(mark{})
-			p.encode(&out, req.Version)
+			p.encode(&out, req.Version, 0)
 		}
 	})
 	b.Run("kmsg", func(b *testing.B) {
@@ -106,6 +106,6 @@ func BenchmarkLayoutOf20000PartitionsWithoutTheCache(b *testing.B) {
 	f, _ := wideFixture(b, 20_000)
 	f.cfg.Topics.Sync(b.Context())
 	for b.Loop() {
-		layoutKey{f.topic, f.cfg.Router.Current(), 0, true, true, true}.encode()
+		layoutKey{topic: f.topic, routes: f.cfg.Router.Current(), offline: true, epochs: true, flexible: true}.encode()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
@@ -14,14 +15,18 @@ type caller struct {
 	host     string
 	groups   *groupLink
 	rights   *access.Rights
-	// waited says that the client has waited for a reply on this connection. So
-	// what it sends is younger than the connection's mark.
+	quotas   *quota.Set // from which limits were found
+	limits   *limits    // nil if no quota applies
+	// waited says that a request has begun to arrive on this connection when all
+	// before it were answered. See groupLink.
 	waited bool
 
 	// A client id is the only setting that every client passes to the broker, so
 	// it carries the client's wishes: "billing,zone=eu-1a,connections=64".
-	zone    string
-	aliases aliasCount
+	zone        string
+	connections int32 // to each broker
+	// replaysOnSpares vouches for a client that outlivesReplicas does not know.
+	replaysOnSpares bool
 }
 
 // relay reports whether the caller is another broker, with many producers'
@@ -35,14 +40,20 @@ func (who caller) havingWaited() *caller {
 
 // named returns the caller with another client id.
 func (who caller) named(clientID string) *caller {
-	who.clientID, who.zone, who.aliases = clientID, "", 0
+	who.clientID = clientID
+	who.zone = ""
+	who.connections = 0
+	who.replaysOnSpares = false
+	who.quotas, who.limits = nil, nil
 	for word := range strings.FieldsFuncSeq(clientID, func(r rune) bool { return r == ',' || r == ';' || r == ' ' }) {
 		switch name, value, _ := strings.Cut(word, "="); name {
 		case "zone", "zone_id", "ws_az", "diskless_az", "diskless_rack_id": // ours, and other systems' words for it
 			who.zone = value
+		case "replay":
+			who.replaysOnSpares = value == "spares"
 		case "connections":
 			if n, err := strconv.Atoi(value); err == nil && n > 1 {
-				who.aliases = aliasCount(min(n, maxConnectionsPerBroker) - 1)
+				who.connections = int32(min(n, maxConnectionsPerBroker))
 			}
 		}
 	}

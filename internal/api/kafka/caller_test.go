@@ -12,12 +12,12 @@ func TestClientIDCarriesWishes(t *testing.T) {
 	for id, want := range map[string]caller{
 		"billing":                       {},
 		"myzone=a,connections=x":        {},
-		"billing,zone=a,connections=3":  {zone: "a", aliases: 2},
-		"ws_az=b connections=999999999": {zone: "b", aliases: maxConnectionsPerBroker - 1},
+		"billing,zone=a,connections=3":  {zone: "a", connections: 3},
+		"ws_az=b connections=999999999": {zone: "b", connections: maxConnectionsPerBroker},
 		"connections=-4;zone_id=c":      {zone: "c"},
 	} {
 		want.clientID = id
-		expect(t, id, *caller{zone: "before", aliases: 9}.named(id), want)
+		expect(t, id, *caller{zone: "before", connections: 9}.named(id), want)
 	}
 }
 
@@ -37,6 +37,9 @@ func TestClientThatAsksForConnectionsIsShownMoreBrokers(t *testing.T) {
 		expect(t, "partitions of an id", led[b.NodeID], 3)
 		expect(t, "port", b.Port, resp.Brokers[0].Port)
 	}
+	nameless := f.dialAs("connections=10")
+	ask[*kmsg.ApiVersionsResponse](nameless, &kmsg.ApiVersionsRequest{Version: 2})
+	expect(t, "the brokers of what may be KafkaJS", len(ask[*kmsg.MetadataResponse](nameless, req).Brokers), 1)
 	plain := ask[*kmsg.MetadataResponse](f.dial(), req)
 	expect(t, "another client's brokers", len(plain.Brokers), 1)
 	expect(t, "another client's leader", plain.Topics[0].Partitions[1].Leader, 7)

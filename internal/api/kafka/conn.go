@@ -12,9 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/api/shed"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/relay"
 )
@@ -40,6 +43,7 @@ const (
 	dropUnsupported drop = "unsupported"
 	dropStalled     drop = "stalled"
 	dropCrowded     drop = "too many connections"
+	dropShed        drop = "its client held the most of a full broker"
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than its group's last move"
 	dropPanic       drop = "panic"
@@ -53,10 +57,25 @@ type conn struct {
 	socket net.Conn
 	sealed *sealed // nil without TLS
 	login  *access.Session
+	peer   bool    // it is another broker's, by its certificate
+	tenant *tenant // nil until the first request after the login
+	held   *shed.Conn[tenantName]
+	muted  muter
 	queue  chan *request // from the reading goroutine to the writing one
 	window *semaphore.Weighted
 	// unanswered counts the requests that are queued and have no reply yet.
 	unanswered atomic.Int32
+	order      orderGuard
+	starvation starvation
+	zoneBytes  atomic.Pointer[prometheus.Counter] // for the client id of the last request
+	software   atomic.Int32                       // see clientSoftware
+
+	// These are for paths.go and dismiss.go.
+	tcp           *net.TCPConn // nil for another kind of socket
+	host          string
+	opened        time.Time
+	drain         context.CancelFunc // answers what has been read, and closes
+	carriesEvents atomic.Bool        // a client has produced or fetched here
 
 	// Each of these ends no later than the next.
 	reading *phase // more requests will be taken
@@ -65,20 +84,25 @@ type conn struct {
 
 	// Only the reading goroutine uses these.
 	in           *bufio.Reader
+	paced        *pacedSocket // under in
 	who          *caller
 	asked        bool // a request has been queued
 	produceMoves moves
 	sender       *relay.Sender
 	writable     permit
+	metered      [quota.Kinds]bool // see muteNewcomer
+	readerKeeps  int               // of held
 
 	// Only the writing goroutine uses these.
-	out        *encoder // replies that are not written yet, or nil
-	session    fetchSession
-	bookmarks  bookmarks
-	plain      bool // the client cannot be shown aliases
-	setbacks   setbacks
-	fetchMoves moves
-	readable   permit
+	out         *encoder // replies that are not written yet, or nil
+	session     fetchSession
+	bookmarks   bookmarks
+	catchUp     catchUp
+	steering    steering
+	setbacks    setbacks
+	fetchMoves  moves
+	readable    permit
+	writerKeeps int // of held
 }
 
 // A phase is a part of a connection's life.
@@ -97,18 +121,31 @@ func newConn(s *Server, socket net.Conn, mark group.Mark) *conn {
 	c := &conn{
 		server: s,
 		socket: socket,
+		tcp:    tcpOf(socket),
+		host:   host,
+		opened: time.Now(),
 		sender: s.cfg.Relay.NewSender(),
 		queue:  make(chan *request, maxInFlight),
 		window: semaphore.NewWeighted(windowBytes),
-		in:     bufio.NewReaderSize(socket, readBufferBytes),
 		who:    &caller{host: host, groups: &groupLink{mark: mark}},
 	}
+	// A client that an avoided broker has dismissed may come straight back, without asking for metadata.
+	if !s.cfg.Router.Avoided() {
+		c.produceMoves.told = c.opened
+		c.fetchMoves.told = c.opened
+	}
+	c.paced = newPacedSocket(c)
+	c.in = bufio.NewReaderSize(c.paced, readBufferBytes)
 	if s.cfg.TLS != nil {
 		c.seal(s.cfg.TLS)
 	}
 	c.writing = within(context.Background())
 	c.working = within(c.writing.Context)
 	c.reading = within(c.working.Context)
+	c.held = s.held.Open(tenantName{host: host}, s.connCost(), func() {
+		s.metrics.dropped.WithLabelValues(string(dropShed)).Inc()
+		c.abort()
+	})
 	return c
 }
 
@@ -116,12 +153,15 @@ func newConn(s *Server, socket net.Conn, mark group.Mark) *conn {
 func (c *conn) serve(draining context.Context) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
+	defer func() { c.server.tenants.leave(c.tenant) }()
+	defer c.held.Leave()
 	defer c.abort()
 	if err := c.guarded(func() error { return c.logIn(draining) }); err != nil {
 		c.report(err)
 		return
 	}
 	if c.server.cfg.Users.Secured() {
+		c.held.SetOwner(tenantName{user: c.login.User()})
 		watcher.Go(c.watchLogin)
 	}
 	written := make(chan struct{})

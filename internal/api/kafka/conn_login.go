@@ -61,15 +61,16 @@ func (c *conn) logIn(draining context.Context) error {
 		c.login = access.OpenSession()
 		return nil
 	}
-	defer s.strangers.add(c.who.host, -1)
+	known := sync.OnceFunc(func() { s.strangers.add(c.who.host, -1) })
+	defer known()
 	if s.strangers.add(c.who.host, 1) > max(1, cap(s.places)/strangersShare) {
 		return dropCrowded
 	}
 	ctx, cancel := context.WithTimeout(draining, loginLimit)
 	defer cancel()
 	spare := context.AfterFunc(ctx, c.abort)
-	err := c.converse(ctx)
-	c.who = c.who.havingWaited()
+	err := c.converse(ctx, known)
+	c.who.groups.present = true
 	switch late := !spare() && draining.Err() == nil; {
 	case c.sealed != nil && c.sealed.heard == 0: // a health check, and not worth a report
 		return io.EOF
@@ -79,14 +80,16 @@ func (c *conn) logIn(draining context.Context) error {
 	return err
 }
 
-func (c *conn) converse(ctx context.Context) error {
+// converse calls known before it tells a client that it is logged in, since the client may then open its next connection.
+func (c *conn) converse(ctx context.Context, known func()) error {
 	if c.sealed != nil {
 		if err := c.sealed.Handshake(); err != nil {
 			return fmt.Errorf("%w: %v", dropHandshake, err)
 		}
 		c.sealed.done = true
 	}
-	if !c.server.cfg.Users.Secured() || c.sealed != nil && len(c.sealed.ConnectionState().VerifiedChains) > 0 {
+	c.peer = c.sealed != nil && len(c.sealed.ConnectionState().VerifiedChains) > 0
+	if !c.server.cfg.Users.Secured() || c.peer {
 		c.login = access.OpenSession()
 		return nil
 	}
@@ -102,7 +105,11 @@ func (c *conn) converse(ctx context.Context) error {
 		} else {
 			err = c.answerStranger(ctx, &talk, frame)
 		}
-		if c.flush(); err != nil || c.login != nil {
+		if c.login != nil {
+			known()
+		}
+		c.flush()
+		if err != nil || c.login != nil {
 			return err
 		}
 	}

@@ -15,22 +15,24 @@ const (
 	maxProduceBytes = 100 << 20 // Kafka's limit, which clients count on
 	maxControlBytes = 4 << 20   // for every other request
 
-	// decodedGrowth is about how much larger a request is once kmsg has decoded it.
-	decodedGrowth = 8
 	// requestCost is what a request takes beside its frame.
 	requestCost = 512
 )
 
 // readRequests queues requests until the input ends or the server drains.
 func (c *conn) readRequests() error {
+	defer c.paced.leaveTurn()
 	for {
 		r, size, err := c.awaitRequest()
 		if err != nil {
 			return err
 		}
+		c.awaitUnmuted()
+		c.passTurnstile()
 		if err := c.take(r, size); err != nil {
 			return err
 		}
+		c.keepReaderState()
 	}
 }
 
@@ -38,7 +40,9 @@ func (c *conn) readRequests() error {
 // the client must first send all of it, or enough to fill the read buffer.
 func (c *conn) awaitRequest() (*request, int, error) {
 	paused := c.asked && c.in.Buffered() == 0
+	c.paced.betweenFrames = c.in.Buffered() == 0
 	head, err := c.peek(sizeBytes)
+	c.paced.betweenFrames = false
 	if err != nil {
 		return nil, 0, err
 	}
@@ -63,8 +67,13 @@ func (c *conn) awaitRequest() (*request, int, error) {
 	if size > maxControlBytes && a.key != kmsg.Produce {
 		return nil, 0, fmt.Errorf("%w: a %s of %d bytes", dropOversized, a.key.Name(), size)
 	}
-	if _, err = c.peek(min(sizeBytes+size, readBufferBytes)); err != nil {
+	if head, err = c.peek(min(sizeBytes+size, readBufferBytes)); err != nil {
 		return nil, 0, err
+	}
+	if c.tenant == nil {
+		const atClientID = sizeBytes + 8
+		in := newDecoder(head[atClientID:], false)
+		c.settle(string(in.string())) // parseHeader reports one that is malformed
 	}
 	c.in.Discard(sizeBytes)
 	r := requests.Get().(*request)
@@ -90,7 +99,7 @@ func (c *conn) take(r *request, size int) error {
 	defer func() {
 		if !queued { // and not recycled: after a panic, the Writer may have it
 			r.memory.release()
-			r.produce.inflated.release()
+			r.produce.deflate()
 		}
 	}()
 	frame, err := c.makeRoom(r, size)
@@ -106,9 +115,27 @@ func (c *conn) take(r *request, size int) error {
 	if r.who, err = c.authorised(r.who); err != nil {
 		return err
 	}
+	r.who = c.withQuotas(r.who)
+	if r.who != c.who {
+		c.hold(r, len(r.who.clientID)) // each waiting request may have another
+	}
+	if c.muteNewcomer(r) {
+		if err := c.waitAside(r); err != nil {
+			return err
+		}
+		r.who = c.withQuotas(r.who)
+	}
 	c.who, r.arrived = r.who, time.Now()
+	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) && !r.who.relay() {
+		c.carriesEvents.Store(true)
+	}
 	c.server.metrics.receivedBytes.Add(float64(sizeBytes + size))
+	zoneBytes := c.server.zoneBytes(r.who)
+	c.zoneBytes.Store(zoneBytes)
+	(*zoneBytes).Add(float64(sizeBytes + size))
+	c.paced.producing = r.api.key == kmsg.Produce
 	if r.api.key == kmsg.Produce {
+		r.turn = c.paced.turn
 		if err := c.startProduce(r); err != nil {
 			return err
 		}
@@ -119,16 +146,35 @@ func (c *conn) take(r *request, size int) error {
 	return nil
 }
 
+// waitAside is awaitUnmuted for a request that has been read. Its memory is the
+// connection's meanwhile, so that no other client waits for it.
+func (c *conn) waitAside(r *request) (err error) {
+	from, bytes := r.memory.budget, r.memory.bytes
+	r.memory.release()
+	c.held.Hold(bytes)
+	defer c.held.Free(bytes)
+	c.awaitUnmuted()
+	if from != nil {
+		r.memory, err = c.claim(c.reading, from, bytes)
+	}
+	return err
+}
+
 // makeRoom waits until there is memory for a frame. Small requests other than
 // Produce live on the connection's window alone, so that heartbeats, metadata
 // and fetches go on while producers are held back.
 func (c *conn) makeRoom(r *request, size int) (frame []byte, err error) {
 	if r.api.key == kmsg.Produce {
-		r.memory, err = c.server.produced.claim(c.reading, frameCost(size)+requestCost)
+		r.memory, err = c.claim(c.reading, c.server.produced, frameCost(size)+requestCost)
 	} else {
 		r.window = int64(min(size+requestCost, windowBytes))
-		if err = c.window.Acquire(c.reading, r.window); err == nil && size > readBufferBytes {
-			r.memory, err = c.server.control.claim(c.reading, size*decodedGrowth)
+		err = c.window.Acquire(c.reading, r.window)
+		switch {
+		case err != nil:
+		case size > readBufferBytes:
+			r.memory, err = c.claim(c.reading, c.server.control, frameCost(size))
+		default:
+			c.hold(r, frameCost(size)+requestCost)
 		}
 	}
 	if err != nil {

@@ -36,7 +36,7 @@ type patientSocket struct {
 }
 
 func (c *conn) seal(config *tls.Config) {
-	c.sealed = &sealed{Conn: tls.Server(patientSocket{c.socket, c}, config)}
+	c.sealed = &sealed{Conn: tls.Server(patientSocket{c.paced, c}, config)}
 	c.in.Reset(c.sealed)
 }
 

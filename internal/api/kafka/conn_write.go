@@ -4,14 +4,17 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
-// smallReplyBytes is how much a connection may have unwritten without a claim.
+// smallReplyBytes is the size up to which a reply needs no claim, and may wait for the next.
 const smallReplyBytes = 64 << 10
 
 // writeReplies finishes every queued request, even once the socket is gone.
 func (c *conn) writeReplies() {
 	defer c.flush()
+	var lastTurn *ingest.Turn
 	for {
 		r, ok := receive(c, c.queue)
 		if !ok {
@@ -19,18 +22,27 @@ func (c *conn) writeReplies() {
 		}
 		// Replies to Produce that are ready together share a write. Any other
 		// request may take long, and must not hold back the replies before it.
-		if r.api.key == kmsg.Produce {
+		switch {
+		case r.turn != nil && r.turn == lastTurn:
+			<-r.produce.done // it is in the same flush as the one before, so it is nearly ready
+		case r.api.key == kmsg.Produce:
 			receive(c, r.produce.done)
-		} else {
+		default:
 			c.flush()
+			c.awaitUnmuted() // it may have been read before the one that went over a quota was answered
 		}
+		lastTurn = r.turn
 		if c.writing.Err() == nil {
 			c.reply(r)
 		}
 		if r.window > 0 {
 			c.window.Release(r.window)
 		}
+		if r.held > 0 {
+			c.held.Free(r.held)
+		}
 		r.recycle()
+		c.keepWriterState()
 		if c.out != nil && c.out.size() > smallReplyBytes {
 			c.flush()
 		}
@@ -59,6 +71,8 @@ func (c *conn) reply(r *request) {
 		if r.who, err = c.authorised(r.who); err != nil {
 			return err
 		}
+		r.who = c.withQuotas(r.who)
+		r.who.groups.begin(r)
 		return r.api.answer(c, r, out)
 	})
 	c.unanswered.Add(-1)
@@ -91,17 +105,20 @@ func (c *conn) flush() {
 	}
 }
 
-func (c *conn) write(out *encoder) (err error) {
+func (c *conn) write(out *encoder) error {
 	size := out.size()
 	if size == 0 {
 		return nil
 	}
-	if size > smallReplyBytes && out.memory.bytes == 0 {
-		if out.memory, err = c.server.replies.claim(c.writing, size); err != nil {
-			return err
-		}
+	// The client decides how long this takes.
+	if unclaimed := out.cost() - out.memory.bytes; unclaimed > keptBufferBytes {
+		c.held.Hold(unclaimed)
+		defer c.held.Free(unclaimed)
 	}
 	c.server.metrics.sentBytes.Add(float64(size))
+	if zoneBytes := c.zoneBytes.Load(); zoneBytes != nil {
+		(*zoneBytes).Add(float64(size))
+	}
 	pieces := out.pieces()
 	if c.sealed != nil {
 		return c.sealed.write(*pieces)

@@ -17,7 +17,7 @@ import (
 const memberTypeConsumer = 1
 
 func (s *Server) consumerGroupDescribe(ctx context.Context, who *caller, req *kmsg.ConsumerGroupDescribeRequest) *kmsg.ConsumerGroupDescribeResponse {
-	return &kmsg.ConsumerGroupDescribeResponse{Groups: forGroups(distinct(req.Groups), func(name string) kmsg.ConsumerGroupDescribeResponseGroup {
+	return &kmsg.ConsumerGroupDescribeResponse{Groups: forGroups(s.groupHelpers, distinct(req.Groups), func(name string) kmsg.ConsumerGroupDescribeResponseGroup {
 		d, err := s.describeGroup(ctx, who, name)
 		if err == nil && !d.Incremental {
 			err = kerr.GroupIDNotFound

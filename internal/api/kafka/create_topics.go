@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -107,6 +108,9 @@ func (s *Server) autoCreate(ctx context.Context, who *caller, name string) (*top
 	if err == nil || errors.Is(err, topic.ErrExists) {
 		finder := s.topicFinder(ctx, who.to(access.Describe))
 		return finder.byName(name)
+	}
+	if errors.Is(err, limit.ErrExceeded) {
+		return nil, err
 	}
 	return nil, refusal{kerr.LeaderNotAvailable, err.Error()}
 }

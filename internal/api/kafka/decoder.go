@@ -82,12 +82,15 @@ func (d *decoder) topicRef(byID bool, known *topic.Set) topicRef {
 	return topicRef{name: string(name)}
 }
 
-func (d *decoder) skipTags() {
+// skipTags returns how many there were.
+func (d *decoder) skipTags() (skipped int) {
 	if !d.flexible {
-		return
+		return 0
 	}
 	for n := d.Uvarint(); n > 0 && d.Ok(); n-- {
 		d.Uvarint()
 		d.take(int(d.Uvarint()))
+		skipped++
 	}
+	return skipped
 }

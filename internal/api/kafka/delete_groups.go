@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
 func (s *Server) deleteGroups(ctx context.Context, who *caller, req *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
@@ -15,9 +16,8 @@ func (s *Server) deleteGroups(ctx context.Context, who *caller, req *kmsg.Delete
 	for _, name := range req.Groups {
 		err := who.onGroup(access.Delete, name)
 		if err == nil {
-			err = s.cfg.Groups.Delete(ctx, name, who.groups.mark)
+			err = who.groups.changeOffsets(func(mark group.Mark) error { return s.cfg.Groups.Delete(ctx, name, mark) })
 		}
-		who.dropIfOld(err)
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})
 	}
 	return resp

@@ -96,7 +96,7 @@ func (s *Server) brokerConfigs() (configs []describedConfig) {
 		{"delete.topic.enable", "true"},
 		{"fetch.max.bytes", strconv.Itoa(maxFetchBytes)},
 		{"log.retention.ms", defaults.Value(topic.RetentionMs)},
-		{"max.connections", strconv.Itoa(cap(s.places))},
+		{"max.connections", strconv.Itoa(s.maxConnections())},
 		{"message.max.bytes", defaults.Value(topic.MaxMessageBytes)},
 		{"num.partitions", strconv.Itoa(int(s.defaultPartitions()))},
 		{"socket.request.max.bytes", strconv.Itoa(maxProduceBytes)},

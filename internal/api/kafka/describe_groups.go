@@ -16,7 +16,7 @@ import (
 )
 
 func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
-	return &kmsg.DescribeGroupsResponse{Groups: forGroups(distinct(req.Groups), func(name string) kmsg.DescribeGroupsResponseGroup {
+	return &kmsg.DescribeGroupsResponse{Groups: forGroups(s.groupHelpers, distinct(req.Groups), func(name string) kmsg.DescribeGroupsResponseGroup {
 		d, err := s.describeGroup(ctx, who, name)
 		if d.Incremental {
 			d, err = group.Description{}, kerr.GroupIDNotFound

@@ -12,8 +12,10 @@ import (
 const (
 	// minSharedBytes is the size from which it is cheaper to give the kernel one
 	// more piece to gather than to copy.
-	minSharedBytes       = 2 << 10
-	maxPooledBufferBytes = 4 << 20
+	minSharedBytes = 2 << 10
+	// keptBufferBytes is the largest buffer that an encoder keeps for its next user, who may
+	// be a long poll. A reply that is known to need more borrows a frame.
+	keptBufferBytes = 16 << 10
 )
 
 // An encoder writes replies in Kafka's primitive types. Large immutable pieces,
@@ -24,6 +26,7 @@ type encoder struct {
 	sharedBytes int
 	flexible    bool
 	memory      claim
+	borrowed    *frame
 
 	vector, unsent net.Buffers
 }
@@ -43,10 +46,26 @@ func (e *encoder) recycle() {
 	e.memory.release()
 	e.truncate(mark{})
 	e.vector, e.unsent = emptied(e.vector), nil
-	if cap(e.buf) <= maxPooledBufferBytes {
-		encoders.Put(e)
+	if e.borrowed != nil {
+		e.borrowed.recycle()
+		e.borrowed, e.buf = nil, nil
+	}
+	if cap(e.buf) > keptBufferBytes {
+		e.buf = nil
+	}
+	encoders.Put(e)
+}
+
+// reserve makes room for about so many bytes that are not shared.
+func (e *encoder) reserve(bytes int) {
+	if bytes > keptBufferBytes && e.borrowed == nil {
+		e.borrowed = newFrame(len(e.buf) + bytes)
+		e.buf = append(e.borrowed.bytes[:0], e.buf...)
 	}
 }
+
+// cost is the memory that the output keeps alive.
+func (e *encoder) cost() int { return cap(e.buf) + e.sharedBytes }
 
 func (e *encoder) size() int { return len(e.buf) + e.sharedBytes }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/limit"
+	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -47,6 +49,7 @@ var errorKinds = []struct {
 	// out of a broker that is cut off, and does no harm under overload.
 	{ingest.ErrRefused, kerr.NotLeaderForPartition},
 	{errStaleTopics, kerr.LeaderNotAvailable},
+	{topic.ErrUnreadable, kerr.LeaderNotAvailable},
 	{ingest.ErrUnknown, kerr.RequestTimedOut},
 
 	{lane.ErrOutOfOrder, kerr.OutOfOrderSequenceNumber},
@@ -68,8 +71,10 @@ var errorKinds = []struct {
 	{topic.ErrInvalidPartitions, kerr.InvalidPartitions},
 	{topic.ErrInvalidConfig, kerr.InvalidConfig},
 
+	{limit.ErrExceeded, kerr.PolicyViolation},
 	{access.ErrInvalid, kerr.InvalidRequest},
 	{access.ErrNotFound, kerr.ResourceNotFound},
+	{quota.ErrInvalid, kerr.InvalidRequest},
 
 	{catalog.ErrUnknown, kerr.RequestTimedOut},
 	{context.DeadlineExceeded, kerr.RequestTimedOut},
@@ -127,7 +132,8 @@ func readError(err error) error {
 		return nil
 	}
 	switch errorKind(err) {
-	case kerr.OffsetOutOfRange, kerr.UnknownTopicOrPartition, kerr.UnknownTopicID, kerr.UnsupportedVersion, kerr.TopicAuthorizationFailed:
+	case kerr.OffsetOutOfRange, kerr.UnknownTopicOrPartition, kerr.UnknownTopicID, kerr.UnsupportedVersion, kerr.TopicAuthorizationFailed,
+		kerr.InvalidRequest:
 		return err
 	}
 	return refusal{kerr.NotLeaderForPartition, err.Error()}

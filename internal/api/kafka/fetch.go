@@ -5,7 +5,11 @@ package kafka
 //   - Any broker serves any partition. Leader epochs, racks and replica ids are ignored.
 //   - Batches are not the ones that were produced: they are joined, without a producer,
 //     and compressed only if the topic or the broker asks. Each record is as it was.
+//   - A consumer gets past a hole by the batch before or after it. If there is neither,
+//     it gets a commit marker that ends no transaction. See docs/holes.md.
 //   - There are no transactions, so both isolation levels read the same.
+//   - A distant consumer that is behind may get one large batch (fetch_catchup.go).
+//   - A replay is told to prefer a spare broker (fetch_spare.go).
 //   - A session belongs to its connection (fetch_session.go).
 
 import (
@@ -17,6 +21,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
@@ -61,34 +66,53 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	f := fetchCalls.Get().(*fetchCall)
 	defer f.recycle()
 	finder := c.server.topicFinder(c.working, c.readable.renew(r.who, access.Read))
+	began := r.startWork()
 	if err := f.decode(r.decoder(), r.version, finder.set); err != nil {
 		return err
 	}
+	r.endWork(began, 0)
+	c.hold(r, len(r.body)) // for the names in it
 	r.dropFrame()
 	r.memory.release() // a long poll must not keep others' requests out
 
 	incremental := f.sessionEpoch > 0
 	if problem := c.session.apply(f); problem != nil {
 		f.sessionID = 0
-		f.encode(out, r.version, problem.Code)
+		c.charge(r, 0)
+		f.encode(out, r, problem.Code)
 		return nil
 	}
+	f.dropSpare()
+	c.hold(r, (len(f.parts)+len(f.forgotten))*fetchWantCost)
+	if c.writing.Err() != nil {
+		return nil // that was too much, and nobody will hear the answer
+	}
+	f.fitQuota(r.who)
 	if f.place(&finder); c.session.endIfHoarding(f) && incremental {
-		f.encode(out, r.version, kerr.FetchSessionIDNotFound.Code)
+		c.charge(r, 0)
+		f.encode(out, r, kerr.FetchSessionIDNotFound.Code)
 		return nil
 	}
 	c.bookmarks.confirmNames(f, &finder)
 	c.redirectFetch(r, f)
+	c.steer(r, f)
+	late := c.catchUp.widen(f)
 	if err := c.read(f, out); err != nil {
 		return err
 	}
 	if err := c.withhold(r, f); err != nil {
 		return err
 	}
+	if late != nil {
+		began := r.startWork()
+		late.Join(defaultPartitionBytes)
+		r.endWork(began, 0)
+	}
 	c.bookmarks.note(f)
+	c.noteGuest(r, f)
 	for i := range f.wants {
 		w, part := &f.wants[i], &f.parts[i]
-		if w.Err != nil {
+		if w.Err != nil && replicaFor(w) == noReplica {
 			w.Batches, w.Err = nil, readError(w.Err)
 			c.server.metrics.failed(r, w.Err)
 		}
@@ -99,9 +123,46 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 			part.toldStart, part.toldEnd = start, end
 		}
 	}
+	f.showFirst(late)
+	c.catchUp.note(f)
+	began, found := r.startWork(), f.foundBytes()
 	f.compress(r.version, c.server.cfg.FetchCodec)
-	f.encode(out, r.version, 0)
+	r.endWork(began, len(f.wants))
+	c.charge(r, found)
+	f.encode(out, r, 0)
 	return nil
+}
+
+// dropSpare lets go of room that a much wider Fetch left in the pool, before this one waits with it.
+func (f *fetchCall) dropSpare() {
+	const spare = 64
+	fitting := 2*len(f.parts) + spare
+	if cap(f.wants) > fitting {
+		f.wants, f.shown = nil, nil
+	}
+	if cap(f.named) > fitting+len(f.named) || cap(f.forgotten) > fitting+len(f.forgotten) {
+		if f.sessionID == 0 {
+			f.parts = slices.Clone(f.parts) // they were f.named
+		}
+		f.named, f.forgotten = nil, nil
+	}
+}
+
+// fitQuota keeps one reply from using up minutes of a quota, for which the consumer would then hear nothing.
+func (f *fetchCall) fitQuota(who *caller) {
+	if who.limits == nil || who.limits[quota.Fetch].rate == 0 {
+		return
+	}
+	most := int(min(who.limits[quota.Fetch].rate*quotaBurst.Seconds(), maxFetchBytes))
+	f.limits.MaxBytes = min(f.limits.MaxBytes, most)
+	f.limits.MinBytes = min(f.limits.MinBytes, most)
+}
+
+func (f *fetchCall) foundBytes() (size int) {
+	for i := range f.wants {
+		size += batchBytes(f.wants[i].Batches)
+	}
+	return size
 }
 
 // withhold takes back what a long poll found, if the right to it ended meanwhile.
@@ -141,21 +202,18 @@ func (f *fetchCall) place(finder *topicFinder) {
 // that means waiting, the batches are let go meanwhile and read again.
 func (c *conn) read(f *fetchCall, out *encoder) (err error) {
 	c.poll(f)
-	size := 0
-	for i := range f.wants {
-		size += batchBytes(f.wants[i].Batches)
-	}
+	size := f.foundBytes()
 	if size <= smallReplyBytes {
 		return nil
 	}
 	var ok bool
-	if out.memory, ok = c.server.replies.tryClaim(size); ok {
+	if out.memory, ok = c.server.replies.tryClaim(c.tenant, size); ok {
 		return nil
 	}
 	for i := range f.wants {
 		f.wants[i].Batches = nil
 	}
-	if out.memory, err = c.server.replies.claim(c.writing, size); err != nil {
+	if out.memory, err = c.claim(c.writing, c.server.replies, size); err != nil {
 		return err
 	}
 	f.limits = read.Limits{MaxBytes: size}

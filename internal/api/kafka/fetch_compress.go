@@ -24,7 +24,9 @@ func (f *fetchCall) compress(version int16, brokers record.Codec) {
 			continue
 		}
 		for j := range w.Batches {
-			w.Batches[j].Built = w.Batches[j].Compress(codec)
+			if b := &w.Batches[j]; !b.IsMarker() {
+				b.Built = b.Compress(codec)
+			}
 		}
 	}
 }

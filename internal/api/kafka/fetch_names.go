@@ -50,11 +50,7 @@ func (b *bookmarks) note(f *fetchCall) {
 	}
 	for i := range f.wants {
 		if w := &f.wants[i]; !f.parts[i].ref.byID && w.Err == nil {
-			next := w.Offset
-			if n := len(w.Batches); n > 0 {
-				next = w.Batches[n-1].End() + w.Batches[n-1].Shift
-			}
-			(*b)[cellOf(w)] = next
+			(*b)[cellOf(w)] = w.Next()
 		}
 	}
 }

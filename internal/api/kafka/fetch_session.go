@@ -28,10 +28,18 @@ const (
 // has one, which needs no lock and no eviction. A consumer that reconnects is
 // told that its session is gone, and starts another with one full request.
 type fetchSession struct {
-	id        int32 // zero if there is none
-	nextEpoch int32
-	parts     []fetchPart
-	index     map[partitionRef]int
+	id              int32 // zero if there is none
+	nextEpoch       int32
+	parts           []fetchPart
+	index           map[partitionRef]int
+	unreadableBytes int
+}
+
+func (s *fetchSession) cost() int {
+	if s.id == 0 {
+		return 0
+	}
+	return cap(s.parts)*sessionCost + s.unreadableBytes
 }
 
 // apply sets the partitions that f reads, and the session id of its reply.
@@ -73,6 +81,7 @@ func (s *fetchSession) endIfHoarding(f *fetchCall) (ended bool) {
 			unreadable += len(f.parts[i].ref.name) + fetchPartCost
 		}
 	}
+	s.unreadableBytes = unreadable
 	if ended = unreadable > maxUnreadableBytes; ended {
 		*s, f.sessionID = fetchSession{}, 0
 	}

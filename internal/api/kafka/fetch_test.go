@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -94,9 +95,84 @@ func TestListOffsetsAnswersEachPartitionInItsPlace(t *testing.T) {
 	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("a", "b")))
 	got := ask[*kmsg.ListOffsetsResponse](c, &kmsg.ListOffsetsRequest{Version: 6, Topics: []kmsg.ListOffsetsRequestTopic{{
 		Topic:      "t",
-		Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: 9, Timestamp: -1}, {Timestamp: -1}, {Timestamp: -7}, {Timestamp: -2}},
+		Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: 9, Timestamp: -1}, {Timestamp: -1}, {Timestamp: -7}, {Timestamp: -2}, {Timestamp: 5}, {Timestamp: 6}},
 	}}}).Topics[0].Partitions
-	for i, want := range [][2]int64{{int64(kerr.UnknownTopicOrPartition.Code), -1}, {0, 2}, {int64(kerr.UnsupportedVersion.Code), -1}, {0, 0}} {
+	for i, want := range [][2]int64{{int64(kerr.UnknownTopicOrPartition.Code), -1}, {0, 2}, {int64(kerr.UnsupportedVersion.Code), -1}, {0, 0}, {0, 0}, {int64(kerr.InvalidRequest.Code), -1}} {
 		expect(t, "error and offset", [2]int64{int64(got[i].ErrorCode), got[i].Offset}, want)
+	}
+}
+
+// A distantConsumer reads the first two partitions of "t", and is away between its fetches.
+type distantConsumer struct {
+	f                        *fixture
+	c                        *client
+	partitionBytes, maxBytes int32
+	next                     [2]int64
+}
+
+// fetch checks a reply against Kafka's rules, and returns the most that a partition got.
+func (d *distantConsumer) fetch(t *testing.T) (most int) {
+	time.Sleep(2 * nearGap)
+	req := d.f.fetch(d.next[:]...)
+	req.MaxBytes = d.maxBytes
+	for i := range req.Topics[0].Partitions {
+		req.Topics[0].Partitions[i].PartitionMaxBytes = d.partitionBytes
+	}
+	total := 0
+	for _, p := range ask[*kmsg.FetchResponse](d.c, req).Topics[0].Partitions {
+		if len(p.RecordBatches) > int(d.partitionBytes) {
+			_, rest, _ := record.Cut(p.RecordBatches)
+			expect(t, "bytes before and after an oversized batch", [2]int{total, len(rest)}, [2]int{})
+		}
+		total += len(p.RecordBatches)
+		most = max(most, len(p.RecordBatches))
+		next := &d.next[p.Partition]
+		err := record.Scan(p.RecordBatches, func(offset record.Offset, r *record.Record) error {
+			if int64(offset) >= *next {
+				expect(t, "the event", fmt.Sprintf("%d %.8s", offset, r.Value), fmt.Sprintf("%d %08d", *next, *next))
+				*next++
+			}
+			return nil
+		})
+		expect(t, "the batches' error", err, nil)
+	}
+	expect(t, "the reply is within its limit", total <= int(d.maxBytes), true)
+	return most
+}
+
+func TestADistantConsumerThatIsBehindGetsOneLargeBatch(t *testing.T) {
+	const mib, eventBytes, perBatch = 1 << 20, 10_000, 10
+	f := newFixture(t)
+	producer := f.dial()
+	ends := [2]int64{400, 3000}
+	for first := 0; first < int(ends[1]); first += perBatch {
+		var values []string
+		for i := range perBatch {
+			values = append(values, fmt.Sprintf("%08d", first+i)+strings.Repeat("x", eventBytes))
+		}
+		req := f.produce(batchOf(values...), batchOf(values...))
+		if first >= int(ends[0]) {
+			req.Topics[0].Partitions = req.Topics[0].Partitions[1:]
+		}
+		ask[*kmsg.ProduceResponse](producer, req)
+	}
+	for name, c := range map[string]struct {
+		partitionBytes, maxBytes int32
+		widened                  bool
+	}{
+		"on its defaults":       {mib, 50 * mib, true},
+		"with small replies":    {mib, 3 * mib, true},
+		"with a limit by hand":  {2_000_000, 50 * mib, false},
+		"with no room for more": {mib, mib, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := distantConsumer{f: f, c: f.dial(), partitionBytes: c.partitionBytes, maxBytes: c.maxBytes}
+			most := d.fetch(t)
+			expect(t, "the first reply is as asked", most <= int(c.partitionBytes), true)
+			for d.next != ends && !t.Failed() {
+				most = max(most, d.fetch(t))
+			}
+			expect(t, "it got more than it asked for", most > int(c.partitionBytes), c.widened)
+		})
 	}
 }

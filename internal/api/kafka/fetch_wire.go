@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -32,6 +33,7 @@ func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
 		if len(f.named)+count > maxFetchPartitions {
 			return errWideFetch
 		}
+		f.named = slices.Grow(f.named, count)
 		for range count {
 			f.named = append(f.named, decodeFetchPart(&in, version, ref))
 		}
@@ -73,8 +75,25 @@ func decodeFetchPart(in *decoder, version int16, ref topicRef) fetchPart {
 	return part
 }
 
-func (f *fetchCall) encode(out *encoder, version, code int16) {
-	out.int32(0) // throttle
+// copiedBytes returns about how much of the reply is not shared.
+func (f *fetchCall) copiedBytes() (size int) {
+	const partitionHeadBytes, batchHeadBytes = 64, 8
+	for _, i := range f.shown {
+		size += partitionHeadBytes
+		for _, b := range f.wants[i].Batches {
+			size += batchHeadBytes
+			if len(b.Built) < minSharedBytes+batchHeadBytes {
+				size += len(b.Built)
+			}
+		}
+	}
+	return size
+}
+
+func (f *fetchCall) encode(out *encoder, r *request, code int16) {
+	version := r.version
+	out.reserve(f.copiedBytes())
+	out.int32(r.throttleMillis)
 	if version >= 7 {
 		out.int16(code)
 		out.int32(f.sessionID)
@@ -108,6 +127,10 @@ func (f *fetchCall) sameTopic(shown []int) int {
 
 func encodeFetched(out *encoder, version int16, w *read.Want) {
 	code, end := offsetOrError(w.End, w.Err)
+	replica := replicaFor(w)
+	if replica != noReplica {
+		code = 0
+	}
 	out.int32(w.Partition)
 	out.int16(code)
 	out.int64(end) // high watermark
@@ -118,7 +141,7 @@ func encodeFetched(out *encoder, version int16, w *read.Want) {
 	}
 	out.length(0) // aborted transactions
 	if version >= 11 {
-		out.int32(-1) // preferred read replica
+		out.int32(replica)
 	}
 	out.length(batchBytes(w.Batches))
 	for i := range w.Batches {

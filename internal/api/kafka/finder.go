@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -91,8 +92,14 @@ func (f *topicFinder) lookUp(ref topicRef, partition int32) (t *topic.Topic, err
 	switch {
 	case !ref.byID && f.permit.check(ref.name) != nil:
 		return nil, errTopicDenied
-	case t == nil:
+	case t == nil && ref.byID:
+		// It may be any of those that cannot be read, which the caller may not know of.
+		if f.set.UnreadableKeys() > 0 {
+			return nil, topic.ErrUnreadable
+		}
 		return nil, err
+	case t == nil:
+		return nil, cmp.Or(f.set.Unreadable(ref.name), err)
 	case !t.Has(partition):
 		return nil, errUnknownPartition
 	}

@@ -15,6 +15,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/fanout"
+	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -35,6 +37,7 @@ type fixture struct {
 	*Server
 	log     *fakeLog
 	catalog *catalog.Faulty
+	member  *cluster.Cluster
 	others  *topic.Registry // another broker's
 	topic   *topic.Topic
 	addr    string
@@ -55,14 +58,14 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 	member := must(cluster.Join(ctx, cat, objstore.NewMemory()))
 	topics := must(topic.Open(ctx, cat, member, quiet))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	f := &fixture{TB: t, log: newFakeLog(), catalog: cat, addr: listener.Addr().String(), stopped: make(chan struct{})}
+	f := &fixture{TB: t, log: newFakeLog(), catalog: cat, member: member, addr: listener.Addr().String(), stopped: make(chan struct{})}
 	f.others = must(topic.Open(ctx, cat, member, quiet))
 	f.topic = must(topics.Create(ctx, topic.Spec{Name: "t", Partitions: 4}))
 	if err := topics.Sync(ctx); err != nil {
 		t.Fatal(err)
 	}
 	self := route.Broker{ID: 7, Host: "127.0.0.1", Port: int32(listener.Addr().(*net.TCPAddr).Port), Zone: "a"}
-	router := route.New(route.Config{Catalog: cat, Topics: topics, Self: self, Logger: quiet})
+	router := route.New(route.Config{Catalog: cat, Cluster: member, Topics: topics, Self: self, Logger: quiet})
 	groups := group.New(group.Config{Catalog: cat, Cluster: member, Topics: topics, Router: router, Logger: quiet})
 	var coordinating sync.WaitGroup
 	coordinating.Go(func() { groups.Run(t.Context()) })
@@ -70,6 +73,7 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 	cfg := Config{
 		ClusterID: "test", Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),
 		Router: router, Relay: relay.New(relay.Config{Writer: f.log}), Reader: f.log, Groups: groups,
+		Quotas: must(quota.Open(ctx, member, quiet)), Fanout: fanout.New(member),
 	}
 	for _, change := range adjust {
 		change(&cfg)
@@ -84,11 +88,12 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 		f.log.resume()
 		<-f.stopped
 		cat.Close()
-		for _, b := range []*budget{f.produced, f.inflated, f.control, f.replies} {
+		for _, b := range f.budgets() {
 			if used := b.used.Load(); used != 0 {
 				t.Errorf("%d bytes were never given back", used)
 			}
 		}
+		expect(t, "what connections still hold", f.held.Held(), 0)
 	})
 	return f
 }
@@ -110,6 +115,7 @@ type fakeLog struct {
 	held    []*ingest.Request
 	polling int
 	judge   func(*ingest.Batch) error
+	lag     read.Lag // of every consumer
 }
 
 func newFakeLog() *fakeLog { return &fakeLog{batches: map[partitionRef][]read.Shifted{}} }
@@ -187,10 +193,18 @@ func (l *fakeLog) Fetch(ctx context.Context, wants []read.Want, limits read.Limi
 				if w.End = end; w.Offset > end {
 					w.Err = read.ErrOutOfRange
 				}
+				w.Old = l.lag.Age > 0
+				room := min(w.MaxBytes, limits.MaxBytes-size)
 				for _, b := range l.batches[key] {
-					if b.End()+b.Shift > w.Offset && (size == 0 || size+len(b.Built) <= limits.MaxBytes) {
-						w.Batches, size = append(w.Batches, b), size+len(b.Built)
+					if b.End()+b.Shift <= w.Offset {
+						continue
 					}
+					if size > 0 && len(b.Built) > room {
+						break
+					}
+					w.Batches = append(w.Batches, b)
+					size += len(b.Built)
+					room -= len(b.Built)
 				}
 			}
 		}
@@ -202,6 +216,11 @@ func (l *fakeLog) Fetch(ctx context.Context, wants []read.Want, limits read.Limi
 		}
 	}
 	l.locked(func() { l.polling-- })
+}
+
+func (l *fakeLog) Lag(*read.Want, time.Time) (lag read.Lag, known bool) {
+	l.locked(func() { lag = l.lag })
+	return lag, true
 }
 
 func (l *fakeLog) ListOffsets(_ context.Context, seeks []read.Seek) {
@@ -218,12 +237,15 @@ func (l *fakeLog) ListOffsets(_ context.Context, seeks []read.Seek) {
 type client struct {
 	testing.TB
 	net.Conn
+	id       string
 	asked    []kmsg.Request
 	answered int32
 }
 
-func (f *fixture) dial() *client {
-	c := &client{TB: f.TB, Conn: must(net.Dial("tcp", f.addr))}
+func (f *fixture) dial() *client { return f.dialAs("test") }
+
+func (f *fixture) dialAs(clientID string) *client {
+	c := &client{TB: f.TB, id: clientID, Conn: must(net.Dial("tcp", f.addr))}
 	c.SetDeadline(time.Now().Add(patience))
 	f.Cleanup(func() { c.Close() })
 	return c
@@ -234,7 +256,7 @@ func framed(req kmsg.Request, correlation int32) []byte {
 }
 
 func (c *client) send(req kmsg.Request) {
-	c.Write(framed(req, c.answered+int32(len(c.asked))))
+	c.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.id)).AppendRequest(nil, req, c.answered+int32(len(c.asked))))
 	c.asked = append(c.asked, req)
 }
 

@@ -3,31 +3,43 @@ package kafka
 import (
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
-// groupsAtOnce bounds how many groups one request has read at a time.
-const groupsAtOnce = 32
+const (
+	// groupsAtOnce bounds how many groups one request has read at a time.
+	groupsAtOnce = 32
+	// maxGroupHelpers bounds the goroutines that all requests together have for that, beside their own.
+	maxGroupHelpers = 256
+)
 
 // forGroups answers a request's groups side by side, since each may have to be
-// read from the catalog.
-func forGroups[Asked, Answer any](asked []Asked, answer func(Asked) Answer) []Answer {
+// read from the catalog. If no helper is free, it answers them one by one.
+func forGroups[Asked, Answer any](helpers chan struct{}, asked []Asked, answer func(Asked) Answer) []Answer {
 	answers := make([]Answer, len(asked))
-	var workers errgroup.Group
-	workers.SetLimit(groupsAtOnce)
-	for i := range asked {
-		workers.Go(func() error {
+	var taken atomic.Int64
+	work := func() {
+		for i := taken.Add(1) - 1; i < int64(len(asked)); i = taken.Add(1) - 1 {
 			answers[i] = answer(asked[i])
-			return nil
-		})
+		}
 	}
-	_ = workers.Wait()
+	var helping sync.WaitGroup
+	defer helping.Wait()
+	for range min(len(asked), groupsAtOnce) - 1 {
+		select {
+		case helpers <- struct{}{}:
+			helping.Go(func() {
+				defer func() { <-helpers }()
+				work()
+			})
+		default:
+		}
+	}
+	work()
 	return answers
 }
 
@@ -53,40 +65,6 @@ func groupCode(err error) int16 {
 		return refused.kind.Code
 	}
 	return kerr.CoordinatorNotAvailable.Code
-}
-
-// A groupLink is what the group requests of one connection share.
-type groupLink struct {
-	mark group.Mark
-	old  bool // the connection is to be closed after the current reply
-	// toldUnder is the rights by which the last assignment was filtered.
-	toldUnder *access.Rights
-}
-
-// dropIfOld closes the connection after the reply, if the coordinator asks for that.
-func (who *caller) dropIfOld(err error) {
-	if errors.Is(err, group.ErrOldConnection) {
-		who.groups.old = true
-	}
-}
-
-// changeOffsets calls change with a moment before the request was sent.
-//
-// A connection is marked when it is accepted, but a proxy or the network may have
-// held it back, with requests in it, for any time. Only what the client sent after
-// reading a reply is surely younger than the mark. If that matters, the refusal
-// leaves the connection open, so that a client that is still there can ask again.
-func (who *caller) changeOffsets(change func(group.Mark) ([]error, error)) ([]error, error) {
-	if who.waited {
-		each, err := change(who.groups.mark)
-		who.dropIfOld(err)
-		return each, err
-	}
-	each, err := change(group.Unmarked)
-	if errors.Is(err, group.ErrOldConnection) {
-		err = kerr.CoordinatorLoadInProgress
-	}
-	return each, err
 }
 
 // outcome returns the code of item i of a request that fails whole or by item.

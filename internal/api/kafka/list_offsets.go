@@ -3,6 +3,7 @@ package kafka
 // ListOffsets, versions 1 to 7.
 //
 //   - Any broker answers for any partition, and leader epochs are ignored.
+//   - A request may search each partition by time once. Kafka refuses any repeat.
 //   - Later versions ask about tiered storage, and are not advertised.
 
 import (
@@ -22,7 +23,10 @@ const (
 	listOffsetsSyncLimit = 5 * time.Second
 )
 
-var errTimestamp = refusal{kerr.UnsupportedVersion, "the timestamp must be a time, or -1, -2 or -3"}
+var (
+	errTimestamp     = refusal{kerr.UnsupportedVersion, "the timestamp must be a time, or -1, -2 or -3"}
+	errSearchedTwice = refusal{kerr.InvalidRequest, "a request may search each partition once"}
+)
 
 func (s *Server) listOffsets(ctx context.Context, who *caller, req *kmsg.ListOffsetsRequest) *kmsg.ListOffsetsResponse {
 	ctx, cancel := context.WithTimeout(ctx, listOffsetsLimit)
@@ -41,6 +45,7 @@ func (s *Server) listOffsets(ctx context.Context, who *caller, req *kmsg.ListOff
 			seeks = append(seeks, seek)
 		}
 	}
+	refuseRepeats(seeks)
 	s.cfg.Reader.ListOffsets(ctx, seeks)
 
 	resp := kmsg.NewPtrListOffsetsResponse()
@@ -52,6 +57,22 @@ func (s *Server) listOffsets(ctx context.Context, who *caller, req *kmsg.ListOff
 		resp.Topics, seeks = append(resp.Topics, answer), seeks[len(asked.Partitions):]
 	}
 	return resp
+}
+
+// refuseRepeats leaves each partition its first search. One takes 12 bytes to ask for,
+// and may decompress megabytes.
+func refuseRepeats(seeks []read.Seek) {
+	searched := map[partitionRef]bool{}
+	for i, seek := range seeks {
+		if seek.Err != nil || seek.Timestamp == read.Latest || seek.Timestamp == read.Earliest {
+			continue
+		}
+		at := partitionRef{topicRef{name: seek.Topic.Name}, seek.Partition}
+		if searched[at] {
+			seeks[i].Err = errSearchedTwice
+		}
+		searched[at] = true
+	}
 }
 
 func listed(seek read.Seek) kmsg.ListOffsetsResponseTopicPartition {

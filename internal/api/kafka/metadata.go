@@ -2,9 +2,11 @@ package kafka
 
 // Metadata, versions 0 to 13.
 //
-//   - A partition's "leader" is where routing would like its clients to go. It is
-//     also its only replica, and its leader epoch is always -1.
+//   - A partition's "leader" is where routing would like its clients to go. Its
+//     leader epoch is always -1. It is also the only replica, except for the spare
+//     to which the client may be sent for a replay (fetch_spare.go).
 //   - A client id can ask for a zone, or for more connections (caller.go).
+//     A librdkafka producer that needs more is given them unasked (alias.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that
@@ -12,6 +14,8 @@ package kafka
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -32,21 +36,26 @@ type described struct {
 }
 
 func (c *conn) answerMetadata(r *request, out *encoder) error {
-	decoded, err := r.decode()
+	decoded, err := c.decode(r)
 	if err != nil {
 		return err
 	}
 	s, version, req := c.server, r.version, decoded.(*kmsg.MetadataRequest)
 	topics := c.describe(r.who, req)
-	routes, aliases := s.routes(r.who), r.who.aliases
-	if c.plain {
-		aliases = 0
+	aliases := c.aliasesFor(r.who, req, topics)
+	if c.clientSoftware() == franzGo {
+		c.confirmLeaders(r.who, topics)
+	}
+	routes := s.routes(r.who)
+	if err := c.makeRoomForLayouts(out, topics); err != nil {
+		return err
 	}
 
+	c.charge(r, 0)
 	if version >= 3 {
-		out.int32(0) // throttle
+		out.int32(r.throttleMillis)
 	}
-	brokers := aliases.brokers(routes.Brokers)
+	brokers := aliases.brokers(routes, s.cfg.Topics.Current())
 	out.length(len(brokers))
 	for _, b := range brokers {
 		out.int32(b.ID)
@@ -63,12 +72,13 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	if version >= 1 {
 		out.int32(controller(routes))
 	}
+	layout := layoutKey{routes: routes, replayers: c.mayUseSpares(r.who)}
 	out.length(len(topics))
 	for _, d := range topics {
 		if d.operations = operationsNotGiven; d.err == nil {
 			d.operations = r.who.operations(req.IncludeTopicAuthorizedOperations, access.Topic(d.topic.Name))
 		}
-		s.encodeDescribed(out, version, d, routes, aliases)
+		s.encodeDescribed(out, version, d, layout, aliases)
 	}
 	if version >= 8 && version <= 10 {
 		out.int32(r.who.operations(req.IncludeClusterAuthorizedOperations, access.Cluster))
@@ -78,6 +88,50 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	out.noTags()
 	return nil
+}
+
+// confirmLeaders is for a client that would keep a dead leader for seconds. A dead broker's
+// lanes go to another, which may have died with it, so it looks again after a change.
+func (c *conn) confirmLeaders(who *caller, topics []described) {
+	const mostLooks = 3
+	var confirmed *route.Table
+	for range mostLooks {
+		routes := c.server.routes(who)
+		if routes == confirmed {
+			return
+		}
+		c.server.cfg.Router.Confirm(c.working, leadersOf(topics, routes))
+		confirmed = routes
+	}
+}
+
+func leadersOf(topics []described, routes *route.Table) []route.Broker {
+	leaders := map[int32]route.Broker{}
+	for _, d := range topics {
+		if d.err != nil {
+			continue
+		}
+		for _, share := range d.topic.Shares() {
+			leader := routes.Lane(share.Lane)
+			leaders[leader.ID] = leader
+		}
+	}
+	return slices.Collect(maps.Values(leaders))
+}
+
+// makeRoomForLayouts claims what the topics' lists of partitions take. Replies share
+// those, but a client can ask for more kinds of them than the cache keeps.
+func (c *conn) makeRoomForLayouts(out *encoder, topics []described) (err error) {
+	size := 0
+	for _, d := range topics {
+		if d.err == nil {
+			size += len(d.topic.Name) + int(d.topic.Partitions+1)*partitionBytes
+		}
+	}
+	if size > smallReplyBytes {
+		out.memory, err = c.claim(c.writing, c.server.replies, size)
+	}
+	return err
 }
 
 func controller(routes *route.Table) int32 { return routes.Brokers[0].ID }
@@ -118,7 +172,7 @@ func (c *conn) describe(who *caller, req *kmsg.MetadataRequest) (topics []descri
 				d.err = err
 			} else if mayCreate > 0 {
 				mayCreate--
-				d.topic, d.err = c.server.autoCreate(c.working, who, d.ref.name)
+				d.topic, d.err = c.server.autoCreate(c.charging(who), who, d.ref.name)
 			}
 		}
 		topics = append(topics, d)
@@ -126,7 +180,7 @@ func (c *conn) describe(who *caller, req *kmsg.MetadataRequest) (topics []descri
 	return topics
 }
 
-func (s *Server) encodeDescribed(out *encoder, version int16, d described, routes *route.Table, aliases aliasCount) {
+func (s *Server) encodeDescribed(out *encoder, version int16, d described, layout layoutKey, aliases aliases) {
 	if d.err == nil {
 		d.ref = topicRef{name: d.topic.Name, id: d.topic.ID}
 	}
@@ -147,7 +201,12 @@ func (s *Server) encodeDescribed(out *encoder, version int16, d described, route
 		out.int8(internal)
 	}
 	if d.err == nil {
-		out.share(s.layouts.get(layoutKey{d.topic, routes, aliases, version >= 5, version >= 7, out.flexible}))
+		layout.topic = d.topic
+		layout.aliases = aliases.of(d.topic)
+		layout.offline = version >= 5
+		layout.epochs = version >= 7
+		layout.flexible = out.flexible
+		out.share(s.layouts.get(layout))
 	} else {
 		out.length(0)
 	}

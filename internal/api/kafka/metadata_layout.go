@@ -17,7 +17,8 @@ const (
 type layoutKey struct {
 	topic                     *topic.Topic
 	routes                    *route.Table
-	aliases                   aliasCount
+	aliases                   aliasing
+	replayers                 bool // list them as replicas
 	offline, epochs, flexible bool // what the version has
 }
 
@@ -48,17 +49,25 @@ func (k layoutKey) encode() []byte {
 	out := encoder{flexible: k.flexible}
 	out.length(int(k.topic.Partitions))
 	for partition := range k.topic.Partitions {
-		id, _ := k.topic.Place(partition)
-		leader := k.aliases.id(k.routes.Lane(id).ID, partition)
+		leader := k.aliases.leader(k.routes, k.topic, partition)
 		out.int16(0) // error
 		out.int32(partition)
 		out.int32(leader)
 		if k.epochs {
 			out.int32(noLeaderEpoch)
 		}
+		replicas := []int32{leader}
+		if k.replayers {
+			id, _ := k.topic.Place(partition)
+			if spare, ok := k.routes.Replayer(id); ok {
+				replicas = append(replicas, spare.ID)
+			}
+		}
 		for range 2 { // all replicas, and those in sync
-			out.length(1)
-			out.int32(leader)
+			out.length(len(replicas))
+			for _, replica := range replicas {
+				out.int32(replica)
+			}
 		}
 		if k.offline {
 			out.length(0)

@@ -3,12 +3,16 @@ package kafka
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 )
 
 type metrics struct {
 	latency                  []prometheus.Observer // by key
 	receivedBytes, sentBytes prometheus.Counter
-	dropped, failures        *prometheus.CounterVec
+	// These count the same bytes again, by where the client is.
+	sameZoneBytes, otherZoneBytes, noZoneBytes prometheus.Counter
+	dropped, failures, steered                 *prometheus.CounterVec
+	warnings                                   prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -21,8 +25,15 @@ func newMetrics(s *Server) *metrics {
 		receivedBytes: with.NewCounter(opts("received_bytes_total", "Bytes of requests.")),
 		sentBytes:     with.NewCounter(opts("sent_bytes_total", "Bytes of replies.")),
 		dropped:       with.NewCounterVec(opts("dropped_connections_total", "Connections that the broker closed for a reason."), []string{"reason"}),
+		warnings:      with.NewCounter(opts("silence_warnings_total", "Times that clients were made to ask for metadata, because another broker had gone silent.")),
 		failures:      with.NewCounterVec(opts("partition_errors_total", "Errors given for a partition."), []string{"request", "error"}),
+		steered:       with.NewCounterVec(opts("replay_moves_total", "Partitions whose consumer was sent to a spare to replay, or back to their writer."), []string{"role"}),
 	}
+	byZone := with.NewCounterVec(opts("zone_bytes_total",
+		"Bytes of requests and replies, by whether the client's id names this broker's zone, another, or none."), []string{"client"})
+	m.sameZoneBytes = byZone.WithLabelValues("same")
+	m.otherZoneBytes = byZone.WithLabelValues("other")
+	m.noZoneBytes = byZone.WithLabelValues("none")
 	latency := with.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "tarn_kafka_request_seconds",
 		Help:    "Time from reading a request to having its reply.",
@@ -35,20 +46,43 @@ func newMetrics(s *Server) *metrics {
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("connections", "Open connections.")),
 		func() float64 { return float64(len(s.places)) })
-	with.NewGauge(prometheus.GaugeOpts(opts("connections_limit", "The most connections that may be open."))).Set(float64(cap(s.places)))
-	for name, b := range map[string]*budget{"produced": s.produced, "inflated": s.inflated, "control": s.control, "replies": s.replies} {
+	with.NewGauge(prometheus.GaugeOpts(opts("connections_limit", "The most connections that may be open."))).Set(float64(s.maxConnections()))
+	describeMemory := func(name string, used, waiting func() int64, limit int) {
 		gauge := func(metric, help string, value func() int64) {
 			o := prometheus.GaugeOpts(opts(metric, help))
 			o.ConstLabels = prometheus.Labels{"budget": name}
 			with.NewGaugeFunc(o, func() float64 { return float64(value()) })
 		}
-		gauge("memory_bytes", "Memory that requests and replies hold.", b.used.Load)
-		gauge("memory_waiters", "Connections that wait for memory.", b.waiting.Load)
-		gauge("memory_limit_bytes", "The most that they may hold.", func() int64 { return int64(b.bytes) })
+		gauge("memory_bytes", "Memory that connections, requests and replies hold.", used)
+		gauge("memory_waiters", "Connections that wait for memory.", waiting)
+		gauge("memory_limit_bytes", "The most that they may hold.", func() int64 { return int64(limit) })
 	}
+	for _, b := range s.budgets() {
+		describeMemory(purposeNames[b.purpose], b.used.Load, b.waiting.Load, b.bytes)
+	}
+	describeMemory("connections", s.held.Held, func() int64 { return 0 }, s.held.Bytes)
 	return m
 }
 
 func (m *metrics) failed(r *request, err error) {
 	m.failures.WithLabelValues(r.api.key.Name(), errorKind(err).Message).Inc()
+}
+
+// zoneBytes returns the counter for a caller's traffic. A relay stays in its zone.
+func (s *Server) zoneBytes(who *caller) *prometheus.Counter {
+	switch {
+	case who.zone == "" && !who.relay():
+		return &s.metrics.noZoneBytes
+	case who.zone == s.cfg.Router.Self().Zone || who.relay():
+		return &s.metrics.sameZoneBytes
+	}
+	return &s.metrics.otherZoneBytes
+}
+
+// bytes returns how many have been received and sent.
+func (m *metrics) bytes() float64 {
+	var received, sent dto.Metric
+	_ = m.receivedBytes.Write(&received) // a counter's cannot fail
+	_ = m.sentBytes.Write(&sent)
+	return received.GetCounter().GetValue() + sent.GetCounter().GetValue()
 }

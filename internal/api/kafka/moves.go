@@ -1,77 +1,114 @@
 package kafka
 
+// Telling a client that the routing has changed under it.
+//
+// Clients ask for metadata every five minutes, or after an error. Until then a lane
+// that was moved would be written through one broker and read at another. So a
+// connection that uses a lane which has left this broker gets one error, for one
+// partition. A client that stays is served as before. See journal/moving-clients.md.
+
 import (
+	"time"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
+// franzGoPatience is how long a franz-go producer is left alone after a move. It asks for metadata
+// only once in five seconds, and holds a refused partition back until it has. But metadata from
+// after the move has taken it away already, and any from before is by then old enough.
+const franzGoPatience = 5*time.Second + 300*time.Millisecond
+
 var errMoved = refusal{kerr.NotLeaderForPartition, "this partition has moved; ask for metadata, or send it here again"}
 
-// moves tells a client that the routing has changed under it.
-//
-// Clients ask for metadata every five minutes, or after an error. Until then a
-// lane that was moved would be written by two brokers and read at a third. So a
-// connection that uses a lane which left this broker while it was open gets
-// one error, for one partition. A client that stays is served as before.
+// moves is what one connection has been told.
 type moves struct {
-	seen *route.Table
-	ours []lane.ID
-	gone map[lane.ID]bool
+	// told is when it last was, or else when it was opened. It need not hear of the lanes that had
+	// left by then: it has asked for metadata since, or came here on purpose.
+	told time.Time
+	// closed is the partition that it was told of, if the batch had no sequence number.
+	closed   *topic.Topic
+	closedAt int32
 }
 
-// follow reports whether there is something to tell.
-func (m *moves) follow(routes *route.Table, self int32) bool {
-	if routes != m.seen {
-		for _, id := range m.ours {
-			if m.gone == nil {
-				m.gone = map[lane.ID]bool{}
-			}
-			m.gone[id] = true
-		}
-		m.seen, m.ours = routes, routes.LanesOf(self)
-		for _, id := range m.ours {
-			delete(m.gone, id)
-		}
-	}
-	return len(m.gone) > 0
-}
-
-// tell reports whether this partition is the one to get the error.
-func (m *moves) tell(t *topic.Topic, partition int32) bool {
+// due reports whether a partition's lane has left since the client was last told, and at least patience ago.
+func (m *moves) due(departures route.Departures, t *topic.Topic, partition int32, patience time.Duration) bool {
 	id, _ := t.Place(partition)
-	if !m.gone[id] {
-		return false
-	}
-	m.gone = nil
-	return true
+	left := departures.Of(id)
+	return left.After(m.told) && time.Since(left) >= patience
 }
 
-func (c *conn) follow(m *moves, who *caller) bool {
-	router := c.server.cfg.Router
-	return m.follow(router.Current().InZone(who.zone), router.Self().ID)
-}
-
-// redirectProduce picks only a batch with a sequence number, because any other
-// would be overtaken by those behind it.
+// redirectProduce tells a producer when that costs it least. Meanwhile its batches are
+// written here, or handed on (package relay).
 func (c *conn) redirectProduce(r *request) {
-	if p := r.produce; c.follow(&c.produceMoves, r.who) && p.acks != 0 {
-		for i := range p.Batches {
-			if b := &p.Batches[i]; b.Err == nil && b.Sequence >= 0 && c.produceMoves.tell(b.Topic, b.Partition) {
-				b.Err = errMoved
-			}
+	p, m := r.produce, &c.produceMoves
+	if p.acks == 0 || c.clientSoftware() == unnamed {
+		return // it would not hear, or might take it badly
+	}
+	m.keepClosed(p.Batches)
+	c.warnProducer(p)
+	from := c.server.cfg.Router.From(r.who.zone)
+	departures := from.Departures()
+	if !departures.AnySince(m.told) {
+		return
+	}
+	avoided := c.server.cfg.Router.Avoided()
+	var patience time.Duration
+	if c.clientSoftware() == franzGo && !avoided {
+		patience = franzGoPatience
+	}
+	for i := range p.Batches {
+		b := &p.Batches[i]
+		// Without idempotence a client may not retry, so it is refused only if this broker needs the relief.
+		sequenced := b.Producer != record.NoProducer
+		mayRefuse := b.Err == nil && (sequenced || avoided || from.Overloaded())
+		if !mayRefuse || !m.due(departures, b.Topic, b.Partition, patience) {
+			continue
+		}
+		b.Err = errMoved
+		*m = moves{told: time.Now()}
+		if !sequenced {
+			m.closed, m.closedAt = b.Topic, b.Partition
+			m.keepClosed(p.Batches[i:])
+		}
+		return
+	}
+}
+
+// keepClosed refuses the batches that would overtake a refused one. Sequence numbers do that for the others.
+func (m *moves) keepClosed(batches []ingest.Batch) {
+	if m.closed == nil {
+		return
+	}
+	if time.Since(m.told) >= insistFor {
+		m.closed = nil
+		return
+	}
+	for i := range batches {
+		if b := &batches[i]; b.Err == nil && b.Topic.ID == m.closed.ID && b.Partition == m.closedAt {
+			b.Err = errMoved
 		}
 	}
 }
 
+// redirectFetch tells a consumer at once, since all of them go on fetching while they ask.
 func (c *conn) redirectFetch(r *request, f *fetchCall) {
-	if c.follow(&c.fetchMoves, r.who) {
-		for i := range f.wants {
-			if w := &f.wants[i]; w.Err == nil && c.fetchMoves.tell(w.Topic, w.Partition) {
-				w.Err, f.limits.MaxWait = errMoved, 0
-			}
+	c.warnConsumer(f)
+	m := &c.fetchMoves
+	departures := c.server.cfg.Router.From(r.who.zone).Departures()
+	if !departures.AnySince(m.told) {
+		return
+	}
+	for i := range f.wants {
+		if w := &f.wants[i]; w.Err == nil && m.due(departures, w.Topic, w.Partition, 0) {
+			w.Err = errMoved
+			f.limits.MaxWait = 0
+			m.told = time.Now()
+			return
 		}
 	}
 }

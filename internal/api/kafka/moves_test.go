@@ -2,17 +2,93 @@ package kafka
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
 func TestAClientIsToldOnceThatItsLaneHasMoved(t *testing.T) {
+	f := newFixture(t)
+	stop := f.announce(f.cfg.Router.Self())
+	numbered := edited(batchOf("x"), func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = 1, 0, 0 })
+	write := func(c *client, batch []byte) int16 {
+		return produced(ask[*kmsg.ProduceResponse](c, f.produce(batch)))[0].ErrorCode
+	}
+	read := func(c *client) int16 {
+		return ask[*kmsg.FetchResponse](c, f.fetch(0)).Topics[0].Partitions[0].ErrorCode
+	}
+	c, franz, nameless := f.dialWith("apache-kafka-java", "4.4.0"), f.dialWith("kgo", "1.22.5"), f.dialWith("", "")
+	expect(t, "a write before the move", write(c, numbered), 0)
+	expect(t, "a read before the move", read(c), 0)
+
+	stop()
+	began := time.Now()
+	f.announce(route.Broker{ID: 8})
+	if code := write(franz, numbered); code != 0 && time.Since(began) < franzGoPatience {
+		t.Error("franz-go was told while its metadata could be too young to be replaced")
+	}
+	expect(t, "a write from what may be KafkaJS", write(nameless, numbered), 0)
+	expect(t, "a write with no sequence number", write(c, batchOf("y")), 0)
+	for _, want := range []int16{kerr.NotLeaderForPartition.Code, 0} {
+		expect(t, "a write after the move", write(c, numbered), want)
+		expect(t, "a read after the move", read(c), want)
+	}
+	expect(t, "a write from a client that came here on purpose", write(f.dial(), numbered), 0)
+}
+
+// announce runs another broker's router until the test ends, or stop is called.
+func (f *fixture) announce(b route.Broker) (stop func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	var running sync.WaitGroup
+	stop = func() { cancel(); running.Wait() }
+	f.Cleanup(stop)
+	other := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: b, Logger: slog.New(slog.DiscardHandler)})
+	running.Go(func() { other.Run(ctx) })
+	f.await("it is the only broker", func() bool {
+		return other.Announced() && f.cfg.Router.From("").Sync(ctx) == nil && slices.Equal(f.cfg.Router.Current().Brokers, []route.Broker{b})
+	})
+	return stop
+}
+
+func TestAClientThatStaysAfterAMoveIsServedInTheEnd(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	stop := f.announce(f.cfg.Router.Self())
+	f.log.judge = func(b *ingest.Batch) error {
+		if id, _ := b.Topic.Place(b.Partition); b.Follows != nil && b.Follows.Left(id, time.Now()) {
+			return ingest.ErrOvertaken
+		}
+		return nil
+	}
+	c := f.dial()
+	write := func() int16 { return produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode }
+	expect(t, "a write before the move", write(), 0)
+	stop()
+	f.announce(route.Broker{ID: 8})
+
+	began := time.Now()
+	expect(t, "a write after the move", write(), kerr.NotLeaderForPartition.Code)
+	f.await("the client is served", func() bool { return write() == 0 })
+	expect(t, "it had time to move", time.Since(began) >= insistFor, true)
+
+	unheard := f.produce(batchOf("y"))
+	unheard.Acks = 0
+	c = f.dial()
+	c.Write(framed(unheard, 99)) // a refusal would close the connection
+	ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{})
+}
+
+func TestAWarningOfSilenceReachesEachClientOnce(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	numbered := edited(batchOf("x"), func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = 1, 0, 0 })
 	write := func(c *client, batch []byte) int16 {
@@ -21,25 +97,68 @@ func TestAClientIsToldOnceThatItsLaneHasMoved(t *testing.T) {
 	read := func(c *client) int16 {
 		return ask[*kmsg.FetchResponse](c, f.fetch(0)).Topics[0].Partitions[0].ErrorCode
 	}
-	c := f.dial()
-	expect(t, "a write before the move", write(c, numbered), 0)
-	expect(t, "a read before the move", read(c), 0)
+	c, rdkafka := f.dial(), f.dial()
+	ask[*kmsg.ApiVersionsResponse](rdkafka, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2.16.0"})
+	expect(t, "a write before the warning", write(c, numbered), 0)
 
-	// The fixture's own broker is never announced, so another takes all lanes.
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	other := route.New(route.Config{Catalog: f.catalog, Topics: f.others, Self: route.Broker{ID: 8}, Logger: slog.New(slog.DiscardHandler)})
-	running.Go(func() { other.Run(ctx) })
-	f.await("the lane has moved", func() bool {
-		return f.cfg.Router.(*route.Router).Sync(ctx) == nil && f.cfg.Router.Current().Brokers[0].ID == 8
-	})
-
+	f.WarnClients()
 	expect(t, "a write with no sequence number", write(c, batchOf("y")), 0)
 	for _, want := range []int16{kerr.NotLeaderForPartition.Code, 0} {
-		expect(t, "a write after the move", write(c, numbered), want)
-		expect(t, "a read after the move", read(c), want)
+		expect(t, "a write after the warning", write(c, numbered), want)
+		expect(t, "a read after the warning", read(c), want)
 	}
-	expect(t, "a write from a client that came here on purpose", write(f.dial(), numbered), 0)
+	expect(t, "a write on a new connection", write(f.dial(), numbered), 0)
+
+	expect(t, "librdkafka's write with no sequence number", write(rdkafka, batchOf("z")), 0)
+	_, err := rdkafka.Read(make([]byte, 1))
+	expect(t, "what follows it", err, io.EOF)
+}
+
+func TestADismissedClientIsAnsweredUnlessTheBrokerIsSlow(t *testing.T) {
+	t.Parallel()
+	numbered := edited(batchOf("x"), func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = 1, 0, 0 })
+	for name, test := range map[string]struct {
+		batch           []byte
+		hurry, answered bool
+	}{
+		"drained":                   {numbered, false, true},
+		"slow":                      {numbered, true, false},
+		"slow, without idempotence": {batchOf("y"), true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			taken, release := make(chan struct{}), make(chan struct{})
+			f.log.judge = func(*ingest.Batch) error {
+				close(taken)
+				<-release
+				return nil
+			}
+			c := f.dial()
+			c.Write(framed(f.produce(test.batch), 1))
+			<-taken
+			f.Dismiss(test.hurry)
+			close(release)
+
+			heard, _ := io.ReadAll(c)
+			expect(t, "it was answered", len(heard) > 0, test.answered)
+			ask[*kmsg.MetadataResponse](f.dial(), &kmsg.MetadataRequest{}) // a client that comes back is served
+		})
+	}
+}
+
+func TestTrafficSurgesOnlyUntilItIsUsual(t *testing.T) {
+	var meter surgeMeter
+	now, total := time.Unix(1, 0), 0.0
+	run := func(seconds int, bytesPerSecond float64) (surges bool) {
+		for range seconds {
+			now = now.Add(time.Second)
+			total += bytesPerSecond
+			surges = meter.surges(now, total)
+		}
+		return surges
+	}
+	expect(t, "a trickle that begins", run(5, 1e6), false)
+	expect(t, "another broker's lanes", run(5, 100e6), true)
+	expect(t, "the same, a minute later", run(60, 100e6), false)
+	expect(t, "a network that slows down", run(5, 30e6), false)
 }

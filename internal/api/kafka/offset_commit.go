@@ -16,7 +16,7 @@ import (
 //
 // The timestamps and retention times of old versions are ignored. A commit over
 // a connection that is older than the group's last move is refused, and the
-// connection closed: see group.Mark and caller.changeOffsets.
+// connection closed: see group.Mark and groupLink.
 
 func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
 	var offsets []group.Offset
@@ -36,8 +36,9 @@ func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.Offset
 	var each []error
 	var err error
 	if len(offsets) > 0 {
-		each, err = who.changeOffsets(func(mark group.Mark) ([]error, error) {
-			return s.cfg.Groups.Commit(ctx, req.Group, mark, member, offsets)
+		err = who.groups.changeOffsets(func(mark group.Mark) (err error) {
+			each, err = s.cfg.Groups.Commit(ctx, req.Group, mark, member, offsets)
+			return err
 		})
 	}
 

@@ -24,8 +24,10 @@ func (s *Server) offsetDelete(ctx context.Context, who *caller, req *kmsg.Offset
 			partitions = append(partitions, group.Partition{Topic: t.Topic, Index: p.Partition})
 		}
 	}
-	each, err := who.changeOffsets(func(mark group.Mark) ([]error, error) {
-		return s.cfg.Groups.DeleteOffsets(ctx, req.Group, mark, partitions)
+	var each []error
+	err := who.groups.changeOffsets(func(mark group.Mark) (err error) {
+		each, err = s.cfg.Groups.DeleteOffsets(ctx, req.Group, mark, partitions)
+		return err
 	})
 	resp := &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
 	if err != nil {

@@ -22,7 +22,7 @@ var noCommit = ledger.Offset{At: -1, LeaderEpoch: -1}
 func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
 	resp := new(kmsg.OffsetFetchResponse)
 	if req.Version >= 8 {
-		resp.Groups = forGroups(mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
+		resp.Groups = forGroups(s.groupHelpers, mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
 			return s.groupOffsets(ctx, who, g)
 		})
 		return resp

@@ -70,6 +70,8 @@ func (p *permit) renew(who *caller, op access.Operation) permit {
 	return *p
 }
 
+func (p permit) cost() int { return len(p.known) * (mapEntryCost + maxPermitNameBytes) }
+
 func (p permit) check(name string) error {
 	allowed, known := p.known[name]
 	if !known {

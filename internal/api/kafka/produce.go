@@ -2,7 +2,7 @@ package kafka
 
 // Produce, versions 0 to 13.
 //
-//   - Any broker takes any partition, but for one refusal after a move (moves.go).
+//   - Any broker takes any partition, but for refusals after a move (moves.go, produce_order.go).
 //     It may have the partition's usual broker write the batch (package relay).
 //   - acks=1 is acks=all. With acks=0 a failure closes the connection, as in Kafka.
 //   - Versions 0 to 2 take only the record format of Kafka 0.11 and later. They are
@@ -15,7 +15,6 @@ package kafka
 //   - Transactions are refused.
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -29,10 +28,10 @@ import (
 )
 
 const (
-	// maxInflatedBytes bounds what one request, and so one batch, decompresses to.
-	maxInflatedBytes = 32 << 20
 	// batchCost is what a batch takes until its reply is encoded.
 	batchCost = 160
+	// topicCost is the same for a topic, beside its name.
+	topicCost = 48
 
 	maxPooledBatches = 4096
 )
@@ -50,9 +49,15 @@ type produceCall struct {
 	acks          int16
 	transactional bool
 	topics        []produceTopic
-	inflated      claim
+	nameBytes     int // of topics
 	sender        *relay.Sender
 	done          chan struct{}
+
+	// See produce_inflate.go.
+	inflated    claim
+	tenant      *tenant
+	excessBytes int
+	sent        [][]byte // each batch as it came, during a trial
 }
 
 // A produceTopic owns the next count of a call's Batches.
@@ -61,10 +66,18 @@ type produceTopic struct {
 	count int
 }
 
+// cost is the memory that p takes, beside its batches' bytes, until it is answered.
+func (p *produceCall) cost() int {
+	return requestCost + cap(p.Batches)*batchCost + cap(p.topics)*topicCost + p.nameBytes
+}
+
 func (p *produceCall) reset() {
 	p.Batches, p.topics, p.sender = emptied(p.Batches), emptied(p.topics), nil
+	p.nameBytes = 0
 	if cap(p.Batches) > maxPooledBatches || cap(p.topics) > maxPooledBatches {
-		p.Batches, p.topics = nil, nil
+		p.Batches = nil
+		p.topics = nil
+		p.sent = nil
 	}
 }
 
@@ -76,21 +89,35 @@ func (c *conn) startProduce(r *request) error {
 	if err := p.decode(r.decoder(), r.version, finder.set); err != nil {
 		return err
 	}
+	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
 	p.place(&finder)
-	if p.compressed() {
-		var err error
-		if p.inflated, err = c.server.inflated.claim(c.writing, maxInflatedBytes); err != nil {
-			return err
-		}
+	grownBytes, err := c.checkBatches(r)
+	if err != nil {
+		return err
 	}
-	p.inflated.shrink(p.check())
+	c.charge(r, len(r.body)+grownBytes)
 	if p.sender = c.sender; r.who.relay() {
 		c.sender.SubmitHere(&p.Request)
 	} else {
+		c.limitNewProducers(p)
 		c.redirectProduce(r)
+		c.feedStarved(r)
+		c.order.protect(p, c.server.cfg.Router.From(r.who.zone))
 		c.sender.Submit(&p.Request)
 	}
 	return nil
+}
+
+// checkBatches returns by how much decompressing made the request grow.
+func (c *conn) checkBatches(r *request) (grownBytes int, err error) {
+	p := r.produce
+	if p.compressed() {
+		return c.inflate(r)
+	}
+	began := r.startWork()
+	_, _, err = p.check(maxInflatedBytes)
+	r.endWork(began, len(p.Batches))
+	return 0, err
 }
 
 // place finds each batch's topic, or says why the batch cannot go there.
@@ -130,40 +157,6 @@ func (p *produceCall) place(finder *topicFinder) {
 	}
 }
 
-func (p *produceCall) compressed() bool {
-	for i := range p.Batches {
-		if b := &p.Batches[i]; b.Err == nil && record.Compressed(b.Records) {
-			return true
-		}
-	}
-	return false
-}
-
-// check parses the batches, and returns the memory that decompressing took.
-func (p *produceCall) check() (inflatedBytes int) {
-	left := maxInflatedBytes
-	for i := range p.Batches {
-		b := &p.Batches[i]
-		switch wire := b.Records; {
-		case b.Err != nil:
-		case !record.Compressed(wire):
-			b.Batch, b.Err = record.Parse(wire, maxInflatedBytes)
-		default:
-			b.Batch, b.Err = record.Parse(wire, left)
-			if errors.Is(b.Err, record.ErrTooLarge) && left < maxInflatedBytes {
-				b.Err = errInflation
-			}
-			if b.Err != nil {
-				// A request full of bombs gets twice the work of one, and no more.
-				b.Records, left = nil, left/2
-			}
-			inflatedBytes += cap(b.Records)
-			left -= len(b.Records)
-		}
-	}
-	return inflatedBytes
-}
-
 // produced is the Writer's Done. It frees the request's bytes at once, without
 // waiting for earlier replies or for a client that does not read.
 func (r *request) produced() {
@@ -172,8 +165,8 @@ func (r *request) produced() {
 		p.Batches[i].Records = nil
 	}
 	r.dropFrame()
-	p.inflated.release()
-	r.memory.shrink(requestCost + len(p.Batches)*batchCost)
+	p.deflate()
+	r.memory.resize(p.cost())
 	p.sender.Finished()
 	p.done <- struct{}{}
 }
@@ -185,9 +178,10 @@ func (c *conn) answerProduce(r *request, out *encoder) error {
 		for i := range rest[:named.count] {
 			b := &rest[i]
 			if !r.who.relay() { // the broker that has the producer's connection does it
-				c.setbacks.review(named.ref, b)
+				c.setbacks.review(named.ref, b, c.clientSoftware())
 			}
 			if b.Err != nil {
+				c.order.review(b, r.arrived)
 				c.server.metrics.failed(r, b.Err)
 				if p.acks == 0 {
 					return fmt.Errorf("%w: %v", dropUnheard, b.Err)
@@ -196,6 +190,6 @@ func (c *conn) answerProduce(r *request, out *encoder) error {
 		}
 		rest = rest[named.count:]
 	}
-	p.encode(out, r.version)
+	p.encode(out, r.version, r.throttleMillis)
 	return nil
 }

@@ -16,6 +16,8 @@ const (
 	// then clients have given up on whatever they had sent behind it.
 	setbackLife = time.Minute
 	maxSetbacks = 20_000
+	// gapPatience is how long librdkafka is given to fill a gap that this connection cannot explain.
+	gapPatience = 5 * time.Second
 )
 
 var errFollowed = refusal{kerr.NotLeaderForPartition, "an earlier batch failed; send this one again after it"}
@@ -26,19 +28,26 @@ var errFollowed = refusal{kerr.NotLeaderForPartition, "an earlier batch failed; 
 // librdkafka takes UNKNOWN_PRODUCER_ID there as fatal. Told that it is out of
 // order, it starts a new epoch, in which a batch that had only timed out would
 // be written twice. So such a batch is told to try again.
+//
+// The failed batch may have been on another connection: if librdkafka has moved a
+// partition by the time it hears of the failure, the next batch can go out before the
+// retry. So it is spared any gap at first. A true one is still there after gapPatience.
 type setbacks struct {
 	open map[partitionRef]setback
-	full time.Time // when open last overflowed, and was emptied
+	// nameBytes is the length of all names in open, which a client may make up.
+	nameBytes int
+	full      time.Time // when open last overflowed, and was emptied
 }
 
 // A setback is the first of a partition's batches that failed since one succeeded.
 type setback struct {
 	sequence int32 // negative if the batch has none, or was never parsed
 	at       time.Time
+	gapSeen  time.Time // when librdkafka was first spared a gap that no failure explains
 }
 
 // review takes note of a batch's outcome, and may change its error.
-func (s *setbacks) review(ref topicRef, b *ingest.Batch) {
+func (s *setbacks) review(ref topicRef, b *ingest.Batch, client software) {
 	if b.Err == nil && len(s.open) == 0 {
 		return
 	}
@@ -47,10 +56,15 @@ func (s *setbacks) review(ref topicRef, b *ingest.Batch) {
 	recent := time.Since(last.at) < setbackLife
 	switch {
 	case b.Err == nil:
+		if _, known := s.open[key]; known {
+			s.nameBytes -= len(ref.name)
+		}
 		delete(s.open, key)
 	case errors.Is(b.Err, lane.ErrOutOfOrder), errors.Is(b.Err, lane.ErrUnknownProducer):
 		if recent && last.before(b.Sequence) || time.Since(s.full) < setbackLife {
 			b.Err = errFollowed
+		} else if client == librdkafka || client == oldLibrdkafka {
+			s.spareGap(key, b)
 		}
 	case errors.Is(b.Err, ingest.ErrRefused), errors.Is(b.Err, ingest.ErrUnknown), b.Err == errMoved:
 		if !recent || !last.before(b.Sequence) {
@@ -62,15 +76,35 @@ func (s *setbacks) review(ref topicRef, b *ingest.Batch) {
 	}
 }
 
+// spareGap has a batch tried again, unless its partition has had a gap for gapPatience.
+func (s *setbacks) spareGap(key partitionRef, b *ingest.Batch) {
+	last := s.open[key]
+	if time.Since(last.gapSeen) >= setbackLife {
+		last.gapSeen = time.Now()
+		s.put(key, last)
+	}
+	if time.Since(last.gapSeen) < gapPatience {
+		b.Err = errFollowed
+	}
+}
+
 func (s *setbacks) record(key partitionRef, sequence int32) {
+	s.put(key, setback{sequence: sequence, at: time.Now()})
+}
+
+func (s *setbacks) put(key partitionRef, value setback) {
 	if s.open == nil {
 		s.open = map[partitionRef]setback{}
 	}
 	if len(s.open) >= maxSetbacks {
 		clear(s.open)
+		s.nameBytes = 0
 		s.full = time.Now()
 	}
-	s.open[key] = setback{sequence, time.Now()}
+	if _, known := s.open[key]; !known {
+		s.nameBytes += len(key.ref.name)
+	}
+	s.open[key] = value
 }
 
 // before reports whether s comes before a sequence. Sequences wrap at 2³¹.

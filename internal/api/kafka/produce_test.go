@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -157,4 +158,22 @@ func TestProducerIDsAreDistinctAndTransactionsAreRefused(t *testing.T) {
 	}
 	refused := ask[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{TransactionalID: new("x")})
 	expect(t, "error", refused.ErrorCode, kerr.TransactionalIDAuthorizationFailed.Code)
+}
+
+// The batch that failed may have gone to another broker, so this connection knows of no failure.
+func TestLibrdkafkaIsToldOfAGapOnlyIfItLasts(t *testing.T) {
+	var s setbacks
+	verdict := func(client software, err error) error {
+		b := ingest.Batch{Err: err}
+		s.review(topicRef{}, &b, client)
+		return b.Err
+	}
+	expect(t, "another client's gap", verdict(franzGo, lane.ErrOutOfOrder), lane.ErrOutOfOrder)
+	expect(t, "a new gap", verdict(librdkafka, lane.ErrOutOfOrder), error(errFollowed))
+	expect(t, "a gap at the start", verdict(oldLibrdkafka, lane.ErrUnknownProducer), error(errFollowed))
+
+	s.open[partitionRef{}] = setback{gapSeen: time.Now().Add(-gapPatience)}
+	expect(t, "a gap that has lasted", verdict(librdkafka, lane.ErrUnknownProducer), lane.ErrUnknownProducer)
+	expect(t, "a success", verdict(librdkafka, nil), nil)
+	expect(t, "the next gap", verdict(librdkafka, lane.ErrOutOfOrder), error(errFollowed))
 }

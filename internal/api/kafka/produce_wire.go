@@ -16,7 +16,7 @@ var errHollowProduce = fmt.Errorf("%w: a Produce names many partitions and has n
 
 // decode leaves each partition's unchecked bytes in its batch's Records.
 func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error {
-	room := 2*len(in.Src)/record.HeaderBytes + spareProduceEntries
+	room := min(2*len(in.Src)/record.HeaderBytes+spareProduceEntries, maxListed)
 	p.transactional = version >= 3 && len(in.string()) > 0
 	p.acks = in.Int16()
 	in.Int32() // timeout
@@ -26,6 +26,7 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 			return errHollowProduce
 		}
 		p.topics = append(p.topics, named)
+		p.nameBytes += len(named.ref.name)
 		for range named.count {
 			p.Batches = append(p.Batches, ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.bytes()}})
 			in.skipTags()
@@ -36,7 +37,7 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 	return in.err()
 }
 
-func (p *produceCall) encode(out *encoder, version int16) {
+func (p *produceCall) encode(out *encoder, version int16, throttleMillis int32) {
 	rest := p.Batches
 	out.length(len(p.topics))
 	for _, named := range p.topics {
@@ -49,7 +50,7 @@ func (p *produceCall) encode(out *encoder, version int16) {
 		rest = rest[named.count:]
 	}
 	if version >= 1 {
-		out.int32(0) // throttle
+		out.int32(throttleMillis)
 	}
 	out.noTags()
 }

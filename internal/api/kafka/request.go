@@ -2,16 +2,17 @@ package kafka
 
 import (
 	"fmt"
-	"reflect"
 	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
-// maxListed bounds the topics, groups or the like in one request. An empty name
-// is one byte, and answering it takes a hundred.
-const maxListed = 100_000
+// maxListed bounds the topics, partitions, groups and the like in one request, all
+// together. An empty name is one byte, and answering it takes a hundred.
+const maxListed = 200_000
 
 // A request lives from the reading of its frame to the encoding of its reply.
 type request struct {
@@ -21,12 +22,18 @@ type request struct {
 	who         *caller
 	arrived     time.Time
 
-	body   []byte
-	frame  *frame // holds body, unless a handler may keep parts of that
-	memory claim
-	window int64 // its share of the connection's window
+	body    []byte
+	frame   *frame // holds body, unless a handler may keep parts of that
+	memory  claim  // for the frame
+	working claim  // for decoding and answering it
+	window  int64  // its share of the connection's window
+	held    int    // what it has added to the connection's held
+
+	busy           time.Duration // the work done for it, if its caller has quotas
+	throttleMillis int32
 
 	produce *produceCall
+	turn    *ingest.Turn // in which a Produce was read, if any
 }
 
 var requests = sync.Pool{New: func() any {
@@ -59,11 +66,6 @@ func (r *request) decode() (kmsg.Request, error) {
 	if err := req.ReadFrom(r.body); err != nil {
 		return nil, fmt.Errorf("%w: %s version %d: %v", dropMalformed, r.api.key.Name(), r.version, err)
 	}
-	for _, field := range reflect.ValueOf(req).Elem().Fields() {
-		if field.Kind() == reflect.Slice && field.Len() > maxListed {
-			return nil, fmt.Errorf("%w: a %s lists %d things", dropOversized, r.api.key.Name(), field.Len())
-		}
-	}
 	return req, nil
 }
 
@@ -77,6 +79,7 @@ func (r *request) dropFrame() {
 func (r *request) recycle() {
 	r.dropFrame()
 	r.memory.release()
+	r.working.release()
 	r.produce.reset()
 	*r = request{produce: r.produce}
 	requests.Put(r)

@@ -6,6 +6,9 @@
 // that a producer's requests wait for the store together. The other
 // (conn_write.go) takes the requests in order: it waits for a Produce, carries
 // out any other, and writes the reply.
+//
+// One client must not harm another. conn_memory.go says how memory is bounded and shared,
+// pressure.go and produce_inflate.go how processors are, and throttle.go enforces quotas.
 package kafka
 
 import (
@@ -17,13 +20,18 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/api/shed"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/fanout"
+	"github.com/tarnhq/tarn/internal/state/limit"
+	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -34,14 +42,20 @@ import (
 
 // Config is what a Server needs.
 type Config struct {
+	// Guard bounds how many producers a user starts.
+	Guard *limit.Guard
+
 	ClusterID   string
 	Topics      *topic.Registry
 	ProducerIDs ProducerIDs
 	Router      Router
 	Relay       *relay.Relay // the way to the Writer
+	Turns       Turns        // without it, every request is read as it arrives
 	Reader      Reader
 	Deleter     expire.Deleter
 	Groups      *group.Coordinator
+	Quotas      *quota.Registry
+	Fanout      *fanout.Registry // without it, only those who ask get more connections
 	// Users is nil in an open cluster, and TLS for a plain listener. A caller whose
 	// certificate TLS has verified is another broker, and may do everything.
 	Users *access.Registry
@@ -67,11 +81,15 @@ type ProducerIDs interface {
 type Router interface {
 	Current() *route.Table
 	Self() route.Broker
+	Avoided() bool
+	Confirm(context.Context, []route.Broker)
+	From(zone string) route.Viewpoint
 }
 
 // Reader is the part of read.Reader that a Server uses.
 type Reader interface {
 	Fetch(context.Context, []read.Want, read.Limits)
+	Lag(*read.Want, time.Time) (_ read.Lag, known bool)
 	ListOffsets(context.Context, []read.Seek)
 }
 
@@ -82,8 +100,11 @@ type Limits struct {
 	// out: 1 GiB. Half is for Produce as sent, three eighths are for what that
 	// decompresses to, and one eighth is for the rest.
 	RequestBytes int
-	// ResponseBytes is for replies, until the socket has taken them: 512 MiB.
+	// ResponseBytes is for replies to Fetch and Metadata, until the socket has taken them: 512 MiB.
 	ResponseBytes int
+	// ConnectionBytes is for the connections themselves, and all else that they keep: 1 GiB.
+	// Each takes at least 64 KiB, or 96 with TLS, so this may allow fewer than Connections.
+	ConnectionBytes int
 }
 
 const (
@@ -105,28 +126,52 @@ type Server struct {
 	layouts   layoutCache
 	contact   contact
 	places    chan struct{} // one for each open connection
+	open      openConns
+	warned    atomic.Pointer[time.Time] // see WarnClients
 	strangers strangers
 	dropLog   rate.Sometimes
 
-	// A request takes from these in this order, and from none twice, so
-	// requests cannot wait for each other in a circle.
-	produced, inflated, control, replies *budget
+	groupHelpers chan struct{} // see forGroups
+
+	// See conn_memory.go.
+	produced, inflated, control, working, replies *budget
+	held                                          *shed.Pool[tenantName]
+
+	tenants   tenants
+	meters    meters
+	pressure  pressure
+	offenders *offenders
 }
 
 // NewServer returns a Server that is ready to Serve.
 func NewServer(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	eighth := cmp.Or(cfg.Limits.RequestBytes, 1<<30) / 8
+	replies := cmp.Or(cfg.Limits.ResponseBytes, 512<<20)
+	connections := cmp.Or(cfg.Limits.Connections, 10_000)
 	s := &Server{
-		cfg:      cfg,
-		apis:     newAPITable(),
-		dropLog:  rate.Sometimes{Interval: dropLogGap},
-		places:   make(chan struct{}, cmp.Or(cfg.Limits.Connections, 10_000)),
-		produced: newBudget(4 * eighth),
-		inflated: newBudget(3 * eighth),
-		control:  newBudget(eighth),
-		replies:  newBudget(cmp.Or(cfg.Limits.ResponseBytes, 512<<20)),
+		cfg:       cfg,
+		apis:      newAPITable(),
+		dropLog:   rate.Sometimes{Interval: dropLogGap},
+		places:    make(chan struct{}, connections),
+		offenders: newOffenders(cfg.Logger, cfg.Registerer),
+
+		groupHelpers: make(chan struct{}, maxGroupHelpers),
+
+		produced: newBudget(forProduced, 4*eighth, eighth/2, largeBytes),
+		// Each claim here begins as the largest, so its size says nothing of its client.
+		inflated: newBudget(forInflated, 3*eighth, 3*eighth/4, maxInflatedBytes),
+		control:  newBudget(forControl, eighth/4, eighth/16, largeBytes),
+		working:  newBudget(forWorking, eighth/4*3, eighth/16*3, largeBytes),
+		replies:  newBudget(forReplies, replies, replies/4, largeBytes),
 	}
+	s.held = &shed.Pool[tenantName]{
+		Bytes: cmp.Or(cfg.Limits.ConnectionBytes, 1<<30),
+		// Some places are kept free, or a newcomer would be refused before it could displace anybody.
+		Conns:    connections - connections/32,
+		Shedding: s.shedding,
+	}
+	s.pressure.began = time.Now()
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -163,12 +208,16 @@ func (s *Server) admit(draining context.Context, socket net.Conn, conns *sync.Wa
 		mark := s.cfg.Groups.Mark() // before the next Accept: see AwaitAccepted
 		conns.Go(func() {
 			defer func() { <-s.places }()
-			newConn(s, socket, mark).serve(draining)
+			s.open.serve(draining, newConn(s, socket, mark))
 		})
 	default:
 		s.metrics.dropped.WithLabelValues(string(dropCrowded)).Inc()
 		socket.Close()
 	}
+}
+
+func (s *Server) budgets() []*budget {
+	return []*budget{s.produced, s.inflated, s.control, s.working, s.replies}
 }
 
 // short reports whether any request is waiting for memory.

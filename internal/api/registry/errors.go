@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -40,6 +41,7 @@ var codes = []struct {
 	{schema.ErrNotPermitted, 42205},
 	{schema.ErrReferenced, 42206},
 	{schema.ErrInvalidSubject, 42208},
+	{limit.ErrExceeded, 42205},
 	{catalog.ErrTooLarge, 42209},
 	{catalog.ErrUnknown, codeTimeout},
 	{context.DeadlineExceeded, codeTimeout},

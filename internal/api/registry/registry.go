@@ -3,8 +3,10 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -14,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/schema"
 )
 
@@ -41,6 +44,8 @@ type Config struct {
 type handler struct {
 	Config
 	requests *prometheus.CounterVec
+	secured  bool
+	turns    *turns
 }
 
 // An operation returns the body of its answer.
@@ -56,7 +61,7 @@ type plainText string
 
 // Mount adds the registry's routes.
 func Mount(routes *gate.Router, cfg Config) {
-	h := &handler{Config: cfg, requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
+	h := &handler{Config: cfg, secured: routes.Secured(), turns: newTurns(), requests: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "tarn_registry_requests_total", Help: "Requests to the schema registry, by HTTP status.",
 	}, []string{"status"})}
 	routes = routes.Refusing(func(w http.ResponseWriter, status int, message string) {
@@ -103,9 +108,9 @@ func (h *handler) serve(op operation) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
-		r = r.WithContext(ctx)
+		r = r.WithContext(limit.For(ctx, limit.Client{User: gate.CallerOf(r).Session.User()}))
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
-		body, err := op(r)
+		body, err := h.inTurn(op, r)
 		status := http.StatusOK
 		if err != nil {
 			f := h.explain(r, err)
@@ -120,11 +125,35 @@ func (h *handler) reply(w http.ResponseWriter, status int, body any) {
 	w.Header().Set("Content-Type", contentType)
 	w.WriteHeader(status)
 	// Only a client that has left can fail the writes.
-	if text, ok := body.(plainText); ok {
-		_, _ = w.Write([]byte(text))
-	} else {
+	switch body := body.(type) {
+	case plainText:
+		_, _ = w.Write([]byte(body))
+	case []schemaBody:
+		_ = writeEach(w, body)
+	default:
 		_ = json.NewEncoder(w).Encode(body)
 	}
+}
+
+// writeEach writes a list that may be the whole registry, without ever having all of its JSON.
+func writeEach(w io.Writer, list []schemaBody) error {
+	before := "["
+	for _, body := range list {
+		text, err := json.Marshal(body)
+		if err != nil {
+			return err
+		}
+		if _, err := w.Write(append([]byte(before), text...)); err != nil {
+			return err
+		}
+		before = ","
+	}
+	end := "]\n"
+	if len(list) == 0 {
+		end = "[]\n"
+	}
+	_, err := io.WriteString(w, end)
+	return err
 }
 
 // latest answers from a Set that has every change made through any broker
@@ -135,7 +164,12 @@ func (h *handler) latest(q query) operation {
 		if err != nil {
 			return nil, err
 		}
-		return q(s, r)
+		body, err := q(s, r)
+		if err != nil {
+			// What was not found may be what cannot be read.
+			return nil, cmp.Or(s.Damage(), err)
+		}
+		return body, nil
 	}
 }
 

@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -51,8 +53,33 @@ func page[T any](r *http.Request, list []T) []T {
 	return append([]T{}, list...)
 }
 
+// maxBodyMarks bounds the values in a body, each of which may take twenty times its text once decoded.
+const maxBodyMarks = 4096
+
+// marks counts the commas and opening brackets of JSON that are outside its strings.
+func marks(text []byte) (count int) {
+	inString := false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			inString = !inString
+		case !inString && (c == ',' || c == '[' || c == '{'):
+			count++
+		}
+	}
+	return count
+}
+
 func decode(r *http.Request, into any) error {
-	err := json.NewDecoder(r.Body).Decode(into)
+	body, err := io.ReadAll(r.Body)
+	if err == nil && marks(body) > maxBodyMarks {
+		return fail(http.StatusRequestEntityTooLarge, "a request may have at most %d values beside its schema's text", maxBodyMarks)
+	}
+	if err == nil {
+		err = json.NewDecoder(bytes.NewReader(body)).Decode(into)
+	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return fail(http.StatusRequestEntityTooLarge, "a request may have at most %d bytes", maxBodyBytes)
 	}
@@ -69,15 +96,15 @@ func draftOf(r *http.Request) (schema.Draft, error) {
 		References []schema.Reference
 		ID         schema.ID
 		Version    int
-		Metadata   object
+		Metadata   schema.Metadata
 		RuleSet    object
 	}
 	if err := decode(r, &body); err != nil {
 		return schema.Draft{}, err
 	}
 	// To drop a rule in silence could leave a field unencrypted.
-	if !blank(body.Metadata) || !blank(body.RuleSet) {
-		return schema.Draft{}, fmt.Errorf("%w: Tarn keeps no metadata or rule sets", shred.ErrInvalid)
+	if !blank(body.RuleSet) {
+		return schema.Draft{}, fmt.Errorf("%w: Tarn keeps no rule sets", shred.ErrInvalid)
 	}
 	// Messages about a draft, and its serialized form, quote what it refers to.
 	for _, reference := range body.References {
@@ -85,7 +112,11 @@ func draftOf(r *http.Request) (schema.Draft, error) {
 			return schema.Draft{}, fail(codeForbidden, "you may not read the subject %s, to which the schema refers", reference.Subject)
 		}
 	}
-	return schema.Draft{Type: body.SchemaType, Text: body.Schema, References: body.References, ID: body.ID, Version: body.Version}, nil
+	draft := schema.Draft{Type: body.SchemaType, Text: body.Schema, References: body.References, ID: body.ID, Version: body.Version}
+	if m := body.Metadata; len(m.Tags)+len(m.Properties)+len(m.Sensitive) > 0 {
+		draft.Metadata = &m
+	}
+	return draft, nil
 }
 
 // blank reports whether a JSON value says nothing.

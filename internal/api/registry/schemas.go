@@ -21,12 +21,13 @@ type schemaBody struct {
 	GUID       uuid.UUID          `json:"guid"`
 	SchemaType shred.Type         `json:"schemaType,omitempty"`
 	References []schema.Reference `json:"references,omitempty"`
+	Metadata   *schema.Metadata   `json:"metadata,omitempty"`
 	Schema     string             `json:"schema"`
 	Deleted    bool               `json:"deleted,omitempty"`
 }
 
 func describe(found *schema.Schema) schemaBody {
-	body := schemaBody{ID: found.ID, GUID: found.GUID, Schema: found.Text, References: slices.Clone(found.References)}
+	body := schemaBody{ID: found.ID, GUID: found.GUID, Schema: found.Text, References: slices.Clone(found.References), Metadata: found.Metadata}
 	if found.Type != shred.Avro { // clients from before there were others refuse the field
 		body.SchemaType = found.Type
 	}
@@ -41,6 +42,10 @@ func present(s *schema.Set, r *http.Request, found *schema.Schema) (schemaBody, 
 	body := describe(found)
 	if found.Type != shred.Protobuf || r.URL.Query().Get("format") != "serialized" {
 		return body, nil
+	}
+	// A list may have thousands.
+	if err := r.Context().Err(); err != nil {
+		return body, err
 	}
 	parsed, err := s.Parse(found)
 	if err == nil {

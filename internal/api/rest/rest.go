@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/live"
+	"github.com/tarnhq/tarn/internal/table/scanplan"
 )
 
 // requestTimeout is a little less than engines wait, so that they hear why.
@@ -31,6 +32,8 @@ type Tables interface {
 type Config struct {
 	Topics *topic.Registry
 	Tables Tables
+	// Planner is nil if engines must plan their own scans.
+	Planner *scanplan.Planner
 	// S3 is what engines are told of the store. A secured cluster keeps its keys back.
 	S3 objstore.S3Config
 	// Lender is nil if a secured cluster's engines bring their own keys.
@@ -38,6 +41,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// A loadFunc fails with topic.ErrNotFound if the topic was deleted before the call.
 type loadFunc func(context.Context, topic.ID) (live.Table, error)
 
 type handler struct {
@@ -51,8 +55,10 @@ type handler struct {
 // listTables lead to a topic: both hold to the rule that it takes Read.
 func Mount(routes *gate.Router, cfg Config) {
 	h := &handler{Config: cfg, gate: routes.Refusing(deny), namespaces: map[string]loadFunc{
-		"tables": cfg.Tables.Committed,
 		"live":   cfg.Tables.Union,
+		"tables": cfg.Tables.Committed,
+		// Another name for tables, which is a reserved word in Flink.
+		"committed": cfg.Tables.Committed,
 	}}
 	h.gate.HandleFunc("POST /v1/oauth/tokens", gate.Public, h.issueToken)
 	h.gate.Handle("GET /v1/config", gate.User, h.serve(h.config))
@@ -62,6 +68,9 @@ func Mount(routes *gate.Router, cfg Config) {
 	h.route("GET", "/namespaces/{namespace}/tables", h.listTables)
 	h.route("GET", "/namespaces/{namespace}/tables/{table}", h.loadTable)
 	h.route("HEAD", "/namespaces/{namespace}/tables/{table}", h.hasTable)
+	if cfg.Planner != nil {
+		h.route("POST", "/namespaces/{namespace}/tables/{table}/plan", h.planScan)
+	}
 	if cfg.Lender != nil {
 		h.route("GET", "/namespaces/{namespace}/tables/{table}/credentials", h.loadCredentials)
 	}
@@ -89,6 +98,9 @@ func (h *handler) serve(op operation) http.HandlerFunc {
 		body, err := op(r.WithContext(ctx))
 		if err != nil {
 			f := h.explain(r, err)
+			if f.Code == http.StatusTooManyRequests || f.Code == http.StatusServiceUnavailable {
+				w.Header().Set("Retry-After", "1")
+			}
 			reply(w, f.Code, object{"error": f})
 		} else if body == nil {
 			w.WriteHeader(http.StatusNoContent)
@@ -113,12 +125,12 @@ func (h *handler) listNamespaces(r *http.Request) (any, error) {
 	if parent := r.URL.Query().Get("parent"); parent != "" {
 		return object{"namespaces": [][]string{}}, h.checkNamespace(parent)
 	}
-	return object{"namespaces": [][]string{{"live"}, {"tables"}}}, nil
+	return object{"namespaces": [][]string{{"committed"}, {"live"}, {"tables"}}}, nil
 }
 
 func (h *handler) checkNamespace(name string) error {
 	if h.namespaces[name] == nil {
-		return &failure{http.StatusNotFound, "NoSuchNamespaceException", fmt.Sprintf("there is no namespace %q, only tables and live", name)}
+		return &failure{http.StatusNotFound, "NoSuchNamespaceException", fmt.Sprintf("there is no namespace %q, only live, tables and committed", name)}
 	}
 	return nil
 }
@@ -156,6 +168,11 @@ func (h *handler) find(r *http.Request) (*topic.Topic, loadFunc, error) {
 	if err := h.Topics.Sync(r.Context()); err != nil {
 		return nil, nil, err
 	}
+	return h.findKnown(r)
+}
+
+// findKnown is find by this node's copy of the topics, which may be out of date.
+func (h *handler) findKnown(r *http.Request) (*topic.Topic, loadFunc, error) {
 	t, load := h.Topics.Current().ByTable(r.PathValue("table")), h.namespaces[r.PathValue("namespace")]
 	switch caller := gate.CallerOf(r); {
 	case t == nil || load == nil:
@@ -172,12 +189,26 @@ func (h *handler) hasTable(r *http.Request) (any, error) {
 	return nil, err
 }
 
+// loadTable spares the catalog a read if it can. A topic keeps its table's name for as
+// long as it exists, and a load finds out whether it still does. A topic's own name is
+// not so safe: a newer topic's table may have taken it.
 func (h *handler) loadTable(r *http.Request) (any, error) {
-	t, load, err := h.find(r)
+	t, load, err := h.findKnown(r)
+	if err == nil && t.Table == r.PathValue("table") {
+		answer, err := h.answerLoad(r, t, load)
+		if !errors.Is(err, topic.ErrNotFound) {
+			return answer, err
+		}
+	}
+	t, load, err = h.find(r)
 	if err != nil {
 		return nil, err
 	}
-	table, err := load(r.Context(), t.ID)
+	return h.answerLoad(r, t, load)
+}
+
+func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (any, error) {
+	table, err := load(live.ForUser(r.Context(), h.gate.Account(r)), t.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -220,6 +251,9 @@ func (h *handler) explain(r *http.Request, err error) *failure {
 			name += " that you may read"
 		}
 		return &failure{http.StatusNotFound, "NoSuchTableException", "there is no table " + name}
+	}
+	if errors.Is(err, live.ErrGreedy) {
+		return &failure{http.StatusTooManyRequests, "TooManyRequestsException", err.Error()}
 	}
 	if r.Context().Err() == nil {
 		h.Logger.Warn("cannot answer a catalog request", "path", r.URL.Path, "error", err)

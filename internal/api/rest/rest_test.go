@@ -53,7 +53,7 @@ func TestCatalogAnswersAsEnginesExpect(t *testing.T) {
 	}
 
 	expect("GET /v1/config?warehouse=any", 200, `"defaults":{}`, `"overrides":{}`, `"HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}"`)
-	expect("GET /v1/namespaces?pageToken=", 200, `[["live"],["tables"]]`)
+	expect("GET /v1/namespaces?pageToken=", 200, `[["committed"],["live"],["tables"]]`)
 	expect("GET /v1/namespaces?parent=live", 200, `"namespaces":[]`)
 	expect("GET /v1/namespaces?parent=other", 404, "NoSuchNamespaceException")
 	expect("GET /v1/namespaces/live", 200, `"namespace":["live"]`)
@@ -68,6 +68,7 @@ func TestCatalogAnswersAsEnginesExpect(t *testing.T) {
 		`"s3.endpoint":"http://store"`, `"s3.access-key-id":"a"`, `"s3.secret-access-key":"s"`, `"client.region":"r"`, `"s3.path-style-access":"true"`)
 	expect("GET /v1/namespaces/live/tables", 200, `{"name":"my_orders","namespace":["live"]}`, `"my_orders_2"`)
 	expect("GET /v1/namespaces/live/tables/my_orders_2", 200, "union my-orders")
+	expect("GET /v1/namespaces/committed/tables/my_orders_2", 200, "committed my-orders")
 	expect("GET /v1/namespaces/live/tables/none", 404, "NoSuchTableException")
 	expect("GET /v1/namespaces/tables%1Fmy_orders/tables/snapshots", 404, "NoSuchTableException")
 	expect("HEAD /v1/namespaces/live/views/huge", 404)

@@ -44,25 +44,27 @@ func TestOnlyReadersOfATopicGetItsTableAndNobodyTheBrokersKeys(t *testing.T) {
 		routes := gate.New(gate.Config{Access: users.Registry})
 		rest.Mount(routes, rest.Config{Topics: w.Topics, Tables: tables{w.Topics}, Lender: lends, Logger: w.Logger,
 			S3: objstore.S3Config{AccessKey: "brokers", SecretKey: "brokers"}})
-		expect := func(who, path, want string) {
-			t.Helper()
-			if got := ask(routes, who, "GET", "/v1/namespaces/live/tables"+path, ""); !strings.Contains(got, want) || strings.Contains(got, "brokers") {
-				t.Errorf("%s got %s, want %s", path, got, want)
+		for namespace, view := range map[string]string{"live": "union", "tables": "committed", "committed": "committed"} {
+			expect := func(who, path, want string) {
+				t.Helper()
+				if got := ask(routes, who, "GET", "/v1/namespaces/"+namespace+"/tables"+path, ""); !strings.Contains(got, want) || strings.Contains(got, "brokers") {
+					t.Errorf("%s in %s got %s, want %s", path, namespace, got, want)
+				}
 			}
-		}
-		expect(reader, "", `[{"name":"my_orders_2","namespace":["live"]}]`)
-		expect(reader, "/my_orders_2", "union my_orders")
-		expect(reader, "/my_orders", "NoSuchTableException")
-		expect(reader, "/My.Orders", "NoSuchTableException")
-		expect(writer, "", `"identifiers":[]`)
-		expect(writer, "/my_orders_2", "ForbiddenException")
-		expect("", "/my_orders_2", "NotAuthorizedException")
-		if lends != nil {
-			token := `"s3.session-token":"reader tables/` + mine.ID.String() + `/"`
-			expect(reader, "/my_orders_2", token)
-			expect(reader, "/my_orders_2/credentials", token)
-			expect(reader, "/my_orders/credentials", "NoSuchTableException")
-			expect(writer, "/my_orders_2/credentials", "ForbiddenException")
+			expect(reader, "", `[{"name":"my_orders_2","namespace":["`+namespace+`"]}]`)
+			expect(reader, "/my_orders_2", view+" my_orders")
+			expect(reader, "/my_orders", "NoSuchTableException")
+			expect(reader, "/My.Orders", "NoSuchTableException")
+			expect(writer, "", `"identifiers":[]`)
+			expect(writer, "/my_orders_2", "ForbiddenException")
+			expect("", "/my_orders_2", "NotAuthorizedException")
+			if lends != nil {
+				token := `"s3.session-token":"reader tables/` + mine.ID.String() + `/"`
+				expect(reader, "/my_orders_2", token)
+				expect(reader, "/my_orders_2/credentials", token)
+				expect(reader, "/my_orders/credentials", "NoSuchTableException")
+				expect(writer, "/my_orders_2/credentials", "ForbiddenException")
+			}
 		}
 	}
 }

@@ -70,6 +70,9 @@ type server struct {
 func Mount(routes *gate.Router, cfg Config) {
 	s := &server{Config: cfg}
 	s.removeAbandoned()
+	if !CanConfine() {
+		cfg.Logger.Warn("this kernel has no Landlock, so only DuckDB keeps queries from this user's files; see docs/console.md")
+	}
 	routes.HandleFunc("GET /readyz", gate.Public, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ready") })
 	routes.HandleFunc("POST /query", gate.User, func(w http.ResponseWriter, r *http.Request) {
 		answer, status, err := s.serve(r)
@@ -168,6 +171,12 @@ func (s *server) run(ctx context.Context, j job) (_ []byte, err error) {
 	defer os.RemoveAll(j.Dir)
 	ctx, cancel := context.WithTimeoutCause(ctx, s.Limits.Time, fmt.Errorf("the query was stopped after %s", s.Limits.Time))
 	defer cancel()
+	var watching sync.WaitGroup
+	ctx, stop := context.WithCancelCause(ctx)
+	watching.Go(func() { watchDisk(ctx, j.Dir, j.Limits.DiskBytes, stop) })
+	defer watching.Wait()
+	defer stop(nil)
+
 	var answer, complaint bytes.Buffer
 	worker := exec.CommandContext(ctx, s.Worker[0], s.Worker[1:]...)
 	worker.Dir, worker.Env, worker.Stdout, worker.Stderr = j.Dir, workerEnv(), &answer, &complaint

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"syscall"
@@ -45,6 +46,7 @@ type answer struct {
 	Truncated bool        `json:"truncated"`
 	Files     int         `json:"files"`
 	Bytes     int64       `json:"bytes"`
+	Warnings  []string    `json:"warnings,omitempty"`
 }
 
 // A Dial is query.Config.DialTLS.
@@ -59,9 +61,12 @@ func Work(trusting func(ca string) Dial) {
 	}
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // ends when the server dies
-		_ = os.RemoveAll(j.Dir)
+		removeOwnFolder(j.Dir)
 		os.Exit(1)
 	}()
+	if err := Confine(j.Dir, j.CA, j.Limits.DiskBytes); err != nil {
+		refuse(err)
+	}
 	go weigh(j.Limits.MemoryBytes)
 	out, err := j.run(context.Background(), trusting(j.CA))
 	if err == nil {
@@ -71,6 +76,15 @@ func Work(trusting func(ca string) Dial) {
 		refuse(err)
 	}
 	os.Exit(0)
+}
+
+// removeOwnFolder is os.RemoveAll for a confined process, which cannot open the folder's parent.
+func removeOwnFolder(dir string) {
+	entries, _ := os.ReadDir(dir) // whatever is left, a later server removes
+	for _, entry := range entries {
+		_ = os.RemoveAll(filepath.Join(dir, entry.Name()))
+	}
+	_ = os.Remove(dir)
 }
 
 func refuse(err error) {
@@ -104,7 +118,8 @@ func (j job) run(ctx context.Context, dial Dial) (*answer, error) {
 		return nil, err
 	}
 	out := &collector{answer: answer{Columns: []string{}, Rows: [][]*string{}}, maxRows: j.Limits.Rows}
-	work, err := engine.Run(ctx, query.Request{SQL: j.SQL, MaxRows: j.Limits.Rows + 1}, out)
+	warn := func(warning string) { out.Warnings = append(out.Warnings, warning) }
+	work, err := engine.Run(ctx, query.Request{SQL: j.SQL, MaxRows: j.Limits.Rows + 1, Warn: warn}, out)
 	if out.Files, out.Bytes, out.Truncated = work.Files, work.Bytes, errors.Is(err, errFull); out.Truncated {
 		err = nil
 	}

@@ -93,3 +93,13 @@ type Stats struct {
 	Lower []byte `json:"lower,omitempty"`
 	Upper []byte `json:"upper,omitempty"`
 }
+
+// Filled returns how many values that are not null a file has in a column.
+func Filled(stats []Stats, id int) int64 {
+	for _, s := range stats {
+		if s.ID == id {
+			return s.Values - s.Nulls
+		}
+	}
+	return 0
+}

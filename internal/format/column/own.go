@@ -19,6 +19,7 @@ const (
 	ErrorID
 	ShapeID
 	RawTimestampID
+	ExtraID
 
 	// FirstTypedID is the first id of a column that comes from a schema.
 	FirstTypedID = 32
@@ -50,4 +51,25 @@ func Own() []Column {
 		// Only for a timestamp outside the years 1 to 9999: its milliseconds.
 		{ID: RawTimestampID, Name: "_kafka_raw_timestamp", Kind: Long},
 	}
+}
+
+// Extra returns the column for what a typed row has beyond its typed columns,
+// as JSON. A table has it from format level 2 on.
+func Extra() Column { return Column{ID: ExtraID, Name: "_kafka_extra", Kind: String} }
+
+// Shown returns a file's columns as engines are to list them: the user's first,
+// and then those of Tarn's that hold a part of the event. The shape holds none.
+func Shown(columns []Column, rawTimestamps bool) []Column {
+	var typed, own []Column
+	for _, c := range columns {
+		switch {
+		case c.ID >= FirstTypedID:
+			typed = append(typed, c)
+		case c.ID == ShapeID:
+		case c.ID == RawTimestampID && !rawTimestamps:
+		default:
+			own = append(own, c)
+		}
+	}
+	return append(typed, own...)
 }

@@ -4,8 +4,8 @@
 package envelope
 
 import (
+	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,6 +14,9 @@ import (
 var (
 	// ErrCorrupt means that the bytes are not what was written.
 	ErrCorrupt = errors.New("corrupt data")
+	// ErrMalformed is the ErrCorrupt of a payload that cannot be decoded. Under
+	// a good checksum, it points to another program rather than to damage.
+	ErrMalformed = fmt.Errorf("%w: malformed payload", ErrCorrupt)
 	// ErrVersion means that the bytes are intact, but of another version.
 	ErrVersion = errors.New("unknown format version; upgrade this node")
 )
@@ -28,10 +31,25 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A Format names one version of one kind of stored data.
+// A Format names one kind of stored data, and the versions of it that can be read.
 type Format struct {
 	Tag     string // two letters, unique in the project
-	Version byte
+	Version byte   // the one that is written, and the newest that is read
+	Oldest  byte   // the oldest that is read; zero means only Version
+}
+
+// At returns the format that writes an earlier version, for a value that needs
+// nothing newer or a cluster whose level allows nothing newer.
+func (f Format) At(version byte) Format {
+	if !f.reads(version) {
+		panic(fmt.Sprintf("envelope: %s has no version %d", f.Tag, version))
+	}
+	f.Version = version
+	return f
+}
+
+func (f Format) reads(version byte) bool {
+	return cmp.Or(f.Oldest, f.Version) <= version && version <= f.Version
 }
 
 // Begin appends the header. Append the payload next, and then call End.
@@ -52,38 +70,37 @@ func (f Format) Seal(payload []byte) []byte {
 
 // Open checks an envelope and returns its payload, which aliases data.
 func (f Format) Open(data []byte) ([]byte, error) {
+	payload, _, err := f.OpenVersion(data)
+	return payload, err
+}
+
+// OpenVersion is Open for a payload that is decoded according to its version.
+func (f Format) OpenVersion(data []byte) (payload []byte, version byte, _ error) {
 	if len(data) < Overhead {
-		return nil, fmt.Errorf("%w: %s of only %d bytes", ErrCorrupt, f.Tag, len(data))
+		return nil, 0, fmt.Errorf("%w: %s of only %d bytes", ErrCorrupt, f.Tag, len(data))
+	}
+	body := data[:len(data)-checksumBytes]
+	sum := binary.BigEndian.Uint32(data[len(body):])
+	version = body[2]
+	switch {
+	case crc32.Checksum(body, castagnoli) != sum:
+		return nil, 0, fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, f.Tag)
+	case string(body[:2]) != f.Tag:
+		return nil, 0, fmt.Errorf("%w: found %q where %s was expected", ErrCorrupt, body[:2], f.Tag)
+	case !f.reads(version):
+		return nil, 0, fmt.Errorf("%s version %d: %w", f.Tag, version, ErrVersion)
+	}
+	return body[headerBytes:], version, nil
+}
+
+// Verify checks the checksum of an envelope of any kind and version.
+func Verify(data []byte) error {
+	if len(data) < Overhead {
+		return fmt.Errorf("%w: only %d bytes", ErrCorrupt, len(data))
 	}
 	body, sum := data[:len(data)-checksumBytes], data[len(data)-checksumBytes:]
-	switch {
-	case crc32.Checksum(body, castagnoli) != binary.BigEndian.Uint32(sum):
-		return nil, fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, f.Tag)
-	case string(body[:2]) != f.Tag:
-		return nil, fmt.Errorf("%w: found %q where %s was expected", ErrCorrupt, body[:2], f.Tag)
-	case body[2] != f.Version:
-		return nil, fmt.Errorf("%s version %d: %w", f.Tag, body[2], ErrVersion)
-	}
-	return body[headerBytes:], nil
-}
-
-// Marshal seals v as JSON. It panics if v's type has no JSON form.
-func (f Format) Marshal(v any) []byte {
-	payload, err := json.Marshal(v)
-	if err != nil {
-		panic(fmt.Sprintf("envelope: %s: %v", f.Tag, err))
-	}
-	return f.Seal(payload)
-}
-
-// Unmarshal reverses Marshal.
-func (f Format) Unmarshal(data []byte, v any) error {
-	payload, err := f.Open(data)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(payload, v); err != nil {
-		return fmt.Errorf("%w: %s: %v", ErrCorrupt, f.Tag, err)
+	if crc32.Checksum(body, castagnoli) != binary.BigEndian.Uint32(sum) {
+		return fmt.Errorf("%w: it fails its checksum", ErrCorrupt)
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ package envelope
 
 import (
 	"encoding/binary"
-	"fmt"
+	"iter"
 )
 
 // A Reader takes fields off the front of a payload. After a failure every
@@ -71,10 +71,10 @@ func (r *Reader) Len() int { return len(r.rest) }
 // Fail marks the payload as malformed.
 func (r *Reader) Fail() { r.rest, r.failed = nil, true }
 
-// Close returns ErrCorrupt if a read failed or bytes are left over.
+// Close returns ErrMalformed if a read failed or bytes are left over.
 func (r *Reader) Close() error {
 	if r.failed || len(r.rest) > 0 {
-		return fmt.Errorf("%w: malformed payload", ErrCorrupt)
+		return ErrMalformed
 	}
 	return nil
 }
@@ -82,4 +82,36 @@ func (r *Reader) Close() error {
 // AppendBytes appends b with its length.
 func AppendBytes[T ~string | ~[]byte](dst []byte, b T) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+// AppendSection appends an optional part of a payload. Sections come last, so
+// that a format can gain one without moving what it had. Append them in the
+// order of their tags.
+func AppendSection(dst []byte, tag uint64, body []byte) []byte {
+	return AppendBytes(binary.AppendUvarint(dst, tag), body)
+}
+
+// Sections reads the rest of the payload as what AppendSection wrote. The caller
+// must read each section to its end, or r fails. So a section with a tag that the
+// caller does not know is an error, unless it is empty: skipping one could drop
+// something that changes the meaning of the rest.
+func (r *Reader) Sections() iter.Seq2[uint64, *Reader] {
+	return func(yield func(uint64, *Reader) bool) {
+		var least uint64 // a tag may not repeat
+		for r.Len() > 0 {
+			tag := r.Uvarint()
+			section := NewReader(r.Bytes())
+			if r.failed || tag < least {
+				r.Fail()
+				return
+			}
+			least = tag + 1
+			if !yield(tag, section) {
+				return
+			}
+			if section.Close() != nil {
+				r.Fail()
+			}
+		}
+	}
 }

@@ -3,7 +3,6 @@ package iceberg
 import (
 	"bytes"
 	"encoding/binary"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 
@@ -23,23 +22,30 @@ const (
 // a small table several times the rest of its commit.
 type container struct {
 	out     []byte
-	marker  []byte
+	markers []int // where room was left for them
 	block   []byte
 	records int64
 }
 
 // newContainer takes the header's keys and values in turn.
 func newContainer(schema string, header ...string) *container {
-	c := &container{marker: binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, rand.Uint64()), rand.Uint64())}
+	c := new(container)
 	header = append(header, "format-version", strconv.Itoa(formatVersion), "avro.codec", "deflate", "avro.schema", schema)
-	c.block = append(make([]byte, 0, 4*len(schema)), "Obj\x01"...)
+	c.block = append(make([]byte, 0, 4*len(schema)), avroMagic...)
 	c.longs(int64(len(header) / 2))
 	for _, s := range header {
 		c.text(s)
 	}
 	c.longs(0)
-	c.out, c.block = append(c.block, c.marker...), nil
+	c.out, c.block = c.block, nil
+	c.leaveMarker()
 	return c
+}
+
+// leaveMarker leaves room for the marker, which is known only at the end.
+func (c *container) leaveMarker() {
+	c.markers = append(c.markers, len(c.out))
+	c.out = append(c.out, make([]byte, markerBytes)...)
 }
 
 // longs also writes ints, the branches of unions, and false.
@@ -75,12 +81,19 @@ func (c *container) endRecord() {
 func (c *container) endBlock() {
 	data := append(deflate(nil, c.block), deflateEnd...)
 	c.out = binary.AppendVarint(binary.AppendVarint(c.out, c.records), int64(len(data)))
-	c.out, c.block, c.records = append(append(c.out, data...), c.marker...), c.block[:0], 0
+	c.out = append(c.out, data...)
+	c.leaveMarker()
+	c.block = c.block[:0]
+	c.records = 0
 }
 
 func (c *container) finish() []byte {
 	if c.records > 0 {
 		c.endBlock()
+	}
+	marker := markerFor(c.out, c.markers)
+	for _, at := range c.markers {
+		copy(c.out[at:], marker)
 	}
 	return c.out
 }

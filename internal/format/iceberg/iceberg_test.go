@@ -148,6 +148,7 @@ func FuzzDecodersNeverPanic(f *testing.F) {
 	manifest, list, _ := encode()
 	f.Add(manifest)
 	f.Add(list)
+	f.Add(listWithEventHours())
 	f.Add(iceberg.Metadata{UUID: "u", Snapshots: []iceberg.Snapshot{snapshot}}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = bucket.DecodeManifest(data)

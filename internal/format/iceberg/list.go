@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strconv"
 
 	ice "github.com/apache/iceberg-go"
@@ -22,10 +23,30 @@ type Manifest struct {
 	MinHour, MaxHour int32
 	Files            [3]int32 // by Status
 	Rows             [3]int64 // by Status
+
+	Events EventHours // no part of the line itself, and a list may lack them
 }
 
 // Live returns the number of files that m puts in a table.
 func (m *Manifest) Live() int { return int(m.Files[Existing] + m.Files[Added]) }
+
+// Describing returns m with all that follows from its entries, even without their Stats.
+func (m Manifest) Describing(entries []Entry) Manifest {
+	m.Files, m.Rows = [3]int32{}, [3]int64{}
+	m.MinSequence = m.Sequence
+	m.MinHour, m.MaxHour = math.MaxInt32, math.MinInt32
+	for i := range entries {
+		e := &entries[i]
+		m.Files[e.Status]++
+		m.Rows[e.Status] += e.Rows
+		m.MinHour = min(m.MinHour, e.Hour)
+		m.MaxHour = max(m.MaxHour, e.Hour)
+		if e.Status != Deleted {
+			m.MinSequence = min(m.MinSequence, e.Sequence)
+		}
+	}
+	return m
+}
 
 //go:embed list.avsc
 var listSchema string
@@ -36,8 +57,8 @@ func (b Bucket) EncodeList(s *Snapshot, manifests []Manifest) []byte {
 	if s.ParentID != 0 {
 		parent = strconv.FormatInt(s.ParentID, 10)
 	}
-	out := newContainer(listSchema,
-		"snapshot-id", strconv.FormatInt(s.ID, 10), "parent-snapshot-id", parent, "sequence-number", strconv.FormatInt(s.Sequence, 10))
+	header := []string{"snapshot-id", strconv.FormatInt(s.ID, 10), "parent-snapshot-id", parent, "sequence-number", strconv.FormatInt(s.Sequence, 10)}
+	out := newContainer(listSchema, append(header, eventHoursHeader(manifests)...)...)
 	for _, m := range manifests {
 		const specID, no = 0, 0
 		out.text(b.URL(m.Object))
@@ -58,9 +79,13 @@ func (b Bucket) EncodeList(s *Snapshot, manifests []Manifest) []byte {
 
 // DecodeList reverses EncodeList.
 func (b Bucket) DecodeList(data []byte) ([]Manifest, error) {
+	return decodeAvro("manifest list", data, func() ([]Manifest, error) { return b.readList(data) })
+}
+
+func (b Bucket) readList(data []byte) ([]Manifest, error) {
 	lines, err := ice.ReadManifestList(bytes.NewReader(data))
 	if err != nil {
-		return nil, corrupt("manifest list", err)
+		return nil, err
 	}
 	manifests := make([]Manifest, len(lines))
 	for i, line := range lines {
@@ -70,7 +95,7 @@ func (b Bucket) DecodeList(data []byte) ([]Manifest, error) {
 		}
 		hours := line.Partitions()
 		if len(hours) != 1 || !isHour(hours[0].LowerBound) || !isHour(hours[0].UpperBound) {
-			return nil, corrupt("manifest list", fmt.Errorf("%s has no range of hours", object))
+			return nil, fmt.Errorf("%s has no range of hours", object)
 		}
 		manifests[i] = Manifest{
 			Object: object, SnapshotID: line.SnapshotID(), Sequence: line.SequenceNum(),
@@ -81,7 +106,11 @@ func (b Bucket) DecodeList(data []byte) ([]Manifest, error) {
 			Rows:    [...]int64{Existing: line.ExistingRows(), Added: line.AddedRows(), Deleted: line.DeletedRows()},
 		}
 	}
-	return manifests, nil
+	f, err := parseFrame(data)
+	if err != nil {
+		return nil, err
+	}
+	return manifests, readEventHours(f.header, manifests)
 }
 
 func isHour(bound *[]byte) bool { return bound != nil && len(*bound) == 4 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strconv"
 
@@ -44,23 +43,19 @@ func (b Bucket) EncodeManifest(m Manifest, schema Schema, entries []Entry) ([]by
 	out := newContainer(manifestSchema, "content", "data",
 		"schema", string(schema.JSON()), "schema-id", strconv.Itoa(schema.ID),
 		"partition-spec", string(mustMarshal(partitionFields())), "partition-spec-id", "0")
-	kinds := scalars(map[int]column.Kind{}, schema.Columns)
-	m.MinSequence, m.MinHour, m.MaxHour = m.Sequence, math.MaxInt32, math.MinInt32
+	// One of Tarn's columns that this schema leaves out may be in a later one,
+	// and its counts must not read as zero then.
+	kinds := scalars(map[int]column.Kind{}, slices.Concat(column.Own(), schema.Columns))
 	for i := range entries {
 		e := &entries[i]
 		out.longs(int64(e.Status), present, e.SnapshotID, present, e.Sequence, present, e.Sequence)
 		b.writeFile(out, &e.DataFile, kinds)
 		out.endRecord()
-		m.Files[e.Status]++
-		m.Rows[e.Status] += e.Rows
-		m.MinHour, m.MaxHour = min(m.MinHour, e.Hour), max(m.MaxHour, e.Hour)
-		if e.Status != Deleted {
-			m.MinSequence = min(m.MinSequence, e.Sequence)
-		}
 	}
 	data := out.finish()
 	m.Size = int64(len(data))
-	return data, m
+	m.Events = eventHoursOf(entries)
+	return data, m.Describing(entries)
 }
 
 // writeFile writes the fields of manifest.avsc's data_file, in order.
@@ -107,40 +102,54 @@ func (b Bucket) writeFile(out *container, f *DataFile, kinds map[int]column.Kind
 
 // DecodeManifest reverses EncodeManifest.
 func (b Bucket) DecodeManifest(data []byte) ([]Entry, error) {
-	r, err := ice.NewManifestReader(anyManifest(), bytes.NewReader(data))
-	if err != nil {
-		return nil, corrupt("manifest", err)
-	}
-	return b.readEntries(r)
+	return b.VisitManifest(data, func(*Entry) {})
+}
+
+// VisitManifest is DecodeManifest, but shows each entry to visit before it decodes the
+// next. visit may drop the entry's Stats, which take most of the memory.
+func (b Bucket) VisitManifest(data []byte, visit func(*Entry)) ([]Entry, error) {
+	return decodeAvro("manifest", data, func() ([]Entry, error) {
+		r, err := ice.NewManifestReader(anyManifest(), bytes.NewReader(data))
+		if err != nil {
+			return nil, err
+		}
+		return b.readEntries(r, visit)
+	})
 }
 
 // DecodeManifestLean is DecodeManifest without the Stats, and much faster.
 func (b Bucket) DecodeManifestLean(data []byte) ([]Entry, error) {
-	r, err := ice.NewManifestReaderWithProjection(anyManifest(), bytes.NewReader(data), ice.ManifestEntryProjection{})
-	if err != nil {
-		return nil, corrupt("manifest", err)
-	}
-	return b.readEntries(r)
+	return decodeAvro("manifest", data, func() ([]Entry, error) {
+		r, err := ice.NewManifestReaderWithProjection(anyManifest(), bytes.NewReader(data), ice.ManifestEntryProjection{})
+		if err != nil {
+			return nil, err
+		}
+		return b.readEntries(r, func(*Entry) {})
+	})
 }
 
 // anyManifest stands for the list's line, from which entries would inherit.
 // Tarn's entries inherit nothing.
 func anyManifest() ice.ManifestFile { return ice.NewManifestFile(formatVersion, "", 0, 0, 0).Build() }
 
-func (b Bucket) readEntries(r *ice.ManifestReader) (entries []Entry, _ error) {
+func (b Bucket) readEntries(r *ice.ManifestReader, visit func(*Entry)) (entries []Entry, _ error) {
 	defer r.Close()
 	for {
 		e, err := r.ReadEntry()
 		if errors.Is(err, io.EOF) {
 			return entries, nil
 		} else if err != nil {
-			return nil, corrupt("manifest", err)
+			return nil, err
+		}
+		if status := int(e.Status()); status < int(Existing) || status > int(Deleted) {
+			return nil, fmt.Errorf("an entry has the status %d", status)
 		}
 		file, err := b.fromIceberg(e.DataFile())
 		if err != nil {
 			return nil, err
 		}
 		entries = append(entries, Entry{Status(e.Status()), e.SnapshotID(), e.SequenceNum(), file})
+		visit(&entries[len(entries)-1])
 	}
 }
 
@@ -155,7 +164,7 @@ func (b Bucket) fromIceberg(file ice.DataFile) (f DataFile, err error) {
 	case int:
 		f.Hour = int32(hour)
 	default:
-		return f, corrupt("manifest", fmt.Errorf("%s has the hour %v", f.Object, hour))
+		return f, fmt.Errorf("%s has the hour %v", f.Object, hour)
 	}
 	values, nulls, nans := file.ValueCounts(), file.NullValueCounts(), file.NaNValueCounts()
 	lower, upper := file.LowerBoundValues(), file.UpperBoundValues()

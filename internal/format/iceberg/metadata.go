@@ -20,6 +20,7 @@ type Metadata struct {
 	Schemas      []json.RawMessage `json:"schemas"`
 	Snapshots    []Snapshot        `json:"snapshots"`
 	Log          []LogEntry        `json:"metadata-log"`
+	Properties   Properties        `json:"properties"`
 }
 
 // A LogEntry points at an earlier metadata.json.
@@ -43,9 +44,10 @@ type Snapshot struct {
 type Operation string
 
 const (
-	Append  Operation = "append"  // new rows, and nothing else
-	Replace Operation = "replace" // the same rows in other files
-	Delete  Operation = "delete"  // fewer rows, and no new file
+	Append    Operation = "append"    // new rows, and nothing else
+	Replace   Operation = "replace"   // the same rows in other files
+	Delete    Operation = "delete"    // fewer rows, and no new file
+	Overwrite Operation = "overwrite" // fewer rows, in other files
 )
 
 // A Summary must be exact: some engines answer count(*) from it.
@@ -70,6 +72,11 @@ type Summary struct {
 	Manifests  int    `json:"manifests-created,string,omitempty"`
 	Generation uint32 `json:"tarn.generation,string,omitempty"` // the cluster's, at the commit
 	BuiltMs    int64  `json:"tarn.built-ms,string,omitempty"`   // the true time of a backdated snapshot
+
+	Holes     int64  `json:"tarn.holes,string,omitempty"` // offsets in the snapshot's ranges that have no row
+	RangesURL string `json:"tarn.ranges,omitempty"`       // of its Ranges, if it has holes
+	// Damaged says that the files which the snapshot removed were lost or damaged.
+	Damaged bool `json:"tarn.removed-damaged-files,string,omitempty"`
 }
 
 // Current returns the current snapshot, or nil if the table has none.
@@ -80,18 +87,41 @@ func (m *Metadata) Current() *Snapshot {
 	return &m.Snapshots[len(m.Snapshots)-1]
 }
 
+// maxSchemasBytes bounds a table's earlier schemas in its metadata. A producer can
+// give a wide table a new column with every snapshot.
+const maxSchemasBytes = 512 << 10
+
 // SetSchema makes s the current schema, and forgets those that no snapshot
-// has. Schema ids only rise. It does not change the slice that m had.
+// has. Schema ids only rise. It does not change the slices that m had.
+//
+// Past maxSchemasBytes the oldest are forgotten too, and their snapshots take the
+// oldest that is left. Tables only gain columns, so that one reads the same rows.
 func (m *Metadata) SetSchema(s Schema) {
-	m.Schemas = slices.DeleteFunc(slices.Clone(m.Schemas), func(raw json.RawMessage) bool {
+	kept, oldestID, size := []json.RawMessage{s.JSON()}, s.ID, 0
+	for _, raw := range slices.Backward(m.Schemas) {
 		var old struct {
 			ID int `json:"schema-id"`
 		}
 		_ = json.Unmarshal(raw, &old) // it came from JSON, or through DecodeMetadata
-		return old.ID == s.ID || !slices.ContainsFunc(m.Snapshots, func(s Snapshot) bool { return s.SchemaID == old.ID })
-	})
-	m.Schemas = append(m.Schemas, s.JSON())
-	m.SchemaID, m.LastColumnID = s.ID, max(m.LastColumnID, column.LastID(s.Columns))
+		if old.ID == s.ID || !slices.ContainsFunc(m.Snapshots, func(s Snapshot) bool { return s.SchemaID == old.ID }) {
+			continue
+		}
+		size += len(raw)
+		if size > maxSchemasBytes {
+			m.Snapshots = slices.Clone(m.Snapshots)
+			for i := range m.Snapshots {
+				m.Snapshots[i].SchemaID = max(m.Snapshots[i].SchemaID, oldestID)
+			}
+			break
+		}
+		kept = append(kept, raw)
+		oldestID = old.ID
+	}
+	slices.Reverse(kept)
+	m.Schemas = kept
+	m.SchemaID = s.ID
+	m.Properties = propertiesOf(s)
+	m.LastColumnID = max(m.LastColumnID, column.LastID(s.Columns))
 }
 
 // MetadataName returns the last element of a metadata.json's path. ClickHouse
@@ -112,6 +142,13 @@ type logged struct {
 	TimeMs int64 `json:"timestamp-ms"`
 }
 
+// properties are all of a table's.
+type properties struct {
+	// Never set: an engine's own clean-up would delete the only copy of the stream.
+	Collect bool `json:"gc.enabled,string"`
+	Properties
+}
+
 // Encode returns the whole metadata.json.
 func (m Metadata) Encode() []byte {
 	ascending := func(id int) object {
@@ -122,24 +159,23 @@ func (m Metadata) Encode() []byte {
 	whole := struct {
 		Version int `json:"format-version"`
 		Metadata
-		Sequence        int64    `json:"last-sequence-number"`
-		CurrentID       int64    `json:"current-snapshot-id,omitempty"`
-		Refs            object   `json:"refs"`
-		SnapshotLog     []logged `json:"snapshot-log"`
-		SpecID          int      `json:"default-spec-id"`
-		Specs           []object `json:"partition-specs"`
-		LastPartitionID int      `json:"last-partition-id"`
-		OrderID         int      `json:"default-sort-order-id"`
-		Orders          []object `json:"sort-orders"`
-		Properties      object   `json:"properties"`
+		Sequence        int64      `json:"last-sequence-number"`
+		CurrentID       int64      `json:"current-snapshot-id,omitempty"`
+		Refs            object     `json:"refs"`
+		SnapshotLog     []logged   `json:"snapshot-log"`
+		SpecID          int        `json:"default-spec-id"`
+		Specs           []object   `json:"partition-specs"`
+		LastPartitionID int        `json:"last-partition-id"`
+		OrderID         int        `json:"default-sort-order-id"`
+		Orders          []object   `json:"sort-orders"`
+		Properties      properties `json:"properties"`
 	}{
 		Version: formatVersion, Metadata: m, Refs: object{}, SnapshotLog: make([]logged, len(m.Snapshots)),
 		Specs:           []object{{"spec-id": 0, "fields": partitionFields()}},
 		LastPartitionID: partitionFieldID,
 		OrderID:         sortOrderID,
 		Orders:          []object{{"order-id": sortOrderID, "fields": []object{ascending(column.PartitionID), ascending(column.OffsetID)}}},
-		// An engine's own clean-up would delete the only copy of the stream.
-		Properties: object{"gc.enabled": "false"},
+		Properties:      properties{Properties: m.Properties},
 	}
 	for i, s := range m.Snapshots {
 		whole.SnapshotLog[i] = logged{s.ID, s.TimeMs}

@@ -11,6 +11,9 @@ import (
 type Schema struct {
 	ID      int
 	Columns []column.Column
+
+	// Backfill changes while the ID stays. Engines see it in the table's properties.
+	Backfill Backfill
 }
 
 // schemaJSON is a schema or a nested type in Iceberg's JSON.

@@ -14,15 +14,27 @@ import (
 var avroBuiltins = []string{"null", "boolean", "int", "long", "float", "double", "bytes", "string"}
 
 func (s *Schema) parseAvro(text string, references []shred.Reference) error {
+	tree, compact, err := decodeJSON(text)
+	if err != nil {
+		return err
+	}
+	trees := []any{tree}
+	for _, r := range references {
+		referred, _, err := decodeJSON(r.Text)
+		if err != nil {
+			return fmt.Errorf("reference %s: %w", r.Name, err)
+		}
+		trees = append(trees, referred)
+	}
+	if err := checkAvroCost(trees); err != nil {
+		return err
+	}
+
 	var cache avro.SchemaCache
 	for _, r := range references {
 		if _, err := cache.Parse(r.Text); err != nil {
 			return fmt.Errorf("reference %s: %w", r.Name, err)
 		}
-	}
-	tree, compact, err := decodeJSON(text)
-	if err != nil {
-		return err
 	}
 	if s.parsed, err = cache.Parse(compact); err != nil {
 		return err

@@ -10,13 +10,22 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // maxProblems bounds the reasons given for one pair of schemas.
 const maxProblems = 20
 
-var errTooDeep = errors.New("it nests too deeply")
+// maxScopeBytes bounds a namespace, or a package or enclosing messages. Parsers copy
+// it into the full name of everything within.
+const maxScopeBytes = 1024
+
+var (
+	errTooDeep  = errors.New("it nests too deeply")
+	errLongName = fmt.Errorf("a full name has more than %d bytes", maxScopeBytes)
+)
 
 // A Schema is a parsed schema with all that it refers to.
 type Schema struct {
@@ -48,6 +57,18 @@ func Parse(t shred.Type, text string, references []shred.Reference) (*Schema, er
 		return nil, fmt.Errorf("%w: %v", shred.ErrInvalid, err)
 	}
 	return s, nil
+}
+
+// AddedImports returns the files of shred.IsAddedImport that s imports directly.
+func (s *Schema) AddedImports() (paths []string) {
+	if file, ok := s.parsed.(protoreflect.FileDescriptor); ok {
+		for i := range file.Imports().Len() {
+			if path := file.Imports().Get(i).Path(); shred.IsAddedImport(path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
 }
 
 // CannotRead returns why s cannot read every value of writer, or nothing if it can.

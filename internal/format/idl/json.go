@@ -32,6 +32,7 @@ type jsonSchema struct {
 	// "items" or "properties/city".
 	children map[string]*jsonSchema
 	ref      *jsonSchema
+	tuple    []*jsonSchema // of an array's first items
 }
 
 // A jsonLinker builds nodes, and then ties each $ref to its target.
@@ -119,6 +120,7 @@ func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
 		}
 		n.children[pointer] = child
 	}
+	n.tuple = append(n.list("prefixItems"), n.list("items")...)
 	return n, nil
 }
 

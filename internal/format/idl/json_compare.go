@@ -19,7 +19,11 @@ var anything = &jsonSchema{}
 // be decided in general, so where it is in doubt it says no.
 type jsonWalk struct {
 	steps int
+	work  int             // see maxJSONWork
 	open  map[string]bool // claims under way: a recursive schema meets them again
+
+	sizes    map[*jsonSchema]int
+	patterns map[string]compiledPattern
 }
 
 // A claim is that the writer's values pass the reader. All of the writer's
@@ -31,9 +35,9 @@ type claim struct {
 }
 
 func compareJSON(reader, writer *Schema) problems {
-	w := jsonWalk{open: map[string]bool{}}
+	w := jsonWalk{open: map[string]bool{}, sizes: map[*jsonSchema]int{}, patterns: map[string]compiledPattern{}}
 	p := w.compare("#", reader.parsed.(*jsonSchema), writer.parsed.(*jsonSchema))
-	if w.steps > maxJSONSteps {
+	if w.exhausted() {
 		return problems{"the schemas are too intricate to compare"}
 	}
 	return p
@@ -41,13 +45,13 @@ func compareJSON(reader, writer *Schema) problems {
 
 // compare takes nil for a reader that accepts anything.
 func (w *jsonWalk) compare(path string, reader *jsonSchema, writer ...*jsonSchema) problems {
-	if reader == nil {
+	if reader == nil || !w.spend(len(path)/stepBytes) {
 		return nil
 	}
 	if len(writer) == 0 {
 		writer = []*jsonSchema{anything}
 	}
-	all := flatten(nil, writer...)
+	all := w.flatten(nil, writer...)
 	key := fmt.Appendf(nil, "%p", reader)
 	for _, n := range all {
 		key = fmt.Appendf(key, "%p", n)
@@ -69,7 +73,8 @@ func (w *jsonWalk) compare(path string, reader *jsonSchema, writer ...*jsonSchem
 
 // eachAlternative checks the claim for every way of making the writer's choices.
 func (w *jsonWalk) eachAlternative(c claim, choices [][]*jsonSchema) (p problems) {
-	if w.steps++; w.steps > maxJSONSteps || slices.ContainsFunc(c.writer, func(n *jsonSchema) bool { return n.never }) {
+	w.steps++
+	if !w.spendOn(c.writer...) || slices.ContainsFunc(c.writer, func(n *jsonSchema) bool { return n.never }) {
 		return nil
 	}
 	if len(choices) == 0 {
@@ -79,8 +84,11 @@ func (w *jsonWalk) eachAlternative(c claim, choices [][]*jsonSchema) (p problems
 		return p
 	}
 	for _, branch := range choices[0] {
+		if !w.spend(len(choices)) {
+			break
+		}
 		next, rest := c, slices.Clip(choices[1:])
-		next.writer = flatten(slices.Clip(c.writer), branch)
+		next.writer = w.flatten(slices.Clip(c.writer), branch)
 		for _, n := range next.writer[len(c.writer):] {
 			rest = append(rest, n.choices()...)
 		}
@@ -92,11 +100,15 @@ func (w *jsonWalk) eachAlternative(c claim, choices [][]*jsonSchema) (p problems
 // accepts checks the claim for the writer's values of one type. within holds
 // the reader's branches that led here.
 func (w *jsonWalk) accepts(c claim, jsonType string, within []*jsonSchema) (p problems) {
-	if w.steps++; w.steps > maxJSONSteps || slices.Contains(within, c.reader) {
+	w.steps++
+	if !w.spend(len(within)/stepBytes) || slices.Contains(within, c.reader) {
 		return nil
 	}
 	within = append(within, c.reader)
-	for _, n := range flatten(nil, c.reader) {
+	for _, n := range w.flatten(nil, c.reader) {
+		if !w.spend(len(c.path)/stepBytes) || !w.spendOn(n) || !w.spendOn(c.writer...) {
+			return nil
+		}
 		p.join(w.keywords(claim{c.path, n, c.writer}, jsonType))
 		for _, branches := range n.choices() {
 			if !slices.ContainsFunc(branches, func(branch *jsonSchema) bool {
@@ -110,10 +122,10 @@ func (w *jsonWalk) accepts(c claim, jsonType string, within []*jsonSchema) (p pr
 }
 
 // flatten appends the nodes, and all that they include by $ref and allOf.
-func flatten(all []*jsonSchema, nodes ...*jsonSchema) []*jsonSchema {
+func (w *jsonWalk) flatten(all []*jsonSchema, nodes ...*jsonSchema) []*jsonSchema {
 	for _, n := range nodes {
-		if n != nil && !slices.Contains(all, n) {
-			all = flatten(append(all, n), append(n.list("allOf"), n.ref)...)
+		if n != nil && w.spend(1+len(all)/stepBytes) && !slices.Contains(all, n) {
+			all = w.flatten(append(all, n), append(n.list("allOf"), n.ref)...)
 		}
 	}
 	return all

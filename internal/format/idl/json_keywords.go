@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"reflect"
-	"regexp"
 	"slices"
 )
 
@@ -108,32 +107,39 @@ func (w *jsonWalk) arrays(c claim) (p problems) {
 	if unique(c.reader) && !c.anyWriter(unique) {
 		p.add(c.path, "the reader wants unique items and the writer does not")
 	}
-	longest := len(c.reader.tuple())
+	longest := len(c.reader.tuple)
 	for _, n := range c.writer {
-		longest = max(longest, len(n.tuple()))
+		longest = max(longest, len(n.tuple))
 	}
 	for i := range longest + 1 { // the last stands for all later items
+		if !w.spend(len(c.writer)) {
+			break
+		}
 		p.join(w.compare(c.path+"/items", c.reader.item(i), c.below(func(n *jsonSchema) []*jsonSchema { return []*jsonSchema{n.item(i)} })...))
 	}
 	return p
 }
 
-func (n *jsonSchema) tuple() []*jsonSchema { return append(n.list("prefixItems"), n.list("items")...) }
-
 func (n *jsonSchema) item(i int) *jsonSchema {
-	if tuple := n.tuple(); i < len(tuple) {
-		return tuple[i]
-	} else if len(tuple) == 0 {
+	if i < len(n.tuple) {
+		return n.tuple[i]
+	} else if len(n.tuple) == 0 {
 		return n.children["items"]
 	}
 	return cmp.Or(n.children["items"], n.children["additionalItems"])
 }
 
 func (w *jsonWalk) objects(c claim) (p problems) {
+	alwaysWritten := map[string]bool{}
+	for _, n := range c.writer {
+		for _, name := range n.texts("required") {
+			alwaysWritten[name] = true
+		}
+	}
 	for _, name := range c.reader.texts("required") {
 		property := c.reader.member("properties", name)
 		_, hasDefault := cmp.Or(property, anything).keywords["default"]
-		if !hasDefault && !c.anyWriter(func(n *jsonSchema) bool { return slices.Contains(n.texts("required"), name) }) {
+		if !hasDefault && !alwaysWritten[name] && w.spend(len(c.path)/stepBytes) {
 			p.add(c.path+"/"+name, "the reader requires this property and the writer does not")
 		}
 	}
@@ -146,8 +152,11 @@ func (w *jsonWalk) objects(c claim) (p problems) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		written := c.below(func(n *jsonSchema) []*jsonSchema { return n.property(name) })
-		for _, reader := range c.reader.property(name) {
+		if !w.spend(len(c.writer) * (1 + len(name)/stepBytes)) {
+			return p
+		}
+		written := c.below(func(n *jsonSchema) []*jsonSchema { return w.property(n, name) })
+		for _, reader := range w.property(c.reader, name) {
 			more := w.compare(c.path+"/"+name, reader, written...)
 			if len(more) > 0 && len(written) == 0 {
 				more = problems{c.path + "/" + name + `: the writer allows any value here, because it lacks "additionalProperties": false`}
@@ -157,6 +166,9 @@ func (w *jsonWalk) objects(c claim) (p problems) {
 	}
 	// The empty pattern stands for the names that no other matches.
 	for _, pattern := range append(patterns, "") {
+		if !w.spend(len(c.writer) * (1 + len(pattern)/stepBytes)) {
+			return p
+		}
 		others := func(n *jsonSchema) []*jsonSchema {
 			return []*jsonSchema{cmp.Or(n.member("patternProperties", pattern), n.children["additionalProperties"])}
 		}
@@ -165,13 +177,13 @@ func (w *jsonWalk) objects(c claim) (p problems) {
 	return p
 }
 
-// property returns the schemas that a member of this name must pass.
-func (n *jsonSchema) property(name string) (found []*jsonSchema) {
+// property returns the schemas that a member of n with this name must pass.
+func (w *jsonWalk) property(n *jsonSchema, name string) (found []*jsonSchema) {
 	if own := n.member("properties", name); own != nil {
 		found = append(found, own)
 	}
 	for _, pattern := range n.names("patternProperties") {
-		if matches, _ := regexp.MatchString(pattern, name); matches {
+		if w.matches(pattern, name) {
 			found = append(found, n.member("patternProperties", pattern))
 		}
 	}

@@ -34,6 +34,9 @@ func (s *Schema) parseProtobuf(text string, references []shred.Reference) error 
 	if err := checkSourceDepth(text); err != nil {
 		return err
 	}
+	if err := checkSourceNames(text); err != nil {
+		return err
+	}
 	file, err := compile(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
 	if err != nil {
 		return err
@@ -49,6 +52,9 @@ func (s *Schema) parseProtobuf(text string, references []shred.Reference) error 
 // could give, such as an extension of nothing, and the printer panics on those.
 func sourceOf(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (text string, err error) {
 	if err := checkInterpreted(descriptor); err != nil {
+		return "", err
+	}
+	if err := checkDescriptorNames(descriptor); err != nil {
 		return "", err
 	}
 	file, err := compile(protocompile.SearchResult{Proto: descriptor}, references)
@@ -148,7 +154,7 @@ func compile(main protocompile.SearchResult, references []shred.Reference) (prot
 		}
 		return protocompile.SearchResult{}, fmt.Errorf("%s: %w", path, fs.ErrNotExist)
 	}
-	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.WithStandardImports(protocompile.ResolverFunc(find))}
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: shred.WithBuiltInImports(protocompile.ResolverFunc(find))}
 	if main.Proto != nil {
 		compiler.SourceInfoMode = protocompile.SourceInfoStandard // or it drops placeNested's work
 	}

@@ -3,6 +3,7 @@ package idl
 import (
 	"errors"
 	"regexp"
+	"unicode"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protopath"
@@ -36,6 +37,50 @@ func checkSourceDepth(source string) error {
 		}
 	}
 	return nil
+}
+
+// checkSourceNames counts all the words that open a scope as its name.
+func checkSourceNames(source string) error {
+	scopes := []int{0} // the bytes of each open one, with those around it
+	letters := 0
+	for _, c := range commentOrString.ReplaceAllString(source, " ") {
+		around := scopes[len(scopes)-1]
+		switch {
+		case c == '{':
+			scopes = append(scopes, around+letters)
+			letters = 0
+		case c == '}':
+			scopes = scopes[:max(1, len(scopes)-1)]
+			letters = 0
+		case c == ';' || c == ',' || c == ':':
+			letters = 0
+		case !unicode.IsSpace(c):
+			letters++
+		}
+		if around+letters > maxScopeBytes {
+			return errLongName
+		}
+	}
+	return nil
+}
+
+// checkDescriptorNames is checkSourceNames for a descriptor.
+func checkDescriptorNames(file *descriptorpb.FileDescriptorProto) error {
+	longest := longestScope(file.MessageType)
+	for _, service := range file.Service {
+		longest = max(longest, len(service.GetName()))
+	}
+	if max(longest, len(file.GetPackage())) > maxScopeBytes {
+		return errLongName
+	}
+	return nil
+}
+
+func longestScope(messages []*descriptorpb.DescriptorProto) (longest int) {
+	for _, m := range messages {
+		longest = max(longest, len(m.GetName())+longestScope(m.NestedType))
+	}
+	return longest
 }
 
 // withinDepth takes all bytes that could be a message for one, since the types

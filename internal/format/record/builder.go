@@ -30,21 +30,35 @@ const (
 // fetch returns whole batches, so this is how finely its limits can be met.
 const TargetBatchBytes = 128 << 10
 
+// maxOffsetDelta leaves room for the clients that add one to it in 32 bits.
+const maxOffsetDelta = math.MaxInt32 - 1
+
 var be = binary.BigEndian
 
-// A Builder appends uncompressed batches, without a producer, for records
-// with consecutive offsets.
+// A Builder appends uncompressed batches, without a producer. Its records have
+// consecutive offsets, unless it is told to skip some. Every batch begins and
+// ends with a record.
 type Builder struct {
 	buf   []byte
 	next  Offset
 	start int // of the open batch in buf
 	count int // records in the open batch; zero if none is open
 
+	first, last Offset // of the open batch's records
+
 	baseTimestamp, maxTimestamp int64
+
+	anySize bool
 }
 
 // NewBuilder returns a Builder that appends to dst, starting at offset first.
 func NewBuilder(dst []byte, first Offset) Builder { return Builder{buf: dst, next: first} }
+
+// AnySize lets batches grow past TargetBatchBytes.
+func (b *Builder) AnySize() { b.anySize = true }
+
+// SkipTo gives the next record a later offset than it would have had.
+func (b *Builder) SkipTo(offset Offset) { b.next = offset }
 
 // Add appends a copy of r.
 func (b *Builder) Add(r *Record) {
@@ -77,21 +91,21 @@ func (b *Builder) Finish() []byte {
 		return b.buf
 	}
 	batch := b.buf[b.start:]
-	be.PutUint64(batch, uint64(b.next-Offset(b.count)))
+	be.PutUint64(batch, uint64(b.first))
 	for i := atProducer; i < atCount; i++ {
 		batch[i] = 0xff // producer, epoch and sequence are all -1
 	}
-	seal(batch, b.count, b.baseTimestamp, b.maxTimestamp)
+	seal(batch, b.count, b.last-b.first, b.baseTimestamp, b.maxTimestamp)
 	b.count = 0
 	return b.buf
 }
 
 // seal completes the header of a batch that has its records and its producer.
-func seal(batch []byte, count int, baseTimestamp, maxTimestamp int64) {
+func seal(batch []byte, count int, lastDelta Offset, baseTimestamp, maxTimestamp int64) {
 	be.PutUint32(batch[atLength:], uint32(len(batch)-atLeaderEpoch))
 	be.PutUint32(batch[atLeaderEpoch:], math.MaxUint32)
 	batch[atMagic] = 2
-	be.PutUint32(batch[atLastOffsetDelta:], uint32(count-1))
+	be.PutUint32(batch[atLastOffsetDelta:], uint32(lastDelta))
 	be.PutUint64(batch[atBaseTimestamp:], uint64(baseTimestamp))
 	be.PutUint64(batch[atMaxTimestamp:], uint64(maxTimestamp))
 	be.PutUint32(batch[atCount:], uint32(count))
@@ -100,20 +114,25 @@ func seal(batch []byte, count int, baseTimestamp, maxTimestamp int64) {
 
 // begin writes a record up to its key. restBytes will follow.
 func (b *Builder) begin(timestamp int64, restBytes int) {
-	if b.count > 0 && (len(b.buf)-b.start+restBytes > TargetBatchBytes || !near(b.baseTimestamp, timestamp)) {
-		b.Finish()
+	if b.count > 0 {
+		full := !b.anySize && len(b.buf)-b.start+restBytes > TargetBatchBytes
+		if full || b.next-b.first > maxOffsetDelta || !near(b.baseTimestamp, timestamp) {
+			b.Finish()
+		}
 	}
 	if b.count == 0 {
+		b.first = b.next
 		b.start, b.baseTimestamp, b.maxTimestamp = len(b.buf), timestamp, timestamp
 		b.buf = append(b.buf, make([]byte, HeaderBytes)...)
 	}
-	timeDelta, offsetDelta := timestamp-b.baseTimestamp, int64(b.count)
+	timeDelta, offsetDelta := timestamp-b.baseTimestamp, int64(b.next-b.first)
 	b.buf = binary.AppendVarint(b.buf, int64(1+varintSize(timeDelta)+varintSize(offsetDelta)+restBytes))
 	b.buf = append(b.buf, 0)
 	b.buf = binary.AppendVarint(b.buf, timeDelta)
 	b.buf = binary.AppendVarint(b.buf, offsetDelta)
 	b.maxTimestamp = max(b.maxTimestamp, timestamp)
 	b.count++
+	b.last = b.next
 	b.next++
 }
 

@@ -77,14 +77,23 @@ func decompress(codec Codec, src []byte, maxBytes int) (out []byte, err error) {
 }
 
 func readAtMost(r io.Reader, compressedBytes, maxBytes int) ([]byte, error) {
-	out := bytes.NewBuffer(make([]byte, 0, min(3*compressedBytes, maxBytes)+bytes.MinRead))
-	if _, err := out.ReadFrom(io.LimitReader(r, int64(maxBytes)+1)); err != nil {
-		return nil, err
+	out := make([]byte, 0, min(3*compressedBytes, maxBytes)+bytes.MinRead)
+	for {
+		if len(out) == cap(out) {
+			// Unlike append, this never takes more than the caller has made room for.
+			out = append(make([]byte, 0, min(2*cap(out), maxBytes+1)), out...)
+		}
+		n, err := r.Read(out[len(out):cap(out)])
+		out = out[:len(out)+n]
+		switch {
+		case len(out) > maxBytes:
+			return nil, tooLarge(maxBytes)
+		case err == io.EOF:
+			return out, nil
+		case err != nil:
+			return nil, err
+		}
 	}
-	if out.Len() > maxBytes {
-		return nil, tooLarge(maxBytes)
-	}
-	return out.Bytes(), nil
 }
 
 // Java frames its snappy blocks behind this magic and two version numbers.

@@ -50,10 +50,11 @@ func (b Built) Compress(codec Codec) Built {
 		encoders[codec].Put(w)
 		out = buffer.Bytes()
 	}
-	if len(out) >= len(b) {
+	// A damaged batch goes as it is, so that the consumer's checksum fails.
+	if len(out) >= len(b) || !b.intact() {
 		return b
 	}
 	out[atAttributes+1] |= byte(codec)
-	seal(out, int(b.End()-b.First()), int64(be.Uint64(b[atBaseTimestamp:])), b.MaxTimestamp())
+	seal(out, b.count(), b.End()-b.First()-1, int64(be.Uint64(b[atBaseTimestamp:])), b.MaxTimestamp())
 	return out
 }

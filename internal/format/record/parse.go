@@ -35,6 +35,7 @@ type Batch struct {
 	BaseTimestamp int64
 	MaxTimestamp  int64  // found in the records, not taken from the header
 	Records       []byte // uncompressed and checked
+	Digest        Digest // of Records, from when they were checked
 }
 
 // maxRecords bounds what a batch can grow to in a Builder, where each record may
@@ -118,7 +119,9 @@ func (b *Batch) checkRecords() error {
 		if at < 0 || offsetDelta != i || !canonical(b.Records[start:at], &r) {
 			return fmt.Errorf("%w: record %d of %d is missing or malformed", ErrInvalid, i, b.Count)
 		}
-		b.MaxTimestamp = max(b.MaxTimestamp, b.BaseTimestamp+r.Timestamp)
+		r.Timestamp += b.BaseTimestamp
+		b.MaxTimestamp = max(b.MaxTimestamp, r.Timestamp)
+		b.Digest.Add(&r)
 	}
 	if at != len(b.Records) {
 		return fmt.Errorf("%w: it holds more than its %d records", ErrInvalid, b.Count)
@@ -155,7 +158,8 @@ func tooLarge(maxBytes int) error {
 }
 
 // AppendTo appends b as a producer would send it uncompressed, so that Parse
-// returns b again.
+// returns b again. If b's records have changed since they were checked, Parse
+// refuses the result.
 func (b *Batch) AppendTo(dst []byte) []byte {
 	start := len(dst)
 	dst = append(append(dst, make([]byte, HeaderBytes)...), b.Records...)
@@ -163,6 +167,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	be.PutUint64(batch[atProducer:], uint64(b.Producer))
 	be.PutUint16(batch[atEpoch:], uint16(b.Epoch))
 	be.PutUint32(batch[atSequence:], uint32(b.Sequence))
-	seal(batch, int(b.Count), b.BaseTimestamp, b.MaxTimestamp)
+	seal(batch, int(b.Count), Offset(b.Count-1), b.BaseTimestamp, b.MaxTimestamp)
+	if !holds(batch, b.Digest) {
+		Built(batch).spoil()
+	}
 	return dst
 }

@@ -22,8 +22,11 @@ func Cut(batches []byte) (Built, []byte, error) {
 // First returns the offset of the batch's first record.
 func (b Built) First() Offset { return Offset(be.Uint64(b)) }
 
-// End returns the offset after the batch's last record.
-func (b Built) End() Offset { return b.First() + Offset(be.Uint32(b[atCount:])) }
+// End returns the offset at which a consumer goes on after the batch. That is
+// the one after its last record, unless the batch was Stretched.
+func (b Built) End() Offset { return b.First() + Offset(be.Uint32(b[atLastOffsetDelta:])) + 1 }
+
+func (b Built) count() int { return int(be.Uint32(b[atCount:])) }
 
 // MaxTimestamp returns the batch's largest timestamp.
 func (b Built) MaxTimestamp() int64 { return int64(be.Uint64(b[atMaxTimestamp:])) }
@@ -38,7 +41,11 @@ func (b Built) AppendShifted(dst []byte, shift Offset) []byte {
 var Stop = errors.New("stop scanning") //lint:ignore ST1012 a signal, like fs.SkipAll
 
 // Scan calls visit for each record in a Builder's output. The Record is reused
-// between calls, and its slices alias batches. Checksums are not verified.
+// between calls, and its slices alias batches. It passes over a Marker.
+//
+// It checks each batch's checksum after it has visited the batch, which shows that
+// the records were right when they were visited. So if Scan fails, the caller must
+// drop what it has made of them.
 func Scan(batches []byte, visit func(Offset, *Record) error) error {
 	var r Record
 	for len(batches) > 0 {
@@ -46,19 +53,39 @@ func Scan(batches []byte, visit func(Offset, *Record) error) error {
 		if err != nil {
 			return err
 		}
-		base, at := int64(be.Uint64(batch[atBaseTimestamp:])), HeaderBytes
-		for offset := batch.First(); offset < batch.End(); offset++ {
-			if _, at = recordAt(batch, at, &r); at < 0 {
-				return fmt.Errorf("%w: malformed record at offset %d", ErrCorrupt, offset)
-			}
-			r.Timestamp += base
-			if err := visit(offset, &r); err == Stop {
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
 		batches = rest
+		if batch.IsMarker() {
+			continue
+		}
+		err = batch.scan(&r, visit)
+		if err != nil && err != Stop {
+			return err
+		}
+		if !batch.intact() {
+			return fmt.Errorf("%w: the batch at offset %d fails its checksum", ErrCorrupt, batch.First())
+		}
+		if err == Stop {
+			return nil
+		}
+	}
+	return nil
+}
+
+func (b Built) scan(r *Record, visit func(Offset, *Record) error) error {
+	base := int64(be.Uint64(b[atBaseTimestamp:]))
+	at, next := HeaderBytes, b.First()
+	for left := b.count(); left > 0; left-- {
+		var delta int64
+		delta, at = recordAt(b, at, r)
+		offset := b.First() + Offset(delta)
+		if at < 0 || offset < next || offset > b.End()-Offset(left) {
+			return fmt.Errorf("%w: malformed record at offset %d", ErrCorrupt, next)
+		}
+		next = offset + 1
+		r.Timestamp += base
+		if err := visit(offset, r); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/minio/minlz"
@@ -32,8 +33,13 @@ type Codec byte
 
 const (
 	Plain Codec = iota
+	// MinLZ leaves a block of over 8 MiB plain, since that is the most that it takes.
 	MinLZ
+	// MinLZPieces is MinLZ that cuts such a block into pieces. It needs level.BlocksInPieces.
+	MinLZPieces
 )
+
+const pieceBytes = minlz.MaxBlockSize
 
 // A Ref locates one block.
 type Ref struct {
@@ -65,8 +71,11 @@ func (b *Block) Slot(slot int) []byte {
 
 // Append encodes b onto the end of a segment.
 func Append(segment []byte, b *Block, codec Codec) []byte {
-	if len(b.Data) > minlz.MaxBlockSize {
+	switch large := len(b.Data) > pieceBytes; {
+	case codec == MinLZ && large:
 		codec = Plain
+	case codec == MinLZPieces && !large:
+		codec = MinLZ
 	}
 	start := len(segment)
 	segment = format.Begin(segment)
@@ -77,50 +86,134 @@ func Append(segment []byte, b *Block, codec Codec) []byte {
 	for slot := range b.Ends {
 		segment = binary.AppendUvarint(segment, uint64(len(b.Slot(slot))))
 	}
-	if codec == MinLZ {
-		segment = slices.Grow(segment, minlz.MaxEncodedLen(len(b.Data)))
-		packed, err := minlz.AppendEncoded(segment, b.Data, minlz.LevelSuperFastSIMD)
-		if err != nil {
-			return Append(segment[:start], b, Plain)
-		}
-		segment = packed
-	} else {
-		segment = append(segment, b.Data...)
+	packed, err := pack(segment, b.Data, codec)
+	if err != nil {
+		return Append(segment[:start], b, Plain)
 	}
-	binary.BigEndian.PutUint32(segment[atLength:], uint32(len(segment)-atLength))
-	return format.End(segment, start)
+	binary.BigEndian.PutUint32(packed[atLength:], uint32(len(packed)-atLength))
+	return format.End(packed, start)
+}
+
+// pack appends data to dst, compressed.
+func pack(dst, data []byte, codec Codec) (_ []byte, err error) {
+	switch codec {
+	case MinLZ:
+		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(data)))
+		return minlz.AppendEncoded(dst, data, minlz.LevelSuperFastSIMD)
+	case MinLZPieces:
+		for piece := range slices.Chunk(data, pieceBytes) {
+			atLength := len(dst)
+			dst, err = pack(append(dst, 0, 0, 0, 0), piece, MinLZ)
+			if err != nil {
+				return nil, err
+			}
+			binary.BigEndian.PutUint32(dst[atLength:], uint32(len(dst)-atLength-4))
+		}
+		return dst, nil
+	}
+	return append(dst, data...), nil
+}
+
+var errLength = fmt.Errorf("%w: block has the wrong length", envelope.ErrCorrupt)
+
+// unpack returns the size bytes that pack made packed from. It uses scratch if that is large enough.
+func unpack(packed []byte, size int, codec Codec, scratch []byte) (data []byte, err error) {
+	switch codec {
+	case MinLZ:
+		if n, err := minlz.DecodedLen(packed); err != nil || n != size {
+			return nil, errLength
+		}
+		if data, err = minlz.Decode(scratch[:cap(scratch)], packed); err != nil {
+			return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
+		}
+	case MinLZPieces:
+		data = slices.Grow(scratch[:0], size)[:size]
+		for piece := range slices.Chunk(data, pieceBytes) {
+			if len(packed) < 4 || int64(binary.BigEndian.Uint32(packed)) > int64(len(packed)-4) {
+				return nil, errLength
+			}
+			end := 4 + int(binary.BigEndian.Uint32(packed))
+			plain, err := unpack(packed[4:end], len(piece), MinLZ, piece)
+			if err != nil {
+				return nil, err
+			}
+			copy(piece, plain) // in case the decoder did not use it
+			packed = packed[end:]
+		}
+		if len(packed) > 0 {
+			return nil, errLength
+		}
+	default:
+		data = packed
+	}
+	if len(data) != size {
+		return nil, errLength
+	}
+	return data, nil
+}
+
+// Cut splits the first block off a run of them, without checking it.
+func Cut(blocks []byte) (first, rest []byte, _ error) {
+	atLength := len(format.Begin(nil))
+	if len(blocks) >= atLength+4 {
+		if size := envelope.Overhead + int64(binary.BigEndian.Uint32(blocks[atLength:])); size <= int64(len(blocks)) {
+			return blocks[:size], blocks[size:], nil
+		}
+	}
+	return nil, nil, fmt.Errorf("%w: a block runs past the end of its segment", envelope.ErrCorrupt)
 }
 
 // Decode checks and decodes the bytes of one Ref. It decompresses into scratch
 // if that is large enough. The Block aliases scratch or stored.
-func Decode(stored, scratch []byte) (*Block, error) {
+func Decode(stored, scratch []byte) (*Block, error) { return decode(stored, scratch, false) }
+
+// DecodeCopy is Decode for a caller that goes on to reuse stored.
+func DecodeCopy(stored []byte) (*Block, error) { return decode(stored, nil, true) }
+
+func decode(stored, scratch []byte, own bool) (*Block, error) {
 	payload, err := format.Open(stored)
 	if err != nil {
 		return nil, err
 	}
 	r := envelope.NewReader(payload)
 	r.Take(4) // the length, for tools that walk a segment without its entries
-	codec := Codec(r.AtMost(int64(MinLZ)))
+	codec := Codec(r.AtMost(int64(MinLZPieces)))
 	b := &Block{Lane: uint32(r.AtMost(1<<32 - 1)), Ends: make([]int, r.AtMost(maxSlots))}
 	size := 0
 	for slot := range b.Ends {
 		size += int(r.AtMost(int64(MaxBlockBytes - size)))
 		b.Ends[slot] = size
 	}
-	b.Data = r.Take(r.Len())
+	packed := r.Take(r.Len())
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
-	if codec == MinLZ {
-		if n, err := minlz.DecodedLen(b.Data); err != nil || n != size {
-			return nil, fmt.Errorf("%w: block has the wrong length", envelope.ErrCorrupt)
-		}
-		if b.Data, err = minlz.Decode(scratch[:cap(scratch)], b.Data); err != nil {
-			return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
-		}
+	if b.Data, err = unpack(packed, size, codec, scratch); err != nil {
+		return nil, err
 	}
-	if len(b.Data) != size {
-		return nil, fmt.Errorf("%w: block has the wrong length", envelope.ErrCorrupt)
+	if own && codec == Plain {
+		b.Data = slices.Clone(b.Data)
 	}
 	return b, nil
+}
+
+// Blocks yields the lane and the stored bytes of each block of a whole segment. It
+// stops at one that is damaged, since the next cannot be found without it.
+func Blocks(segment []byte) iter.Seq2[uint32, []byte] {
+	return func(yield func(uint32, []byte) bool) {
+		atLength := len(format.Begin(nil))
+		for len(segment) >= atLength+4 {
+			size := int(binary.BigEndian.Uint32(segment[atLength:])) + envelope.Overhead
+			payload, err := format.Open(segment[:min(size, len(segment))])
+			if err != nil {
+				return
+			}
+			r := envelope.NewReader(payload)
+			r.Take(4 + 1) // the length and the codec
+			if !yield(uint32(r.AtMost(1<<32-1)), segment[:size]) {
+				return
+			}
+			segment = segment[size:]
+		}
+	}
 }

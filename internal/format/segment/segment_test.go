@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -26,6 +27,24 @@ func TestStoredBlocksStayReadable(t *testing.T) {
 	}
 }
 
+func TestAHugeBlockIsCompressedInPieces(t *testing.T) {
+	huge := &Block{Lane: 1, Data: bytes.Repeat([]byte("batches"), 3_000_000), Ends: []int{7, 21_000_000}}
+	now := Append(nil, huge, MinLZPieces)
+	if len(now) > 1<<20 {
+		t.Fatalf("it takes %d bytes", len(now))
+	}
+	for _, stored := range [][]byte{now, golden.File(t, "block-2.golden", now), Append(nil, huge, MinLZ)} {
+		for _, scratch := range [][]byte{nil, make([]byte, len(huge.Data))} {
+			if got, err := Decode(stored, scratch); err != nil || !bytes.Equal(got.Data, huge.Data) {
+				t.Errorf("it did not come back: %v", err)
+			}
+		}
+	}
+	if !bytes.Equal(Append(nil, sample, MinLZPieces), Append(nil, sample, MinLZ)) {
+		t.Error("a small block is not stored as it always was")
+	}
+}
+
 func TestADamagedBlockIsAnError(t *testing.T) {
 	stored := Append(nil, sample, MinLZ)
 	stored[len(stored)/2] ^= 1
@@ -38,6 +57,7 @@ func FuzzDecode(f *testing.F) {
 	for _, codec := range []Codec{Plain, MinLZ} {
 		payload, _ := format.Open(Append(nil, sample, codec))
 		f.Add(payload)
+		f.Add(slices.Concat(payload[:4], []byte{byte(MinLZPieces)}, payload[5:]))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if b, err := Decode(format.Seal(payload), nil); err == nil {
@@ -61,7 +81,7 @@ func FuzzRoundTrip(f *testing.F) {
 			b.Data = strconv.AppendUint(b.Data, random.Uint64()>>random.IntN(64), 16)
 		}
 		b.Ends = []int{len(b.Data)}
-		if got, err := Decode(Append(nil, b, MinLZ), nil); err != nil || !bytes.Equal(got.Data, b.Data) {
+		if got, err := Decode(Append(nil, b, MinLZPieces), nil); err != nil || !bytes.Equal(got.Data, b.Data) {
 			t.Fatalf("%d bytes did not come back: %v", len(b.Data), err)
 		}
 	})

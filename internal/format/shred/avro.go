@@ -34,6 +34,8 @@ func (s *Shredder) avroValue(f *field, rep uint8) {
 			s.avroValue(child, rep)
 		}
 		s.endStruct(f, rep)
+	case wireSpare:
+		s.avroSpare(f)
 	case wireNull:
 		f.addNull(rep)
 	case wireEmpty:

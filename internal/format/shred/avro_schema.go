@@ -1,6 +1,8 @@
 package shred
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -27,22 +29,28 @@ func parseAvro(s Schema) ([]Plan, error) {
 	if err != nil {
 		return nil, invalid(err)
 	}
-	w := avroWalk{named: map[string]*avro.SchemaNode{}}
-	root, err := w.field(parsed.Root(), "")
-	switch {
-	case err != nil:
+	w := avroWalk{named: map[string]*Field{}}
+	rootType, err := w.typeOf(parsed.Root(), "")
+	if err != nil {
 		return nil, err
+	}
+	root := w.expand(rootType)
+	switch {
 	case root.Wire == wireEmpty:
 		root = &Field{Kind: column.Struct}
 	case root.Kind != column.Struct || root.Wire == wireUnion:
+		root.spare = rootType
 		root = bare(root, wireNatural) // a record adds nothing to its field's encoding
 	}
-	return []Plan{{Type: Avro, Root: root}}, nil
+	return []Plan{{Type: Avro, Root: root, Records: w.records}}, nil
 }
 
+// An avroWalk first reads a schema's types, in which each record occurs once and may
+// contain itself. It then expands them into the tree of Fields that columns need.
 type avroWalk struct {
 	expansion
-	named map[string]*avro.SchemaNode
+	named   map[string]*Field
+	records []*Field
 }
 
 var avroPrimitives = map[string]Field{
@@ -69,90 +77,130 @@ var avroPrimitives = map[string]Field{
 	"long local-timestamp-micros": {Kind: column.Timestamp, Wire: wireZigzag},
 }
 
-// field names the result after its type, which is what a union's branch needs.
-func (w *avroWalk) field(n *avro.SchemaNode, namespace string) (*Field, error) {
+// typeOf names the result after its type, which is what a union's branch needs.
+func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) {
 	if _, ok := avroPrimitives[n.Type]; !ok {
-		name := n.Type
-		if n = w.named[fullName(namespace, name)]; n == nil {
-			n = w.named[name]
+		known := cmp.Or(w.named[fullName(namespace, n.Type)], w.named[n.Type])
+		if known == nil {
+			return nil, notTable("the type %s cannot be found", n.Type)
 		}
-		if n == nil {
-			return nil, notTable("the type %s cannot be found", name)
-		}
+		return new(*known), nil
 	}
-	f, ok := avroPrimitives[n.Type+" "+n.LogicalType]
+	t, ok := avroPrimitives[n.Type+" "+n.LogicalType]
 	if !ok {
-		f = avroPrimitives[n.Type]
+		t = avroPrimitives[n.Type]
 	}
-	f.Name = n.Type
-	var name string
+	t.Name = n.Type
 	if n.Name != "" {
-		name = fullName(n.Namespace, n.Name)
+		name := fullName(n.Namespace, n.Name)
 		dot := strings.LastIndexByte(name, '.')
-		w.named[name], namespace, f.Name = n, name[:max(dot, 0)], name[dot+1:]
+		namespace = name[:max(dot, 0)]
+		t.Name = name[dot+1:]
+		w.named[name] = &t
 	}
-	if err := w.enter(name); err != nil {
-		return nil, err
+
+	parent := &t
+	var parts []*avro.SchemaNode
+	switch {
+	case t.Kind == column.Binary:
+		t.Size = n.Size
+		if n.LogicalType == "decimal" && 0 < n.Precision && n.Precision <= column.MaxPrecision {
+			t.Kind = column.Decimal
+			t.precision = n.Precision
+			t.scale = n.Scale
+		}
+	case t.Wire == wireEnum:
+		t.symbols, t.Symbols = Enum{}, map[int32]string{}
+		for i, symbol := range n.Symbols {
+			t.symbols[symbol] = int32(i)
+			t.Symbols[int32(i)] = symbol
+		}
+	case t.Kind == column.List:
+		parts = append(parts, n.Items)
+	case t.Kind == column.Map:
+		parts = append(parts, n.Values)
+	case t.Wire == wireUnion:
+		for i := range n.Branches {
+			parts = append(parts, &n.Branches[i])
+		}
+	case t.Kind == column.Struct:
+		parent = &Field{Kind: column.Struct}
+		w.records = append(w.records, parent)
+		t.Record = len(w.records)
+		for i := range n.Fields {
+			parts = append(parts, &n.Fields[i].Type)
+		}
+	}
+
+	for i, part := range parts {
+		child, err := w.typeOf(part, namespace)
+		if err != nil {
+			return nil, err
+		}
+		if t.Record != 0 {
+			child.Name = n.Fields[i].Name
+		}
+		parent.Fields = append(parent.Fields, child)
+	}
+	return new(t), nil
+}
+
+// expand returns the Fields for one use of a type.
+func (w *avroWalk) expand(t *Field) *Field {
+	f := *t
+	f.Fields = nil
+	f.Record = 0
+	f.Symbols = nil
+	var name string
+	if t.Record != 0 {
+		name = fmt.Sprint("record ", t.Record)
+	}
+	f.awkward = w.enter(name)
+	if f.awkward != nil {
+		return &f
 	}
 	defer w.leave()
 
 	switch {
-	case f.Kind == column.Binary:
-		if f.Size = n.Size; n.LogicalType == "decimal" && 0 < n.Precision && n.Precision <= column.MaxPrecision {
-			f.Kind, f.precision, f.scale = column.Decimal, n.Precision, n.Scale
-		}
-	case f.Wire == wireEnum:
-		f.symbols = Enum{}
-		for i, symbol := range n.Symbols {
-			f.symbols[symbol] = int32(i)
-		}
-	case f.Kind == column.List:
-		return &f, w.addChild(&f, "element", n.Items, namespace)
-	case f.Kind == column.Map:
-		f.Fields = []*Field{{Name: "key", Kind: column.String, Wire: wireBytes}}
-		return &f, w.addChild(&f, "value", n.Values, namespace)
-	case f.Wire == wireUnion:
-		return &f, w.addBranches(&f, n, namespace)
-	case f.Kind == column.Struct:
-		for i := range n.Fields {
-			if err := w.addChild(&f, n.Fields[i].Name, &n.Fields[i].Type, namespace); err != nil {
-				return nil, err
-			}
+	case t.Record != 0:
+		for _, member := range w.records[t.Record-1].Fields {
+			child := w.expand(member)
+			child.spare = member
+			f.Fields = append(f.Fields, child)
 		}
 		if len(f.Fields) == 0 {
 			f.Kind, f.Wire = column.Boolean, wireEmpty
 		}
+	case t.Kind == column.List:
+		f.Fields = []*Field{w.expand(t.Fields[0])}
+		f.Fields[0].Name = "element"
+	case t.Kind == column.Map:
+		f.Fields = []*Field{{Name: "key", Kind: column.String, Wire: wireBytes}, w.expand(t.Fields[0])}
+		f.Fields[1].Name = "value"
+	case t.Wire == wireUnion:
+		w.expandBranches(&f, t)
 	}
-	return &f, nil
+	return &f
 }
 
-func (w *avroWalk) addChild(parent *Field, name string, n *avro.SchemaNode, namespace string) error {
-	f, err := w.field(n, namespace)
-	if err == nil {
-		f.Name, parent.Fields = name, append(parent.Fields, f)
-	}
-	return err
-}
-
-func (w *avroWalk) addBranches(union *Field, n *avro.SchemaNode, namespace string) error {
+func (w *avroWalk) expandBranches(union, t *Field) {
 	values := 0
-	for i := range n.Branches {
-		f, err := w.field(&n.Branches[i], namespace)
-		if err != nil {
-			return err
-		}
-		// Types of different namespaces may share a name.
-		for slices.ContainsFunc(union.Fields, func(other *Field) bool { return strings.EqualFold(other.Name, f.Name) }) {
+	taken := map[string]bool{}
+	for _, branch := range t.Fields {
+		f := w.expand(branch)
+		// Types of different namespaces may share a name. One that grows too long gets no column anyway.
+		for len(f.Name) <= maxNameBytes && taken[strings.ToLower(f.Name)] {
 			f.Name += "_"
 		}
-		if union.Fields = append(union.Fields, f); f.Wire != wireNull {
+		taken[strings.ToLower(f.Name)] = true
+		union.Fields = append(union.Fields, f)
+		if f.Wire != wireNull {
 			values++
 		}
 	}
 	if values <= 1 {
 		union.Kind, union.Wire = column.String, wireOptional // the Kind matters only if it is always null
 	}
-	return nil
 }
 
 func fullName(namespace, name string) string {

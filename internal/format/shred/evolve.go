@@ -3,10 +3,9 @@ package shred
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
-	"unicode"
+
+	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -27,20 +26,28 @@ type Schema struct {
 	Type       Type
 	Text       string
 	References []Reference // all that Text needs, directly or not, in any order
+
+	// NamedOnly is for a schema from outside the topic's subject. It describes only the values that name it.
+	NamedOnly bool
+	// GUID, if set, lets events name the schema by that too. It needs Layout.Extra.
+	GUID uuid.UUID
 }
 
 // A Reference is a schema under the name by which another imports it.
 type Reference struct{ Name, Text string }
 
-// Why Evolve refuses a schema. The error goes on to give the reason.
+// Why Evolve refuses a schema. The error goes on to give the reason. A Layout with
+// Extra has a place for every field, so it all but never gives ErrNotTable.
 var (
 	ErrInvalid  = errors.New("invalid schema")
 	ErrNotTable = errors.New("the schema cannot become a table")
 )
 
 const (
-	// MaxFields bounds one schema with its references expanded.
+	// MaxFields bounds the columns of one schema.
 	MaxFields = 1000
+	// maxExpanded bounds the work on one. Alternatives count here each time, and as columns once.
+	maxExpanded = 50 * MaxFields
 	// maxSchemaDepth leaves room under column.MaxDepth for a bare root.
 	maxSchemaDepth = column.MaxDepth - 2
 	maxNameBytes   = 255
@@ -57,18 +64,28 @@ var reservedNames = []string{"_partition", "_file", "_pos", "_deleted", "_spec_i
 // The Version rises by one if anything changed. old is left as it was.
 func Evolve(old Layout, schemas []Schema) (Layout, error) {
 	l := old
-	l.Typed, l.Enums, l.Plans = column.Clone(old.Typed), slices.Clip(old.Enums), slices.Clip(old.Plans)
+	l.Typed = column.Clone(old.Typed)
+	l.Enums = slices.Clip(old.Enums)
+	l.Plans = slices.Clone(old.Plans)
+	changed := false
 	for _, s := range schemas {
-		if s.Type == JSON {
+		if s.Type == JSON && !s.NamedOnly {
 			l.PlainJSON = s.ID
 		}
 		if !l.Knows(s.ID) {
 			if err := l.add(s); err != nil {
 				return old, err
 			}
+			changed = true
+		}
+		for i := range l.Plans {
+			if p := &l.Plans[i]; p.SchemaID == s.ID && s.GUID != uuid.Nil && p.GUID != s.GUID {
+				p.GUID = s.GUID
+				changed = true
+			}
 		}
 	}
-	if len(l.Plans) == len(old.Plans) && l.PlainJSON == old.PlainJSON {
+	if !changed && l.PlainJSON == old.PlainJSON {
 		return old, nil
 	}
 	l.Version++
@@ -80,21 +97,31 @@ func (l *Layout) add(s Schema) error {
 	if err != nil {
 		return err
 	}
-	b := binder{layout: l, lastID: max(column.LastID(l.Typed), column.FirstTypedID-1)}
+	limitFields(plans)
+	b := newBinder(l)
 	for _, p := range plans {
-		for _, f := range p.Root.Fields {
-			if name := strings.ToLower(f.Name); strings.HasPrefix(name, column.OwnPrefix) || slices.Contains(reservedNames, name) {
-				return notTable("the field name %q is reserved", f.Name)
+		if l.Inferred != nil && p.Type == JSON && p.Root.Wire != wireBare {
+			adopt(p.Root, l.Inferred)
+		}
+		_ = b.bindStruct(p.Root, &l.Typed, "") // a root needs no column
+		if p.Root.Wire == wireBare && len(p.Root.Fields) == 0 {
+			// The whole value is no member, so it cannot be left over.
+			p.Root = bare(jsonText(), wireBare)
+			if err := b.bindMember(p.Root.Fields[0], &l.Typed, "", map[string]bool{}); err != nil {
+				return err
 			}
 		}
-		b.bindStruct(p.Root, &l.Typed)
 		p.SchemaID = s.ID
+		p.Records = b.keepRecords(p.Root, p.Records)
+		if b.planBytes > maxPlanBytes {
+			return notTable("describing it takes more than %d bytes", maxPlanBytes)
+		}
 		l.Plans = append(l.Plans, p)
 	}
-	if b.lastID > column.MaxID {
-		return notTable("with all earlier versions, the table would have more than %d columns", column.MaxID-column.FirstTypedID)
+	if !l.Extra {
+		return b.awkward
 	}
-	return checkNames(l.Typed, "", map[string]string{})
+	return nil
 }
 
 func parse(s Schema) ([]Plan, error) {
@@ -111,125 +138,6 @@ func parse(s Schema) ([]Plan, error) {
 	return nil, invalid(fmt.Errorf("unknown type %q", s.Type))
 }
 
-// A binder gives each Field a column, and adds those that the table lacks.
-type binder struct {
-	layout *Layout
-	lastID int
-}
-
-// bindStruct matches fields to columns by name. A field whose type has changed
-// in a way that Iceberg cannot follow gets a second column, such as price_double.
-func (b *binder) bindStruct(parent *Field, columns *[]column.Column) {
-	taken := map[string]bool{}
-	for _, f := range parent.Fields {
-		taken[f.Name] = true
-	}
-	for _, f := range parent.Fields {
-		if parent.Wire == wireUnion && f.Wire == wireNull {
-			continue
-		}
-		for name, n := f.Name, 1; ; n++ {
-			i := slices.IndexFunc(*columns, func(c column.Column) bool { return c.Name == name })
-			if free := n == 1 || !taken[name]; free && (i < 0 || fits(f, &(*columns)[i])) {
-				if i < 0 {
-					i, *columns = len(*columns), append(*columns, column.Column{Name: name})
-				}
-				taken[name] = true
-				b.bind(f, &(*columns)[i])
-				break
-			}
-			if name = f.Name + "_" + string(f.value().Kind); n > 1 {
-				name = fmt.Sprint(name, "_", n)
-			}
-		}
-	}
-}
-
-// value returns the branch of an optional that is not null, or else f.
-func (f *Field) value() *Field {
-	for _, branch := range f.Fields {
-		if f.Wire == wireOptional && branch.Wire != wireNull {
-			return branch
-		}
-	}
-	return f
-}
-
-func (f *Field) columnType() *column.Column {
-	return &column.Column{Kind: f.Kind, Precision: f.precision, Scale: f.scale}
-}
-
-// fits reports whether c can hold f, perhaps after widening.
-func fits(f *Field, c *column.Column) bool {
-	f = f.value()
-	jsonInteger := f.Kind == column.Long && f.Wire == wireNatural
-	if t := f.columnType(); !c.Holds(t) && !t.Holds(c) && !(jsonInteger && c.Kind == column.Double) {
-		return false
-	}
-	switch c.Kind {
-	case column.List:
-		return fits(f.Fields[0], &c.Children[0])
-	case column.Map: // Iceberg does not let a key change at all
-		return f.Fields[0].columnType().Type() == c.Children[0].Type() && fits(f.Fields[1], &c.Children[1])
-	}
-	return true
-}
-
-// bind ties f to c, which either fits it or is new and has only a name.
-func (b *binder) bind(outer *Field, c *column.Column) {
-	f := outer.value()
-	if c.ID == 0 {
-		b.lastID++
-		c.ID, c.Kind, c.Precision, c.Scale = b.lastID, f.Kind, f.precision, f.scale
-		switch f.Kind {
-		case column.List:
-			c.Children = []column.Column{{Name: "element"}}
-		case column.Map:
-			c.Children = []column.Column{{Name: "key", Required: true}, {Name: "value"}}
-		}
-	}
-	switch {
-	case f.columnType().Holds(c):
-		c.Kind = f.Kind
-	case c.Kind == column.Double && f.Kind == column.Long:
-		f.Kind = column.Double // to JSON, an integer is a number like any other
-	}
-	outer.Column, f.Column = c.ID, c.ID
-	if f.symbols != nil {
-		enums := &b.layout.Enums
-		if f.Enum = slices.IndexFunc(*enums, func(e Enum) bool { return maps.Equal(e, f.symbols) }); f.Enum < 0 {
-			f.Enum, *enums = len(*enums), append(*enums, f.symbols)
-		}
-	}
-	f.precision, f.scale, f.symbols = 0, 0, nil
-	if f.Kind == column.Struct {
-		b.bindStruct(f, &c.Children)
-		return
-	}
-	for i := range c.Children {
-		b.bind(f.Fields[i], &c.Children[i])
-	}
-}
-
-// checkNames refuses what engines cannot tell apart: they ignore case, and
-// join the names of nested columns with dots.
-func checkNames(columns []column.Column, parent string, seen map[string]string) error {
-	for _, c := range columns {
-		path := parent + c.Name
-		if c.Name == "" || len(c.Name) > maxNameBytes || strings.ContainsAny(c.Name, `"\`) || strings.ContainsFunc(c.Name, unicode.IsControl) {
-			return notTable("the field name %q is empty, too long, or holds a quote, a backslash or a control character", path)
-		}
-		if other, ok := seen[strings.ToLower(path)]; ok {
-			return notTable("SQL cannot tell the field %q from %q", path, other)
-		}
-		seen[strings.ToLower(path)] = path
-		if err := checkNames(c.Children, path+".", seen); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // An expansion bounds the walk that turns a schema into Fields. Named types
 // are copied wherever they are used, so a short schema can be a vast table.
 type expansion struct {
@@ -237,12 +145,13 @@ type expansion struct {
 	open   []string // the types being expanded; those without a name are ""
 }
 
-// enter must be followed by leave if it succeeds.
+// enter must be followed by leave if it succeeds. If not, the type can have no columns here.
 func (e *expansion) enter(name string) error {
-	switch e.fields++; {
+	e.fields++
+	switch {
 	case name != "" && slices.Contains(e.open, name):
-		return notTable("%s contains itself, and columns cannot recurse", name)
-	case e.fields > MaxFields:
+		return notTable("a type contains itself, and columns cannot recurse")
+	case name != "" && e.fields > maxExpanded:
 		return notTable("it has more than %d fields", MaxFields)
 	case len(e.open) >= maxSchemaDepth:
 		return notTable("it nests more than %d deep", maxSchemaDepth)

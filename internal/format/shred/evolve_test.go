@@ -94,28 +94,40 @@ func TestEvolveOnlyGrowsAndLeavesItsArgumentAlone(t *testing.T) {
 	}
 }
 
-func TestSchemaThatCannotBeATableIsRefusedWithTheReason(t *testing.T) {
+func TestASchemaWithAnAwkwardPartNeedsATableWithExtra(t *testing.T) {
 	doubling := `"d0":{"type":"integer"}`
-	for i := range 12 {
+	for i := range 40 {
 		doubling += fmt.Sprintf(`,"d%d":{"properties":{"a":{"$ref":"#/$defs/d%d"},"b":{"$ref":"#/$defs/d%[2]d"}}}`, i+1, i)
 	}
-	for reason, s := range map[string]Schema{
-		"R contains itself":     record(1, `{"name":"next","type":["null","R"]}`),
-		"# contains itself":     object(1, `"next":{"$ref":"#"}`),
-		"Tree contains itself":  {ID: 1, Type: Protobuf, Text: `syntax = "proto3"; message Tree { repeated Tree twigs = 1; }`},
-		"is a group":            {ID: 1, Type: Protobuf, Text: `syntax = "proto2"; message M { optional group G = 1 {} }`},
-		`"_KAFKA_x" is reserve`: object(1, `"_KAFKA_x":{}`),
-		`"_file" is reserved`:   object(1, `"_file":{}`),
-		`"ID" from "id"`:        object(1, `"id":{},"ID":{}`),
-		`"a.b" from "a.b"`:      object(1, `"a":{"properties":{"b":{}}},"a.b":{}`),
-		"holds a quote":         object(1, `"a\"":{}`),
-		"more than 1000 fields": {ID: 1, Type: JSON, Text: `{"$ref":"#/$defs/d12","$defs":{` + doubling + `}}`},
-		"nests more than":       {ID: 1, Text: strings.Repeat(`{"type":"array","items":`, 40) + `"int"` + strings.Repeat("}", 40)},
+	for _, try := range []struct {
+		reason string
+		schema Schema
+	}{
+		{"contains itself", record(1, `{"name":"next","type":["null","R"]}`)},
+		{"contains itself", Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3"; message Tree { repeated Tree twigs = 1; }`}},
+		{"is a group", Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto2"; message M { optional group G = 1 {} }`}},
+		{`"_KAFKA_x" is reserved`, object(1, `"_KAFKA_x":{}`)},
+		{`"_file" is reserved`, object(1, `"_file":{}`)},
+		{`"ID" from another`, object(1, `"id":{},"ID":{}`)},
+		{`"a.b" from another`, object(1, `"a":{"properties":{"b":{}}},"a.b":{}`)},
+		{"holds a quote", object(1, `"a\"":{}`)},
+		{"holds a quote", Schema{ID: 1, Type: JSON, Text: `{"items":{"properties":{"a\"":{}}}}`}},
+		{"more than 1000 fields", Schema{ID: 1, Type: JSON, Text: `{"$ref":"#/$defs/d40","$defs":{` + doubling + `}}`}},
+		{"nests more than", Schema{ID: 1, Text: strings.Repeat(`{"type":"array","items":`, 40) + `"int"` + strings.Repeat("}", 40)}},
 	} {
-		if _, err := Evolve(Layout{}, []Schema{s}); !errors.Is(err, ErrNotTable) || !strings.Contains(err.Error(), reason) {
-			t.Errorf("want %q, got %v", reason, err)
+		if _, err := Evolve(Layout{}, []Schema{try.schema}); !errors.Is(err, ErrNotTable) || !strings.Contains(err.Error(), try.reason) {
+			t.Errorf("want %q, got %v", try.reason, err)
 		}
+		layout, err := Evolve(Layout{Extra: true}, []Schema{try.schema})
+		check(t, errors.Join(err, checkNames(layout.Typed, "", map[string]string{})))
+		if columns := column.LastID(layout.Typed) - column.FirstTypedID; columns > MaxFields {
+			t.Errorf("%s: %d columns", try.reason, columns)
+		}
+		evolvedTable(t, Layout{Extra: true}, try.schema).shred(t, frame(1, 0))
 	}
+}
+
+func TestAnInvalidSchemaIsRefused(t *testing.T) {
 	for _, s := range []Schema{
 		{ID: 1, Text: `{"type":"thing"}`}, {ID: 1, Type: JSON, Text: `{`}, object(1, `"a":{"$ref":"absent.json"}`), object(1, `"a":{"type":"text"}`),
 		{ID: 1, Type: Protobuf, Text: `syntax = "proto3"; import "absent.proto";`}, {ID: 1, Type: "XML"}, {Text: `"int"`},
@@ -133,13 +145,33 @@ func FuzzAcceptedSchemaCanShred(f *testing.F) {
 	for i, s := range seeds {
 		f.Add(uint8(i), s.Text, []byte(`{"id":1}`))
 	}
+	f.Add(uint8(0), avroTree, []byte("\x02\x02\x04ab\x02\x02\x00\x00"))
+	f.Add(uint8(1), `{"properties":{"ID":{"items":{"$ref":"#"}},"_file":{}}}`, []byte(`{"ID":[{}],"_file":1}`))
+	f.Add(uint8(2), protobufTree, []byte("\x00\x1a\x02\x08\x07\x10\x03"))
 	f.Fuzz(func(t *testing.T, kind uint8, text string, body []byte) {
 		base := seeds[int(kind/3)%len(seeds)]
 		schemas := []Schema{base, {ID: 4, Type: seeds[int(kind)%len(seeds)].Type, Text: text}}
-		if _, err := Evolve(Layout{}, schemas); err == nil {
-			tb := newTable(t, schemas...)
-			tb.shred(t, frame(4, body...))
-			tb.shred(t, frame(base.ID, body...))
+		for _, empty := range []Layout{{}, {Extra: true}} {
+			if _, err := Evolve(empty, schemas); err == nil {
+				tb := evolvedTable(t, empty, schemas...)
+				tb.shred(t, frame(4, body...))
+				tb.shred(t, frame(base.ID, body...))
+			}
 		}
 	})
+}
+
+// checkNames fails if engines could not take the columns, or tell them apart.
+func checkNames(columns []column.Column, parent string, seen map[string]string) error {
+	for _, c := range columns {
+		path := join(parent, c.Name)
+		if other, repeated := seen[path]; repeated || !isColumnName(c.Name, parent == "") || len(c.Name) > maxNameBytes {
+			return fmt.Errorf("the column %q is unusable, or taken for %q", c.Name, other)
+		}
+		seen[path] = c.Name
+		if err := checkNames(c.Children, path, seen); err != nil {
+			return err
+		}
+	}
+	return nil
 }

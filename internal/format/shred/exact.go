@@ -14,7 +14,9 @@ import "bytes"
 //     op, and whatever adds one without, or takes one back, marks the row inexact.
 //
 // A slip in any of that would change an event for good. So every row is also
-// audited: rendered whole, and compared. One that fails keeps its raw value.
+// rendered whole, and compared, when its file is read back. If that fails, the
+// file is made again with the audit, which does the same as each row is shredded.
+// A row that fails the audit keeps its raw value.
 
 // shortest reports whether the varint from start up to here has no padding.
 func (s *Shredder) shortest(start int) bool { return s.at == start+1 || s.in[s.at-1] != 0 }
@@ -39,12 +41,11 @@ func (s *Shredder) confirm(code op, arg uint32, f *field, start, end int) {
 	s.require(ok && bytes.Equal(s.rendered, s.in[start:end]))
 }
 
-// audit also requires that the shape take every value of its row, since a reader
-// finds the next row where this one's shape left off.
-func (s *Shredder) audit() {
+// audit reports whether the shape renders the value. It also requires that the
+// shape take every value of its row, since a reader finds the next row where this
+// one's shape left off.
+func (s *Shredder) audit() bool {
 	var ok bool
 	s.rendered, ok = s.renderer.Render(s.rendered[:0], s.shape)
-	if !ok || !bytes.Equal(s.rendered, s.in) || s.renderer.skipAll() {
-		s.inexact, s.auditFailed = true, true
-	}
+	return ok && bytes.Equal(s.rendered, s.in) && !s.renderer.skipAll()
 }

@@ -39,11 +39,16 @@ func damage(random *rand.Rand, value []byte) []byte {
 
 // table.shred renders each shape and compares, which a Shredder does not.
 func TestDamagedValuesGetOnlyExactShapes(t *testing.T) {
+	t.Run("without extra", func(t *testing.T) { shredDamagedValues(t, Layout{}) })
+	t.Run("with extra", func(t *testing.T) { shredDamagedValues(t, Layout{Extra: true}) })
+}
+
+func shredDamagedValues(t *testing.T, layout Layout) {
 	avroSchema := schemaFile(t, 2, Avro, "all.avsc")
-	tb := newTable(t, schemaFile(t, 1, JSON, "all.json"), avroSchema, schemaFile(t, 3, Protobuf, "all.proto"))
+	tb := evolvedTable(t, layout, schemaFile(t, 1, JSON, "all.json"), avroSchema, schemaFile(t, 3, Protobuf, "all.proto"))
 	bodies := map[string][][]byte{}
 	add := func(frame, body []byte) { bodies[string(frame)] = append(bodies[string(frame)], body) }
-	for _, e := range jsonExamples {
+	for _, e := range slices.Concat(jsonExamples, jsonExtraExamples) {
 		add(frame(1), []byte(e.value[:min(len(e.value), 500)]))
 	}
 	add(frame(1), []byte(`{"id":-10,"price":-1.0,"at":"2027-01-04T15:04:59.5Z","day":"2027-01-04","place":{"lat":-0.1},"ok":true}`))
@@ -52,7 +57,7 @@ func TestDamagedValuesGetOnlyExactShapes(t *testing.T) {
 		check(t, err)
 		add(frame(2), body)
 	}
-	for _, e := range protobufExamples {
+	for _, e := range slices.Concat(protobufExamples, protobufExtraExamples) {
 		add(frame(3, 0), []byte(e.value))
 	}
 	add(frame(1), []byte(`{"at":"2027-01-04t15:04:60Z"}`)) // a leap second is kept as the next
@@ -84,7 +89,7 @@ func TestAuditCatchesAWrongShapeInEveryRow(t *testing.T) {
 	value := []byte(`{"id":1}`)
 	tb.shredder.Shred(value)
 	id := tb.shredder.plain.byName["id"]
-	tb.shredder.renderer.byID[id.node.ID].prefixes[prefixName] = `"other":`
+	tb.shredder.renderer.byID[id.node.ID].prefixes[prefixName] = []byte(`"other":`)
 	for range 100 {
 		if tb.shredder.Shred(value).Shape != nil {
 			t.Fatal("a wrong shape was given")

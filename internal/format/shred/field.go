@@ -32,17 +32,21 @@ type field struct {
 	byTag    []*field // byNumber for the low numbers
 
 	Field
+	parent   *field
 	node     *column.Node
 	leaves   []column.Vector // all under it
 	children []*field
+	spares   int            // how many fields under it have no column: each costs a visit all the same
 	others   []*column.Node // the struct's columns that only other schemas have
 	path     string
+	key      []byte // a spare field's name, as JSON
 	id       []byte // as a shape spells it
 	symbols  map[int32][]byte
 	inexact  *bool // the Shredder's
 
 	count int                 // of a list's or map's entries in the instance
 	keys  map[string]struct{} // of a large map in the instance
+	place int32               // where it last was among a row's leftovers
 }
 
 // A usual names the short way that most of a field's values can take.
@@ -100,16 +104,15 @@ func (s *Shredder) compile(p *Field, node *column.Node, path string) (*field, er
 		if uint(p.Enum) >= uint(len(s.renderer.enums)) {
 			return nil, fmt.Errorf("field %q has no enum", path)
 		}
-		f.symbols = map[int32][]byte{}
-		for symbol, number := range s.renderer.enums[p.Enum] {
-			f.symbols[number] = append(make([]byte, 0, 4*column.Stride), symbol...)
-		}
+		f.symbols = s.symbolsOf(p.Enum)
 	}
 	for _, c := range p.Fields {
 		child, err := s.compileChild(f, c)
 		if err != nil {
 			return nil, err
 		}
+		child.parent = f
+		f.spares += child.spares
 		f.children = append(f.children, child)
 	}
 	if len(f.children) > 0 {
@@ -118,12 +121,32 @@ func (s *Shredder) compile(p *Field, node *column.Node, path string) (*field, er
 	return f, nil
 }
 
+// symbolsOf returns an enum's symbols by number. All its fields share them, since
+// a thousand may have one large enum.
+func (s *Shredder) symbolsOf(enum int) map[int32][]byte {
+	if s.symbols == nil {
+		s.symbols = map[int]map[int32][]byte{}
+	}
+	if s.symbols[enum] == nil {
+		s.symbols[enum] = map[int32][]byte{}
+		for symbol, number := range s.renderer.enums[enum] {
+			s.symbols[enum][number] = append(make([]byte, 0, 4*column.Stride), symbol...)
+		}
+	}
+	return s.symbols[enum]
+}
+
 func (s *Shredder) compileChild(parent *field, p *Field) (*field, error) {
 	switch {
 	case p == nil:
 		return s.compile(p, nil, parent.path)
 	case p.Wire == wireNull && (parent.Wire == wireOptional || parent.Wire == wireUnion):
 		return &field{Field: *p, node: parent.node, leaves: parent.leaves, inexact: &s.inexact}, nil
+	case p.Wire == wireSpare:
+		if s.extra.column == nil || parent.Kind != column.Struct || !checkSpare(p.Spare, len(s.records)) {
+			return nil, fmt.Errorf("the plan for the spare field %q is malformed", p.Name)
+		}
+		return &field{Field: *p, node: parent.node, inexact: &s.inexact, spares: 1, key: appendEscaped(nil, []byte(p.Name), 0)}, nil
 	case parent.Wire == wireOptional:
 		return s.compile(p, parent.node, parent.path)
 	}

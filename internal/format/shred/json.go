@@ -55,8 +55,7 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 	case c == '"' && s.jsonTime(f, rep):
 	default:
 		s.at = start
-		s.skipValue(0)
-		s.reject(f, rep, jsonExpectations[f.Kind])
+		s.leftoverValue(f, rep)
 	}
 }
 
@@ -122,7 +121,7 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 		return ok
 	case column.Double:
 		v, code, decimals, ok := n.double()
-		if !ok {
+		if !ok || f.Exact && n.roundsTo(v, code) {
 			return false
 		}
 		if f.vector.AddNumber(rep, int64(math.Float64bits(v))); code == opSkip {

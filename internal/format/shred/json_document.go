@@ -70,14 +70,17 @@ func (n *jsonNode) decode(d *json.Decoder, document *jsonNode) error {
 	return err
 }
 
+var pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
+
 // resolve follows a $ref that occurs in from.
 func (w *jsonWalk) resolve(from *jsonNode, ref string) *jsonNode {
 	name, fragment, _ := strings.Cut(ref, "#")
 	n := from.document
+	w.spend(len(ref) + len(n.keys))
 	if name != "" {
 		base, _ := path.Split(n.get("$id").text())
 		if n = cmp.Or(w.documents[name], w.documents[base+name], w.documents[path.Clean(name)]); n == nil {
-			n = from.document.find("$id", name)
+			n = w.find(from.document, "$id", name)
 		}
 	}
 	fragment, err := url.PathUnescape(fragment)
@@ -85,25 +88,27 @@ func (w *jsonWalk) resolve(from *jsonNode, ref string) *jsonNode {
 		return n
 	}
 	if fragment[0] != '/' {
-		return cmp.Or(n.find("$anchor", fragment), n.find("$id", "#"+fragment))
+		return cmp.Or(w.find(n, "$anchor", fragment), w.find(n, "$id", "#"+fragment))
 	}
 	for step := range strings.SplitSeq(fragment[1:], "/") {
 		if i, err := strconv.Atoi(step); err == nil && 0 <= i && i < len(n.list()) {
 			n = n.children[i]
-		} else {
-			n = n.get(strings.NewReplacer("~1", "/", "~0", "~").Replace(step))
+		} else if n != nil {
+			w.spend(nodeWork + len(n.keys))
+			n = n.get(pointerUnescaper.Replace(step))
 		}
 	}
 	return n
 }
 
 // find returns the first object in n that has the given member.
-func (n *jsonNode) find(key, text string) *jsonNode {
+func (w *jsonWalk) find(n *jsonNode, key, text string) *jsonNode {
+	w.spend(findWork)
 	if n == nil || n.get(key).text() == text {
 		return n
 	}
 	for _, child := range n.children {
-		if found := child.find(key, text); found != nil {
+		if found := w.find(child, key, text); found != nil {
 			return found
 		}
 	}

@@ -23,7 +23,7 @@ func (f *followers) add(member *field) {
 	f.members[f.added%maxFollowers], f.added = member, f.added+1
 }
 
-// jsonObject leaves unknown members where they are, and they become literals.
+// jsonObject walks an object. In a table without _kafka_extra, unknown members become literals.
 func (s *Shredder) jsonObject(f *field, rep uint8) {
 	s.instance++
 	instance, expected, found := s.instance, &f.first, 0
@@ -36,8 +36,11 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 			if p == prefixName && s.take('}') || p != prefixName && !s.more('}') {
 				break
 			}
-			if member = f.byName[string(s.memberName())]; member == nil || s.broken {
-				s.skipValue(0)
+			s.peek()
+			start, misfits := s.at, s.misfits
+			member = f.byName[string(s.memberName())]
+			if member == nil || s.broken {
+				s.leftoverMember(f, start, misfits)
 				continue
 			}
 			if s.spacing = 0; s.at < len(s.in) && s.in[s.at] == ' ' {

@@ -33,6 +33,26 @@ func parseJSONSchema(s Schema) ([]Plan, error) {
 type jsonWalk struct {
 	expansion
 	documents map[string]*jsonNode // by reference name and by $id
+	work      int                  // see maxJSONWork
+}
+
+// maxJSONWork bounds the names that a walk compares, which is about half a second of a core.
+// A definition is walked wherever it is used, so the schema's length does not bound them.
+const maxJSONWork = 100_000_000
+
+// What else counts towards maxJSONWork, as so many comparisons.
+const (
+	keywordLookups = 16 // for each keyword of a node
+	nodeWork       = 64
+	findWork       = 4 // for each node that the search for an anchor passes
+)
+
+var errIntricate = notTable("it is too intricate")
+
+// spend counts work, and reports whether the walk may go on.
+func (w *jsonWalk) spend(work int) bool {
+	w.work += work
+	return w.work <= maxJSONWork
 }
 
 // While a schema is walked, a Field may be unsettled: with no Kind it is
@@ -42,6 +62,7 @@ type jsonWalk struct {
 // field walks n. name is how n was referred to, if it was.
 func (w *jsonWalk) field(n *jsonNode, name string) (*Field, error) {
 	if _, ok := n.scalar.(bool); ok {
+		w.spend(nodeWork) // its parent looks at the total
 		return &Field{Nullable: true}, nil
 	}
 	if !n.isObject {
@@ -53,8 +74,12 @@ func (w *jsonWalk) field(n *jsonNode, name string) (*Field, error) {
 		}
 		name = n.label
 	}
-	if err := w.enter(name); err != nil {
-		return nil, err
+	listed := len(n.get("enum").list()) + len(n.get("type").list())
+	if !w.spend(nodeWork*(1+listed) + keywordLookups*len(n.keys)) {
+		return nil, errIntricate
+	}
+	if w.enter(name) != nil {
+		return jsonText(), nil
 	}
 	defer w.leave()
 
@@ -71,7 +96,7 @@ func (w *jsonWalk) field(n *jsonNode, name string) (*Field, error) {
 		if err != nil {
 			return nil, err
 		}
-		f = combine(f, other, true)
+		f = w.combine(f, other, true)
 	}
 	for _, keyword := range []string{"allOf", "oneOf", "anyOf"} {
 		var joined *Field
@@ -80,17 +105,24 @@ func (w *jsonWalk) field(n *jsonNode, name string) (*Field, error) {
 			if err != nil {
 				return nil, err
 			}
-			joined = combine(joined, other, keyword == "allOf")
+			joined = w.combine(joined, other, keyword == "allOf")
 		}
-		f = combine(f, joined, true)
+		f = w.combine(f, joined, true)
 	}
-	for _, name := range n.get("required").list() {
+	required := n.get("required").list()
+	if !w.spend(len(required) * (1 + len(f.Fields))) {
+		return nil, errIntricate
+	}
+	for _, name := range required {
 		if member := f.member(name.text()); member != nil && f.Kind == column.Struct {
 			member.Required = true
 		}
 	}
 	return f, nil
 }
+
+// jsonText returns a Field that takes any value, and keeps it as JSON.
+func jsonText() *Field { return &Field{Kind: column.String, Wire: wireText, Nullable: true} }
 
 // ownType reads the keywords of n that do not lead to other schemas of the same value.
 func (w *jsonWalk) ownType(n *jsonNode) (*Field, error) {
@@ -121,7 +153,7 @@ func (w *jsonWalk) ownType(n *jsonNode) (*Field, error) {
 		if err != nil {
 			return nil, err
 		}
-		f = combine(f, one, false)
+		f = w.combine(f, one, false)
 	}
 	if f == nil {
 		f = &Field{Nullable: true}
@@ -176,7 +208,7 @@ func (f *Field) member(name string) *Field {
 
 // combine returns a Field for values that fit both of a and b, or either. It
 // consumes them. Where no one type will do, the value is kept as text.
-func combine(a, b *Field, both bool) *Field {
+func (w *jsonWalk) combine(a, b *Field, both bool) *Field {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
@@ -196,10 +228,12 @@ func combine(a, b *Field, both bool) *Field {
 		a.Kind = column.Double
 	case a.Kind != b.Kind || a.Wire != b.Wire:
 		a = &Field{Name: a.Name, Kind: column.String, Wire: wireText}
+	case !w.spend(2 * len(a.Fields) * (1 + len(b.Fields))):
+		// The walk is about to fail.
 	default:
 		for i, member := range a.Fields {
 			if other := b.member(member.Name); other != nil {
-				a.Fields[i] = combine(member, other, both)
+				a.Fields[i] = w.combine(member, other, both)
 			} else if !both {
 				member.Required = false
 			}

@@ -1,7 +1,8 @@
 // Package shred splits a value into typed columns and a shape, and renders the
 // same bytes from them again.
 //
-// Evolve turns schemas into a Layout: columns, and a plan for each schema. A
+// Evolve turns schemas into a Layout: columns, and a plan for each schema. Infer
+// does the same for JSON that has none, from a Survey of the values. A
 // Shredder follows the plans. A shape is a small program over the columns, so
 // a Renderer needs no schema at all. See docs/schemas.md for the types and
 // docs/formats/shape.md for the shapes.
@@ -10,6 +11,8 @@ package shred
 import (
 	"slices"
 
+	"github.com/google/uuid"
+
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
@@ -17,24 +20,46 @@ import (
 // Layout has no schema and keeps each value whole. A Layout only grows: its
 // columns keep their ids and names, and its Enums their positions.
 type Layout struct {
-	Version int             `json:"version"` // also the Iceberg schema id
+	Version int             `json:"version"`
 	Typed   []column.Column `json:"typed,omitempty"`
 	Enums   []Enum          `json:"enums,omitempty"`
 	Plans   []Plan          `json:"plans,omitempty"`
 
 	// PlainJSON is the id of the schema for values that are not framed, or 0.
 	PlainJSON int `json:"plain_json,omitempty"`
+
+	// Extra says that the table has _kafka_extra. It needs level.Extra, and is never unset.
+	Extra bool `json:"extra,omitempty"`
+	// Inferred is the plan for plain JSON objects while PlainJSON is 0. See Infer.
+	Inferred *Field `json:"inferred,omitempty"`
+	// Whole keeps new values whole, and leaves the typed columns null.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // An Enum gives the number that stands for each symbol on the wire.
 type Enum map[string]int32
 
 // Columns returns all the table's columns: Tarn's own, and then the typed ones.
-func (l Layout) Columns() []column.Column { return append(column.Own(), l.Typed...) }
+func (l Layout) Columns() []column.Column { return append(l.Own(), l.Typed...) }
+
+// Own returns Tarn's own columns.
+func (l Layout) Own() []column.Column {
+	if l.Extra {
+		return append(column.Own(), column.Extra())
+	}
+	return column.Own()
+}
 
 // Knows reports whether l has a plan for a schema.
 func (l Layout) Knows(schemaID int) bool {
 	return slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.SchemaID == schemaID })
+}
+
+// Lacks reports whether l has no plan that an event with this name would find.
+func (l Layout) Lacks(name SchemaName) bool {
+	return !slices.ContainsFunc(l.Plans, func(p Plan) bool {
+		return name == SchemaName{ID: p.SchemaID} || name == SchemaName{GUID: p.GUID}
+	})
 }
 
 // A Plan maps one schema, or one message of a Protobuf schema, to columns.
@@ -45,6 +70,10 @@ type Plan struct {
 	Type     Type   `json:"type"`
 	Message  []int  `json:"message,omitempty"` // the index that Protobuf values begin with
 	Root     *Field `json:"root"`
+
+	// These need Layout.Extra.
+	GUID    uuid.UUID `json:"guid,omitzero"`     // set once an event has named the schema by it
+	Records []*Field  `json:"records,omitempty"` // the records or messages that spare fields refer to
 }
 
 // A Field is one node of a schema.
@@ -57,11 +86,22 @@ type Field struct {
 
 	Required bool  `json:"required,omitempty"` // JSON: a value without it does not fit
 	Nullable bool  `json:"nullable,omitempty"` // JSON: a value with null for it fits
+	Exact    bool  `json:"exact,omitempty"`    // JSON: an integer that a double would round does not fit
 	Size     int   `json:"size,omitempty"`     // Avro: of a fixed
 	Enum     int   `json:"enum,omitempty"`     // an index into Enums
 	Number   int32 `json:"number,omitempty"`   // Protobuf
 	Oneof    int   `json:"oneof,omitempty"`    // Protobuf: which one it is in, from 1
 	Implicit bool  `json:"implicit,omitempty"` // Protobuf: absent means zero, not null
+
+	// Spare is the type of a field that has no column. In such a type, Record counts
+	// from 1 among the plan's Records, and Symbols names an enum's numbers.
+	Spare   *Field           `json:"spare,omitempty"`
+	Record  int              `json:"record,omitempty"`
+	Symbols map[int32]string `json:"symbols,omitempty"`
+
+	// Only while a schema is parsed.
+	spare   *Field // what Spare is to be, should the field get no column
+	awkward error  // why it can have none
 
 	// Evolve moves these into the Layout's columns and Enums.
 	precision, scale int
@@ -90,4 +130,5 @@ const (
 	wireUnion          // Avro: a struct with a field for each branch
 	wireText           // JSON: any value, kept as its text
 	wireBare           // JSON: a root whose only field is the whole value
+	wireSpare          // a field without a column: see spare.go
 )

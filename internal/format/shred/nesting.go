@@ -95,9 +95,18 @@ func (s *Shredder) addSymbol(f *field, rep uint8, number int32) bool {
 
 // charge counts work that the input's length does not bound.
 func (s *Shredder) charge(f *field, entries int) {
-	if s.entries += entries; s.entries > maxRowEntries {
+	s.entries += entries
+	if s.entries > s.maxEntries {
+		s.overBound = true
 		s.stop(f, "too many entries")
 	}
+}
+
+// chargeSpares counts the visits to a root's spare fields. Like its columns, they
+// are the table's price for any value, and do not come out of the value's allowance.
+func (s *Shredder) chargeSpares(root *field) {
+	s.entries += root.spares
+	s.maxEntries += root.spares
 }
 
 // undo takes back f's last instance, because a later one replaces it.
@@ -105,8 +114,9 @@ func (s *Shredder) undo(f *field) {
 	for i := range f.leaves {
 		f.leaves[i].Undo(f.node.Rep)
 	}
+	s.dropPlace(f)
 	s.inexact = true
-	s.charge(f, len(f.leaves))
+	s.charge(f, len(f.leaves)+f.spares)
 }
 
 // endStruct makes null the columns that f's schema does not have.
@@ -121,7 +131,7 @@ func (s *Shredder) endStruct(f *field, rep uint8) {
 // beginEntry returns the repetition level for the next entry of a list or map
 // that has had f.count of them.
 func (s *Shredder) beginEntry(f *field, rep uint8) uint8 {
-	s.charge(f, len(f.leaves))
+	s.charge(f, len(f.leaves)+f.spares)
 	if f.count++; f.count > 1 {
 		return f.node.Rep + 1
 	}
@@ -132,8 +142,10 @@ func (s *Shredder) beginEntry(f *field, rep uint8) uint8 {
 // Engines refuse to read a map whose keys repeat.
 func (s *Shredder) endMapEntry(f *field) {
 	if !s.broken && !f.repeatsKey() {
+		s.namePlace(f)
 		return
 	}
+	s.dropPlace(f.children[1])
 	s.misfit(f, "a key is repeated")
 	for i := range f.leaves {
 		f.leaves[i].Undo(f.node.Rep + 1)

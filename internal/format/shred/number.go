@@ -120,6 +120,17 @@ func (n *number) double() (f float64, code op, decimals int, ok bool) {
 	return f, opSkip, 0, err == nil
 }
 
+// roundsTo reports whether n is an integer that its double, which code spells, does not keep.
+func (n *number) roundsTo(f float64, code op) bool {
+	if n.decimals > 0 || n.exponent || n.digits <= exactDigits {
+		return false
+	}
+	if v, _, fits := n.integer(); fits {
+		return f >= math.MaxInt64 || int64(f) != v
+	}
+	return code == opSkip // beyond 64 bits, a serializer's doubles look like integers
+}
+
 // integer returns n's value if it is whole and fits, and how much of n's text
 // is that value's plain spelling. JSON Schema counts 1.0 and 1e3 as integers.
 func (n *number) integer() (v int64, size int, ok bool) {

@@ -35,18 +35,19 @@ func (s *Shredder) messageIndex() []int {
 	return s.index
 }
 
-// message walks to the end of s.in. Tags and unknown fields are left to the shape.
+// message walks to the end of s.in. Tags are left to the shape.
 func (s *Shredder) message(f *field, rep uint8) {
 	s.instance++
 	instance, start := s.instance, s.at
 	for s.usualFields(f, instance, rep); s.at < len(s.in); s.usualFields(f, instance, rep) {
 		number, wireType := s.tag(f)
 		child := f.numbered(number)
+		if child != nil && child.Wire == wireSpare && child.Spare.takes(wireType) {
+			s.protobufAsJSON(s.placeOf(f), child.Spare, wireType, 0)
+			continue
+		}
 		if child == nil || !child.accepts(wireType) {
-			if child != nil {
-				s.misfit(child, "the wrong wire type")
-			}
-			s.skipField(f, number, wireType)
+			s.unknownField(f, child, number, wireType)
 			continue
 		}
 		if child.Oneof != 0 {
@@ -75,6 +76,19 @@ func (s *Shredder) message(f *field, rep uint8) {
 		}
 	}
 	s.endStruct(f, rep)
+}
+
+// unknownField passes a field that f lacks, or whose wire type is not that of known.
+func (s *Shredder) unknownField(f, known *field, number protowire.Number, wireType protowire.Type) {
+	// Parsers keep such fields too, except in a map's entry.
+	if s.extra.column != nil && f.Kind != column.Map {
+		s.leftoverField(f, number, wireType)
+		return
+	}
+	if known != nil {
+		s.misfit(known, "the wrong wire type")
+	}
+	s.skipField(f, number, wireType)
 }
 
 // usualFields does what message would, for as long as fields have a tag of one byte,
@@ -127,6 +141,9 @@ func (f *field) numbered(number protowire.Number) *field {
 
 // accepts allows a list to be packed or not, as parsers must.
 func (f *field) accepts(wireType protowire.Type) bool {
+	if f.Wire == wireSpare {
+		return false
+	}
 	return wireType == f.wireType || f.Kind == column.List && wireType == f.children[0].wireType
 }
 
@@ -139,6 +156,7 @@ func (s *Shredder) skipField(f *field, number protowire.Number, wireType protowi
 }
 
 func (s *Shredder) clearOneof(f, winner *field, instance uint64) {
+	s.entries += len(f.children) / 8 // for the search; undo tests the bound
 	for _, other := range f.children {
 		if other.Oneof == winner.Oneof && other != winner && other.seen == instance {
 			s.undo(other)

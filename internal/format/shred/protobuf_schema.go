@@ -22,7 +22,7 @@ func parseProtobuf(s Schema) ([]Plan, error) {
 		files[r.Name] = r.Text
 	}
 	files[mainFile] = s.Text
-	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.WithStandardImports(
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: WithBuiltInImports(
 		&protocompile.SourceResolver{Accessor: protocompile.SourceAccessorFromMap(files)})}
 	compiled, err := compiler.Compile(context.Background(), mainFile)
 	if err != nil {
@@ -39,7 +39,7 @@ func parseProtobuf(s Schema) ([]Plan, error) {
 	}
 	// A file of enums alone has no message, but can still be a subject.
 	plans := []Plan{{Type: Protobuf, Message: []int{0}, Root: &Field{Kind: column.Struct}}}
-	var w protobufWalk
+	w := protobufWalk{recordOf: map[protoreflect.FullName]int{}, enums: map[protoreflect.FullName]*Field{}}
 	for i, m := range messages {
 		if i == 0 {
 			plans = nil
@@ -47,10 +47,11 @@ func parseProtobuf(s Schema) ([]Plan, error) {
 			continue
 		}
 		root := &Field{Kind: column.Struct}
-		if err := w.addFields(root, m); err != nil {
-			return nil, err
-		}
+		w.addFields(root, m)
 		plans = append(plans, Plan{Type: Protobuf, Message: m.index, Root: root})
+	}
+	for i := range plans {
+		plans[i].Records = w.records
 	}
 	return plans, nil
 }
@@ -84,7 +85,12 @@ func listMessages(all protoreflect.MessageDescriptors, parent []int) (list []ind
 	return list
 }
 
-type protobufWalk struct{ expansion }
+type protobufWalk struct {
+	expansion
+	records  []*Field                      // each message once, for spare fields
+	recordOf map[protoreflect.FullName]int // counts from 1
+	enums    map[protoreflect.FullName]*Field
+}
 
 const uint64Digits = 20
 
@@ -110,56 +116,54 @@ var protobufScalars = map[protoreflect.Kind]Field{
 
 var wellKnownMessages = map[protoreflect.FullName]Field{
 	"google.protobuf.Timestamp": {Kind: column.TimestampTZ, Wire: wireTimestamp},
-	// These contain themselves, but are too common to refuse.
+	// These contain themselves, and tables have always kept them as they were encoded.
 	"google.protobuf.Struct":    {Kind: column.Binary, Wire: wireBytes},
 	"google.protobuf.Value":     {Kind: column.Binary, Wire: wireBytes},
 	"google.protobuf.ListValue": {Kind: column.Binary, Wire: wireBytes},
 }
 
-func (w *protobufWalk) addFields(parent *Field, m protoreflect.MessageDescriptor) error {
-	if err := w.enter(string(m.FullName())); err != nil {
-		return err
+func (w *protobufWalk) addFields(parent *Field, m protoreflect.MessageDescriptor) {
+	// Each message that has a plan gets its fields, however large the others are.
+	if len(w.open) == 0 {
+		w.fields = min(w.fields, maxExpanded-1)
+	}
+	parent.awkward = w.enter(string(m.FullName()))
+	if parent.awkward != nil {
+		return
 	}
 	defer w.leave()
 	for i := range m.Fields().Len() {
 		d := m.Fields().Get(i)
-		f, err := w.field(d)
-		if err != nil {
-			return err
-		}
+		f := w.field(d)
 		f.Name, f.Number = string(d.Name()), int32(d.Number())
 		f.Implicit = !d.HasPresence() && !d.IsList() && !d.IsMap() || m.IsMapEntry()
 		if oneof := d.ContainingOneof(); oneof != nil && !oneof.IsSynthetic() {
 			f.Oneof = oneof.Index() + 1
 		}
+		f.spare = w.typeOf(d)
 		parent.Fields = append(parent.Fields, f)
 	}
-	return nil
 }
 
-func (w *protobufWalk) field(d protoreflect.FieldDescriptor) (*Field, error) {
+func (w *protobufWalk) field(d protoreflect.FieldDescriptor) *Field {
 	if err := w.enter(""); err != nil {
-		return nil, err
+		return &Field{awkward: err}
 	}
 	defer w.leave()
 	f, ok := protobufScalars[d.Kind()]
 	if !ok {
-		return nil, notTable("%s is a group; use a message", d.FullName())
+		return &Field{awkward: notTable("%s is a group; use a message", d.FullName())}
 	}
-	if enum := d.Enum(); enum != nil {
-		f.symbols = Enum{}
-		for i := range enum.Values().Len() {
-			number := enum.Values().Get(i).Number()
-			f.symbols[string(enum.Values().ByNumber(number).Name())] = int32(number) // the first of its aliases
-		}
+	if d.Enum() != nil {
+		f.symbols = w.enum(d.Enum()).symbols
 	}
 	if m := d.Message(); m != nil {
 		if known, ok := wellKnownMessages[m.FullName()]; ok {
 			f = known
-		} else if err := w.addFields(&f, m); err != nil {
-			return nil, err
-		} else if len(f.Fields) == 0 {
+		} else if m.Fields().Len() == 0 {
 			f.Kind, f.Wire = column.Boolean, wireEmpty
+		} else {
+			w.addFields(&f, m)
 		}
 	}
 	switch {
@@ -167,7 +171,59 @@ func (w *protobufWalk) field(d protoreflect.FieldDescriptor) (*Field, error) {
 		f.Kind = column.Map
 	case d.IsList():
 		f.Name = "element"
-		return &Field{Kind: column.List, Fields: []*Field{&f}}, nil
+		return &Field{Kind: column.List, Fields: []*Field{&f}}
 	}
-	return &f, nil
+	return &f
+}
+
+// enum returns an enum's symbols, both ways. A number goes by the first of its aliases.
+func (w *protobufWalk) enum(d protoreflect.EnumDescriptor) *Field {
+	if known := w.enums[d.FullName()]; known != nil {
+		return known
+	}
+	enum := &Field{symbols: Enum{}, Symbols: map[int32]string{}}
+	for i := range d.Values().Len() {
+		number := d.Values().Get(i).Number()
+		symbol := string(d.Values().ByNumber(number).Name())
+		enum.symbols[symbol] = int32(number)
+		enum.Symbols[int32(number)] = symbol
+	}
+	w.enums[d.FullName()] = enum
+	return enum
+}
+
+// typeOf returns the type that a field has if it is spare. A map is then the list of
+// its entries, as it is on the wire. A group has none, and passes for an unknown field.
+func (w *protobufWalk) typeOf(d protoreflect.FieldDescriptor) *Field {
+	scalar, ok := protobufScalars[d.Kind()]
+	if !ok {
+		return nil
+	}
+	t := &scalar
+	if d.Enum() != nil {
+		t.Symbols = w.enum(d.Enum()).Symbols
+	}
+	if d.Message() != nil {
+		t.Record = w.record(d.Message())
+	}
+	if d.IsList() || d.IsMap() {
+		t = &Field{Kind: column.List, Fields: []*Field{t}}
+	}
+	t.Name, t.Number = string(d.Name()), int32(d.Number())
+	return t
+}
+
+func (w *protobufWalk) record(m protoreflect.MessageDescriptor) int {
+	if n := w.recordOf[m.FullName()]; n != 0 {
+		return n
+	}
+	record := &Field{Kind: column.Struct}
+	w.records = append(w.records, record)
+	w.recordOf[m.FullName()] = len(w.records)
+	for i := range m.Fields().Len() {
+		if t := w.typeOf(m.Fields().Get(i)); t != nil {
+			record.Fields = append(record.Fields, t)
+		}
+	}
+	return w.recordOf[m.FullName()]
 }

@@ -62,6 +62,12 @@ func (s *Shredder) protobufBytes(f *field, rep uint8) {
 	case f.Wire == wireEmpty:
 		f.vector.AddNumber(rep, 1)
 		s.emit(opSkip, f, start, start)
+		if len(b) > 0 && s.extra.column != nil { // all its fields are unknown
+			s.at = start
+			outer := s.enter(f)
+			s.message(f, rep)
+			s.leave(outer)
+		}
 	case f.Wire == wireTimestamp:
 		s.timestampMessage(f, rep, start, b)
 	case s.addBytes(f, rep, b):

@@ -8,17 +8,11 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// appendValue renders n or b, whichever the column holds.
+// appendValue renders n or b, whichever the column holds. Render itself copies plain strings.
 func (r *Renderer) appendValue(dst []byte, code op, arg uint32, n int64, b []byte) ([]byte, bool) {
 	switch code {
 	case opSkip:
 		return dst, true
-	case opQuoted:
-		return append(append(append(dst, '"'), b...), '"'), true
-	case opVarintBytes:
-		return append(binary.AppendUvarint(dst, uint64(len(b))), b...), true
-	case opZigzagBytes:
-		return append(binary.AppendVarint(dst, int64(len(b))), b...), true
 	case opObject:
 		return append(dst, '{'), true
 	case opArray:

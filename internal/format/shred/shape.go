@@ -42,6 +42,9 @@ const (
 	opZigzagEnum
 	opDecimal   // argument: the size in bytes, or 0 for the shortest with its length
 	opTimestamp // argument: the nanoseconds below the microsecond
+
+	// opExtra renders a leftover. It names a column only for the prefix's sake.
+	opExtra // argument: an extraForm, and where in the row's _kafka_extra to look
 )
 
 // A prefix is what comes just before a value. Spelling it in three bits keeps

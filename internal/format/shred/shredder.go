@@ -1,48 +1,68 @@
 package shred
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// maxRowEntries bounds what one value may add to the columns. Each element of
-// a list adds an entry to every column under it, even if it takes no bytes.
-const maxRowEntries = 2 << 20
-
-// frameBytes is the size of the registry's prefix: a zero and a schema id.
-const frameBytes = 5
+// What one value may add to the columns. Each element of a list adds an entry to
+// every column under it, even if it takes no bytes, so without these bounds ten
+// bytes could cost as much as megabytes do.
+const (
+	maxRowEntries = 2 << 20
+	// Below that, a value has an allowance for each of the table's leaves, and for
+	// each of its own bytes. That admits a list whose elements have 250 columns and four bytes.
+	entriesPerLeaf = 8
+	entriesPerByte = 64
+)
 
 // A Shredder fills the typed columns of a table, a row at a time.
 type Shredder struct {
+	// SkipAudit is for a caller that renders every row itself: see exact.go.
+	SkipAudit bool
+
 	tree     *column.Tree
 	vectors  []column.Vector
 	typed    []column.Vector
-	plans    map[uint32][]plan
-	plain    *field
+	plans    map[SchemaName][]plan
+	records  []*Field // of the plan that is being compiled or followed
+	plain    *field   // the JSON Schema for values that are not framed
+	inferred *field   // for JSON objects, if plain is nil
+	canInfer bool
+	survey   *Survey // of members
+	sighted  *Survey // of schemas
 	renderer *Renderer
-	instance uint64 // counts the structs walked
+	symbols  map[int]map[int32][]byte // see symbolsOf
+	instance uint64                   // counts the structs walked
 
 	// The value being walked. A walk that cannot go on sets at to the end, so
 	// that every open struct and list is closed with what it has.
-	in      []byte
-	at      int
-	begin   int // of a JSON value, after its frame and any space
-	shaped  int // the shape accounts for in[:shaped]
-	shape   []byte
-	unfit   []byte
-	broken  bool // the walk ended early
-	inexact bool // the shape would not render the value
-	entries int
+	in         []byte
+	named      naming
+	at         int
+	begin      int // of a JSON value, after its frame and any space
+	shaped     int // the shape accounts for in[:shaped]
+	shape      []byte
+	unfit      []byte
+	broken     bool // the walk ended early
+	inexact    bool // the shape would not render the value
+	misfits    int  // counts them all, where unfit has only the first
+	entries    int
+	maxEntries int
+	overBound  bool // entries passed maxEntries
+	extra      extras
 
 	// A prefix of JSON that has been recognised, and where it lies.
 	prefix                 prefix
 	prefixStart, prefixEnd int
 	spacing                prefix // what to add to a name's prefix, going by the last that was not guessed
-
-	auditFailed bool // on any row; only a bug in the walk can cause it
 
 	scratch, rendered []byte
 	index             []int
@@ -59,95 +79,235 @@ type Row struct {
 	Shape []byte
 	// Unfit is why the value does not fit its schema, or nil.
 	Unfit []byte
-	// Entries is roughly how much the columns grew.
+	// Extra is what went into _kafka_extra, or nil.
+	Extra []byte
+	// Entries is roughly how much the columns grew, and so how much work the row was.
 	Entries int
+	// OverBound means that the walk was stopped because it was too much work for the value's size.
+	OverBound bool
+	// AuditFailed means that the walk made a wrong shape, which is a bug.
+	AuditFailed bool
 }
 
 // NewShredder appends to vectors, one for each leaf of tree, which must be the
 // tree of layout.Columns. The caller may reset the vectors between rows.
 func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Shredder, error) {
-	s := &Shredder{tree: tree, vectors: vectors, plans: map[uint32][]plan{}, renderer: NewRenderer(tree, layout.Enums, vectors)}
-	s.typed = vectors[tree.Node(column.RawTimestampID).Hi:]
+	s := &Shredder{tree: tree, vectors: vectors, plans: map[SchemaName][]plan{}, renderer: NewRenderer(tree, layout.Enums, vectors)}
+	if len(layout.Typed) > 0 {
+		s.typed = vectors[tree.Node(layout.Typed[0].ID).Lo:]
+	}
+	if layout.Extra {
+		var err error
+		if s.extra.column, err = s.compile(&Field{Kind: column.String}, tree.Node(column.ExtraID), ""); err != nil {
+			return nil, err
+		}
+	}
+	if layout.Whole {
+		return s, nil
+	}
 	for _, p := range layout.Plans {
-		root, err := s.compile(p.Root, tree.Root, "")
+		root, err := s.compilePlan(p)
 		if err != nil {
 			return nil, fmt.Errorf("schema %d: %w", p.SchemaID, err)
 		}
-		root.findOthers()
-		root.leaves = s.typed
-		s.plans[uint32(p.SchemaID)] = append(s.plans[uint32(p.SchemaID)], plan{p, root})
+		byID, byGUID := SchemaName{ID: p.SchemaID}, SchemaName{GUID: p.GUID}
+		s.plans[byID] = append(s.plans[byID], plan{p, root})
+		if p.GUID != uuid.Nil {
+			s.plans[byGUID] = append(s.plans[byGUID], plan{p, root})
+		}
 		if p.SchemaID == layout.PlainJSON {
 			s.plain = root
+		}
+	}
+	s.canInfer = layout.CanInfer()
+	if s.plain == nil && (layout.Inferred != nil || s.canInfer) {
+		var err error
+		if s.inferred, err = s.compileRoot(cmp.Or(layout.Inferred, &Field{Kind: column.Struct})); err != nil {
+			return nil, fmt.Errorf("inferred columns: %w", err)
 		}
 	}
 	return s, nil
 }
 
-// Shred adds one row to every typed column, with all that it can read of
-// value. It gives a shape only if that is exact: see exact.go.
-func (s *Shredder) Shred(value []byte) Row {
-	if len(s.plans) == 0 {
-		return Row{}
+func (s *Shredder) compilePlan(p Plan) (*field, error) {
+	s.records = p.Records
+	for _, record := range p.Records {
+		if !checkSpare(record, len(p.Records)) {
+			return nil, errors.New("a record is malformed")
+		}
 	}
-	s.in, s.at, s.shaped, s.entries = value, 0, 0, len(s.typed)
-	s.shape, s.unfit, s.broken, s.inexact = append(s.shape[:0], shapeVersion), s.unfit[:0], false, false
+	return s.compileRoot(p.Root)
+}
+
+func (s *Shredder) compileRoot(p *Field) (*field, error) {
+	root, err := s.compile(p, s.tree.Root, "")
+	if err != nil {
+		return nil, err
+	}
+	root.findOthers()
+	root.leaves = s.typed
+	return root, nil
+}
+
+// Shred adds one row to every typed column and to _kafka_extra, with all that it
+// can read of value. It gives a shape only if that is exact: see exact.go.
+func (s *Shredder) Shred(value []byte) Row { return s.ShredNamed(value, nil) }
+
+// ShredNamed is Shred for an event that may have a SchemaHeader, whose value is given.
+func (s *Shredder) ShredNamed(value, header []byte) (row Row) {
+	s.findPlans(value, header)
+	s.in = value
+	s.at = 0
+	s.shaped = 0
+	s.shape = append(s.shape[:0], shapeVersion)
+	s.unfit = s.unfit[:0]
+	s.broken = false
+	s.inexact = false
+	s.overBound = false
+	s.entries = len(s.typed)
+	s.allow(entriesPerByte)
 	s.prefixEnd, s.spacing = -1, 0
-	s.renderer.skipAll()
+
+	if len(s.typed) > 0 || s.extra.column != nil && len(s.plans) > 0 {
+		row = s.fillColumns()
+	} else {
+		// Until there is a column every value is kept whole, and only a survey looks inside.
+		s.finishExtra()
+		if s.survey != nil {
+			s.walk()
+		}
+	}
+	if s.survey != nil {
+		s.surveyLeftovers()
+	}
+	s.in, s.named = nil, naming{}
+	s.extra.reset()
+	return row
+}
+
+// allow sets the bound on the entries of the value that is being walked.
+func (s *Shredder) allow(perByte int) {
+	s.maxEntries = min(maxRowEntries, entriesPerLeaf*len(s.typed)+perByte*len(s.in))
+}
+
+func (s *Shredder) fillColumns() Row {
+	if !s.SkipAudit {
+		s.renderer.skipAll()
+	}
 	if !s.walk() {
+		s.inexact = true
 		for i := range s.typed {
 			s.typed[i].AddLevels(0, 0)
 		}
 	}
-	row := Row{Entries: s.entries}
+	row := Row{Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
 	if len(s.unfit) > 0 {
 		row.Unfit = s.unfit
+		row.Entries += len(s.unfit) / 8 // its path may be far longer than the value
 	} else if !s.inexact {
-		s.literal(len(value))
-		if s.audit(); !s.inexact {
+		s.literal(len(s.in))
+		row.AuditFailed = !s.SkipAudit && !s.audit()
+		if !row.AuditFailed {
 			row.Shape = s.shape
 		}
 	}
-	s.in = nil
 	return row
+}
+
+// A naming is what an event says of its value's schema.
+type naming struct {
+	found bool
+	name  SchemaName
+	plans []plan // nil if the layout lacks the schema
+	// header is what follows the name in the header, or nil if the name is in the value.
+	header []byte
+}
+
+// findPlans looks in the header first, as Confluent's deserializers do.
+func (s *Shredder) findPlans(value, header []byte) {
+	name, size := parseSchemaName(header, true)
+	// Only tables with _kafka_extra follow headers, so that all releases agree on the others.
+	if size > 0 && s.extra.column != nil {
+		s.named.header = header[size:]
+	} else {
+		name, size = parseSchemaName(value, false)
+	}
+	if size == 0 || value == nil {
+		return
+	}
+	s.named.found, s.named.name = true, name
+	s.named.plans = s.plans[name]
+	if s.named.plans == nil {
+		s.sighted.sight(name, value, header)
+	}
 }
 
 // walk reports false if it found no plan, and so added nothing.
 func (s *Shredder) walk() bool {
-	switch framed := len(s.in) >= frameBytes && s.in[0] == 0; {
+	framed := s.named.found && s.named.header == nil
+	switch {
+	case s.named.plans != nil:
+		return s.followPlans()
+	case s.inferred != nil && s.peek() == '{':
+		s.allow(inferredEntriesPerByte)
+		s.jsonRoot(s.inferred)
+		return true
+	case len(s.plans) == 0: // without a schema, no value is at fault
 	case s.in == nil:
 		s.misfit(nil, "the value is null")
-		return false
-	case !framed && s.plain == nil:
-		s.misfit(nil, "the value does not begin with a schema id")
-		return false
-	case !framed:
+	case !framed && s.plain != nil:
 		s.jsonRoot(s.plain)
 		return true
+	case s.named.found:
+		s.unfit = fmt.Appendf(s.unfit, "unknown schema id %v", s.named.name)
+	default:
+		s.misfit(nil, "the value does not begin with a schema id")
 	}
-	s.at = frameBytes
-	id := binary.BigEndian.Uint32(s.in[1:])
-	switch plans := s.plans[id]; {
-	case plans == nil:
-		s.unfit = fmt.Appendf(s.unfit, "unknown schema id %d", id)
-		return false
-	case plans[0].Type == JSON:
+	return false
+}
+
+// followPlans is walk for a value whose schema the layout has.
+func (s *Shredder) followPlans() bool {
+	plans := s.named.plans
+	if s.named.header == nil {
+		s.at = frameBytes
+	}
+	s.records = plans[0].Records
+	switch plans[0].Type {
+	case JSON:
 		s.jsonRoot(plans[0].root)
-	case plans[0].Type == Avro:
+	case Avro:
+		s.chargeSpares(plans[0].root)
 		s.avroRoot(plans[0].root)
 	default:
-		index := s.messageIndex()
+		index := s.namedMessage()
 		i := slices.IndexFunc(plans, func(p plan) bool { return slices.Equal(p.Message, index) })
 		if i < 0 || s.broken {
 			s.misfit(nil, "the message index names no message that has columns")
 			return false
 		}
+		s.records = plans[i].Records
+		s.chargeSpares(plans[i].root)
 		s.message(plans[i].root, 0)
 	}
 	return true
 }
 
+// namedMessage reads the message index, from wherever the schema's name was.
+func (s *Shredder) namedMessage() []int {
+	if s.named.header == nil {
+		return s.messageIndex()
+	}
+	value := s.in
+	s.in = s.named.header
+	index := s.messageIndex()
+	s.in, s.at = value, 0
+	return index
+}
+
 // misfit notes the first reason why the value does not fit. f may be nil.
 func (s *Shredder) misfit(f *field, reason string) {
+	s.misfits++
 	if len(s.unfit) > 0 {
 		return
 	}

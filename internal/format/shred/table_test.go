@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"os"
 	"reflect"
+	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -44,12 +45,19 @@ type table struct {
 	shredder *Shredder
 	renderer *Renderer
 	at       []column.Position
+	header   []byte // the SchemaHeader of each value
 }
 
-// newTable takes the layout through JSON, as a stored one goes.
+// newTable returns one without _kafka_extra, as format level 1 has them.
 func newTable(t failer, schemas ...Schema) *table {
 	t.Helper()
-	evolved, err := Evolve(Layout{}, schemas)
+	return evolvedTable(t, Layout{}, schemas...)
+}
+
+// evolvedTable takes the layout through JSON, as a stored one goes.
+func evolvedTable(t failer, old Layout, schemas ...Schema) *table {
+	t.Helper()
+	evolved, err := Evolve(old, schemas)
 	check(t, err)
 	stored, err := json.Marshal(evolved)
 	check(t, err)
@@ -77,8 +85,8 @@ func (tb *table) shred(t failer, value []byte) (Row, row) {
 		}
 		clear(tb.at)
 	}
-	result := tb.shredder.Shred(value)
-	if tb.shredder.auditFailed {
+	result := tb.shredder.ShredNamed(value, tb.header)
+	if result.AuditFailed {
 		t.Fatalf("%q fails its audit", value)
 	}
 	if result.Shape != nil {
@@ -94,8 +102,14 @@ func (tb *table) shred(t failer, value []byte) (Row, row) {
 	}
 	columns := row{}
 	for _, n := range tb.tree.Root.Children {
-		if n.ID >= column.FirstTypedID {
+		switch {
+		case n.ID >= column.FirstTypedID:
 			put(columns, n.Name, tb.read(t, n, 0))
+		case n.ID == column.ExtraID:
+			extra, _ := tb.read(t, n, 0).(string)
+			if extra != string(result.Extra) || extra != "" && !(json.Valid(result.Extra) && utf8.Valid(result.Extra)) {
+				t.Fatalf("%q has the extra %q, and its Row says %q", value, extra, result.Extra)
+			}
 		}
 	}
 	for leaf := first; leaf < len(tb.vectors); leaf++ {
@@ -213,6 +227,9 @@ func (e example) run(t failer, tb *table) {
 	}
 	if kept != e.kept {
 		t.Fatalf("%s: kept as %q, want %q", e.name, kept, e.kept)
+	}
+	if result.Extra != nil {
+		columns["_kafka_extra"] = string(result.Extra)
 	}
 	for name, want := range e.columns {
 		wantColumns(t, []byte(e.name+": "+name), columns[name], want)

@@ -42,9 +42,10 @@ func TestZstdReadsPagesThatShareACode(t *testing.T) {
 func TestThriftReadsPageHeaders(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.IntRange(0, maxPageBytes)
-		h := pageHeader{rapid.Bool().Draw(t, "dictionary"), size.Draw(t, "plain"), size.Draw(t, "stored"), size.Draw(t, "entries"), format.Plain}
+		h := pageHeader{rapid.Bool().Draw(t, "dictionary"), size.Draw(t, "plain"), size.Draw(t, "stored"), size.Draw(t, "entries"), format.Plain, false}
 		if !h.dictionary {
 			h.encoding = format.DeltaBinaryPacked
+			h.continues = true // the library always writes a null count
 		}
 		crc := rapid.Uint32().Draw(t, "crc")
 		var theirs format.PageHeader

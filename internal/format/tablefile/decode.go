@@ -33,11 +33,17 @@ type decoder struct {
 	zstd                         *zstd.Decoder
 	batches                      map[string]*batch // by Footer.schema
 	dictionary, scratch, trimmed column.Vector
+	shared                       column.Vector
+	columns                      []storedColumn // of the open page group
+	stretchBytes                 []int          // what each column's stretch decompressed to
 	int32s                       []int32
+	readBack                     column.Vector // one column of a new file
+	picked                       column.Vector // see countUses
+	uses, picks                  []int32
 	page                         []byte
 }
 
-// A batch is one decoded row group.
+// A batch is one decoded page group.
 type batch struct {
 	tree     *column.Tree
 	enums    []shred.Enum
@@ -51,46 +57,75 @@ var decoders = sync.Pool{New: func() any {
 		batches:    map[string]*batch{},
 		dictionary: column.Vector{Offsets: []uint32{0}},
 		scratch:    column.Vector{Offsets: []uint32{0}},
+		shared:     column.Vector{Offsets: []uint32{0}},
 		trimmed:    column.Vector{Offsets: []uint32{0}},
+		readBack:   column.Vector{Offsets: []uint32{0}},
+		picked:     column.Vector{Offsets: []uint32{0}},
 	}
 }}
 
-// decode checks and decodes a row group. The batch lasts until the next call.
+// decode checks and decodes a page group. The batch lasts until the next call.
 func (d *decoder) decode(f *Footer, group int, data []byte) (*batch, error) {
 	b, err := d.open(f, group, data)
-	for i := 0; err == nil && i < len(b.vectors); i++ {
-		var indexes []int32
-		if indexes, data, err = d.readColumn(f, group, data, &b.vectors[i]); indexes != nil {
-			b.vectors[i].AppendPicked(&d.dictionary, indexes)
-		}
+	if err != nil {
+		return nil, err
 	}
-	return b, err
+	return b, d.readColumns(f, group, b)
 }
 
-// open checks a row group, and returns a batch that has its columns.
+// open checks a page group, and returns a batch that has its columns.
 func (d *decoder) open(f *Footer, group int, data []byte) (*batch, error) {
-	g := &f.Groups[group]
-	if int64(len(data)) != g.Length || crc32.Checksum(data, castagnoli) != g.checksum {
-		return nil, corrupt("row group %d fails its checksum", group)
+	columns, ok := f.Groups[group].split(d.columns[:0], data)
+	if !ok {
+		return nil, corrupt("page group %d fails its checksum", group)
 	}
-	b, err := d.batchFor(f.schema)
+	return d.openColumns(f.schema, columns)
+}
+
+func (d *decoder) openColumns(schema string, columns []storedColumn) (*batch, error) {
+	b, err := d.batchFor(schema)
 	if err != nil {
 		return nil, corrupt("the footer's schema: %v", err)
 	}
+	if len(columns) != len(b.vectors) {
+		return nil, corrupt("a page group has %d columns, and its schema %d", len(columns), len(b.vectors))
+	}
+	d.columns = append(d.columns[:0], columns...)
+	d.stretchBytes = slices.Grow(d.stretchBytes[:0], len(columns))[:len(columns)]
 	return b, nil
 }
 
-// readColumn fills v from the chunk that data begins with. If it returns indexes,
+// release returns d to its pool, where it must not keep what it read in memory.
+func (d *decoder) release() {
+	clear(d.columns[:cap(d.columns)])
+	decoders.Put(d)
+}
+
+// readColumns fills b from the open page group.
+func (d *decoder) readColumns(f *Footer, group int, b *batch) error {
+	for i := range b.vectors {
+		indexes, err := d.readColumn(f, group, &b.vectors[i])
+		if err != nil {
+			return err
+		}
+		if indexes != nil {
+			b.vectors[i].AppendPicked(&d.dictionary, indexes)
+		}
+	}
+	return nil
+}
+
+// readColumn fills v from its column of the open page group. If it returns indexes,
 // v has only the levels, and the values are those of d.dictionary.
-func (d *decoder) readColumn(f *Footer, group int, data []byte, v *column.Vector) (indexes []int32, rest []byte, err error) {
-	indexes, rest, err = d.readChunk(data, v)
+func (d *decoder) readColumn(f *Footer, group int, v *column.Vector) (indexes []int32, err error) {
+	indexes, err = d.readStored(v)
 	if rows := f.Groups[group].Rows(); err == nil && rowsIn(v) != rows {
 		err = fmt.Errorf("%d rows where the footer has %d", rowsIn(v), rows)
 	}
 	if err != nil {
-		return nil, nil, corrupt("row group %d, column %s: %v", group, v.Leaf.Name, err)
+		return nil, corrupt("page group %d, column %s: %v", group, v.Leaf.Name, err)
 	}
-	return indexes, rest, nil
+	return indexes, nil
 }
 
 func rowsIn(v *column.Vector) int {
@@ -104,15 +139,11 @@ func (d *decoder) batchFor(encoded string) (*batch, error) {
 	if b := d.batches[encoded]; b != nil {
 		return b, nil
 	}
-	var s schema
-	text, err := d.zstd.DecodeAll([]byte(encoded), nil)
-	if err == nil {
-		err = json.Unmarshal(text, &s)
-	}
+	s, err := d.parseSchema(encoded)
 	if err != nil {
 		return nil, err
 	}
-	tree, err := column.NewTree(Layout{Typed: s.Typed}.Columns())
+	tree, err := column.NewTree(Layout{Typed: s.Typed, Extra: s.Extra}.Columns())
 	if err != nil {
 		return nil, err
 	}
@@ -127,58 +158,106 @@ func (d *decoder) batchFor(encoded string) (*batch, error) {
 	return b, nil
 }
 
-func (d *decoder) readChunk(data []byte, v *column.Vector) (indexes []int32, rest []byte, err error) {
-	v.Reset()
-	d.dictionary.Reset()
-	header, data, err := d.readPage(data)
-	if d.dictionary.Leaf = v.Leaf; header.dictionary && err == nil {
-		if err = readPlain(d.page, &d.dictionary, header.entries); err == nil {
-			header, data, err = d.readPage(data)
-		}
+func (d *decoder) parseSchema(encoded string) (s schema, _ error) {
+	text, err := d.zstd.DecodeAll([]byte(encoded), nil)
+	if err == nil {
+		err = json.Unmarshal(text, &s)
 	}
-	if err != nil || header.dictionary || header.entries <= 0 {
-		return nil, nil, errors.Join(errPage, err)
+	return s, err
+}
+
+// readStored is readColumn without a footer.
+func (d *decoder) readStored(v *column.Vector) (indexes []int32, err error) {
+	stored := &d.columns[v.Leaf.Lo]
+	v.Reset()
+	if err := d.readDictionary(&d.dictionary, v.Leaf, stored.stretch, stored.stretchEntries); err != nil {
+		return nil, err
+	}
+	d.stretchBytes[v.Leaf.Lo] = len(d.page)
+
+	header, body, rest, err := cutPage(stored.page)
+	if err != nil || header.dictionary || header.entries <= 0 || len(rest) > 0 {
+		return nil, errPage
+	}
+	if d.page, err = d.zstd.DecodeAll(body, d.page[:0]); err != nil {
+		return nil, err
 	}
 	page := d.page
 	if v.Leaf.Rep > 0 {
 		if v.Rep, page, err = readLevels(v.Rep, page, v.Leaf.Rep, header.entries); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	if v.Leaf.Def == 0 {
 		v.Def = append(v.Def, make([]uint8, header.entries)...)
 	} else if v.Def, page, err = readLevels(v.Def, page, v.Leaf.Def, header.entries); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	n := column.Count(v.Def, v.Leaf.Def)
 	if header.encoding == format.RLEDictionary {
-		indexes, err = d.readIndexes(page, n)
-	} else if err = d.readValues(page, v, header.encoding, n); err == nil && v.Values() != n {
+		return d.readIndexes(page, n, stored)
+	}
+	if err = d.readValues(page, v, header.encoding, n); err == nil && v.Values() != n {
 		err = errPage
 	}
-	return indexes, data, err
+	return nil, err
 }
 
-// readPage decompresses the page that data begins with into d.page.
-func (d *decoder) readPage(data []byte) (header pageHeader, rest []byte, err error) {
-	if data, err = header.read(data); err != nil || uint(header.storedBytes) > uint(len(data)) {
-		return header, nil, errPage
+// readDictionary fills v from some stretches, and leaves them decompressed in d.page.
+func (d *decoder) readDictionary(v *column.Vector, leaf *column.Node, frames []byte, entries int) (err error) {
+	v.Reset()
+	v.Leaf = leaf
+	if d.page, err = d.zstd.DecodeAll(frames, d.page[:0]); err != nil {
+		return err
 	}
-	d.page, err = d.zstd.DecodeAll(data[:header.storedBytes], d.page[:0])
-	return header, data[header.storedBytes:], err
+	if err := readPlain(d.page, v, entries); err != nil {
+		return err
+	}
+	// Engines count a chunk's values from its first, so one too many here would shift all later ones.
+	if plainBytes(v) != len(d.page) {
+		return errPage
+	}
+	return nil
 }
 
-func (d *decoder) readIndexes(page []byte, n int) (_ []int32, err error) {
+// plainBytes returns what appendPlain makes of v's values, unless they are booleans.
+func plainBytes(v *column.Vector) int {
+	switch physicalType(v.Leaf) {
+	case format.ByteArray:
+		return len(v.Bytes) + 4*v.Values()
+	case format.Int32, format.Float:
+		return 4 * v.Values()
+	}
+	return len(v.Bytes) + 8*len(v.Numbers)
+}
+
+// readIndexes returns n indexes into d.dictionary, which holds the column's own
+// stretch. If the page uses shared values, they are added after it.
+func (d *decoder) readIndexes(page []byte, n int, stored *storedColumn) (_ []int32, err error) {
 	if d.int32s, err = indexCodec.DecodeInt32(d.int32s, page); err != nil || len(d.int32s) < n {
 		return nil, errors.Join(errPage, err)
 	}
-	distinct := uint32(d.dictionary.Values())
-	for _, i := range d.int32s[:n] {
-		if uint32(i) >= distinct {
+	indexes := d.int32s[:n]
+	first, own, shared := uint32(stored.firstEntry), uint32(stored.stretchEntries), uint32(stored.sharedEntries)
+	usesShared := false
+	for at, i := range indexes {
+		switch i := uint32(i); {
+		case i-first < own:
+			indexes[at] = int32(i - first)
+		case i < shared:
+			indexes[at] = int32(own + i)
+			usesShared = true
+		default:
 			return nil, errPage
 		}
 	}
-	return d.int32s[:n], nil
+	if usesShared {
+		if err := d.readDictionary(&d.shared, d.dictionary.Leaf, stored.shared, stored.sharedEntries); err != nil {
+			return nil, err
+		}
+		d.dictionary.AppendValues(&d.shared, 0, stored.sharedEntries)
+	}
+	return indexes, nil
 }
 
 func readLevels(dst, page []byte, highest uint8, n int) (levels, rest []byte, err error) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	_ "github.com/duckdb/duckdb-go/v2"
+
+	"github.com/tarnhq/tarn/internal/format/level"
 )
 
 // wantSQL checks that DuckDB finds each condition true for the given number of rows.
@@ -80,6 +82,34 @@ func TestDuckDBSeesNewColumnsAsNullAfterAMerge(t *testing.T) {
 		`len(l) = 0 AND o IS NULL`:                            1,
 		`n = 4294967296 AND l[1].k = ['a'] AND o IS NOT NULL`: 1,
 	})
+}
+
+// A filter that lacked a value would hide its rows.
+func TestDuckDBSkipsByBloomFiltersAndMissesNoRow(t *testing.T) {
+	const rows = 60
+	var values []string
+	for i := range rows {
+		values = append(values, fmt.Sprintf(`{"n":%d,"s":"id-%d"}`, int64(i-rows/2)<<33, 2*i))
+	}
+	w := must(NewWriter(layoutOf(t, versions...)))
+	w.SetOptions(Options{Level: level.PageGroups, Blooms: []string{"n", "s", "absent", "f"}})
+	for i, e := range eventsOf(values...) {
+		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
+		if i == rows/2 {
+			w.endGroup()
+		}
+	}
+	data, _ := finish(t, w, level.PageGroups)
+	present := map[string]int{}
+	for i := range rows {
+		present[fmt.Sprintf("s = 'id-%d'", 2*i)] = 1
+		present[fmt.Sprintf("n = %d", int64(i-rows/2)<<33)] = 1
+	}
+	wantSQL(t, data, present)
+
+	// These lie within the columns' bounds, so only a filter can keep DuckDB from the pages.
+	clear(must(Open(data)).Groups[0].rowGroup().Of(data))
+	wantSQL(t, data, map[string]int{"s = 'id-1'": 0, "s = 'id-33'": 0, "n = 1": 0, "n = -5": 0})
 }
 
 // Large chunks take other encodings and other kinds of zstd block.

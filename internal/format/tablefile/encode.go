@@ -27,87 +27,134 @@ var (
 	indexCodec   rle.DictionaryEncoding
 )
 
-// An encoder writes a Vector as a column chunk: one data page of version 1,
-// after a dictionary page if the values repeat.
+// An encoder writes a Vector as one data page of version 1. If the values repeat, it
+// also writes a stretch of the chunk's dictionary.
 type encoder struct {
 	compressor
 	dictionary dictionary
+	added      column.Vector // to the chunk's dictionary
+	renumbered []int32
 	int32s     []int32
 	page       []byte
 	scratch    []byte
 	compressed []byte
+	group      []byte // the stretches and pages of one page group
 }
 
-var encoders = sync.Pool{New: func() any { return &encoder{compressor: newCompressor(), dictionary: newDictionary()} }}
+var encoders = sync.Pool{New: func() any {
+	return &encoder{compressor: newCompressor(), dictionary: newDictionary(), added: column.Vector{Offsets: []uint32{0}}}
+}}
 
-// A habit is what one column's last chunk showed about it, which spares the next
+// A habit is what one column's last page showed about it, which spares the next
 // a sample and a vain attempt at a dictionary.
 type habit struct {
 	unique                      bool // a dictionary did not pay
+	barred                      bool // it would have, but for wouldRepeat
 	distinct                    int
 	dictionary, indexes, values verdict
 }
 
-// appendChunk appends the rows of v and then those of more, and leaves v to be
-// reset. They will lie at the given offset of the file, as meta describes.
-func (e *encoder) appendChunk(dst []byte, offset int64, v *column.Vector, more []span, h *habit, meta *format.ColumnMetaData) ([]byte, summary) {
-	meta.Type, meta.Codec = physicalType(v.Leaf), format.Zstd
+// addPage appends the rows of v and then those of more to e.group, as the next page
+// of a row group's chunk. It leaves v to be reset, and returns what it takes decoded.
+func (e *encoder) addPage(r *openRowGroup, v *column.Vector, more []span, h *habit) (memory int) {
+	c := &r.chunks[v.Leaf.Lo]
 	values := v.Values()
 	for _, s := range more {
 		s.appendLevels(v)
 		values += s.values()
 	}
-	tried := values >= minEncodedValues && meta.Type != format.Boolean && !h.unique
+	tried := values >= minEncodedValues && physicalType(v.Leaf) != format.Boolean && !h.unique && !h.barred
 	indexed := tried && e.dictionary.build(v, more, values, h)
 	if tried && !indexed && values >= minTellingValues {
 		h.unique = true
 	}
+	if indexed && c.wouldRepeat(&e.dictionary.values) {
+		indexed = false
+		h.barred = true
+	}
 
 	var s summary
-	data := &h.values
-	if d := &e.dictionary; indexed {
-		if s, data = summarize(len(v.Def), values, &d.values), &h.indexes; s.nans > 0 {
-			s.nans = d.nans()
-		}
-		if s.memory = v.Size(); len(more) > 0 {
-			s.memory = len(v.Def) + len(v.Rep) + d.expandedBytes()
-		}
-		e.page, meta.DictionaryPageOffset = appendPlain(e.page[:0], &d.values), offset
-		dst = e.appendPage(dst, nil, d.values.Values(), &h.dictionary, meta, pageHeader{dictionary: true, entries: d.values.Values()})
+	var sizes pageSizes
+	var highestIndex int32
+	verdict := &h.values
+	if indexed {
+		verdict = &h.indexes
+		s, memory = e.summarizeIndexed(v, values, len(more) > 0)
+		sizes, highestIndex = e.addStretch(c, &h.dictionary, len(r.chunks))
 	} else {
 		for _, s := range more {
 			s.appendValues(v)
 		}
-		s = summarize(len(v.Def), values, v)
-		s.memory = v.Size()
+		s, memory = summarize(len(v.Def), values, v), v.Size()
 	}
-	meta.NumValues, meta.Statistics, meta.DataPageOffset = s.entries, s.parquet(v.Leaf), offset+meta.TotalCompressedSize
+	c.add(v.Leaf, s)
 
 	e.page = e.page[:0]
 	e.appendLevels(v.Rep, v.Leaf.Rep)
 	e.appendLevels(v.Def, v.Leaf.Def)
-	encoding, text := e.appendValues(v, indexed)
-	if meta.Encoding = []format.Encoding{format.RLE, encoding}; indexed {
-		meta.Encoding = []format.Encoding{format.RLE, format.Plain, encoding}
+	header := pageHeader{entries: len(v.Def), encoding: format.RLEDictionary, continues: v.Leaf.Lo == partitionLeaf && len(c.pages) > 0}
+	var text []byte
+	if indexed {
+		e.appendIndexes(highestIndex)
+	} else {
+		header.encoding, text = e.appendValues(v)
 	}
-	dst = e.appendPage(dst, text, values, data, meta, pageHeader{entries: len(v.Def), encoding: encoding})
-	s.size = meta.TotalCompressedSize
-	return dst, s
+	header.plainBytes = len(e.page) + len(text)
+	switch {
+	case h.barred: // its values repeat, if too far apart for a sample to show it
+		e.compressed = e.appendMatched(e.compressed[:0], e.page, text)
+	case len(text) == 0:
+		e.compressed = e.appendFrame(e.compressed[:0], nil, e.page, values, verdict)
+	default:
+		e.compressed = e.appendFrame(e.compressed[:0], e.page, text, values, verdict)
+	}
+	header.storedBytes = len(e.compressed)
+
+	start := len(e.group)
+	e.group = header.append(e.group, crc32.ChecksumIEEE(e.compressed))
+	c.dataBytes += int64(len(e.group) - start + header.plainBytes)
+	e.group = append(e.group, e.compressed...)
+	sizes.pageBytes = int32(len(e.group) - start)
+	c.pages = append(c.pages, sizes)
+	if !slices.Contains(c.encodings, header.encoding) {
+		c.encodings = append(c.encodings, header.encoding)
+	}
+	return memory
 }
 
-// appendPage compresses e.page, which text continues.
-func (e *encoder) appendPage(dst, text []byte, values int, last *verdict, meta *format.ColumnMetaData, header pageHeader) []byte {
-	if len(text) == 0 {
-		e.compressed = e.appendFrame(e.compressed[:0], nil, e.page, values, last)
-	} else {
-		e.compressed = e.appendFrame(e.compressed[:0], e.page, text, values, last)
+// summarizeIndexed describes the page that e.dictionary was built for. v has its
+// levels, but not the values of its spans.
+func (e *encoder) summarizeIndexed(v *column.Vector, values int, hasSpans bool) (s summary, memory int) {
+	d := &e.dictionary
+	s = summarize(len(v.Def), values, &d.values)
+	if s.nans > 0 {
+		s.nans = d.nans()
 	}
-	header.plainBytes, header.storedBytes = len(e.page)+len(text), len(e.compressed)
-	start := len(dst)
-	dst = header.append(dst, crc32.ChecksumIEEE(e.compressed))
-	meta.TotalUncompressedSize += int64(len(dst) - start + header.plainBytes)
-	meta.TotalCompressedSize += int64(len(dst) - start + header.storedBytes)
-	return append(dst, e.compressed...)
+	if hasSpans {
+		return s, len(v.Def) + len(v.Rep) + d.expandedBytes()
+	}
+	return s, v.Size()
+}
+
+// addStretch appends to e.group those of e.dictionary's values that the chunk does not share.
+func (e *encoder) addStretch(c *openChunk, last *verdict, chunks int) (sizes pageSizes, highestIndex int32) {
+	_, firstEntry := c.dictionary(len(c.pages))
+	added, highestIndex := e.renumber(c, firstEntry)
+	if added.Values() == 0 {
+		return pageSizes{}, highestIndex
+	}
+	e.page = appendPlain(e.page[:0], added)
+	e.compressed = e.appendFrame(e.compressed[:0], nil, e.page, added.Values(), last)
+	e.group = append(e.group, e.compressed...)
+	c.dictionaryBytes += len(e.page)
+	c.offer(added, e.compressed, chunks)
+	return pageSizes{stretchBytes: int32(len(e.compressed)), stretchEntries: int32(added.Values())}, highestIndex
+}
+
+func (e *encoder) appendIndexes(highest int32) {
+	codec := rle.Encoding{BitWidth: bits.Len32(uint32(highest))}
+	e.scratch = must(codec.EncodeInt32(e.scratch, e.dictionary.indexes))
+	e.page = append(append(e.page, byte(codec.BitWidth)), e.scratch...)
 }
 
 func (e *encoder) appendLevels(levels []uint8, highest uint8) {
@@ -119,12 +166,8 @@ func (e *encoder) appendLevels(levels []uint8, highest uint8) {
 }
 
 // appendValues leaves out the values' bytes if they end the page as they are, and returns them.
-func (e *encoder) appendValues(v *column.Vector, indexed bool) (encoding format.Encoding, text []byte) {
+func (e *encoder) appendValues(v *column.Vector) (encoding format.Encoding, text []byte) {
 	switch physical, many := physicalType(v.Leaf), v.Values() >= minEncodedValues; {
-	case indexed:
-		codec := rle.Encoding{BitWidth: bits.Len(uint(e.dictionary.values.Values() - 1))}
-		e.page = append(e.page, byte(codec.BitWidth))
-		e.scratch, encoding = must(codec.EncodeInt32(e.scratch, e.dictionary.indexes)), format.RLEDictionary
 	case many && physical == format.ByteArray:
 		e.int32s = slices.Grow(e.int32s[:0], v.Values())[:v.Values()]
 		for i, end := range v.Offsets[1:] {

@@ -1,38 +1,56 @@
 package tablefile
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
+	"io"
 
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/level"
 )
 
-// habitGroups is for how many row groups a habit lasts. None outlasts its file.
+// habitGroups is for how many page groups a habit lasts. None outlasts its file.
 const habitGroups = 32
 
-// A file turns the rows in its vectors into row groups, and ends them with the
-// two footers. Folding and merging differ only in where the rows are.
+// A file turns the rows in its vectors into page groups and those into row groups, and
+// ends them with the two footers. Folding and merging differ only in where the rows are.
 type file struct {
 	version int
 	tree    *column.Tree
 	paths   [][]string // of each leaf
-	schema  []byte     // as the Footer holds it
+	schema  string     // as the Footer holds it
 
-	// The open row group: the rows of the vectors, and then a merge's spans.
+	options       Options
+	maxPageGroups int // in a row group
+
+	// The open page group: the rows of the vectors, and then a merge's spans.
 	vectors      []column.Vector
 	spans        [][]span // for each column
 	runs         []Run
+	groupRows    int
 	groupBytes   int64
 	groupEntries int // of the typed columns
 
+	open   openRowGroup
+	shared []byte // the shared stretches of the row groups that have ended
+	blooms blooms
+
+	sink      io.Writer // if set, out is emptied into it
 	out       []byte
 	taken     int64 // bytes of this file that came before out
 	groups    []Group
 	rowGroups []format.RowGroup
 	stats     []summary
 	habits    []habit
+
+	// See readback.go.
+	cells    uint64 // what survey must find
+	survey   survey
+	checksum uint32 // of the bytes that have been read back
+	err      error  // the first mismatch, or failure of the sink
 }
 
 func newFile(layout Layout) (*file, error) {
@@ -49,17 +67,35 @@ func newFile(layout Layout) (*file, error) {
 		spans:   make([][]span, len(tree.Leaves)),
 		version: layout.Version,
 		tree:    tree,
-		schema:  encodeSchema(layout),
+		schema:  string(encodeSchema(layout)),
 		vectors: column.NewVectors(tree),
 		stats:   make([]summary, len(tree.Leaves)),
 		habits:  make([]habit, len(tree.Leaves)),
+		open:    openRowGroup{chunks: make([]openChunk, len(tree.Leaves))},
+
+		maxPageGroups: maxPageGroups,
 	}, nil
+}
+
+// setOptions must come before the first row.
+func (f *file) setOptions(options Options) {
+	if options.Level < level.PageGroups {
+		options.Blooms = nil
+	}
+	f.options = options
+	f.blooms = newBlooms(f.tree, options.Blooms)
 }
 
 func (f *file) reset() {
 	f.resetGroup()
 	f.out, f.groups, f.rowGroups = f.out[:0], f.groups[:0], nil
+	f.open.reset()
+	f.shared = f.shared[:0]
+	f.setOptions(Options{})
 	clear(f.stats)
+	f.cells, f.checksum = 0, 0
+	f.survey = survey{}
+	f.err = nil
 }
 
 func (f *file) resetGroup() {
@@ -67,14 +103,22 @@ func (f *file) resetGroup() {
 		f.vectors[i].Reset()
 		f.spans[i] = f.spans[i][:0]
 	}
-	f.runs, f.groupBytes, f.groupEntries = nil, 0, 0
+	f.runs = nil
+	f.groupRows = 0
+	f.groupBytes = 0
+	f.groupEntries = 0
 }
 
-// addRun accounts for rows that were just added to the vectors.
+// addRun accounts for rows that were just added to the vectors, and their holes.
 func (f *file) addRun(r Run) {
 	f.runs = appendRun(f.runs, r)
-	f.groupBytes += r.Bytes + rowOverhead*int64(r.Rows())
+	rows := r.Rows()
+	f.groupRows += rows
+	f.groupBytes += r.Bytes + rowOverhead*int64(rows)
 }
+
+// tooWide reports whether the file has more pages than maxChunks.
+func (f *file) tooWide() bool { return len(f.groups)*len(f.vectors) > maxChunks }
 
 // end returns the size of the file so far.
 func (f *file) end() int64 { return f.taken + int64(len(f.out)) }
@@ -82,67 +126,107 @@ func (f *file) end() int64 { return f.taken + int64(len(f.out)) }
 func (f *file) begin() {
 	if f.end() == 0 {
 		f.out = append(f.out, magic...)
+		f.checksum = crc32.Checksum(f.out, castagnoli)
 	}
 }
 
-func (f *file) endGroup() {
-	if len(f.runs) == 0 {
+// flush moves the finished bytes to the sink, if there is one.
+func (f *file) flush() {
+	if f.sink == nil || len(f.out) == 0 {
 		return
 	}
-	f.begin()
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
+	if f.err == nil {
+		_, f.err = f.sink.Write(f.out)
+	}
+	f.taken = f.end()
+	f.out = f.out[:0]
+}
+
+// endGroup leaves a page group without rows open, so that its holes join the next.
+func (f *file) endGroup() {
+	if f.groupRows == 0 {
+		return
+	}
 
 	if len(f.groups)%habitGroups == 0 {
 		clear(f.habits)
 	}
-	start := f.end()
-	group := format.RowGroup{
-		FileOffset:     start,
-		Ordinal:        int16(len(f.groups)),
-		SortingColumns: []format.SortingColumn{{ColumnIdx: partitionLeaf}, {ColumnIdx: offsetLeaf}},
-		Columns:        make([]format.ColumnChunk, len(f.vectors)),
-	}
-	memory := 0
-	for i := range f.vectors {
-		chunk := &group.Columns[i].MetaData
-		chunk.PathInSchema = f.paths[i]
-		var s summary
-		f.out, s = e.appendChunk(f.out, f.end(), &f.vectors[i], f.spans[i], &f.habits[i], chunk)
-		f.stats[i].add(f.tree.Leaves[i], s)
-		group.TotalByteSize, memory = group.TotalByteSize+chunk.TotalUncompressedSize, memory+s.memory
-	}
-	group.NumRows, group.TotalCompressedSize = group.Columns[partitionLeaf].MetaData.NumValues, f.end()-start
-	f.rowGroups = append(f.rowGroups, group)
-	f.groups = append(f.groups, Group{
-		Range:    Range{start, f.end() - start},
-		Runs:     f.runs,
-		memory:   int64(memory),
-		checksum: crc32.Checksum(f.out[start-f.taken:], castagnoli),
-	})
+	data, memory := f.encodeGroup()
+	columns := f.open.add(data, f.groupRows)
+	f.groups = append(f.groups, Group{Runs: f.runs, memory: memory, checksum: crc32.Checksum(data, castagnoli)})
+	f.mismatch(f.readBackGroup(columns))
 	f.resetGroup()
+	if f.rowGroupIsFull() {
+		f.endRowGroup()
+	}
 }
 
-func (f *file) finish() Info {
-	f.begin()
-	f.endGroup()
-	info := Info{Layout: f.version, Footer: Range{Offset: f.end()}, Rows: f.stats[partitionLeaf].entries}
-	f.out = appendFooter(f.out, f.version, f.schema, f.groups)
-	info.Footer.Length = f.end() - info.Footer.Offset
-	f.out = appendParquetFooter(f.out, f.tree, f.rowGroups, info.Rows)
-	info.Size = f.end()
-
-	for _, g := range f.groups {
-		info.Splits = append(info.Splits, g.Offset)
-		for _, r := range g.Runs {
-			info.Runs = appendRun(info.Runs, r)
+// encodeGroup returns the open page group's stretches and pages, and what it takes decoded.
+func (f *file) encodeGroup() (data []byte, memory int64) {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.group = e.group[:0]
+	for i := range f.vectors {
+		memory += int64(e.addPage(&f.open, &f.vectors[i], f.spans[i], &f.habits[i]))
+		// A reader holds the shared values too.
+		if c := &f.open.chunks[i]; c.sharedEntries > 0 {
+			memory += int64(c.sharing.values.Size())
 		}
 	}
+	return bytes.Clone(e.group), memory
+}
+
+// finish fails only with ErrMismatch, or as the sink does. The sums are checked even if they are not stored.
+func (f *file) finish(storeSums bool) (Info, error) {
+	f.endGroup()
+	f.endRowGroup()
+	if len(f.runs) > 0 && len(f.groups) == 0 {
+		return Info{Layout: f.version, Runs: f.runs}, nil // all holes, so there is no file
+	}
+	// Holes that no row follows join the last group.
+	for _, r := range f.runs {
+		last := &f.groups[len(f.groups)-1]
+		last.Runs = appendRun(last.Runs, r)
+	}
+	f.begin()
+
+	footer := &Footer{Layout: f.version, Groups: f.groups, schema: f.schema}
+	f.appendAppendix(footer)
+	info := f.describe(footer)
+	parquetFooter := appendParquetFooter(nil, f.tree, f.rowGroups, info.Rows)
+	if storeSums {
+		footer.sums = &fileSums{cells: f.cells, parquet: crc32.Checksum(parquetFooter, castagnoli)}
+	}
+	info.Footer.Offset = f.end()
+	f.out = footer.append(f.out, f.tree.Node(column.ExtraID) != nil)
+	info.Footer.Length = f.end() - info.Footer.Offset
+	f.out = append(f.out, parquetFooter...)
+	info.Size = f.end()
+
+	if len(f.groups) > 0 {
+		f.mismatch(f.readBackFooters(f.out[info.Footer.Offset-f.taken:], footer, &info))
+	}
+	f.flush()
+	if f.err != nil {
+		return Info{}, f.err
+	}
+	info.Checksum = f.checksum
+	return info, nil
+}
+
+// describe returns the Info of the row groups, as the encoder found them.
+func (f *file) describe(footer *Footer) Info {
+	info := footer.outline()
+	inAppendix := footer.appendixBytes(f.rowGroups, len(f.stats))
 	for i, s := range f.stats {
+		s.size += inAppendix[i]
 		info.Stats = append(info.Stats, s.iceberg(f.tree.Leaves[i]))
 	}
 	info.MinCommit, info.MaxCommit = f.stats[commitTimeLeaf].low/1000, f.stats[commitTimeLeaf].high/1000
 	info.Counts = Counts{Typed: f.stats[shapeLeaf].values, Unfit: f.stats[errorLeaf].values}
 	info.Counts.Raw = info.Rows - info.Counts.Typed - info.Counts.Unfit
+	if extra := f.tree.Node(column.ExtraID); extra != nil {
+		info.Counts.Extra = f.stats[extra.Lo].values
+	}
 	return info
 }

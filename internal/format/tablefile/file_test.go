@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
@@ -51,14 +52,23 @@ func plainEvents(n, valueBytes int) []Event {
 	return events
 }
 
+// The rest of a file is for engines, and Survey checks it.
 func TestEveryFlippedBitThatWeReadIsAnError(t *testing.T) {
-	data, info := write(t, Layout{}, plainEvents(40, 10), 20)
-	for at := int64(len(magic)); at < info.Footer.Offset+info.Footer.Length; at++ {
-		data[at] ^= 1 << (at % 8)
-		if _, err := read(data, nil); !errors.Is(err, envelope.ErrCorrupt) {
-			t.Fatalf("byte %d flipped: %v", at, err)
+	for _, level := range bothLevels {
+		data, info := writeAt(t, level, Layout{}, plainEvents(40, 10), 20)
+		weRead := []Range{info.Footer}
+		for _, g := range must(Open(data)).Groups {
+			weRead = append(weRead, g.Ranges()...)
 		}
-		data[at] ^= 1 << (at % 8)
+		for _, r := range weRead {
+			for at := r.Offset; at < r.end(); at++ {
+				data[at] ^= 1 << (at % 8)
+				if _, err := read(data, nil); !errors.Is(err, envelope.ErrCorrupt) {
+					t.Fatalf("level %d, byte %d flipped: %v", level, at, err)
+				}
+				data[at] ^= 1 << (at % 8)
+			}
+		}
 	}
 }
 
@@ -82,7 +92,7 @@ func TestReusedWriterWritesTheSameFile(t *testing.T) {
 		for _, e := range events {
 			check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		}
-		if data, info := w.Finish(); !slices.Equal(data, first) || !reflect.DeepEqual(info, firstInfo) {
+		if data, info := finish(t, w, level.Newest); !slices.Equal(data, first) || !reflect.DeepEqual(info, firstInfo) {
 			t.Fatal("the file differs from a new writer's")
 		}
 	}
@@ -97,7 +107,7 @@ func TestRowGroupsAreBoundedAndSmallCutsIgnored(t *testing.T) {
 			w.Cut()
 		}
 	}
-	data, _ := w.Finish()
+	data, _ := finish(t, w, level.Newest)
 	var rows []int
 	for _, g := range must(Open(data)).Groups {
 		rows = append(rows, g.Rows())

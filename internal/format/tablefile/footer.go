@@ -2,7 +2,6 @@ package tablefile
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math"
 	"sort"
@@ -10,56 +9,106 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
-var footerFormat = envelope.Format{Tag: "TF", Version: 1}
+var footerFormat = envelope.Format{Tag: "TF", Version: 2, Oldest: 1}
+
+// The sections of version 2. A footer that needs none is written as version 1.
+const (
+	holesSection = 1
+	sumsSection  = 2
+	pagesSection = 3
+)
 
 // A Footer is Tarn's index of a file. Parquet's own footer has an entry for
-// every column of every row group, and no checksum, so Tarn never reads it.
+// every column of every row group, so Tarn needs it only to check a file.
 // A Footer never changes, and is safe for concurrent use.
 type Footer struct {
 	Layout int // the Version of the Layout that wrote the file
 	Groups []Group
 	schema string
+	sums   *fileSums // nil if the file was written without
+
+	appendix appendix
 }
 
-// A Group is one row group: the least that can be fetched and decoded.
-type Group struct {
-	Range
-	Runs     []Run // one for each partition, ascending
-	memory   int64 // of its vectors
-	checksum uint32
-}
-
-// Rows returns the number of events in g.
-func (g *Group) Rows() (rows int) {
-	for _, r := range g.Runs {
-		rows += r.Rows()
+// DecodedBytes returns the size of all of a file's rows in columns. The work of
+// merging them is in proportion to it.
+func (f *Footer) DecodedBytes() (bytes int64) {
+	for i := range f.Groups {
+		bytes += f.Groups[i].memory
 	}
-	return rows
+	return bytes
 }
 
-// appendFooter also appends the footer's length, so that Open can find it.
-func appendFooter(dst []byte, version int, schema []byte, groups []Group) []byte {
+// outline returns what f tells of its file's Info: Layout, Rows, Splits and Runs.
+func (f *Footer) outline() Info {
+	info := Info{Layout: f.Layout}
+	for _, groups := range f.rowGroups() {
+		info.Splits = append(info.Splits, groups[0].rowGroup().Offset)
+	}
+	for _, g := range f.Groups {
+		info.Rows += int64(g.Rows())
+		for _, r := range g.Runs {
+			r.Sum = 0
+			info.Runs = appendRun(info.Runs, r)
+		}
+	}
+	return info
+}
+
+// append also appends the footer's length, so that Open can find it.
+// A reader of version 1 would take _kafka_extra for the first typed column.
+func (f *Footer) append(dst []byte, hasExtra bool) []byte {
+	format := footerFormat
+	sections := f.sections()
+	if len(sections) == 0 && !hasExtra {
+		format = format.At(1)
+	}
+
 	start := len(dst)
-	dst = binary.AppendUvarint(footerFormat.Begin(dst), uint64(version))
-	dst = binary.AppendUvarint(envelope.AppendBytes(dst, schema), uint64(len(groups)))
+	dst = format.Begin(dst)
+	dst = binary.AppendUvarint(dst, uint64(f.Layout))
+	dst = envelope.AppendBytes(dst, f.schema)
+	dst = binary.AppendUvarint(dst, uint64(len(f.Groups)))
 	var lastTimestamp int64
-	for _, g := range groups {
+	for _, g := range f.Groups {
 		for _, n := range []int64{g.Length, g.memory, int64(g.checksum), int64(len(g.Runs))} {
 			dst = binary.AppendUvarint(dst, uint64(n))
 		}
 		for _, r := range g.Runs {
-			for _, n := range []int64{int64(r.Partition), int64(r.First), int64(r.Rows()), r.Bytes} {
+			for _, n := range []int64{int64(r.Partition), int64(r.First), int64(r.End - r.First), r.Bytes} {
 				dst = binary.AppendUvarint(dst, uint64(n))
 			}
-			dst, lastTimestamp = binary.AppendVarint(dst, r.MaxTimestamp-lastTimestamp), r.MaxTimestamp
+			dst = binary.AppendVarint(dst, r.MaxTimestamp-lastTimestamp)
+			lastTimestamp = r.MaxTimestamp
 		}
 	}
-	dst = footerFormat.End(dst, start)
+	dst = format.End(append(dst, sections...), start)
 	return le.AppendUint32(dst, uint32(len(dst)-start+lengthBytes))
+}
+
+func (f *Footer) sections() (sections []byte) {
+	var holes hole.List
+	for _, g := range f.Groups {
+		for _, r := range g.Runs {
+			holes.Add(r.Holes)
+		}
+	}
+	if holes.Bytes() != nil {
+		sections = envelope.AppendSection(sections, holesSection, holes.Bytes())
+	}
+	if f.sums != nil {
+		sections = envelope.AppendSection(sections, sumsSection, f.appendSums(nil))
+	}
+	// A row group of several pages has a page index, so it makes for an appendix.
+	if f.appendix.length > 0 {
+		sections = envelope.AppendSection(sections, pagesSection, f.appendPages(nil))
+	}
+	return sections
 }
 
 const lengthBytes = 4
@@ -69,37 +118,96 @@ func ParseFooter(data []byte) (*Footer, error) {
 	if len(data) < lengthBytes || int(le.Uint32(data[len(data)-lengthBytes:])) != len(data) {
 		return nil, corrupt("the footer has the wrong length")
 	}
-	payload, err := footerFormat.Open(data[:len(data)-lengthBytes])
+	payload, version, err := footerFormat.OpenVersion(data[:len(data)-lengthBytes])
 	if err != nil {
 		return nil, fmt.Errorf("tablefile: footer: %w", err)
 	}
 	r := envelope.NewReader(payload)
 	f := &Footer{Layout: int(r.AtMost(math.MaxInt32)), schema: string(r.Bytes())}
-	f.Groups = make([]Group, r.Count())
-	offset, last := int64(len(magic)), Run{Partition: -1}
-	for i := range f.Groups {
-		g := &f.Groups[i]
-		g.Range = Range{offset, r.AtMost(math.MaxInt32)}
-		g.memory, g.checksum = r.AtMost(math.MaxInt32), uint32(r.AtMost(math.MaxUint32))
-		g.Runs = make([]Run, r.Count())
-		for j := range g.Runs {
-			run := Run{Partition: int32(r.AtMost(math.MaxInt32)), First: record.Offset(r.AtMost(math.MaxInt64))}
-			run.End = run.First + record.Offset(r.AtMost(maxGroupBytes))
-			run.Bytes, run.MaxTimestamp = r.AtMost(math.MaxInt32), last.MaxTimestamp+r.Varint()
-			if run.End <= run.First || !run.follows(last) {
-				return nil, corrupt("the footer's offsets are out of order")
+	f.Groups = readGroups(r)
+	if version > 1 {
+		for tag, section := range r.Sections() {
+			switch tag {
+			case holesSection:
+				f.readHoles(section)
+			case sumsSection:
+				f.readSums(section)
+			case pagesSection:
+				if !f.readPages(section) {
+					return nil, corrupt("the footer's pages do not fit its groups")
+				}
 			}
-			g.Runs[j], last = run, run
-		}
-		if offset += g.Length; len(g.Runs) == 0 {
-			r.Fail()
 		}
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("tablefile: footer: %w", err)
 	}
+	if err := f.checkRuns(); err != nil {
+		return nil, err
+	}
 	return f, nil
 }
+
+func readGroups(r *envelope.Reader) []Group {
+	groups := make([]Group, r.Count())
+	offset := int64(len(magic))
+	var lastTimestamp int64
+	for i := range groups {
+		g := &groups[i]
+		g.Offset = offset
+		g.Length = r.AtMost(math.MaxInt32)
+		g.memory = r.AtMost(math.MaxInt32)
+		g.checksum = uint32(r.AtMost(math.MaxUint32))
+		g.Runs = make([]Run, r.Count())
+		for j := range g.Runs {
+			run := &g.Runs[j]
+			run.Partition = int32(r.AtMost(math.MaxInt32))
+			run.First = record.Offset(r.AtMost(math.MaxInt64))
+			run.End = run.First + record.Offset(r.AtMost(math.MaxInt64-int64(run.First)))
+			run.Bytes = r.AtMost(math.MaxInt32)
+			run.MaxTimestamp = lastTimestamp + r.Varint()
+			lastTimestamp = run.MaxTimestamp
+		}
+		offset += g.Length
+	}
+	return groups
+}
+
+func (f *Footer) readHoles(section *envelope.Reader) {
+	runs := 0
+	for _, g := range f.Groups {
+		runs += len(g.Runs)
+	}
+	holes := hole.ReadList(section, runs)
+	for _, g := range f.Groups {
+		for i := range g.Runs {
+			g.Runs[i].Holes = holes[i]
+		}
+		holes = holes[len(g.Runs):]
+	}
+}
+
+func (f *Footer) checkRuns() error {
+	last := Run{Partition: -1}
+	for i := range f.Groups {
+		for _, run := range f.Groups[i].Runs {
+			if run.End <= run.First || !run.follows(last) {
+				return corrupt("the footer's offsets are out of order")
+			}
+			if run.Rows() < 0 || run.Rows() > maxGroupBytes {
+				return corrupt("the footer gives partition %d %d rows in page group %d", run.Partition, run.Rows(), i)
+			}
+			last = run
+		}
+		if f.Groups[i].Rows() == 0 {
+			return corrupt("page group %d has no rows", i)
+		}
+	}
+	return nil
+}
+
+// FooterOfHoles stands in for a file in a Merge, given runs that are all holes.
+func FooterOfHoles(runs []Run) *Footer { return &Footer{Groups: []Group{{Runs: runs}}} }
 
 // Open finds and parses the Footer of a whole file.
 func Open(file []byte) (*Footer, error) {
@@ -116,13 +224,46 @@ func Open(file []byte) (*Footer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n := len(f.Groups); n > 0 && f.Groups[n-1].Offset+f.Groups[n-1].Length != int64(start) {
+	if len(f.Groups) > 0 && !f.Fits(int64(start)) {
 		return nil, corrupt("its row groups do not end where its footer begins")
 	}
 	return f, nil
 }
 
-// Find returns the index of the row group that holds an event.
+// FindFooter is Open for a file that is not at hand, and that no index describes.
+// It reads three ranges.
+func FindFooter(size int64, read func(Range) ([]byte, error)) (*Footer, error) {
+	// Parquet's footer and Tarn's, which comes before it, each end with their length.
+	before := func(end int64) (length int64, _ error) {
+		if end < lengthBytes {
+			return 0, corrupt("its footer cannot be found")
+		}
+		data, err := read(Range{end - lengthBytes, lengthBytes})
+		if err != nil {
+			return 0, err
+		}
+		return int64(le.Uint32(data)), nil
+	}
+	end := size - int64(len(magic))
+	length, err := before(end)
+	if err != nil {
+		return nil, err
+	}
+	end -= lengthBytes + length
+	if length, err = before(end); err != nil {
+		return nil, err
+	}
+	if length == 0 || length > end {
+		return nil, corrupt("its footer cannot be found")
+	}
+	data, err := read(Range{end - length, length})
+	if err != nil {
+		return nil, err
+	}
+	return ParseFooter(data)
+}
+
+// Find returns the index of the page group that holds an offset, be it a row or a hole.
 func (f *Footer) Find(partition int32, offset record.Offset) (group int, ok bool) {
 	group = sort.Search(len(f.Groups), func(i int) bool {
 		last := f.Groups[i].Runs[len(f.Groups[i].Runs)-1]
@@ -143,6 +284,9 @@ func (f *Footer) Size() int {
 	size := int(unsafe.Sizeof(*f)) + len(f.schema)
 	for _, g := range f.Groups {
 		size += int(unsafe.Sizeof(g)) + len(g.Runs)*int(unsafe.Sizeof(Run{}))
+		if g.in != nil && g.place == 0 {
+			size += g.in.size()
+		}
 	}
 	return size
 }
@@ -151,10 +295,11 @@ func (f *Footer) Size() int {
 type schema struct {
 	Typed []column.Column `json:"typed,omitempty"`
 	Enums []shred.Enum    `json:"enums,omitempty"`
+	Extra bool            `json:"extra,omitempty"`
 }
 
 func encodeSchema(layout Layout) []byte {
-	text, _ := json.Marshal(schema{layout.Typed, layout.Enums}) // plain data always has a JSON form
+	text := envelope.JSON(schema{layout.Typed, layout.Enums, layout.Extra})
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	return e.zstd.EncodeAll(text, nil)

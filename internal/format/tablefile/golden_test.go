@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -108,8 +109,11 @@ func TestGoldenFilesStillGiveTheirEvents(t *testing.T) {
 
 // FuzzFooter repairs the checksum, to reach the parser behind it.
 func FuzzFooter(f *testing.F) {
-	data, info := write(f, Layout{}, goldenEvents("json"), 30)
+	data, info := writeAt(f, level.Oldest, Layout{}, goldenEvents("json"), 30)
 	footer := info.Footer.Of(data)
+	f.Add(must(footerFormat.Open(footer[:len(footer)-lengthBytes])))
+	holey, holeyInfo := writeWithHoles(f, Layout{}, goldenEvents("json"), goldenCause, 30)
+	footer = holeyInfo.Footer.Of(holey)
 	f.Add(must(footerFormat.Open(footer[:len(footer)-lengthBytes])))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		Open(payload)
@@ -122,7 +126,7 @@ func FuzzFooter(f *testing.F) {
 			if found, ok := footer.Find(g.Runs[0].Partition, g.Runs[0].First); !ok || found != i {
 				t.Fatalf("group %d found at %d", i, found)
 			}
-			if g.Offset+g.Length <= int64(len(data)) {
+			if !g.SharesRowGroup() && g.Offset+g.Length <= int64(len(data)) {
 				footer.Groups[i].checksum = crc32.Checksum(g.Of(data), castagnoli)
 				if err := footer.Decode(i, g.Of(data), nil, func(*Event) error { return nil }); err != nil && !errors.Is(err, envelope.ErrCorrupt) {
 					t.Fatal(err)

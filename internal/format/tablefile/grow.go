@@ -10,18 +10,15 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
-// load reads p's rows of a row group into the columns of a layout that may have
+// load reads p's rows of a page group into the columns of a layout that may have
 // grown since it was written. It refuses one that would change what the shapes
 // render.
-func (p *part) load(d *decoder, f *Footer, data []byte, tree *column.Tree, enums []shred.Enum, shelf *shelf) error {
+func (p *part) load(d *decoder, f *Footer, data []byte, tree *column.Tree, enums []shred.Enum, shelf *shelf, nullsLeft *int) error {
 	b, err := d.open(f, p.group, data)
 	if err != nil {
 		return err
 	}
-	if len(b.enums) > len(enums) || !slices.EqualFunc(b.enums, enums[:len(b.enums)], maps.Equal) {
-		return errors.New("tablefile: the layout lacks the file's enums")
-	}
-	if err := checkGrown(b.tree.Root, tree); err != nil {
+	if err := b.checkFits(tree, enums); err != nil {
 		return err
 	}
 	p.chunks, p.at = make([]chunk, len(tree.Leaves)), make([]column.Position, len(tree.Leaves))
@@ -30,7 +27,7 @@ func (p *part) load(d *decoder, f *Footer, data []byte, tree *column.Tree, enums
 		var indexes []int32
 		levels, values := &d.scratch, &d.scratch
 		levels.Leaf = old
-		if indexes, data, err = d.readColumn(f, p.group, data, levels); err != nil {
+		if indexes, err = d.readColumn(f, p.group, levels); err != nil {
 			return err
 		}
 		if indexes != nil {
@@ -47,7 +44,13 @@ func (p *part) load(d *decoder, f *Footer, data []byte, tree *column.Tree, enums
 			nulls := &d.scratch
 			nulls.Reset()
 			nulls.Leaf = leaf
-			addNulls(nulls, known, &p.chunks[tree.Node(b.tree.Leaves[known.Lo].ID).Lo].Vector)
+			old := &p.chunks[tree.Node(b.tree.Leaves[known.Lo].ID).Lo].Vector
+			addNulls(nulls, known, old, 0, len(old.Def))
+			// The plan has allowed for one in each row, and could not know how long the lists are.
+			*nullsLeft -= len(nulls.Def) - p.rows
+			if *nullsLeft < 0 {
+				return ErrTooWide
+			}
 			p.chunks[i] = shelf.keep(leaf, nulls, nulls, nil)
 		}
 	}
@@ -73,15 +76,15 @@ func (p *part) trim(dst, levels, values *column.Vector, indexes []int32) (_, _ *
 }
 
 // addNulls fills a new column: it is null in each instance of the struct that
-// gained it. Any old column under that struct tells where the instances are.
-func addNulls(dst *column.Vector, parent *column.Node, old *column.Vector) {
-	for e, def := range old.Def {
+// gained it. Some entries of any old column under that struct tell where the instances are.
+func addNulls(dst *column.Vector, parent *column.Node, old *column.Vector, from, to int) {
+	for e := from; e < to; e++ {
 		rep := uint8(0)
 		if old.Leaf.Rep > 0 {
 			rep = old.Rep[e]
 		}
 		if rep <= parent.Rep {
-			dst.AddLevels(rep, min(def, parent.Def))
+			dst.AddLevels(rep, min(old.Def[e], parent.Def))
 		}
 	}
 }
@@ -94,6 +97,14 @@ func nearest(old *column.Tree, n *column.Node) *column.Node {
 		}
 	}
 	return old.Root
+}
+
+// checkFits makes sure that b's shapes render the same under a later layout.
+func (b *batch) checkFits(tree *column.Tree, enums []shred.Enum) error {
+	if len(b.enums) > len(enums) || !slices.EqualFunc(b.enums, enums[:len(b.enums)], maps.Equal) {
+		return errors.New("tablefile: the layout lacks the file's enums")
+	}
+	return checkGrown(b.tree.Root, tree)
 }
 
 func checkGrown(parent *column.Node, tree *column.Tree) error {

@@ -6,13 +6,16 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// A pageHeader is what Tarn uses of Parquet's PageHeader. A folded row group has
+// A pageHeader is what Tarn uses of Parquet's PageHeader. A folded page group has
 // about a hundred, so they are spelled in Thrift's compact protocol by hand.
 type pageHeader struct {
 	dictionary              bool
 	plainBytes, storedBytes int
 	entries                 int
 	encoding                format.Encoding
+	// continues marks each page of _kafka_partition but a chunk's first, so that the
+	// chunks can be told apart without a footer. It is spelled as a null count of zero.
+	continues bool
 }
 
 // A field begins with a byte that holds its type, and how far its number lies
@@ -24,6 +27,8 @@ const (
 	typeField, plainField, storedField, crcField, dataField, dictionaryField = 1, 2, 3, 4, 5, 7
 	// And of those that DataPageHeader and DictionaryPageHeader share.
 	entriesField, encodingField = 1, 2
+	// DataPageHeader's statistics follow its four integers, and have this field.
+	nullCountField = 3
 )
 
 func (h *pageHeader) append(dst []byte, crc uint32) []byte {
@@ -33,6 +38,9 @@ func (h *pageHeader) append(dst []byte, crc uint32) []byte {
 	} else {
 		dst = appendInt32Fields(dst, int(format.DataPage), h.plainBytes, h.storedBytes, int(int32(crc)))
 		dst = appendInt32Fields(append(dst, (dataField-crcField)<<4|thriftStruct), h.entries, int(h.encoding), int(format.RLE), int(format.RLE))
+		if h.continues {
+			dst = append(dst, 1<<4|thriftStruct, nullCountField<<4|thriftInt64, 0, thriftStop)
+		}
 	}
 	return append(dst, thriftStop, thriftStop)
 }
@@ -87,5 +95,16 @@ func (h *pageHeader) set(depth, field int, n int32) {
 		h.entries = int(n)
 	case [2]int{1, encodingField}:
 		h.encoding = format.Encoding(n)
+	case [2]int{2, nullCountField}:
+		h.continues = true
 	}
+}
+
+// cutPage splits off the page that data begins with. Its body is still compressed.
+func cutPage(data []byte) (header pageHeader, body, rest []byte, err error) {
+	data, err = header.read(data)
+	if err != nil || uint(header.storedBytes) > uint(len(data)) {
+		return header, nil, nil, errPage
+	}
+	return header, data[:header.storedBytes], data[header.storedBytes:], nil
 }

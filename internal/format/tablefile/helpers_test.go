@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
@@ -23,18 +24,35 @@ func check(t failer, err error) {
 	}
 }
 
-// write ends a row group after every groupRows events.
+// testPageGroups are in a row group, so that small files have several of both.
+const testPageGroups = 3
+
+// write ends a page group after every groupRows events.
 func write(t failer, layout Layout, events []Event, groupRows int) ([]byte, Info) {
+	t.Helper()
+	return writeAt(t, level.Newest, layout, events, groupRows)
+}
+
+func writeAt(t failer, at level.Level, layout Layout, events []Event, groupRows int) ([]byte, Info) {
 	t.Helper()
 	w, err := NewWriter(layout)
 	check(t, err)
+	w.SetOptions(Options{Level: at})
+	w.file.maxPageGroups = testPageGroups
 	for i, e := range events {
 		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		if (i+1)%groupRows == 0 {
-			w.file.endGroup()
+			w.endGroup()
 		}
 	}
-	return w.Finish()
+	return finish(t, w, at)
+}
+
+func finish(t failer, w *Writer, at level.Level) ([]byte, Info) {
+	t.Helper()
+	data, info, err := w.Finish(at)
+	check(t, err)
+	return data, info
 }
 
 func read(data []byte, want func(Run) bool) ([]Event, error) {
@@ -102,6 +120,11 @@ func drawEvents(t *rapid.T, values *rapid.Generator[[]byte]) []Event {
 
 func merge(t failer, layout Layout, files [][]byte, windowMemory int64) ([]byte, Info, error) {
 	t.Helper()
+	return mergeWith(t, Options{Level: level.Newest}, layout, files, windowMemory)
+}
+
+func mergeWith(t failer, options Options, layout Layout, files [][]byte, windowMemory int64) ([]byte, Info, error) {
+	t.Helper()
 	var footers []*Footer
 	for _, data := range files {
 		f, err := Open(data)
@@ -112,9 +135,10 @@ func merge(t failer, layout Layout, files [][]byte, windowMemory int64) ([]byte,
 	if err != nil {
 		return nil, Info{}, err
 	}
+	m.maxPageGroups = testPageGroups
 	var out bytes.Buffer
 	reads := m.Reads()
-	info, err := m.Run(&out, func(r Read) ([]byte, error) {
+	info, err := m.Run(&out, options, func(r Read) ([]byte, error) {
 		if r != reads[0] {
 			t.Fatalf("fetched %v, but Reads promised %v", r, reads[0])
 		}

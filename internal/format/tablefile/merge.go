@@ -7,25 +7,28 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/level"
 )
 
-// maxWindowMemory bounds the decoded rows that a merge holds at once. A row
+// maxWindowMemory bounds the decoded rows that a merge holds at once. A page
 // group whose runs fall into several windows is read once for each.
 const maxWindowMemory = 128 << 20
 
-// A Read is one row group that a merge needs.
+// A Read is one page group that a merge needs.
 type Read struct {
 	File int // an index into the footers given to PlanMerge
-	Range
+	*Group
 }
 
 // A Merge joins files into one, sorted by partition and offset. It moves
 // values from column to column, or only their indexes where they have a
-// dictionary, and neither renders nor shreds them.
+// dictionary, and does not shred them again. It renders only to read its file back.
 type Merge struct {
 	layout  Layout
 	footers []*Footer
 	windows []window
+
+	maxPageGroups int // in a page group
 }
 
 // A window is a stretch of the output that is gathered in memory.
@@ -34,7 +37,7 @@ type window struct {
 	pieces []piece // in output order
 }
 
-// A part is the rows of one input row group that fall into one window. Inputs
+// A part is the rows of one input page group that fall into one window. Inputs
 // and output are sorted alike, so those rows are adjacent.
 type part struct {
 	groupID
@@ -46,7 +49,7 @@ type part struct {
 
 type groupID struct{ file, group int }
 
-// A piece is one run of an input.
+// A piece is one run of an input. One that is all holes has no part.
 type piece struct {
 	Run
 	groupID
@@ -72,7 +75,7 @@ func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, er
 			row, rows := 0, int64(g.Rows())
 			for _, run := range g.Runs {
 				// Each column that the file lacks costs a level for each row.
-				memory := (g.memory/rows + columns) * int64(run.Rows())
+				memory := (g.memory/max(rows, 1) + columns) * int64(run.Rows())
 				pieces = append(pieces, piece{Run: run, groupID: groupID{file, group}, firstRow: row, memory: memory})
 				row += run.Rows()
 			}
@@ -87,7 +90,7 @@ func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, er
 				p.Partition, last.End, p.First)
 		}
 	}
-	m := &Merge{layout: layout, footers: footers}
+	m := &Merge{layout: layout, footers: footers, maxPageGroups: maxPageGroups}
 	for len(pieces) > 0 {
 		n := windowLength(pieces, footers, windowMemory)
 		m.windows, pieces = append(m.windows, newWindow(pieces[:n])), pieces[n:]
@@ -95,7 +98,7 @@ func planMerge(layout Layout, footers []*Footer, windowMemory int64) (*Merge, er
 	return m, nil
 }
 
-// windowLength takes the pieces that fit. It prefers to end where no row group
+// windowLength takes the pieces that fit. It prefers to end where no page group
 // is half used, so that each is read once.
 func windowLength(pieces []piece, footers []*Footer, memory int64) int {
 	halfUsed := map[groupID]bool{}
@@ -119,6 +122,9 @@ func newWindow(pieces []piece) window {
 	parts := map[groupID]*part{}
 	for i := range pieces {
 		p := &pieces[i]
+		if p.Rows() == 0 {
+			continue
+		}
 		if p.part = parts[p.groupID]; p.part == nil {
 			p.part = &part{groupID: p.groupID, firstRow: p.firstRow}
 			parts[p.groupID], w.parts = p.part, append(w.parts, p.part)
@@ -139,34 +145,65 @@ func (m *Merge) Reads() []Read {
 	return reads
 }
 
-func (m *Merge) readOf(p *part) Read { return Read{p.file, m.footers[p.file].Groups[p.group].Range} }
+func (m *Merge) readOf(p *part) Read { return Read{p.file, &m.footers[p.file].Groups[p.group]} }
 
-// Run writes the merged file to out, a row group at a time. It calls fetch for
-// each of Reads in turn, and is done with the bytes when it calls again.
-func (m *Merge) Run(out io.Writer, fetch func(Read) ([]byte, error)) (Info, error) {
+// Run writes the merged file to out, a column chunk at a time. It calls fetch for
+// each of Reads in turn, and is done with the bytes when it calls again. If the
+// inputs are all holes, it writes nothing. If it fails, what it wrote must not be used.
+func (m *Merge) Run(out io.Writer, options Options, fetch func(Read) ([]byte, error)) (Info, error) {
 	f, err := newFile(m.layout)
 	if err != nil {
 		return Info{}, err
 	}
+	f.setOptions(options)
+	f.maxPageGroups = m.maxPageGroups
+	f.sink = out
 	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
+	defer d.release()
 	shelf := shelves.Get().(*shelf)
 	defer shelves.Put(shelf)
+
+	// An input may know of a higher level before this node does.
+	storeSums := options.Level >= level.Sums
+	for _, input := range m.footers {
+		if input.sums != nil {
+			f.cells += input.sums.cells
+			storeSums = true
+		}
+	}
+	// Inputs without sums get theirs from their rows, as soon as those are read.
+	derived := map[groupID]map[int32]uint64{}
+
 	for i, w := range m.windows {
 		shelf.empty()
+		nullsLeft := maxAddedNulls
 		for _, p := range w.parts {
 			data, err := fetch(m.readOf(p))
 			if err != nil {
 				return Info{}, err
 			}
-			if err := p.load(d, m.footers[p.file], data, f.tree, m.layout.Enums, shelf); err != nil {
+			if m.footers[p.file].sums == nil && derived[p.groupID] == nil {
+				sums, err := d.sumGroup(m.footers[p.file], p.group, data)
+				if err != nil {
+					return Info{}, &InputError{p.file, err}
+				}
+				derived[p.groupID] = sums.runs
+				f.cells += sums.cells
+			}
+			if err := p.load(d, m.footers[p.file], data, f.tree, m.layout.Enums, shelf, &nullsLeft); err != nil {
 				return Info{}, &InputError{p.file, err}
 			}
 		}
 		for _, p := range w.pieces {
+			if sums := derived[p.groupID]; sums != nil {
+				p.Sum = sums[p.Partition]
+			}
 			f.addPiece(p)
-			if err := f.flush(out); err != nil {
-				return Info{}, err
+			if f.tooWide() {
+				return Info{}, ErrTooWide
+			}
+			if f.err != nil {
+				return Info{}, f.err
 			}
 		}
 		last := w.pieces[len(w.pieces)-1]
@@ -178,8 +215,7 @@ func (m *Merge) Run(out io.Writer, fetch func(Read) ([]byte, error)) (Info, erro
 			p.chunks, p.at = nil, nil
 		}
 	}
-	info := f.finish()
-	return info, f.flush(out)
+	return f.finish(storeSums)
 }
 
 // absorb copies the open group's spans into its vectors, so that it can outlast their window.
@@ -203,6 +239,10 @@ func (e *InputError) Error() string { return fmt.Sprintf("input %d: %v", e.File,
 func (e *InputError) Unwrap() error { return e.Err }
 
 func (f *file) addPiece(p piece) {
+	if p.Rows() == 0 {
+		f.addRun(p.Run)
+		return
+	}
 	if len(f.runs) > 0 {
 		newPartition := p.Partition != f.runs[len(f.runs)-1].Partition
 		if newPartition && f.groupBytes >= maxGroupBytes*2/3 || f.groupBytes+p.Bytes+rowOverhead*int64(p.Rows()) > maxGroupBytes ||
@@ -219,14 +259,4 @@ func (f *file) addPiece(p piece) {
 		}
 	}
 	f.addRun(p.Run)
-}
-
-// flush moves the finished bytes to out.
-func (f *file) flush(out io.Writer) error {
-	if len(f.out) == 0 {
-		return nil
-	}
-	_, err := out.Write(f.out)
-	f.taken, f.out = f.end(), f.out[:0]
-	return err
 }

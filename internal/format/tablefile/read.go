@@ -2,6 +2,7 @@ package tablefile
 
 import (
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
@@ -13,37 +14,78 @@ type Event struct {
 	record.Record
 }
 
-// Decode calls visit for each event of the runs that want accepts, in order. A
-// nil want accepts all. data must be the bytes of f.Groups[group]. The Event
-// and its slices last only for the call, which may return record.Stop.
+// Decode calls visit for each event of the runs that want accepts, in order, and
+// passes over their holes. A nil want accepts all. data must be the bytes of
+// f.Groups[group]. The Event and its slices last only for the call, which may
+// return record.Stop.
+//
+// A run is held against its Sum once all of it has been visited. So if Decode
+// fails, the caller must drop what it has made of the events.
 func (f *Footer) Decode(group int, data []byte, want func(Run) bool, visit func(*Event) error) error {
 	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
+	defer d.release()
 	b, err := d.decode(f, group, data)
 	if err != nil {
 		return err
 	}
-	r := rowReader{batch: b, at: make([]column.Position, len(b.vectors)), value: []byte{}, renderRow: -1}
-	var e Event
+	if err := f.readRuns(b, group, want, visit); err != record.Stop {
+		return err
+	}
+	return nil
+}
+
+// readRuns renders the runs of a decoded page group, and checks them.
+func (f *Footer) readRuns(b *batch, group int, want func(Run) bool, visit func(*Event) error) error {
+	r := newRowReader(b)
 	row := 0
 	for _, run := range f.Groups[group].Runs {
 		if want == nil || want(run) {
 			r.skipTo(row)
-			e.Partition = run.Partition
-			for e.Offset = run.First; e.Offset < run.End; e.Offset++ {
-				if !r.read(&e) {
-					return corrupt("row group %d cannot give back partition %d offset %d", group, e.Partition, e.Offset)
-				}
-				if err := visit(&e); err == record.Stop {
-					return nil
-				} else if err != nil {
-					return err
-				}
+			found, err := r.readRun(run, visit)
+			if err != nil {
+				return err
+			}
+			if f.sums != nil && found != run {
+				return errRunSum(run)
 			}
 		}
 		row += run.Rows()
 	}
 	return nil
+}
+
+// readRun shows the next rows, which are run's, to visit, which may be nil. It
+// returns run with the Sum, Bytes and MaxTimestamp that they have.
+func (r *rowReader) readRun(run Run, visit func(*Event) error) (found Run, _ error) {
+	found = Run{Partition: run.Partition, First: run.First, End: run.End, Holes: run.Holes, MaxTimestamp: hole.NoRows}
+	e, next := &r.event, run.First
+	for left := run.Rows(); left > 0; left-- {
+		// The rows that are left must fit in the offsets that are left. In a run
+		// without holes that allows exactly one offset.
+		latest := run.End - record.Offset(left)
+		if !r.read(e) || e.Partition != run.Partition || e.Offset < next || e.Offset > latest {
+			return Run{}, corrupt("it cannot give back partition %d offset %d", run.Partition, next)
+		}
+		next = e.Offset + 1
+		found.Sum += eventHash(e.Partition, e.Offset, &e.Record)
+		found.Bytes += payloadBytes(&e.Record)
+		found.MaxTimestamp = max(found.MaxTimestamp, e.Timestamp)
+		if visit == nil {
+			continue
+		}
+		if err := visit(e); err != nil {
+			return Run{}, err
+		}
+	}
+	if !r.shapesTookTheirValues() {
+		return Run{}, corrupt("the shapes of partition %d do not fit its columns", run.Partition)
+	}
+	return found, nil
+}
+
+// payloadBytes returns what a record adds to its Run's Bytes.
+func payloadBytes(r *record.Record) int64 {
+	return int64(len(r.Key) + len(r.Value) + len(r.Headers.Wire))
 }
 
 // A rowReader walks a batch. The renderer moves through the typed columns by
@@ -56,6 +98,27 @@ type rowReader struct {
 	renderRow int // the renderer is here
 	value     []byte
 	headers   []byte
+	event     Event
+}
+
+func newRowReader(b *batch) *rowReader {
+	return &rowReader{batch: b, at: make([]column.Position, len(b.vectors)), value: []byte{}, renderRow: -1}
+}
+
+// shapesTookTheirValues reports whether the rows that were rendered since the last
+// call left the renderer where the levels say that they end. If not, they would
+// spoil whatever rows a merge put after them.
+func (r *rowReader) shapesTookTheirValues() bool {
+	if r.renderRow <= r.typedRow {
+		return true
+	}
+	took := true
+	for leaf := ownLeaves; leaf < len(r.vectors); leaf++ {
+		r.at[leaf] = r.vectors[leaf].Advance(r.at[leaf], r.renderRow-r.typedRow)
+		took = took && r.renderer.Next(leaf) == r.at[leaf].Value
+	}
+	r.typedRow = r.renderRow
+	return took
 }
 
 func (r *rowReader) skipTo(row int) {
@@ -67,12 +130,13 @@ func (r *rowReader) skipTo(row int) {
 	r.row = row
 }
 
-// read fills in the rest of e, and reports whether the row is the one expected.
+// read fills e with the next row, and reports whether it could.
 func (r *rowReader) read(e *Event) (ok bool) {
 	partition, _ := r.number(partitionLeaf)
 	offset, _ := r.number(offsetLeaf)
 	commit, _ := r.number(commitTimeLeaf)
-	ok = partition == int64(e.Partition) && offset == int64(e.Offset)
+	ok = true
+	e.Partition, e.Offset = int32(partition), record.Offset(offset)
 	e.CommitMillis, e.Timestamp = commit/1000, record.NoTimestamp
 	if micros, ok := r.number(timestampLeaf); ok {
 		e.Timestamp = micros / 1000
@@ -82,7 +146,7 @@ func (r *rowReader) read(e *Event) (ok bool) {
 	}
 	e.Key, e.Value = r.bytes(keyLeaf), r.bytes(valueLeaf)
 	r.readHeaders(&e.Headers)
-	if shape := r.bytes(shapeLeaf); shape != nil && ok {
+	if shape := r.bytes(shapeLeaf); shape != nil {
 		e.Value, ok = r.render(shape)
 	}
 	r.row++
@@ -108,6 +172,9 @@ func (r *rowReader) readHeaders(h *record.Headers) {
 
 func (r *rowReader) render(shape []byte) (value []byte, ok bool) {
 	if r.renderRow != r.row {
+		if !r.shapesTookTheirValues() {
+			return nil, false
+		}
 		for leaf := ownLeaves; leaf < len(r.vectors); leaf++ {
 			r.at[leaf] = r.vectors[leaf].Advance(r.at[leaf], r.row-r.typedRow)
 			r.renderer.Seek(leaf, r.at[leaf].Value)

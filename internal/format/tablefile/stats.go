@@ -17,10 +17,9 @@ const (
 	maxIcebergBoundBytes = 16 // a longer bound is cut
 )
 
-// A summary holds the statistics of one column of a row group or a file.
+// A summary holds the statistics of one column of a page, a row group or a file.
 type summary struct {
 	size, entries, values, nans int64
-	memory                      int // of a row group's column, when it is decoded
 
 	// The bounds of the values, if the column is bounded. A float's are held
 	// as ordered gives them.

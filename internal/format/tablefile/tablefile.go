@@ -7,7 +7,10 @@
 package tablefile
 
 import (
+	"errors"
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -24,17 +27,41 @@ type Range struct {
 // Of returns r's bytes in a whole file.
 func (r Range) Of(file []byte) []byte { return file[r.Offset : r.Offset+r.Length] }
 
-// A Run is the events of one partition from First up to, but without, End.
+func (r Range) end() int64 { return r.Offset + r.Length }
+
+// Options say how a file is laid out. With the zero Options, every release reads it.
+type Options struct {
+	Level level.Level
+	// Blooms names the columns that get bloom filters, from level.PageGroups on. A dot
+	// parts a struct from its field.
+	Blooms []string
+}
+
+// A Run is the offsets of one partition from First up to, but without, End.
+// Each of them is a row, or is counted in Holes.
 type Run struct {
 	Partition    int32         `json:"partition"`
 	First        record.Offset `json:"first"`
 	End          record.Offset `json:"end"`
-	MaxTimestamp int64         `json:"max_timestamp"`
-	Bytes        int64         `json:"bytes"` // of its keys, values and headers
+	MaxTimestamp int64         `json:"max_timestamp"` // of its rows, or hole.NoRows
+	Bytes        int64         `json:"bytes"`         // of its keys, values and headers
+	Holes        hole.Counts   `json:"holes,omitzero"`
+	// Sum adds up a hash of each event as it was produced. Only a Footer has it,
+	// and not that of a file which was written without sums.
+	Sum uint64 `json:"-"`
 }
 
 // Rows returns the number of events in r.
-func (r Run) Rows() int { return int(r.End - r.First) }
+func (r Run) Rows() int { return int(int64(r.End-r.First) - r.Holes.Total()) }
+
+// Emptied returns r with each of its rows turned into a hole.
+func (r Run) Emptied(cause hole.Cause) Run {
+	r.Holes = r.Holes.Plus(hole.Count(cause, int64(r.Rows())))
+	r.MaxTimestamp = hole.NoRows
+	r.Bytes = 0
+	r.Sum = 0
+	return r
+}
 
 // appendRun adds r to runs, joining it to the last if they share a partition.
 func appendRun(runs []Run, r Run) []Run {
@@ -42,7 +69,13 @@ func appendRun(runs []Run, r Run) []Run {
 		return append(runs, r)
 	}
 	last := &runs[len(runs)-1]
-	last.End, last.MaxTimestamp, last.Bytes = r.End, max(last.MaxTimestamp, r.MaxTimestamp), last.Bytes+r.Bytes
+	last.End = r.End
+	last.MaxTimestamp = max(last.MaxTimestamp, r.MaxTimestamp)
+	last.Bytes += r.Bytes
+	last.Sum += r.Sum
+	if !r.Holes.IsZero() {
+		last.Holes = last.Holes.Plus(r.Holes)
+	}
 	return runs
 }
 
@@ -56,9 +89,14 @@ type Counts struct {
 	Typed int64 `json:"typed"` // in typed columns alone
 	Raw   int64 `json:"raw"`   // whole: there is no schema, or no shape gives the same bytes
 	Unfit int64 `json:"unfit"` // whole, because it does not fit its schema
+
+	// Extra counts the rows, of any of those kinds, that have a _kafka_extra.
+	Extra int64 `json:"extra,omitempty"`
 }
 
 // Info is what manifests and the offset index need to know about a file.
+//
+// Offsets that are all holes make no file. Their Info has Runs, and no Size.
 type Info struct {
 	Layout    int            `json:"layout"` // the Layout's Version
 	Size      int64          `json:"size"`
@@ -70,9 +108,23 @@ type Info struct {
 	MinCommit int64          `json:"min_commit"` // in milliseconds
 	MaxCommit int64          `json:"max_commit"`
 	Counts    Counts         `json:"counts"`
+
+	// Only the writer of a file knows these.
+	Checksum  uint32 `json:"-"` // the CRC-32C of the bytes that were read back
+	BadShapes int64  `json:"-"` // rows that are kept whole because their shape failed its audit
+	OverBound int64  `json:"-"` // rows that are kept whole because they have too many entries for their size
 }
 
-// The leaves of column.Own, in order. The typed leaves follow them.
+// Holes returns those of all partitions.
+func (i *Info) Holes() (holes hole.Counts) {
+	for _, run := range i.Runs {
+		holes = holes.Plus(run.Holes)
+	}
+	return holes
+}
+
+// The leaves of column.Own, in order. Those that shapes render from follow them:
+// _kafka_extra, if the layout has it, and the typed ones.
 const (
 	partitionLeaf = iota
 	offsetLeaf
@@ -89,8 +141,7 @@ const (
 	ownLeaves
 )
 
-// A row group is what a reader must fetch and decode to get one event, and
-// what every column pays a dictionary and a footer entry for.
+// A page group is what a reader must fetch and decode to get one event.
 const (
 	minGroupBytes = 2 << 20 // of events; below this, a suggested cut is ignored
 	maxGroupBytes = 6 << 20 // exceeded by one event at most
@@ -101,3 +152,16 @@ const (
 	// maxGroupEntries bounds rows that are far larger in columns than as events.
 	maxGroupEntries = 4 << 20
 )
+
+// WriteBytes is the most that writing a file holds of it, beside what it has given out.
+const WriteBytes = maxRowGroupBytes
+
+// New columns make old rows larger: each is null in every row, or in every element
+// of its list. These bound what a merge or a rewrite takes on for that.
+const (
+	maxAddedNulls = 128 << 20 // held at once
+	maxChunks     = 1 << 20   // page groups times columns; each takes up to 500 bytes until the file ends
+)
+
+// ErrTooWide means that old rows would take too much memory under a newer layout.
+var ErrTooWide = errors.New("its rows would take too much memory with the table's newer columns")

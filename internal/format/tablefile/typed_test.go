@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,7 +72,7 @@ func TestFilesOfOlderLayoutsMergeIntoTheNewest(t *testing.T) {
 		for i, some := range deal(t, events, len(layouts)) {
 			data, info := write(t, layouts[i], some, rapid.IntRange(1, 100).Draw(t, "group rows"))
 			files = append(files, data)
-			want = Counts{want.Typed + info.Counts.Typed, want.Raw + info.Counts.Raw, want.Unfit + info.Counts.Unfit}
+			want = Counts{Typed: want.Typed + info.Counts.Typed, Raw: want.Raw + info.Counts.Raw, Unfit: want.Unfit + info.Counts.Unfit}
 		}
 		data, info, err := merge(t, layouts[len(versions)], files, rapid.Int64Range(1, 100_000).Draw(t, "window"))
 		check(t, err)
@@ -101,7 +102,7 @@ func TestInfoCountsAndBoundsAllRowGroups(t *testing.T) {
 	layout := layoutOf(t, versions...)
 	_, info := write(t, layout, eventsOf(
 		`{"n":5,"f":0,"s":"middle"}`, `{"n":-2,"s":"aaaaaaaaaaaaaaaé"}`, `{"n":1,"n":9,"f":2}`, `{"n":"x","s":"zzzzzzzzzzzzzzzzz"}`), 1)
-	if info.Counts != (Counts{Typed: 2, Raw: 1, Unfit: 1}) || info.Layout != layout.Version || len(info.Splits) != 4 {
+	if info.Counts != (Counts{Typed: 2, Raw: 1, Unfit: 1}) || info.Layout != layout.Version || len(info.Splits) != 2 {
 		t.Errorf("info %+v", info)
 	}
 	long := func(n int64) string { return string(le.AppendUint64(nil, uint64(n))) }
@@ -135,11 +136,12 @@ func TestCutBoundsStillEnclose(t *testing.T) {
 }
 
 func TestRowsThatSwellInColumnsEndTheirGroupEarly(t *testing.T) {
-	layout := layoutOf(t, shred.Schema{ID: 1, Text: `{"type":"array","items":"null"}`})
-	value := string(append(binary.AppendVarint([]byte{0, 0, 0, 0, 1}, 1<<20), 0))
-	events := eventsOf(value, value, value, value, value, value)
-	data, info := write(t, layout, events, 100)
-	if wantEvents(t, data, nil, events); len(info.Splits) != 2 {
-		t.Errorf("%d row groups", len(info.Splits))
+	layout := layoutOf(t, shred.Schema{ID: 1, Text: paddedList(`"null"`)})
+	// Each takes two megabytes of levels.
+	events := eventsOf(slices.Repeat([]string{paddedValue(1, 1<<20)}, 16)...)
+	data, _ := write(t, layout, events, 100)
+	wantEvents(t, data, nil, events)
+	if groups := must(Open(data)).Groups; len(groups) != 2 {
+		t.Errorf("%d page groups", len(groups))
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -16,14 +18,33 @@ const (
 	maxTimestamp = 253402300799999
 )
 
-// A Writer builds files of one Layout, one after another. Keep it for as long
+// sumEveryRows is how many rows' cells are summed at once. Until then nothing
+// guards them, but each time costs a pass over all the columns.
+const sumEveryRows = 64
+
+// A Writer builds files of one Layout, one after another, and reads each back. Keep it for as long
 // as the Layout: it allocates little once its buffers have grown.
 type Writer struct {
 	file     *file
 	shredder *shred.Shredder
+	rewriter *Rewriter // if set, it shreds the values
 	rows     int64
-	last     Run
+	last     Run // its End is zero while the file is empty
+
+	summed    []int // how many values of each vector are in file.cells
+	badShapes int64
+	overBound int64
+	work      Work
 }
+
+// Work counts what writing some rows cost, in two units of several nanoseconds each.
+type Work struct {
+	Bytes   int64 // of the events
+	Entries int64 // of their typed columns, nulls included
+}
+
+// recordOverhead is about what an event takes in a batch beside its key, value and headers.
+const recordOverhead = 8
 
 // NewWriter fails only for a malformed layout.
 func NewWriter(layout Layout) (*Writer, error) {
@@ -35,18 +56,22 @@ func NewWriter(layout Layout) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
 	}
-	return &Writer{file: f, shredder: shredder}, nil
+	return &Writer{file: f, shredder: shredder, summed: make([]int, len(f.vectors))}, nil
 }
 
-// Add appends an event. Partitions must ascend, and offsets be dense in each.
+// Add appends an event. Partitions must ascend, and each offset in one must come
+// straight after the last event or hole.
 // No key, value, header or timestamp can make it fail.
 func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, r *record.Record) error {
-	run := Run{partition, offset, offset + 1, r.Timestamp, int64(len(r.Key) + len(r.Value) + len(r.Headers.Wire))}
-	if partition < 0 || offset < 0 || w.rows > 0 && !run.follows(w.last) {
-		return fmt.Errorf("tablefile: partition %d offset %d cannot follow partition %d offset %d",
-			partition, offset, w.last.Partition, w.last.First)
+	run := Run{
+		Partition: partition, First: offset, End: offset + 1,
+		MaxTimestamp: r.Timestamp, Bytes: payloadBytes(r), Sum: eventHash(partition, offset, r),
 	}
-	w.last, w.rows = run, w.rows+1
+	if err := w.advance(run); err != nil {
+		return err
+	}
+	w.rows++
+	w.work.Bytes += run.Bytes + recordOverhead
 
 	v := w.file.vectors
 	v[partitionLeaf].AddNumber(0, int64(partition))
@@ -55,17 +80,96 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	w.addTimestamp(r.Timestamp)
 	addNullable(&v[keyLeaf], 0, r.Key)
 	w.addHeaders(r.Headers)
-	w.addValue(r.Value)
+	w.addValue(r.Value, SchemaHeader(r.Headers))
 
-	if w.file.addRun(run); w.file.groupBytes >= maxGroupBytes || w.file.groupEntries >= maxGroupEntries {
-		w.file.endGroup()
+	w.file.addRun(run)
+	if w.file.groupBytes >= maxGroupBytes || w.file.groupEntries >= maxGroupEntries && w.columnsAreFull() {
+		w.endGroup()
+	} else if w.rows%sumEveryRows == 0 {
+		w.sumNewCells()
 	}
 	return nil
 }
 
-func (w *Writer) addValue(value []byte) {
+// columnsAreFull measures a page group that has many entries. A null takes an eighth
+// of the memory of a value, and a group costs memory for each column until its file
+// ends, so one that is mostly nulls goes on.
+func (w *Writer) columnsAreFull() bool {
+	const valueBytes = 8
+	size := 0
+	for i := range w.file.vectors {
+		size += w.file.vectors[i].Size()
+	}
+	w.file.groupEntries = size / valueBytes
+	return w.file.groupEntries >= maxGroupEntries*7/8
+}
+
+// SetOptions says how to lay out this file. It must come before the first event.
+func (w *Writer) SetOptions(options Options) { w.file.setOptions(options) }
+
+// Work returns what this file has cost so far.
+func (w *Writer) Work() Work { return w.work }
+
+// SkipAudit saves rendering each value of this file as it is added, since Finish
+// renders them all. A wrong shape then fails the file, where it would have kept
+// one value whole: the caller must be able to write the file again, with the audit.
+func (w *Writer) SkipAudit() { w.shredder.SkipAudit = true }
+
+func (w *Writer) sumNewCells() {
+	for i := range w.file.vectors {
+		v := &w.file.vectors[i]
+		w.file.cells += sumCells(v, w.summed[i])
+		w.summed[i] = v.Values()
+	}
+}
+
+func (w *Writer) endGroup() {
+	w.sumNewCells()
+	w.file.endGroup()
+	clear(w.summed)
+}
+
+// AddHole appends the offsets from first up to, but without, end, which have no
+// events. They must be in order, as for Add.
+func (w *Writer) AddHole(partition int32, first, end record.Offset, cause hole.Cause) error {
+	if cause == hole.None || cause > hole.Last || end <= first {
+		return fmt.Errorf("tablefile: offsets %d to %d of partition %d cannot be a hole of cause %v", first, end, partition, cause)
+	}
+	run := Run{Partition: partition, First: first, End: end}.Emptied(cause)
+	if err := w.advance(run); err != nil {
+		return err
+	}
+	w.file.addRun(run)
+	return nil
+}
+
+func (w *Writer) advance(run Run) error {
+	if run.Partition < 0 || run.First < 0 || w.last.End > 0 && !run.follows(w.last) {
+		return fmt.Errorf("tablefile: partition %d offset %d cannot follow partition %d offset %d",
+			run.Partition, run.First, w.last.Partition, w.last.End-1)
+	}
+	w.last = run
+	return nil
+}
+
+// SchemaHeader returns the value of the last shred.SchemaHeader, or nil.
+func SchemaHeader(headers record.Headers) (last []byte) {
+	for key, value := range headers.All() {
+		if string(key) == shred.SchemaHeader {
+			last = value
+		}
+	}
+	return last
+}
+
+func (w *Writer) addValue(value, schemaHeader []byte) {
 	v := w.file.vectors
-	row := w.shredder.Shred(value)
+	var row shred.Row
+	if w.rewriter != nil {
+		row = w.rewriter.shredAgain(value, schemaHeader)
+	} else {
+		row = w.shredder.ShredNamed(value, schemaHeader)
+	}
 	if row.Shape != nil {
 		value = nil
 	}
@@ -73,6 +177,13 @@ func (w *Writer) addValue(value []byte) {
 	addNullable(&v[errorLeaf], 0, row.Unfit)
 	addNullable(&v[shapeLeaf], 0, row.Shape)
 	w.file.groupEntries += row.Entries
+	w.work.Entries += int64(row.Entries)
+	if row.OverBound {
+		w.overBound++
+	}
+	if row.AuditFailed {
+		w.badShapes++
+	}
 }
 
 func (w *Writer) addTimestamp(millis int64) {
@@ -119,40 +230,63 @@ func addNullable(v *column.Vector, rep uint8, b []byte) {
 	}
 }
 
-// Cut suggests that a row group end here, because what follows is read by
+// Survey reports to v the members of the values from now on for which there is no
+// column, until the file is finished or reset.
+func (w *Writer) Survey(v *shred.Survey) { w.shredder.Survey(v) }
+
+// Cut suggests that a page group end here, because what follows is read by
 // others. It is ignored while the group is small.
 func (w *Writer) Cut() {
 	if w.file.groupBytes >= minGroupBytes {
-		w.file.endGroup()
+		w.endGroup()
 	}
 }
 
 // Rows returns the number of events added to this file.
 func (w *Writer) Rows() int64 { return w.rows }
 
-// Len returns the size of the row groups that have ended.
-func (w *Writer) Len() int { return len(w.file.out) }
+// Len returns the size of the page groups that have ended.
+func (w *Writer) Len() int { return len(w.file.out) + int(w.file.open.bytes) }
 
 // Memory returns roughly how many bytes w holds.
 func (w *Writer) Memory() int64 {
 	const planBytes = 2 << 10 // for each column
-	size := cap(w.file.out)
+	size := cap(w.file.out) + int(w.file.open.bytes)
 	for i := range w.file.vectors {
 		size += planBytes + w.file.vectors[i].Capacity()
 	}
 	return int64(size)
 }
 
-// Finish returns the file, which the caller owns, and begins the next.
-func (w *Writer) Finish() ([]byte, Info) {
-	info := w.file.finish()
-	data := bytes.Clone(w.file.out) // cheaper than growing and clearing a new buffer
-	w.Reset()
-	return data, info
+// Finish returns the file, which the caller owns, and begins the next. If all that
+// was added is holes, the file has no bytes. The level says whether the file may
+// store its sums. Finish fails only with ErrMismatch.
+func (w *Writer) Finish(at level.Level) ([]byte, Info, error) {
+	defer w.Reset()
+	data, info, err := w.finish(at)
+	w.file.out = nil
+	return data, info, err
+}
+
+// finish returns the file in w's own buffer.
+func (w *Writer) finish(at level.Level) ([]byte, Info, error) {
+	w.endGroup()
+	info, err := w.file.finish(at >= level.Sums)
+	if err != nil {
+		return nil, Info{}, err
+	}
+	info.BadShapes = w.badShapes
+	info.OverBound = w.overBound
+	return w.file.out, info, nil
 }
 
 // Reset drops all that was added since the last Finish.
 func (w *Writer) Reset() {
 	w.file.reset()
-	w.rows = 0
+	w.shredder.Survey(nil)
+	w.rows, w.last = 0, Run{}
+	clear(w.summed)
+	w.badShapes, w.overBound = 0, 0
+	w.work = Work{}
+	w.shredder.SkipAudit = false
 }

@@ -14,8 +14,7 @@ import (
 // has met yet.
 const Sound verify.Promise = "sound"
 
-// audit reads no events, since the load has compared them all.
-func (r *Report) audit(ctx context.Context, info up.Info) error {
+func (r *Report) audit(ctx context.Context, info up.Info, depth check.Depth) error {
 	store, err := objstore.NewS3(ctx, info.S3.Config())
 	if err != nil {
 		return err
@@ -25,7 +24,7 @@ func (r *Report) audit(ctx context.Context, info up.Info) error {
 		return err
 	}
 	defer cat.Close()
-	found, err := check.Run(ctx, check.Config{Catalog: cat, Store: store, Bucket: info.S3.Bucket, Depth: check.Names})
+	found, err := check.Run(ctx, check.Config{Catalog: cat, Store: store, Bucket: info.S3.Bucket, Depth: depth})
 	for _, v := range found.Found {
 		r.Add(Sound, v.In+": "+v.What)
 	}

@@ -16,14 +16,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/lab/check"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/lab/wire"
 	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 	"github.com/tarnhq/tarn/internal/node/certs"
-	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 const (
@@ -40,7 +39,7 @@ type Config struct {
 	Cluster up.Config
 	// Load is the traffic. Its addresses are filled in, and its seed is the schedule's too.
 	Load load.Config
-	// NoSchemas leaves values binary in the tables.
+	// NoSchemas leaves JSON to inference, and other values binary in the tables.
 	NoSchemas bool
 	// Kinds are the faults to draw from. Empty means all.
 	Kinds []Kind
@@ -52,6 +51,13 @@ type Config struct {
 	Longest time.Duration
 	// Drill, if set, replaces the schedule.
 	Drill Drill
+	// DrillOn is the role of the node that a slow drill hits. It is a broker if this is empty.
+	DrillOn up.Role
+	// UpgradeFrom, if set, is the tarn program of an earlier release. The cluster
+	// starts on that, and is upgraded during the faults.
+	UpgradeFrom string
+	// Damage, if set, spoils objects, reads and catalog disks beside the other faults.
+	Damage *Damage
 	// MemoryMiB, if set, is the limit of each broker and compactor, and they are held to it.
 	MemoryMiB int
 	// Witnesses adds clients that check the registry, groups, new topics, single attempts and rights.
@@ -74,6 +80,19 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		switchboard.tls = sync.OnceValues(func() (*certs.Source, error) { return up.NodeTLS(config.Cluster.Dir) })
 	}
 	config.Cluster.Detour = switchboard.detour
+	var spoiler *damager
+	if config.Damage != nil {
+		spoiler = newDamager(config)
+		defer spoiler.close()
+		config.Cluster.Detour = spoiler.detour(switchboard.detour)
+	}
+	var upgrade *upgrader
+	if config.UpgradeFrom != "" {
+		var err error
+		if upgrade, err = newUpgrader(&config); err != nil {
+			return nil, err
+		}
+	}
 	cluster, err := up.Start(ctx, config.Cluster)
 	if err != nil {
 		return nil, err
@@ -102,13 +121,24 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer cat.Close()
+	if spoiler != nil {
+		if err := spoiler.attach(ctx, info, cat, &traffic); err != nil {
+			return nil, err
+		}
+	}
 	var unhealed error
-	var delegated int
 	traffic.During = func(during context.Context) {
 		var watching sync.WaitGroup
 		watching.Go(func() { stand.watch(during, witnesses) })
-		watching.Go(func() { index.WatchHurry(during, cat, func(topic.ID) { delegated++ }) })
+		if upgrade != nil {
+			watching.Go(func() { upgrade.run(ctx, n) })
+		}
+		healed := make(chan struct{})
+		if spoiler != nil {
+			watching.Go(func() { spoiler.vandal.Load().Run(ctx, during, healed) })
+		}
 		n.run(during, faults)
+		close(healed)
 		watching.Wait()
 		healing, cancel := context.WithTimeout(ctx, healTimeout)
 		defer cancel()
@@ -120,21 +150,28 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 
 	report := newReport(result, n.done, config.Load.Duration)
-	report.Delegated = delegated
 	stand.conclude(ctx, witnesses)
 	stand.testify(report)
+	if upgrade != nil {
+		report.judgeUpgrade(upgrade)
+	}
+	depth := check.Names // the load has compared all events
+	if spoiler != nil {
+		spoiler.testify(ctx, report)
+		depth = check.Files // but with the files as they were written
+	}
 	if config.Drill != "" {
-		report.judgeDrill(config.Load.Duration)
+		report.judgeDrill(config.Drill, config.Load.Duration)
 	}
 	if self, _ := os.Executable(); config.MemoryMiB > 0 && !hasRaceDetector(cmp.Or(config.Cluster.Binary, self)) {
 		report.judgeMemory(cluster.Info(), config.MemoryMiB)
 	}
 	if unhealed != nil {
 		report.Add(verify.Recovers, unhealed.Error())
-	} else if err := report.audit(ctx, info); err != nil {
+	} else if err := report.audit(ctx, info, depth); err != nil {
 		return nil, err
 	}
-	if err := report.judgeLogs(info); err != nil {
+	if err := report.judgeLogs(info, n.rotten); err != nil {
 		return nil, err
 	}
 	return report, nil
@@ -144,6 +181,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 func (c *Config) prepare(ctx context.Context) error {
 	if c.MeanGap <= 0 {
 		return errors.New("the gap between faults must be positive")
+	}
+	if err := c.checkDamage(); err != nil {
+		return err
 	}
 	c.Cluster.StoreProfile = cmp.Or(c.Cluster.StoreProfile, "standard")
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
@@ -177,6 +217,7 @@ func (c *Config) traffic(info up.Info, dial wire.DialFunc) load.Config {
 	traffic.Untimed, traffic.Grace, traffic.RequestTimeout = true, c.Cluster.Grace, clientTimeout
 	traffic.Dial, traffic.HTTP = info.Security.Over(dial), cmp.Or(traffic.HTTP, addresses.HTTP)
 	traffic.Progress, traffic.Logger = c.Progress, c.Logger
+	traffic.HearLateAcks = c.Drill == "" // a drill times clients that move at once
 	return traffic
 }
 

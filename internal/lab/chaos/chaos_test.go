@@ -28,7 +28,7 @@ func TestASeedGivesOneScheduleWithEveryKindAndNoTwoFaultsOnANode(t *testing.T) {
 		}
 	}
 	schedule := func(seed uint64) []fault {
-		return must(plan(Config{WrongClocks: true, Cluster: up.Config{Secure: true}, Load: load.Config{Seed: seed, Duration: time.Hour}, MeanGap: 3 * time.Second}, info))
+		return must(plan(Config{WrongClocks: true, Damage: &Damage{}, Cluster: up.Config{Secure: true}, Load: load.Config{Seed: seed, Duration: time.Hour}, MeanGap: 3 * time.Second}, info))
 	}
 	if first := fmt.Sprint(schedule(1)); first != fmt.Sprint(schedule(1)) || first == fmt.Sprint(schedule(2)) {
 		t.Error("the schedule does not follow from the seed")

@@ -5,8 +5,10 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 )
 
 var errDiskBusy = errors.New("another member has not yet recovered from losing its disk")
@@ -51,6 +53,21 @@ func (n *nemesis) fullDisk(f running) error {
 		return err
 	}
 	return nil
+}
+
+// slowDisk is drawn only if the nodes run the build of package wrongclock.
+const slowDisk Kind = "slow-disk"
+
+// slowSync is what a sync takes on a disk that does twenty operations a second.
+const slowSync = 400 * time.Millisecond
+
+func (n *nemesis) slowDisk(f running) error {
+	disks := wrongclock.Clocks(n.config.Cluster.Dir)
+	if err := disks.SlowDisk(f.node.Name, slowSync); err != nil {
+		return err
+	}
+	f.wait()
+	return disks.SlowDisk(f.node.Name, 0)
 }
 
 // loseDisk keeps other disks safe until the member says that it is ready again.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"debug/buildinfo"
 	"fmt"
 	"maps"
@@ -18,7 +19,8 @@ import (
 
 // Drill is one long strain in place of a schedule of faults, so that the way
 // back to normal can be timed. It starts a quarter of the way into the run, and
-// lasts a minute or half the run, as the workload surge does.
+// lasts a minute or half the run, as the workload surge does. Each of the slow
+// kinds of fault is a drill too, on a broker, the busiest compactor or the catalog's leader.
 type Drill string
 
 const (
@@ -30,11 +32,14 @@ const (
 const (
 	Bounded   verify.Promise = "bounded"        // brokers and compactors stay within their memory
 	Retriable verify.Promise = "retriable"      // in a drill, producers are slowed or told to retry, and none gives up
+	Avoided   verify.Promise = "avoided"        // new events are on time again 5 s after a node has become slow, and tables stay so
 	Normal    verify.Promise = "back-to-normal" // service is normal within 30 s of a drill's end
 )
 
 const (
-	maxRecovery = 30 * time.Second
+	maxRecovery  = 30 * time.Second
+	maxAvoidance = 5 * time.Second
+	maxTableLag  = 15 * time.Second
 	// normalFor is how many seconds in a row must keep the promised times.
 	normalFor = 10
 )
@@ -45,24 +50,48 @@ func drillSpan(duration time.Duration) (from, to time.Duration) {
 
 func planDrill(config Config, info up.Info) ([]fault, error) {
 	from, to := drillSpan(config.Load.Duration)
+	if config.Drill.isSlow() {
+		return planSlowDrill(config, info)
+	}
 	if config.Load.Duration-to < maxRecovery+normalFor*time.Second {
 		return nil, fmt.Errorf("a drill of %v leaves too little time to see it end; use --duration 135s", config.Load.Duration)
 	}
 	if config.Drill == SurgeDrill {
 		return nil, nil
 	}
-	i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == Kind(config.Drill) })
+	i := slices.IndexFunc(kinds, config.Drill.is)
 	if i < 0 {
 		return nil, fmt.Errorf("there is no drill %q", config.Drill)
 	}
 	return []fault{{kind: &kinds[i], at: from, length: to - from, targets: info.Role(up.Store)}}, nil
 }
 
-func (r *Report) judgeDrill(duration time.Duration) {
+func planSlowDrill(config Config, info up.Info) ([]fault, error) {
+	k := &kinds[slices.IndexFunc(kinds, config.Drill.is)]
+	role := cmp.Or(config.DrillOn, up.Broker)
+	if !slices.Contains(k.roles, role) {
+		return nil, fmt.Errorf("the drill %q cannot be done on a %s; see --drill-on", k.name, role)
+	}
+	if flag := flagLacking(config, k.name); flag != "" {
+		return nil, fmt.Errorf("the drill %q needs %s", k.name, flag)
+	}
+	from, to := drillSpan(config.Load.Duration)
+	return []fault{{kind: k, at: from, length: to - from, targets: info.Role(role), aimed: true}}, nil
+}
+
+func (d Drill) is(k kind) bool { return k.name == Kind(d) }
+
+func (d Drill) isSlow() bool { return Kind(d) == slowDisk || slices.ContainsFunc(slowKinds, d.is) }
+
+func (r *Report) judgeDrill(drill Drill, duration time.Duration) {
 	if r.Refused > 0 {
 		r.Add(Retriable, fmt.Sprintf("%d events were never acknowledged", r.Refused))
 	}
-	_, end := drillSpan(duration)
+	start, end := drillSpan(duration)
+	if drill.isSlow() {
+		r.judgeAvoidance(start, end)
+		return
+	}
 	took, found := recovery(r.Timeline, end, duration, r.Acked, r.OfferedPerS)
 	if !found {
 		r.Add(Normal, fmt.Sprintf("service was not normal again in the %v that the run had left", duration-end))
@@ -70,6 +99,23 @@ func (r *Report) judgeDrill(duration time.Duration) {
 	}
 	if r.RecoveryS = new(took.Seconds()); took > maxRecovery {
 		r.Add(Normal, fmt.Sprintf("service was normal again only after %v", took))
+	}
+}
+
+// judgeAvoidance finds the last second of a slow drill in which more than one event in a hundred was sent to be late.
+func (r *Report) judgeAvoidance(start, end time.Duration) {
+	var took time.Duration
+	for _, s := range r.Timeline {
+		if s.At > start && s.At <= end && r.LatePercent(s) > 1 {
+			took = s.At - start
+		}
+	}
+	r.AvoidedS = new(took.Seconds())
+	if took > maxAvoidance {
+		r.Add(Avoided, fmt.Sprintf("events that were sent %v after a node became slow were still late", took))
+	}
+	if i := slices.IndexFunc(r.Timeline, func(s load.Second) bool { return s.At > start && s.TableLag > maxTableLag }); i >= 0 {
+		r.Add(Avoided, fmt.Sprintf("a table was over %v behind, %v after a node became slow", maxTableLag, r.Timeline[i].At-start))
 	}
 }
 
@@ -81,7 +127,7 @@ func recovery(timeline []load.Second, end, duration time.Duration, events int64,
 	for i, s := range timeline {
 		unread -= float64(s.Consumed)
 		behind := unread - perS*(duration-s.At).Seconds()
-		if s.At <= end || s.At > duration || s.P99Ms > 1000 || s.TableLag > 15*time.Second || behind > perS {
+		if s.At <= end || s.At > duration || s.P99Ms > 1000 || s.TableLag > maxTableLag || behind > perS {
 			normal = 0
 		} else if normal++; normal == normalFor {
 			return max(0, timeline[i+1-normalFor].At-time.Second-end), true

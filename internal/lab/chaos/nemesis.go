@@ -30,6 +30,8 @@ type nemesis struct {
 
 	mu   sync.Mutex
 	done map[Kind]int
+	// rotten has, by member, what it logged while it ran on a disk that was damaged under it.
+	rotten map[string][]up.LogSpan
 }
 
 // running is a fault on one node, if it has targets.
@@ -54,6 +56,7 @@ func newNemesis(cluster *up.Cluster, switchboard *switchboard, config Config) *n
 	n := &nemesis{
 		cluster: cluster, config: config, network: newNetwork(), switchboard: switchboard,
 		turns: map[string]chan struct{}{}, disk: make(chan struct{}, 1), clock: make(chan struct{}, 1), done: map[Kind]int{},
+		rotten: map[string][]up.LogSpan{},
 	}
 	for _, node := range cluster.Info().Nodes {
 		n.turns[node.Name] = make(chan struct{}, 1)
@@ -69,6 +72,9 @@ func (n *nemesis) run(ctx context.Context, faults []fault) {
 	for _, f := range faults {
 		if !sleep(ctx, time.Until(started.Add(f.at))) {
 			return
+		}
+		if f.aimed {
+			f.targets = []up.Node{n.busiest(ctx, f.targets)}
 		}
 		fmt.Fprintf(n.config.Progress, "%6v %v\n", f.at.Round(time.Second), f)
 		all.Go(func() { n.cause(ctx, f) })

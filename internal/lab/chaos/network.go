@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // impairment is what is wrong between the clients and one broker.
@@ -23,6 +24,9 @@ var errReplyLost = &net.OpError{Op: "read", Net: "tcp", Err: os.NewSyscallError(
 
 // network stands between the load's clients and the cluster.
 type network struct {
+	// slowness knows a broker by its address.
+	slowness slowness
+
 	mu    sync.Mutex
 	paths map[string]*atomic.Int32 // an impairment by address
 }
@@ -49,7 +53,7 @@ func (n *network) dial(ctx context.Context, network, address string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	return &impaired{Conn: conn, path: n.path(address)}, nil
+	return &impaired{Conn: conn, path: n.path(address), address: address, slowness: &n.slowness, out: delayLine{sink: conn}}, nil
 }
 
 // impaired is a connection that suffers what its path does. Once it has
@@ -59,6 +63,10 @@ type impaired struct {
 	path    *atomic.Int32
 	silent  atomic.Bool
 	replies int
+
+	address  string
+	slowness *slowness
+	out      delayLine
 }
 
 func (c *impaired) isSilent() bool {
@@ -72,7 +80,10 @@ func (c *impaired) Write(b []byte) (int, error) {
 	if c.isSilent() {
 		return len(b), nil
 	}
-	return c.Conn.Write(b)
+	if err := c.out.write(b, c.slowness.arrival(clients, c.address, len(b))); err != nil {
+		return 0, err
+	}
+	return len(b), nil
 }
 
 func (c *impaired) Read(b []byte) (int, error) {
@@ -88,6 +99,7 @@ func (c *impaired) Read(b []byte) (int, error) {
 			c.Close()
 			return 0, errReplyLost
 		default:
+			time.Sleep(time.Until(c.slowness.arrival(c.address, clients, n)))
 			return n, err
 		}
 	}

@@ -38,7 +38,7 @@ var (
 )
 
 // A long pause outlasts every lease, the clients' timeout, and the default grace period with its sweep.
-var kinds = []kind{
+var kinds = append([]kind{
 	{"kill", 6, anyRole, false, 8 * time.Second, (*nemesis).kill},
 	{"drain", 2, anyRole, false, 4 * time.Second, (*nemesis).drain},
 	{"pause", 6, anyRole, false, 40 * time.Second, (*nemesis).pause},
@@ -63,9 +63,27 @@ var kinds = []kind{
 	{"twin", 2, []up.Role{up.Compactor}, false, 15 * time.Second, (*nemesis).twin},
 	{longCut, 2, brokers, false, 20 * time.Second, (*nemesis).cutPastTheLease},
 	{wrongClock, 4, linked, false, 40 * time.Second, (*nemesis).setClock},
+	{slowDisk, 2, catalogs, false, 30 * time.Second, (*nemesis).slowDisk},
+	{rotDisk, 6, catalogs, false, 10 * time.Second, (*nemesis).rotDisk},
+	{damagedDisk, 4, catalogs, false, 2 * time.Second, (*nemesis).damagedDisk},
+}, slowKinds...)
+
+// allWays are the parts that a node talks to. The last two call on members of the catalog.
+var allWays = []up.Role{up.Store, up.Catalog, clients, up.Broker, up.Compactor}
+
+// slowKinds leave a node working, but badly.
+var slowKinds = []kind{
+	{"slow-network", 2, linked, false, 30 * time.Second, slowWays(delayed, allWays...)},
+	{"slow-to-store", 1, workers, false, 30 * time.Second, slowWays(delayed, up.Store)},
+	{"slow-to-catalog", 1, workers, false, 30 * time.Second, slowWays(delayed, up.Catalog)},
+	{"slow-to-clients", 1, brokers, false, 15 * time.Second, slowWays(delayed, clients)},
+	{"lossy", 1, linked, false, 30 * time.Second, slowWays(lossy, allWays...)},
+	{"capped", 1, linked, false, 30 * time.Second, slowWays(capped, allWays...)},
+	{"slow-cpu", 1, linked, false, 30 * time.Second, stopping(80*time.Millisecond, 20*time.Millisecond)},
+	{"stutter", 1, linked, false, 30 * time.Second, stopping(400*time.Millisecond, 600*time.Millisecond)},
 }
 
-// Kinds lists the faults that a run can draw from.
+// Kinds lists the faults that a run draws from unless it is told otherwise.
 func Kinds() (names []Kind) {
 	for _, k := range kinds {
 		names = append(names, k.name)
@@ -80,6 +98,8 @@ type fault struct {
 	kind       *kind
 	at, length time.Duration
 	targets    []up.Node
+	// aimed faults hit only the one of their targets that is busiest when they begin.
+	aimed bool
 }
 
 func (f fault) String() string {
@@ -131,8 +151,8 @@ func plan(config Config, info up.Info) ([]fault, error) {
 func deckOf(config Config, info up.Info) (deck []*kind, err error) {
 	wanted := config.Kinds
 	for _, name := range wanted {
-		if !slices.Contains(Kinds(), name) {
-			return nil, fmt.Errorf("there is no fault %q; choose from %v", name, Kinds())
+		if known := slices.Concat(Kinds(), attackKinds()); !slices.Contains(known, name) {
+			return nil, fmt.Errorf("there is no fault %q; choose from %v", name, known)
 		}
 		if flag := flagLacking(config, name); flag != "" {
 			return nil, fmt.Errorf("the fault %q needs %s", name, flag)
@@ -146,6 +166,11 @@ func deckOf(config Config, info up.Info) (deck []*kind, err error) {
 			deck = append(deck, slices.Repeat([]*kind{k}, k.weight)...)
 		}
 	}
+	for i := range attacks {
+		if slices.Contains(wanted, attacks[i].name) || slices.Contains(wanted, allAttacks) {
+			deck = append(deck, &attacks[i])
+		}
+	}
 	if len(deck) == 0 {
 		return nil, errors.New("faults of the catalog need at least three catalog members")
 	}
@@ -155,10 +180,12 @@ func deckOf(config Config, info up.Info) (deck []*kind, err error) {
 // flagLacking returns the flag without which a kind cannot be caused, if it was not given.
 func flagLacking(config Config, name Kind) string {
 	switch {
-	case name == wrongClock && !config.WrongClocks:
+	case (name == wrongClock || name == slowDisk) && !config.WrongClocks:
 		return "--wrong-clocks"
 	case name == longCut && !config.Cluster.Secure:
 		return "--secure"
+	case (name == rotDisk || name == damagedDisk) && config.Damage == nil:
+		return "--damage"
 	}
 	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/lab/damage"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
@@ -24,10 +25,15 @@ type Report struct {
 	AckedUnderFaults int64 `json:"acked_under_faults"`
 	// Witnessed counts the rounds in which a witness got all its answers.
 	Witnessed map[verify.Promise]int `json:"witnessed,omitempty"`
-	// Delegated counts the union reads that were heard asking the compactors to hurry.
-	Delegated int `json:"delegated_union_reads"`
 	// RecoveryS is the time from a drill's end to normal service.
 	RecoveryS *float64 `json:"recovery_s,omitempty"`
+	// AvoidedS is the time from the start of a slow drill until new events were on time again.
+	AvoidedS *float64 `json:"avoided_s,omitempty"`
+	// DamageFaults counts those of Damage, and the catalog's damaged disks.
+	DamageFaults int            `json:"damage_faults,omitempty"`
+	Damage       *damage.Report `json:"damage,omitempty"`
+	// UpgradedAtS is how far into the run the format level had been raised.
+	UpgradedAtS *float64 `json:"upgraded_at_s,omitempty"`
 }
 
 func newReport(result *load.Report, done map[Kind]int, duration time.Duration) *Report {
@@ -43,9 +49,11 @@ func newReport(result *load.Report, done map[Kind]int, duration time.Duration) *
 	return report
 }
 
-func (r *Report) judgeLogs(info up.Info) error {
+// judgeLogs excuses a member that crashes on damage under it, since bbolt reads
+// mapped memory. Its next start must not crash.
+func (r *Report) judgeLogs(info up.Info, rotten map[string][]up.LogSpan) error {
 	for _, node := range info.Nodes {
-		crash, err := node.Crash()
+		crash, err := node.Crash(rotten[node.Name]...)
 		if err != nil {
 			return err
 		}
@@ -62,11 +70,17 @@ func (r *Report) Summary() string {
 	if len(r.Witnessed) > 0 {
 		summary += fmt.Sprintf("witnesses' rounds: %s\n", listCounts(r.Witnessed))
 	}
-	if r.Delegated > 0 {
-		summary += fmt.Sprintf("%d union reads left their tail to the compactors\n", r.Delegated)
-	}
 	if r.RecoveryS != nil {
 		summary += fmt.Sprintf("service was normal again %.0f s after the drill\n", *r.RecoveryS)
+	}
+	if r.AvoidedS != nil {
+		summary += fmt.Sprintf("new events were on time again %.0f s after the node became slow\n", *r.AvoidedS)
+	}
+	if r.UpgradedAtS != nil {
+		summary += fmt.Sprintf("the upgrade was complete %.0f s into the run\n", *r.UpgradedAtS)
+	}
+	if r.Damage != nil {
+		summary += r.Damage.Summary()
 	}
 	return summary + r.Report.Summary()
 }

@@ -16,11 +16,12 @@ const relayBytes = 64 << 10
 // switchboard relays the connections between nodes. During a partition it
 // holds bytes back and tells nobody, and afterwards it delivers them, as TCP does.
 type switchboard struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	err     error                         // from detour
-	tls     func() (*certs.Source, error) // nil for an open cluster
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	err      error                         // from detour
+	tls      func() (*certs.Source, error) // nil for an open cluster
+	slowness slowness
 
 	mu      sync.Mutex
 	rules   map[*barrier]chan struct{} // each is closed when its barrier is lifted
@@ -156,6 +157,7 @@ func (s *switchboard) caller(request []byte) string {
 
 // pump passes on bytes, and then the end of the stream.
 func (s *switchboard) pump(source, sink net.Conn, sender, receiver string, held []byte) {
+	line := delayLine{sink: sink}
 	buffer := make([]byte, relayBytes)
 	for ended := false; ; {
 		for lifted := s.obstacle(sender, receiver, len(held)); lifted != nil; lifted = s.obstacle(sender, receiver, len(held)) {
@@ -165,7 +167,8 @@ func (s *switchboard) pump(source, sink net.Conn, sender, receiver string, held 
 				return
 			}
 		}
-		if _, err := sink.Write(held); err != nil || ended {
+		if err := line.write(held, s.slowness.arrival(sender, receiver, len(held))); err != nil || ended {
+			line.wait()
 			if sealed, ok := sink.(*tls.Conn); ok {
 				sink = sealed.NetConn()
 			}

@@ -23,12 +23,14 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/lab/login"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/restore"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -87,7 +89,7 @@ type audit struct {
 // Run audits a cluster. An error means that the audit could not be finished; the
 // Report then holds what it had found.
 func Run(ctx context.Context, cfg Config) (*Report, error) {
-	cfg.Catalog, cfg.Store = readOnlyCatalog{cfg.Catalog}, readOnlyStore{cfg.Store}
+	cfg.Catalog, cfg.Store = readOnlyCatalog{cfg.Catalog}, readOnlyStore{inspect.Store{Store: cfg.Store}}
 	a := &audit{
 		Config: cfg, index: index.NewReader(cfg.Store, indexCacheBytes), log: lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		snapshots: snapshot.Reader{Store: cfg.Store, Bucket: iceberg.Bucket(cfg.Bucket)}, memory: semaphore.NewWeighted(maxHeldBytes),
@@ -106,7 +108,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 }
 
 func (a *audit) run(ctx context.Context) error {
-	if _, err := cluster.Join(ctx, a.Catalog, a.Store); unreachable(err) {
+	if _, err := cluster.Join(ctx, a.Catalog, a.Store); inspect.Unreachable(err) {
 		return err
 	} else if err != nil {
 		// Whatever else this catalog says is about some other bucket.
@@ -129,7 +131,7 @@ func (a *audit) run(ctx context.Context) error {
 	var lanesErr error
 	var lanes sync.WaitGroup
 	lanes.Go(func() {
-		lanesErr = a.settle(ctx, subject{name: "lanes"}, func(ctx context.Context, p *pass) error { return p.lanes(ctx, topics.Lanes()) })
+		lanesErr = a.settle(ctx, subject{name: "lanes"}, func(ctx context.Context, p *pass) error { return p.lanes(ctx, index.BandsInUse(topics)) })
 	})
 	err = each(topics.All(), func(t *topic.Topic) error {
 		return a.settle(ctx, subjectOf(t), func(ctx context.Context, p *pass) error { return p.table(ctx, t) })
@@ -168,7 +170,7 @@ func (a *audit) forgiveDeleted(ctx context.Context) error {
 }
 
 // ownFolders hold objects that the catalog never names.
-var ownFolders = []string{cluster.Folder, sweep.Folder, backup.Folder, restore.Folder}
+var ownFolders = []string{cluster.Folder, sweep.Folder, backup.Folder, restore.Folder, repair.Folder}
 
 // weigh adds up the bucket. Under load the unnamed objects include all that are
 // newer than the audit's reading of the catalog.

@@ -3,14 +3,17 @@ package check_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/lab/check"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -112,7 +115,7 @@ func (s *scene) commit(indexed func(*index.Proposal) bool, listed func(*iceberg.
 	}
 	if next.Iceberg = table.Root.Iceberg; listed(&file) {
 		writer := snapshot.NewWriter(snapshot.Config{Store: s.Store, Bucket: tabletest.Bucket, Cluster: s.Cluster, Grace: s.Grace}, s.orders.ID)
-		next.Iceberg, err = writer.Commit(s.t.Context(), next.Iceberg, iceberg.Schema{Columns: column.Own()}, snapshot.Change{Add: []iceberg.DataFile{file}})
+		next.Iceberg, err = writer.Commit(s.t.Context(), next.Iceberg, next.Iceberg.Schema(level.Newest, tablefile.Layout{}), snapshot.Change{Add: []iceberg.DataFile{file}})
 		s.Must(err)
 	}
 	_, err = s.Catalog.Commit(s.t.Context(), table.Root.Swap(s.orders.ID, next, table.Proposals))
@@ -156,7 +159,7 @@ func TestEachKindOfDamageIsFoundAndNamed(t *testing.T) {
 		{"damaged user", check.Names, func(s *scene) string { s.write(catalog.Put("access/user/bob", []byte("?"))); return "access/user/bob" }},
 		{"lost root", check.Names, func(s *scene) string {
 			s.Commit(s.orders)
-			s.write(catalog.Delete(lane.ID(0).Traces()[1]), catalog.Delete(catalog.Key(index.RootKey(s.orders.ID))))
+			s.write(lane.ID(0).Drop()[1], catalog.Delete(catalog.Key(index.RootKey(s.orders.ID))))
 			return "partition 0 ends at offset 0"
 		}},
 		{"file in the index alone", check.Names, func(s *scene) string { return s.commit(yes, no) }},
@@ -241,4 +244,27 @@ func TestStoreThatFailsIsAnErrorAndNoViolation(t *testing.T) {
 	if err == nil || report.Violations > 0 {
 		t.Errorf("got error %v and\n%s", err, report.Summary())
 	}
+}
+
+func TestOneBadReadOfEverythingIsNoViolation(t *testing.T) {
+	s := newScene(t)
+	s.indexPage()
+	s.Produce(s.orders)
+	if report := s.audit(&misreading{Store: s.Store}, check.Files); report.Violations > 0 {
+		t.Error(report.Summary())
+	}
+}
+
+// misreading flips a bit in the first answer to each request.
+type misreading struct {
+	objstore.Store
+	asked sync.Map
+}
+
+func (m *misreading) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, err := m.Store.Get(ctx, name, r)
+	if _, again := m.asked.LoadOrStore(fmt.Sprint(name, r), true); err == nil && !again {
+		data[len(data)/2] ^= 1
+	}
+	return data, err
 }

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,11 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -26,8 +23,9 @@ import (
 type piece struct {
 	object     string
 	partition  int32
-	first, end record.Offset
-	sum        uint64
+	first, end record.Offset // its first event, and the offset after its last
+	sparse     bool          // there are holes between those
+	sum        uint64        // covers each event's offset too
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -62,17 +60,15 @@ type summer struct {
 	object string
 	starts index.Offsets
 	pieces []piece
-	latest map[int32]int64 // each partition's largest timestamp
+	events int64
 }
 
 func newSummer(object string, starts index.Offsets) *summer {
-	return &summer{object: object, starts: starts, latest: map[int32]int64{}}
+	return &summer{object: object, starts: starts}
 }
 
 func (s *summer) add(partition int32, offset record.Offset, r *record.Record) {
-	if latest, ok := s.latest[partition]; !ok || r.Timestamp > latest {
-		s.latest[partition] = r.Timestamp
-	}
+	s.events++
 	if offset < s.starts.At(partition) {
 		return
 	}
@@ -80,7 +76,9 @@ func (s *summer) add(partition int32, offset record.Offset, r *record.Record) {
 		s.pieces = append(s.pieces, piece{object: s.object, partition: partition, first: offset})
 	}
 	last := &s.pieces[len(s.pieces)-1]
-	last.end, last.sum = offset+1, last.sum+hashOf(offset, r)
+	last.sparse = last.sparse || offset > max(last.first, last.end)
+	last.end = offset + 1
+	last.sum += hashOf(offset, r)
 }
 
 // readAll returns the pieces of those objects that are sound, in order.
@@ -108,44 +106,39 @@ func (a *audit) once(ctx context.Context, key any, object string, r objstore.Ran
 		return nil, err
 	}
 	defer a.memory.Release(held)
-	data, err := a.Store.Get(ctx, object, r)
-	if err != nil {
-		return nil, err
+	var pieces []piece
+	err := inspect.Confirm(ctx, func(ctx context.Context) error {
+		data, err := a.Store.Get(ctx, object, r)
+		if err != nil {
+			return err
+		}
+		if pieces, err = examine(data); err != nil {
+			return fmt.Errorf("%s: %w", object, err)
+		}
+		return nil
+	})
+	// One that is missing is only a suspect, and is asked for again.
+	if !errors.Is(err, objstore.ErrNotFound) {
+		a.done.Store(key, true)
 	}
-	a.done.Store(key, true)
-	pieces, err := examine(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", object, err)
-	}
-	return pieces, nil
+	return pieces, err
 }
 
 // readBlock checks a share's records in an entry's block against the entry.
 func (a *audit) readBlock(ctx context.Context, share topic.Share, e *lane.Entry, starts index.Offsets) ([]piece, error) {
-	key, r := struct {
+	if e.IsHole() {
+		return nil, nil
+	}
+	key := struct {
 		topic.Share
 		lane.Position
-	}{share, e.Position}, objstore.Range{Offset: e.Block.Offset, Length: e.Block.Length}
-	return a.once(ctx, key, e.Block.Segment, r, func(data []byte) ([]piece, error) {
-		block, err := segment.Decode(data, nil)
-		if err != nil {
+	}{share, e.Position}
+	return a.once(ctx, key, e.Block.Segment, inspect.BlockRange(e), func(data []byte) ([]piece, error) {
+		s := newSummer(e.Block.Segment, starts)
+		if err := inspect.Block(data, share, e, s.add); err != nil {
 			return nil, err
 		}
-		s := newSummer(e.Block.Segment, starts)
-		for partition, slot := range share.Partitions() {
-			run := e.Runs[slot]
-			batches, err := e.Batches(block, slot)
-			if err == nil {
-				err = record.Scan(batches, func(i record.Offset, r *record.Record) error { s.add(partition, run.First+i, r); return nil })
-			}
-			if err != nil {
-				return nil, err
-			}
-			if run.End > run.First && s.latest[partition] != run.MaxTimestamp {
-				return nil, fmt.Errorf("partition %d has other timestamps than entry %d of lane %d says", partition, e.Position, e.Lane)
-			}
-			a.stored.Add(int64(run.End - run.First))
-		}
+		a.stored.Add(s.events)
 		return s.pieces, nil
 	})
 }
@@ -153,48 +146,19 @@ func (a *audit) readBlock(ctx context.Context, share topic.Share, e *lane.Entry,
 // readFile checks a table file against its index node and its manifest entry,
 // which may be nil.
 func (a *audit) readFile(ctx context.Context, n *index.Node, listed *iceberg.DataFile, starts index.Offsets) ([]piece, error) {
+	if !n.HasObject() {
+		return nil, nil
+	}
 	return a.once(ctx, n.Object, n.Object, objstore.Range{Length: n.Size}, func(data []byte) ([]piece, error) {
-		info, err := tablefile.Survey(data)
-		if err != nil {
-			return nil, err
-		}
-		footer, err := tablefile.Open(data)
 		s := newSummer(n.Object, starts)
-		for i := 0; err == nil && i < len(footer.Groups); i++ {
-			err = footer.Decode(i, footer.Groups[i].Of(data), nil, func(e *tablefile.Event) error { s.add(e.Partition, e.Offset, &e.Record); return nil })
+		info, err := inspect.File(data, n, s.add)
+		if err == nil && listed != nil {
+			err = inspect.Stats(listed, &info)
 		}
 		if err != nil {
 			return nil, err
 		}
-		a.stored.Add(info.Rows)
-		sameRun := func(have tablefile.Run, want index.Run) bool {
-			return want == index.Run{Partition: have.Partition, First: have.First, End: have.End, MaxTimestamp: s.latest[have.Partition]}
-		}
-		if !slices.EqualFunc(info.Runs, n.Runs, sameRun) || objstore.Range(info.Footer) != n.Footer || info.MinCommit != n.MinCommit || info.MaxCommit != n.MaxCommit {
-			return nil, errors.New("it holds other offsets or times than the index says")
-		}
-		if listed != nil {
-			err = matchStats(listed, &info)
-		}
-		return s.pieces, err
+		a.stored.Add(s.events)
+		return s.pieces, nil
 	})
-}
-
-// matchStats checks what engines prune and split by. A manifest may leave any
-// of it out.
-func matchStats(listed *iceberg.DataFile, info *tablefile.Info) error {
-	if len(listed.Splits) > 0 && !slices.Equal(listed.Splits, info.Splits) {
-		return errors.New("its row groups are not where its manifest says")
-	}
-	for _, said := range listed.Stats {
-		var is column.Stats
-		if i := slices.IndexFunc(info.Stats, func(s column.Stats) bool { return s.ID == said.ID }); i >= 0 {
-			is = info.Stats[i]
-		}
-		if said.Values > 0 && (said.Values != is.Values || said.Nulls != is.Nulls || said.NaNs != is.NaNs) ||
-			said.Lower != nil && !bytes.Equal(said.Lower, is.Lower) || said.Upper != nil && !bytes.Equal(said.Upper, is.Upper) {
-			return fmt.Errorf("its manifest has wrong statistics for column %d", said.ID)
-		}
-	}
-	return nil
 }

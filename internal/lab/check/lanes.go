@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -21,18 +23,14 @@ type joint struct {
 }
 
 // lanes audits the lanes below a bound, a band at a time.
-func (p *pass) lanes(ctx context.Context, bound lane.ID) error {
-	var bands []index.Band
-	for band := index.Band(0); band.FirstLane() < bound; band++ {
-		bands = append(bands, band)
-	}
+func (p *pass) lanes(ctx context.Context, bands []index.Band) error {
 	err := each(bands, func(band index.Band) error {
 		return p.judge(subject{name: fmt.Sprint("band ", band)}, p.band(ctx, band))
 	})
 	if err != nil {
 		return err
 	}
-	return p.inspect(ctx, segment.Folder, lane.Folder)
+	return p.holdAgainstListing(ctx, segment.Folder, lane.Folder)
 }
 
 func (p *pass) band(ctx context.Context, band index.Band) error {
@@ -49,7 +47,9 @@ func (p *pass) band(ctx context.Context, band index.Band) error {
 	return each(ids, func(id lane.ID) error {
 		s := subject{name: fmt.Sprint("lane ", id)}
 		// Joints first, because the catalog keeps a revision for seconds only.
-		joints, err := p.readJoints(ctx, view.Revision, id, topics.Tenants(id))
+		joints, err := confirmed(ctx, func(ctx context.Context) ([]joint, error) {
+			return p.readJoints(ctx, view.Revision, id, topics.Tenants(id))
+		})
 		if err := p.judge(s, err); err != nil {
 			return err
 		}
@@ -69,26 +69,9 @@ func (p *pass) history(ctx context.Context, s subject, id lane.ID) error {
 	}
 	p.count(Report{Entries: int64(len(entries))})
 	for _, object := range checkpoint.Objects() {
-		p.claim(object, claim{by: s})
+		p.claim(s, object, inspect.Claim{})
 	}
-	for i := 1; i < len(entries); i++ {
-		if before, e := entries[i-1], entries[i]; !follows(e, before) {
-			return fmt.Errorf("entry %d does not follow entry %d", e.Position, before.Position)
-		}
-	}
-	if _, err := p.log.Restore(ctx, id, checkpoint, entries); err != nil {
-		return err
-	}
-	return p.log.Verify(ctx, checkpoint)
-}
-
-func follows(e, before *lane.Entry) bool {
-	for slot, run := range e.Runs {
-		if run.First != before.Runs[slot].End {
-			return false
-		}
-	}
-	return e.Position == before.Position+1 && e.TimeMs >= before.TimeMs
+	return inspect.Confirm(ctx, func(ctx context.Context) error { return inspect.History(ctx, p.log, id, checkpoint, entries) })
 }
 
 func (p *pass) readJoints(ctx context.Context, at catalog.Revision, id lane.ID, tenants []topic.Tenant) ([]joint, error) {
@@ -135,31 +118,35 @@ func (p *pass) joint(ctx context.Context, j joint) error {
 			index.RootKey(j.Topic.ID), j.Lane, folded, j.newest.Position)
 	}
 	for _, e := range j.tail {
-		p.claim(e.Block.Segment, claim{by: s, size: e.Block.Offset + e.Block.Length})
+		if !e.IsHole() {
+			p.claim(s, e.Block.Segment, inspect.Claim{Size: e.Block.Offset + e.Block.Length})
+		}
 	}
 	ends := map[int32]record.Offset{}
 	for partition, slot := range j.Partitions() {
-		folded, err := p.index.End(ctx, j.root, partition)
+		folded, err := confirmed(ctx, func(ctx context.Context) (record.Offset, error) { return p.index.End(ctx, j.root, partition) })
 		if err != nil {
 			return err
 		}
 		next := folded
+		var holes hole.Counts
 		for _, e := range j.tail {
 			if run := e.Runs[slot]; run.First != next {
 				return fmt.Errorf("partition %d ends at offset %d before entry %d of lane %d, which goes on with %d", partition, next, e.Position, j.Lane, run.First)
 			}
 			next = e.Runs[slot].End
+			holes = holes.Plus(e.Holes(slot))
 		}
 		if end := j.newest.Runs[slot].End; next != end {
 			return fmt.Errorf("partition %d is stored up to offset %d, but entry %d of lane %d ends it at %d", partition, next, j.newest.Position, j.Lane, end)
 		}
 		ends[partition] = next
-		p.count(Report{TailEvents: int64(next - folded)})
+		p.count(Report{TailEvents: int64(next-folded) - holes.Total(), Holes: holes})
 	}
 	if p.Depth == Names {
 		return nil
 	}
-	starts, err := p.index.Starts(ctx, j.root)
+	starts, err := confirmed(ctx, func(ctx context.Context) (index.Offsets, error) { return p.index.Starts(ctx, j.root) })
 	if err != nil {
 		return err
 	}

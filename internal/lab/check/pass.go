@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -25,17 +25,11 @@ type pass struct {
 	*audit
 
 	own      sync.Mutex
-	claims   map[string]claim
+	claims   inspect.Claims
+	namedBy  map[string]subject
 	suspects map[string]subject // objects that the store did not have
 	blocked  bool               // by a suspect, which names others
 	tally    Report
-}
-
-// A claim says that an object exists, with at least or exactly a size.
-type claim struct {
-	by    subject
-	size  int64
-	exact bool
 }
 
 // settle repeats a part of the audit until its suspects are convicted or cleared.
@@ -43,7 +37,7 @@ func (a *audit) settle(ctx context.Context, s subject, part func(context.Context
 	var suspects map[string]subject
 	thorough := false // an earlier pass saw all that was named in its time
 	for range maxPasses {
-		p := &pass{audit: a, claims: map[string]claim{}, suspects: map[string]subject{}}
+		p := &pass{audit: a, claims: inspect.Claims{}, namedBy: map[string]subject{}, suspects: map[string]subject{}}
 		err := p.judge(s, part(ctx, p))
 		if errors.Is(err, catalog.ErrCompacted) {
 			continue
@@ -81,7 +75,7 @@ func (a *audit) violate(s subject, format string, args ...any) {
 // judge takes the error that ended some reading of metadata. It returns only
 // those that say nothing about the cluster's data.
 func (p *pass) judge(s subject, err error) error {
-	if _, missing := errors.AsType[missingError](err); missing {
+	if _, missing := errors.AsType[inspect.MissingError](err); missing {
 		p.own.Lock()
 		p.blocked = true
 		p.own.Unlock()
@@ -91,11 +85,11 @@ func (p *pass) judge(s subject, err error) error {
 
 // judgeLeaf is judge for an object that names no others.
 func (p *pass) judgeLeaf(s subject, err error) error {
-	if missing, ok := errors.AsType[missingError](err); ok {
+	if missing, ok := errors.AsType[inspect.MissingError](err); ok {
 		p.own.Lock()
 		defer p.own.Unlock()
-		p.suspects[missing.object] = s
-	} else if unreachable(err) {
+		p.suspects[missing.Object] = s
+	} else if inspect.Unreachable(err) {
 		return err
 	} else if err != nil {
 		p.violate(s, "%v", err)
@@ -103,11 +97,18 @@ func (p *pass) judgeLeaf(s subject, err error) error {
 	return nil
 }
 
-func (p *pass) claim(object string, c claim) {
+func (p *pass) claim(by subject, object string, c inspect.Claim) {
 	p.own.Lock()
 	defer p.own.Unlock()
-	if old, ok := p.claims[object]; !ok || !old.exact && (c.exact || c.size > old.size) {
-		p.claims[object] = c
+	p.claims.Add(object, c)
+	p.namedBy[object] = by
+}
+
+// witness reports what a verifier sees under a subject.
+func (p *pass) witness(s subject) inspect.Witness {
+	return inspect.Witness{
+		Named: func(object string, c inspect.Claim) { p.claim(s, object, c) },
+		Wrong: func(format string, args ...any) { p.violate(s, format, args...) },
 	}
 }
 
@@ -117,22 +118,20 @@ func (p *pass) count(more Report) {
 	p.tally.add(&more)
 }
 
-// inspect holds the claims against a listing of the folders that they are in.
-func (p *pass) inspect(ctx context.Context, folders ...string) error {
-	open := maps.Clone(p.claims)
-	for _, folder := range folders {
-		for object, err := range p.Store.List(ctx, folder) {
-			if err != nil {
-				return err
-			}
-			if c := open[object.Name]; object.Size < c.size || c.exact && object.Size != c.size {
-				p.violate(c.by, "%s has %d bytes, but is named with %d", object.Name, object.Size, c.size)
-			}
-			delete(open, object.Name)
-		}
+// holdAgainstListing holds the claims against a listing of the folders that they are in.
+func (p *pass) holdAgainstListing(ctx context.Context, folders ...string) error {
+	faults, err := p.claims.Against(ctx, p.Store, folders...)
+	for object, fault := range faults {
+		err = errors.Join(err, p.judgeLeaf(p.namedBy[object], fault))
 	}
-	for object, c := range open {
-		p.suspects[object] = c.by
-	}
-	return nil
+	return err
+}
+
+// confirmed returns what read does, with steady reads if it takes those.
+func confirmed[T any](ctx context.Context, read func(context.Context) (T, error)) (result T, _ error) {
+	err := inspect.Confirm(ctx, func(ctx context.Context) (err error) {
+		result, err = read(ctx)
+		return err
+	})
+	return result, err
 }

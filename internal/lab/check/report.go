@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/hole"
 )
 
 // maxShown bounds the violations that a Report spells out.
@@ -27,6 +29,8 @@ type Report struct {
 	Files      int64 `json:"table_files"`
 	FileBytes  int64 `json:"table_file_bytes"`
 	Rows       int64 `json:"table_rows"`
+	// Holes are the offsets, in tables and tails, that have no event for a recorded cause.
+	Holes hole.Counts `json:"holes"`
 
 	EventsStored int64 `json:"events_read_from_store"`
 	EventsServed int64 `json:"events_compared_with_brokers"`
@@ -40,6 +44,7 @@ type Report struct {
 func (r *Report) add(more *Report) {
 	r.Entries, r.TailEvents = r.Entries+more.Entries, r.TailEvents+more.TailEvents
 	r.Files, r.FileBytes, r.Rows = r.Files+more.Files, r.FileBytes+more.FileBytes, r.Rows+more.Rows
+	r.Holes = r.Holes.Plus(more.Holes)
 }
 
 // Summary returns the Report for people.
@@ -48,6 +53,9 @@ func (r *Report) Summary() string {
 	mb := func(bytes int64) float64 { return float64(bytes) / 1e6 }
 	fmt.Fprintf(&b, "stream      %d lanes with %d entries in the catalog; %d events wait for their tables\n", r.Lanes, r.Entries, r.TailEvents)
 	fmt.Fprintf(&b, "tables      %d, with %d rows in %d files of %.1f MB\n", r.Topics, r.Rows, r.Files, mb(r.FileBytes))
+	if !r.Holes.IsZero() {
+		fmt.Fprintf(&b, "holes       %v\n", r.Holes)
+	}
 	fmt.Fprintf(&b, "events      %d read from the store, %d compared with what brokers serve (depth: %s)\n", r.EventsStored, r.EventsServed, r.Depth)
 	fmt.Fprintf(&b, "bucket      %d objects of %.1f MB; %d of %.1f MB are unnamed: new, or waiting for the sweep\n",
 		r.Objects, mb(r.Bytes), r.UnnamedObjects, mb(r.UnnamedBytes))

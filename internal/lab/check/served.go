@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -47,7 +48,7 @@ func (a *audit) ask(ctx context.Context, t *topic.Topic, try func(*wire.Client) 
 		case done || errors.Is(err, kerr.UnknownTopicOrPartition) && a.deleted(ctx, t):
 			return nil
 		case time.Since(last) > patience:
-			return unreachableError{errors.Join(fmt.Errorf("the brokers have served nothing for %v; --depth files needs none", patience), err)}
+			return inspect.UnreachableError{Err: errors.Join(fmt.Errorf("the brokers have served nothing for %v; --depth files needs none", patience), err)}
 		case err != nil:
 			client.Close()
 			if err := backoff.Wait(ctx); err != nil {
@@ -132,7 +133,9 @@ func (a *audit) compare(ctx context.Context, t *topic.Topic, pieces []piece) err
 					failed = fmt.Errorf("partition %d, offset %d, in %s: %w", p.Partition, c.next, c.pieces[0].object, err)
 				case len(p.RecordBatches) > 0:
 					before := c.next
-					a.take(t, c, p.RecordBatches)
+					for _, d := range a.take(c, p.RecordBatches) {
+						failed = errors.Join(failed, a.judgeDifference(ctx, t, d))
+					}
 					progress = progress || c.next != before
 				}
 			}
@@ -158,35 +161,92 @@ func fetchOf(t *topic.Topic, cursors map[int32]*cursor) *kmsg.FetchRequest {
 	return request
 }
 
+// A difference is a piece that a broker did not serve as it is stored.
+type difference struct {
+	piece
+	how string
+}
+
 // take moves a cursor past the batches that a broker sent.
-func (a *audit) take(t *topic.Topic, c *cursor, batches []byte) {
+func (a *audit) take(c *cursor, batches []byte) (differences []difference) {
 	differs := func(how string) {
-		p := c.pieces[0]
-		a.violate(subjectOf(t), "a broker serves %s for partition %d, offsets %d to %d, which are in %s", how, p.partition, p.first, p.end-1, p.object)
+		differences = append(differences, difference{c.pieces[0], how})
+		c.advance()
+	}
+	// A consumer may be moved past c.next only over a hole inside the piece.
+	isGap := func(to record.Offset) bool {
+		return len(c.pieces) > 0 && to > c.next && (!c.pieces[0].sparse || to >= c.pieces[0].end)
 	}
 	var served int64
 	err := record.Scan(batches, func(offset record.Offset, r *record.Record) error {
-		switch {
-		case len(c.pieces) == 0:
-			return record.Stop
-		case offset > c.next:
+		for isGap(offset) {
 			differs("a gap")
-			c.advance()
+		}
+		if len(c.pieces) == 0 {
 			return record.Stop
-		case offset == c.next:
-			if c.next, c.sum, served = offset+1, c.sum+hashOf(offset, r), served+1; c.next == c.pieces[0].end {
-				if c.sum != c.pieces[0].sum {
-					differs("other bytes")
-				}
-				c.advance()
-			}
+		}
+		if offset < c.next {
+			return nil
+		}
+		served++
+		c.next = offset + 1
+		c.sum += hashOf(offset, r)
+		if c.next < c.pieces[0].end {
+			return nil
+		}
+		if c.sum == c.pieces[0].sum {
+			c.advance()
+		} else {
+			differs("other bytes")
 		}
 		return nil
 	})
-	if a.served.Add(served); err != nil && len(c.pieces) > 0 {
-		differs("a malformed batch")
-		c.advance()
+	a.served.Add(served)
+	if len(c.pieces) == 0 {
+		return differences
 	}
+	if err != nil {
+		differs("a malformed batch")
+		return differences
+	}
+	// The last batch may reach beyond its last record, or be a marker with none.
+	if end := endOf(batches); isGap(end) {
+		differs("a gap")
+	} else {
+		c.next = max(c.next, end)
+	}
+	return differences
+}
+
+// endOf returns the offset at which a consumer goes on after some batches.
+func endOf(batches []byte) (end record.Offset) {
+	for {
+		batch, rest, err := record.Cut(batches)
+		if err != nil {
+			return end
+		}
+		end, batches = batch.End(), rest
+	}
+}
+
+// judgeDifference reports a violation, unless the piece's object has meanwhile made
+// way for one with holes in its offsets. The next audit compares that one.
+func (a *audit) judgeDifference(ctx context.Context, t *topic.Topic, d difference) error {
+	rewritten, err := a.rewrittenWithHoles(ctx, t, d.piece)
+	if !rewritten {
+		a.violate(subjectOf(t), "a broker serves %s for partition %d, offsets %d to %d, which are in %s", d.how, d.partition, d.first, d.end-1, d.object)
+	}
+	return err
+}
+
+func (a *audit) rewrittenWithHoles(ctx context.Context, t *topic.Topic, p piece) (bool, error) {
+	roots, _, err := index.ReadRoots(ctx, a.Catalog, catalog.Latest, t.ID)
+	if err != nil {
+		return false, err
+	}
+	// A run is never split between files, so one has all of the piece.
+	files, err := a.index.Locate(ctx, roots[0], p.partition, p.first, 1)
+	return len(files) > 0 && files[0].Object != p.object && !files[0].Holes.IsZero(), err
 }
 
 // excuse deals with "out of range", which is right only where a start has moved.

@@ -1,4 +1,4 @@
-// Package client is the everyday commands: status, topic, produce, consume, user and acl.
+// Package client is the everyday commands: status, topic, produce, consume, user, acl and quota.
 // They use a stock Kafka client, so they can do nothing that a user's could not.
 package client
 

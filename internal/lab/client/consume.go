@@ -45,20 +45,34 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 	}
 	defer client.Close()
 
-	maps.DeleteFunc(spans, func(_ int32, s span) bool { return s.start >= s.end })
+	// With StopAtEnd, positions has the partitions that are not read to their ends.
+	positions := map[int32]int64{}
+	for partition, s := range spans {
+		positions[partition] = s.start
+	}
+	allRead := func() bool {
+		maps.DeleteFunc(positions, func(partition int32, at int64) bool { return at >= spans[partition].end })
+		return len(positions) == 0
+	}
 	buffered, printed := bufio.NewWriter(out), 0
-	for (c.Count == 0 || printed < c.Count) && (!c.StopAtEnd || len(spans) > 0) {
-		fetches := client.PollRecords(ctx, max(c.Count-printed, 0))
+	for (c.Count == 0 || printed < c.Count) && (!c.StopAtEnd || !allRead()) {
+		poll, cancel := context.WithTimeout(ctx, QuietAfter)
+		fetches := client.PollRecords(poll, max(c.Count-printed, 0))
+		cancel()
 		if ctx.Err() != nil {
 			break
 		}
+		if errors.Is(fetches.Err0(), context.DeadlineExceeded) {
+			if c.StopAtEnd {
+				PassHoles(ctx, client, c.Topic, positions)
+			}
+			continue
+		}
 		var shown []*kgo.Record
 		for r := range fetches.RecordsAll() {
+			positions[r.Partition] = r.Offset + 1
 			if c.StopAtEnd && r.Offset >= spans[r.Partition].end {
 				continue
-			}
-			if c.StopAtEnd && r.Offset+1 == spans[r.Partition].end {
-				delete(spans, r.Partition)
 			}
 			_, _ = buffered.Write(appendEvent(buffered.AvailableBuffer(), c.Format, r)) // Flush reports errors
 			shown = append(shown, r)

@@ -88,13 +88,16 @@ func bigTopics() []Topic {
 
 // Topics returns four big topics and fifty small ones, with about the given
 // number of partitions in all. Every topic has at least one.
-func Topics(partitions int) []Topic {
+func Topics(partitions int) []Topic { return WithSmallTopics(partitions, smallTopics) }
+
+// WithSmallTopics is Topics with another number of small ones, which have the same traffic together.
+func WithSmallTopics(partitions, count int) []Topic {
 	topics := bigTopics()
 	for i := range topics {
 		t := &topics[i]
 		t.Family, t.Partitions = t.Name, part(partitions, t.Share)
 	}
-	return append(topics, small(smallTopics, part(partitions, smallShare/smallTopics))...)
+	return append(topics, small(count, part(partitions, smallShare/float64(count)))...)
 }
 
 // JSONOnly gives all traffic and partitions to the big topics of plain JSON,

@@ -54,12 +54,19 @@ type Config struct {
 	// Icebergs, if any, serve the same tables. Loads are spread over them, and
 	// move on after an error, as they would behind a load balancer.
 	Icebergs []string
+	// Standbys serve the same tables as Iceberg. They are used once it has failed or been slow, so
+	// that the lag is the tables' own, and not that of the way to one broker.
+	Standbys []string
 	// Registry is the schema registry's URL. If empty, no schemas are registered.
 	Registry string
 	// UnionReaders are REST catalogs that are asked, in turn and on top of the
 	// workload, for the union read of some topic twice a second.
 	UnionReaders []string
 	Nodes        []Node
+	// LiveRate is how many more union reads a second go to Iceberg, at random times. Each
+	// is of one of LiveTables, or of any table if there are none.
+	LiveRate   float64
+	LiveTables []string
 
 	Workload Workload
 	Scale    float64
@@ -73,8 +80,13 @@ type Config struct {
 	Seed     uint64
 	// Topics replaces the workload's. It must have the family of the drivers.
 	Topics []larkfield.Topic
+	// SmallTopics, if not zero, is how many topics share the traffic of Larkfield's small ones.
+	SmallTopics int
 	// LeanOnly leaves out the stock clients.
 	LeanOnly bool
+	// HearLateAcks makes every other lean producer wait for a broker that is no longer listed, as
+	// Java's does. Otherwise nothing checks what a broker says after it was paused or cut off.
+	HearLateAcks bool
 	// FetchBytes is the lean consumers' limit for a reply, and for each partition in it.
 	FetchBytes int32
 	// PollEvery is the time between two loads of a table.
@@ -111,6 +123,9 @@ type Config struct {
 	BeforeReadBack func()
 	// ReadBackEverywhere reads each partition again through every broker, not just through one.
 	ReadBackEverywhere bool
+	// MayBeHole and MayForget are as in verify.Config.
+	MayBeHole func(topic string, partition int32, offset int64) bool
+	MayForget func(topic string) bool
 	// OnViolation, if set, hears at once of the first violations of each promise.
 	OnViolation func(verify.Violation)
 
@@ -158,7 +173,7 @@ func (c Config) processes() int { return max(len(c.Peers), 1) }
 
 // shape is what a run's processes must agree on. The seed is process 0's.
 func (c Config) shape() string {
-	return fmt.Sprintln(c.processes(), c.Workload, c.Rate, c.HotRate, c.Producers, c.Partitions, c.Duration, c.Retention, c.Untimed, c.Iceberg != "", c.Registry != "")
+	return fmt.Sprintln(c.processes(), c.Workload, c.Rate, c.HotRate, c.Producers, c.Partitions, c.SmallTopics, c.Duration, c.Retention, c.Untimed, c.Iceberg != "", c.Registry != "")
 }
 
 func (c Config) topics() []larkfield.Topic {
@@ -170,6 +185,9 @@ func (c Config) topics() []larkfield.Topic {
 		return larkfield.ManyTables(c.Partitions)
 	case JSONOnly:
 		return larkfield.JSONOnly(c.Partitions)
+	}
+	if c.SmallTopics > 0 {
+		return larkfield.WithSmallTopics(c.Partitions, c.SmallTopics)
 	}
 	return larkfield.Topics(c.Partitions)
 }

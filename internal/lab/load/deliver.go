@@ -54,7 +54,7 @@ func (f *fetcher) receive(topic string, some []wire.Fetched) {
 	positions := f.byTopic[topic]
 	for i := range some {
 		got := &some[i]
-		if got.Code == 0 && len(got.Batches) == 0 {
+		if got.Code == 0 && len(got.Batches) == 0 && got.Replica < 0 {
 			continue
 		}
 		switch at := positions.at(got.Partition); {
@@ -64,6 +64,9 @@ func (f *fetcher) receive(topic string, some []wire.Fetched) {
 			f.expired = append(f.expired, at)
 		case got.Code != 0:
 			f.refusal = kerr.ErrorForCode(got.Code)
+		case got.Replica >= 0:
+			at.replica.Store(new(got.Replica))
+			f.redirected = true
 		default:
 			f.arrivals = append(f.arrivals, arrival{at, got})
 		}
@@ -76,6 +79,9 @@ func (f *fetcher) noteLatencies() {
 	nowMs := f.run.team.now().UnixMilli()
 	for _, sentMs := range f.sentMs {
 		f.sink.latency.add(nowMs-sentMs, 1)
+		if nowMs-sentMs > maxLatencyP99.Milliseconds() {
+			f.run.late.add(time.Duration(sentMs-f.run.timestampMs(0)) * time.Millisecond)
+		}
 	}
 	for _, sentMs := range f.stockSentMs {
 		f.sink.stockLatency.add(nowMs-sentMs, 1)
@@ -130,6 +136,10 @@ func (f *fetcher) deliver(at *position, got *wire.Fetched) {
 	})
 	if err != nil {
 		f.run.checker.Violate(verify.WellFormed, "%v from %s: %v", at.cursor.Partition, f.address, err)
+	}
+	if err == nil && f.scanner.End > at.cursor.Next {
+		f.reply.Judge()
+		at.cursor.Pass(f.scanner.End)
 	}
 	if at.cursor.Next > max(asked, got.HighWatermark) {
 		f.run.checker.Violate(verify.EndOffset, "%v: %s sent offset %d with a high watermark of %d",

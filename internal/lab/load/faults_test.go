@@ -15,6 +15,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // meddle returns a dial function that passes the replies to one kind of
@@ -108,6 +109,7 @@ func TestProducersRetryWithoutLossOrCopies(t *testing.T) {
 }
 
 func TestARunCatchesABrokerThatLies(t *testing.T) {
+	tier.Slow(t)
 	misplace, corrupt := every(50), every(50)
 	for promise, dial := range map[verify.Promise]wire.DialFunc{
 		verify.OneValue: meddle(kmsg.Produce, func(r kmsg.Response) bool {
@@ -151,6 +153,7 @@ func TestARunCatchesABrokerThatLies(t *testing.T) {
 }
 
 func TestARunFailsIfItsProbesAreNeverAnswered(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	_, config := fakeKafka(t, 3)
 	config.Patience = 30 * time.Second

@@ -29,6 +29,8 @@ type position struct {
 	// place is the group's progress here, if the reader belongs to one.
 	place *place
 	want  wire.Want // as the broker's fetch session has it
+	// replica is the id of the broker that it was told to read from, or nil for the leader.
+	replica atomic.Pointer[int32]
 }
 
 func newPosition(p *verify.Partition, reader string, offset int64) *position {
@@ -56,6 +58,7 @@ type fetcher struct {
 	arrivals            []arrival
 	expired             []*position
 	refusal             error
+	redirected          bool
 	sentMs, stockSentMs []int64 // of the events whose latency counts
 }
 
@@ -82,6 +85,7 @@ func (f *fetcher) fetch(ctx context.Context) error {
 			request.Wants = append(request.Wants, at.want)
 		}
 	}
+	f.redirected = false
 	asked := time.Now()
 	session, code, err := f.client.Fetch(ctx, f.address, request, f.receive)
 	f.account(asked)

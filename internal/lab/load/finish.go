@@ -168,7 +168,7 @@ func (r *run) readBackFrom(ctx context.Context, address string, partitions []*ve
 		}
 		return events
 	}
-	reading := r.startFetching(ctx, address, positions, s, nil)
+	reading := r.startFetching(ctx, r.wire, address, positions, s, wakeReader{})
 	defer reading.stop()
 	if !r.await(ctx, left) && ctx.Err() == nil {
 		r.checker.Violate(verify.Saved, "%d events cannot be read again through %s", left(), address)

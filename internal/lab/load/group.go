@@ -108,7 +108,7 @@ func (g *group) findCoordinator(ctx context.Context, client *wire.Client) (strin
 	request := kmsg.NewPtrFindCoordinatorRequest()
 	request.CoordinatorKey = g.name
 	client.Close() // the broker that it was talking to may be the trouble
-	reply, err := wire.Ask[*kmsg.FindCoordinatorResponse](ctx, client, wire.AnyBroker, request, 0)
+	reply, err := wire.AskAny[*kmsg.FindCoordinatorResponse](ctx, client, request)
 	if err != nil {
 		return "", err
 	}

@@ -34,6 +34,7 @@ type link struct {
 	frames    *sync.Pool
 	backlog   atomic.Int32 // frames sent to unwritten and not yet written
 	conn      atomic.Pointer[wire.Conn]
+	hangUp    context.CancelFunc // makes all its requests fail
 }
 
 // sent is a batch in a request.
@@ -73,15 +74,17 @@ func (b *broker) drop(l *link) {
 func (p *producer) post(ctx context.Context, to *broker, r *request, at *bench) {
 	if to.link == nil {
 		l := &link{broker: to, awaited: make(chan *request, maxInFlight), unwritten: make(chan *bytes.Buffer, maxInFlight), frames: &p.run.frames}
+		var open context.Context
+		open, l.hangUp = context.WithCancel(ctx)
 		to.link = l
-		p.links.Go(func() { p.connect(ctx, l) })
+		p.links.Go(func() { p.connect(ctx, open, l) })
 	}
 	l := to.link
 	to.inFlight++
 	l.asked++
 	r.link, r.sent = l, time.Now()
 	r.Produce = wire.Produce{
-		ClientID: p.run.wire.ClientID, CorrelationID: l.asked, From: p.identity,
+		ClientID: p.asker.ClientID, CorrelationID: l.asked, From: p.identity,
 		Timeout: p.run.wire.Timeout, Items: r.Items[:0],
 	}
 	for _, b := range r.batches {
@@ -109,13 +112,14 @@ func (l *link) write(frame []byte) {
 	}
 }
 
-// connect serves a link until it is dropped.
-func (p *producer) connect(ctx context.Context, l *link) {
-	config := p.run.wire
-	conn, err := wire.Dial(ctx, config.Dial, l.broker.address, config.ClientID, config.Timeout)
+// connect serves a link until it is dropped. Its connection ends with open.
+func (p *producer) connect(ctx, open context.Context, l *link) {
+	defer l.hangUp()
+	config := p.asker
+	conn, err := wire.Dial(open, config.Dial, l.broker.address, config.ClientID, config.Timeout)
 	if err == nil {
 		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		defer context.AfterFunc(open, func() { conn.Close() })()
 		// A write that hangs ends when a read gives up on an earlier request, or on this one.
 		err = conn.SetDeadline(time.Time{})
 	}

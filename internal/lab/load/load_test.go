@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 
 	"github.com/tarnhq/tarn/internal/lab/verify"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // fakeKafka is franz-go's in-memory Kafka: a broker that Tarn's authors did not write.
@@ -53,6 +54,7 @@ func requireClean(t *testing.T, r *Report, events int64) {
 }
 
 func TestAnHonestBrokerPassesEachWorkload(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for workload, events := range map[Workload]int64{Larkfield: 6000, Surge: 9000, Crowd: 6000, ManyTables: 6000} {
 		t.Run(string(workload), func(t *testing.T) {

@@ -27,15 +27,17 @@ const (
 	startTime     = "process_start_time_seconds"
 	storePuts     = `tarn_s3_requests_total{op="put"`
 	storeGets     = `tarn_s3_requests_total{op="get"`
+	storeLists    = `tarn_s3_requests_total{op="list"`
 	storedBytes   = "tarn_s3_stored_bytes"
 	catalogTxns   = "tarn_catalog_txns_total"
 	// An outside store has no counters, so the nodes' own stand in for them.
-	sentPuts = `tarn_objstore_requests_total{op="put"`
-	sentGets = `tarn_objstore_requests_total{op="get"`
+	sentPuts  = `tarn_objstore_requests_total{op="put"`
+	sentGets  = `tarn_objstore_requests_total{op="get"`
+	sentLists = `tarn_objstore_requests_total{op="list"`
 )
 
 var (
-	counters = []string{cpuSeconds, storePuts, storeGets, sentPuts, sentGets, catalogTxns}
+	counters = []string{cpuSeconds, storePuts, storeGets, storeLists, sentPuts, sentGets, sentLists, catalogTxns}
 	series   = append([]string{residentBytes, startTime, storedBytes}, counters...)
 )
 

@@ -134,10 +134,14 @@ func (p *prober) repeat(ctx context.Context) {
 		for i, got := range attempts {
 			switch {
 			case errs[i] == nil:
-				if offsets = append(offsets, got.Offset); got.Offset != offsets[0] {
+				offsets = append(offsets, got.Offset)
+				if got.Offset != offsets[0] && !partition.MayForgetProducers() {
 					p.run.checker.Violate(verify.Once, "%v: %v got offset %d, and then %d", partition, id, offsets[0], got.Offset)
 				}
 				partition.Acked(got.Offset, id, item.Batch.FirstMs)
+			case errors.Is(errs[i], kerr.UnknownProducerID) && partition.MayForgetProducers():
+				p.sequences[partition.Index] = 0
+				return
 			case errors.Is(errs[i], kerr.OutOfOrderSequenceNumber), errors.Is(errs[i], kerr.DuplicateSequenceNumber):
 				p.run.checker.Violate(verify.Sequenced, "%v: the latest sequence, %d, got %v", partition, item.Sequence, errs[i])
 				sleep(ctx, probeEvery)

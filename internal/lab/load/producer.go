@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,7 +50,7 @@ type producer struct {
 	byAddress map[string]*broker
 	links     sync.WaitGroup
 
-	asker      wire.Config // for Metadata
+	asker      wire.Config // its client id names the zone
 	routes     *wire.Routes
 	wantRoutes chan struct{}
 	sprayedAt  time.Time
@@ -76,7 +77,7 @@ func (r *run) newProducer(ctx context.Context, f *family) (*producer, error) {
 
 func (r *run) newIdentity(ctx context.Context, client *wire.Client) (wire.Identity, error) {
 	return persist(ctx, r, "producer id", func() (wire.Identity, error) {
-		reply, err := wire.Ask[*kmsg.InitProducerIDResponse](ctx, client, wire.AnyBroker, kmsg.NewPtrInitProducerIDRequest(), 0)
+		reply, err := wire.AskAny[*kmsg.InitProducerIDResponse](ctx, client, kmsg.NewPtrInitProducerIDRequest())
 		if err != nil {
 			return wire.Identity{}, err
 		}
@@ -160,6 +161,7 @@ func (p *producer) refreshRoutes(ctx context.Context) {
 // route points each partition at its leader.
 func (p *producer) route(routes *wire.Routes) {
 	p.routes = routes
+	p.hangUpOnUnlisted()
 	if p.run.config.Workload == Spray {
 		p.spray()
 		return
@@ -171,6 +173,19 @@ func (p *producer) route(routes *wire.Routes) {
 		}
 	}
 	p.relist()
+}
+
+// hangUpOnUnlisted fails the requests to brokers that Metadata no longer lists, as franz-go
+// and librdkafka do. Java's producer waits for its timeout.
+func (p *producer) hangUpOnUnlisted() {
+	if p.run.config.HearLateAcks && p.history.ID%2 == 0 {
+		return
+	}
+	for _, b := range p.brokers {
+		if b.link != nil && !slices.Contains(p.routes.Brokers, b.address) {
+			b.link.hangUp()
+		}
+	}
 }
 
 // spray points each partition at any broker.

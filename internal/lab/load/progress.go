@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 )
 
@@ -19,10 +20,42 @@ type Second struct {
 	// LongestAckMs is the longest of those waits at a lean producer.
 	LongestAckMs int64
 	TableLag     time.Duration
+	// Late counts the deliveries, to either group, of events that were sent in this second and took over 1 s.
+	Late int64
+}
+
+// LatePercent returns the share of a second's events that were late. Their p99 is under 1 s if that is under 1.
+func (r *Report) LatePercent(s Second) float64 {
+	const groups = 2
+	return 100 * float64(s.Late) / (groups * r.OfferedPerS)
+}
+
+// lateness counts late deliveries by the second in which their events were sent.
+type lateness struct {
+	mu       sync.Mutex
+	bySecond map[time.Duration]int64 // as Second.At, which is when it ends
+}
+
+func (l *lateness) add(sent time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bySecond == nil {
+		l.bySecond = map[time.Duration]int64{}
+	}
+	l.bySecond[sent.Truncate(time.Second)+time.Second]++
+}
+
+func (l *lateness) fill(timeline []Second) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range timeline {
+		timeline[i].Late = l.bySecond[timeline[i].At]
+	}
 }
 
 func (s *Second) add(other Second) {
 	s.Acked += other.Acked
+	s.Late += other.Late
 	s.Consumed += other.Consumed
 	s.Latencies = s.Latencies.plus(other.Latencies)
 	s.AckLatencies = s.AckLatencies.plus(other.AckLatencies)

@@ -89,6 +89,7 @@ type Costs struct {
 	// EventsPerCoreS counts the CPU of brokers, compactors and catalog until the tables have caught up.
 	EventsPerCoreS float64 `json:"events_per_core_s"`
 	StorePutsPerS  float64 `json:"store_puts_per_s"`
+	StoreListsPerS float64 `json:"store_lists_per_s"`
 	// StoreGetsPerS leaves out the checker's own reads.
 	StoreGetsPerS   float64 `json:"store_gets_per_s"`
 	CatalogTxnsPerS float64 `json:"catalog_txns_per_s"`
@@ -151,6 +152,7 @@ func costsOf(t tally) Costs {
 	u, events := t.Usage, float64(t.Acked)
 	costs := Costs{
 		EventsPerCoreS: ratio(events, u.ClusterCPUSeconds),
+		StoreListsPerS: ratio(u.ListsPerS, 1),
 		StorePutsPerS:  ratio(u.PutsPerS, 1), StoreGetsPerS: ratio(max(0, u.GetsPerS), 1), CatalogTxnsPerS: ratio(u.TxnsPerS, 1),
 		StoredBytesPerEvent: ratio(u.StoredBytes, events),
 		TableBytesPerEvent:  ratio(float64(t.TableBytes), float64(t.TableRows)),

@@ -49,6 +49,7 @@ type run struct {
 	replayedFrom, replayedUntil                  atomic.Int64 // nanoseconds from the start, while it caught up
 	longestAckMs                                 atomic.Int64 // in this second
 	zoneTurn                                     atomic.Int64
+	late                                         lateness
 	timeline                                     []Second
 
 	troubleMu sync.Mutex
@@ -79,7 +80,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r.frames.New = func() any { return new(bytes.Buffer) }
 	r.checker = verify.New(verify.Config{
 		Feeds: feeds, Retention: config.Retention, OnViolation: config.OnViolation, Process: config.Process, Processes: config.processes(),
-		Replayed: replayedTopic,
+		Replayed: replayedTopic, MayBeHole: config.MayBeHole, MayForget: config.MayForget,
 	})
 	team.checker.Store(r.checker)
 	team.await(ctx) // nobody has news before all can hear it
@@ -164,6 +165,7 @@ func (r *run) accompany(ctx context.Context) {
 	beside.start(func(traffic context.Context) { r.probe(ctx, traffic) })
 	if r.tables != nil {
 		beside.start(r.tables.analyst)
+		beside.start(r.tables.crowdOfAnalysts)
 		beside.start(r.tables.readUnions)
 	}
 	if r.config.During != nil {
@@ -223,6 +225,7 @@ func (r *run) replayFromHalfTime(ctx context.Context) {
 	// Its speed is taken from when it has formed until it is a second behind.
 	for r.replay.settled.Load() == 0 && sleep(ctx, awaitEvery/5) {
 	}
+	before := r.replay.events.Load() // a member may have begun before the group was whole
 	began, perS := time.Now(), 0.0
 	for _, t := range r.family(replayedTopic) {
 		perS += r.config.Rate * ownShare(t)
@@ -230,7 +233,7 @@ func (r *run) replayFromHalfTime(ctx context.Context) {
 	r.replayedFrom.Store(int64(began.Sub(r.started)))
 	for sleep(ctx, awaitEvery) {
 		r.replayedUntil.Store(int64(time.Since(r.started)))
-		r.replayedPerS.Store(int64(float64(r.replay.events.Load()) / time.Since(began).Seconds()))
+		r.replayedPerS.Store(int64(float64(r.replay.events.Load()-before) / time.Since(began).Seconds()))
 		if r.replay.behind() <= int64(math.Ceil(perS)) {
 			return
 		}
@@ -308,11 +311,18 @@ func judged(topics []*verify.Topic) []*verify.Topic {
 // lose counts events that were due and will never be acknowledged.
 func (r *run) lose(events int64) { r.lost.Add(events) }
 
+// nextZone returns what a client adds to its id.
+func (r *run) nextZone() string {
+	zones := r.config.Zones
+	if len(zones) == 0 {
+		return ""
+	}
+	return ",zone=" + zones[r.zoneTurn.Add(1)%int64(len(zones))]
+}
+
 // inNextZone returns the settings of a client whose Metadata names one zone's brokers.
 func (r *run) inNextZone() wire.Config {
 	config := r.wire
-	if zones := r.config.Zones; len(zones) > 0 {
-		config.ClientID += ",zone=" + zones[r.zoneTurn.Add(1)%int64(len(zones))]
-	}
+	config.ClientID += r.nextZone()
 	return config
 }

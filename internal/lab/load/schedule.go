@@ -110,4 +110,4 @@ func (s *slot) nextRestart(perMinute float64) time.Duration {
 
 // maxBuffered is how many unacknowledged events a producer may hold: franz-go's
 // default, or four seconds of traffic for a producer that is busier than Larkfield's.
-func (s *slot) maxBuffered() int { return max(10_000, int(4*float64(time.Second)/s.gap)) }
+func (s *slot) maxBuffered() int { return max(50_000, int(4*float64(time.Second)/s.gap)) }

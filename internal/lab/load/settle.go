@@ -93,7 +93,7 @@ func (p *producer) refused(first ref, partition *verify.Partition, err *kerr.Err
 	case err.Retriable:
 		b.doubtful = true
 	default:
-		if outOfOrder {
+		if outOfOrder && !partition.MayForgetProducers() {
 			p.run.checker.Violate(verify.Sequenced, "%v: producer id %d got %s for sequence %d, with all before it acknowledged",
 				partition, p.identity.ID, err.Message, b.sequence)
 		}

@@ -3,6 +3,8 @@ package load
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +22,7 @@ func (r *run) stockClient(options ...kgo.Opt) (*kgo.Client, error) {
 	// Without AlwaysRetryEOF, a new client whose first broker is killed takes that
 	// for a missing password, and fails all that it holds.
 	return kgo.NewClient(append(options, kgo.AlwaysRetryEOF(),
-		kgo.SeedBrokers(r.config.Kafka...), kgo.Dialer(r.config.Dial), kgo.ClientID("larkfield-stock"))...)
+		kgo.SeedBrokers(r.config.Kafka...), kgo.Dialer(r.config.Dial), kgo.ClientID("larkfield-stock"+r.nextZone()))...)
 }
 
 // stockProducer is an ordinary franz-go producer.
@@ -99,6 +101,7 @@ func stockTopics(topics []*verify.Topic) (picked []*verify.Topic) {
 // consumeStock is an ordinary franz-go group consumer, which commits by itself.
 func (r *run) consumeStock(ctx context.Context, g *group) error {
 	client, err := r.stockClient(kgo.ConsumerGroup(g.name), kgo.ConsumeTopics(g.topicNames()...), kgo.FetchMaxWait(fetchWait),
+		kgo.WithLogger(resetReporter{r}),
 		kgo.OnPartitionsAssigned(func(context.Context, *kgo.Client, map[string][]int32) { g.settled.Store(1) }))
 	if err != nil {
 		return err
@@ -131,4 +134,16 @@ func (r *run) consumeStock(ctx context.Context, g *group) error {
 		})
 	}
 	return nil
+}
+
+// A resetReporter reports when retention overtakes a stock consumer. franz-go then skips
+// ahead and says so only in its log. The gap is a violation all the same, and this explains it.
+type resetReporter struct{ run *run }
+
+func (resetReporter) Level() kgo.LogLevel { return kgo.LogLevelInfo }
+
+func (r resetReporter) Log(_ kgo.LogLevel, message string, details ...any) {
+	if strings.HasPrefix(message, "received OFFSET_OUT_OF_RANGE") {
+		r.run.trouble("stock fetch: out of range", fmt.Errorf("%v", details))
+	}
 }

@@ -67,14 +67,14 @@ func (r *Report) Summary() string {
 
 // WriteTimeline writes a line of CSV for each second of the run.
 func (r *Report) WriteTimeline(w io.Writer) error {
-	rows := [][]string{{"second", "acked", "consumed", "p50_ms", "p99_ms", "table_lag_s", "longest_ack_ms", "last_minute_p99_ms"}}
+	rows := [][]string{{"second", "acked", "consumed", "p50_ms", "p99_ms", "table_lag_s", "longest_ack_ms", "last_minute_p99_ms", "sent_late_percent"}}
 	var minute counts
 	for i, s := range r.Timeline {
 		if minute = minute.plus(s.Latencies); i >= 60 {
 			minute = minute.since(r.Timeline[i-60].Latencies)
 		}
-		rows = append(rows, strings.Fields(fmt.Sprintf("%.0f %d %d %d %d %.1f %d %d",
-			s.At.Seconds(), s.Acked, s.Consumed, s.P50Ms, s.P99Ms, s.TableLag.Seconds(), s.LongestAckMs, minute.quantile(0.99))))
+		rows = append(rows, strings.Fields(fmt.Sprintf("%.0f %d %d %d %d %.1f %d %d %.2f",
+			s.At.Seconds(), s.Acked, s.Consumed, s.P50Ms, s.P99Ms, s.TableLag.Seconds(), s.LongestAckMs, minute.quantile(0.99), r.LatePercent(s))))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ import (
 
 const (
 	analystEvery = 10 * time.Second
+	// firstLoadPatience is how long a poll waits before it turns to a standby.
+	firstLoadPatience = 2 * time.Second
 	// maxWatched bounds the tables that are polled during a run. All are checked at its end.
 	maxWatched = 64
 	// maxUnchecked bounds the loads of one table that wait for their files to be read.
@@ -59,7 +62,11 @@ func newTableWatch(r *run) *tableWatch {
 // load keeps a table at one catalog for as long as no load fails.
 func (w *tableWatch) load(ctx context.Context, namespace string, topic *verify.Topic) (*verify.Snapshot, error) {
 	catalog := w.run.config.Iceberg
-	if all := w.run.config.Icebergs; len(all) > 0 {
+	all := w.run.config.Icebergs
+	if len(all) == 0 && namespace == verify.Committed && w.failedLoads.Load() > 0 {
+		all = w.run.config.Standbys
+	}
+	if len(all) > 0 {
 		catalog = all[maphash.Comparable(w.spread, [2]any{topic, w.failedLoads.Load()})%uint64(len(all))]
 	}
 	snapshot, err := w.tables.Load(ctx, catalog, namespace, topic)
@@ -67,6 +74,22 @@ func (w *tableWatch) load(ctx context.Context, namespace string, topic *verify.T
 		w.failedLoads.Add(1)
 	}
 	return snapshot, err
+}
+
+// loadPromptly is load for a committed table. If that takes a while, it asks a standby.
+func (w *tableWatch) loadPromptly(ctx context.Context, topic *verify.Topic) (*verify.Snapshot, error) {
+	if len(w.run.config.Standbys) == 0 {
+		return w.load(ctx, verify.Committed, topic)
+	}
+	for patience := firstLoadPatience; ; patience *= 2 {
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		snapshot, err := w.load(attempt, verify.Committed, topic)
+		slow := err != nil && attempt.Err() != nil
+		cancel()
+		if !slow || ctx.Err() != nil {
+			return snapshot, err
+		}
+	}
 }
 
 // start polls each watched table. Reading a snapshot's files takes a while,
@@ -89,7 +112,7 @@ func (w *tableWatch) start(watchers *crew) {
 func (w *tableWatch) poll(ctx context.Context, topic *verify.Topic, loaded chan<- *verify.Snapshot) {
 	sleep(ctx, rand.N(w.run.config.PollEvery))
 	for lastLoaded := time.Now(); sleep(ctx, w.run.config.PollEvery); {
-		snapshot, err := w.load(ctx, verify.Committed, topic)
+		snapshot, err := w.loadPromptly(ctx, topic)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
@@ -161,17 +184,42 @@ func (w *tableWatch) analyst(ctx context.Context) {
 		if len(topic.Own) == 0 || first+turn%(last-first+1) != w.run.config.Process {
 			continue
 		}
-		loads.Go(func() {
-			snapshot, err := w.load(ctx, verify.Live, topic)
-			switch {
-			case err == nil:
-				w.liveLatency.add(snapshot.Took.Milliseconds(), 1)
-				w.check(ctx, snapshot)
-			case ctx.Err() == nil:
-				w.liveFailed.Add(1)
-				w.run.trouble("live load", err)
-			}
-		})
+		loads.Go(func() { w.timeUnion(ctx, topic) })
+	}
+}
+
+// crowdOfAnalysts makes the union reads of Config.LiveRate. It begins when the
+// analyst does, since a table's first seconds are spent on finding its columns.
+func (w *tableWatch) crowdOfAnalysts(ctx context.Context) {
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	config := &w.run.config
+	topics := slices.DeleteFunc(slices.Clone(judged(w.run.topics)), func(t *verify.Topic) bool {
+		return len(config.LiveTables) > 0 && !slices.Contains(config.LiveTables, t.Name)
+	})
+	if config.LiveRate <= 0 || len(topics) == 0 {
+		return
+	}
+	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Process)))
+	meanGap := float64(time.Second) * float64(config.processes()) / config.LiveRate
+	due := time.Now().Add(min(analystEvery, config.Duration) / 2)
+	for sleep(ctx, time.Until(due)) {
+		topic := topics[random.IntN(len(topics))]
+		loads.Go(func() { w.timeUnion(ctx, topic) })
+		due = due.Add(time.Duration(random.ExpFloat64() * meanGap))
+	}
+}
+
+// timeUnion makes one union read, and checks it.
+func (w *tableWatch) timeUnion(ctx context.Context, topic *verify.Topic) {
+	snapshot, err := w.load(ctx, verify.Live, topic)
+	switch {
+	case err == nil:
+		w.liveLatency.add(snapshot.Took.Milliseconds(), 1)
+		w.check(ctx, snapshot)
+	case ctx.Err() == nil:
+		w.liveFailed.Add(1)
+		w.run.trouble("live load", err)
 	}
 }
 

@@ -35,6 +35,7 @@ type tally struct {
 // count fills in what the clients have counted.
 func (r *run) count(t *tally) {
 	t.Verdict, t.Troubles, t.Timeline = r.checker.Verdict(), r.allTroubles(), r.timeline
+	r.late.fill(t.Timeline)
 	t.Acked, t.StockAcked, t.Batches = r.acked.Load(), r.stockAcked.Load(), r.batches.Load()
 	t.Lost, t.Restarts, t.ReplayedPerS = r.lost.Load(), r.restarts.Load(), r.replayedPerS.Load()
 	t.Consumed, t.StockProduced, t.StockConsumed = r.consumed.counts(), r.stockProduced.counts(), r.stockConsumed.counts()
@@ -108,8 +109,8 @@ func (t *tally) add(other tally) {
 // usage is what the nodes that one process watched have used. Only process 0
 // watches the cluster, and each watches itself.
 type usage struct {
-	ClusterCPUSeconds, StoredBytes float64
-	PutsPerS, GetsPerS, TxnsPerS   float64
+	ClusterCPUSeconds, StoredBytes          float64
+	PutsPerS, GetsPerS, ListsPerS, TxnsPerS float64
 
 	Cores      map[string][]float64 // by role, for each process
 	PeakMemory map[string]int64
@@ -123,8 +124,10 @@ func usageOf(atStart, atEnd, settled reading, checkerGets int64) usage {
 	u.StoredBytes = settled.since(atStart, storedBytes)
 	u.PutsPerS = atEnd.since(atStart, storePuts) / seconds
 	u.GetsPerS = (atEnd.since(atStart, storeGets) - float64(checkerGets)) / seconds
+	u.ListsPerS = atEnd.since(atStart, storeLists) / seconds
 	if u.PutsPerS == 0 {
 		u.PutsPerS, u.GetsPerS = atEnd.since(atStart, sentPuts)/seconds, atEnd.since(atStart, sentGets)/seconds
+		u.ListsPerS = atEnd.since(atStart, sentLists) / seconds
 	}
 	u.TxnsPerS = atEnd.since(atStart, catalogTxns) / seconds
 	for node, last := range settled.nodes {
@@ -140,6 +143,7 @@ func (u *usage) add(other usage) {
 	u.StoredBytes += other.StoredBytes
 	u.PutsPerS += other.PutsPerS
 	u.GetsPerS += other.GetsPerS
+	u.ListsPerS += other.ListsPerS
 	u.TxnsPerS += other.TxnsPerS
 	for role, cores := range other.Cores {
 		u.Cores[role] = append(u.Cores[role], cores...)

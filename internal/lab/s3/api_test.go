@@ -40,6 +40,11 @@ func TestRanges(t *testing.T) {
 	}
 }
 
+// A broker's HTTP server would cut off a client whose body was that large.
+func TestAMergedFileIsNotTooLargeToPut(t *testing.T) {
+	want(t, signed(s3test.Start(t, 1).URLs[0], "PUT", "a", strings.Repeat("x", 65<<20)), 200, "")
+}
+
 func TestETagChangesOnlyWithTheBody(t *testing.T) {
 	url := s3test.Start(t, 1).URLs[0]
 	put := func(body string) string { return want(t, signed(url, "PUT", "a", body), 200, "").header.Get("ETag") }

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 )
 
 const (
@@ -70,6 +71,7 @@ func (x *exchange) copyBody(dst io.Writer, limit int64) (checksum uint32, size i
 	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
 	defer copyBuffers.Put(buffer)
 	size, err = io.CopyBuffer(io.MultiWriter(writers...), io.LimitReader(clientReader{source}, limit+1), buffer[:])
+	x.arrived = time.Now()
 	switch {
 	case err != nil:
 		return 0, size, err

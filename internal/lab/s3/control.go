@@ -7,8 +7,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 )
 
 // A Mode is whether a node works at all.
@@ -23,17 +25,41 @@ const (
 
 // conditions are the settings that can change while a node runs.
 type conditions struct {
+	seed uint64
+
 	mu      sync.Mutex
 	rand    *rand.Rand
 	profile Profile
 	mode    Mode
 	changed chan struct{} // closed when mode changes
+
+	delay   time.Duration // of the way from clients to this node
+	service time.Duration // that each request takes of the node's capacity
+	free    time.Time     // when it will have served all that have arrived
 }
 
-func (c *conditions) draw() Fate {
+func (c *conditions) wayIn() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.profile.Draw(c.rand)
+	return c.delay
+}
+
+// queue returns how long a request that arrives now waits for those before it.
+// It keeps its place even if its client leaves.
+func (c *conditions) queue(now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.free.Before(now) {
+		c.free = now
+	}
+	c.free = c.free.Add(c.service)
+	return c.free.Sub(now)
+}
+
+func (c *conditions) draw(client string, now time.Time) Fate {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.profile.For(c.seed, client, now).Draw(c.rand)
 }
 
 // admit waits out ModeHang, and reports whether the request may be served.
@@ -78,6 +104,38 @@ func (s *Server) SetMode(mode Mode) error {
 	return nil
 }
 
+// SetDelay makes the node a slow endpoint: it holds up the requests that clients
+// send to it, but not those that other nodes pass on. The delay is as "200ms", or "0".
+func (s *Server) SetDelay(delay string) error {
+	d, err := time.ParseDuration(delay)
+	if err != nil || d < 0 || d > patience {
+		return fmt.Errorf("%q is not a delay from 0 to %v", delay, patience)
+	}
+	s.conditions.mu.Lock()
+	defer s.conditions.mu.Unlock()
+	s.conditions.delay = d
+	return nil
+}
+
+// SetRate makes the node serve so many requests a second, in order. "0" lifts the limit,
+// and those that are waiting still wait.
+func (s *Server) SetRate(perSecond string) error {
+	n, err := strconv.Atoi(perSecond)
+	if err != nil || n < 0 {
+		return fmt.Errorf("%q is not a number of requests a second", perSecond)
+	}
+	c := &s.conditions
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n == 0 {
+		c.service = 0
+		c.free = time.Time{}
+	} else {
+		c.service = time.Second / time.Duration(n)
+	}
+	return nil
+}
+
 // ControlRoutes are for the node's admin port. Each answers with the profile and the mode.
 func (s *Server) ControlRoutes() map[string]http.HandlerFunc {
 	show := func(w http.ResponseWriter, _ *http.Request) {
@@ -100,6 +158,8 @@ func (s *Server) ControlRoutes() map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
 		"GET /store/{$}":             show,
 		"POST /store/profile/{name}": change(s.SetProfile),
+		"POST /store/delay/{name}":   change(s.SetDelay),
+		"POST /store/rate/{name}":    change(s.SetRate),
 		"POST /store/mode/{name}":    change(func(name string) error { return s.SetMode(Mode(name)) }),
 	}
 }

@@ -15,15 +15,16 @@ type exchange struct {
 	key       string
 	query     url.Values
 	signature *signature
-	start     time.Time
+	arrived   time.Time // when the request's last byte did
 	fate      Fate
 }
 
 // wait lets the request's latency pass, and returns its fault if that strikes
-// before it acts. The latency runs from the request's arrival, so real work is
-// part of it. The wait goes on if the client leaves: a slow PUT still lands.
+// before it acts. The latency runs from the request's last byte: the disk's work
+// is part of it, but a client gains nothing by opening a PUT early.
+// The wait goes on if the client leaves: a slow PUT still lands.
 func (x *exchange) wait(size int64) error {
-	time.Sleep(time.Until(x.start.Add(x.fate.Latency(size))))
+	time.Sleep(time.Until(x.arrived.Add(x.fate.Latency(size))))
 	switch x.fate.Fault {
 	case Internal:
 		return errInternal

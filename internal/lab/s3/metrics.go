@@ -8,6 +8,7 @@ import (
 // A request is counted by one node only, so the nodes' metrics can be added up.
 type metrics struct {
 	requests, bytes, faults, errors *prometheus.CounterVec
+	forwarded                       prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, d *disk) *metrics {
@@ -16,10 +17,11 @@ func newMetrics(reg prometheus.Registerer, d *disk) *metrics {
 		return with.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	m := &metrics{
-		requests: counter("tarn_s3_requests_total", "op", "Signed requests, whether or not they succeeded."),
-		bytes:    counter("tarn_s3_bytes_total", "op", "Bytes of bodies received and sent."),
-		faults:   counter("tarn_s3_faults_total", "fault", "Faults that the profile injected."),
-		errors:   counter("tarn_s3_errors_total", "code", "Error replies, injected or not."),
+		requests:  counter("tarn_s3_requests_total", "op", "Signed requests, whether or not they succeeded."),
+		bytes:     counter("tarn_s3_bytes_total", "op", "Bytes of bodies received and sent."),
+		faults:    counter("tarn_s3_faults_total", "fault", "Faults that the profile injected."),
+		errors:    counter("tarn_s3_errors_total", "code", "Error replies, injected or not."),
+		forwarded: with.NewCounter(prometheus.CounterOpts{Name: "tarn_s3_forwarded_total", Help: "Requests passed on to the node that holds their key."}),
 	}
 	for _, op := range []string{"put", "get", "head", "list", "delete"} {
 		m.requests.WithLabelValues(op)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -23,6 +24,8 @@ import (
 const (
 	// peerHeader marks a request from another node of the same store.
 	peerHeader = "X-Tarn-Peer"
+	// clientHeader tells the owner of a key whose request it is being passed.
+	clientHeader = "X-Tarn-Client"
 
 	maxIdlePeerConns = 512
 	taskTimeout      = 30 * time.Second
@@ -64,6 +67,15 @@ func (s *Server) checkPeer(r *http.Request) (fromPeer bool, err error) {
 	return token != "", nil
 }
 
+// clientOf names the machine that a request first came from.
+func clientOf(r *http.Request) string {
+	if r.Header.Get(peerHeader) != "" {
+		return r.Header.Get(clientHeader)
+	}
+	host, _, _ := net.SplitHostPort(r.RemoteAddr) // without an address, all are one client
+	return host
+}
+
 func (s *Server) connectPeers() error {
 	s.peers = make([]*peer, s.cfg.Identity.Nodes)
 	transport := &http.Transport{MaxIdleConnsPerHost: maxIdlePeerConns, IdleConnTimeout: idleTimeout / 2, DisableCompression: true, DialTLSContext: s.cfg.DialTLS}
@@ -83,6 +95,7 @@ func (s *Server) connectPeers() error {
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.Out.URL.Scheme, r.Out.URL.Host = target.Scheme, target.Host
 				r.Out.Header.Set(peerHeader, p.token)
+				r.Out.Header.Set(clientHeader, clientOf(r.In))
 			},
 			// The client sees what it would have seen of the owner: a broken connection.
 			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { reset(w) },

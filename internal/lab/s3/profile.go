@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,28 +13,79 @@ import (
 type Profile struct {
 	Name string
 
-	median   time.Duration // of a lognormal wait
-	sigma    float64
-	perMiB   time.Duration
-	slow     float64 // share of requests that take 0.4 to 1.5 s instead
-	verySlow float64 // share that take 1 to 5 s instead
-	errors   float64
+	median time.Duration // of a lognormal wait
+	sigma  float64
+	perMiB time.Duration
+	// Some requests draw their wait from these instead.
+	slow, verySlow tail
+	spells         bool // the slow requests of a client come together
+	errors         float64
 }
 
-// ProfileNamed returns the profile none, standard or storm.
+// A tail is a share of the requests, whose waits are spread evenly over a range.
+type tail struct {
+	share     float64
+	low, high time.Duration
+}
+
+func (t tail) draw(r *rand.Rand) time.Duration {
+	return t.low + time.Duration(r.Int64N(int64(t.high-t.low)))
+}
+
+// ProfileNamed returns the profile none, standard, storm, spells or fast.
 func ProfileNamed(name string) (Profile, error) {
-	p := Profile{Name: name, median: 100 * time.Millisecond, sigma: 0.3, perMiB: 10 * time.Millisecond}
+	p := Profile{
+		Name:     name,
+		median:   100 * time.Millisecond,
+		sigma:    0.3,
+		perMiB:   10 * time.Millisecond,
+		slow:     tail{0.015, 400 * time.Millisecond, 1500 * time.Millisecond},
+		verySlow: tail{0.005, time.Second, 5 * time.Second},
+		errors:   0.01,
+	}
 	switch name {
 	case "none":
 		p = Profile{Name: name}
 	case "standard":
-		p.slow, p.verySlow, p.errors = 0.015, 0.005, 0.01
 	case "storm":
-		p.slow, p.verySlow, p.errors = 0.075, 0.025, 0.05
+		p.slow.share = 0.075
+		p.verySlow.share = 0.025
+		p.errors = 0.05
+	case "spells":
+		p.spells = true
+	case "fast":
+		p.median = 7 * time.Millisecond
+		p.perMiB = 2 * time.Millisecond
+		p.slow = tail{0.01, 30 * time.Millisecond, 200 * time.Millisecond}
+		p.verySlow = tail{}
+		p.errors = 0.001
 	default:
-		return Profile{}, fmt.Errorf("no store profile is named %q: choose none, standard or storm", name)
+		return Profile{}, fmt.Errorf("no store profile is named %q: choose none, standard, storm, spells or fast", name)
 	}
 	return p, nil
+}
+
+// For returns the profile that a client meets at one moment. With spells, each
+// period has one second in which all its requests are slow, and none is slow
+// outside it. That second depends only on the arguments, so a store's nodes agree.
+func (p Profile) For(seed uint64, client string, now time.Time) Profile {
+	if !p.spells {
+		return p
+	}
+	slowShare := p.slow.share + p.verySlow.share
+	periodSeconds := int64(math.Round(1 / slowShare))
+	period, second := now.Unix()/periodSeconds, now.Unix()%periodSeconds
+	sum := sha256.Sum256(fmt.Append(nil, seed, " ", client, " ", period))
+	spell := int64(binary.BigEndian.Uint32(sum[:])) % periodSeconds
+
+	if second == spell {
+		p.slow.share /= slowShare
+		p.verySlow.share = 1 - p.slow.share
+	} else {
+		p.slow.share = 0
+		p.verySlow.share = 0
+	}
+	return p
 }
 
 // A Fault is a way in which a request fails.
@@ -60,13 +113,12 @@ func (f Fate) Latency(size int64) time.Duration {
 
 // Draw decides the fate of a request. Its wait and its fault are independent.
 func (p Profile) Draw(r *rand.Rand) Fate {
-	between := func(low, high time.Duration) time.Duration { return low + time.Duration(r.Int64N(int64(high-low))) }
 	f := Fate{perMiB: p.perMiB}
-	switch tail := r.Float64(); {
-	case tail < p.slow:
-		f.wait = between(400*time.Millisecond, 1500*time.Millisecond)
-	case tail < p.slow+p.verySlow:
-		f.wait = between(time.Second, 5*time.Second)
+	switch roll := r.Float64(); {
+	case roll < p.slow.share:
+		f.wait = p.slow.draw(r)
+	case roll < p.slow.share+p.verySlow.share:
+		f.wait = p.verySlow.draw(r)
 	default:
 		f.wait = time.Duration(float64(p.median) * math.Exp(p.sigma*r.NormFloat64()))
 	}

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -140,4 +141,118 @@ func TestNodeCanBeMadeToFailAndToHang(t *testing.T) {
 	}
 	setMode(s3.ModeServe)
 	hung.Wait()
+}
+
+func TestSpellsAreAsManySlowRequestsButTogether(t *testing.T) {
+	const seconds, perSecond = 5000, 20
+	spells, _ := s3.ProfileNamed("spells")
+	random := rand.New(rand.NewPCG(1, 2))
+	slowSeconds := make(map[int64]int)
+	for _, client := range []string{"10.0.0.1", "10.0.0.2"} {
+		count := 0
+		for second := range int64(seconds) {
+			slow := 0
+			for range perSecond {
+				if spells.For(1, client, time.Unix(second, 0)).Draw(random).Latency(0) >= 400*time.Millisecond {
+					slow++
+				}
+			}
+			if slow == perSecond {
+				slowSeconds[second]++
+				count++
+			} else if slow > 1 { // the lognormal itself is that slow twice in a million
+				t.Errorf("%s had %d slow requests of %d in second %d", client, slow, perSecond, second)
+			}
+		}
+		if count != seconds*2/100 {
+			t.Errorf("%s had %d slow seconds in %d, want 2%%", client, count, seconds)
+		}
+	}
+	if len(slowSeconds) < 190 {
+		t.Errorf("two clients had their 200 spells in %d seconds, want them apart", len(slowSeconds))
+	}
+}
+
+func TestFastIsAsStated(t *testing.T) {
+	const draws = 100_000
+	fast, _ := s3.ProfileNamed("fast")
+	random := rand.New(rand.NewPCG(1, 2))
+	var belowMedian, slow, faults int
+	for range draws {
+		fate := fast.Draw(random)
+		switch took := fate.Latency(1 << 20); {
+		case took < 9*time.Millisecond:
+			belowMedian++
+		case took >= 32*time.Millisecond:
+			slow++
+		}
+		if fate.Fault != s3.NoFault {
+			faults++
+		}
+	}
+	if math.Abs(float64(belowMedian)-49_500) > 700 || math.Abs(float64(slow)-1000) > 130 || math.Abs(float64(faults)-100) > 40 {
+		t.Errorf("of %d draws, %d were below the median, %d slow and %d faults", draws, belowMedian, slow, faults)
+	}
+}
+
+// lateReader holds its bytes back, and notes when it began to give them.
+type lateReader struct {
+	io.ReadCloser
+	delay time.Duration
+	began chan time.Time
+}
+
+func (l *lateReader) Read(p []byte) (int, error) {
+	if l.delay > 0 {
+		time.Sleep(l.delay)
+		l.delay = 0
+		l.began <- time.Now()
+	}
+	return l.ReadCloser.Read(p)
+}
+
+func TestOpeningAPutEarlyHidesNoneOfItsWait(t *testing.T) {
+	store, fate := fated(t, func(f s3.Fate) bool { return f.Fault == s3.NoFault && f.Latency(0) < 200*time.Millisecond })
+	request := signed(store.URLs[0], "PUT", "b", "x")
+	body := &lateReader{ReadCloser: request.Body, delay: 2 * fate.Latency(1), began: make(chan time.Time, 1)}
+	request.Body = body
+	want(t, request, 200, "")
+	if took := time.Since(<-body.began); took < fate.Latency(1) {
+		t.Errorf("answered %v after the last byte, before its %v", took, fate.Latency(1))
+	}
+}
+
+func TestDelayedEndpointHoldsUpOnlyItsOwnClients(t *testing.T) {
+	store := s3test.Start(t, 2)
+	if store.Nodes[0].SetDelay("soon") == nil || store.Nodes[0].SetDelay("30s") != nil {
+		t.Fatal("a wrong delay was accepted, or a right one refused")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for i := 0; metric(t, store, "tarn_s3_forwarded_total") == 0; i++ {
+		want(t, signed(store.URLs[1], "PUT", fmt.Sprint(i), "x").WithContext(ctx), 200, "")
+	}
+
+	_ = store.Nodes[0].SetDelay("100ms")
+	began := time.Now()
+	want(t, signed(store.URLs[0], "GET", "0", ""), 200, "")
+	if took := time.Since(began); took < 100*time.Millisecond {
+		t.Errorf("answered in %v", took)
+	}
+}
+
+func TestNodeWithARateServesNoMore(t *testing.T) {
+	store := s3test.Start(t, 1)
+	if store.Nodes[0].SetRate("-1") == nil || store.Nodes[0].SetRate("100") != nil {
+		t.Fatal("a wrong rate was accepted, or a right one refused")
+	}
+	began := time.Now()
+	var requests sync.WaitGroup
+	for range 20 {
+		requests.Go(func() { send(signed(store.URLs[0], "GET", "a", "")) })
+	}
+	requests.Wait()
+	if took := time.Since(began); took < 200*time.Millisecond {
+		t.Errorf("20 requests took %v", took)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -80,6 +81,7 @@ func New(cfg Config) (*Server, error) {
 		cfg:      cfg,
 		complain: rate.Sometimes{Interval: time.Second},
 		conditions: conditions{
+			seed:    cfg.Seed,
 			rand:    rand.New(rand.NewPCG(cfg.Seed, uint64(id.Node))),
 			profile: profile,
 			mode:    ModeServe,
@@ -99,7 +101,10 @@ func New(cfg Config) (*Server, error) {
 // Serve answers requests until ctx ends, and then releases the disk.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.disk.close()
-	return bounded.Serve(ctx, listener, s, bounded.Limits{Connections: maxConnections, BodyBytes: 2 * maxObjectBytes, Patience: patience, Drain: drainTimeout})
+	return bounded.Serve(ctx, listener, s, bounded.Limits{
+		Connections: maxConnections, BodyBytes: 2 * maxObjectBytes, Patience: patience, Drain: drainTimeout,
+		MemoryBytes: math.MaxInt, // bodies go to the disk as they come, and are not held
+	})
 }
 
 // ServeHTTP implements http.Handler.
@@ -121,12 +126,16 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) (err error) {
 	if fromPeer && key == "" {
 		return s.answerPeer(w, r)
 	}
+	if !fromPeer {
+		time.Sleep(s.conditions.wayIn())
+	}
 	if owner := s.peers[s.owner(key)]; key != "" && owner != nil {
+		s.metrics.forwarded.Inc()
 		owner.proxy.ServeHTTP(w, r)
 		return nil
 	}
 
-	x := &exchange{w: w, r: r, key: key, query: r.URL.Query(), start: time.Now()}
+	x := &exchange{w: w, r: r, key: key, query: r.URL.Query(), arrived: time.Now()}
 	if isSTS(r) {
 		return s.assumeRole(x)
 	}
@@ -152,7 +161,8 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) (err error) {
 // begin counts a request that will be served, and draws its fate.
 func (s *Server) begin(x *exchange, op string) {
 	s.metrics.requests.WithLabelValues(op).Inc()
-	x.fate = s.conditions.draw()
+	x.fate = s.conditions.draw(clientOf(x.r), x.arrived)
+	x.fate.wait += s.conditions.queue(x.arrived)
 	if x.fate.Fault != NoFault {
 		s.metrics.faults.WithLabelValues(string(x.fate.Fault)).Inc()
 	}

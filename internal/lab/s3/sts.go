@@ -38,17 +38,17 @@ func (s *Server) secretFor(token string) string {
 func (s *Server) authenticate(x *exchange) (_ *session, err error) {
 	token := x.r.Header.Get("X-Amz-Security-Token") + x.query.Get("X-Amz-Security-Token")
 	if token == "" {
-		x.signature, err = verify(x.r, x.query, "s3", s.cfg.AccessKey, s.cfg.SecretKey, x.start)
+		x.signature, err = verify(x.r, x.query, "s3", s.cfg.AccessKey, s.cfg.SecretKey, x.arrived)
 		return nil, err
 	}
 	var claimed session
 	if text, err := base64.RawURLEncoding.DecodeString(token); err != nil || json.Unmarshal(text, &claimed) != nil {
 		return nil, errToken
 	}
-	if x.signature, err = verify(x.r, x.query, "s3", claimed.AccessKey, s.secretFor(token), x.start); err != nil {
+	if x.signature, err = verify(x.r, x.query, "s3", claimed.AccessKey, s.secretFor(token), x.arrived); err != nil {
 		return nil, err
 	}
-	if x.start.UnixMilli() >= claimed.ExpiresMs {
+	if x.arrived.UnixMilli() >= claimed.ExpiresMs {
 		return nil, errTokenExpired
 	}
 	return &claimed, nil
@@ -76,7 +76,7 @@ func (s *Server) assumeRole(x *exchange) error {
 	}
 	sum := sha256.Sum256(body)
 	x.r.Header.Set("X-Amz-Content-Sha256", hex.EncodeToString(sum[:])) // STS signs it, but does not send it
-	if signature, err := verify(x.r, x.query, "sts", s.cfg.AccessKey, s.cfg.SecretKey, x.start); err != nil {
+	if signature, err := verify(x.r, x.query, "sts", s.cfg.AccessKey, s.cfg.SecretKey, x.arrived); err != nil {
 		return err
 	} else if signature.payload == unsignedPayload {
 		return errUnsigned

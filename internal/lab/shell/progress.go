@@ -17,32 +17,44 @@ import (
 
 const (
 	redrawEvery = 100 * time.Millisecond
+	logEvery    = 5 * time.Second
 	barCells    = 24
 	clearLine   = "\r\x1b[K"
 )
 
-// progress is a line on a terminal that is drawn until stop, and then erased.
+// progress tells how far a statement has got, until stop. On a terminal it is one line
+// that is redrawn and then erased. Elsewhere, as in a job's log, it is a line now and then.
 type progress struct {
 	work atomic.Pointer[query.Work]
 	stop func()
 }
 
 func showProgress(w io.Writer) *progress {
-	p, width := &progress{stop: func() {}}, terminalWidth(w)
+	width := terminalWidth(w)
+	every := redrawEvery
 	if width == 0 {
-		return p
+		every = logEvery
 	}
 	stopped, began := make(chan struct{}), time.Now()
 	var drawing sync.WaitGroup
-	p.stop = sync.OnceFunc(func() { close(stopped); drawing.Wait() })
+	p := &progress{stop: sync.OnceFunc(func() {
+		close(stopped)
+		drawing.Wait()
+		if width > 0 {
+			fmt.Fprint(w, clearLine)
+		}
+	})}
 	drawing.Go(func() {
-		defer fmt.Fprint(w, clearLine)
 		for {
 			select {
 			case <-stopped:
 				return
-			case <-time.After(redrawEvery):
-				line := fmt.Sprintf("%4.1f s  %s", time.Since(began).Seconds(), describe(p.work.Load()))
+			case <-time.After(every):
+			}
+			line := fmt.Sprintf("%4.1f s  %s", time.Since(began).Seconds(), describe(p.work.Load()))
+			if width == 0 {
+				fmt.Fprintln(w, line)
+			} else {
 				fmt.Fprint(w, clearLine, runewidth.Truncate(line, width-1, ""))
 			}
 		}
@@ -57,17 +69,19 @@ func describe(w *query.Work) string {
 	case w == nil:
 		return "working"
 	case w.ReadyFiles == w.Files:
-		return "running"
+		return "running over " + humanize.Comma(w.Rows) + " " + english.PluralWord(int(w.Rows), "row", "")
 	}
-	done := barCells * w.ReadyFiles / w.Files
-	return fmt.Sprintf("%s%s  %d of %d files, %s", strings.Repeat("█", done), strings.Repeat("░", barCells-done),
-		w.ReadyFiles, w.Files, humanize.IBytes(uint64(w.Bytes)))
+	share := min(1, w.Fetched/float64(w.Files))
+	done := int(share * barCells)
+	return fmt.Sprintf("%s%s %3.0f%% of %s, %s", strings.Repeat("█", done), strings.Repeat("░", barCells-done),
+		100*share, english.Plural(w.Files, "file", ""), humanize.IBytes(uint64(w.Bytes)))
 }
 
 func summary(rows int, took time.Duration, w query.Work) string {
 	line := fmt.Sprintf("%s in %.2f s", english.Plural(rows, "row", ""), took.Seconds())
 	if all := w.Files + w.SkippedFiles; all > 0 {
-		line += fmt.Sprintf("; read %d of %s, fetched %s", w.Files, english.Plural(all, "file", ""), humanize.IBytes(uint64(w.Bytes)))
+		line += fmt.Sprintf("; read %d of %s and %d of their %s, fetched %s", w.Files, english.Plural(all, "file", ""),
+			w.RowGroups, english.Plural(w.RowGroups+w.SkippedRowGroups, "row group", ""), humanize.IBytes(uint64(w.Bytes)))
 	}
 	return line
 }

@@ -43,7 +43,12 @@ func (s *Shell) run(ctx context.Context, statement string) error {
 	defer bar.stop()
 	buffer := bufio.NewWriter(s.Out)
 	out := &result{printer: newPrinter(s.Format, buffer, terminalWidth(s.Out)), begin: bar.stop}
-	work, err := s.Engine.Run(ctx, query.Request{SQL: statement, JSON: s.Format == "json", Progress: bar.update}, out)
+	var warnings []string
+	request := query.Request{
+		SQL: statement, JSON: s.Format == "json", Progress: bar.update,
+		Warn: func(warning string) { warnings = append(warnings, warning) },
+	}
+	work, err := s.Engine.Run(ctx, request, out)
 	if err != nil {
 		return err
 	}
@@ -53,6 +58,10 @@ func (s *Shell) run(ctx context.Context, statement string) error {
 	}
 	if err := buffer.Flush(); err != nil {
 		return err
+	}
+	// After the result, where a long one does not scroll them away.
+	for _, warning := range warnings {
+		fmt.Fprintln(s.Err, "warning:", warning)
 	}
 	if s.Verbose && out.begun {
 		fmt.Fprintln(s.Err, summary(out.rows, time.Since(began), work))

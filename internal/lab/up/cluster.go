@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -120,16 +121,24 @@ func (c *Cluster) prepare(ctx context.Context) error {
 }
 
 func (c *Cluster) addNode(n Node, args []string, ports admin.Client) {
-	cfg, program := c.cfg, c.cfg.Binary
-	if n.Role == Catalog && cfg.Outside.Etcd != "" {
-		program = cfg.Outside.Etcd
-	}
+	cfg := c.cfg
 	keys := []string{"TARN_S3_ACCESS_KEY=" + c.info.S3.AccessKey, "TARN_S3_SECRET_KEY=" + c.info.S3.SecretKey}
 	if c.info.Secured() {
 		keys = append(keys, admin.TokenVariable+"="+c.info.Security.AdminToken)
 	}
+	if cfg.FirstLevel != 0 {
+		// A variable, because a release that lacks the flag would refuse to start.
+		keys = append(keys, fmt.Sprint("TARN_FORMAT_LEVEL=", cfg.FirstLevel))
+	}
+	if len(cfg.Zones) > 0 && (n.Role == Broker || n.Role == Compactor) {
+		var zones []string
+		for _, member := range c.info.Role(Catalog) {
+			zones = append(zones, member.Zone)
+		}
+		keys = append(keys, "TARN_ZONE="+n.Zone, "TARN_CATALOG_ZONES="+strings.Join(zones, ","))
+	}
 	command := func() *exec.Cmd {
-		cmd := exec.Command(program, args...)
+		cmd := exec.Command(cfg.program(n), args...)
 		cmd.Env = slices.Concat(cfg.threads(n.Role), os.Environ(), keys, cfg.Env[n.Role])
 		if cfg.NodeEnv != nil {
 			cmd.Env = append(cmd.Env, cfg.NodeEnv(n.Name)...)

@@ -11,21 +11,28 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/lab/s3"
 )
 
 // Config describes a cluster.
 type Config struct {
 	Binary string // the tarn program; by default, the one that is running
+	// NodeBinary, if set, is asked at each start of a node. What it returns,
+	// unless that is empty, takes the place of Binary.
+	NodeBinary func(name string) string
 	// SQL is the tarn-sql program, which serves the console's SQL page. It may be empty.
 	SQL string
 	Dir string // data, logs and InfoFile; a cluster that is there already resumes
 
 	Brokers, Compactors int
-	Zones               []string // given to the brokers in turn
+	Zones               []string // given in turn to the brokers, the compactors and the catalog's members
 	// Catalogs and Stores are fixed when Dir is first used. Zero means as many
 	// as Dir has, or one in a new Dir.
 	Catalogs, Stores int
+
+	// FirstLevel is the format level of a cluster that is new. Zero means the highest.
+	FirstLevel level.Level
 
 	Outside Outside
 	// Secure gives the cluster TLS, users and ACLs, from now on.
@@ -76,6 +83,17 @@ func (cfg Config) complete() (_ Config, err error) {
 		cfg.Binary, err = os.Executable()
 	}
 	return cfg, err
+}
+
+// program returns what a node is to run now.
+func (cfg Config) program(n Node) string {
+	switch {
+	case n.Role == Catalog && cfg.Outside.Etcd != "":
+		return cfg.Outside.Etcd
+	case cfg.NodeBinary != nil:
+		return cmp.Or(cfg.NodeBinary(n.Name), cfg.Binary)
+	}
+	return cfg.Binary
 }
 
 // threads keeps each of many nodes from acting as if it had

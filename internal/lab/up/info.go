@@ -67,6 +67,7 @@ func (s S3) Config() objstore.S3Config {
 type Node struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	Zone string `json:"zone,omitempty"`
 	// PID stays the last one while the node is down. It is never 0, which a
 	// script's kill would take to mean the script itself.
 	PID     int    `json:"pid"`

@@ -53,6 +53,9 @@ func newPlan(cfg Config, s settings) *plan {
 		if n.Role == Catalog && cfg.Outside.Etcd != "" {
 			n.Admin = "http://" + hostPort(n.Admin) // under TLS, etcd would want a node's certificate there
 		}
+		if len(cfg.Zones) > 0 && n.Role != Store {
+			n.Zone = cfg.Zones[i%len(cfg.Zones)]
+		}
 		n.Log = filepath.Join(cfg.Dir, logsDir, n.Name+".log")
 		args = append([]string{string(n.Role), "--admin", hostPort(n.Admin)}, args...)
 		if n.Role == Catalog || n.Role == Store {
@@ -75,9 +78,6 @@ func newPlan(cfg Config, s settings) *plan {
 		routes := addresses(web, 1, 8200)[0]
 		add(Node{Role: Broker, Address: kafka, HTTP: routes}, i,
 			"--id", strconv.Itoa(i), "--listen", kafka, "--advertise", kafka, "--http", hostPort(routes))
-		if name := nodeName(Broker, i); len(cfg.Zones) > 0 {
-			p.args[name] = append(p.args[name], "--zone", cfg.Zones[i%len(cfg.Zones)])
-		}
 	}
 	for i := range cfg.Compactors {
 		add(Node{Role: Compactor}, i, "--name", nodeName(Compactor, i), "--grace", cfg.Grace.String())

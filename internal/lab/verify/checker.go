@@ -24,7 +24,7 @@ const (
 	Saved        Promise = "saved"         // an acknowledged event can be read until retention expires
 	OneValue     Promise = "one-value"     // acknowledgements, consumers and tables agree on an offset's event
 	SameBytes    Promise = "same-bytes"    // an event comes back exactly as it was sent
-	Dense        Promise = "dense"         // a reader gets every offset, in order
+	Dense        Promise = "dense"         // a reader gets every offset that is no hole, in order
 	Once         Promise = "once"          // a retry adds no copy and gets the original offset
 	Ordered      Promise = "ordered"       // a producer's events keep their order in a partition
 	Sequenced    Promise = "sequenced"     // the next sequence number is taken, and a gap is not
@@ -33,7 +33,7 @@ const (
 	EndOffset    Promise = "end-offset"    // a partition's end never goes back
 	GroupOffset  Promise = "group-offset"  // a group gets back the offset that it committed
 	WellFormed   Promise = "well-formed"   // replies and files can be parsed, and their checksums match
-	ExactTable   Promise = "exact-table"   // a snapshot is one contiguous prefix of each partition
+	ExactTable   Promise = "exact-table"   // a snapshot is one contiguous prefix of each partition, but for its recorded holes
 	UnionRead    Promise = "union-read"    // live holds all that was acknowledged before it was loaded
 	FilesKept    Promise = "files-kept"    // a snapshot's files outlive it by the grace period
 	StreamInTime Promise = "stream-timely" // send to consume takes at most 1 s (p99) while healthy
@@ -57,6 +57,12 @@ type Config struct {
 	Feeds []*larkfield.Feed
 	// Retention is the topics' retention. Zero means that nothing may expire.
 	Retention time.Duration
+	// MayBeHole says which offsets the run has asked the cluster to lose. If it is nil,
+	// none may be missing. It may be called from any goroutine, and must not call the Checker.
+	MayBeHole func(topic string, partition int32, offset int64) bool
+	// MayForget, if set, says for which topics the run has asked the cluster to give up
+	// its producers' sequence numbers. It is called as MayBeHole is.
+	MayForget func(topic string) bool
 	// OnViolation, if set, hears at once of each violation that is kept as an example.
 	OnViolation func(Violation)
 	// Processes is how many Checkers share the run, if several, and Process is this one's number.

@@ -55,7 +55,7 @@ type sighting struct {
 
 func (c *Cursor) sight(offset int64, e *larkfield.Event) sighting {
 	p := c.Partition
-	if offset != c.Next {
+	if offset != c.Next && !p.mayLack(c.Next, offset) {
 		p.checker.Violate(Dense, "%v: %s got offset %d instead of %d", p, c.Reader, offset, c.Next)
 	}
 	c.Next = offset + 1
@@ -113,8 +113,9 @@ func (p *Partition) enter(sightings []sighting) (n int) {
 	defer p.mu.Unlock()
 	for ; n < len(sightings) && sightings[n].cursor.Partition == p; n++ {
 		s := &sightings[n]
-		if s.first = s.offset == p.readEnd; s.first {
-			p.readEnd++
+		s.first = s.offset == p.readEnd || s.offset > p.readEnd && p.mayLack(p.readEnd, s.offset)
+		if s.first {
+			p.readEnd = s.offset + 1
 		}
 		if s.producer == nil {
 			continue
@@ -138,6 +139,7 @@ func (s *sighting) verdict() {
 		return
 	}
 	switch fate := s.producer.addFate(s.id.N, fateRead); {
+	case fate&fateRead != 0 && p.MayForgetProducers():
 	case fate&fateRead != 0:
 		p.checker.Violate(Once, "%v: offset %d holds a second copy of %v", p, s.offset, s.id)
 	case fate&fateRefused != 0:

@@ -99,6 +99,12 @@ func (p *Partition) Acked(offset int64, id larkfield.ID, sentMs int64) {
 	}
 }
 
+// MayForgetProducers reports whether a producer may be unknown here, and its retry a second copy.
+func (p *Partition) MayForgetProducers() bool {
+	mayForget := p.checker.config.MayForget
+	return mayForget != nil && mayForget(p.Topic.Name)
+}
+
 // Failed records an error reply to a produce.
 func (p *Partition) Failed(code int16, offset int64) {
 	if offset != -1 {

@@ -42,13 +42,18 @@ func (t *Tables) Check(ctx context.Context, s *Snapshot) (*Coverage, error) {
 	}
 
 	coverage := &Coverage{manifestList: s.manifestList, sequence: s.sequence}
-	runs, err := t.readSnapshot(ctx, s, coverage)
+	// The ranges first, since reading the files can outlast the grace period.
+	ranges, err := t.readRanges(ctx, s)
+	var runs []run
+	if err == nil {
+		runs, err = t.readSnapshot(ctx, s, coverage)
+	}
 	if err != nil {
 		t.judgeUnreadable(ctx, s, err)
 		return nil, err
 	}
 	t.snapshots.Add(1)
-	coverage.ends = t.joinRuns(s, runs)
+	coverage.ends = t.joinRuns(s, append(runs, t.holeRuns(s, ranges, runs)...))
 	for _, end := range coverage.ends {
 		coverage.hasRows = append(coverage.hasRows, end > 0)
 	}

@@ -37,7 +37,7 @@ type TablesConfig struct {
 	Get func(ctx context.Context, url string) ([]byte, error)
 	// Grace is how long a replaced snapshot must stay readable.
 	Grace time.Duration
-	// RowShare is the part of all row groups whose rows are compared with the
+	// RowShare is the part of all page groups whose rows are compared with the
 	// stream. Partitions and offsets are read from every row regardless.
 	RowShare float64
 }
@@ -96,6 +96,7 @@ type Snapshot struct {
 	id, sequence   int64
 	partitionField int     // the id of the column _kafka_partition
 	manifestList   string  // empty if the table has no snapshot yet
+	rangesURL      string  // empty unless it has holes
 	ackedEnds      []int64 // by partition, from before Asked
 }
 
@@ -126,6 +127,9 @@ func (t *Tables) Load(ctx context.Context, catalog, namespace string, topic *Top
 				ID           int64  `json:"snapshot-id"`
 				Sequence     int64  `json:"sequence-number"`
 				ManifestList string `json:"manifest-list"`
+				Summary      struct {
+					Ranges string `json:"tarn.ranges"`
+				} `json:"summary"`
 			} `json:"snapshots"`
 		} `json:"metadata"`
 	}
@@ -147,6 +151,7 @@ func (t *Tables) Load(ctx context.Context, catalog, namespace string, topic *Top
 	for _, listed := range table.Metadata.Snapshots {
 		if listed.ID == s.id {
 			s.sequence, s.manifestList = listed.Sequence, listed.ManifestList
+			s.rangesURL = listed.Summary.Ranges
 		}
 	}
 	if s.id > 0 && s.manifestList == "" {

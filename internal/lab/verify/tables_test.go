@@ -36,6 +36,7 @@ type lake struct {
 	tables   *Tables
 	objects  map[string][]byte
 	sequence int64
+	summary  string // the fields of the current snapshot's
 }
 
 // newLake starts with events 0 to 9 acknowledged at those offsets.
@@ -49,7 +50,7 @@ func newLake(t *testing.T, retention time.Duration) *lake {
 func (l *lake) RoundTrip(*http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
 	fmt.Fprintf(w, `{"metadata": {"current-snapshot-id": %[1]d, "snapshots": [
-		{"snapshot-id": %[1]d, "sequence-number": %[1]d, "manifest-list": "list-%[1]d"}]}}`, l.sequence)
+		{"snapshot-id": %[1]d, "sequence-number": %[1]d, "manifest-list": "list-%[1]d", "summary": {%[2]s}}]}}`, l.sequence, l.summary)
 	return w.Result(), nil
 }
 

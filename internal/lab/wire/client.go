@@ -60,6 +60,25 @@ func Ask[Reply kmsg.Response](ctx context.Context, c *Client, address string, re
 	return reply.(Reply), nil
 }
 
+// firstPatience is how long AskAny waits for the first broker.
+const firstPatience = time.Second
+
+// AskAny is Ask for a question that every broker can answer, and that does no harm if it is repeated.
+// It turns to another broker when one is silent, with twice the patience each time. Stock clients
+// mostly avoid silent ones too, by asking where they have just been answered.
+func AskAny[Reply kmsg.Response](ctx context.Context, c *Client, request kmsg.Request) (Reply, error) {
+	for patience := firstPatience; patience < c.config.Timeout/2; patience *= 2 {
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		deadline, _ := attempt.Deadline()
+		reply, err := Ask[Reply](attempt, c, AnyBroker, request, 0)
+		cancel()
+		if err == nil || ctx.Err() != nil || time.Now().Before(deadline) {
+			return reply, err
+		}
+	}
+	return Ask[Reply](ctx, c, AnyBroker, request, 0)
+}
+
 func (c *Client) connect(ctx context.Context, address string) (err error) {
 	if c.conn == nil || address != AnyBroker && address != c.address {
 		c.Close()
@@ -86,6 +105,7 @@ func (c *Client) failOn(err error) error {
 // Routes is where Metadata points a client.
 type Routes struct {
 	Brokers []string // sorted addresses
+	ByID    map[int32]string
 	// Leaders has an index into Brokers for each partition of each topic.
 	Leaders map[string][]uint16
 }
@@ -103,7 +123,7 @@ func (c *Client) Routes(ctx context.Context, partitions map[string]int) (*Routes
 	for topic := range partitions {
 		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
 	}
-	reply, err := Ask[*kmsg.MetadataResponse](ctx, c, AnyBroker, request, 0)
+	reply, err := AskAny[*kmsg.MetadataResponse](ctx, c, request)
 	if err != nil {
 		return nil, err
 	}
@@ -115,9 +135,10 @@ func (c *Client) Routes(ctx context.Context, partitions map[string]int) (*Routes
 }
 
 func routesOf(reply *kmsg.MetadataResponse, partitions map[string]int) (*Routes, error) {
-	routes := &Routes{Leaders: make(map[string][]uint16, len(partitions))}
+	routes := &Routes{ByID: map[int32]string{}, Leaders: make(map[string][]uint16, len(partitions))}
 	for _, b := range reply.Brokers {
 		routes.Brokers = append(routes.Brokers, Address(b.Host, b.Port))
+		routes.ByID[b.NodeID] = Address(b.Host, b.Port)
 	}
 	slices.Sort(routes.Brokers)
 	index := map[int32]uint16{}

@@ -24,7 +24,11 @@ var ErrMalformed = errors.New("malformed reply")
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-const maxReplyBytes = 256 << 20
+const (
+	maxReplyBytes = 256 << 20
+	// namingVersion is the first version of ApiVersions in which a client says what it is, as most stock ones do.
+	namingVersion = 3
+)
 
 // newestVersions are the last versions that name topics, and ask about one group, as this package does.
 var newestVersions = map[kmsg.Key]int16{
@@ -55,12 +59,12 @@ func Dial(ctx context.Context, dial DialFunc, address, clientID string, timeout 
 	}
 	c := &Conn{
 		Conn:      socket,
-		versions:  map[kmsg.Key]int16{},
+		versions:  map[kmsg.Key]int16{kmsg.ApiVersions: namingVersion},
 		formatter: kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)),
 		reader:    bufio.NewReader(socket),
 		direct:    directOf(socket),
 	}
-	reply, err := c.Ask(ctx, kmsg.NewPtrApiVersionsRequest(), timeout)
+	reply, err := c.Ask(ctx, &kmsg.ApiVersionsRequest{ClientSoftwareName: "tarn-wire", ClientSoftwareVersion: "1"}, timeout)
 	if err != nil {
 		socket.Close()
 		return nil, err
@@ -90,7 +94,8 @@ func (c *Conn) Ask(ctx context.Context, request kmsg.Request, timeout time.Durat
 	if _, err := c.Write(c.out); err != nil {
 		return nil, err
 	}
-	body, err := c.ReadReply(c.asked, request.IsFlexible())
+	// The reply to ApiVersions has the old header in every version.
+	body, err := c.ReadReply(c.asked, request.IsFlexible() && request.Key() != kmsg.ApiVersions.Int16())
 	if err != nil {
 		return nil, err
 	}

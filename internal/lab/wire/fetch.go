@@ -39,6 +39,7 @@ type Fetched struct {
 	Partition     int32
 	Code          int16
 	HighWatermark int64
+	Replica       int32 // the broker to read from instead, if not negative
 	Batches       []byte
 }
 
@@ -143,7 +144,7 @@ func (f *Fetched) read(r *reader) {
 		r.Span(16) // an aborted transaction
 		r.skipTags()
 	}
-	r.Int32() // preferred replica
+	f.Replica = r.Int32()
 	f.Batches = r.CompactNullableBytes()
 	r.skipTags()
 }

@@ -64,7 +64,7 @@ func someReply(sizes ...int) (body []byte, want map[string][]Fetched) {
 			p.AbortedTransactions, p.CurrentLeader.LeaderID = make([]kmsg.FetchResponseTopicPartitionAbortedTransaction, i%3), int32(i)
 			random.Read(p.RecordBatches)
 			topic.Partitions = append(topic.Partitions, p)
-			want[name] = append(want[name], Fetched{p.Partition, p.ErrorCode, p.HighWatermark, p.RecordBatches})
+			want[name] = append(want[name], Fetched{p.Partition, p.ErrorCode, p.HighWatermark, p.PreferredReadReplica, p.RecordBatches})
 		}
 		reply.Topics = append(reply.Topics, topic)
 	}

@@ -13,6 +13,10 @@ import (
 
 // Scanner reads fetched batches. The zero value is ready.
 type Scanner struct {
+	// End is where a consumer goes on after the batches of the last Scan, or zero if
+	// there were none. After a hole, that is more than one past the last record.
+	End int64
+
 	event        larkfield.Event
 	decompressor kgo.Decompressor
 }
@@ -20,6 +24,7 @@ type Scanner struct {
 // Scan visits the records of all whole batches in data. As in Kafka, the last
 // batch may be cut short. The event is valid only during the visit.
 func (s *Scanner) Scan(data []byte, visit func(offset int64, e *larkfield.Event)) error {
+	s.End = 0
 	for len(data) >= lengthAt+4 {
 		size := lengthAt + 4 + int(binary.BigEndian.Uint32(data[lengthAt:]))
 		if size > len(data) {
@@ -40,6 +45,15 @@ func (s *Scanner) scanBatch(batch []byte, visit func(int64, *larkfield.Event)) (
 	if crc32.Checksum(batch[attributesAt:], castagnoli) != binary.BigEndian.Uint32(batch[crcAt:]) {
 		return fmt.Errorf("wrong CRC")
 	}
+	const lastDeltaAt, controlBit = attributesAt + 2, 0x20
+	baseOffset := int64(binary.BigEndian.Uint64(batch))
+	s.End = baseOffset + int64(binary.BigEndian.Uint32(batch[lastDeltaAt:])) + 1
+	if binary.BigEndian.Uint32(batch[countAt:]) == 0 {
+		return fmt.Errorf("it is empty, which some clients cannot get past")
+	}
+	if batch[attributesAt+1]&controlBit != 0 {
+		return nil
+	}
 	records := batch[headerBytes:]
 	if codec := batch[attributesAt+1] & codecMask; codec != 0 {
 		if s.decompressor == nil {
@@ -49,7 +63,6 @@ func (s *Scanner) scanBatch(batch []byte, visit func(int64, *larkfield.Event)) (
 			return err
 		}
 	}
-	baseOffset := int64(binary.BigEndian.Uint64(batch))
 	firstMs := int64(binary.BigEndian.Uint64(batch[firstTimeAt:]))
 	for i := range binary.BigEndian.Uint32(batch[countAt:]) {
 		record, end := field(records, 0)

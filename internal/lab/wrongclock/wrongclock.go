@@ -5,6 +5,8 @@
 // had thought of. The program is built on a changed copy of package time, so etcd,
 // the AWS SDK and net/http are deceived too. As on a real machine, the monotonic
 // clock does not move.
+//
+// On Linux its disk can be made slow in the same way, through package syscall.
 package wrongclock
 
 import (
@@ -17,43 +19,93 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 )
 
-// variable names a file of eight bytes: the seconds to add to the time of day.
+// variable names a file of two numbers of eight bytes: the seconds to add to the
+// time of day, and the nanoseconds to add to each fdatasync.
 const variable = "WRONG_CLOCK_FILE"
 
 const reading = "\tsec, nsec, mono := runtimeNow()\n"
 
-// shiftSource joins package time. The file is mapped, so a change shows at once.
+const syncing = "func Fdatasync(fd int) (err error) {\n"
+
+// shiftSource joins package time.
 const shiftSource = `package time
+
+import "syscall"
+
+var shift = &syscall.Deceptions[0]
+`
+
+// deceptionsSource joins package syscall. The file is mapped, so a change shows at once.
+const deceptionsSource = `package syscall
 
 import (
 	"sync/atomic"
-	"syscall"
 	"unsafe"
 )
 
-var shift = func() *atomic.Int64 {
-	path, ok := syscall.Getenv("` + variable + `")
+var Deceptions *[2]atomic.Int64
+
+func init() {
+	Deceptions = new([2]atomic.Int64)
+	path, ok := Getenv("` + variable + `")
 	if !ok {
-		return new(atomic.Int64)
+		return
 	}
-	fd, err := syscall.Open(path, syscall.O_RDWR|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600)
+	fd, err := Open(path, O_RDWR|O_CREAT|O_CLOEXEC, 0o600)
 	if err == nil {
-		err = syscall.Ftruncate(fd, 8)
+		err = Ftruncate(fd, 16)
 	}
 	var shared []byte
 	if err == nil {
-		shared, err = syscall.Mmap(fd, 0, 8, syscall.PROT_READ, syscall.MAP_SHARED)
+		shared, err = Mmap(fd, 0, 16, PROT_READ, MAP_SHARED)
 	}
 	if err != nil {
 		panic(path + ": " + err.Error())
 	}
-	return (*atomic.Int64)(unsafe.Pointer(&shared[0]))
-}()
+	Deceptions = (*[2]atomic.Int64)(unsafe.Pointer(&shared[0]))
+}
 `
+
+// slowSync begins Fdatasync. Signals interrupt the sleep, which then says what is left.
+const slowSync = `	if wait := NsecToTimespec(Deceptions[1].Load()); wait.Nano() > 0 {
+		for Nanosleep(&wait, &wait) == EINTR {
+		}
+	}
+`
+
+// insert returns a file of the toolchain, with more text after its only mark.
+func insert(path, mark, more string) ([]byte, error) {
+	source, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Count(source, []byte(mark)) != 1 {
+		return nil, fmt.Errorf("%s is not the one that package wrongclock knows", path)
+	}
+	return bytes.Replace(source, []byte(mark), []byte(mark+more), 1), nil
+}
+
+// changedSources returns the files to add to the toolchain or replace in it, by their paths.
+func changedSources(root string) (files map[string][]byte, err error) {
+	timeDir, syscallDir := filepath.Join(root, "src", "time"), filepath.Join(root, "src", "syscall")
+	files = map[string][]byte{
+		filepath.Join(timeDir, "shift.go"):         []byte(shiftSource),
+		filepath.Join(syscallDir, "deceptions.go"): []byte(deceptionsSource),
+	}
+	now := filepath.Join(timeDir, "time.go")
+	files[now], err = insert(now, reading, "\tsec += shift.Load()\n")
+	if err != nil || runtime.GOOS != "linux" {
+		return files, err
+	}
+	calls := filepath.Join(syscallDir, "zsyscall_linux_"+runtime.GOARCH+".go")
+	files[calls], err = insert(calls, syncing, slowSync)
+	return files, err
+}
 
 // Build writes the program into dir, and returns its path. It must be called
 // inside the repository. The first build compiles everything anew.
@@ -65,27 +117,20 @@ func Build(ctx context.Context, dir string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("finding Go: %w", err)
 	}
-	timeDir := filepath.Join(root, "src", "time")
-	source, err := os.ReadFile(filepath.Join(timeDir, "time.go"))
+	files, err := changedSources(root)
 	if err != nil {
 		return "", err
 	}
-	if bytes.Count(source, []byte(reading)) != 1 {
-		return "", errors.New("this Go's time.Now is not the one that package wrongclock knows")
-	}
-	files := map[string][]byte{
-		"time.go":  bytes.Replace(source, []byte(reading), []byte(reading+"\tsec += shift.Load()\n"), 1),
-		"shift.go": []byte(shiftSource),
-	}
 	replace := map[string]string{}
-	for name := range files {
-		replace[filepath.Join(timeDir, name)] = filepath.Join(dir, name)
-	}
-	files["overlay.json"], _ = json.Marshal(map[string]any{"Replace": replace}) // only strings
-	for name, data := range files {
-		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+	for path, source := range files {
+		replace[path] = filepath.Join(dir, filepath.Base(path))
+		if err := os.WriteFile(replace[path], source, 0o600); err != nil {
 			return "", err
 		}
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // only strings
+	if err := os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600); err != nil {
+		return "", err
 	}
 	program := filepath.Join(dir, "tarn-wrong-clock")
 	build := exec.CommandContext(ctx, filepath.Join(root, "bin", "go"), "build", "-overlay", filepath.Join(dir, "overlay.json"), "-buildvcs=false", "-o", program, "github.com/tarnhq/tarn/cmd/tarn")
@@ -117,11 +162,20 @@ func (c Clocks) Env(node string) []string { return []string{variable + "=" + c.f
 
 // Set makes a node's clock wrong by shift, at once and through restarts.
 func (c Clocks) Set(node string, shift time.Duration) error {
+	return c.write(node, 0, int64(shift/time.Second))
+}
+
+// SlowDisk adds delay to each fdatasync of a node, at once and through restarts. It works only on Linux.
+func (c Clocks) SlowDisk(node string, delay time.Duration) error {
+	return c.write(node, 8, int64(delay))
+}
+
+func (c Clocks) write(node string, offset, number int64) error {
 	f, err := os.OpenFile(c.file(node), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(binary.NativeEndian.AppendUint64(nil, uint64(shift/time.Second)))
+	_, err = f.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(number)), offset)
 	return errors.Join(err, f.Close())
 }
 

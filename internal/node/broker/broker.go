@@ -50,8 +50,9 @@ func (b *Broker) Run(ctx context.Context) error {
 		}
 		return err
 	}
+	defer p.helperCalls.Close()
 	cfg := &p.cfg
-	reporter := pulse.Reporter{Identity: cfg.identity(), Catalog: cfg.Catalog, Cluster: p.member, Metrics: cfg.Gatherer, Ready: b.Ready}
+	reporter := pulse.Reporter{Identity: cfg.identity(), Catalog: p.catalog, Cluster: p.member, Metrics: cfg.Gatherer, Ready: b.Ready}
 
 	// The parts outlive ctx, because the drain needs them.
 	var workers sync.WaitGroup
@@ -59,16 +60,18 @@ func (b *Broker) Run(ctx context.Context) error {
 	defer workers.Wait()
 	defer stop(nil)
 	for _, run := range []func(context.Context){
-		p.topics.Run, p.users.Run, p.router.Run, p.reader.Run, p.writer.Run, p.relay.Run, p.groups.Run, reporter.Run, p.monitor,
+		p.topics.Run, p.users.Run, p.quotas.Run, p.fanout.Run, p.router.Run, p.reader.Run, p.writer.Run, p.relay.Run, p.groups.Run, reporter.Run, p.monitor,
+		p.checkup.Run, p.dismissClients, p.warnOfSilence,
 	} {
 		workers.Go(func() { run(running) })
 	}
 	workers.Go(func() { stop(p.member.Run(running)) })
+	workers.Go(func() { stop(p.recorder.Run(running)) })
 
 	var servers sync.WaitGroup
 	serving, drain := context.WithCancel(running)
 	servers.Go(func() { stopOnError(stop, p.kafka.Serve(serving, cfg.Kafka)) })
-	servers.Go(func() { stopOnError(stop, bounded.Serve(serving, cfg.HTTP, p.routes, bounded.Limits{})) })
+	servers.Go(func() { stopOnError(stop, bounded.Serve(serving, cfg.HTTP, p.routes, p.httpLimits())) })
 	servers.Go(func() { p.console.Run(serving) })
 	b.serving.Store(p)
 	cfg.Logger.Info("broker is ready", "id", cfg.Self.ID, "kafka", cfg.Kafka.Addr(), "http", cfg.HTTP.Addr())

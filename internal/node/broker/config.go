@@ -13,8 +13,10 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/kafka"
 	"github.com/tarnhq/tarn/internal/api/rest"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/pulse"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -23,9 +25,11 @@ import (
 
 // Config is what a Broker needs.
 type Config struct {
-	Self    route.Broker
-	Catalog catalog.Catalog
-	Store   objstore.Store
+	Self route.Broker
+	// RawCatalog is used only to join the cluster, through which all else goes.
+	RawCatalog catalog.Catalog
+	Store      objstore.Store
+	FirstLevel level.Level // see cluster.StartConfig
 	// Kafka and HTTP are closed by Run.
 	Kafka, HTTP net.Listener
 	// Engines is how query engines are told to reach the Store.
@@ -35,8 +39,13 @@ type Config struct {
 
 	// These reach other brokers. See the Dial of relay.Config and of route.Config.
 	DialRelay   func(ctx context.Context, address string) (net.Conn, error)
+	DialPing    func(ctx context.Context, address string) (net.Conn, error) // without it, no broker is pinged
 	DialLookout func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialHelper reaches another broker's HTTP port, as a node. Without it, this one folds its union reads alone.
+	DialHelper func(ctx context.Context, address string) (net.Conn, error)
 
+	// Limits bounds what clients keep in the catalog.
+	Limits *limit.Guard
 	// Security is nil in an open cluster.
 	Security *Security
 
@@ -54,10 +63,14 @@ type Config struct {
 	// See kafka.Config.
 	AutoCreatePartitions int32
 	FetchCodec           record.Codec
+	// See route.Config.
+	WriterEvents int
+	Busy         func() float64
 	// See read.Config.
 	ReplayBytesPerSecond int
 	// See ingest.Config.
 	FlushAfter, MinFlushAfter     time.Duration
+	PutsPerGiB                    int
 	Codec                         segment.Codec
 	CheckpointEntries, MaxBacklog int
 	// See live.Config.
@@ -90,7 +103,7 @@ func (c *Config) awaitAccepted(ctx context.Context) error {
 
 func (c *Config) identity() pulse.Identity {
 	return pulse.Identity{
-		Role: pulse.Broker, Name: "broker-" + strconv.Itoa(int(c.Self.ID)),
+		Role: pulse.Broker, Name: nameOf(c.Self.ID),
 		Address: net.JoinHostPort(c.Self.Host, strconv.Itoa(int(c.Self.Port))), Zone: c.Self.Zone,
 	}
 }

@@ -24,8 +24,11 @@ func (p *parts) monitor(ctx context.Context) {
 		}
 		return 0
 	})
+	promauto.With(c.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_cluster_format_level", Help: "The cluster's format level, which `tarn upgrade` raises.",
+	}, func() float64 { return float64(p.member.Level()) })
 	tables := lag.NewMonitor(lag.Config{
-		Log: lane.Log{Catalog: c.Catalog, Store: c.Store}, Topics: p.topics, Now: c.Now, Logger: c.Logger,
+		Log: lane.Log{Catalog: p.catalog, Store: c.Store}, Topics: p.topics, Now: c.Now, Logger: c.Logger,
 		Mine: func() bool { return p.router.Current().Coordinator("table lag").ID == c.Self.ID },
 	})
 	c.Registerer.MustRegister(tables)

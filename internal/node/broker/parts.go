@@ -2,17 +2,32 @@ package broker
 
 import (
 	"context"
+	"net"
+	"strconv"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/tarnhq/tarn/internal/api/bounded"
 	"github.com/tarnhq/tarn/internal/api/console"
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/api/kafka"
+	"github.com/tarnhq/tarn/internal/api/nodes"
 	"github.com/tarnhq/tarn/internal/api/registry"
 	"github.com/tarnhq/tarn/internal/api/rest"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/fanout"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -20,20 +35,29 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/relay"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/live"
+	"github.com/tarnhq/tarn/internal/table/scanplan"
 )
 
 // deleterCacheBytes holds the partitions' starts that DeleteRecords raises.
 const deleterCacheBytes = 1 << 20
 
+// shedLogGap is the least time between two log lines about HTTP clients that hold too much.
+const shedLogGap = 10 * time.Second
+
 // parts are what a broker is made of. Each step below adds one floor.
 type parts struct {
-	cfg Config // whose Catalog and Store are as the cluster's members must use them
+	cfg Config // whose Store is store
 
-	member *cluster.Cluster
-	store  *objstore.Watched
-	topics *topic.Registry
-	users  *access.Registry // nil in an open cluster
+	member   *cluster.Cluster
+	catalog  catalog.Reader
+	store    *objstore.Watched
+	recorder *backup.Recorder
+	topics   *topic.Registry
+	quotas   *quota.Registry
+	fanout   *fanout.Registry
+	users    *access.Registry // nil in an open cluster
 
 	reader *read.Reader
 	writer *ingest.Writer
@@ -41,9 +65,15 @@ type parts struct {
 	relay  *relay.Relay
 	groups *group.Coordinator
 
+	activity *checkup.Activity
+	gauges   []checkup.Gauge
+	checkup  *checkup.Monitor
+
 	kafka   *kafka.Server
 	routes  *gate.Router
 	console *console.Console
+
+	helperCalls *rest.PartsClient
 }
 
 // assemble waits for the catalog and the store. Nothing runs yet when it returns.
@@ -56,26 +86,50 @@ func assemble(ctx context.Context, cfg Config) (*parts, error) {
 		return nil, err
 	}
 	p.addKafka()
+	if err := p.addCheckup(ctx); err != nil {
+		return nil, err
+	}
 	p.addHTTP()
 	return p, nil
 }
 
 func (p *parts) openState(ctx context.Context) (err error) {
 	cfg := &p.cfg
-	if p.member, err = cluster.Await(ctx, cfg.Catalog, cfg.Store, cfg.Logger); err != nil {
+	p.activity = checkup.NewActivity()
+	p.member, err = cluster.Await(ctx, cluster.StartConfig{
+		Catalog: cfg.RawCatalog, Store: cfg.Store, FirstLevel: cfg.FirstLevel, Check: index.CheckReadable,
+		TimeCall: p.activity.TimeCatalog, Logger: cfg.Logger,
+	})
+	if err != nil {
 		return err
 	}
-	p.store = objstore.Watch(cfg.Store)
-	cfg.Catalog, cfg.Store = p.member.Catalog(), p.store
+	p.gauges = p.activity.Gauges(cfg.Store, cfg.RawCatalog)
+	p.store = objstore.Watch(p.activity.Store(cfg.Store))
+	p.catalog = p.member.Catalog()
+	cfg.Store = p.store
 	if p.member.ReadOnly() {
 		cfg.Logger.Warn(cluster.ErrReadOnly.Error())
 	}
-	if p.topics, err = topic.Open(ctx, cfg.Catalog, p.member, cfg.Logger); err != nil || cfg.Security == nil {
+	p.recorder, err = backup.Open(ctx, backup.Config{
+		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
+	if err != nil {
 		return err
 	}
+	if p.quotas, err = quota.Open(ctx, p.member, cfg.Logger); err != nil {
+		return err
+	}
+	if p.topics, err = topic.Open(ctx, p.catalog, p.member, cfg.Logger); err != nil {
+		return err
+	}
+	p.topics.Limits = cfg.Limits
+	p.fanout = fanout.New(p.member)
+	if cfg.Security == nil {
+		return nil
+	}
 	p.users, err = access.Open(ctx, access.Config{
-		Catalog: cfg.Catalog, Cluster: p.member, SuperUsers: cfg.Security.SuperUsers, AdminPassword: cfg.Security.AdminPassword,
-		Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: p.catalog, Cluster: p.member, SuperUsers: cfg.Security.SuperUsers, AdminPassword: cfg.Security.AdminPassword,
+		Limits: cfg.Limits, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	return err
 }
@@ -83,25 +137,29 @@ func (p *parts) openState(ctx context.Context) (err error) {
 func (p *parts) openStream(ctx context.Context) error {
 	cfg := &p.cfg
 	p.reader = read.New(read.Config{
-		Catalog: cfg.Catalog, Store: cfg.Store, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: p.catalog, Store: cfg.Store, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
+		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
 	p.writer = ingest.New(ingest.Config{
-		Catalog: cfg.Catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader,
+		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Transcript: p.recorder,
 		Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
-		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, Codec: cfg.Codec,
+		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
+		Writers:           func() int { return p.router.Current().Writers() },
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog,
 	})
 	p.router = route.New(route.Config{
-		Catalog: cfg.Catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
-		Traffic: p.writer.Traffic, Store: p.store, Dial: cfg.DialLookout, Logger: cfg.Logger,
+		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
+		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Store: p.store, Dial: cfg.DialLookout,
+		Logger: cfg.Logger, Registerer: cfg.Registerer,
+		SyncShares: func(ctx context.Context) error { return p.checkup.Sync(ctx) },
 	})
 	if err := p.router.Await(ctx); err != nil {
 		return err
 	}
 	p.groups = group.New(group.Config{
-		Catalog: cfg.Catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer, AwaitAccepted: cfg.awaitAccepted,
-		Retention: cfg.GroupRetention, Now: p.member.Clock, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer, AwaitAccepted: cfg.awaitAccepted,
+		Limits: cfg.Limits, Retention: cfg.GroupRetention, Now: p.member.Clock, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	p.relay = relay.New(relay.Config{Router: p.router, Writer: p.writer, Dial: cfg.DialRelay, Logger: cfg.Logger, Registerer: cfg.Registerer})
 	return nil
@@ -111,10 +169,10 @@ func (p *parts) addKafka() {
 	cfg := &p.cfg
 	server := kafka.Config{
 		ClusterID: p.member.Identity().ID, Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
-		Router: p.router, Relay: p.relay, Reader: p.reader, Groups: p.groups,
-		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec,
-		Deleter: expire.Deleter{Catalog: cfg.Catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)},
-		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1)},
+		Router: p.router, Relay: p.relay, Turns: p.writer, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
+		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,
+		Deleter: expire.Deleter{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)},
+		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(2)},
 		Logger:  cfg.Logger, Registerer: cfg.Registerer,
 	}
 	if cfg.Security != nil {
@@ -123,18 +181,62 @@ func (p *parts) addKafka() {
 	p.kafka = kafka.NewServer(server)
 }
 
+func (p *parts) httpLimits() bounded.Limits {
+	shed := promauto.With(p.cfg.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "tarn_http_shed_connections_total", Help: "HTTP connections that were closed because their host held the most of a full broker's memory.",
+	})
+	logging := rate.Sometimes{Interval: shedLogGap}
+	return bounded.Limits{MemoryBytes: p.cfg.share(1), Shedding: func(host string, heldBytes int) {
+		shed.Inc()
+		logging.Do(func() {
+			p.cfg.Logger.Warn("this broker is short of memory; closing HTTP connections of the host that holds the most", "host", host, "held_mib", heldBytes>>20)
+		})
+	}}
+}
+
+// helpers returns the brokers that can fold parts of a union read. Older releases announce no port for that.
+func (p *parts) helpers() (helpers []live.Helper) {
+	self, routes := p.cfg.Self, p.router.Current()
+	spare := map[int32]bool{}
+	for _, b := range routes.Spares() {
+		spare[b.ID] = true
+	}
+	for _, b := range routes.Brokers {
+		h := live.Helper{Writes: !spare[b.ID], OtherZone: b.Zone != self.Zone}
+		if b.ID != self.ID {
+			if b.HTTPPort == 0 || p.cfg.DialHelper == nil {
+				continue
+			}
+			h.Address = net.JoinHostPort(b.Host, strconv.Itoa(int(b.HTTPPort)))
+		}
+		helpers = append(helpers, h)
+	}
+	return helpers
+}
+
 func (p *parts) addHTTP() {
 	cfg := &p.cfg
-	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: p.member, Topics: p.topics, Logger: cfg.Logger})
+	schemas := schema.New(schema.Config{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Secured: cfg.Security != nil, Limits: cfg.Limits, Logger: cfg.Logger})
+	promauto.With(cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_catalog_unreadable_keys", Help: "Keys of topics and schemas that this broker has read, and cannot decode.",
+	}, func() float64 {
+		return float64(p.topics.Current().UnreadableKeys() + schemas.Current().UnreadableKeys())
+	})
+	p.helperCalls = rest.NewPartsClient(cfg.DialHelper)
 	tables := live.New(live.Config{
-		Catalog: cfg.Catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas,
-		MemoryBytes: int64(cfg.share(3)), DelegateBytes: cfg.DelegateBytes, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: p.catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas,
+		LayoutRoom:  &fold.LayoutRoom{Catalog: p.catalog, Limits: cfg.Limits},
+		MemoryBytes: int64(cfg.share(3)), DelegateBytes: cfg.DelegateBytes, Helpers: p.helpers, Call: p.helperCalls.Call,
+		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	p.routes = gate.New(gate.Config{Access: p.users, Now: cfg.Now, Registerer: cfg.Registerer})
-	rest.Mount(p.routes, rest.Config{Topics: p.topics, Tables: tables, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
+	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket))
+	rest.Mount(p.routes, rest.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
+	rest.MountParts(p.routes, tables.Help)
 	registry.Mount(p.routes, registry.Config{Schemas: schemas, Logger: cfg.Logger, Registerer: cfg.Registerer})
+	nodes.Mount(p.routes, nodes.Config{Cluster: p.member, Running: p.runningNodes})
 	p.console = console.Mount(p.routes, console.Config{
-		Broker: cfg.identity().Name, Catalog: cfg.Catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Schemas: schemas, Reader: p.reader,
+		Broker: cfg.identity().Name, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Schemas: schemas, Reader: p.reader,
 		Members: cfg.Members, SQL: cfg.SQL, SQLTransport: cfg.SQLTransport,
 	})
 }

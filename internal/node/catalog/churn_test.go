@@ -11,6 +11,8 @@ import (
 	"time"
 
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 var (
@@ -51,6 +53,7 @@ func (l *ledger) write(ctx context.Context, c *cluster, writer int) {
 }
 
 func TestNothingAcknowledgedIsLostWhileMembersAndDisksComeAndGo(t *testing.T) {
+	tier.Slow(t)
 	for _, n := range []int{3, 5} {
 		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
 			seed := *churnSeed

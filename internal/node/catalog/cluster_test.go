@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -122,7 +123,7 @@ func newCluster(t testing.TB, n int) *cluster {
 		}
 		c.kill(c.members...)
 		c.logs.Close()
-		if logs := string(must(os.ReadFile(c.logs.Name()))); t.Failed() || strings.Contains(logs, "DATA RACE") {
+		if logs := string(must(os.ReadFile(c.logs.Name()))); t.Failed() || hasRace(logs) {
 			t.Errorf("the members' logs:\n%s", logs)
 		}
 	})
@@ -323,4 +324,15 @@ func (c *cluster) wantSameData() {
 	if len(hashes) != 1 {
 		c.Errorf("the members hold different data: hashes %v", hashes)
 	}
+}
+
+// etcdsOwnRace is in etcd 3.7, which reads a counter of bytes while it gives up sending a
+// snapshot. The counter decides only which error that send ends with.
+var etcdsOwnRace = regexp.MustCompile(`WARNING: DATA RACE\n` +
+	`(Read|Write) at .*\n.*ioutil\.\(\*exactReadCloser\).*\n(.+\n)+\n` +
+	`Previous (read|write) at .*\n.*ioutil\.\(\*exactReadCloser\)`)
+
+// hasRace reports whether the race detector found any other.
+func hasRace(logs string) bool {
+	return strings.Count(logs, "DATA RACE") > len(etcdsOwnRace.FindAllString(logs, -1))
 }

@@ -29,7 +29,13 @@ type piece struct {
 	CRC     uint32
 	IsEntry bool
 	End     *copyEnd
+	Fault   string // in place of the end: the donor has found its database damaged
 }
+
+// A donorFault is what a donor has said is wrong with its own database.
+type donorFault string
+
+func (f donorFault) Error() string { return string(f) }
 
 type copyEnd struct {
 	Cluster   string
@@ -75,6 +81,14 @@ func (m *Member) serveCopy(w http.ResponseWriter, r *http.Request) {
 func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
 	snapshot := etcd.Backend().Snapshot()
 	_, err := snapshot.WriteTo(pieceWriter{enc: enc})
+	if err == nil {
+		// A member of an earlier release takes whatever it is given. Checking
+		// last also finds damage that came about while the copy was sent.
+		if _, err = m.verifySnapshot(snapshot); err != nil {
+			// To such a member this piece is one with a wrong checksum.
+			_ = enc.Encode(piece{Fault: err.Error(), CRC: 1}) // without an end the copy fails anyway
+		}
+	}
 	if err = errors.Join(err, snapshot.Close()); err != nil {
 		return err
 	}
@@ -102,7 +116,8 @@ func (m *Member) writeCopy(enc *gob.Encoder, etcd *server, withLog bool) error {
 // and returns how many bytes of database it received.
 func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err error) {
 	path := copyPath
-	if next.fresh != (position{}) {
+	withLog := next.fresh != (position{})
+	if withLog {
 		path += "?with=log"
 	}
 	body, err := m.ask(ctx, http.MethodPost, next.donor, path)
@@ -121,12 +136,21 @@ func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err erro
 	}
 	entries, end, err := readCopy(gob.NewDecoder(body), file)
 	size, _ = file.Seek(0, io.SeekCurrent)
+	if fault, ok := errors.AsType[donorFault](err); ok {
+		err = m.distrust(next.donor, fault)
+	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return size, err
 	}
 	if end.Cluster != next.cluster {
 		return size, fmt.Errorf("it now belongs to catalog %s", end.Cluster)
 	}
+
+	vetted, err := m.vet(ctx, offer{path: databasePath(dir), donor: next.donor, clusterID: end.ClusterID, witnessed: !withLog, own: m.own.records})
+	if err != nil {
+		return size, err
+	}
+	m.post.expect(vetted.records)
 
 	err = withDatabase(dir, func(db database) error { return m.adopt(db, entries, end, next) })
 	if err == nil {
@@ -142,6 +166,8 @@ func readCopy(dec *gob.Decoder, database io.Writer) (entries []*raftpb.Entry, en
 		case err != nil:
 		case p.End != nil:
 			return entries, *p.End, nil
+		case p.Fault != "":
+			return nil, end, donorFault(p.Fault)
 		case crc32.Checksum(p.Data, castagnoli) != p.CRC:
 			err = errors.New("wrong checksum")
 		case p.IsEntry:

@@ -58,15 +58,3 @@ func (db database) readdress(peerURLs map[string]string) {
 		}
 	}
 }
-
-// storedMembers returns the names of the members that a database knows, sorted.
-func storedMembers(member string) (names []string, err error) {
-	err = withDatabase(member, func(db database) error {
-		for name := range db.members() {
-			names = append(names, name)
-		}
-		return nil
-	})
-	slices.Sort(names)
-	return names, err
-}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,18 +17,20 @@ import (
 //	lock                                held by the running process
 //	member/wal, member/snap             etcd's log and database
 //	member/<stage>.<cluster>.<name>     an empty file that says whose they are
+//	member/condemned                    an empty file: a majority holds other data
+//	last-damage                         what was last found wrong with this disk
+//	snapshot                            a leader's database while it is vetted
 //	incoming/, replaced/                the new and the old member/ while a copy is installed
 type disk struct{ dir, name string }
 
-// probeBytes is as much as a database grows by at once.
-const probeBytes = 16 << 20
-
 var stageNames = map[stage]string{stageWilling: "willing", stageFounded: "founded"}
 
-func (d disk) member() string   { return filepath.Join(d.dir, "member") }
-func (d disk) incoming() string { return filepath.Join(d.dir, "incoming") }
-func (d disk) probe() string    { return filepath.Join(d.dir, "probe") }
-func (d disk) replaced() string { return filepath.Join(d.dir, "replaced") }
+func (d disk) member() string     { return filepath.Join(d.dir, "member") }
+func (d disk) incoming() string   { return filepath.Join(d.dir, "incoming") }
+func (d disk) spool() string      { return filepath.Join(d.dir, "snapshot") }
+func (d disk) damageNote() string { return filepath.Join(d.dir, "last-damage") }
+func (d disk) condemned() string  { return filepath.Join(d.member(), "condemned") }
+func (d disk) replaced() string   { return filepath.Join(d.dir, "replaced") }
 
 func walDir(member string) string       { return filepath.Join(member, "wal") }
 func databasePath(member string) string { return filepath.Join(member, "snap", "db") }
@@ -54,7 +55,7 @@ func (d disk) open() (unlock func(), err error) {
 		err = errors.Join(os.MkdirAll(d.member(), 0o700), syncPath(d.dir), syncPath(filepath.Dir(d.dir)))
 	}
 	if err == nil {
-		err = errors.Join(os.RemoveAll(d.incoming()), os.RemoveAll(d.replaced()))
+		err = errors.Join(os.RemoveAll(d.incoming()), os.RemoveAll(d.replaced()), os.RemoveAll(d.spool()))
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -110,49 +111,85 @@ func (d disk) clearLog() error {
 	return errors.Join(os.RemoveAll(walDir(d.member())), os.RemoveAll(filepath.Dir(databasePath(d.member()))))
 }
 
-// inspect reports on the disk. One that cannot be read counts as lost, but is
-// left as it is until a copy replaces it.
-func (d disk) inspect(names []string, logger *slog.Logger) (report, error) {
-	self, err := d.identity()
-	if err != nil || !fileutil.Exist(walDir(d.member())) {
-		return self, err
+// ownDisk is what a member finds in its folder when it starts.
+type ownDisk struct {
+	log      raftLog
+	database *contents // nil if no log was begun, or if there is a fault
+	fault    error
+}
+
+func (o *ownDisk) records() checksums {
+	if o.database == nil {
+		return nil
+	}
+	return o.database.records
+}
+
+// examine reads the whole log and database. It writes nothing, so a disk that is
+// only full never looks damaged.
+func (d disk) examine() *ownDisk {
+	if !fileutil.Exist(walDir(d.member())) {
+		return &ownDisk{}
+	}
+	if fileutil.Exist(d.condemned()) {
+		return &ownDisk{fault: errors.New("a majority of the members hold other data")}
 	}
 	log, err := readLog(d.member())
-	if err == nil && self.Stage != stageFounded {
-		err = errors.New("it has a log but does not say whose")
+	if err != nil {
+		return &ownDisk{fault: fmt.Errorf("its log: %w", err)}
 	}
-	if err == nil && !log.begun() {
-		return self, nil
+	if !log.begun() {
+		return &ownDisk{}
 	}
-	var stored []string
+
+	// etcd records a leader's snapshot in the log before it puts that database in
+	// place, and after a crash in between it starts from the snapshot's file.
+	database, err := verifyFile(databasePath(d.member()))
+	pending := filepath.Join(d.member(), "snap", fmt.Sprintf("%016x.snap.db", log.base.Index))
+	if err == nil && database.applied.Index < log.base.Index && fileutil.Exist(pending) {
+		database, err = verifyFile(pending)
+	}
 	if err == nil {
-		stored, err = storedMembers(d.member())
+		err = database.checkAgainst(log)
 	}
 	if err != nil {
-		// A good disk that is given up leaves the others less to spare.
-		if trouble := d.tryWrite(); trouble != nil {
-			return self, fmt.Errorf("cannot tell whether the disk is damaged or just full: %w", errors.Join(err, trouble))
-		}
-		logger.Error("this member's disk is damaged", "dir", d.dir, "error", err)
+		return &ownDisk{fault: fmt.Errorf("its database: %w", err)}
+	}
+	return &ownDisk{log: log, database: database}
+}
+
+// condemn makes the disk count as damaged, although it passes its own checks.
+func (d disk) condemn() error {
+	return errors.Join(os.WriteFile(d.condemned(), nil, 0o600), syncPath(d.member()))
+}
+
+// inspect reports on the disk. One that is damaged counts as lost, but is left
+// as it is until a copy replaces it.
+func (d disk) inspect(own *ownDisk, names []string) (report, error) {
+	self, err := d.identity()
+	if err != nil {
+		return self, err
+	}
+	// A good disk that is given up leaves the others less to spare.
+	if errors.Is(own.fault, fs.ErrPermission) {
+		return self, own.fault
+	}
+	nameless := self.Stage != stageFounded && fileutil.Exist(walDir(d.member()))
+	if own.fault != nil || nameless {
 		self.Stage, self.Damaged = stageEmpty, true
 		return self, nil
 	}
+	if own.database == nil {
+		return self, nil
+	}
 	// A database that has yet to apply the first entries knows only some.
-	if len(stored) > len(names) || log.state.GetTerm() > 1 && len(stored) > 0 && !slices.Equal(stored, names) {
+	stored := own.database.names()
+	complete := own.database.applied.Term > 1
+	if len(stored) > len(names) || complete && !slices.Equal(stored, names) {
 		return self, fmt.Errorf("this catalog was founded by %s, and its members cannot be changed to %s", list(stored), list(names))
 	}
-	self.Stage, self.Last, self.Term = stageLogged, log.last(), log.state.GetTerm()
+	self.Stage, self.Last, self.Term = stageLogged, own.log.last(), own.log.state.GetTerm()
 	return self, nil
-}
-
-// tryWrite fails if the disk is full or read-only, which keeps a good database
-// from being opened too.
-func (d disk) tryWrite() error {
-	err := os.WriteFile(d.probe(), make([]byte, probeBytes), 0o600)
-	if err == nil {
-		err = syncPath(d.probe())
-	}
-	return errors.Join(err, os.Remove(d.probe()))
 }
 
 // keep prepares the member's own log and database for a start.

@@ -21,8 +21,8 @@ const (
 	smallBytes        = 32 << 20
 	keepHistory       = 10 * time.Second
 	// A full database takes writes again once it is down to this share of its
-	// quota. With less slack the alarm would come straight back.
-	roomPercent = 80
+	// quota. Nodes send it only deletions from 85%, so the alarm does not come straight back.
+	roomPercent = 90
 )
 
 // maintain looks after a running etcd until ctx ends or it stops, and says which.
@@ -40,6 +40,9 @@ func (m *Member) maintain(ctx context.Context, etcd *server) error {
 		case <-etcd.StopNotify():
 			return errors.New("etcd has stopped")
 		case <-tick.C:
+		}
+		if err := m.ensureGuard(ctx, etcd); err != nil {
+			return err
 		}
 		if !etcd.led() {
 			continue
@@ -110,13 +113,21 @@ func compacting(etcd *server) bool {
 
 // sizeInUse counts the pages that the last compaction freed as free. The database
 // does so only after further commits, and a full one has no reason to make any.
+// A commit frees nothing while an older reader is open, and etcd closes its own in
+// the background, so such a commit is not counted.
 func sizeInUse(db backend.Backend) int64 {
-	for range 2 {
+	const needed, maxCommits = 3, 20
+	for commits, counted := 0, 0; counted < needed && commits < maxCommits; commits++ {
 		tx := db.BatchTx()
 		tx.LockOutsideApply()
 		tx.UnsafeCreateBucket(schema.Alarm) // it exists, but this counts as a change
 		tx.Unlock()
 		db.ForceCommit()
+		if db.OpenReadTxN() <= 1 {
+			counted++
+		} else {
+			time.Sleep(time.Millisecond)
+		}
 	}
 	return db.SizeInUse()
 }

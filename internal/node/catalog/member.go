@@ -6,6 +6,13 @@
 // cannot tell. So a process never starts etcd on its own evidence. It first
 // makes sure, with the help of the others, that its disk covers everything
 // that it could have promised before. See recovery.go and docs/recovery.md.
+//
+// Nor does it trust the bytes on any disk. It verifies a database before etcd
+// opens it (verify.go, vet.go), checks each record that etcd reads (guard.go),
+// and stops at the first damage, since a restart takes a copy from the others.
+//
+// Members time each other, and one takes over from a leader that is much slower
+// than it would be itself (succession.go, probe.go).
 package catalog
 
 import (
@@ -17,8 +24,10 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,12 +63,22 @@ type Member struct {
 	log     *slog.Logger
 	disk    disk
 	peers   *http.Client
+	probes  *http.Client // which keeps its connections, unlike peers
+	speed   speedometer
 	metrics metrics
 
 	waiting  atomic.Pointer[string] // why etcd has not been started
 	evidence atomic.Pointer[report] // what the disk holds, while etcd is not started
 	etcd     atomic.Pointer[server]
 	override atomic.Bool
+
+	own        *ownDisk // what this process found on the disk; only recover uses it
+	post       guardPost
+	receiving  sync.Mutex // held while a leader's snapshot is spooled and vetted
+	handOvers  rate.Sometimes
+	distrusted sync.Map     // the names of members that have offered a damaged database
+	lastDamage atomic.Int64 // when this disk was last found damaged, in Unix seconds
+	halted     sync.Once
 
 	unreadable rate.Sometimes // spaces the complaints about its own log
 }
@@ -83,6 +102,10 @@ func New(cfg Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	probes, err := newProbeClient(cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
 	m := &Member{
 		cfg:   cfg,
 		names: slices.Sorted(maps.Keys(cfg.Members)),
@@ -90,8 +113,11 @@ func New(cfg Config) (*Member, error) {
 		disk:  disk{dir: cfg.Dir, name: cfg.Name},
 		peers: peers,
 
+		probes:     probes,
+		speed:      speedometer{peers: map[string]*peerSpeed{}},
 		unreadable: rate.Sometimes{Interval: repeatWait},
 	}
+	m.handOvers.Interval = handOverEvery
 	m.waiting.Store(new("starting"))
 	m.metrics = newMetrics(cfg.Registerer, m)
 	return m, nil
@@ -115,6 +141,9 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 		return err
 	}
 	defer unlock()
+	if note, err := os.Stat(m.disk.damageNote()); err == nil {
+		m.lastDamage.Store(note.ModTime().Unix())
+	}
 	stopPeers, err := m.servePeers(fail)
 	if err != nil {
 		return err
@@ -128,15 +157,25 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 
 	// From here on the log can grow, so what was read from it is no evidence.
 	m.evidence.Store(nil)
+	m.own = nil
 	m.waiting.Store(new("starting etcd"))
 	etcd, err := startServer(m.cfg, cluster, m.log)
 	if err != nil {
 		return err
 	}
 	defer etcd.stop()
+	if err := m.ensureGuard(ctx, etcd); err != nil {
+		return err
+	}
 	m.etcd.Store(etcd)
 	defer m.etcd.Store(nil)
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { fail(m.scrub(ctx, etcd)) })
+	background.Go(func() { m.replaceSlowLeaders(ctx, etcd) })
 	err = m.maintain(ctx, etcd)
+	fail(err)
 	m.waiting.Store(new("stopping: " + err.Error()))
 	m.log.Info("stopping", "reason", err) // now, in case etcd never finishes stopping
 	return err

@@ -41,6 +41,17 @@ func newPeerClient(source *certs.Source) (*http.Client, error) {
 	return &http.Client{Transport: t}, nil
 }
 
+func newProbeClient(source *certs.Source) (*http.Client, error) {
+	client, err := newPeerClient(source)
+	if err != nil {
+		return nil, err
+	}
+	t := client.Transport.(*http.Transport)
+	t.DisableKeepAlives = false
+	t.MaxIdleConnsPerHost = 1
+	return client, nil
+}
+
 // servePeers listens for the other members. The port is this package's, not
 // etcd's, because a member must answer on it before etcd may start.
 func (m *Member) servePeers(fail func(error)) (stop func(), err error) {
@@ -52,7 +63,9 @@ func (m *Member) servePeers(fail func(error)) (stop func(), err error) {
 	listener = m.cfg.TLS.ListenForNodes(listener)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+reportPath, m.serveReport)
+	mux.HandleFunc("GET "+probePath, m.serveProbe)
 	mux.HandleFunc("POST "+copyPath, m.serveCopy)
+	mux.HandleFunc("POST "+rafthttp.RaftSnapshotPrefix, m.serveSnapshot)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if etcd := m.etcd.Load(); etcd != nil {
 			etcd.peers.ServeHTTP(w, r)
@@ -60,7 +73,7 @@ func (m *Member) servePeers(fail func(error)) (stop func(), err error) {
 		}
 		http.Error(w, "recovering", http.StatusServiceUnavailable)
 	})
-	srv := &http.Server{Handler: mux, ReadHeaderTimeout: greetingTimeout, ErrorLog: slog.NewLogLogger(m.log.Handler(), slog.LevelDebug)}
+	srv := &http.Server{Handler: m.cfg.refuseBrowsers(mux), ReadHeaderTimeout: greetingTimeout, ErrorLog: slog.NewLogLogger(m.log.Handler(), slog.LevelDebug)}
 	var wg sync.WaitGroup
 	wg.Go(func() { fail(fmt.Errorf("peer port: %w", srv.Serve(listener))) })
 	return func() {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,10 +32,28 @@ func (l raftLog) last() position {
 func (l raftLog) begun() bool { return l.state.GetCommit() > 0 }
 
 // readLog reads a log without changing it, even while etcd appends to it.
-func readLog(member string) (raftLog, error) {
+func readLog(member string) (log raftLog, err error) {
+	defer catchPanic(&err)
 	// A log that is open for reading closes itself at the end.
-	_, log, err := openLog(member, wal.OpenForRead)
+	_, log, err = openLog(member, wal.OpenForRead)
 	return log, err
+}
+
+// verifyLog checks every record of a log, and keeps none.
+func verifyLog(member string) (err error) {
+	defer catchPanic(&err)
+	if _, _, err := newestSnapshot(member); err != nil {
+		return fmt.Errorf("its log: %w", err)
+	}
+	return nil
+}
+
+// catchPanic is deferred around etcd's reading of a log. A record's checksum
+// leaves out its type, and etcd panics on a record that is not of its type.
+func catchPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("a record cannot be read: %v", cause)
+	}
 }
 
 // newestSnapshot returns the snapshot that a log goes on from, and whether its

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"errors"
-	"log/slog"
+	"maps"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -48,14 +50,31 @@ func TestALogWhoseSnapshotsAreOutOfOrderCanBeRead(t *testing.T) {
 }
 
 func TestADiskThatTakesNoWriteIsNotGivenUpAsDamaged(t *testing.T) {
-	d := disk{dir: t.TempDir(), name: "a"}
-	check(errors.Join(os.Mkdir(d.member(), 0o700), d.advance("c"), d.advance("c")))
-	writeLog(d.member()) // and no database can be opened
-	check(os.Symlink("/dev/full", d.probe()))
-	if self, err := d.inspect([]string{"a"}, slog.Default()); err == nil {
-		t.Errorf("on a full disk: %+v", self)
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put("k", nil)
+	c.kill(c.members...)
+	d := disk{dir: c.members[0].Config.Dir, name: "a"}
+	stamps := func() map[string]time.Time {
+		all := map[string]time.Time{}
+		check(filepath.Walk(d.dir, func(path string, info os.FileInfo, err error) error {
+			all[path] = info.ModTime()
+			return err
+		}))
+		return all
 	}
-	if self := must(d.inspect([]string{"a"}, slog.Default())); !self.Damaged {
-		t.Errorf("on a disk with room: %+v", self)
+	before := stamps()
+	if self := must(d.inspect(d.examine(), []string{"a"})); self.Damaged || self.Stage != stageLogged {
+		t.Errorf("a good disk: %+v", self)
+	}
+	if !maps.Equal(before, stamps()) {
+		t.Error("it wrote to the disk, and would have failed on a full one")
+	}
+	if self, err := d.inspect(&ownDisk{fault: os.ErrPermission}, []string{"a"}); err == nil {
+		t.Errorf("a disk that may not be read: %+v", self)
+	}
+	check(os.Remove(databasePath(d.member())))
+	if self := must(d.inspect(d.examine(), []string{"a"})); !self.Damaged {
+		t.Errorf("a disk without its database: %+v", self)
 	}
 }

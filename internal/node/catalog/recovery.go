@@ -46,6 +46,7 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 			return next.cluster, m.disk.clearLog()
 		case actKeep:
 			m.log.Info("recovered: this member's log is the freshest")
+			m.post.expect(m.own.records())
 			if err := m.disk.keep(next.term, m.cfg.peerURLs()); err != nil {
 				return "", err
 			}
@@ -87,12 +88,18 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 
 // nextStep asks the others and decides.
 //
-// If they have a leader, the member's own log is not even read. The donor
+// If they have a leader, the member's own log does not count. The donor
 // commits a barrier and gives a copy of its state from after that. This member
 // is not running, so a majority without it has stored the barrier, and so all
 // that came before. No vote or acknowledgement that it has forgotten can
 // overturn that majority.
 func (m *Member) nextStep(ctx context.Context) (step, error) {
+	if m.own == nil {
+		m.own = m.disk.examine()
+		if m.own.fault != nil {
+			_ = m.noteDamage(m.own.fault) // the steps below replace the disk
+		}
+	}
 	others, silent := m.survey(ctx)
 	// Map order spreads the tries, in case a donor is stuck.
 	for _, other := range others {
@@ -107,7 +114,7 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 	}
 
 	if m.evidence.Load() == nil {
-		self, err := m.disk.inspect(m.names, m.log)
+		self, err := m.disk.inspect(m.own, m.names)
 		if err != nil {
 			return step{}, fmt.Errorf("folder %s: %w", m.cfg.Dir, err)
 		}

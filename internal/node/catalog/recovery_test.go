@@ -10,6 +10,8 @@ import (
 
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A lag is a cluster in which a and b have committed a write that c lacks. a
@@ -82,6 +84,7 @@ func TestWithoutRecoveryAnOldDiskLosesAnAcknowledgedWrite(t *testing.T) {
 }
 
 func TestAWriteSurvivesWhenOneOfItsTwoDisksIsLost(t *testing.T) {
+	tier.Slow(t)
 	for name, lose := range map[string]func(lag){
 		"wiped":    func(l lag) { l.b.wipe() },
 		"put back": func(l lag) { l.putBack() },

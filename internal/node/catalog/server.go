@@ -15,9 +15,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.uber.org/zap"
-	"google.golang.org/grpc"
-
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -38,9 +35,8 @@ type server struct {
 	cluster   string
 	peers     http.Handler
 	embedded  *embed.Etcd
-	clients   atomic.Pointer[grpc.Server]
 	stopping  atomic.Bool
-	closePort func() // nil if the client port is etcd's own
+	closePort func() // nil until the client port is open
 }
 
 func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
@@ -62,10 +58,9 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 	c.Name, c.Dir = cfg.Name, cfg.Dir
 	c.InitialCluster, c.InitialClusterToken = strings.Join(members, ","), cluster
 	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, []url.URL{{Scheme: cfg.TLS.Scheme(), Host: cfg.Members[cfg.Name]}}
-	c.ListenClientUrls = []url.URL{{Scheme: cfg.TLS.Scheme(), Host: listen.String()}}
-	c.AdvertiseClientUrls = c.ListenClientUrls
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, []url.URL{{Scheme: cfg.TLS.Scheme(), Host: listen.String()}}
 	if cfg.TLS != nil {
-		c.ListenClientUrls, c.PeerTLSInfo = nil, raftTLS(cfg.TLS)
+		c.PeerTLSInfo = raftTLS(cfg.TLS)
 	}
 	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
 	c.QuotaBackendBytes = cfg.QuotaBytes
@@ -73,20 +68,16 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 	// Recovery reads all the log files that there are.
 	c.MaxWalFiles = 1
 	c.EnableGRPCGateway = false
-	c.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.StaticStreamWindowSize(catalog.WindowBytes), grpc.StaticConnWindowSize(catalog.WindowBytes)}
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
-	c.ServiceRegister = s.clients.Store
 
 	if s.embedded, err = embed.StartEtcd(c); err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	s.EtcdServer = s.embedded.Server
 	s.peers = etcdhttp.NewPeerHandler(logger, s.EtcdServer)
-	if cfg.TLS != nil {
-		if s.closePort, err = s.serveNodes(cfg.Listen, cfg.TLS); err != nil {
-			s.stop()
-			return nil, err
-		}
+	if s.closePort, err = s.serveNodes(cfg); err != nil {
+		s.stop()
+		return nil, err
 	}
 	return s, nil
 }
@@ -109,13 +100,10 @@ func (s *server) stop() {
 	case <-handedOver:
 	case <-ctx.Done():
 	}
-	if clients := s.clients.Load(); clients != nil {
-		clients.Stop()
-	}
-	s.HardStop()
-	s.embedded.Close()
 	if s.closePort != nil {
 		s.closePort()
 	}
+	s.HardStop()
+	s.embedded.Close()
 	<-handedOver
 }

@@ -9,11 +9,17 @@ import (
 	"time"
 
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
+
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestAPausedFollowerFailsNoCall(t *testing.T) {
 	c := startCluster(t, 3)
 	_, followers := c.roles()
+	// A client that dialled before the leader's port was open uses a follower until
+	// it may dial again, and a commit that it has sent there is not sent twice.
+	c.Close()
+	c.Etcd = must(store.Dial(store.EtcdConfig{Endpoints: []string{c.members[0].Config.Listen, c.members[1].Config.Listen, c.members[2].Config.Listen}}))
 	c.put("k", nil)
 	c.signal(syscall.SIGSTOP, followers[0])
 	for range 300 {
@@ -36,7 +42,17 @@ func TestCallsAndWatchesLeaveAPausedLeader(t *testing.T) {
 
 	c.signal(syscall.SIGSTOP, leader)
 	c.wantKept("k", before)
-	after := c.put("k", nil)
+	// Only one try can apply. One that reached the paused leader could otherwise land when it wakes.
+	var after store.Revision
+	c.await("a commit", func() bool {
+		result, err := c.Commit(t.Context(), store.Txn{If: []store.Cond{store.Unchanged("k", before)}, Then: []store.Op{store.Put("k", nil)}})
+		after = result.Revision
+		if errors.Is(err, store.ErrConflict) { // an earlier try did
+			after = c.get("k").Revision
+			return after > before
+		}
+		return err == nil
+	})
 	c.await("the watch to break", func() bool { return len(broke) > 0 })
 
 	// The old leader wakes up believing that it still leads.
@@ -83,6 +99,7 @@ func TestAMemberStopsWhenAskedInAnyState(t *testing.T) {
 }
 
 func TestHistoryIsKeptForAWhileAndThenCompacted(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := startCluster(t, 1)
 	// The second compaction is asked for only if the first is seen to end.
@@ -101,6 +118,7 @@ func TestHistoryIsKeptForAWhileAndThenCompacted(t *testing.T) {
 }
 
 func TestAFullCatalogTakesWritesAgainOnceThereIsRoom(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCluster(t, 3)
 	for _, p := range c.members {

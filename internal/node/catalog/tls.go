@@ -3,9 +3,12 @@ package catalog
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,7 +21,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/tarnhq/tarn/internal/api/bounded"
+	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/node/certs"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // greetingTimeout is how long a caller has to begin its first request.
@@ -53,18 +58,42 @@ func sealDials(t *http.Transport, source *certs.Source) {
 	}
 }
 
-// serveNodes is the client port of a secured member. etcd's own would never
+// refuseBrowsers guards an open member's ports, which no page has any business with.
+func (cfg Config) refuseBrowsers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A member's own name may lead to loopback, and no other site can have it.
+		trustedHost := cfg.TLS != nil
+		asked := (&url.URL{Host: r.Host}).Hostname()
+		for _, address := range cfg.Members {
+			host, _, _ := net.SplitHostPort(address)
+			trustedHost = trustedHost || strings.EqualFold(host, asked)
+		}
+		err := gate.CheckBrowser(r, trustedHost)
+		if err == nil && r.Header.Get("Origin") != "" {
+			err = errors.New("the catalog does not answer browsers")
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// serveNodes is the client port. etcd's own would answer browsers and never
 // reload the CA, and under TLS it serves gRPC through net/http.
-func (s *server) serveNodes(address string, source *certs.Source) (stop func(), _ error) {
-	socket, err := net.Listen("tcp", address)
+func (s *server) serveNodes(cfg Config) (stop func(), _ error) {
+	socket, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("client port: %w", err)
 	}
-	split := cmux.New(source.ListenForNodes(socket, "h2"))
+	split := cmux.New(cfg.TLS.ListenForNodes(socket, "h2"))
 	split.SetReadTimeout(greetingTimeout)
 	calls, rest := split.Match(cmux.HTTP2()), split.Match(cmux.HTTP1Fast())
-	rpc := v3rpc.Server(s.EtcdServer, nil, nil, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
-	s.clients.Store(rpc)
+	rpc := v3rpc.Server(s.EtcdServer, nil, nil,
+		grpc.WaitForHandlers(true), // a call that outlived the database would crash the process
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
+		grpc.StaticStreamWindowSize(catalog.WindowBytes), grpc.StaticConnWindowSize(catalog.WindowBytes))
 	routes := http.NewServeMux()
 	etcdhttp.HandleVersion(routes, s.EtcdServer) // whose replies tell nodes the time
 	etcdhttp.HandleMetrics(routes)
@@ -73,7 +102,9 @@ func (s *server) serveNodes(address string, source *certs.Source) (stop func(), 
 	var running sync.WaitGroup
 	// Each of these fails only once the socket is closed.
 	running.Go(func() { _ = rpc.Serve(calls) })
-	running.Go(func() { _ = bounded.Serve(ctx, rest, routes, bounded.Limits{Drain: time.Millisecond}) })
+	running.Go(func() {
+		_ = bounded.Serve(ctx, rest, cfg.refuseBrowsers(routes), bounded.Limits{Drain: time.Millisecond})
+	})
 	running.Go(func() {
 		select {
 		case <-s.ReadyNotify():
@@ -85,6 +116,8 @@ func (s *server) serveNodes(address string, source *certs.Source) (stop func(), 
 		socket.Close()
 		split.Close()
 		cancel()
+		// Last, because it waits for Serve, which a member that was never ready has blocked in split.
+		rpc.Stop()
 		running.Wait()
 	}, nil
 }

@@ -20,11 +20,16 @@ func (s *Source) Mutual(protocols ...string) *tls.Config {
 
 // Shared is for a port that both users and nodes call. A caller that uses
 // DialAsNode is treated as by Mutual, and no other has verified chains.
-func (s *Source) Shared() *tls.Config {
+func (s *Source) Shared() *tls.Config { return s.shared(s.Mutual(nodeProtocol)) }
+
+// SharedHTTP is Shared for net/http, which hangs up if a protocol is agreed that it does not know.
+func (s *Source) SharedHTTP() *tls.Config { return s.shared(s.Mutual()) }
+
+func (s *Source) shared(nodes *tls.Config) *tls.Config {
 	if s == nil {
 		return nil
 	}
-	users, nodes := s.Server(), s.Mutual(nodeProtocol)
+	users := s.Server()
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, nodeProtocol) {
 			return nodes.GetConfigForClient(hello)

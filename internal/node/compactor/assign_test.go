@@ -6,14 +6,16 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
 
-func crewOf(n int) (members []string) {
+func crewOf(n int) map[string]int {
+	shares := map[string]int{}
 	for i := range n {
-		members = append(members, fmt.Sprint("compactor-", i))
+		shares[fmt.Sprint("compactor-", i)] = health.FullShare
 	}
-	return members
+	return shares
 }
 
 func evenBands() map[index.Band]int64 {
@@ -46,7 +48,9 @@ func TestNoCompactorGetsMuchMoreThanItsShare(t *testing.T) {
 
 func TestFewBandsMoveWhenACompactorLeaves(t *testing.T) {
 	for _, n := range []int{4, 10, 40} {
-		before, after := assign(crewOf(n), evenBands()), assign(crewOf(n)[1:], evenBands())
+		stayed := crewOf(n)
+		delete(stayed, "compactor-0")
+		before, after := assign(crewOf(n), evenBands()), assign(stayed, evenBands())
 		moved := 0
 		for band, owner := range before {
 			if owner != "compactor-0" && after[band] != owner {
@@ -55,6 +59,29 @@ func TestFewBandsMoveWhenACompactorLeaves(t *testing.T) {
 		}
 		if moved > len(before)/8 {
 			t.Errorf("of %d compactors' bands, %d moved between those that stayed", n, moved)
+		}
+	}
+}
+
+func TestReturningCompactorGetsItsShareAndNoHeavyBand(t *testing.T) {
+	for _, percent := range []int{25, 50} {
+		shares := crewOf(4)
+		shares["compactor-0"] = percent
+		bands := 0
+		for _, owner := range assign(shares, evenBands()) {
+			if owner == "compactor-0" {
+				bands++
+			}
+		}
+		if fair := len(evenBands()) * percent / (3*health.FullShare + percent); bands < fair/2 || bands > fair*3/2 {
+			t.Errorf("with a share of %d%% it has %d bands, where %d would be fair", percent, bands, fair)
+		}
+	}
+	for name := range crewOf(4) {
+		shares := crewOf(4)
+		shares[name] = 25
+		if assign(shares, map[index.Band]int64{0: 100 * minWeight})[0] == name {
+			t.Errorf("%s is on its way back, and has all the work", name)
 		}
 	}
 }

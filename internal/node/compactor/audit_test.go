@@ -81,8 +81,14 @@ func (s *scene) checkTable(t *topic.Topic, root *index.Root, old audited) audite
 		early := func(gone, before record.Offset, retention time.Duration) bool {
 			return gone > before && time.Since(time.UnixMilli(times[gone-1])) < retention
 		}
+		// DeleteRecords excuses what lies below the offset that it was given, and in
+		// the table only if that has no retention of its own.
+		mayStart, mayBegin := max(old.starts.At(partition), s.deleted[t.ID][partition]), old.firsts[partition]
+		if !t.Config.HasTableRetention() {
+			mayBegin = max(mayBegin, s.deleted[t.ID][partition])
+		}
 		if end != a.ends[partition] || end < old.ends[partition] || start < old.starts.At(partition) || start < first ||
-			early(first, old.firsts[partition], t.Config.TableRetention()) || early(start, old.starts.At(partition), t.Config.Retention()) {
+			early(first, mayBegin, t.Config.TableRetention()) || early(start, mayStart, t.Config.Retention()) {
 			s.t.Fatalf("%s/%d has files from %d to %d, starts at %d and ends at %d; before, %d to %d and %d",
 				t.Name, partition, first, a.ends[partition], start, end, old.firsts[partition], old.ends[partition], old.starts.At(partition))
 		}
@@ -100,15 +106,15 @@ func (s *scene) checkFile(t *topic.Topic, root *index.Root, file *index.Node) {
 	for i, g := range footer.Groups {
 		s.must(footer.Decode(i, g.Of(data), nil, func(e *tablefile.Event) error {
 			run, _ := file.Run(e.Partition)
-			if rows++; e.Offset < run.First || e.Offset >= run.End || !bytes.Equal(e.Value, valueOf(t, e.Partition, e.Offset)) ||
+			if rows++; e.Offset < run.First || e.Offset >= run.End || !bytes.Equal(e.Value, s.valueOf(t, e.Partition, e.Offset)) ||
 				e.CommitMillis != s.sent[t.ID][e.Partition][e.Offset] || iceberg.HourOf(e.CommitMillis) != iceberg.HourOf(file.MinCommit) {
 				return fmt.Errorf("%s has %q at %d/%d, committed at %d", file.Object, e.Value, e.Partition, e.Offset, e.CommitMillis)
 			}
 			return nil
 		}))
 	}
-	if rows != file.Rows() || footer.Layout > root.Iceberg.SchemaID {
-		s.t.Fatalf("%s has %d rows of layout %d; the table says %d, of at most %d", file.Object, rows, footer.Layout, file.Rows(), root.Iceberg.SchemaID)
+	if rows != file.Rows() || footer.Layout > root.Iceberg.LayoutVersion() {
+		s.t.Fatalf("%s has %d rows of layout %d; the table says %d, of at most %d", file.Object, rows, footer.Layout, file.Rows(), root.Iceberg.LayoutVersion())
 	}
 }
 

@@ -6,6 +6,7 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -15,9 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/state/backup"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/scrub"
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/pulse"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -32,13 +38,24 @@ import (
 
 // Config is what a Compactor needs.
 type Config struct {
-	Name        string // unique among the compactors, and the same after a restart
-	Catalog     catalog.Catalog
+	Limits *limit.Guard // of layouts
+
+	Name        string          // unique among the compactors, and the same after a restart
+	RawCatalog  catalog.Catalog // used only to join the cluster, through which all else goes
 	Store       objstore.Store
+	FirstLevel  level.Level // see cluster.StartConfig
+	Secured     bool        // see schema.Config
 	Bucket      string
 	Grace       time.Duration
 	MemoryBytes int64
 	BackupEvery time.Duration // see backup.Config
+
+	BackfillBytesPerS, TrimBytesPerS int64 // see merge.Config
+
+	// See scrub.Config. ScrubEvery is half of Grace if it is zero: a merged file
+	// can be made again for as long as its inputs are kept.
+	ScrubBytesPerSecond int64
+	ScrubEvery          time.Duration
 
 	// See commit.Config.
 	Now, Past func() time.Time
@@ -85,11 +102,15 @@ func (c *Compactor) Run(ctx context.Context) error {
 
 func (c *Compactor) run(ctx context.Context) error {
 	cfg := c.cfg
-	member, err := cluster.Await(ctx, cfg.Catalog, cfg.Store, cfg.Logger)
+	activity := checkup.NewActivity()
+	member, err := cluster.Await(ctx, cluster.StartConfig{
+		Catalog: cfg.RawCatalog, Store: cfg.Store, FirstLevel: cfg.FirstLevel, Check: index.CheckReadable,
+		TimeCall: activity.TimeCatalog, Logger: cfg.Logger,
+	})
 	if err != nil {
 		return err
 	}
-	cfg.Catalog = member.Catalog()
+	cat := member.Catalog()
 	if member.ReadOnly() {
 		cfg.Logger.Warn(cluster.ErrReadOnly.Error())
 		c.working.Store(true) // idle, and nothing is wrong with it
@@ -97,52 +118,73 @@ func (c *Compactor) run(ctx context.Context) error {
 			return err
 		}
 	}
-	topics, err := topic.Open(ctx, cfg.Catalog, member, cfg.Logger)
+	topics, err := topic.Open(ctx, cat, member, cfg.Logger)
 	if err != nil {
 		return err
 	}
 
-	store := objstore.Watch(cfg.Store)
+	store := objstore.Watch(activity.Store(cfg.Store))
 	pages := index.NewReader(store, int(cfg.share(5)))
-	crew := newCrew(cfg.Name, cfg.Catalog, member, topics)
+	crew := newCrew(cfg.Name, cat, member, topics)
 	committer := commit.New(commit.Config{
-		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages,
+		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages,
 		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Past: cfg.Past, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
-	schemas := schema.New(schema.Config{Catalog: cfg.Catalog, Cluster: member, Topics: topics, Logger: cfg.Logger})
+	schemas := schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Secured: cfg.Secured, Logger: cfg.Logger})
+	room := &fold.LayoutRoom{Catalog: cat, Limits: cfg.Limits}
 	folder := fold.New(fold.Config{
-		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Schemas: schemas,
+		Catalog: cat, Store: store, Cluster: member, Topics: topics, Schemas: schemas, LayoutRoom: room,
 		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
+	monitor := checkup.New(checkup.Config{
+		Role: string(pulse.Compactor), Self: health.Node{Name: cfg.Name}, Catalog: cat, Cluster: member, Nodes: crew.nodes, Busy: crew.busy,
+		Activity: activity, Gauges: gauges(activity.Gauges(cfg.Store, cfg.RawCatalog), folder),
+		OnChange: crew.setStandings, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
+	if err := monitor.Await(ctx); err != nil {
+		return err
+	}
 	bands := newBands(crew, folder, cfg.Registerer)
 	merger := merge.New(merge.Config{
-		Catalog: cfg.Catalog, Store: store, Cluster: member, Topics: topics, Index: pages,
+		Catalog: cat, Store: store, Cluster: member, Topics: topics, Index: pages,
+		Layouts:           fold.Layouts{Catalog: cat, Cluster: member, Topics: topics, Schemas: schemas, Room: room, Logger: cfg.Logger},
+		Schemas:           func() any { return schemas.Current() },
+		BackfillBytesPerS: cfg.BackfillBytesPerS, TrimBytesPerS: cfg.TrimBytesPerS,
 		Grace: cfg.Grace, MemoryBytes: cfg.MergeBytes(), Owns: crew.OwnsBand, Busy: bands.Behind,
 		Borrow: folder.Reserve, Proposed: committer.Nudge, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
-	recorder := backup.NewRecorder(backup.Config{
-		Catalog: cfg.Catalog, Store: store, Cluster: member, BackupEvery: cfg.BackupEvery,
-		Mine: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	recorder, err := backup.Open(ctx, backup.Config{
+		Catalog: cat, Store: store, Cluster: member, BackupEvery: cfg.BackupEvery,
+		Preferred: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
+	if err != nil {
+		return err
+	}
 	sweeper := sweep.New(sweep.Config{
-		Catalog: cfg.Catalog, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record,
+		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record,
 		Mine: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 
+	scrubber := scrub.New(scrub.Config{
+		Catalog: cat, Store: store, Cluster: member, Topics: topics, Index: pages,
+		BytesPerSecond: cfg.ScrubBytesPerSecond, Every: cmp.Or(cfg.ScrubEvery, cfg.Grace/2),
+		Owns: crew.OwnsBand, Busy: bands.Behind, Borrow: merger.Reserve, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
+
 	producers := expire.Producers{
-		Catalog: cfg.Catalog, Cluster: member, Topics: topics, Grace: cfg.Grace,
+		Catalog: cat, Cluster: member, Topics: topics, Grace: cfg.Grace,
 		Mine: func() bool { return crew.Owns("producers") }, Past: cfg.Past, Logger: cfg.Logger,
 	}
 
 	reporter := pulse.Reporter{
-		Identity: pulse.Identity{Role: pulse.Compactor, Name: cfg.Name}, Catalog: cfg.Catalog, Cluster: member, Metrics: cfg.Gatherer, Ready: c.Ready,
+		Identity: pulse.Identity{Role: pulse.Compactor, Name: cfg.Name}, Catalog: cat, Cluster: member, Metrics: cfg.Gatherer, Ready: c.Ready,
 	}
 
 	parts, ctx := errgroup.WithContext(ctx)
 	announce := func(ctx context.Context) {
 		store.While(ctx, cfg.Logger, crew.Announce, func(ctx context.Context) error { return store.AwaitSilence(ctx, objstore.Patience) })
 	}
-	for _, run := range []func(context.Context){topics.Run, crew.Run, announce, bands.Run, folder.Listen, committer.Run, merger.Run, producers.Run, reporter.Run} {
+	for _, run := range []func(context.Context){topics.Run, crew.Run, monitor.Run, announce, bands.Run, committer.Run, merger.Run, scrubber.Run, producers.Run, reporter.Run} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { return member.Run(ctx) })

@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/commit"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // play runs a test in virtual time, in which the durations that it asserts do
@@ -105,6 +106,7 @@ func TestTakeoverDuringCatchUpWaitsThreeSeconds(t *testing.T) {
 }
 
 func TestTablesStayExactWhileCompactorsFail(t *testing.T) {
+	tier.Slow(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			play(t, seed, func(s *scene) {
@@ -329,21 +331,36 @@ func TestLongLagMakesFewFiles(t *testing.T) {
 	})
 }
 
-func TestIdleTablesCostNoRequestsToTheStore(t *testing.T) {
+func TestIdleTablesCostNoRequestsToTheStoreButTheirAudit(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		topics := s.mixed(nil)
 		n := s.start("x")
 		s.flow(10*time.Second, topics...)
 		s.flow(10 * time.Minute)
-		var requests atomic.Int64
+		var requests, audits atomic.Int64
+		var reads sync.Map // of each object of Iceberg's
 		n.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
-			if strings.HasPrefix(c.Name, "tables/") && c.Op != objstore.OpList {
+			if c.Op == objstore.OpGet && strings.Contains(c.Name, "/metadata/") {
+				audits.Add(1)
+				count, _ := reads.LoadOrStore(c.Name, new(atomic.Int64))
+				count.(*atomic.Int64).Add(1)
+			} else if strings.HasPrefix(c.Name, "tables/") && c.Op != objstore.OpList {
 				requests.Add(1)
 			}
 			return do()
 		})
-		if s.flow(3 * time.Minute); requests.Load() > 0 {
+		s.flow(3 * time.Minute)
+		if requests.Load() > 0 {
 			s.t.Errorf("made %d requests", requests.Load())
+		}
+		const roundsAMinute, auditsAMinute = 3, 60
+		for object, count := range reads.Range {
+			if n := count.(*atomic.Int64).Load(); n > 3*roundsAMinute {
+				s.t.Errorf("read %s %d times, which is more than once a round", object, n)
+			}
+		}
+		if audits.Load() > 3*auditsAMinute {
+			s.t.Errorf("read Iceberg metadata %d times", audits.Load())
 		}
 	})
 }
@@ -367,6 +384,7 @@ func TestTopicsMayGrowAndGoWhileTheyAreFolded(t *testing.T) {
 }
 
 func TestManyTablesKeepTheDefaultLag(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		var topics []*topic.Topic
 		for i := range 520 { // enough for the longest interval

@@ -3,13 +3,17 @@ package compactor
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -25,6 +29,10 @@ const (
 	// memberTTL is how long a dead or paused compactor keeps its bands.
 	memberTTL = 3 * time.Second
 
+	// absentFor is how long one that has lost its lease can still be judged. If its work
+	// clogs its network, it would otherwise come back for more as soon as that had cleared.
+	absentFor = 4 * time.Second
+
 	// minWeight is what a band costs by merely being looked after.
 	minWeight = 256 << 10
 	// A new weight can move bands, so it is published only if it is this many
@@ -35,30 +43,29 @@ const (
 // A crew is this compactor's view of who does what.
 type crew struct {
 	name    string
-	catalog catalog.Catalog
+	catalog catalog.Reader
 	cluster *cluster.Cluster
 	topics  *topic.Registry
 
-	mu      sync.Mutex
-	members []string
-	weights map[index.Band]int64
-	set     *topic.Set // that owners is of, or nil if it is out of date
-	owners  map[index.Band]string
+	mu        sync.Mutex
+	members   []string
+	lastSeen  map[string]time.Time // of those that were members before the last change
+	standings *checkup.Standings
+	weights   map[index.Band]int64
+	paused    map[topic.ID]bool
+	set       *topic.Set // that owners is of, or nil if it is out of date
+	owners    map[index.Band]string
 }
 
-func newCrew(name string, cat catalog.Catalog, c *cluster.Cluster, topics *topic.Registry) *crew {
-	return &crew{name: name, catalog: cat, cluster: c, topics: topics}
-}
-
-// Announce keeps this compactor among the members until ctx ends.
-func (c *crew) Announce(ctx context.Context) {
-	c.catalog.Announce(ctx, MemberPrefix+c.name, nil, memberTTL)
+func newCrew(name string, cat catalog.Reader, c *cluster.Cluster, topics *topic.Registry) *crew {
+	return &crew{name: name, catalog: cat, cluster: c, topics: topics, standings: new(checkup.Standings), lastSeen: map[string]time.Time{}}
 }
 
 // Run follows the members and the weights until ctx ends.
 func (c *crew) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for prefix, observe := range map[string]func([]catalog.Item){MemberPrefix: c.setMembers, weightPrefix: c.setWeights} {
+	observers := map[string]func([]catalog.Item){MemberPrefix: c.setMembers, weightPrefix: c.setWeights, index.PausePrefix: c.setPaused}
+	for prefix, observe := range observers {
 		wg.Go(func() {
 			catalog.NewMirror(c.catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: observe}).Run(ctx)
 		})
@@ -69,10 +76,46 @@ func (c *crew) Run(ctx context.Context) {
 func (c *crew) setMembers(items []catalog.Item) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	now := time.Now()
+	for _, member := range c.members {
+		c.lastSeen[member] = now
+	}
+	maps.DeleteFunc(c.lastSeen, func(_ string, seen time.Time) bool { return now.Sub(seen) > absentFor })
 	c.members, c.set = nil, nil
 	for _, item := range items {
 		c.members = append(c.members, strings.TrimPrefix(item.Key, MemberPrefix))
 	}
+}
+
+func (c *crew) setStandings(standings *checkup.Standings) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.standings = standings
+	c.set = nil
+}
+
+// nodes is for checkup.Config.
+func (c *crew) nodes() (nodes []health.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, member := range c.members {
+		nodes = append(nodes, health.Node{Name: member})
+	}
+	for name, seen := range c.lastSeen {
+		if time.Since(seen) <= absentFor && !slices.Contains(c.members, name) {
+			nodes = append(nodes, health.Node{Name: name})
+		}
+	}
+	return nodes
+}
+
+// busy is for checkup.Config.
+func (c *crew) busy() map[string]bool {
+	owners := map[string]bool{}
+	for _, owner := range c.assignment() {
+		owners[owner] = true
+	}
+	return owners
 }
 
 func (c *crew) setWeights(items []catalog.Item) {
@@ -88,6 +131,17 @@ func (c *crew) setWeights(items []catalog.Item) {
 	}
 }
 
+func (c *crew) setPaused(items []catalog.Item) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.paused = map[topic.ID]bool{}
+	for _, item := range items {
+		if id, err := index.TopicOf(item.Key); err == nil {
+			c.paused[id] = true
+		}
+	}
+}
+
 // assignment returns each band's owner. The map is shared, and never changes.
 func (c *crew) assignment() map[index.Band]string {
 	set := c.topics.Current()
@@ -95,12 +149,10 @@ func (c *crew) assignment() map[index.Band]string {
 	defer c.mu.Unlock()
 	if set != c.set {
 		weights := map[index.Band]int64{}
-		for id := range set.Lanes() {
-			if len(set.Tenants(id)) > 0 {
-				weights[index.BandOf(id)] = max(c.weights[index.BandOf(id)], minWeight)
-			}
+		for _, id := range set.LanesInUse() {
+			weights[index.BandOf(id)] = max(c.weights[index.BandOf(id)], minWeight)
 		}
-		c.set, c.owners = set, assign(c.members, weights)
+		c.set, c.owners = set, assign(workingShares(c.members, c.standings), weights)
 	}
 	return c.owners
 }
@@ -117,20 +169,24 @@ func (c *crew) OwnsBand(band index.Band) bool { return c.assignment()[band] == c
 // OwnsTable reports whether this compactor should commit a table. It goes with
 // the table's first band, so a small table is committed where it is folded.
 func (c *crew) OwnsTable(t *topic.Topic) bool {
+	c.mu.Lock()
+	paused := c.paused[t.ID]
+	c.mu.Unlock()
 	first, _ := t.Place(0)
-	return c.OwnsBand(index.BandOf(first))
+	return !paused && c.OwnsBand(index.BandOf(first))
 }
 
 // Owns reports whether this compactor should do the job that key names.
 func (c *crew) Owns(key string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.members) > 0 && rank(c.members, key)[0] == c.name
+	working := slices.Collect(maps.Keys(workingShares(c.members, c.standings)))
+	return len(working) > 0 && rank(working, key)[0] == c.name
 }
 
 // publish tells the others of bands whose rates have changed much.
 func (c *crew) publish(ctx context.Context, rates map[index.Band]int64) {
-	txn := catalog.Txn{If: c.cluster.Guard(cluster.NoObjects)}
+	var txn catalog.Txn
 	c.mu.Lock()
 	for band, rate := range rates {
 		ratio := float64(max(rate, minWeight)) / float64(max(c.weights[band], minWeight))
@@ -140,6 +196,6 @@ func (c *crew) publish(ctx context.Context, rates map[index.Band]int64) {
 	}
 	c.mu.Unlock()
 	if len(txn.Then) > 0 {
-		_, _ = c.catalog.Commit(ctx, txn) // if it fails, the next measurement tries again
+		_, _ = c.cluster.Commit(ctx, cluster.NoObjects, txn) // if it fails, the next measurement tries again
 	}
 }

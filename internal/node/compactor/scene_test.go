@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -39,15 +40,21 @@ type scene struct {
 	lanes map[lane.ID]*lane.State
 	sent  map[topic.ID]map[int32][]int64 // each event's commit time
 	audit audit
+
+	valueOf func(*topic.Topic, int32, record.Offset) []byte
+	deleted map[topic.ID]map[int32]record.Offset // the starts that DeleteRecords was asked for
 }
 
-func newScene(t *testing.T, seed uint64) *scene {
+func newScene(t *testing.T, seed uint64) *scene { return newSceneAt(t, seed, level.Newest) }
+
+func newSceneAt(t *testing.T, seed uint64, first level.Level) *scene {
 	s := &scene{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.NewMemory(), store: objstore.NewMemory(), grace: time.Hour,
 		lanes: map[lane.ID]*lane.State{}, sent: map[topic.ID]map[int32][]int64{},
+		valueOf: valueOf, deleted: map[topic.ID]map[int32]record.Offset{},
 	}
 	var err error
-	s.member, err = cluster.Join(t.Context(), s.catalog, s.store)
+	s.member, err = cluster.JoinAt(t.Context(), s.catalog, s.store, first)
 	s.must(err)
 	s.topics, err = topic.Open(t.Context(), s.catalog, s.member, slog.Default())
 	s.must(err)
@@ -89,7 +96,7 @@ func (s *scene) send(topics ...*topic.Topic) string {
 			partition := s.random.Int32N(t.Partitions)
 			id, slot := t.Place(partition)
 			records[id] = cmp.Or(records[id], new(slots))
-			value := valueOf(t, partition, record.Offset(len(s.sent[t.ID][partition])))
+			value := s.valueOf(t, partition, record.Offset(len(s.sent[t.ID][partition])))
 			records[id][slot] = append(records[id][slot], &record.Record{Value: value})
 			s.sent[t.ID][partition] = append(s.sent[t.ID][partition], time.Now().UnixMilli())
 		}
@@ -179,7 +186,7 @@ func (s *scene) start(name string, options ...func(*Config)) *node {
 	}
 	n.store.SetFaults(objstore.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 200 * time.Millisecond})
 	cfg := Config{
-		Name: name, Catalog: n.catalog, Store: n.store, Bucket: "tarn", Grace: s.grace, MemoryBytes: 1 << 30, Now: time.Now, Past: time.Now,
+		Name: name, RawCatalog: n.catalog, Store: n.store, Bucket: "tarn", Grace: s.grace, MemoryBytes: 1 << 30, Now: time.Now, Past: time.Now,
 		Logger: slog.New(slog.NewTextHandler(&s.log, &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
 	}
 	for _, option := range options {

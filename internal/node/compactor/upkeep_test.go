@@ -6,16 +6,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestQuietTableEndsWithOneFileForEachBandAndHour(t *testing.T) {
+	tier.Slow(t)
 	play(t, 1, func(s *scene) {
 		s.grace = 20 * time.Second
 		time.Sleep(58 * time.Minute)
@@ -126,4 +131,40 @@ func TestDeleteRecordsMovesOnlyTheStreamsStart(t *testing.T) {
 			s.t.Errorf("the stream starts at %d, and the table at %d", a.starts.At(0), a.firsts[0])
 		}
 	})
+}
+
+// On this store every round of folding outlasts its period, so the compactor is behind throughout.
+func TestCompactorThatStaysBehindStillMerges(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		s.grace = 20 * time.Second
+		orders := s.create("orders", 400, nil)
+		metrics := prometheus.NewRegistry()
+		n := s.start("x", func(c *Config) { c.Registerer = metrics })
+		n.store.SetFaults(objstore.Faults{MinDelay: 1500 * time.Millisecond, MaxDelay: 1600 * time.Millisecond})
+		s.flow(15*time.Second, orders)
+		for range 120 {
+			s.flow(time.Second, orders)
+			if s.metric(metrics, "tarn_compactor_bands_behind") == 0 {
+				s.t.Fatal("the compactor has caught up, so this shows nothing")
+			}
+		}
+		// Unmerged, each of the two bands would have about forty.
+		if files := len(s.audit[orders.ID].files); files > 2*20 {
+			s.t.Errorf("the table has %d files, after %v merges", files, s.metric(metrics, "tarn_merge_files_total"))
+		}
+	})
+}
+
+// metric returns the value of a counter or gauge that has no labels.
+func (s *scene) metric(metrics prometheus.Gatherer, name string) float64 {
+	families, err := metrics.Gather()
+	s.must(err)
+	for _, family := range families {
+		if family.GetName() == name {
+			sample := family.Metric[0]
+			return sample.GetCounter().GetValue() + sample.GetGauge().GetValue()
+		}
+	}
+	s.t.Fatalf("there is no metric named %s", name)
+	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -95,8 +96,20 @@ func (r *Registry) AddACLs(ctx context.Context, acls ...ACL) error {
 				return err
 			}
 		}
-		return nil
+		return r.cfg.Limits.Admit(d.aclRequest(limit.ClientOf(ctx).User))
 	})
+}
+
+// aclRequest asks for the ACLs that the draft adds. Nobody owns an ACL, so only the limit in all holds.
+func (d *draft) aclRequest(user string) limit.Request {
+	request := limit.Request{Kind: limit.ACLs, User: user}
+	for _, a := range d.from.accounts {
+		request.All += int64(len(a.ACLs))
+	}
+	for name, a := range d.changed {
+		request.More += int64(len(a.ACLs) - len(d.from.accounts[name].ACLs))
+	}
+	return request
 }
 
 // DeleteACLs deletes, all or none, what the filters select, and returns that for each.

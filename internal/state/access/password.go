@@ -65,19 +65,19 @@ func (r *Registry) Login(ctx context.Context, user, password, remote string) (*S
 		return OpenSession(), nil
 	}
 	if len(password) > MaxPasswordBytes {
-		return r.conclude(nil, ErrDenied)
+		return r.conclude(remote, nil, ErrDenied)
 	}
 	c := r.Current().passwordCredential(user)
 	if !r.passwords.remembers(user, c, password) || r.Ready() != nil {
 		if !r.confirm(ctx) {
-			return r.conclude(nil, ErrStale)
+			return r.conclude(remote, nil, ErrStale)
 		}
 		c = r.Current().passwordCredential(user)
 		if err := r.passwords.check(ctx, user, c, password); err != nil {
-			return r.conclude(nil, err)
+			return r.conclude(remote, nil, err)
 		}
 	}
-	return r.conclude(r.session(user, c, remote), nil)
+	return r.conclude(remote, r.session(user, c, remote), nil)
 }
 
 // confirm comes before any refusal. Clients give up for good when they are
@@ -89,7 +89,7 @@ func (r *Registry) confirm(ctx context.Context) bool {
 }
 
 // conclude counts a login, and makes sure that its Session has not ended meanwhile.
-func (r *Registry) conclude(s *Session, err error) (*Session, error) {
+func (r *Registry) conclude(remote string, s *Session, err error) (*Session, error) {
 	if err == nil {
 		_, err = s.Rights()
 	}
@@ -99,11 +99,21 @@ func (r *Registry) conclude(s *Session, err error) (*Session, error) {
 		return s, nil
 	case errors.Is(err, ErrDenied):
 		r.logins.WithLabelValues("denied").Inc()
+		r.logFailure(remote)
 		time.Sleep(refusalDelay)
 	default:
 		r.logins.WithLabelValues("unavailable").Inc()
 	}
 	return nil, err
+}
+
+// logFailure leaves out the user's name, since people type passwords where names belong.
+func (r *Registry) logFailure(remote string) {
+	if !r.failureLogs.Allow() {
+		r.unloggedFailures.Add(1)
+		return
+	}
+	r.cfg.Logger.Warn("login failed", "remote", remote, "failures_not_logged", r.unloggedFailures.Swap(0))
 }
 
 // passwordCredential is the one that a plain password is checked against.

@@ -13,6 +13,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,8 +25,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -54,8 +57,9 @@ const (
 
 // Config is what a Registry needs.
 type Config struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Cluster *cluster.Cluster
+	Limits  *limit.Guard
 	// SuperUsers are the names to which ACLs do not apply.
 	SuperUsers []string
 	// AdminPassword, if set, is given to Admin in a cluster that never had users or ACLs.
@@ -77,11 +81,18 @@ type Registry struct {
 	confirmed atomic.Int64 // when the last good read began, in ns since opened
 	passwords passwords
 	logins    *prometheus.CounterVec
+
+	failureLogs      *rate.Limiter
+	unloggedFailures atomic.Int64 // since the last that was logged
 }
+
+// A flood of wrong passwords must not fill the log.
+const failureLogsPerSecond, failureLogsAtOnce = 1, 20
 
 // Open reads the users and ACLs, and waits for the catalog if it must.
 func Open(ctx context.Context, cfg Config) (*Registry, error) {
-	r := &Registry{cfg: cfg, opened: time.Now(), passwords: newPasswords()}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	r := &Registry{cfg: cfg, opened: time.Now(), passwords: newPasswords(), failureLogs: rate.NewLimiter(failureLogsPerSecond, failureLogsAtOnce)}
 	r.current.Store(&Set{replaced: make(chan struct{})})
 	r.broken.Store(new(error))
 	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: Keys, Sentinel: headKey, OnChange: r.take})
@@ -201,13 +212,13 @@ func (r *Registry) change(ctx context.Context, plan func(*draft) error) error {
 			h.Pepper = []byte(rand.Text())
 		}
 		txn := catalog.Txn{
-			If:   append(r.cfg.Cluster.Guard(cluster.NoObjects), catalog.Unchanged(headKey, d.from.revision)),
+			If:   []catalog.Cond{catalog.Unchanged(headKey, d.from.revision)},
 			Then: append(d.writes(), catalog.Put(headKey, headFormat.Marshal(h))),
 		}
 		if d.from.secret == nil {
 			txn.Then = append(txn.Then, NewTokenKey())
 		}
-		switch _, err := r.cfg.Catalog.Commit(ctx, txn); {
+		switch _, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, txn); {
 		case err == nil:
 			_ = r.Sync(ctx) // the change is made; at worst the watch brings it
 			return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -50,9 +51,11 @@ func twoNodes(t *testing.T, test func(*testing.T, pair)) {
 		p := pair{cat: catalog.NewMemory(), ctx: ctx, run: func(r *Registry) { running.Go(func() { r.Run(ctx) }) }}
 		p.link = catalog.NewFaulty(p.cat, 1, catalog.Faults{})
 		defer func() { stop(); running.Wait(); p.link.Close() }()
-		cfg := Config{Catalog: p.cat, Cluster: must(cluster.Join(ctx, p.cat, objstore.NewMemory())), SuperUsers: []string{Admin}, AdminPassword: "first", Logger: slog.New(slog.DiscardHandler)}
+		store := objstore.NewMemory()
+		cfg := Config{Catalog: p.cat, Cluster: must(cluster.Join(ctx, p.cat, store)), SuperUsers: []string{Admin}, AdminPassword: "first", Logger: slog.New(slog.DiscardHandler)}
 		p.a = must(Open(ctx, cfg))
 		cfg.Catalog, cfg.AdminPassword = p.link, "second"
+		cfg.Cluster = must(cluster.Join(ctx, p.link, store))
 		p.b = must(Open(ctx, cfg))
 		wantErr(t, "adding bob", errors.Join(p.a.SetPassword(ctx, "bob", "pencil"), p.a.AddACLs(ctx, onTopic(Allow, Read, "t"))), nil)
 		test(t, p)
@@ -65,6 +68,17 @@ func TestNodeThatHasNotHeardOfAUserLetsThemIn(t *testing.T) {
 		if !rights.Allows(Read, Topic("t")) || rights.Allows(Write, Topic("t")) {
 			t.Error("bob has the wrong rights")
 		}
+	})
+}
+
+func TestThereAreOnlySoManyACLs(t *testing.T) {
+	twoNodes(t, func(t *testing.T, p pair) {
+		p.b.cfg.Limits = limit.New(limit.Config{ACLs: 2, Logger: p.b.cfg.Logger})
+		second, third := onTopic(Allow, Read, "second"), onTopic(Allow, Read, "third")
+		wantErr(t, "two more", p.b.AddACLs(p.ctx, second, third), limit.ErrExceeded)
+		wantErr(t, "one more", p.b.AddACLs(p.ctx, second), nil)
+		wantErr(t, "the same again", p.b.AddACLs(p.ctx, second), nil)
+		wantErr(t, "another", p.b.AddACLs(p.ctx, third), limit.ErrExceeded)
 	})
 }
 
@@ -185,6 +199,26 @@ func BenchmarkLogin(b *testing.B) {
 	b.Run("remembered", func(b *testing.B) {
 		for b.Loop() {
 			must(r.Login(b.Context(), Admin, "pencil", from))
+		}
+	})
+}
+
+func TestFailedLoginsAreLoggedWithTheirAddressAtABoundedRate(t *testing.T) {
+	twoNodes(t, func(t *testing.T, p pair) {
+		var log strings.Builder
+		p.a.cfg.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		var guesses sync.WaitGroup
+		for range 200 {
+			guesses.Go(func() { _, _ = p.a.Resume(p.ctx, "my-password", "192.0.2.7:4000", time.Now()) })
+		}
+		guesses.Wait()
+		time.Sleep(2 * time.Second)
+		_, _ = p.a.Login(p.ctx, "my-password", "guess", "192.0.2.8:4000")
+
+		text := log.String()
+		flood := strings.Count(text, "remote=192.0.2.7:4000")
+		if flood != failureLogsAtOnce || !strings.Contains(text, "remote=192.0.2.8:4000 failures_not_logged=180") || strings.Contains(text, "my-password") {
+			t.Errorf("the log is:\n%s", text)
 		}
 	})
 }

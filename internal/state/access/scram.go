@@ -41,16 +41,16 @@ func (e *Exchange) Step(ctx context.Context, message []byte) (reply []byte, s *S
 	if !e.begun {
 		// The salt goes out before anything is proved, so it must be the newest.
 		if e.begun = true; !r.confirm(ctx) {
-			_, err = r.conclude(nil, ErrStale)
+			_, err = r.conclude(e.remote, nil, ErrStale)
 			return nil, nil, err
 		}
 	}
 	text, err := talk.Step(string(message))
 	switch {
 	case err != nil || talk.AuthzID() != "" && talk.AuthzID() != talk.Username():
-		s, err = r.conclude(nil, ErrDenied)
+		s, err = r.conclude(e.remote, nil, ErrDenied)
 	case talk.Valid():
-		s, err = r.conclude(r.session(talk.Username(), e.credential, e.remote), nil)
+		s, err = r.conclude(e.remote, r.session(talk.Username(), e.credential, e.remote), nil)
 	}
 	if err != nil {
 		return nil, nil, err

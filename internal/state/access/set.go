@@ -24,6 +24,9 @@ const (
 // Keys is the part of the catalog that holds users and ACLs.
 var Keys = catalog.Prefix(prefix)
 
+// SentinelKey is the one of Keys that every change must rewrite, or nodes miss it.
+const SentinelKey = headKey
+
 var (
 	headFormat    = envelope.Format{Tag: "AH", Version: 1}
 	secretFormat  = envelope.Format{Tag: "AK", Version: 1}

@@ -40,13 +40,13 @@ func (r *Registry) Resume(ctx context.Context, token, remote string, now time.Ti
 	}
 	fields := strings.SplitN(token, ".", 4)
 	if len(fields) != 4 {
-		return r.conclude(nil, ErrDenied)
+		return r.conclude(remote, nil, ErrDenied)
 	}
 	// A field that does not parse fails the signature.
 	user, _ := tokenEncoding.DecodeString(fields[0])
 	mechanism, _ := strconv.ParseInt(fields[1], 10, 8)
 	if expires, _ := strconv.ParseInt(fields[2], 10, 64); now.Unix() >= expires {
-		return r.conclude(nil, ErrDenied)
+		return r.conclude(remote, nil, ErrDenied)
 	}
 	signer := func() (Credential, bool) {
 		set := r.Current()
@@ -56,10 +56,10 @@ func (r *Registry) Resume(ctx context.Context, token, remote string, now time.Ti
 	c, ok := signer()
 	if !ok {
 		if !r.confirm(ctx) {
-			return r.conclude(nil, ErrStale)
+			return r.conclude(remote, nil, ErrStale)
 		} else if c, ok = signer(); !ok {
-			return r.conclude(nil, ErrDenied)
+			return r.conclude(remote, nil, ErrDenied)
 		}
 	}
-	return r.conclude(r.session(string(user), c, remote), nil)
+	return r.conclude(remote, r.session(string(user), c, remote), nil)
 }

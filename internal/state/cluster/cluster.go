@@ -1,13 +1,18 @@
 // Package cluster ties one catalog to one bucket, and holds the fence that
 // every catalog write passes.
 //
-// The fence has three parts. The identity, with its epoch, stops a node from
-// writing to a catalog other than the one that it joined. The seal stops all
-// writing to a catalog that has lost something. The horizon stops a stalled
-// writer from naming an object that the sweep has since deleted.
+// The fence has three parts. The identity, with its epoch and format level,
+// stops a node from writing to a catalog other than the one that it joined, or
+// to one that it cannot read. The seal stops all writing to a catalog that has
+// lost something. The horizon stops a stalled writer from naming an object that
+// the sweep has since deleted.
+//
+// Other packages hold only a catalog.Reader, and write through Cluster.Commit,
+// which adds the fence. So it cannot be left out.
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -17,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -35,6 +41,9 @@ const IdentityKey = prefix + "identity"
 // Keys is the part of the catalog that this package keeps the fence in.
 var Keys = catalog.Prefix(prefix)
 
+// GenerationKeys are the keys that each hold a Generation, with no envelope.
+var GenerationKeys = []string{generationKey, horizonKey, keptKey}
+
 const (
 	joinTimeout = 15 * time.Second
 	// verifyEvery bounds how long a node goes on with an old catalog that is
@@ -52,13 +61,14 @@ type Cluster struct {
 	store   objstore.Store
 
 	identity Identity
-	stored   []byte // identity, as the catalog holds it
+	stored   atomic.Pointer[storedIdentity] // what the catalog last held of it
 	mirror   *catalog.Mirror
 	stopped  chan error // why the node must stop
 
 	seen     atomic.Int64 // the highest revision that the catalog has answered with
 	void     atomic.Bool  // the catalog has gone back
 	readOnly atomic.Bool
+	onCommit atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
 	generation atomic.Uint32
 	writer     string // makes this process's names unique
@@ -66,10 +76,19 @@ type Cluster struct {
 }
 
 // Join binds an empty catalog and an empty bucket together, or checks that
-// they belong together already. It returns ErrMismatch if they do not.
+// they belong together already. It returns ErrMismatch if they do not, and
+// ErrUnreadable if the cluster's format level is too high for this program.
 func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
+	return JoinAt(ctx, cat, store, level.Newest)
+}
+
+// JoinAt is Join with the format level that the cluster gets if it is new.
+func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, first level.Level) (*Cluster, error) {
 	c := &Cluster{catalog: cat, store: store, writer: randomHex(8), stopped: make(chan error, 1)}
-	if err := c.bind(ctx); err != nil {
+	if err := checkLevel(first); err != nil {
+		return nil, err
+	}
+	if err := c.bind(ctx, first); err != nil {
 		return nil, err
 	}
 	if err := c.Verify(ctx); err != nil {
@@ -79,26 +98,48 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 	return c, c.Sync(ctx)
 }
 
+// StartConfig is what a node that is starting needs to join its cluster.
+type StartConfig struct {
+	Catalog catalog.Catalog
+	Store   objstore.Store
+	// FirstLevel is the format level that the cluster gets if it is new. Zero means level.Newest.
+	FirstLevel level.Level
+	// Check looks at the cluster before the node uses it.
+	Check func(context.Context, *Cluster) error
+	// TimeCall, if set, is called before each read and commit, and its result afterwards.
+	TimeCall func() (done func())
+	Logger   *slog.Logger
+}
+
 // Await is Join for a node that is starting. It keeps trying while the catalog
 // or the store cannot be reached, and says so.
-func Await(ctx context.Context, cat catalog.Catalog, store objstore.Store, log *slog.Logger) (*Cluster, error) {
+func Await(ctx context.Context, cfg StartConfig) (*Cluster, error) {
+	if cfg.TimeCall != nil {
+		cfg.Catalog = timedCatalog{cfg.Catalog, cfg.TimeCall}
+	}
 	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	for {
 		try, cancel := context.WithTimeout(ctx, joinTimeout)
-		c, err := Join(try, cat, store)
+		c, err := JoinAt(try, cfg.Catalog, cfg.Store, cmp.Or(cfg.FirstLevel, level.Newest))
+		if err == nil {
+			err = cfg.Check(try, c)
+		}
 		cancel()
-		if err == nil || errors.Is(err, ErrMismatch) || backoff.Wait(ctx) != nil {
+		if err == nil || isFinal(err) || backoff.Wait(ctx) != nil {
 			return c, err
 		}
-		log.Warn("waiting for the catalog and the object store", "error", err)
+		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
 	}
 }
+
+// isFinal reports whether err means that this node must not go on, however long it waits.
+func isFinal(err error) bool { return errors.Is(err, ErrMismatch) || errors.Is(err, ErrUnreadable) }
 
 // Identity returns the identity under which the node joined.
 func (c *Cluster) Identity() Identity { return c.identity }
 
-// Run follows the current generation until ctx ends, or until it must return
-// ErrReplaced or ErrMismatch.
+// Run follows the current generation and format level until ctx ends, or until
+// it must return ErrReplaced, ErrMismatch or ErrUnreadable.
 func (c *Cluster) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
@@ -107,7 +148,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	wg.Go(func() { c.mirror.Run(ctx) })
 	wg.Go(func() {
 		for pause := (catalog.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
-			if err := c.Verify(ctx); errors.Is(err, ErrMismatch) {
+			if err := c.Verify(ctx); isFinal(err) {
 				c.stop(err)
 			}
 		}
@@ -131,11 +172,12 @@ func (c *Cluster) stop(reason error) {
 func (c *Cluster) Sync(ctx context.Context) error { return c.mirror.Sync(ctx) }
 
 func (c *Cluster) observe(items []catalog.Item) {
-	same, seal := false, ""
+	var identity catalog.Item
+	var seal string
 	for _, item := range items {
 		switch item.Key {
 		case IdentityKey:
-			same = string(item.Value) == string(c.stored)
+			identity = item
 		case SealKey:
 			seal = string(item.Value)
 		case generationKey:
@@ -143,8 +185,8 @@ func (c *Cluster) observe(items []catalog.Item) {
 		}
 	}
 	c.readOnly.Store(seal != "")
-	if !same {
-		c.stop(ErrReplaced)
+	if err := c.follow(identity); err != nil {
+		c.stop(err)
 	} else if seal == SealLost {
 		c.stop(errLost)
 	}

@@ -31,7 +31,8 @@ func TestNodesThatStartTogetherJoinOneCluster(t *testing.T) {
 			t.Fatal(ids)
 		}
 	}
-	golden.Equal(t, "identity.golden", identityFormat.Marshal(Identity{ID: "0123456789abcdef", Epoch: 2, Bound: true}))
+	golden.Equal(t, "identity.golden", encodeIdentity(Identity{ID: "0123456789abcdef", Epoch: 2, Bound: true}, 1))
+	golden.Equal(t, "identity-2.golden", encodeIdentity(Identity{ID: "0123456789abcdef", Epoch: 2, Bound: true}, 2))
 }
 
 func TestACatalogThatIsNotTheBucketsIsRefused(t *testing.T) {
@@ -74,7 +75,7 @@ func TestAnObjectBelowTheHorizonCannotBeNamed(t *testing.T) {
 		if !ok {
 			t.Fatalf("%s has no generation", object)
 		}
-		_, err := cat.Commit(ctx, catalog.Txn{If: c.Guard(generation), Then: []catalog.Op{catalog.Put("k", nil)}})
+		_, err := c.Commit(ctx, generation, catalog.Txn{Then: []catalog.Op{catalog.Put("k", nil)}})
 		return err
 	}
 	stalled := "log/" + c.NewName()

@@ -6,14 +6,19 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
+
+// ErrUnmarked means that the bucket has no mark.
+var ErrUnmarked = errors.New("this bucket has never held a cluster")
 
 // A Claim is the newest that a bucket's marks say of its catalog.
 type Claim struct {
 	Identity
 	Revision catalog.Revision
+	Level    level.Level // the highest of any mark
 }
 
 // ReadClaim returns the bucket's newest mark.
@@ -23,10 +28,36 @@ func ReadClaim(ctx context.Context, store objstore.Store) (Claim, error) {
 		return Claim{}, err
 	}
 	if len(marks) == 0 {
-		return Claim{}, errors.New("this bucket has never held a cluster")
+		return Claim{}, ErrUnmarked
 	}
 	m := marks[len(marks)-1]
-	return Claim{Identity{ID: m.cluster, Epoch: m.epoch, Bound: true, Restore: m.restore}, m.revision}, nil
+	claim := Claim{Identity: Identity{ID: m.cluster, Epoch: m.epoch, Bound: true, Restore: m.restore}, Revision: m.revision}
+	for _, m := range marks {
+		claim.Level = max(claim.Level, m.level)
+	}
+	return claim, checkLevel(claim.Level)
+}
+
+// MarkAgain replaces a bucket's lost marks. The claim must come from the bucket
+// itself, so that a catalog that is older than it is still refused.
+func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, claim Claim) (object string, _ error) {
+	item, err := catalog.Get(ctx, cat, IdentityKey)
+	if err != nil {
+		return "", err
+	}
+	// An empty catalog may wait for a restore, which needs the mark too.
+	if item.Revision != 0 {
+		stored, err := decodeIdentity(item)
+		if err != nil {
+			return "", err
+		}
+		if stored.Identity != claim.Identity {
+			return "", fmt.Errorf("the bucket has no mark, and its backups are not of this catalog and epoch: %w", ErrMismatch)
+		}
+		claim.Level = max(claim.Level, stored.Level)
+	}
+	object = claim.at(claim.Revision, claim.Level).name()
+	return object, store.Put(ctx, object, nil)
 }
 
 // Visit is Join for a tool. It never founds a cluster.
@@ -38,11 +69,15 @@ func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clu
 }
 
 // DecodeIdentity decodes the item of IdentityKey.
-func DecodeIdentity(item catalog.Item) (id Identity, err error) {
-	if err := identityFormat.Unmarshal(item.Value, &id); err != nil {
-		return id, fmt.Errorf("catalog key %s: %w", IdentityKey, err)
-	}
-	return id, nil
+func DecodeIdentity(item catalog.Item) (Identity, error) {
+	stored, err := decodeIdentity(item)
+	return stored.Identity, err
+}
+
+// DecodeLevel returns the format level in the item of IdentityKey.
+func DecodeLevel(item catalog.Item) (level.Level, error) {
+	stored, err := decodeIdentity(item)
+	return stored.Level, err
 }
 
 // DecodeFence finds the fence among items of Keys.
@@ -63,12 +98,23 @@ type Epoch struct{ c *Cluster }
 
 // BeginEpoch marks the bucket with the epoch after the given one. From then on
 // no earlier catalog passes Verify, whatever becomes of the restore.
-func BeginEpoch(ctx context.Context, store objstore.Store, after Identity) (Epoch, error) {
+func BeginEpoch(ctx context.Context, store objstore.Store, after Claim) (Epoch, error) {
 	if after.Epoch == math.MaxUint16 {
 		return Epoch{}, errors.New("the cluster's epochs are used up")
 	}
 	id := Identity{ID: after.ID, Epoch: after.Epoch + 1, Bound: true, Restore: randomHex(4)}
-	return Epoch{&Cluster{identity: id, writer: randomHex(8)}}, store.Put(ctx, id.at(0).name(), nil)
+	c := &Cluster{identity: id, writer: randomHex(8)}
+	c.stored.Store(&storedIdentity{Identity: id, Level: after.Level})
+	return Epoch{c}, store.Put(ctx, id.at(0, after.Level).name(), nil)
+}
+
+// Level returns the format level that the new catalog will have.
+func (e Epoch) Level() level.Level { return e.c.Level() }
+
+// AtLeast raises Level to that of an image which the new catalog is built from.
+// A catalog can be lost after an upgrade and before the bucket is marked with it.
+func (e Epoch) AtLeast(l level.Level) {
+	e.c.stored.Store(&storedIdentity{Identity: e.c.identity, Level: max(l, e.Level())})
 }
 
 // Identity returns the one that the new catalog will have.
@@ -85,7 +131,7 @@ func (e Epoch) NewName() string { return e.c.NewName() }
 func (e Epoch) Open(account string) []catalog.Op {
 	first := e.c.Generation().encode()
 	return []catalog.Op{
-		catalog.Put(IdentityKey, identityFormat.Marshal(e.c.identity)),
+		catalog.Put(IdentityKey, encodeIdentity(e.c.identity, e.Level())),
 		catalog.Put(SealKey, []byte(account)),
 		catalog.Put(generationKey, first), catalog.Put(horizonKey, first), catalog.Put(keptKey, first),
 	}
@@ -103,7 +149,7 @@ func (c *Cluster) Unseal(ctx context.Context, account string) error {
 		return err
 	}
 	_, err := c.catalog.Commit(ctx, catalog.Txn{
-		If:   []catalog.Cond{catalog.Equal(IdentityKey, c.stored), catalog.Equal(SealKey, []byte(account))},
+		If:   []catalog.Cond{c.stored.Load().holds(), catalog.Equal(SealKey, []byte(account))},
 		Then: []catalog.Op{catalog.Delete(catalog.Key(SealKey))},
 	})
 	return err
@@ -118,6 +164,6 @@ func (c *Cluster) Kept(ctx context.Context) (Generation, error) {
 
 // Release gives the Kept segments up to the sweep.
 func (c *Cluster) Release(ctx context.Context) error {
-	_, err := c.Catalog().Commit(ctx, catalog.Txn{If: c.Guard(NoObjects), Then: []catalog.Op{catalog.Delete(catalog.Key(keptKey))}})
+	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(keptKey))}})
 	return err
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"path"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -44,8 +46,15 @@ func (c *Cluster) Clock() time.Time {
 
 // NewName returns a name that no object ever had, to be used as (part of) the
 // last element of a path. Names sort by generation.
-func (c *Cluster) NewName() string {
-	return fmt.Sprintf("g%08x-%s-%x", c.generation.Load(), c.writer, c.names.Add(1))
+func (c *Cluster) NewName() string { return c.nameIn(c.Generation()) }
+
+// NewLastingName is NewName for an object that may not be committed for a long
+// time. It has a generation of the future, so the sweep leaves it for at least d,
+// also if it is never committed.
+func (c *Cluster) NewLastingName(d time.Duration) string { return c.nameIn(c.Generation().After(d)) }
+
+func (c *Cluster) nameIn(g Generation) string {
+	return fmt.Sprintf("g%08x-%s-%x", uint32(g), c.writer, c.names.Add(1))
 }
 
 var namePattern = regexp.MustCompile(`g([0-9a-f]{8})-[0-9a-f]{16}-[0-9a-f]`)
@@ -61,12 +70,10 @@ func GenerationOf(object string) (Generation, bool) {
 	return Generation(g), err == nil
 }
 
-// Guard returns the conditions that every catalog write must carry. oldest is
-// the oldest generation among the objects that the write newly names, whoever
-// wrote them. Once they fail, they fail for ever, unless the cluster is ReadOnly.
-func (c *Cluster) Guard(oldest Generation) []catalog.Cond {
+// guard returns the conditions that Commit adds.
+func (c *Cluster) guard(identity *storedIdentity, oldest Generation) []catalog.Cond {
 	conds := append(make([]catalog.Cond, 0, 6),
-		catalog.Equal(IdentityKey, c.stored),
+		identity.holds(),
 		catalog.Empty(catalog.Key(SealKey)),
 		// Generations never fall, so this fails in an earlier copy of the catalog.
 		catalog.Above(generationKey, (max(c.Generation(), 1)-1).encode()),
@@ -104,8 +111,8 @@ func (c *Cluster) Fence(ctx context.Context) (Fence, error) {
 // The caller must have had from for at least a Tick.
 func (c *Cluster) Advance(ctx context.Context, from Fence, horizon Generation) (Fence, error) {
 	next := Fence{Generation: from.Generation + 1, Horizon: max(from.Horizon, min(horizon, from.Generation+1))}
-	result, err := c.Catalog().Commit(ctx, catalog.Txn{
-		If: append(c.Guard(NoObjects), catalog.Unchanged(generationKey, from.Revision)),
+	result, err := c.Commit(ctx, NoObjects, catalog.Txn{
+		If: []catalog.Cond{catalog.Unchanged(generationKey, from.Revision)},
 		Then: []catalog.Op{
 			catalog.Put(generationKey, next.Generation.encode()),
 			catalog.Put(horizonKey, next.Horizon.encode()),
@@ -126,4 +133,44 @@ func decodeGeneration(b []byte) Generation {
 		return 0 // the generation that allows no deletion
 	}
 	return Generation(binary.BigEndian.Uint32(b))
+}
+
+// Commit is the one way to write to the catalog: it applies txn only if this node
+// is not fenced. oldest is the oldest generation among the objects that txn newly
+// names, whoever wrote them.
+//
+// Its errors are those of catalog.Catalog.Commit, or else mean that txn was not
+// sent. A fence that fails is an ErrConflict, and fails for ever, unless the
+// cluster is ReadOnly.
+//
+// The format level may rise at any time, also after txn was made. So a writer
+// asks Level only before it starts to use a feature, and keeps whatever it has read.
+func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
+	own := txn.If
+	for {
+		identity := c.stored.Load()
+		txn.If = append(c.guard(identity, oldest), own...)
+		result, err := c.send(ctx, txn)
+		if observe := c.onCommit.Load(); observe != nil && err == nil {
+			(*observe)(txn, result)
+		}
+		if !errors.Is(err, catalog.ErrConflict) || identity.Level == level.Newest {
+			return result, err
+		}
+		// An upgrade changes the identity, but must not fail the writes of a node
+		// that can follow it. Nothing was applied, so sending again is safe.
+		if c.Sync(ctx) != nil || c.Level() == identity.Level {
+			return result, err
+		}
+	}
+}
+
+// OnCommit has observe told of each Commit that succeeds, in place of any earlier
+// observer. It must not block.
+func (c *Cluster) OnCommit(observe func(catalog.Txn, catalog.Result)) { c.onCommit.Store(&observe) }
+
+// Announce is catalog.Catalog.Announce. It alone is not fenced: an announcement
+// is a hint that vanishes with its node, and a ReadOnly cluster needs its brokers listed.
+func (c *Cluster) Announce(ctx context.Context, key string, value []byte, ttl time.Duration) {
+	c.catalog.Announce(ctx, key, value, ttl)
 }

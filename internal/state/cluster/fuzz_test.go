@@ -23,9 +23,9 @@ func FuzzOnlyTheBucketsOwnIdentityJoins(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
-		item := catalog.Item{Value: identityFormat.Seal(payload)}
+		item := catalog.Item{Value: identityFormat.At(1).Seal(payload)}
 		must(cat.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(IdentityKey, item.Value)}}))
-		must(0, store.Put(ctx, own.at(0).name(), nil))
+		must(0, store.Put(ctx, own.at(0, 1).name(), nil))
 
 		id, unreadable := DecodeIdentity(item)
 		var want error

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -16,20 +17,21 @@ import (
 // deletes from it.
 const Folder = "cluster/"
 
+// ProbeObject is what nodes write to time their way to the store. Nobody reads it, and Mark deletes it.
+const ProbeObject = Folder + "probe-large"
+
 // ErrMismatch means that the catalog does not describe this bucket. Seen from
 // an empty or rolled-back catalog all data looks orphaned, so nothing may be
 // written or deleted.
 var ErrMismatch = errors.New("catalog and bucket do not belong together (see docs/recovery.md)")
 
-var identityFormat = envelope.Format{Tag: "ID", Version: 1}
-
 // Identity names a cluster. See docs/formats/cluster.md.
 type Identity struct {
-	ID    string
-	Epoch uint16 // rises when the catalog is restored from a backup
-	Bound bool   // the bucket has its first mark
+	ID    string `json:"ID"`
+	Epoch uint16 `json:"Epoch"` // rises when the catalog is restored from a backup
+	Bound bool   `json:"Bound"` // the bucket has its first mark
 	// Restore tells apart two restores that took the same epoch.
-	Restore string `json:",omitempty"`
+	Restore string `json:"Restore,omitempty"`
 }
 
 // A mark is an empty object that says: this cluster's catalog has been at this
@@ -39,16 +41,37 @@ type mark struct {
 	epoch    uint16
 	revision catalog.Revision
 	restore  string
+	level    level.Level
 }
 
-func (id Identity) at(revision catalog.Revision) mark {
-	return mark{id.ID, id.Epoch, revision, id.Restore}
+func (id Identity) at(revision catalog.Revision, l level.Level) mark {
+	return mark{cluster: id.ID, epoch: id.Epoch, revision: revision, restore: id.Restore, level: l}
 }
 
 const markPattern = "%16s-%04x-%016x"
 
+// name puts the level last, where every release can still read the rest. One that
+// saw no marks would take the bucket for an empty one.
 func (m mark) name() string {
-	return strings.TrimSuffix(Folder+fmt.Sprintf(markPattern, m.cluster, m.epoch, m.revision)+"."+m.restore, ".")
+	name := Folder + fmt.Sprintf(markPattern, m.cluster, m.epoch, m.revision)
+	switch {
+	case m.level >= level.Stored:
+		return fmt.Sprintf("%s.%s.%d", name, m.restore, m.level)
+	case m.restore != "":
+		return name + "." + m.restore
+	}
+	return name
+}
+
+func parseMark(name string) (m mark, ok bool) {
+	name, suffix, _ := strings.Cut(strings.TrimPrefix(name, Folder), ".")
+	restore, digits, _ := strings.Cut(suffix, ".")
+	m = mark{restore: restore, level: level.Oldest}
+	if n, err := strconv.ParseUint(digits, 10, 8); err == nil {
+		m.level = level.Level(n)
+	}
+	_, err := fmt.Sscanf(name, markPattern, &m.cluster, &m.epoch, &m.revision)
+	return m, err == nil
 }
 
 func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err error) {
@@ -56,9 +79,7 @@ func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err err
 		if err != nil {
 			return nil, err
 		}
-		var m mark
-		_, m.restore, _ = strings.Cut(object.Name, ".")
-		if _, err := fmt.Sscanf(strings.TrimPrefix(object.Name, Folder), markPattern, &m.cluster, &m.epoch, &m.revision); err == nil {
+		if m, ok := parseMark(object.Name); ok {
 			marks = append(marks, m)
 		}
 	}
@@ -67,7 +88,7 @@ func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err err
 
 // bind takes three steps, any of which any node may repeat: name the cluster
 // in the catalog, mark the bucket, and record that it is marked.
-func (c *Cluster) bind(ctx context.Context) error {
+func (c *Cluster) bind(ctx context.Context, first level.Level) error {
 	for {
 		// Marks first: whoever wrote one had named the cluster before.
 		marks, err := readMarks(ctx, c.store)
@@ -84,27 +105,29 @@ func (c *Cluster) bind(ctx context.Context) error {
 				return fmt.Errorf("the bucket belongs to cluster %s, but this catalog is empty: %w", marks[0].cluster, ErrMismatch)
 			}
 			txn.Then = []catalog.Op{
-				catalog.Put(IdentityKey, identityFormat.Marshal(Identity{ID: randomHex(8)})),
+				catalog.Put(IdentityKey, encodeIdentity(Identity{ID: randomHex(8)}, first)),
 				catalog.Put(generationKey, Generation(1).encode()),
 				catalog.Put(horizonKey, Generation(0).encode()),
 				catalog.Delete(catalog.Key(SealKey)), // there was nothing to lose
 			}
 		} else {
-			if c.identity, err = DecodeIdentity(item); err != nil {
+			stored, err := decodeIdentity(item)
+			if err != nil {
 				return err
 			}
+			c.identity = stored.Identity
 			if c.identity.Bound {
-				c.stored = item.Value
+				c.stored.Store(&stored)
 				return nil
 			}
 			if err := c.checkOwner(marks); err != nil {
 				return err
 			}
-			if err := c.store.Put(ctx, c.identity.at(item.Revision).name(), nil); err != nil {
+			if err := c.store.Put(ctx, c.identity.at(item.Revision, stored.Level).name(), nil); err != nil {
 				return err
 			}
 			c.identity.Bound = true
-			txn.Then = []catalog.Op{catalog.Put(IdentityKey, identityFormat.Marshal(c.identity))}
+			txn.Then = []catalog.Op{catalog.Put(IdentityKey, encodeIdentity(c.identity, stored.Level))}
 		}
 		if _, err := c.catalog.Commit(ctx, txn); err != nil && !errors.Is(err, catalog.ErrConflict) {
 			return err
@@ -128,6 +151,16 @@ func (c *Cluster) Verify(ctx context.Context) error {
 	return err
 }
 
+// VerifyReached is Verify for other evidence than a mark: the catalog, in this
+// epoch, is known to have had the given revision before the call.
+func (c *Cluster) VerifyReached(ctx context.Context, known catalog.Revision) error {
+	view, err := c.catalog.Read(ctx, catalog.Latest)
+	if err != nil || view.Revision >= known {
+		return err
+	}
+	return c.wentBack(ctx, known)
+}
+
 func (c *Cluster) verify(ctx context.Context) (old []mark, now mark, err error) {
 	// Marks first again, or a mark could be newer than a healthy catalog read.
 	if old, err = readMarks(ctx, c.store); err != nil {
@@ -137,13 +170,14 @@ func (c *Cluster) verify(ctx context.Context) (old []mark, now mark, err error) 
 	if err != nil {
 		return nil, mark{}, err
 	}
-	now = c.identity.at(view.Revision)
+	changed := c.follow(view.First(0))
+	now = c.identity.at(view.Revision, c.Level())
 	switch err = c.checkOwner(old); {
 	case err != nil:
-	case string(view.First(0).Value) != string(c.stored):
-		err = ErrReplaced
+	case changed != nil:
+		err = changed
 	case len(old) == 0:
-		err = fmt.Errorf("the catalog belongs to cluster %s, but this bucket has never held it: %w", now.cluster, ErrMismatch)
+		err = fmt.Errorf("the catalog belongs to cluster %s, but this bucket has never held it, or has lost its marks and needs `tarn repair`: %w", now.cluster, ErrMismatch)
 	case string(view.First(1).Value) == SealLost:
 		err = errLost
 	case old[len(old)-1].epoch > now.epoch, view.First(1).Revision != 0 && slices.ContainsFunc(old, now.rivals):
@@ -176,6 +210,9 @@ func (c *Cluster) Mark(ctx context.Context) error {
 	var stale []string
 	for _, m := range old[:max(0, len(old)-keptMarks)] {
 		stale = append(stale, m.name())
+	}
+	if len(stale) > 0 {
+		stale = append(stale, ProbeObject) // in the same request, so it costs nothing
 	}
 	return c.store.Delete(ctx, stale...)
 }

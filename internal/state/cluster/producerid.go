@@ -20,10 +20,12 @@ const producerCounterKey = "producer-ids"
 const (
 	minIDBlock   = 1
 	maxIDBlock   = 256
-	idBlockLife  = 10 * time.Second
 	idEpochShift = 47
 	maxIDBackoff = 200 * time.Millisecond
 )
+
+// IDBlockLife is how long a node keeps the ids that it has taken.
+const IDBlockLife = 10 * time.Second
 
 var counterFormat = envelope.Format{Tag: "PI", Version: 1}
 
@@ -51,7 +53,7 @@ func (p *ProducerIDs) Next(ctx context.Context) (record.ProducerID, error) {
 	case <-ctx.Done():
 		return record.NoProducer, ctx.Err()
 	}
-	if age := time.Since(p.taken); p.next == p.end || age > idBlockLife {
+	if age := time.Since(p.taken); p.next == p.end || age > IDBlockLife {
 		if p.size = min(2*p.size, maxIDBlock); age > time.Second {
 			p.size = minIDBlock
 		}
@@ -60,24 +62,18 @@ func (p *ProducerIDs) Next(ctx context.Context) (record.ProducerID, error) {
 		}
 	}
 	p.next++
-	return record.ProducerID(int64(p.cluster.identity.Epoch)<<idEpochShift | (p.next - 1)), nil
+	return p.cluster.producerID(p.next - 1), nil
 }
 
 // take raises the counter. If the outcome is unknown the ids are left unused.
 func (p *ProducerIDs) take(ctx context.Context) error {
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxIDBackoff) {
-		item, err := catalog.Get(ctx, p.cluster.Catalog(), producerCounterKey)
+		first, revision, err := p.cluster.readProducerCounter(ctx)
 		if err != nil {
 			return err
 		}
-		first := int64(1)
-		if item.Revision != 0 {
-			if err := counterFormat.Unmarshal(item.Value, &first); err != nil {
-				return err
-			}
-		}
-		_, err = p.cluster.Catalog().Commit(ctx, catalog.Txn{
-			If:   append(p.cluster.Guard(NoObjects), catalog.Unchanged(producerCounterKey, item.Revision)),
+		_, err = p.cluster.Commit(ctx, NoObjects, catalog.Txn{
+			If:   []catalog.Cond{catalog.Unchanged(producerCounterKey, revision)},
 			Then: []catalog.Op{catalog.Put(producerCounterKey, counterFormat.Marshal(first+p.size))},
 		})
 		if err == nil {
@@ -89,4 +85,24 @@ func (p *ProducerIDs) take(ctx context.Context) error {
 		p.size = min(2*p.size, maxIDBlock)
 		time.Sleep(rand.N(backoff))
 	}
+}
+
+// NextProducerID returns an id above all that have been handed out. Nodes go on
+// handing out lower ones, which they had taken before, for IDBlockLife.
+func (c *Cluster) NextProducerID(ctx context.Context) (record.ProducerID, error) {
+	first, _, err := c.readProducerCounter(ctx)
+	return c.producerID(first), err
+}
+
+func (c *Cluster) producerID(count int64) record.ProducerID {
+	return record.ProducerID(int64(c.Identity().Epoch)<<idEpochShift | count)
+}
+
+func (c *Cluster) readProducerCounter(ctx context.Context) (first int64, _ catalog.Revision, _ error) {
+	item, err := catalog.Get(ctx, c.Catalog(), producerCounterKey)
+	if err != nil || item.Revision == 0 {
+		return 1, 0, err
+	}
+	err = counterFormat.Unmarshal(item.Value, &first)
+	return first, item.Revision, err
 }

@@ -45,22 +45,22 @@ func (c *Cluster) AwaitWritable(ctx context.Context) error {
 	return nil
 }
 
-// Catalog returns the catalog that a node must do all its work through. It
+// Catalog returns what a node must read the catalog through. Like Commit, it
 // passes on no answer from a catalog that has gone back in time, and makes Run
 // return.
 //
-// Guard alone would not do: an earlier copy of the catalog has the same
+// The fence alone would not do: an earlier copy of the catalog has the same
 // identity, and within one generation it would take a write and confirm it.
-func (c *Cluster) Catalog() catalog.Catalog { return watched{c.catalog, c} }
+func (c *Cluster) Catalog() catalog.Reader { return watched{c.catalog, c} }
 
 type watched struct {
-	catalog.Catalog
+	catalog.Reader
 	c *Cluster
 }
 
 func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
 	seen := w.c.seen.Load()
-	view, err := w.Catalog.Read(ctx, at, ranges...)
+	view, err := w.Reader.Read(ctx, at, ranges...)
 	if err == nil && at == catalog.Latest {
 		err = w.c.saw(ctx, view.Revision, catalog.Revision(seen))
 	}
@@ -70,22 +70,23 @@ func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalo
 	return view, nil
 }
 
-func (w watched) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+// send commits txn as it is, and checks that the catalog has not gone back.
+func (c *Cluster) send(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	switch {
-	case w.c.void.Load():
+	case c.void.Load():
 		return catalog.Result{}, errLost
-	case w.c.ReadOnly():
+	case c.ReadOnly():
 		return catalog.Result{}, ErrReadOnly
 	}
-	seen := w.c.seen.Load()
-	result, err := w.Catalog.Commit(ctx, txn)
+	seen := c.seen.Load()
+	result, err := c.catalog.Commit(ctx, txn)
 	if err != nil {
 		return result, err
 	}
 	if result.Revision <= catalog.Revision(seen) && txn.Revised(result) {
-		err = w.c.condemn(ctx, result.Revision-1, catalog.Revision(seen))
+		err = c.condemn(ctx, result.Revision-1, catalog.Revision(seen))
 	} else {
-		err = w.c.saw(ctx, result.Revision, catalog.Revision(seen))
+		err = c.saw(ctx, result.Revision, catalog.Revision(seen))
 	}
 	if err != nil {
 		return catalog.Result{}, fmt.Errorf("%w: %w", catalog.ErrUnknown, err)
@@ -133,7 +134,7 @@ func (c *Cluster) condemn(ctx context.Context, now, known catalog.Revision) erro
 // seal marks the catalog as having lost writes, if it is the one that c joined.
 func (c *Cluster) seal(ctx context.Context) error {
 	_, err := c.catalog.Commit(ctx, catalog.Txn{
-		If:   []catalog.Cond{catalog.Equal(IdentityKey, c.stored)},
+		If:   []catalog.Cond{c.stored.Load().holds()},
 		Then: []catalog.Op{catalog.Put(SealKey, []byte(SealLost))},
 	})
 	if errors.Is(err, catalog.ErrConflict) {

@@ -24,8 +24,8 @@ func revision(ctx context.Context, cat catalog.Catalog) catalog.Revision {
 	return must(cat.Read(ctx, catalog.Latest)).Revision
 }
 
-func write(ctx context.Context, c *Cluster, cat catalog.Catalog) error {
-	_, err := cat.Commit(ctx, catalog.Txn{If: c.Guard(NoObjects), Then: []catalog.Op{catalog.Put("k", nil)}})
+func write(ctx context.Context, c *Cluster) error {
+	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put("k", nil)}})
 	return err
 }
 
@@ -35,13 +35,13 @@ func TestACatalogThatGoesBackWithinAGenerationIsSealed(t *testing.T) {
 	old := copyOf(ctx, cat)
 	// The copy lacks one revision only.
 	for revision(ctx, cat) <= revision(ctx, old) {
-		must(0, write(ctx, c, c.Catalog()))
+		must(0, write(ctx, c))
 	}
 	cat.Catalog = old
-	if write(ctx, c, c.Catalog()) == nil || !errors.Is(c.Run(ctx), ErrMismatch) {
+	if write(ctx, c) == nil || !errors.Is(c.Run(ctx), ErrMismatch) {
 		t.Error("the node carries on")
 	}
-	if write(ctx, idle, idle.Catalog()) == nil {
+	if write(ctx, idle) == nil {
 		t.Error("a node that saw nothing can write")
 	}
 	if _, err := Join(ctx, cat, store); !errors.Is(err, ErrMismatch) {
@@ -50,12 +50,13 @@ func TestACatalogThatGoesBackWithinAGenerationIsSealed(t *testing.T) {
 }
 
 func TestACatalogOfAnEarlierGenerationTakesNoWrite(t *testing.T) {
-	ctx, cat := t.Context(), catalog.NewMemory()
+	ctx, cat := t.Context(), &swapped{catalog.NewMemory()}
 	c := must(Join(ctx, cat, objstore.NewMemory()))
 	old := copyOf(ctx, cat)
 	must(c.Advance(ctx, must(c.Fence(ctx)), 0))
 	must(0, c.Sync(ctx))
-	if err := write(ctx, c, old); !errors.Is(err, catalog.ErrConflict) {
+	cat.Catalog = old
+	if err := write(ctx, c); !errors.Is(err, catalog.ErrConflict) {
 		t.Error(err)
 	}
 }
@@ -76,10 +77,10 @@ func TestOneStaleReadDoesNotStopTheCluster(t *testing.T) {
 	c := must(Join(ctx, cat, objstore.NewMemory()))
 	cat.Catalog = staleReads{good, copyOf(ctx, good)}
 	for range 10 {
-		must(0, write(ctx, c, c.Catalog()))
+		must(0, write(ctx, c))
 	}
 	if _, err := catalog.Get(ctx, c.Catalog(), "k"); err == nil {
 		t.Error("the stale answer was passed on")
 	}
-	must(0, write(ctx, c, c.Catalog()))
+	must(0, write(ctx, c))
 }

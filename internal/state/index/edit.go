@@ -63,17 +63,25 @@ func (r *Reader) Edit(t *topic.Topic, root *Root, newName func() string) *Edit {
 	return e
 }
 
+func (e *Edit) loadChains(ctx context.Context) error {
+	if e.chains != nil {
+		return nil
+	}
+	pages, err := e.reader.sections(ctx, e.base)
+	if err != nil {
+		return err
+	}
+	e.chains = map[Band]*chain{}
+	for i, s := range e.base.sections {
+		e.chains[s.band] = &chain{pages[i], s.firstPartition}
+	}
+	return nil
+}
+
 // chain returns a band's chain, which the Edit then owns.
 func (e *Edit) chain(ctx context.Context, band Band) (*chain, error) {
-	if e.chains == nil {
-		pages, err := e.reader.sections(ctx, e.base)
-		if err != nil {
-			return nil, err
-		}
-		e.chains = map[Band]*chain{}
-		for i, s := range e.base.sections {
-			e.chains[s.band] = &chain{pages[i], s.firstPartition}
-		}
+	if err := e.loadChains(ctx); err != nil {
+		return nil, err
 	}
 	c := e.chains[band]
 	if c == nil {
@@ -117,6 +125,9 @@ func (e *Edit) Append(ctx context.Context, p *Proposal) error {
 // check makes sure that with file, the chain has every event of the moved lanes
 // exactly once.
 func (e *Edit) check(c *chain, moves []Move, file *Node) error {
+	if err := file.checkRows(); err != nil {
+		return err
+	}
 	runs := 0
 	for _, m := range moves {
 		i, found := slices.BinarySearchFunc(e.shares, m.Lane, func(s topic.Share, id lane.ID) int { return cmp.Compare(s.Lane, id) })
@@ -144,7 +155,8 @@ func (e *Edit) check(c *chain, moves []Move, file *Node) error {
 	return nil
 }
 
-// Replace puts a merged file in the place of its inputs, and returns those.
+// Replace puts a merged file in the place of its inputs, and returns those. It
+// must have their offsets, and their rows but for p.Dropped.
 func (e *Edit) Replace(ctx context.Context, p *Proposal) ([]*Node, error) {
 	c, err := e.chain(ctx, p.Band)
 	if err != nil {
@@ -158,10 +170,16 @@ func (e *Edit) Replace(ctx context.Context, p *Proposal) ([]*Node, error) {
 		return nil, ErrStale
 	}
 	file, sum := p.file(), summary(inputs)
-	if !slices.Equal(file.Runs, sum.Runs) || file.MinCommit != sum.MinCommit || file.MaxCommit != sum.MaxCommit {
-		return nil, fmt.Errorf("%w: %s does not hold the rows of the files that it replaces", ErrMismatch, p.Object)
+	if err := file.checkReplaces(inputs, p.Dropped); err != nil {
+		return nil, fmt.Errorf("%w: %s %v", ErrMismatch, p.Object, err)
 	}
+	// Holes keep the dates of their events. Expiring sooner would put a consumer that
+	// is in one out of range.
+	file.MinCommit, file.MaxCommit = sum.MinCommit, sum.MaxCommit
 	file.From, file.To = sum.From, sum.To
+	file.Typing = sum.Typing // a merge moves cells, and shreds nothing again
+	// At worst, the dropped rows were all of those without leftovers.
+	file.Typing.Done = max(sum.Typing.Done-p.Dropped.Total(), 0)
 	return inputs, e.splice(ctx, c, file.From, file.To, []*Node{file})
 }
 

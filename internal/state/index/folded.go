@@ -10,21 +10,26 @@ import (
 
 // ReadFolded reads how far each slot of a lane is in its table. A slot that
 // topics does not know of counts as not folded at all, since its topic may be
-// newer than topics.
-func ReadFolded(ctx context.Context, cat catalog.Catalog, topics *topic.Set, id lane.ID) (lane.Folded, error) {
+// newer than topics. So does one whose table cannot be read, and the lane's other
+// topics carry on.
+func ReadFolded(ctx context.Context, cat catalog.Reader, topics *topic.Set, id lane.ID) (lane.Folded, error) {
 	tenants := topics.Tenants(id)
-	ids := make([]topic.ID, len(tenants))
+	keys := make([]catalog.Range, len(tenants))
 	for i, tenant := range tenants {
-		ids[i] = tenant.Topic.ID
+		keys[i] = catalog.Key(RootKey(tenant.Topic.ID))
 	}
-	roots, _, err := ReadRoots(ctx, cat, catalog.Latest, ids...)
+	view, err := cat.Read(ctx, catalog.Latest, keys...)
 	if err != nil {
 		return lane.Folded{}, err
 	}
 	folded := lane.FoldedTo(^topics.Vacated(id), 0)
 	for i, tenant := range tenants {
+		root, err := DecodeRoot(view.First(i))
+		if err != nil {
+			continue // its compactor reports that
+		}
 		for _, slot := range tenant.Partitions() {
-			folded[slot] = roots[i].Folded(id)
+			folded[slot] = root.Folded(id)
 		}
 	}
 	return folded, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -14,21 +15,38 @@ import (
 )
 
 var (
+	noHoles hole.Counts
+
 	sampleRoot = &Root{
 		Commits: 7, Starts: "s", head: "h", inline: []byte("sections"), Iceberg: snapshot.State{Metadata: "m", Sequence: 9},
 		folded:   map[lane.ID]lane.Position{15: 300, 16: 2},
 		sections: []section{{0, 0, objstore.Range{Length: 3}}, {1, 20, objstore.Range{Offset: 3, Length: 5}}},
 	}
 	samplePage = &page{next: 12, ends: Offsets{400, 0, 9}, nodes: []*Node{
-		{Object: "p", Size: 80, Height: 1, Children: 3, From: 2, To: 11, MinCommit: 1000, MaxCommit: 2000, Runs: []Run{{20, 5, 300, -1}}},
+		{Object: "p", Size: 80, Height: 1, Children: 3, From: 2, To: 11, MinCommit: 1000, MaxCommit: 2000, Runs: []Run{{20, 5, 300, -1, noHoles}}},
 		{
 			Object: "f", Size: 900, Footer: objstore.Range{Offset: 700, Length: 60}, From: 11, To: 12, MinCommit: 2000, MaxCommit: 2100,
-			Runs: []Run{{20, 300, 400, 1<<63 - 1}, {22, 0, 9, -1 << 63}},
+			Runs: []Run{{20, 300, 400, 1<<63 - 1, noHoles}, {22, 0, 9, -1 << 63, noHoles}},
 		},
 	}}
 	sampleProposal = &Proposal{Band: 1, Object: "f", Moves: []Move{{16, 2, 5, 409}}, Info: tablefile.Info{
 		Layout: 2, Size: 900, Rows: 100, Footer: tablefile.Range{Offset: 700, Length: 60}, Splits: []int64{4}, MinCommit: 2000, MaxCommit: 2100,
 		Stats: []column.Stats{{ID: 1, Values: 100, Lower: []byte{20}}}, Runs: []tablefile.Run{{Partition: 20, First: 300, End: 400, MaxTimestamp: 1990}},
+	}}
+	someHoles     = hole.Count(hole.LostObject, 3).Plus(hole.Count(hole.Compacted, 200))
+	pageWithHoles = &page{next: 12, ends: Offsets{400, 0, 9}, nodes: []*Node{
+		{Object: "p", Size: 80, Height: 1, Children: 3, From: 2, To: 11, Runs: []Run{{20, 5, 300, -1, someHoles}, {22, 0, 4, 7, noHoles}}},
+		{Object: "no object", From: 11, To: 12, MinCommit: 2000, MaxCommit: 2100, Runs: []Run{{22, 4, 9, hole.NoRows, hole.Count(hole.LostCatalog, 5)}}},
+	}}
+	proposalWithHoles = &Proposal{Band: 1, Object: "g", Replaces: []string{"f"}, From: 11, Dropped: hole.Count(hole.LostObject, 3), Info: tablefile.Info{
+		Size: 900, Rows: 97, Runs: []tablefile.Run{{Partition: 20, First: 100, End: 400, MaxTimestamp: 1990, Holes: someHoles}},
+	}}
+	pageWithTyping = &page{next: 12, nodes: []*Node{
+		{Object: "p", Size: 80, Height: 1, Children: 3, From: 2, To: 11, Runs: []Run{{20, 5, 300, -1, noHoles}}, Typing: Typing{Done: 200, Oldest: 2, Newest: 7, Columns: 40}},
+		{Object: "f", Size: 900, From: 11, To: 12, Runs: []Run{{20, 300, 400, 7, noHoles}}},
+	}}
+	proposalOfRewrite = &Proposal{Band: 1, Object: "g", Replaces: []string{"f"}, From: 11, Rewrite: Trimmed, Info: tablefile.Info{
+		Size: 900, Rows: 50, Runs: []tablefile.Run{{Partition: 20, First: 350, End: 400, MaxTimestamp: 7}},
 	}}
 	sampleStarts = Offsets{5, 0, 1 << 40}
 )
@@ -41,19 +59,34 @@ type codec struct {
 	decode func([]byte) (any, error)
 }
 
+func (c codec) of(value any) codec {
+	c.value = value
+	return c
+}
+
+var (
+	pageCodec     = codec{pageFormat, samplePage, func(v any) []byte { return v.(*page).encode() }, func(b []byte) (any, error) { return decodePage(b) }}
+	proposalCodec = codec{proposalFormat, sampleProposal, func(v any) []byte { return v.(*Proposal).encode() }, func(b []byte) (any, error) { return decodeProposal(b) }}
+)
+
+// codecs are named by their golden files.
 var codecs = map[string]codec{
-	"root": {rootFormat, sampleRoot, func(v any) []byte { return v.(*Root).Encode() }, func(b []byte) (any, error) {
+	"root.v1": {rootFormat, sampleRoot, func(v any) []byte { return v.(*Root).Encode() }, func(b []byte) (any, error) {
 		root := new(Root)
 		return root, root.decode(b)
 	}},
-	"page":     {pageFormat, samplePage, func(v any) []byte { return v.(*page).encode() }, func(b []byte) (any, error) { return decodePage(b) }},
-	"proposal": {proposalFormat, sampleProposal, func(v any) []byte { return v.(*Proposal).encode() }, func(b []byte) (any, error) { return decodeProposal(b) }},
-	"starts":   {startsFormat, sampleStarts, func(v any) []byte { return encodeStarts(v.(Offsets)) }, func(b []byte) (any, error) { return decodeStarts(b) }},
+	"page.v1":                pageCodec,
+	"page-with-holes.v2":     pageCodec.of(pageWithHoles),
+	"proposal.v1":            proposalCodec,
+	"proposal-with-holes.v2": proposalCodec.of(proposalWithHoles),
+	"page-with-typing.v2":    pageCodec.of(pageWithTyping),
+	"proposal-of-rewrite.v2": proposalCodec.of(proposalOfRewrite),
+	"starts.v1":              {startsFormat, sampleStarts, func(v any) []byte { return encodeStarts(v.(Offsets)) }, func(b []byte) (any, error) { return decodeStarts(b) }},
 }
 
 func TestStoredFormsStayReadable(t *testing.T) {
 	for name, c := range codecs {
-		got, err := c.decode(golden.File(t, name+".v1", c.encode(c.value)))
+		got, err := c.decode(golden.File(t, name, c.encode(c.value)))
 		if err != nil || !reflect.DeepEqual(got, c.value) {
 			t.Errorf("%s: got %+v, %v; want %+v", name, got, err, c.value)
 		}
@@ -64,6 +97,11 @@ func TestStoredFormsStayReadable(t *testing.T) {
 	}
 }
 
+func TestWhatHasNoHolesIsStoredAsAtLevelOne(t *testing.T) {
+	golden.Equal(t, "page.v1", samplePage.encode())
+	golden.Equal(t, "proposal.v1", sampleProposal.encode())
+}
+
 func FuzzDecodeIndex(f *testing.F) {
 	for _, c := range codecs {
 		payload, err := c.format.Open(c.encode(c.value))
@@ -72,7 +110,8 @@ func FuzzDecodeIndex(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		for name, c := range codecs {
-			if v, err := c.decode(c.format.Seal(payload)); err == nil {
+			version := c.encode(c.value)[2]
+			if v, err := c.decode(c.format.At(version).Seal(payload)); err == nil {
 				if _, err := c.decode(c.encode(v)); err != nil {
 					t.Errorf("%s decodes, but not after encoding: %v", name, err)
 				}

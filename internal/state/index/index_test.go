@@ -11,8 +11,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 func TestIndexAgreesWithPlainListsThroughAnyEdits(t *testing.T) {
@@ -22,7 +25,7 @@ func TestIndexAgreesWithPlainListsThroughAnyEdits(t *testing.T) {
 		for range rapid.IntRange(1, 25).Draw(t, "steps") {
 			band := Band(random.IntN(2))
 			n := len(m.files[band])
-			switch step := rapid.SampledFrom([]string{"append", "append", "merge", "drop", "raise"}).Draw(t, "step"); {
+			switch step := rapid.SampledFrom([]string{"append", "append", "merge", "drop", "raise", "thin", "lose"}).Draw(t, "step"); {
 			case step == "append":
 				for range 1 + random.IntN([]int{3, 40, 300}[random.IntN(3)]) {
 					m.append(m.next(band, func(p int32) (int, int64) { return random.IntN(40) / int(p%40+1), random.Int64N(1000) - 1 }))
@@ -30,6 +33,10 @@ func TestIndexAgreesWithPlainListsThroughAnyEdits(t *testing.T) {
 			case step == "merge" && n > 1:
 				i := random.IntN(n - 1)
 				m.merge(band, i, i+2+random.IntN(n-i-1))
+			case step == "thin" && n > 0:
+				m.thin(band, random.IntN(n), hole.Compacted, func(rows int) int { return random.IntN(rows + 1) })
+			case step == "lose" && n > 0:
+				m.thin(band, random.IntN(n), hole.LostObject, func(rows int) int { return rows })
 			case step == "drop":
 				m.drop(band, random.IntN(n+1))
 			case step == "raise":
@@ -58,7 +65,7 @@ func (m *model) verify(random *rand.Rand) {
 	cold := NewReader(m.store, 1<<20)
 	want := slices.Concat(m.files[0], m.files[1])
 	for file, err := range cold.Files(ctx, m.root) {
-		if must(m.t, err); len(want) == 0 || file.Object != want[0].Object || !named[file.Object] {
+		if must(m.t, err); len(want) == 0 || file.Object != want[0].Object || named[file.Object] != want[0].HasObject() {
 			m.t.Fatalf("file %s is out of place or not named", file.Object)
 		}
 		want = want[1:]
@@ -68,6 +75,7 @@ func (m *model) verify(random *rand.Rand) {
 	}
 	starts, err := cold.Starts(ctx, m.root)
 	must(m.t, err)
+	m.verifyRanges(cold)
 	for partition := range m.topic.Partitions {
 		end, err := cold.End(ctx, m.root, partition)
 		id, _ := m.topic.Place(partition)
@@ -80,6 +88,7 @@ func (m *model) verify(random *rand.Rand) {
 		if must(m.t, err); !slices.Equal(got, later[:min(70, len(later))]) {
 			m.t.Fatalf("Locate(%d, %d) = %v, want %v", partition, offset, got, later)
 		}
+		later = slices.DeleteFunc(later, func(p Piece) bool { return p.Rows() == 0 })
 		piece, found, err := cold.LocateTime(ctx, m.root, partition, offset, timestamp)
 		i := slices.IndexFunc(later, func(p Piece) bool { return p.MaxTimestamp >= timestamp })
 		if must(m.t, err); found != (i >= 0) || found && piece != later[i] {
@@ -94,7 +103,44 @@ func (m *model) verify(random *rand.Rand) {
 	}
 }
 
+func (m *model) verifyRanges(reader *Reader) {
+	var want iceberg.Ranges
+	for partition, end := range m.ends {
+		want = want.Cover(iceberg.Range{Partition: partition, First: end, End: end})
+		for _, p := range m.pieces(partition) {
+			want = want.Cover(iceberg.Range{Partition: partition, First: p.First, End: p.End, Holes: p.Holes})
+		}
+	}
+	got, err := reader.Ranges(context.Background(), m.root)
+	if must(m.t, err); !slices.Equal(got, want) {
+		m.t.Fatalf("the ranges are %v, want %v", got, want)
+	}
+}
+
+func TestAReplacementMustDeclareEveryRowThatItDrops(t *testing.T) {
+	one := func(int) int { return 1 }
+	for name, forge := range map[string]func(*Proposal){
+		"declares none":       func(p *Proposal) { p.Dropped = hole.Counts{} },
+		"declares too few":    func(p *Proposal) { p.Dropped = hole.Count(hole.LostObject, 1) },
+		"names another cause": func(p *Proposal) { p.Dropped = hole.Count(hole.Compacted, p.Dropped.Total()) },
+		"fills an old hole":   func(p *Proposal) { p.Info.Runs[0].Holes = hole.Count(hole.LostObject, 1) },
+		"has a later row":     func(p *Proposal) { p.Info.Runs[0].MaxTimestamp++ },
+		"has a later commit":  func(p *Proposal) { p.Info.MaxCommit++ },
+		"has no object":       func(p *Proposal) { p.Info.Size = 0 },
+	} {
+		m := newModel(t)
+		m.append(m.next(0, threeEach))
+		m.thin(0, 0, hole.Compacted, one)
+		p := m.thinned(0, 0, hole.LostObject, one)
+		forge(p)
+		if _, err := m.edit.Replace(t.Context(), p); !errors.Is(err, ErrMismatch) {
+			t.Errorf("a file that %s: %v", name, err)
+		}
+	}
+}
+
 func TestSeekReadsOnePageForEachLevelAsTheTreeGrowsAndShrinks(t *testing.T) {
+	tier.Slow(t)
 	m, random := newModelOf(t, 0, bandPartitions), rand.New(rand.NewPCG(1, 1))
 	seekReads := func() (gets int) {
 		m.commit()

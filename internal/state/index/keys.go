@@ -51,7 +51,7 @@ func Drop(id topic.ID) []catalog.Op {
 }
 
 // ReadRoots reads the topics' Roots at one revision, and returns that too.
-func ReadRoots(ctx context.Context, cat catalog.Catalog, at catalog.Revision, ids ...topic.ID) ([]*Root, catalog.Revision, error) {
+func ReadRoots(ctx context.Context, cat catalog.Reader, at catalog.Revision, ids ...topic.ID) ([]*Root, catalog.Revision, error) {
 	ranges := make([]catalog.Range, len(ids))
 	for i, id := range ids {
 		ranges[i] = catalog.Key(RootKey(id))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -115,13 +116,22 @@ func (m *model) append(p *Proposal) {
 func (m *model) merged(band Band, i, j int) *Proposal {
 	inputs := m.files[band][i:j]
 	p := &Proposal{Band: band, Object: m.newName(), From: inputs[0].From}
-	p.Info.MinCommit, p.Info.MaxCommit = inputs[0].Info.MinCommit, inputs[len(inputs)-1].Info.MaxCommit
+	for _, in := range inputs {
+		if !in.HasObject() {
+			continue
+		}
+		if !p.HasObject() {
+			p.Info.Size, p.Info.MinCommit = 100, in.Info.MinCommit
+		}
+		p.Info.MaxCommit = in.Info.MaxCommit
+	}
 	runs := map[int32]tablefile.Run{}
 	for _, in := range inputs {
 		p.Replaces = append(p.Replaces, in.Object)
 		for _, run := range in.Info.Runs {
 			if old, ok := runs[run.Partition]; ok {
 				run.First, run.MaxTimestamp = old.First, max(run.MaxTimestamp, old.MaxTimestamp)
+				run.Holes = run.Holes.Plus(old.Holes)
 			}
 			runs[run.Partition] = run
 		}
@@ -139,6 +149,30 @@ func (m *model) merge(band Band, i, j int) {
 	_, err := m.edit.Replace(context.Background(), p)
 	must(m.t, err)
 	m.files[band] = slices.Replace(m.files[band], i, j, p)
+}
+
+// thinned returns the proposal that turns some rows of each run of a file into holes.
+func (m *model) thinned(band Band, i int, cause hole.Cause, dropped func(rows int) int) *Proposal {
+	p := m.merged(band, i, i+1)
+	for j, run := range p.Info.Runs {
+		n := dropped(run.Rows())
+		p.Dropped = p.Dropped.Plus(hole.Count(cause, int64(n)))
+		p.Info.Runs[j].Holes = run.Holes.Plus(hole.Count(cause, int64(n)))
+		if n == run.Rows() {
+			p.Info.Runs[j] = run.Emptied(cause)
+		}
+	}
+	if p.file().Rows() == 0 {
+		p.Info.Size = 0
+	}
+	return p
+}
+
+func (m *model) thin(band Band, i int, cause hole.Cause, dropped func(rows int) int) {
+	p := m.thinned(band, i, cause, dropped)
+	_, err := m.edit.Replace(context.Background(), p)
+	must(m.t, err)
+	m.files[band][i] = p
 }
 
 func (m *model) drop(band Band, n int) {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -12,8 +13,15 @@ import (
 )
 
 var (
-	pageFormat   = envelope.Format{Tag: "IP", Version: 1}
+	pageFormat   = envelope.Format{Tag: "IP", Version: 2, Oldest: 1}
 	startsFormat = envelope.Format{Tag: "IS", Version: 1}
+)
+
+// The sections of version 2, in a page or a proposal. One that needs none is
+// written as version 1.
+const (
+	holesSection  = 1
+	typingSection = 2 // only in a page
 )
 
 const (
@@ -35,7 +43,7 @@ type page struct {
 
 // memory estimates what a cache pays for p.
 func (p *page) memory() int {
-	const nodeBytes, runBytes = 240, 32
+	const nodeBytes, runBytes = 240, 40
 	size := nodeBytes + len(p.stored) + 8*len(p.ends)
 	for _, n := range p.nodes {
 		size += nodeBytes + runBytes*len(n.Runs)
@@ -44,7 +52,13 @@ func (p *page) memory() int {
 }
 
 func (p *page) encode() []byte {
-	b := pageFormat.Begin(make([]byte, 0, p.memory()/4))
+	format := pageFormat
+	sections := appendHoles(nil, p.nodes)
+	sections = appendTyping(sections, p.nodes)
+	if len(sections) == 0 {
+		format = format.At(1)
+	}
+	b := format.Begin(make([]byte, 0, p.memory()/5))
 	b = appendOffsets(binary.AppendUvarint(b, uint64(p.next)), p.ends)
 	b = binary.AppendUvarint(b, uint64(len(p.nodes)))
 	var runs runCodec
@@ -56,11 +70,11 @@ func (p *page) encode() []byte {
 		b = binary.AppendVarint(binary.AppendVarint(b, n.MinCommit), n.MaxCommit)
 		b = runs.append(b, n.Runs, n.MaxCommit)
 	}
-	return pageFormat.End(b, 0)
+	return format.End(append(b, sections...), 0)
 }
 
 func decodePage(data []byte) (*page, error) {
-	payload, err := pageFormat.Open(data)
+	payload, version, err := pageFormat.OpenVersion(data)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +93,48 @@ func decodePage(data []byte) (*page, error) {
 		n.Runs = runs.read(in, n.MaxCommit)
 		p.nodes = append(p.nodes, n)
 	}
+	if version > 1 {
+		for tag, section := range in.Sections() {
+			switch tag {
+			case holesSection:
+				readHoles(section, p.nodes)
+			case typingSection:
+				readTyping(section, p.nodes)
+			}
+		}
+	}
 	return p, in.Close()
+}
+
+// appendHoles appends the section with the holes of nodes, if they have any.
+func appendHoles(sections []byte, nodes []*Node) []byte {
+	if !hasHoles(nodes) {
+		return sections
+	}
+	var list hole.List
+	for _, n := range nodes {
+		for _, run := range n.Runs {
+			list.Add(run.Holes)
+		}
+	}
+	return envelope.AppendSection(sections, holesSection, list.Bytes())
+}
+
+func readHoles(section *envelope.Reader, nodes []*Node) {
+	runs := 0
+	for _, n := range nodes {
+		runs += len(n.Runs)
+	}
+	holes := hole.ReadList(section, runs)
+	for _, n := range nodes {
+		for i := range n.Runs {
+			n.Runs[i].Holes = holes[i]
+			if n.Runs[i].Rows() < 0 {
+				section.Fail()
+			}
+		}
+		holes = holes[len(n.Runs):]
+	}
 }
 
 // A runCodec stores each run against its partition's run before, which it

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -16,10 +18,15 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-var proposalFormat = envelope.Format{Tag: "PR", Version: 1}
+var proposalFormat = envelope.Format{Tag: "PR", Version: 2, Oldest: 1}
+
+// maxProposalText leaves room in a transaction for a proposal's runs and moves.
+const maxProposalText = catalog.MaxBytes / 2
 
 // A Proposal offers one uploaded file to its table's next commit. It has either
 // Moves or Replaces. The file is the only object that it keeps from the sweep.
+//
+// If its offsets are all holes, nothing is uploaded and Object is only a name.
 type Proposal struct {
 	Key      string           `json:"-"`
 	Revision catalog.Revision `json:"-"`
@@ -35,6 +42,11 @@ type Proposal struct {
 	// order. The first of them begins at From.
 	Replaces []string `json:"replaces,omitempty"`
 	From     Serial   `json:"from,omitempty"`
+	// Dropped counts the rows of those files that are holes in this one. Without
+	// it, a file that lacks a row is refused.
+	Dropped hole.Counts `json:"dropped,omitzero"`
+	// Rewrite is set if it was made from one file, and not by merging.
+	Rewrite Rewrite `json:"rewrite,omitempty"`
 }
 
 // A Move takes a table's position in a lane from From to To.
@@ -63,7 +75,10 @@ func (p *Proposal) continues(folded func(lane.ID) lane.Position) bool {
 	return len(p.Moves) > 0
 }
 
-// DataFile describes p's file for a manifest.
+// HasObject reports whether there is a file to upload, and to put in a manifest.
+func (p *Proposal) HasObject() bool { return p.Info.Size > 0 }
+
+// DataFile describes p's file for a manifest. p must have an object.
 func (p *Proposal) DataFile() iceberg.DataFile {
 	return iceberg.DataFile{
 		Object: p.Object, Hour: iceberg.HourOf(p.Info.MinCommit),
@@ -76,9 +91,10 @@ func (p *Proposal) file() *Node {
 	n := &Node{
 		Object: p.Object, Size: p.Info.Size, Footer: objstore.Range(p.Info.Footer),
 		MinCommit: p.Info.MinCommit, MaxCommit: p.Info.MaxCommit, Runs: make([]Run, len(p.Info.Runs)),
+		Typing: TypingOf(&p.Info),
 	}
 	for i, r := range p.Info.Runs {
-		n.Runs[i] = Run{r.Partition, r.First, r.End, r.MaxTimestamp}
+		n.Runs[i] = Run{Partition: r.Partition, First: r.First, End: r.End, MaxTimestamp: r.MaxTimestamp, Holes: r.Holes}
 	}
 	return n
 }
@@ -88,9 +104,15 @@ func (p *Proposal) file() *Node {
 func (p *Proposal) encode() []byte {
 	rest := *p
 	rest.Info.Runs = nil
-	text, _ := json.Marshal(&rest) // it has only numbers, strings and lists
-	b := envelope.AppendBytes(proposalFormat.Begin(nil), text)
-	b = new(runCodec).append(b, p.file().Runs, p.Info.MaxCommit)
+	text := rest.fittingJSON()
+	file := p.file()
+	format := proposalFormat
+	sections := appendHoles(nil, []*Node{file})
+	if len(sections) == 0 && p.Rewrite == "" {
+		format = format.At(1)
+	}
+	b := envelope.AppendBytes(format.Begin(nil), text)
+	b = new(runCodec).append(b, file.Runs, p.Info.MaxCommit)
 	b = binary.AppendUvarint(b, uint64(len(p.Moves)))
 	for _, m := range p.Moves {
 		b = binary.AppendUvarint(b, uint64(m.Lane))
@@ -98,11 +120,30 @@ func (p *Proposal) encode() []byte {
 		b = binary.AppendUvarint(b, uint64(m.To))
 		b = binary.AppendUvarint(b, uint64(m.Events))
 	}
-	return proposalFormat.End(b, 0)
+	return format.End(append(b, sections...), 0)
+}
+
+// fittingJSON takes hints out of p until it fits maxProposalText. Engines do without
+// them, while a proposal that the catalog refuses would stop its table for ever.
+// What is left is bounded by the columns that a table may have.
+func (p *Proposal) fittingJSON() []byte {
+	text := envelope.JSON(p)
+	if len(text) > maxProposalText {
+		p.Info.Splits = nil
+		text = envelope.JSON(p)
+	}
+	if len(text) > maxProposalText {
+		p.Info.Stats = slices.Clone(p.Info.Stats)
+		for i := range p.Info.Stats {
+			p.Info.Stats[i].Lower, p.Info.Stats[i].Upper = nil, nil
+		}
+		text = envelope.JSON(p)
+	}
+	return text
 }
 
 func decodeProposal(data []byte) (*Proposal, error) {
-	payload, err := proposalFormat.Open(data)
+	payload, version, err := proposalFormat.OpenVersion(data)
 	if err != nil {
 		return nil, err
 	}
@@ -110,11 +151,7 @@ func decodeProposal(data []byte) (*Proposal, error) {
 	if err := json.Unmarshal(in.Bytes(), p); err != nil {
 		return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
 	}
-	runs := new(runCodec).read(in, p.Info.MaxCommit)
-	p.Info.Runs = make([]tablefile.Run, len(runs))
-	for i, r := range runs {
-		p.Info.Runs[i] = tablefile.Run{Partition: r.Partition, First: r.First, End: r.End, MaxTimestamp: r.MaxTimestamp}
-	}
+	file := &Node{Runs: new(runCodec).read(in, p.Info.MaxCommit)}
 	for range in.Count() {
 		p.Moves = append(p.Moves, Move{
 			Lane: lane.ID(in.AtMost(math.MaxUint32)),
@@ -122,5 +159,22 @@ func decodeProposal(data []byte) (*Proposal, error) {
 			Events: in.AtMost(math.MaxInt64),
 		})
 	}
+	if version > 1 {
+		for tag, section := range in.Sections() {
+			if tag == holesSection {
+				readHoles(section, []*Node{file})
+			}
+		}
+	}
+	p.Info.Runs = file.FileRuns()
 	return p, in.Close()
+}
+
+// FileRuns returns n's runs as a table file has them, but without their Bytes.
+func (n *Node) FileRuns() []tablefile.Run {
+	runs := make([]tablefile.Run, len(n.Runs))
+	for i, r := range n.Runs {
+		runs[i] = tablefile.Run{Partition: r.Partition, First: r.First, End: r.End, MaxTimestamp: r.MaxTimestamp, Holes: r.Holes}
+	}
+	return runs
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -13,6 +14,9 @@ import (
 
 // maxProposeTries bounds the tries that fail because topics are being deleted.
 const maxProposeTries = 3
+
+// ErrNoHolesYet refuses a file with holes, which an older node would misread.
+var ErrNoHolesYet = errors.New("the cluster's format level allows no holes; run tarn upgrade first")
 
 // An Offer is a Proposal with its table.
 type Offer struct {
@@ -23,10 +27,15 @@ type Offer struct {
 // Propose writes offers to the catalog, but for those whose topic is deleted.
 // After an error any of them may have been written, or may still be. That does
 // no harm: a commit takes only what fits.
-func Propose(ctx context.Context, cat catalog.Catalog, c *cluster.Cluster, topics *topic.Registry, offers []Offer) error {
+func Propose(ctx context.Context, c *cluster.Cluster, topics *topic.Registry, offers []Offer) error {
+	for _, o := range offers {
+		if c.Level() < level.Holes && !o.Info.Holes().IsZero() {
+			return fmt.Errorf("%s: %w", o.Object, ErrNoHolesYet)
+		}
+	}
 	for try := 1; len(offers) > 0; {
-		txn, n := proposeTxn(c, topics.Current(), offers)
-		_, err := cat.Commit(ctx, txn)
+		txn, oldest, n := proposeTxn(topics.Current(), offers)
+		_, err := c.Commit(ctx, oldest, txn)
 		switch {
 		case err == nil:
 			offers = offers[n:]
@@ -44,9 +53,11 @@ func Propose(ctx context.Context, cat catalog.Catalog, c *cluster.Cluster, topic
 	return nil
 }
 
-// proposeTxn takes the first n offers, as many as fit.
-func proposeTxn(c *cluster.Cluster, set *topic.Set, offers []Offer) (txn catalog.Txn, n int) {
-	oldest, size := cluster.NoObjects, 0
+// proposeTxn takes the first n offers, as many as fit. oldest is the generation
+// of the oldest file among them.
+func proposeTxn(set *topic.Set, offers []Offer) (txn catalog.Txn, oldest cluster.Generation, n int) {
+	oldest = cluster.NoObjects
+	size := 0
 	for ; n < len(offers) && len(txn.Then) < catalog.MaxOps/2; n++ {
 		o := offers[n]
 		if set.ByID(o.Topic) == nil {
@@ -59,8 +70,8 @@ func proposeTxn(c *cluster.Cluster, set *topic.Set, offers []Offer) (txn catalog
 		oldest = min(oldest, o.Generation())
 		txn.Then = append(txn.Then, catalog.Put(bandPrefix(o.Topic, o.Band)+path.Base(o.Object), value))
 	}
-	txn.If = append(c.Guard(oldest), set.Guard())
-	return txn, n
+	txn.If = []catalog.Cond{set.Guard()}
+	return txn, oldest, n
 }
 
 // Generation returns that of p's file.

@@ -58,7 +58,8 @@ func (r *Reader) walk(ctx context.Context, nodes []*Node, enter func(*Node) bool
 	return true
 }
 
-// Files yields all of a table's files. Each partition's come in offset order.
+// Files yields all of a table's files, also those that have no object. Each
+// partition's come in offset order.
 func (r *Reader) Files(ctx context.Context, root *Root) iter.Seq2[*Node, error] {
 	return func(yield func(*Node, error) bool) {
 		for _, band := range root.Bands() {
@@ -94,14 +95,8 @@ func (r *Reader) Chains(ctx context.Context, root *Root) ([]Chain, error) {
 // the table files. It caches only the names, so asking again is cheap even for
 // a table whose pages would not fit.
 func (r *Reader) Objects(ctx context.Context, root *Root, visit func(object string)) error {
-	if root.Starts != "" {
-		visit(root.Starts)
-	}
-	if root.head == "" {
-		return nil
-	}
-	if root.inline == nil {
-		visit(root.head)
+	for _, object := range root.Objects() {
+		visit(object)
 	}
 	sections, err := r.sections(ctx, root)
 	for i := 0; err == nil && i < len(sections); i++ {
@@ -112,7 +107,10 @@ func (r *Reader) Objects(ctx context.Context, root *Root, visit func(object stri
 
 func (r *Reader) objects(ctx context.Context, nodes []*Node, visit func(string)) error {
 	for _, n := range nodes {
-		if visit(n.Object); n.IsFile() {
+		if n.HasObject() {
+			visit(n.Object)
+		}
+		if n.IsFile() {
 			continue
 		}
 		p, err := r.cache.get(ctx, cacheKey{object: n.Object, namesOnly: true}, func() (*page, error) {

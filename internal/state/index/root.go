@@ -49,6 +49,17 @@ type section struct {
 // Later entries may have none for this table.
 func (r *Root) Folded(id lane.ID) lane.Position { return r.folded[id] }
 
+// Objects returns those of the index that r names itself.
+func (r *Root) Objects() (objects []string) {
+	if r.Starts != "" {
+		objects = append(objects, r.Starts)
+	}
+	if r.head != "" && r.inline == nil {
+		objects = append(objects, r.head)
+	}
+	return objects
+}
+
 // Bands returns the bands that ever had a file, in order.
 func (r *Root) Bands() []Band {
 	bands := make([]Band, len(r.sections))
@@ -101,7 +112,7 @@ func (r *Root) Encode() []byte {
 	b = envelope.AppendBytes(b, r.Starts)
 	b = envelope.AppendBytes(b, r.head)
 	b = envelope.AppendBytes(b, r.inline)
-	state, _ := json.Marshal(r.Iceberg) // it has only numbers and strings
+	state := envelope.JSON(r.Iceberg)
 	b = envelope.AppendBytes(b, state)
 	b = binary.AppendUvarint(b, uint64(len(r.sections)))
 	for _, s := range r.sections {

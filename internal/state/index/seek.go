@@ -8,7 +8,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// A Piece is one partition's offsets in one table file.
+// A Piece is one partition's offsets in one table file. If it has no Rows, the file
+// may have no object.
 type Piece struct {
 	Object string
 	Size   int64
@@ -66,7 +67,9 @@ func (r *Reader) Locate(ctx context.Context, root *Root, partition int32, offset
 // timestampMs. If from lies inside the file, that event may be before it: then
 // ask again from the Piece's End.
 func (r *Reader) LocateTime(ctx context.Context, root *Root, partition int32, from record.Offset, timestampMs int64) (Piece, bool, error) {
-	pieces, err := r.find(ctx, root, partition, 1, func(run Run) bool { return run.End > from && run.MaxTimestamp >= timestampMs })
+	pieces, err := r.find(ctx, root, partition, 1, func(run Run) bool {
+		return run.End > from && run.Rows() > 0 && run.MaxTimestamp >= timestampMs
+	})
 	if len(pieces) == 0 {
 		return Piece{}, false, err
 	}
@@ -74,7 +77,7 @@ func (r *Reader) LocateTime(ctx context.Context, root *Root, partition int32, fr
 }
 
 // MaxTimestamp returns the largest timestamp in the files that hold a
-// partition's offsets at or after from, or false if there are none.
+// partition's offsets at or after from, or false if they have no row of it.
 func (r *Reader) MaxTimestamp(ctx context.Context, root *Root, partition int32, from record.Offset) (largest int64, found bool, err error) {
 	s, _ := root.sectionOf(partition)
 	straddles := func(n *Node) bool { run, _ := n.Run(partition); return run.First < from && from < run.End }
@@ -82,7 +85,7 @@ func (r *Reader) MaxTimestamp(ctx context.Context, root *Root, partition int32, 
 		if err != nil {
 			return 0, false, err
 		}
-		if run, ok := n.Run(partition); ok && run.End > from && (!found || run.MaxTimestamp > largest) {
+		if run, ok := n.Run(partition); ok && run.End > from && run.Rows() > 0 && (!found || run.MaxTimestamp > largest) {
 			largest, found = run.MaxTimestamp, true
 		}
 	}

@@ -14,7 +14,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var layoutFormat = envelope.Format{Tag: "LA", Version: 1}
+// Version 2 is for a layout with _kafka_extra, whose files a reader of version 1 would misread.
+var layoutFormat = envelope.Format{Tag: "LA", Version: 2, Oldest: 1}
 
 // A Table is what the catalog holds about one topic's table at one revision.
 type Table struct {
@@ -44,7 +45,7 @@ func AllRanges() []catalog.Range {
 }
 
 // ReadTable reads one table as it is now.
-func ReadTable(ctx context.Context, cat catalog.Catalog, id topic.ID) (*Table, error) {
+func ReadTable(ctx context.Context, cat catalog.Reader, id topic.ID) (*Table, error) {
 	view, err := cat.Read(ctx, catalog.Latest, Ranges(id)...)
 	if err != nil {
 		return nil, err
@@ -54,7 +55,7 @@ func ReadTable(ctx context.Context, cat catalog.Catalog, id topic.ID) (*Table, e
 
 // Reread is ReadTable for one who has read the table before. It neither fetches
 // nor decodes a layout that is the same, which is most of a small table's bytes.
-func (t *Table) Reread(ctx context.Context, cat catalog.Catalog) (*Table, error) {
+func (t *Table) Reread(ctx context.Context, cat catalog.Reader) (*Table, error) {
 	view, err := cat.Read(ctx, catalog.Latest, t.sparingLayout(Ranges(t.ID))...)
 	if err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func (t *Table) sparingLayout(ranges []catalog.Range) []catalog.Range {
 
 // Redecode is the second half of Reread. It fetches the layout, as of the same
 // revision, if that is no longer t's.
-func (t *Table) Redecode(ctx context.Context, cat catalog.Catalog, at catalog.Revision, ranges [][]catalog.Item) (*Table, error) {
+func (t *Table) Redecode(ctx context.Context, cat catalog.Reader, at catalog.Revision, ranges [][]catalog.Item) (*Table, error) {
 	if t.LayoutRevision == 0 {
 		return DecodeTable(t.ID, ranges)
 	}
@@ -154,10 +155,13 @@ func (t *Table) add(item catalog.Item) (err error) {
 // t.Layout, the table's layout. Layouts thus form one line, and a field id can
 // never get two meanings. The caller adds its guards.
 func (t *Table) SetLayout(next tablefile.Layout) catalog.Txn {
-	key := LayoutKey(t.ID)
+	key, format := LayoutKey(t.ID), layoutFormat
+	if !next.Extra {
+		format = format.At(1)
+	}
 	return catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(key, t.LayoutRevision)},
-		Then: []catalog.Op{catalog.Put(key, layoutFormat.Marshal(next))},
+		Then: []catalog.Op{catalog.Put(key, format.Marshal(next))},
 	}
 }
 

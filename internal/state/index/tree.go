@@ -21,6 +21,7 @@ func summary(nodes []*Node) *Node {
 		Height: nodes[0].Height + 1, Children: len(nodes),
 		From: nodes[0].From, To: nodes[len(nodes)-1].To,
 		MinCommit: nodes[0].MinCommit, MaxCommit: nodes[0].MaxCommit,
+		Typing: sumTyping(nodes),
 	}
 	var runs [bandPartitions]Run
 	for _, n := range nodes {
@@ -29,7 +30,9 @@ func summary(nodes []*Node) *Node {
 			if all := &runs[r.Partition%bandPartitions]; all.End == 0 {
 				*all = r
 			} else {
-				all.End, all.MaxTimestamp = r.End, max(all.MaxTimestamp, r.MaxTimestamp)
+				all.End = r.End
+				all.MaxTimestamp = max(all.MaxTimestamp, r.MaxTimestamp)
+				all.Holes = all.Holes.Plus(r.Holes)
 			}
 		}
 	}

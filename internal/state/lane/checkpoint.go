@@ -18,7 +18,7 @@ import (
 const Folder = "checkpoints/"
 
 var (
-	checkpointFormat = envelope.Format{Tag: "CK", Version: 1}
+	checkpointFormat = envelope.Format{Tag: "CK", Version: 2, Oldest: 1}
 	spillFormat      = envelope.Format{Tag: "SP", Version: 1}
 )
 
@@ -27,28 +27,31 @@ var (
 // yet. The zero Checkpoint is a lane's before its first.
 // See docs/formats/checkpoint.md.
 type Checkpoint struct {
-	Position Position
+	Position Position `json:"Position"`
 	Clock
-	Ends [Slots]record.Offset
+	Ends [Slots]record.Offset `json:"Ends"`
 
-	Hot    Extent
-	Cold   []ColdRun // oldest first
-	ColdMs int64     // producers last heard before this BusyMs are in Cold
-	Spills []Spill   // oldest first
+	Hot    Extent    `json:"Hot"`
+	Cold   []ColdRun `json:"Cold"`   // oldest first
+	ColdMs int64     `json:"ColdMs"` // producers last heard before this BusyMs are in Cold
+	Spills []Spill   `json:"Spills"` // oldest first
+
+	// Hold is written only from level.HeldProducers.
+	Hold Hold `json:"Hold,omitzero"`
 
 	revision catalog.Revision
 }
 
 // An Extent is a part of an object.
 type Extent struct {
-	Object string
-	Range  objstore.Range
+	Object string         `json:"Object"`
+	Range  objstore.Range `json:"Range"`
 }
 
 // A Spill is entries that were trimmed before their tables had them.
 type Spill struct {
 	Extent
-	Newest [Slots]Position // the last entry with records for each slot
+	Newest [Slots]Position `json:"Newest"` // the last entry with records for each slot
 }
 
 // Folded says how far each slot of a lane is in its table.
@@ -78,7 +81,8 @@ func (f *Folded) Lacks(e *Entry) bool {
 	return false
 }
 
-func (f *Folded) lacksSpill(s Spill) bool {
+// LacksSpill reports whether s has records that are not folded.
+func (f *Folded) LacksSpill(s Spill) bool {
 	for slot, newest := range s.Newest {
 		if newest > f[slot] {
 			return true
@@ -117,6 +121,14 @@ func (c *Checkpoint) Behind(folded *Folded, n int) (set SlotSet) {
 	return set
 }
 
+// encode writes version 2 only for a Hold, which an older broker would overlook.
+func (c *Checkpoint) encode() []byte {
+	if c.Hold == (Hold{}) {
+		return checkpointFormat.At(1).Marshal(c)
+	}
+	return checkpointFormat.Marshal(c)
+}
+
 func decodeCheckpoint(item catalog.Item) (*Checkpoint, error) {
 	c := &Checkpoint{revision: item.Revision}
 	if item.Revision == 0 {
@@ -132,7 +144,7 @@ func decodeCheckpoint(item catalog.Item) (*Checkpoint, error) {
 // ahead of s.
 func (s *State) Adopt(c *Checkpoint) {
 	if c.Position <= s.Head {
-		s.cold = c.Cold
+		s.cold, s.hold = c.Cold, c.Hold
 		maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.last.BusyMs < c.ColdMs })
 	}
 }
@@ -150,6 +162,9 @@ type Image struct {
 // turn cold only when one is twice as idle as need be, so that runs are few.
 func (s *State) Image(base *Checkpoint) *Image {
 	im := &Image{lane: s.Lane, base: base, next: Checkpoint{Position: s.Head, Clock: s.Clock, Ends: s.Ends, ColdMs: base.ColdMs}}
+	if base.Hold.Lasts(s.TimeMs) {
+		im.next.Hold = base.Hold
+	}
 	idleMs := s.BusyMs - IdleAfter.Milliseconds()
 	for _, p := range s.hot {
 		if p.last.BusyMs < idleMs-IdleAfter.Milliseconds() {
@@ -194,7 +209,7 @@ func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Fol
 
 	object, data := Folder+newName(), im.hot
 	next.Hot = Extent{object, objstore.Range{Length: int64(len(data))}}
-	next.Spills = slices.DeleteFunc(slices.Clone(im.base.Spills), func(s Spill) bool { return !folded.lacksSpill(s) })
+	next.Spills = slices.DeleteFunc(slices.Clone(im.base.Spills), func(s Spill) bool { return !folded.LacksSpill(s) })
 	if len(spilled) > 0 {
 		var spill Spill
 		spill, data = appendSpill(data, object, spilled)
@@ -211,7 +226,7 @@ func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Fol
 	return &next, catalog.Txn{
 		If: []catalog.Cond{catalog.Unchanged(key, im.base.revision)},
 		Then: []catalog.Op{
-			catalog.Put(key, checkpointFormat.Marshal(&next)),
+			catalog.Put(key, next.encode()),
 			catalog.Delete(catalog.Range{Start: im.lane.entryKey(0), End: im.lane.entryKey(trim + 1)}),
 		},
 	}, err

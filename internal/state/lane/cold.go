@@ -36,11 +36,12 @@ var (
 // Ids are handed out in rough time order, so a new producer lies above every
 // run's MaxID, and is known to be new without a look in the store.
 type ColdRun struct {
-	Object       string
-	Index        objstore.Range
-	MinID, MaxID record.ProducerID
-	Count        int
-	NewestMs     int64
+	Object   string            `json:"Object"`
+	Index    objstore.Range    `json:"Index"`
+	MinID    record.ProducerID `json:"MinID"`
+	MaxID    record.ProducerID `json:"MaxID"`
+	Count    int               `json:"Count"`
+	NewestMs int64             `json:"NewestMs"`
 }
 
 func (r ColdRun) covers(id record.ProducerID) bool { return r.MinID <= id && id <= r.MaxID }

@@ -6,12 +6,16 @@ import (
 	"math"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var entryFormat = envelope.Format{Tag: "EN", Version: 1}
+var entryFormat = envelope.Format{Tag: "EN", Version: 2, Oldest: 1}
+
+// The sections of version 2. An entry that needs none is written as version 1.
+const holeSection = 1
 
 // An Entry is one commit to a lane. See docs/formats/entry.md.
 type Entry struct {
@@ -21,6 +25,10 @@ type Entry struct {
 
 	Block      segment.Ref
 	BlockBytes int // uncompressed
+
+	// Hole, if set, is why none of the entry's offsets has an event. There is
+	// then no block, and the entry only moves the slots' ends on.
+	Hole hole.Cause
 
 	// Runs covers every slot, also those that got nothing, so one entry is
 	// enough to know where each partition ends.
@@ -44,7 +52,7 @@ type skip struct {
 	from, to record.Offset
 }
 
-// Filled returns the slots that got records.
+// Filled returns the slots that got offsets.
 func (e *Entry) Filled() (set SlotSet) {
 	for slot, run := range e.Runs {
 		if run.End > run.First {
@@ -105,7 +113,12 @@ func without(batches []byte, skips []skip) ([]byte, error) {
 
 // Encode returns the entry's stored form.
 func (e *Entry) Encode() []byte {
-	b := entryFormat.Begin(make([]byte, 0, 256+len(e.progress)))
+	format := entryFormat
+	sections := e.sections()
+	if len(sections) == 0 {
+		format = format.At(1)
+	}
+	b := format.Begin(make([]byte, 0, 256+len(e.progress)))
 	b = binary.AppendUvarint(b, uint64(e.Lane))
 	b = binary.AppendUvarint(b, uint64(e.Position))
 	b = binary.AppendVarint(b, e.TimeMs)
@@ -126,12 +139,34 @@ func (e *Entry) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(s.from))
 		b = binary.AppendUvarint(b, uint64(s.to))
 	}
-	return entryFormat.End(append(b, e.progress...), 0)
+	if format.Version == 1 {
+		return format.End(append(b, e.progress...), 0)
+	}
+	b = envelope.AppendBytes(b, e.progress)
+	return format.End(append(b, sections...), 0)
+}
+
+func (e *Entry) sections() (sections []byte) {
+	if e.IsHole() {
+		sections = envelope.AppendSection(sections, holeSection, binary.AppendUvarint(nil, uint64(e.Hole)))
+	}
+	return sections
+}
+
+func (e *Entry) readSections(r *envelope.Reader) {
+	for tag, section := range r.Sections() {
+		if tag == holeSection {
+			e.Hole = hole.Cause(section.AtMost(int64(hole.Last)))
+			if !e.IsHole() || e.Block != (segment.Ref{}) {
+				section.Fail()
+			}
+		}
+	}
 }
 
 // DecodeEntry reverses Encode. The Entry aliases data until ForReading.
 func DecodeEntry(data []byte) (*Entry, error) {
-	payload, err := entryFormat.Open(data)
+	payload, version, err := entryFormat.OpenVersion(data)
 	if err != nil {
 		return nil, err
 	}
@@ -161,9 +196,15 @@ func DecodeEntry(data []byte) (*Entry, error) {
 			to:   record.Offset(r.AtMost(math.MaxInt32)),
 		})
 	}
-	if r.Len() > 0 {
-		e.progress = r.Take(r.Len())
+	// Progress is all the rest of version 1. From version 2 it has a length.
+	progressBytes := r.Len()
+	if version > 1 {
+		progressBytes = r.Count()
 	}
+	if progressBytes > 0 {
+		e.progress = r.Take(progressBytes)
+	}
+	e.readSections(r)
 	return e, r.Close()
 }
 

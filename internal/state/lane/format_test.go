@@ -41,9 +41,11 @@ func TestStoredFormatsHaveNotChanged(t *testing.T) {
 	r.keepBusy(s, 2*IdleAfter+time.Second)
 	r.send(s, Batch{Producer: 8, Count: 3})
 	c := r.checkpoint(s)
-	golden.Equal(t, "checkpoint.golden", checkpointFormat.Marshal(c))
+	golden.Equal(t, "checkpoint.golden", c.encode())
 	golden.Equal(t, "hot-and-spill.golden", must(r.Store.Get(ctx, c.Hot.Object, objstore.Whole)))
 	golden.Equal(t, "cold.golden", must(r.Store.Get(ctx, c.Cold[0].Object, objstore.Whole)))
+	c.Hold = Hold{BelowID: 9, UntilMs: 1_700_090_000_000, Object: "checkpoints/lost"}
+	golden.Equal(t, "checkpoint-held.golden", c.encode())
 }
 
 func TestRefusedAndRepeatedRecordsAreLeftOutOfABlock(t *testing.T) {
@@ -69,15 +71,18 @@ func TestRefusedAndRepeatedRecordsAreLeftOutOfABlock(t *testing.T) {
 
 func FuzzEntry(f *testing.F) {
 	f.Add(must(entryFormat.Open(sampleEntry().Encode())))
+	f.Add(must(entryFormat.Open(sampleHole().Encode())))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		e, err := DecodeEntry(entryFormat.Seal(payload))
-		if err != nil {
-			return
+		for version := entryFormat.Oldest; version <= entryFormat.Version; version++ {
+			e, err := DecodeEntry(entryFormat.At(version).Seal(payload))
+			if err != nil {
+				continue
+			}
+			if again := must(DecodeEntry(e.Encode())); !reflect.DeepEqual(again, e) {
+				t.Errorf("%+v became %+v", e, again)
+			}
+			_ = NewState(e.Lane).Apply(e)
 		}
-		if again := must(DecodeEntry(e.Encode())); !reflect.DeepEqual(again, e) {
-			t.Errorf("%+v became %+v", e, again)
-		}
-		_ = NewState(e.Lane).Apply(e)
 	})
 }
 

@@ -17,7 +17,9 @@ package lane
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -67,6 +69,11 @@ func (id ID) After(p Position) catalog.Range {
 	return r
 }
 
+// Entries returns the keys of all entries of the lanes from first to last.
+func Entries(first, last ID) catalog.Range {
+	return catalog.Range{Start: first.entryPrefix(), End: catalog.Prefix(last.entryPrefix()).End}
+}
+
 // Newest returns the key, without its value, of the lane's newest entry. That
 // entry alone tells where all of the lane's partitions end.
 func (id ID) Newest() catalog.Range {
@@ -96,11 +103,29 @@ func (id ID) Drop() []catalog.Op {
 	return []catalog.Op{catalog.Delete(id.After(0)), catalog.Delete(catalog.Key(id.checkpointKey()))}
 }
 
-// Traces returns small reads that are all empty once a lane is dropped.
-func (id ID) Traces() []catalog.Range {
-	entry := id.After(0)
-	entry.Limit, entry.KeysOnly = 1, true
-	return []catalog.Range{entry, {Start: id.checkpointKey(), KeysOnly: true}}
+// IDs are the lanes from First up to End, which is not among them.
+type IDs struct{ First, End ID }
+
+// Traces returns small reads that are all empty once the lanes are dropped.
+func (ids IDs) Traces() []catalog.Range {
+	return []catalog.Range{
+		{Start: ids.First.entryPrefix(), End: ids.End.entryPrefix(), Limit: 1, KeysOnly: true},
+		{Start: ids.First.checkpointKey(), End: ids.End.checkpointKey(), Limit: 1, KeysOnly: true},
+	}
+}
+
+// FirstTraced returns the first of the lanes that has a key, given what Traces read, or else End.
+func (ids IDs) FirstTraced(traces [][]catalog.Item) ID {
+	first := ids.End
+	for _, item := range slices.Concat(traces...) {
+		_, rest, _ := strings.Cut(item.Key, "/")
+		id, err := strconv.ParseUint(rest[:min(len(rest), idDigits)], 16, 32)
+		if err != nil {
+			return ids.First // a damaged key hides what lies behind it
+		}
+		first = min(first, max(ID(id), ids.First))
+	}
+	return first
 }
 
 // ParseEntryKey returns the lane and position that an entry's key names.

@@ -19,7 +19,7 @@ const maxParallelSpills = 32
 // An error that wraps objstore.ErrNotFound usually means that a newer
 // checkpoint has replaced the one that was read: read again.
 type Log struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Store   objstore.Store
 }
 
@@ -28,7 +28,15 @@ type Query struct {
 	Lane   ID
 	Folded Folded
 	Limit  int // if not zero, stop at about this many entries
+	// Until, if not zero, is the last position of interest.
+	Until Position
+	// SkipSpills leaves out what has left the catalog, for a caller that reads
+	// the spills of the Tail's Checkpoint one by one.
+	SkipSpills bool
 }
+
+// after returns the position up to which no slot lacks anything.
+func (q *Query) after() Position { return min(slices.Min(q.Folded[:]), 1<<(4*positionDigits)-2) }
 
 // A Tail answers a Query.
 type Tail struct {
@@ -46,8 +54,11 @@ type Tail struct {
 func (l Log) Tails(ctx context.Context, at catalog.Revision, queries ...Query) ([]Tail, error) {
 	ranges := make([]catalog.Range, 0, 2*len(queries))
 	for _, q := range queries {
-		entries := q.Lane.After(min(slices.Min(q.Folded[:]), 1<<(4*positionDigits)-2))
+		entries := q.Lane.After(q.after())
 		entries.Limit = q.Limit
+		if q.Until != 0 {
+			entries.End = q.Lane.entryKey(q.Until + 1)
+		}
 		ranges = append(ranges, catalog.Key(q.Lane.checkpointKey()), entries)
 	}
 	view, err := l.Catalog.Read(ctx, at, ranges...)
@@ -73,12 +84,17 @@ func (l Log) tail(ctx context.Context, q Query, checkpoint catalog.Item, items [
 	t.Through = slices.Min(q.Folded[:])
 	take := func(entries []*Entry) {
 		for _, e := range entries {
-			if t.Through = max(t.Through, e.Position); q.Folded.Lacks(e) {
+			if q.Until != 0 && e.Position > q.Until {
+				t.Through = q.Until
+				return
+			}
+			t.Through = max(t.Through, e.Position)
+			if q.Folded.Lacks(e) {
 				t.Entries = append(t.Entries, e.ForReading())
 			}
 		}
 	}
-	spills := slices.DeleteFunc(slices.Clone(t.Checkpoint.Spills), func(s Spill) bool { return !q.Folded.lacksSpill(s) })
+	spills := slices.DeleteFunc(slices.Clone(t.Checkpoint.Spills), func(s Spill) bool { return q.SkipSpills || !q.Folded.LacksSpill(s) })
 	for width := 1; len(spills) > 0; width = min(2*width, maxParallelSpills) {
 		n := min(width, len(spills))
 		entries, err := l.readSpills(ctx, spills[:n])
@@ -86,14 +102,18 @@ func (l Log) tail(ctx context.Context, q Query, checkpoint catalog.Item, items [
 			return Tail{}, err
 		}
 		take(entries)
-		if spills = spills[n:]; q.Limit > 0 && len(t.Entries) >= q.Limit {
+		if q.Until != 0 && t.Through >= q.Until {
+			return t, nil
+		}
+		spills = spills[n:]
+		if q.Limit > 0 && len(t.Entries) >= q.Limit {
 			t.More = true
 			return t, nil
 		}
 	}
 	entries, err := DecodeEntries(items)
 	take(entries)
-	t.More = q.Limit > 0 && len(items) == q.Limit
+	t.More = q.Limit > 0 && len(items) == q.Limit && t.Through != q.Until
 	return t, err
 }
 
@@ -101,19 +121,26 @@ func (l Log) readSpills(ctx context.Context, spills []Spill) ([]*Entry, error) {
 	entries := make([][]*Entry, len(spills))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, spill := range spills {
-		group.Go(func() error {
-			data, err := l.Store.Get(ctx, spill.Object, spill.Range)
-			if err != nil {
-				return err
-			}
-			if entries[i], err = decodeSpill(data); err != nil {
-				return fmt.Errorf("%s: %w", spill.Object, err)
-			}
-			return nil
+		group.Go(func() (err error) {
+			entries[i], err = l.ReadSpill(ctx, spill)
+			return err
 		})
 	}
 	err := group.Wait()
 	return slices.Concat(entries...), err
+}
+
+// ReadSpill returns a spill's entries, which are for reading only.
+func (l Log) ReadSpill(ctx context.Context, spill Spill) ([]*Entry, error) {
+	data, err := l.Store.Get(ctx, spill.Object, spill.Range)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := decodeSpill(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", spill.Object, err)
+	}
+	return entries, nil
 }
 
 // Read returns a lane's checkpoint and all of its entries in the catalog.
@@ -146,14 +173,9 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 	if c.Position > 0 && (len(entries) == 0 || entries[len(entries)-1].Position < c.Position) {
 		return nil, fmt.Errorf("%w: lane %d ends before its checkpoint", envelope.ErrCorrupt, id)
 	}
-	if c.Hot.Object != "" {
-		data, err := l.Store.Get(ctx, c.Hot.Object, c.Hot.Range)
-		if err != nil {
-			return nil, err
-		}
-		if err := decodeProducers(data, s.hot); err != nil {
-			return nil, fmt.Errorf("%s: %w", c.Hot.Object, err)
-		}
+	s.hold = c.Hold
+	if err := l.readHot(ctx, c, s.hot); err != nil {
+		return nil, err
 	}
 	for _, e := range entries {
 		if e.Position > c.Position {
@@ -165,10 +187,34 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 	return s, nil
 }
 
+func (l Log) readHot(ctx context.Context, c *Checkpoint, into producers) error {
+	if c.Hot.Object == "" {
+		return nil
+	}
+	data, err := l.Store.Get(ctx, c.Hot.Object, c.Hot.Range)
+	if err != nil {
+		return err
+	}
+	if err := decodeProducers(data, into); err != nil {
+		return fmt.Errorf("%s: %w", c.Hot.Object, err)
+	}
+	return nil
+}
+
+// VerifyHot reads the producers that a checkpoint has in memory.
+func (l Log) VerifyHot(ctx context.Context, c *Checkpoint) error {
+	return l.readHot(ctx, c, producers{})
+}
+
+// VerifyCold reads a run of idle producers.
+func (l Log) VerifyCold(ctx context.Context, run ColdRun) error {
+	return l.readCold(ctx, run, producers{})
+}
+
 // Verify reads the parts of a checkpoint that Restore leaves in the store.
 func (l Log) Verify(ctx context.Context, c *Checkpoint) error {
 	for _, run := range c.Cold {
-		if err := l.readCold(ctx, run, producers{}); err != nil {
+		if err := l.VerifyCold(ctx, run); err != nil {
 			return err
 		}
 	}

@@ -12,18 +12,6 @@ import (
 // rebuiltSpill is how many entries go into each spill of a rebuilt lane.
 const rebuiltSpill = 512
 
-// Unfolded returns those of a lane's entries, as items, that some table lacks.
-// They are for reading only.
-func Unfolded(items []catalog.Item, folded *Folded) (lacked []catalog.Item, _ error) {
-	entries, err := DecodeEntries(items)
-	for i, e := range entries {
-		if folded.Lacks(e) {
-			lacked = append(lacked, catalog.Item{Key: items[i].Key, Value: e.ForReading().Encode(), Revision: items[i].Revision})
-		}
-	}
-	return lacked, err
-}
-
 // A Rebuild makes a lane anew after the catalog was lost. It starts from where
 // the lane's tables end, and knows no producers.
 type Rebuild struct {
@@ -36,7 +24,7 @@ type Rebuild struct {
 }
 
 // Extend takes those runs of e that continue their partitions. e must come after
-// the entries given before, and its segment must exist.
+// the entries given before, and its segment must exist unless it is a hole.
 func (r *Rebuild) Extend(e *Entry) {
 	e = e.ForReading()
 	for slot, run := range e.Runs {
@@ -47,15 +35,25 @@ func (r *Rebuild) Extend(e *Entry) {
 		}
 	}
 	if e.Filled() != 0 {
-		r.tail, r.TimeMs = append(r.tail, e), max(r.TimeMs, e.TimeMs)
+		// Positions are given anew, since a hole may have taken this one.
+		e.Position = r.head() + 1
+		r.tail = append(r.tail, e)
+		r.TimeMs = max(r.TimeMs, e.TimeMs)
 	}
 }
 
-// Stage uploads the lane's checkpoint, with the tail in spills, and returns the
-// writes that install it. The one entry in the catalog has no events. It comes
-// after all that any table has, and tells where the partitions end.
-func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) ([]catalog.Op, error) {
-	var head Position
+// Gap returns how many offsets lie between the end of each slot and e's records for it.
+func (r *Rebuild) Gap(e *Entry) (lengths [Slots]record.Offset) {
+	for slot, run := range e.Runs {
+		if e.Position > r.Folded[slot] && run.End > run.First {
+			lengths[slot] = max(0, run.First-r.Ends[slot])
+		}
+	}
+	return lengths
+}
+
+// head returns the last position that a table or the tail has.
+func (r *Rebuild) head() (head Position) {
 	for _, p := range r.Folded {
 		if p != AllFolded {
 			head = max(head, p)
@@ -64,6 +62,14 @@ func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) 
 	if n := len(r.tail); n > 0 {
 		head = max(head, r.tail[n-1].Position)
 	}
+	return head
+}
+
+// Stage uploads the lane's checkpoint, with the tail in spills, and returns the
+// writes that install it. The one entry in the catalog has no events. It comes
+// after all that any table has, and tells where the partitions end.
+func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) ([]catalog.Op, error) {
+	head := r.head()
 	if head == 0 {
 		return nil, nil
 	}
@@ -81,7 +87,7 @@ func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) 
 		c.Spills = append(c.Spills, spill)
 	}
 	return []catalog.Op{
-		catalog.Put(r.Lane.checkpointKey(), checkpointFormat.Marshal(&c)),
+		catalog.Put(r.Lane.checkpointKey(), c.encode()),
 		catalog.Put(r.Lane.entryKey(last.Position), last.Encode()),
 	}, store.Put(ctx, object, data)
 }

@@ -21,7 +21,7 @@ func (e *Entry) Rests(nowMs int64) bool { return e.Filled() != 0 && forgettable(
 // and has its state repeated.
 func Rest(c *Checkpoint, entries []*Entry, folded *Folded, nowMs int64) (catalog.Txn, bool) {
 	if len(entries) == 0 || !entries[len(entries)-1].Rests(nowMs) ||
-		slices.ContainsFunc(entries, folded.Lacks) || slices.ContainsFunc(c.Spills, folded.lacksSpill) {
+		slices.ContainsFunc(entries, folded.Lacks) || slices.ContainsFunc(c.Spills, folded.LacksSpill) {
 		return catalog.Txn{}, false
 	}
 	newest, clock := entries[len(entries)-1], c.Clock
@@ -40,7 +40,7 @@ func Rest(c *Checkpoint, entries []*Entry, folded *Folded, nowMs int64) (catalog
 		If: []catalog.Cond{catalog.Unchanged(id.checkpointKey(), c.revision), catalog.Empty(id.After(newest.Position))},
 		Then: []catalog.Op{
 			catalog.Put(id.entryKey(last.Position), last.Encode()),
-			catalog.Put(id.checkpointKey(), checkpointFormat.Marshal(&next)),
+			catalog.Put(id.checkpointKey(), next.encode()),
 			catalog.Delete(catalog.Range{Start: id.entryKey(0), End: id.entryKey(last.Position)}),
 		},
 	}, true

@@ -8,7 +8,8 @@ import (
 )
 
 func TestQuietLaneForgetsItsProducersAndABrokerThatRemembersThemDoesNoHarm(t *testing.T) {
-	ctx, log := t.Context(), Log{catalog.NewMemory(), objstore.NewMemory()}
+	ctx, cat := t.Context(), catalog.NewMemory()
+	log := Log{cat, objstore.NewMemory()}
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -20,7 +21,7 @@ func TestQuietLaneForgetsItsProducersAndABrokerThatRemembersThemDoesNoHarm(t *te
 		t.Helper()
 		entries, outcomes := broker.Sequence([]Offer{{Batches: []Batch{{Producer: 7, Sequence: sequence, Count: 1}}}}, nil, nowMs)
 		check(outcomes[0].Err)
-		_, err := log.Catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{broker.Lane.Append(broker.Head, [][]byte{entries[0].Encode()})}})
+		_, err := cat.Commit(ctx, catalog.Txn{Parts: []catalog.Part{broker.Lane.Append(broker.Head, [][]byte{entries[0].Encode()})}})
 		check(err)
 		check(broker.Apply(entries[0]))
 	}
@@ -42,7 +43,7 @@ func TestQuietLaneForgetsItsProducersAndABrokerThatRemembersThemDoesNoHarm(t *te
 	later := 3000 + ForgetAfter.Milliseconds()
 	stalled, _ := rest(1, later)
 	write(1, 2000)
-	if _, err := log.Catalog.Commit(ctx, stalled); err == nil {
+	if _, err := cat.Commit(ctx, stalled); err == nil {
 		t.Fatal("a lane that had woken was put to rest")
 	}
 	if _, ok := rest(2, later-1000); ok {
@@ -52,7 +53,7 @@ func TestQuietLaneForgetsItsProducersAndABrokerThatRemembersThemDoesNoHarm(t *te
 		t.Error("it rests with an entry that is not folded")
 	}
 	txn, _ := rest(2, later)
-	_, err := log.Catalog.Commit(ctx, txn)
+	_, err := cat.Commit(ctx, txn)
 	check(err)
 	s, entries := restore()
 	if len(s.hot) > 0 || len(entries) != 1 || s.Ends[0] != 2 {

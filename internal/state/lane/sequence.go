@@ -2,6 +2,7 @@ package lane
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/maphash"
 	"math"
 	"math/bits"
@@ -27,7 +28,19 @@ type Batch struct {
 	Count        int32
 	Epoch        int16
 	Slot         Slot
+	// Withdrawn refuses the batch, although it is in the block. Only one without a producer may be.
+	Withdrawn bool
 }
+
+// ErrWithdrawn is the outcome of a batch that is Withdrawn.
+var ErrWithdrawn = errors.New("the batch was withdrawn")
+
+// ErrCrowded refuses an idle producer's batch because too many others return in the same
+// commit. It wrote nothing, and a later commit has room.
+var ErrCrowded = errors.New("too many idle producers returned at once")
+
+// maxReturnBytes bounds the states that one call of Sequence repeats, so that its entries fit a transaction.
+const maxReturnBytes = 256 << 10
 
 // An Outcome is a batch's first offset, or -1 and the reason for refusing it.
 type Outcome struct {
@@ -79,10 +92,11 @@ type draft struct {
 	clock Clock
 	ends  [Slots]record.Offset
 
-	owners   []*Producer // of the batches in hand, if in memory
-	accepted []Batch     // for Apply
-	changed  changes
-	returned map[record.ProducerID]bool // their state is in an entry already
+	owners        []*Producer // of the batches in hand, if in memory
+	accepted      []Batch     // for Apply
+	changed       changes
+	returned      map[record.ProducerID]bool // their state is in an entry already
+	returnedBytes int
 
 	returns, items []byte // of the entry in the making
 	returnCount    int
@@ -94,6 +108,7 @@ var drafts = sync.Pool{New: func() any {
 
 func (d *draft) release() {
 	clear(d.returned)
+	d.returnedBytes = 0
 	clear(d.owners[:cap(d.owners)])
 	d.state, d.recalled = nil, nil
 	drafts.Put(d)
@@ -137,6 +152,9 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 
 // decide judges b, and if it is accepted remembers that it began at offset.
 func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verdict, record.Offset, error) {
+	if b.Withdrawn {
+		return refuse, -1, ErrWithdrawn
+	}
 	if b.Producer == record.NoProducer {
 		return extend, offset, nil
 	}
@@ -144,11 +162,20 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	if !hot {
 		producer = d.recalled[b.Producer]
 	}
+	if producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs) {
+		return refuse, -1, ErrHeld
+	}
 	p, known := d.changed.at(b.Producer, b.Slot)
 	if stored := producer.find(b.Slot); !known && stored != nil {
 		*p = *stored
 	}
+	idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds() || forgettable(producer.last.TimeMs, d.clock.TimeMs)
+	returning := idle && !d.returned[b.Producer]
 	v, original, err := p.judge(b)
+	// A producer without a history takes a few bytes, which the bound on batches allows for.
+	if returning && producer != nil && v != repeat && d.returnedBytes > maxReturnBytes {
+		return refuse, -1, ErrCrowded
+	}
 	switch v {
 	case refuse, repeat:
 		return v, original, err
@@ -157,11 +184,12 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	}
 	p.accept(offset, b.Count)
 
-	idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds() || forgettable(producer.last.TimeMs, d.clock.TimeMs)
-	if idle && !d.returned[b.Producer] {
+	if returning {
+		before := len(d.returns)
 		d.returned[b.Producer] = true
 		d.returns = producer.appendTo(binary.AppendVarint(d.returns, int64(b.Producer)))
 		d.returnCount++
+		d.returnedBytes += len(d.returns) - before
 	}
 	return v, offset, nil
 }

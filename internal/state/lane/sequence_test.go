@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,9 +29,10 @@ func must[T any](v T, err error) T {
 // A rig is one lane in memory, which any number of States can write.
 type rig struct {
 	Log
-	nowMs  int64
-	names  int
-	folded Folded
+	catalog *catalog.Memory
+	nowMs   int64
+	names   int
+	folded  Folded
 }
 
 const rigLane = 3
@@ -38,7 +40,8 @@ const rigLane = 3
 var ctx = context.Background()
 
 func newRig() *rig {
-	return &rig{Log: Log{catalog.NewMemory(), objstore.NewMemory()}, nowMs: 1_700_000_000_000}
+	cat := catalog.NewMemory()
+	return &rig{Log: Log{cat, objstore.NewMemory()}, catalog: cat, nowMs: 1_700_000_000_000}
 }
 
 func (r *rig) name() string { r.names++; return fmt.Sprint("object-", r.names) }
@@ -57,7 +60,7 @@ func (r *rig) write(s *State, offers ...Offer) (*State, []Outcome) {
 		for _, e := range entries {
 			encoded = append(encoded, e.Encode())
 		}
-		result := must(r.Catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{s.Lane.Append(s.Head, encoded)}})).Parts[0]
+		result := must(r.catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{s.Lane.Append(s.Head, encoded)}})).Parts[0]
 		if !result.Applied {
 			if entries = must(DecodeEntries(result.Else)); entries[0].Position != s.Head+1 {
 				s, entries = r.load(), nil
@@ -84,7 +87,7 @@ func (r *rig) checkpoint(s *State) *Checkpoint {
 		return base
 	}
 	next, txn, err := r.Stage(ctx, s.Image(base), entries, &r.folded, r.name)
-	must(r.Catalog.Commit(ctx, must(txn, err)))
+	must(r.catalog.Commit(ctx, must(txn, err)))
 	s.Adopt(next)
 	return next
 }
@@ -239,7 +242,7 @@ func TestAStalledWriterCannotRecreateATrimmedEntry(t *testing.T) {
 	if _, left, _ := r.Read(ctx, rigLane); len(left) != 1 || left[0].Position != 5 {
 		t.Fatalf("%d entries are left, want just the newest", len(left))
 	}
-	if must(r.Catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{part}})).Parts[0].Applied {
+	if must(r.catalog.Commit(ctx, catalog.Txn{Parts: []catalog.Part{part}})).Parts[0].Applied {
 		t.Fatal("entry 1 was written twice")
 	}
 }
@@ -319,5 +322,44 @@ func TestSpillsGoOnceTheirOwnSlotsAreFolded(t *testing.T) {
 	r.keepBusy(s, time.Second)
 	if c = r.checkpoint(s); len(c.Spills) > 0 {
 		t.Errorf("%d spills are left", len(c.Spills))
+	}
+}
+
+// An entry repeats the whole state of each producer that returns. If all of a crowd's had
+// to fit, no attempt ever would, and every other batch of the commit would fail with it.
+func TestACrowdOfIdleProducersReturnsInSeveralCommits(t *testing.T) {
+	const producers, nowMs = 4000, 1_000_000
+	s, recalled := NewState(0), Recalled{}
+	var waiting []Batch
+	for id := range record.ProducerID(producers) {
+		p := new(Producer)
+		for slot := range Slot(Slots) {
+			pair := p.reset(slot)
+			for i := range record.Offset(remembered) {
+				pair.accept(i<<30, 1)
+			}
+		}
+		recalled[id+1] = p
+		waiting = append(waiting, Batch{Producer: id + 1, Sequence: remembered, Count: 1})
+	}
+	for commits := 0; len(waiting) > 0; commits++ {
+		neighbour := Batch{Producer: record.ProducerID(producers + 1 + commits), Count: 1, Slot: 1}
+		batches := append(waiting, neighbour)
+		entries, outcomes := s.Sequence([]Offer{{Batches: batches}}, recalled, nowMs)
+		if bytes := len(entries[0].Encode()); bytes > catalog.MaxBytes/2 || commits > 20 {
+			t.Fatalf("commit %d takes %d bytes", commits, bytes)
+		}
+		if err := errors.Join(s.Apply(entries[0]), outcomes[len(waiting)].Err); err != nil {
+			t.Fatal(err)
+		}
+		waiting = nil
+		for i, o := range outcomes {
+			if o.Err == ErrCrowded {
+				waiting = append(waiting, batches[i])
+			}
+		}
+	}
+	if s.Ends[0] != producers {
+		t.Errorf("%d of %d batches were accepted", s.Ends[0], producers)
 	}
 }

@@ -18,10 +18,10 @@ const IdleAfter = 3 * time.Minute
 
 // A Clock is a lane's time, by its entries.
 type Clock struct {
-	TimeMs int64
+	TimeMs int64 `json:"TimeMs"`
 	// BusyMs leaves out the lane's pauses. Idleness is measured by it, or after
 	// an outage every producer would return at once and flood the catalog.
-	BusyMs int64
+	BusyMs int64 `json:"BusyMs"`
 }
 
 const longestBusyGapMs = 1000
@@ -44,6 +44,10 @@ type State struct {
 
 	hot  map[record.ProducerID]*Producer
 	cold []ColdRun
+	hold Hold
+
+	// partial makes Apply pass over the batches of producers that are not in hot.
+	partial bool
 }
 
 // NewState returns the state of a lane that has no entries.
@@ -101,6 +105,25 @@ func (s *State) Apply(e *Entry) error {
 		}
 	}
 	s.Clock = s.at(e.TimeMs)
+	if e.IsHole() {
+		s.Ends = e.ends()
+	} else {
+		s.applyProgress(r, e)
+	}
+	for slot, run := range e.Runs {
+		if s.Ends[slot] != run.End {
+			r.Fail()
+		}
+	}
+	if err := r.Close(); err != nil {
+		return fmt.Errorf("entry %d of lane %d does not follow entry %d: %w", e.Position, e.Lane, s.Head, err)
+	}
+	s.Head = e.Position
+	return nil
+}
+
+// applyProgress moves the producers and the slots' ends past each batch of e.
+func (s *State) applyProgress(r *envelope.Reader, e *Entry) {
 	for range r.Count() {
 		id := record.ProducerID(r.Varint())
 		s.hot[id] = readProducer(r)
@@ -114,16 +137,6 @@ func (s *State) Apply(e *Entry) error {
 			r.Fail()
 		}
 	}
-	for slot, run := range e.Runs {
-		if s.Ends[slot] != run.End {
-			r.Fail()
-		}
-	}
-	if err := r.Close(); err != nil {
-		return fmt.Errorf("entry %d of lane %d does not follow entry %d: %w", e.Position, e.Lane, s.Head, err)
-	}
-	s.Head = e.Position
-	return nil
 }
 
 // readItems appends the batches that e accepted. The Sequence of each is 0 if it
@@ -155,6 +168,9 @@ func readItems(batches []Batch, r *envelope.Reader, e *Entry) []Batch {
 func (s *State) accept(b *Batch, producer *Producer) bool {
 	offset := s.Ends[b.Slot]
 	if s.Ends[b.Slot] += record.Offset(b.Count); b.Producer == record.NoProducer {
+		return true
+	}
+	if producer == nil && s.partial {
 		return true
 	}
 	pair := producer.find(b.Slot)

@@ -21,9 +21,9 @@ var graveFormat = envelope.Format{Tag: "GD", Version: 1}
 // absent head alone would let a stalled creation revive a deleted group. It also
 // carries the head's Owner and Since over to the group's next life.
 type grave struct {
-	Name  string // as in the head's key
-	Owner Owner
-	Since catalog.Revision
+	Name  string           `json:"Name"` // as in the head's key
+	Owner Owner            `json:"Owner"`
+	Since catalog.Revision `json:"Since"`
 
 	revision catalog.Revision // zero if there is none
 }

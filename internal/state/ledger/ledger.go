@@ -9,6 +9,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -38,22 +39,24 @@ var (
 
 // An Owner is the broker process that last wrote for a group.
 type Owner struct {
-	Broker  int32
-	Process string
+	Broker  int32  `json:"Broker"`
+	Process string `json:"Process"`
 }
 
 // A Head says which part of the log counts, and holds enough besides to route,
 // list and expire groups without reading their logs.
 type Head struct {
-	Owner Owner
+	Owner Owner `json:"Owner"`
 	// Since is the revision of the last write by any owner before this one,
 	// in this life of the group or an earlier. It may be later than that write.
-	Since catalog.Revision
+	Since catalog.Revision `json:"Since"`
 	// The log is chunks [First, Next). Others are left from unfinished writes.
-	First, Next uint64
+	First uint64 `json:"First"`
+	Next  uint64 `json:"Next"`
 
-	Summary  roster.Summary
-	ActiveMs int64 // when it was last written
+	Summary  roster.Summary `json:"Summary"`
+	ActiveMs int64          `json:"ActiveMs"`        // when it was last written
+	Charge   Charge         `json:"Charge,omitzero"` // from level.Owners
 }
 
 func headKey(name string) string { return headPrefix + url.PathEscape(name) }
@@ -65,7 +68,7 @@ func logKeys(name string) catalog.Range {
 func chunkKey(name string, n uint64) string { return fmt.Sprintf("%s%016x", logKeys(name).Start, n) }
 
 // Heads reads the heads of the named groups. Those that do not exist are left out.
-func Heads(ctx context.Context, cat catalog.Catalog, names ...string) (map[string]Head, error) {
+func Heads(ctx context.Context, cat catalog.Reader, names ...string) (map[string]Head, error) {
 	ranges := make([]catalog.Range, len(names))
 	for i, name := range names {
 		ranges[i] = catalog.Key(headKey(name))
@@ -73,17 +76,19 @@ func Heads(ctx context.Context, cat catalog.Catalog, names ...string) (map[strin
 	return readHeads(ctx, cat, ranges...)
 }
 
-// AllHeads reads the head of every group.
-func AllHeads(ctx context.Context, cat catalog.Catalog) (map[string]Head, error) {
+// AllHeads reads the head of every group. If some cannot be decoded, it returns
+// the others together with an envelope.ErrCorrupt.
+func AllHeads(ctx context.Context, cat catalog.Reader) (map[string]Head, error) {
 	return readHeads(ctx, cat, catalog.Prefix(headPrefix))
 }
 
-func readHeads(ctx context.Context, cat catalog.Catalog, ranges ...catalog.Range) (map[string]Head, error) {
+func readHeads(ctx context.Context, cat catalog.Reader, ranges ...catalog.Range) (map[string]Head, error) {
 	view, err := cat.Read(ctx, catalog.Latest, ranges...)
 	if err != nil {
 		return nil, err
 	}
 	heads := map[string]Head{}
+	var unreadable []error
 	for _, item := range slices.Concat(view.Ranges...) {
 		var head Head
 		name, err := url.PathUnescape(strings.TrimPrefix(item.Key, headPrefix))
@@ -91,11 +96,12 @@ func readHeads(ctx context.Context, cat catalog.Catalog, ranges ...catalog.Range
 			err = headFormat.Unmarshal(item.Value, &head)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
+			unreadable = append(unreadable, fmt.Errorf("catalog key %s: %w", item.Key, err))
+			continue
 		}
 		heads[name] = head
 	}
-	return heads, nil
+	return heads, errors.Join(unreadable...)
 }
 
 // A Ledger is one group as it was read, with the changes made since.
@@ -115,7 +121,7 @@ type Ledger struct {
 type weight struct{ chunks, bytes int }
 
 // Read loads a group. One that does not exist is empty.
-func Read(ctx context.Context, cat catalog.Catalog, name string) (*Ledger, error) {
+func Read(ctx context.Context, cat catalog.Reader, name string) (*Ledger, error) {
 	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(headKey(name)), catalog.Key(graveKey(name)), logKeys(name))
 	if err != nil {
 		return nil, err
@@ -136,6 +142,10 @@ func Read(ctx context.Context, cat catalog.Catalog, name string) (*Ledger, error
 }
 
 func (l *Ledger) replay(items []catalog.Item) error {
+	// A log that a restore has put together still has the chunks that were deleted.
+	for len(items) > 0 && items[0].Key < chunkKey(l.name, l.Head.First) {
+		items = items[1:]
+	}
 	var packed []byte
 	var size weight
 	for n := l.Head.First; n < l.Head.Next; n, items = n+1, items[1:] {

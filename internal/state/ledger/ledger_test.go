@@ -203,13 +203,21 @@ func sampleRecord() record {
 }
 
 func TestGoldenFilesStillRead(t *testing.T) {
-	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, roster.Summary{Phase: roster.Stable, ProtocolType: "consumer"}, 1_700_000_000_000}
+	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, roster.Summary{Phase: roster.Stable, ProtocolType: "consumer"}, 1_700_000_000_000, Charge{}}
 	golden.Equal(t, "head.v1", headFormat.Marshal(head))
 	golden.Equal(t, "grave.v1", graveFormat.Marshal(grave{Name: "g", Owner: head.Owner, Since: head.Since}))
 	// Compressed bytes may differ between versions of the library, so compare the meaning.
 	packed, last, err := openChunk(golden.File(t, "chunk.v1", sealChunk(sampleRecord().pack(), true)))
 	if err != nil || !last || !reflect.DeepEqual(must(unpack(packed)), sampleRecord()) {
 		t.Errorf("the log's format has changed: %v", err)
+	}
+
+	held := roster.Partitions{topic.ID{1}: {0, 2}}
+	member := roster.Member{ID: "m", Progress: roster.Progress{Epoch: 5, Assigned: held, Granted: []roster.Grant{{Epoch: 3, Partitions: held}}}}
+	granted := record{roster: &roster.Change{Members: []roster.Member{member}}}
+	packed, _, err = openChunk(golden.File(t, "chunk-granted.v1", sealChunk(granted.pack(), true)))
+	if err != nil || !reflect.DeepEqual(must(unpack(packed)), granted) {
+		t.Errorf("the format of a member's grants has changed: %v", err)
 	}
 }
 

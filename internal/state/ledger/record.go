@@ -22,7 +22,7 @@ type record struct {
 	offsets []edit
 }
 
-func (rec record) pack() []byte { return zstd.EncodeTo(nil, rec.encode()) }
+func (rec record) pack() []byte { return envelope.AppendCompressed(nil, rec.encode()) }
 
 func unpack(packed []byte) (record, error) {
 	payload, err := zstd.DecodeTo(nil, packed)
@@ -36,7 +36,7 @@ func unpack(packed []byte) (record, error) {
 func (rec record) encode() []byte {
 	var change []byte
 	if rec.roster != nil {
-		change, _ = json.Marshal(rec.roster) // its types always have a JSON form
+		change = envelope.JSON(rec.roster)
 	}
 	out := envelope.AppendBytes(nil, change)
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -10,6 +11,19 @@ import (
 // Keys is the part of the catalog that holds groups.
 var Keys = catalog.Prefix("groups/")
 
+// LogKeys and GraveKeys are parts of Keys.
+var (
+	LogKeys   = catalog.Prefix(logPrefix)
+	GraveKeys = catalog.Prefix(gravePrefix)
+)
+
+// LogOf returns the keys of a group's log, if key is that group's head. Every
+// write to a log rewrites its head.
+func LogOf(key string) (catalog.Range, bool) {
+	escaped, isHead := strings.CutPrefix(key, headPrefix)
+	return catalog.Prefix(logPrefix + escaped + "/"), isHead
+}
+
 // Carry copies a group's offsets from a backup into a catalog that is being
 // restored, which nobody else writes to. It returns how many lay beyond their
 // partition's end and were lowered to it. end reports false for a partition that
@@ -17,7 +31,7 @@ var Keys = catalog.Prefix("groups/")
 //
 // The members are left behind. They know positions that may be gone, so each
 // must join again before it can commit.
-func Carry(ctx context.Context, from, to catalog.Catalog, topics *topic.Set, name string, end func(Partition) (int64, bool)) (lowered int, _ error) {
+func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics *topic.Set, name string, end func(Partition) (int64, bool)) (lowered int, _ error) {
 	old, err := Read(ctx, from, name)
 	if err != nil {
 		return 0, err
@@ -38,6 +52,7 @@ func Carry(ctx context.Context, from, to catalog.Catalog, topics *topic.Set, nam
 			return 0, err
 		}
 	}
+	l.Head.Charge = old.Head.Charge
 	_, err = l.Save(topics, old.Head.ActiveMs, func(w Write) (catalog.Revision, error) {
 		result, err := to.Commit(ctx, catalog.Txn{Then: w.Then})
 		return result.Revision, err

@@ -66,7 +66,7 @@ func (l *Ledger) Save(topics *topic.Set, nowMs int64, send Sender) (wrote bool, 
 func (l *Ledger) whole(topics *topic.Set) record {
 	rec := record{roster: &roster.Change{Header: l.Roster.Header, Members: l.Roster.Members()}}
 	for p, o := range l.Offsets.All() {
-		if topics.ByID(p.Topic) == nil {
+		if topics.Gone(p.Topic) {
 			l.Offsets.apply(edit{Partition: p, deleted: true})
 		} else {
 			rec.offsets = append(rec.offsets, edit{Partition: p, Offset: o})

@@ -28,7 +28,7 @@ const (
 
 // A Monitor gathers all nodes' reports while somebody looks.
 type Monitor struct {
-	catalog catalog.Catalog
+	catalog catalog.Reader
 	cluster *cluster.Cluster
 	wake    chan struct{}
 
@@ -61,7 +61,7 @@ type heardLife struct {
 }
 
 // NewMonitor returns a Monitor, which works while Run runs.
-func NewMonitor(cat catalog.Catalog, c *cluster.Cluster) *Monitor {
+func NewMonitor(cat catalog.Reader, c *cluster.Cluster) *Monitor {
 	return &Monitor{catalog: cat, cluster: c, wake: make(chan struct{}, 1)}
 }
 
@@ -139,11 +139,11 @@ func (m *Monitor) gather(ctx context.Context) {
 		if over {
 			return
 		}
-		if due && write(ctx, m.catalog, m.cluster, catalog.Put(askKey, askFormat.Marshal(next))) {
+		if due && write(ctx, m.cluster, catalog.Put(askKey, askFormat.Marshal(next))) {
 			history = false
 		}
 		if gone != "" {
-			write(ctx, m.catalog, m.cluster, catalog.Delete(catalog.Key(gone)))
+			write(ctx, m.cluster, catalog.Delete(catalog.Key(gone)))
 		}
 		select {
 		case <-ctx.Done():

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/golden"
@@ -26,6 +27,9 @@ type rig struct {
 	t       *testing.T
 	ctx     context.Context
 	running sync.WaitGroup
+
+	// replacement, if set, takes the catalog's place for each node once it has joined.
+	replacement catalog.Catalog
 
 	calls, bytes atomic.Int64
 }
@@ -70,26 +74,36 @@ type testNode struct {
 	trouble atomic.Pointer[error]
 }
 
-func (r *rig) link(faults catalog.Faults) *catalog.Faulty {
-	return catalog.NewFaulty(counted{r.Catalog, &r.calls}, uint64(r.calls.Add(1)), faults)
+// join returns a new node's way to the catalog, and its membership by that way.
+func (r *rig) join(faults catalog.Faults) (*catalog.Faulty, *cluster.Cluster) {
+	inner := &counted{r.Catalog, &r.calls}
+	link := catalog.NewFaulty(inner, uint64(r.calls.Add(1)), catalog.Faults{})
+	member, err := cluster.Join(r.ctx, link, r.Store)
+	r.Must(err)
+	link.SetFaults(faults)
+	if r.replacement != nil {
+		inner.Catalog = r.replacement
+	}
+	return link, member
 }
 
 func (r *rig) node(name string, eventsPerS float64) *testNode {
 	ctx, stop := context.WithCancel(r.ctx)
-	n := &testNode{link: r.link(catalog.Faults{}), stop: stop, metrics: prometheus.NewRegistry()}
+	link, member := r.join(catalog.Faults{})
+	n := &testNode{link: link, stop: stop, metrics: prometheus.NewRegistry()}
 	n.trouble.Store(new(error))
 	began := time.Now()
 	promauto.With(n.metrics).NewCounterFunc(prometheus.CounterOpts{Name: sources[events].metric},
 		func() float64 { return eventsPerS * time.Since(began).Seconds() })
-	reporter := Reporter{Identity{Role: Broker, Name: name}, n.link, r.Cluster, n.metrics, func(context.Context) error { return *n.trouble.Load() }}
+	reporter := Reporter{Identity{Role: Broker, Name: name}, n.link, member, n.metrics, func(context.Context) error { return *n.trouble.Load() }}
 	r.running.Go(func() { reporter.Run(ctx) })
 	synctest.Wait()
 	return n
 }
 
 func (r *rig) monitor(faults catalog.Faults) (*Monitor, *catalog.Faulty) {
-	link := r.link(faults)
-	m := NewMonitor(link, r.Cluster)
+	link, member := r.join(faults)
+	m := NewMonitor(link, member)
 	r.running.Go(func() { m.Run(r.ctx) })
 	return m, link
 }
@@ -261,11 +275,12 @@ func TestLatencyIsOfAllRequestsAndLagIsTheWorst(t *testing.T) {
 
 func TestNothingIsWrittenToAnotherClustersCatalog(t *testing.T) {
 	run(t, func(r *rig) {
-		r.Catalog = catalog.NewMemory()
+		empty := catalog.NewMemory()
+		r.replacement = empty
 		r.node("a", 1)
 		m, _ := r.monitor(catalog.Faults{})
 		v := lookFor(m, time.Minute)
-		if view, _ := r.Catalog.Read(r.ctx, catalog.Latest, catalog.Prefix(prefix)); len(view.Ranges[0]) > 0 || !v.Blind {
+		if view, _ := empty.Read(r.ctx, catalog.Latest, catalog.Prefix(prefix)); len(view.Ranges[0]) > 0 || !v.Blind {
 			t.Errorf("the empty catalog holds %v", view.Ranges)
 		}
 	})

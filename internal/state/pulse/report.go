@@ -41,10 +41,10 @@ var (
 // An ask tells all nodes to report.
 type ask struct {
 	// Steps is the number of samples between one node's reports.
-	Steps int
+	Steps int `json:"Steps"`
 	// History asks for the whole Window, at a random moment within SpreadMs.
-	History  bool  `json:",omitempty"`
-	SpreadMs int64 `json:",omitempty"`
+	History  bool  `json:"History,omitempty"`
+	SpreadMs int64 `json:"SpreadMs,omitempty"`
 }
 
 // A Role is a kind of node.

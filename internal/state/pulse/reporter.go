@@ -24,7 +24,7 @@ const (
 // A Reporter speaks for one node.
 type Reporter struct {
 	Identity
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Cluster *cluster.Cluster
 	// Metrics are the node's own. Without them it is not listed.
 	Metrics prometheus.Gatherer
@@ -45,7 +45,7 @@ func (r Reporter) Run(ctx context.Context) {
 	listening.Go(func() { r.listen(ctx, asks) })
 	life.answer(ctx, asks)
 	listening.Wait()
-	write(context.WithoutCancel(ctx), r.Catalog, r.Cluster, catalog.Delete(catalog.Key(r.key())))
+	write(context.WithoutCancel(ctx), r.Cluster, catalog.Delete(catalog.Key(r.key())))
 }
 
 // listen never polls. An ask that a watch loses is repeated within seconds.
@@ -144,14 +144,14 @@ func (l *life) send(ctx context.Context, n int) bool {
 		r.trouble = err.Error()
 	}
 	r.ageMs = time.Since(l.began).Milliseconds()
-	return write(ctx, l.Catalog, l.Cluster, catalog.Put(l.key(), r.encode()))
+	return write(ctx, l.Cluster, catalog.Put(l.key(), r.encode()))
 }
 
 // write is guarded like any other. Revisions added to an empty or rolled-back
 // catalog would help it to pass for the right one.
-func write(ctx context.Context, cat catalog.Catalog, c *cluster.Cluster, op catalog.Op) bool {
+func write(ctx context.Context, c *cluster.Cluster, op catalog.Op) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := cat.Commit(ctx, catalog.Txn{If: c.Guard(cluster.NoObjects), Then: []catalog.Op{op}})
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{op}})
 	return err == nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -35,17 +36,19 @@ const (
 //
 // No partition is in the Assigned or Revoking of two members at once.
 type Progress struct {
-	Epoch         int32
-	PreviousEpoch int32    // the one that it is in if it has not heard of Epoch
-	Rack          string   `json:",omitempty"`
-	Topics        []string `json:",omitempty"` // sorted
-	Pattern       string   `json:",omitempty"`
-	Assignor      string   `json:",omitempty"`
-	Barred        []string `json:",omitempty"` // sorted: topics of its subscription that it may not describe
+	Epoch         int32    `json:"Epoch"`
+	PreviousEpoch int32    `json:"PreviousEpoch"` // the one that it is in if it has not heard of Epoch
+	Rack          string   `json:"Rack,omitempty"`
+	Topics        []string `json:"Topics,omitempty"` // sorted
+	Pattern       string   `json:"Pattern,omitempty"`
+	Assignor      string   `json:"Assignor,omitempty"`
+	Barred        []string `json:"Barred,omitempty"` // sorted: topics of its subscription that it may not describe
 
-	Target   Partitions `json:",omitempty"` // what it is to have in the end
-	Assigned Partitions `json:",omitempty"` // what it was last told to have
-	Revoking Partitions `json:",omitempty"` // what it has yet to let go of
+	Target   Partitions `json:"Target,omitempty"`   // what it is to have in the end
+	Assigned Partitions `json:"Assigned,omitempty"` // what it was last told to have
+	Revoking Partitions `json:"Revoking,omitempty"` // what it has yet to let go of
+	// Granted dates Assigned and Revoking, oldest first. Below level.CommitInOlderEpoch it is empty.
+	Granted []Grant `json:"Granted,omitempty"`
 }
 
 // A Beat is a member's heartbeat. What is nil or negative has not changed.
@@ -60,6 +63,7 @@ type Beat struct {
 	Owned                   Partitions
 	Rights                  *access.Rights // of the sender; nil allows all
 	Retell                  bool           // the Pulse is to have the assignment even if that has not changed
+	Level                   level.Level    // of the cluster
 }
 
 // Subscribes reports whether the beat says what the member reads.
@@ -78,6 +82,11 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 	if err := b.validate(); err != nil {
 		return Pulse{}, err
 	}
+	if b.Pattern != nil {
+		if err := r.checkPattern(*b.Pattern); err != nil {
+			return Pulse{}, err
+		}
+	}
 	if r.Phase != Empty && !r.Incremental {
 		return Pulse{}, kerr.GroupIDNotFound // Kafka's word for a group of the other kind
 	}
@@ -92,7 +101,7 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 		r.remove(now, s)
 		return Pulse{MemberID: s.ID, Epoch: epochLeave}, nil
 	case epochAway:
-		s.Epoch, s.Revoking = epochAway, nil
+		s.Epoch, s.Revoking, s.Granted = epochAway, nil, nil
 		return Pulse{MemberID: s.ID, Epoch: epochAway}, nil
 	}
 
@@ -104,8 +113,12 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 		r.outdate()
 	}
 	r.retarget(now, topics)
-	before := s.Assigned
+	before, revoking := s.Assigned, s.Revoking
 	r.reconcile(now, s, b.Owned)
+	moved := !before.equal(s.Assigned) || !revoking.equal(s.Revoking)
+	if b.Level >= level.CommitInOlderEpoch && (moved || s.Granted == nil) {
+		s.dateGrants()
+	}
 	if b.Generation != s.Epoch {
 		s.PreviousEpoch = b.Generation
 	}
@@ -140,11 +153,6 @@ func (b *Beat) validate() error {
 		return kerr.InvalidRequest
 	case b.Assignor != nil && *b.Assignor != uniformAssignor && *b.Assignor != rangeAssignor:
 		return kerr.UnsupportedAssignor
-	}
-	if b.Pattern != nil {
-		if _, err := compile(*b.Pattern); err != nil {
-			return kerr.InvalidRegularExpression
-		}
 	}
 	return nil
 }
@@ -181,7 +189,7 @@ func (r *Roster) seatFor(now time.Time, b Beat) (*seat, error) {
 	}
 	delete(r.seats, s.ID)
 	s.ID, s.ClientID, s.ClientHost, r.seats[id] = id, b.ClientID, b.ClientHost, s
-	s.Epoch, s.Revoking = epochJoin, nil // whoever joins holds nothing
+	s.Epoch, s.Revoking, s.Granted = epochJoin, nil, nil // whoever joins holds nothing
 	return s, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"pgregory.net/rapid"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -51,7 +52,7 @@ type consumer struct {
 }
 
 func (c *consumer) beat(s *stage, topics *topic.Set, replyLost bool) error {
-	b := Beat{Caller: Caller{c.id, c.instance, c.epoch}, RebalanceTimeout: -1, Owned: Partitions{}}
+	b := Beat{Caller: Caller{c.id, c.instance, c.epoch}, RebalanceTimeout: -1, Owned: Partitions{}, Level: level.Newest}
 	maps.Copy(b.Owned, c.owned)
 	if c.epoch == epochJoin || c.unsure {
 		b.RebalanceTimeout, b.Pattern = 30*time.Second, &c.pattern
@@ -137,6 +138,16 @@ func TestNoPartitionEverHasTwoOwnersAndAllEndWithOne(t *testing.T) {
 			"failover": func(*rapid.T) { s.failover() },
 			"": func(t *rapid.T) {
 				for i, a := range consumers {
+					if a.epoch > epochJoin && !a.unsure && !s.HeldSince(Caller{a.id, "", a.epoch}, a.told) {
+						t.Fatalf("%s may not commit for %v", a.id, a.told)
+					}
+					for _, b := range consumers {
+						for id, list := range b.owned {
+							if a != b && s.HeldSince(Caller{a.id, "", a.epoch}, Partitions{id: list[:1]}) {
+								t.Fatalf("%s may commit for a partition of %s", a.id, b.id)
+							}
+						}
+					}
 					for _, b := range consumers[:i] {
 						if a.owned.meets(b.owned) {
 							t.Fatalf("%s has %v and %s has %v", a.id, a.owned, b.id, b.owned)
@@ -185,6 +196,40 @@ func TestMemberThatWillNotLetGoIsPutOut(t *testing.T) {
 	}
 	if err := s.MayCommit(s.now, Caller{"b", "", b.epoch - 1}); err != kerr.StaleMemberEpoch {
 		t.Fatalf("a commit in an old epoch got %v", err)
+	}
+}
+
+func TestMemberMayCommitInAnOlderEpochForWhatItHasKept(t *testing.T) {
+	s, topics := newStage(), newTopics(t, 4).Current()
+	a, b := &consumer{id: "a", pattern: "t0"}, &consumer{id: "b", pattern: "t0"}
+	settle(t, s, topics, a)
+	old := Caller{"a", "", a.epoch}
+	settle(t, s, topics, a, b)
+	kept, lost := a.owned, b.owned
+	expect := func(when string) {
+		t.Helper()
+		if s.failover(); a.epoch == old.Generation || !s.HeldSince(old, kept) || s.HeldSince(old, lost) {
+			t.Errorf("%s, a is in epoch %d with %v", when, a.epoch, s.seats["a"].Granted)
+		}
+	}
+	expect("after letting go")
+	b.epoch = epochLeave
+	_ = b.beat(s, topics, false)
+	settle(t, s, topics, a)
+	expect("after getting them back")
+}
+
+func TestGrantsAreNotStoredWhereAnOlderReleaseWouldDropThem(t *testing.T) {
+	s, topics := newStage(), newTopics(t, 4).Current()
+	b := Beat{Caller: Caller{MemberID: "a"}, Topics: []string{"t0"}, Level: level.Oldest}
+	for _, at := range []level.Level{level.Oldest, level.Oldest, level.Oldest, level.Newest} {
+		s.wait(time.Second)
+		b.Level = at
+		pulse, err := s.Beat(s.now, topics, b)
+		if dated := s.seats["a"].Granted != nil; err != nil || dated != (at == level.Newest) {
+			t.Fatalf("at level %d: %v, %+v", at, err, s.seats["a"])
+		}
+		b.Generation = pulse.Epoch
 	}
 }
 

@@ -164,14 +164,16 @@ func (r *Roster) rejoin(now time.Time, ticket Ticket, j Join) error {
 func (r *Roster) restart(now time.Time, ticket Ticket, s *seat, j Join) {
 	r.refuse(&s.joining, kerr.FencedInstanceID)
 	r.refuse(&s.syncing, kerr.FencedInstanceID)
-	oldID, oldTopics := s.ID, r.subscription(s)
+	oldID := s.ID
+	oldTopics, _ := r.subscription(s)
 	delete(r.seats, oldID)
 	s.ID, s.joining, r.seats[j.FreshID] = j.FreshID, ticket, s
 	s.update(j.Member)
 	if r.Leader == oldID {
 		r.Leader = s.ID
 	}
-	if r.Phase != Stable || r.vote() != r.Protocol || !slices.Equal(oldTopics, r.subscription(s)) {
+	topics, _ := r.subscription(s)
+	if r.Phase != Stable || r.vote() != r.Protocol || !slices.Equal(oldTopics, topics) {
 		r.rebalance(now)
 		return
 	}

@@ -24,6 +24,20 @@ func NewPartitions(lists map[topic.ID][]int32) Partitions {
 
 func (p Partitions) equal(q Partitions) bool { return maps.EqualFunc(p, q, slices.Equal) }
 
+// with returns those of p and those of q.
+func (p Partitions) with(q Partitions) Partitions {
+	if len(q) == 0 {
+		return p
+	}
+	lists := map[topic.ID][]int32{}
+	for _, set := range []Partitions{p, q} {
+		for id, list := range set {
+			lists[id] = append(lists[id], list...)
+		}
+	}
+	return NewPartitions(lists)
+}
+
 // without returns those of p that q lacks, or nil if there are none.
 func (p Partitions) without(q Partitions) Partitions {
 	if !p.meets(q) && len(p) > 0 {

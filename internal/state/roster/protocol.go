@@ -19,8 +19,8 @@ const (
 // A Protocol is a way of sharing out work that a member offers, with what the
 // leader needs to know about the member to use it.
 type Protocol struct {
-	Name     string
-	Metadata []byte
+	Name     string `json:"Name"`
+	Metadata []byte `json:"Metadata"`
 }
 
 // Metadata returns what the member gave with the named protocol.
@@ -74,22 +74,23 @@ func (r *Roster) vote() (winner string) {
 }
 
 // subscription returns a consumer's topics, sorted. Every version of the
-// consumer protocol begins with them.
-func (r *Roster) subscription(s *seat) (topics []string) {
+// consumer protocol begins with them. If the member has sent something else, readable is false.
+func (r *Roster) subscription(s *seat) (topics []string, readable bool) {
 	if r.ProtocolType != consumerType {
-		return nil
+		return nil, false
 	}
 	b := kbin.Reader{Src: s.Protocols[max(0, s.rank(r.Protocol))].Metadata}
 	b.Int16() // the version
-	for n := b.ArrayLen(); n > 0 && b.Ok(); n-- {
+	count := b.ArrayLen()
+	for n := count; n > 0 && b.Ok(); n-- {
 		topics = append(topics, b.String())
 	}
 	slices.Sort(topics)
-	return topics
+	return topics, b.Ok() && count >= 0
 }
 
-// Subscribed returns the topics that some member reads. It fails if there are
-// members and they are not consumers, since then there is no telling.
+// Subscribed returns the topics that some member may be reading. It fails if there
+// are members and they are not consumers, since then there is no telling.
 func (r *Roster) Subscribed(all *topic.Set) (map[string]bool, error) {
 	if r.Phase != Empty && r.ProtocolType != consumerType {
 		return nil, kerr.NonEmptyGroup
@@ -102,7 +103,14 @@ func (r *Roster) Subscribed(all *topic.Set) (map[string]bool, error) {
 		return topics, nil
 	}
 	for _, s := range r.seats {
-		for _, name := range r.subscription(s) {
+		names, readable := r.subscription(s)
+		if !readable {
+			for _, t := range all.All() {
+				topics[t.Name] = true
+			}
+			break
+		}
+		for _, name := range names {
 			topics[name] = true
 		}
 	}

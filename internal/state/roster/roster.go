@@ -41,31 +41,31 @@ const (
 
 // A Header is what is stored about the group as a whole.
 type Header struct {
-	Phase        Phase
-	Generation   int32
-	ProtocolType string `json:",omitempty"`
-	Protocol     string `json:",omitempty"`
-	Leader       string `json:",omitempty"`
+	Phase        Phase  `json:"Phase"`
+	Generation   int32  `json:"Generation"`
+	ProtocolType string `json:"ProtocolType,omitempty"`
+	Protocol     string `json:"Protocol,omitempty"`
+	Leader       string `json:"Leader,omitempty"`
 
 	// An Incremental group speaks the protocol of KIP-848. Its Generation rises
 	// whenever the targets go out of date, and Protocol is its assignor.
-	Incremental bool   `json:",omitempty"`
-	TargetEpoch int32  `json:",omitempty"` // the Generation that the targets are for
-	TopicsHash  uint64 `json:",omitempty"` // of the topics that the targets are for
+	Incremental bool   `json:"Incremental,omitempty"`
+	TargetEpoch int32  `json:"TargetEpoch,omitempty"` // the Generation that the targets are for
+	TopicsHash  uint64 `json:"TopicsHash,omitempty"`  // of the topics that the targets are for
 }
 
 // A Member is what is stored about one member. Its slices and maps are
 // replaced and never edited, so a copy of a Member is a snapshot.
 type Member struct {
-	ID               string
-	InstanceID       string `json:",omitempty"` // set for a static member
-	ClientID         string `json:",omitempty"`
-	ClientHost       string `json:",omitempty"`
-	SessionTimeout   time.Duration
-	RebalanceTimeout time.Duration
+	ID               string        `json:"ID"`
+	InstanceID       string        `json:"InstanceID,omitempty"` // set for a static member
+	ClientID         string        `json:"ClientID,omitempty"`
+	ClientHost       string        `json:"ClientHost,omitempty"`
+	SessionTimeout   time.Duration `json:"SessionTimeout"`
+	RebalanceTimeout time.Duration `json:"RebalanceTimeout"`
 
-	Protocols  []Protocol                 `json:",omitempty"` // in a classic group
-	Assignment []byte                     `json:",omitempty"` // in a classic group
+	Protocols  []Protocol                 `json:"Protocols,omitempty"`  // in a classic group
+	Assignment []byte                     `json:"Assignment,omitempty"` // in a classic group
 	Progress   `json:"Progress,omitzero"` // in an incremental group
 }
 
@@ -111,9 +111,9 @@ func (r *Roster) Len() int { return len(r.seats) }
 
 // A Summary is what a list of groups shows of each.
 type Summary struct {
-	Phase        Phase
-	ProtocolType string `json:",omitempty"`
-	Incremental  bool   `json:",omitempty"`
+	Phase        Phase  `json:"Phase"`
+	ProtocolType string `json:"ProtocolType,omitempty"`
+	Incremental  bool   `json:"Incremental,omitempty"`
 }
 
 // Summary describes the group as it is now.
@@ -138,9 +138,9 @@ func (r *Roster) sorted() []*seat {
 
 // A Change leads from one stored roster to the next.
 type Change struct {
-	Header  Header
-	Members []Member `json:",omitempty"` // new or changed
-	Left    []string `json:",omitempty"`
+	Header  Header   `json:"Header"`
+	Members []Member `json:"Members,omitempty"` // new or changed
+	Left    []string `json:"Left,omitempty"`
 }
 
 // Changes returns what has changed since the last call, or nil. It finds that

@@ -71,10 +71,11 @@ func demandsOf(seats []*seat, topics *topic.Set) (demands []demand) {
 			patterns[s.Pattern], _ = compile(s.Pattern) // it was checked when it came
 		}
 	}
+	var m matcher
 	matches := map[string]bool{}
 	for _, t := range topics.All() {
 		for source, pattern := range patterns {
-			matches[source] = pattern != nil && pattern.MatchString(t.Name)
+			matches[source] = pattern != nil && m.matches(pattern, t.Name)
 		}
 		d := demand{topic: t}
 		for i, s := range seats {
@@ -112,8 +113,9 @@ func (s *seat) vet(v vetting) (changed bool) {
 	var barred []string
 	if v.rights != nil && !v.rights.Super() {
 		pattern, _ := compile(s.Pattern) // it was checked when it came; an empty one matches no topic
+		var m matcher
 		for _, t := range v.topics.All() {
-			if (has(s.Topics, t.Name) || pattern.MatchString(t.Name)) && !v.rights.Allows(access.Describe, access.Topic(t.Name)) {
+			if (has(s.Topics, t.Name) || m.matches(pattern, t.Name)) && !v.rights.Allows(access.Describe, access.Topic(t.Name)) {
 				barred = append(barred, t.Name)
 			}
 		}
@@ -121,12 +123,4 @@ func (s *seat) vet(v vetting) (changed bool) {
 	changed = !slices.Equal(barred, s.Barred)
 	s.Barred, s.vetted = barred, v
 	return changed
-}
-
-// compile makes a pattern match whole names only, as Kafka does.
-func compile(pattern string) (*regexp.Regexp, error) {
-	if _, err := regexp.Compile(pattern); err != nil {
-		return nil, err
-	}
-	return regexp.Compile("^(?:" + pattern + ")$")
 }

@@ -20,7 +20,7 @@ const maxRecent = 128
 type head struct {
 	Changes uint64   `json:"changes"`
 	Recent  []uint64 `json:"recent"` // oldest first
-	// Skipped is the highest id that a restore has ruled out. See SkipIDs.
+	// Skipped is the highest id that a restore or a purge has ruled out. See SkipIDs.
 	Skipped ID `json:"skipped,omitempty"`
 }
 
@@ -49,6 +49,9 @@ func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, e
 	var doubted *Set // what txn was planned from, while it may have landed
 	for {
 		s, err := r.Latest(ctx)
+		if err == nil {
+			err = s.Damage()
+		}
 		switch {
 		case err != nil && doubted != nil:
 			return none, fmt.Errorf("%w: %v", catalog.ErrUnknown, err)
@@ -62,15 +65,21 @@ func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, e
 			var e edit
 			if result, e, err = plan(s); err != nil {
 				return none, err
-			} else if e.subject == nil {
+			}
+			ops := e.ops()
+			if len(ops) == 0 {
 				return result, nil
 			}
+			next := s.head.after(token)
+			if len(e.removed) > 0 {
+				next.Skipped = s.lastID // or the highest id would be given out again
+			}
 			doubted, txn = nil, catalog.Txn{
-				If:   append(r.cfg.Cluster.Guard(cluster.NoObjects), catalog.Unchanged(headKey, s.revision)),
-				Then: append(e.ops(), catalog.Put(headKey, headFormat.Marshal(s.head.after(token)))),
+				If:   []catalog.Cond{catalog.Unchanged(headKey, s.revision)},
+				Then: append(ops, catalog.Put(headKey, headFormat.Marshal(next))),
 			}
 		}
-		switch _, err = r.cfg.Catalog.Commit(ctx, txn); {
+		switch _, err = r.cfg.Cluster.Commit(ctx, cluster.NoObjects, txn); {
 		case err == nil:
 			return result, nil
 		case errors.Is(err, catalog.ErrUnknown):

@@ -10,11 +10,24 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
+// A scene is a cluster with one node, which others may join.
+type scene struct {
+	*Registry
+	catalog catalog.Catalog
+	store   objstore.Store
+}
+
+func newScene() scene {
+	cat, store := catalog.NewMemory(), objstore.NewMemory()
+	return scene{New(join(cat, store)), cat, store}
+}
+
 // hooked returns a second node, whose first commit goes to hook.
-func hooked(t *testing.T, cfg Config, hook func(send func() (catalog.Result, error)) error) *Registry {
-	faulty := catalog.NewFaulty(cfg.Catalog, 1, catalog.Faults{})
+func hooked(t *testing.T, s scene, hook func(send func() (catalog.Result, error)) error) *Registry {
+	faulty := catalog.NewFaulty(s.catalog, 1, catalog.Faults{})
 	t.Cleanup(faulty.Close)
 	first := true
 	faulty.SetHook(func(_ context.Context, _ catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
@@ -24,15 +37,14 @@ func hooked(t *testing.T, cfg Config, hook func(send func() (catalog.Result, err
 		first = false
 		return catalog.Result{}, hook(send)
 	})
-	cfg.Catalog = faulty
-	return New(cfg)
+	return New(join(faulty, s.store))
 }
 
 func TestAChangeWhoseReplyIsLostIsNotMadeTwice(t *testing.T) {
-	other := New(newConfig())
+	other := newScene()
 	must(other.Register(ctx, "s", record("a")))
 	must(other.Register(ctx, "s", record("a", "b?")))
-	r := hooked(t, other.cfg, func(send func() (catalog.Result, error)) error {
+	r := hooked(t, other, func(send func() (catalog.Result, error)) error {
 		must(send())
 		must(other.SetLevel(ctx, "unrelated", None))
 		return catalog.ErrUnknown
@@ -44,10 +56,10 @@ func TestAChangeWhoseReplyIsLostIsNotMadeTwice(t *testing.T) {
 }
 
 func TestAChangeThatIsTooOldToTraceIsReportedAsUnknown(t *testing.T) {
-	other := New(newConfig())
+	other := newScene()
 	must(other.Register(ctx, "s", record("a")))
 	must(other.Register(ctx, "s", record("a", "b?")))
-	r := hooked(t, other.cfg, func(send func() (catalog.Result, error)) error {
+	r := hooked(t, other, func(send func() (catalog.Result, error)) error {
 		must(send())
 		for range maxRecent {
 			must(other.SetLevel(ctx, "unrelated", None))
@@ -59,9 +71,9 @@ func TestAChangeThatIsTooOldToTraceIsReportedAsUnknown(t *testing.T) {
 }
 
 func TestAPausedNodeIsCheckedAgainstWhatCameMeanwhile(t *testing.T) {
-	other := New(newConfig())
+	other := newScene()
 	must(other.Register(ctx, "s", record("a")))
-	r := hooked(t, other.cfg, func(send func() (catalog.Result, error)) error {
+	r := hooked(t, other, func(send func() (catalog.Result, error)) error {
 		must(other.Register(ctx, "s", record("b?")))
 		_, err := send()
 		return err
@@ -71,8 +83,9 @@ func TestAPausedNodeIsCheckedAgainstWhatCameMeanwhile(t *testing.T) {
 
 func TestANodeCannotWriteToAReplacedCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cfg := newConfig()
-		cfg.Catalog = newConfig().Catalog
+		link := &struct{ catalog.Catalog }{catalog.NewMemory()}
+		cfg := join(link, objstore.NewMemory())
+		link.Catalog = newScene().catalog
 		brief, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		r := New(cfg)
@@ -86,17 +99,15 @@ func TestNodesAgreeOnEveryAnswerWhileTheCatalogFails(t *testing.T) {
 	const nodes, each = 4, 15
 	for seed := range uint64(10) {
 		synctest.Test(t, func(t *testing.T) {
-			cfg := newConfig()
-			observer := New(cfg)
+			observer := newScene()
 			var wg sync.WaitGroup
 			for node := range uint64(nodes) {
-				faulty := catalog.NewFaulty(cfg.Catalog, seed*nodes+node, catalog.Faults{
+				faulty := catalog.NewFaulty(observer.catalog, seed*nodes+node, catalog.Faults{})
+				r := New(join(faulty, observer.store))
+				faulty.SetFaults(catalog.Faults{
 					Latency: 5 * time.Millisecond, FailBefore: 0.05, LoseReply: 0.25, LandLate: 0.25, LateBy: 50 * time.Millisecond,
 				})
 				defer faulty.Close()
-				own := cfg
-				own.Catalog = faulty
-				r := New(own)
 				wg.Go(func() {
 					for i := range each {
 						d := record(fmt.Sprintf("n%d_%d?", node, i))

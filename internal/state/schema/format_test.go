@@ -30,8 +30,13 @@ func TestStoredFormatsDoNotChange(t *testing.T) {
 	} {
 		schema := *must(r.Register(ctx, name, d)).Schema
 		schema.ID = 2
-		pin(t, name+".bin", schemaFormat, schema)
+		pin(t, name+".bin", schemaFormat.At(1), schema)
+		golden.Equal(t, name+".bin", schema.encode())
 	}
+	tagged := Draft{Text: `"int"`, Metadata: &Metadata{Tags: map[string][]string{"a": {"PII"}}, Properties: map[string]string{"p": "q"}, Sensitive: []string{"p"}}}
+	schema := *must(r.Register(ctx, "tagged", tagged)).Schema
+	pin(t, "metadata.bin", schemaFormat, schema)
+	golden.Equal(t, "metadata.bin", schema.encode())
 	pin(t, "subject.bin", subjectFormat, Subject{
 		Name: "orders-value", Versions: []Version{{1, 7, Purged}, {2, 8, Deleted}, {3, 9, Live}},
 		Level: Full, Mode: ReadOnly, Retired: []ID{7, 8}, Topic: topic.ID{1},
@@ -42,15 +47,15 @@ func TestStoredFormatsDoNotChange(t *testing.T) {
 func FuzzASetThatDecodesCanBeUsed(f *testing.F) {
 	f.Add(`{"id":1,"type":"AVRO","text":"\"int\"","references":[{"id":1},{"id":5}]}`, `{"name":"s","versions":[{"number":1,"id":1}],"retired":[3]}`)
 	f.Fuzz(func(t *testing.T, schema, subject string) {
-		s, err := new(Set).next([]catalog.Item{
+		s := new(Set).next([]catalog.Item{
 			{Key: idKey(1), Value: schemaFormat.Seal([]byte(schema))},
 			{Key: subjectPrefix + "s", Value: subjectFormat.Seal([]byte(subject))},
 		})
-		if err != nil {
+		if s.Damage() != nil {
 			return
 		}
 		_, _ = grow(shred.Layout{}, s.tableSchemas("s", topic.ID{}), func(shred.Schema, error) {})
-		_, _, _ = s.register("s", Draft{}, must(s.resolve(record("a"), Live)))
+		_, _, _ = s.register(t.Context(), "s", Draft{}, must(s.resolve(record("a"), Live)))
 		_, _, _ = s.deleteSubject("s", false, topic.ID{})
 	})
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,29 +25,50 @@ const (
 var levels = []Level{None, Backward, Forward, Full, BackwardTransitive, ForwardTransitive, FullTransitive}
 
 // incompatibilities compares c with the versions that level picks from those given.
-func (s *Set) incompatibilities(c candidate, versions []Version, level Level) (reasons []string, err error) {
+func (s *Set) incompatibilities(ctx context.Context, c candidate, versions []Version, level Level) ([]string, error) {
 	direction, transitive := strings.CutSuffix(string(level), "_TRANSITIVE")
 	if level == None {
 		return nil, nil
 	}
 	for _, v := range slices.Backward(versions) {
-		old, err := s.Parse(s.byID[v.ID])
-		if err != nil {
-			return nil, fmt.Errorf("version %d: %w", v.Number, err)
+		// A subject may have thousands of versions.
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
-		if Level(direction) != Forward {
-			for _, reason := range c.parsed.CannotRead(old) {
-				reasons = append(reasons, fmt.Sprintf("the new schema cannot read version %d: %s", v.Number, reason))
-			}
-		}
-		if Level(direction) != Backward {
-			for _, reason := range old.CannotRead(c.parsed) {
-				reasons = append(reasons, fmt.Sprintf("version %d cannot read the new schema: %s", v.Number, reason))
-			}
-		}
-		if !transitive || len(reasons) > 0 {
-			break
+		reasons, err := s.compare(c, comparison{v, Level(direction)})
+		if err != nil || len(reasons) > 0 || !transitive {
+			return reasons, err
 		}
 	}
+	return nil, nil
+}
+
+// A comparison is of a candidate with one version.
+type comparison struct {
+	version   Version
+	direction Level // not transitive
+}
+
+func (s *Set) compare(c candidate, with comparison) ([]string, error) {
+	reasons, known := c.compared[with]
+	if known {
+		return reasons, nil
+	}
+	v := with.version
+	old, err := s.Parse(s.byID[v.ID])
+	if err != nil {
+		return nil, fmt.Errorf("version %d: %w", v.Number, err)
+	}
+	if with.direction != Forward {
+		for _, reason := range c.parsed.CannotRead(old) {
+			reasons = append(reasons, fmt.Sprintf("the new schema cannot read version %d: %s", v.Number, reason))
+		}
+	}
+	if with.direction != Backward {
+		for _, reason := range old.CannotRead(c.parsed) {
+			reasons = append(reasons, fmt.Sprintf("version %d cannot read the new schema: %s", v.Number, reason))
+		}
+	}
+	c.compared[with] = reasons
 	return reasons, nil
 }

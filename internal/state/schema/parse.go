@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/idl"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -17,6 +18,7 @@ type Draft struct {
 	Type       shred.Type // empty means Avro
 	Text       string
 	References []Reference
+	Metadata   *Metadata // nil if there is none
 
 	// Only a subject in Import mode takes these.
 	ID      ID
@@ -27,6 +29,10 @@ type Draft struct {
 type candidate struct {
 	*Schema
 	parsed *idl.Schema
+	// bare is the GUID that it would have without its metadata.
+	bare uuid.UUID
+	// compared remembers verdicts, which never change.
+	compared map[comparison][]string
 }
 
 // resolve parses d. Its references may be deleted as far as upto.
@@ -44,8 +50,8 @@ func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 		r.Version, r.ID = v.Number, v.ID
 	}
 	needs := s.needs(schema)
-	if len(needs) > maxReferences {
-		return candidate{}, fmt.Errorf("%w: it needs more than %d other schemas", shred.ErrInvalid, maxReferences)
+	if err := s.checkNeeds(schema, needs); err != nil {
+		return candidate{}, err
 	}
 	parsed, err := idl.Parse(schema.Type, schema.Text, needs)
 	if err != nil {
@@ -55,12 +61,75 @@ func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 	for _, r := range slices.SortedFunc(slices.Values(schema.References), func(a, b Reference) int { return cmp.Compare(a.Name, b.Name) }) {
 		identity = fmt.Appendf(identity, " %q %q %d", r.Name, r.Subject, r.Version)
 	}
-	schema.Text, schema.GUID = parsed.Text, uuid.NewHash(sha256.New(), uuid.Nil, identity, 8)
-	return candidate{schema, parsed}, nil
+	schema.Text = parsed.Text
+	schema.Metadata = d.Metadata
+	c := candidate{Schema: schema, parsed: parsed, bare: uuid.NewHash(sha256.New(), uuid.Nil, identity, 8), compared: map[comparison][]string{}}
+	if len(envelope.JSON(d.Metadata)) > maxMetadataBytes {
+		return candidate{}, fmt.Errorf("%w: its metadata has more than %d bytes", shred.ErrInvalid, maxMetadataBytes)
+	}
+	schema.GUID = c.guidWith(d.Metadata)
+	return c, nil
+}
+
+// checkNeeds refuses a schema whose references are too dear to parse.
+func (s *Set) checkNeeds(schema *Schema, needs []shred.Reference) error {
+	if len(needs) > maxReferences {
+		return fmt.Errorf("%w: it needs more than %d other schemas", shred.ErrInvalid, maxReferences)
+	}
+	if textBytes(needs) > maxNeededBytes {
+		return fmt.Errorf("%w: the schemas that it needs have more than %d bytes", shred.ErrInvalid, maxNeededBytes)
+	}
+	if schema.Type != shred.Avro {
+		return nil
+	}
+	// The Avro parser reads a text again for each other that needs it.
+	parsedBytes := 0
+	s.eachNeeded(schema, func(_ Reference, target *Schema) {
+		parsedBytes += len(target.Text) + textBytes(s.needs(target))
+	})
+	if parsedBytes > maxNeededBytes {
+		return fmt.Errorf("%w: the schemas that it needs, each with those that it needs in turn, have more than %d bytes", shred.ErrInvalid, maxNeededBytes)
+	}
+	return nil
+}
+
+func textBytes(references []shred.Reference) (total int) {
+	for _, r := range references {
+		total += len(r.Text)
+	}
+	return total
+}
+
+// resolveAgain is resolve for a draft that gave c in an earlier Set. It parses only if
+// a reference now leads elsewhere.
+func (s *Set) resolveAgain(d Draft, c candidate) (candidate, error) {
+	for i, r := range d.References {
+		v, err := s.Version(r.Subject, r.Version, Live)
+		if err != nil || v.Number != c.References[i].Version || v.ID != c.References[i].ID {
+			return s.resolve(d, Live)
+		}
+	}
+	c.Schema = new(*c.Schema) // registering gives it an id
+	return c, nil
+}
+
+// guidWith returns the GUID that c would have with other metadata.
+func (c candidate) guidWith(m *Metadata) uuid.UUID {
+	if m == nil {
+		return c.bare
+	}
+	return uuid.NewHash(sha256.New(), c.bare, envelope.JSON(m), 8)
 }
 
 // needs returns all that a schema refers to, each after those that it uses.
 func (s *Set) needs(schema *Schema) (all []shred.Reference) {
+	s.eachNeeded(schema, func(r Reference, target *Schema) {
+		all = append(all, shred.Reference{Name: r.Name, Text: target.Text})
+	})
+	return all
+}
+
+func (s *Set) eachNeeded(schema *Schema, found func(Reference, *Schema)) {
 	seen := map[Reference]bool{}
 	var visit func(*Schema)
 	visit = func(schema *Schema) {
@@ -68,12 +137,11 @@ func (s *Set) needs(schema *Schema) (all []shred.Reference) {
 			if target := s.byID[r.ID]; target != nil && !seen[r] {
 				seen[r] = true
 				visit(target)
-				all = append(all, shred.Reference{Name: r.Name, Text: target.Text})
+				found(r, target)
 			}
 		}
 	}
 	visit(schema)
-	return all
 }
 
 // Parse parses one of the Set's schemas.
@@ -97,9 +165,12 @@ func (s *Set) Find(subject string, d Draft, upto State) (Version, error) {
 	return Version{}, fmt.Errorf("%w under %s", ErrNoSchema, subject)
 }
 
+// match lets a candidate without metadata stand for a version with any, since a
+// serializer knows only the text.
 func (s *Set) match(versions []Version, c candidate) (Version, bool) {
 	for _, v := range slices.Backward(versions) {
-		if s.byID[v.ID].GUID == c.GUID {
+		stored := s.byID[v.ID]
+		if stored.GUID == c.guidWith(cmp.Or(c.Metadata, stored.Metadata)) {
 			return v, true
 		}
 	}

@@ -1,15 +1,19 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -19,9 +23,12 @@ const maxRefusals = 1024
 
 // Config is what a Registry needs.
 type Config struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
+	// Secured keeps one topic's schemas out of the tables of others.
+	Secured bool
+	Limits  *limit.Guard
 	Logger  *slog.Logger
 }
 
@@ -33,8 +40,7 @@ type Registry struct {
 	cfg     Config
 	mirror  *catalog.Mirror
 	current atomic.Pointer[Set]
-	broken  atomic.Pointer[error] // why the newest state could not be decoded
-	turn    chan struct{}         // this node's changes queue, and do not collide
+	turn    chan struct{} // this node's changes queue, and do not collide
 	refused *lru.Cache[refusal, struct{}]
 }
 
@@ -43,12 +49,10 @@ func New(cfg Config) *Registry {
 	r := &Registry{cfg: cfg, turn: make(chan struct{}, 1)}
 	r.refused, _ = lru.New[refusal, struct{}](maxRefusals) // fails only for a size below one
 	r.current.Store(new(Set))
-	r.broken.Store(new(error))
 	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: Keys, Sentinel: headKey, OnChange: func(items []catalog.Item) {
-		set, err := r.Current().next(items)
-		if r.broken.Store(&err); err != nil {
-			cfg.Logger.Error("cannot read the schemas", "error", err)
-			return
+		set := r.Current().next(items)
+		if err := set.Damage(); err != nil {
+			cfg.Logger.Error("some schemas cannot be read; the others are served, and changes are refused", "error", err)
 		}
 		r.current.Store(set)
 	}})
@@ -61,12 +65,7 @@ func (r *Registry) Current() *Set { return r.current.Load() }
 
 // Sync brings Current up to the moment of the call. It costs one small read,
 // shared with other callers.
-func (r *Registry) Sync(ctx context.Context) error {
-	if err := r.mirror.Sync(ctx); err != nil {
-		return err
-	}
-	return *r.broken.Load()
-}
+func (r *Registry) Sync(ctx context.Context) error { return r.mirror.Sync(ctx) }
 
 // Latest returns a Set with every change that was made before the call.
 func (r *Registry) Latest(ctx context.Context) (*Set, error) {
@@ -97,20 +96,54 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 	if v, err := s.Find(subject, d, Live); err == nil && d.ID <= 0 {
 		return Registered{s.byID[v.ID], v.Number}, nil
 	}
+
+	// All of this node's changes wait for the one whose turn it is. So the dear work is
+	// done before, and its turn finds the verdicts remembered.
+	early, err := s.resolve(d, Live)
+	if err != nil {
+		return Registered{}, cmp.Or(s.Damage(), err)
+	}
+	_, _ = s.incompatibilities(ctx, early, s.Subject(subject).Upto(Live), s.Level(subject))
+	earlyValuesErr := s.checkValues(subject, early)
+
 	return change(ctx, r, func(s *Set) (Registered, edit, error) {
-		c, err := s.resolve(d, Live)
+		c, err := s.resolveAgain(d, early)
 		if err != nil {
 			return Registered{}, edit{}, err
 		}
-		v, e, err := s.register(subject, d, c)
+		valuesErr := earlyValuesErr
+		if c.parsed != early.parsed {
+			valuesErr = s.checkValues(subject, c)
+		}
+		v, e, err := s.register(ctx, subject, d, c)
 		if err == nil && e.subject != nil {
-			err = r.checkTable(ctx, s, subject, v.ID, c)
+			err = cmp.Or(r.checkLevel(c), valuesErr)
+		}
+		if err == nil && e.subject != nil {
+			err = r.charge(ctx, s, e)
 		}
 		if e.schema != nil {
 			return Registered{e.schema, v.Number}, e, err
 		}
 		return Registered{s.byID[v.ID], v.Number}, e, err
 	})
+}
+
+// checkLevel refuses what a node of the cluster's format level would drop or fail to parse.
+func (r *Registry) checkLevel(c candidate) error {
+	if r.cfg.Cluster.Level() >= level.EverySchema {
+		return nil
+	}
+	const remedy = "needs format level %d: see `tarn upgrade`"
+	if c.Metadata != nil {
+		return fmt.Errorf("%w: metadata "+remedy, ErrNotPermitted, level.EverySchema)
+	}
+	for _, path := range c.parsed.AddedImports() {
+		if !slices.ContainsFunc(c.References, func(r Reference) bool { return r.Name == path }) {
+			return fmt.Errorf("%w: importing %s without a reference "+remedy, ErrNotPermitted, path, level.EverySchema)
+		}
+	}
+	return nil
 }
 
 // AllVersions asks Check for the versions that the subject's level picks.
@@ -121,6 +154,9 @@ const AllVersions = 0
 func (r *Registry) Check(ctx context.Context, subject string, number int, d Draft) ([]string, error) {
 	s, err := r.Latest(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.Damage(); err != nil {
 		return nil, err
 	}
 	versions := s.Subject(subject).Upto(Live)
@@ -135,18 +171,11 @@ func (r *Registry) Check(ctx context.Context, subject string, number int, d Draf
 	if err != nil {
 		return nil, err
 	}
-	reasons, err := s.incompatibilities(c, versions, s.Level(subject))
+	reasons, err := s.incompatibilities(ctx, c, versions, s.Level(subject))
 	if err != nil || len(reasons) > 0 {
 		return reasons, err
 	}
-	id := s.lastID + 1
-	if same := s.byGUID[c.GUID]; same != nil {
-		id = same.ID
-	}
-	if err = r.checkTable(ctx, s, subject, id, c); errors.Is(err, shred.ErrNotTable) {
-		return []string{err.Error()}, nil
-	}
-	return nil, err
+	return nil, s.checkValues(subject, c)
 }
 
 // DeleteSubject deletes all of a subject's versions and returns their numbers.
@@ -175,10 +204,22 @@ func (r *Registry) DeleteVersion(ctx context.Context, subject string, number int
 // SetLevel sets the level of a subject or of Global, or with "" removes it.
 // It returns the one that was set before.
 func (r *Registry) SetLevel(ctx context.Context, subject string, level Level) (Level, error) {
-	return change(ctx, r, func(s *Set) (Level, edit, error) { return s.setLevel(subject, level) })
+	return change(ctx, r, func(s *Set) (Level, edit, error) {
+		old, e, err := s.setLevel(subject, level)
+		if err == nil {
+			err = r.charge(ctx, s, e)
+		}
+		return old, e, err
+	})
 }
 
 // SetMode is SetLevel for modes. Without force, only what is empty can begin an Import.
 func (r *Registry) SetMode(ctx context.Context, subject string, mode Mode, force bool) (Mode, error) {
-	return change(ctx, r, func(s *Set) (Mode, edit, error) { return s.setMode(subject, mode, force) })
+	return change(ctx, r, func(s *Set) (Mode, edit, error) {
+		old, e, err := s.setMode(subject, mode, force)
+		if err == nil {
+			err = r.charge(ctx, s, e)
+		}
+		return old, e, err
+	})
 }

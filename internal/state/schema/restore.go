@@ -12,12 +12,15 @@ const restoreGap = 1_000_000
 // Keys is the part of the catalog that the registry keeps.
 var Keys = catalog.Prefix(prefix)
 
+// SentinelKey is the one of Keys that every change must rewrite, or nodes miss it.
+const SentinelKey = headKey
+
 // SkipIDs takes the items of Keys from a backup. Producers and stored events may
 // carry ids that are newer than those. It returns the write that keeps any such
 // id from being given to another schema, and the range that it rules out.
 func SkipIDs(items []catalog.Item) (op catalog.Op, first, last ID, err error) {
-	s, err := new(Set).next(items)
-	if err != nil {
+	s := new(Set).next(items)
+	if err := s.Damage(); err != nil {
 		return op, 0, 0, err
 	}
 	h := s.head

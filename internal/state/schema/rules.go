@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -17,18 +18,32 @@ import (
 type edit struct {
 	subject *Subject // replaces the one of its name
 	schema  *Schema  // is new
+	removed []string // keys that are purged; such an edit has nothing else
 }
 
-func (e edit) ops() []catalog.Op {
+func (e edit) ops() (ops []catalog.Op) {
+	if e.subject == nil {
+		for _, key := range e.removed {
+			ops = append(ops, catalog.Delete(catalog.Key(key)))
+		}
+		return ops
+	}
 	key := subjectPrefix + e.subject.Name
-	ops := []catalog.Op{catalog.Put(key, subjectFormat.Marshal(e.subject))}
-	if s := e.subject; len(s.Versions)+len(s.Retired) == 0 && s.Level == "" && s.Mode == "" {
+	ops = []catalog.Op{catalog.Put(key, subjectFormat.Marshal(e.subject))}
+	if e.subject.empty() {
 		ops[0] = catalog.Delete(catalog.Key(key))
 	}
 	if e.schema != nil {
-		ops = append(ops, catalog.Put(idKey(e.schema.ID), schemaFormat.Marshal(e.schema)))
+		ops = append(ops, catalog.Put(idKey(e.schema.ID), e.schema.encode()))
 	}
 	return ops
+}
+
+func (s *Schema) encode() []byte {
+	if s.Metadata == nil {
+		return schemaFormat.At(1).Marshal(s)
+	}
+	return schemaFormat.Marshal(s)
 }
 
 // copyOf returns a subject that may be changed.
@@ -56,7 +71,7 @@ func (s *Set) checkWritable(subject string) error {
 }
 
 // register makes c a version of a subject, unless it is one already.
-func (s *Set) register(name string, d Draft, c candidate) (Version, edit, error) {
+func (s *Set) register(ctx context.Context, name string, d Draft, c candidate) (Version, edit, error) {
 	subject := s.copyOf(name)
 	if v, ok := s.match(subject.Upto(Live), c); ok && (d.ID <= 0 || d.ID == v.ID) {
 		return v, edit{}, nil
@@ -75,7 +90,7 @@ func (s *Set) register(name string, d Draft, c candidate) (Version, edit, error)
 	if s.Mode(name) == Import {
 		v, err = s.imported(subject, d, c, v)
 	} else {
-		err = s.admit(subject, d, c, v)
+		err = s.admit(ctx, subject, d, c, v)
 	}
 	if err == nil && (v.ID <= 0 || v.Number > math.MaxInt32) {
 		err = fmt.Errorf("%w: the ids or version numbers are used up", ErrNotPermitted)
@@ -92,12 +107,12 @@ func (s *Set) register(name string, d Draft, c candidate) (Version, edit, error)
 	return v, e, nil
 }
 
-func (s *Set) admit(subject *Subject, d Draft, c candidate, next Version) error {
+func (s *Set) admit(ctx context.Context, subject *Subject, d Draft, c candidate, next Version) error {
 	if d.ID > 0 || d.Version > 0 && d.Version != next.Number {
 		return fmt.Errorf("%w: %s must be in import mode to be given an id or a version number", ErrNotPermitted, subject.Name)
 	}
 	level := s.Level(subject.Name)
-	reasons, err := s.incompatibilities(c, subject.Upto(Live), level)
+	reasons, err := s.incompatibilities(ctx, c, subject.Upto(Live), level)
 	if len(reasons) > 0 {
 		return fmt.Errorf("%w for subject %q at level %s: %s", ErrIncompatible, subject.Name, level, strings.Join(reasons, "; "))
 	}

@@ -2,7 +2,7 @@
 // the rules for changing it. See docs/registry.md and docs/formats/registry.md.
 //
 // Stored events name their schema by id, and outlive any subject. So an id is
-// never reused and its schema never removed: deletion only changes subjects.
+// never reused, and deletion only changes subjects. Only an operator's Purge removes a schema.
 package schema
 
 import (
@@ -15,8 +15,8 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-// Why a request is refused. Nothing has changed. A schema that does not parse,
-// or cannot become a table, gives shred.ErrInvalid or shred.ErrNotTable.
+// Why a request is refused. Nothing has changed. A schema that does not parse
+// gives shred.ErrInvalid.
 var (
 	ErrNoSubject         = errors.New("subject not found")
 	ErrNoVersion         = errors.New("version not found")
@@ -37,8 +37,11 @@ const (
 	// MaxTextBytes leaves room in one transaction for the escaped text and its subject.
 	MaxTextBytes = 256 << 10
 	// maxReferences bounds all that one schema needs, directly or not.
-	maxReferences   = 256
-	maxSubjectBytes = 512
+	maxReferences = 256
+	// maxNeededBytes bounds their texts together. One schema counts for each name that it goes by.
+	maxNeededBytes   = 2 << 20
+	maxSubjectBytes  = 512
+	maxMetadataBytes = 32 << 10
 )
 
 // An ID names a schema. Framed values carry it.
@@ -53,6 +56,15 @@ type Schema struct {
 	Type       shred.Type  `json:"type"`
 	Text       string      `json:"text"`
 	References []Reference `json:"references,omitempty"`
+	Metadata   *Metadata   `json:"metadata,omitempty"`
+	User       string      `json:"user,omitempty"` // who registered it first, from level.Owners
+}
+
+// Metadata is what a schema's owner says about it. Tarn keeps it, and acts on none of it.
+type Metadata struct {
+	Tags       map[string][]string `json:"tags,omitempty"` // by the path of a field
+	Properties map[string]string   `json:"properties,omitempty"`
+	Sensitive  []string            `json:"sensitive,omitempty"` // names of properties
 }
 
 // A Reference makes another subject's version available under a name.
@@ -72,11 +84,17 @@ type Subject struct {
 	Versions []Version `json:"versions,omitempty"` // ascending
 	Level    Level     `json:"level,omitempty"`
 	Mode     Mode      `json:"mode,omitempty"`
+	User     string    `json:"user,omitempty"` // who made it, from level.Owners
 
 	// Retired are the schemas that were deleted while the topic with this id
 	// existed. Its events may use them, so its table still gets their columns.
 	Retired []ID     `json:"retired,omitempty"`
 	Topic   topic.ID `json:"topic,omitzero"`
+}
+
+// empty reports whether there is nothing of s to store.
+func (s *Subject) empty() bool {
+	return len(s.Versions)+len(s.Retired) == 0 && s.Level == "" && s.Mode == ""
 }
 
 // A Version is one step in a Subject's history.

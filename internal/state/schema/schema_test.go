@@ -8,7 +8,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/level"
+	kafka "github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -25,9 +28,12 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newConfig() Config {
-	cat, log := catalog.NewMemory(), slog.New(slog.DiscardHandler)
-	member := must(cluster.Join(ctx, cat, objstore.NewMemory()))
+func newConfig() Config { return join(catalog.NewMemory(), objstore.NewMemory()) }
+
+// join returns the Config of one more node.
+func join(cat catalog.Catalog, store objstore.Store) Config {
+	log := slog.New(slog.DiscardHandler)
+	member := must(cluster.Join(ctx, cat, store))
 	return Config{Catalog: cat, Cluster: member, Topics: must(topic.Open(ctx, cat, member, log)), Logger: log}
 }
 
@@ -119,12 +125,11 @@ func TestATableLearnsOfASchemaThatWasDeletedBeforeAnyFold(t *testing.T) {
 	must(r.Register(ctx, "orders-value", record("city")))
 	must(r.DeleteSubject(ctx, "orders-value", false))
 	must(r.DeleteSubject(ctx, "orders-value", true))
-	wantError[Registered](t, shred.ErrNotTable)(r.Register(ctx, "orders-value", record("City")))
-	layout := must(r.Evolve("orders", shred.Layout{}))
+	layout := must(r.Evolve("orders", shred.Layout{}, nil))
 	if got := columnNames(layout); !slices.Equal(got, []string{"city"}) {
 		t.Errorf("columns %v", got)
 	}
-	if again := must(r.Evolve("orders", layout)); again.Version != layout.Version {
+	if again := must(r.Evolve("orders", layout, nil)); again.Version != layout.Version {
 		t.Error("the layout changes with nothing new")
 	}
 
@@ -132,25 +137,91 @@ func TestATableLearnsOfASchemaThatWasDeletedBeforeAnyFold(t *testing.T) {
 	must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
 	must(r.Register(ctx, "orders-value", record("City")))
 	must(0, r.Sync(ctx))
-	if got := columnNames(must(r.Evolve("orders", shred.Layout{}))); !slices.Equal(got, []string{"City"}) {
+	if got := columnNames(must(r.Evolve("orders", shred.Layout{}, nil))); !slices.Equal(got, []string{"City"}) {
 		t.Errorf("a new topic of the same name has the columns %v", got)
 	}
 }
 
-func TestASchemaMustFitTheTableThatExists(t *testing.T) {
+func TestASchemaThatATableCannotTakeIsRegisteredAndHoldsUpNoOther(t *testing.T) {
 	r := New(newConfig())
 	must(r.Register(ctx, "orders-value", record("a")))
 	must(r.Register(ctx, "orders-value", record("a", "City?")))
 	must(r.Register(ctx, "orders-value", record("a", "z?")))
 	orders := must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
 	stored := must(shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 99, Text: record("city", "zone").Text}}))
-	must(r.cfg.Catalog.Commit(ctx, must(index.ReadTable(ctx, r.cfg.Catalog, orders.ID)).SetLayout(stored)))
+	must(r.cfg.Cluster.Commit(ctx, cluster.NoObjects, must(index.ReadTable(ctx, r.cfg.Catalog, orders.ID)).SetLayout(stored)))
 
-	wantError[Registered](t, shred.ErrNotTable)(r.Register(ctx, "orders-value", record("a", "Zone?")))
+	must(r.Register(ctx, "orders-value", record("a", "Zone?")))
 	must(r.Register(ctx, "orders-key", record("_kafka_offset")))
-	layout := must(r.Evolve("orders", stored))
-	if got := columnNames(layout); !slices.Equal(got, []string{"city", "zone", "a", "z"}) || must(r.Evolve("orders", layout)).Version != layout.Version {
+	layout := must(r.Evolve("orders", stored, nil))
+	if got := columnNames(layout); !slices.Equal(got, []string{"city", "zone", "a", "z"}) || must(r.Evolve("orders", layout, nil)).Version != layout.Version {
 		t.Errorf("the version that does not fit should hold up no other: %v", got)
+	}
+
+	// The upgrade gives the table _kafka_extra, and so a place for every field.
+	layout.Extra = true
+	if layout = must(r.Evolve("orders", layout, nil)); len(layout.Plans) != 5 {
+		t.Errorf("%d of 5 schemas have plans", len(layout.Plans))
+	}
+}
+
+func TestATableTakesTheSchemasThatItsEventsNameAndFit(t *testing.T) {
+	for _, secured := range []bool{false, true} {
+		cfg := newConfig()
+		cfg.Secured = secured
+		r := New(cfg)
+		must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
+		must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "pay-roll", Partitions: 1}))
+
+		survey := new(shred.Survey)
+		writer := must(tablefile.NewWriter(shred.Layout{Extra: true}))
+		writer.Survey(survey)
+		for offset, use := range []struct {
+			subject, field string
+			body           []byte
+		}{
+			{"shop.Order", "by_record", []byte{2}},
+			{"orders-shop.Refund", "by_topic_and_record", []byte{2}},
+			{"shop.Unrelated", "not_fitting", []byte{2, 2, 2}},
+			{"pay-roll-value", "of_another_topic", []byte{2}},
+			{"pay-roll-hr.Salary", "of_its_record", []byte{2}},
+		} {
+			id := must(r.Register(ctx, use.subject, record(use.field))).ID
+			value := append([]byte{0, 0, 0, 0, byte(id)}, use.body...)
+			must(0, writer.Add(0, kafka.Offset(offset), 0, &kafka.Record{Value: value}))
+		}
+
+		must(0, r.Sync(ctx))
+		want := []string{"by_record", "by_topic_and_record", "of_another_topic", "of_its_record"}
+		if secured {
+			want = want[:2]
+		}
+		if got := columnNames(must(r.Evolve("orders", shred.Layout{Extra: true}, survey.Schemas()))); !slices.Equal(got, want) {
+			t.Errorf("secured: %t, columns %v", secured, got)
+		}
+	}
+}
+
+func TestMetadataAndBuiltInImportsWaitForTheUpgrade(t *testing.T) {
+	cat, store := catalog.NewMemory(), objstore.NewMemory()
+	must(cluster.JoinAt(ctx, cat, store, level.Oldest))
+	r := New(join(cat, store))
+	owned := record("a")
+	owned.Metadata = &Metadata{Properties: map[string]string{"owner": "billing"}}
+	priced := Draft{Type: shred.Protobuf, Text: `syntax = "proto3"; import "google/type/money.proto"; import "confluent/meta.proto";
+		message M { google.type.Money price = 1 [(confluent.field_meta).tags = "PII"]; }`}
+	wantError[Registered](t, ErrNotPermitted)(r.Register(ctx, "a-value", owned))
+	wantError[Registered](t, ErrNotPermitted)(r.Register(ctx, "b-value", priced))
+
+	must(0, r.cfg.Cluster.RaiseLevel(ctx, level.EverySchema))
+	must(r.Register(ctx, "b-value", priced))
+	first := must(r.Register(ctx, "a-value", owned))
+	if bare := must(r.Register(ctx, "a-value", record("a"))); bare.ID != first.ID || bare.Metadata == nil {
+		t.Errorf("a serializer that knows only the text got %+v", bare.Schema)
+	}
+	owned.Metadata = &Metadata{Properties: map[string]string{"owner": "sales"}}
+	if second := must(r.Register(ctx, "a-value", owned)); second.Version != 2 || second.ID == first.ID {
+		t.Errorf("other metadata gave version %d, id %d", second.Version, second.ID)
 	}
 }
 

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -23,7 +25,7 @@ const (
 )
 
 var (
-	schemaFormat  = envelope.Format{Tag: "SC", Version: 1}
+	schemaFormat  = envelope.Format{Tag: "SC", Version: 2, Oldest: 1} // version 2 has metadata
 	subjectFormat = envelope.Format{Tag: "SU", Version: 1}
 	headFormat    = envelope.Format{Tag: "SH", Version: 1}
 )
@@ -38,10 +40,14 @@ type Set struct {
 	byID     map[ID]*Schema
 	byGUID   map[uuid.UUID]*Schema
 	subjects map[string]*Subject
+	usage    limit.Tally
+	damage   []error
 }
 
 // next decodes items. What has not been written since s is shared with it.
-func (s *Set) next(items []catalog.Item) (*Set, error) {
+//
+// It leaves out what it cannot read, and the subjects that name such a schema.
+func (s *Set) next(items []catalog.Item) *Set {
 	next := &Set{byID: map[ID]*Schema{}, byGUID: map[uuid.UUID]*Schema{}, subjects: map[string]*Subject{}}
 	known := make(map[string]*Schema, len(s.byID))
 	for id, schema := range s.byID {
@@ -49,39 +55,73 @@ func (s *Set) next(items []catalog.Item) (*Set, error) {
 	}
 	for _, item := range items {
 		var err error
-		if name, ok := strings.CutPrefix(item.Key, subjectPrefix); ok {
-			subject := s.subjects[name]
-			if subject == nil || item.Revision > s.revision {
-				subject = new(Subject)
-				err = subjectFormat.Unmarshal(item.Value, subject)
-			}
-			next.subjects[name] = subject
-		} else if item.Key == headKey {
-			next.revision, err = item.Revision, headFormat.Unmarshal(item.Value, &next.head)
-		} else {
-			schema := known[item.Key]
-			if schema == nil {
-				schema = new(Schema)
-				err = schemaFormat.Unmarshal(item.Value, schema)
-			}
-			// An import can give one schema several ids. The lowest is its usual one.
-			next.byID[schema.ID], next.byGUID[schema.GUID] = schema, cmp.Or(next.byGUID[schema.GUID], schema)
-			next.lastID = max(next.lastID, schema.ID)
+		switch name, isSubject := strings.CutPrefix(item.Key, subjectPrefix); {
+		case isSubject && item.Revision <= s.revision && s.subjects[name] != nil:
+			next.subjects[name] = s.subjects[name]
+			next.usage.Add(s.subjects[name].User, cost(item.Value))
+		case isSubject:
+			err = next.takeSubject(name, item.Value)
+		case item.Key == headKey:
+			next.revision = item.Revision
+			err = headFormat.Unmarshal(item.Value, &next.head)
+		case item.Revision <= s.revision:
+			err = next.takeSchema(item, known[item.Key])
+		default: // new, or purged and then imported under the same id
+			err = next.takeSchema(item, nil)
 		}
-		next.lastID = max(next.lastID, next.head.Skipped)
 		if err != nil {
-			return nil, fmt.Errorf("catalog key %q: %w", item.Key, err)
+			next.damage = append(next.damage, fmt.Errorf("catalog key %q: %w", item.Key, err))
 		}
 	}
-	for _, subject := range next.subjects {
+	next.lastID = max(next.lastID, next.head.Skipped)
+
+	for name, subject := range next.subjects {
 		for _, v := range subject.Versions {
 			if next.byID[v.ID] == nil {
-				return nil, fmt.Errorf("%w: subject %q names schema %d, which is missing", envelope.ErrCorrupt, subject.Name, v.ID)
+				next.damage = append(next.damage, fmt.Errorf("%w: subject %q names schema %d, which is missing", envelope.ErrCorrupt, name, v.ID))
+				delete(next.subjects, name)
+				break
 			}
 		}
 	}
-	return next, nil
+	return next
 }
+
+func (s *Set) takeSubject(name string, value []byte) error {
+	subject := new(Subject)
+	if err := subjectFormat.Unmarshal(value, subject); err != nil {
+		return err
+	}
+	if subject.Name != name {
+		return fmt.Errorf("%w: it holds subject %q", envelope.ErrCorrupt, subject.Name)
+	}
+	s.subjects[name] = subject
+	s.usage.Add(subject.User, cost(value))
+	return nil
+}
+
+// takeSchema adds an item's schema, which it decodes unless it is given.
+func (s *Set) takeSchema(item catalog.Item, schema *Schema) error {
+	if schema == nil {
+		schema = new(Schema)
+		if err := schemaFormat.Unmarshal(item.Value, schema); err != nil {
+			return err
+		}
+	}
+	s.byID[schema.ID] = schema
+	s.usage.Add(schema.User, cost(item.Value))
+	// An import can give one schema several ids. The lowest is its usual one.
+	s.byGUID[schema.GUID] = cmp.Or(s.byGUID[schema.GUID], schema)
+	s.lastID = max(s.lastID, schema.ID)
+	return nil
+}
+
+// Damage returns nil if every key could be read. Otherwise a schema or a subject
+// that s lacks may exist all the same, and no change can be decided.
+func (s *Set) Damage() error { return errors.Join(s.damage...) }
+
+// UnreadableKeys counts what Damage reports.
+func (s *Set) UnreadableKeys() int { return len(s.damage) }
 
 // ByID returns a schema, or nil.
 func (s *Set) ByID(id ID) *Schema { return s.byID[id] }

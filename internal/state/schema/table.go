@@ -1,14 +1,15 @@
 package schema
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -18,49 +19,109 @@ const (
 	valueSuffix = "-value"
 	// maxLayoutBytes keeps a layout well within one transaction.
 	maxLayoutBytes = catalog.MaxBytes * 3 / 4
+	// maxTriedBytes bounds the text of the sighted schemas that one Evolve parses. Five bytes
+	// of a value can name any schema, in every fold anew. The rest wait to be sighted again.
+	maxTriedBytes = 512 << 10
 )
 
-// Evolve returns old grown by the schemas of a topic's values, or old itself
-// if it has them all. Call Sync first.
+// Evolve returns old grown by the schemas of a topic's values, or old itself if it has
+// them all. Those are the schemas of its subject, and any others that its events
+// have been seen to name. Call Sync first.
 //
-// Registration refuses what a table cannot take. A schema that slips through
-// all the same, say after an upgrade, is left out so that it holds up no other.
-func (r *Registry) Evolve(topicName string, old shred.Layout) (shred.Layout, error) {
+// A schema that the table cannot take is left out, so that it holds up no other.
+// From format level 2 that takes a layout that has grown too large.
+func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.Sighted) (shred.Layout, error) {
 	var owner topic.ID
 	if t := r.cfg.Topics.Current().ByName(topicName); t != nil {
 		owner = t.ID
 	}
-	schemas := slices.DeleteFunc(r.Current().tableSchemas(topicName+valueSuffix, owner), func(s shred.Schema) bool {
-		return r.refused.Contains(refusal{owner, s.ID})
-	})
+	isRefused := func(s shred.Schema) bool { return r.refused.Contains(refusal{owner, s.ID, old.Extra}) }
+
+	s := r.Current()
+	schemas := slices.DeleteFunc(s.tableSchemas(topicName+valueSuffix, owner), isRefused)
+	triedBytes := 0
+	for _, seen := range sighted {
+		if triedBytes > maxTriedBytes {
+			break
+		}
+		found := cmp.Or(s.byID[ID(seen.Name.ID)], s.byGUID[seen.Name.GUID])
+		if found == nil || !old.Lacks(seen.Name) || r.isAnotherTopics(s, found.ID, topicName) {
+			continue
+		}
+		named := s.forTable(found.ID, found)
+		named.NamedOnly = true
+		named.GUID = seen.Name.GUID
+		switch {
+		case isRefused(named):
+		case old.Knows(named.ID):
+			schemas = append(schemas, named)
+		default:
+			triedBytes += len(named.Text) + textBytes(named.References)
+			if seen.Fits(named) {
+				schemas = append(schemas, named)
+			}
+		}
+	}
 	return grow(old, schemas, func(s shred.Schema, err error) {
-		r.refused.Add(refusal{owner, s.ID}, struct{}{})
+		r.refused.Add(refusal{owner, s.ID, old.Extra}, struct{}{})
 		r.cfg.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", topicName, "schema", s.ID, "error", err)
 	})
 }
 
-// A refusal is final, because a layout only grows.
+// isAnotherTopics reports whether typing a topic's rows by a schema would show its
+// fields to users who may not read it. A subject that is named after no topic is shared.
+func (r *Registry) isAnotherTopics(s *Set, id ID, topicName string) bool {
+	if !r.cfg.Secured {
+		return false
+	}
+	topics := r.cfg.Topics.Current()
+	for _, subject := range s.subjects {
+		if !slices.ContainsFunc(subject.Versions, func(v Version) bool { return v.ID == id }) {
+			continue
+		}
+		// Both of the naming strategies that use a topic end with a part that has no hyphen.
+		hyphen := strings.LastIndexByte(subject.Name, '-')
+		named := subject.Name[:max(hyphen, 0)]
+		ofATopic := topics.ByName(named) != nil || strings.HasSuffix(subject.Name, valueSuffix) || strings.HasSuffix(subject.Name, "-key")
+		if named == topicName || !ofATopic {
+			return false
+		}
+	}
+	return true
+}
+
+// A refusal is final, because a layout only grows. Only gaining _kafka_extra makes room.
 type refusal struct {
 	topic  topic.ID
 	schema int
+	extra  bool
 }
 
-// grow is shred.Evolve without the schemas that it refuses.
+// grow is shred.Evolve without the schemas that do not fit.
 func grow(old shred.Layout, schemas []shred.Schema, refuse func(shred.Schema, error)) (shred.Layout, error) {
-	if layout, err := shred.Evolve(old, schemas); err == nil {
+	if layout, err := evolve(old, schemas); err == nil {
 		return layout, nil
 	}
 	var taken []shred.Schema
 	trial := old
 	for _, s := range schemas {
 		var err error
-		if trial, err = shred.Evolve(trial, []shred.Schema{s}); err != nil {
+		if trial, err = evolve(trial, []shred.Schema{s}); err != nil {
 			refuse(s, err)
 		} else {
 			taken = append(taken, s)
 		}
 	}
 	return shred.Evolve(old, taken)
+}
+
+// evolve is shred.Evolve within maxLayoutBytes.
+func evolve(old shred.Layout, schemas []shred.Schema) (shred.Layout, error) {
+	layout, err := shred.Evolve(old, schemas)
+	if err == nil && len(layout.Plans) > len(old.Plans) && len(envelope.JSON(layout)) > maxLayoutBytes {
+		return old, fmt.Errorf("%w: with all earlier versions, describing the table takes more than %d bytes", shred.ErrNotTable, maxLayoutBytes)
+	}
+	return layout, err
 }
 
 // tableSchemas returns the schemas that a topic's values may use. Live ones
@@ -101,30 +162,15 @@ func (r *Registry) owner(ctx context.Context, subject string) (topic.ID, error) 
 	return topic.ID{}, nil
 }
 
-// checkTable tries c on the subject's table, or on an empty one if the topic
-// is yet to come. The layout needs no guard in the commit: it can only grow by
-// schemas of s, and those are all tried here.
-func (r *Registry) checkTable(ctx context.Context, s *Set, subject string, id ID, c candidate) error {
+// checkValues refuses a schema for a topic's values that its table's parser finds invalid,
+// as for a $ref that leads nowhere. No limit of the table refuses one.
+func (s *Set) checkValues(subject string, c candidate) error {
 	if !strings.HasSuffix(subject, valueSuffix) {
 		return nil
 	}
-	owner, err := r.owner(ctx, subject)
-	if err != nil {
+	_, err := shred.Evolve(shred.Layout{Extra: true}, []shred.Schema{s.forTable(1, c.Schema)})
+	if errors.Is(err, shred.ErrInvalid) {
 		return err
-	}
-	table, err := index.ReadTable(ctx, r.cfg.Catalog, owner)
-	if err != nil {
-		return err
-	}
-	layout, err := grow(table.Layout, s.tableSchemas(subject, owner), func(shred.Schema, error) {})
-	if err != nil {
-		return err
-	}
-	if layout, err = shred.Evolve(layout, []shred.Schema{s.forTable(id, c.Schema)}); err != nil {
-		return err
-	}
-	if stored, err := json.Marshal(layout); err != nil || len(stored) > maxLayoutBytes {
-		return fmt.Errorf("%w: with all earlier versions, describing the table takes more than %d bytes", shred.ErrNotTable, maxLayoutBytes)
 	}
 	return nil
 }

@@ -18,7 +18,8 @@ type Census struct {
 }
 
 // Objects returns all that s names, through old snapshots too: metadata,
-// manifest lists, manifests and data files. A name may be repeated.
+// manifest lists, manifests and data files. A name may be repeated. Files that
+// were removed as lost or damaged are left out, though older snapshots list them.
 //
 // It reads no more than two manifest lists. Every manifest is in the oldest
 // snapshot or was written by a later one, and every file is in the current
@@ -39,7 +40,7 @@ func (c *Census) Objects(ctx context.Context, s State) ([]string, error) {
 	for _, earlier := range metadata.Log {
 		object, err := c.Bucket.Object(earlier.URL)
 		if err != nil {
-			return nil, naming(s.Metadata, err)
+			return nil, damage(s.Metadata, err)
 		}
 		names = append(names, object)
 	}
@@ -50,14 +51,17 @@ func (c *Census) Objects(ctx context.Context, s State) ([]string, error) {
 	for i, snapshot := range metadata.Snapshots {
 		list, err := c.Bucket.Object(snapshot.ListURL)
 		if err != nil {
-			return nil, naming(s.Metadata, err)
+			return nil, damage(s.Metadata, err)
 		}
 		names = append(names, list)
+		if snapshot.Summary.Holes > 0 {
+			names = append(names, rangesOf(list))
+		}
 		for n := range snapshot.Summary.Manifests {
 			names = append(names, manifestOf(list, n))
 		}
 		if i == 0 && list != s.List {
-			oldest, err := c.List(ctx, list)
+			oldest, err := c.checkedList(ctx, list)
 			if err != nil {
 				return nil, err
 			}
@@ -65,7 +69,7 @@ func (c *Census) Objects(ctx context.Context, s State) ([]string, error) {
 				names = append(names, m.Object)
 			}
 		}
-		if i > 0 && snapshot.Summary.DeletedFiles > 0 {
+		if i > 0 && snapshot.Summary.DeletedFiles > 0 && !snapshot.Summary.Damaged {
 			counts[manifestOf(list, 0)] = int(snapshot.Summary.DeletedFiles)
 		}
 	}
@@ -82,7 +86,7 @@ func (c *Census) filesOf(ctx context.Context, counts map[string]int) ([]string, 
 		manifests = append(manifests, manifest)
 		if files[i] = c.files[manifest]; files[i] == nil {
 			group.Go(func() error {
-				entries, err := c.entries(ctx, manifest, count, c.Bucket.DecodeManifestLean)
+				entries, err := c.countedEntries(ctx, manifest, count)
 				if err == nil {
 					files[i] = objectsOf(entries)
 				}
@@ -96,6 +100,18 @@ func (c *Census) filesOf(ctx context.Context, counts map[string]int) ([]string, 
 		c.files[manifest] = files[i]
 	}
 	return slices.Concat(files...), err
+}
+
+// countedEntries reads a manifest whose line is not at hand. It checks the count,
+// because Avro with no checksum that is cut between blocks is valid.
+func (r Reader) countedEntries(ctx context.Context, manifest string, count int) ([]iceberg.Entry, error) {
+	return read(ctx, r, manifest, func(data []byte) ([]iceberg.Entry, error) {
+		entries, err := r.Bucket.DecodeManifestLean(data)
+		if err == nil && len(entries) != count {
+			return nil, corrupt("it has %d entries, not %d", len(entries), count)
+		}
+		return entries, err
+	})
 }
 
 func objectsOf(entries []iceberg.Entry) []string {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 )
@@ -30,7 +31,7 @@ type draft struct {
 
 // apply adds one snapshot.
 func (d *draft) apply(ctx context.Context, c Change) error {
-	if len(c.Add)+len(c.Remove) == 0 {
+	if c.IsZero() {
 		return nil
 	}
 	d.List, d.written = d.folder()+d.cfg.Cluster.NewName()+listSuffix, nil
@@ -38,6 +39,9 @@ func (d *draft) apply(ctx context.Context, c Change) error {
 		ID: iceberg.NewSnapshotID(), ParentID: d.SnapshotID, Sequence: d.Sequence + 1,
 		SchemaID: d.schema.ID, ListURL: d.reader.Bucket.URL(d.List),
 	}
+	d.next.Summary.Damaged = c.Damaged
+	NameRanges(&d.next, d.reader.Bucket, d.List, c.Ranges, d.uploads)
+	d.Holes = d.next.Summary.Holes
 	plan := planRewrite(d.manifests, c)
 	if err := d.read(ctx, slices.Concat(plan.searched, slices.Concat(plan.merged...))); err != nil {
 		return err
@@ -50,6 +54,7 @@ func (d *draft) apply(ctx context.Context, c Change) error {
 	for i, f := range c.Add {
 		added[i] = iceberg.Entry{Status: iceberg.Added, SnapshotID: d.next.ID, Sequence: d.next.Sequence, DataFile: f}
 		d.NewestMs = max(d.NewestMs, f.NewestMs())
+		d.ExtraRows += column.Filled(f.Stats, column.ExtraID)
 	}
 	// New files come first: Spark's streaming offsets count through the list.
 	d.writeByHour(added)
@@ -63,7 +68,7 @@ func (d *draft) apply(ctx context.Context, c Change) error {
 	}
 	older := slices.Concat(plan.kept, untouched)
 	slices.SortStableFunc(older, func(a, b iceberg.Manifest) int { return cmp.Compare(b.MaxHour, a.MaxHour) })
-	return d.finish(slices.Concat(d.written, older))
+	return d.finish(slices.Concat(d.written, older), c.Dropped)
 }
 
 // remove writes the manifest that records the removal of files. It returns the
@@ -81,6 +86,7 @@ func (d *draft) remove(searched []iceberg.Manifest, files []iceberg.DataFile) (u
 				return false
 			}
 			delete(wanted, e.Object)
+			d.ExtraRows -= column.Filled(e.Stats, column.ExtraID)
 			e.Status, e.SnapshotID, e.Stats, e.Splits = iceberg.Deleted, d.next.ID, nil, nil
 			removed = append(removed, e)
 			return true
@@ -92,7 +98,7 @@ func (d *draft) remove(searched []iceberg.Manifest, files []iceberg.DataFile) (u
 		}
 	}
 	for object := range wanted {
-		return nil, nil, fmt.Errorf("cannot remove %s, which it does not have", object)
+		return nil, nil, fmt.Errorf("%w: no manifest has %s, which is to be removed", ErrDamaged, object)
 	}
 	d.write(removed)
 	return untouched, survivors, nil
@@ -109,6 +115,13 @@ func appendExisting(dst, entries []iceberg.Entry) []iceberg.Entry {
 // writeByHour writes entries so that an hour with many files has manifests of
 // its own, which queries of other hours skip. Thin hours share one.
 func (d *draft) writeByHour(entries []iceberg.Entry) {
+	for _, part := range splitByHour(entries) {
+		d.write(part)
+	}
+}
+
+// splitByHour sorts entries, and divides them among manifests.
+func splitByHour(entries []iceberg.Entry) (parts [][]iceberg.Entry) {
 	slices.SortStableFunc(entries, func(a, b iceberg.Entry) int { return cmp.Compare(a.Hour, b.Hour) })
 	for len(entries) > 0 {
 		n := min(len(entries), thinFiles)
@@ -118,9 +131,10 @@ func (d *draft) writeByHour(entries []iceberg.Entry) {
 		if last := entries[n-1].Hour; n > thinFiles && last != entries[0].Hour {
 			n = slices.IndexFunc(entries, func(e iceberg.Entry) bool { return e.Hour == last })
 		}
-		d.write(entries[:n:n])
+		parts = append(parts, entries[:n:n])
 		entries = entries[n:]
 	}
+	return parts
 }
 
 // write adds a manifest to the snapshot, and its entries to the summary.
@@ -143,17 +157,19 @@ func (d *draft) write(entries []iceberg.Entry) {
 }
 
 // finish writes the snapshot's manifest list, and makes the snapshot current.
-func (d *draft) finish(manifests []iceberg.Manifest) error {
+func (d *draft) finish(manifests []iceberg.Manifest, dropped int64) error {
 	s := &d.next.Summary
 	switch {
 	case s.DeletedFiles == 0:
 		s.Operation = iceberg.Append
 	case s.AddedFiles == 0:
 		s.Operation = iceberg.Delete
-	case s.AddedRows == s.DeletedRows:
+	case s.AddedRows+dropped != s.DeletedRows:
+		return fmt.Errorf("cannot replace %d rows with %d, and drop %d", s.DeletedRows, s.AddedRows, dropped)
+	case dropped == 0:
 		s.Operation = iceberg.Replace
 	default:
-		return fmt.Errorf("cannot replace %d rows with %d", s.DeletedRows, s.AddedRows)
+		s.Operation = iceberg.Overwrite // a replace must not change the data
 	}
 	d.Files, d.Rows, d.Bytes = d.Files+s.AddedFiles-s.DeletedFiles, d.Rows+s.AddedRows-s.DeletedRows, d.Bytes+s.AddedBytes-s.DeletedBytes
 	s.Files, s.Rows, s.Bytes = d.Files, d.Rows, d.Bytes

@@ -6,19 +6,20 @@
 // What a commit costs depends on the grace period and on the files of the
 // hours that it touches, not on the size of the table: old snapshots expire and
 // small manifests merge in the commit itself.
+//
+// Nothing is built on a file that has not been checked: see Reader. All of this
+// metadata follows from the table's files, so damage to it loses nothing: see
+// Writer.Rebuild.
 package snapshot
 
 import (
-	"context"
 	"fmt"
 	"hash/crc32"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // Root is where tables live in the bucket.
@@ -33,19 +34,41 @@ func Location(bucket iceberg.Bucket, id topic.ID) string { return bucket.URL(Roo
 // State is all that the catalog holds of a table's snapshots. The zero State
 // is a table before its first commit.
 type State struct {
-	Metadata string `json:",omitempty"` // the current metadata.json
-	List     string `json:",omitempty"` // the current snapshot's manifest list, if there is a snapshot
-	Checksum uint32 `json:",omitempty"` // of Metadata: Iceberg's formats have none of their own
+	Metadata string `json:"Metadata,omitempty"` // the current metadata.json
+	List     string `json:"List,omitempty"`     // the current snapshot's manifest list, if there is a snapshot
+	Checksum uint32 `json:"Checksum,omitempty"` // of Metadata
 
-	Sequence, SnapshotID, TimeMs int64 `json:",omitempty"`
-	Rows, Files, Bytes           int64 `json:",omitempty"`
-	SchemaID                     int   `json:",omitempty"`
+	Sequence   int64 `json:"Sequence,omitempty"`
+	SnapshotID int64 `json:"SnapshotID,omitempty"`
+	TimeMs     int64 `json:"TimeMs,omitempty"`
+	Rows       int64 `json:"Rows,omitempty"`
+	Files      int64 `json:"Files,omitempty"`
+	Bytes      int64 `json:"Bytes,omitempty"`
+	SchemaID   int   `json:"SchemaID,omitempty"`
+
+	// Holes is how many the current snapshot has.
+	Holes int64 `json:"Holes,omitempty"`
+	// ExtraRows is how many of its rows have a _kafka_extra, by its manifests. It is only
+	// shown to people, and is not counted again when a repair replaces files.
+	ExtraRows int64 `json:"ExtraRows,omitempty"`
+	// Backfill is how far the rows are behind that schema's columns.
+	Backfill iceberg.Backfill `json:"Backfill,omitzero"`
 
 	// NewestMs is the latest commit time of any row that the table has had.
-	NewestMs int64 `json:",omitempty"`
+	NewestMs int64 `json:"NewestMs,omitempty"`
 	// Superseded is when the oldest snapshot ceased to be current, or zero if
 	// it still is.
-	Superseded cluster.Generation `json:",omitempty"`
+	Superseded cluster.Generation `json:"Superseded,omitempty"`
+}
+
+// Generation returns that of the oldest object that Rebuild wrote for s, for the
+// guard of the transaction that stores it.
+func (s State) Generation() cluster.Generation {
+	oldest, _ := cluster.GenerationOf(s.Metadata)
+	if list, ok := cluster.GenerationOf(s.List); ok {
+		oldest = min(oldest, list)
+	}
+	return oldest
 }
 
 const listSuffix = "-list.avro"
@@ -61,83 +84,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
-// A Reader reads what a State names. Errors name the object.
-type Reader struct {
-	Store  objstore.Store
-	Bucket iceberg.Bucket
-}
-
-// MetadataJSON returns a State's metadata.json, checked and unpacked.
-func (r Reader) MetadataJSON(ctx context.Context, s State) ([]byte, error) {
-	data, err := r.Store.Get(ctx, s.Metadata, objstore.Whole)
-	if err != nil {
-		return nil, err
-	}
-	if checksum(data) != s.Checksum {
-		return nil, fmt.Errorf("%w: %s fails its checksum", envelope.ErrCorrupt, s.Metadata)
-	}
-	data, err = iceberg.Unpack(data)
-	return data, naming(s.Metadata, err)
-}
-
-// Metadata returns a State's metadata.json.
-func (r Reader) Metadata(ctx context.Context, s State) (iceberg.Metadata, error) {
-	data, err := r.MetadataJSON(ctx, s)
-	if err != nil {
-		return iceberg.Metadata{}, err
-	}
-	m, err := iceberg.DecodeMetadata(data)
-	return m, naming(s.Metadata, err)
-}
-
-// Manifests returns the manifests of the current snapshot that hold files.
-func (r Reader) Manifests(ctx context.Context, s State) ([]iceberg.Manifest, error) {
-	if s.List == "" {
-		return nil, nil
-	}
-	manifests, err := r.List(ctx, s.List)
-	if err != nil {
-		return nil, err
-	}
-	var files, rows int64
-	for _, m := range manifests {
-		files += int64(m.Live())
-		rows += m.Rows[iceberg.Added] + m.Rows[iceberg.Existing]
-	}
-	if files != s.Files || rows != s.Rows {
-		return nil, fmt.Errorf("%w: %s has %d rows in %d files, not %d in %d", envelope.ErrCorrupt, s.List, rows, files, s.Rows, s.Files)
-	}
-	return withFiles(manifests), nil
-}
-
-// List returns the lines of any snapshot's manifest list.
-func (r Reader) List(ctx context.Context, object string) ([]iceberg.Manifest, error) {
-	data, err := r.Store.Get(ctx, object, objstore.Whole)
-	if err != nil {
-		return nil, err
-	}
-	manifests, err := r.Bucket.DecodeList(data)
-	return manifests, naming(object, err)
-}
-
-// Entries returns the entries of a manifest.
-func (r Reader) Entries(ctx context.Context, m iceberg.Manifest) ([]iceberg.Entry, error) {
-	return r.entries(ctx, m.Object, m.Live()+int(m.Files[iceberg.Deleted]), r.Bucket.DecodeManifest)
-}
-
-// entries checks the count, because Avro that is cut between blocks is valid.
-func (r Reader) entries(ctx context.Context, object string, count int, decode func([]byte) ([]iceberg.Entry, error)) ([]iceberg.Entry, error) {
-	data, err := r.Store.Get(ctx, object, objstore.Whole)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := decode(data)
-	if err == nil && len(entries) != count {
-		err = fmt.Errorf("%w: %d entries, not %d", envelope.ErrCorrupt, len(entries), count)
-	}
-	return entries, naming(object, err)
-}
-
 func withFiles(manifests []iceberg.Manifest) (kept []iceberg.Manifest) {
 	for _, m := range manifests {
 		if m.Live() > 0 {
@@ -145,11 +91,4 @@ func withFiles(manifests []iceberg.Manifest) (kept []iceberg.Manifest) {
 		}
 	}
 	return kept
-}
-
-func naming(object string, err error) error {
-	if err != nil {
-		return fmt.Errorf("%s: %w", object, err)
-	}
-	return nil
 }

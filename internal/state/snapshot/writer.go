@@ -63,15 +63,28 @@ func NewWriter(cfg Config, table topic.ID) *Writer {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	return &Writer{cfg: cfg, reader: Reader{cfg.Store, iceberg.Bucket(cfg.Bucket)}, table: table, entries: map[string][]iceberg.Entry{}}
+	return &Writer{cfg: cfg, reader: NewReader(cfg.Store, cfg.Bucket), table: table, entries: map[string][]iceberg.Entry{}}
 }
 
 // A Change is one snapshot: an append if it only adds, a delete if it only
-// removes, and otherwise a replace, which must keep the rows as they are.
+// removes, and otherwise a replace, which must keep the rows as they are, or an
+// overwrite, which must say how many it drops.
 type Change struct {
 	Add    []iceberg.DataFile
 	Remove []iceberg.DataFile // only Object and Hour are read
+
+	Dropped int64 // rows of Remove that Add does not have
+	Damaged bool  // the files of Remove are lost or damaged, so nothing need keep them
+
+	// Ranges are the table's after the change, if it then has holes.
+	Ranges iceberg.Ranges
+	// Fileless says that offsets which are in no file have come or gone. That takes
+	// a snapshot too.
+	Fileless bool
 }
+
+// IsZero reports whether c changes nothing.
+func (c Change) IsZero() bool { return len(c.Add)+len(c.Remove) == 0 && !c.Fileless }
 
 // Commit uploads the metadata of the table that prev becomes by the changes,
 // and returns its State. With no changes it only sets the schema and expires
@@ -99,23 +112,31 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 		d.metadata.Log = append(d.metadata.Log, iceberg.LogEntry{URL: w.reader.Bucket.URL(prev.Metadata), TimeMs: base.metadata.UpdatedMs})
 	}
 	d.expire()
-	if len(d.metadata.Schemas) != 1 || d.metadata.SchemaID != schema.ID {
+	if len(d.metadata.Schemas) != 1 || d.metadata.SchemaID != schema.ID || prev.Backfill != schema.Backfill {
 		d.metadata.SetSchema(schema)
 	}
-	data := w.packer.Pack(d.metadata)
-	d.Metadata, d.Checksum, d.SchemaID = w.folder()+iceberg.PackedName(d.Sequence, w.cfg.Cluster.NewName()), checksum(data), schema.ID
+	if err := d.upload(ctx); err != nil {
+		return State{}, err
+	}
+	w.versions = [...]version{d.version, base}
+	return d.State, nil
+}
+
+// upload adds metadata.json to the draft, and stores all that it has written.
+func (d *draft) upload(ctx context.Context) error {
+	data := d.packer.Pack(d.metadata)
+	d.Metadata = d.folder() + iceberg.PackedName(d.Sequence, d.cfg.Cluster.NewName())
+	d.Checksum = checksum(data)
+	d.SchemaID = d.schema.ID
+	d.Backfill = d.schema.Backfill
 	d.uploads[d.Metadata] = data
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallel)
 	for object, data := range d.uploads {
-		group.Go(func() error { return w.cfg.Store.Put(ctx, object, data) })
+		group.Go(func() error { return d.cfg.Store.Put(ctx, object, data) })
 	}
-	if err := group.Wait(); err != nil {
-		return State{}, err
-	}
-	w.versions = [...]version{d.version, base}
-	return d.State, nil
+	return group.Wait()
 }
 
 // Due reports whether a Commit with no changes would expire a snapshot. A table
@@ -156,7 +177,7 @@ func (w *Writer) read(ctx context.Context, manifests []iceberg.Manifest) error {
 	group.SetLimit(maxParallel)
 	for i, m := range manifests {
 		if fetched[i] = w.entries[m.Object]; fetched[i] == nil {
-			group.Go(func() (err error) { fetched[i], err = w.reader.Entries(ctx, m); return err })
+			group.Go(func() (err error) { fetched[i], err = w.reader.checkedEntries(ctx, m); return err })
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -15,11 +15,21 @@ import (
 
 // The names of the settings that Tarn acts on.
 const (
-	CompressionType  = "compression.type"
-	RetentionMs      = "retention.ms"
-	TableRetentionMs = "table.retention.ms"
-	TableLagMs       = "table.lag.ms"
-	MaxMessageBytes  = "max.message.bytes"
+	AckAfterTranscript = "ack.after.transcript"
+	CompressionType    = "compression.type"
+	RetentionMs        = "retention.ms"
+	TableRetentionMs   = "table.retention.ms"
+	TableBloomColumns  = "table.bloom.columns"
+	TableColumns       = "table.columns"
+	TableLagMs         = "table.lag.ms"
+	MaxMessageBytes    = "max.message.bytes"
+)
+
+// The values of TableColumns.
+const (
+	ColumnsAuto   = "auto"
+	ColumnsSchema = "schema"
+	ColumnsNone   = "none"
 )
 
 // Forever is the retention that a setting of -1 asks for.
@@ -38,6 +48,7 @@ const noEffect = "Accepted so that tools work. It has no effect on an object sto
 
 // Settings lists every setting, by name.
 var Settings = []Setting{
+	{AckAfterTranscript, "false", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a quarter of a second more.", isBool},
 	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
 	{CompressionType, "producer", "How batches are compressed for consumers. Producers' codecs are not kept, so producer means the broker's --fetch-codec.", isCodec},
 	{"delete.retention.ms", "86400000", noEffect, anything},
@@ -51,18 +62,54 @@ var Settings = []Setting{
 	{RetentionMs, "604800000", "How long consumers can read an event; -1 is for ever.", between(-1, math.MaxInt64)},
 	{"segment.bytes", "1073741824", noEffect, anything},
 	{"segment.ms", "604800000", noEffect, anything},
+	{TableBloomColumns, "", "The columns that get bloom filters in merged files, parted by commas. A dot parts a struct from its field.", isBloomColumns},
+	{TableColumns, ColumnsAuto, "Where typed columns come from. auto: the registry's schema, or else the JSON itself; schema: only the registry; none: values are kept whole.", isColumns},
 	{TableLagMs, "15000", "How far the table may lag. Longer makes fewer, larger files.", between(15_000, 900_000)},
-	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, or longer.", between(-1, math.MaxInt64)},
+	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, or longer. If it is set, DeleteRecords does not reach the table.", between(-1, math.MaxInt64)},
 	{"unclean.leader.election.enable", "false", noEffect, anything},
 }
 
 func anything(string) error { return nil }
+
+func isBool(value string) error {
+	if value != "true" && value != "false" {
+		return errors.New("must be true or false")
+	}
+	return nil
+}
 
 func isCodec(value string) error {
 	if _, ok := record.CodecNamed(value); !ok && value != "producer" {
 		return errors.New("must be producer, uncompressed, gzip, snappy, lz4 or zstd")
 	}
 	return nil
+}
+
+func isColumns(value string) error {
+	if !slices.Contains([]string{ColumnsAuto, ColumnsSchema, ColumnsNone}, value) {
+		return errors.New("must be auto, schema or none")
+	}
+	return nil
+}
+
+// maxBloomColumns bounds what a merge holds: 8 MiB for each.
+const maxBloomColumns = 4
+
+func isBloomColumns(value string) error {
+	if len(splitNames(value)) > maxBloomColumns {
+		return fmt.Errorf("may name at most %d columns", maxBloomColumns)
+	}
+	return nil
+}
+
+func splitNames(value string) (names []string) {
+	for name := range strings.SplitSeq(value, ",") {
+		name = strings.TrimSpace(name)
+		if name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func only(allowed, reason string) func(string) error {
@@ -138,11 +185,27 @@ func (c Config) duration(name string) time.Duration {
 	return Forever
 }
 
+// AcksAfterTranscript reports whether acknowledgements wait for the transcript.
+func (c Config) AcksAfterTranscript() bool { return c[AckAfterTranscript] == "true" }
+
 // Retention is how long the stream keeps an event.
 func (c Config) Retention() time.Duration { return c.duration(RetentionMs) }
 
 // TableRetention is how long the table keeps an event.
 func (c Config) TableRetention() time.Duration { return c.duration(TableRetentionMs) }
+
+// TableColumns is where the table's typed columns come from.
+func (c Config) TableColumns() string { return c.Value(TableColumns) }
+
+// BloomColumns names the columns that get bloom filters. The table need not have them yet.
+func (c Config) BloomColumns() []string { return splitNames(c[TableBloomColumns]) }
+
+// HasTableRetention reports whether the table has a retention of its own. If not,
+// it loses whatever the stream does.
+func (c Config) HasTableRetention() bool {
+	_, set := c[TableRetentionMs]
+	return set
+}
 
 // TableLag is how far the table may be behind the stream.
 func (c Config) TableLag() time.Duration { return c.duration(TableLagMs) }

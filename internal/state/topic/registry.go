@@ -1,6 +1,7 @@
 package topic
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,41 +14,54 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-const maxBackoff = 100 * time.Millisecond
+const (
+	maxBackoff = 100 * time.Millisecond
+	// guardGap is the least time between two moves of the guard, whoever makes them and
+	// through whichever node. Each fails the writes that all nodes have under way, and
+	// those need time to be made again.
+	guardGap = 20 * time.Millisecond
+)
 
 // A Registry keeps a node's copy of the topics, and changes them.
 //
 // A change that fails with catalog.ErrUnknown may still have been made.
 type Registry struct {
-	catalog catalog.Catalog
+	// Limits bounds topics and partitions. Set it before the first change.
+	Limits *limit.Guard
+
+	catalog catalog.Reader
 	cluster *cluster.Cluster
 	mirror  *catalog.Mirror
 	current atomic.Pointer[Set]
-	broken  atomic.Pointer[error] // why the newest topics could not be decoded
-	turn    chan struct{}         // this node's changes queue, and do not collide
+	turn    chan struct{} // this node's changes queue, and do not collide
+
+	guardMoved atomic.Pointer[time.Time] // when this node last saw it move, if ever
 }
 
 // Open reads the topics, and waits for the catalog if it must.
-func Open(ctx context.Context, cat catalog.Catalog, c *cluster.Cluster, log *slog.Logger) (*Registry, error) {
+func Open(ctx context.Context, cat catalog.Reader, c *cluster.Cluster, log *slog.Logger) (*Registry, error) {
 	r := &Registry{catalog: cat, cluster: c, turn: make(chan struct{}, 1)}
 	r.current.Store(new(Set))
-	r.broken.Store(new(error))
 	r.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: Keys, Sentinel: freeKey, OnChange: func(items []catalog.Item) {
-		set, err := r.Current().next(items)
-		if r.broken.Store(&err); err != nil {
-			log.Error("cannot read the topics", "error", err)
-			return
+		set := r.Current().next(items)
+		if err := set.Damage(); err != nil {
+			log.Error("some topics cannot be read; the others are served", "error", err)
+		}
+		if before := r.Current(); before.changed != 0 && before.deletion != set.deletion {
+			r.guardMoved.Store(new(time.Now()))
 		}
 		r.current.Store(set)
 	}})
 	if err := r.mirror.Await(ctx); err != nil {
 		return nil, err
 	}
-	return r, *r.broken.Load()
+	return r, nil
 }
 
 // Run keeps Current up to date until ctx ends.
@@ -58,11 +72,15 @@ func (r *Registry) Current() *Set { return r.current.Load() }
 
 // Sync brings Current up to the moment of the call. It costs one small read,
 // shared with other callers.
-func (r *Registry) Sync(ctx context.Context) error {
-	if err := r.mirror.Sync(ctx); err != nil {
-		return err
+func (r *Registry) Sync(ctx context.Context) error { return r.mirror.Sync(ctx) }
+
+// SyncTo is Sync for a caller that has read SentinelKey along with other keys. It
+// reads nothing unless the topics have changed.
+func (r *Registry) SyncTo(ctx context.Context, sentinel catalog.Item) error {
+	if sentinel.Revision <= r.Current().changed {
+		return nil
 	}
-	return *r.broken.Load()
+	return r.Sync(ctx)
 }
 
 // Create makes a topic.
@@ -70,19 +88,57 @@ func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
+	if err := r.checkLevel(ctx, spec.Config); err != nil {
+		return nil, err
+	}
 	t := &Topic{Name: spec.Name, ID: uuid.New(), Partitions: spec.Partitions, Config: maps.Clone(spec.Config), CreatedMs: time.Now().UnixMilli()}
+	user := limit.ClientOf(ctx).User
+	if r.cluster.Level() >= level.Owners {
+		t.User = user
+	}
+	admit := r.admission(user, spec.Name)
 	return t, r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
 		if s.ByName(spec.Name) != nil {
 			return nil, fmt.Errorf("%w: %s", ErrExists, spec.Name)
 		}
 		t.Table, t.Spans = s.tableName(spec.Name), make([]Span, 1)
+		// This also keeps a new topic from overwriting one that cannot be read.
+		if err := s.mayBeTaken(t.Table); err != nil {
+			return nil, err
+		}
+		if err := admit(s, 1, spec.Partitions); err != nil {
+			return nil, err
+		}
 		t.Spans[0], *free = allocate(*free, spec.Partitions, true)
 		return []catalog.Op{put(t)}, nil
 	})
 }
 
+// An admission refuses more topics and partitions than there is room for in s.
+type admission func(s *Set, topics, partitions int32) error
+
+// admission returns one for a single change, however often that is planned.
+func (r *Registry) admission(user, name string) admission {
+	spent := false
+	return func(s *Set, topics, partitions int32) error {
+		topicsUsed, partitionsUsed := s.Usage()
+		if err := r.Limits.Admit(topicsUsed.Request(limit.Topics, user, name, int64(topics))); err != nil {
+			return err
+		}
+		if err := r.Limits.Admit(partitionsUsed.Request(limit.Partitions, user, name, int64(partitions))); err != nil || spent {
+			return err
+		}
+		// Deleting a topic does not give its lanes back, so creating is limited too.
+		spent = true
+		return r.Limits.Spend(limit.NewPartitions, user, name, int64(partitions))
+	}
+}
+
 // Delete removes a topic. Its lanes, table and objects are left for the sweep.
 func (r *Registry) Delete(ctx context.Context, id ID) error {
+	if err := r.Limits.Pace(ctx, id.String()); err != nil {
+		return err
+	}
 	return r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
 		t := s.ByID(id)
 		if t == nil {
@@ -99,9 +155,16 @@ func (r *Registry) Delete(ctx context.Context, id ID) error {
 
 // Grow raises a topic's number of partitions to total.
 func (r *Registry) Grow(ctx context.Context, id ID, total int32) error {
-	return r.update(ctx, id, func(t *Topic, free *Cell) error {
+	var admit admission
+	return r.update(ctx, id, func(s *Set, t *Topic, free *Cell) error {
 		if total <= t.Partitions || total > MaxPartitions {
 			return fmt.Errorf("%w: %s has %d, and can grow to at most %d", ErrInvalidPartitions, t.Name, t.Partitions, MaxPartitions)
+		}
+		if admit == nil {
+			admit = r.admission(cmp.Or(t.User, limit.ClientOf(ctx).User), t.Name)
+		}
+		if err := admit(s, 0, total-t.Partitions); err != nil {
+			return err
 		}
 		// A table's progress is one position for each lane, so a topic must
 		// not come back to a lane that it is in.
@@ -116,29 +179,72 @@ func (r *Registry) Grow(ctx context.Context, id ID, total int32) error {
 // Configure changes a topic's settings. edit gets a copy of them to change,
 // and may be called more than once.
 func (r *Registry) Configure(ctx context.Context, id ID, edit func(Config) error) error {
-	return r.update(ctx, id, func(t *Topic, _ *Cell) error {
+	if err := r.Limits.Pace(ctx, id.String()); err != nil {
+		return err
+	}
+	return r.update(ctx, id, func(_ *Set, t *Topic, _ *Cell) error {
 		config := Config{}
 		maps.Copy(config, t.Config)
 		if err := edit(config); err != nil {
 			return err
 		}
 		t.Config = config
-		return config.Validate()
+		if err := config.Validate(); err != nil {
+			return err
+		}
+		return r.checkLevel(ctx, config)
 	})
 }
 
-func (r *Registry) update(ctx context.Context, id ID, edit func(t *Topic, free *Cell) error) error {
+// checkLevel refuses settings that the cluster's format level does not allow.
+func (r *Registry) checkLevel(ctx context.Context, c Config) error {
+	for name, needed := range settingLevels {
+		// Even the default would keep a node of level 1 from changing the topic's other settings.
+		if _, given := c[name]; !given || r.cluster.Level() >= needed {
+			continue
+		}
+		if err := r.cluster.Sync(ctx); err != nil {
+			return err
+		}
+		if r.cluster.Level() < needed {
+			return fmt.Errorf("%w: %s needs format level %d; run `tarn upgrade` first", ErrInvalidConfig, name, needed)
+		}
+	}
+	return nil
+}
+
+var settingLevels = map[string]level.Level{AckAfterTranscript: level.Transcript, TableBloomColumns: level.PageGroups}
+
+func (r *Registry) update(ctx context.Context, id ID, edit func(s *Set, t *Topic, free *Cell) error) error {
 	return r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
 		if s.ByID(id) == nil {
 			return nil, ErrNotFound
 		}
-		t := *s.ByID(id)
-		err := edit(&t, free)
-		return []catalog.Op{put(&t)}, err
+		old := s.ByID(id)
+		t := *old
+		if err := edit(s, &t, free); err != nil {
+			return nil, err
+		}
+		ops := []catalog.Op{put(&t)}
+		if t.Config.AcksAfterTranscript() && !old.Config.AcksAfterTranscript() {
+			// No broker may acknowledge another event without knowing of it.
+			ops = append(ops, catalog.Put(deletedKey, nil))
+		}
+		return ops, nil
 	})
 }
 
 func put(t *Topic) catalog.Op { return catalog.Put(namePrefix+t.Name, topicFormat.Marshal(t)) }
+
+// awaitGuardGap waits until ops may be committed. If another node moves the guard
+// meanwhile, the commit conflicts, so the gap holds for the whole cluster.
+func (r *Registry) awaitGuardGap(ops []catalog.Op) {
+	moved := r.guardMoved.Load()
+	movesGuard := catalog.Txn{Then: ops}.Writes(catalog.Key(deletedKey))
+	if moved != nil && movesGuard {
+		time.Sleep(guardGap - time.Since(*moved))
+	}
+}
 
 // change commits what plan decides from the latest topics.
 func (r *Registry) change(ctx context.Context, plan func(s *Set, free *Cell) ([]catalog.Op, error)) error {
@@ -153,13 +259,17 @@ func (r *Registry) change(ctx context.Context, plan func(s *Set, free *Cell) ([]
 			return err
 		}
 		s := r.Current()
+		if err := s.unreadable[freeKey]; err != nil {
+			return err
+		}
 		free := s.free
 		ops, err := plan(s, &free)
 		if err != nil {
 			return err
 		}
-		_, err = r.catalog.Commit(ctx, catalog.Txn{
-			If:   append(r.cluster.Guard(cluster.NoObjects), catalog.Unchanged(freeKey, s.changed)),
+		r.awaitGuardGap(ops)
+		_, err = r.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
+			If:   []catalog.Cond{catalog.Unchanged(freeKey, s.changed)},
 			Then: append(ops, catalog.Put(freeKey, freeFormat.Marshal(free))),
 		})
 		if err == nil {

@@ -1,12 +1,17 @@
 package topic
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/google/uuid"
+
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -16,7 +21,8 @@ const (
 	// freeKey holds the first free cell. Every change rewrites it, so it also
 	// orders all changes, and tells cheaply whether there was one.
 	freeKey = prefix + "free"
-	// deletedKey is rewritten by every deletion. See Set.Guard.
+	// deletedKey is rewritten by every deletion, and whenever a topic is given
+	// AckAfterTranscript. See Set.Guard.
 	deletedKey = prefix + "deleted"
 )
 
@@ -28,10 +34,20 @@ var (
 // Keys is the part of the catalog that NewSet reads.
 var Keys = catalog.Prefix(prefix)
 
+// SentinelKey is the one of Keys that every change must rewrite, or nodes miss it.
+const SentinelKey = freeKey
+
+// GuardKey is the one key of Keys whose value is empty. Only its revision counts.
+const GuardKey = deletedKey
+
 // Key is the part of Keys that holds one topic.
 func Key(name string) catalog.Range { return catalog.Key(namePrefix + name) }
 
 // A Set is all topics at one moment. It never changes.
+//
+// A Registry's set leaves out the topics whose keys cannot be read, so that the
+// others carry on. Ask Gone, Dead or Vacated before dropping anything of a topic
+// that is not there.
 type Set struct {
 	all     []*Topic
 	byName  map[string]*Topic
@@ -42,6 +58,7 @@ type Set struct {
 	free              Cell
 	changed, deletion catalog.Revision
 	revisions         map[string]catalog.Revision
+	unreadable        map[string]error // by key
 }
 
 // A Tenant is a topic with its share of some lane.
@@ -50,38 +67,92 @@ type Tenant struct {
 	Share
 }
 
-// NewSet decodes the items of Keys.
-func NewSet(items []catalog.Item) (*Set, error) { return new(Set).next(items) }
+// NewSet decodes the items of Keys, and fails unless it can read them all. Whoever
+// deletes what no topic needs must use it.
+func NewSet(items []catalog.Item) (*Set, error) {
+	s := new(Set).next(items)
+	if err := s.Damage(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
 
-// next decodes items. A topic that has not changed keeps its pointer.
-func (s *Set) next(items []catalog.Item) (*Set, error) {
+// next decodes what it can of items. A topic that has not changed keeps its pointer.
+func (s *Set) next(items []catalog.Item) *Set {
 	n := &Set{
 		byName: map[string]*Topic{}, byTable: map[string]*Topic{}, byID: map[ID]*Topic{},
-		byLane: map[lane.ID][]Tenant{}, revisions: map[string]catalog.Revision{},
+		byLane: map[lane.ID][]Tenant{}, revisions: map[string]catalog.Revision{}, unreadable: map[string]error{},
 	}
 	for _, item := range items {
 		var err error
-		switch name, isTopic := strings.CutPrefix(item.Key, namePrefix); {
-		case item.Key == freeKey:
-			n.changed, err = item.Revision, freeFormat.Unmarshal(item.Value, &n.free)
-		case item.Key == deletedKey:
+		switch item.Key {
+		case freeKey:
+			n.changed = item.Revision
+			err = freeFormat.Unmarshal(item.Value, &n.free)
+		case deletedKey:
 			n.deletion = item.Revision
-		case isTopic:
-			t := s.byName[name]
-			if s.revisions[name] != item.Revision {
-				t, err = decodeTopic(item.Value)
-			}
-			if err == nil {
-				n.revisions[name] = item.Revision
-				n.add(t)
-			}
+		default:
+			err = n.take(item, s)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
+			n.markUnreadable(item.Key, err)
 		}
 	}
-	return n, nil
+	if n.unreadable[freeKey] != nil {
+		// Changes are refused, but every topic's lanes must still be served.
+		for id := range n.byLane {
+			n.free = max(n.free, Cell(id+1)*lane.Slots)
+		}
+	}
+	return n
 }
+
+// take adds the topic of an item, from the set before if it is the same.
+func (s *Set) take(item catalog.Item, before *Set) error {
+	name, isTopic := strings.CutPrefix(item.Key, namePrefix)
+	t := before.byName[name]
+	if !isTopic || t == nil || before.revisions[name] != item.Revision {
+		var err error
+		t, err = decodeTopic(item.Value)
+		if err != nil && !isTopic {
+			return nil // a later release may keep other things here
+		} else if err != nil {
+			return err
+		}
+	}
+	// A damaged key passes its value's checksum.
+	if item.Key != namePrefix+t.Name {
+		err := fmt.Errorf("%w: topic %s is under the key %q", envelope.ErrCorrupt, t.Name, item.Key)
+		s.markUnreadable(namePrefix+t.Name, err)
+		return err
+	}
+	s.revisions[name] = item.Revision
+	s.add(t)
+	return nil
+}
+
+func (s *Set) markUnreadable(key string, cause error) {
+	s.unreadable[key] = fmt.Errorf("%w %s: %w", ErrUnreadable, key, cause)
+}
+
+// Damage returns nil if every key could be read. Otherwise the set lacks topics
+// that exist, and nobody knows their ids or their slots.
+func (s *Set) Damage() error {
+	var errs []error
+	for _, key := range slices.Sorted(maps.Keys(s.unreadable)) {
+		errs = append(errs, s.unreadable[key])
+	}
+	return errors.Join(errs...)
+}
+
+// Unreadable returns nil unless the topic of that name exists, and cannot be read.
+func (s *Set) Unreadable(name string) error { return s.unreadable[namePrefix+name] }
+
+// UnreadableKeys counts the keys that cannot be read.
+func (s *Set) UnreadableKeys() int { return len(s.unreadable) }
+
+// Gone reports whether s is sure that there is no such topic.
+func (s *Set) Gone(id ID) bool { return s.byID[id] == nil && len(s.unreadable) == 0 }
 
 // decodeTopic refuses spans that do not hold exactly the topic's partitions,
 // since Place and Shares rely on that.
@@ -112,6 +183,15 @@ func (s *Set) add(t *Topic) {
 // All returns the topics in name order. The caller must not change the slice.
 func (s *Set) All() []*Topic { return s.all }
 
+// Usage counts the topics and their partitions.
+func (s *Set) Usage() (topics, partitions limit.Tally) {
+	for _, t := range s.all {
+		topics.Add(t.User, 1)
+		partitions.Add(t.User, int64(t.Partitions))
+	}
+	return topics, partitions
+}
+
 // ByName returns nil if there is no such topic.
 func (s *Set) ByName(name string) *Topic { return s.byName[name] }
 
@@ -132,12 +212,42 @@ func (s *Set) Tenants(id lane.ID) []Tenant { return s.byLane[id] }
 // Lanes returns a bound: every lane that was ever used has a lower ID.
 func (s *Set) Lanes() lane.ID { return (s.free + lane.Slots - 1).Lane() }
 
+// LanesInUse returns the lanes that have a topic, in order. Lanes are never used
+// again, so after many deletions these are far fewer than Lanes.
+func (s *Set) LanesInUse() []lane.ID { return slices.Sorted(maps.Keys(s.byLane)) }
+
+// DeadRuns returns all the Dead lanes, as runs of neighbours.
+func (s *Set) DeadRuns() (runs []lane.IDs) {
+	if len(s.unreadable) > 0 {
+		return nil
+	}
+	first := lane.ID(0)
+	for _, end := range append(s.LanesInUse(), s.free.Lane()) {
+		end = min(end, s.free.Lane())
+		if first < end {
+			runs = append(runs, lane.IDs{First: first, End: end})
+		}
+		first = end + 1
+	}
+	return runs
+}
+
 // Dead reports whether a lane has no topic, and can never get one.
-func (s *Set) Dead(id lane.ID) bool { return id < s.free.Lane() && len(s.byLane[id]) == 0 }
+func (s *Set) Dead(id lane.ID) bool {
+	return id < s.free.Lane() && len(s.byLane[id]) == 0 && len(s.unreadable) == 0
+}
 
 // Vacated returns the slots of a lane whose topics were deleted. Slots that
 // are free in s are not among them, since s may be out of date.
-func (s *Set) Vacated(id lane.ID) (slots lane.SlotSet) {
+func (s *Set) Vacated(id lane.ID) lane.SlotSet {
+	if len(s.unreadable) > 0 {
+		return 0
+	}
+	return s.Unclaimed(id)
+}
+
+// Unclaimed is Vacated together with the slots of topics that cannot be read.
+func (s *Set) Unclaimed(id lane.ID) (slots lane.SlotSet) {
 	switch {
 	case id < s.free.Lane():
 		slots = 1<<lane.Slots - 1
@@ -153,10 +263,31 @@ func (s *Set) Vacated(id lane.ID) (slots lane.SlotSet) {
 // Guard holds while every topic of s still exists. A write on behalf of a topic
 // carries it, or a stalled node could acknowledge events for a topic that was
 // deleted and created again, or bring a deleted topic's keys back.
+// It fails too once a topic of s has been given AckAfterTranscript.
 func (s *Set) Guard() catalog.Cond { return catalog.Unchanged(deletedKey, s.deletion) }
 
 // Unchanged holds while t, which is of s, stays as it is. Expiry carries it, or
 // a stalled node could apply a retention that has been raised since.
 func (s *Set) Unchanged(t *Topic) catalog.Cond {
 	return catalog.Unchanged(namePrefix+t.Name, s.revisions[t.Name])
+}
+
+// Revision returns the one that last changed t, which is of s.
+func (s *Set) Revision(t *Topic) catalog.Revision { return s.revisions[t.Name] }
+
+// Plan returns a new topic, in a lane of its own, and the writes that add it to s.
+// It is for a restore, whose catalog nobody else writes to.
+func (s *Set) Plan(spec Spec, nowMs int64) (*Topic, []catalog.Op, error) {
+	if err := spec.Validate(); err != nil {
+		return nil, nil, err
+	}
+	if s.ByName(spec.Name) != nil {
+		return nil, nil, fmt.Errorf("%w: %s", ErrExists, spec.Name)
+	}
+	span, free := allocate(s.free, spec.Partitions, false)
+	t := &Topic{
+		Name: spec.Name, ID: uuid.New(), Table: s.tableName(spec.Name), Partitions: spec.Partitions,
+		Spans: []Span{span}, Config: spec.Config, CreatedMs: nowMs,
+	}
+	return t, []catalog.Op{put(t), catalog.Put(freeKey, freeFormat.Marshal(free))}, nil
 }

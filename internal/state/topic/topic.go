@@ -16,6 +16,7 @@ import (
 
 var (
 	ErrNotFound          = errors.New("no such topic")
+	ErrUnreadable        = errors.New("cannot read the catalog key")
 	ErrExists            = errors.New("topic already exists")
 	ErrInvalidName       = errors.New("invalid topic name")
 	ErrInvalidPartitions = errors.New("invalid number of partitions")
@@ -31,13 +32,14 @@ type ID = uuid.UUID
 // A Topic never changes once it is shared: a change makes a new value.
 // See docs/formats/topic.md.
 type Topic struct {
-	Name       string
-	ID         ID
-	Table      string // its name in the Iceberg catalog
-	Partitions int32
-	Spans      []Span
-	Config     Config `json:",omitempty"`
-	CreatedMs  int64
+	Name       string `json:"Name"`
+	ID         ID     `json:"ID"`
+	Table      string `json:"Table"` // its name in the Iceberg catalog
+	Partitions int32  `json:"Partitions"`
+	Spans      []Span `json:"Spans"`
+	Config     Config `json:"Config,omitempty"`
+	CreatedMs  int64  `json:"CreatedMs"`
+	User       string `json:"User,omitempty"` // who created it, from level.Owners
 }
 
 // A Cell numbers the slots of all lanes in one row, lane after lane.
@@ -55,8 +57,8 @@ func (c Cell) roundedUp() Cell { return (c + lane.Slots - 1) / lane.Slots * lane
 // A Span gives consecutive cells to the next Count partitions. A topic has one
 // from its creation, and one more for each time that it grew.
 type Span struct {
-	First Cell
-	Count int32
+	First Cell  `json:"First"`
+	Count int32 `json:"Count"`
 }
 
 // Has reports whether the topic has this partition.
@@ -147,9 +149,23 @@ func (s Spec) Validate() error {
 	return s.Config.Validate()
 }
 
+// mayBeTaken returns an error if a topic that cannot be read may have this table.
+func (s *Set) mayBeTaken(table string) error {
+	for key, err := range s.unreadable {
+		if strings.HasPrefix(table, tableBase(strings.TrimPrefix(key, namePrefix))) {
+			return err
+		}
+	}
+	return nil
+}
+
+func tableBase(topic string) string {
+	return notTableChar.ReplaceAllString(strings.ToLower(topic), "_")
+}
+
 // tableName returns a name that every engine can spell and no table has.
 func (s *Set) tableName(topic string) string {
-	base := notTableChar.ReplaceAllString(strings.ToLower(topic), "_")
+	base := tableBase(topic)
 	name := base
 	for n := 2; s.byTable[name] != nil; n++ {
 		name = fmt.Sprintf("%s_%d", base, n)

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -133,4 +135,28 @@ func TestStoredTopicHasNotChanged(t *testing.T) {
 	golden.Equal(t, "topic.golden", topicFormat.Marshal(&Topic{
 		Name: "a.b", ID: ID{1}, Table: "a_b", Partitions: 25, Spans: []Span{{3, 5}, {40, 20}}, Config: Config{RetentionMs: "1"}, CreatedMs: 7,
 	}))
+}
+
+func TestATopicThatCannotBeReadNeverLooksDeleted(t *testing.T) {
+	cat, registries := twoRegistries()
+	lost := must(registries[0].Create(t.Context(), Spec{Name: "lost", Partitions: lane.Slots}))
+	must(registries[0].Create(t.Context(), Spec{Name: "sound", Partitions: 1}))
+	for name, spoil := range map[string]func(*catalog.Item){
+		"value":  func(item *catalog.Item) { item.Value = item.Value[1:] },
+		"name":   func(item *catalog.Item) { item.Key = namePrefix + "lnst" },
+		"prefix": func(item *catalog.Item) { item.Key = prefix + "nbme/lost" },
+	} {
+		items := must(cat.Read(t.Context(), catalog.Latest, Keys)).Ranges[0]
+		spoil(&items[slices.IndexFunc(items, func(item catalog.Item) bool { return item.Key == namePrefix+"lost" })])
+		if _, err := NewSet(items); !errors.Is(err, envelope.ErrCorrupt) {
+			t.Errorf("%s: the sweep would get %v", name, err)
+		}
+		s := new(Set).next(items)
+		if s.ByName("sound") == nil || s.Unreadable("lost") == nil || s.mayBeTaken("lost") == nil {
+			t.Errorf("%s: the set has %v, and lacks %v", name, s.All(), s.Damage())
+		}
+		if s.Gone(lost.ID) || s.Dead(0) || s.Vacated(0) != 0 {
+			t.Errorf("%s: the topic looks deleted", name)
+		}
+	}
 }

@@ -42,20 +42,26 @@ type Revision int64
 // Latest asks Read for the current state.
 const Latest Revision = 0
 
-// Catalog is implemented by etcd and by Memory.
-type Catalog interface {
+// A Reader is all of the catalog that most packages get. They write through
+// cluster.Cluster, which adds the fence.
+type Reader interface {
 	// Read returns any number of ranges, of any size, as of one revision.
 	// History is kept for a few seconds only.
 	Read(ctx context.Context, at Revision, ranges ...Range) (View, error)
-
-	// Commit applies txn atomically and sends it at most once. Every error
-	// is ErrConflict, ErrTooLarge or ErrUnknown.
-	Commit(ctx context.Context, txn Txn) (Result, error)
 
 	// Watch calls deliver with the changes to r after the given revision, in
 	// order and with whole revisions together, until ctx ends or the watch
 	// breaks. It always returns an error.
 	Watch(ctx context.Context, r Range, after Revision, deliver func([]Change)) error
+}
+
+// Catalog is implemented by etcd and by Memory.
+type Catalog interface {
+	Reader
+
+	// Commit applies txn atomically and sends it at most once. Every error
+	// is ErrConflict, ErrTooLarge or ErrUnknown.
+	Commit(ctx context.Context, txn Txn) (Result, error)
 
 	// Announce keeps key set to value until ctx ends, and then deletes it. If
 	// the caller dies or is cut off the key vanishes after about ttl, and is
@@ -69,6 +75,10 @@ type Range struct {
 	Limit      int  // at most this many keys, if not zero
 	Reverse    bool // from the last key down
 	KeysOnly   bool // leave values out
+
+	// These are for Watch, and a Catalog may ignore them.
+	PutsOnly bool // deletions are not wanted
+	Nearby   bool // it is busy, so the member in this zone should serve it
 }
 
 // Key returns the range of one key.
@@ -114,7 +124,7 @@ func (v View) First(i int) Item {
 
 // Get reads one key. An absent key gives an Item with revision zero, which is
 // what Unchanged takes for "absent".
-func Get(ctx context.Context, c Catalog, key string) (Item, error) {
+func Get(ctx context.Context, c Reader, key string) (Item, error) {
 	view, err := c.Read(ctx, Latest, Key(key))
 	if err != nil {
 		return Item{}, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -31,12 +32,15 @@ const WindowBytes = 4 << 20
 // EtcdConfig says how to reach an etcd cluster.
 type EtcdConfig struct {
 	Endpoints []string // the client address of each member, as host:port or a URL
+	Nearby    string   // the one of them that is in this node's zone, if any
 	Prefix    string   // put before every key; DefaultPrefix if empty
 	// TLS gives the settings for each dial of an address that is not an http URL.
 	// Without it, https URLs trust the system's roots and the rest is plain text.
 	TLS func() *tls.Config
 	// User and Password are for an etcd that has its own users.
 	User, Password string
+	// KeepRoom stops writes short of the quota, so that deleting goes on. See checkRoom.
+	KeepRoom bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -51,8 +55,11 @@ type EtcdConfig struct {
 type Etcd struct {
 	prefix  keyPrefix
 	router  *router
+	nearby  nearby
 	metrics etcdMetrics
 	stop    func()
+
+	keepRoom bool
 }
 
 // An etcdMember is the connection to one member.
@@ -86,7 +93,11 @@ func Dial(cfg EtcdConfig) (*Etcd, error) {
 		members = append(members, m)
 	}
 
-	e := &Etcd{prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
+	e := &Etcd{keepRoom: cfg.KeepRoom, prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
+	e.nearby.started = time.Now()
+	if i := slices.Index(cfg.Endpoints, cfg.Nearby); i >= 0 {
+		e.nearby.member = members[i]
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	e.router = newRouter(ctx, members, cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), e.metrics)
 	var wg sync.WaitGroup

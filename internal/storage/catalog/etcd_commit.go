@@ -8,11 +8,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
 )
 
 // Commit implements Catalog.
 func (e *Etcd) Commit(ctx context.Context, txn Txn) (Result, error) {
 	if err := txn.check(); err != nil {
+		return Result{}, err
+	}
+	if err := e.checkRoom(txn); err != nil {
+		e.metrics.txns.WithLabelValues("unknown").Inc()
 		return Result{}, err
 	}
 	began := time.Now()
@@ -36,17 +41,32 @@ func (e *Etcd) Commit(ctx context.Context, txn Txn) (Result, error) {
 	return result, nil
 }
 
-// send makes one attempt at req.
+// proposalDropped is Raft's refusal to put a write into its log, as while the
+// leadership is being handed over. Such a write can never apply.
+const proposalDropped = "raft proposal dropped"
+
+// send gets req into the catalog's log at most once.
 func (e *Etcd) send(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	route, err := e.router.pick(ctx)
-	if err != nil {
-		return nil, err
+	backoff := Backoff{Min: 10 * time.Millisecond, Max: 100 * time.Millisecond}
+	for {
+		route, err := e.router.pick(ctx)
+		if err != nil {
+			return nil, err
+		}
+		err = e.router.call(ctx, route.leader, func(ctx context.Context) error {
+			resp, err = route.member.kv().Txn(ctx, req)
+			return err
+		})
+		e.router.noteTerm(route, resp.GetHeader())
+		e.nearby.committed.Store(resp.GetHeader().GetRevision())
+		if status.Convert(err).Message() != proposalDropped {
+			return resp, err
+		}
+		nudge(e.router.prompt)
+		if backoff.Wait(ctx) != nil {
+			return nil, err
+		}
 	}
-	err = e.router.call(ctx, route.leader, func(ctx context.Context) error {
-		resp, err = route.member.kv().Txn(ctx, req)
-		return err
-	})
-	return resp, err
 }

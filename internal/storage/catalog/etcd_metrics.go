@@ -35,7 +35,7 @@ func newEtcdMetrics(reg prometheus.Registerer) etcdMetrics {
 	}
 	m := etcdMetrics{
 		available:     gauge("available", "1 if this node last reached a member that has a leader."),
-		alarms:        gauge("alarms", "Alarms that the catalog reports. It refuses writes while there is one."),
+		alarms:        gauge("alarms", "Alarms that the catalog reports, and one for being nearly full. Writes are refused while there is one."),
 		usedBytes:     gauge("used_bytes", "How much of the catalog's database is in use."),
 		quotaBytes:    gauge("quota_bytes", "The size at which the catalog refuses writes."),
 		txns:          with.NewCounterVec(counter("txns_total", "Commits, by outcome: applied, conflict or unknown."), []string{"outcome"}),
@@ -60,7 +60,7 @@ func (m etcdMetrics) probed(status *pb.StatusResponse) {
 		return
 	}
 	m.available.Set(1)
-	m.alarms.Set(float64(len(status.Errors)))
+	m.alarms.Set(float64(len(alarmsOf(status))))
 	m.usedBytes.Set(float64(status.DbSizeInUse))
 	m.quotaBytes.Set(float64(status.DbSizeQuota))
 }

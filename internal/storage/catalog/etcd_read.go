@@ -123,6 +123,10 @@ func (e *Etcd) query(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRespo
 		if err != nil {
 			return nil, fmt.Errorf("catalog: read: %w", err)
 		}
+		if resp := e.nearby.query(ctx, route, req); resp != nil {
+			e.router.noteTerm(route, resp.Header)
+			return resp, nil
+		}
 		attempt, cancel := context.WithTimeout(ctx, timeout)
 		err = e.router.call(attempt, route.current, func(ctx context.Context) error {
 			resp, err = route.member.kv().Txn(ctx, req)
@@ -131,6 +135,7 @@ func (e *Etcd) query(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRespo
 		cancel()
 		switch {
 		case err == nil:
+			e.router.noteTerm(route, resp.Header)
 			return resp, nil
 		case errors.Is(err, rpctypes.ErrGRPCCompacted):
 			return nil, ErrCompacted

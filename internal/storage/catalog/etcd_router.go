@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -22,6 +23,7 @@ const (
 	maxProbeTimeout = 4 * time.Second
 	slowCall        = 250 * time.Millisecond // a call that takes longer prompts a probe
 	warnEvery       = 30 * time.Second
+	leaderPatience  = time.Second // at the start; more than the longest pause between two dials
 )
 
 var (
@@ -50,6 +52,7 @@ type router struct {
 	log     *slog.Logger
 	metrics etcdMetrics
 	prompt  chan struct{}
+	space   space
 
 	mu     sync.Mutex
 	route  *route
@@ -99,6 +102,14 @@ func (r *router) call(ctx, until context.Context, fn func(context.Context) error
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// noteTerm looks for the new leader if a reply shows that there is one. A member
+// that has handed the leadership over still answers, and may do so slowly.
+func (r *router) noteTerm(used *route, reply *pb.ResponseHeader) {
+	if reply.GetRaftTerm() > used.term {
+		nudge(r.prompt)
+	}
 }
 
 // bind returns a context that also ends with until, and that makes a member
@@ -159,18 +170,23 @@ func (r *router) run() {
 			r.log.Warn(msg, args...)
 		}
 	}
-	for r.open.Err() == nil {
+	for routed := false; r.open.Err() == nil; {
 		best, answers, failure := r.probe(timeout)
+		if best.member != nil && !routed {
+			best, routed = r.awaitLeader(best), true
+		}
 		r.metrics.probed(best.status)
 		wait := probeRest
 		switch {
 		case best.member != nil:
+			r.space.used.Store(best.status.DbSizeInUse)
+			r.space.quota.Store(best.status.DbSizeQuota)
 			r.use(best.member, best.status.RaftTerm)
 			timeout, lastWell = probeTimeout, time.Now()
 			if wait = jitter(probeEvery); !best.leads() {
 				wait = slowCall // its leader may be about to be replaced
 			}
-			if alarms := best.status.Errors; len(alarms) > 0 {
+			if alarms := alarmsOf(best.status); len(alarms) > 0 {
 				warn("the catalog reports an alarm; see docs/catalog.md", "alarms", strings.Join(alarms, "; "))
 			}
 		case answers > 0:
@@ -191,6 +207,19 @@ func (r *router) run() {
 	}
 }
 
+// awaitLeader gives the leader a moment before the first calls go to a follower, where
+// they would share the fate of two members. A node that starts together with the catalog
+// may have been refused by the leader just before it began to listen.
+func (r *router) awaitLeader(found probeAnswer) probeAnswer {
+	if found.leads() {
+		return found
+	}
+	if better, _, _ := r.probe(leaderPatience, grpc.WaitForReady(true)); better.member != nil {
+		return better
+	}
+	return found
+}
+
 type probeAnswer struct {
 	member *etcdMember
 	status *pb.StatusResponse
@@ -201,7 +230,7 @@ func (a probeAnswer) leads() bool { return a.status.Leader == a.status.Header.Ge
 
 // probe returns the best member that has a leader, if any, how many answered,
 // and why one did not, which may be a certificate or a password.
-func (r *router) probe(timeout time.Duration) (best probeAnswer, answers int, failure error) {
+func (r *router) probe(timeout time.Duration, options ...grpc.CallOption) (best probeAnswer, answers int, failure error) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(r.open, timeout)
@@ -209,7 +238,7 @@ func (r *router) probe(timeout time.Duration) (best probeAnswer, answers int, fa
 	replies := make(chan probeAnswer, len(r.members))
 	for _, m := range r.members {
 		wg.Go(func() {
-			status, err := pb.NewMaintenanceClient(m.conn).Status(ctx, &pb.StatusRequest{})
+			status, err := pb.NewMaintenanceClient(m.conn).Status(ctx, &pb.StatusRequest{}, options...)
 			replies <- probeAnswer{m, status, err}
 		})
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -44,7 +45,7 @@ type MirrorConfig struct {
 // copy before. Unless it is a Hint, the watch only says when to read: applying
 // its changes would let one lost event spoil later copies.
 type Mirror struct {
-	cat   Catalog
+	cat   Reader
 	cfg   MirrorConfig
 	fresh *Fresh[Revision]
 
@@ -60,7 +61,7 @@ type Mirror struct {
 }
 
 // NewMirror returns a Mirror that is empty until Run or Sync is called.
-func NewMirror(cat Catalog, cfg MirrorConfig) *Mirror {
+func NewMirror(cat Reader, cfg MirrorConfig) *Mirror {
 	cfg.Range = Range{Start: cfg.Range.Start, End: cfg.Range.End}
 	m := &Mirror{cat: cat, cfg: cfg}
 	m.fresh = NewFresh(m.refresh)
@@ -92,7 +93,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { m.watch(ctx, changed) })
 
-	poll := time.NewTimer(jitter(mirrorPoll))
+	poll := time.NewTimer(untilPoll(mirrorPoll))
 	defer poll.Stop()
 	for {
 		read := true
@@ -108,7 +109,7 @@ func (m *Mirror) Run(ctx context.Context) {
 		case !read:
 			m.show(View{})
 		case m.Sync(ctx) == nil:
-			poll.Reset(jitter(m.pollPeriod()))
+			poll.Reset(untilPoll(m.pollPeriod()))
 		default:
 			poll.Reset(jitter(mirrorPoll / 10))
 		}
@@ -116,6 +117,16 @@ func (m *Mirror) Run(ctx context.Context) {
 		// swamping the catalog.
 		_ = Sleep(ctx, min(max(mirrorRest, 2*time.Since(began)), mirrorPoll/10))
 	}
+}
+
+// pollPhase keeps the polls of different processes apart.
+var pollPhase = rand.N(mirrorPoll)
+
+// untilPoll returns a wait of at most period. It ends when all of this process's mirrors
+// poll, because reads that arrive together share their wake-ups and their round of Raft.
+func untilPoll(period time.Duration) time.Duration {
+	due := time.Duration(time.Now().Add(period).UnixNano())
+	return period - (due+pollPhase)%mirrorPoll
 }
 
 func (m *Mirror) pollPeriod() time.Duration {

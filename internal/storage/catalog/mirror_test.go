@@ -156,3 +156,17 @@ func TestAHintFollowsTheWatchWithoutReadingAndMendsWhatItLoses(t *testing.T) {
 		change("c", 2*mirrorPoll, Delete(Key("k/a")))
 	})
 }
+
+func TestPollsFallTogetherAndWithinTheirPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := time.Now().Add(untilPoll(mirrorPoll))
+		for range 100 {
+			time.Sleep(rand.N(mirrorPoll))
+			period := mirrorPoll + rand.N(10*mirrorPoll)
+			wait := untilPoll(period)
+			if apart := time.Now().Add(wait).Sub(first) % mirrorPoll; apart != 0 || wait > period || wait <= period-mirrorPoll {
+				t.Fatalf("a period of %v gives a wait of %v, which is %v out of step", period, wait, apart)
+			}
+		}
+	})
+}

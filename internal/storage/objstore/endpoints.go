@@ -2,6 +2,8 @@ package objstore
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -26,37 +28,53 @@ const (
 	idleTimeout  = 15 * time.Second // S3 drops idle connections after about 20 s
 	dialTimeout  = 3 * time.Second
 
-	// An endpoint that let maxStrikes requests in a row go unanswered is passed
-	// over, and given another chance every shunTime.
+	// An endpoint that was late or failed maxStrikes times in a row is avoided. It
+	// gets one trial in every trialEvery, until it has answered one on time.
 	maxStrikes = 4
-	shunTime   = 2 * time.Second
+	trialEvery = time.Second
 )
 
 // An endpoint is one address of the store. All of them answer for every object.
 type endpoint struct {
-	client       *s3.Client
-	skew         atomic.Int64 // how far its clock was last seen ahead of ours
-	strikes      atomic.Int64
-	shunnedUntil atomic.Pointer[time.Time]
+	client    *s3.Client
+	skew      atomic.Int64 // how far its clock was last seen ahead of ours
+	strikes   atomic.Int64
+	nextTrial atomic.Pointer[time.Time]
 }
 
-func (e *endpoint) report(answered bool) {
-	if answered {
-		e.strikes.Store(0)
-	} else if e.strikes.Add(1) >= maxStrikes {
-		e.shunnedUntil.Store(new(time.Now().Add(shunTime)))
+func (e *endpoint) clear() { e.strikes.Store(0) }
+
+func (e *endpoint) strike() {
+	if e.strikes.Add(1) == maxStrikes {
+		e.nextTrial.Store(new(time.Now().Add(trialEvery)))
 	}
 }
 
-func (e *endpoint) shunned() bool {
-	until := e.shunnedUntil.Load()
-	return until != nil && time.Now().Before(*until)
+func (e *endpoint) avoided() bool { return e.strikes.Load() >= maxStrikes }
+
+// takeTrial reports whether an avoided endpoint may be tried now.
+func (e *endpoint) takeTrial() bool {
+	due := e.nextTrial.Load()
+	if due == nil || time.Now().Before(*due) {
+		return false
+	}
+	return e.nextTrial.CompareAndSwap(due, new(time.Now().Add(trialEvery)))
+}
+
+// home is the endpoint that is asked first for a name. Keeping a name at one
+// endpoint lets gateways cache it. The stand-in store places objects by the same
+// hash, so its nodes need not pass requests on.
+func home(name string, endpoints int) int {
+	sum := sha256.Sum256([]byte(name))
+	return int(binary.BigEndian.Uint64(sum[:]) % uint64(endpoints))
 }
 
 // pick returns the endpoint whose turn it is, or the next that is in good standing.
+// When everything is slow, none is, and each keeps its turn.
 func pick(endpoints []*endpoint, turn int) *endpoint {
 	for i := range endpoints {
-		if e := endpoints[(turn+i)%len(endpoints)]; !e.shunned() {
+		e := endpoints[(turn+i)%len(endpoints)]
+		if !e.avoided() || e.takeTrial() {
 			return e
 		}
 	}

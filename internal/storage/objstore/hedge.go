@@ -5,21 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 // Commits wait for PUTs in order, so one slow request delays every event behind
-// it. A call therefore races several attempts, under three rules:
+// it. A call therefore races several attempts, under four rules:
 //
 //  1. Only an attempt's own success is the call's success. A failure changes
 //     nothing but when the next attempt starts.
 //  2. Hedges are paid for by successes, so a store that stops answering stops
-//     being hedged.
+//     being hedged. Nor is one whose answers show a long queue.
 //  3. So is replacing an attempt that is overdue. If all are, they are probably in
 //     one long queue, and each replacement would go to the back of it. Only the
 //     call's deadline is unconditional.
+//  4. An urgent call starts its first hedge at once, as a twin, while most calls
+//     are quick and free of errors (strain.go).
 const (
 	// After attemptTimeout an attempt is overdue, and callTimeout ends a call
 	// without a success. Both grow with the request's size.
@@ -31,8 +34,9 @@ const (
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
 
-	// A success earns hedgeEarned of a hedge.
-	hedgeEarned = 0.3
+	// A success earns hedgeEarned of a hedge, and less if it was troubled.
+	hedgeEarned         = 0.3
+	troubledHedgeEarned = 0.1
 
 	// A success within noQueue shows that overdue attempts are lost and not queued. It
 	// earns several replacements, so that all get theirs soon after the first has
@@ -47,17 +51,24 @@ const (
 	// taken largePatience times as long as would be thought slow.
 	largeBytes    = 32 << 20
 	largePatience = 3
+	// maxTwinBytes is where sending takes about as long as the wait that a twin shortens.
+	maxTwinBytes = 8 << 20
 )
 
 // A policy says when a call starts another attempt beside a slow one.
 type policy struct {
 	quantile   float64 // hedge what is slower than this share of recent calls,
 	maxMedians float64 // or takes this many times their median
-	maxHedges  int     // attempts that may run beside the first
+	maxHedges  int     // attempts that may run beside the first and its twin
+
+	// A foreground call may run this many more, so that it still has one to
+	// start when a bad second ends.
+	foregroundHedges int
+	twinQuantile     float64 // for calls with a twin, which have next to no tail
 }
 
 // defaultPolicy is chosen in journal/hedging.md.
-var defaultPolicy = policy{quantile: 0.92, maxMedians: 1.8, maxHedges: 3}
+var defaultPolicy = policy{quantile: 0.92, maxMedians: 1.8, maxHedges: 3, foregroundHedges: 4, twinQuantile: 0.97}
 
 // A finalError is an answer that another attempt would only repeat.
 type finalError struct{ error }
@@ -71,21 +82,36 @@ type hedger struct {
 	policy  policy
 	metrics *metrics
 	latency latencies
+	strain  strain
+	queue   *queue
 
 	hedges, replacements budget
 	freeReplacements     *rate.Limiter
+
+	// queuedAt is when the last success came, if it took longer than noQueue. Otherwise it is nil.
+	queuedAt atomic.Pointer[time.Time]
+}
+
+// longQueue reports whether another attempt would only join a queue in the store.
+func (h *hedger) longQueue() bool {
+	at := h.queuedAt.Load()
+	return at != nil && time.Since(*at) < attemptTimeout
+}
+
+func (h *hedger) mayReplace() bool {
+	return !h.longQueue() && (h.replacements.spend() || h.freeReplacements.Allow())
 }
 
 func newHedger(p policy, m *metrics) *hedger {
-	return &hedger{policy: p, metrics: m, freeReplacements: rate.NewLimiter(rate.Every(freeReplacementEvery), 1)}
+	return &hedger{policy: p, metrics: m, queue: newQueue(), freeReplacements: rate.NewLimiter(rate.Every(freeReplacementEvery), 1)}
 }
 
 // try makes one attempt. Once that is overdue, it is ended as soon as there is the budget for another.
-func try[T any](ctx context.Context, h *hedger, transfer time.Duration, attempt func(context.Context) (T, error)) (T, error) {
+func try[T any](ctx context.Context, h *hedger, transfer time.Duration, send func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(attemptTimeout+transfer, func() {
-		for !h.replacements.spend() && !h.freeReplacements.Allow() {
+		for !h.mayReplace() {
 			if sleep(ctx, overdueCheckEvery) != nil {
 				return
 			}
@@ -94,34 +120,85 @@ func try[T any](ctx context.Context, h *hedger, transfer time.Duration, attempt 
 	})
 	defer watchdog.Stop()
 	start := time.Now()
-	value, err := attempt(ctx)
-	if err == nil && time.Since(start) < noQueue+transfer {
+	value, err := send(ctx)
+	switch {
+	case err == nil && time.Since(start) < noQueue+transfer:
+		h.queuedAt.Store(nil)
 		h.replacements.earn(replacementsEarned)
-	}
-	if err != nil && context.Cause(ctx) == errOverdue {
+	case err == nil:
+		h.queuedAt.Store(new(time.Now()))
+	case context.Cause(ctx) == errOverdue:
 		err = errOverdue
 	}
 	return value, err
 }
 
-// race calls attempt, several times at once if need be, until one succeeds.
-// Attempts are numbered from 0. size is how many bytes one is expected to move.
-// The attempts that are left over are cancelled, but not waited for.
-func race[T any](ctx context.Context, h *hedger, op Op, size int64, attempt func(ctx context.Context, n int) (T, error)) (_ T, err error) {
-	var none T
-	if err := ctx.Err(); err != nil {
-		return none, err
-	}
-	start := time.Now()
-	defer func() { h.metrics.called(op, time.Since(start), err) }()
+// An attempt is one request of a call.
+type attempt struct {
+	number  int // from 0
+	twin    bool
+	detours int           // hedges and retries so far, this one included
+	late    time.Duration // after this long it is slower than it should be
+}
 
-	transfer := perMiB(slowestPerMiB, size)
+// A call is what race knows about one call.
+type call struct {
+	class
+	bytes    int64 // that an attempt is expected to move
+	began    time.Time
+	failures int
+}
+
+func (c *call) troubled() bool {
+	return c.failures > 0 || time.Since(c.began) > troubledNominals*nominal(c.bytes)
+}
+
+// race calls send, several times at once if need be, until it succeeds. size is how
+// many bytes an attempt is expected to move. The attempts that are left over are
+// cancelled, but not waited for.
+func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(context.Context, attempt) (T, error)) (value T, err error) {
+	if err := ctx.Err(); err != nil {
+		return value, err
+	}
+	asked := time.Now()
+	defer func() { h.metrics.called(op, time.Since(asked), err) }()
+	c := &call{class: classOf(op, size), bytes: size, began: asked}
+
+	switch priority := priorityOf(ctx); {
+	case priority != background:
+		room := h.strain.begin(asked)
+		wantsTwin := priority == urgent && size <= maxTwinBytes
+		c.twinned = wantsTwin && room
+		if wantsTwin && !room {
+			h.metrics.twinsRefused.Inc()
+		}
+		defer func() { h.strain.end(time.Now(), c.troubled()) }()
+	case size < largeBytes: // the time that a large one takes says nothing about a queue
+		if err := h.queue.enter(ctx, op); err != nil {
+			return value, err
+		}
+		c.began = time.Now()
+		defer func() { h.queue.leave(c.began, err == nil || errors.Is(err, ErrNotFound)) }()
+	}
+	return runAttempts(ctx, h, c, send)
+}
+
+func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(context.Context, attempt) (T, error)) (T, error) {
+	transfer := perMiB(slowestPerMiB, c.bytes)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*transfer)
 	defer cancel()
 
-	patience, maxRunning := h.latency.slow(op, size, h.policy), 1+h.policy.maxHedges
-	if size >= largeBytes {
-		patience, maxRunning = patience*largePatience, min(maxRunning, 2)
+	patience := h.latency.slow(c, h.policy)
+	maxRunning := 1 + h.policy.maxHedges
+	if priorityOf(ctx) != background && c.bytes <= maxTwinBytes {
+		maxRunning += h.policy.foregroundHedges
+	}
+	if c.twinned {
+		maxRunning++
+	}
+	if c.bytes >= largeBytes {
+		patience *= largePatience
+		maxRunning = min(maxRunning, 2)
 	}
 
 	type result struct {
@@ -129,19 +206,21 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, attempt func
 		err   error
 	}
 	var (
-		results                  = make(chan result, maxRunning)
-		next                     = time.NewTimer(patience)
-		started, running, failed int
-		retryDue                 bool // whether next is a back-off, rather than a hedge
-		lastErr                  = errors.New("no answer")
+		none                      T
+		results                   = make(chan result, maxRunning)
+		next                      = time.NewTimer(patience)
+		started, running, detours int
+		retryDue                  bool // whether next is a back-off, rather than a hedge
+		lastErr                   = errors.New("no answer")
 	)
 	defer next.Stop()
 	launch := func(why string) {
-		h.metrics.requests.WithLabelValues(string(op), why).Inc()
-		go func(n int) {
-			value, err := try(ctx, h, transfer, func(ctx context.Context) (T, error) { return attempt(ctx, n) })
+		h.metrics.requests.WithLabelValues(string(c.op), why).Inc()
+		a := attempt{number: started, twin: why == "twin", detours: detours, late: patience}
+		go func() {
+			value, err := try(ctx, h, transfer, func(ctx context.Context) (T, error) { return send(ctx, a) })
 			results <- result{value, err}
-		}(started)
+		}()
 		started++
 		running++
 		retryDue = false
@@ -149,31 +228,34 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, attempt func
 	}
 
 	launch("first")
+	if c.twinned {
+		launch("twin")
+	}
 	for {
 		select {
 		case r := <-results:
 			running--
 			if r.err == nil {
-				h.hedges.earn(hedgeEarned)
-				if failed == 0 {
-					h.latency.observe(op, size, time.Since(start))
-				}
+				h.succeeded(c)
 				return r.value, nil
 			}
 			if final, ok := errors.AsType[finalError](r.err); ok {
 				return none, final.error
 			}
 			if ctx.Err() == nil {
-				lastErr, retryDue = r.err, true
-				next.Reset(backoff(failed))
-				failed++
+				lastErr = r.err
+				retryDue = true
+				next.Reset(backoff(c.failures))
+				c.failures++
 			}
 		case <-next.C:
 			switch {
 			case retryDue:
+				detours++
 				launch("retry")
 			case running == maxRunning:
-			case h.hedges.spend():
+			case !h.longQueue() && h.hedges.spend():
+				detours++
 				launch("hedge")
 			default:
 				h.metrics.hedgesRefused.Inc()
@@ -182,6 +264,17 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, attempt func
 		case <-ctx.Done():
 			return none, fmt.Errorf("%w after %d attempts: %w", ctx.Err(), started, lastErr)
 		}
+	}
+}
+
+func (h *hedger) succeeded(c *call) {
+	if c.troubled() {
+		h.hedges.earn(troubledHedgeEarned)
+	} else {
+		h.hedges.earn(hedgeEarned)
+	}
+	if c.failures == 0 {
+		h.latency.observe(c, time.Since(c.began))
 	}
 }
 

@@ -33,10 +33,15 @@ func testHedger() *hedger {
 // play races a call whose attempts follow script; later ones repeat its last
 // step. It returns the attempt that won, and when each one started.
 func play(h *hedger, size int64, script ...step) (winner int, starts []time.Duration, err error) {
+	return playIn(context.Background(), h, size, script...)
+}
+
+func playIn(ctx context.Context, h *hedger, size int64, script ...step) (winner int, starts []time.Duration, err error) {
 	var mu sync.Mutex
 	var seen []time.Duration
 	begin := time.Now()
-	winner, err = race(context.Background(), h, OpPut, size, func(ctx context.Context, n int) (int, error) {
+	winner, err = race(ctx, h, OpPut, size, func(ctx context.Context, a attempt) (int, error) {
+		n := a.number
 		mu.Lock()
 		seen = append(seen, time.Since(begin))
 		mu.Unlock()
@@ -90,9 +95,13 @@ func TestFailedPutRacingItsHedgeIsNeverASuccess(t *testing.T) {
 	})
 	rapid.Check(t, func(rt *rapid.T) {
 		script := rapid.SliceOfN(steps, 1, 6).Draw(rt, "script")
+		ctx := context.Background()
+		if rapid.Bool().Draw(rt, "twinned") {
+			ctx = Urgent(ctx)
+		}
 		var winner int
 		var err error
-		synctest.Test(t, func(*testing.T) { winner, _, err = play(testHedger(), 0, script...) })
+		synctest.Test(t, func(*testing.T) { winner, _, err = playIn(ctx, testHedger(), 0, script...) })
 		if s := script[min(winner, len(script)-1)]; err == nil && (s.err != nil || s.after == forever) {
 			rt.Fatalf("the call succeeded by attempt %d, which did not", winner)
 		}
@@ -146,7 +155,7 @@ func TestThresholdFollowsTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := testHedger()
 		for _, usual := range []time.Duration{30 * ms, 900 * ms, 60 * ms} {
-			for range 2 * windowSize {
+			for range 2 * historySize {
 				_, _, _ = play(h, 0, step{after: usual})
 			}
 			_, starts, _ := play(h, 0, step{after: forever}, step{after: ms})
@@ -161,7 +170,7 @@ func TestLargeObjectIsHedgedOnlyWhenItStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 512 << 20
 		h := testHedger()
-		for range windowSize {
+		for range historySize {
 			_, _, _ = play(h, 1<<20, step{after: 20 * ms})
 		}
 		if _, starts, err := play(h, size, step{after: 25 * time.Second}); err != nil || len(starts) != 1 {
@@ -183,7 +192,7 @@ func TestAStoreWithALongQueueStillGetsWorkDone(t *testing.T) {
 		var mu sync.Mutex
 		var done atomic.Int64
 		free := time.Now()
-		serve := func(ctx context.Context, _ int) (any, error) {
+		serve := func(ctx context.Context, _ attempt) (any, error) {
 			mu.Lock()
 			free = free.Add(max(0, time.Since(free)) + service)
 			wait := time.Until(free)
@@ -214,7 +223,7 @@ func TestCallsWhoseConnectionsAllDiedSoonGetNewOnes(t *testing.T) {
 		var wg sync.WaitGroup
 		for range 2000 {
 			wg.Go(func() {
-				_, err := race(t.Context(), h, OpPut, 0, func(ctx context.Context, _ int) (any, error) {
+				_, err := race(t.Context(), h, OpPut, 0, func(ctx context.Context, _ attempt) (any, error) {
 					if time.Since(begin) < attemptTimeout {
 						return nil, sleep(ctx, forever)
 					}

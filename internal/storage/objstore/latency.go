@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// A class remembers its last windowSize calls, and sorts them again after
-	// every windowStep. Until then it takes twice the nominal time for slow.
-	windowSize = 256
-	windowStep = 16
-	priorSlow  = 2
+	// A class remembers its last historySize calls, and sorts them again after
+	// every historyStep. Until then it takes twice the nominal time for slow.
+	historySize = 256
+	historyStep = 16
+	priorSlow   = 2
 
 	// minPatience keeps a very fast store from being hedged for scheduling noise.
 	minPatience = 25 * time.Millisecond
@@ -26,61 +26,65 @@ func nominal(size int64) time.Duration {
 	return 100*time.Millisecond + perMiB(10*time.Millisecond, size)
 }
 
-// A class is requests that should take about as long: one kind, and sizes
-// within a factor of four (or all below 1 MiB).
+// A class is requests that should take about as long: one kind, sizes within
+// a factor of four (or all below 1 MiB), and all with a twin or all without.
 type class struct {
-	op   Op
-	size int
+	op      Op
+	size    int
+	twinned bool
 }
 
 func classOf(op Op, size int64) class {
-	return class{op, (bits.Len64(uint64(size>>20)) + 1) / 2}
+	return class{op: op, size: (bits.Len64(uint64(size>>20)) + 1) / 2}
 }
 
 // latencies learns what is slow for each class. It is fed whole calls and not
 // attempts: slow attempts get cancelled, so those that finish flatter the store.
 type latencies struct {
-	mu      sync.Mutex
-	windows map[class]*window
+	mu        sync.Mutex
+	histories map[class]*history
 }
 
-type window struct {
+type history struct {
 	seen   int
-	ring   [windowSize]float64
+	ring   [historySize]float64
 	sorted []float64
 }
 
-func (l *latencies) observe(op Op, size int64, took time.Duration) {
-	c := classOf(op, size)
+func (l *latencies) observe(c *call, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w := l.windows[c]
-	if w == nil {
-		if l.windows == nil {
-			l.windows = make(map[class]*window)
+	h := l.histories[c.class]
+	if h == nil {
+		if l.histories == nil {
+			l.histories = make(map[class]*history)
 		}
-		w = new(window)
-		l.windows[c] = w
+		h = new(history)
+		l.histories[c.class] = h
 	}
-	w.ring[w.seen%windowSize] = float64(took) / float64(nominal(size))
-	w.seen++
-	if w.seen%windowStep == 0 {
-		w.sorted = append(w.sorted[:0], w.ring[:min(w.seen, windowSize)]...)
-		slices.Sort(w.sorted)
+	h.ring[h.seen%historySize] = float64(took) / float64(nominal(c.bytes))
+	h.seen++
+	if h.seen%historyStep == 0 {
+		h.sorted = append(h.sorted[:0], h.ring[:min(h.seen, historySize)]...)
+		slices.Sort(h.sorted)
 	}
 }
 
 // slow returns how long a request may take before p would hedge it. The median
 // bounds the answer because, when many requests are slow, a high quantile falls
 // among them and would call them normal.
-func (l *latencies) slow(op Op, size int64, p policy) time.Duration {
+func (l *latencies) slow(c *call, p policy) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w := l.windows[classOf(op, size)]
-	if w == nil || len(w.sorted) == 0 {
-		return priorSlow * nominal(size)
+	h := l.histories[c.class]
+	if h == nil || len(h.sorted) == 0 {
+		return priorSlow * nominal(c.bytes)
 	}
-	n := len(w.sorted)
-	multiple := min(w.sorted[int(p.quantile*float64(n))], p.maxMedians*w.sorted[n/2])
-	return max(time.Duration(multiple*float64(nominal(size)))+slack, minPatience)
+	quantile := p.quantile
+	if c.twinned {
+		quantile = p.twinQuantile
+	}
+	n := len(h.sorted)
+	multiple := min(h.sorted[int(quantile*float64(n))], p.maxMedians*h.sorted[n/2])
+	return max(time.Duration(multiple*float64(nominal(c.bytes)))+slack, minPatience)
 }

@@ -15,6 +15,7 @@ type metrics struct {
 	failures      *prometheus.CounterVec
 	seconds       *prometheus.HistogramVec
 	hedgesRefused prometheus.Counter
+	twinsRefused  prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -22,7 +23,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	m := &metrics{
 		requests: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_objstore_requests_total",
-			Help: "Requests sent to the object store, by why: first, hedge or retry.",
+			Help: "Requests sent to the object store, by why: first, twin, hedge or retry.",
 		}, []string{"op", "why"}),
 		bytes: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_objstore_bytes_total",
@@ -39,7 +40,11 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		}, []string{"op"}),
 		hedgesRefused: with.NewCounter(prometheus.CounterOpts{
 			Name: "tarn_objstore_hedges_refused_total",
-			Help: "Hedges that were due but not sent, because too few calls succeed.",
+			Help: "Hedges that were due but not sent, because too few calls succeed, or the store has a long queue.",
+		}),
+		twinsRefused: with.NewCounter(prometheus.CounterOpts{
+			Name: "tarn_objstore_twins_refused_total",
+			Help: "Urgent calls that got no twin, because the store seems overloaded.",
 		}),
 	}
 	// A series that is born with its first failure would hide that one from rate().
@@ -47,6 +52,26 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		m.failures.WithLabelValues(string(op))
 	}
 	return m
+}
+
+// reportState adds gauges that cost nothing until they are scraped.
+func (s *S3) reportState(reg prometheus.Registerer) {
+	with := promauto.With(reg)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_objstore_queued_calls",
+		Help: "Background calls that wait in this node, because the store is slow for all of them.",
+	}, func() float64 { return float64(s.hedger.queue.length()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_objstore_avoided_endpoints",
+		Help: "Endpoints of the store that are passed over, because they are slow or fail.",
+	}, func() (count float64) {
+		for _, e := range s.endpoints {
+			if e.avoided() {
+				count++
+			}
+		}
+		return count
+	})
 }
 
 func (m *metrics) called(op Op, took time.Duration, err error) {

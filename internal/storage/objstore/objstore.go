@@ -34,7 +34,8 @@ type Store interface {
 
 // A Range is a part of an object.
 type Range struct {
-	Offset, Length int64
+	Offset int64 `json:"Offset"`
+	Length int64 `json:"Length"`
 }
 
 // Whole is the Range of all of an object.

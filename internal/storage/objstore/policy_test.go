@@ -24,10 +24,21 @@ func quantile(sorted []time.Duration, q float64) time.Duration {
 	return sorted[int(q*float64(len(sorted)))].Round(ms)
 }
 
-// simulate writes a 1 MiB segment every 100 ms, in virtual time, to a store that
-// follows a profile of the stand-in.
-func simulate(t *testing.T, p policy, profileName string, segments int) (o outcome) {
-	const size, interval = 1 << 20, 100 * ms
+// A writer is how a simulated broker uploads.
+type writer struct {
+	interval time.Duration
+	mark     func(context.Context) context.Context
+}
+
+var (
+	hedging  = writer{100 * ms, Foreground}
+	twinning = writer{100 * ms, Urgent}
+)
+
+// simulate writes 1 MiB segments, in virtual time, to a store that follows a
+// profile of the stand-in.
+func simulate(t *testing.T, p policy, w writer, profileName string, segments int) (o outcome) {
+	const size = 1 << 20
 	profile, err := s3.ProfileNamed(profileName)
 	if err != nil {
 		t.Fatal(err)
@@ -40,12 +51,13 @@ func simulate(t *testing.T, p policy, profileName string, segments int) (o outco
 		for i := range segments {
 			wg.Go(func() {
 				begin := time.Now()
-				_, err := race(t.Context(), h, OpPut, size, func(ctx context.Context, n int) (bool, error) {
+				_, err := race(w.mark(t.Context()), h, OpPut, size, func(ctx context.Context, a attempt) (bool, error) {
 					mu.Lock()
 					o.attempts += 1 / float64(segments)
 					mu.Unlock()
 					// Every policy meets the same fates.
-					fate := profile.Draw(rand.New(rand.NewChaCha8([32]byte{byte(n), byte(i), byte(i >> 8), byte(i >> 16)})))
+					random := rand.New(rand.NewChaCha8([32]byte{byte(a.number), byte(i), byte(i >> 8), byte(i >> 16)}))
+					fate := profile.For(1, "broker", time.Now()).Draw(random)
 					if err := sleep(ctx, fate.Latency(size)); err != nil || fate.Fault != s3.NoFault {
 						return false, errBroken
 					}
@@ -55,13 +67,13 @@ func simulate(t *testing.T, p policy, profileName string, segments int) (o outco
 					t.Error(err)
 				}
 			})
-			time.Sleep(interval)
+			time.Sleep(w.interval)
 		}
 		wg.Wait()
 	})
 	var wait time.Duration
 	for _, took := range o.put {
-		wait = max(wait-interval, took)
+		wait = max(wait-w.interval, took)
 		o.commit = append(o.commit, wait)
 	}
 	slices.Sort(o.put)
@@ -77,12 +89,12 @@ func TestDefaultPolicyCutsTheTailCheaply(t *testing.T) {
 		never := math.Inf(1)
 		segments = 100_000
 		policies = append(policies,
-			policy{0.92, never, 0}, policy{0.92, 1.8, 1}, policy{0.92, 1.8, 2}, policy{0.92, never, 3},
-			policy{0.80, 1.8, 3}, policy{0.95, 1.8, 3}, policy{0.97, 2.5, 3})
+			policy{0.92, never, 0, 0, 0}, policy{0.92, 1.8, 1, 0, 0}, policy{0.92, 1.8, 2, 0, 0}, policy{0.92, never, 3, 0, 0},
+			policy{0.80, 1.8, 3, 0, 0}, policy{0.95, 1.8, 3, 0, 0}, policy{0.97, 2.5, 3, 0, 0})
 	}
 	for _, profile := range []string{"standard", "storm"} {
 		for _, p := range policies {
-			o := simulate(t, p, profile, segments)
+			o := simulate(t, p, hedging, profile, segments)
 			p99, p999 := quantile(o.commit, 0.99), quantile(o.commit, 0.999)
 			t.Logf("%s %+v: in order p50 %v, p99 %v, p99.9 %v; %.3f PUTs a segment", profile, p, quantile(o.commit, 0.5), p99, p999, o.attempts)
 			if p == defaultPolicy && profile == "standard" && (p99 > 340*ms || p999 > 520*ms || o.attempts > 1.12) {
@@ -91,6 +103,60 @@ func TestDefaultPolicyCutsTheTailCheaply(t *testing.T) {
 			if p == defaultPolicy && profile == "storm" && (p99 > time.Second || o.attempts > 1.3) {
 				t.Error("want a p99 of at most 1 s, and 1.3 PUTs")
 			}
+		}
+	}
+}
+
+func TestTwinsShortenTheWaitOnEveryProfile(t *testing.T) {
+	policies, segments := []policy{defaultPolicy}, 5000
+	if *comparePolicies {
+		segments = 100_000
+		policies = append(policies, policy{0.92, 1.8, 3, 0, 0.92}, policy{0.92, 1.8, 3, 4, 0.92})
+	}
+	for _, profile := range []string{"standard", "storm", "spells"} {
+		for _, p := range policies {
+			alone, twinned := simulate(t, p, hedging, profile, segments), simulate(t, p, twinning, profile, segments)
+			for _, o := range []outcome{alone, twinned} {
+				t.Logf("%s %+v: in order p50 %v, p99 %v, p99.9 %v; %.3f PUTs a segment",
+					profile, p, quantile(o.commit, 0.5), quantile(o.commit, 0.99), quantile(o.commit, 0.999), o.attempts)
+			}
+			for _, q := range []float64{0.5, 0.99} {
+				if with, without := quantile(twinned.commit, q), quantile(alone.commit, q); with >= without {
+					t.Errorf("%s: quantile %v is %v with twins, and %v without", profile, q, with, without)
+				}
+			}
+			if twinned.attempts < 2 || twinned.attempts > 2.25 {
+				t.Errorf("%s: %.3f PUTs a segment, want a twin for each and few hedges", profile, twinned.attempts)
+			}
+		}
+	}
+}
+
+// Each of these makes about twenty PUTs a second.
+func TestCompareWaysToSpendTheSamePuts(t *testing.T) {
+	if !*comparePolicies {
+		t.Skip("it only prints the table in journal/flush-pace.md")
+	}
+	early := defaultPolicy
+	early.quantile = 0.75
+	for _, way := range []struct {
+		name string
+		policy
+		writer
+	}{
+		{"twins", defaultPolicy, twinning},
+		{"early hedges", early, writer{62 * ms, Foreground}},
+		{"more flushes", defaultPolicy, writer{53 * ms, Foreground}},
+	} {
+		for _, profile := range []string{"standard", "storm", "spells"} {
+			o := simulate(t, way.policy, way.writer, profile, 100_000)
+			// An event also waits for its flush.
+			for i := range o.commit {
+				o.commit[i] += rand.N(way.interval)
+			}
+			slices.Sort(o.commit)
+			t.Logf("%s, %s: p50 %v, p99 %v, p99.9 %v; %.1f PUTs a second", way.name, profile,
+				quantile(o.commit, 0.5), quantile(o.commit, 0.99), quantile(o.commit, 0.999), o.attempts/way.interval.Seconds())
 		}
 	}
 }

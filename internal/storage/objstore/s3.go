@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -61,7 +61,9 @@ func NewS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &S3{bucket: cfg.Bucket, endpoints: endpoints, hedger: newHedger(defaultPolicy, newMetrics(cfg.Registerer))}, nil
+	s := &S3{bucket: cfg.Bucket, endpoints: endpoints, hedger: newHedger(defaultPolicy, newMetrics(cfg.Registerer))}
+	s.reportState(cfg.Registerer)
+	return s, nil
 }
 
 // Put implements Store. The server checks the body against a CRC32C.
@@ -69,7 +71,7 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 	sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 	size := int64(len(data))
-	_, err := request(ctx, s, OpPut, size, func(ctx context.Context, c *s3.Client) (*s3.PutObjectOutput, error) {
+	_, err := request(ctx, s, OpPut, name, size, func(ctx context.Context, c *s3.Client) (*s3.PutObjectOutput, error) {
 		return c.PutObject(ctx, &s3.PutObjectInput{
 			Bucket:         &s.bucket,
 			Key:            &name,
@@ -88,7 +90,7 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 // List implements Store.
 func (s *S3) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
 	page := func(token *string) (*s3.ListObjectsV2Output, error) {
-		return request(ctx, s, OpList, 0, func(ctx context.Context, c *s3.Client) (*s3.ListObjectsV2Output, error) {
+		return request(ctx, s, OpList, prefix, 0, func(ctx context.Context, c *s3.Client) (*s3.ListObjectsV2Output, error) {
 			out, err := c.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, ContinuationToken: token})
 			// The SDK takes a body that ends early for an empty listing.
 			if err == nil && (out.IsTruncated == nil || *out.IsTruncated && out.NextContinuationToken == nil) {
@@ -124,7 +126,7 @@ func (s *S3) Delete(ctx context.Context, names ...string) error {
 		for i, name := range batch {
 			objects[i].Key = &name
 		}
-		_, err := request(ctx, s, OpDelete, 0, func(ctx context.Context, c *s3.Client) (*s3.DeleteObjectsOutput, error) {
+		_, err := request(ctx, s, OpDelete, batch[0], 0, func(ctx context.Context, c *s3.Client) (*s3.DeleteObjectsOutput, error) {
 			out, err := c.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 				Bucket: &s.bucket,
 				Delete: &types.Delete{Objects: objects, Quiet: new(true)},
@@ -143,17 +145,26 @@ func (s *S3) Delete(ctx context.Context, names ...string) error {
 	return nil
 }
 
-// request races send over the endpoints, each attempt on the next one.
-func request[T any](ctx context.Context, s *S3, op Op, size int64, send func(context.Context, *s3.Client) (T, error)) (T, error) {
-	first := rand.N(len(s.endpoints))
-	return race(ctx, s.hedger, op, size, func(ctx context.Context, n int) (T, error) {
+// request races send over the endpoints. The first attempt and its twin go to the
+// name's home, and each hedge or retry to the next endpoint.
+func request[T any](ctx context.Context, s *S3, op Op, name string, size int64, send func(context.Context, *s3.Client) (T, error)) (T, error) {
+	first := home(name, len(s.endpoints))
+	return race(ctx, s.hedger, op, size, func(ctx context.Context, a attempt) (T, error) {
 		growStack(0)
-		e := pick(s.endpoints, first+n)
+		e := pick(s.endpoints, first+a.detours)
+		began := time.Now()
 		value, err := sendSigned(ctx, e, send)
 		e.renewIfExpired(err)
 		err = classify(err)
 		_, final := errors.AsType[finalError](err)
-		e.report(err == nil || final)
+		late := time.Since(began) >= a.late
+		switch {
+		case !late && (err == nil || final):
+			e.clear()
+		case !late && ctx.Err() != nil: // it was outrun, which says nothing
+		case !a.twin: // or one bad call would count twice
+			e.strike()
+		}
 		return value, err
 	})
 }

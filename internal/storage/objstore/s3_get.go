@@ -82,7 +82,7 @@ func (s *S3) get(ctx context.Context, name string, r Range) ([]byte, error) {
 // of its own, because one that lost the race may still be writing.
 func (s *S3) getPart(ctx context.Context, name string, r Range, expected int64) (part, error) {
 	header := fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1)
-	return request(ctx, s, OpGet, expected, func(ctx context.Context, c *s3.Client) (part, error) {
+	return request(ctx, s, OpGet, name, expected, func(ctx context.Context, c *s3.Client) (part, error) {
 		out, err := c.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: &name, Range: &header})
 		if err != nil {
 			return part{}, err

@@ -118,11 +118,42 @@ func TestEndpointThatHangsIsPassedOver(t *testing.T) {
 	}))
 	defer hung.Close()
 	s := dial(t, hung.URL, s3test.Start(t, 1).URLs[0])
-	mustPut(t, s, "a", nil)
-	for !s.endpoints[0].shunned() {
-		wantBytes(t, s, "a", Whole, nil)
+	name := homedAt(0, 2)
+	mustPut(t, s, name, nil)
+	for !s.endpoints[0].avoided() {
+		wantBytes(t, s, name, Whole, nil)
 		if asked.Load() > 10*maxStrikes {
 			t.Fatalf("still in good standing after %d unanswered requests", asked.Load())
+		}
+	}
+}
+
+// homedAt returns a name whose home is the given endpoint.
+func homedAt(endpoint, endpoints int) string {
+	name := "a"
+	for home(name, endpoints) != endpoint {
+		name += "a"
+	}
+	return name
+}
+
+func TestTheStandInsNodesNeedNotPassRequestsOn(t *testing.T) {
+	store := s3test.Start(t, 3)
+	s := dial(t, store.URLs...)
+	s.hedger.policy.maxHedges = 0 // a hedge goes to another endpoint
+	for i := range 12 {
+		for _, e := range s.endpoints {
+			e.clear() // on a busy machine one may seem slow
+		}
+		name := fmt.Sprint("tables/a b/", i)
+		mustPut(t, s, name, nil)
+	}
+	for i, node := range store.Nodes {
+		families, _ := node.Metrics.Gather()
+		for _, f := range families {
+			if f.GetName() == "tarn_s3_forwarded_total" && f.Metric[0].Counter.GetValue() > 0 {
+				t.Errorf("node %d passed on %v requests", i, f.Metric[0].Counter.GetValue())
+			}
 		}
 	}
 }

@@ -44,10 +44,10 @@ type way struct {
 // Watch returns a Watched for s.
 func Watch(s Store) *Watched {
 	w := &Watched{Store: s, called: make(chan struct{}, 1)}
-	w.writes.probe = func(ctx context.Context) error { return s.Put(ctx, probeObject, make([]byte, probeBytes)) }
+	w.writes.probe = func(ctx context.Context) error { return s.Put(Foreground(ctx), probeObject, make([]byte, probeBytes)) }
 	w.largeWrites.probe = w.writes.probe
 	w.reads.probe = func(ctx context.Context) error {
-		_, err := s.Get(ctx, probeObject, Whole)
+		_, err := s.Get(Foreground(ctx), probeObject, Whole)
 		return err
 	}
 	return w

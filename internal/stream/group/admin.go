@@ -2,10 +2,12 @@ package group
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/roster"
 )
@@ -44,7 +46,9 @@ func (c *Coordinator) myHeads(ctx context.Context) (map[string]ledger.Head, erro
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	heads, err := ledger.AllHeads(ctx, c.cfg.Catalog)
-	if err != nil {
+	if errors.Is(err, envelope.ErrCorrupt) {
+		c.cfg.Logger.Error("some groups cannot be read; the others are listed and looked after", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := c.cfg.Router.Sync(ctx); err != nil {
@@ -58,16 +62,24 @@ func (c *Coordinator) myHeads(ctx context.Context) (map[string]ledger.Head, erro
 	return heads, nil
 }
 
+// maxHeldBack is how long a request is taken to survive in the network, where nothing better is known.
+const maxHeldBack = 15 * time.Minute
+
 // Delete removes a group that has no members, with its offsets.
+//
+// An Unmarked deletion is also carried out if the group has been idle for maxHeldBack.
+// KafkaJS opens a connection with one, and does not ask again when it is refused.
 func (c *Coordinator) Delete(ctx context.Context, name string, mark Mark) error {
 	return c.do(ctx, name, &call{run: func(g *group, _ time.Time) error {
-		switch err := g.admit(mark); {
+		switch {
 		case !g.Exists():
 			return kerr.GroupIDNotFound
 		case g.Roster.Len() > 0:
 			return kerr.NonEmptyGroup
-		case err != nil:
-			return err
+		case mark != Unmarked || !g.idleFor(maxHeldBack):
+			if err := g.admit(mark); err != nil {
+				return err
+			}
 		}
 		g.deleting = true
 		return nil

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -36,6 +37,8 @@ const (
 	// requests that wait for one of them.
 	maxGroups = 100_000
 	maxQueued = 20_000
+	// maxLoading bounds the groups that are being read from the catalog, which serves producers too.
+	maxLoading = 64
 	// catalogTimeout bounds each wait for the catalog.
 	catalogTimeout = 5 * time.Second
 )
@@ -50,10 +53,11 @@ type Router interface {
 
 // Config is what a Coordinator needs.
 type Config struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
 	Router  Router
+	Limits  *limit.Guard
 	// Writer, if any, writes the OffsetsTopic.
 	Writer interface{ Submit(*ingest.Request) }
 	// AwaitAccepted, if any, returns nil once every connection that was opened
@@ -77,7 +81,10 @@ type Coordinator struct {
 	self    ledger.Owner
 	metrics metrics
 	parcels chan *parcel
+	turns   *turns
+	census  *census
 	mark    atomic.Int64
+	loading chan struct{}
 	behind  chan struct{} // the mark has been found too old
 
 	publishing atomic.Int64 // bytes on their way to the OffsetsTopic
@@ -100,6 +107,9 @@ func New(cfg Config) *Coordinator {
 		self:    ledger.Owner{Broker: cfg.Router.Self().ID, Process: rand.Text()[:12]},
 		metrics: newMetrics(cfg.Registerer),
 		parcels: make(chan *parcel),
+		turns:   newTurns(),
+		census:  newCensus(),
+		loading: make(chan struct{}, maxLoading),
 		behind:  make(chan struct{}, 1),
 		groups:  map[string]*group{},
 	}
@@ -112,6 +122,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	c.running.Go(func() { c.carry(c.life) })
 	c.running.Go(func() { c.advanceMark(c.life) })
 	c.running.Go(func() { c.patrol(c.life) })
+	c.running.Go(func() { c.keepCensus(c.life) })
 	<-ctx.Done()
 	c.mu.Lock()
 	c.end()
@@ -153,6 +164,10 @@ func (c *Coordinator) mine(name string, head ledger.Head) bool {
 // do has the group's goroutine serve k, and waits for the answer. If ctx ends
 // first, k may still run, so the caller must leave alone whatever k writes to.
 func (c *Coordinator) do(ctx context.Context, name string, k *call) error {
+	// A request that names many groups is held to a few at a time only by its waiting.
+	if ctx.Err() != nil {
+		return kerr.CoordinatorNotAvailable
+	}
 	k.ctx, k.done = ctx, make(chan error, 1)
 	if err := c.enqueue(name, k); err != nil {
 		return err
@@ -209,6 +224,9 @@ func (c *Coordinator) dequeue(g *group, done bool) (batch []*call, retired bool)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(g.queue) == 0 && done {
+		if g.Ledger != nil {
+			c.census.unload(g.name, g.Exists())
+		}
 		delete(c.groups, g.name)
 		c.metrics.groups.Dec()
 		return nil, true

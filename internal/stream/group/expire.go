@@ -24,8 +24,16 @@ func (c *Coordinator) nowMs() int64 {
 
 // expired reports whether a group has had no member and no commit for the
 // whole of the retention period.
-func (c *Coordinator) expired(head ledger.Head) bool {
-	return head.Summary.Phase == roster.Empty && head.ActiveMs > 0 && c.nowMs()-head.ActiveMs > c.cfg.Retention.Milliseconds()
+func (c *Coordinator) expired(head ledger.Head) bool { return c.idleFor(head, c.cfg.Retention) }
+
+func (c *Coordinator) idleFor(head ledger.Head, d time.Duration) bool {
+	return head.Summary.Phase == roster.Empty && head.ActiveMs > 0 && c.nowMs()-head.ActiveMs > d.Milliseconds()
+}
+
+// idleFor reports whether the group has had no member and no commit for so long.
+func (g *group) idleFor(d time.Duration) bool {
+	// The head does not yet tell of the calls before this one in its batch.
+	return g.c.idleFor(g.Head, d) && g.Roster.Len() == 0 && !g.Offsets.Touched()
 }
 
 // patrol looks after the groups that nobody asks about, until ctx ends.
@@ -44,8 +52,7 @@ func (c *Coordinator) patrol(ctx context.Context) {
 }
 
 func (g *group) expire(time.Time) error {
-	// The head does not yet tell of the calls before this one in its batch.
-	if g.c.expired(g.Head) && g.Roster.Len() == 0 && !g.Offsets.Touched() {
+	if g.idleFor(g.c.cfg.Retention) {
 		g.c.cfg.Logger.Info("deleting a group that has been idle", "group", g.name, "for", g.c.cfg.Retention)
 		g.deleting = true
 	}

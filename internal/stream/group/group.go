@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -61,6 +63,10 @@ type group struct {
 	due       time.Time  // the roster's next timeout, or zero
 	waiting   map[roster.Ticket]*call
 	tickets   roster.Ticket
+
+	user       string       // whom the group is charged to
+	allowed    int64        // its last weight, and the growth that has been admitted since
+	lastClient limit.Client // in whose turn it writes
 }
 
 func newGroup(c *Coordinator, name string) *group {
@@ -176,14 +182,22 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 }
 
 func (g *group) load(ctx context.Context) error {
+	select {
+	case g.c.loading <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	began := time.Now()
 	l, err := ledger.Read(ctx, g.c.cfg.Catalog, g.name)
+	<-g.c.loading
 	if err != nil {
 		return err
 	}
 	g.c.metrics.loads.Inc()
 	l.Roster.Resume(time.Now())
 	g.Ledger, g.confirmed = l, began
+	g.allowed = l.Bytes()
+	g.user = cmp.Or(l.Head.Charge.User, g.c.census.userOf(g.name))
 	return g.c.cfg.Router.Sync(ctx)
 }
 
@@ -191,9 +205,12 @@ func (g *group) load(ctx context.Context) error {
 // catalog whether the group is still as it is in memory.
 func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
 	began := time.Now()
-	send := func(w ledger.Write) (catalog.Revision, error) { return g.c.send(ctx, w) }
+	send := func(w ledger.Write) (catalog.Revision, error) { return g.c.send(ctx, g.lastClient, w) }
 	if g.deleting {
 		return true, g.Delete(send)
+	}
+	if err := g.weigh(); err != nil {
+		return false, err
 	}
 	if wrote, err = g.Save(g.topics, g.c.nowMs(), send); !wrote && check {
 		err = g.Check(send)
@@ -211,6 +228,8 @@ func (g *group) forget(batch []*call, cause error) {
 	case cause == nil:
 	case errors.Is(cause, kerr.NotCoordinator):
 		answer = kerr.NotCoordinator
+	case errors.Is(cause, limit.ErrExceeded):
+		answer = kerr.GroupMaxSizeReached
 	case errors.Is(cause, envelope.ErrCorrupt), errors.Is(cause, envelope.ErrVersion), errors.Is(cause, catalog.ErrTooLarge):
 		g.c.cfg.Logger.Error("cannot serve a group", "group", g.name, "error", cause)
 		fallthrough
@@ -224,5 +243,10 @@ func (g *group) forget(batch []*call, cause error) {
 		k.done <- answer
 	}
 	clear(g.waiting)
+	if g.Ledger != nil {
+		// After a failure the group may be in the catalog or not. The next count tells.
+		gone := cause == nil && (g.deleting || !g.Exists())
+		g.c.census.unload(g.name, !gone)
+	}
 	g.Ledger, g.topics, g.due, g.deleting = nil, nil, time.Time{}, false
 }

@@ -2,12 +2,14 @@ package group
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/roster"
 )
 
@@ -21,21 +23,26 @@ func (c *Coordinator) Join(ctx context.Context, name string, join roster.Join) r
 		prefix = join.ClientID
 	}
 	join.FreshID = strings.ToValidUTF8(prefix[:min(len(prefix), maxIDPrefixBytes)], "") + "-" + uuid.NewString()
-	return c.await(ctx, name, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Join(now, t, join) })
+	growth := func(r *roster.Roster) roster.Growth { return r.JoinGrowth(join) }
+	return c.await(ctx, name, growth, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Join(now, t, join) })
 }
 
 // Sync waits for the leader's assignment.
 func (c *Coordinator) Sync(ctx context.Context, name string, sync roster.Sync) roster.Reply {
-	return c.await(ctx, name, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Sync(now, t, sync) })
+	growth := func(r *roster.Roster) roster.Growth { return r.SyncGrowth(sync) }
+	return c.await(ctx, name, growth, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Sync(now, t, sync) })
 }
 
 // await makes a request that the roster answers by ticket.
-func (c *Coordinator) await(ctx context.Context, name string, request func(*roster.Roster, time.Time, roster.Ticket)) roster.Reply {
+func (c *Coordinator) await(ctx context.Context, name string, growth func(*roster.Roster) roster.Growth, request func(*roster.Roster, time.Time, roster.Ticket)) roster.Reply {
 	if name == "" {
 		return roster.Reply{Err: kerr.InvalidGroupID}
 	}
 	k := new(call)
 	k.run = func(g *group, now time.Time) error {
+		if err := g.makeRoomForMembers(limit.ClientOf(ctx), growth(g.Roster)); err != nil {
+			return errors.Join(kerr.GroupMaxSizeReached, err)
+		}
 		g.tickets++
 		g.waiting[g.tickets] = k
 		request(g.Roster, now, g.tickets)
@@ -57,16 +64,21 @@ func (c *Coordinator) Heartbeat(ctx context.Context, name string, who roster.Cal
 	}})
 }
 
-// Beat is the one request of a member of an incremental group. It sets beat.FreshID.
+// Beat is the one request of a member of an incremental group. It sets beat.FreshID and beat.Level.
 func (c *Coordinator) Beat(ctx context.Context, name string, beat roster.Beat) (roster.Pulse, error) {
 	if name == "" {
 		return roster.Pulse{}, kerr.InvalidRequest
 	}
+	beat.FreshID = uuid.NewString()
+	beat.Level = c.cfg.Cluster.Level()
 	k := call{heartbeat: true}
-	if beat.FreshID = uuid.NewString(); beat.Subscribes() {
+	if beat.Subscribes() {
 		k.stale = always // its topics may be brand new
 	}
 	return ask(ctx, c, name, k, func(g *group, now time.Time) (roster.Pulse, error) {
+		if err := g.makeRoomForMembers(limit.ClientOf(ctx), g.Roster.BeatGrowth(beat)); err != nil {
+			return roster.Pulse{}, errors.Join(kerr.GroupMaxSizeReached, err)
+		}
 		return g.Roster.Beat(now, g.topics, beat)
 	})
 }

@@ -3,12 +3,14 @@ package group
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -49,8 +51,11 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 		if !g.Exists() && who.Generation >= 0 {
 			return nil, kerr.IllegalGeneration
 		}
-		if err := cmp.Or(g.admit(mark), g.Roster.MayCommit(now, who)); err != nil {
+		if err := cmp.Or(g.admit(mark), g.mayCommit(now, who, offsets)); err != nil {
 			return nil, err
+		}
+		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), offsets); err != nil {
+			return nil, errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
 		errs := make([]error, len(offsets))
 		for i, o := range offsets {
@@ -69,12 +74,46 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 	return errs, err
 }
 
+func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error {
+	more, small := 0, true
+	for _, o := range offsets {
+		if p, ok := o.resolve(g.topics); ok {
+			// Not what shrinks: a request may name a partition many times.
+			more += max(0, g.Offsets.Growth(p, o.Offset))
+			small = small && len(o.Metadata) <= modestMetadataBytes
+		}
+	}
+	return g.makeRoom(client, more, small)
+}
+
+// mayCommit says whether a caller may commit these offsets.
+func (g *group) mayCommit(now time.Time, who roster.Caller, offsets []Offset) error {
+	err := g.Roster.MayCommit(now, who)
+	if err != kerr.StaleMemberEpoch {
+		return err
+	}
+	lists := map[topic.ID][]int32{}
+	for _, o := range offsets {
+		if p, ok := o.resolve(g.topics); ok {
+			lists[p.Topic] = append(lists[p.Topic], p.Index)
+		}
+	}
+	if g.Roster.HeldSince(who, roster.NewPartitions(lists)) {
+		return nil
+	}
+	return err
+}
+
 // Fetch returns an offset for each partition: -1 where none is committed. It
 // sees every commit that was acknowledged before it was called.
 func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
 	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]Offset, error) {
 		offsets := make([]Offset, len(partitions))
 		for i, p := range partitions {
+			// "None" would send the consumer to the start or the end.
+			if g.topics.Unreadable(p.Topic) != nil {
+				return nil, kerr.CoordinatorLoadInProgress
+			}
 			id, _ := p.resolve(g.topics)
 			offset, ok := g.Offsets.Get(id)
 			if !ok {

@@ -186,3 +186,23 @@ func TestAcknowledgedOffsetsNeverGoBackUnderFaults(t *testing.T) {
 		wg.Wait()
 	})
 }
+
+func TestDeletionOfUnknownAgeWaitsUntilAGroupThatHasMovedIsIdle(t *testing.T) {
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		w.commit(a, outside, 1)
+		a.kill()
+		b := w.start(sighted)
+		w.commit(b, outside, 2)
+		time.Sleep(maxHeldBack - time.Minute)
+		if err := b.Delete(w.Context(), "g", Unmarked); err != ErrOldConnection {
+			w.Fatalf("got %v", err)
+		}
+		w.expect(b, 2)
+		time.Sleep(2 * time.Minute)
+		if err := b.Delete(w.Context(), "g", Unmarked); err != nil {
+			w.Fatal(err)
+		}
+		w.expect(b, -1)
+	})
+}

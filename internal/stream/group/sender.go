@@ -2,10 +2,15 @@ package group
 
 import (
 	"context"
+	"hash/maphash"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -25,10 +30,44 @@ type parcel struct {
 	err      error
 }
 
+// Parcels are carried in order of arrival. So one client may have only turnBytes of them
+// waiting, or its thousand groups would be a thousand places ahead of everybody else's.
+const (
+	turnBytes      = 512 << 10
+	minParcelBytes = 1 << 10
+)
+
+// turns bound the parcels of each client. Clients share them by a hash, so that there are only so many.
+type turns struct {
+	seed  maphash.Seed
+	bytes [256]*semaphore.Weighted
+}
+
+func newTurns() *turns {
+	t := &turns{seed: maphash.MakeSeed()}
+	for i := range t.bytes {
+		t.bytes[i] = semaphore.NewWeighted(turnBytes)
+	}
+	return t
+}
+
+func (t *turns) of(client limit.Client) *semaphore.Weighted {
+	if client.User != access.Anonymous {
+		client.ID = "" // a user can make up any number
+	}
+	return t.bytes[maphash.Comparable(t.seed, client)%uint64(len(t.bytes))]
+}
+
 // send commits w together with what other groups have to write just now.
-func (c *Coordinator) send(ctx context.Context, w ledger.Write) (catalog.Revision, error) {
+func (c *Coordinator) send(ctx context.Context, client limit.Client, w ledger.Write) (catalog.Revision, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
+	turn, weight := c.turns.of(client), int64(min(max(w.Bytes, minParcelBytes), turnBytes))
+	if err := turn.Acquire(ctx, weight); err != nil {
+		return 0, err
+	}
+	defer turn.Release(weight)
+
 	p := &parcel{Write: w, done: make(chan struct{})}
 	select {
 	case c.parcels <- p:
@@ -67,11 +106,11 @@ func (c *Coordinator) carry(ctx context.Context) {
 }
 
 func (c *Coordinator) commit(ctx context.Context, load []*parcel) {
-	txn := catalog.Txn{If: c.cfg.Cluster.Guard(cluster.NoObjects)}
+	var txn catalog.Txn
 	for _, p := range load {
 		txn.Parts = append(txn.Parts, p.Part)
 	}
-	result, err := c.cfg.Catalog.Commit(ctx, txn)
+	result, err := c.cfg.Cluster.Commit(ctx, cluster.NoObjects, txn)
 	c.metrics.txns.Inc()
 	for i, p := range load {
 		if p.revision, p.err = result.Revision, err; err == nil && !result.Parts[i].Applied {

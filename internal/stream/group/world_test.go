@@ -15,6 +15,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -31,6 +32,7 @@ type world struct {
 	topics  *topic.Registry
 	brokers []*broker
 	clock   func() time.Time
+	limits  *limit.Guard // of the next broker
 }
 
 type broker struct {
@@ -80,9 +82,9 @@ func (w *world) start(sight sight) *broker {
 	link := catalog.NewFaulty(w.catalog, uint64(id), catalog.Faults{Latency: time.Millisecond})
 	c := must(cluster.Join(ctx, link, w.store))
 	topics := must(topic.Open(ctx, link, c, log))
-	routing := route.Config{Catalog: link, Topics: topics, Self: route.Broker{ID: int32(id)}, Logger: log}
+	routing := route.Config{Catalog: link, Cluster: c, Topics: topics, Self: route.Broker{ID: int32(id)}, Logger: log}
 	router := route.New(routing)
-	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router}, Retention: time.Hour, Now: w.clock, Logger: log}
+	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
 
 	var running sync.WaitGroup
 	if sight != blind {

@@ -25,20 +25,35 @@ type attempt struct {
 }
 
 // commit sequences offers, and returns their outcomes if the catalog takes the
-// result. After errLost they can be sequenced again: the segments are never
+// result, with the position up to which the lane's entries account for them. After
+// errLost they can be sequenced again: the segments are never
 // rewritten, only the entries.
-func (l *laneWriter) commit(ctx context.Context, offers []*offer) ([]lane.Outcome, error) {
-	a := attempt{oldest: cluster.NoObjects}
+func (l *laneWriter) commit(ctx context.Context, offers []*offer) (_ []lane.Outcome, head lane.Position, _ error) {
+	l.w.committer.sequencing.Add(1)
+	a, outcomes, err := l.sequence(ctx, offers)
+	l.w.committer.sequencing.Add(-1)
+	if err != nil {
+		return nil, 0, err
+	}
+	return outcomes, a.head + lane.Position(len(a.entries)), l.settle(ctx, a)
+}
+
+func (l *laneWriter) sequence(ctx context.Context, offers []*offer) (*attempt, []lane.Outcome, error) {
+	a := &attempt{oldest: cluster.NoObjects}
 	blocks := make([]lane.Offer, len(offers))
 	for i, o := range offers {
 		blocks[i], a.oldest, a.slots = o.Offer, min(a.oldest, o.upload.generation), a.slots|o.slots
 	}
+	l.applyOthers()
 	if err := l.prepare(ctx, blocks); err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	if err := l.withdrawOvertaken(ctx, offers); err != nil {
+		return nil, nil, err
 	}
 	nowMs, err := l.w.now(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var outcomes []lane.Outcome
 	a.head = l.state.Head
@@ -48,7 +63,18 @@ func (l *laneWriter) commit(ctx context.Context, offers []*offer) ([]lane.Outcom
 		a.encoded[i] = e.Encode()
 		l.noteEntry(len(a.encoded[i]))
 	}
-	return outcomes, l.settle(ctx, &a)
+	return a, outcomes, nil
+}
+
+// applyOthers moves the state past the entries that a watch has brought. Where each
+// zone has a writer, nearly every commit would otherwise be lost once.
+func (l *laneWriter) applyOthers() {
+	if l.state == nil {
+		return
+	}
+	entries := l.w.cfg.Tail.EntriesAfter(l.id, l.state.Head)
+	l.apply(entries)
+	l.uncontested.noteOthers(entries)
 }
 
 // now waits for the time of day, since a wrong one could never be taken back.
@@ -81,7 +107,7 @@ func (l *laneWriter) settle(ctx context.Context, a *attempt) error {
 	}
 	backoff := catalog.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
 	for {
-		if a.slots&^l.w.cfg.Topics.Current().Vacated(l.id) == 0 {
+		if a.slots&^l.w.cfg.Topics.Current().Unclaimed(l.id) == 0 {
 			return topic.ErrNotFound
 		}
 		if ctx.Err() != nil {
@@ -115,6 +141,7 @@ func (l *laneWriter) catchUp(a *attempt, items []catalog.Item, inDoubt bool) err
 		return errLost
 	}
 	l.apply(found)
+	l.uncontested.noteOthers(found)
 	if inDoubt && bytes.Equal(items[0].Value, a.encoded[0]) {
 		return nil
 	}

@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -31,14 +33,19 @@ const (
 type checkpointer struct {
 	chores chan func()
 	busy   bool
+	remake atomic.Bool // the stored checkpoint is damaged, so one is due now
 
 	checkpointed lane.Position
+	earliness    int // of the next one, in 256ths of the period
 	stateBytes   int
 	entryBytes   int  // a moving average
 	backlogged   bool // the backlog may be over its bound, and nobody is watching it
 }
 
 func (l *laneWriter) noteCheckpoint(c *lane.Checkpoint) {
+	if c.Position != l.checkpointed || c.Position == 0 {
+		l.earliness = rand.IntN(64)
+	}
 	l.checkpointed, l.stateBytes = c.Position, int(c.Hot.Range.Length)
 	l.backlogged = l.backlogged || len(c.Spills) >= l.w.cfg.MaxBacklog
 }
@@ -50,15 +57,21 @@ func (l *laneWriter) noteEntry(bytes int) {
 	l.entryBytes += (bytes - l.entryBytes) / 16
 }
 
-// checkpointDue spreads lanes over a quarter of the period, so that those that
-// began together do not stay together.
+// checkpointDue is early by up to a quarter of the period. Lanes that began together
+// then do not stay together, and a lane's writers in several zones do not all do the work.
 func (l *laneWriter) checkpointDue() bool {
-	if l.state == nil || l.state.Head <= l.checkpointed {
+	if l.state == nil || l.state.Head < l.checkpointed {
+		return false
+	}
+	if l.remake.Load() {
+		return true
+	}
+	if l.state.Head == l.checkpointed {
 		return false
 	}
 	bytes := min(max(l.stateBytes/4, minCheckpointBytes), maxCheckpointBytes)
 	period := min(bytes/max(l.entryBytes, 1), l.w.cfg.CheckpointEntries)
-	period -= period * int(l.id*37%64) / 256
+	period -= period * l.earliness / 256
 	return l.state.Head-l.checkpointed >= lane.Position(period)
 }
 
@@ -110,6 +123,9 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 	ctx, cancel := context.WithTimeout(running, checkpointTimeout)
 	defer cancel()
 
+	if due, err := l.stillDue(ctx, running); err != nil || !due {
+		return err
+	}
 	base, entries, err := l.w.log.Read(ctx, l.id)
 	if err != nil {
 		return err
@@ -120,6 +136,7 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 		if l.adopt(base); l.checkpointDue() {
 			image = l.state.Image(base)
 		}
+		l.remake.Store(false)
 	}) || image == nil {
 		return nil
 	}
@@ -132,18 +149,35 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 	if err != nil {
 		return err
 	}
-	guard := append(cfg.Cluster.Guard(cfg.Cluster.Generation()), topics.Guard())
+	oldest := cfg.Cluster.Generation() // before Stage names anything
 	next, txn, err := l.w.log.Stage(ctx, image, entries, &folded, cfg.Cluster.NewName)
 	if err != nil {
 		return err
 	}
-	txn.If = append(txn.If, guard...)
-	if _, err := cfg.Catalog.Commit(ctx, txn); err != nil {
+	txn.If = append(txn.If, topics.Guard())
+	if _, err := cfg.Cluster.Commit(ctx, oldest, txn); err != nil {
 		return err
 	}
 	l.w.metrics.checkpoints.Inc()
 	l.chore(running, func() { l.adopt(next) })
 	return nil
+}
+
+// stillDue finds out whether another broker has made the checkpoint, without reading the entries.
+func (l *laneWriter) stillDue(ctx, running context.Context) (bool, error) {
+	if l.remake.Load() {
+		return true, nil
+	}
+	stored, err := l.w.log.ReadCheckpoint(ctx, l.id)
+	if err != nil {
+		return false, err
+	}
+	due := false // the chore may still be running unless ran
+	ran := l.chore(running, func() {
+		l.adopt(stored)
+		due = l.checkpointDue()
+	})
+	return ran && due, nil
 }
 
 func (l *laneWriter) adopt(c *lane.Checkpoint) {

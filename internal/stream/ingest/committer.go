@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -16,6 +18,8 @@ const (
 	// gatherTime lets the lanes of a segment, which wake together, share a
 	// transaction.
 	gatherTime = time.Millisecond
+	// maxGatherRounds bounds the wait for those that take longer.
+	maxGatherRounds = 5
 	// maxCommits bounds the transactions in flight. All but the first must be
 	// full, so when the catalog is slow they grow instead of multiplying.
 	maxCommits = 8
@@ -26,7 +30,8 @@ const (
 
 var (
 	errSwept    = fmt.Errorf("%w: the broker stalled for so long that its segment may have been swept", ErrRefused)
-	errTooLarge = fmt.Errorf("%w: too many producers returned at once", ErrRefused)
+	errTooLarge = fmt.Errorf("%w: the commit is too large for the catalog", ErrRefused)
+	errCrowded  = fmt.Errorf("%w: %w", ErrRefused, lane.ErrCrowded)
 )
 
 // A committer packs many lanes' appends into each transaction, behind the
@@ -34,6 +39,8 @@ var (
 type committer struct {
 	w    *Writer
 	wake chan struct{}
+	// sequencing counts the lanes that are about to send.
+	sequencing atomic.Int32
 
 	mu       sync.Mutex
 	waiting  []*step
@@ -85,7 +92,7 @@ func (c *committer) run(ctx context.Context) {
 			return
 		case <-c.wake:
 		}
-		time.Sleep(gatherTime)
+		c.gather()
 		for steps := c.take(); steps != nil; steps = c.take() {
 			c.w.tasks.Go(func() {
 				c.commit(ctx, steps)
@@ -95,6 +102,18 @@ func (c *committer) run(ctx context.Context) {
 					nudge(c.wake)
 				}
 			})
+		}
+	}
+}
+
+// gather waits for a segment's other lanes. A second transaction would cost the catalog as
+// much as the first, and each other zone a second GET. Its lanes would gain nothing,
+// since it could not begin until the first had ended.
+func (c *committer) gather() {
+	for range maxGatherRounds {
+		time.Sleep(gatherTime)
+		if c.sequencing.Load() == 0 {
+			return
 		}
 	}
 }
@@ -127,10 +146,10 @@ func (c *committer) commit(ctx context.Context, steps []*step) {
 	for i, s := range steps {
 		txn.Parts[i], oldest = s.part, min(oldest, s.oldest)
 	}
-	txn.If = append(cfg.Cluster.Guard(oldest), cfg.Topics.Current().Guard())
+	txn.If = []catalog.Cond{cfg.Topics.Current().Guard()}
 
 	began := time.Now()
-	result, err := cfg.Catalog.Commit(ctx, txn)
+	result, err := cfg.Cluster.Commit(ctx, oldest, txn)
 	c.w.metrics.commitSeconds.Observe(time.Since(began).Seconds())
 
 	var fence cluster.Fence

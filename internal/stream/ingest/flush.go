@@ -1,18 +1,18 @@
 package ingest
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
+	"runtime"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // maxOfferBatches keeps an entry far below the catalog's limit.
@@ -21,7 +21,9 @@ const maxOfferBatches = 8192
 // An upload is one segment on its way to the store.
 type upload struct {
 	generation cluster.Generation
+	submitted  time.Time // none of its batches was earlier
 	flushed    time.Time
+	twinned    bool
 	offers     []*offer
 	bytes      int
 
@@ -47,7 +49,9 @@ func (o *offer) fail(err error) {
 
 // flush turns all that was gathered into segments. A large flush is cut
 // between lanes and not in time, so that each lane still gets one entry.
-func (w *Writer) flush(ctx context.Context) {
+// began is when the flush fell due.
+func (w *Writer) flush(ctx context.Context, began time.Time) {
+	writers := w.cfg.Writers()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	slices.SortFunc(w.gathered, func(a, b *laneWriter) int { return cmp.Compare(a.id, b.id) })
@@ -59,59 +63,83 @@ func (w *Writer) flush(ctx context.Context) {
 	for _, l := range w.gathered {
 		for rest := l.gathered; len(rest) > 0; {
 			if len(uploads) == 0 || uploads[len(uploads)-1].bytes >= target {
-				uploads = append(uploads, &upload{generation: w.cfg.Cluster.Generation(), flushed: time.Now(), done: make(chan struct{})})
+				uploads = append(uploads, w.newUpload())
 			}
 			u := uploads[len(uploads)-1]
-			n, size := len(rest), l.gatheredBytes
-			if n < len(l.gathered) || n > maxOfferBatches || size > w.cfg.SegmentBytes {
-				for n, size = 0, 0; n < min(len(rest), maxOfferBatches) && size < w.cfg.SegmentBytes; n++ {
-					size += len(rest[n].Records)
-				}
-			}
+			n, size := w.nextOffer(l, rest)
 			o := &offer{lane: l.id, upload: u, batches: rest[:n:n]}
-			u.offers, u.bytes, rest = append(u.offers, o), u.bytes+size, rest[n:]
+			rest = rest[n:]
+			u.offers = append(u.offers, o)
+			u.bytes += size
 			l.queue = append(l.queue, o)
 		}
-		l.gathered, l.gatheredBytes = make([]*Batch, 0, len(l.gathered)+len(l.gathered)/4), 0
-		if nudge(l.wake); !l.running {
+		l.gathered = make([]*Batch, 0, len(l.gathered)+len(l.gathered)/4)
+		l.gatheredBytes = 0
+		nudge(l.wake)
+		if !l.running {
 			l.running = true
 			w.tasks.Go(func() { l.run(ctx) })
 		}
 	}
-	w.gathered, w.bytes = w.gathered[:0], 0
+	twins := w.pace.flushed(began, w.bytes, len(uploads), writers)
+	w.gathered = w.gathered[:0]
+	w.bytes = 0
 	for _, u := range uploads {
+		u.twinned = twins
+		w.window.Begin()
 		w.tasks.Go(func() { w.upload(ctx, u) })
 	}
 }
 
-// A bench is where one block at a time is put together and encoded. It stays in
-// the processor's cache, which new memory is not, and what is kept leaves it in
-// one straight copy.
-type bench struct{ plain, encoded []byte }
+func (w *Writer) newUpload() *upload {
+	return &upload{generation: w.cfg.Cluster.Generation(), submitted: w.gatheredSince, flushed: time.Now(), done: make(chan struct{})}
+}
 
-var benches = sync.Pool{New: func() any { return new(bench) }}
+// nextOffer returns how many of the rest of a lane's gathered batches make one
+// block, and their size. Nearly always that is all of them.
+func (w *Writer) nextOffer(l *laneWriter, rest []*Batch) (n, size int) {
+	whole := len(rest) == len(l.gathered)
+	if whole && len(rest) <= maxOfferBatches && l.gatheredBytes <= w.cfg.SegmentBytes {
+		return len(rest), l.gatheredBytes
+	}
+	for ; n < min(len(rest), maxOfferBatches) && size < w.cfg.SegmentBytes; n++ {
+		size += len(rest[n].Records)
+	}
+	return n, size
+}
 
+// upload stores u's segment. It is read back while the store has it, since only the
+// commit must wait for both. One that fails is named by nothing, and is swept.
 func (w *Writer) upload(ctx context.Context, u *upload) {
 	defer close(u.done)
-	name := segment.Folder + w.cfg.Cluster.NewName()
-
-	b := benches.Get().(*bench)
-	data := make([]byte, 0, u.bytes*int(w.packedPercent.Load())/100)
-	for _, o := range u.offers {
-		block := o.build(b.plain[:0])
-		b.plain, b.encoded = block.Data, segment.Append(b.encoded[:0], block, w.cfg.Codec)
-		o.Block = segment.Ref{Segment: name, Offset: int64(len(data)), Length: int64(len(b.encoded))}
-		data, block.Data = append(data, b.encoded...), bytes.Clone(b.plain)
-		w.cfg.Tail.Staged(o.Block, block)
-	}
-	benches.Put(b)
-	w.packedPercent.Store(max(int32(len(data)*105/u.bytes), w.packedPercent.Load()-1))
-	u.offers = nil
-
 	ctx, cancel := context.WithDeadline(ctx, u.flushed.Add(w.cfg.Timeout))
 	defer cancel()
-	if err := w.cfg.Store.Put(ctx, name, data); err != nil {
+
+	name := segment.Folder + w.cfg.Cluster.NewName()
+	encoded := w.encode(u)
+	data := encoded.segment()
+	stored := make(chan error, 1)
+	go func() { stored <- w.put(ctx, name, data, u.twinned) }()
+	// The PUT's goroutines would otherwise wait behind this one, if no core is free.
+	runtime.Gosched()
+
+	checksum := encoded.checksum()
+	err := w.stage(u, name, encoded)
+	encoded.release()
+	u.offers = nil
+	if err != nil {
+		cancel()
+		<-stored
+		u.err = w.mismatch(err)
+		return
+	}
+	if err := <-stored; err != nil {
 		u.err = fmt.Errorf("%w: the object store failed: %v", ErrRefused, err)
+		return
+	}
+	// The store has checked that it got data. This shows that data is what was read back.
+	if crc32.Checksum(data, castagnoli) != checksum {
+		u.err = w.mismatch(fmt.Errorf("%s changed in memory before it was uploaded", name))
 		return
 	}
 	w.metrics.segments.Inc()
@@ -119,55 +147,21 @@ func (w *Writer) upload(ctx context.Context, u *upload) {
 	w.metrics.uploadSeconds.Observe(time.Since(u.flushed).Seconds())
 }
 
-// build sorts the batches by slot, and joins each slot's records into the very
-// batches that consumers will get.
-func (o *offer) build(dst []byte) *segment.Block {
-	var ends [lane.Slots]int
-	for _, b := range o.batches {
-		ends[b.slot]++
+// put sends a segment to the store, and gives its place in the window to held requests.
+func (w *Writer) put(ctx context.Context, name string, data []byte, twinned bool) error {
+	ctx = objstore.Foreground(ctx)
+	if twinned {
+		ctx = objstore.Urgent(ctx)
 	}
-	for slot, at := 0, 0; slot < lane.Slots; slot++ {
-		ends[slot], at = at, at+ends[slot]
-	}
-	sorted := make([]*Batch, len(o.batches))
-	for _, b := range o.batches {
-		sorted[ends[b.slot]] = b
-		ends[b.slot]++
-	}
-	warm(sorted)
+	began := time.Now()
+	err := w.cfg.Store.Put(ctx, name, data)
 
-	block := &segment.Block{Lane: uint32(o.lane), Data: dst, Ends: make([]int, lane.Slots)}
-	o.batches, o.Batches = sorted, make([]lane.Batch, len(sorted))
-	i := 0
-	for slot, end := range ends {
-		builder := record.NewBuilder(block.Data, 0)
-		for ; i < end; i++ {
-			b := sorted[i]
-			builder.AddBatch(&b.Batch)
-			o.slots |= 1 << slot
-			o.Batches[i] = lane.Batch{
-				Producer: b.Producer, Epoch: b.Epoch, Sequence: b.Sequence,
-				Count: b.Count, MaxTimestamp: b.MaxTimestamp, Slot: b.slot,
-			}
-		}
-		block.Data = builder.Finish()
-		block.Ends[slot] = len(block.Data)
+	w.mu.Lock()
+	w.window.End(began, err == nil)
+	if err == nil {
+		w.pace.uploaded(time.Since(began))
 	}
-	o.BlockBytes = len(block.Data)
-	return block
-}
-
-// warm reads the batches into the processor's cache. They lie scattered over
-// many requests and have gone cold since they were checked. Here the misses
-// overlap, whereas the copy would wait for each in turn.
-//
-//go:noinline
-func warm(batches []*Batch) (sum byte) {
-	const cacheLine, enough = 64, 1024
-	for _, b := range batches {
-		for i := 0; i < min(len(b.Records), enough); i += cacheLine {
-			sum += b.Records[i]
-		}
-	}
-	return sum
+	w.mu.Unlock()
+	w.admitHeld()
+	return err
 }

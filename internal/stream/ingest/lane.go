@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -36,9 +37,12 @@ type laneWriter struct {
 	work          int          // for Traffic
 	behind        lane.SlotSet // refused until their tables catch up
 
-	state    *lane.State   // nil if it must be loaded
-	recalled lane.Recalled // for the offers in hand; no checkpoint is adopted meanwhile
+	state       *lane.State   // nil if it must be loaded
+	recalled    lane.Recalled // for the offers in hand; no checkpoint is adopted meanwhile
+	uncontested uncontested
 	checkpointer
+
+	holdReviewed time.Time
 }
 
 func newLaneWriter(w *Writer, id lane.ID) *laneWriter {
@@ -128,20 +132,27 @@ func (l *laneWriter) retire() bool {
 	if len(l.queue) > 0 {
 		return false
 	}
-	l.running, l.state, l.behind = false, nil, 0
+	l.running = false
+	l.state = nil
+	l.behind = 0
+	if len(l.gathered) == 0 && l.w.cfg.Topics.Current().Dead(l.id) {
+		delete(l.w.lanes, l.id)
+	}
 	return true
 }
 
 // write commits offers and answers their batches.
 func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 	first := offers[0].upload
-	ctx, cancel := context.WithDeadline(ctx, first.flushed.Add(l.w.cfg.Timeout))
+	running, deadline := ctx, first.flushed.Add(l.w.cfg.Timeout)
+	ctx, cancel := context.WithDeadline(running, deadline)
 	defer cancel()
 
 	var outcomes []lane.Outcome
+	var head lane.Position
 	err := first.err
 	if err == nil {
-		outcomes, err = l.commit(ctx, offers)
+		outcomes, head, err = l.commit(ctx, offers)
 	}
 	if l.recalled = nil; err == errLost {
 		l.putBack(offers)
@@ -155,20 +166,33 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 		return
 	}
 	l.w.metrics.count(offers, outcomes)
+	if l.refuseHeld(outcomes) {
+		defer l.reviewHold(ctx)
+	}
 
 	// The commit saw no deletion that these topics do not show. Events for a
 	// deleted topic went into a slot that nobody reads, and are not confirmed.
-	vacated := l.w.cfg.Topics.Current().Vacated(l.id)
+	topics := l.w.cfg.Topics.Current()
+	vacated := topics.Unclaimed(l.id)
+	delayed := l.w.delayAcks(topics, l.id)
 	for _, o := range offers {
 		for i, b := range o.batches {
-			if vacated.Has(b.slot) {
+			switch {
+			case vacated.Has(b.slot):
 				b.finish(-1, topic.ErrNotFound)
-			} else {
+			case outcomes[i].Err == lane.ErrWithdrawn:
+				b.finish(-1, ErrOvertaken)
+			case outcomes[i].Err == lane.ErrCrowded:
+				b.finish(-1, errCrowded)
+			case outcomes[i].Err == nil && delayed.covers(b):
+				delayed.add(b, outcomes[i].Offset)
+			default:
 				b.finish(outcomes[i].Offset, outcomes[i].Err)
 			}
 		}
 		outcomes = outcomes[len(o.batches):]
 	}
+	l.w.ackLater(running, deadline, delayed, l.id, head)
 }
 
 // preload loads the state while the first upload is under way. If it fails,
@@ -186,6 +210,7 @@ func (l *laneWriter) load(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	ctx = objstore.Foreground(ctx)
 	checkpoint, entries, err := l.w.log.Read(ctx, l.id)
 	if err != nil {
 		return err
@@ -194,6 +219,7 @@ func (l *laneWriter) load(ctx context.Context) error {
 		return err
 	}
 	l.recalled = nil
+	l.uncontested = uncontested{} // anybody may have written
 	l.noteCheckpoint(checkpoint)
 	l.w.metrics.loads.Inc()
 	return nil
@@ -212,7 +238,9 @@ func (l *laneWriter) prepare(ctx context.Context, offers []lane.Offer) error {
 			l.recalled = nil // ask for all of them together
 		} else {
 			l.w.metrics.recalls.Add(float64(len(ids)))
-			if l.recalled, err = l.w.log.Recall(ctx, l.state, ids); errors.Is(err, objstore.ErrNotFound) {
+			l.recalled, err = l.w.log.Recall(objstore.Foreground(ctx), l.state, ids)
+			// A newer checkpoint, or a repair, may have replaced the object.
+			if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange) || errors.Is(err, envelope.ErrCorrupt) {
 				l.state = nil
 			}
 		}

@@ -15,9 +15,10 @@ type metrics struct {
 	batches, records, segments, segmentBytes prometheus.Counter
 	conflicts, unknowns, loads, recalls      prometheus.Counter
 	checkpoints, checkpointErrors            prometheus.Counter
+	mismatches                               prometheus.Counter
 	refused                                  *prometheus.CounterVec
 
-	uploadSeconds, commitSeconds, ackSeconds prometheus.Histogram
+	uploadSeconds, commitSeconds, ackSeconds, transcriptSeconds prometheus.Histogram
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -41,33 +42,54 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		recalls:          counter("producer_recalls", "Idle producers looked up in the store."),
 		checkpoints:      counter("checkpoints", "Lane checkpoints written."),
 		checkpointErrors: counter("checkpoint_failures", "Lane checkpoints that failed."),
+		mismatches:       counter("mismatches", "Segments that were refused because they did not read back as what producers sent."),
 		refused: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_ingest_failed_batches_total", Help: "Batches that were not acknowledged, by reason.",
 		}, []string{"reason"}),
 		uploadSeconds: seconds("upload", "Time from a flush until its segment is in the store."),
 		commitSeconds: seconds("commit", "Time of one catalog transaction."),
 		ackSeconds:    seconds("ack", "Time from a flush until a lane's batches are answered."),
+
+		transcriptSeconds: seconds("transcript_wait", "Time that acknowledgements waited for the transcript besides, in topics that ask for that."),
 	}
-	for _, reason := range []string{"backlog", "refused", "sequence", "unknown"} {
+	for _, reason := range []string{"backlog", "held", "moved", "overloaded", "refused", "sequence", "unknown"} {
 		m.refused.WithLabelValues(reason)
 	}
 	return m
 }
 
 func (m *metrics) count(offers []*offer, outcomes []lane.Outcome) {
-	batches, records, refused := 0, 0, 0
+	var batches, records, moved, held, crowded, refused int
 	for _, o := range offers {
 		for i := range o.Batches {
-			if outcomes[batches+refused].Err != nil {
+			switch outcomes[i].Err {
+			case nil:
+				batches++
+				records += int(o.Batches[i].Count)
+			case lane.ErrWithdrawn:
+				moved++
+			case lane.ErrHeld:
+				held++
+			case lane.ErrCrowded:
+				crowded++
+			default:
 				refused++
-				continue
 			}
-			batches, records = batches+1, records+int(o.Batches[i].Count)
 		}
+		outcomes = outcomes[len(o.Batches):]
 		m.ackSeconds.Observe(time.Since(o.upload.flushed).Seconds())
 	}
 	m.batches.Add(float64(batches))
 	m.records.Add(float64(records))
+	if moved > 0 {
+		m.refused.WithLabelValues("moved").Add(float64(moved))
+	}
+	if crowded > 0 {
+		m.refused.WithLabelValues("crowded").Add(float64(crowded))
+	}
+	if held > 0 {
+		m.refused.WithLabelValues("held").Add(float64(held))
+	}
 	if refused > 0 {
 		m.refused.WithLabelValues("sequence").Add(float64(refused))
 	}
@@ -104,6 +126,7 @@ func (w *Writer) reportQueues() {
 		})
 	}
 	gauge("gathered_bytes", "Bytes that wait for the next flush.", func() int { return w.bytes })
+	gauge("held_requests", "Requests that wait because the store is slower than the traffic.", func() int { return len(w.held) })
 	gauge("lanes", "Lanes in this broker's memory.", func() int { return len(w.lanes) })
 	gauge("lanes_loading", "Lanes that are being loaded or checkpointed.", func() int { return len(w.loads) })
 }

@@ -46,19 +46,22 @@ var (
 
 // Config is what a Writer needs. Settings left at zero take their defaults.
 type Config struct {
-	Catalog    catalog.Catalog
+	Catalog    catalog.Reader
 	Store      objstore.Store
 	Cluster    *cluster.Cluster
 	Topics     *topic.Registry
 	Tail       Tail
+	Transcript Transcript       // without it, no acknowledgement waits
 	Now        func() time.Time // for entries; while it is zero, commits wait
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
-	// A flush comes FlushAfter the last one, or sooner once there is a whole
-	// segment, but never sooner than MinFlushAfter. The first bounds the cost
-	// of PUTs, and the second the load on the catalog.
+	// Writers says how many brokers write now. Without it, this one is alone.
+	Writers func() int
+	// Flushes are from MinFlushAfter to FlushAfter apart, which bound the load on
+	// the catalog and the wait. Between them PutsPerGiB decides; see pace.go.
 	FlushAfter, MinFlushAfter time.Duration
+	PutsPerGiB                int
 	SegmentBytes              int // uncompressed
 	Codec                     segment.Codec
 	// Timeout is how long a batch may wait for the store and the catalog.
@@ -77,6 +80,8 @@ type Tail interface {
 	Staged(segment.Ref, *segment.Block)
 	// Committed reports consecutive entries that the catalog holds.
 	Committed([]*lane.Entry)
+	// EntriesAfter returns consecutive entries that the catalog holds after a position. It may know of none.
+	EntriesAfter(lane.ID, lane.Position) []*lane.Entry
 }
 
 // A Request is batches that are answered together.
@@ -94,6 +99,8 @@ type Batch struct {
 	Topic     *topic.Topic
 	Partition int32
 	record.Batch
+	// Follows, if set, keeps the order of a batch that has no sequence number. See order.go.
+	Follows Routing
 
 	// Offset is that of the first record, or -1 if Err is set. A batch that is
 	// submitted with Err set is left out.
@@ -125,14 +132,19 @@ type Writer struct {
 	tasks     sync.WaitGroup
 	warned    atomic.Int64  // when the last warning was logged
 	kick      chan struct{} // the gathered bytes went above zero, or above a segment
-
-	packedPercent atomic.Int32 // how large recent segments were, against their batches
+	holding   chan struct{} // a request is held
 
 	mu       sync.Mutex
 	lanes    map[lane.ID]*laneWriter
 	gathered []*laneWriter // those with batches for the next flush
 	bytes    int
+	turn     *Turn // before the next flush, if anybody has joined it
 	stopped  bool
+
+	gatheredSince time.Time // when the oldest gathered batch was submitted
+	pace          pace
+	window        *objstore.Window // of uploads
+	held          []heldRequest
 }
 
 const maxParallelLoads = 128
@@ -140,7 +152,11 @@ const maxParallelLoads = 128
 // New returns a Writer, which does nothing until it is Run.
 func New(cfg Config) *Writer {
 	cfg.FlushAfter = cmp.Or(cfg.FlushAfter, 200*time.Millisecond)
-	cfg.MinFlushAfter = min(cmp.Or(cfg.MinFlushAfter, 100*time.Millisecond), cfg.FlushAfter)
+	cfg.MinFlushAfter = min(cmp.Or(cfg.MinFlushAfter, 50*time.Millisecond), cfg.FlushAfter)
+	cfg.PutsPerGiB = cmp.Or(cfg.PutsPerGiB, DefaultPutsPerGiB)
+	if cfg.Writers == nil {
+		cfg.Writers = func() int { return 1 }
+	}
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 6<<20)
 	cfg.Timeout = cmp.Or(cfg.Timeout, 8*time.Second)
 	cfg.CheckpointEntries = cmp.Or(cfg.CheckpointEntries, 256)
@@ -151,6 +167,9 @@ func New(cfg Config) *Writer {
 		metrics: newMetrics(cfg.Registerer),
 		loads:   make(chan struct{}, maxParallelLoads),
 		kick:    make(chan struct{}, 1),
+		holding: make(chan struct{}, 1),
+		pace:    newPace(&cfg),
+		window:  objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
 		lanes:   map[lane.ID]*laneWriter{},
 	}
 	w.committer = newCommitter(w)
@@ -162,11 +181,26 @@ func New(cfg Config) *Writer {
 // caller bounds the bytes that wait for an answer.
 func (w *Writer) Submit(r *Request) {
 	r.waiting.Store(int32(len(r.Batches)) + 1)
-	defer r.release()
 
 	w.mu.Lock()
-	defer w.mu.Unlock()
+	if len(w.held) > 0 || !w.hasRoom() {
+		w.held = append(w.held, heldRequest{r, time.Now()})
+		w.mu.Unlock()
+		nudge(w.holding)
+		return
+	}
+	w.admit(r, time.Time{})
+	w.mu.Unlock()
+	r.release()
+}
+
+// admit gathers r for the next flush. heldSince is zero unless it was held.
+// The caller holds w.mu, and releases r afterwards.
+func (w *Writer) admit(r *Request, heldSince time.Time) {
 	before := w.bytes
+	if len(w.gathered) == 0 {
+		w.gatheredSince = cmp.Or(heldSince, time.Now())
+	}
 	for i := range r.Batches {
 		b := &r.Batches[i]
 		b.request = r
@@ -232,39 +266,38 @@ func (w *Writer) Traffic() map[lane.ID]int {
 func (w *Writer) Run(ctx context.Context) {
 	defer w.tasks.Wait()
 	w.tasks.Go(func() { w.committer.run(ctx) })
+	w.tasks.Go(func() { w.followRemakes(ctx) })
+	w.tasks.Go(func() { w.refuseOverdue(ctx) })
 
-	for last := time.Now().Add(-w.cfg.FlushAfter); w.awaitFlush(ctx, last); {
-		last = time.Now()
-		w.flush(ctx)
+	for w.awaitFlush(ctx) {
+		began := time.Now()
+		w.callTurn()
+		w.flush(ctx, began)
 	}
 	w.mu.Lock()
 	w.stopped = true
 	w.mu.Unlock()
-	w.flush(ctx)
+	w.admitHeld()
+	w.callTurn()
+	w.flush(ctx, time.Now())
 }
 
-// burstTime is how long an idle broker waits for the rest of a burst.
-const burstTime = 5 * time.Millisecond
-
 // awaitFlush returns true when the next flush is due, and false if ctx ends.
-func (w *Writer) awaitFlush(ctx context.Context, last time.Time) bool {
-	var first time.Time
+func (w *Writer) awaitFlush(ctx context.Context) bool {
+	var b backlog
 	for {
+		var due <-chan time.Time
 		w.mu.Lock()
-		bytes := w.bytes
+		if w.bytes > 0 || w.turn != nil {
+			if b.since.IsZero() {
+				b.since = time.Now()
+				b.idle = w.window.InFlight() == 0 && w.turn == nil
+			}
+			b.full = w.bytes >= w.cfg.SegmentBytes
+			due = time.After(time.Until(w.pace.due(b)))
+		}
 		w.mu.Unlock()
 
-		var due <-chan time.Time
-		if bytes > 0 {
-			if first.IsZero() {
-				first = time.Now()
-			}
-			after := w.cfg.FlushAfter
-			if bytes >= w.cfg.SegmentBytes {
-				after = w.cfg.MinFlushAfter
-			}
-			due = time.After(max(after-time.Since(last), burstTime-time.Since(first)))
-		}
 		select {
 		case <-ctx.Done():
 			return false

@@ -19,9 +19,9 @@ import (
 
 const (
 	// A plan ends at whichever of these comes first.
-	planFiles   = 16
-	planOffsets = 20_000
-	planPieces  = 64
+	planFiles  = 16
+	planEvents = 100_000
+	planPieces = 64
 
 	pageEntries = 1024
 	// maxLookups is how often a lookup starts again because the table moved
@@ -80,7 +80,7 @@ func (a *archive) lookup(ctx context.Context, t *topic.Topic, find func(*index.R
 		if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, errGap) {
 			return err
 		}
-		if a.r.cfg.Topics.Sync(ctx) == nil && a.r.cfg.Topics.Current().ByID(t.ID) == nil {
+		if a.r.cfg.Topics.Sync(ctx) == nil && a.r.cfg.Topics.Current().Gone(t.ID) {
 			return topic.ErrNotFound
 		}
 		if try == maxLookups {
@@ -107,7 +107,7 @@ func (a *archive) plan(ctx context.Context, at place, p *plan) error {
 		if err != nil {
 			return err
 		}
-		// Stop at a gap, so that nothing can ever be skipped.
+		// Stop at a gap, so that nothing can ever be skipped. A hole is no gap: it has a piece.
 		next := p.offset
 		for i, piece := range p.pieces {
 			if piece.First > next || piece.End <= next || i > 0 && piece.First != next {
@@ -123,12 +123,14 @@ func (a *archive) plan(ctx context.Context, at place, p *plan) error {
 	})
 }
 
-// filePieces returns the next row groups of a partition, or none if offset is
+// filePieces returns the next page groups of a partition, or none if offset is
 // past the table's end.
 func (a *archive) filePieces(ctx context.Context, root *index.Root, at place, offset record.Offset) ([]piece, error) {
 	found, err := a.index.Locate(ctx, root, at.partition, offset, planFiles)
+	var events int64
 	for i, f := range found {
-		if f.End-offset >= planOffsets {
+		events += min(f.Rows(), int64(f.End-offset))
+		if events >= planEvents {
 			found = found[:i+1]
 			break
 		}
@@ -136,24 +138,51 @@ func (a *archive) filePieces(ctx context.Context, root *index.Root, at place, of
 	if err != nil || len(found) == 0 {
 		return nil, err
 	}
-	files, errs := make([]*file, len(found)), make([]error, len(found))
+	inFiles, errs := make([][]piece, len(found)), make([]error, len(found))
 	var reads errgroup.Group
 	for i, f := range found {
 		reads.Go(func() error {
-			files[i], errs[i] = a.open(ctx, f)
+			inFiles[i], errs[i] = a.piecesIn(ctx, f, offset)
 			return nil
 		})
 	}
 	_ = reads.Wait()
 
 	var pieces []piece
-	for i := 0; i < len(files) && errs[i] == nil; i++ { // a later file's trouble can wait
-		pieces = files[i].appendPieces(pieces, at.partition, offset)
+	for i := 0; i < len(found) && errs[i] == nil; i++ { // a later file's trouble can wait
+		pieces = append(pieces, inFiles[i]...)
 	}
 	if len(pieces) == 0 && errs[0] == nil {
 		return nil, fmt.Errorf("%s: %w: it lacks offsets that the index gives it", found[0].Object, envelope.ErrCorrupt)
 	}
 	return pieces[:min(len(pieces), planPieces)], errs[0]
+}
+
+// piecesIn returns a partition's page groups in one file that end after offset.
+func (a *archive) piecesIn(ctx context.Context, found index.Piece, offset record.Offset) (pieces []piece, _ error) {
+	if found.Rows() == 0 {
+		return []piece{emptyPiece(found.First, found.End)}, nil // the file may have no object
+	}
+	f, err := a.open(ctx, found)
+	if err != nil {
+		return nil, err
+	}
+	for i := range f.footer.Groups {
+		runs := f.footer.Groups[i].Runs
+		if found.Partition < runs[0].Partition || found.Partition > runs[len(runs)-1].Partition {
+			continue
+		}
+		for _, run := range runs {
+			if run.Partition != found.Partition || run.End <= offset {
+				continue
+			}
+			pieces = append(pieces, piece{
+				Run:  lane.Run{First: run.First, End: run.End, MaxTimestamp: run.MaxTimestamp},
+				file: f, group: i, paced: true, empty: run.Rows() == 0,
+			})
+		}
+	}
+	return pieces, nil
 }
 
 func (a *archive) open(ctx context.Context, f index.Piece) (*file, error) {
@@ -168,22 +197,6 @@ func (a *archive) open(ctx context.Context, f index.Piece) (*file, error) {
 		}
 		return &file{f.Object, footer}, nil
 	})
-}
-
-// appendPieces appends a partition's row groups that end after offset.
-func (f *file) appendPieces(pieces []piece, partition int32, offset record.Offset) []piece {
-	for i := range f.footer.Groups {
-		runs := f.footer.Groups[i].Runs
-		if partition < runs[0].Partition || partition > runs[len(runs)-1].Partition {
-			continue
-		}
-		for _, run := range runs {
-			if run.Partition == partition && run.End > offset {
-				pieces = append(pieces, piece{Run: lane.Run{First: run.First, End: run.End, MaxTimestamp: run.MaxTimestamp}, file: f, group: i, paced: true})
-			}
-		}
-	}
-	return pieces
 }
 
 // walkEntries calls visit with a partition's entries after a position, until it
@@ -206,7 +219,7 @@ func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position
 			return err
 		}
 		for _, e := range page.Entries {
-			if run := e.Runs[at.slot]; run.End > run.First && !visit(piece{Run: run, entry: e}) {
+			if p := entryPiece(e, at.slot); p.End > p.First && !visit(p) {
 				return nil
 			}
 		}

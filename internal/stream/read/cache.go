@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	unitLife = 20 * time.Second
 )
 
-// A unitKey names a block or a row group by where it begins.
+// A unitKey names a block or a page group by where it begins.
 type unitKey struct {
 	object string
 	offset int64
@@ -32,7 +33,7 @@ type unitKey struct {
 
 func blockKey(ref segment.Ref) unitKey { return unitKey{ref.Segment, ref.Offset} }
 
-// content is a decoded unit: a block, or a row group's batches by partition.
+// content is a decoded unit: a block, or a page group's batches by partition.
 type content struct {
 	block *segment.Block
 	runs  map[int32][]byte
@@ -89,13 +90,15 @@ type cache struct {
 	queues  [ranks]list.List // least recently used first
 	bytes   [ranks]int
 	loading int
+	// reserved is the bytes that are being preloaded. Their units may be evicted meanwhile.
+	reserved int
 }
 
 func newCache(r *Reader, name string, budget, maxLoads int) *cache {
 	c := &cache{r: r, budget: budget, maxLoads: maxLoads, units: map[unitKey]*unit{}}
 	metrics, labels := promauto.With(r.cfg.Registerer), prometheus.Labels{"cache": name}
 	c.loads = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "tarn_read_loads_total", Help: "Blocks and row groups fetched from the store.", ConstLabels: labels,
+		Name: "tarn_read_loads_total", Help: "Blocks and page groups fetched from the store.", ConstLabels: labels,
 	})
 	metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "tarn_read_cache_limit_bytes", Help: "The most that the cache may hold.", ConstLabels: labels,
@@ -126,6 +129,34 @@ func (c *cache) insert(key unitKey, data *content, bytes int) {
 	}
 }
 
+// reserve adds an empty unit that the caller must fill, or returns nil if it is
+// there already or there is no room.
+func (c *cache) reserve(key unitKey, bytes int) *unit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	full := c.bytesFrom(ahead)+bytes > c.budget || c.reserved+bytes > c.budget/4
+	if full || c.units[key] != nil {
+		return nil
+	}
+	c.reserved += bytes
+	return c.add(key, bytes)
+}
+
+// fill gives a reserved unit its content, or drops it if that is nil.
+func (c *cache) fill(u *unit, data *content) {
+	c.loads.Inc()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reserved -= u.bytes
+	switch {
+	case c.units[u.key] != u:
+	case data == nil:
+		c.evict(u)
+	default:
+		u.content.Store(data)
+	}
+}
+
 // peek returns where a unit's content is for as long as it stays in the cache.
 // Reading it there takes no lock and makes no claim.
 func (c *cache) peek(key unitKey) *atomic.Pointer[content] {
@@ -135,6 +166,13 @@ func (c *cache) peek(key unitKey) *atomic.Pointer[content] {
 		return &u.content
 	}
 	return &c.nothing
+}
+
+// has reports whether a unit is in the cache, or on its way.
+func (c *cache) has(key unitKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.units[key] != nil
 }
 
 // A failure is why a unit could not be loaded, and when.
@@ -189,6 +227,9 @@ func (c *cache) admit(p *piece, rank rank, now time.Time) *unit {
 func (c *cache) load(ctx context.Context, u *unit, p *piece) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
+	if c == c.r.tail {
+		ctx = objstore.Foreground(ctx)
+	}
 	data, err := c.r.load(ctx, p)
 	c.loads.Inc()
 

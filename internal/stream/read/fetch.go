@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -33,17 +35,36 @@ type Want struct {
 	Offset    record.Offset
 	MaxBytes  int
 
-	// Batches begin at Offset, or before it. Their memory is shared, and never
-	// changes. A Want that comes with Err set is left out.
+	// Batches have every event from Offset to where the last of them ends. Their
+	// memory is shared, and never changes. A Want that comes with Err set is left out.
 	Batches    []Shifted
 	Start, End record.Offset
+	Old        bool // Offset is older than the entries in memory
 	Err        error
+}
+
+// Next returns the offset at which the consumer goes on after this answer.
+func (w *Want) Next() record.Offset {
+	if len(w.Batches) == 0 {
+		return w.Offset
+	}
+	return w.Batches[len(w.Batches)-1].end()
 }
 
 // A Shifted is a batch whose true offsets are Shift higher than it says.
 type Shifted struct {
 	record.Built
 	Shift record.Offset
+}
+
+// end returns the offset at which a consumer goes on after b.
+func (b *Shifted) end() record.Offset { return b.End() + b.Shift }
+
+// stretchTo makes b cover a hole that follows it.
+func (b *Shifted) stretchTo(end record.Offset) {
+	if b.end() < end {
+		b.Built = b.Stretched(end - b.Shift)
+	}
 }
 
 // Limits are those of a whole fetch. As in Kafka, one record is returned even
@@ -82,11 +103,11 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 		loaded := r.loaded.next()
 		f.collect()
 		wait := limits.MaxWait
-		if f.loading && f.bytes == 0 {
+		if (f.loading || f.expecting) && f.bytes == 0 {
 			wait = max(wait, loadPatience)
 		}
 		if wait -= time.Since(began); f.bytes >= max(limits.MinBytes, 1) || f.failed || wait <= 0 || ctx.Err() != nil ||
-			limits.MinBytes <= 0 && !f.loading || f.paid > 0 {
+			limits.MinBytes <= 0 && !f.loading && !f.expecting || f.paid > 0 {
 			break
 		}
 		if timer == nil {
@@ -105,6 +126,7 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 		case <-ctx.Done():
 		}
 	}
+	f.markHoles()
 	served := share(wants, limits.MaxBytes)
 	if r.servedBytes.Add(float64(served)); f.paid > served {
 		r.pace.refund(f.paid - served)
@@ -114,24 +136,35 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 
 // A fetch is the state of one call of Fetch.
 type fetch struct {
-	r         *Reader
-	wants     []Want
-	cursors   []cursor // parallel to wants
-	followers map[lane.ID]*follower
-	wake      chan struct{}
+	r       *Reader
+	wants   []Want
+	cursors []cursor // parallel to wants
+	lanes   map[lane.ID]*laneUse
+	wake    chan struct{}
 
 	// Of the last collect.
-	now     time.Time
-	bytes   int
-	paid    int // bytes, to the pace
-	loading bool
-	failed  bool
-	claimed []claim
+	now       time.Time
+	bytes     int
+	paid      int // bytes, to the pace
+	loading   bool
+	expecting bool // a block that is being preloaded
+	failed    bool
+	claimed   []claim
+	putOff    []int // wants that are collected again, in a last pass
+	lastPass  bool
+}
+
+// A laneUse is a fetch's use of one lane.
+type laneUse struct {
+	follower *follower
+	wants    int
 }
 
 type cursor struct {
 	follower    *follower
+	lane        *laneUse
 	slot        lane.Slot
+	from        record.Offset // the wanted offset, or the end of a hole that is known to be there
 	lookedAhead bool
 	replaying   bool
 }
@@ -146,8 +179,8 @@ type claim struct {
 }
 
 func (r *Reader) newFetch(wants []Want) *fetch {
-	f := &fetch{r: r, wants: wants, cursors: make([]cursor, len(wants)), followers: map[lane.ID]*follower{}, wake: make(chan struct{}, 1)}
-	var last *follower
+	f := &fetch{r: r, wants: wants, cursors: make([]cursor, len(wants)), lanes: map[lane.ID]*laneUse{}, wake: make(chan struct{}, 1)}
+	var last *laneUse
 	for i := range wants {
 		w := &wants[i]
 		if w.Batches, w.Start, w.End = w.Batches[:0], -1, -1; w.Err == nil && !w.Topic.Has(w.Partition) {
@@ -157,21 +190,29 @@ func (r *Reader) newFetch(wants []Want) *fetch {
 			continue
 		}
 		id, slot := w.Topic.Place(w.Partition)
-		if last == nil || last.id != id {
-			if last = f.followers[id]; last == nil {
-				last = r.follower(id)
-				last.subscribe(f.wake)
-				f.followers[id] = last
-			}
+		if last == nil || last.follower.id != id {
+			last = f.use(id)
 		}
-		f.cursors[i] = cursor{follower: last, slot: slot}
+		last.wants++
+		f.cursors[i] = cursor{follower: last.follower, lane: last, slot: slot, from: w.Offset}
 	}
 	return f
 }
 
+// use subscribes f to a lane, unless it is already.
+func (f *fetch) use(id lane.ID) *laneUse {
+	use := f.lanes[id]
+	if use == nil {
+		use = &laneUse{follower: f.r.follower(id)}
+		use.follower.subscribe(f.wake)
+		f.lanes[id] = use
+	}
+	return use
+}
+
 func (f *fetch) close() {
-	for _, follower := range f.followers {
-		follower.unsubscribe(f.wake)
+	for _, use := range f.lanes {
+		use.follower.unsubscribe(f.wake)
 	}
 	for _, c := range f.cursors {
 		if c.replaying {
@@ -197,39 +238,76 @@ func (f *fetch) confirm(ctx context.Context) {
 	if len(stale) == 0 {
 		return
 	}
-	revision, err := f.r.refresh(ctx, stale)
+	_, err := f.r.refresh(ctx, stale)
 	for i, c := range f.cursors {
 		if err != nil && isStale[c.follower] {
 			f.wants[i].Err = fmt.Errorf("cannot read the catalog: %w", err)
 		}
 	}
 	for i := 0; err == nil && i < len(stale); i++ {
-		stale[i].watch(revision)
+		stale[i].watch()
 	}
 }
 
 // collect takes what is in memory for each want, and starts loading the rest.
 // It begins at a different want each time, so that all get a turn at the cache.
 func (f *fetch) collect() {
-	f.now, f.bytes, f.loading, f.claimed = time.Now(), 0, false, f.claimed[:0]
-	for i := range rotated(len(f.wants)) {
-		w, c := &f.wants[i], f.cursors[i]
-		if w.Err == nil {
-			window := *c.follower.window.Load()
-			w.Batches, w.End = w.Batches[:0], window.end(c.slot)
-			switch {
-			case w.Offset < w.Start || w.Offset > w.End:
-				w.Err = ErrOutOfRange
-			case w.Offset == w.End && c.follower.lost.Load():
-				w.Err = errLost
-			case w.Offset < w.End:
-				walk := walk{fetch: f, index: i, want: w, next: w.Offset, lookedAhead: c.lookedAhead}
-				walk.place = place{w.Topic, w.Partition, c.follower.id, c.slot}
-				walk.run(window)
-				f.cursors[i].lookedAhead = c.lookedAhead || walk.aheadPieces > 1
+	f.now = time.Now()
+	f.bytes = 0
+	f.loading = false
+	f.expecting = false
+	f.claimed = f.claimed[:0]
+	f.putOff = f.putOff[:0]
+	pass := func(wants iter.Seq[int], last bool) {
+		f.lastPass = last
+		for i := range wants {
+			if f.wants[i].Err == nil {
+				f.collectOne(i)
 			}
+			f.failed = f.failed || f.wants[i].Err != nil
 		}
-		f.failed = f.failed || w.Err != nil
+	}
+	pass(rotated(len(f.wants)), false)
+	pass(slices.Values(f.putOff), true)
+}
+
+func (f *fetch) collectOne(i int) {
+	w, c := &f.wants[i], &f.cursors[i]
+	window := *c.follower.window.Load()
+	w.Batches = w.Batches[:0]
+	w.End = window.end(c.slot)
+	if c.from > w.Offset {
+		w.End = max(w.End, c.from) // a plan can know more than the window does
+	}
+	ready := c.follower.ready.Load()
+	switch {
+	case w.Offset < w.Start || w.Offset > w.End:
+		w.Err = ErrOutOfRange
+	case w.Offset == w.End && c.follower.lost.Load():
+		w.Err = errLost
+	case c.from >= w.End:
+		c.follower.noteTailed(c.slot)
+	case ready != nil && c.from == ready.Runs[c.slot].End:
+		c.follower.noteTailed(c.slot)
+		f.expecting = true
+	default:
+		walk := walk{fetch: f, index: i, want: w, ready: ready, from: c.from, next: c.from, covered: c.from, lookedAhead: c.lookedAhead}
+		walk.place = place{w.Topic, w.Partition, c.follower.id, c.slot}
+		walk.run(window)
+		c.from = walk.from
+		c.lookedAhead = c.lookedAhead || walk.aheadPieces > 1
+	}
+}
+
+// markHoles moves on each consumer that is in a hole, and gets no event beyond it.
+// It is a last resort, after the fetch has waited for one, because kafka-go hands
+// a marker to the application as if it were an event.
+func (f *fetch) markHoles() {
+	for i, c := range f.cursors {
+		if w := &f.wants[i]; w.Err == nil && len(w.Batches) == 0 && c.from > w.Offset {
+			w.Batches = append(w.Batches, Shifted{Built: record.Marker(c.from-1, f.now.UnixMilli())})
+			f.r.markers.Inc()
+		}
 	}
 }
 
@@ -237,7 +315,7 @@ func (f *fetch) collect() {
 func (f *fetch) releaseRead() {
 	for _, c := range f.claimed {
 		w := &f.wants[c.want]
-		if n := len(w.Batches); n > 0 && w.Batches[n-1].End()+w.Batches[n-1].Shift >= c.end {
+		if n := len(w.Batches); n > 0 && w.Batches[n-1].end() >= c.end {
 			c.cache.release(c.key, c.who)
 		}
 	}
@@ -251,7 +329,7 @@ func (r *Reader) unreadableError(at place, err error) error {
 	err = fmt.Errorf("cannot read partition %d of %s: %w", at.partition, at.topic.Name, err)
 	if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, envelope.ErrCorrupt) {
 		r.unreadable.Inc()
-		r.cfg.Logger.Error("stored events are missing or corrupt; run tarn check", "error", err)
+		r.cfg.Logger.Error("stored events are missing or corrupt; run tarn check, and then tarn repair", "error", err)
 	} else if !errors.Is(err, context.Canceled) { // the client has left, or the broker is stopping
 		r.complain("cannot read events", err)
 	}

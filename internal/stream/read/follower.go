@@ -31,6 +31,11 @@ const (
 	// watch after soleRun commits in a row, each within soleGap of the last.
 	soleRun = 50
 	soleGap = 500 * time.Millisecond
+
+	// A lane is shared while this broker and another have both written it within sharedLife.
+	sharedLife = 5 * time.Second
+	// maxUnapplied bounds the entries that are kept whole for a shared lane's writer.
+	maxUnapplied = 32
 )
 
 // A follower keeps the newest entries of one lane. They come from this broker's
@@ -47,14 +52,24 @@ type follower struct {
 	// lost is set while the lane cannot be read, and may be moving on unseen.
 	lost atomic.Bool
 
+	// ready is the newest entry before the first whose block is being preloaded,
+	// or nil if none is. A consumer that has read it has nothing to get yet.
+	ready atomic.Pointer[recent]
+	// tailed has the slots that a consumer has lately read at the tail: in its low
+	// half since the last tidying, and in its high half before that.
+	tailed atomic.Uint64
+
 	replays replays
 
-	mu        sync.Mutex
-	waiters   map[chan struct{}]struct{}
-	fetched   time.Time
-	heard     time.Time
-	stopWatch func()
-	ownRun    int // the newest entries that this broker wrote in quick succession
+	mu             sync.Mutex
+	waiters        map[chan struct{}]struct{}
+	fetched        time.Time
+	heard          time.Time
+	ownAt, otherAt time.Time     // when an entry of this broker's, and of another's, last came
+	ownRun         int           // the newest entries that this broker wrote in quick succession
+	coming         int           // entries whose blocks are being preloaded
+	announced      lane.Position // the waiters have been woken for the entries up to here
+	unapplied      []*lane.Entry // see Reader.EntriesAfter
 }
 
 type window []*recent
@@ -63,7 +78,8 @@ type window []*recent
 type recent struct {
 	*lane.Entry
 	arrived time.Time
-	block   *atomic.Pointer[content] // holds the block if this broker wrote it, until it is evicted
+	block   *atomic.Pointer[content] // holds the block if this broker wrote or preloaded it, until it is evicted
+	coming  bool                     // its block is being preloaded; guarded by follower.mu
 }
 
 func (w window) head() lane.Position {
@@ -83,8 +99,12 @@ func (w window) end(slot lane.Slot) record.Offset {
 // from returns the entries from the one that holds offset, which must be below
 // the end, or nil if it is older than the window.
 func (w window) from(slot lane.Slot, offset record.Offset) window {
-	if last := len(w) - 1; w[last].Runs[slot].First <= offset {
-		return w[last:]
+	// Most consumers are a few entries from the end, and each look is a cache miss.
+	const near = 8
+	for i := len(w) - 1; i >= max(len(w)-near, 0); i-- {
+		if w[i].Runs[slot].First <= offset {
+			return w[i:]
+		}
 	}
 	if offset < w[0].Runs[slot].First {
 		return nil
@@ -112,12 +132,22 @@ func (r *Reader) follower(id lane.ID) *follower {
 // extend adds the entries that are new. After a gap it starts again from them,
 // and what was missed is found through a plan.
 func (f *follower) extend(entries []*lane.Entry) {
+	// This is outside the lock, since spawn takes Reader.mu, and tidying takes that first.
+	for _, name := range f.add(entries) {
+		f.r.spawn(func(ctx context.Context) { f.r.preloads.fetch(ctx, name) })
+	}
+}
+
+// add returns the segments that must now be preloaded.
+func (f *follower) add(entries []*lane.Entry) (segments []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.heard = time.Now()
+	now := time.Now()
+	f.heard = now
 	f.lost.Store(false)
 	w := *f.window.Load()
 	head := w.head()
+	wasShared := f.shared(now)
 	for _, e := range entries {
 		if e.Position <= w.head() {
 			continue
@@ -125,25 +155,116 @@ func (f *follower) extend(entries []*lane.Entry) {
 		if e.Position > w.head()+1 {
 			w = nil
 		}
-		next := &recent{Entry: e.ForReading(), arrived: f.heard, block: f.r.tail.peek(blockKey(e.Block))}
-		if f.ownRun++; next.block.Load() == nil || len(w) == 0 || f.heard.Sub(w[len(w)-1].arrived) > soleGap {
+		next := &recent{Entry: e.ForReading(), arrived: now, block: f.r.tail.peek(blockKey(e.Block))}
+		own := next.block.Load() != nil
+		f.ownRun++
+		if !own || len(w) == 0 || now.Sub(w[len(w)-1].arrived) > soleGap {
 			f.ownRun = 0
 		}
-		w = append(w, next)
 		if head > 0 { // the first entries that are read may be of any age
-			f.r.pace.wrote(e.BlockBytes, f.replays.count(f.heard), f.heard)
+			f.noteWriter(e, own, now)
+			f.r.pace.wrote(e.BlockBytes, own, f.replays.count(now), now)
 		}
+		if !own && len(w) > 0 && f.awaited(e) {
+			if f.r.preloads.add(f, next) {
+				segments = append(segments, e.Block.Segment)
+			}
+			if next.coming {
+				f.coming++
+			}
+		}
+		w = append(w, next)
 	}
-	if w.head() == head {
+	if w.head() != head {
+		f.publish(w)
+	}
+	if f.shared(now) && !wasShared || f.ownRun == soleRun {
+		f.r.reviewFeeds()
+	}
+	return segments
+}
+
+func (f *follower) noteWriter(e *lane.Entry, own bool, now time.Time) {
+	if own {
+		f.ownAt = now
+		f.unapplied = nil // its writer has sequenced e after them
 		return
 	}
+	f.otherAt = now
+	if f.shared(now) && len(f.unapplied) < maxUnapplied {
+		f.unapplied = append(f.unapplied, e)
+	}
+}
+
+func (f *follower) shared(now time.Time) bool {
+	return now.Sub(f.ownAt) < sharedLife && now.Sub(f.otherAt) < sharedLife
+}
+
+// awaited reports whether e has events for a consumer at the tail.
+func (f *follower) awaited(e *lane.Entry) bool {
+	tailed := f.tailed.Load()
+	return !e.IsHole() && lane.SlotSet(tailed|tailed>>32)&e.Filled() != 0
+}
+
+// noteTailed records that a consumer of slot is at the tail.
+func (f *follower) noteTailed(slot lane.Slot) {
+	if bit := uint64(1) << slot; f.tailed.Load()&bit == 0 {
+		f.tailed.Or(bit)
+	}
+}
+
+// arrive ends the preloading of e's block, whether or not that worked.
+func (f *follower) arrive(e *recent) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	e.coming = false
+	f.coming--
+	f.publish(*f.window.Load())
+}
+
+// publish shows w to fetches, and wakes them if more of it can be served.
+func (f *follower) publish(w window) {
+	ready := len(w) - 1
+	for i, left := ready, f.coming; i > 0 && left > 0; i-- {
+		if w[i].coming {
+			ready = i - 1
+			left--
+		}
+	}
+	if ready == len(w)-1 {
+		f.ready.Store(nil)
+	} else {
+		f.ready.Store(w[ready])
+	}
 	f.window.Store(&w)
+
+	if w[ready].Position <= f.announced {
+		return
+	}
+	f.announced = w[ready].Position
 	for wake := range f.waiters {
 		select {
 		case wake <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// EntriesAfter returns consecutive entries after a position that other brokers have
+// committed, if it knows of any. A lane's writer that applies them need not lose a
+// commit to learn of them.
+func (r *Reader) EntriesAfter(id lane.ID, position lane.Position) (entries []*lane.Entry) {
+	f := r.follower(id)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range f.unapplied {
+		if e.Position == position+1 {
+			entries = append(entries, e)
+			position++
+		}
+	}
+	f.unapplied = nil
+	return entries
 }
 
 // extendWith decodes the items that f lacks. Most of what a watch brings are
@@ -209,61 +330,22 @@ func (r *Reader) refresh(ctx context.Context, followers []*follower) (catalog.Re
 	return view.Revision, err
 }
 
-// watch keeps f, which has seen the given revision, current until it is dropped.
-func (f *follower) watch(after catalog.Revision) {
+// watch keeps f, which has just been refreshed, current until it is dropped.
+func (f *follower) watch() {
 	f.mu.Lock()
-	if f.watched.Swap(true) {
-		f.mu.Unlock()
-		return
+	defer f.mu.Unlock()
+	if !f.watched.Swap(true) {
+		f.fetched = time.Now()
+		f.r.reviewFeeds()
 	}
-	ctx, stop := context.WithCancel(f.r.ctx)
-	f.stopWatch, f.fetched = stop, time.Now()
-	f.mu.Unlock()
-	f.r.spawn(func(context.Context) {
-		backoff := catalog.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
-		pause := catalog.Backoff{Min: soleGap / 2, Max: soleGap / 2}
-		for {
-			if f.watchUntilSole(ctx, after) {
-				backoff.Reset()
-			}
-			for f.sole() && pause.Wait(ctx) == nil {
-			}
-			for after = 0; after == 0; {
-				if backoff.Wait(ctx) != nil {
-					return
-				}
-				after, _ = f.r.refresh(ctx, []*follower{f})
-			}
-		}
-	})
 }
 
-// watchUntilSole reports whether the watch delivered anything before it ended.
-func (f *follower) watchUntilSole(ctx context.Context, after catalog.Revision) (worked bool) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	_ = f.r.cfg.Catalog.Watch(ctx, f.id.After(0), after, func(changes []catalog.Change) {
-		var items []catalog.Item
-		for _, c := range changes {
-			if !c.Deleted {
-				items = append(items, c.Item)
-			}
-		}
-		if len(items) > 0 {
-			_ = f.extendWith(items) // the next poll meets the same error, and reports it
-		}
-		if worked = true; f.sole() {
-			stop()
-		}
-	})
-	return worked
-}
-
-func (f *follower) sole() bool {
+func (f *follower) needsWatch(now time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w := *f.window.Load()
-	return f.ownRun >= soleRun && time.Since(w[len(w)-1].arrived) < soleGap
+	sole := f.ownRun >= soleRun && now.Sub(w[len(w)-1].arrived) < soleGap
+	return !sole && (f.watched.Load() || f.shared(now))
 }
 
 // tidyFollowers trims the windows, drops the lanes that nobody uses, and polls
@@ -276,23 +358,24 @@ func (r *Reader) tidyFollowers(ctx context.Context, now time.Time) {
 		w := *f.window.Load()
 		if old := sort.Search(len(w), func(i int) bool { return now.Sub(w[i].arrived) < windowLife }); old > 1 {
 			w = slices.Clone(w[old-1:])
-			f.window.Store(&w)
+			f.publish(w)
 		}
+		f.tailed.Store(f.tailed.Load() << 32)
 		used := f.heard
 		if f.watched.Load() {
 			used = f.fetched
 		}
+		unused := len(f.waiters) == 0 && now.Sub(used) > followerLife
 		switch {
-		case len(f.waiters) == 0 && now.Sub(used) > followerLife:
-			if delete(r.followers, id); f.watched.Load() {
-				f.stopWatch()
-			}
+		case unused:
+			delete(r.followers, id)
 		case f.watched.Load() && now.Sub(f.heard) >= pollAfter:
 			quiet = append(quiet, f)
 		}
 		f.mu.Unlock()
 	}
 	r.mu.Unlock()
+	r.reviewFeeds()
 
 	if len(quiet) > 0 {
 		if _, err := r.refresh(ctx, quiet); err != nil && ctx.Err() == nil {

@@ -24,7 +24,7 @@ const (
 	replayLife = 3 * time.Second
 )
 
-// A pace limits replay while producers write: a consumer that reads from table
+// A pace limits replay while producers write here: a consumer that reads from table
 // files, from then until it reaches the tail.
 //
 // Left alone, a replay takes all the network and CPU that there is, in this
@@ -34,12 +34,13 @@ type pace struct {
 	allowance float64 // bytes a second, unless catchUp gives more
 	wake      func()
 
-	mu       sync.Mutex
-	written  float64 // bytes a second, over about the last second
-	chased   float64 // the same, counting each lane once for each of its replays
-	credit   float64 // bytes; a load may take it below zero
-	at       time.Time
-	sleeping bool
+	mu        sync.Mutex
+	written   float64 // by this broker: bytes a second, over about the last second
+	chased    float64 // by any broker, counting each lane once for each of its replays
+	neighbour bool    // a writer shares this broker's network
+	credit    float64 // bytes; a load may take it below zero
+	at        time.Time
+	sleeping  bool
 }
 
 // advance brings p up to now, and returns the most credit that it may have.
@@ -49,18 +50,31 @@ func (p *pace) advance(now time.Time) (burst float64) {
 		decay := math.Exp(-seconds)
 		p.written, p.chased, p.at = p.written*decay, p.chased*decay, now
 	}
-	rate := max(catchUp*p.chased, p.allowance*max(1, busyBytesPerSecond/max(p.written, 1)))
+	allowance := p.allowance
+	if !p.neighbour {
+		allowance *= max(1, busyBytesPerSecond/max(p.written, 1))
+	}
+	rate := max(catchUp*p.chased, allowance)
 	burst = rate * paceBurst.Seconds()
 	p.credit = min(p.credit+rate*seconds, burst)
 	return burst
 }
 
-// wrote takes note of bytes that were added to a lane.
-func (p *pace) wrote(bytes, replays int, now time.Time) {
+func (p *pace) setNeighbour(neighbour bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.neighbour = neighbour
+}
+
+// wrote takes note of bytes that were added to a lane, by this broker if own.
+func (p *pace) wrote(bytes int, own bool, replays int, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.advance(now)
-	p.written, p.chased = p.written+float64(bytes), p.chased+float64(bytes*replays)
+	if own {
+		p.written += float64(bytes)
+	}
+	p.chased += float64(bytes * replays)
 	p.advance(now) // the credit of an idle time is not kept
 }
 

@@ -16,13 +16,22 @@ import (
 )
 
 // A piece is a run of one partition in one unit: an entry's block, or else a
-// file's row group.
+// file's page group. A run that is all holes needs no unit.
 type piece struct {
 	lane.Run
 	entry *lane.Entry
 	file  *file
 	group int
 	paced bool
+	empty bool // it is all holes
+}
+
+func entryPiece(e *lane.Entry, slot lane.Slot) piece {
+	return piece{Run: e.Runs[slot], entry: e, empty: e.IsHole()}
+}
+
+func emptyPiece(first, end record.Offset) piece {
+	return piece{Run: lane.Run{First: first, End: end}, empty: true}
 }
 
 // A file is a table file whose footer has been read.
@@ -35,7 +44,12 @@ func (p *piece) key() unitKey {
 	if p.entry != nil {
 		return blockKey(p.entry.Block)
 	}
-	return unitKey{p.file.object, p.file.footer.Groups[p.group].Offset}
+	return p.file.key(p.group)
+}
+
+// inPages reports whether p's unit is pages of a larger row group.
+func (p *piece) inPages() bool {
+	return p.file != nil && !p.empty && p.file.footer.Groups[p.group].SharesRowGroup()
 }
 
 // unitBytes returns the memory that p's whole unit takes when it is decoded.
@@ -50,6 +64,14 @@ func (p *piece) unitBytes() (bytes int) {
 	return bytes + overhead
 }
 
+// partitions returns how many may have a run in p's unit.
+func (p *piece) partitions() int {
+	if p.entry != nil {
+		return lane.Slots
+	}
+	return len(p.file.footer.Groups[p.group].Runs)
+}
+
 // batchBytes estimates, from above, the size of a run as Kafka batches.
 func batchBytes(run tablefile.Run) int {
 	const recordFraming = 16
@@ -57,7 +79,7 @@ func batchBytes(run tablefile.Run) int {
 	return bytes + record.HeaderBytes*(1+bytes/record.TargetBatchBytes)
 }
 
-// batches returns p's records from its unit, numbered from zero.
+// batches returns p's records from its unit. Their offsets are less p.First.
 func (p *piece) batches(c *content, at place) ([]byte, error) {
 	if p.entry != nil {
 		return p.entry.Batches(c.block, at.slot)
@@ -80,7 +102,7 @@ func (r *Reader) load(ctx context.Context, p *piece) (*content, error) {
 	}
 
 	group := &p.file.footer.Groups[p.group]
-	stored, err := r.cfg.Store.Get(ctx, p.file.object, objstore.Range(group.Range))
+	stored, err := r.pages.get(ctx, p.file, p.group)
 	if err != nil {
 		return nil, err
 	}
@@ -89,16 +111,26 @@ func (r *Reader) load(ctx context.Context, p *piece) (*content, error) {
 	c := &content{runs: make(map[int32][]byte, len(group.Runs))}
 	runs := group.Runs
 	var builder record.Builder
+	left := 0 // rows of runs[0]
 	err = p.file.footer.Decode(p.group, stored, nil, func(e *tablefile.Event) error {
-		if e.Offset == runs[0].First {
+		if left == 0 {
+			for runs[0].Partition != e.Partition {
+				runs = runs[1:]
+			}
+			left = runs[0].Rows()
 			builder = record.NewBuilder(make([]byte, 0, batchBytes(runs[0])), 0)
 		}
-		if builder.Add(&e.Record); e.Offset+1 == runs[0].End {
-			c.runs[e.Partition], runs = builder.Finish(), runs[1:]
+		builder.SkipTo(e.Offset - runs[0].First)
+		builder.Add(&e.Record)
+		left--
+		if left > 0 {
+			return nil
 		}
-		return nil
+		c.runs[e.Partition] = builder.Finish()
+		return p.file.footer.CheckBatches(runs[0], c.runs[e.Partition])
 	})
 	if err != nil {
+		r.pages.forget(p.key())
 		return nil, fmt.Errorf("%s: %w", p.file.object, err)
 	}
 	return c, nil

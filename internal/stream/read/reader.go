@@ -2,14 +2,17 @@
 // as Kafka batches.
 //
 // An offset resolves to a piece: a run of one partition in a segment's block or
-// in a table file's row group. Recent pieces come from a follower, which keeps
+// in a table file's page group. Recent pieces come from a follower, which keeps
 // the newest entries of a lane. Older ones come from a plan, made from the
 // table's file index and the entries that are not folded yet.
 //
 // A fetch never waits for one partition. It takes what is in memory, starts
 // loading what is not, and sleeps until something changes. The tail and replay
 // have a cache each, so replay cannot push out what live consumers need, and
-// replay is paced while producers write.
+// replay is paced while producers write to this broker.
+//
+// A hole is a piece too, so an offset that nothing accounts for is still an error.
+// No batch is ever empty: see docs/holes.md.
 //
 // Everything cached here is immutable, so being out of date can only mean
 // knowing less. The catalog is read afresh before any answer that says "no":
@@ -50,16 +53,20 @@ const (
 
 // Config is what a Reader needs. Sizes left at zero take their defaults.
 type Config struct {
-	Catalog    catalog.Catalog
+	Catalog    catalog.Reader
 	Store      objstore.Store
 	Topics     *topic.Registry
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
+	// Replay holds up to three quarters as much again of page groups that are still compressed.
 	TailBytes, ReplayBytes int
 	// ReplayBytesPerSecond is what a busy broker loads from table files, unless
 	// a replay needs more to outrun its topic's producers.
 	ReplayBytesPerSecond int
+	// BesideAWriter reports whether this broker shares a network with one that
+	// writes. It then counts as busy. It may be nil.
+	BesideAWriter func() bool
 }
 
 // A Reader is one broker's read path.
@@ -68,13 +75,17 @@ type Reader struct {
 	log          lane.Log
 	tail, replay *cache
 	blocks       *blockLoader
+	preloads     *preloader
+	pages        *pageLoader
 	archive      *archive
 	plans        *planner
 	pace         *pace
-	decoding     chan struct{} // row groups leave half the threads to live traffic
+	decoding     chan struct{} // page groups leave half the threads to live traffic
 
 	// loaded is raised whenever a load or a plan has ended.
 	loaded signal
+	// feedsDue wakes keepFeeds.
+	feedsDue chan struct{}
 	// clock orders failures and plans.
 	clock atomic.Uint64
 
@@ -86,8 +97,8 @@ type Reader struct {
 	followers map[lane.ID]*follower
 	stopped   bool
 
-	servedBytes, unreadable prometheus.Counter
-	complained              atomic.Int64
+	servedBytes, unreadable, markers prometheus.Counter
+	complained                       atomic.Int64
 }
 
 // New returns a Reader. Run it, to keep it tidy and to stop it.
@@ -97,8 +108,12 @@ func New(cfg Config) *Reader {
 		cfg:       cfg,
 		log:       lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		followers: map[lane.ID]*follower{},
+		feedsDue:  make(chan struct{}, 1),
 		servedBytes: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tarn_read_served_bytes_total", Help: "Bytes of batches given to consumers.",
+		}),
+		markers: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tarn_read_hole_markers_total", Help: "Commit markers made to move a consumer past a hole with no event after it.",
 		}),
 		unreadable: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tarn_read_unreadable_total", Help: "Reads that failed because an object that the index names is missing or corrupt.",
@@ -108,6 +123,8 @@ func New(cfg Config) *Reader {
 	r.tail = newCache(r, "tail", cmp.Or(cfg.TailBytes, 256<<20), maxTailLoads)
 	r.replay = newCache(r, "replay", cmp.Or(cfg.ReplayBytes, 256<<20), maxReplayLoads)
 	r.blocks = &blockLoader{store: cfg.Store, pending: map[string]*blockBatch{}}
+	r.preloads = &preloader{r: r, waiting: map[string][]preload{}}
+	r.pages = newPageLoader(cfg.Store, int64(r.replay.budget/2))
 	r.archive = newArchive(r)
 	r.plans = newPlanner(r)
 	r.pace = &pace{allowance: float64(cmp.Or(cfg.ReplayBytesPerSecond, 16<<20)), wake: r.loaded.raise}
@@ -115,9 +132,10 @@ func New(cfg Config) *Reader {
 	return r
 }
 
-// Run drops what is no longer used until ctx ends, and then stops all
-// background work.
+// Run watches lanes and drops what is no longer used until ctx ends, and then
+// stops all background work.
 func (r *Reader) Run(ctx context.Context) {
+	r.spawn(r.keepFeeds)
 	ticker := time.NewTicker(tidyPeriod)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -127,7 +145,9 @@ func (r *Reader) Run(ctx context.Context) {
 			r.tail.tidy(now)
 			r.replay.tidy(now)
 			r.plans.tidy(now)
+			r.pages.tidy(now)
 			r.archive.tidy(now)
+			r.pace.setNeighbour(r.cfg.BesideAWriter != nil && r.cfg.BesideAWriter())
 			r.loaded.raise() // abandoned pieces may have made room
 			r.tidyFollowers(ctx, now)
 		}

@@ -24,7 +24,8 @@ const (
 
 // A Seek asks for a partition's first offset whose timestamp is at least
 // Timestamp, and gets that event's Offset and Timestamp, or -1 for both if
-// there is none. A Seek that comes with Err set is left out.
+// there is none. Earliest and Latest give the partition's bounds, even if there
+// is a hole at either. A Seek that comes with Err set is left out.
 type Seek struct {
 	Topic     *topic.Topic
 	Partition int32
@@ -122,11 +123,11 @@ func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
 		if !ok {
 			return s.scan(ctx, tail, target, answer)
 		}
-		file, err := s.r.archive.open(ctx, found)
+		pieces, err := s.r.archive.piecesIn(ctx, found, from)
 		if err != nil {
 			return err
 		}
-		if err := s.scan(ctx, file.appendPieces(nil, s.partition, from), target, answer); err != nil || answer.Offset >= 0 {
+		if err := s.scan(ctx, pieces, target, answer); err != nil || answer.Offset >= 0 {
 			return err
 		}
 		from = found.End
@@ -163,11 +164,11 @@ func (s *search) largest(ctx context.Context, tail []piece) (int64, error) {
 		return 0, err
 	}
 	if len(first) > 0 {
-		file, err := s.r.archive.open(ctx, first[0])
+		pieces, err := s.r.archive.piecesIn(ctx, first[0], s.from)
 		if err != nil {
 			return 0, err
 		}
-		tail = slices.Concat(file.appendPieces(nil, s.partition, s.from), tail)
+		tail = slices.Concat(pieces, tail)
 		later, found, err := s.r.archive.index.MaxTimestamp(ctx, s.root, s.partition, first[0].End)
 		if err != nil {
 			return 0, err
@@ -177,12 +178,19 @@ func (s *search) largest(ctx context.Context, tail []piece) (int64, error) {
 		}
 	}
 	for i := range tail {
-		if p := &tail[i]; p.First >= s.from {
+		p := &tail[i]
+		if p.empty {
+			continue
+		}
+		if p.First >= s.from {
 			largest = max(largest, p.MaxTimestamp)
-		} else if err := s.each(ctx, p, func(_ record.Offset, timestamp int64) bool {
+			continue
+		}
+		err := s.each(ctx, p, func(_ record.Offset, timestamp int64) bool {
 			largest = max(largest, timestamp)
 			return true
-		}); err != nil {
+		})
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -192,7 +200,7 @@ func (s *search) largest(ctx context.Context, tail []piece) (int64, error) {
 // scan answers with the first event of pieces that is at or after target.
 func (s *search) scan(ctx context.Context, pieces []piece, target int64, answer *Seek) error {
 	for i := 0; i < len(pieces) && answer.Offset < 0; i++ {
-		if pieces[i].MaxTimestamp < target {
+		if pieces[i].empty || pieces[i].MaxTimestamp < target {
 			continue
 		}
 		if err := s.each(ctx, &pieces[i], func(offset record.Offset, timestamp int64) bool {

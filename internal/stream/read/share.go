@@ -58,24 +58,91 @@ func share(wants []Want, maxBytes int) (total int) {
 // one. The broker joined these records, so it is for the broker to meet a limit
 // that each of them was well within.
 func clip(batch Shifted, offset record.Offset, maxBytes int) Shifted {
-	const mostFraming = 40
+	if batch.IsMarker() {
+		return batch
+	}
 	offset = max(offset, batch.First()+batch.Shift)
 	builder := record.NewBuilder(nil, 0)
+	full := false
 	err := record.Scan(batch.Built, func(o record.Offset, r *record.Record) error {
 		if o+batch.Shift < offset {
 			return nil
 		}
-		if builder.Len() > 0 && builder.Len()+len(r.Key)+len(r.Value)+len(r.Headers.Wire)+mostFraming > maxBytes {
+		full = builder.Len() > 0 && builder.Len()+mostBytes(r) > maxBytes
+		if full {
 			return record.Stop
 		}
+		builder.SkipTo(o + batch.Shift - offset)
 		builder.Add(r)
 		return nil
 	})
 	if err != nil {
 		return batch
 	}
-	if clipped, _, err := record.Cut(builder.Finish()); err == nil {
-		return Shifted{clipped, offset}
+	built, rest, err := record.Cut(builder.Finish())
+	if err != nil {
+		return batch
 	}
-	return batch
+	clipped := Shifted{built, offset}
+	if !full && len(rest) == 0 {
+		// It has the last record, so it keeps any hole that was covered after that.
+		clipped.stretchTo(batch.end())
+	}
+	return clipped
+}
+
+// Join makes w's answer obey a smaller limit than it was read with, and keeps as much
+// of it as Kafka's rule allows: one batch may pass the limit, if it is the only one.
+// The answer does not grow.
+func (w *Want) Join(limit int) {
+	size, fitting := 0, 0
+	for _, b := range w.Batches {
+		size += len(b.Built)
+		if size <= limit {
+			fitting++
+		}
+	}
+	if fitting == len(w.Batches) || len(w.Batches) == 1 {
+		return
+	}
+	joined, err := join(w.Batches, size)
+	if err != nil || len(joined.Built) <= limit {
+		w.Batches = w.Batches[:max(fitting, 1)]
+		return
+	}
+	w.Batches = append(w.Batches[:0], joined)
+}
+
+// join returns one batch of at most maxBytes, with the first records of batches.
+func join(batches []Shifted, maxBytes int) (Shifted, error) {
+	builder := record.NewBuilder(make([]byte, 0, maxBytes), 0)
+	builder.AnySize()
+	full := false
+	for i := 0; i < len(batches) && !full; i++ {
+		err := record.Scan(batches[i].Built, func(offset record.Offset, r *record.Record) error {
+			full = builder.Len() > 0 && builder.Len()+mostBytes(r) > maxBytes
+			if full {
+				return record.Stop
+			}
+			builder.SkipTo(offset + batches[i].Shift)
+			builder.Add(r)
+			return nil
+		})
+		if err != nil {
+			return Shifted{}, err
+		}
+	}
+	// There is a rest if some timestamps or offsets are too far apart to share a batch.
+	built, rest, err := record.Cut(builder.Finish())
+	joined := Shifted{Built: built}
+	if err == nil && !full && len(rest) == 0 {
+		joined.stretchTo(batches[len(batches)-1].end())
+	}
+	return joined, err
+}
+
+// mostBytes is the most that r takes in a batch.
+func mostBytes(r *record.Record) int {
+	const mostFraming = 40
+	return len(r.Key) + len(r.Value) + len(r.Headers.Wire) + mostFraming
 }

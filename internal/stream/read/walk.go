@@ -11,8 +11,11 @@ import (
 // A partition loads this far past what it can return. The store takes 100 ms
 // whatever the size, so small pieces are loaded many at a time.
 const (
-	maxAheadPieces = 32
-	maxAheadBytes  = 8 << 20
+	maxAheadPieces = 64
+	maxAheadBytes  = 16 << 20
+	// A consumer that takes more than usual at once needs that many fetches loaded.
+	aheadFetches       = 4
+	maxAheadFetchBytes = 16 << 20
 
 	// tailAge is how old an entry can be and still count as the tail.
 	tailAge = 5 * time.Second
@@ -20,12 +23,20 @@ const (
 
 // A walk goes through one want's pieces in order. It returns those that are in
 // memory up to the first that is not, and asks for some beyond.
+//
+// A hole before the first event moves the walk's start. One between events needs
+// nothing, since each has its offset. One after the last stretches its batch.
 type walk struct {
 	*fetch
 	place
 	index int
 	want  *Want
+	ready *recent // the follower's
+	// stumbled exempts table files from the pace.
+	stumbled bool
 
+	from    record.Offset // the offsets from the wanted one up to here are holes
+	covered record.Offset // the answer has every event up to here
 	next    record.Offset // the first offset that no piece has covered
 	taken   int           // bytes
 	stopped bool          // nothing more can be returned
@@ -35,9 +46,18 @@ type walk struct {
 }
 
 func (w *walk) run(window window) {
-	entries := window.from(w.slot, w.next)
-	if entries == nil || !w.throughWindow(entries) {
-		w.throughPlan(window)
+	for again := true; again; {
+		began := w.from
+		entries := window.from(w.slot, w.next)
+		if entries == nil || !w.throughWindow(entries) {
+			w.throughPlan(window)
+		}
+		// A plan can end before a hole does.
+		onlyHoles := w.from > began && w.from == w.next
+		again = onlyHoles && w.from < w.want.End && w.want.Err == nil
+	}
+	if n := len(w.want.Batches); n > 0 {
+		w.want.Batches[n-1].stretchTo(w.covered)
 	}
 }
 
@@ -45,8 +65,17 @@ func (w *walk) run(window window) {
 // usually means that it was folded and swept, and a plan will find its events.
 func (w *walk) throughWindow(entries window) bool {
 	for _, e := range entries {
-		p := piece{Run: e.Runs[w.slot], entry: e.Entry}
+		if w.ready != nil && e.Position > w.ready.Position {
+			w.cursors[w.index].follower.noteTailed(w.slot)
+			w.expecting = true
+			break
+		}
+		p := entryPiece(e.Entry, w.slot)
 		if p.First == p.End {
+			continue
+		}
+		if p.empty {
+			w.pass(&p, true)
 			continue
 		}
 		if w.done() {
@@ -57,6 +86,8 @@ func (w *walk) throughWindow(entries window) bool {
 			// A replay keeps its pace up to the tail. A consumer that only
 			// stumbled catches up as fast as it can.
 			cache, p.paced = w.r.replay, w.cursors[w.index].follower.replays.count(w.now) > 0
+		} else {
+			w.cursors[w.index].follower.noteTailed(w.slot)
 		}
 		if data := e.block.Load(); data != nil {
 			if p.paced && !w.stopped && !w.pay(len(data.block.Slot(int(w.slot)))) {
@@ -73,12 +104,13 @@ func (w *walk) throughWindow(entries window) bool {
 }
 
 func (w *walk) throughPlan(window window) {
-	offset := w.want.Offset
-	plan := w.r.plans.find(w.place, offset, w.now)
+	w.want.Old = true
+	w.stumbled = w.cursors[w.index].follower.stumbled(window, w.slot, w.from, w.now)
+	plan := w.r.plans.find(w.place, w.from, w.now)
 	switch {
 	case plan == nil:
 		w.loading = true
-		w.r.plans.request(w.place, offset, nil)
+		w.r.plans.request(w.place, w.from, nil)
 		return
 	case plan.err != nil:
 		w.r.plans.drop(w.place, plan)
@@ -87,12 +119,41 @@ func (w *walk) throughPlan(window window) {
 		}
 		return
 	}
-	pieces := plan.from(offset)
-	for i := range pieces {
-		if w.done() {
+	for w.throughPieces(plan) && w.next < w.want.End {
+		// A page group can end inside an entry's run, whose start must not be repeated.
+		if entries := window.from(w.slot, w.next); entries != nil && entries[0].Runs[w.slot].First == w.next {
+			w.throughWindow(entries)
 			return
 		}
-		p := &pieces[i]
+		following := w.r.plans.find(w.place, w.next, w.now)
+		if following == nil {
+			w.r.plans.request(w.place, w.next, plan)
+			return
+		}
+		// The same goes for a plan that was made after a merge. Any error can wait for its turn.
+		if following.err != nil || following.from(w.next)[0].First != w.next {
+			return
+		}
+		plan = following
+	}
+}
+
+// throughPieces reports whether the walk came to the end of the plan.
+func (w *walk) throughPieces(plan *plan) bool {
+	pieces := plan.from(w.next)
+	if !w.lookedAhead {
+		w.expectPages(pieces)
+	}
+	for i := range pieces {
+		p := new(pieces[i]) // plans are shared
+		p.paced = p.paced && !w.stumbled
+		if p.empty {
+			w.pass(p, true)
+			continue
+		}
+		if w.done() {
+			return false
+		}
 		if data := w.r.tail.peek(p.key()).Load(); data != nil {
 			w.take(p, data)
 			continue
@@ -109,19 +170,34 @@ func (w *walk) throughPlan(window window) {
 		default:
 			w.loading = true
 			w.r.plans.drop(w.place, plan)
-			w.r.plans.request(w.place, offset, nil)
+			w.r.plans.request(w.place, w.from, nil)
 		}
-		return
+		return false
 	}
-	if w.next >= w.want.End {
-		return
+	return true
+}
+
+// expectPages tells the page loader what this partition is coming to.
+func (w *walk) expectPages(pieces []piece) {
+	for i := range pieces {
+		if p := &pieces[i]; p.inPages() && !w.r.replay.has(p.key()) {
+			w.r.pages.expect(p.file, p.group, w.partition)
+		}
 	}
-	// A row group can end inside an entry's run, whose start must not be repeated.
-	if entries := window.from(w.slot, w.next); entries != nil && entries[0].Runs[w.slot].First == w.next {
-		w.throughWindow(entries)
-	} else if w.r.plans.find(w.place, w.next, w.now) == nil {
-		w.r.plans.request(w.place, w.next, plan)
+}
+
+// ask puts off a page group that would have to be fetched by itself, so that the cache
+// and the pace go first to those that are at hand. Reading them makes room to fetch
+// many together again.
+func (w *walk) ask(p *piece, c *cache, d demand) (*content, failure) {
+	urgent := d.rank == needed && w.lastPass
+	if urgent || !p.inPages() || !w.r.pages.isDear(p.key()) || c.has(p.key()) {
+		return c.ask(p, d, w.now)
 	}
+	if d.rank == needed {
+		w.putOff = append(w.putOff, w.index)
+	}
+	return nil, failure{}
 }
 
 // joinReplays counts this fetch among its lane's replays, until it is closed.
@@ -145,21 +221,22 @@ func (w *walk) pay(bytes int) bool {
 // done reports whether to end the walk. A fetch that waits walks many times, but
 // has to look ahead only once.
 func (w *walk) done() bool {
-	return w.want.Err != nil || w.aheadPieces >= maxAheadPieces || w.aheadBytes >= maxAheadBytes ||
-		w.stopped && w.lookedAhead
+	aheadBytes := max(maxAheadBytes, aheadFetches*min(w.want.MaxBytes, maxAheadFetchBytes))
+	farEnough := w.aheadPieces >= maxAheadPieces || w.aheadBytes >= aheadBytes
+	return w.want.Err != nil || farEnough || w.stopped && w.lookedAhead
 }
 
 // visit takes p from a cache, or asks for it. It returns a failure only for the
 // piece at the wanted offset: later ones get their turn.
 func (w *walk) visit(p *piece, c *cache) failure {
 	d := demand{w.claimant(), ahead}
-	if w.next == w.want.Offset {
+	if w.next == w.from {
 		d.rank = needed
 	}
 	if p.paced {
 		w.joinReplays()
 	}
-	data, failed := c.ask(p, d, w.now)
+	data, failed := w.ask(p, c, d)
 	if d.rank == needed && failed.err != nil {
 		return failed
 	}
@@ -169,29 +246,55 @@ func (w *walk) visit(p *piece, c *cache) failure {
 		w.claimed = append(w.claimed, claim{w.index, p.End, c, p.key(), w.claimant()})
 	}
 	w.take(p, data)
+	if w.from == p.End {
+		// All that was wanted of it is a hole. Holding it could keep the next out.
+		c.release(p.key(), w.claimant())
+		w.r.loaded.raise()
+	}
 	return failure{}
 }
 
 // take adds p's batches to the answer, until they pass the want's limit.
 func (w *walk) take(p *piece, data *content) {
-	// A plan reads the catalog itself, so it can know more than the window does.
-	w.want.End = max(w.want.End, p.End)
-	if w.next = p.End; w.stopped {
-		w.aheadPieces, w.aheadBytes = w.aheadPieces+1, w.aheadBytes+p.unitBytes()
+	if w.stopped {
+		w.aheadPieces++
+		// Partitions that are read together share the unit, and so its cost.
+		w.aheadBytes += p.unitBytes() / min(p.partitions(), w.cursors[w.index].lane.wants)
+		w.pass(p, false)
 		return
 	}
 	rest, err := p.batches(data, w.place)
 	for err == nil && len(rest) > 0 && !w.stopped {
 		var batch record.Built
-		if batch, rest, err = record.Cut(rest); err == nil && batch.End()+p.First > w.want.Offset {
+		batch, rest, err = record.Cut(rest)
+		if err == nil && batch.End()+p.First > w.from {
 			w.want.Batches = append(w.want.Batches, Shifted{batch, p.First})
-			w.taken, w.bytes = w.taken+len(batch), w.bytes+len(batch)
+			w.taken += len(batch)
+			w.bytes += len(batch)
 			w.stopped = w.taken >= w.want.MaxBytes
 		}
 	}
-	if w.stopped = w.stopped || err != nil; err != nil && len(w.want.Batches) == 0 {
-		w.want.Err = w.r.unreadableError(w.place, err)
+	if err != nil {
+		w.stopped = true
+		if len(w.want.Batches) == 0 {
+			w.want.Err = w.r.unreadableError(w.place, err)
+		}
 	}
+	w.pass(p, err == nil && len(rest) == 0)
+}
+
+// pass moves the walk to the end of p. whole says that the answer has all of p's
+// events that are wanted.
+func (w *walk) pass(p *piece, whole bool) {
+	// A plan reads the catalog itself, so it can know more than the window does.
+	w.want.End = max(w.want.End, p.End)
+	if whole && w.covered == w.next {
+		w.covered = p.End
+	}
+	if len(w.want.Batches) == 0 {
+		w.from = w.covered
+	}
+	w.next = p.End
 }
 
 // rotated yields 0 to n-1, beginning anywhere.

@@ -66,23 +66,15 @@ type Relay struct {
 
 	mu    sync.Mutex
 	links map[route.Broker]*link
-	left  map[lane.ID]time.Time // when a lane stopped being ours; zero while it is
 	ended bool
 }
 
 // A plan is the path of every lane. It never changes.
 type plan struct {
 	routes  *route.Table
-	links   []*link   // by lane; nil means this broker
-	expires time.Time // if not zero
-	breaks  int64     // the Relay's, before any link was chosen
-}
-
-func (p *plan) path(id lane.ID) *link {
-	if int(id) < len(p.links) {
-		return p.links[id]
-	}
-	return nil
+	links   map[lane.ID]*link // has no lane that this broker writes
+	expires time.Time         // if not zero
+	breaks  int64             // the Relay's, before any link was chosen
 }
 
 func (r *Relay) current(p *plan) bool {
@@ -99,7 +91,7 @@ func (p *plan) expireBy(t time.Time) {
 func New(cfg Config) *Relay {
 	metrics := promauto.With(cfg.Registerer)
 	r := &Relay{
-		cfg: cfg, links: map[route.Broker]*link{}, left: map[lane.ID]time.Time{},
+		cfg: cfg, links: map[route.Broker]*link{},
 		batches: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tarn_relay_batches_total", Help: "Batches sent on to their lane's usual broker.",
 		}),
@@ -162,29 +154,21 @@ func (r *Relay) dropLinks(p *plan) {
 func (r *Relay) choosePaths(p *plan) {
 	self, now := r.cfg.Router.Self(), time.Now()
 	zone := p.routes.InZone(self.Zone)
-	p.links = make([]*link, p.routes.Lanes())
-	for i := range p.links {
-		id := lane.ID(i)
+	p.links = map[lane.ID]*link{}
+	for _, id := range p.routes.Lanes() {
 		usual := zone.Lane(id)
 		if usual.ID == self.ID || p.routes.Lane(id).ID == self.ID || usual.Zone != self.Zone {
-			r.left[id] = time.Time{}
 			continue
 		}
-		if left, was := r.left[id]; was {
-			if left.IsZero() {
-				left, r.left[id] = now, now
-			}
-			if now.Sub(left) < lingerAfterMove {
-				p.expireBy(left.Add(lingerAfterMove))
-				continue
-			}
-			delete(r.left, id)
+		if left := p.routes.Departed(id); now.Sub(left) < lingerAfterMove {
+			p.expireBy(left.Add(lingerAfterMove))
+			continue
 		}
 		if r.links[usual] == nil {
 			r.links[usual] = newLink(r, usual)
 		}
 		if failed := r.links[usual].failedAt(); failed.IsZero() {
-			p.links[i] = r.links[usual]
+			p.links[id] = r.links[usual]
 		} else {
 			p.expireBy(failed.Add(restAfterFailure))
 		}

@@ -54,7 +54,7 @@ func (p *plan) pathOf(b *ingest.Batch) *link {
 		return nil
 	}
 	id, _ := b.Topic.Place(b.Partition)
-	return p.path(id)
+	return p.links[id]
 }
 
 func differ(req *ingest.Request, a, b *plan) bool {

@@ -38,7 +38,11 @@ func (p *peer) closePort(err error) {
 // startPeers runs brokers, of which the first few write all the time. It returns
 // them, and a count of the times that one has left the routing.
 func startPeers(t *testing.T, n, writers int, prepare func([]*peer)) (peers []*peer, left *atomic.Int32) {
-	cfg, left := bigTopics(t), new(atomic.Int32)
+	return startPeersWith(t, bigTopics(t), n, writers, prepare)
+}
+
+func startPeersWith(t *testing.T, cfg Config, n, writers int, prepare func([]*peer)) (peers []*peer, left *atomic.Int32) {
+	left = new(atomic.Int32)
 	cfg.Dial = func(_ context.Context, _, address string) (net.Conn, error) {
 		var id int
 		must(fmt.Sscanf(address, "host:%d", &id))
@@ -214,12 +218,9 @@ func (c slowReplies) Commit(ctx context.Context, txn catalog.Txn) (catalog.Resul
 func TestALookoutSaysWhatItDidEvenIfTheNewsComesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log strings.Builder
-		logger := slog.New(slog.NewTextHandler(&log, nil))
-		peers, _ := startPeers(t, 3, 0, func(peers []*peer) {
-			for _, p := range peers {
-				p.cfg.Catalog, p.cfg.Logger = slowReplies{p.cfg.Catalog}, logger
-			}
-		})
+		cfg := bigTopicsIn(t, slowReplies{catalog.NewMemory()})
+		cfg.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		peers, _ := startPeersWith(t, cfg, 3, 0, nil)
 		peers[0].closePort(syscall.ECONNREFUSED)
 		time.Sleep(time.Second)
 		if synctest.Wait(); strings.Count(log.String(), "took it out") != 1 {
@@ -236,6 +237,28 @@ func TestALookoutThatIsResetByAClosingPortTriesAgain(t *testing.T) {
 		peers[0].closePort(syscall.ECONNREFUSED)
 		if time.Sleep(brokerTTL / 10); left.Load() != 1 {
 			t.Error("the broker was left to its lease")
+		}
+	})
+}
+
+func TestConfirmWaitsForADeadBrokerToLeaveAndOnlyOnceForAClosedPort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refused := error(syscall.ECONNREFUSED)
+		peers, _ := startPeers(t, 4, 0, func(peers []*peer) { peers[2].dialErr.Store(&refused) })
+		time.Sleep(5 * time.Second)
+		asker := peers[0]
+		confirm := func(p *peer) time.Duration {
+			began := time.Now()
+			asker.Confirm(t.Context(), []Broker{p.Self()})
+			return time.Since(began)
+		}
+		if alive, closed, again := confirm(peers[1]), confirm(peers[2]), confirm(peers[2]); alive != 0 || closed != takeOutTime || again != 0 {
+			t.Errorf("it took %v for a live broker, and %v and %v for one whose port was never open", alive, closed, again)
+		}
+
+		peers[3].closePort(refused)
+		if took := confirm(peers[3]); took == 0 || took >= takeOutTime {
+			t.Errorf("it took %v for a broker that has just died", took)
 		}
 	})
 }

@@ -4,107 +4,209 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
-	// Reports are outside the prefix that every broker follows.
-	trafficPrefix = "traffic/"
+	// planAfterSample leaves time for the brokers' reports to be committed.
+	planAfterSample = 200 * time.Millisecond
+	planTimeout     = 10 * time.Second
 
-	planPeriod = 10 * time.Second
-	// settleTime is how long the brokers must have stayed the same before the
-	// plan follows them. A broker that restarts within it gets its lanes back.
+	// settleTime is how long the brokers must have stayed the same before the plan follows
+	// them. One that restarts within it gets its lanes back, unless a spare has taken them.
 	settleTime = 15 * time.Second
 	// restTime lets the reports from around a move be replaced. They count a
 	// moved lane twice or not at all, and would cause further moves.
-	restTime = 2*planPeriod + 5*time.Second
+	restTime = 2*reportPeriod + 5*time.Second
+	// releaseTime is how long the load must have been low before writers are released.
+	releaseTime = 2 * time.Minute
+	// storeTime is how long a new topic's lanes may stay out of the stored plan. They have
+	// brokers all the same, and many new topics then cost one write.
+	storeTime = 5 * time.Second
 )
 
-var (
-	planFormat    = envelope.Format{Tag: "RP", Version: 1}
-	trafficFormat = envelope.Format{Tag: "RT", Version: 1}
-)
+// A gauge follows one pool's load, which it is given once in each samplePeriod.
+type gauge struct {
+	last   int
+	recent []int // the demands of the last releaseTime
+}
 
-// traffic is one broker's events a second, by lane.
-type traffic map[lane.ID]int32
+// add returns the load that has lasted for two samples. One alone may be only the
+// backlog from a slow second of the store's.
+func (g *gauge) add(load int) (demand, peak int, watched bool) {
+	const kept = int(releaseTime / samplePeriod)
+	demand = min(load, g.last)
+	g.last = load
+	g.recent = append(g.recent[max(0, len(g.recent)+1-kept):], demand)
+	return demand, slices.Max(g.recent), len(g.recent) == kept
+}
 
-func trafficKey(id int32) string { return fmt.Sprintf("%s%010d", trafficPrefix, id) }
+// A planner is what a broker remembers while it keeps the plan.
+type planner struct {
+	gauges map[string]*gauge // by zone
+	moved  time.Time         // when it last moved lanes
+}
 
-// plan reports this broker's traffic. If it has the lowest id, it also keeps the
-// plan. Two that both believe so take turns at a compare-and-swap.
+// plan keeps the plan for as long as this broker has the lowest id. Two that both
+// believe so take turns at a compare-and-swap.
 func (r *Router) plan(ctx context.Context) {
-	var reported traffic
-	pause := catalog.Backoff{Min: planPeriod, Max: planPeriod}
-	for since := time.Now(); pause.Wait(ctx) == nil; {
-		now := traffic{}
-		for id, events := range r.cfg.Traffic() {
-			now[id] = int32(min(float64(events)/time.Since(since).Seconds(), math.MaxInt32/1024))
-		}
-		since = time.Now()
-
-		ctx, cancel := context.WithTimeout(ctx, planPeriod)
-		var err error
-		if reported == nil || !maps.Equal(now, reported) {
-			if err = r.commit(ctx, nil, catalog.Put(trafficKey(r.cfg.Self.ID), trafficFormat.Marshal(now))); err == nil {
-				reported = now
+	var p *planner
+	for ctx.Err() == nil {
+		changed := r.Changed()
+		if r.Current().candidates[0] != r.cfg.Self {
+			p = nil
+			select {
+			case <-changed:
+			case <-ctx.Done():
 			}
+			continue
 		}
-		if t := r.Current(); err == nil && t.Brokers[0] == r.cfg.Self && time.Since(t.from.since) > settleTime && time.Since(t.from.planned) > restTime {
-			err = r.replan(ctx, t)
+		if p == nil {
+			p = &planner{moved: r.view.Load().planned}
 		}
-		if cancel(); err != nil && !errors.Is(err, catalog.ErrConflict) {
+		if awaitTick(ctx, planAfterSample) != nil {
+			return
+		}
+		planning, cancel := context.WithTimeout(ctx, planTimeout)
+		err := r.replan(planning, p)
+		cancel()
+		if err != nil && !errors.Is(err, catalog.ErrConflict) {
 			r.cfg.Logger.Debug("cannot update the routing", "error", err)
 		}
 	}
 }
 
-func (r *Router) replan(ctx context.Context, t *Table) error {
+func (r *Router) replan(ctx context.Context, p *planner) error {
+	t := r.Current()
+	if t.candidates[0] != r.cfg.Self || len(t.from.members) == 0 || len(t.lanes) == 0 {
+		return nil
+	}
 	reports, err := r.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Prefix(trafficPrefix))
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the brokers' traffic: %w", err)
 	}
-	present, zones := map[string]bool{}, map[string]bool{anyZone: true}
-	for _, b := range t.Brokers {
-		present[trafficKey(b.ID)], zones[b.Zone] = true, true
-	}
-	next := plan{Owners: map[string][]int32{}, Weights: make([]int32, t.topics.Lanes())}
+	byZone, outdated := sumTraffic(t, reports.Ranges[0])
+
 	var ops []catalog.Op
-	for _, item := range reports.Ranges[0] {
-		var report traffic
-		if present[item.Key] && trafficFormat.Unmarshal(item.Value, &report) == nil {
-			for id, events := range report {
-				if int(id) < len(next.Weights) {
-					next.Weights[id] += events
-				}
-			}
-		} else if len(ops) < catalog.MaxOps/2 {
-			ops = append(ops, catalog.Delete(catalog.Key(item.Key)))
-		}
+	next, due := p.next(t, byZone, time.Now())
+	if due {
+		ops = append(ops, catalog.Put(planKey, next.encode(r.cfg.Cluster.Level())))
 	}
-	for zone := range zones {
-		s := t.from.plan.spread(zone, t.Brokers, t.topics)
-		s.weigh(next.Weights)
-		s.balance()
-		next.Owners[zone] = s.ids()
-	}
-	if !maps.EqualFunc(next.Owners, t.from.plan.Owners, slices.Equal) {
-		ops = append(ops, catalog.Put(planKey, planFormat.Marshal(next)))
+	for _, key := range outdated[:min(len(outdated), catalog.MaxOps/2)] {
+		ops = append(ops, catalog.Delete(catalog.Key(key)))
 	}
 	if len(ops) == 0 {
 		return nil
 	}
-	return r.commit(ctx, []catalog.Cond{catalog.Unchanged(planKey, t.from.planRevision)}, ops...)
+	err = r.commit(ctx, []catalog.Cond{catalog.Unchanged(planKey, t.from.planRevision)}, ops...)
+	if err == nil && due {
+		r.logMoves(t, next)
+	}
+	return err
+}
+
+func (r *Router) logMoves(t *Table, next plan) {
+	moves := 0
+	writers := map[int32]bool{}
+	for zone, owners := range next.Owners {
+		for at, before := range t.InZone(zone).ids() {
+			writers[owners[at]] = true
+			if owners[at] != before {
+				moves++
+			}
+		}
+	}
+	if moves > 0 {
+		r.cfg.Logger.Info("moving lanes", "moves", moves, "lanes", len(t.lanes), "writers_before", t.Writers(), "writers", len(writers))
+	}
+}
+
+// sumTraffic returns each lane's traffic at each zone's brokers and at all, and the keys of reports that do not count.
+func sumTraffic(t *Table, reports []catalog.Item) (byZone map[string][]int32, outdated []string) {
+	byZone = map[string][]int32{anyZone: make([]int32, len(t.lanes))}
+	zoneOf := map[string]string{}
+	for _, b := range t.Brokers {
+		zoneOf[trafficKey(b.ID)] = b.Zone
+		if byZone[b.Zone] == nil {
+			byZone[b.Zone] = make([]int32, len(t.lanes))
+		}
+	}
+	for _, item := range reports {
+		var report traffic
+		zone, present := zoneOf[item.Key]
+		if !present || trafficFormat.Unmarshal(item.Value, &report) != nil {
+			outdated = append(outdated, item.Key)
+			continue
+		}
+		for id, events := range report {
+			at, inUse := slices.BinarySearch(t.lanes, id)
+			if !inUse {
+				continue
+			}
+			events = min(max(events, 0), maxLaneTraffic)
+			byZone[anyZone][at] += events
+			if zone != anyZone {
+				byZone[zone][at] += events
+			}
+		}
+	}
+	return byZone, outdated
+}
+
+// next returns the plan that follows t, and whether to store it. It is called once in each samplePeriod.
+func (p *planner) next(t *Table, byZone map[string][]int32, now time.Time) (_ plan, due bool) {
+	next := plan{Owners: map[string][]int32{}, Weights: byZone[anyZone], Lanes: t.lanes}
+	calm := outlook{settled: now.Sub(t.from.since) > settleTime, rested: now.Sub(p.moved) > restTime}
+	gauges := map[string]*gauge{}
+	moves, shortHanded := false, false
+	for zone, traffic := range byZone {
+		gauges[zone] = p.gauges[zone]
+		if gauges[zone] == nil {
+			gauges[zone] = new(gauge)
+		}
+		current := t.InZone(zone).spread
+		o := calm
+		o.traffic = traffic
+		o.demand, o.peak, o.watched = gauges[zone].add(current.divisible(traffic))
+
+		better := current.replan(o)
+		next.Owners[zone] = better.ids()
+		moves = moves || better != current
+		shortHanded = shortHanded || current.shortHanded
+	}
+	p.gauges = gauges
+	if moves {
+		p.moved = now
+		return next, true
+	}
+
+	// What is left is to store what every broker has worked out already. That must wait if all
+	// write, or for want of a spare: a broker that is only restarting would not get its lanes back.
+	mayStore := calm.settled || t.capacity > 0 && !shortHanded
+	differs := len(next.Owners) != len(t.from.plan.Owners)
+	for zone, owners := range next.Owners {
+		differs = differs || !slices.Equal(owners, t.from.plan.ownersFor(zone, t.lanes))
+	}
+	replaced := t.from.since.After(t.from.planned)
+	return next, differs && mayStore && (replaced || now.Sub(t.from.planned) > storeTime)
+}
+
+// divisible returns the load that more writers could share. A lane needs one at most, however hot it is.
+func (s *spread) divisible(traffic []int32) (load int) {
+	for _, events := range traffic {
+		if s.capacity > 0 {
+			events = min(events, int32(s.capacity))
+		}
+		load += int(events)
+	}
+	return load
 }
 
 func (r *Router) commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
-	_, err := r.cfg.Catalog.Commit(ctx, catalog.Txn{If: append(r.cfg.Cluster.Guard(cluster.NoObjects), conds...), Then: ops})
+	_, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{If: conds, Then: ops})
 	return err
 }

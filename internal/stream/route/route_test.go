@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -26,9 +27,11 @@ func must[T any](v T, err error) T {
 }
 
 // bigTopics returns a Config for a cluster with 1,000 lanes.
-func bigTopics(t testing.TB) Config {
-	cfg := Config{Catalog: catalog.NewMemory(), Logger: slog.Default()}
-	cfg.Cluster = must(cluster.Join(t.Context(), cfg.Catalog, objstore.NewMemory()))
+func bigTopics(t testing.TB) Config { return bigTopicsIn(t, catalog.NewMemory()) }
+
+func bigTopicsIn(t testing.TB, cat catalog.Catalog) Config {
+	cfg := Config{Catalog: cat, Logger: slog.Default()}
+	cfg.Cluster = must(cluster.Join(t.Context(), cat, objstore.NewMemory()))
 	cfg.Topics = must(topic.Open(t.Context(), cfg.Catalog, cfg.Cluster, cfg.Logger))
 	for i, partitions := range append([]int32{8000, 5000, 4000, 2000}, slices.Repeat([]int32{20}, 50)...) {
 		must(cfg.Topics.Create(t.Context(), topic.Spec{Name: fmt.Sprint(i), Partitions: partitions}))
@@ -55,19 +58,19 @@ func moved(a, b []int32) (n int) {
 func TestLanesAreEvenInRunsAndMoveOnlyWhenTheyMust(t *testing.T) {
 	topics := bigTopics(t).Topics.Current()
 	for _, n := range []int{2, 8, 25, 200} {
-		s := new(plan).spread(anyZone, brokers(n), topics)
+		s := new(plan).spread(pool{candidates: brokers(n)}, topics)
 		s.balance()
 		before := &plan{Owners: map[string][]int32{anyZone: s.ids()}}
 		if runs := len(slices.Compact(s.ids())); runs > min(5*n+50, 400) || slices.Max(s.loads) > 1000*idleWeight/n*13/10 {
 			t.Errorf("%d brokers: %d runs, and loads %v", n, runs, s.loads)
 		}
 
-		gone := before.spread(anyZone, brokers(n)[1:], topics)
+		gone := before.spread(pool{candidates: brokers(n)[1:]}, topics)
 		if got, had := moved(s.ids(), gone.ids()), s.loads[0]/idleWeight; got != had {
 			t.Errorf("%d brokers: %d lanes moved when a broker with %d left", n, got, had)
 		}
 
-		more := before.spread(anyZone, brokers(n+(n+4)/5), topics)
+		more := before.spread(pool{candidates: brokers(n + (n+4)/5)}, topics)
 		more.balance()
 		if got := moved(s.ids(), more.ids()); got > 400 || slices.Min(more.loads) < slices.Max(more.loads)/2 {
 			t.Errorf("%d brokers: %d lanes moved to make loads %v", n, got, more.loads)
@@ -115,16 +118,47 @@ func TestABrokerWithAHotLaneShedsItsOthers(t *testing.T) {
 	})
 }
 
+func TestDeadLanesTakeNoRoomAndMoveNoOthers(t *testing.T) {
+	cfg := bigTopics(t)
+	s := new(plan).spread(pool{candidates: brokers(7)}, cfg.Topics.Current())
+	before := &view{plan: plan{Owners: map[string][]int32{anyZone: s.ids()}}}
+	whole := newTable(before, brokers(7), cfg.Topics.Current())
+	for _, name := range []string{"0", "2"} {
+		if err := cfg.Topics.Delete(t.Context(), cfg.Topics.Current().ByName(name).ID); err != nil {
+			t.Fatal(err)
+		}
+	}
+	left := newTable(before, brokers(7), cfg.Topics.Current())
+	next := plan{Owners: map[string][]int32{anyZone: left.ids()}, Weights: make([]int32, len(left.lanes)), Lanes: left.lanes}
+
+	for at, places := range map[level.Level]int{level.Oldest: 1000, level.LiveLanes: 400} {
+		var stored view
+		if err := planFormat.Unmarshal(next.encode(at), &stored.plan); err != nil || len(stored.plan.Weights) != places {
+			t.Fatalf("at level %d the plan has %d lanes: %v", at, len(stored.plan.Weights), err)
+		}
+		after := newTable(&stored, brokers(7), cfg.Topics.Current())
+		for _, id := range left.Lanes() {
+			if after.Lane(id) != whole.Lane(id) {
+				t.Fatalf("at level %d, lane %d has moved", at, id)
+			}
+		}
+	}
+}
+
 func TestStoredFormatsHaveNotChanged(t *testing.T) {
 	golden.Equal(t, "routes.golden", slices.Concat(
-		brokerFormat.Marshal(Broker{1, "host", 9092, "a"}),
-		planFormat.Marshal(plan{map[string][]int32{anyZone: {1, nobody}}, []int32{5, 0}}),
+		brokerFormat.Marshal(Broker{ID: 1, Host: "host", Port: 9092, Zone: "a"}),
+		planFormat.At(1).Marshal(plan{Owners: map[string][]int32{anyZone: {1, nobody}}, Weights: []int32{5, 0}}),
 		trafficFormat.Marshal(traffic{3: 1500})))
+	sparse := plan{Owners: map[string][]int32{anyZone: {1, 2}}, Weights: []int32{5, 0}, Lanes: []lane.ID{3, 70_000}}
+	golden.Equal(t, "plan-2.golden", sparse.encode(level.LiveLanes))
+	golden.Equal(t, "announcement.golden", brokerFormat.Marshal(announcement{Broker: Broker{ID: 1, Host: "host", Port: 9092, Zone: "a"}, MaxLevel: 2}))
 }
 
 func FuzzAnyPlanGivesEachLaneALiveBroker(f *testing.F) {
 	topics, live := bigTopics(f).Topics.Current(), brokers(3)
 	f.Add([]byte(`{"Owners":{"":[2,-1,7],"a":null},"Weights":[5,-2147483648]}`))
+	f.Add([]byte(`{"Owners":{"":[2,1]},"Weights":[5],"Lanes":[9,3,4000000000]}`))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var from view
 		_ = planFormat.Unmarshal(planFormat.Seal(payload), &from.plan) // observe keeps what was read

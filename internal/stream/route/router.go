@@ -6,20 +6,25 @@
 // election: every broker computes the same table from the list of brokers and a
 // stored plan, which follows the load and changes as little as it can. Clients
 // move when they next ask for metadata, which a broker prompts them to do.
+//
+// Lanes go to as few brokers as the load needs (writers.go). Each broker reports its
+// traffic (traffic.go), and one of them (planner.go) decides what moves (replan.go).
 package route
 
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -36,31 +41,43 @@ const (
 	brokerTTL = 2 * time.Second
 )
 
-var brokerFormat = envelope.Format{Tag: "BR", Version: 1}
-
 // A Broker is what clients are told about one.
 type Broker struct {
-	ID   int32
-	Host string
-	Port int32
-	Zone string `json:",omitempty"`
+	ID   int32  `json:"ID"`
+	Host string `json:"Host"`
+	Port int32  `json:"Port"`
+	Zone string `json:"Zone,omitempty"`
+	// Machine is shared by brokers that fail together. It is empty if Host tells that.
+	Machine string `json:"Machine,omitempty"`
+	// HTTPPort is where, on Host, it folds parts of other brokers' union reads. It is zero if it does not.
+	HTTPPort int32 `json:"HTTPPort,omitempty"`
 }
+
+func (b Broker) machine() string { return cmp.Or(b.Machine, b.Host) }
 
 // Config is what a Router needs.
 type Config struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
 	Self    Broker
 	// Traffic returns the work that each lane has caused since the last call,
 	// in events. Without it, this broker takes no part in planning.
 	Traffic func() map[lane.ID]int
+	// WriterEvents is the events a second that a writer should take. Only as many brokers
+	// as that calls for are given lanes. Zero gives lanes to all.
+	WriterEvents int
+	// Busy, if set, returns the share of its processors that this broker has used since the last call.
+	Busy func() float64
 	// Store is the one that the broker writes through. Without it, the broker
 	// stays in the routing when it cannot reach the store.
 	Store *objstore.Watched
+	// SyncShares, if set, has SetShares called if the catalog holds newer shares.
+	SyncShares func(context.Context) error
 	// Dial connects to another broker. Without it, this one keeps no lookout.
-	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
-	Logger *slog.Logger
+	Dial       func(ctx context.Context, network, address string) (net.Conn, error)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // A Router announces one broker, and follows the others.
@@ -68,22 +85,41 @@ type Router struct {
 	cfg    Config
 	mirror *catalog.Mirror
 
+	overloaded atomic.Bool // in the last samplePeriod
+
 	leave   func()
 	leaving chan struct{}
 	view    atomic.Pointer[view]
 	news    atomic.Pointer[news]
 
-	mu    sync.Mutex // held to replace table
+	knocks knocks
+
+	observing sync.Mutex // held for observe, and for what it is made from
+	items     []catalog.Item
+	shareOf   func(broker int32) int // nil if all have a full share
+
+	mu    sync.Mutex // held to replace table, and for past
 	table atomic.Pointer[Table]
+	past  map[lane.ID]lanePast
 }
 
 // A view is what the catalog said about routing at one moment.
 type view struct {
 	members      []Broker
-	since        time.Time // when members last changed
+	shares       map[int32]int // see pool
+	capacity     int           // the least WriterEvents of any member
+	since        time.Time     // when members last changed
 	plan         plan
 	planRevision catalog.Revision
 	planned      time.Time // when the plan last changed
+}
+
+// add takes in a member. If any would have all brokers write, as those of older releases do, then all do.
+func (v *view) add(a announcement) {
+	if capacity := min(max(a.WriterEvents, 0), maxLaneTraffic); len(v.members) == 0 || capacity < v.capacity {
+		v.capacity = capacity
+	}
+	v.members = append(v.members, a.Broker)
 }
 
 // News is what the catalog said last, beside the view. None of it changes a Table.
@@ -95,12 +131,23 @@ type news struct {
 
 // New returns a Router.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, leaving: make(chan struct{})}
+	r := &Router{cfg: cfg, leaving: make(chan struct{}), past: map[lane.ID]lanePast{}}
 	r.leave = sync.OnceFunc(func() { close(r.leaving) })
 	r.view.Store(&view{since: time.Now()})
 	r.news.Store(&news{old: make(chan struct{})})
-	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: r.observe})
+	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: r.follow})
+	r.addMetrics()
 	return r
+}
+
+func (r *Router) addMetrics() {
+	metrics := promauto.With(r.cfg.Registerer)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_route_writers", Help: "Brokers of the whole cluster that are sent writes.",
+	}, func() float64 { return float64(r.Current().Writers()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_route_spares", Help: "Brokers of the whole cluster that stand ready, and are sent no writes.",
+	}, func() float64 { return float64(len(r.Current().Spares())) })
 }
 
 // Run announces the broker until Leave, and follows the others until ctx ends.
@@ -109,6 +156,7 @@ func (r *Router) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { r.mirror.Run(ctx) })
 	if r.cfg.Traffic != nil {
+		wg.Go(func() { r.report(ctx) })
 		wg.Go(func() { r.plan(ctx) })
 	}
 
@@ -129,12 +177,6 @@ func (r *Router) Run(ctx context.Context) {
 	}
 }
 
-func (r *Router) announce(ctx context.Context) {
-	r.cfg.Catalog.Announce(ctx, brokerKey(r.cfg.Self.ID), brokerFormat.Marshal(r.cfg.Self), brokerTTL)
-}
-
-func brokerKey(id int32) string { return fmt.Sprintf("%s%010d", brokerPrefix, id) }
-
 // Changed returns a channel that is closed when the routing may next have changed.
 func (r *Router) Changed() <-chan struct{} { return r.news.Load().old }
 
@@ -145,10 +187,17 @@ func (r *Router) Leave() { r.leave() }
 func (r *Router) Self() Broker { return r.cfg.Self }
 
 // Announced reports whether the catalog lists this broker.
-func (r *Router) Announced() bool { return slices.Contains(r.view.Load().members, r.cfg.Self) }
+func (r *Router) Announced() bool { return r.news.Load().announced[r.cfg.Self] != 0 }
 
 // Sync reads the list of brokers now.
-func (r *Router) Sync(ctx context.Context) error { return r.mirror.Sync(ctx) }
+func (r *Router) Sync(ctx context.Context) error {
+	if r.cfg.SyncShares == nil {
+		return r.mirror.Sync(ctx)
+	}
+	shares := make(chan error, 1)
+	go func() { shares <- r.cfg.SyncShares(ctx) }()
+	return cmp.Or(r.mirror.Sync(ctx), <-shares)
+}
 
 // Await is Sync for a broker that is starting. It fails only if ctx ends.
 func (r *Router) Await(ctx context.Context) error { return r.mirror.Await(ctx) }
@@ -158,29 +207,33 @@ func (r *Router) observe(items []catalog.Item) {
 	latest := &news{announced: make(map[Broker]catalog.Revision, len(items)), old: make(chan struct{})}
 	defer func() { close(r.news.Swap(latest).old) }()
 	for _, item := range items {
-		var b Broker
+		var a announcement
 		var err error
 		if item.Key == doubtKey {
 			latest.doubt = item.Revision
 		} else if item.Key == planKey {
 			next.planRevision, err = item.Revision, planFormat.Unmarshal(item.Value, &next.plan)
-		} else if err = brokerFormat.Unmarshal(item.Value, &b); err == nil {
-			next.members, latest.announced[b] = append(next.members, b), item.Revision
+		} else if err = brokerFormat.Unmarshal(item.Value, &a); err == nil {
+			next.add(a)
+			latest.announced[a.Broker] = item.Revision
 		}
 		if err != nil {
 			r.cfg.Logger.Warn("ignoring a part of the routing", "key", item.Key, "error", err)
 		}
 	}
+	next.applyShares(r.shareOf)
 	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	if next.planned = old.planned; next.planRevision != old.planRevision {
 		next.planned = time.Now()
 	}
-	if slices.Equal(next.members, old.members) {
+	if slices.Equal(next.members, old.members) && maps.Equal(next.shares, old.shares) && next.capacity == old.capacity {
 		if next.since = old.since; next.planRevision == old.planRevision {
 			return
 		}
 	}
+	r.Current() // tables are made on demand, and this one must be remembered even if nobody has asked
 	r.view.Store(next)
+	r.Current() // and lanes leave now, not when somebody next asks
 }
 
 // Current returns the routing as last seen. It is the same pointer for as long
@@ -206,6 +259,7 @@ func (r *Router) Current() *Table {
 	if others := slices.DeleteFunc(slices.Clone(brokers), func(b Broker) bool { return b.ID == r.cfg.Self.ID }); len(others) > 0 {
 		t.others = sync.OnceValue(func() *Table { return newTable(view, others, t.topics) })
 	}
+	r.remember(r.table.Load(), t)
 	r.table.Store(t)
 	return t
 }

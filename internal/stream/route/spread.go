@@ -15,90 +15,104 @@ const (
 	// idleWeight is what a lane weighs besides its traffic, in events a second.
 	// It spreads idle lanes by count, and drowns the noise of a quiet cluster.
 	idleWeight = 100
-	// minRun is the fewest neighbouring lanes of a big topic that a broker gets.
+	// minRun is the fewest neighbouring lanes of a new big topic that a broker gets.
 	minRun = 4
-
-	// Lanes move when a broker is more than startSkew from the mean, and then
-	// until none is more than stopSkew from it.
-	startSkew, stopSkew = 0.25, 0.08
 )
 
-// A plan is where lanes belong. See docs/formats/routes.md.
-type plan struct {
-	Owners  map[string][]int32 // for each zone and lane, a broker's id or nobody
-	Weights []int32            // for each lane, its traffic when the plan was made
+// A pool is the brokers that may be given the lanes of one zone's clients.
+type pool struct {
+	zone       string
+	candidates []Broker // by id; never empty
+	// capacity is the events a second that one writer should take. Zero means that all write.
+	capacity int
+	// shares has the percentage of a writer's load that a broker may take, if it is not 100.
+	shares map[int32]int
 }
 
-// A spread gives each lane to one of a zone's brokers.
+// A spread gives each lane to one of a pool's brokers.
 //
 // Neighbouring lanes stay together where they can: a compactor then reads them
 // from a segment with one GET, and a producer talks to fewer brokers.
 type spread struct {
-	topics     *topic.Set
-	candidates []Broker
-	owners     []int // for each lane, into candidates; nobody if it is dead
-	weights    []int // for each lane
-	loads      []int // for each candidate
+	pool
+	topics  *topic.Set
+	lanes   []lane.ID // those in use, in order. Elsewhere in this type a lane is an index into them.
+	writers []int     // those of candidates that may be given lanes, in order
+	owners  []int     // for each lane, into candidates; nobody only while the spread is made
+	weights []int     // for each lane
+	loads   []int     // for each candidate
+	// shortHanded says that a writer of the plan is away, and no spare took its place.
+	shortHanded bool
 }
 
 // spread follows p, and finds a broker for each lane whose own is away or that
 // is newer than p. Every broker gets the same answer, so a new topic or a dead
 // broker waits for nobody.
-func (p *plan) spread(zone string, brokers []Broker, topics *topic.Set) *spread {
-	s := &spread{topics: topics, owners: slices.Repeat([]int{nobody}, int(topics.Lanes()))}
-	index := map[int32]int{}
-	for _, b := range brokers {
-		if zone == anyZone || b.Zone == zone {
-			index[b.ID], s.candidates = len(s.candidates), append(s.candidates, b)
-		}
-	}
-	for id, owner := range p.Owners[zone] {
-		if i, present := index[owner]; present && id < len(s.owners) && !topics.Dead(lane.ID(id)) {
-			s.owners[id] = i
-		}
-	}
-	s.weigh(p.Weights)
+func (p *plan) spread(from pool, topics *topic.Set) *spread {
+	s := &spread{pool: from, topics: topics, lanes: topics.LanesInUse()}
+	s.owners = slices.Repeat([]int{nobody}, len(s.lanes))
+	s.follow(p.ownersFor(s.zone, s.lanes))
+	s.weigh(p.trafficFor(s.lanes), idleWeight)
 
+	// A topic's lanes are placed without a look at later ones, so a new topic moves no others.
 	for first := 0; first < len(s.owners); {
 		n := 0
-		for first+n < len(s.owners) && s.homeless(first+n) && s.tenant(first+n) == s.tenant(first) {
+		for first+n < len(s.owners) && s.owners[first+n] == nobody && s.tenant(first+n) == s.tenant(first) {
 			n++
 		}
-		s.place(first, n)
+		if n > 0 {
+			s.enlist(s.fewestWriters())
+			s.place(first, n)
+		}
 		first += max(n, 1)
 	}
 	return s
 }
 
-func (s *spread) homeless(id int) bool { return s.owners[id] == nobody && !s.topics.Dead(lane.ID(id)) }
-
-func (s *spread) tenant(id int) *topic.Topic {
-	if tenants := s.topics.Tenants(lane.ID(id)); len(tenants) > 0 {
-		return tenants[0].Topic
+// follow gives each lane its planned broker. All the lanes of one that is away go to one spare.
+func (s *spread) follow(planned []int32) {
+	inUse := map[int32]bool{}
+	for _, owner := range planned {
+		if owner != nobody {
+			inUse[owner] = true
+		}
 	}
-	return nil
+	index := map[int32]int{}
+	for i, b := range s.candidates {
+		if inUse[b.ID] || s.capacity == 0 {
+			index[b.ID] = i
+			s.writers = append(s.writers, i)
+		}
+	}
+	for id, owner := range planned {
+		if !inUse[owner] {
+			continue
+		}
+		if _, known := index[owner]; !known {
+			index[owner] = s.recruit()
+		}
+		s.owners[id] = index[owner]
+		s.shortHanded = s.shortHanded || s.owners[id] == nobody
+	}
 }
 
-// weigh sets the lanes' weights. One that has none is taken to be average.
-func (s *spread) weigh(traffic []int32) {
-	sum := 0
-	for _, t := range traffic {
-		sum += int(t)
-	}
-	s.weights, s.loads = make([]int, len(s.owners)), make([]int, len(s.candidates))
+func (s *spread) tenant(id int) *topic.Topic { return s.topics.Tenants(s.lanes[id])[0].Topic }
+
+// weigh sets each lane's weight to idle more than its traffic.
+func (s *spread) weigh(traffic []int32, idle int) {
+	s.weights = make([]int, len(s.owners))
+	s.loads = make([]int, len(s.candidates))
 	for id, owner := range s.owners {
-		if s.weights[id] = idleWeight + sum/max(len(traffic), 1); id < len(traffic) {
-			s.weights[id] = idleWeight + int(traffic[id])
-		}
+		s.weights[id] = idle + int(traffic[id])
 		if owner != nobody {
 			s.loads[owner] += s.weights[id]
 		}
 	}
 }
 
-// place deals n neighbouring lanes out in runs, each to the lightest broker.
+// place deals n neighbouring lanes out in runs, each to the lightest writer.
 func (s *spread) place(first, n int) {
-	runs := min(len(s.candidates), n/max(1, min(minRun, n/16)))
+	runs := min(len(s.writers), n/max(1, min(minRun, n/16)))
 	for run := range runs {
 		to := s.lightest()
 		for id := first + n*run/runs; id < first+n*(run+1)/runs; id++ {
@@ -107,7 +121,9 @@ func (s *spread) place(first, n int) {
 	}
 }
 
-func (s *spread) lightest() int { return slices.Index(s.loads, slices.Min(s.loads)) }
+func (s *spread) byLoad(a, b int) int { return cmp.Compare(s.loads[a], s.loads[b]) }
+
+func (s *spread) lightest() int { return slices.MinFunc(s.writers, s.byLoad) }
 
 func (s *spread) give(id, to int) {
 	if from := s.owners[id]; from != nobody {
@@ -117,75 +133,19 @@ func (s *spread) give(id, to int) {
 	s.loads[to] += s.weights[id]
 }
 
-// balance moves as few lanes as it can to even out the loads.
-func (s *spread) balance() {
-	total := 0
-	for _, load := range s.loads {
-		total += load
-	}
-	mean := float64(total) / float64(len(s.loads))
-	within := func(skew float64, from, to int) bool {
-		return float64(s.loads[from]) <= mean*(1+skew) && float64(s.loads[to]) >= mean*(1-skew)
-	}
-	heaviestFirst := make([]int, len(s.loads))
-	for i := range heaviestFirst {
-		heaviestFirst[i] = i
-	}
-	// A broker whose one lane is too hot can shed nothing; others still may.
-	to := s.lightest()
-	for skew, moves := startSkew, 0; moves < len(s.owners); skew, moves = stopSkew, moves+1 {
-		if float64(s.loads[to]) >= mean*(1-stopSkew) {
-			to = s.lightest() // otherwise go on filling it, so that it gets a run
-		}
-		slices.SortStableFunc(heaviestFirst, func(a, b int) int { return cmp.Compare(s.loads[b], s.loads[a]) })
-		id := nobody
-		for i := 0; id == nobody && i < len(heaviestFirst) && !within(skew, heaviestFirst[i], to); i++ {
-			id = s.pick(heaviestFirst[i], to)
-		}
-		switch {
-		case id != nobody:
-			s.give(id, to)
-		case to == s.lightest():
-			return
-		default:
-			to = s.lightest()
-		}
-	}
-}
-
-// pick returns the lane whose move would narrow the gap between two brokers
-// and break up runs the least, or nobody.
-func (s *spread) pick(from, to int) int {
-	best, bestScore := nobody, -1
-	for id, owner := range s.owners {
-		if owner != from || s.weights[id] > (s.loads[from]-s.loads[to])*3/4 {
-			continue
-		}
-		score := 0
-		for _, next := range []int{id - 1, id + 1} {
-			switch {
-			case next < 0 || next == len(s.owners):
-				score++
-			case s.owners[next] == to:
-				score += 3
-			case s.owners[next] != from:
-				score++
-			}
-		}
-		if score > bestScore {
-			best, bestScore = id, score
-		}
-	}
-	return best
+func (s *spread) clone() *spread {
+	c := *s
+	c.writers = slices.Clone(s.writers)
+	c.owners = slices.Clone(s.owners)
+	c.loads = slices.Clone(s.loads)
+	return &c
 }
 
 // ids returns the spread as a plan holds it.
 func (s *spread) ids() []int32 {
-	ids := slices.Repeat([]int32{nobody}, len(s.owners))
+	ids := make([]int32, len(s.owners))
 	for id, owner := range s.owners {
-		if owner != nobody {
-			ids[id] = s.candidates[owner].ID
-		}
+		ids[id] = s.candidates[owner].ID
 	}
 	return ids
 }

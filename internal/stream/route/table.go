@@ -2,6 +2,7 @@ package route
 
 import (
 	"hash/fnv"
+	"slices"
 	"sync"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -16,18 +17,70 @@ type Table struct {
 	from   *view
 	zones  map[string]func() *Table
 	others func() *Table
+	// writing has the brokers that this routing, or any zone's, gives a lane.
+	writing   func() map[int32]bool
+	spares    func() []Broker
+	replayers func() []Broker
+	// departures are from the broker that made the table, for the clients of each zone that it serves.
+	departures map[string]Departures
 }
 
 func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
-	t := &Table{Brokers: brokers, spread: from.plan.spread(anyZone, brokers, topics), from: from, zones: map[string]func() *Table{}}
+	whole := &Table{Brokers: brokers, from: from, zones: map[string]func() *Table{}}
+	whole.writing = sync.OnceValue(whole.findWriting)
+	complete := func(t *Table, zone string) *Table {
+		t.spread = from.plan.spread(from.pool(zone, brokers), topics)
+		t.spares = sync.OnceValue(func() []Broker {
+			return slices.DeleteFunc(slices.Clone(t.candidates), func(b Broker) bool { return t.Writes(b.ID) })
+		})
+		t.replayers = sync.OnceValue(t.findReplayers)
+		return t
+	}
 	for _, b := range brokers {
 		if b.Zone != anyZone {
-			t.zones[b.Zone] = sync.OnceValue(func() *Table {
-				return &Table{Brokers: brokers, spread: from.plan.spread(b.Zone, brokers, topics)}
+			whole.zones[b.Zone] = sync.OnceValue(func() *Table {
+				return complete(&Table{Brokers: brokers, writing: whole.writing}, b.Zone)
 			})
 		}
 	}
-	return t
+	return complete(whole, anyZone)
+}
+
+// pool returns those of brokers that serve a zone's clients.
+func (v *view) pool(zone string, brokers []Broker) pool {
+	inZone := slices.DeleteFunc(slices.Clone(brokers), func(b Broker) bool { return zone != anyZone && b.Zone != zone })
+	return pool{zone: zone, candidates: inZone, capacity: v.capacity, shares: v.shares}
+}
+
+func (t *Table) findWriting() map[int32]bool {
+	writing := map[int32]bool{}
+	tables := []*Table{t}
+	for _, inZone := range t.zones {
+		tables = append(tables, inZone())
+	}
+	for _, table := range tables {
+		for _, owner := range table.owners {
+			writing[table.candidates[owner].ID] = true
+		}
+	}
+	return writing
+}
+
+// Writes reports whether a broker has a lane, for the clients of any zone.
+func (t *Table) Writes(broker int32) bool { return t.writing()[broker] }
+
+// Writers returns how many brokers have a lane, for the clients of any zone.
+func (t *Table) Writers() int { return len(t.writing()) }
+
+// Spares returns the brokers that have no lane, by id. A zone's
+// routing has only that zone's. There may be none. The caller must not change the slice.
+func (t *Table) Spares() []Broker { return t.spares() }
+
+// Spare picks one of Spares. A key keeps its broker for as long as that stays spare,
+// unless a new spare ranks higher.
+func (t *Table) Spare(key uint64) (_ Broker, ok bool) {
+	spares := t.Spares()
+	return highest(spares, key), len(spares) > 0
 }
 
 // Others returns the routing that the other brokers will have made if they have
@@ -50,20 +103,21 @@ func (t *Table) InZone(zone string) *Table {
 
 // Lane returns the broker for all of a lane's partitions.
 func (t *Table) Lane(id lane.ID) Broker {
-	if int(id) >= len(t.owners) || t.owners[id] == nobody {
+	at, inUse := slices.BinarySearch(t.lanes, id)
+	if !inUse {
 		return highest(t.candidates, uint64(id))
 	}
-	return t.candidates[t.owners[id]]
+	return t.candidates[t.owners[at]]
 }
 
-// Lanes returns how many lanes the routing knows. They are numbered from zero.
-func (t *Table) Lanes() int { return len(t.owners) }
+// Lanes returns the lanes in use, in order. The caller must not change the slice.
+func (t *Table) Lanes() []lane.ID { return t.lanes }
 
 // LanesOf returns the lanes that are routed to a broker.
 func (t *Table) LanesOf(broker int32) (lanes []lane.ID) {
-	for id, owner := range t.owners {
-		if owner != nobody && t.candidates[owner].ID == broker {
-			lanes = append(lanes, lane.ID(id))
+	for at, owner := range t.owners {
+		if t.candidates[owner].ID == broker {
+			lanes = append(lanes, t.lanes[at])
 		}
 	}
 	return lanes

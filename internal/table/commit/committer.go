@@ -4,6 +4,9 @@
 // file index and how far each lane is folded, and deletes the proposals. All
 // that comes before it is uploads, which nothing names if it fails. So any
 // number of Committers may work on one table, and any may stop at any point.
+//
+// Iceberg metadata that is lost or damaged is rebuilt from the file index: see
+// rebuild.go.
 package commit
 
 import (
@@ -38,7 +41,7 @@ const (
 
 // Config is what a Committer needs.
 type Config struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Store   objstore.Store
 	Bucket  string
 	Cluster *cluster.Cluster
@@ -67,7 +70,8 @@ type Committer struct {
 	polls []sighting // of the last Spacing, and one before
 
 	attempts, proposals *prometheus.CounterVec
-	expired             prometheus.Counter
+	expired, rebuilds   prometheus.Counter
+	pendingRows         prometheus.Gauge
 	lag, duration       prometheus.Histogram
 }
 
@@ -81,9 +85,15 @@ func New(cfg Config) *Committer {
 			Name: "tarn_commit_attempts_total", Help: "Attempts to commit a table, by outcome: applied, conflict or failed.",
 		}, []string{"outcome"}),
 		proposals: auto.NewCounterVec(prometheus.CounterOpts{
-			Name: "tarn_commit_proposals_total", Help: "Proposed files, by fate: appended, merged, stale or mismatched.",
+			Name: "tarn_commit_proposals_total", Help: "Proposed files, by fate: appended, merged, refilled, examined, trimmed, stale or mismatched.",
 		}, []string{"fate"}),
-		expired: auto.NewCounter(prometheus.CounterOpts{Name: "tarn_commit_expired_files_total", Help: "Table files that retention dropped."}),
+		expired: auto.NewCounter(prometheus.CounterOpts{Name: "tarn_commit_expired_files_total", Help: "Table files that retention or DeleteRecords dropped whole."}),
+		rebuilds: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tarn_commit_metadata_rebuilds_total", Help: "Times that a table's Iceberg metadata was lost or damaged, and was rebuilt.",
+		}),
+		pendingRows: auto.NewGauge(prometheus.GaugeOpts{
+			Name: "tarn_backfill_pending_rows", Help: "Rows that may lack a column that came after them, in the tables that this node commits.",
+		}),
 		lag: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tarn_commit_lag_seconds", Help: "Age of the oldest event that a commit adds.",
 			Buckets: []float64{2, 4, 5, 6, 7, 8, 9, 10, 12, 15, 30, 60, 300, 900},
@@ -113,7 +123,7 @@ func (c *Committer) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	tables := map[topic.ID]*table{}
-	wake := func(t *topic.Topic) {
+	wake := func(t *topic.Topic, damage error) {
 		if t == nil || !c.Owns(t) {
 			return
 		}
@@ -122,10 +132,16 @@ func (c *Committer) Run(ctx context.Context) {
 			tb = c.newTable(t.ID)
 			tables[t.ID] = tb
 		}
+		if damage != nil {
+			tb.damage.Store(&damage)
+		}
 		if tb.wishes.Add(1) == 1 {
 			wg.Go(func() { tb.serve(ctx) })
 		}
 	}
+
+	findings := make(chan finding)
+	wg.Go(func() { c.audit(ctx, findings) })
 
 	poll := time.NewTicker(pollEvery)
 	defer poll.Stop()
@@ -134,17 +150,24 @@ func (c *Committer) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case id := <-c.nudges:
-			wake(c.Topics.Current().ByID(id))
+			wake(c.Topics.Current().ByID(id), nil)
+		case f := <-findings:
+			wake(c.Topics.Current().ByID(f.id), f.err)
 		case <-poll.C:
 			set := c.Topics.Current()
 			maps.DeleteFunc(tables, func(id topic.ID, tb *table) bool {
 				return tb.wishes.Load() == 0 && (set.ByID(id) == nil || !c.Owns(set.ByID(id)))
 			})
+			var pendingRows int64
+			for _, tb := range tables {
+				pendingRows += tb.pendingRows.Load()
+			}
+			c.pendingRows.Set(float64(pendingRows))
 			owned := slices.DeleteFunc(slices.Clone(set.All()), func(t *topic.Topic) bool { return !c.Owns(t) })
 			proposed := c.poll(ctx, len(owned) > 0)
 			for _, t := range owned {
 				if tb := tables[t.ID]; tb == nil || proposed[t.ID] || tb.wantsTidying(t) && !tb.active() {
-					wake(t)
+					wake(t, nil)
 				}
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -32,8 +33,11 @@ type draft struct {
 
 	// Streaming readers take appends and skip the rest, so each kind of change
 	// is a snapshot of its own.
-	expired, merged, appended snapshot.Change
-	refresh                   bool // the metadata changes even if no file does
+	expired, trimmed, merged, salvaged, appended snapshot.Change
+
+	refresh  bool             // the metadata changes even if no file does
+	examined bool             // so does the index
+	backfill iceberg.Backfill // after the commit
 
 	done     []*index.Proposal  // taken or dropped
 	fates    []string           // of done
@@ -45,13 +49,24 @@ type draft struct {
 }
 
 func (d *draft) changes() []snapshot.Change {
-	return slices.DeleteFunc([]snapshot.Change{d.expired, d.merged, d.appended}, func(c snapshot.Change) bool {
-		return len(c.Add)+len(c.Remove) == 0
-	})
+	return slices.DeleteFunc([]snapshot.Change{d.expired, d.trimmed, d.merged, d.salvaged, d.appended}, snapshot.Change.IsZero)
+}
+
+// changeFor returns the snapshot that a proposal belongs in.
+func (d *draft) changeFor(p *index.Proposal) *snapshot.Change {
+	switch {
+	case !p.IsMerge():
+		return &d.appended
+	case p.Rewrite == index.Trimmed:
+		return &d.trimmed
+	case p.Dropped.Of(hole.LostObject) > 0:
+		return &d.salvaged
+	}
+	return &d.merged
 }
 
 func (d *draft) empty() bool {
-	return len(d.done) == 0 && len(d.expired.Remove) == 0 && !d.refresh && !d.edit.RaisedStarts()
+	return len(d.done) == 0 && d.expired.IsZero() && !d.refresh && !d.edit.RaisedStarts()
 }
 
 func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, tidy bool) (*draft, error) {
@@ -65,32 +80,63 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 	}
 	d.done = base.Proposals[:min(len(base.Proposals), maxProposals)]
 	d.more = d.more || len(d.done) < len(base.Proposals)
-	for _, p := range d.done {
-		// A large file can take so long to upload that its generation is below
-		// the horizon by now. It is safe all the same while its proposal stands.
-		pinned := p.IsMerge() && len(d.pins) < maxPins
-		fate, err := "stale", index.ErrStale
-		if pinned || p.Generation() >= tb.horizon {
-			fate, err = d.take(ctx, p)
+	// The edit goes through the snapshots in their order, so that each can be told
+	// the ranges that it covers.
+	for _, change := range []*snapshot.Change{&d.expired, &d.trimmed, &d.merged, &d.salvaged, &d.appended} {
+		for _, p := range d.done {
+			if d.changeFor(p) != change {
+				continue
+			}
+			if err := tb.consider(ctx, d, p); err != nil {
+				return nil, err
+			}
 		}
-		switch {
-		case errors.Is(err, index.ErrStale):
-			fate = "stale"
-		case errors.Is(err, index.ErrMismatch):
-			fate, d.refused = "mismatched", err
-		case err != nil && p.IsMerge() && ctx.Err() == nil:
-			fate = "stale"
-			tb.report(ctx, t, "cannot apply a merge", err)
-		case err != nil:
+		if change.IsZero() {
+			continue
+		}
+		var err error
+		if change.Ranges, err = d.edit.RangesIfHoles(ctx); err != nil {
 			return nil, err
-		case pinned:
-			d.pins = append(d.pins, catalog.Unchanged(p.Key, p.Revision))
-		default:
-			d.oldest = min(d.oldest, p.Generation())
 		}
-		d.fates = append(d.fates, fate)
+	}
+
+	var err error
+	if d.backfill, err = d.edit.Backfill(ctx, base.Layout); err != nil {
+		return nil, err
+	}
+	tb.pendingRows.Store(d.backfill.Rows)
+	if d.backfill != base.Root.Iceberg.Backfill {
+		d.refresh = true
 	}
 	return d, nil
+}
+
+// consider takes a proposal into d or drops it, and notes its fate.
+func (tb *table) consider(ctx context.Context, d *draft, p *index.Proposal) error {
+	// A large file can take so long to upload that its generation is below
+	// the horizon by now. It is safe all the same while its proposal stands.
+	pinned := p.IsMerge() && len(d.pins) < maxPins
+	fate, err := "stale", index.ErrStale
+	if pinned || p.Generation() >= tb.horizon {
+		fate, err = d.take(ctx, p)
+	}
+	switch {
+	case errors.Is(err, index.ErrStale):
+		fate = "stale"
+	case errors.Is(err, index.ErrMismatch):
+		fate, d.refused = "mismatched", err
+	case err != nil && p.IsMerge() && ctx.Err() == nil:
+		fate = "stale"
+		tb.report(ctx, d.topic, "cannot apply a merge", err)
+	case err != nil:
+		return err
+	case pinned:
+		d.pins = append(d.pins, catalog.Unchanged(p.Key, p.Revision))
+	default:
+		d.oldest = min(d.oldest, p.Generation())
+	}
+	d.fates = append(d.fates, fate)
+	return nil
 }
 
 func (tb *table) report(ctx context.Context, t *topic.Topic, what string, err error) {
@@ -100,35 +146,73 @@ func (tb *table) report(ctx context.Context, t *topic.Topic, what string, err er
 }
 
 func (tb *table) tidy(ctx context.Context, d *draft) error {
-	d.refresh = tb.writer.Due(d.base.Root.Iceberg)
-	dropped, err := expire.Apply(ctx, tb.Index, d.edit, d.topic, d.base.Root, tb.Past())
-	d.expired.Remove, d.more = removals(dropped), len(dropped) > expire.MaxFiles/2
+	state := d.base.Root.Iceberg
+	// A table that gets no events still follows an upgrade, and a new schema.
+	outdated := state.Metadata != "" && state.Schema(tb.Cluster.Level(), d.base.Layout).ID != state.SchemaID
+	d.refresh = outdated || tb.writer.Due(state)
+	dropped, err := expire.Apply(ctx, tb.Index, d.edit, tb.Cluster.Level(), d.topic, d.base.Root, tb.Past())
+	remove(&d.expired, dropped)
+	d.more = len(dropped) > expire.MaxFiles/2
 	return err
 }
 
 func (d *draft) take(ctx context.Context, p *index.Proposal) (fate string, err error) {
+	change := d.changeFor(p)
+	if p.Rewrite != "" {
+		return string(p.Rewrite), d.takeRewrite(ctx, p, change)
+	}
 	if p.IsMerge() {
 		inputs, err := d.edit.Replace(ctx, p)
-		if err == nil {
-			d.merged.Add, d.merged.Remove = append(d.merged.Add, p.DataFile()), append(d.merged.Remove, removals(inputs)...)
+		if err != nil {
+			return "", err
 		}
-		return "merged", err
+		add(change, p)
+		remove(change, inputs)
+		change.Dropped += p.Dropped.Total()
+		change.Damaged = change == &d.salvaged
+		return "merged", nil
 	}
-	if err = d.edit.Append(ctx, p); err == nil {
-		if len(d.appended.Add) == 0 || p.Info.MinCommit < d.oldestMs {
-			d.oldestMs = p.Info.MinCommit
-		}
-		d.appended.Add = append(d.appended.Add, p.DataFile())
+	if err := d.edit.Append(ctx, p); err != nil {
+		return "", err
 	}
-	return "appended", err
+	if p.HasObject() && (len(change.Add) == 0 || p.Info.MinCommit < d.oldestMs) {
+		d.oldestMs = p.Info.MinCommit
+	}
+	add(change, p)
+	return "appended", nil
 }
 
-func removals(files []*index.Node) []iceberg.DataFile {
-	out := make([]iceberg.DataFile, len(files))
-	for i, n := range files {
-		out[i] = iceberg.DataFile{Object: n.Object, Hour: iceberg.HourOf(n.MinCommit)}
+func (d *draft) takeRewrite(ctx context.Context, p *index.Proposal, change *snapshot.Change) error {
+	input, err := d.edit.Rewrite(ctx, p)
+	if err != nil {
+		return err
 	}
-	return out
+	if p.Rewrite == index.Examined {
+		d.examined = true
+		return nil
+	}
+	add(change, p)
+	remove(change, []*index.Node{input})
+	change.Dropped += input.Rows() - p.Info.Rows
+	return nil
+}
+
+func add(change *snapshot.Change, p *index.Proposal) {
+	if p.HasObject() {
+		change.Add = append(change.Add, p.DataFile())
+	} else {
+		change.Fileless = true
+	}
+}
+
+func remove(change *snapshot.Change, files []*index.Node) {
+	for _, n := range files {
+		if n.HasObject() {
+			change.Remove = append(change.Remove, iceberg.DataFile{Object: n.Object, Hour: iceberg.HourOf(n.MinCommit)})
+		} else {
+			change.Fileless = true
+		}
+	}
 }
 
 // publish uploads a draft and swaps it in.
@@ -142,8 +226,8 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 		return err
 	}
 	txn := d.base.Root.Swap(tb.id, next, d.done)
-	txn.If = slices.Concat(txn.If, d.pins, tb.Cluster.Guard(d.oldest), []catalog.Cond{set.Unchanged(d.topic)})
-	if _, err := tb.Catalog.Commit(ctx, txn); err != nil {
+	txn.If = slices.Concat(txn.If, d.pins, []catalog.Cond{set.Unchanged(d.topic)})
+	if _, err := tb.Cluster.Commit(ctx, d.oldest, txn); err != nil {
 		return err
 	}
 	if next.Commits != tb.commits {
@@ -172,13 +256,17 @@ func (tb *table) upload(ctx context.Context, d *draft) (*index.Root, error) {
 	base, changes := d.base.Root, d.changes()
 	next, state, commits := new(*base), base.Iceberg, base.Commits
 	group, ctx := errgroup.WithContext(ctx)
-	if len(changes) > 0 || d.edit.RaisedStarts() {
+	if len(changes) > 0 || d.examined || d.edit.RaisedStarts() {
 		group.Go(func() (err error) { next, err = d.edit.Write(ctx); return err })
 	}
 	if len(changes) > 0 || d.refresh {
 		commits++
-		schema := iceberg.Schema{ID: d.base.Layout.Version, Columns: d.base.Layout.Columns()}
-		group.Go(func() (err error) { state, err = tb.writer.Commit(ctx, base.Iceberg, schema, changes...); return err })
+		group.Go(func() (err error) {
+			schema := tb.writer.Schema(ctx, base.Iceberg, d.base.Layout, changes...)
+			schema.Backfill = d.backfill
+			state, err = tb.writer.Commit(ctx, base.Iceberg, schema, changes...)
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err

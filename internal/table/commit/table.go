@@ -31,7 +31,9 @@ type table struct {
 	writer *snapshot.Writer
 
 	wishes               atomic.Int64 // to look at the table, not yet served
+	pendingRows          atomic.Int64 // of its backfill, when last seen
 	tidiedAt, appendedAt atomic.Pointer[time.Time]
+	damage               atomic.Pointer[error] // in the Iceberg metadata, until a rebuild is tried
 
 	known   *index.Table  // only its ID and layout
 	commits uint64        // the count in the root, when last seen
@@ -123,6 +125,15 @@ func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	if tb.tooSoon(state.Root) {
 		return true, nil
 	}
+	// If the rebuild fails, the next audit finds the damage again. Until then commits
+	// go on, since they may not need what is damaged.
+	if damage := tb.damage.Swap(nil); damage != nil {
+		err := tb.rebuild(ctx, set, t, state, *damage)
+		if errors.Is(err, catalog.ErrConflict) {
+			tb.damage.Store(damage)
+		}
+		return true, err
+	}
 	if tb.active() && !slices.ContainsFunc(state.Proposals, func(p *index.Proposal) bool { return !p.IsMerge() }) {
 		return false, nil
 	}
@@ -132,6 +143,10 @@ func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	if err == nil && !d.empty() {
 		err = tb.publish(ctx, set, d)
 		tb.duration.Observe(time.Since(began).Seconds())
+	}
+	if errors.Is(err, snapshot.ErrDamaged) {
+		// If the root has moved on, and what it named was swept, this conflicts.
+		return true, tb.rebuild(ctx, set, t, state, err)
 	}
 	if err != nil {
 		return false, err

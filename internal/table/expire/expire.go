@@ -9,6 +9,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -16,27 +17,42 @@ import (
 // MaxFiles bounds the files that one commit drops.
 const MaxFiles = 2048
 
+// FollowsStarts reports whether the rows below a topic's starts are to leave its table.
+func FollowsStarts(at level.Level, t *topic.Topic) bool {
+	return at >= level.Trimming && !t.Config.HasTableRetention()
+}
+
 // Apply raises the partitions' starts by retention.ms and drops files by
-// table.retention.ms, in an edit that began at root. It returns the files.
+// table.retention.ms, in an edit that began at root. It also drops a chain's first
+// files if DeleteRecords has passed all their rows. It returns the files.
 //
 // now must not be ahead of the true time. The zero Time expires nothing.
-func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic.Topic, root *index.Root, now time.Time) (dropped []*index.Node, err error) {
-	leftStream, leftTable := olderThan(now, t.Config.Retention()), olderThan(now, t.Config.TableRetention())
-	if leftStream == nil {
-		return nil, nil
-	}
-	bands := root.Bands()
-	for i, band := range bands {
-		if err := raiseStarts(ctx, reader, edit, root, band, leftStream); err != nil {
+func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, at level.Level, t *topic.Topic, root *index.Root, now time.Time) (dropped []*index.Node, err error) {
+	leftStream := olderThan(now, t.Config.Retention())
+	leftTable := olderThan(now, t.Config.TableRetention())
+	var starts index.Offsets
+	if FollowsStarts(at, t) {
+		if starts, err = reader.Starts(ctx, root); err != nil {
 			return nil, err
 		}
-		if leftTable != nil {
-			files, err := edit.DropOldest(ctx, band, (MaxFiles-len(dropped))/(len(bands)-i), leftTable)
-			if err != nil {
+	}
+	gone := func(n *index.Node) bool { return leftTable != nil && leftTable(n) || n.AllBelow(starts) }
+
+	bands := root.Bands()
+	for i, band := range bands {
+		if leftStream != nil {
+			if err := raiseStarts(ctx, reader, edit, root, band, leftStream); err != nil {
 				return nil, err
 			}
-			dropped = append(dropped, files...)
 		}
+		if leftTable == nil && len(starts) == 0 {
+			continue
+		}
+		files, err := edit.DropOldest(ctx, band, (MaxFiles-len(dropped))/(len(bands)-i), gone)
+		if err != nil {
+			return nil, err
+		}
+		dropped = append(dropped, files...)
 	}
 	return dropped, nil
 }

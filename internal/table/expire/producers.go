@@ -19,7 +19,7 @@ const minProducersPause, maxProducersPause = 2 * time.Second, 10 * time.Minute
 // Producers forgets the producers of lanes that have been quiet for a day. In a
 // lane that is written, the broker's checkpoints do that.
 type Producers struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
 	Grace   time.Duration
@@ -43,11 +43,10 @@ func (p Producers) Run(ctx context.Context) {
 func (p Producers) Forget(ctx context.Context, past time.Time) error {
 	topics := p.Topics.Current()
 	var ranges []catalog.Range
-	for id := range topics.Lanes() {
-		if newest := id.Newest(); !topics.Dead(id) {
-			newest.KeysOnly = false
-			ranges = append(ranges, newest)
-		}
+	for _, id := range topics.LanesInUse() {
+		newest := id.Newest()
+		newest.KeysOnly = false
+		ranges = append(ranges, newest)
 	}
 	if len(ranges) == 0 {
 		return nil
@@ -80,8 +79,8 @@ func (p Producers) rest(ctx context.Context, topics *topic.Set, id lane.ID, past
 	if !ok {
 		return nil
 	}
-	txn.If = append(append(txn.If, topics.Guard()), p.Cluster.Guard(cluster.NoObjects)...)
-	if _, err := p.Catalog.Commit(ctx, txn); !errors.Is(err, catalog.ErrConflict) {
+	txn.If = append(txn.If, topics.Guard())
+	if _, err := p.Cluster.Commit(ctx, cluster.NoObjects, txn); !errors.Is(err, catalog.ErrConflict) {
 		return err
 	}
 	return nil

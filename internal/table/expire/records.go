@@ -19,7 +19,7 @@ const maxTries = 8
 
 // A Deleter serves Kafka's DeleteRecords.
 type Deleter struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
 	Index   *index.Reader
@@ -29,7 +29,8 @@ type Deleter struct {
 // and returns the starts of all the topic's partitions. The caller must have
 // checked that each exists, and that no offset is beyond its partition's end.
 //
-// Only the stream loses the events. SQL sees them until their files expire.
+// The stream loses the events at once. Compactors then take them out of the table:
+// see FollowsStarts.
 func (d Deleter) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) (index.Offsets, error) {
 	backoff := catalog.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 	for try := 1; ; try++ {
@@ -70,8 +71,8 @@ func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record
 		return nil, err
 	}
 	txn := root.Swap(id, next, nil)
-	txn.If = append(append(txn.If, set.Guard()), d.Cluster.Guard(generation)...)
-	if _, err := d.Catalog.Commit(ctx, txn); err != nil {
+	txn.If = append(txn.If, set.Guard())
+	if _, err := d.Cluster.Commit(ctx, generation, txn); err != nil {
 		return nil, err
 	}
 	return d.Index.Starts(ctx, next)

@@ -7,6 +7,8 @@
 // point. The commit takes whichever proposal continues the table.
 //
 // An entry whose block cannot be read stops its lane there, and nothing else.
+// An entry that is a hole has no block, and is folded like any other.
+// A table that is too much work to share a round gets rounds of its own: see aside.go.
 package fold
 
 import (
@@ -14,6 +16,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -23,7 +26,26 @@ import (
 type Job struct {
 	Topic   topic.ID
 	Layout  tablefile.Layout
+	Level   level.Level // of the cluster; zero is as the oldest
 	Sources []Source
+
+	// Grower, if it is not nil, replaces Layout with one that grows by the fields of the events.
+	Grower *Grower
+
+	// MaxExcess, unless it is zero, bounds the column entries that are out of
+	// proportion to the events' bytes. Beyond it, folding fails with ErrCostly.
+	MaxExcess int64
+	// maxWork, unless it is zero, is the work after which no further batch is begun.
+	maxWork  int64
+	swelling swelling
+	cost     *cost // is set by cut
+}
+
+func (j *Job) layout() tablefile.Layout {
+	if j.Grower != nil {
+		return j.Grower.Layout()
+	}
+	return j.Layout
 }
 
 // A Source is a table's next entries in one lane. It must leave out none that
@@ -50,11 +72,16 @@ type batch []piece
 // not between lanes: then every batch reads whole runs of blocks, even a single
 // lane spreads over many cores, and all files of a band have the same shape.
 func cut(jobs []*Job, maxBytes int) (batches []batch) {
+	for _, job := range jobs {
+		job.cost = new(cost)
+	}
 	pieces := piecesOf(jobs)
 	slices.SortStableFunc(pieces, func(a, b piece) int {
 		return cmp.Or(cmp.Compare(a.entry.TimeMs, b.entry.TimeMs), cmp.Compare(a.entry.Lane, b.entry.Lane), cmp.Compare(a.entry.Position, b.entry.Position))
 	})
-	newBlock := func(i int) bool { return i == 0 || pieces[i].entry.Block != pieces[i-1].entry.Block }
+	newBlock := func(i int) bool {
+		return i == 0 || pieces[i].entry.Lane != pieces[i-1].entry.Lane || pieces[i].entry.Position != pieces[i-1].entry.Position
+	}
 	total := 0
 	for i, p := range pieces {
 		if newBlock(i) {
@@ -127,7 +154,7 @@ func (b batch) sizes() (stored, plain int64) {
 }
 
 // memory estimates the most that folding b holds at once: the blocks as stored,
-// one lane decompressed, a row group in columns, and the files.
+// one lane decompressed, a page group in columns, and the files.
 func (b batch) memory() int64 {
 	const maxGroupBytes = 24 << 20
 	stored, plain := b.sizes()

@@ -2,12 +2,14 @@ package fold
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -20,8 +22,14 @@ type file struct {
 	data  []byte
 	info  tablefile.Info
 
-	writer *tablefile.Writer // until it is finished
-	failed bool
+	oldestMs, newestMs int64 // of its entries
+
+	layout  int               // the version of its writer's
+	survey  *shred.Survey     // of what its layout had no columns for, or nil
+	writer  *tablefile.Writer // until it is finished
+	meter   meter
+	careful bool
+	failed  bool
 }
 
 // A fault is the first piece of a share that could not be folded.
@@ -31,13 +39,73 @@ type fault struct {
 }
 
 // encode folds a batch. Each share is folded up to its first fault.
-func (e *Encoder) encode(ctx context.Context, b batch) (files []*file, faults []fault) {
-	fetched := e.fetch(ctx, b)
+//
+// A file whose events have fields that its layout lacks is written a second time,
+// once the layout has grown. That is rare, and cheaper than looking through all
+// events first. If the layout cannot grow now, that table gets no file, since SQL
+// would miss the fields; the error tells why, and the other files are good.
+func (e *Encoder) encode(ctx context.Context, b batch, fetched map[segment.Ref]fetched) (files []*file, faults []fault, err error) {
+	drafts, faults := e.write(ctx, b, fetched)
+
+	outgrown := map[*Job]bool{}
+	for _, f := range drafts {
+		if f.survey != nil && !f.survey.Empty() {
+			layout, growErr := f.job.Grower.Grow(ctx, f.survey)
+			if growErr != nil {
+				err = growErr
+				continue
+			}
+			outgrown[f.job] = layout.Version != f.layout
+		}
+		if !outgrown[f.job] {
+			files = append(files, f)
+		}
+	}
+
+	again := slices.DeleteFunc(slices.Clone(b), func(p piece) bool { return !outgrown[p.job] })
+	if len(again) > 0 {
+		// The second writing meets the same faults.
+		faults = slices.DeleteFunc(faults, func(f fault) bool { return outgrown[f.job] })
+		rewritten, moreFaults := e.write(ctx, again, fetched)
+		files = append(files, rewritten...)
+		faults = append(faults, moreFaults...)
+	}
+	for _, f := range files {
+		e.count(f.info.Counts)
+	}
+	return files, faults, err
+}
+
+// write makes a file for each of a batch's jobs, under the job's newest layout.
+func (e *Encoder) write(ctx context.Context, b batch, fetched map[segment.Ref]fetched) (files []*file, faults []fault) {
 	if err := e.cores.Acquire(ctx, 1); err != nil {
 		return nil, []fault{{b[0], err}}
 	}
 	defer e.cores.Release(1)
-	blocks := laneBlocks{fetched: fetched, arena: e.arenas.Get().(*[]byte)}
+
+	files, faults = e.encodeBlocks(ctx, b, fetched, false)
+	if e.reportMismatches(faults) {
+		// That may have been a flipped bit, and then any second try will do.
+		files, faults = e.encodeBlocks(ctx, b, fetched, true)
+		e.reportMismatches(faults)
+	}
+	return files, faults
+}
+
+func (e *Encoder) reportMismatches(faults []fault) (found bool) {
+	for _, f := range faults {
+		if errors.Is(f.err, tablefile.ErrMismatch) {
+			found = true
+			e.checker.Report(fmt.Errorf("table %s: %w", f.job.Topic, f.err))
+		}
+	}
+	return found
+}
+
+// encodeBlocks checks each file as a whole. If it is careful, it also checks each
+// entry and each value by itself, so that a bad one does not fail its file.
+func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment.Ref]fetched, careful bool) (files []*file, faults []fault) {
+	blocks := laneBlocks{fetched: fetched, careful: careful, arena: e.arenas.Get().(*[]byte)}
 	defer e.arenas.Put(blocks.arena)
 
 	open, lastLane := map[*Job]*file{}, map[*Job]lane.ID{}
@@ -49,21 +117,31 @@ func (e *Encoder) encode(ctx context.Context, b batch) (files []*file, faults []
 		for _, pieces := range inLane.shares() {
 			job := pieces[0].job
 			if open[job] == nil {
-				open[job] = &file{job: job}
+				open[job] = &file{job: job, meter: meter{ctx: ctx, job: job, swollen: e.swollen}, careful: careful}
+				defer open[job].meter.close()
 			}
 			f := open[job]
+			if f.failed && (job.costly() || ctx.Err() != nil) {
+				continue // its blocks are not even decompressed
+			}
 			records, err := blocks.records(pieces)
 			if err != nil {
 				faults = append(faults, fault{pieces[len(records)], err})
 			}
 			if len(records) > 0 && !f.failed {
 				if err := e.add(f, pieces[:len(records)], records); err != nil {
-					f.failed, faults = true, append(faults, fault{pieces[0], err})
+					f.failed = true
+					f.writer = nil // its columns may be large
+					f.meter.close()
+					faults = append(faults, fault{pieces[0], err})
 				}
 			}
 			// Finishing early lets a batch of many tables hold only one in columns.
 			if pieces[0].share.Lane == lastLane[job] && f.writer != nil && !f.failed {
-				e.finish(f)
+				if err := e.finish(f); err != nil {
+					faults = append(faults, fault{pieces[0], err})
+					continue
+				}
 				files = append(files, f)
 			}
 		}
@@ -74,36 +152,80 @@ func (e *Encoder) encode(ctx context.Context, b batch) (files []*file, faults []
 // add appends one share's records to f, partition by partition.
 func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) {
 	if f.writer == nil {
-		if f.writer, err = e.writers.take(f.job); err != nil {
+		layout := f.job.layout()
+		if f.writer, err = e.writers.take(f.job.Topic, layout); err != nil {
 			return err
+		}
+		f.writer.SetOptions(tablefile.Options{Level: f.job.Level})
+		if !f.careful {
+			f.writer.SkipAudit()
+		}
+		f.layout = layout.Version
+		if f.job.Grower != nil {
+			f.survey = f.job.Grower.NewSurvey()
+			f.writer.Survey(f.survey)
 		}
 	}
 	share, last := pieces[0].share, pieces[len(pieces)-1].entry
 	move := index.Move{Lane: share.Lane, From: pieces[0].after, To: last.Position}
 	for partition, slot := range share.Partitions() {
 		for i, p := range pieces {
-			first, timeMs := p.entry.Runs[slot].First, p.entry.TimeMs
+			run, timeMs := p.entry.Runs[slot], p.entry.TimeMs
+			if p.entry.IsHole() && run.End > run.First {
+				if err := f.writer.AddHole(partition, run.First, run.End, p.entry.Hole); err != nil {
+					return err
+				}
+			}
 			err := record.Scan(records[i][slot], func(n record.Offset, r *record.Record) error {
-				return f.writer.Add(partition, first+n, timeMs, r)
+				if err := f.writer.Add(partition, run.First+n, timeMs, r); err != nil {
+					return err
+				}
+				if done := f.writer.Work(); f.meter.due(done) {
+					return f.meter.charge(done)
+				}
+				return nil
 			})
-			if err != nil {
+			if errors.Is(err, record.ErrCorrupt) {
+				// The block has passed its own checksum.
+				return fmt.Errorf("%w: %v: %v", tablefile.ErrMismatch, p.entry.Block, err)
+			} else if err != nil {
 				return fmt.Errorf("%v: %w", p.entry.Block, err)
 			}
 		}
 		move.Events += int64(last.Runs[slot].End)
 	}
 	f.writer.Cut()
+	if len(f.moves) == 0 {
+		f.oldestMs = pieces[0].entry.TimeMs
+	}
+	f.oldestMs = min(f.oldestMs, pieces[0].entry.TimeMs)
+	f.newestMs = max(f.newestMs, last.TimeMs)
 	f.moves = append(f.moves, move)
 	return nil
 }
 
-func (e *Encoder) finish(f *file) {
-	f.data, f.info = f.writer.Finish()
-	e.writers.put(f.job, f.writer)
+func (e *Encoder) finish(f *file) (err error) {
+	defer f.meter.close()
+	if err := f.meter.charge(f.writer.Work()); err != nil {
+		return err
+	}
+	if f.data, f.info, err = f.writer.Finish(f.job.Level); err != nil {
+		return err
+	}
+	if !f.info.Holes().IsZero() {
+		// Holes have no rows to date them, and must not expire before their time.
+		f.info.MinCommit, f.info.MaxCommit = f.oldestMs, f.newestMs
+	}
+	e.writers.put(f.job.Topic, f.layout, f.writer)
 	f.writer = nil
-	e.rows.WithLabelValues("typed").Add(float64(f.info.Counts.Typed))
-	e.rows.WithLabelValues("raw").Add(float64(f.info.Counts.Raw))
-	e.rows.WithLabelValues("unfit").Add(float64(f.info.Counts.Unfit))
+	return nil
+}
+
+func (e *Encoder) count(rows tablefile.Counts) {
+	e.rows.WithLabelValues("typed").Add(float64(rows.Typed))
+	e.rows.WithLabelValues("raw").Add(float64(rows.Raw))
+	e.rows.WithLabelValues("unfit").Add(float64(rows.Unfit))
+	e.extraRows.Add(float64(rows.Extra))
 }
 
 // slotBatches is one piece's records.
@@ -116,6 +238,7 @@ type laneBlocks struct {
 	decoded map[segment.Ref]*segment.Block
 	arena   *[]byte
 	free    []byte
+	careful bool // check each batch before it is used
 }
 
 func (l *laneBlocks) begin(inLane batch) {
@@ -138,8 +261,8 @@ func (l *laneBlocks) records(pieces batch) ([]slotBatches, error) {
 			if i > 0 && run.First != pieces[i-1].entry.Runs[slot].End {
 				return records[:i], fmt.Errorf("%w: lane %d lacks an entry between %d and %d", envelope.ErrCorrupt, p.entry.Lane, p.after, p.entry.Position)
 			}
-			if run.End > run.First {
-				if records[i][slot], err = p.entry.Batches(block, slot); err != nil {
+			if run.End > run.First && !p.entry.IsHole() {
+				if records[i][slot], err = l.batches(p.entry, block, slot); err != nil {
 					return records[:i], err
 				}
 			}
@@ -148,8 +271,20 @@ func (l *laneBlocks) records(pieces batch) ([]slotBatches, error) {
 	return records, nil
 }
 
+func (l *laneBlocks) batches(e *lane.Entry, block *segment.Block, slot lane.Slot) ([]byte, error) {
+	batches, err := e.Batches(block, slot)
+	if err != nil || !l.careful {
+		return batches, err
+	}
+	if err := record.Scan(batches, func(record.Offset, *record.Record) error { return nil }); err != nil {
+		return nil, fmt.Errorf("%v: %w: %v", e.Block, envelope.ErrCorrupt, err)
+	}
+	return batches, nil
+}
+
+// block returns nil for a hole.
 func (l *laneBlocks) block(e *lane.Entry) (*segment.Block, error) {
-	if block := l.decoded[e.Block]; block != nil {
+	if block := l.decoded[e.Block]; block != nil || e.IsHole() {
 		return block, nil
 	}
 	stored := l.fetched[e.Block]

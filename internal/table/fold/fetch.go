@@ -32,9 +32,11 @@ type get struct {
 }
 
 func planGets(b batch) (gets []get) {
-	refs := make([]segment.Ref, len(b))
-	for i, p := range b {
-		refs[i] = p.entry.Block
+	refs := make([]segment.Ref, 0, len(b))
+	for _, p := range b {
+		if !p.entry.IsHole() {
+			refs = append(refs, p.entry.Block)
+		}
 	}
 	slices.SortFunc(refs, func(x, y segment.Ref) int {
 		return cmp.Or(cmp.Compare(x.Segment, y.Segment), cmp.Compare(x.Offset, y.Offset))

@@ -2,13 +2,16 @@ package fold
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -16,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/readback"
 )
 
 // Period is the time from one round of a band to the next.
@@ -23,11 +27,12 @@ const Period = 2500 * time.Millisecond
 
 // Config is what a Folder needs.
 type Config struct {
-	Catalog     catalog.Catalog
+	Catalog     catalog.Reader
 	Store       objstore.Store
 	Cluster     *cluster.Cluster
 	Topics      *topic.Registry
 	Schemas     Schemas
+	LayoutRoom  *LayoutRoom
 	MemoryBytes int64
 	Proposed    func(topic.ID) // is told of each table that has new proposals
 	Logger      *slog.Logger
@@ -38,10 +43,16 @@ type Config struct {
 type Folder struct {
 	Config
 	encoder *Encoder
+	checker *readback.Checker
 	layouts Layouts
 	began   time.Time
-	wishes  wishes
 
+	costlyMemory *semaphore.Weighted
+	entries      *semaphore.Weighted // that all rounds together may hold, beyond minRoundEntries of each lane
+	offenders    *offenders
+	speed        speedometer
+
+	setAsideNow              prometheus.Gauge
 	files, fileBytes, faults prometheus.Counter
 	rounds                   prometheus.Histogram
 }
@@ -49,10 +60,22 @@ type Folder struct {
 // New returns a Folder.
 func New(cfg Config) *Folder {
 	auto := promauto.With(cfg.Registerer)
+	checker := readback.New("fold", cfg.Store, cfg.Logger, cfg.Registerer)
+	named := &offenders{logger: cfg.Logger, named: map[offence]naming{}}
+	if cfg.Registerer != nil {
+		cfg.Registerer.MustRegister(named)
+	}
 	return &Folder{
+		costlyMemory: semaphore.NewWeighted(cfg.MemoryBytes / costlyShare),
+		entries:      semaphore.NewWeighted(cfg.MemoryBytes / entriesShare / entryBytes),
+		offenders:    named,
+		speed:        speedometer{usedCPU: processCPU},
+		setAsideNow:  auto.NewGauge(prometheus.GaugeOpts{Name: "tarn_fold_tables_aside", Help: "Tables that are folded apart from their band's others, because they are large or costly, counted once for each band."}),
+
+		checker:   checker,
 		Config:    cfg,
-		encoder:   NewEncoder(EncoderConfig{Store: cfg.Store, MemoryBytes: cfg.MemoryBytes, Registerer: cfg.Registerer}),
-		layouts:   Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Logger: cfg.Logger},
+		encoder:   NewEncoder(EncoderConfig{Store: cfg.Store, MemoryBytes: cfg.MemoryBytes, Checker: checker, Registerer: cfg.Registerer}),
+		layouts:   Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Room: cfg.LayoutRoom, Logger: cfg.Logger},
 		began:     time.Now(),
 		files:     auto.NewCounter(prometheus.CounterOpts{Name: "tarn_fold_files_total", Help: "Folded files that were uploaded."}),
 		fileBytes: auto.NewCounter(prometheus.CounterOpts{Name: "tarn_fold_file_bytes_total", Help: "Size of the folded files that were uploaded."}),
@@ -82,16 +105,24 @@ type Progress struct {
 // A band is what a Folder remembers of one between rounds. It only saves work.
 type band struct {
 	*Folder
-	id       index.Band
-	progress *Progress
-	paces    map[topic.ID]pace
-	marks    map[place]mark
-	known    map[topic.ID]*index.Table // only their IDs and layouts
+	id          index.Band
+	wanted      func() bool
+	progress    *Progress
+	paces       map[topic.ID]pace
+	measuredAt  time.Duration // by the clock: see noticeGrowth
+	marks       map[place]mark
+	known       map[topic.ID]*index.Table // only their IDs and layouts
+	slowLayouts slowLayouts
 	// quickBatches is how many the last round had, if it was quick. So many may start at once.
 	quickBatches int
+	// tables is how many the band had in the last round, and heldEntries what that took of Folder.entries.
+	tables      int
+	heldEntries int64
 
-	wishes    <-chan topic.ID // tables for which a union read waits
-	calmUntil time.Duration   // by the clock: until then, no round is added for them
+	// The shared loop has asides. Each of those has a band of its own, in which own is set.
+	asides        map[topic.ID]*aside
+	asidesRunning sync.WaitGroup
+	own           *aside
 }
 
 // A place is a table's share of a lane.
@@ -111,24 +142,33 @@ type mark struct {
 
 // Run folds a band until ctx ends. It asks wanted before each round, and returns at the first no.
 func (f *Folder) Run(ctx context.Context, id index.Band, wanted func() bool, progress *Progress) {
-	b := &band{Folder: f, id: id, progress: progress, paces: map[topic.ID]pace{}, marks: map[place]mark{}, known: map[topic.ID]*index.Table{}}
-	var stop func()
-	b.wishes, stop = f.wishes.listen(id)
-	defer stop()
-	for ctx.Err() == nil && wanted() {
-		for range len(b.wishes) {
-			b.makeDue(<-b.wishes)
-		}
+	b := f.newBand(id, wanted, progress)
+	defer b.asidesRunning.Wait()
+	b.run(ctx)
+}
+
+func (f *Folder) newBand(id index.Band, wanted func() bool, progress *Progress) *band {
+	return &band{
+		Folder: f, id: id, wanted: wanted, progress: progress,
+		paces: map[topic.ID]pace{}, marks: map[place]mark{}, known: map[topic.ID]*index.Table{}, asides: map[topic.ID]*aside{},
+	}
+}
+
+func (b *band) run(ctx context.Context) {
+	for ctx.Err() == nil && b.wanted() && !b.calm() {
+		b.tendAsides()
 		began := b.clock()
-		overdue := time.AfterFunc(Period, func() { progress.Behind.Store(true) })
+		overdue := time.AfterFunc(Period, func() { b.setBehind(true) })
 		more, err := b.round(ctx)
 		overdue.Stop()
-		if err != nil && ctx.Err() == nil {
-			f.Logger.Warn("cannot fold now; will try again", "band", id, "error", err)
+		// A topic may be deleted in the middle of a round. The next one leaves it out.
+		deleted := errors.Is(err, topic.ErrNotFound)
+		if err != nil && !deleted && ctx.Err() == nil {
+			b.Logger.Warn("cannot fold now; will try again", "band", b.id, "error", err)
 		}
-		progress.Behind.Store(more || b.clock()-began > Period)
+		b.setBehind(more || b.clock()-began > Period || b.asidesBehind())
 		if !more || err != nil {
-			b.rest(ctx, began.Truncate(Period)+Period)
+			_ = catalog.Sleep(ctx, began.Truncate(Period)+Period-b.clock()) // the loop sees if ctx has ended
 		}
 	}
 }
@@ -142,20 +182,30 @@ func (b *band) clock() time.Duration {
 
 func (b *band) round(ctx context.Context) (more bool, err error) {
 	began := time.Now()
+	defer b.releaseEntries()
 	tables, err := b.survey(ctx)
 	if err != nil {
 		return false, err
 	}
 	jobs, err := b.jobs(ctx, tables)
 	if len(jobs) > 0 {
-		err = b.fold(ctx, jobs)
+		b.limit(jobs)
+		more, err = b.fold(ctx, jobs)
+		b.review(ctx, jobs)
 		b.rounds.Observe(time.Since(began).Seconds())
 	}
 	if err != nil {
 		return false, err
 	}
+	if more {
+		return true, nil
+	}
 	for _, t := range tables {
-		if more = more || t.more; !t.more && !t.failed {
+		switch {
+		case !b.folds(t.ID): // it has just been set aside
+		case t.more:
+			more = true
+		case !t.failed:
 			b.paces[t.ID] = pace{t.dueAt, fillTime(t.sources)}
 		}
 	}
@@ -164,8 +214,13 @@ func (b *band) round(ctx context.Context) (more bool, err error) {
 
 // jobs settles the layout of each table that has something to fold.
 func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err error) {
-	for _, t := range tables {
+	var spent time.Duration
+	for _, t := range b.slowLayouts.inTurn(tables) {
 		if len(t.sources) == 0 {
+			continue
+		}
+		if spent > maxLayoutTime && b.slowLayouts.doubts(t) {
+			t.more = true
 			continue
 		}
 		if len(jobs) == 0 {
@@ -173,12 +228,14 @@ func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err erro
 				return nil, err
 			}
 		}
-		layout, err := b.layouts.Current(ctx, t.Topic, t.state)
+		began := time.Now()
+		grower, err := b.layouts.Current(ctx, t.Topic, t.state)
+		spent += b.slowLayouts.note(t, began)
 		if err != nil {
 			b.giveUp(ctx, t, err)
 			continue
 		}
-		jobs = append(jobs, &Job{Topic: t.ID, Layout: layout, Sources: t.sources})
+		jobs = append(jobs, &Job{Topic: t.ID, Grower: grower, Level: b.Cluster.Level(), Sources: t.sources})
 	}
 	return jobs, nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -20,7 +21,7 @@ type oneField string
 
 func (oneField) Sync(context.Context) error { return nil }
 
-func (f oneField) Evolve(_ string, l tablefile.Layout) (tablefile.Layout, error) {
+func (f oneField) Evolve(_ string, l tablefile.Layout, _ []*shred.Sighted) (tablefile.Layout, error) {
 	if !slices.ContainsFunc(l.Typed, func(c column.Column) bool { return c.Name == string(f) }) {
 		l.Version, l.Typed = l.Version+1, append(slices.Clip(l.Typed), column.Column{ID: column.FirstTypedID + len(l.Typed), Name: string(f)})
 	}
@@ -45,8 +46,9 @@ func TestRivalsThatSeeOtherSchemasCannotGiveAFieldIDTwoMeanings(t *testing.T) {
 	must(err)
 
 	for i, field := range []oneField{"city", "speed"} {
-		got, err := Layouts{Catalog: cat, Cluster: member, Topics: topics, Schemas: field}.Current(ctx, orders, seenByBoth)
+		grower, err := Layouts{Catalog: cat, Cluster: member, Topics: topics, Schemas: field}.Current(ctx, orders, seenByBoth)
 		must(err)
+		got := grower.Layout()
 		stored, err := index.ReadTable(ctx, cat, orders.ID)
 		must(err)
 		if got.Version != i+1 || stored.Layout.Version != i+1 || got.Typed[0].Name != "city" || got.Typed[i].Name != string(field) {

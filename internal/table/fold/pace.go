@@ -22,6 +22,11 @@ const (
 	// defaultLag of the table's lag.
 	roundEntries    = 512
 	maxRoundEntries = 2048
+	// After an outage every band wants that many at once. What they hold together is
+	// bounded by a share of the memory, and a band that finds none takes minRoundEntries.
+	minRoundEntries = 128
+	entriesShare    = 12
+	entryBytes      = 800 // in memory, with its place in a batch
 )
 
 // A pace is how a table's last round in a band went.

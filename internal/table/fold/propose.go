@@ -25,18 +25,19 @@ const (
 type outcome struct {
 	offers []index.Offer
 	faults []fault
+	bytes  int64 // of its blocks, decompressed
 	err    error
 }
 
 // fold works on as many batches at once as memory and speed allow, and proposes their
-// files in order.
-func (b *band) fold(ctx context.Context, jobs []*Job) error {
+// files in order. It reports whether it left some for the next round.
+func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()
 
-	batches := b.encoder.cut(jobs)
+	batches, more := b.cut(jobs)
 	outcomes := make([]chan outcome, len(batches))
 	for i := range outcomes {
 		outcomes[i] = make(chan outcome, 1)
@@ -50,7 +51,13 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 	wg.Go(func() {
 		for i, batch := range batches {
 			<-turns // every batch gives its turn back, even if ctx has ended
-			release, err := b.encoder.Reserve(ctx, min(batch.memory(), b.MemoryBytes-Lendable(b.MemoryBytes)))
+			batch = slices.DeleteFunc(slices.Clone(batch), func(p piece) bool { return p.job.costly() || p.job.large() })
+			if len(batch) == 0 {
+				outcomes[i] <- outcome{}
+				turns <- struct{}{}
+				continue
+			}
+			release, err := b.reserve(ctx, batch)
 			if err != nil {
 				outcomes[i] <- outcome{err: err}
 				return
@@ -68,19 +75,20 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 	})
 
 	var failure error
-	for i, next := range outcomes {
+	for _, next := range outcomes {
 		o := <-next
 		if ctx.Err() != nil {
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 		for _, f := range o.faults {
-			b.note(f)
+			if !errors.Is(f.err, ErrCostly) {
+				b.note(f)
+			}
 		}
 		if err := b.propose(ctx, o.offers); err != nil {
-			return err
+			return false, err
 		}
-		_, plain := batches[i].sizes()
-		b.progress.Bytes.Add(plain)
+		b.progress.Bytes.Add(o.bytes)
 		failure = cmp.Or(failure, o.err)
 	}
 	if time.Since(began) < quick {
@@ -90,18 +98,35 @@ func (b *band) fold(ctx context.Context, jobs []*Job) error {
 	for _, job := range jobs {
 		b.Proposed(job.Topic)
 	}
-	return failure
+	return more, failure
+}
+
+// cut divides a round's work. A costly table's small batches could be thousands,
+// so its round takes only as many as may wait for a commit.
+func (b *band) cut(jobs []*Job) (batches []batch, more bool) {
+	if !b.isCostly() {
+		return b.encoder.cut(jobs), false
+	}
+	batches = cut(jobs, costlyBatchBytes)
+	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
 }
 
 func (b *band) upload(ctx context.Context, batch batch) (o outcome) {
+	_, o.bytes = batch.sizes()
 	var files []*file
-	files, o.faults = b.encoder.encode(ctx, batch)
+	files, o.faults, o.err = b.encodeTimed(ctx, batch)
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, f := range files {
+		if f.info.OverBound > 0 {
+			b.offenders.keptWhole(b.Topics.Current().ByID(f.job.Topic), f.info.OverBound)
+		}
 		wg.Go(func() {
 			p := &index.Proposal{Band: b.id, Object: index.FileName(f.job.Topic, b.Cluster.NewName()), Info: f.info, Moves: f.moves}
-			err := b.Store.Put(ctx, p.Object, f.data)
+			var err error
+			if p.HasObject() {
+				err = b.checker.Put(ctx, p.Object, f.data, f.info)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -117,13 +142,21 @@ func (b *band) upload(ctx context.Context, batch batch) (o outcome) {
 	return o
 }
 
+func (b *band) encodeTimed(ctx context.Context, batch batch) ([]*file, []fault, error) {
+	fetched := b.encoder.fetch(ctx, batch)
+	if !b.isCostly() { // whose batches also wait for their turns
+		defer b.speed.begin()()
+	}
+	return b.encoder.encode(ctx, batch, fetched)
+}
+
 // propose offers the files that continue what was offered before. After an
 // unknown outcome the round ends, and the next finds out from the catalog.
 func (b *band) propose(ctx context.Context, offers []index.Offer) error {
 	offers = slices.DeleteFunc(offers, func(o index.Offer) bool {
 		return slices.ContainsFunc(o.Moves, func(m index.Move) bool { return m.From != b.marks[place{o.Topic, m.Lane}].after })
 	})
-	if err := index.Propose(ctx, b.Catalog, b.Cluster, b.Topics, offers); err != nil {
+	if err := index.Propose(ctx, b.Cluster, b.Topics, offers); err != nil {
 		return err
 	}
 	for _, o := range offers {
@@ -148,7 +181,7 @@ func (b *band) note(f fault) {
 	switch position := f.entry.Position; {
 	case m.stuck == position && (m.missing || !missing):
 		b.faults.Inc()
-		b.Logger.Error("cannot fold an entry; its table stays behind in this lane until it can be read",
+		b.Logger.Error("cannot fold an entry; its table stays behind in this lane until it can be read; run `tarn repair`",
 			"table", f.job.Topic, "lane", f.share.Lane, "position", position, "error", f.err)
 	case m.stuck == 0 || position <= m.stuck:
 		m.stuck, m.missing = position, missing

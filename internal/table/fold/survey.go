@@ -31,6 +31,7 @@ type table struct {
 
 // survey finds what there is to fold for the tables whose turn it is.
 func (b *band) survey(ctx context.Context) ([]*table, error) {
+	b.noticeGrowth(ctx)
 	tables, err := b.awake(ctx, b.due())
 	if len(tables) == 0 {
 		return nil, err
@@ -86,13 +87,15 @@ func (b *band) due() (tables []*table) {
 			if t == nil {
 				t = &table{Topic: tenant.Topic, dueAt: now}
 				byID[t.ID] = t
-				if p, known := b.paces[t.ID]; !known || p.due(t.Topic, len(set.All()), now) {
+				p, known := b.paces[t.ID]
+				if b.folds(t.ID) && (!known || p.due(t.Topic, len(set.All()), now)) {
 					tables = append(tables, t)
 				}
 			}
 			t.shares = append(t.shares, tenant.Share)
 		}
 	}
+	b.tables = len(byID)
 	return tables
 }
 
@@ -136,27 +139,56 @@ type reader struct {
 }
 
 // queries lets the readers of a lane share a query, unless one is so far behind
-// that the others would get nothing from it.
-func queries(readers []reader) (qs []lane.Query, served [][]reader) {
+// that the others would get nothing from it. No query asks for more than most entries.
+func queries(readers []reader, most int) (qs []lane.Query, served [][]reader) {
 	slices.SortFunc(readers, func(a, b reader) int {
 		return cmp.Or(cmp.Compare(a.share.Lane, b.share.Lane), cmp.Compare(a.clear, b.clear))
 	})
+	reach := lane.Position(min(most, roundEntries) / 2)
 	for _, r := range readers {
-		if n := len(qs); n == 0 || qs[n-1].Lane != r.share.Lane || r.clear > served[n-1][0].clear+roundEntries/2 {
+		if n := len(qs); n == 0 || qs[n-1].Lane != r.share.Lane || r.clear > served[n-1][0].clear+reach {
 			qs, served = append(qs, lane.Query{Lane: r.share.Lane, Folded: lane.FoldedTo(0, 0)}), append(served, nil)
 		}
 		q := &qs[len(qs)-1]
 		for _, slot := range r.share.Partitions() {
 			q.Folded[slot] = r.clear
 		}
-		q.Limit, served[len(qs)-1] = max(q.Limit, entryLimit(r.table.Topic)), append(served[len(qs)-1], r)
+		q.Limit = max(q.Limit, min(entryLimit(r.table.Topic), most))
+		served[len(qs)-1] = append(served[len(qs)-1], r)
 	}
 	return qs, served
 }
 
+// affordableQueries takes room for all that its queries could return. It never
+// waits for that, or bands that are on time would wait for those that are not.
+func (b *band) affordableQueries(readers []reader) (qs []lane.Query, served [][]reader) {
+	// A costly table's rounds are long, and it would keep the room from the others.
+	for most := maxRoundEntries; most > minRoundEntries && !b.isCostly(); most /= 2 {
+		qs, served = queries(readers, most)
+		var wanted int64
+		for _, q := range qs {
+			wanted += int64(max(0, q.Limit-minRoundEntries))
+		}
+		if b.entries.TryAcquire(wanted) {
+			b.heldEntries = wanted
+			return qs, served
+		}
+	}
+	return queries(readers, minRoundEntries)
+}
+
+// keepEntries gives back all of the round's room but n entries.
+func (b *band) keepEntries(n int64) {
+	n = min(n, b.heldEntries)
+	b.entries.Release(b.heldEntries - n)
+	b.heldEntries = n
+}
+
+func (b *band) releaseEntries() { b.keepEntries(0) }
+
 // readTails gives each table its sources, as of the revision of its state.
 func (b *band) readTails(ctx context.Context, at catalog.Revision, readers []reader) error {
-	qs, served := queries(readers)
+	qs, served := b.affordableQueries(readers)
 	if len(qs) == 0 {
 		return nil
 	}
@@ -167,6 +199,7 @@ func (b *band) readTails(ctx context.Context, at catalog.Revision, readers []rea
 	}
 	oneByOne := err != nil
 	horizons := map[*table]int64{}
+	var held int64
 	for i, q := range qs {
 		if oneByOne {
 			if tails, err = log.Tails(ctx, at, q); damaged(err) {
@@ -177,10 +210,13 @@ func (b *band) readTails(ctx context.Context, at catalog.Revision, readers []rea
 				return err
 			}
 		}
+		tail := cutTail(tails[min(i, len(tails)-1)], q.Limit)
+		held += int64(max(0, len(tail.Entries)-minRoundEntries))
 		for _, r := range served[i] {
-			b.take(r, tails[min(i, len(tails)-1)], horizons)
+			b.take(r, tail, horizons)
 		}
 	}
+	b.keepEntries(held)
 	for t, horizonMs := range horizons {
 		for i := range t.sources {
 			s := &t.sources[i]
@@ -188,6 +224,16 @@ func (b *band) readTails(ctx context.Context, at catalog.Revision, readers []rea
 		}
 	}
 	return nil
+}
+
+// cutTail keeps to a limit exactly. A tail ends where a spill does, which may be far beyond.
+func cutTail(tail lane.Tail, limit int) lane.Tail {
+	if len(tail.Entries) > limit {
+		tail.Entries = tail.Entries[:limit]
+		tail.Through = tail.Entries[limit-1].Position
+		tail.More = true
+	}
+	return tail
 }
 
 // take gives a reader its part of a tail. If the tail was cut short, the table's

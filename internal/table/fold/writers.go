@@ -29,21 +29,21 @@ type idleWriter struct {
 	bytes  int64
 }
 
-func (p *writerPool) take(job *Job) (*tablefile.Writer, error) {
+func (p *writerPool) take(id topic.ID, layout tablefile.Layout) (*tablefile.Writer, error) {
 	p.mu.Lock()
 	for i, w := range slices.Backward(p.idle) {
-		if w.topic == job.Topic && w.layout == job.Layout.Version {
+		if w.topic == id && w.layout == layout.Version {
 			p.remove(i)
 			p.mu.Unlock()
 			return w.Writer, nil
 		}
 	}
 	p.mu.Unlock()
-	return tablefile.NewWriter(job.Layout)
+	return tablefile.NewWriter(layout)
 }
 
-func (p *writerPool) put(job *Job, w *tablefile.Writer) {
-	idle := idleWriter{w, job.Topic, job.Layout.Version, w.Memory()}
+func (p *writerPool) put(id topic.ID, layoutVersion int, w *tablefile.Writer) {
+	idle := idleWriter{w, id, layoutVersion, w.Memory()}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.idle, p.bytes = append(p.idle, idle), p.bytes+idle.bytes; p.bytes > p.limitBytes; {

@@ -3,12 +3,12 @@ package live
 import (
 	"context"
 
-	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
 // A moment is one table at one revision of the catalog.
@@ -46,11 +46,11 @@ func (l *Loader) now(ctx context.Context, id topic.ID) (*moment, error) {
 }
 
 // layout returns one that has every schema registered before the call.
-func (l *Loader) layout(ctx context.Context, m *moment) (tablefile.Layout, error) {
+func (l *Loader) layout(ctx context.Context, t *topic.Topic, table *index.Table) (*fold.Grower, error) {
 	if err := l.layouts.Sync(ctx); err != nil {
-		return tablefile.Layout{}, err
+		return nil, err
 	}
-	return l.layouts.Current(ctx, m.topic, m.Table)
+	return l.layouts.Current(ctx, t, table)
 }
 
 // committed loads one table of the namespace "tables", one call at a time.
@@ -61,14 +61,22 @@ type committed struct {
 	state snapshot.State
 	last  Table
 	empty answer
+	held  *holding
 }
 
 func (c *committed) load(ctx context.Context) (Table, error) {
-	root, err := catalog.Get(ctx, c.cfg.Catalog, index.RootKey(c.id))
+	view, err := c.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(index.RootKey(c.id)), catalog.Key(topic.SentinelKey))
 	if err != nil {
 		return Table{}, err
 	}
-	decoded, err := index.DecodeRoot(root)
+	// A deleted topic's root stays for a while.
+	if err := c.cfg.Topics.SyncTo(ctx, view.First(1)); err != nil {
+		return Table{}, err
+	}
+	if c.cfg.Topics.Current().ByID(c.id) == nil {
+		return Table{}, topic.ErrNotFound
+	}
+	decoded, err := index.DecodeRoot(view.First(0))
 	if err != nil {
 		return Table{}, err
 	}
@@ -82,6 +90,7 @@ func (c *committed) load(ctx context.Context) (Table, error) {
 			return Table{}, err
 		}
 		c.state, c.last = state, Table{c.reader.Bucket.URL(state.Metadata), data}
+		c.held.set(int64(len(data)))
 	}
 	return c.last, nil
 }
@@ -93,10 +102,10 @@ func (c *committed) loadEmpty(ctx context.Context) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
-	layout, err := c.layout(ctx, m)
+	grower, err := c.layout(ctx, m.topic, m.Table)
 	if err != nil {
 		return Table{}, err
 	}
-	err = c.publish(ctx, &c.empty, m, contents{uuid: c.id, layout: layout})
+	err = c.publish(ctx, &c.empty, m, contents{uuid: c.id, layout: grower.Layout()})
 	return c.empty.Table, err
 }

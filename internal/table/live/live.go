@@ -3,9 +3,14 @@
 //
 // A union read is an ordinary Iceberg snapshot, made for the occasion, of the
 // committed files, the proposed files that continue them, and the rest of the
-// tail, which the broker folds itself. All three come from one revision of the
-// catalog, so they hold each acknowledged event exactly once. It needs no
-// compactor, but leaves a large tail to them if they are at work: see delegate.
+// tail, which brokers fold. All three come from one revision of the catalog, so
+// they hold each acknowledged event exactly once. It needs no compactor.
+//
+// The broker that is asked reads only where each lane's backlog begins and ends
+// (tail.go). It cuts that into parts, and hands them to idle brokers (helpers.go),
+// which read the entries, fold them and upload the files (worker.go). It answers
+// once the pieces that came back leave no offset out. So a helper that is dead, slow
+// or behind costs time only, and the largest tail grows with the cluster.
 //
 // Nothing in the catalog names what this package writes, so the sweep sentences
 // it as soon as it is below the horizon. An answer therefore names such an
@@ -14,32 +19,40 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"hash/maphash"
 	"log/slog"
-	"runtime"
-	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/fair"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/fold"
+	"github.com/tarnhq/tarn/internal/table/readback"
 )
 
 // ErrTooLarge means that a union read would have to fold more than it may.
 var ErrTooLarge = errors.New("the tail is too large for a union read; check that compactors are running, or query the namespace \"tables\"")
 
-var errOvertaken = errors.New("the load took so long that its files may be swept before a query has used them")
+// Both make a load begin again.
+var (
+	errOvertaken    = errors.New("the table or the sweep overtook the load")
+	errInconsistent = errors.New("the files of a tail do not fit together")
+)
 
 // Damaged reports whether a load failed for a reason that will not pass.
 func Damaged(err error) bool {
@@ -47,32 +60,34 @@ func Damaged(err error) bool {
 }
 
 const (
-	// DefaultMaxTailBytes is a few seconds' work for the cores that a load may use.
-	DefaultMaxTailBytes = 2 << 30
-
-	maxBuilds = 4   // tables whose tail is read and folded at once
-	maxTables = 128 // whose last answers are remembered
-	// maxAttempts allows for the sweep overtaking a load.
-	maxAttempts = 3
+	// indexCacheBytes holds the heads of the tables that have holes.
+	indexCacheBytes = 16 << 20
+	// maxAttempts allows for the table and the sweep overtaking a load. Each keeps the last one's work.
+	maxAttempts = 5
+	// maxSurveyGets bounds the spills that all loads read at once to find where their tails begin.
+	maxSurveyGets = 96
+	// failureLogGap is the least time between two log lines about other brokers.
+	failureLogGap = 10 * time.Second
 )
 
 // Config is what a Loader needs.
 type Config struct {
-	Catalog catalog.Catalog
-	Store   objstore.Store
-	Bucket  string
-	Cluster *cluster.Cluster
-	Topics  *topic.Registry
-	Schemas fold.Schemas
+	Catalog    catalog.Reader
+	Store      objstore.Store
+	Bucket     string
+	Cluster    *cluster.Cluster
+	Topics     *topic.Registry
+	Schemas    fold.Schemas
+	LayoutRoom *fold.LayoutRoom
 
-	// MemoryBytes bounds all folding by the Loader.
+	// MemoryBytes bounds all that the Loader holds, for its own loads and for other brokers'.
 	MemoryBytes int64
-	// MaxTailBytes bounds the uncompressed blocks that one load folds. Zero
-	// means DefaultMaxTailBytes.
-	MaxTailBytes int64
-	// DelegateBytes is the size from which a tail is left to the compactors. Zero
-	// means one that suits this machine's cores.
+	// DelegateBytes is the size up to which a band's tail is folded in one part. Zero takes the default.
 	DelegateBytes int64
+	// Helpers returns the brokers that may fold parts now. If it is nil, this one folds all.
+	Helpers func() []Helper
+	// Call hands a request to a Helper's Loader.Help.
+	Call func(ctx context.Context, address string, request []byte) ([]byte, error)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -86,101 +101,140 @@ type Table struct {
 
 // A Loader loads the tables of all topics.
 type Loader struct {
-	cfg     Config
-	reader  snapshot.Reader
-	log     lane.Log
-	layouts fold.Layouts
-	encoder *fold.Encoder
-	builds  chan struct{}
+	cfg       Config
+	reader    snapshot.Reader
+	index     *index.Reader
+	log       lane.Log
+	surveyLog lane.Log
+	layouts   fold.Layouts
+	checker   *readback.Checker
 
-	mu    sync.Mutex
-	views *lru.Cache[topic.ID, *views]
+	loads        *fair.Slots
+	shelf        *shelf
+	roster       roster
+	small, large queue
 
-	seconds *prometheus.HistogramVec
-	rows    *prometheus.CounterVec
+	offenders       *fair.Offenders
+	failureLog      rate.Sometimes
+	seconds         *prometheus.HistogramVec
+	rows, parts     *prometheus.CounterVec
+	builds, folding prometheus.Gauge
 }
 
 // views shares work among the loads of one table. Joining a load that is under
 // way could miss an event, so those who arrive meanwhile share the next.
 type views struct {
 	committed, union *catalog.Fresh[Table]
+	callers          *callers // of union
+
+	// These belong to the shelf.
+	users     int
+	bytes     int64
+	forgotten bool
 }
 
 // New returns a Loader.
 func New(cfg Config) *Loader {
-	if cfg.MaxTailBytes == 0 {
-		cfg.MaxTailBytes = DefaultMaxTailBytes
-	}
-	cores := max(1, runtime.GOMAXPROCS(0)/2) // half are always left to producers and consumers
-	if cfg.DelegateBytes == 0 {
-		cfg.DelegateBytes = delegateBytesPerCore * int64(min(cores, maxDelegateCores))
-	}
-	metrics := promauto.With(cfg.Registerer)
+	cfg.DelegateBytes = cmp.Or(cfg.DelegateBytes, defaultPartBytes)
 	l := &Loader{
-		cfg:     cfg,
-		reader:  snapshot.Reader{Store: cfg.Store, Bucket: iceberg.Bucket(cfg.Bucket)},
-		log:     lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
-		layouts: fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Logger: cfg.Logger},
-		encoder: fold.NewEncoder(fold.EncoderConfig{Store: cfg.Store, MemoryBytes: cfg.MemoryBytes, Cores: cores}),
-		builds:  make(chan struct{}, maxBuilds),
-		seconds: metrics.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "tarn_live_load_seconds", Help: "Time to load a table.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
-		}, []string{"namespace", "outcome"}),
-		rows: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: "tarn_live_tail_rows_total", Help: "Rows in the tails of union reads, by where their files came from.",
-		}, []string{"source"}),
+		cfg:       cfg,
+		reader:    snapshot.NewReader(cfg.Store, cfg.Bucket),
+		index:     index.NewReader(cfg.Store, indexCacheBytes),
+		log:       lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
+		surveyLog: lane.Log{Catalog: cfg.Catalog, Store: narrowStore{cfg.Store, semaphore.NewWeighted(maxSurveyGets)}},
+		layouts:   fold.Layouts{Catalog: cfg.Catalog, Cluster: cfg.Cluster, Topics: cfg.Topics, Schemas: cfg.Schemas, Room: cfg.LayoutRoom, Logger: cfg.Logger},
+		checker:   readback.New("live", cfg.Store, cfg.Logger, cfg.Registerer),
+
+		loads:      fair.NewSlots(maxLoads, maxWaitingLoads),
+		shelf:      newShelf(cfg.MemoryBytes / viewsShare),
+		roster:     roster{seed: maphash.MakeSeed(), running: map[string]int{}, resting: map[string]time.Time{}},
+		failureLog: rate.Sometimes{Interval: failureLogGap},
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tarn_live_builds", Help: "Tails that are being built."},
-		func() float64 { return float64(len(l.builds)) })
+	l.small, l.large = newQueues(&cfg, l.checker)
+	l.addMetrics()
+	return l
+}
+
+func (l *Loader) addMetrics() {
+	metrics := promauto.With(l.cfg.Registerer)
+	l.seconds = metrics.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tarn_live_load_seconds", Help: "Time to load a table.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
+	}, []string{"namespace", "outcome"})
 	l.seconds.WithLabelValues("live", "failed")
 	l.seconds.WithLabelValues("live", "too_large")
-	l.views, _ = lru.New[topic.ID, *views](maxTables) // fails only for a size of zero
-	return l
+	l.rows = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "tarn_live_tail_rows_total", Help: "Rows in the tails of union reads, by where their files came from.",
+	}, []string{"source"})
+	l.parts = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "tarn_live_parts_total", Help: "Parts of this broker's union reads that it kept or sent to another, and those that then failed there or were overdue.",
+	}, []string{"outcome"})
+	l.builds = metrics.NewGauge(prometheus.GaugeOpts{Name: "tarn_live_builds", Help: "Tails that are being built."})
+	l.folding = metrics.NewGauge(prometheus.GaugeOpts{Name: "tarn_live_folding_parts", Help: "Parts of any broker's union reads that this one is folding."})
+	l.offenders = fair.NewOffenders(prometheus.CounterOpts{
+		Name: "tarn_live_refused_loads_total", Help: "Union reads that were refused because their user had too many at once. It names the last 32 such users.",
+	}, "refusing union reads of a user who has too many at once", l.cfg.Logger, l.cfg.Registerer)
 }
 
 // Committed returns a topic's table as of its last commit.
 func (l *Loader) Committed(ctx context.Context, id topic.ID) (Table, error) {
-	return l.load(ctx, "tables", l.viewsOf(id).committed)
+	v := l.open(id)
+	defer l.shelf.close(v)
+	start := time.Now()
+	table, err := v.committed.Get(ctx)
+	l.observe("tables", start, err)
+	return table, err
 }
 
 // Union returns a table with every event of the topic that was acknowledged
-// before the call.
+// before the call. See ForUser.
 func (l *Loader) Union(ctx context.Context, id topic.ID) (Table, error) {
-	return l.load(ctx, "live", l.viewsOf(id).union)
+	start := time.Now()
+	user, err := l.admit(ctx)
+	if err != nil {
+		return Table{}, err
+	}
+	defer l.loads.Leave(user)
+	v := l.open(id)
+	defer l.shelf.close(v)
+	v.callers.add(user, 1)
+	defer v.callers.add(user, -1)
+
+	table, err := v.union.Get(ctx)
+	l.observe("live", start, err)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("the tail is not folded yet; try again, which goes on from here, and check that compactors are running: %w", err)
+	}
+	return table, err
 }
 
-func (l *Loader) load(ctx context.Context, namespace string, view *catalog.Fresh[Table]) (Table, error) {
-	start, outcome := time.Now(), "ok"
-	table, err := view.Get(ctx)
+func (l *Loader) observe(namespace string, start time.Time, err error) {
+	outcome := "ok"
 	if errors.Is(err, ErrTooLarge) {
 		outcome = "too_large"
 	} else if err != nil {
 		outcome = "failed"
 	}
 	l.seconds.WithLabelValues(namespace, outcome).Observe(time.Since(start).Seconds())
-	return table, err
 }
 
-func (l *Loader) viewsOf(id topic.ID) *views {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	v, ok := l.views.Get(id)
-	if !ok {
-		v = &views{
-			committed: catalog.NewFresh(retrying((&committed{Loader: l, id: id}).load)),
-			union:     catalog.NewFresh(retrying((&union{Loader: l, id: id}).load)),
-		}
-		l.views.Add(id, v)
-	}
-	return v
+func (l *Loader) open(id topic.ID) *views {
+	return l.shelf.open(id, func(v *views) {
+		c := &committed{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
+		u := &union{Loader: l, id: id, held: &holding{shelf: l.shelf, of: v}}
+		v.committed = catalog.NewFresh(retrying(c.load))
+		v.union = catalog.NewFresh(retrying(u.load))
+		v.callers = &u.callers
+	})
 }
 
 // retrying starts a load again if what it read of the catalog went out of date.
 func retrying(load func(context.Context) (Table, error)) func(context.Context) (Table, error) {
 	return func(ctx context.Context) (table Table, err error) {
+		ctx = objstore.Foreground(ctx)
 		for range maxAttempts {
 			table, err = load(ctx)
-			if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, catalog.ErrCompacted) && !errors.Is(err, errOvertaken) {
+			gone := errors.Is(err, objstore.ErrNotFound) || errors.Is(err, catalog.ErrCompacted)
+			if !gone && !errors.Is(err, errOvertaken) && !errors.Is(err, errInconsistent) {
 				break
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,11 +15,13 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/sweep"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 const graceTicks = 5
@@ -31,14 +34,14 @@ type broker struct {
 	sweeper *sweep.Sweeper
 }
 
-func newBroker(t *testing.T, maxTailBytes int64) *broker {
+func newBroker(t *testing.T) *broker {
 	w := tabletest.New(t, graceTicks*time.Second)
 	store := objstore.NewFaulty(w.Store, 1)
 	return &broker{
 		World: w, t: t, store: store,
 		Loader: live.New(live.Config{
 			Catalog: w.Catalog, Store: store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Topics: w.Topics,
-			MemoryBytes: 64 << 20, MaxTailBytes: maxTailBytes, Logger: w.Logger,
+			MemoryBytes: 64 << 20, Logger: w.Logger,
 		}),
 		sweeper: sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Grace: w.Grace, Logger: w.Logger}),
 	}
@@ -70,7 +73,10 @@ func TestEveryAnswerIsExactAndLastsTheGracePeriod(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			b, random := newBroker(t, 0), rand.New(rand.NewPCG(seed, 0))
+			b, random := newBroker(t), rand.New(rand.NewPCG(seed, 0))
+			if seed%2 == 1 {
+				b.addHelpers(2)
+			}
 			topics := []*topic.Topic{b.Create("a", 3), b.Create("b", 4), b.Create("c", 45)} // a and b share a lane
 			type given struct {
 				live.Table
@@ -110,7 +116,7 @@ func TestEveryAnswerIsExactAndLastsTheGracePeriod(t *testing.T) {
 }
 
 func TestOnlyWhatNobodyHasFoldedIsRead(t *testing.T) {
-	b := newBroker(t, 0)
+	b := newBroker(t)
 	x := b.Create("x", 2)
 	var read []string
 	b.onSegmentGet(func(name string) { read = append(read, name) })
@@ -131,7 +137,7 @@ func TestOnlyWhatNobodyHasFoldedIsRead(t *testing.T) {
 }
 
 func TestWhatTheSweepMayHaveSentencedIsNotUsedAgain(t *testing.T) {
-	b := newBroker(t, 0)
+	b := newBroker(t)
 	x := b.Create("x", 2)
 	b.Produce(x)
 	b.expect(x, 1)
@@ -152,7 +158,7 @@ func TestWhatTheSweepMayHaveSentencedIsNotUsedAgain(t *testing.T) {
 
 func TestLoadsShareABuildOnlyIfItBeganAfterThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBroker(t, 0)
+		b := newBroker(t)
 		x := b.Create("x", 2)
 		b.Produce(x)
 		var gets atomic.Int32
@@ -181,7 +187,7 @@ func TestLoadsShareABuildOnlyIfItBeganAfterThem(t *testing.T) {
 }
 
 func TestLoadStartsAgainIfItsSegmentIsFoldedAndSwept(t *testing.T) {
-	b := newBroker(t, 0)
+	b := newBroker(t)
 	x := b.Create("x", 2)
 	b.Produce(x)
 	b.onSegmentGet(func(string) { b.Propose(x); b.Commit(x); b.Pass(1); b.sweep() })
@@ -192,7 +198,7 @@ func TestLoadStartsAgainIfItsSegmentIsFoldedAndSwept(t *testing.T) {
 }
 
 func TestLoadThatWasPausedDoesNotNameWhatWasSweptMeanwhile(t *testing.T) {
-	b := newBroker(t, 0)
+	b := newBroker(t)
 	x := b.Create("x", 2)
 	b.Produce(x)
 	b.expect(x, 1)
@@ -208,7 +214,7 @@ func TestLoadThatWasPausedDoesNotNameWhatWasSweptMeanwhile(t *testing.T) {
 }
 
 func TestMissingSegmentIsAnErrorThatNamesIt(t *testing.T) {
-	b := newBroker(t, 0)
+	b := newBroker(t)
 	x := b.Create("x", 2)
 	b.Produce(x)
 	lost := b.Produce(x)
@@ -218,21 +224,48 @@ func TestMissingSegmentIsAnErrorThatNamesIt(t *testing.T) {
 	}
 }
 
-func TestTailThatIsTooLargeIsRefusedUntilItIsFolded(t *testing.T) {
-	b := newBroker(t, 1000)
+func TestTailWhoseFilesDoNotFitInMemoryIsRefusedUntilItIsFolded(t *testing.T) {
+	b := newBroker(t)
+	b.Loader = live.New(live.Config{
+		Catalog: b.Catalog, Store: b.store, Bucket: tabletest.Bucket, Cluster: b.Cluster, Topics: b.Topics,
+		MemoryBytes: 256 << 10, DelegateBytes: 1, Logger: b.Logger,
+	})
+	b.Padding = 20 << 10
 	x := b.Create("x", 2)
-	for range 10 {
+	const events = 40
+	for range events {
 		b.Produce(x)
 	}
-	if _, err := b.Union(t.Context(), x.ID); !errors.Is(err, live.ErrTooLarge) {
-		t.Fatalf("got %v", err)
+	for range 2 {
+		if _, err := b.Union(t.Context(), x.ID); !errors.Is(err, live.ErrTooLarge) {
+			t.Fatalf("got %v", err)
+		}
+		b.onSegmentGet(func(string) { t.Error("the same tail is folded again, to be refused again") })
 	}
+	b.store.SetHook(nil)
 	b.Propose(x)
-	b.expect(x, 10)
+	b.expect(x, events)
+}
+
+// A healthy table with a long table.lag.ms has such a tail.
+func TestTailOfManyEntriesIsNotRefused(t *testing.T) {
+	tier.Slow(t)
+	b := newBroker(t)
+	x := b.Create("x", 100*lane.Slots)
+	const events = 1010
+	for i := range events {
+		b.Produce(x)
+		for _, share := range x.Shares() {
+			if i%256 == 255 {
+				b.Checkpoint(share.Lane)
+			}
+		}
+	}
+	b.expect(x, events)
 }
 
 func TestTailLongerThanOneReadIsWhole(t *testing.T) {
-	b := newBroker(t, 0)
+	b := newBroker(t)
 	x := b.Create("x", 1)
 	const entries = 25_100
 	for range entries {
@@ -242,7 +275,7 @@ func TestTailLongerThanOneReadIsWhole(t *testing.T) {
 }
 
 func TestNamespacesAreTwoTablesThatKeepTheirIdentity(t *testing.T) {
-	b := newBroker(t, 0)
+	b := newBroker(t)
 	x := b.Create("x", 2)
 	uuids := map[string]bool{}
 	for events := range 2 {
@@ -270,4 +303,30 @@ func TestNamespacesAreTwoTablesThatKeepTheirIdentity(t *testing.T) {
 	if _, err := b.Union(t.Context(), x.ID); !errors.Is(err, topic.ErrNotFound) {
 		t.Errorf("a deleted topic gives %v", err)
 	}
+}
+
+func TestDamagedListIsAnErrorAndNeverPartOfAnAnswer(t *testing.T) {
+	b := newBroker(t)
+	x := b.Create("x", 2)
+	b.Produce(x)
+	b.Propose(x)
+	b.Commit(x)
+	list := b.Table(x).Root.Iceberg.List
+	whole, err := b.Store.Get(t.Context(), list, objstore.Whole)
+	b.Must(err)
+	overwrite := func(data []byte) {
+		b.Must(b.Store.Delete(t.Context(), list))
+		b.Must(b.Store.Put(t.Context(), list, data))
+	}
+	const recordBytes = 120 // and the marker, which end the file
+	for at := len(whole) - recordBytes; at < len(whole); at++ {
+		flipped := slices.Clone(whole)
+		flipped[at] ^= 1
+		overwrite(flipped)
+		if _, err := b.Union(t.Context(), x.ID); !live.Damaged(err) || !strings.Contains(err.Error(), list) {
+			t.Fatalf("byte %d: got %v", at, err)
+		}
+	}
+	overwrite(whole)
+	b.expect(x, 1)
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -27,15 +28,20 @@ func folder(id topic.ID) string { return snapshot.Folder(id) + "live/" }
 // contents is what an answer says.
 type contents struct {
 	uuid      uuid.UUID
+	level     level.Level
 	layout    tablefile.Layout
 	base      snapshot.State
 	manifests []iceberg.Manifest // base's
 	tail      []iceberg.DataFile
+	ranges    iceberg.Ranges   // of both, if they have holes
+	backfill  iceberg.Backfill // of both
 }
 
 func (c *contents) equal(other *contents) bool {
-	return c.uuid == other.uuid && c.layout.Version == other.layout.Version && c.base.List == other.base.List &&
-		slices.EqualFunc(c.tail, other.tail, func(a, b iceberg.DataFile) bool { return a.Object == b.Object })
+	sameSchema := c.level == other.level && c.layout.Version == other.layout.Version && c.base.SchemaID == other.base.SchemaID
+	sameSchema = sameSchema && c.backfill == other.backfill
+	sameTail := slices.EqualFunc(c.tail, other.tail, func(a, b iceberg.DataFile) bool { return a.Object == b.Object })
+	return c.uuid == other.uuid && sameSchema && c.base.List == other.base.List && sameTail && slices.Equal(c.ranges, other.ranges)
 }
 
 // An answer is contents that have been published.
@@ -48,15 +54,17 @@ type answer struct {
 // publish makes last an answer with the given contents, unless it is one that
 // may still be used. Anything new gets new paths, since engines cache by path.
 func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c contents) error {
+	c.level = l.cfg.Cluster.Level()
 	if last.contents.equal(&c) && last.generation >= m.fence.Horizon {
 		return nil
 	}
 	next := answer{contents: c, generation: l.cfg.Cluster.Generation()}
 	name, bucket, uploads := l.cfg.Cluster.NewName(), l.reader.Bucket, map[string][]byte{}
-	schema := iceberg.Schema{ID: c.layout.Version, Columns: c.layout.Columns()}
+	schema := c.base.Schema(c.level, c.layout, c.tail...)
+	schema.Backfill = c.backfill
 	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: backdatedMs}
 	metadata.SetSchema(schema)
-	if len(c.manifests)+len(c.tail) > 0 {
+	if len(c.manifests)+len(c.tail)+len(c.ranges) > 0 {
 		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, folder(m.ID)+name, uploads)}
 	}
 	object := folder(m.ID) + iceberg.MetadataName(c.base.Sequence+1, name)
@@ -92,6 +100,7 @@ func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem s
 		data, tail := bucket.EncodeManifest(iceberg.Manifest{Object: stem + "-tail.avro", SnapshotID: s.ID, Sequence: s.Sequence}, schema, entries)
 		uploads[tail.Object], manifests = data, append([]iceberg.Manifest{tail}, manifests...)
 	}
+	snapshot.NameRanges(&s, bucket, list, c.ranges, uploads)
 	uploads[list] = bucket.EncodeList(&s, manifests)
 	return s
 }

@@ -1,129 +1,168 @@
 package live
 
 import (
+	"cmp"
 	"context"
-	"math"
+	"fmt"
 	"slices"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
 const (
-	// maxEntries bounds the entries that one load holds, at some 600 bytes each.
-	maxEntries = 100_000
-	// minPageEntries is the least that a load asks of a lane at once.
-	minPageEntries = 32
+	// defaultPartBytes of events take a core less time than one request to the store
+	// takes. Smaller parts would add files and requests, and gain little.
+	defaultPartBytes = 12 << 20
+	// maxPartBytes keeps short the time for which a broker that has stopped can hold up a load.
+	maxPartBytes = 96 << 20
+	// maxPartEntries bounds a part's requests, where its entries are tiny.
+	maxPartEntries = index.BandLanes * pageEntries / 2
+	// maxSmallEntries is the most that a tail may have and count as small.
+	maxSmallEntries = maxPartEntries / 2
+
 	// maxPieces bounds the small files that frequent loads pile up while no
-	// compactor runs. Past it, the tail is folded afresh.
+	// compactor runs. Past it, they are folded afresh.
 	maxPieces = 2048
-	// maxParallelBands bounds the bands that one load folds at once.
-	maxParallelBands = 32
+	// maxExcess bounds what a load spends on events that are far more work than their
+	// bytes, beyond a column entry for each byte. It is a few seconds of one core.
+	maxExcess = 512 << 20
 )
 
-// A piece is some of the tail as this broker folded it: for one band, since
-// compactors overtake the tail band by band.
-type piece struct {
-	moves      []index.Move
-	files      []iceberg.DataFile
-	generation cluster.Generation // none of the files' is older
-	oldestMs   int64              // when its first entry was committed
+// A tail is what a table lacks at one moment.
+type tail struct {
+	*moment
+	proposed []*index.Proposal
+	// backlogs is what lies beyond those, in the order of the lanes that have any.
+	backlogs []lane.Backlog
 }
 
-// extend moves covered past p, if p begins exactly there.
-func (p *piece) extend(covered map[lane.ID]lane.Position) bool {
-	if slices.ContainsFunc(p.moves, func(m index.Move) bool { return m.From != covered[m.Lane] }) {
-		return false
+// survey reads only the two ends of each lane's backlog, so what it holds does not grow with the tail.
+func (l *Loader) survey(ctx context.Context, m *moment) (*tail, error) {
+	frontier := m.Frontier()
+	var queries []lane.Query
+	for _, share := range m.topic.Shares() {
+		queries = append(queries, lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), frontier.Folded(share.Lane))})
 	}
-	for _, m := range p.moves {
-		covered[m.Lane] = m.To
+	backlogs, err := l.surveyLog.Backlogs(ctx, m.revision, queries...)
+	if err != nil {
+		return nil, fmt.Errorf("topic %s: %w", m.topic.Name, err)
 	}
-	return true
+	backlogs = slices.DeleteFunc(backlogs, func(b lane.Backlog) bool { return b.Offsets() == 0 })
+	return &tail{moment: m, proposed: frontier.Pending, backlogs: backlogs}, nil
 }
 
-// readTail returns, for each share that has any, the entries beyond covered.
-func (l *Loader) readTail(ctx context.Context, at catalog.Revision, shares []topic.Share, covered map[lane.ID]lane.Position) ([]fold.Source, error) {
-	type cursor struct {
-		source  *fold.Source
-		through lane.Position
-	}
-	sources, open := make([]fold.Source, len(shares)), make([]cursor, len(shares))
-	for i, share := range shares {
-		sources[i] = fold.Source{Share: share, After: covered[share.Lane]}
-		open[i] = cursor{&sources[i], sources[i].After}
-	}
-	var entries, bytes int64
-	for len(open) > 0 {
-		queries := make([]lane.Query, len(open))
-		for i, c := range open {
-			share := c.source.Share
-			queries[i] = lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), c.through), Limit: max(minPageEntries, maxEntries/4/len(open))}
-		}
-		tails, err := l.log.Tails(ctx, at, queries...)
-		if err != nil {
-			return nil, err
-		}
-		var more []cursor
-		for i, tail := range tails {
-			source := open[i].source
-			source.Entries = append(source.Entries, tail.Entries...)
-			for _, e := range tail.Entries {
-				entries, bytes = entries+1, bytes+int64(e.BlockBytes)
-			}
-			if tail.More {
-				more = append(more, cursor{source, tail.Through})
-			}
-		}
-		if open = more; entries > maxEntries || bytes > l.cfg.MaxTailBytes {
-			return nil, ErrTooLarge
-		}
-	}
-	return slices.DeleteFunc(sources, func(s fold.Source) bool { return len(s.Entries) == 0 }), nil
+// whole returns a backlog as a span.
+func whole(b lane.Backlog) span {
+	return span{Lane: b.Last.Lane, From: b.First.Position - 1, To: b.Last.Position, Begin: b.First.Begin(b.Slots), End: b.Last.End(b.Slots)}
 }
 
-// foldTail turns sources into uploaded files. With an error it still returns
-// the pieces that are whole.
-func (l *Loader) foldTail(ctx context.Context, id topic.ID, layout tablefile.Layout, sources []fold.Source) ([]*piece, error) {
-	var bands [][]fold.Source
-	for i, s := range sources {
-		if i == 0 || index.BandOf(s.Share.Lane) != index.BandOf(sources[i-1].Share.Lane) {
-			bands = append(bands, nil)
+// usable returns those of pieces that may be in t's answer: the sweep has not
+// reached them, and neither the table nor its proposals have any of their offsets.
+func (t *tail) usable(pieces []*piece) []*piece {
+	owed := map[lane.ID]span{}
+	for _, b := range t.backlogs {
+		owed[b.Last.Lane] = whole(b)
+	}
+	tooMany := len(pieces) > maxPieces
+	return slices.DeleteFunc(pieces, func(p *piece) bool {
+		overtaken := slices.ContainsFunc(p.Spans, func(s span) bool { return s.Begin < owed[s.Lane].Begin || s.End > owed[s.Lane].End })
+		const tinyBytes = 256 << 10
+		return overtaken || p.generation() < t.fence.Horizon || tooMany && p.storedBytes() < tinyBytes
+	})
+}
+
+// A gap is a span that no piece has, with guesses at its size.
+type gap struct {
+	span
+	bytes, entries int64
+	// rank is zero for a gap at its lane's end, and counts the others from 1.
+	rank int
+}
+
+// gaps returns what pieces leave of t's backlogs. If that is nothing, they hold each
+// of its offsets exactly once. This is the check on which every answer rests.
+func (t *tail) gaps(pieces []*piece) (gaps []gap, _ error) {
+	spans := map[lane.ID][]span{}
+	for _, p := range pieces {
+		for _, s := range p.Spans {
+			spans[s.Lane] = append(spans[s.Lane], s)
 		}
-		bands[len(bands)-1] = append(bands[len(bands)-1], s)
 	}
-	pieces := make([]*piece, len(bands))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelBands)
-	for i, sources := range bands {
-		group.Go(func() error {
-			p := &piece{generation: l.cfg.Cluster.Generation(), oldestMs: math.MaxInt64}
-			for _, s := range sources {
-				p.oldestMs = min(p.oldestMs, s.Entries[0].TimeMs)
-				p.moves = append(p.moves, index.Move{Lane: s.Share.Lane, From: s.After, To: s.Entries[len(s.Entries)-1].Position})
+	for _, b := range t.backlogs {
+		all := whole(b)
+		covered := spans[all.Lane]
+		delete(spans, all.Lane)
+		slices.SortFunc(covered, func(x, y span) int { return cmp.Compare(x.Begin, y.Begin) })
+		// Empty spans stand for what is before the backlog, and after it.
+		last := span{To: all.From, End: all.Begin}
+		for i, next := range append(covered, span{From: all.To, Begin: all.End}) {
+			if next.Begin < last.End || next.Begin > last.End && next.From <= last.To {
+				return nil, fmt.Errorf("%w: in lane %d, near entry %d", errInconsistent, all.Lane, last.To)
 			}
-			var mu sync.Mutex
-			err := l.encoder.Fold(ctx, fold.Job{Topic: id, Layout: layout, Sources: sources}, func(data []byte, info tablefile.Info) error {
-				file := index.Proposal{Object: folder(id) + l.cfg.Cluster.NewName() + ".parquet", Info: info}
-				mu.Lock()
-				p.files = append(p.files, file.DataFile())
-				mu.Unlock()
-				return l.cfg.Store.Put(ctx, file.Object, data)
-			})
-			if err == nil {
-				pieces[i] = p
+			if next.Begin > last.End {
+				g := gap{span: span{Lane: all.Lane, From: last.To, To: next.From}, rank: (i + 1) % (len(covered) + 1)}
+				g.bytes = int64(float64(b.Bytes()) * float64(next.Begin-last.End) / float64(b.Offsets()))
+				g.entries = min(next.Begin-last.End, int64(g.To-g.From))
+				gaps = append(gaps, g)
 			}
-			return err
-		})
+			last = next
+		}
 	}
-	err := group.Wait()
-	return slices.DeleteFunc(pieces, func(p *piece) bool { return p == nil }), err
+	if len(spans) > 0 {
+		return nil, fmt.Errorf("%w: in a lane that has no backlog", errInconsistent)
+	}
+	return gaps, nil
+}
+
+// cutParts divides gaps into about so many parts, but none far below minBytes or
+// above maxPartBytes. It sets only their spans, sizes and bounds.
+//
+// It cuts a band across time, as fold does, so that one request reads many lanes' blocks.
+func cutParts(gaps []gap, wanted int, minBytes int64) (parts []*part) {
+	var bytes, entries int64
+	for _, g := range gaps {
+		bytes += g.bytes
+		entries += g.entries
+	}
+	partBytes := max(minBytes, min(bytes/int64(wanted), maxPartBytes))
+
+	// A file cannot have two gaps of one lane, so those of each rank are apart.
+	byBandAndRank := func(x, y gap) int {
+		return cmp.Or(cmp.Compare(index.BandOf(x.Lane), index.BandOf(y.Lane)), cmp.Compare(x.rank, y.rank))
+	}
+	slices.SortStableFunc(gaps, byBandAndRank)
+	for start, end := 0, 1; end <= len(gaps); end++ {
+		if end == len(gaps) || byBandAndRank(gaps[start], gaps[end]) != 0 {
+			parts = append(parts, slice(gaps[start:end], partBytes)...)
+			start = end
+		}
+	}
+	for _, p := range parts {
+		p.Small = bytes <= defaultPartBytes && entries <= maxSmallEntries
+		p.MaxExcess = min(maxExcess/int64(len(parts))+p.bytes+1, maxExcess)
+	}
+	return parts
+}
+
+// slice cuts gaps, each of another lane, into equal parts.
+func slice(gaps []gap, partBytes int64) (parts []*part) {
+	var bytes, entries, longest int64
+	for _, g := range gaps {
+		bytes += g.bytes
+		entries += g.entries
+		longest = max(longest, g.entries)
+	}
+	n := min(1+max(bytes/partBytes, entries/maxPartEntries), longest)
+	for i := range lane.Position(n) {
+		p := &part{bytes: bytes / n, entries: entries / n}
+		for _, g := range gaps {
+			at := func(i lane.Position) lane.Position { return g.From + (g.To-g.From)*i/lane.Position(n) }
+			if at(i) < at(i+1) {
+				p.Spans = append(p.Spans, span{Lane: g.Lane, From: at(i), To: at(i + 1)})
+			}
+		}
+		parts = append(parts, p)
+	}
+	return parts
 }

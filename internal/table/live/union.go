@@ -1,17 +1,19 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
@@ -21,49 +23,238 @@ type union struct {
 	*Loader
 	id topic.ID
 
-	pieces    []*piece // oldest first
-	list      string   // the committed manifest list that was read last
+	pieces    []*piece
+	list      string // the committed manifest list that was read last
 	manifests []iceberg.Manifest
 	last      answer
+	held      *holding // counts all of those
+
+	callers callers
 }
 
 func (u *union) load(ctx context.Context) (Table, error) {
-	select {
-	case u.builds <- struct{}{}:
-		defer func() { <-u.builds }()
-	case <-ctx.Done():
-		return Table{}, ctx.Err()
-	}
-	t, err := u.survey(ctx)
-	if err == nil && u.worthDelegating(t) {
-		t, err = u.delegate(ctx, t)
-	}
+	u.builds.Inc()
+	defer u.builds.Dec()
+	defer func() { u.held.set(u.memory()) }()
+
+	m, err := u.now(ctx, u.id)
 	if err != nil {
 		return Table{}, err
 	}
-	m := t.moment
+	t, err := u.survey(ctx, m)
+	if err != nil {
+		return Table{}, err
+	}
+	u.pieces = t.usable(u.pieces)
 	// Engines tell tables apart by their UUID, and expect it never to change.
 	c := contents{uuid: uuid.NewSHA1(u.id, []byte("live")), base: m.Root.Iceberg}
 
+	var grower *fold.Grower
+	manifests := u.manifests
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return u.cover(groupCtx, t, &c) })
-	if state := m.Root.Iceberg; state.List != u.list {
-		group.Go(func() error {
-			manifests, err := u.reader.Manifests(groupCtx, state)
-			if err == nil {
-				u.list, u.manifests = state.List, manifests
-			}
+	group.Go(func() error { return u.cover(groupCtx, t) })
+	group.Go(func() (err error) {
+		grower, err = u.layout(groupCtx, m.topic, m.Table)
+		return err
+	})
+	if c.base.List != u.list {
+		group.Go(func() (err error) {
+			manifests, err = u.reader.Manifests(groupCtx, c.base)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return Table{}, err
 	}
-	c.manifests = u.manifests
+	u.list = c.base.List
+	u.manifests = manifests
+	c.manifests = manifests
+	c.tail = u.files(t)
+
+	if c.layout, err = u.layoutOfAll(ctx, t, grower.Layout()); err != nil {
+		return Table{}, err
+	}
+	if c.ranges, err = u.rangesIfHoles(ctx, t); err != nil {
+		return Table{}, err
+	}
+	c.backfill = u.backfill(ctx, t, c.layout)
 	if err := u.publish(ctx, &u.last, m, c); err != nil {
 		return Table{}, err
 	}
 	return u.last.Table, u.confirm(ctx, m)
+}
+
+// memory estimates what u keeps between loads.
+func (u *union) memory() int64 {
+	const perManifest, perTailFile = 256, 256
+	bytes := int64(len(u.last.Metadata)*2 + perManifest*len(u.manifests) + perTailFile*len(u.last.contents.tail))
+	for _, p := range u.pieces {
+		bytes += p.memory()
+	}
+	return bytes
+}
+
+// cover adds pieces until they hold all of a tail's backlogs.
+//
+// What was finished is kept even if the rest fails, so a tail that outlasts one
+// request is done by the next.
+func (u *union) cover(ctx context.Context, t *tail) error {
+	gaps, err := u.checkedGaps(t)
+	if len(gaps) == 0 {
+		return err
+	}
+	memory := u.memory()
+	if !u.held.set(memory) {
+		return ErrTooLarge
+	}
+	atOnce := min(partsPerHelper*len(u.helpers()), maxRunningParts)
+	identity := u.cfg.Cluster.Identity()
+
+	var mu sync.Mutex
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, p := range cutParts(gaps, atOnce, u.cfg.DelegateBytes) {
+		if running.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			p.Cluster = identity.ID
+			p.Epoch = identity.Epoch
+			p.Topic = u.id
+			p.Generation = t.fence.Generation
+			p.User = u.callers.lightest(u.loads)
+			r, err := u.delegate(running, p)
+			if err != nil {
+				return err
+			}
+			if r.Costly {
+				return fmt.Errorf("%w: %w", ErrTooLarge, fold.ErrCostly)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, folded := range r.Pieces {
+				u.pieces = append(u.pieces, folded)
+				memory += folded.memory()
+			}
+			if !u.held.set(memory) {
+				return ErrTooLarge
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	gaps, err = u.checkedGaps(t)
+	if len(gaps) > 0 {
+		return fmt.Errorf("%w: lane %d lacks entries after %d", errOvertaken, gaps[0].Lane, gaps[0].From)
+	}
+	return err
+}
+
+// checkedGaps forgets all pieces if they contradict each other, since any may be the wrong one.
+func (u *union) checkedGaps(t *tail) ([]gap, error) {
+	gaps, err := t.gaps(u.pieces)
+	if err != nil {
+		u.pieces = nil
+	}
+	return gaps, err
+}
+
+// files returns those that hold a tail, once it is covered.
+func (u *union) files(t *tail) (files []iceberg.DataFile) {
+	add := func(source string, p *index.Proposal) {
+		if p.HasObject() {
+			u.rows.WithLabelValues(source).Add(float64(p.Info.Rows))
+			files = append(files, p.DataFile())
+		}
+	}
+	for _, p := range t.proposed {
+		add("proposed", p)
+	}
+	for _, p := range u.pieces {
+		source := "folded"
+		if p.reused {
+			source = "reused"
+		}
+		p.reused = true
+		for _, f := range p.Files {
+			add(source, f.proposal())
+		}
+	}
+	return files
+}
+
+// layoutOfAll returns known, or the newer layout that the tail's events have brought.
+func (u *union) layoutOfAll(ctx context.Context, t *tail, known tablefile.Layout) (tablefile.Layout, error) {
+	newest := 0
+	for _, p := range u.pieces {
+		for _, f := range p.Files {
+			newest = max(newest, f.Info.Layout)
+		}
+	}
+	if newest <= known.Version {
+		return known, nil
+	}
+	grower, err := u.currentLayout(ctx, t.topic)
+	if err != nil {
+		return known, err
+	}
+	return grower.Layout(), nil
+}
+
+// backfill returns how far an answer's rows are behind its layout, once its tail is folded.
+func (u *union) backfill(ctx context.Context, t *tail, layout tablefile.Layout) iceberg.Backfill {
+	state := t.Root.Iceberg
+	sum := state.Backfill
+	// A column is in a union read before the table's committer has heard of it.
+	if state.LayoutVersion() != layout.Version {
+		var err error
+		if sum, err = u.index.Backfill(ctx, t.Root, layout); err != nil {
+			sum = index.Typing{}.Backfill(state.Rows, layout) // the worst case is no reason to fail
+		}
+	}
+	add := func(info *tablefile.Info) { sum = sum.Plus(index.TypingOf(info).Backfill(info.Rows, layout)) }
+	for _, p := range t.proposed {
+		add(&p.Info)
+	}
+	for _, p := range u.pieces {
+		for i := range p.Files {
+			add(&p.Files[i].Info)
+		}
+	}
+	return sum
+}
+
+// rangesIfHoles returns what an answer covers, once its tail is folded. It reads
+// nothing for a table without holes.
+func (u *union) rangesIfHoles(ctx context.Context, t *tail) (iceberg.Ranges, error) {
+	var runs []tablefile.Run
+	for _, p := range t.proposed {
+		runs = append(runs, p.Info.Runs...)
+	}
+	for _, p := range u.pieces {
+		runs = append(runs, p.Holes...)
+	}
+	if t.Root.Iceberg.Holes == 0 && !slices.ContainsFunc(runs, func(r tablefile.Run) bool { return !r.Holes.IsZero() }) {
+		return nil, nil
+	}
+	ranges, err := u.index.Ranges(ctx, t.Root)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range runs {
+		ranges = ranges.Cover(iceberg.Range{Partition: r.Partition, First: r.First, End: r.End, Holes: r.Holes})
+	}
+	shares := sharesByLane(t.topic)
+	for _, b := range t.backlogs {
+		for partition, slot := range shares[b.Last.Lane].Partitions() {
+			if first, end := b.First.Runs[slot].First, b.Last.Runs[slot].End; first < end {
+				ranges = ranges.Cover(iceberg.Range{Partition: partition, First: first, End: end})
+			}
+		}
+	}
+	return ranges, nil
 }
 
 // confirm checks that the broker did not take so long, or was not paused for so
@@ -71,70 +262,12 @@ func (u *union) load(ctx context.Context) (Table, error) {
 func (u *union) confirm(ctx context.Context, m *moment) error {
 	oldest := min(m.fence.Generation, u.last.generation)
 	for _, p := range u.pieces {
-		oldest = min(oldest, p.generation)
+		oldest = min(oldest, p.generation())
 	}
 	fence, err := u.cfg.Cluster.Fence(ctx)
 	if err == nil && fence.Horizon > oldest {
 		// Or this node has missed generations, and names new objects as old ones.
 		return errors.Join(errOvertaken, u.cfg.Cluster.Sync(ctx))
-	}
-	return err
-}
-
-// A tail is what a table lacks at one moment.
-type tail struct {
-	*moment
-	proposed []*index.Proposal
-	reused   []*piece
-	covered  map[lane.ID]lane.Position // by the table, proposed and reused
-	sources  []fold.Source             // the rest
-}
-
-func (u *union) survey(ctx context.Context) (*tail, error) {
-	m, err := u.now(ctx, u.id)
-	if err != nil {
-		return nil, err
-	}
-	frontier, shares := m.Frontier(), m.topic.Shares()
-	t := &tail{moment: m, proposed: frontier.Pending, covered: map[lane.ID]lane.Position{}}
-	for _, share := range shares {
-		t.covered[share.Lane] = frontier.Folded(share.Lane)
-	}
-	if len(u.pieces) > maxPieces {
-		u.pieces = nil
-	}
-	u.pieces = slices.DeleteFunc(u.pieces, func(p *piece) bool { return p.generation < m.fence.Horizon || !p.extend(t.covered) })
-	t.reused = slices.Clone(u.pieces)
-	if t.sources, err = u.readTail(ctx, m.revision, shares, t.covered); err != nil {
-		return nil, fmt.Errorf("topic %s: %w", m.topic.Name, err)
-	}
-	return t, nil
-}
-
-// cover gives c the files that hold a tail, and a layout that fits them.
-func (u *union) cover(ctx context.Context, t *tail, c *contents) (err error) {
-	add := func(source string, files ...iceberg.DataFile) {
-		for _, f := range files {
-			u.rows.WithLabelValues(source).Add(float64(f.Rows))
-		}
-		c.tail = append(c.tail, files...)
-	}
-	for _, p := range t.proposed {
-		add("proposed", p.DataFile())
-	}
-	for _, p := range t.reused {
-		add("reused", p.files...)
-	}
-	// After the entries, so that it knows every schema that they can use.
-	if c.layout, err = u.layout(ctx, t.moment); err != nil {
-		return err
-	}
-	// What was finished is kept even if the rest fails, so a tail that outlasts
-	// one request is done by the next.
-	pieces, err := u.foldTail(ctx, u.id, c.layout, t.sources)
-	u.pieces = append(u.pieces, pieces...)
-	for _, p := range pieces {
-		add("folded", p.files...)
 	}
 	return err
 }

@@ -1,11 +1,9 @@
 package merge
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -17,82 +15,149 @@ const (
 	// larger than its file that may be.
 	maxColumnBytes = 128 << 20
 	expansion      = 16
-
-	yieldFor = 250 * time.Millisecond
 )
+
+// maxDecodedBytes keeps a merge to about a minute, for which others may wait for its
+// memory. Rows that are mostly nulls can be thousands of times the size of their files.
+const maxDecodedBytes = 8 << 30
+
+// A tooMuchWork error tells how many of a merge's first files are within the bound.
+type tooMuchWork struct{ fit int }
+
+func (e tooMuchWork) Error() string { return "the files are too much work for one merge" }
+
+// mergeSome merges as many of the first files as is not too much work. It returns
+// how many of the first files had better stay as they are.
+func (m *Merger) mergeSome(ctx context.Context, t *topic.Topic, band index.Band, layout tablefile.Layout, files []*index.Node) (settled int, _ error) {
+	err := m.merge(ctx, t, band, layout, files)
+	if tooMuch, ok := errors.AsType[tooMuchWork](err); ok {
+		if tooMuch.fit < 2 {
+			return 1, nil
+		}
+		files = files[:tooMuch.fit]
+		err = m.merge(ctx, t, band, layout, files)
+	}
+	// Another try would cost as much, and end the same way.
+	if errors.Is(err, tablefile.ErrTooWide) {
+		return len(files), err
+	}
+	return 0, err
+}
 
 // merge joins files and proposes the result.
 func (m *Merger) merge(ctx context.Context, t *topic.Topic, band index.Band, layout tablefile.Layout, files []*index.Node) error {
 	p := &index.Proposal{Band: band, From: files[0].From}
-	var size int64
+	var size, weights int64
 	for _, f := range files {
-		size, p.Replaces = size+f.Size, append(p.Replaces, f.Object)
+		size += f.Size
+		weights += weight(f)
+		p.Replaces = append(p.Replaces, f.Object)
 	}
-	need := min(size+min(size, 2*readBytes)+min(size*expansion, maxColumnBytes), m.MemoryBytes)
-	if err := m.memory.Acquire(ctx, need); err != nil {
-		return err
-	}
-	defer m.memory.Release(need)
-	if err := m.yield(ctx); err != nil {
-		return err
-	}
-	release, err := m.Borrow(ctx, need)
+	yielding := &yielder{merger: m}
+	defer yielding.done()
+	release, err := m.reserve(ctx, weights+workingBytes(size), yielding.yield)
 	if err != nil {
 		return err
 	}
 	defer release()
 
-	out := bytes.NewBuffer(make([]byte, 0, size+size/32))
-	if p.Info, err = m.join(ctx, layout, files, out); err != nil {
+	data, info, err := m.join(ctx, layout, m.optionsOf(t), files, yielding.yield)
+	if err != nil {
+		m.checker.Report(err)
 		return err
 	}
-	// Named only now, because the sweep gives a writer little time.
-	p.Object = index.FileName(t.ID, m.Cluster.NewName())
-	if err := m.Store.Put(ctx, p.Object, out.Bytes()); err != nil {
+	p.Info = info
+	if err := m.offer(ctx, t, p, data); err != nil {
 		return err
 	}
-	if err := index.Propose(ctx, m.Catalog, m.Cluster, m.Topics, []index.Offer{{Topic: t.ID, Proposal: p}}); err != nil {
-		return err
-	}
-	m.Proposed(t.ID)
 	m.inputs.Add(float64(len(files)))
 	m.files.Inc()
-	m.fileBytes.Add(float64(out.Len()))
+	m.fileBytes.Add(float64(len(data)))
 	return nil
 }
 
-func (m *Merger) join(ctx context.Context, layout tablefile.Layout, files []*index.Node, out *bytes.Buffer) (tablefile.Info, error) {
+// workingBytes is what a merge or a rewrite of the given size needs beside its files.
+func workingBytes(size int64) int64 {
+	return min(size, tablefile.WriteBytes) + min(size*expansion, maxColumnBytes)
+}
+
+func (m *Merger) optionsOf(t *topic.Topic) tablefile.Options {
+	return tablefile.Options{Level: m.Cluster.Level(), Blooms: t.Config.BloomColumns()}
+}
+
+// Reserve lends out of the merges' memory, so that all borrowers together leave folding its own.
+func (m *Merger) Reserve(ctx context.Context, bytes int64) (release func(), _ error) {
+	return m.reserve(ctx, bytes, context.Context.Err)
+}
+
+// reserve waits for the memory of one merge or rewrite, and borrows it from folding.
+func (m *Merger) reserve(ctx context.Context, bytes int64, yield func(context.Context) error) (release func(), _ error) {
+	bytes = min(bytes, m.MemoryBytes)
+	if err := m.memory.Acquire(ctx, bytes); err != nil {
+		return nil, err
+	}
+	if err := yield(ctx); err != nil {
+		m.memory.Release(bytes)
+		return nil, err
+	}
+	giveBack, err := m.Borrow(ctx, bytes)
+	if err != nil {
+		m.memory.Release(bytes)
+		return nil, err
+	}
+	return func() {
+		giveBack()
+		m.memory.Release(bytes)
+	}, nil
+}
+
+// offer names a file, uploads it if it has any bytes, and proposes it.
+func (m *Merger) offer(ctx context.Context, t *topic.Topic, p *index.Proposal, data []byte) error {
+	// Named only now, because the sweep gives a writer little time.
+	p.Object = index.FileName(t.ID, m.Cluster.NewName())
+	if p.HasObject() {
+		if err := m.checker.Put(ctx, p.Object, data, p.Info); err != nil {
+			return err
+		}
+	}
+	if err := index.Propose(ctx, m.Cluster, m.Topics, []index.Offer{{Topic: t.ID, Proposal: p}}); err != nil {
+		return err
+	}
+	m.Proposed(t.ID)
+	return nil
+}
+
+// join returns the merged file.
+func (m *Merger) join(ctx context.Context, layout tablefile.Layout, options tablefile.Options, files []*index.Node, yield func(context.Context) error) ([]byte, tablefile.Info, error) {
 	in, err := m.open(ctx, files)
 	if err != nil {
-		return tablefile.Info{}, err
+		return nil, tablefile.Info{}, err
+	}
+	var decoded, growth int64
+	for i, footer := range in.footers {
+		decoded += footer.DecodedBytes()
+		if decoded > m.maxDecodedBytes {
+			return nil, tablefile.Info{}, tooMuchWork{fit: i}
+		}
+		growth += files[i].Size/32 + footersBytes(files[i])
 	}
 	plan, err := tablefile.PlanMerge(layout, in.footers)
 	if err != nil {
-		return tablefile.Info{}, err
+		return nil, tablefile.Info{}, err
 	}
-	in.expect(plan.Reads())
-	ctx, cancel := context.WithCancel(ctx)
-	defer in.wg.Wait()
-	defer cancel()
-	info, err := plan.Run(out, func(r tablefile.Read) ([]byte, error) {
-		if err := m.yield(ctx); err != nil {
+	if err := in.fetch(ctx, plan.Reads(), growth); err != nil {
+		return nil, tablefile.Info{}, err
+	}
+	info, err := plan.Run(in, options, func(r tablefile.Read) ([]byte, error) {
+		if err := yield(ctx); err != nil {
 			return nil, err
 		}
-		return in.next(ctx, r)
+		return in.next(r), nil
 	})
 	if bad, ok := errors.AsType[*tablefile.InputError](err); ok {
 		err = fmt.Errorf("%s: %w", files[bad.File].Object, bad.Err)
 	}
-	return info, err
+	return in.out, info, err
 }
 
-// yield waits while folding needs the node.
-func (m *Merger) yield(ctx context.Context) error {
-	for ctx.Err() == nil && m.Busy() {
-		select {
-		case <-ctx.Done():
-		case <-time.After(yieldFor):
-		}
-	}
-	return ctx.Err()
-}
+func footersBytes(f *index.Node) int64 { return f.Size - f.Footer.Offset }

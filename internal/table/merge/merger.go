@@ -15,11 +15,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/internal/table/fold"
+	"github.com/tarnhq/tarn/internal/table/readback"
 )
 
 const (
@@ -36,16 +41,23 @@ const (
 
 // Config is what a Merger needs.
 type Config struct {
-	Catalog     catalog.Catalog
+	Catalog     catalog.Reader
 	Store       objstore.Store
 	Cluster     *cluster.Cluster
 	Topics      *topic.Registry
 	Index       *index.Reader
+	Layouts     fold.Layouts
 	Grace       time.Duration
 	MemoryBytes int64 // below 1.1 GiB, files stay smaller than they should
 
+	// How many bytes of events backfill and trimming may each read in a second, on
+	// average. Zero means DefaultRewriteBytesPerS; see also Off.
+	BackfillBytesPerS, TrimBytesPerS int64
+	// Schemas returns a value that changes whenever a schema is registered. It may be nil.
+	Schemas func() any
+
 	Owns     func(index.Band) bool                                              // the hint that says which bands to merge
-	Busy     func() bool                                                        // merges stand still while it holds
+	Busy     func() bool                                                        // merges give way to folding while it holds
 	Borrow   func(ctx context.Context, bytes int64) (release func(), err error) // the memory of one merge
 	Proposed func(topic.ID)                                                     // is told of each table that has a new proposal
 	Now      func() time.Time                                                   // for the Policy
@@ -54,12 +66,19 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// A Merger merges the chains of the bands that it owns.
+// A Merger merges and rewrites the chains of the bands that it owns.
 type Merger struct {
 	Config
-	memory, gets *semaphore.Weighted
+	checker  *readback.Checker
+	gatherer *objstore.Gatherer
+	memory   *semaphore.Weighted
+	overdue  *semaphore.Weighted // held by the one merge that goes on while Busy
+
+	backfilling, trimming *budget
+	maxDecodedBytes       int64 // of one merge
 
 	inputs, files, fileBytes, failures prometheus.Counter
+	rewrites, rewrittenBytes           *prometheus.CounterVec
 }
 
 // New returns a Merger.
@@ -67,12 +86,23 @@ func New(cfg Config) *Merger {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{Name: "tarn_merge_" + name, Help: help})
 	}
+	byOutcome := func(name, help string) *prometheus.CounterVec {
+		return promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{Name: "tarn_rewrite_" + name, Help: help}, []string{"outcome"})
+	}
 	return &Merger{
-		Config: cfg, memory: semaphore.NewWeighted(cfg.MemoryBytes), gets: semaphore.NewWeighted(maxGets),
+		Config: cfg, memory: semaphore.NewWeighted(cfg.MemoryBytes), gatherer: objstore.NewGatherer(cfg.Store, maxGets, maxGetBytes),
+		overdue:   semaphore.NewWeighted(1),
+		checker:   readback.New("merge", cfg.Store, cfg.Logger, cfg.Registerer),
 		inputs:    counter("inputs_total", "Files that went into proposed merges."),
 		files:     counter("files_total", "Merged files that were proposed."),
 		fileBytes: counter("file_bytes_total", "Size of the merged files that were proposed."),
-		failures:  counter("failures_total", "Times that a chain could not be merged."),
+		failures:  counter("failures_total", "Times that a chain could not be merged or rewritten."),
+
+		maxDecodedBytes: maxDecodedBytes,
+		backfilling:     newBudget(cfg.BackfillBytesPerS),
+		trimming:        newBudget(cfg.TrimBytesPerS),
+		rewrites:        byOutcome("files_total", "Files that were read for backfill or DeleteRecords, by outcome: refilled, examined (and left as they are) or trimmed."),
+		rewrittenBytes:  byOutcome("event_bytes_total", "Bytes of the events in those files."),
 	}
 }
 
@@ -86,9 +116,27 @@ type chain struct {
 	chainID
 	busy atomic.Bool // the rest belongs to whoever set it
 
-	settled index.Serial     // no file before this needs merging
-	idleAt  catalog.Revision // of a root at which there was nothing to wait for
-	failed  bool
+	settled  index.Serial // no file before this needs merging
+	trim     trimRound
+	backfill backfillRound
+	idleAt   basis // on which there was nothing to wait for
+	failed   bool
+}
+
+// A basis is all that a chain's plan follows from, other than the time.
+type basis struct {
+	root, layout catalog.Revision
+	topic        *topic.Topic
+	schemas      any
+	level        level.Level
+}
+
+// A plan is one pass's work on a chain. No file is in it twice, so nothing that
+// is proposed makes something else stale.
+type plan struct {
+	merges           [][]*index.Node
+	trims, backfills []*index.Node
+	pending          bool // more will come due even if the table does not change
 }
 
 // Run merges until ctx ends.
@@ -124,28 +172,7 @@ func (m *Merger) pass(ctx context.Context, chains map[chainID]*chain, work *errg
 	maps.DeleteFunc(chains, func(id chainID, c *chain) bool {
 		return !c.busy.Load() && (set.ByID(id.topic) == nil || !m.Owns(id.band))
 	})
-	var ids []chainID
-	var roots []catalog.Range
-	for _, t := range set.All() {
-		for _, share := range t.Shares() {
-			if id := (chainID{t.ID, index.BandOf(share.Lane)}); (len(ids) == 0 || id != ids[len(ids)-1]) && m.Owns(id.band) {
-				ids, roots = append(ids, id), append(roots, catalog.Range{Start: index.RootKey(t.ID), KeysOnly: true})
-			}
-		}
-	}
-	if len(ids) == 0 {
-		return
-	}
-	view, err := m.Catalog.Read(ctx, catalog.Latest, roots...)
-	var due []*chain
-	for i := 0; err == nil && i < len(ids); i++ {
-		if chains[ids[i]] == nil {
-			chains[ids[i]] = &chain{chainID: ids[i]}
-		}
-		if c := chains[ids[i]]; !c.busy.Load() && c.idleAt != view.First(i).Revision {
-			due = append(due, c)
-		}
-	}
+	due, bases := m.changed(ctx, set, chains)
 	began := time.Now()
 	for i, c := range due {
 		turn := m.passEvery() * 9 / 10 * time.Duration(i) / time.Duration(len(due))
@@ -155,23 +182,70 @@ func (m *Merger) pass(ctx context.Context, chains map[chainID]*chain, work *errg
 		c.busy.Store(true)
 		work.Go(func() error {
 			defer c.busy.Store(false)
-			m.report(ctx, c, m.tend(ctx, set.ByID(c.topic), c))
+			m.report(ctx, c, m.tend(ctx, c, bases[i]))
 			return nil
 		})
 	}
+}
+
+// changed returns the chains that are neither busy nor known to be idle. If it
+// cannot tell, the next pass will.
+func (m *Merger) changed(ctx context.Context, set *topic.Set, chains map[chainID]*chain) (due []*chain, bases []basis) {
+	var ids []chainID
+	var keys []catalog.Range
+	for _, t := range set.All() {
+		for _, share := range t.Shares() {
+			id := chainID{t.ID, index.BandOf(share.Lane)}
+			repeated := len(ids) > 0 && id == ids[len(ids)-1]
+			if repeated || !m.Owns(id.band) {
+				continue
+			}
+			ids = append(ids, id)
+			keys = append(keys, catalog.Range{Start: index.RootKey(t.ID), KeysOnly: true}, catalog.Range{Start: index.LayoutKey(t.ID), KeysOnly: true})
+		}
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	view, err := m.Catalog.Read(ctx, catalog.Latest, keys...)
+	if err != nil {
+		return nil, nil
+	}
+	// A table that gets no events learns of a schema only here. Without the newest,
+	// merging can go on all the same.
+	_ = m.Layouts.Sync(ctx)
+	shared := basis{level: m.Cluster.Level()}
+	if m.Schemas != nil {
+		shared.schemas = m.Schemas()
+	}
+	for i, id := range ids {
+		if chains[id] == nil {
+			chains[id] = &chain{chainID: id}
+		}
+		b := shared
+		b.root, b.layout = view.First(2*i).Revision, view.First(2*i+1).Revision
+		b.topic = set.ByID(id.topic)
+		if c := chains[id]; b.root != 0 && !c.busy.Load() && c.idleAt != b {
+			due = append(due, c)
+			bases = append(bases, b)
+		}
+	}
+	return due, bases
 }
 
 // report keeps quiet about a first failure: the inputs may just have expired.
 func (m *Merger) report(ctx context.Context, c *chain, err error) {
 	if t := m.Topics.Current().ByID(c.topic); err != nil && c.failed && t != nil && ctx.Err() == nil {
 		m.failures.Inc()
-		m.Logger.Error("cannot merge; the files stay as they are", "topic", t.Name, "band", c.band, "error", err)
+		m.Logger.Error("cannot merge or rewrite; the files stay as they are", "topic", t.Name, "band", c.band, "error", err)
 	}
 	c.failed = err != nil
 }
 
-// tend does the merges that are due in one chain.
-func (m *Merger) tend(ctx context.Context, t *topic.Topic, c *chain) error {
+// tend does the merges and rewrites that are due in one chain. What it reads is at
+// least as new as b.
+func (m *Merger) tend(ctx context.Context, c *chain, b basis) error {
+	t := b.topic
 	view, err := m.Catalog.Read(ctx, catalog.Latest, index.BandRanges(t.ID, c.band)...)
 	if err != nil {
 		return err
@@ -180,19 +254,79 @@ func (m *Merger) tend(ctx context.Context, t *topic.Topic, c *chain) error {
 	if err != nil || slices.ContainsFunc(table.Proposals, (*index.Proposal).IsMerge) {
 		return err
 	}
-	policy := NewPolicy(TargetFor(m.MemoryBytes), m.pace(), t.Config.Retention())
-	merges, left, err := policy.Due(ctx, m.Index, table.Root, c.band, &c.settled, m.Now())
-	if err == nil && left < 2 {
-		c.idleAt = table.Root.Revision
+	grower, err := m.Layouts.Current(ctx, t, table)
+	if err != nil {
+		return err
 	}
-	merges = merges[:min(len(merges), maxMerges)]
-	errs := make([]error, len(merges))
+	layout := grower.Layout()
+	p, planErr := m.plan(ctx, t, c, table.Root, layout)
+	if planErr == nil && !p.pending {
+		c.idleAt = b
+	}
+
+	if len(p.merges)+len(p.trims)+len(p.backfills) == 0 {
+		return planErr
+	}
+	ctx, stop := m.whileExists(ctx, t.ID)
+	defer stop()
+	errs := make([]error, len(p.merges))
+	settled := make([]int, len(p.merges))
 	var wg sync.WaitGroup
-	for i, files := range merges {
-		wg.Go(func() { errs[i] = m.merge(ctx, t, c.band, table.Layout, files) })
+	for i, files := range p.merges {
+		wg.Go(func() { settled[i], errs[i] = m.mergeSome(ctx, t, c.band, layout, files) })
 	}
+	rewriteErr := m.rewriteAll(ctx, t, c, grower, p)
 	wg.Wait()
-	return errors.Join(append(errs, err)...)
+	for i, files := range p.merges {
+		// The chain is settled only from its beginning, so later merges wait their turn for that.
+		if settled[i] == 0 {
+			break
+		}
+		c.settled = max(c.settled, files[settled[i]-1].To)
+		c.failed = true // any error is the last, and must be reported
+		if settled[i] < len(files) {
+			break
+		}
+	}
+	return errors.Join(append(errs, planErr, rewriteErr)...)
+}
+
+// whileExists returns a context that ends soon after a topic is deleted.
+func (m *Merger) whileExists(ctx context.Context, id topic.ID) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for catalog.Sleep(ctx, time.Second) == nil {
+			if m.Topics.Current().Gone(id) {
+				cancel()
+			}
+		}
+	})
+	return ctx, func() {
+		cancel()
+		watching.Wait()
+	}
+}
+
+// plan gives a file to a merge first, since that is cheap and makes fewer files to
+// rewrite. Trimming comes next, since it backfills too.
+func (m *Merger) plan(ctx context.Context, t *topic.Topic, c *chain, root *index.Root, layout tablefile.Layout) (p plan, _ error) {
+	policy := NewPolicy(m.MemoryBytes, m.pace(), t.Config.Retention())
+	merges, left, mergeErr := policy.Due(ctx, m.Index, root, c.band, &c.settled, m.Now())
+	p.merges = merges[:min(len(merges), maxMerges)]
+	v := chainView{reader: m.Index, root: root, band: c.band, merges: p.merges, now: time.Now()}
+
+	var trimPending, backfillPending bool
+	var trimErr, backfillErr error
+	if expire.FollowsStarts(m.Cluster.Level(), t) && !m.trimming.off() {
+		p.trims, trimPending, trimErr = c.trim.plan(ctx, v, policy.Wait)
+	}
+	v.trims = p.trims
+	if layout.Backfills() && !m.backfilling.off() {
+		p.backfills, backfillPending, backfillErr = c.backfill.plan(ctx, v, layout, m.passEvery())
+	}
+	p.pending = left > 1 || trimPending || backfillPending
+	return p, errors.Join(mergeErr, trimErr, backfillErr)
 }
 
 // Due plans a chain from settled on, which it moves past the files that will

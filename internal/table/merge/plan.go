@@ -1,8 +1,12 @@
-// Package merge joins a chain's small files into large ones.
+// Package merge joins a chain's small files into large ones, and rewrites old ones.
 //
 // A merge is proposed like a folded file, and commits only if its inputs are
 // still the table's. It takes neighbours in one chain and one hour, so every
 // partition keeps one run in each file and files still expire one by one.
+//
+// The same planner has single files rewritten, in the same way and for two reasons.
+// Backfill shreds old rows again once the table has more columns. Trimming takes
+// out the rows below a start that DeleteRecords has raised.
 package merge
 
 import (
@@ -13,16 +17,18 @@ import (
 )
 
 const (
-	// TargetBytes of inputs make a file of 256 to 512 MiB, even if it shrinks.
-	// It is the most at which two merges fit in a default compactor's memory.
-	TargetBytes = 352 << 20
+	// TargetBytes of inputs make a file of some 600 MiB. That keeps a week at
+	// Larkfield's peak under 200,000 files, and fits in a default compactor's memory.
+	TargetBytes = 736 << 20
 	maxInputs   = 256
+	// footerWeight keeps a merge to some 200,000 column chunks.
+	footerWeight = 32
 
 	// Folded files gather for the grace period before their first merge, within
 	// these bounds.
 	minWait, maxWait = 10 * time.Second, 5 * time.Minute
-	// directWithin is how soon a band must fill a whole file for its folded
-	// files to wait for that, and be rewritten only once.
+	// directWithin is how soon a band must fill half a file for its folded files to
+	// wait, and be rewritten only once. They wait for a whole file, but no longer than this.
 	directWithin = 10 * time.Minute
 	// tierFiles is how many merged files of like size make the next tier.
 	tierFiles = 16
@@ -31,19 +37,35 @@ const (
 // A Policy decides what to merge. Its clock only affects when.
 type Policy struct {
 	TargetBytes int64
+	// BehindBytes is the target while two files' worth are due. Two such merges fit in
+	// memory, so one computes while the other uploads, and they go twice as fast.
+	BehindBytes int64
 	Wait        time.Duration
 	// MaxSpan bounds the commit times in one file. A file expires with its
 	// newest event, so this is how late retention can be.
 	MaxSpan time.Duration
 }
 
-// TargetFor returns the target at which two merges fit in a Merger's memory, so
-// that one computes while the other uploads.
-func TargetFor(memoryBytes int64) int64 { return min(TargetBytes, memoryBytes*5/16) }
+// targetFor returns the target at which one merge fits in some memory.
+func targetFor(memoryBytes int64) int64 {
+	forInputs := max(memoryBytes-workingBytes(TargetBytes), memoryBytes/3)
+	return min(TargetBytes, forInputs*8/9)
+}
 
-// NewPolicy returns the policy that keeps pace with a grace period and a retention.
-func NewPolicy(targetBytes int64, grace, retention time.Duration) Policy {
-	return Policy{TargetBytes: targetBytes, Wait: waitFor(grace), MaxSpan: min(retention/4, time.Hour)}
+// maxBytes bounds the inputs of one merge.
+func (p Policy) maxBytes() int64 { return p.TargetBytes * 9 / 8 }
+
+// largeBytes is the size from which a file is not worth writing again. It is below what
+// earlier releases aimed for, so that an upgrade does not merge a whole table anew.
+func (p Policy) largeBytes() int64 { return p.TargetBytes * 3 / 10 }
+
+// NewPolicy returns the policy that fits a Merger's memory, and keeps pace with a grace
+// period and a retention.
+func NewPolicy(memoryBytes int64, grace, retention time.Duration) Policy {
+	return Policy{
+		TargetBytes: targetFor(memoryBytes), BehindBytes: targetFor(memoryBytes / 2),
+		Wait: waitFor(grace), MaxSpan: min(retention/4, time.Hour),
+	}
 }
 
 func waitFor(grace time.Duration) time.Duration { return min(max(grace, minWait), maxWait) }
@@ -51,6 +73,28 @@ func waitFor(grace time.Duration) time.Duration { return min(max(grace, minWait)
 // Plan takes the newest files of a chain, and returns the inputs of each merge
 // that is due. It also says how many of the first files will never be merged.
 func (p Policy) Plan(files []*index.Node, now time.Time) (merges [][]*index.Node, settled int) {
+	merges, settled = p.plan(files, now)
+	if totalWeight(merges) < 2*p.TargetBytes {
+		return merges, settled
+	}
+	p.TargetBytes = p.BehindBytes
+	smaller, _ := p.plan(files, now)
+	if len(smaller) == 0 {
+		return merges, settled // the files are too large for that already
+	}
+	return smaller, settled
+}
+
+func totalWeight(merges [][]*index.Node) (total int64) {
+	for _, files := range merges {
+		for _, f := range files {
+			total += weight(f)
+		}
+	}
+	return total
+}
+
+func (p Policy) plan(files []*index.Node, now time.Time) (merges [][]*index.Node, settled int) {
 	for start := 0; start < len(files); {
 		n, closed := p.stretch(files[start:], now)
 		inputs := files[start : start+n]
@@ -70,21 +114,31 @@ func (p Policy) Plan(files []*index.Node, now time.Time) (merges [][]*index.Node
 // stretch returns how many of the first files belong in one, and whether it is
 // certain that no more will.
 func (p Policy) stretch(files []*index.Node, now time.Time) (n int, closed bool) {
-	large := p.TargetBytes * 3 / 4
-	first, size := files[0], files[0].Size
+	large := p.largeBytes()
+	first, size := files[0], weight(files[0])
 	if size >= large {
 		return 1, true
 	}
 	hour := iceberg.HourOf(first.MinCommit)
 	for n = 1; n < len(files) && n < maxInputs && size < p.TargetBytes; n++ {
 		f := files[n]
-		if f.Size >= large || size+f.Size > p.TargetBytes*3/2 || iceberg.HourOf(f.MinCommit) != hour ||
+		if weight(f) >= large || size+weight(f) > p.maxBytes() || iceberg.HourOf(f.MinCommit) != hour ||
 			f.MaxCommit-first.MinCommit > p.MaxSpan.Milliseconds() {
 			return n, true
 		}
-		size += f.Size
+		size += weight(f)
 	}
 	return n, n == maxInputs || size >= p.TargetBytes || iceberg.HourOf(now.Add(-p.Wait).UnixMilli()) > hour
+}
+
+// weight is what a file counts for in a merge. That is its size, unless it is mostly
+// nulls: they take no bytes, but as much work as values, and memory for each row
+// group's columns. The footers list those, so they tell.
+func weight(f *index.Node) int64 {
+	if f.Footer.Offset == 0 {
+		return f.Size
+	}
+	return max(f.Size, footerWeight*(f.Size-f.Footer.Offset))
 }
 
 // pick returns what to merge of a stretch that is still growing.
@@ -101,7 +155,8 @@ func (p Policy) pick(files []*index.Node, now time.Time) []*index.Node {
 		return inputs
 	}
 	waited := age(files[merged].MinCommit)
-	direct := p.MaxSpan >= directWithin && float64(size)/waited.Seconds() >= float64(p.TargetBytes)/directWithin.Seconds()
+	busy := float64(size)/waited.Seconds() >= float64(p.TargetBytes/2)/directWithin.Seconds()
+	direct := busy && p.MaxSpan >= directWithin && waited < directWithin
 	if waited < p.Wait || direct {
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"encoding/json"
 	"regexp"
-	"sync"
 )
 
 // An Output takes a statement's result.
@@ -16,29 +15,6 @@ type Output interface {
 	Row(values []sql.NullString) error
 }
 
-// Work is what a statement has fetched.
-type Work struct {
-	Files, ReadyFiles int   // that it needs, and that are here
-	SkippedFiles      int   // that cannot affect the answer
-	Bytes             int64 // from the store
-}
-
-type meter struct {
-	mu     sync.Mutex
-	work   Work
-	report func(Work)
-}
-
-func (m *meter) add(more Work) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	w := &m.work
-	*w = Work{w.Files + more.Files, w.ReadyFiles + more.ReadyFiles, w.SkippedFiles + more.SkippedFiles, w.Bytes + more.Bytes}
-	if m.report != nil {
-		m.report(*w)
-	}
-}
-
 var (
 	subquery  = regexp.MustCompile(`(?i)^(\(|(select|from|with|values|table|describe|desc|show|summarize|pivot|unpivot)\b)`)
 	reporting = regexp.MustCompile(`(?i)^(explain|pragma|call|execute)\b`)
@@ -47,7 +23,8 @@ var (
 // answer runs a statement whose tables are in place. DuckDB renders the values
 // of a query, so that each type reads as it would be written in SQL.
 func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out Output) error {
-	isQuery := subquery.MatchString(statement)
+	// The sandbox admits only queries, some of which hide their first word from the pattern.
+	isQuery := e.sandbox || subquery.MatchString(statement)
 	switch {
 	case isQuery && asJSON:
 		statement = "SELECT to_json(COLUMNS(*))::VARCHAR FROM (\n" + statement + "\n)"

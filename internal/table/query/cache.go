@@ -17,16 +17,16 @@ import (
 // ErrTooLarge means that a statement needs more data than the engine may keep.
 var ErrTooLarge = errors.New("the query does not fit on the local disk")
 
-// A local is a sparse copy of a table file: it has the file's size and footer,
-// and holes for the columns that no statement has read.
+// A local is a sparse copy of a table file: it has holes for all that no statement
+// has read. The last statement's extract follows it.
 type local struct {
-	path      string
-	layout    *layout
-	tailStart int64          // everything from here on has been fetched
-	missing   map[int][]span // by the field id of a top-level column; nil until the footer is here
+	path     string
+	footerAt int64  // where Parquet's footer begins, and Tarn's ends
+	held     []span // that have been fetched; the result of a union
 
-	bytes int64 // that the cache has granted
-	used  int   // the last statement to use it
+	bytes        int64 // that the cache has granted
+	extractBytes int64 // of those, for extracts
+	used         int   // the last statement to use it
 }
 
 // A cache keeps the copies within a bound. Those that the current statement uses
@@ -55,16 +55,16 @@ func (c *cache) begin() {
 }
 
 // use returns an object's copy, which stays until the next statement begins.
-func (c *cache) use(object string) *local {
+func (c *cache) use(key, object string) *local {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l, found := c.copies.Get(object)
+	l, found := c.copies.Get(key)
 	if !found {
 		// DuckDB's errors name the copy, so it is named after its object. The number
 		// keeps it apart from an evicted copy that is still being removed.
 		c.made++
 		l = &local{path: filepath.Join(c.dir, fmt.Sprintf("%d-%s", c.made, strings.ReplaceAll(object, "/", "-")))}
-		c.copies.Add(object, l)
+		c.copies.Add(key, l)
 	}
 	l.used = c.statement
 	return l
@@ -98,11 +98,12 @@ func (c *cache) account(l *local, n int64) (evicted []string, _ error) {
 }
 
 // forget drops the copies that a failed fetch may have left in part.
-func (c *cache) forget(objects []string) {
-	for _, object := range objects {
+func (c *cache) forget(keys []string) {
+	for _, key := range keys {
 		c.mu.Lock()
-		l, found := c.copies.Peek(object)
-		if c.copies.Remove(object); found {
+		l, found := c.copies.Peek(key)
+		c.copies.Remove(key)
+		if found {
 			c.bytes -= l.bytes
 		}
 		c.mu.Unlock()

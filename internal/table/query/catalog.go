@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +37,8 @@ const (
 	storesKept      = 64
 	manifestsKept   = 256
 	manifestsAtOnce = 32
+
+	maxNamesInWarning = 8
 )
 
 var errNoTable = errors.New("no such table")
@@ -45,6 +49,7 @@ type table struct {
 	columns         []column.Column
 	snapshot        *iceberg.Snapshot // nil if nothing was ever committed
 	reader          snapshot.Reader
+	properties      iceberg.Properties
 	scans           []scan
 }
 
@@ -53,6 +58,29 @@ func (t *table) fileCount() int {
 		return 0
 	}
 	return int(t.snapshot.Summary.Files)
+}
+
+// incomplete returns a warning if the statement reads a column that old rows are
+// still catching up with.
+func (t *table) incomplete() string {
+	pending, rows := t.properties.Pending()
+	var names []string
+	for _, c := range t.columns {
+		if t.reads(c.ID) && slices.Contains(pending, c.Name) {
+			names = append(names, c.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	subject := "column " + names[0] + " is"
+	if more := len(names) - maxNamesInWarning; more > 0 {
+		subject = fmt.Sprintf("columns %s and %d more are", strings.Join(names[:maxNamesInWarning], ", "), more)
+	} else if len(names) > 1 {
+		subject = "columns " + strings.Join(names, ", ") + " are"
+	}
+	return fmt.Sprintf("in %s, %s incomplete until the backfill of %s is done",
+		t.name, subject, humanize.Comma(rows)+" "+english.PluralWord(int(rows), "older row", ""))
 }
 
 type restCatalog struct {
@@ -108,7 +136,8 @@ func (c *restCatalog) load(ctx context.Context, namespace, name string) (*table,
 	}
 	return &table{
 		namespace: namespace, name: name, columns: schema.Columns, snapshot: reply.Metadata.Current(),
-		reader: snapshot.Reader{Store: store, Bucket: iceberg.Bucket(bucket)},
+		properties: reply.Metadata.Properties,
+		reader:     snapshot.Reader{Store: store, Bucket: iceberg.Bucket(bucket)},
 	}, nil
 }
 

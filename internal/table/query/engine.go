@@ -7,9 +7,9 @@
 //
 //  1. DuckDB plans it over empty stand-ins for the tables. The plan says which
 //     columns it reads, and which filters the rows must pass (plan.go).
-//  2. Those columns of the files that could pass (prune.go) are fetched into
-//     sparse local copies (fetch.go, cache.go).
-//  3. Views over the copies replace the stand-ins (view.go), and it runs.
+//  2. Those columns of the files (prune.go), row groups and pages (narrow.go) that
+//     could pass are fetched into sparse local copies (fetch.go, cache.go).
+//  3. Views over what was fetched (extract.go) replace the stand-ins (view.go), and it runs.
 //
 // The shared transaction makes now() the same instant in steps 1 and 3.
 package query
@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	_ "embed"
 	"errors"
 	"fmt"
 	"net"
@@ -28,6 +29,11 @@ import (
 
 	"github.com/duckdb/duckdb-go/v2"
 )
+
+// partitionerMacros define kafka_partition(key, partitions), as docs/lookups.md has it.
+//
+//go:embed partitioner.sql
+var partitionerMacros string
 
 // DefaultDiskBytes is the default of Config.DiskBytes.
 const DefaultDiskBytes = 8 << 30
@@ -63,6 +69,8 @@ type Engine struct {
 	db      *sql.DB
 	conn    *sql.Conn
 
+	originals *originals
+
 	planningSetting string // switches off all optimizers but the planningOptimizers
 }
 
@@ -79,9 +87,12 @@ func Open(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	diskBytes := cmp.Or(cfg.DiskBytes, DefaultDiskBytes)
 	e := &Engine{
 		sandbox: cfg.Sandbox, catalog: newRESTCatalog(cfg), folder: folder,
-		cache: newCache(folder.path, diskBytes-diskBytes/4), db: sql.OpenDB(connector),
+		cache: newCache(folder.path, diskBytes-diskBytes/4), db: sql.OpenDB(connector), originals: newOriginals(),
 	}
 	if e.conn, err = e.db.Conn(ctx); err == nil {
+		err = duckdb.RegisterScalarUDF(e.conn, originalFunction, e.originals)
+	}
+	if err == nil {
 		err = e.configure(ctx, cfg, diskBytes/4)
 	}
 	if err != nil {
@@ -105,6 +116,7 @@ func (e *Engine) configure(ctx context.Context, cfg Config, spillBytes int64) er
 		fmt.Sprintf("SET max_temp_directory_size = '%dB'", spillBytes),
 		// A copy gains columns between statements, and a cache would keep its holes.
 		"SET enable_external_file_cache = false",
+		partitionerMacros,
 	}
 	if cfg.MemoryBytes > 0 {
 		statements = append(statements, fmt.Sprintf("SET memory_limit = '%dB'", cfg.MemoryBytes))
@@ -140,6 +152,8 @@ type Request struct {
 	// MaxRows, if set, is a LIMIT around a query, so that it fetches and computes no more.
 	MaxRows int
 
+	// Warn, if set, is told before the result why that may be incomplete.
+	Warn func(warning string)
 	// Progress, if set, is called as data arrives, by one goroutine at a time.
 	Progress func(Work)
 }
@@ -157,7 +171,7 @@ func (e *Engine) Run(ctx context.Context, r Request, out Output) (_ Work, err er
 	if err != nil {
 		return Work{}, err
 	}
-	if r.MaxRows > 0 && subquery.MatchString(statement) {
+	if r.MaxRows > 0 && (e.sandbox || subquery.MatchString(statement)) {
 		statement = fmt.Sprintf("FROM (\n%s\n) LIMIT %d", statement, r.MaxRows)
 	}
 
@@ -177,12 +191,17 @@ func (e *Engine) Run(ctx context.Context, r Request, out Output) (_ Work, err er
 	}
 	meter := &meter{report: r.Progress}
 	e.cache.begin()
+	e.originals.begin(ctx, meter)
+	defer e.originals.end()
 	var finish []string
 	for _, t := range tables {
 		if err := e.prepare(ctx, t, meter); err != nil {
 			return meter.work, fmt.Errorf("reading %s.%s: %w", t.namespace, t.name, err)
 		}
 		finish = append(finish, "DROP VIEW "+t.identifier())
+		if warning := t.incomplete(); warning != "" && r.Warn != nil {
+			r.Warn(warning)
+		}
 	}
 	if err := e.answer(ctx, statement, r.JSON, out); err != nil {
 		return meter.work, err
@@ -224,11 +243,14 @@ func (e *Engine) prepare(ctx context.Context, t *table, meter *meter) error {
 		return err
 	}
 	meter.add(Work{Files: len(files), SkippedFiles: t.fileCount() - len(files)})
-	copies, err := e.fetch(ctx, t, files, meter)
+	extracts, err := e.fetch(ctx, t, files, meter)
 	if err != nil {
 		return err
 	}
-	return e.exec(ctx, "DROP TABLE "+t.identifier(), t.view(copies))
+	if t.reads(originalID) {
+		e.originals.add(t.reader.Store, files, extracts)
+	}
+	return e.exec(ctx, "DROP TABLE "+t.identifier(), t.view(extracts))
 }
 
 func (e *Engine) exec(ctx context.Context, statements ...string) error {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -19,13 +21,15 @@ const (
 	filesAtOnce = 64
 	getsAtOnce  = 64
 	maxGetBytes = 4 << 20
-	// tailBytes is read first, in the hope that it holds the footer. For a small
-	// file that is the only request.
-	tailBytes = 256 << 10
-	// maxGapBytes between two columns are read and dropped, to save a request.
+	// smallFileBytes are fetched whole, in one request.
+	smallFileBytes = 32 << 10
+	// footerBytesPerChunk is a little more than Parquet's footer has for a column of a row group.
+	footerBytesPerChunk = 100
+	// maxGapBytes between two wanted spans may be read and dropped, to save a request.
 	maxGapBytes = 512 << 10
 	// blockBytes is the unit in which a sparse file takes up disk.
-	blockBytes = 4096
+	blockBytes      = 4096
+	copyBufferBytes = 64 << 10
 
 	trailerBytes = 8 // the footer's length, and the magic
 	parquetMagic = "PAR1"
@@ -33,126 +37,165 @@ const (
 
 var errNotParquet = errors.New("it is not a Parquet file")
 
+// A fetcher brings what one statement needs of one file.
 type fetcher struct {
-	*table
+	table *table
 	cache *cache
 	meter *meter
 	gets  *semaphore.Weighted
+
+	file   iceberg.DataFile
+	local  *local
+	out    *os.File // the local copy
+	footer *footer
 }
 
-// fetch brings the columns that t's scans read, and returns the copies.
-func (e *Engine) fetch(ctx context.Context, t *table, files []iceberg.DataFile, meter *meter) ([]*local, error) {
-	f := &fetcher{t, e.cache, meter, semaphore.NewWeighted(getsAtOnce)}
+// fetch brings the rows and columns that t's scans need, and returns an extract of each file.
+func (e *Engine) fetch(ctx context.Context, t *table, files []iceberg.DataFile, meter *meter) ([]extract, error) {
+	// A copy ends with one table's extract, and live and tables share their files.
+	key := func(file iceberg.DataFile) string { return strings.ToLower(t.identifier()) + file.Object }
 	copies := make([]*local, len(files))
 	for i, file := range files {
-		copies[i] = e.cache.use(file.Object)
+		copies[i] = e.cache.use(key(file), file.Object)
 	}
+	extracts := make([]extract, len(files))
 	failed := make([]string, len(files))
+	gets := semaphore.NewWeighted(getsAtOnce)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce)
 	for i, file := range files {
-		group.Go(func() error {
+		group.Go(func() (err error) {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if err := f.fill(ctx, file, copies[i]); err != nil {
-				failed[i] = file.Object
-				return err
+			f := &fetcher{table: t, cache: e.cache, meter: meter, gets: gets, file: file, local: copies[i]}
+			extracts[i], err = f.run(ctx)
+			if err != nil {
+				failed[i] = key(file)
+				return fmt.Errorf("%s: %w", file.Object, err)
 			}
-			meter.add(Work{ReadyFiles: 1})
 			return nil
 		})
 	}
 	err := group.Wait()
 	e.cache.forget(failed)
-	return copies, err
+	return extracts, err
 }
 
-// fill adds to a copy the columns that it lacks.
-func (f *fetcher) fill(ctx context.Context, file iceberg.DataFile, l *local) (err error) {
-	out, err := os.OpenFile(l.path, os.O_RDWR|os.O_CREATE, 0o600)
+func (f *fetcher) run(ctx context.Context) (_ extract, err error) {
+	f.out, err = os.OpenFile(f.local.path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return extract{}, err
+	}
+	defer func() { err = cmp.Or(err, f.out.Close()) }()
+	if err := f.readFooter(ctx); err != nil {
+		return extract{}, err
+	}
+	rows := make([]span, len(f.footer.groups))
+	for _, s := range f.table.scans {
+		needed, err := f.narrow(ctx, s)
+		if err != nil {
+			return extract{}, err
+		}
+		for i := range rows {
+			rows[i] = rows[i].hull(needed[i])
+		}
+	}
+	return f.extract(ctx, rows)
+}
+
+// readFooter guesses the footer's size from the manifest, so that one request brings it and little else.
+func (f *fetcher) readFooter(ctx context.Context) error {
+	size := f.file.Size
+	// The schema takes about as much as another row group or two.
+	guess := int64(len(f.file.Stats)*(len(f.file.Splits)+2)*footerBytesPerChunk) + trailerBytes
+	if size <= smallFileBytes {
+		guess = size
+	}
+	if size < trailerBytes {
+		return errNotParquet
+	}
+	if err := f.bring(ctx, []span{{max(0, size-guess), size}}, 0, nil); err != nil {
+		return err
+	}
+	trailer, err := f.read(span{size - trailerBytes, size})
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, out.Close()) }()
-	if l.missing == nil {
-		if err := f.begin(ctx, file, l, out); err != nil {
-			return err
-		}
+	place := span{size - trailerBytes - int64(binary.LittleEndian.Uint32(trailer)), size - trailerBytes}
+	if !strings.HasSuffix(string(trailer), parquetMagic) || place.start < 0 {
+		return errNotParquet
 	}
-	var chunks []span
-	for id, spans := range l.missing {
-		if f.reads(id) {
-			chunks = append(chunks, spans...)
-			delete(l.missing, id)
-		}
-	}
-	wanted := cut(chunks, l.tailStart)
-	if err := f.cache.grant(l, diskBytes(wanted...)); err != nil {
+	if err := f.bring(ctx, []span{place}, 0, nil); err != nil {
 		return err
 	}
+	data, err := f.read(place)
+	if err != nil {
+		return err
+	}
+	f.local.footerAt = place.start
+	f.footer, err = parseFooter(data, f.file.Rows, place.start, f.table.readsAllOf)
+	if err != nil {
+		return fmt.Errorf("its footer: %w", err)
+	}
+	return nil
+}
+
+// bring adds to the copy what it lacks of spans, and may fetch slack bytes more to save
+// requests. arrived, if not nil, hears what share of the missing bytes each request brought.
+func (f *fetcher) bring(ctx context.Context, spans []span, slack int64, arrived func(share float64)) error {
+	missing := subtract(union(spans), f.local.held)
+	if len(missing) == 0 {
+		return nil
+	}
+	held := union(slices.Concat(f.local.held, missing))
+	if err := f.cache.grant(f.local, diskBytes(held)-diskBytes(f.local.held)); err != nil {
+		return err
+	}
+	missingBytes := totalLength(missing)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(getsAtOnce)
-	for _, spans := range gather(wanted) {
+	for _, request := range gather(missing, slack) {
 		group.Go(func() error {
-			start := spans[0].start
-			data, err := f.get(ctx, file.Object, span{start, spans[len(spans)-1].end})
-			for i := 0; err == nil && i < len(spans); i++ {
-				_, err = out.WriteAt(data[spans[i].start-start:spans[i].end-start], spans[i].start)
+			if err := f.get(ctx, request); err != nil {
+				return err
 			}
-			return err
+			if arrived != nil {
+				arrived(float64(totalLength(request)) / float64(missingBytes))
+			}
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, chunk := range chunks {
-		if err := checkPages(out, chunk); err != nil {
-			return fmt.Errorf("%s is damaged: %w", file.Object, err)
+	f.local.held = held
+	return nil
+}
+
+// get writes ascending spans to the copy, with one request.
+func (f *fetcher) get(ctx context.Context, spans []span) error {
+	if err := f.gets.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.gets.Release(1)
+	whole := spans[0].hull(spans[len(spans)-1])
+	data, err := f.table.reader.Store.Get(ctx, f.file.Object, objstore.Range{Offset: whole.start, Length: whole.length()})
+	f.meter.add(Work{Bytes: int64(len(data))})
+	if err != nil {
+		return err
+	}
+	for _, s := range spans {
+		if _, err := f.out.WriteAt(data[s.start-whole.start:s.end-whole.start], s.start); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// begin writes the end of a file, and learns from its footer where the columns are.
-func (f *fetcher) begin(ctx context.Context, file iceberg.DataFile, l *local, out *os.File) error {
-	have := span{max(0, file.Size-tailBytes), file.Size}
-	tail, err := f.get(ctx, file.Object, have)
-	if err != nil {
-		return err
-	}
-	if len(tail) < trailerBytes || string(tail[len(tail)-len(parquetMagic):]) != parquetMagic {
-		return fmt.Errorf("%s: %w", file.Object, errNotParquet)
-	}
-	footerStart := file.Size - trailerBytes - int64(binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes:]))
-	if footerStart < 0 {
-		return fmt.Errorf("%s: %w", file.Object, errNotParquet)
-	}
-	if footerStart < have.start {
-		before, err := f.get(ctx, file.Object, span{footerStart, have.start})
-		if err != nil {
-			return err
-		}
-		have.start, tail = footerStart, append(before, tail...)
-	}
-	layout, missing, err := parseFooter(tail[footerStart-have.start:len(tail)-trailerBytes], file.Rows, footerStart)
-	if err != nil {
-		return fmt.Errorf("%s: its footer: %w", file.Object, err)
-	}
-	if err := f.cache.grant(l, diskBytes(have)); err != nil {
-		return err
-	}
-	_, err = out.WriteAt(tail, have.start)
-	l.layout, l.missing, l.tailStart = layout, missing, have.start
-	return err
-}
-
-func (f *fetcher) get(ctx context.Context, object string, s span) ([]byte, error) {
-	if err := f.gets.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer f.gets.Release(1)
-	data, err := f.reader.Store.Get(ctx, object, objstore.Range{Offset: s.start, Length: s.end - s.start})
-	f.meter.add(Work{Bytes: int64(len(data))})
+// read returns bytes that have been brought.
+func (f *fetcher) read(s span) ([]byte, error) {
+	data := make([]byte, s.length())
+	_, err := f.out.ReadAt(data, s.start)
 	return data, err
 }

@@ -25,6 +25,7 @@ var (
 // A scan is one place where a plan reads a table.
 type scan struct {
 	columns []int // field ids, of the top level
+	fields  []int // the parts of those that it reads: themselves, or fields of structs
 	filters []filter
 	rows    int64 // if positive, any this many rows will do
 }
@@ -84,6 +85,12 @@ func (e *Engine) plan(ctx context.Context, statement string) (tables []*table, _
 		}
 		if missing := missingTable.FindStringSubmatch(failure); missing != nil {
 			if tables, err = e.standIn(ctx, tables, missing[1], statement); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if strings.Contains(strings.ToLower(failure), originalColumn) && addOriginals(tables) {
+			if err := e.beginAgain(ctx, tables); err != nil {
 				return nil, err
 			}
 			continue
@@ -198,6 +205,7 @@ func (o *operator) scanOf(t *table, rows int64) (s scan) {
 	for _, c := range o.Columns {
 		if c.Index < uint64(len(t.columns)) { // count(*) asks for a column past all others
 			s.columns = append(s.columns, t.columns[c.Index].ID)
+			s.fields = append(s.fields, c.field(&t.columns[c.Index]).ID)
 		}
 	}
 	for _, f := range o.TableFilters.Filters {
@@ -212,6 +220,15 @@ func (o *operator) scanOf(t *table, rows int64) (s scan) {
 		s.rows = rows
 	}
 	return s
+}
+
+// field returns the part of c that is read.
+func (i columnIndex) field(c *column.Column) *column.Column {
+	extracts := i.Kind == "PUSHDOWN_EXTRACT" && c.Kind == column.Struct && len(i.Children) == 1
+	if !extracts || i.Children[0].Index >= uint64(len(c.Children)) {
+		return c
+	}
+	return i.Children[0].field(&c.Children[i.Children[0].Index])
 }
 
 // resolve returns the column, or field of a struct, that is read with no conversion.
@@ -232,10 +249,20 @@ func (t *table) wholeScan() (s scan) {
 	for _, c := range t.columns {
 		s.columns = append(s.columns, c.ID)
 	}
+	s.fields = s.columns
 	return s
 }
 
 // reads reports whether any scan reads a column of the top level.
 func (t *table) reads(id int) bool {
 	return slices.ContainsFunc(t.scans, func(s scan) bool { return slices.Contains(s.columns, id) })
+}
+
+// readsAllOf reports whether any scan reads a column or a field with all that is inside it.
+func (t *table) readsAllOf(id int) bool {
+	// An original value is found by its row's partition and offset.
+	if (id == column.PartitionID || id == column.OffsetID) && t.reads(originalID) {
+		return true
+	}
+	return slices.ContainsFunc(t.scans, func(s scan) bool { return slices.Contains(s.fields, id) })
 }

@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/big"
 	"slices"
-	"time"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
@@ -66,17 +65,9 @@ func choose(scans []scan, entries []iceberg.Entry) (files []iceberg.DataFile) {
 	return files
 }
 
-// mayNeed judges a whole manifest by the hours of its files.
+// mayNeed judges a whole manifest by the hours of its rows.
 func (t *table) mayNeed(m iceberg.Manifest) bool {
-	var stats []column.Stats
-	if i := slices.IndexFunc(t.columns, func(c column.Column) bool { return c.Name == commitTimeColumn }); i >= 0 {
-		hour := time.Hour.Microseconds()
-		stats = []column.Stats{{
-			ID: t.columns[i].ID, Values: 1,
-			Lower: binary.LittleEndian.AppendUint64(nil, uint64(int64(m.MinHour)*hour)),
-			Upper: binary.LittleEndian.AppendUint64(nil, uint64((int64(m.MaxHour)+1)*hour-1)),
-		}}
-	}
+	stats := m.TimeStats()
 	return m.Live() > 0 && slices.ContainsFunc(t.scans, func(s scan) bool { return s.mayMatch(stats) })
 }
 

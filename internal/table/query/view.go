@@ -38,36 +38,46 @@ func (t *table) standIn() string {
 	return "CREATE TABLE " + t.identifier() + " (" + join(t.columns, definition) + ")"
 }
 
-// view returns the statement that creates t from local copies of its files.
+// view returns the statement that creates t from extracts of its files.
 //
 // Files that have the same schema are read together, and converted. DuckDB can
 // take mixed files and a wanted schema, but then it crashes on a field that an
 // older file's struct lacks.
-func (t *table) view(copies []*local) string {
-	var layouts []*layout
+func (t *table) view(extracts []extract) string {
+	var firsts []extract // of each schema
 	paths := map[uint64][]string{}
-	for _, l := range copies {
-		if paths[l.layout.hash] == nil {
-			layouts = append(layouts, l.layout)
+	for _, e := range extracts {
+		if e.rows == 0 {
+			continue
 		}
-		paths[l.layout.hash] = append(paths[l.layout.hash], l.path)
+		if paths[e.schema] == nil {
+			firsts = append(firsts, e)
+		}
+		paths[e.schema] = append(paths[e.schema], e.path)
 	}
 	var parts []string
-	for _, l := range layouts {
-		parts = append(parts, t.convert(l.names)+" FROM read_parquet("+list(paths[l.hash])+", hive_partitioning = false)")
+	for _, e := range firsts {
+		options := "hive_partitioning = false"
+		if t.reads(originalID) {
+			options += ", filename = " + literal(pathColumn)
+		}
+		parts = append(parts, t.convert(e.names)+" FROM read_parquet("+list(paths[e.schema])+", "+options+")")
 	}
 	return "CREATE VIEW " + t.identifier() + " AS " + cmp.Or(strings.Join(parts, " UNION ALL "), t.convert(nil)+" WHERE false")
 }
 
-// convert selects t's columns from a file that has the given names for its field
-// ids. A column is null if the file lacks it, or if it was not fetched because the
-// plan does not read it. Within a struct a cast goes by name, which is the same as
+// convert selects t's columns from an extract that has the given names for its
+// field ids. A column or a field is null if the extract lacks it: the file is older, or
+// the plan does not read it. Within a struct a cast goes by name, which is the same as
 // by id, because Tarn never renames or drops a field.
 func (t *table) convert(names map[int]string) string {
 	return "SELECT " + join(t.columns, func(c column.Column) string {
 		source := "NULL"
-		if name, found := names[c.ID]; found && t.reads(c.ID) {
+		if name, found := names[c.ID]; found {
 			source = identifier(name)
+		}
+		if c.ID == originalID && names != nil && t.reads(c.ID) {
+			source = originalCall
 		}
 		return source + "::" + sqlType(c) + " AS " + identifier(c.Name)
 	})

@@ -2,7 +2,11 @@ package sweep
 
 import (
 	"context"
+	"hash/maphash"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -12,8 +16,14 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// maxDoomed bounds the names that a pass holds before it acts on them.
-const maxDoomed = 100_000
+const (
+	// maxDoomed bounds the names that a pass holds before it acts on them.
+	maxDoomed = 100_000
+	// A pass holds the entries of only so many lanes, or spills. Hours without
+	// compactors leave tens of millions in all.
+	lanesAtOnce  = 64
+	spillsAtOnce = 64
+)
 
 // SweepLog makes one pass over segments and checkpoints.
 func (s *Sweeper) SweepLog(ctx context.Context) error {
@@ -41,7 +51,7 @@ func (s *Sweeper) SweepLog(ctx context.Context) error {
 
 // neededByLanes returns the checkpoints' objects, and the segments with records
 // that a table lacks. A proposed file does not count: it may yet be dropped.
-func (s *Sweeper) neededByLanes(ctx context.Context) (map[string]bool, error) {
+func (s *Sweeper) neededByLanes(ctx context.Context) (*nameSet, error) {
 	view, err := s.cfg.Catalog.Read(ctx, catalog.Latest, topic.Keys, catalog.Prefix(index.RootPrefix))
 	if err != nil {
 		return nil, err
@@ -55,31 +65,91 @@ func (s *Sweeper) neededByLanes(ctx context.Context) (map[string]bool, error) {
 		return nil, err
 	}
 	var queries []lane.Query
-	for id := range topics.Lanes() {
-		if len(topics.Tenants(id)) > 0 {
-			queries = append(queries, lane.Query{Lane: id, Folded: index.FoldedIn(topics, tables, id)})
+	for _, id := range topics.LanesInUse() {
+		queries = append(queries, lane.Query{Lane: id, Folded: index.FoldedIn(topics, tables, id), SkipSpills: true})
+	}
+
+	// The catalog comes first, since it keeps the revision only for a while.
+	log := lane.Log{Catalog: s.cfg.Catalog, Store: s.cfg.Store}
+	needed := newNameSet()
+	var spills []lackedSpill
+	for queries := range slices.Chunk(queries, lanesAtOnce) {
+		tails, err := log.Tails(ctx, view.Revision, queries...)
+		if err != nil {
+			return nil, err
+		}
+		for i, tail := range tails {
+			folded := &queries[i].Folded
+			needed.addSegments(tail.Entries, folded)
+			needed.add(tail.Checkpoint.Objects()...)
+			for _, spill := range tail.Checkpoint.Spills {
+				if folded.LacksSpill(spill) {
+					spills = append(spills, lackedSpill{spill.Extent, folded})
+				}
+			}
 		}
 	}
-	tails, err := lane.Log{Catalog: s.cfg.Catalog, Store: s.cfg.Store}.Tails(ctx, view.Revision, queries...)
-	if err != nil {
-		return nil, err
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(spillsAtOnce)
+	for _, spill := range spills {
+		group.Go(func() error {
+			entries, err := log.ReadSpill(ctx, lane.Spill{Extent: spill.Extent})
+			needed.addSegments(entries, spill.folded)
+			return err
+		})
 	}
-	needed := map[string]bool{}
-	for _, tail := range tails {
-		for _, e := range tail.Entries {
-			needed[e.Block.Segment] = true
-		}
-		for _, object := range tail.Checkpoint.Objects() {
-			needed[object] = true
+	return needed, group.Wait()
+}
+
+// A lackedSpill has records that its lane's tables do not.
+type lackedSpill struct {
+	lane.Extent
+	folded *lane.Folded
+}
+
+// A nameSet holds a hash of each name. A collision only keeps an object until
+// the next pass, which has another seed. It is safe for concurrent use.
+type nameSet struct {
+	seed   maphash.Seed
+	mu     sync.Mutex
+	hashes map[uint64]struct{}
+}
+
+func newNameSet() *nameSet {
+	return &nameSet{seed: maphash.MakeSeed(), hashes: map[uint64]struct{}{}}
+}
+
+func (n *nameSet) add(names ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, name := range names {
+		n.hashes[maphash.String(n.seed, name)] = struct{}{}
+	}
+}
+
+// addSegments adds those of the entries that are not folded.
+func (n *nameSet) addSegments(entries []*lane.Entry, folded *lane.Folded) {
+	names := make([]string, 0, len(entries))
+	for _, e := range entries {
+		if folded.Lacks(e) {
+			names = append(names, e.Block.Segment)
 		}
 	}
-	return needed, nil
+	n.add(names...)
+}
+
+func (n *nameSet) has(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, found := n.hashes[maphash.String(n.seed, name)]
+	return found
 }
 
 // sweepFolder deletes what is not needed from a folder whose names sort by
 // generation, so that the listing can stop at the horizon. It keeps all that is
 // older than from.
-func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, from, horizon cluster.Generation, needed map[string]bool) error {
+func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, from, horizon cluster.Generation, needed *nameSet) error {
 	var doomed []string
 	for object, err := range s.cfg.Store.List(ctx, folder) {
 		if err != nil {
@@ -87,7 +157,7 @@ func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, from, ho
 		}
 		if g, ours := cluster.GenerationOf(object.Name); ours && g >= horizon {
 			break
-		} else if ours && g >= from && !needed[object.Name] {
+		} else if ours && g >= from && !needed.has(object.Name) {
 			doomed = append(doomed, object.Name)
 		}
 		if len(doomed) == maxDoomed {
@@ -109,34 +179,65 @@ func (s *Sweeper) dropKeys(ctx context.Context, topics *topic.Set, tables map[to
 			drops = append(drops, index.Drop(id)...)
 		}
 	}
-	var dead []lane.ID
-	var probes []catalog.Range
-	for id := range topics.Lanes() {
-		if topics.Dead(id) {
-			dead, probes = append(dead, id), append(probes, id.Traces()...)
-		}
+	laneDrops, err := s.deadLaneDrops(ctx, topics)
+	if err != nil {
+		return err
 	}
-	if len(dead) > 0 {
-		view, err := s.cfg.Catalog.Read(ctx, catalog.Latest, probes...)
-		if err != nil {
-			return err
-		}
-		each := len(probes) / len(dead)
-		for i, id := range dead {
-			if len(slices.Concat(view.Ranges[i*each:][:each]...)) > 0 {
-				drops = append(drops, id.Drop()...)
-			}
-		}
-	}
+	drops = append(drops, laneDrops...)
+
 	if len(drops) > 0 {
 		if err := s.cfg.Cluster.Verify(ctx); err != nil {
 			return err
 		}
 	}
 	for ops := range slices.Chunk(drops, catalog.MaxOps) {
-		if _, err := s.cfg.Catalog.Commit(ctx, catalog.Txn{If: s.cfg.Cluster.Guard(cluster.NoObjects), Then: ops}); err != nil {
+		if _, err := s.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: ops}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// lanesPerProbe are dropped on the word of one probe, since neighbours mostly had the same topic.
+const lanesPerProbe = 64
+
+// deadLaneDrops returns what deletes the keys that dead lanes still have. A run of
+// them may be a million lanes that were dropped long ago, so it skips to those with keys.
+func (s *Sweeper) deadLaneDrops(ctx context.Context, topics *topic.Set) (drops []catalog.Op, _ error) {
+	runs := topics.DeadRuns()
+	for len(runs) > 0 {
+		firsts, err := s.firstTraced(ctx, runs)
+		if err != nil {
+			return nil, err
+		}
+		var rest []lane.IDs
+		for i, run := range runs {
+			end := min(firsts[i]+lanesPerProbe, run.End)
+			for id := firsts[i]; id < end; id++ {
+				drops = append(drops, id.Drop()...)
+			}
+			if end < run.End {
+				rest = append(rest, lane.IDs{First: end, End: run.End})
+			}
+		}
+		runs = rest
+	}
+	return drops, nil
+}
+
+// firstTraced returns for each run its first lane that has a key, or else its end.
+func (s *Sweeper) firstTraced(ctx context.Context, runs []lane.IDs) (firsts []lane.ID, _ error) {
+	var probes []catalog.Range
+	for _, run := range runs {
+		probes = append(probes, run.Traces()...)
+	}
+	view, err := s.cfg.Catalog.Read(ctx, catalog.Latest, probes...)
+	if err != nil {
+		return nil, err
+	}
+	each := len(probes) / len(runs)
+	for i, run := range runs {
+		firsts = append(firsts, run.FirstTraced(view.Ranges[i*each:][:each]))
+	}
+	return firsts, nil
 }

@@ -23,9 +23,9 @@ var sentenceFormat = envelope.Format{Tag: "SW", Version: 1}
 // store so that their grace period goes on through restarts. Losing one does no
 // harm: its objects are sentenced again. See docs/formats/sentence.md.
 type sentence struct {
-	Cluster cluster.Identity   // a restored catalog may name them after all
-	Due     cluster.Generation // in which they may go
-	Objects []string
+	Cluster cluster.Identity   `json:"Cluster"` // a restored catalog may name them after all
+	Due     cluster.Generation `json:"Due"`     // in which they may go
+	Objects []string           `json:"Objects"`
 }
 
 // sentences is what a Sweeper remembers of those in the store, by their names.

@@ -56,7 +56,7 @@ const (
 
 // Config is what a Sweeper needs.
 type Config struct {
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Store   objstore.Store
 	Bucket  string
 	Cluster *cluster.Cluster

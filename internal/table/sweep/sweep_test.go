@@ -3,6 +3,7 @@ package sweep_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -144,15 +145,16 @@ func TestWriterMayCommitAtAnyPointOfAPass(t *testing.T) {
 
 		calls := math.MinInt // until the sweep begins
 		reached = false
-		w.cfg.Catalog = beforeReads{w.Catalog, func() {
+		paused := beforeReads{w.Catalog, func() {
 			if calls++; calls == point+1 {
 				reached = true
 				w.Must(commit())
-				w.Must(index.Propose(t.Context(), w.Catalog, w.Cluster, w.Topics, []index.Offer{{Topic: x.ID, Proposal: proposals[0]}}))
+				w.Must(index.Propose(t.Context(), w.Cluster, w.Topics, []index.Offer{{Topic: x.ID, Proposal: proposals[0]}}))
 				w.Pass(1)
 			}
 		}}
-		w.cfg.Cluster, err = cluster.Join(t.Context(), w.cfg.Catalog, w.Store)
+		w.cfg.Catalog = paused
+		w.cfg.Cluster, err = cluster.Join(t.Context(), paused, w.Store)
 		w.Must(err)
 		calls = 0
 		s := sweep.New(w.cfg)
@@ -205,6 +207,15 @@ func TestOnlyWhatIsNamedRemains(t *testing.T) {
 	w.query(x, 40)
 }
 
+func TestTheProbeOfAnExaminationDoesNotStay(t *testing.T) {
+	w := newWorld(t, grace)
+	w.put(cluster.ProbeObject)
+	for range 10 {
+		w.Must(w.sweepAll())
+	}
+	w.expect(false, cluster.ProbeObject)
+}
+
 func TestDeletedTopicLeavesNothing(t *testing.T) {
 	w := newWorld(t, grace)
 	gone := w.Create("x", 40)
@@ -227,6 +238,49 @@ func TestDeletedTopicLeavesNothing(t *testing.T) {
 	if keys := slices.Concat(view.Ranges...); len(keys) != 1 {
 		t.Errorf("want only the new topic's entry, but the catalog has %d keys", len(keys))
 	}
+}
+
+type countedRanges struct {
+	catalog.Catalog
+	ranges *int
+}
+
+func (c countedRanges) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	*c.ranges += len(ranges)
+	return c.Catalog.Read(ctx, at, ranges...)
+}
+
+func TestLanesOfDeletedTopicsAreDroppedAndThenCostNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, grace)
+		const lanesEach = 300
+		var kept []*topic.Topic
+		for i := range 3 {
+			// Only the ends of its lanes have keys, with a long run of empty ones between them.
+			first := w.Create("first", 40)
+			unused := w.Create("unused", lanesEach*20)
+			last := w.Create("last", 40*20)
+			kept = append(kept, w.Create(fmt.Sprint("kept", i), 40))
+			w.Produce(first, last, kept[i])
+			for _, gone := range []*topic.Topic{first, unused, last} {
+				w.Must(w.Topics.Delete(t.Context(), gone.ID))
+			}
+		}
+		w.Must(w.sweepAll())
+
+		view, err := w.Catalog.Read(t.Context(), catalog.Latest, catalog.Prefix(lane.EntryPrefix))
+		w.Must(err)
+		if got, want := len(view.Ranges[0]), len(w.Topics.Current().LanesInUse()); got != want {
+			t.Errorf("%d lanes are in use, and %d entries are left", want, got)
+		}
+
+		var ranges int
+		w.cfg.Catalog = countedRanges{w.Catalog, &ranges}
+		w.Must(w.sweepAll())
+		if ranges >= lanesEach {
+			t.Errorf("later passes read %d ranges", ranges)
+		}
+	})
 }
 
 func TestNewTopicNeverGetsALaneWhoseCheckpointWasSwept(t *testing.T) {
@@ -265,6 +319,34 @@ func TestTableThatCannotBeReadIsLeftAlone(t *testing.T) {
 		}
 		w.expect(true, files...)
 		w.expect(false, orphan)
+	}
+}
+
+func TestNothingGoesOnTheWordOfADamagedListOrManifest(t *testing.T) {
+	for _, suffix := range []string{"-list.avro", "-m0.avro"} {
+		w := newWorld(t, grace)
+		x := w.Create("x", 2)
+		w.Produce(x)
+		w.fold(x)
+		w.orphan(x)
+		w.Pass(1)
+		objects := w.Store.Objects(snapshot.Folder(x.ID))
+		name := objects[slices.IndexFunc(objects, func(o objstore.Object) bool { return strings.HasSuffix(o.Name, suffix) })].Name
+		whole, err := w.Store.Get(t.Context(), name, objstore.Whole)
+		w.Must(err)
+		const recordBytes = 120 // and the marker, which end the file
+		for at := len(whole) - recordBytes; at < len(whole); at++ {
+			flipped := slices.Clone(whole)
+			flipped[at] ^= 1
+			w.Must(w.Store.Delete(t.Context(), name))
+			w.Must(w.Store.Put(t.Context(), name, flipped))
+			if err := sweep.New(w.cfg).SweepTables(t.Context()); !errors.Is(err, snapshot.ErrDamaged) {
+				t.Fatalf("byte %d of %s: %v", at, name, err)
+			}
+		}
+		if sentences := w.Store.Objects(sweep.Folder); len(sentences) > 0 {
+			t.Errorf("with a damaged %s, the sweep means to delete something: %v", suffix, sentences)
+		}
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -99,7 +98,7 @@ func (s *Sweeper) count(ctx context.Context, tables map[topic.ID]*index.Table) (
 		c := s.censuses[id]
 		if c == nil {
 			c = new(census)
-			c.Reader = snapshot.Reader{Store: s.cfg.Store, Bucket: iceberg.Bucket(s.cfg.Bucket)}
+			c.Reader = snapshot.NewReader(s.cfg.Store, s.cfg.Bucket)
 			s.censuses[id] = c
 		}
 		if root := tables[id].Root; root.Revision != c.revision {

@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -38,6 +39,10 @@ type World struct {
 	Topics  *topic.Registry
 	Grace   time.Duration
 	Logger  *slog.Logger
+	// Padding is how many zeros follow the name of its segment in an event's value.
+	Padding int
+	// FileLevel, if set, makes Propose write files as they were at that level.
+	FileLevel level.Level
 
 	t     testing.TB
 	ctx   context.Context
@@ -46,9 +51,15 @@ type World struct {
 }
 
 // New returns a World with no topics.
-func New(t testing.TB, grace time.Duration) *World {
+func New(t testing.TB, grace time.Duration) *World { return NewAt(t, grace, level.Newest) }
+
+// NewAt is New for a cluster at a format level.
+func NewAt(t testing.TB, grace time.Duration, at level.Level) *World {
 	w := &World{Store: objstore.NewMemory(), Grace: grace, Logger: slog.New(slog.DiscardHandler), t: t, ctx: t.Context()}
-	w.MoveTo(catalog.NewMemory())
+	cat := catalog.NewMemory()
+	_, err := cluster.JoinAt(w.ctx, cat, w.Store, at)
+	w.Must(err)
+	w.MoveTo(cat)
 	return w
 }
 
@@ -120,7 +131,7 @@ func (w *World) Upload(topics ...*topic.Topic) (name string, commit func() error
 		for slot := range lane.Slot(lane.Slots) {
 			if filled.Has(slot) {
 				b := record.NewBuilder(block.Data, 0)
-				b.Add(&record.Record{Timestamp: 1, Value: []byte(name)})
+				b.Add(&record.Record{Timestamp: 1, Value: append([]byte(name), make([]byte, w.Padding)...)})
 				block.Data = b.Finish()
 				offer.Batches = append(offer.Batches, lane.Batch{Producer: record.NoProducer, MaxTimestamp: 1, Count: 1, Slot: slot})
 			}
@@ -133,7 +144,7 @@ func (w *World) Upload(topics ...*topic.Topic) (name string, commit func() error
 	}
 	w.Must(w.Store.Put(w.ctx, name, data))
 	return name, func() error {
-		txn, entries := catalog.Txn{If: w.Cluster.Guard(generation)}, []*lane.Entry{}
+		txn, entries := catalog.Txn{}, []*lane.Entry{}
 		for id, offer := range offers {
 			if w.lanes[id] == nil {
 				w.lanes[id] = lane.NewState(id)
@@ -141,13 +152,31 @@ func (w *World) Upload(topics ...*topic.Topic) (name string, commit func() error
 			next, _ := w.lanes[id].Sequence([]lane.Offer{offer}, nil, time.Now().UnixMilli())
 			txn.Parts, entries = append(txn.Parts, id.Append(w.lanes[id].Head, [][]byte{next[0].Encode()})), append(entries, next[0])
 		}
-		if _, err := w.Catalog.Commit(w.ctx, txn); err != nil {
+		if _, err := w.Cluster.Commit(w.ctx, generation, txn); err != nil {
 			return err
 		}
 		for _, e := range entries {
 			w.Must(w.lanes[e.Lane].Apply(e))
 		}
 		return nil
+	}
+}
+
+// Skip leaves a hole of n offsets at the end of each of a topic's partitions.
+func (w *World) Skip(t *topic.Topic, n record.Offset, cause hole.Cause) {
+	for _, share := range t.Shares() {
+		var lengths [lane.Slots]record.Offset
+		for _, slot := range share.Partitions() {
+			lengths[slot] = n
+		}
+		if w.lanes[share.Lane] == nil {
+			w.lanes[share.Lane] = lane.NewState(share.Lane)
+		}
+		state := w.lanes[share.Lane]
+		e := state.Skip(lengths, cause, time.Now().UnixMilli())
+		_, err := w.Cluster.Commit(w.ctx, cluster.NoObjects, catalog.Txn{Parts: []catalog.Part{share.Lane.Append(state.Head, [][]byte{e.Encode()})}})
+		w.Must(err)
+		w.Must(state.Apply(e))
 	}
 }
 
@@ -178,30 +207,16 @@ func (w *World) Propose(t *topic.Topic) (files []string) {
 		after := table.Frontier().Folded(share.Lane)
 		tails, err := w.log.Tails(w.ctx, catalog.Latest, lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), after)})
 		w.Must(err)
-		entries, made := tails[0].Entries, []*index.Proposal{}
-		var mu sync.Mutex
-		job := fold.Job{Topic: t.ID, Layout: table.Layout, Sources: []fold.Source{{Share: share, After: after, Entries: entries}}}
-		w.Must(encoder.Fold(w.ctx, job, func(data []byte, info tablefile.Info) error {
-			p := &index.Proposal{Band: index.BandOf(share.Lane), Object: index.FileName(t.ID, w.Cluster.NewName()), Info: info}
-			mu.Lock()
-			made = append(made, p)
-			mu.Unlock()
-			return w.Store.Put(w.ctx, p.Object, data)
-		}))
+		job := fold.Job{Topic: t.ID, Layout: table.Layout, Level: cmp.Or(w.FileLevel, w.Cluster.Level()), Sources: []fold.Source{{Share: share, After: after, Entries: tails[0].Entries}}}
 		// There are two if the test runs across the turn of an hour.
-		slices.SortFunc(made, func(a, b *index.Proposal) int { return cmp.Compare(a.Info.MinCommit, b.Info.MinCommit) })
-		for _, p := range made {
-			move := index.Move{Lane: share.Lane, From: after}
-			for _, run := range p.Info.Runs {
-				move.Events += int64(run.End)
+		for file, err := range encoder.Files(w.ctx, job) {
+			w.Must(err)
+			p := &index.Proposal{Band: index.BandOf(share.Lane), Object: index.FileName(t.ID, w.Cluster.NewName()), Info: file.Info, Moves: file.Moves}
+			if p.HasObject() {
+				w.Must(w.Store.Put(w.ctx, p.Object, file.Data))
 			}
-			for _, e := range entries {
-				if e.TimeMs <= p.Info.MaxCommit {
-					move.To, after = e.Position, e.Position
-				}
-			}
-			p.Moves, files = []index.Move{move}, append(files, p.Object)
-			w.Must(index.Propose(w.ctx, w.Catalog, w.Cluster, w.Topics, []index.Offer{{Topic: t.ID, Proposal: p}}))
+			w.Must(index.Propose(w.ctx, w.Cluster, w.Topics, []index.Offer{{Topic: t.ID, Proposal: p}}))
+			files = append(files, p.Object)
 		}
 	}
 	return files
@@ -213,12 +228,19 @@ func (w *World) Commit(t *topic.Topic) {
 	edit, change := index.NewReader(w.Store, 1<<20).Edit(t, table.Root, w.Cluster.NewName), snapshot.Change{}
 	for _, p := range table.Frontier().Pending {
 		w.Must(edit.Append(w.ctx, p))
-		change.Add = append(change.Add, p.DataFile())
+		if p.HasObject() {
+			change.Add = append(change.Add, p.DataFile())
+		} else {
+			change.Fileless = true
+		}
 	}
+	ranges, err := edit.RangesIfHoles(w.ctx)
+	w.Must(err)
+	change.Ranges = ranges
 	next, err := edit.Write(w.ctx)
 	w.Must(err)
 	writer := snapshot.NewWriter(snapshot.Config{Store: w.Store, Bucket: Bucket, Cluster: w.Cluster, Grace: w.Grace}, t.ID)
-	next.Iceberg, err = writer.Commit(w.ctx, table.Root.Iceberg, iceberg.Schema{ID: table.Layout.Version, Columns: table.Layout.Columns()}, change)
+	next.Iceberg, err = writer.Commit(w.ctx, table.Root.Iceberg, writer.Schema(w.ctx, table.Root.Iceberg, table.Layout, change), change)
 	w.Must(err)
 	_, err = w.Catalog.Commit(w.ctx, table.Root.Swap(t.ID, next, table.Proposals))
 	w.Must(err)

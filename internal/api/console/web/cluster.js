@@ -22,6 +22,7 @@ const plots = [
 const fewNodes = 6;
 const words = { up: "up", unready: "not ready", silent: "not answering", unknown: "not heard from" };
 const ailing = node => node.health === "silent" || node.health === "unready";
+const avoided = node => node.health === "avoided";
 const ifHeard = cell => node => node.health === "silent" || node.health === "unknown" ? "" : cell(node);
 const describe = node => [node.name, node.address, node.zone, node.trouble || words[node.health]].filter(Boolean).join(" · ");
 const name = heading => [heading, node => h("span", { title: describe(node) }, h("i.dot." + node.health), node.name), ".clip"];
@@ -48,17 +49,18 @@ function nodeCard(role, title, columns) {
 
   function draw(next) {
     nodes = next;
-    const up = nodes.filter(node => node.health === "up").length, bad = nodes.filter(ailing), many = nodes.length > fewNodes;
+    const up = nodes.filter(node => node.health === "up" || avoided(node)).length, bad = nodes.filter(ailing), many = nodes.length > fewNodes;
     const hue = bad.length || !nodes.length ? "silent" : up < nodes.length ? "unknown" : "up";
     put(state, h("span.pill." + hue, hue === "unknown" && !up ? words.unknown : `${up} of ${nodes.length} up`));
+    const noted = [...bad, ...nodes.filter(avoided)];
     const busiest = Math.max(1, ...nodes.map(node => node.events ?? 0));
     put(tiles, nodes.map(node => h("i." + node.health, { title: describe(node), style: { opacity: node.health === "up" ? 0.35 + 0.65 * (node.events ?? 0) / busiest : 1 } })));
     const listed = many && !all ? nodes.toSorted((a, b) => ailing(b) - ailing(a) || b.events - a.events).slice(0, fewNodes) : nodes;
     put(listing, nodes.length ? table(columns, listed) : empty("None is listed."));
-    put(troubles, bad.slice(0, fewNodes).map(node => h("p.clip", h("i.dot." + node.health), `${node.name}: ${node.trouble || words[node.health]}`)));
+    put(troubles, noted.slice(0, fewNodes).map(node => h("p.clip", h("i.dot." + node.health), `${node.name}: ${node.trouble || words[node.health]}`)));
     toggle.textContent = all ? "Show fewer" : "Show all";
     tiles.hidden = toggle.hidden = !many;
-    troubles.hidden = !bad.length;
+    troubles.hidden = !noted.length;
   }
   const element = card(title, [toggle, state], body);
   element.dataset.role = role;
@@ -70,6 +72,7 @@ function verdict(view, nodes) {
   if (view.read_only) return ["unready", "Read-only after a restore"];
   if (view.blind) return ["silent", "The catalog is not answering"];
   if (bad) return ["silent", plural(bad, "node") + " in trouble"];
+  if (nodes.some(avoided)) return ["avoided", plural(nodes.filter(avoided).length, "node") + " avoided"];
   if (!view.settled) return ["unknown", "Asking the nodes…"];
   return nodes.some(node => node.role === "compactor") ? ["up", "All nodes are up"] : ["unready", "No compactor is running"];
 }

@@ -16,6 +16,7 @@ function details(event) {
     field("Timestamp", event.timestamp), field("Key", content(event.key, true)),
     event.headers.map(({ key, value }) => field("Header", content(key), ": ", content(value))),
     event.unfit && field("Does not fit", event.unfit),
+    event.extra && field("Beyond the columns", content(event.extra, true)),
     field(event.decoded ? "Decoded" : "Value", content(event.value, true)));
 }
 

@@ -7,9 +7,10 @@ const numeric = /^-?\d+(\.\d+)?(e[-+]?\d+)?$/;
 
 const quoted = name => `"${name.replaceAll('"', '""')}"`;
 
-// peek returns a first query, with the schema's columns if there are any.
+// peek returns a first query, with the typed columns if there are any.
 function peek({ table, columns }) {
   const typed = columns.filter(c => !c.own).map(c => quoted(c.name));
+  if (typed.length && columns.some(c => c.name === "_kafka_extra")) typed.push("_kafka_extra");
   return `SELECT _kafka_partition, _kafka_offset, ${typed.join(", ") || "_kafka_timestamp, _kafka_key, _kafka_value"}\nFROM ${quoted(table)}\nLIMIT 20`;
 }
 
@@ -54,7 +55,8 @@ export function sqlPage({ signal, session, topic }) {
         signal: AbortSignal.any([signal, mine.signal]),
       });
       const result = await response.json();
-      put(answer, h(".scroll", answerTable(result))).hidden = false;
+      const warnings = (result.warnings ?? []).map(text => h("p.warning", { role: "status" }, "Warning: " + text));
+      put(answer, warnings, h(".scroll", answerTable(result))).hidden = false;
       summary.textContent = [
         (result.truncated ? "The first " : "") + plural(result.rows.length, "row") + " in " + duration((performance.now() - began) / 1000),
         `read ${bytes(result.bytes)} of ${plural(result.files, "file")}`,

@@ -3,7 +3,7 @@ import { card, empty, h, json, notice, put, table } from "./dom.js";
 import { eventsCard } from "./events.js";
 import { indexCard } from "./offsets.js";
 import { retention } from "./topics.js";
-import { bytes, count, duration, exact } from "./units.js";
+import { bytes, count, duration, exact, plural } from "./units.js";
 
 const languages = { AVRO: "Avro", JSON: "JSON Schema", PROTOBUF: "Protobuf" };
 
@@ -11,7 +11,7 @@ function flatten(columns, depth = 0) {
   return columns.flatMap(column => [{ ...column, depth }, ...flatten(column.children ?? [], depth + 1)]);
 }
 
-function schemaCard(schema, columns) {
+function schemaCard({ schema, columns, table_columns }) {
   const listing = table([
     ["Column", c => h("span.mono" + (c.own ? ".dim" : ""), { title: c.name, style: { paddingLeft: 14 * c.depth + "px" } }, c.name), ".clip"],
     ["Type", c => h("span.mono.dim", c.type)],
@@ -22,8 +22,24 @@ function schemaCard(schema, columns) {
     toggle.textContent = listing.isConnected ? "Columns" : "Source";
     put(body, listing.isConnected ? source : listing);
   } }, "Source");
-  const about = schema ? `${languages[schema.type]}, version ${schema.version}` : "None: values are kept as bytes";
+  const described = schema ? `${languages[schema.type]}, version ${schema.version}` : "None";
+  const whole = table_columns === "none" || !schema && table_columns === "schema";
+  const about = described + (whole ? ": values are kept as bytes" : schema ? "" : ": columns are inferred from JSON objects");
   return Object.assign(card("Schema", [h("span.dim.small", about), toggle], body), { id: "schema" });
+}
+
+// followSchema draws the card again whenever events have brought new columns.
+function followSchema(signal, path, problem, topic) {
+  let element = schemaCard(topic), shown = JSON.stringify(topic);
+  keep(signal, problem, 5000, async () => {
+    const now = await get(path, signal);
+    if (JSON.stringify(now) === shown) return;
+    const next = schemaCard(now);
+    element.replaceWith(next);
+    element = next;
+    shown = JSON.stringify(now);
+  });
+  return element;
 }
 
 function groupsCard(signal, path) {
@@ -41,6 +57,11 @@ function groupsCard(signal, path) {
   return Object.assign(card("Consumer groups", progress, problem, body), { id: "groups" });
 }
 
+function describeBackfill({ rows, columns }) {
+  const most = 12, more = columns.length > most ? ` and ${exact(columns.length - most)} more` : "";
+  return `Backfill: ${plural(rows, "older row")} to go. Incomplete until then: ${columns.slice(0, most).join(", ")}${more}.`;
+}
+
 export function topicPage({ signal, topic: name }) {
   const path = "topics/" + encodeURIComponent(name), problem = notice(), body = h(".stack"), query = h("span.end");
   const loading = new AbortController();
@@ -48,10 +69,16 @@ export function topicPage({ signal, topic: name }) {
     const topic = await get(path, signal);
     loading.abort();
     const facts = h("section.card.facts");
+    const backfill = h("p.warning", { id: "backfill", role: "status" });
+    const showIndex = index => {
+      showFacts(index);
+      put(backfill, index.backfill && describeBackfill(index.backfill));
+    };
     const showFacts = index => put(facts, [
       ["Partitions", exact(topic.partitions)],
       ["Events in table files", count(index?.in_table)],
       ["Events still in the log", count(index?.in_log)],
+      ["Rows with _kafka_extra", count(index?.extra_rows)],
       ["Table files", count(index?.files)],
       ["Table size", bytes(index?.bytes)],
       ["Retention", retention(topic.retention_ms)],
@@ -60,9 +87,9 @@ export function topicPage({ signal, topic: name }) {
     showFacts();
     const events = eventsCard(signal, path, topic.partitions);
     put(query, h("a", { href: "#/sql/" + topic.name }, "Query it in SQL →"));
-    put(body, facts, h(".split",
-      h(".stack", indexCard(signal, path, topic.partitions, showFacts, events.follow), events.element),
-      h(".stack", groupsCard(signal, path), schemaCard(topic.schema, topic.columns))));
+    put(body, facts, backfill, h(".split",
+      h(".stack", indexCard(signal, path, topic.partitions, showIndex, events.follow), events.element),
+      h(".stack", groupsCard(signal, path), followSchema(signal, path, problem, topic))));
   });
   return [h(".row", h("h1", h("a.dim", { href: "#/topics" }, "Topics / "), name), query), problem, body];
 }

@@ -8,6 +8,7 @@ const columns = [
   ["Topic", topic => h("a", { href: "#/topics/" + topic.name }, topic.name), ".clip"],
   ["Partitions", topic => exact(topic.partitions), ".number"],
   ["Rows in table", topic => count(topic.rows), ".number"],
+  ["With _kafka_extra", topic => count(topic.extra_rows), ".number"],
   ["Table files", topic => exact(topic.files), ".number"],
   ["Size", topic => bytes(topic.bytes), ".number"],
   ["Retention", topic => retention(topic.retention_ms), ".number"],

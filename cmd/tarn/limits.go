@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"text/tabwriter"
+
+	"github.com/alecthomas/kong"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tarnhq/tarn/internal/node/usage"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/limit"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// limitFlags are the same on every broker and compactor. See docs/limits.md.
+type limitFlags struct {
+	SuperUser []string `group:"Security" default:"admin" placeholder:"NAME" help:"Users to whom neither ACLs nor --max-user-percent apply. The same on every node. Default: ${default}."`
+
+	MaxSchemasMib      uint32 `group:"Limits" default:"128" help:"MiB of schemas and subjects in the cluster. One subject may have an eighth."`
+	MaxSubjectVersions uint32 `group:"Limits" default:"1000" help:"Versions of one subject."`
+	MaxGroupsMib       uint32 `group:"Limits" default:"256" help:"MiB of consumer groups in the cluster, with their members, offsets and metadata."`
+	MaxLayoutsMib      uint32 `group:"Limits" default:"128" help:"MiB that describe the columns of all tables."`
+	MaxTopics          uint32 `group:"Limits" default:"20000" help:"Topics in the cluster."`
+	MaxPartitions      uint32 `group:"Limits" default:"200000" help:"Partitions in the cluster."`
+	MaxACLs            uint32 `group:"Limits" name:"max-acls" default:"200000" help:"ACLs in the cluster."`
+	MaxNewProducers    uint32 `group:"Limits" default:"500000" help:"Times in ten minutes that one user's producers may start on a partition, through one broker."`
+	MaxUserPercent     uint8  `group:"Limits" default:"25" help:"The part of each limit for the cluster that one user may take."`
+}
+
+func (f limitFlags) guard(cat *catalog.Etcd, log *slog.Logger, reg prometheus.Registerer) *limit.Guard {
+	return limit.New(limit.Config{
+		SchemaBytes: int64(f.MaxSchemasMib) << 20, GroupBytes: int64(f.MaxGroupsMib) << 20, LayoutBytes: int64(f.MaxLayoutsMib) << 20,
+		SubjectVersions: int64(f.MaxSubjectVersions), Topics: int64(f.MaxTopics), Partitions: int64(f.MaxPartitions),
+		ACLs: int64(f.MaxACLs), NewProducers: int64(f.MaxNewProducers),
+		UserPercent: int64(f.MaxUserPercent), Unshared: append([]string{access.Anonymous}, f.SuperUser...),
+		Space: cat.Space, Logger: log, Registerer: reg,
+	})
+}
+
+type limitsCmd struct {
+	Show        limitsShowCmd  `cmd:"" default:"withargs" help:"Show what each user keeps."`
+	FreeSchemas freeSchemasCmd `cmd:"" help:"Remove schemas that no subject and no table uses, or whole subjects. Consumers can then no longer decode events that name them."`
+	FreeGroups  freeGroupsCmd  `cmd:"" help:"Delete groups that have no members, with their offsets."`
+}
+
+// visitFlags are for a command that works on the catalog itself.
+type visitFlags struct {
+	clusterFile
+	durableFlags
+}
+
+func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, command *kong.Context, do func(*cluster.Cluster) error) error {
+	if err := f.find(command, f.Cluster); err != nil {
+		return err
+	}
+	return f.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
+		member, err := cluster.Visit(ctx, cat, store)
+		if err != nil {
+			return err
+		}
+		return do(member)
+	})
+}
+
+type limitsShowCmd struct{ visitFlags }
+
+func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
+	return c.visit(ctx, log, command, func(member *cluster.Cluster) error {
+		users, err := usage.Read(ctx, member, log)
+		if err != nil {
+			return err
+		}
+		out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(out, "USER\tTOPICS\tPARTITIONS\tLAYOUTS KIB\tSCHEMAS KIB\tGROUPS\tGROUPS KIB")
+		for _, u := range users {
+			if u.User == "" {
+				u.User = "(unknown)"
+			}
+			fmt.Fprintf(out, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", u.User, u.Topics, u.Partitions, u.LayoutBytes>>10, u.SchemaBytes>>10, u.Groups, u.GroupBytes>>10)
+		}
+		return out.Flush()
+	})
+}
+
+type freeSchemasCmd struct {
+	Owner    string `env:"-" placeholder:"USER" help:"Only what this user registered."`
+	Subjects string `env:"-" placeholder:"PREFIX" help:"Remove the subjects whose names begin so, and only their schemas."`
+	Yes      bool   `env:"-" help:"Do it. Otherwise only say what would go."`
+	visitFlags
+}
+
+func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
+	return c.visit(ctx, log, command, func(member *cluster.Cluster) error {
+		schemas, purge, err := usage.PlanSchemas(ctx, member, c.Owner, c.Subjects, log)
+		if err != nil {
+			return err
+		}
+		printSome("subject", purge.Subjects)
+		what := fmt.Sprintf("%d subjects and %d schemas, of %d KiB", len(purge.Subjects), len(purge.Schemas), purge.Bytes>>10)
+		return confirmed(c.Yes, what, func() error { return schemas.Purge(ctx, purge) })
+	})
+}
+
+type freeGroupsCmd struct {
+	Owner  string `env:"-" placeholder:"USER" help:"Only the groups that are charged to this user."`
+	Groups string `env:"-" placeholder:"PREFIX" help:"Only the groups whose names begin so."`
+	Yes    bool   `env:"-" help:"Do it. Otherwise only say what would go."`
+	visitFlags
+}
+
+func (c *freeGroupsCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
+	if c.Owner == "" && c.Groups == "" {
+		return errors.New("say which groups, with --owner or --groups")
+	}
+	return c.visit(ctx, log, command, func(member *cluster.Cluster) error {
+		names, err := usage.PlanGroups(ctx, member, c.Owner, c.Groups)
+		if err != nil {
+			return err
+		}
+		printSome("group", names)
+		return confirmed(c.Yes, fmt.Sprintf("%d groups", len(names)), func() error { return usage.DeleteGroups(ctx, member, names) })
+	})
+}
+
+// maxNamesShown is enough to see that a selection is the one that was meant.
+const maxNamesShown = 20
+
+func printSome(kind string, names []string) {
+	for _, name := range names[:min(len(names), maxNamesShown)] {
+		fmt.Printf("%s %q\n", kind, name)
+	}
+	if len(names) > maxNamesShown {
+		fmt.Printf("and %d more\n", len(names)-maxNamesShown)
+	}
+}
+
+func confirmed(yes bool, what string, remove func() error) error {
+	if !yes {
+		fmt.Printf("This would remove %s. Add --yes to do it.\n", what)
+		return nil
+	}
+	if err := remove(); err != nil {
+		return fmt.Errorf("%w; run it again for the rest", err)
+	}
+	fmt.Printf("Removed %s.\n", what)
+	return nil
+}

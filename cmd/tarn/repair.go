@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+type repairCmd struct {
+	DryRun     bool        `help:"Change nothing, and say what would be done."`
+	AcceptLoss bool        `env:"-" help:"Give up what cannot be derived: lost offsets become a hole, and producers whose sequence numbers are lost go on."`
+	Depth      check.Depth `default:"files" enum:"names,files" help:"How much to read. names: all but the table files. files: those too."`
+	Topic      []string    `placeholder:"NAME" help:"Look only at these topics, and their lanes."`
+	Object     []string    `placeholder:"NAME" help:"Of the table files, read only these."`
+
+	clusterFile
+	durableFlags
+}
+
+func (c *repairCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
+	if err := c.find(command, c.Cluster); err != nil {
+		return err
+	}
+	bucket := cmp.Or(c.bucket, new(c.settings())).Bucket
+	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
+		cfg := repair.Config{Catalog: cat, Store: store, Bucket: bucket, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss, Topics: c.Topic, Logger: log}
+		if c.Depth == check.Names || len(c.Object) > 0 {
+			cfg.Reads = func(object string) bool { return slices.Contains(c.Object, object) }
+		}
+		report, err := repair.Run(ctx, cfg)
+
+		// A repair must not say that all is well while the check finds what it does not know to mend.
+		if err == nil && report.Violations == 0 && len(c.Topic) == 0 {
+			var audit *check.Report
+			audit, err = check.Run(ctx, check.Config{Catalog: cat, Store: store, Bucket: bucket, Depth: check.Names})
+			for _, v := range audit.Found {
+				report.Unmended = append(report.Unmended, repair.Problem{In: v.In, What: v.What})
+			}
+			report.Violations += audit.Violations
+		}
+		if err != nil {
+			// What was done is told, but one that is not finished must not print a verdict.
+			if len(report.Mended)+len(report.Accounts) > 0 {
+				fmt.Fprint(os.Stderr, report.Summary())
+			}
+			return fmt.Errorf("the repair is not finished; it is safe to run it again: %w", err)
+		}
+
+		fmt.Print(report.Summary())
+		if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
+			return err
+		}
+		if report.Violations > 0 {
+			return errors.New("damage remains; docs/repair.md says what can be done")
+		}
+		return nil
+	})
+}

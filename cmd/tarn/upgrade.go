@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/node/upgrade"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// levelFlag is for the commands that may found a cluster.
+type levelFlag struct {
+	FirstLevel level.Level `name:"format-level" placeholder:"N" help:"The format level of a cluster that is new, so that an earlier release can run in it. Default: the highest. An existing cluster keeps its own."`
+}
+
+type upgradeCmd struct {
+	Status bool   `env:"-" help:"Change nothing: show the cluster's format level, and the highest that each running node can read."`
+	Format string `default:"table" enum:"table,json" env:"-" help:"How to print the status: table or json."`
+	clusterFile
+	durableFlags
+}
+
+func (c *upgradeCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
+	if err := c.find(command, c.Cluster); err != nil {
+		return err
+	}
+	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
+		member, err := cluster.Visit(ctx, cat, store)
+		if err != nil {
+			return err
+		}
+		if !c.Status {
+			before := member.Level()
+			if err := upgrade.Run(ctx, member); err != nil {
+				return err
+			}
+			if member.Level() > before {
+				log.Info("raised the format level; earlier releases can no longer run in this cluster", "from", before, "to", member.Level())
+			}
+		}
+		status, err := upgrade.ReadStatus(ctx, member)
+		if err != nil {
+			return err
+		}
+		if c.Format == "json" {
+			return json.NewEncoder(os.Stdout).Encode(status)
+		}
+		return printUpgradeStatus(status)
+	})
+}
+
+func printUpgradeStatus(status upgrade.Status) error {
+	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(out, "ROLE\tNODE\tREADS UP TO")
+	for _, n := range status.Nodes {
+		fmt.Fprintf(out, "%s\t%s\tlevel %d\n", n.Role, n.Name, n.MaxLevel)
+	}
+	fmt.Fprintf(out, "\nThe cluster is at format level %d", status.Level)
+	switch older := status.Older(); {
+	case status.Level == status.MaxLevel:
+		fmt.Fprintln(out, ", the highest that this release knows.")
+	case len(older) > 0:
+		fmt.Fprintf(out, ". For level %d, restart these with this release: %s.\n", status.MaxLevel, strings.Join(older, ", "))
+	default:
+		fmt.Fprintf(out, ". `tarn upgrade` raises it to %d, after which there is no going back.\n", status.MaxLevel)
+	}
+	return out.Flush()
+}

@@ -1,0 +1,95 @@
+package kafka
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// cutAfter is how long a slow broker's dismissed connection may take to finish.
+	// It is below lingerLimit, so that the socket is still ours.
+	cutAfter = 400 * time.Millisecond
+	// cloggedBytes is so much unsent that a client should not have to wait for it.
+	cloggedBytes = 64 << 10
+)
+
+// openConns are a Server's connections.
+type openConns struct {
+	mu    sync.Mutex
+	conns map[*conn]bool
+}
+
+// serve is conn.serve for a connection that can be drained by itself.
+func (o *openConns) serve(draining context.Context, c *conn) {
+	draining, c.drain = context.WithCancel(draining)
+	defer c.drain()
+	o.mu.Lock()
+	if o.conns == nil {
+		o.conns = map[*conn]bool{}
+	}
+	o.conns[c] = true
+	o.mu.Unlock()
+
+	c.serve(draining)
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.conns, c)
+}
+
+func (o *openConns) all() []*conn {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Keys(o.conns))
+}
+
+// Dismiss drains the connections that are open now, as a stopping broker does, so that
+// their clients ask where to go. Call it once this broker is out of the routing. A client
+// that comes back is served.
+//
+// A slow broker may need many seconds for what it has read, and for replies that are on
+// their way. With hurry, its clients are not kept waiting for that: their connections are
+// cut short. But not those of producers without idempotence, whose retries would be copies.
+func (s *Server) Dismiss(hurry bool) {
+	dismissed := s.open.all()
+	for _, c := range dismissed {
+		c.drain()
+	}
+	if !hurry {
+		return
+	}
+	time.Sleep(cutAfter)
+	for _, c := range dismissed {
+		if !c.order.unsequenced.Load() {
+			c.cutShort()
+		}
+	}
+}
+
+// cutShort tells the client that no more replies will come.
+//
+// A reset drops what the kernel has yet to send. But it is sent only once, so on a bad network
+// a client that just waits may never hear of it. The end of the stream is sent until it arrives.
+// Both calls fail only if the socket is closed already.
+func (c *conn) cutShort() {
+	if c.tcp == nil {
+		c.abort()
+		return
+	}
+	if path, _ := readPathInfo(c.tcp); path.unsent > cloggedBytes {
+		_ = c.tcp.SetLinger(0)
+		c.abort()
+		return
+	}
+	c.writing.end()
+	_ = c.tcp.CloseWrite()
+}
+
+func tcpOf(socket net.Conn) *net.TCPConn {
+	tcp, _ := socket.(*net.TCPConn)
+	return tcp
+}

@@ -1,0 +1,98 @@
+package kafka
+
+import (
+	"errors"
+	"hash/maphash"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/stream/group"
+)
+
+// maxChallenges is how often a client is made to ask again, if it never asks the same
+// thing twice. Sarama, for one, follows a refused commit with its newest offsets.
+const maxChallenges = 3
+
+// errAskAgain is a refusal that clients retry on the same connection.
+var errAskAgain = kerr.CoordinatorLoadInProgress
+
+var requestSeed = maphash.MakeSeed()
+
+// A groupLink is what the group requests of one connection share. Once the client has
+// logged in, only the writing goroutine uses it.
+//
+// A connection is marked when it is accepted, but a proxy or the network may have held it
+// back, with requests in it, for any time. Only what the client sent after reading a reply
+// is surely younger than the mark. That a request arrives after a reply does not show it,
+// as the network may deliver old ones one by one. A client shows that it is there by
+//
+//   - logging in, with TLS or SASL;
+//   - opening with ApiVersions, whose reply it needs for all else; or
+//   - asking again when it is refused, which is the challenge.
+type groupLink struct {
+	mark group.Mark
+	old  bool // the connection is to be closed after the current reply
+	// toldUnder is the rights by which the last assignment was filtered.
+	toldUnder *access.Rights
+
+	current    *request
+	negotiated bool // the first request was ApiVersions
+	present    bool // the client has shown that it is there
+	challenge  challenge
+}
+
+// A challenge is the refusals that a client has had for not having shown that it is there.
+type challenge struct {
+	count   int
+	at      time.Time // of the last
+	request uint64    // the hash of the last
+}
+
+// begin is called with each request, before it is carried out.
+func (l *groupLink) begin(r *request) {
+	if l.current == nil {
+		l.negotiated = r.api.key == kmsg.ApiVersions
+	}
+	l.current = r
+	if l.negotiated && r.who.waited {
+		l.present = true
+	}
+}
+
+// changeOffsets calls change with a moment before the request was sent. If that matters
+// and is not known, it returns errAskAgain and leaves the connection open.
+func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
+	if l.present || l.meetsChallenge() {
+		l.present = true
+		err := change(l.mark)
+		if errors.Is(err, group.ErrOldConnection) {
+			l.old = true
+		}
+		return err
+	}
+	if err := change(group.Unmarked); !errors.Is(err, group.ErrOldConnection) {
+		return err
+	}
+	if l.challenge.count == 0 || l.followsChallenge() {
+		l.challenge.count++
+	}
+	l.challenge.at = time.Now()
+	l.challenge.request = maphash.Bytes(requestSeed, l.current.body)
+	return errAskAgain
+}
+
+// followsChallenge reports whether the current request could have been sent because of the last refusal.
+func (l *groupLink) followsChallenge() bool {
+	return l.challenge.count > 0 && l.current.who.waited && l.current.arrived.After(l.challenge.at)
+}
+
+func (l *groupLink) meetsChallenge() bool {
+	if !l.followsChallenge() {
+		return false
+	}
+	repeated := maphash.Bytes(requestSeed, l.current.body) == l.challenge.request
+	return repeated || l.challenge.count >= maxChallenges
+}

@@ -1,0 +1,107 @@
+package kafka
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// maxOffenders bounds the clients that metrics name. The longest unseen makes way.
+	maxOffenders = 32
+	// offenceLogGap is how often one client's offences are logged, and
+	// maxOffenceLines how many such lines a second there can be in all.
+	offenceLogGap   = time.Minute
+	maxOffenceLines = 2
+)
+
+// fairShare is a reason for slowing a client. The others are the kinds of quota.
+const fairShare = "fair_share"
+
+// offenders names, in metrics and in the log, the clients that are slowed or cut off.
+type offenders struct {
+	logger  *slog.Logger
+	lines   *rate.Limiter
+	seconds *prometheus.CounterVec
+	closed  *prometheus.CounterVec
+
+	mu     sync.Mutex
+	byName map[tenantName]*offender // without hosts
+}
+
+type offender struct {
+	seen   time.Time
+	logged map[string]time.Time // by reason
+}
+
+func newOffenders(logger *slog.Logger, registerer prometheus.Registerer) *offenders {
+	with := promauto.With(registerer)
+	return &offenders{
+		logger: logger, lines: rate.NewLimiter(maxOffenceLines, maxOffenders), byName: map[tenantName]*offender{},
+		seconds: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "tarn_kafka_throttled_seconds_total",
+			Help: "Time for which connections were held back, by a quota or to share the broker fairly. It names the last 32 such clients.",
+		}, []string{"user", "client_id", "reason"}),
+		closed: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "tarn_kafka_shed_connections_total",
+			Help: "Connections that were closed because their client held the most of a broker that was full. It names the last 32 such clients.",
+		}, []string{"user", "client_id"}),
+	}
+}
+
+func (o *offenders) slowed(name tenantName, reason string, by time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.note(name, reason) {
+		o.logger.Info("throttling a Kafka client", "user", name.user, "client_id", name.clientID, "host", name.host,
+			"reason", reason, "delay", by.Round(time.Millisecond))
+	}
+	o.seconds.WithLabelValues(name.user, name.clientID, reason).Add(by.Seconds())
+}
+
+func (o *offenders) shed(name tenantName, heldBytes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.note(name, string(dropShed)) {
+		o.logger.Warn("this broker is short of memory or connections; closing some of the Kafka client that holds the most",
+			"user", name.user, "client_id", name.clientID, "host", name.host, "held_mib", heldBytes>>20)
+	}
+	o.closed.WithLabelValues(name.user, name.clientID).Inc()
+}
+
+// note makes room for a client in the metrics, and reports whether a log line is due.
+func (o *offenders) note(name tenantName, reason string) (due bool) {
+	name.host = ""
+	known := o.byName[name]
+	if known == nil {
+		if len(o.byName) >= maxOffenders {
+			o.forgetOldest()
+		}
+		known = &offender{logged: map[string]time.Time{}}
+		o.byName[name] = known
+	}
+	known.seen = time.Now()
+	due = known.seen.Sub(known.logged[reason]) >= offenceLogGap && o.lines.Allow()
+	if due {
+		known.logged[reason] = known.seen
+	}
+	return due
+}
+
+func (o *offenders) forgetOldest() {
+	var oldest tenantName
+	var seen time.Time
+	for name, known := range o.byName {
+		if seen.IsZero() || known.seen.Before(seen) {
+			oldest, seen = name, known.seen
+		}
+	}
+	delete(o.byName, oldest)
+	labels := prometheus.Labels{"user": oldest.user, "client_id": oldest.clientID}
+	o.seconds.DeletePartialMatch(labels)
+	o.closed.Delete(labels)
+}

@@ -1,0 +1,86 @@
+package kafka
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+// insistFor is how long a connection's batches for a lane that has left are refused
+// to keep their order. A client that follows Metadata is gone well within it. One that
+// is not, behind a load balancer for instance, would otherwise never be served.
+const insistFor = 5 * time.Second
+
+// An orderGuard asks the Writer to keep the order of a connection's batches that
+// have no sequence number, when their lane moves. See ingest.ErrOvertaken.
+type orderGuard struct {
+	unsequenced atomic.Bool // there has been such a batch
+
+	mu      sync.Mutex
+	refused map[lane.ID]refusals
+}
+
+// refusals are when the client was first refused, and when the latest batch to be refused arrived.
+type refusals struct{ first, latest time.Time }
+
+// protect is for a request that is about to be submitted.
+func (g *orderGuard) protect(p *produceCall, routing route.Viewpoint) {
+	// Without acks nobody would hear of a refusal, and late is better than lost.
+	if p.acks == 0 {
+		return
+	}
+	var follows ingest.Routing
+	for i := range p.Batches {
+		b := &p.Batches[i]
+		if b.Err != nil || b.Producer != record.NoProducer {
+			continue
+		}
+		if follows == nil {
+			g.unsequenced.Store(true)
+			follows = routing // one allocation for the request, and none for an idempotent one
+		}
+		if id, _ := b.Topic.Place(b.Partition); !g.insists(id, routing) {
+			b.Follows = follows
+		}
+	}
+}
+
+// insists reports whether the client has gone on sending here, whatever it was told.
+func (g *orderGuard) insists(id lane.ID, routing route.Viewpoint) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r, refused := g.refused[id]
+	if !refused {
+		return false
+	}
+	if !routing.Left(id, r.first) {
+		delete(g.refused, id)
+		return false
+	}
+	return r.latest.Sub(r.first) >= insistFor
+}
+
+// review takes note of a batch's outcome, just before the client is told.
+func (g *orderGuard) review(b *ingest.Batch, arrived time.Time) {
+	if !errors.Is(b.Err, ingest.ErrOvertaken) {
+		return
+	}
+	id, _ := b.Topic.Place(b.Partition)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r, known := g.refused[id]
+	if !known {
+		r.first = time.Now()
+	}
+	r.latest = arrived
+	if g.refused == nil {
+		g.refused = map[lane.ID]refusals{}
+	}
+	g.refused[id] = r
+}

@@ -1,0 +1,50 @@
+package kafka
+
+import (
+	"fmt"
+	"strings"
+)
+
+// A software is a kind of client whose habits a broker makes allowance for. Clients name
+// themselves in ApiVersions. One that lies is only served less well.
+type software int32
+
+const (
+	// franzGo is also taken to be whoever sends no ApiVersions. Its older releases
+	// send one only on their first connection to a broker. See franzGoPatience.
+	franzGo software = iota
+	otherSoftware
+	librdkafka // see alias.go
+	// oldLibrdkafka is one before 2.10. It tells brokers apart by their address, and
+	// given two ids for one, renames it for ever. So it is shown no aliases.
+	oldLibrdkafka
+	// unnamed may be KafkaJS, which can drop events without an error when it is given two ids
+	// for one address, or is refused by one of the brokers of a send. So it is shown no aliases,
+	// and is left to find out about moves by itself. See journal/kafkajs-lost-events.md.
+	unnamed
+)
+
+// softwareOf recognises a client. A binding of librdkafka gives its own version,
+// librdkafka's, or "OWN-rdkafka-VERSION".
+func softwareOf(name, version string) software {
+	switch name {
+	case "":
+		return unnamed
+	case "kgo":
+		return franzGo
+	}
+	if !strings.Contains(name, "rdkafka") && !strings.HasPrefix(name, "confluent-kafka") {
+		return otherSoftware
+	}
+	if _, inner, ok := strings.Cut(version, "rdkafka-"); ok {
+		version = inner
+	}
+	var major, minor int
+	fmt.Sscanf(version, "%d.%d", &major, &minor) // one that cannot be read counts as old
+	if major < 2 || major == 2 && minor < 10 {
+		return oldLibrdkafka
+	}
+	return librdkafka
+}
+
+func (c *conn) clientSoftware() software { return software(c.software.Load()) }

@@ -1,0 +1,159 @@
+package kafka
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/quota"
+)
+
+// limit sets a quota for the fixture's clients, or with zero removes it.
+func (f *fixture) limit(kind quota.Kind, rate float64) {
+	f.Helper()
+	resp := ask[*kmsg.AlterClientQuotasResponse](f.dialAs("admin"), &kmsg.AlterClientQuotasRequest{Entries: []kmsg.AlterClientQuotasRequestEntry{{
+		Entity: []kmsg.AlterClientQuotasRequestEntryEntity{{Type: clientIDEntity, Name: new("test")}},
+		Ops:    []kmsg.AlterClientQuotasRequestEntryOp{{Key: kind.String(), Value: rate, Remove: rate == 0}},
+	}}})
+	expect(f, "the error of setting a quota", resp.Entries[0].ErrorCode, 0)
+}
+
+func gzipped(values ...string) []byte { return record.Built(batchOf(values...)).Compress(record.Gzip) }
+
+func TestAProducerIsChargedWhatItsBatchesDecompressToAndIsMuted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.limit(quota.Produce, 1000)
+	c := f.dial()
+	resp := ask[*kmsg.ProduceResponse](c, f.produce(gzipped(strings.Repeat("x", 500_000))))
+	expect(t, "the error", produced(resp)[0].ErrorCode, 0)
+	expect(t, "the throttle time in tens of seconds", (resp.ThrottleMillis+5000)/10_000, 50)
+
+	// Neither ignoring that nor a new connection helps, and others go on.
+	c.send(f.produce(batchOf("ignoring")))
+	newcomer := f.dial()
+	newcomer.send(f.produce(batchOf("newcomer")))
+	f.await("the newcomer is muted too", func() bool {
+		return testutil.ToFloat64(f.offenders.seconds.WithLabelValues("ANONYMOUS", "test", "producer_byte_rate")) > 900
+	})
+	other := ask[*kmsg.ProduceResponse](f.dialAs("other"), f.produce(batchOf("other")))
+	expect(t, "another client's offset", produced(other)[0].BaseOffset, 1)
+	expect(t, "its throttle time", other.ThrottleMillis, 0)
+
+	f.limit(quota.Produce, 0)
+	for _, c := range []*client{c, newcomer} {
+		expect(t, "the throttle time without a quota", c.receive().(*kmsg.ProduceResponse).ThrottleMillis, 0)
+	}
+}
+
+func TestAConsumerIsThrottledAndGetsASecondsWorthAtATime(t *testing.T) {
+	f := newFixture(t)
+	for range 3 {
+		ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf(strings.Repeat("x", 100_000))))
+	}
+	f.limit(quota.Fetch, 1000)
+	resp := ask[*kmsg.FetchResponse](f.dial(), f.fetch(0))
+	expect(t, "batches", len(resp.Topics[0].Partitions[0].RecordBatches)/100_000, 1)
+	expect(t, "the throttle time in tens of seconds", (resp.ThrottleMillis+5000)/10_000, 10)
+}
+
+func TestRequestTimeIsThrottledAndADrainDoesNotWaitForIt(t *testing.T) {
+	f := newFixture(t)
+	f.limit(quota.Request, 1e-6)
+	for _, req := range []kmsg.Request{&kmsg.MetadataRequest{Version: 12}, &kmsg.ListGroupsRequest{Version: 4}} {
+		c := f.dial()
+		c.send(req)
+		if millis, _ := c.receive().(kmsg.ThrottleResponse).Throttle(); millis < 1_000_000 {
+			t.Errorf("%T is throttled for %d ms", req, millis)
+		}
+		c.send(req)
+		f.meters.mu.Lock()
+		clear(f.meters.byKey)
+		f.meters.mu.Unlock()
+	}
+	f.drain()
+	<-f.stopped
+}
+
+func TestAMeterAllowsItsRateAndForgetsWhatIsPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ms meters
+		l, began := quotaLimit{rate: 1000}, time.Now()
+		for range 100 {
+			time.Sleep(ms.charge(quota.Produce, l, 500))
+		}
+		expect(t, "the time for 50 seconds' worth", time.Since(began).Round(time.Millisecond), 50*time.Second-quotaBurst)
+
+		for i := range maxMeters + 10 {
+			l.sharers.ClientID = quota.Called(fmt.Sprint(i))
+			ms.charge(quota.Produce, l, 1)
+		}
+		expect(t, "meters", len(ms.byKey), maxMeters)
+		time.Sleep(meterSweepGap)
+		ms.charge(quota.Produce, l, 1)
+		expect(t, "meters, later", len(ms.byKey), 1)
+	})
+}
+
+func TestQuotasAreCheckedAndFilteredAsInKafka(t *testing.T) {
+	f := newFixture(t)
+	c := f.dial()
+	type part = kmsg.AlterClientQuotasRequestEntryEntity
+	entry := func(key string, value float64, parts ...part) kmsg.AlterClientQuotasRequestEntry {
+		return kmsg.AlterClientQuotasRequestEntry{Entity: parts, Ops: []kmsg.AlterClientQuotasRequestEntryOp{{Key: key, Value: value}}}
+	}
+	ann, anyone, app := part{Type: userEntity, Name: new("ann")}, part{Type: userEntity}, part{Type: clientIDEntity, Name: new("app")}
+	const rate = "producer_byte_rate"
+	req := &kmsg.AlterClientQuotasRequest{Version: 1, ValidateOnly: true, Entries: []kmsg.AlterClientQuotasRequestEntry{
+		entry(rate, 1e9, ann), entry(rate, 2e9, ann, app), entry(rate, 3e9, anyone), entry(rate, 4e9, app),
+		entry(rate, 1, ann), entry(rate, 1), entry(rate, 1, app, app), entry(rate, 1, part{Type: addressEntity}),
+		entry(rate, 0, anyone, app), entry(rate, 1.5, anyone, app), entry(rate, math.NaN(), anyone, app), entry("speed", 1, anyone, app),
+	}}
+	found := func(strict bool, components ...quotaComponent) (rates []float64) {
+		resp := ask[*kmsg.DescribeClientQuotasResponse](c, &kmsg.DescribeClientQuotasRequest{Version: 1, Strict: strict, Components: components})
+		for _, e := range resp.Entries {
+			rates = append(rates, e.Values[0].Value/1e9)
+		}
+		slices.Sort(rates)
+		return rates
+	}
+	for range 2 {
+		expect(t, "quotas before", len(found(false)), 0)
+		for i, e := range ask[*kmsg.AlterClientQuotasResponse](c, req).Entries {
+			expect(t, fmt.Sprint("entry ", i, " is refused"), e.ErrorCode == kerr.InvalidRequest.Code, i >= 4)
+		}
+		req.ValidateOnly = false
+	}
+	users := quotaComponent{EntityType: userEntity, MatchType: kmsg.QuotasMatchTypeAny}
+	for want, got := range map[string][]float64{
+		"[1 2 3 4]": found(false),
+		"[1 2 3]":   found(false, users),
+		"[1 3]":     found(true, users),
+		"[1 2]":     found(false, quotaComponent{EntityType: userEntity, Match: ann.Name}),
+		"[3]":       found(false, quotaComponent{EntityType: userEntity, MatchType: kmsg.QuotasMatchTypeDefault}),
+		"[2]":       found(true, users, quotaComponent{EntityType: clientIDEntity, Match: app.Name}),
+		"[]":        found(false, quotaComponent{EntityType: addressEntity, MatchType: kmsg.QuotasMatchTypeAny}),
+	} {
+		expect(t, "found", fmt.Sprint(got), want)
+	}
+}
+
+func TestMetricsNameOnlyTheLatestOffenders(t *testing.T) {
+	f := newFixture(t, func(cfg *Config) { cfg.Registerer = prometheus.NewRegistry() })
+	for i := range 3 * maxOffenders {
+		name := tenantName{clientID: clipped(fmt.Sprint("\xff", i))}
+		f.offenders.slowed(name, fairShare, time.Second)
+		f.offenders.shed(name, 1)
+	}
+	expect(t, "series", testutil.CollectAndCount(f.offenders.seconds)+testutil.CollectAndCount(f.offenders.closed), 2*maxOffenders)
+}

@@ -1,0 +1,79 @@
+package kafka
+
+// Telling clients that another broker has gone silent.
+//
+// A client hears nothing from a machine that is cut off or has lost its power, and
+// waits for its own timeout, of 20 to 60 seconds. But most clients also talk to other
+// brokers, and one error from any of them makes it ask for metadata. franz-go and
+// librdkafka then close their connections to a broker that is not listed, and Java's
+// consumer turns to the new one. See journal/silent-brokers.md.
+
+import (
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+)
+
+// WarnClients makes each client that is producing or fetching here ask for metadata.
+// That holds up one of its partitions for as long as it takes.
+func (s *Server) WarnClients() {
+	s.warned.Store(new(time.Now()))
+	s.metrics.warnings.Inc()
+}
+
+const (
+	// warningLife is how long a warning is of use. Any client has timed out by then.
+	warningLife = time.Minute
+	// An avoided broker warns its own clients again and again, since they may have come straight
+	// back, or asked a broker that had not heard yet. A visit of one request is left alone.
+	firstReminder = 200 * time.Millisecond
+	nextReminder  = 6 * time.Second
+)
+
+// unwarned reports whether a client should be made to ask for metadata.
+func (c *conn) unwarned(m *moves) bool {
+	if c.server.cfg.Router.Avoided() {
+		if m.told.After(c.opened) {
+			return time.Since(m.told) >= nextReminder
+		}
+		return time.Since(c.opened) >= firstReminder
+	}
+	warned := c.server.warned.Load()
+	return warned != nil && warned.After(m.told) && time.Since(*warned) < warningLife
+}
+
+// warnProducer must not be used for acks=0, where a close would drop events unnoticed.
+func (c *conn) warnProducer(p *produceCall) {
+	m := &c.produceMoves
+	if !c.unwarned(m) {
+		return
+	}
+	for i := range p.Batches {
+		if b := &p.Batches[i]; b.Err == nil && b.Producer != record.NoProducer {
+			b.Err = errMoved
+			m.told = time.Now()
+			return
+		}
+	}
+	// A refused batch without a sequence number would be overtaken. After a close the client
+	// sends all that was not read again, in order. But only librdkafka is like this by default.
+	if c.clientSoftware() == librdkafka {
+		m.told = time.Now()
+		c.drain()
+	}
+}
+
+func (c *conn) warnConsumer(f *fetchCall) {
+	m := &c.fetchMoves
+	if !c.unwarned(m) {
+		return
+	}
+	for i := range f.wants {
+		if w := &f.wants[i]; w.Err == nil {
+			w.Err = errMoved
+			f.limits.MaxWait = 0
+			m.told = time.Now()
+			return
+		}
+	}
+}

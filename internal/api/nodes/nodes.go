@@ -1,0 +1,122 @@
+// Package nodes serves the HTTP routes that list a cluster's brokers and compactors,
+// and let an operator drain one. See docs/slow-nodes.md.
+package nodes
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/api/gate"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+)
+
+const answerTimeout = 8 * time.Second
+
+// Config is what the routes need.
+type Config struct {
+	Cluster *cluster.Cluster
+	// Running returns the names of each role's running nodes.
+	Running func(context.Context) (map[string][]string, error)
+}
+
+// A Node is one that runs, or is drained.
+type Node struct {
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Running bool   `json:"running"`
+	Drained bool   `json:"drained"`
+	// Percent is how much of a healthy node's work it may have, and Why says why that is not all.
+	Percent int    `json:"percent"`
+	Why     string `json:"why,omitempty"`
+}
+
+var (
+	errUnknown = errors.New("there is no such node")
+	errLast    = errors.New("it is the last of its role that takes work")
+)
+
+// Mount adds the routes. Each answers with the list of nodes.
+func Mount(routes *gate.Router, cfg Config) {
+	routes.Handle("GET /nodes", gate.Cluster(access.Describe), cfg.answer(func(context.Context, string) error { return nil }))
+	for pattern, drained := range map[string]bool{"PUT /nodes/{name}/drain": true, "DELETE /nodes/{name}/drain": false} {
+		routes.Handle(pattern, gate.Cluster(access.Alter), cfg.answer(func(ctx context.Context, name string) error {
+			return cfg.setDrained(ctx, name, drained)
+		}))
+	}
+}
+
+func (cfg Config) answer(change func(ctx context.Context, name string) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), answerTimeout)
+		defer cancel()
+		var all []Node
+		err := change(ctx, r.PathValue("name"))
+		if err == nil {
+			all, err = cfg.list(ctx)
+		}
+		switch {
+		case err == nil:
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(all) // only a client that has left can fail it
+		case errors.Is(err, errUnknown):
+			http.Error(w, err.Error(), http.StatusNotFound)
+		case errors.Is(err, errLast), errors.Is(err, checkup.ErrLevel):
+			http.Error(w, err.Error(), http.StatusConflict)
+		default:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func (cfg Config) list(ctx context.Context) (all []Node, _ error) {
+	running, err := cfg.Running(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("listing the running nodes: %w", err)
+	}
+	for _, role := range slices.Sorted(maps.Keys(running)) {
+		standings, err := checkup.Read(ctx, cfg.Cluster.Catalog(), role)
+		if err != nil {
+			return nil, err
+		}
+		names := slices.Clone(running[role])
+		for _, name := range slices.Sorted(maps.Keys(standings.Drained)) {
+			if !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+		for i, name := range names {
+			all = append(all, Node{
+				Name: name, Role: role, Running: i < len(running[role]), Drained: standings.Drained[name],
+				Percent: standings.Share(name), Why: standings.Describe(name),
+			})
+		}
+	}
+	return all, nil
+}
+
+// setDrained keeps an operator from draining all nodes by mistake. Two who do it
+// together can succeed, and then the nodes go on working.
+func (cfg Config) setDrained(ctx context.Context, name string, drained bool) error {
+	all, err := cfg.list(ctx)
+	if err != nil {
+		return err
+	}
+	at := slices.IndexFunc(all, func(n Node) bool { return n.Name == name })
+	if at < 0 {
+		return fmt.Errorf("%w as %q", errUnknown, name)
+	}
+	role := all[at].Role
+	anotherWorks := slices.ContainsFunc(all, func(n Node) bool { return n.Role == role && n.Name != name && n.Running && !n.Drained })
+	if drained && !anotherWorks {
+		return fmt.Errorf("cannot drain %s: %w", name, errLast)
+	}
+	return checkup.SetDrained(ctx, cfg.Cluster, role, name, drained)
+}

@@ -1,0 +1,37 @@
+package iceberg_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+)
+
+func TestANewColumnInEverySnapshotLeavesTheMetadataSmall(t *testing.T) {
+	var m iceberg.Metadata
+	var columns []column.Column
+	for id := range 1000 {
+		columns = append(columns, column.Column{ID: column.FirstTypedID + id, Name: fmt.Sprint("field", id), Kind: column.Double})
+		if id < 975 {
+			continue
+		}
+		m.Snapshots = append(m.Snapshots, iceberg.Snapshot{ID: int64(id), SchemaID: id})
+		earlier := m.Snapshots
+		before := slices.Clone(earlier)
+		m.SetSchema(iceberg.Schema{ID: id, Columns: columns})
+		if !slices.Equal(earlier, before) {
+			t.Fatal("the snapshots of an earlier version were changed")
+		}
+	}
+	if size := len(m.Encode()); size > 1<<20 {
+		t.Errorf("the metadata has %d bytes", size)
+	}
+	for _, s := range m.Snapshots {
+		m.SchemaID = s.SchemaID
+		if _, err := m.CurrentSchema(); err != nil || int64(s.SchemaID) < s.ID {
+			t.Errorf("snapshot %d has schema %d: %v", s.ID, s.SchemaID, err)
+		}
+	}
+}

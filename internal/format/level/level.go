@@ -1,0 +1,67 @@
+// Package level numbers the sets of stored formats that a cluster may hold.
+//
+// Goal: change a format without stopping the cluster, and leave a way back until
+// the operator gives it up. So a node reads every format from Oldest to Newest,
+// but writes only what its cluster's level allows. The level is kept in the
+// catalog (see cluster.Cluster.Level), starts at Newest, and is raised only by
+// `tarn upgrade`.
+//
+// Invariant: while a cluster is at level n, nothing is stored that a program
+// whose Newest is n would misread, drop when it rewrites a value, or sweep.
+//
+// A version on each format is not enough. It tells a reader that it has met
+// something new, but not a writer when all readers are ready for it.
+//
+// To change a format: give the feature a constant below, at a level that no
+// release has had; write the new form only if the cluster's level has reached
+// it; and go on reading the old form. See docs/formats/levels.md.
+package level
+
+// A Level is a cluster's format level. It never falls.
+type Level uint8
+
+const (
+	// Oldest is the level of the oldest release that is supported.
+	Oldest Level = 1
+	// Newest is the highest level that this program can read.
+	Newest Level = 2
+)
+
+// The level from which each feature may be written.
+const (
+	// Stored is the first level that is written down, in the cluster's identity
+	// and in the bucket's marks. Where none is, the level is Oldest.
+	Stored Level = 2
+	// CommitInOlderEpoch stores when a group's member was given each partition (KIP-1251).
+	CommitInOlderEpoch Level = 2
+	// Transcript puts every lane's new entries into the bucket four times a second.
+	Transcript Level = 2
+	// HeldProducers lets a checkpoint refuse the producers whose state a lane has lost.
+	HeldProducers Level = 2
+	// Extra gives layouts _kafka_extra, and with it inferred columns and table.columns=none.
+	Extra Level = 2
+	// UserColumnsFirst gives tables the Iceberg schemas of column.Shown.
+	UserColumnsFirst Level = 2
+	// EverySchema lets the registry keep metadata, and take imports of google/type/* and confluent/*.
+	EverySchema Level = 2
+	// Holes are offsets that have no event: see package hole.
+	Holes Level = 2
+	// Sums lets a table file's footer hold checksums of its events and its columns.
+	Sums Level = 2
+	// Quotas lets the catalog hold client quotas, which an older broker would not enforce.
+	Quotas Level = 2
+	// Owners notes whose each topic, schema, subject and group is, for the limits of one user.
+	Owners Level = 2
+	// BlocksInPieces compresses the blocks of segments that have over 8 MiB.
+	BlocksInPieces Level = 2
+	// Checkups let work avoid slow and drained nodes, which an older node would go on using.
+	Checkups Level = 2
+	// Fanout gives starved producers more connections, which an older broker's Metadata would take away again.
+	Fanout Level = 2
+	// LiveLanes leaves the lanes of deleted topics out of the routing's plan.
+	LiveLanes Level = 2
+	// Trimming takes the rows below a DeleteRecords start out of their table.
+	Trimming Level = 2
+	// PageGroups gives table files large row groups of many pages, and bloom filters.
+	PageGroups Level = 2
+)

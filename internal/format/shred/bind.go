@@ -1,0 +1,311 @@
+package shred
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// A binder gives each Field a column, and adds those that the table lacks. A
+// member that can have none becomes spare: see spare.go.
+type binder struct {
+	layout *Layout
+	lastID int
+	// paths has the columns' names as engines compare them: they ignore case, and
+	// join the names of nested columns with dots.
+	paths map[string]bool
+	added []string // to paths, in order
+	// awkward is why the first spare member is spare.
+	awkward error
+	// planBytes is the least that the plans so far take when stored.
+	planBytes int
+}
+
+func newBinder(l *Layout) *binder {
+	b := &binder{layout: l, lastID: max(column.LastID(l.Typed), column.FirstTypedID-1), paths: map[string]bool{}}
+	b.notePaths(l.Typed, "")
+	return b
+}
+
+func (b *binder) notePaths(columns []column.Column, parent string) {
+	for _, c := range columns {
+		path := join(parent, c.Name)
+		b.paths[path] = true
+		b.notePaths(c.Children, path)
+	}
+}
+
+// bindStruct matches fields to columns by name. It fails if parent is left with no
+// column, or is a union with a branch that can have none.
+func (b *binder) bindStruct(parent *Field, columns *[]column.Column, path string) error {
+	taken := map[string]bool{}
+	for _, f := range parent.Fields {
+		taken[f.Name] = true
+	}
+	var bound int
+	var refused error
+	for _, f := range parent.Fields {
+		if parent.Wire == wireUnion && f.Wire == wireNull {
+			continue
+		}
+		err := f.awkward
+		if err == nil {
+			err = b.bindMember(f, columns, path, taken)
+		}
+		switch {
+		case err == nil:
+			bound++
+		case parent.Wire == wireUnion:
+			return err
+		default:
+			refused = err
+			b.makeSpare(f, err)
+		}
+	}
+	// JSON has no types to keep, and a plan need not name what it leaves to _kafka_extra.
+	parent.Fields = slices.DeleteFunc(parent.Fields, func(f *Field) bool { return f.Wire == wireSpare && f.Spare == nil })
+	if bound == 0 && path != "" {
+		return refused
+	}
+	return nil
+}
+
+func (b *binder) makeSpare(f *Field, reason error) {
+	*f = Field{Name: f.Name, Number: f.Number, Wire: wireSpare, Spare: f.spare}
+	if b.awkward == nil {
+		b.awkward = reason
+	}
+}
+
+// bindMember leaves the columns as they were if it fails. A field whose type has
+// changed in a way that Iceberg cannot follow gets a second column, such as price_double.
+func (b *binder) bindMember(f *Field, columns *[]column.Column, parent string, taken map[string]bool) error {
+	name, i := columnFor(f, *columns, taken)
+	c := column.Column{Name: name}
+	if i >= 0 {
+		c = column.Clone((*columns)[i : i+1])[0]
+	} else if len(name) > maxNameBytes || !isColumnName(name, parent == "") {
+		return notTable("the field name %q is reserved, empty or too long, or holds a quote, a backslash or a control character", name)
+	}
+
+	lastID, added := b.lastID, len(b.added)
+	if err := b.bind(f, &c, parent); err != nil {
+		for _, path := range b.added[added:] {
+			delete(b.paths, path)
+		}
+		b.lastID, b.added = lastID, b.added[:added]
+		return err
+	}
+
+	taken[name] = true
+	if i >= 0 {
+		(*columns)[i] = c
+	} else {
+		*columns = append(*columns, c)
+	}
+	return nil
+}
+
+// columnFor returns the name of f's column, and its index or -1 if it is to be new.
+func columnFor(f *Field, columns []column.Column, taken map[string]bool) (name string, index int) {
+	name = f.Name
+	for n := 1; ; n++ {
+		i := slices.IndexFunc(columns, func(c column.Column) bool { return c.Name == name })
+		free := n == 1 || !taken[name]
+		if free && (i < 0 || fits(f, &columns[i])) {
+			return name, i
+		}
+		name = f.Name + "_" + string(f.value().Kind)
+		if n > 1 {
+			name = fmt.Sprint(name, "_", n)
+		}
+	}
+}
+
+// value returns the branch of an optional that is not null, or else f.
+func (f *Field) value() *Field {
+	for _, branch := range f.Fields {
+		if f.Wire == wireOptional && branch.Wire != wireNull {
+			return branch
+		}
+	}
+	return f
+}
+
+func (f *Field) columnType() *column.Column {
+	return &column.Column{Kind: f.Kind, Precision: f.precision, Scale: f.scale}
+}
+
+// fits reports whether c can hold f, perhaps after widening.
+func fits(f *Field, c *column.Column) bool {
+	f = f.value()
+	if f.awkward != nil {
+		return true // bind refuses it, under any name
+	}
+	jsonInteger := f.Kind == column.Long && f.Wire == wireNatural
+	if t := f.columnType(); !c.Holds(t) && !t.Holds(c) && !(jsonInteger && c.Kind == column.Double) {
+		return false
+	}
+	switch c.Kind {
+	case column.List:
+		return fits(f.Fields[0], &c.Children[0])
+	case column.Map: // Iceberg does not let a key change at all
+		return f.Fields[0].columnType().Type() == c.Children[0].Type() && fits(f.Fields[1], &c.Children[1])
+	}
+	return true
+}
+
+// bind ties a field to c, which either fits it or is new and has only a name.
+func (b *binder) bind(outer *Field, c *column.Column, parent string) error {
+	f, path := outer.value(), join(parent, c.Name)
+	if err := cmp.Or(outer.awkward, f.awkward); err != nil {
+		return err
+	}
+	if c.ID == 0 {
+		if err := b.addColumn(f, c, path); err != nil {
+			return err
+		}
+	}
+	switch {
+	case f.columnType().Holds(c):
+		c.Kind = f.Kind
+	case c.Kind == column.Double && f.Kind == column.Long:
+		f.Kind = column.Double // to JSON, an integer is a number like any other
+		f.Exact = b.layout.Extra
+	}
+	outer.Column, f.Column = c.ID, c.ID
+	if f.symbols != nil {
+		f.Enum = b.enum(f.symbols)
+	}
+	f.precision = 0
+	f.scale = 0
+	f.symbols = nil
+
+	if f.Kind == column.Struct {
+		return b.bindStruct(f, &c.Children, path)
+	}
+	for i := range c.Children {
+		if err := b.bind(f.Fields[i], &c.Children[i], path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *binder) addColumn(f *Field, c *column.Column, path string) error {
+	switch {
+	case b.paths[path]:
+		return notTable("SQL cannot tell the field %q from another", c.Name)
+	case b.lastID == column.MaxID:
+		return notTable("with all earlier versions, the table would have more than %d columns", column.MaxID-column.FirstTypedID)
+	}
+	b.paths[path] = true
+	b.added = append(b.added, path)
+
+	b.lastID++
+	c.ID = b.lastID
+	c.Kind = f.Kind
+	c.Precision = f.precision
+	c.Scale = f.scale
+	switch f.Kind {
+	case column.List:
+		c.Children = []column.Column{{Name: "element"}}
+	case column.Map:
+		c.Children = []column.Column{{Name: "key", Required: true}, {Name: "value"}}
+	}
+	return nil
+}
+
+// enum returns the index of symbols among the layout's Enums, and adds them if need be.
+func (b *binder) enum(symbols Enum) int {
+	i := slices.IndexFunc(b.layout.Enums, func(e Enum) bool { return maps.Equal(e, symbols) })
+	if i < 0 {
+		i = len(b.layout.Enums)
+		b.layout.Enums = append(b.layout.Enums, symbols)
+	}
+	return i
+}
+
+// limitFields marks as awkward what lies beyond MaxFields. It goes level by level,
+// so that one large nested type cannot take the columns of its neighbours.
+func limitFields(plans []Plan) {
+	var level []*Field
+	for _, p := range plans {
+		level = append(level, p.Root.Fields...)
+	}
+	for count := 0; len(level) > 0; {
+		var next []*Field
+		for _, f := range level {
+			if f.awkward != nil || f.Wire == wireNull {
+				continue
+			}
+			count++
+			if count > MaxFields {
+				f.awkward = notTable("it has more than %d fields", MaxFields)
+			} else {
+				next = append(next, f.value().Fields...)
+			}
+		}
+		level = next
+	}
+}
+
+// maxPlanBytes bounds the plans of one schema while they are made. Each has a copy of
+// the types that it needs, so a short schema can have vast ones. No layout of this
+// size could be stored.
+const maxPlanBytes = 2 << 20
+
+// leastBytes is less than f takes in a stored layout, without the Fields under it.
+func (f *Field) leastBytes() int {
+	const fieldBytes, symbolBytes = 10, 6
+	size := fieldBytes + len(f.Name)
+	for _, symbol := range f.Symbols {
+		size += symbolBytes + len(symbol)
+	}
+	return size
+}
+
+// keepRecords returns those of all that the spare fields under root need, and renumbers
+// them. It adds to b.planBytes, and leaves off once that is over maxPlanBytes.
+func (b *binder) keepRecords(root *Field, all []*Field) (kept []*Field) {
+	numbers := map[int]int{}
+	var renumber func(t *Field) *Field
+	renumber = func(t *Field) *Field {
+		if b.planBytes > maxPlanBytes {
+			return t
+		}
+		b.planBytes += t.leastBytes()
+		c := *t
+		c.Fields = nil
+		for _, child := range t.Fields {
+			c.Fields = append(c.Fields, renumber(child))
+		}
+		if t.Record != 0 && numbers[t.Record] == 0 {
+			// Take the number first, since the record may contain itself.
+			kept = append(kept, nil)
+			n := len(kept)
+			numbers[t.Record] = n
+			record := renumber(all[t.Record-1])
+			kept[n-1] = record
+		}
+		c.Record = numbers[t.Record]
+		return &c
+	}
+
+	var visit func(f *Field)
+	visit = func(f *Field) {
+		b.planBytes += f.leastBytes()
+		if f.Spare != nil {
+			f.Spare = renumber(f.Spare)
+		}
+		f.spare = nil
+		for _, child := range f.Fields {
+			visit(child)
+		}
+	}
+	visit(root)
+	return kept
+}

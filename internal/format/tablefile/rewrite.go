@@ -1,0 +1,313 @@
+package tablefile
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+// RewriteOptions say what a Rewriter is to change.
+type RewriteOptions struct {
+	Options
+	// Out, if set, gets the file as it is written, and Finish returns none of it.
+	Out io.Writer
+	// Start gives a partition's first offset to keep. If it is nil, all are kept.
+	Start func(partition int32) record.Offset
+	// Hidden says that some rows may come from a file without _kafka_extra, so
+	// that their shapes may hold fields which nothing else tells of.
+	Hidden bool
+	// Survey, if set, hears of the members for which the layout has no column.
+	Survey *shred.Survey
+	// Pause, if set, is called every few milliseconds of work. Its error ends the rewrite.
+	Pause func() error
+}
+
+// PauseWork is how much Work, in both units together, lies between two chances to stop.
+const PauseWork = 1 << 20
+
+// A Rewriter writes one file again, under a layout that has grown since. Events,
+// offsets, commit times and holes stay as they are.
+//
+// Invariant: no value leaves a typed column. A row is shredded again only if it
+// has leftovers, and keeps its old cells unless that fills more and empties none.
+// Shredding every row as if it were new would be simpler, but a field that a later
+// schema drops or retypes would then turn null in rows that queries have seen.
+type Rewriter struct {
+	RewriteOptions
+	writer    *Writer
+	enums     []shred.Enum
+	shredders []*shred.Shredder // in the order in which they are tried
+	before    []int             // how many values each leaf had before the row
+	gained    int64
+	pausedAt  int64 // the work that was done by then
+
+	// The input's open page group, and its row that is being added.
+	old      *batch
+	sources  []source          // for each leaf of the output
+	from, to []column.Position // for each leaf of the input
+	inLists  []int             // for each new leaf in an old list, a leaf of the input that is beside it
+}
+
+// A source is where an output leaf finds its cells in the input.
+type source struct {
+	leaf int
+	// parent is set if the input lacks the leaf. It is the nearest ancestor that the
+	// input has, and leaf is then any under that one.
+	parent *column.Node
+}
+
+// NewRewriter returns a Rewriter for one file.
+func NewRewriter(layout Layout, options RewriteOptions) (*Rewriter, error) {
+	f, err := newFile(layout)
+	if err != nil {
+		return nil, err
+	}
+	f.setOptions(options.Options)
+	f.sink = options.Out
+	r := &Rewriter{RewriteOptions: options, enums: layout.Enums, before: make([]int, len(f.vectors))}
+	for _, variant := range layout.ForOldRows() {
+		shredder, err := shred.NewShredder(variant, f.tree, f.vectors)
+		if err != nil {
+			return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
+		}
+		r.shredders = append(r.shredders, shredder)
+	}
+	r.writer = &Writer{file: f, shredder: r.shredders[0], rewriter: r, summed: make([]int, len(f.vectors))}
+	r.writer.Survey(options.Survey)
+	return r, nil
+}
+
+// Gained returns how many rows so far show more in columns than they did.
+func (r *Rewriter) Gained() int64 { return r.gained }
+
+// Needs reports whether any of a page group's rows are kept.
+func (r *Rewriter) Needs(g *Group) bool {
+	for _, run := range g.Runs {
+		if run.Rows() > 0 && run.End > r.start(run.Partition) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Rewriter) start(partition int32) record.Offset {
+	if r.Start == nil {
+		return 0
+	}
+	return r.Start(partition)
+}
+
+// Add appends the input's next page group. data is its bytes, if the Rewriter Needs it.
+func (r *Rewriter) Add(f *Footer, group int, data []byte) error {
+	g := &f.Groups[group]
+	gaps := gapCopier{add: r.addHole, runs: g.Runs}
+	if !r.Needs(g) {
+		return gaps.finish()
+	}
+	d := decoders.Get().(*decoder)
+	defer d.release()
+	b, err := d.decode(f, group, data)
+	if err != nil {
+		return err
+	}
+	if err := r.open(b); err != nil {
+		return err
+	}
+	err = f.readRuns(b, group, nil, func(e *Event) error {
+		if err := gaps.passRow(e.Partition, e.Offset); err != nil {
+			return err
+		}
+		r.nextRow()
+		if e.Offset < r.start(e.Partition) {
+			return nil
+		}
+		if r.writer.file.tooWide() || r.addedNulls() > maxAddedNulls {
+			return ErrTooWide
+		}
+		if err := r.writer.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record); err != nil {
+			return err
+		}
+		return r.pause()
+	})
+	if err != nil {
+		return err
+	}
+	err = gaps.finish()
+	r.writer.Cut()
+	return err
+}
+
+func (r *Rewriter) addHole(partition int32, first, end record.Offset, cause hole.Cause) error {
+	first = max(first, r.start(partition))
+	if first >= end {
+		return nil
+	}
+	return r.writer.AddHole(partition, first, end, cause)
+}
+
+// Finish is Writer.Finish. If no row is left, the file has no bytes, and its Info
+// has at most Runs. After an error of Add it must not be called.
+func (r *Rewriter) Finish() ([]byte, Info, error) {
+	if r.writer.last.End == 0 {
+		return nil, Info{}, nil
+	}
+	return r.writer.finish(r.Level)
+}
+
+// open makes b the input's page group.
+func (r *Rewriter) open(b *batch) error {
+	tree := r.writer.file.tree
+	if err := b.checkFits(tree, r.enums); err != nil {
+		return err
+	}
+	r.old = b
+	r.from = make([]column.Position, len(b.vectors))
+	r.to = make([]column.Position, len(b.vectors))
+	r.sources, r.inLists = r.sources[:0], r.inLists[:0]
+	for _, leaf := range tree.Leaves {
+		known := nearest(b.tree, leaf)
+		s := source{leaf: known.Lo}
+		if known.ID != leaf.ID {
+			s.parent = known
+		}
+		if s.parent != nil && s.parent.Rep > 0 {
+			r.inLists = append(r.inLists, s.leaf)
+		}
+		r.sources = append(r.sources, s)
+	}
+	return nil
+}
+
+// addedNulls returns the most nulls that new columns add to the row's lists.
+func (r *Rewriter) addedNulls() (nulls int) {
+	for _, leaf := range r.inLists {
+		nulls += r.to[leaf].Entry - r.from[leaf].Entry
+	}
+	return nulls
+}
+
+func (r *Rewriter) pause() error {
+	work := r.Work()
+	done := work.Bytes + work.Entries
+	if r.Pause == nil || done < r.pausedAt+PauseWork {
+		return nil
+	}
+	r.pausedAt = done
+	return r.Pause()
+}
+
+// Work returns what the rows so far have cost.
+func (r *Rewriter) Work() Work { return r.writer.work }
+
+func (r *Rewriter) nextRow() {
+	r.from, r.to = r.to, r.from
+	for i := range r.old.vectors {
+		r.to[i] = r.old.vectors[i].Advance(r.from[i], 1)
+	}
+}
+
+// oldValues returns how many values the row had in a leaf of the output.
+func (r *Rewriter) oldValues(leaf int) int {
+	s := r.sources[leaf]
+	if s.parent != nil {
+		return 0
+	}
+	return r.to[s.leaf].Value - r.from[s.leaf].Value
+}
+
+// oldBytes returns the row's value in a leaf that has one at most, or nil.
+func (r *Rewriter) oldBytes(leaf int) []byte {
+	if r.oldValues(leaf) == 0 {
+		return nil
+	}
+	i := r.sources[leaf].leaf
+	return r.old.vectors[i].At(r.from[i].Value)
+}
+
+// shredAgain stands in for Shredder.ShredNamed.
+func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
+	old := shred.Row{Shape: r.oldBytes(shapeLeaf), Unfit: r.oldBytes(errorLeaf)}
+	if extra := r.writer.file.tree.Node(column.ExtraID); extra != nil {
+		old.Extra = r.oldBytes(extra.Lo)
+	}
+	hasLeftovers := old.Shape == nil || old.Extra != nil || r.Hidden
+	if value == nil || !hasLeftovers {
+		old.Entries = r.keepCells()
+		return old
+	}
+
+	vectors := r.writer.file.vectors
+	for i := ownLeaves; i < len(vectors); i++ {
+		r.before[i] = vectors[i].Values()
+	}
+	lost := false
+	for _, shredder := range r.shredders {
+		row := shredder.ShredNamed(value, schemaHeader)
+		var filled bool
+		filled, lost = r.compareCells()
+		if !lost && (filled || showsMore(row, old)) {
+			r.gained++
+			return row
+		}
+		for i := ownLeaves; i < len(vectors); i++ {
+			vectors[i].Undo(0)
+		}
+		r.writer.work.Entries += int64(row.Entries)
+		if !lost {
+			break
+		}
+	}
+	// No plan has all the types of this row. If its shape may hide a field, only
+	// _kafka_value can show that.
+	if lost && r.Hidden && old.Shape != nil && old.Extra == nil {
+		old.Shape = nil
+		r.gained++
+	}
+	old.Entries = r.keepCells()
+	return old
+}
+
+// compareCells reports whether the row that was just shredded has more values than
+// it had in any typed leaf, and whether it has fewer in any.
+func (r *Rewriter) compareCells() (filled, lost bool) {
+	vectors := r.writer.file.vectors
+	for i := ownLeaves; i < len(vectors); i++ {
+		if vectors[i].Leaf.ID == column.ExtraID {
+			continue
+		}
+		now, was := vectors[i].Values()-r.before[i], r.oldValues(i)
+		filled = filled || now > was
+		lost = lost || now < was
+	}
+	return filled, lost
+}
+
+// showsMore reports whether a row is better than old, though it has the same typed values.
+func showsMore(row, old shred.Row) bool {
+	revealed := old.Extra == nil && row.Extra != nil
+	// A null, or an empty list or object, has found its column.
+	shrunk := row.Shape != nil && len(row.Extra) < len(old.Extra)
+	typed := row.Shape != nil && old.Shape == nil && old.Unfit == nil
+	return revealed || shrunk || typed
+}
+
+// keepCells copies the row's typed cells and its extra, and returns how many entries they are.
+func (r *Rewriter) keepCells() (entries int) {
+	vectors := r.writer.file.vectors
+	for i := ownLeaves; i < len(vectors); i++ {
+		s := r.sources[i]
+		src, from, to := &r.old.vectors[s.leaf], r.from[s.leaf], r.to[s.leaf]
+		entries += to.Entry - from.Entry
+		if s.parent != nil {
+			addNulls(&vectors[i], s.parent, src, from.Entry, to.Entry)
+			continue
+		}
+		vectors[i].AppendLevels(src, from.Entry, to.Entry)
+		vectors[i].AppendValues(src, from.Value, to.Value)
+	}
+	return entries
+}

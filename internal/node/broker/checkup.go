@@ -1,0 +1,108 @@
+package broker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"strconv"
+
+	"github.com/tarnhq/tarn/internal/api/kafka"
+	"github.com/tarnhq/tarn/internal/node/compactor"
+	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/health"
+	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+func nameOf(id int32) string { return "broker-" + strconv.Itoa(int(id)) }
+
+func nodeOf(b route.Broker) health.Node {
+	return health.Node{Name: nameOf(b.ID), Machine: cmp.Or(b.Machine, b.Host)}
+}
+
+// addCheckup makes the routing leave out brokers that are slow or drained.
+func (p *parts) addCheckup(ctx context.Context) error {
+	cfg := &p.cfg
+	self := nodeOf(cfg.Self)
+	gauges := append(p.gauges, p.kafka.ClientsGauge())
+	if cfg.DialPing != nil {
+		gauges = append(gauges, checkup.Peers(self, p.runningBrokers, p.dialPing))
+	}
+	p.checkup = checkup.New(checkup.Config{
+		Role: string(pulse.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,
+		Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		OnChange: func(standings *checkup.Standings) {
+			p.router.SetShares(func(id int32) int { return standings.Share(nameOf(id)) })
+		},
+	})
+	return p.checkup.Await(ctx)
+}
+
+func (p *parts) runningBrokers() (nodes []health.Node) {
+	for _, b := range p.router.Running() {
+		nodes = append(nodes, nodeOf(b))
+	}
+	return nodes
+}
+
+func (p *parts) writers() map[string]bool {
+	routes := p.router.Current()
+	writers := map[string]bool{}
+	for _, b := range routes.Brokers {
+		writers[nameOf(b.ID)] = routes.Writes(b.ID)
+	}
+	return writers
+}
+
+// runningNodes is for nodes.Config.
+func (p *parts) runningNodes(ctx context.Context) (map[string][]string, error) {
+	view, err := p.catalog.Read(ctx, catalog.Latest, compactor.Announcements)
+	if err != nil {
+		return nil, err
+	}
+	var brokers, compactors []string
+	for _, node := range p.runningBrokers() {
+		brokers = append(brokers, node.Name)
+	}
+	for _, item := range view.Ranges[0] {
+		name, _ := compactor.DecodeAnnouncement(item)
+		compactors = append(compactors, name)
+	}
+	return map[string][]string{string(pulse.Broker): brokers, string(pulse.Compactor): compactors}, nil
+}
+
+func (p *parts) dialPing(ctx context.Context, node health.Node) (checkup.Pinger, error) {
+	for _, b := range p.router.Running() {
+		if nodeOf(b) == node {
+			return p.dialBroker(ctx, b)
+		}
+	}
+	return nil, errors.New("the broker has gone")
+}
+
+func (p *parts) dialBroker(ctx context.Context, b route.Broker) (checkup.Pinger, error) {
+	conn, err := p.cfg.DialPing(ctx, net.JoinHostPort(b.Host, strconv.Itoa(int(b.Port))))
+	return kafka.Pinger{Conn: conn}, err
+}
+
+func (p *parts) isSlow(b route.Broker) bool {
+	return p.checkup.Standings().Verdicts[nameOf(b.ID)].Share() == 0
+}
+
+// dismissClients sends the broker's clients away each time that the routing begins to avoid it.
+func (p *parts) dismissClients(ctx context.Context) {
+	for wasAvoided := p.router.Avoided(); ctx.Err() == nil; {
+		changed := p.router.Changed()
+		avoided := p.router.Avoided()
+		if avoided && !wasAvoided && catalog.Sleep(ctx, leaveTime) == nil {
+			p.kafka.Dismiss(p.isSlow(p.cfg.Self))
+		}
+		wasAvoided = avoided
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package compactor
+
+import (
+	"context"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/health"
+	"github.com/tarnhq/tarn/internal/table/fold"
+)
+
+// The floor is a wait that a table's lag has room for.
+var foldSignal = health.Signal{Name: "fold", Ratio: 2, Floor: 1500 * time.Millisecond}
+
+// storeFloor is well above a broker's. A compactor makes few PUTs, in bursts and of
+// many sizes, and each needless doubt sets a dozen nodes probing the store for seconds.
+const storeFloor = 400 * time.Millisecond
+
+// gauges fits the gauges of any node to a compactor.
+func gauges(common []checkup.Gauge, folder *fold.Folder) []checkup.Gauge {
+	for i, g := range common {
+		if g.Signal.Name == checkup.StoreSignal {
+			common[i].Signal.Floor = storeFloor
+		}
+	}
+	return append(common, foldGauge(folder))
+}
+
+// foldGauge watches the work itself. A compactor that shares its processors with too
+// many others still wakes on time, so the other gauges find nothing.
+func foldGauge(folder *fold.Folder) checkup.Gauge {
+	read := func() []checkup.Reading {
+		waited, known := folder.CPUWait()
+		if !known {
+			return nil
+		}
+		return []checkup.Reading{{Delay: waited}}
+	}
+	return checkup.Gauge{
+		Signal:  foldSignal,
+		Recent:  folder.CPUWait,
+		Examine: func(func(func(context.Context))) func() []checkup.Reading { return read },
+	}
+}

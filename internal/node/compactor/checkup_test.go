@@ -1,0 +1,158 @@
+package compactor
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/health"
+	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const promisedLag = 15 * time.Second
+
+// slownesses leave a compactor working, and keep its lease alive.
+var slownesses = map[string]func(*node){
+	"store": func(n *node) {
+		n.store.SetFaults(objstore.Faults{MinDelay: 2 * time.Second, MaxDelay: 3 * time.Second})
+	},
+	"catalog": func(n *node) { n.catalog.SetFaults(catalog.Faults{Latency: 1500 * time.Millisecond}) },
+}
+
+func (s *scene) standings() *checkup.Standings {
+	standings, err := checkup.Read(s.t.Context(), s.catalog, string(pulse.Compactor))
+	s.must(err)
+	return standings
+}
+
+// flowOnTime is flow, and fails as soon as a table is late.
+func (s *scene) flowOnTime(d time.Duration, topics ...*topic.Topic) {
+	s.t.Helper()
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		s.flow(time.Millisecond, topics...)
+		for _, t := range topics {
+			if lag := s.lag(t); lag > promisedLag {
+				s.t.Fatalf("%s is %v behind; the verdicts are %+v", t.Name, lag, s.standings().Verdicts)
+			}
+		}
+	}
+}
+
+func TestOthersTakeTheWorkOfASlowCompactor(t *testing.T) {
+	for signal, slow := range slownesses {
+		t.Run(signal, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				topics := s.mixed(nil)
+				owner, other := byRank() // of the first band, and so of the wide table's commits
+				sick := s.start(owner)
+				s.start(other)
+				s.flowOnTime(10*time.Second, topics...)
+
+				slow(sick)
+				s.flowOnTime(20*time.Second, topics...)
+				if standings := s.standings(); standings.Verdicts[owner].Signal != signal || standings.Share(other) != health.FullShare {
+					s.t.Errorf("the verdicts are %+v", standings.Verdicts)
+				}
+			})
+		})
+	}
+}
+
+// A deafCatalog takes all requests. Once it is deaf, no reply or change comes back.
+type deafCatalog struct {
+	catalog.Catalog
+	deaf atomic.Bool
+}
+
+func (c *deafCatalog) awaitReply(ctx context.Context) error {
+	if c.deaf.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (c *deafCatalog) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	view, err := c.Catalog.Read(ctx, at, ranges...)
+	return view, cmp.Or(c.awaitReply(ctx), err)
+}
+
+func (c *deafCatalog) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+	result, err := c.Catalog.Commit(ctx, txn)
+	if c.awaitReply(ctx) != nil {
+		return catalog.Result{}, catalog.ErrUnknown
+	}
+	return result, err
+}
+
+func (c *deafCatalog) Watch(ctx context.Context, r catalog.Range, after catalog.Revision, deliver func([]catalog.Change)) error {
+	return c.Catalog.Watch(ctx, r, after, func(changes []catalog.Change) {
+		if c.awaitReply(ctx) == nil {
+			deliver(changes)
+		}
+	})
+}
+
+func TestCompactorThatIsHeardButCannotHearIsAvoided(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		topics := s.mixed(nil)
+		owner, other := byRank()
+		sick := new(deafCatalog)
+		s.start(owner, func(cfg *Config) {
+			sick.Catalog = cfg.RawCatalog
+			cfg.RawCatalog = sick
+		})
+		s.start(other)
+		s.flowOnTime(10*time.Second, topics...)
+
+		sick.deaf.Store(true)
+		s.flowOnTime(20*time.Second, topics...)
+		if standings := s.standings(); standings.Verdicts[owner].Signal != "catalog" {
+			s.t.Errorf("the verdicts are %+v", standings.Verdicts)
+		}
+	})
+}
+
+func TestCompactorsThatAreAllSlowKeepTheirWork(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		topics := s.mixed(nil)
+		nodes := []*node{s.start("x"), s.start("y"), s.start("z")}
+		s.flow(10*time.Second, topics...)
+		for _, n := range nodes {
+			slownesses["store"](n)
+		}
+		s.flow(30*time.Second, topics...)
+		if verdicts := s.standings().Verdicts; len(verdicts) > 0 {
+			s.t.Errorf("the verdicts are %+v", verdicts)
+		}
+	})
+}
+
+func TestDrainedCompactorWorksOnlyIfNoOtherDoes(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 3, nil)
+		owner, other := byRank()
+		s.must(checkup.SetDrained(s.t.Context(), s.member, string(pulse.Compactor), owner, true))
+		healthy := s.start(other)
+		time.Sleep(time.Second)
+		drained := s.start(owner)
+		drained.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+			if strings.HasPrefix(call.Name, segment.Folder) {
+				s.t.Errorf("a drained compactor has touched %s", call.Name)
+			}
+			return do()
+		})
+		s.flowOnTime(20*time.Second, orders)
+
+		drained.store.SetHook(nil)
+		healthy.stop()
+		s.flowOnTime(20*time.Second, orders)
+	})
+}

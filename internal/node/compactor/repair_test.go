@@ -1,0 +1,37 @@
+package compactor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+func TestARepairedFileGetsBackTheCellsThatALaterSchemaDropped(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		ctx := s.t.Context()
+		s.valueOf = wideValue
+		orders := s.create("orders", 1, topic.Config{topic.TableColumns: topic.ColumnsSchema})
+		s.register(orders, "m0", "m1")
+		s.start("x")
+		s.send(orders)
+		s.caughtUp(time.Minute, orders)
+		s.register(orders, "m0")
+		s.flow(10 * time.Minute)
+		s.filled(0, orders, "m1")
+
+		object := s.audit[orders.ID].files[0].Object
+		data, err := s.store.Get(ctx, object, objstore.Whole)
+		s.must(err)
+		data[len(data)-9] ^= 0x40 // in Parquet's footer
+		s.must(s.store.Put(ctx, object, data))
+		report, err := repair.Run(ctx, repair.Config{Catalog: s.catalog, Store: s.store, Bucket: "tarn"})
+		s.must(err)
+		if len(report.Mended) == 0 {
+			s.t.Fatalf("nothing was mended: %+v", report)
+		}
+		s.filled(2*time.Hour, orders, "m1")
+	})
+}

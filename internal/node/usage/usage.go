@@ -1,0 +1,162 @@
+// Package usage is `tarn limits`: it shows what each user keeps in the catalog, and
+// frees it. It needs no broker, so it works when clients are refused. See docs/limits.md.
+package usage
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	maxParallelDeletes = 8
+	// maxDeleteTries allows for deletions that conflict with a commit, or whose reply is lost.
+	maxDeleteTries = 5
+)
+
+// An Account is what one user is charged. What was made below format level 2 has no User.
+type Account struct {
+	User                                 string
+	Topics, Partitions, Groups           int64
+	LayoutBytes, SchemaBytes, GroupBytes int64
+}
+
+// Read returns every Account, by name.
+func Read(ctx context.Context, c *cluster.Cluster, log *slog.Logger) ([]Account, error) {
+	topics, schemas, tables, err := open(ctx, c, log)
+	if err != nil {
+		return nil, err
+	}
+	heads, err := ledger.AllHeads(ctx, c.Catalog())
+	if err != nil {
+		return nil, err
+	}
+	byUser := map[string]*Account{}
+	of := func(user string) *Account {
+		byUser[user] = cmp.Or(byUser[user], &Account{User: user})
+		return byUser[user]
+	}
+	for _, t := range topics.Current().All() {
+		a := of(t.User)
+		a.Topics++
+		a.Partitions += int64(t.Partitions)
+		if table := tables[t.ID]; table != nil {
+			a.LayoutBytes += int64(len(envelope.JSON(table.Layout)))
+		}
+	}
+	for user, bytes := range schemas.Current().Usage().ByUser {
+		of(user).SchemaBytes = bytes
+	}
+	for name, head := range heads {
+		a := of(head.Charge.User)
+		a.Groups++
+		a.GroupBytes += max(head.Charge.Bytes, ledger.LeastBytes(name))
+	}
+	var accounts []Account
+	for _, user := range slices.Sorted(maps.Keys(byUser)) {
+		accounts = append(accounts, *byUser[user])
+	}
+	return accounts, nil
+}
+
+// open reads the topics, the schemas and the tables' layouts.
+func open(ctx context.Context, c *cluster.Cluster, log *slog.Logger) (*topic.Registry, *schema.Registry, map[topic.ID]*index.Table, error) {
+	topics, err := topic.Open(ctx, c.Catalog(), c, log)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	schemas := schema.New(schema.Config{Catalog: c.Catalog(), Cluster: c, Topics: topics, Logger: log})
+	if err := schemas.Sync(ctx); err != nil {
+		return nil, nil, nil, err
+	}
+	view, err := c.Catalog().Read(ctx, catalog.Latest, catalog.Prefix(index.LayoutPrefix))
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	tables, err := index.DecodeTables(view.Ranges)
+	return topics, schemas, tables, err
+}
+
+// PlanSchemas returns what a purge would remove, and the registry that carries it out.
+func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix string, log *slog.Logger) (*schema.Registry, schema.Purge, error) {
+	_, schemas, tables, err := open(ctx, c, log)
+	if err != nil {
+		return nil, schema.Purge{}, err
+	}
+	inTable := map[schema.ID]bool{}
+	for _, table := range tables {
+		for _, plan := range table.Layout.Plans {
+			inTable[schema.ID(plan.SchemaID)] = true
+		}
+	}
+	purge, err := schemas.PlanPurge(ctx, schema.Selection{User: user, SubjectPrefix: subjectPrefix, InTable: inTable})
+	return schemas, purge, err
+}
+
+// PlanGroups returns the groups without members that are a user's and begin with a prefix. Either may be empty.
+func PlanGroups(ctx context.Context, c *cluster.Cluster, user, prefix string) (names []string, _ error) {
+	heads, err := ledger.AllHeads(ctx, c.Catalog())
+	if err != nil {
+		return nil, err
+	}
+	for name, head := range heads {
+		selected := (user == "" || head.Charge.User == user) && strings.HasPrefix(name, prefix)
+		if selected && head.Summary.Phase == roster.Empty {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+// DeleteGroups deletes those of the groups that still have no members. To a coordinator
+// that holds one in memory, this is another broker that has taken the group over.
+func DeleteGroups(ctx context.Context, c *cluster.Cluster, names []string) error {
+	self := ledger.Owner{Broker: -1, Process: rand.Text()[:12]}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(maxParallelDeletes)
+	for _, name := range names {
+		all.Go(func() (err error) {
+			for range maxDeleteTries {
+				err = deleteGroup(ctx, c, self, name)
+				if !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, catalog.ErrUnknown) {
+					break
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("deleting group %q: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+func deleteGroup(ctx context.Context, c *cluster.Cluster, self ledger.Owner, name string) error {
+	l, err := ledger.Read(ctx, c.Catalog(), name)
+	if err != nil || !l.Exists() || l.Roster.Len() > 0 {
+		return err
+	}
+	l.Claim(self)
+	return l.Delete(func(w ledger.Write) (catalog.Revision, error) {
+		result, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{If: w.If, Then: w.Then})
+		return result.Revision, err
+	})
+}

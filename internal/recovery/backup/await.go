@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A storedCursor is the cursor as the catalog held it at some revision.
+type storedCursor struct {
+	cursor
+	revision catalog.Revision // of its key, or zero
+	readAt   catalog.Revision
+}
+
+// readCursor takes a cursor that is absent, damaged or of an earlier level for the
+// first. That costs one Image with all values.
+func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
+	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cursorKey))
+	if err != nil {
+		return nil, err
+	}
+	item := view.First(0)
+	stored := &storedCursor{revision: item.Revision, readAt: view.Revision}
+	stored.cursor, err = decodeCursor(item.Value)
+	if err != nil && !errors.Is(err, envelope.ErrCorrupt) {
+		return nil, fmt.Errorf("catalog key %s: %w", cursorKey, err)
+	}
+	if l := r.cfg.Cluster.Level(); err != nil || stored.level < l {
+		stored.cursor = firstCursor(l)
+	}
+	return stored, nil
+}
+
+// AwaitEntry returns once the transcript has a lane's entries up to a position, and
+// with them the topics that they belong to. The Recorder must be running.
+func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Position) error {
+	return r.await(ctx, func(c *cursor) bool { return c.has(id, position) })
+}
+
+// AwaitRevision returns once the transcript has reached a revision. Below
+// level.Transcript there is none to wait for.
+func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
+	return r.await(ctx, func(*cursor) bool { return r.Reached(revision) })
+}
+
+// Reached reports whether AwaitRevision would seem to have nothing to wait for. It
+// goes by hints, and never blocks.
+func (r *Recorder) Reached(revision catalog.Revision) bool {
+	return r.cfg.Cluster.Level() < level.Transcript || r.turn.current().through >= revision || r.known.Load().through >= revision
+}
+
+// await believes only a cursor that it has read. The hints say when to read again.
+func (r *Recorder) await(ctx context.Context, done func(*cursor) bool) error {
+	poll := time.NewTicker(transcriptEvery)
+	defer poll.Stop()
+	for {
+		hinted, known := r.turn.current(), r.known.Load()
+		if done(&known.cursor) {
+			return nil
+		}
+		silent := false
+		if hinted.through <= known.through {
+			select {
+			case <-hinted.outdated:
+				continue
+			case <-poll.C:
+				silent = true
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		stored, err := r.cursors.Get(ctx)
+		switch {
+		case err == nil && done(&stored.cursor):
+			return nil
+		case err == nil && silent:
+			// Whoever made the commit may be dead, and the holder of the turn too.
+			r.turn.want(stored.readAt)
+		case err != nil || stored.through < hinted.through:
+			if catalog.Sleep(ctx, transcriptEvery/10) != nil {
+				return errors.Join(ctx.Err(), err)
+			}
+		}
+	}
+}
+
+// learnCursor is what r.cursors calls.
+func (r *Recorder) learnCursor(ctx context.Context) (*storedCursor, error) {
+	stored, err := r.readCursor(ctx)
+	if err == nil {
+		r.known.Store(stored)
+	}
+	return stored, err
+}

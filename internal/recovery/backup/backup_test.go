@@ -1,0 +1,568 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/golden"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var (
+	sample = &Image{
+		Cluster: cluster.Identity{ID: "0123456789abcdef", Epoch: 2, Bound: true, Restore: "89abcdef"},
+		Level:   1, Revision: 9, Since: 5, TakenMs: 1_700_000_000_000,
+		Items: []catalog.Item{{Key: "old", Revision: 5}, {Key: "new", Revision: 9, Value: []byte("value")}},
+	}
+	sampleTranscript = &Image{
+		Cluster: sample.Cluster, Level: 2, Revision: 9, Since: 5, Follows: 7, TakenMs: sample.TakenMs,
+		Items: sample.Items, Log: []catalog.Item{{Key: "entry", Revision: 4, Value: []byte("logged")}},
+	}
+	sampleCursor = cursor{level: 2, through: 11, newest: 9, previous: 7, listed: 2, lanes: map[lane.ID]lane.Position{3: 300, 70: 1}, owed: []string{"bad"}}
+)
+
+func TestWhatIsStoredCanStillBeRead(t *testing.T) {
+	for name, want := range map[string]*Image{"image.golden": sample, "image-v2.golden": sampleTranscript} {
+		if got := must(Decode(golden.File(t, name, want.Encode()))); !reflect.DeepEqual(got, want) {
+			t.Errorf("%+v", got)
+		}
+	}
+	if got := must(decodeCursor(golden.File(t, "cursor.golden", sampleCursor.encode()))); !reflect.DeepEqual(got, sampleCursor) {
+		t.Errorf("%+v", got)
+	}
+	golden.Equal(t, "holder.golden", holderFormat.Marshal(holder{Node: "n", Through: 11, Stalls: 1}))
+	golden.Equal(t, "through.golden", throughFormat.Marshal(catalog.Revision(11)))
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(sample.Encode())
+	f.Add(sampleTranscript.Encode())
+	f.Add(must(cursorFormat.Open(sampleCursor.encode())))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = Decode(data)
+		for version := range byte(2) {
+			if im, err := decodePayload(data, version+1); err == nil && !reflect.DeepEqual(must(Decode(im.Encode())), im) {
+				t.Errorf("%+v changes when it is stored", im)
+			}
+		}
+		if c, err := decodeCursor(cursorFormat.Seal(data)); err == nil && !reflect.DeepEqual(must(decodeCursor(c.encode())), c) {
+			t.Errorf("%+v changes when it is stored", c)
+		}
+	})
+}
+
+// A scene is a catalog and a bucket, whose nodes only record.
+type scene struct {
+	t       *testing.T
+	ctx     context.Context
+	catalog *catalog.Memory
+	store   *objstore.Memory
+	member  *cluster.Cluster
+	heads   map[lane.ID]lane.Position
+
+	mu     sync.Mutex
+	rotten map[string]bool // keys whose values are damaged when a node reads them
+}
+
+func newScene(t *testing.T, l level.Level) *scene {
+	s := &scene{t: t, ctx: t.Context(), catalog: catalog.NewMemory(), store: objstore.NewMemory(), heads: map[lane.ID]lane.Position{}, rotten: map[string]bool{}}
+	s.member = must(cluster.JoinAt(s.ctx, s.catalog, s.store, l))
+	must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "t", Partitions: 3 * lane.Slots}))
+	return s
+}
+
+var quiet = slog.New(slog.DiscardHandler)
+
+type node struct {
+	*Recorder
+	member  *cluster.Cluster
+	catalog *catalog.Faulty
+	store   *objstore.Faulty
+}
+
+func (s *scene) node(preferred bool) *node {
+	n := &node{catalog: catalog.NewFaulty(rotting{s.catalog, s}, 1, catalog.Faults{}), store: objstore.NewFaulty(s.store, 1)}
+	s.t.Cleanup(n.catalog.Close)
+	n.member = must(cluster.Join(s.ctx, n.catalog, n.store))
+	n.Recorder = must(Open(s.ctx, Config{Catalog: n.member.Catalog(), Store: n.store, Cluster: n.member, Preferred: func() bool { return preferred }, Logger: quiet}))
+	return n
+}
+
+// run starts a node, and returns how to stop it.
+func (s *scene) run(n *node) (stop func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := n.Run(ctx); err != nil {
+			s.t.Error(err)
+		}
+	})
+	stop = func() { cancel(); running.Wait() }
+	s.t.Cleanup(stop)
+	return stop
+}
+
+type rotting struct {
+	catalog.Catalog
+	s *scene
+}
+
+func (r rotting) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	view, err := r.Catalog.Read(ctx, at, ranges...)
+	r.s.mu.Lock()
+	defer r.s.mu.Unlock()
+	for _, items := range view.Ranges {
+		for i, item := range items {
+			if r.s.rotten[item.Key] && len(item.Value) > 0 {
+				items[i].Value = slices.Clone(item.Value)
+				items[i].Value[len(item.Value)/2] ^= 1
+			}
+		}
+	}
+	return view, err
+}
+
+func (s *scene) rot(key string, rotten bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rotten[key] = rotten
+}
+
+func value(v any) []byte { return envelope.Format{Tag: "XX", Version: 9}.Seal(fmt.Append(nil, v)) }
+
+func (s *scene) write(through *cluster.Cluster, ops ...catalog.Op) {
+	must(through.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Then: ops}))
+}
+
+// append adds an entry to a lane, and returns its key.
+func (s *scene) append(through *cluster.Cluster, id lane.ID) string {
+	head := s.heads[id]
+	e := lane.Entry{Lane: id, Position: head + 1, Block: segment.Ref{Segment: segment.Folder + s.member.NewName()}}
+	e.Runs[0] = lane.Run{First: record.Offset(head), End: record.Offset(head + 1)}
+	must(through.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Parts: []catalog.Part{id.Append(head, [][]byte{e.Encode()})}}))
+	s.heads[id]++
+	return id.After(head).Start
+}
+
+func (s *scene) find() Found { return must(Find(s.ctx, s.store, s.member.Identity().ID)) }
+
+// recorded counts the entries of a lane that the bucket has.
+func (s *scene) recorded(id lane.ID) lane.Position {
+	return lane.Position(len(must(Search(s.ctx, s.store, s.member.Identity(), id.After(0)))))
+}
+
+func (s *scene) names() (names []string) {
+	for _, object := range s.store.Objects("") {
+		names = append(names, object.Name)
+	}
+	return names
+}
+
+// tick moves the fence as the sweep does, with the horizon some way behind.
+func (s *scene) tick(trail cluster.Generation) {
+	fence := must(s.member.Fence(s.ctx))
+	must(s.member.Advance(s.ctx, fence, max(fence.Generation, trail)-trail))
+	must(0, s.member.Sync(s.ctx))
+}
+
+// Some of the Recorders stall between reading the catalog and storing what they read.
+func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
+	for _, l := range []level.Level{level.Oldest, level.Newest} {
+		s, random := newScene(t, l), rand.New(rand.NewPCG(1, 2))
+		nodes := []*node{s.node(false), s.node(false), s.node(false), s.node(false)}
+		watched := catalog.Prefix("schemas/")
+		if l >= level.Transcript {
+			watched = catalog.Prefix("unheard-of/") // a new kind of key needs no mention
+		}
+		var stalled []func()
+		for step := range 400 {
+			key := fmt.Sprint(watched.Start, random.IntN(30))
+			s.write(s.member, []catalog.Op{catalog.Put(key, value(step)), catalog.Delete(catalog.Key(key))}[random.IntN(2)])
+			id := lane.ID(random.IntN(3))
+			if random.IntN(2) == 0 {
+				s.append(s.member, id)
+			}
+			s.tick(5)
+
+			n := nodes[min(random.IntN(12), len(nodes)-1)]
+			switch random.IntN(10) {
+			case 0:
+				must(0, n.backUp(s.ctx))
+			case 1:
+				stored := must(n.readCursor(s.ctx))
+				if d := must(n.read(s.ctx, stored.cursor)); d.news {
+					stalled = append(stalled, func() { must(0, errors.Join(n.storeDraft(s.ctx, d), n.publish(s.ctx, stored.revision, &d.next))) })
+				}
+				continue
+			case 2:
+				if len(stalled) > 0 {
+					stalled[0]()
+					stalled = stalled[1:]
+				}
+			}
+			must(0, n.Record(s.ctx))
+			found := s.find()
+			got, want := found.Root.In(watched), must(s.catalog.Read(s.ctx, catalog.Latest, watched)).Ranges[0]
+			if len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) || len(found.Damaged) > 0 {
+				t.Fatalf("level %d, step %d: found %v in place of %v; %v", l, step, got, want, found.Damaged)
+			}
+			if l >= level.Transcript && s.recorded(id) != s.heads[id] {
+				t.Fatalf("step %d: the bucket has %d of %d entries", step, s.recorded(id), s.heads[id])
+			}
+		}
+		all := must(list(s.ctx, s.store))
+		if backups := slices.DeleteFunc(slices.Clone(all), func(s source) bool { return !s.isBackup() }); len(backups) != keptBackups || len(all) > 80 {
+			t.Errorf("level %d: %d images are kept, and %d are backups", l, len(all), len(backups))
+		}
+	}
+}
+
+func TestLevelOneGetsOnlyWhatItsProgramsUnderstand(t *testing.T) {
+	s := newScene(t, level.Oldest)
+	n := s.node(true)
+	s.append(s.member, 0)
+	s.write(s.member, catalog.Put("unheard-of/k", value(1)))
+	must(0, n.backUp(s.ctx))
+	must(0, n.Record(s.ctx))
+	for _, object := range s.store.Objects(Folder) {
+		data := must(s.store.Get(s.ctx, object.Name, objstore.Whole))
+		must(envelope.Format{Tag: "BK", Version: 1}.Open(data))
+		if im := must(Decode(data)); im.isRoot() && slices.ContainsFunc(im.Items, func(item catalog.Item) bool { return !within(rootRanges, item.Key) }) {
+			t.Errorf("%s has keys that older roots cannot complete", object.Name)
+		}
+	}
+	if found := s.find(); len(found.Root.In(catalog.Key("unheard-of/k"))) != 1 {
+		t.Error("a key that only the backup has is not found")
+	}
+
+	// The transcript begins with all that the roots left out.
+	s.append(s.member, 0)
+	must(0, s.member.RaiseLevel(s.ctx, level.Transcript))
+	if err := n.Record(s.ctx); err != nil {
+		must(0, n.Record(s.ctx)) // it has learnt of the level
+	}
+	if found := s.find(); found.Level != level.Transcript || s.recorded(0) != 2 {
+		t.Errorf("level %d, with %d entries", found.Level, s.recorded(0))
+	}
+}
+
+func (s *scene) wantAllSound() {
+	s.t.Helper()
+	for f := range fetch(s.ctx, s.store, must(list(s.ctx, s.store))) {
+		for item := range must(f.image, f.err).values() {
+			if err := check(item); err != nil && len(item.Value) > 0 {
+				s.t.Errorf("%s: %v", f.object, err)
+			}
+		}
+	}
+}
+
+// One bad byte in a topic's value was once copied into every image, and no restore worked.
+func TestAValueThatRotsIsNotCopiedAndItsSoundCopyIsKept(t *testing.T) {
+	for _, l := range []level.Level{level.Oldest, level.Newest} {
+		s := newScene(t, l)
+		n := s.node(true)
+		must(0, n.backUp(s.ctx))
+		must(0, n.Record(s.ctx))
+		s.rot(topic.Key("t").Start, true)
+		for step := range 10 {
+			s.write(s.member, catalog.Put("schemas/k", value(step)))
+			must(0, n.Record(s.ctx))
+			if err := n.backUp(s.ctx); !errors.Is(err, envelope.ErrCorrupt) || !strings.Contains(err.Error(), topic.Key("t").Start) {
+				t.Fatal(err)
+			} else {
+				must(0, n.handle(s.ctx, err))
+			}
+		}
+		if _, _, err := Save(s.ctx, n.member, s.store); !errors.Is(err, envelope.ErrCorrupt) {
+			t.Error(err)
+		}
+		s.wantAllSound()
+		found := s.find()
+		if topics, _, err := found.Root.Tables(); err != nil || topics.ByName("t") == nil || !bytes.Equal(found.Root.In(catalog.Key("schemas/k"))[0].Value, value(9)) {
+			t.Errorf("level %d: %v", l, err)
+		}
+		if testutil.ToFloat64(n.damaged) == 0 {
+			t.Error("nothing is alerted")
+		}
+	}
+}
+
+func TestImagesGoOnWhileNoBackupCanBeTaken(t *testing.T) {
+	for _, l := range []level.Level{level.Oldest, level.Newest} {
+		s := newScene(t, l)
+		file := must(Take(s.ctx, s.catalog))
+		must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "late", Partitions: 1}))
+		must(s.catalog.Commit(s.ctx, catalog.Txn{Parts: []catalog.Part{lane.ID(0).Append(0, [][]byte{[]byte("damaged")})}}))
+
+		n := s.node(true)
+		if err := n.backUp(s.ctx); !errors.Is(err, envelope.ErrCorrupt) {
+			t.Fatalf("level %d: a backup with a damaged entry: %v", l, err)
+		}
+		must(0, n.Record(s.ctx))
+		found := must(Find(s.ctx, s.store, s.member.Identity().ID, file))
+		if topics, _, err := found.Root.Tables(); err != nil || len(topics.All()) != 2 {
+			t.Errorf("level %d: %v, %v", l, topics, err)
+		}
+	}
+}
+
+func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		n := s.node(true)
+		s.run(n)
+		await := func(id lane.ID) error {
+			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+			defer cancel()
+			return n.AwaitEntry(ctx, id, s.heads[id])
+		}
+		s.append(n.member, 0)
+		must(0, await(0))
+
+		// A damaged entry holds up its own lane, and no other.
+		bad := lane.ID(0).After(s.heads[0]).Start
+		s.rot(bad, true)
+		s.append(n.member, 0)
+		s.append(n.member, 0)
+		s.append(n.member, 1)
+		if await(0) == nil || await(1) != nil {
+			t.Error("the wrong lane is held up")
+		}
+		before := s.names()
+		if time.Sleep(5 * time.Second); !slices.Equal(before, s.names()) {
+			t.Error("the damaged entry is news again and again")
+		}
+		s.rot(bad, false)
+		if must(0, await(0)); s.recorded(0) != 3 {
+			t.Errorf("%d entries", s.recorded(0))
+		}
+
+		// A restore would go back to before this value, so nothing may be swept.
+		s.rot("schemas/k", true)
+		s.write(n.member, catalog.Put("schemas/k", value(1)))
+		if err := n.Record(s.ctx); !errors.Is(err, envelope.ErrCorrupt) {
+			t.Errorf("the sweep may go on: %v", err)
+		}
+		if found := s.find(); !slices.Equal(found.Undone, []string{"schemas/k"}) || len(found.Damaged) == 0 {
+			t.Error(found.Undone, found.Damaged)
+		}
+		s.wantAllSound()
+		s.rot("schemas/k", false)
+		must(0, n.Record(s.ctx))
+		if found := s.find(); len(found.Root.In(catalog.Key("schemas/k"))) != 1 || len(found.Damaged) > 0 {
+			t.Error(found.Root.Items, found.Damaged)
+		}
+	})
+}
+
+func TestAnIdleClusterWritesNothingAndKeepsOnlyItsBackups(t *testing.T) {
+	for _, compactor := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, level.Newest)
+			broker, other := s.node(false), s.node(compactor)
+			s.run(broker)
+			s.run(other)
+			pass := func(d time.Duration) {
+				for range d / time.Second {
+					time.Sleep(time.Second)
+					s.write(broker.member, catalog.Put("pulse/k", nil))
+					if compactor {
+						s.tick(45)
+						must(0, other.Record(s.ctx))
+					}
+				}
+			}
+			for range 20 {
+				s.append(broker.member, 0)
+				pass(time.Second)
+			}
+			pass(2 * defaultBackupEvery)
+			before, stored := s.names(), must(catalog.Get(s.ctx, s.catalog, cursorKey))
+			pass(3 * defaultBackupEvery)
+			if !slices.Equal(before, s.names()) || stored.Revision != must(catalog.Get(s.ctx, s.catalog, cursorKey)).Revision {
+				t.Errorf("the bucket had %v, and now has %v", before, s.names())
+			}
+			if all := must(list(s.ctx, s.store)); compactor && len(all) != keptBackups {
+				t.Errorf("%v", all)
+			}
+		})
+	}
+}
+
+// Without compactors the horizon stands still. A restore must then still know which of
+// the old segments were committed.
+func TestEntriesAreKeptUntilTheHorizonHasPassedTheirSegments(t *testing.T) {
+	s := newScene(t, level.Newest)
+	n := s.node(true)
+	s.append(s.member, 0)
+	must(0, n.Record(s.ctx))
+	for _, horizonMoves := range []bool{false, true} {
+		for range keptBackups + 1 {
+			if horizonMoves {
+				s.tick(0)
+			}
+			must(0, n.backUp(s.ctx))
+		}
+		if kept := len(must(list(s.ctx, s.store))) > keptBackups; kept == horizonMoves {
+			t.Errorf("kept is %v", kept)
+		}
+	}
+}
+
+func TestTheTranscriptIsNeverASecondBehindWhateverBecomesOfTheHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		compactor, writer, bystander := s.node(true), s.node(false), s.node(false)
+		for _, n := range []*node{compactor, writer, bystander} {
+			n.store.SetFaults(objstore.Faults{MinDelay: 80 * time.Millisecond, MaxDelay: 160 * time.Millisecond})
+			s.run(n)
+		}
+		const step = 100 * time.Millisecond
+		var heads []lane.Position
+		load := func(what string, holder *node) {
+			for range 100 {
+				s.append(writer.member, 0)
+				heads = append(heads, s.heads[0])
+				time.Sleep(step)
+				if old := len(heads) - int(time.Second/step); old >= 0 && s.recorded(0) < heads[old] {
+					t.Fatalf("%s: the bucket has %d entries, and a second ago there were %d", what, s.recorded(0), heads[old])
+				}
+			}
+			if held, _ := holder.turn.held(); !held {
+				t.Errorf("%s: another node has the turn", what)
+			}
+		}
+		load("all is well", compactor)
+		compactor.catalog.CutOff(true)
+		load("the compactor is cut off", writer)
+		compactor.catalog.CutOff(false)
+		load("it is back", compactor)
+		compactor.store.SetFaults(objstore.Faults{FailBefore: 1})
+		heads = nil
+		for range 100 {
+			s.append(writer.member, 0)
+			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+			must(0, writer.AwaitEntry(ctx, 0, s.heads[0]))
+			cancel()
+		}
+	})
+}
+
+func TestANodeThatStopsOrStartsRecordsWhatIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		first := s.node(false)
+		stop := s.run(first)
+		time.Sleep(time.Second + transcriptEvery/2)
+		s.append(first.member, 0)
+		if stop(); s.recorded(0) != 1 {
+			t.Error("a node that stopped left its last commit out")
+		}
+		s.append(s.member, 0) // by one that is killed
+		s.run(s.node(false))
+		if time.Sleep(time.Second); s.recorded(0) != 2 {
+			t.Error("a node that started left a dead one's commit out")
+		}
+	})
+}
+
+// The transcript leaves no marks.
+func TestANodeDoesNotStartOnACatalogThatIsOlderThanTheTranscript(t *testing.T) {
+	s := newScene(t, level.Newest)
+	old := catalog.NewMemory()
+	for _, item := range must(s.catalog.Read(s.ctx, catalog.Latest, allKeys)).Ranges[0] {
+		must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
+	}
+	for range 20 {
+		s.append(s.member, 0)
+	}
+	must(0, s.node(false).Record(s.ctx))
+
+	member := must(cluster.Join(s.ctx, old, s.store))
+	if _, err := Open(s.ctx, Config{Catalog: member.Catalog(), Store: s.store, Cluster: member, Logger: quiet}); !errors.Is(err, cluster.ErrMismatch) {
+		t.Error(err)
+	}
+}
+
+func TestTheCursorForgetsALaneThatIsDropped(t *testing.T) {
+	s := newScene(t, level.Newest)
+	s.append(s.member, 0)
+	s.append(s.member, 1)
+	must(0, s.node(false).Record(s.ctx))
+	s.write(s.member, lane.ID(0).Drop()...)
+	s.append(s.member, 1)
+	n := s.node(false)
+	must(0, n.Record(s.ctx))
+	if got := must(n.readCursor(s.ctx)).lanes; !maps.Equal(got, map[lane.ID]lane.Position{1: 2}) {
+		t.Error(got)
+	}
+}
+
+func TestABacklogOfManyLanesIsReadInPages(t *testing.T) {
+	const lanes = maxParallelPages*catalog.MaxOps + 10
+	s := newScene(t, level.Newest)
+	n := s.node(false)
+	for _, longest := range []lane.ID{3, lanes - 3} { // the second time, the lanes are known
+		for id := range lane.ID(lanes) {
+			s.append(s.member, id)
+		}
+		for range 2 * pageEntries {
+			s.append(s.member, longest)
+		}
+		must(0, n.Record(s.ctx))
+		if got := must(n.readCursor(s.ctx)).lanes; !maps.Equal(got, s.heads) || s.recorded(longest) != s.heads[longest] {
+			t.Errorf("the transcript has got to %v, not to %v", got, s.heads)
+		}
+	}
+}
+
+// Such a key seems to be as old as the one that it was, and no image has its value.
+func TestAKeyWhoseNameRotsCostsOnlyTheImagesThatListIt(t *testing.T) {
+	for _, key := range []string{topic.Key("t").Start, cluster.IdentityKey} {
+		s := newScene(t, level.Newest)
+		n := s.node(true)
+		for step := range 5 {
+			s.write(s.member, catalog.Put("schemas/k", value(step)))
+			must(0, n.Record(s.ctx))
+		}
+		newest := must(list(s.ctx, s.store))[0]
+		im := must(newest.read(s.ctx, s.store))
+		im.Items[slices.IndexFunc(im.Items, func(item catalog.Item) bool { return item.Key == key })].Key += "?"
+		must(0, s.store.Delete(s.ctx, newest.object))
+		must(0, s.store.Put(s.ctx, newest.object, im.Encode()))
+
+		if found := s.find(); found.Root.Revision != im.Follows || len(found.Damaged) == 0 {
+			t.Errorf("revision %d, and not %d: %v", found.Root.Revision, im.Follows, found.Damaged)
+		}
+	}
+}

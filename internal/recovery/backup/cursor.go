@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const cursorKey = ownPrefix + "cursor"
+
+var cursorFormat = envelope.Format{Tag: "TU", Version: 1}
+
+// A cursor says how far the bucket has followed the catalog. It is stored in the
+// catalog, after the Image that it vouches for. The next Image depends on nothing
+// else, so any node can write it.
+type cursor struct {
+	level level.Level
+	// through is a revision up to which the bucket has every change, but for owed.
+	through catalog.Revision
+	// newest and previous are the Revisions of the last two Images.
+	newest, previous catalog.Revision
+	// listed counts the keys, which is all that shows a deletion.
+	listed int
+	// lanes has the position up to which no entry of each lane is lacking.
+	lanes map[lane.ID]lane.Position
+	// owed are keys whose values failed their check, and are to be read again.
+	owed []string
+}
+
+// firstCursor comes before an Image with all values.
+func firstCursor(l level.Level) cursor {
+	return cursor{level: l, through: emptyCatalog, newest: emptyCatalog, previous: emptyCatalog, lanes: map[lane.ID]lane.Position{}}
+}
+
+// holdsBackRestore reports whether a restore needs older events' objects for as long
+// as a key is owed.
+func holdsBackRestore(key string) bool { return !ledger.Keys.Contains(key) }
+
+// has reports whether a restore would bring back a lane's entries up to a position.
+func (c *cursor) has(id lane.ID, position lane.Position) bool {
+	return c.lanes[id] >= position && !slices.ContainsFunc(c.owed, holdsBackRestore)
+}
+
+func (c *cursor) encode() []byte {
+	b := cursorFormat.Begin(nil)
+	for _, n := range []int64{int64(c.level), int64(c.through), int64(c.newest), int64(c.previous), int64(c.listed), int64(len(c.lanes))} {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	var last lane.ID
+	for _, id := range slices.Sorted(maps.Keys(c.lanes)) {
+		b = binary.AppendUvarint(b, uint64(id-last))
+		b = binary.AppendUvarint(b, uint64(c.lanes[id]))
+		last = id
+	}
+	b = binary.AppendUvarint(b, uint64(len(c.owed)))
+	for _, key := range c.owed {
+		b = envelope.AppendBytes(b, key)
+	}
+	return cursorFormat.End(b, 0)
+}
+
+func decodeCursor(data []byte) (cursor, error) {
+	payload, err := cursorFormat.Open(data)
+	if err != nil {
+		return cursor{}, err
+	}
+	r := envelope.NewReader(payload)
+	c := firstCursor(level.Level(r.AtMost(math.MaxUint8)))
+	c.through = catalog.Revision(r.AtMost(math.MaxInt64))
+	c.newest = catalog.Revision(r.AtMost(int64(c.through)))
+	c.previous = catalog.Revision(r.AtMost(int64(c.newest)))
+	c.listed = int(r.AtMost(math.MaxInt32))
+	var id lane.ID
+	for range r.Count() {
+		id += lane.ID(r.AtMost(math.MaxUint32))
+		c.lanes[id] = lane.Position(r.Uvarint())
+	}
+	for range r.Count() {
+		c.owed = append(c.owed, string(r.Bytes()))
+	}
+	return c, r.Close()
+}

@@ -1,0 +1,366 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// ErrNoBackup means that there is nothing to restore from.
+var ErrNoBackup = errors.New("there is no backup in the bucket; give one as a file")
+
+// horizonWitnesses is of how many Images the lowest horizon counts. That value has no
+// checksum in the catalog, and one that is too high would hide lost events.
+const horizonWitnesses = 8
+
+// Found is the most that can be known of a lost catalog.
+type Found struct {
+	// Root is the newest Image that could be completed. It has every recorded key
+	// but the entries, each with a value that has passed its check.
+	Root *Image
+	// Tail is the Image that Root's groups and checkpoints are from: Root's own,
+	// unless that is a recovery root. It is nil if no Image has them.
+	Tail *Image
+	// Backup is the newest backup that can be read and is no newer than Root, or nil.
+	Backup *Image
+	// Level is the highest that any Image was written at.
+	Level level.Level
+	// Horizon is no higher than the catalog's was at any value of Root. So whatever
+	// was committed later names only objects from this generation on.
+	Horizon cluster.Generation
+	// Damaged says what was passed over, and what took its place.
+	Damaged []error
+	// Undone are the keys of topics, schemas and the like that the newest readable Image
+	// has at a later revision than Root.
+	Undone []string
+
+	store   objstore.Store
+	sources []source // of Root's epoch
+}
+
+// Find puts together the newest state that the bucket's Images and the given
+// backups hold. All come from the last epoch that has any: an earlier one may
+// know other events under the same offsets.
+//
+// It falls back past what is damaged or missing. A table, a checkpoint or a group
+// goes back by itself, since nothing else depends on it. Other keys do depend on
+// each other, so for want of one value all go back to before it was written.
+func Find(ctx context.Context, store objstore.Store, clusterID string, given ...*Image) (Found, error) {
+	all, err := list(ctx, store)
+	if err != nil {
+		return Found{}, err
+	}
+	for _, im := range given {
+		if im.Cluster.ID != clusterID {
+			return Found{}, fmt.Errorf("the backup is of cluster %s, but the bucket belongs to %s", im.Cluster.ID, clusterID)
+		}
+		all = append(all, im.source())
+	}
+	if len(all) == 0 {
+		return Found{}, ErrNoBackup
+	}
+	slices.SortStableFunc(all, func(a, b source) int { return b.compare(a) })
+	epoch := all[0].epoch
+	found := Found{store: store, sources: slices.DeleteFunc(all, func(s source) bool { return s.epoch != epoch })}
+
+	var newest *Image
+	for candidates := found.sources; len(candidates) > 0; {
+		a := &assembly{found: &found, lacking: map[string]*want{}, items: map[string]catalog.Item{}, revisions: map[catalog.Revision]bool{}}
+		if err := a.gather(ctx, candidates); err != nil {
+			return Found{}, err
+		}
+		if a.first == nil {
+			break
+		}
+		newest = cmp.Or(newest, a.first)
+		unmet := a.unmet()
+		if len(unmet) == 0 {
+			a.finish()
+			for _, item := range newest.Items {
+				if item.Revision > found.Root.Revision && within(listedRanges, item.Key) && !standsAlone(item.Key) {
+					found.Undone = append(found.Undone, item.Key)
+				}
+			}
+			return found, nil
+		}
+		oldest := unmet[0]
+		found.note(fmt.Errorf("no image has a sound value of %s (revision %d), or of %d other keys; topics, schemas, users and tables go back to before it",
+			oldest.Key, oldest.Revision, len(unmet)-1))
+		if candidates, err = found.passOver(ctx, candidates[1:], unmet); err != nil {
+			return Found{}, err
+		}
+	}
+	return Found{}, errors.Join(append(found.Damaged, ErrNoBackup)...)
+}
+
+// passOver returns sources from the first that needs none of the unmet values. Their
+// revisions cannot tell which that is, since a key may itself be what is damaged.
+func (f *Found) passOver(ctx context.Context, sources []source, unmet []catalog.Item) ([]source, error) {
+	revisions := map[string]catalog.Revision{}
+	for _, item := range unmet {
+		revisions[item.Key] = item.Revision
+	}
+	isUnmet := func(item catalog.Item) bool { return revisions[item.Key] == item.Revision }
+	for from := range fetch(ctx, f.store, sources) {
+		switch {
+		case from.isLost():
+			f.note(from.err)
+		case from.err != nil:
+			return nil, from.err
+		case !slices.ContainsFunc(from.image.Items, isUnmet):
+			return sources, nil
+		}
+		sources = sources[1:]
+	}
+	return nil, nil
+}
+
+// note adds to Damaged. Images may be read more than once.
+func (f *Found) note(damage error) {
+	if !slices.ContainsFunc(f.Damaged, func(noted error) bool { return noted.Error() == damage.Error() }) {
+		f.Damaged = append(f.Damaged, damage)
+	}
+}
+
+// An assembly completes one Image from those before it.
+type assembly struct {
+	found *Found
+
+	first, tail, backup *Image
+	whole               *Image // the newest that needs no older one
+	items               map[string]catalog.Item
+	lacking             map[string]*want
+
+	horizons []cluster.Generation // of the newest Images that have one
+
+	// These show a gap in the transcript.
+	revisions map[catalog.Revision]bool
+	follows   []catalog.Revision
+}
+
+// A want is a key whose value is still being looked for.
+type want struct {
+	catalog.Item
+	older   catalog.Item       // the newest sound value before the one that is wanted
+	horizon cluster.Generation // of the Image that older is from, or else of the last one read
+}
+
+// gather reads Images, newest first, until the first of them is complete.
+func (a *assembly) gather(ctx context.Context, sources []source) error {
+	for f := range fetch(ctx, a.found.store, sources) {
+		if f.isLost() {
+			a.found.note(f.err)
+			continue
+		} else if f.err != nil {
+			return f.err
+		}
+		a.add(f.source)
+		if a.whole != nil && a.tail != nil && len(a.lacking) == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func (a *assembly) add(s source) {
+	im := s.image
+	a.found.Level = max(a.found.Level, im.Level)
+	a.list(im)
+	for item := range im.values() {
+		a.offer(s, item)
+	}
+	for _, w := range a.lacking {
+		if w.older.Revision == 0 {
+			w.horizon = im.horizon()
+		}
+	}
+	if len(a.horizons) < horizonWitnesses && im.hasFence() {
+		a.horizons = append(a.horizons, im.horizon())
+	}
+	if a.backup == nil && im.IsBackup() {
+		a.backup = im
+	}
+	a.revisions[im.Revision] = true
+	if a.whole == nil && im.isWhole() {
+		a.whole = im
+	}
+	if a.whole == nil {
+		a.follows = append(a.follows, im.Follows)
+	}
+}
+
+// list takes from an Image which keys there are, if no newer Image has said so.
+func (a *assembly) list(im *Image) {
+	isFirst, isTail := a.first == nil, a.tail == nil && !im.isRoot()
+	if !isFirst && !isTail {
+		return
+	}
+	for _, item := range im.Items {
+		covered := !isFirst && within(rootRanges, item.Key)
+		if !covered && within(listedRanges, item.Key) {
+			a.lacking[item.Key] = &want{Item: item}
+		}
+	}
+	a.first = cmp.Or(a.first, im)
+	if isTail {
+		a.tail = im
+	}
+}
+
+// offer takes a value if it is wanted and sound.
+func (a *assembly) offer(s source, item catalog.Item) {
+	w := a.lacking[item.Key]
+	_, have := a.items[item.Key]
+	isChunk := !have && ledger.LogKeys.Contains(item.Key)
+	isExact := w != nil && item.Revision == w.Revision
+	isOlder := w != nil && item.Revision < w.Revision && item.Revision > w.older.Revision
+	if !isChunk && !isExact && !isOlder {
+		return
+	}
+	if err := check(item); err != nil {
+		a.found.note(fmt.Errorf("%v: %w", s, err))
+		return
+	}
+	// A copy, or each value would keep its whole Image in memory.
+	item.Value = slices.Clone(item.Value)
+	if isOlder {
+		w.older, w.horizon = item, s.image.horizon()
+		return
+	}
+	a.items[item.Key] = item
+	delete(a.lacking, item.Key)
+}
+
+func (im *Image) hasFence() bool { return cluster.DecodeFence(im.In(cluster.Keys)).Generation > 0 }
+
+// horizon returns the Image's, or zero if it lacks a sound one.
+func (im *Image) horizon() cluster.Generation {
+	fence := cluster.DecodeFence(im.In(cluster.Keys))
+	if fence.Horizon > fence.Generation {
+		return 0
+	}
+	return fence.Horizon
+}
+
+// standsAlone reports whether a key may go back while all others stay.
+func standsAlone(key string) bool {
+	return tableKeys.Contains(key) || checkpointKeys.Contains(key) || ledger.Keys.Contains(key) || slices.Contains(cluster.GenerationKeys, key)
+}
+
+// unmet returns the lacking values that the first Image cannot do without, oldest first.
+func (a *assembly) unmet() (items []catalog.Item) {
+	for key, w := range a.lacking {
+		if !standsAlone(key) {
+			items = append(items, w.Item)
+		}
+	}
+	slices.SortFunc(items, func(a, b catalog.Item) int { return cmp.Or(cmp.Compare(a.Revision, b.Revision), byKey(a, b)) })
+	return items
+}
+
+func (a *assembly) finish() {
+	f := a.found
+	root := *a.first
+	root.Since, root.Log = 0, nil
+	root.Items = slices.Collect(maps.Values(a.items))
+	f.Root, f.Tail, f.Backup, f.Horizon = &root, a.tail, a.backup, slices.Min(append(a.horizons, root.horizon()))
+
+	for _, key := range slices.Sorted(maps.Keys(a.lacking)) {
+		w := a.lacking[key]
+		if w.older.Revision == 0 {
+			f.note(fmt.Errorf("no image has a sound value of %s, so it is left out", key))
+		} else {
+			f.note(fmt.Errorf("no image has a sound value of %s at revision %d, so it goes back to %d", key, w.Revision, w.older.Revision))
+			root.Items = append(root.Items, w.older)
+		}
+		if tableKeys.Contains(key) {
+			f.Horizon = min(f.Horizon, w.horizon)
+		}
+	}
+	slices.SortFunc(root.Items, byKey)
+
+	covered := emptyCatalog
+	if a.whole != nil {
+		covered = a.whole.Revision
+	}
+	for _, revision := range a.follows {
+		if revision > covered && !a.revisions[revision] {
+			f.note(fmt.Errorf("the transcript lacks its image of revision %d", revision))
+		}
+	}
+}
+
+func byKey(a, b catalog.Item) int { return cmp.Compare(a.Key, b.Key) }
+
+// Entries visits the sound entries of all Images of Root's epoch, most of them more
+// than once. Those of Images that are newer than Root count too, since they tell of
+// offsets that were given out.
+//
+// Of two at one position the first is right. So backups come last: one may be of a
+// catalog that went back, and took a few entries that nobody was told of.
+func (f *Found) Entries(ctx context.Context, visit func(*lane.Entry)) error {
+	backups := slices.DeleteFunc(slices.Clone(f.sources), func(s source) bool { return !s.isBackup() })
+	f.sources = append(slices.DeleteFunc(slices.Clone(f.sources), source.isBackup), backups...)
+	return f.walk(ctx, entryKeys, func(item catalog.Item) error {
+		e, err := decodeEntry(item)
+		if err == nil {
+			visit(e)
+		}
+		return err
+	})
+}
+
+// walk visits the values in a range. It notes those that visit finds damaged.
+func (f *Found) walk(ctx context.Context, keys catalog.Range, visit func(catalog.Item) error) error {
+	for from := range fetch(ctx, f.store, f.sources) {
+		if from.isLost() {
+			f.note(from.err)
+			continue
+		} else if from.err != nil {
+			return from.err
+		}
+		for item := range from.image.values() {
+			if !keys.Contains(item.Key) {
+				continue
+			}
+			if err := visit(item); errors.Is(err, envelope.ErrCorrupt) {
+				f.note(fmt.Errorf("%v: %w", from.source, err))
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Search returns the newest sound value that any Image of a cluster's epoch has of
+// each key in a range, in key order. Some may have been changed or deleted since.
+// Entries say nothing of their producers.
+func Search(ctx context.Context, store objstore.Store, id cluster.Identity, keys catalog.Range) ([]catalog.Item, error) {
+	all, err := list(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	found := Found{store: store, sources: slices.DeleteFunc(all, func(s source) bool { return s.epoch != id.Epoch })}
+	newest := map[string]catalog.Item{}
+	err = found.walk(ctx, keys, func(item catalog.Item) error {
+		err := check(item)
+		if err == nil && item.Revision > newest[item.Key].Revision {
+			item.Value = slices.Clone(item.Value)
+			newest[item.Key] = item
+		}
+		return err
+	})
+	return slices.SortedFunc(maps.Values(newest), byKey), err
+}

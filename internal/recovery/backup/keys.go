@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// ownPrefix holds the transcript's own keys.
+const ownPrefix = "transcript/"
+
+// unrecorded are the keys that no Image has: hints, announcements, work that can be
+// done again, and what belongs to one catalog only. Any other key is recorded and
+// restored without being named here, and its value must be an envelope.
+var unrecorded = []catalog.Range{
+	catalog.Key(cluster.SealKey),
+	catalog.Key(access.TokenKey),
+	catalog.Key("producer-ids"), // a new epoch has ids of its own
+	catalog.Key("hurry"),        // only older releases write it
+	catalog.Prefix(ownPrefix),
+	catalog.Prefix(index.ProposalPrefix),
+	ledger.GraveKeys,
+	catalog.Prefix("compactors/"),
+	catalog.Prefix("fanout/"),
+	catalog.Prefix("health/"),
+	catalog.Prefix("pause/"),
+	catalog.Prefix("pulse/"),
+	catalog.Prefix("remake/"),
+	catalog.Prefix("routes/"),
+	catalog.Prefix("scrub/"),
+	catalog.Prefix("traffic/"),
+	catalog.Prefix("weights/"),
+}
+
+var (
+	// allKeys ends before a restore's claim.
+	allKeys        = catalog.Range{Start: "\x00", End: "~"}
+	entryKeys      = catalog.Prefix(lane.EntryPrefix)
+	checkpointKeys = catalog.Prefix(lane.CheckpointPrefix)
+	tableKeys      = catalog.Prefix(index.RootPrefix)
+
+	// listedRanges are the keys that the transcript names in every Image. Those of
+	// logs are too many for that, and never change, so it has each only when it is new.
+	listedRanges = without([]catalog.Range{allKeys}, append([]catalog.Range{entryKeys, ledger.LogKeys}, unrecorded...))
+	// rootRanges are the keys of a recovery root. Programs of level 1 depend on them.
+	rootRanges = without([]catalog.Range{
+		access.Keys, cluster.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys, tableKeys, topic.Keys,
+	}, unrecorded)
+)
+
+// listedAt returns the keys that are listed between backups, in order.
+func listedAt(l level.Level) []catalog.Range {
+	if l < level.Transcript {
+		return rootRanges
+	}
+	return listedRanges
+}
+
+// newsAt returns the keys whose change calls for an Image. The fence moves every
+// second, also in an idle cluster, and an older one is good enough for a restore.
+func newsAt(l level.Level) []catalog.Range {
+	var fence []catalog.Range
+	for _, key := range cluster.GenerationKeys {
+		fence = append(fence, catalog.Key(key))
+	}
+	news := without(listedAt(l), fence)
+	if l >= level.Transcript {
+		news = append(news, entryKeys)
+	}
+	return news
+}
+
+// without returns what is left of ranges, which are in order and are not single keys.
+func without(ranges, cuts []catalog.Range) (left []catalog.Range) {
+	cuts = slices.SortedFunc(slices.Values(cuts), func(a, b catalog.Range) int { return cmp.Compare(a.Start, b.Start) })
+	for _, r := range ranges {
+		for _, cut := range cuts {
+			cutEnd := cmp.Or(cut.End, cut.Start+"\x00")
+			if cutEnd <= r.Start || cut.Start >= r.End {
+				continue
+			}
+			if r.Start < cut.Start {
+				left = append(left, catalog.Range{Start: r.Start, End: cut.Start})
+			}
+			r.Start = cutEnd
+		}
+		if r.Start < r.End {
+			left = append(left, r)
+		}
+	}
+	return left
+}
+
+func within(ranges []catalog.Range, key string) bool {
+	return slices.ContainsFunc(ranges, func(r catalog.Range) bool { return r.Contains(key) })
+}
+
+// check returns envelope.ErrCorrupt, with the key, unless a value is as it was written.
+func check(item catalog.Item) error {
+	var err error
+	switch {
+	case item.Key == topic.GuardKey:
+		// It has no value.
+	case slices.Contains(cluster.GenerationKeys, item.Key):
+		if len(item.Value) != 4 {
+			err = fmt.Errorf("%w: a generation of %d bytes", envelope.ErrCorrupt, len(item.Value))
+		}
+	default:
+		err = envelope.Verify(item.Value)
+	}
+	if err != nil {
+		return fmt.Errorf("catalog key %s: %w", item.Key, err)
+	}
+	return nil
+}
+
+// decodeEntry is check for an entry, which must also be the one that its key names.
+func decodeEntry(item catalog.Item) (*lane.Entry, error) {
+	entries, err := lane.DecodeEntries([]catalog.Item{item})
+	switch {
+	case err == nil:
+		return entries[0].ForReading(), nil
+	case errors.Is(err, envelope.ErrCorrupt), errors.Is(err, envelope.ErrVersion):
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err) // the key itself is damaged
+}

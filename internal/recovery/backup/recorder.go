@@ -1,0 +1,329 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// stepTimeout bounds the writing of one Image.
+	stepTimeout = 2 * time.Minute
+	// claimTimeout bounds one attempt to take the turn.
+	claimTimeout = 5 * time.Second
+	// stopTimeout is how long a node that stops waits to see its last commits recorded.
+	stopTimeout = 2 * time.Second
+	// forgetEvery is how often the cursor is cleared of lanes that were dropped.
+	forgetEvery   = time.Minute
+	complainEvery = 30 * time.Second
+)
+
+// Config is what a Recorder needs.
+type Config struct {
+	Catalog catalog.Reader
+	Store   objstore.Store
+	Cluster *cluster.Cluster
+
+	BackupEvery time.Duration // five minutes if zero
+	// Preferred tells whether this node should record even if another does. It is a
+	// hint that keeps the work off brokers, which leave it nil.
+	Preferred func() bool
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// A Recorder keeps a recent backup in the bucket, and the transcript that follows
+// it. Every broker and compactor has one, and they take turns.
+type Recorder struct {
+	cfg     Config
+	turn    *turn
+	cursors *catalog.Fresh[*storedCursor]
+	known   atomic.Pointer[storedCursor] // the last that cursors has read
+
+	stepping chan struct{} // guards the next four
+	idleAt   catalog.Revision
+	behind   bool      // the last attempt outlasted the catalog's history
+	forgotAt time.Time // see forgetEvery
+	last     struct {
+		revision catalog.Revision
+		entries  []catalog.Item
+	}
+
+	complaints        rate.Sometimes
+	images, bytes     *prometheus.CounterVec
+	failures, damaged prometheus.Counter
+}
+
+// NewRecorder returns a Recorder. It becomes the observer of the Cluster's commits.
+func NewRecorder(cfg Config) *Recorder {
+	cfg.BackupEvery = cmp.Or(cfg.BackupEvery, defaultBackupEvery)
+	if cfg.Preferred == nil {
+		cfg.Preferred = func() bool { return false }
+	}
+	r := &Recorder{cfg: cfg, turn: newTurn(cfg.Catalog, cfg.Cluster), stepping: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: complainEvery}}
+	r.cursors = catalog.NewFresh(r.learnCursor)
+	r.known.Store(new(storedCursor))
+	r.registerMetrics()
+	r.cfg.Catalog = countReads(cfg.Catalog, cfg.Registerer)
+
+	rootNews, transcriptNews := newsAt(level.Oldest), newsAt(level.Transcript)
+	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
+		news := transcriptNews
+		if cfg.Cluster.Level() < level.Transcript {
+			news = rootNews
+		}
+		if txn.Revised(result) && slices.ContainsFunc(news, txn.Writes) {
+			r.turn.want(result.Revision)
+		}
+	})
+	return r
+}
+
+// Open is NewRecorder for a node that is starting. It first calls VerifyCatalog, and
+// keeps trying while the catalog or the store cannot be reached.
+func Open(ctx context.Context, cfg Config) (*Recorder, error) {
+	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
+	for {
+		// No deadline: the listing is long after compactors have been away for hours.
+		err := VerifyCatalog(ctx, cfg.Cluster, cfg.Store)
+		if err == nil {
+			return NewRecorder(cfg), nil
+		}
+		if isFatal(err) || backoff.Wait(ctx) != nil {
+			return nil, err
+		}
+		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
+	}
+}
+
+func isFatal(err error) bool {
+	return errors.Is(err, cluster.ErrMismatch) || errors.Is(err, cluster.ErrReplaced)
+}
+
+// Run records, whenever it is this node's turn, until ctx ends. It fails only if the
+// catalog turns out not to be the bucket's own.
+func (r *Recorder) Run(ctx context.Context) error {
+	parts, running := errgroup.WithContext(ctx)
+	parts.Go(func() error { r.turn.mirror.Run(running); return nil })
+	parts.Go(func() error { return r.transcribe(running) })
+	parts.Go(func() error { return r.keepBackups(running) })
+	if err := parts.Wait(); err != nil {
+		return err
+	}
+	// The whole cluster may be stopping.
+	if wanted, _ := r.turn.lag(); wanted != 0 {
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+		defer cancel()
+		_, _ = r.step(last)
+	}
+	return nil
+}
+
+// transcribe takes the turn when that is due, and writes Images while it has it.
+func (r *Recorder) transcribe(ctx context.Context) error {
+	for r.cfg.Cluster.ReadOnly() {
+		if catalog.Sleep(ctx, transcriptEvery) != nil {
+			return nil
+		}
+	}
+	// Whoever made the last commits may have died together with the holder of the turn.
+	for backoff := (catalog.Backoff{Min: transcriptEvery, Max: time.Second}); ; {
+		if stored, err := r.readCursor(ctx); err == nil && r.turn.mirror.Sync(ctx) == nil {
+			r.turn.want(stored.readAt)
+			break
+		}
+		if backoff.Wait(ctx) != nil {
+			return nil
+		}
+	}
+	for ctx.Err() == nil {
+		if err := r.handle(ctx, r.takeTurn(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeTurn does whatever is next, and waits until there may be more to do.
+func (r *Recorder) takeTurn(ctx context.Context) (err error) {
+	began, pause := time.Now(), period(r.cfg.Cluster.Level())
+	held, _ := r.turn.held()
+	preferred := r.cfg.Preferred()
+	dueIn, due := r.turn.dueIn(preferred)
+	switch {
+	case held:
+		_, err = r.step(ctx)
+	case due && dueIn <= 0:
+		claim, cancel := context.WithTimeout(ctx, claimTimeout)
+		defer cancel()
+		err = r.turn.take(claim, preferred)
+		if held, _ = r.turn.held(); held {
+			return err
+		}
+	case due:
+		pause = min(pause, dueIn)
+	default:
+		select {
+		case <-r.turn.wake:
+		case <-time.After(rootEvery): // to ask Preferred again
+		case <-ctx.Done():
+		}
+		return nil
+	}
+	_ = catalog.Sleep(ctx, pause-time.Since(began))
+	return err
+}
+
+// handle returns err if the node must stop, and otherwise reports it.
+func (r *Recorder) handle(ctx context.Context, err error) error {
+	switch {
+	case err == nil, ctx.Err() != nil, errors.Is(err, catalog.ErrConflict), errors.Is(err, cluster.ErrReadOnly):
+	case isFatal(err):
+		return err
+	case errors.Is(err, envelope.ErrCorrupt):
+		r.failures.Inc()
+		r.reportDamage(err)
+	default:
+		r.failures.Inc()
+		r.complaints.Do(func() { r.cfg.Logger.Warn("cannot back up the catalog; will try again", "error", err) })
+	}
+	return nil
+}
+
+func (r *Recorder) reportDamage(err error) {
+	r.damaged.Inc()
+	r.complaints.Do(func() {
+		r.cfg.Logger.Error("a value in the catalog is damaged, and is not backed up", "error", fmt.Sprintf("%.1000v", err))
+	})
+}
+
+// Record returns once the bucket has an Image of the tables and lanes as of the call,
+// or later. It does not wait for its turn.
+func (r *Recorder) Record(ctx context.Context) error {
+	next, err := r.step(ctx)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(next.owed, holdsBackRestore); i >= 0 {
+		return fmt.Errorf("catalog key %s is not backed up: %w", next.owed[i], envelope.ErrCorrupt)
+	}
+	return nil
+}
+
+// step writes an Image if anything has changed, and returns how far the bucket is then.
+func (r *Recorder) step(ctx context.Context) (cursor, error) {
+	select {
+	case r.stepping <- struct{}{}:
+		defer func() { <-r.stepping }()
+	case <-ctx.Done():
+		return cursor{}, ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+
+	wanted, _ := r.turn.lag()
+	stored, err := r.readCursor(ctx)
+	if err != nil {
+		return cursor{}, err
+	}
+	awaited := wanted != 0
+	if stored.readAt == r.idleAt && !awaited && len(stored.owed) == 0 {
+		return stored.cursor, nil
+	}
+	d, err := r.read(ctx, stored.cursor)
+	if err != nil {
+		return cursor{}, err
+	}
+	if len(d.damaged) > 0 {
+		r.reportDamage(errors.Join(d.damaged...))
+	}
+	switch {
+	case d.news:
+		if err := r.storeDraft(ctx, d); err != nil {
+			return cursor{}, err
+		}
+	case !awaited:
+		if len(d.damaged) == 0 {
+			r.idleAt = d.next.through
+		}
+		return d.next, nil
+	}
+	return d.next, r.publish(ctx, stored.revision, &d.next)
+}
+
+// read drafts the Image that follows a cursor.
+func (r *Recorder) read(ctx context.Context, after cursor) (_ *draft, err error) {
+	defer func() { r.behind = errors.Is(err, catalog.ErrCompacted) }()
+	d := newDraft(r.cfg.Catalog, r.cfg.Cluster.Identity(), after)
+	if r.behind || after.through == emptyCatalog {
+		if err := d.readEntries(ctx, catalog.Latest); err != nil {
+			return nil, err
+		}
+	}
+	if err := d.take(ctx); errors.Is(err, catalog.ErrConflict) {
+		return nil, errors.Join(err, r.cfg.Cluster.Sync(ctx))
+	} else if err != nil {
+		return nil, err
+	}
+	if d.news && time.Since(r.forgotAt) > forgetEvery {
+		r.forgotAt = time.Now()
+		return d, d.forgetDropped(ctx)
+	}
+	return d, nil
+}
+
+func (r *Recorder) storeDraft(ctx context.Context, d *draft) error {
+	// Like other values, entries go into two Images, unless the turn has passed between.
+	if r.last.revision == d.after.newest {
+		d.image.Log = append(d.image.Log, r.last.entries...)
+	}
+	if err := r.store(ctx, d.image); err != nil {
+		return err
+	}
+	r.last.revision, r.last.entries = d.image.Revision, d.entries
+	return nil
+}
+
+func (r *Recorder) store(ctx context.Context, im *Image) error {
+	if im.kind() != transcriptKind {
+		if err := vouch(ctx, r.cfg.Cluster, im); err != nil {
+			return err
+		}
+	}
+	_, size, err := Put(ctx, r.cfg.Store, im)
+	if err != nil {
+		return err
+	}
+	r.images.WithLabelValues(im.kind()).Inc()
+	r.bytes.WithLabelValues(im.kind()).Add(float64(size))
+	return nil
+}
+
+// publish replaces the cursor that was written at the given revision. If another node
+// has been first, its cursor is as true as this one, and the next Image follows that.
+func (r *Recorder) publish(ctx context.Context, replaces catalog.Revision, next *cursor) error {
+	_, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(cursorKey, replaces)},
+		Then: []catalog.Op{catalog.Put(cursorKey, next.encode()), catalog.Put(throughKey, throughFormat.Marshal(next.through))},
+	})
+	if errors.Is(err, catalog.ErrConflict) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	defaultBackupEvery = 5 * time.Minute
+	// When nothing has changed for this part of BackupEvery, all the backups that
+	// are kept are taken anew. The transcript can then go, and so can a backup from a
+	// backlog, either of which may be larger than all else that an idle cluster stores.
+	quietPart = 10
+	// retryBackup keeps a backup that cannot be taken from burdening the catalog.
+	retryBackup = 30 * time.Second
+	// settleIn is how long a broker has the turn before the backups are its job too.
+	// Mostly a compactor has it back by then.
+	settleIn = 2 * retakeAfter
+)
+
+// An occasion says how readily a backup is taken.
+type occasion int
+
+const (
+	// inPassing: only if it is long overdue, as when brokers keep passing the turn around.
+	inPassing occasion = iota
+	// onSchedule: if anything has changed since the last.
+	onSchedule
+	// whenQuiet: if anything has changed since any of those that are kept.
+	whenQuiet
+)
+
+// keepBackups runs beside the transcript, since a large backup takes many seconds.
+func (r *Recorder) keepBackups(ctx context.Context) error {
+	var due [whenQuiet + 1]time.Time
+	var settled catalog.Revision // how far the transcript was when it last needed no backup
+	for catalog.Sleep(ctx, time.Second) == nil {
+		held, heldFor := r.turn.held()
+		h := r.turn.current()
+		now := onSchedule
+		if !r.cfg.Preferred() && heldFor < settleIn {
+			now = inPassing
+		} else if time.Since(h.advanced) > r.cfg.BackupEvery/quietPart && settled != h.through {
+			now = whenQuiet
+		}
+		if !held || r.cfg.Cluster.ReadOnly() || time.Now().Before(due[now]) {
+			continue
+		}
+		wrote, err := r.backUpIfNeeded(ctx, now, h.through)
+		switch {
+		case err != nil:
+			due[now] = time.Now().Add(min(retryBackup, r.cfg.BackupEvery))
+		case now != whenQuiet:
+			due[now] = time.Now().Add(r.cfg.BackupEvery)
+		case !wrote:
+			settled = h.through
+		}
+		if err := r.handle(ctx, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// backUpIfNeeded writes nothing in a cluster that has long been idle.
+func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through catalog.Revision) (wrote bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	all, err := list(ctx, r.cfg.Store)
+	if err != nil {
+		return false, err
+	}
+	fence, err := r.cfg.Cluster.Fence(ctx)
+	if err != nil {
+		return false, err
+	}
+	upToDate, sinceBackup := 0, len(all)
+	for i, s := range all {
+		if s.isBackup() && s.epoch == r.cfg.Cluster.Identity().Epoch {
+			sinceBackup = min(sinceBackup, i)
+			if s.revision >= through {
+				upToDate++
+			}
+		}
+	}
+	// Only a new backup, with the new horizon, lets these go.
+	leftOver := len(needless(all, fence.Horizon)) > 0
+
+	var needed bool
+	switch now {
+	case inPassing:
+		needed = sinceBackup > 2*int(r.cfg.BackupEvery/period(r.cfg.Cluster.Level()))
+	case onSchedule:
+		needed = upToDate == 0 || leftOver
+	case whenQuiet:
+		needed = upToDate < keptBackups || leftOver
+	}
+	if !needed {
+		return false, nil
+	}
+	return true, r.backUp(ctx)
+}
+
+// backUp stores a backup, and deletes what that makes needless. If a value is damaged
+// it does neither, so the older Images stay, and with them the value as it was.
+func (r *Recorder) backUp(ctx context.Context) error {
+	im, at, err := takeBackup(ctx, r.cfg.Catalog)
+	if err != nil {
+		return err
+	}
+	im.Revision = at // so that it counts as no older than the transcript was
+	if err := r.store(ctx, im); err != nil {
+		return err
+	}
+	all, err := list(ctx, r.cfg.Store)
+	if err != nil {
+		return err
+	}
+	return r.cfg.Store.Delete(ctx, needless(all, im.horizon())...)
+}

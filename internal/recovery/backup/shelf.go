@@ -1,0 +1,242 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Folder is where Images live in the bucket. Only this package deletes from it.
+const Folder = "backups/"
+
+const (
+	// keptBackups allows for the newest to turn out damaged.
+	keptBackups = 3
+
+	namePattern       = "%04x-%016x-%016x-"
+	generationPattern = "g%08x-"
+
+	backupKind, transcriptKind, rootKind = "backup", "transcript", "root"
+
+	// maxParallelReads bounds the Images that are fetched, and in memory, at once.
+	maxParallelReads = 16
+	// readTries tells an object that is damaged from a read that went wrong.
+	readTries = 3
+)
+
+// A source is an Image in the bucket, or one at hand.
+type source struct {
+	object          string
+	image           *Image
+	epoch           uint16
+	revision, since catalog.Revision
+	// segments is the newest generation among the segments that its entries name.
+	segments cluster.Generation
+}
+
+// compare orders sources by age. Of two at one revision, the one with more
+// values counts as the newer.
+func (s source) compare(t source) int {
+	return cmp.Or(cmp.Compare(s.epoch, t.epoch), cmp.Compare(s.revision, t.revision), cmp.Compare(t.since, s.since))
+}
+
+func (s source) isBackup() bool { return s.since == 0 }
+
+func (s source) String() string { return cmp.Or(s.object, "the backup that was given") }
+
+func (im *Image) source() source {
+	return source{image: im, epoch: im.Cluster.Epoch, revision: im.Revision, since: im.Since}
+}
+
+// Put stores an Image under a new name, and returns that.
+func Put(ctx context.Context, store objstore.Store, im *Image) (object string, size int, err error) {
+	object = Folder + fmt.Sprintf(namePattern, im.Cluster.Epoch, im.Revision, im.Since)
+	if im.kind() == transcriptKind {
+		object += fmt.Sprintf(generationPattern, im.newestSegment())
+	}
+	object += strings.ToLower(rand.Text()[:12]) + "." + im.kind()
+	data := im.Encode()
+	// The next image waits for this one, and so may acknowledgements.
+	return object, len(data), store.Put(objstore.Foreground(ctx), object, data)
+}
+
+func (im *Image) newestSegment() (newest cluster.Generation) {
+	var last string
+	for _, item := range im.Log {
+		if !entryKeys.Contains(item.Key) {
+			continue
+		}
+		// Names sort by generation.
+		if e, err := lane.DecodeEntry(item.Value); err == nil {
+			last = max(last, e.Block.Segment)
+		}
+	}
+	newest, _ = cluster.GenerationOf(last)
+	return newest
+}
+
+// Save takes a backup of a cluster's catalog, and stores it.
+func Save(ctx context.Context, c *cluster.Cluster, store objstore.Store) (im *Image, object string, err error) {
+	if im, err = Take(ctx, c.Catalog()); err != nil {
+		return nil, "", err
+	}
+	if err := vouch(ctx, c, im); err != nil {
+		return nil, "", err
+	}
+	object, _, err = Put(ctx, store, im)
+	return im, object, err
+}
+
+// vouch comes before a backup or a root is stored. With a mark that is no older, a
+// catalog from before the Image can never again add to its epoch's history.
+func vouch(ctx context.Context, c *cluster.Cluster, im *Image) error {
+	if im.Cluster != c.Identity() {
+		return cluster.ErrReplaced
+	}
+	return c.Mark(ctx)
+}
+
+// ReadClaim is cluster.ReadClaim by the bucket's Images, for when its marks are lost.
+// The newest one's name tells the revision, and any of its epoch the rest.
+func ReadClaim(ctx context.Context, store objstore.Store) (cluster.Claim, error) {
+	all, err := list(ctx, store)
+	if err != nil {
+		return cluster.Claim{}, err
+	}
+	for _, s := range all {
+		if s.epoch != all[0].epoch {
+			break
+		}
+		im, err := s.read(ctx, store)
+		if errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return cluster.Claim{}, err
+		}
+		return cluster.Claim{Identity: im.Cluster, Revision: all[0].revision, Level: im.Level}, nil
+	}
+	return cluster.Claim{}, ErrNoBackup
+}
+
+// VerifyCatalog returns cluster.ErrMismatch if the catalog is older than an Image
+// of it. The transcript leaves no marks, which would double its requests. A running
+// node notices a catalog that goes back, and one that starts calls this.
+func VerifyCatalog(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
+	all, err := list(ctx, store)
+	if err != nil {
+		return err
+	}
+	for _, s := range all {
+		if s.epoch == c.Identity().Epoch {
+			return c.VerifyReached(ctx, s.revision)
+		}
+	}
+	return nil
+}
+
+// list returns the Images in the bucket, newest first.
+func list(ctx context.Context, store objstore.Store) (all []source, _ error) {
+	for object, err := range store.List(ctx, Folder) {
+		if err != nil {
+			return nil, err
+		}
+		s := source{object: object.Name}
+		pattern, fields := namePattern, []any{&s.epoch, &s.revision, &s.since}
+		if strings.HasSuffix(s.object, transcriptKind) {
+			pattern, fields = pattern+generationPattern, append(fields, &s.segments)
+		}
+		if _, err := fmt.Sscanf(strings.TrimPrefix(s.object, Folder), pattern, fields...); err == nil {
+			all = append(all, s)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b source) int { return b.compare(a) })
+	return all, nil
+}
+
+// needless returns those of all, which is newest first, that can be deleted: the
+// backups beyond keptBackups, and other Images once two backups have followed them.
+//
+// But entries stay until the horizon has passed their segments, even if they are
+// folded. A restore takes any block from the horizon on that no entry names for lost.
+func needless(all []source, horizon cluster.Generation) (objects []string) {
+	backups := 0
+	for _, s := range all {
+		switch {
+		case s.isBackup():
+			backups++
+			if backups > keptBackups {
+				objects = append(objects, s.object)
+			}
+		case backups >= 2 && (s.segments == 0 || s.segments < horizon):
+			objects = append(objects, s.object)
+		}
+	}
+	return objects
+}
+
+// A fetched is a source's Image, or why it cannot be had.
+type fetched struct {
+	source
+	err error
+}
+
+// isLost tells an Image that can be passed over from a store that does not answer.
+func (f fetched) isLost() bool {
+	return errors.Is(f.err, envelope.ErrCorrupt) || errors.Is(f.err, objstore.ErrNotFound)
+}
+
+// fetch yields the sources in order, with their Images. It reads further ahead
+// as it goes, since most callers need only the first few.
+func fetch(ctx context.Context, store objstore.Store, sources []source) iter.Seq[fetched] {
+	return func(yield func(fetched) bool) {
+		for width := 1; len(sources) > 0; width = min(2*width, maxParallelReads) {
+			batch := make([]fetched, min(width, len(sources)))
+			var reads sync.WaitGroup
+			for i := range batch {
+				batch[i].source = sources[i]
+				if batch[i].image == nil {
+					reads.Go(func() { batch[i].image, batch[i].err = batch[i].read(ctx, store) })
+				}
+			}
+			reads.Wait()
+			sources = sources[len(batch):]
+			for _, f := range batch {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s source) read(ctx context.Context, store objstore.Store) (im *Image, err error) {
+	for range readTries {
+		var data []byte
+		if data, err = store.Get(ctx, s.object, objstore.Whole); err != nil {
+			return nil, err
+		}
+		im, err = Decode(data)
+		if err == nil && im.source().compare(s) != 0 {
+			err = fmt.Errorf("%w: it holds revision %d of epoch %d", envelope.ErrCorrupt, im.Revision, im.Cluster.Epoch)
+		}
+		if !errors.Is(err, envelope.ErrCorrupt) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.object, err)
+	}
+	return im, nil
+}

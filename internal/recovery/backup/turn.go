@@ -1,0 +1,204 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// Whose turn it is to record is a hint. Two nodes that both believe it is theirs
+// write some Images twice.
+//
+// A compactor takes the turn when it is told to. Any node takes it when one of its
+// own commits has waited too long for an Image. So nobody sends heartbeats, and a
+// recorder that is dead, paused or cut off is replaced within a second.
+const (
+	hintPrefix = ownPrefix + "hint/"
+	holderKey  = hintPrefix + "holder"
+	// throughKey repeats the cursor's through, which is all that most nodes follow.
+	throughKey = hintPrefix + "through"
+
+	// transcriptEvery leaves time for a slow PUT within a second.
+	transcriptEvery = 250 * time.Millisecond
+	// rootEvery is well below the time between two commits of a table.
+	rootEvery = time.Second
+
+	// patience is how many periods a node waits for a sign of progress.
+	patience = 2
+	// Patience doubles with each holder in a row that gets nowhere, this many times.
+	// Otherwise a slow catalog would be given more and more to do.
+	maxDoublings = 4
+	// retakeAfter keeps a compactor that cannot record from taking the turn back at once.
+	retakeAfter = 5 * time.Second
+)
+
+var (
+	holderFormat  = envelope.Format{Tag: "TH", Version: 1}
+	throughFormat = envelope.Format{Tag: "TT", Version: 1}
+)
+
+// period returns the least time between two Images.
+func period(l level.Level) time.Duration {
+	if l < level.Transcript {
+		return rootEvery
+	}
+	return transcriptEvery
+}
+
+// A holder is the node that last took the turn.
+type holder struct {
+	Node string `json:"Node"`
+	// Through is as it was then. Stalls counts the holders before, in a row, under
+	// which it was the same.
+	Through catalog.Revision `json:"Through"`
+	Stalls  int              `json:"Stalls"`
+}
+
+// hints is what a node last saw under hintPrefix.
+type hints struct {
+	holder         holder
+	holderRevision catalog.Revision
+	through        catalog.Revision
+
+	// When this node saw them change. They are zero while the key is absent.
+	taken, advanced time.Time
+	outdated        chan struct{} // closed when there are newer hints
+}
+
+// stalls counts the holders in a row, this one included, that have stored nothing.
+func (h *hints) stalls() int {
+	if h.holderRevision == 0 || h.holder.Through != h.through {
+		return 0
+	}
+	return h.holder.Stalls + 1
+}
+
+// A turn is one node's view of who records, and of whether they keep up with it.
+type turn struct {
+	node    string
+	cluster *cluster.Cluster
+	mirror  *catalog.Mirror
+	wake    chan struct{} // there is reason to look again
+
+	mu    sync.Mutex
+	hints hints
+	// wanted is the newest revision that this node needs in the bucket. It has been
+	// beyond hints.through ever since wantedSince.
+	wanted      catalog.Revision
+	wantedSince time.Time
+}
+
+func newTurn(cat catalog.Reader, c *cluster.Cluster) *turn {
+	t := &turn{node: c.NewName(), cluster: c, wake: make(chan struct{}, 1), hints: hints{outdated: make(chan struct{})}}
+	t.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(hintPrefix), Hint: true, OnChange: t.observe})
+	return t
+}
+
+// observe takes a damaged hint for an empty one, which the next write replaces.
+func (t *turn) observe(items []catalog.Item) {
+	next := hints{outdated: make(chan struct{})}
+	for _, item := range items {
+		switch item.Key {
+		case holderKey:
+			next.holderRevision = item.Revision
+			_ = holderFormat.Unmarshal(item.Value, &next.holder)
+		case throughKey:
+			_ = throughFormat.Unmarshal(item.Value, &next.through)
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	old := t.hints
+	next.taken, next.advanced = old.taken, old.advanced
+	if next.holderRevision != old.holderRevision {
+		next.taken = time.Now()
+	}
+	if next.through != old.through {
+		next.advanced = time.Now()
+	}
+	t.hints = next
+	close(old.outdated)
+}
+
+func (t *turn) current() hints {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.hints
+}
+
+// held reports whether the turn is this node's, and for how long it has been
+// whoever's it is.
+func (t *turn) held() (bool, time.Duration) {
+	h := t.current()
+	return h.holder.Node == t.node, time.Since(h.taken)
+}
+
+// want has this node see to it that a revision reaches the bucket.
+func (t *turn) want(revision catalog.Revision) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.wanted <= t.hints.through && revision > t.hints.through {
+		t.wantedSince = time.Now()
+		select {
+		case t.wake <- struct{}{}:
+		default:
+		}
+	}
+	t.wanted = max(t.wanted, revision)
+}
+
+// lag returns what this node wants, and how long it has seen no step towards that.
+// Both are zero if it wants nothing.
+func (t *turn) lag() (catalog.Revision, time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.wanted <= t.hints.through {
+		return 0, 0
+	}
+	return t.wanted, min(time.Since(t.wantedSince), time.Since(t.hints.advanced))
+}
+
+// dueIn returns how long this node should wait before it takes the turn, or false
+// if it has no reason to. preferred says that it is the compactor who should have it.
+func (t *turn) dueIn(preferred bool) (time.Duration, bool) {
+	h := t.current()
+	wanted, lag := t.lag()
+	wait := retakeAfter - time.Since(h.taken)
+	if wanted == 0 {
+		return wait, preferred
+	}
+	if h.holderRevision == 0 {
+		return 0, true
+	}
+	allowed := patience * period(t.cluster.Level()) << min(max(h.stalls()-1, 0), maxDoublings)
+	overdueIn := allowed - min(lag, time.Since(h.taken))
+	if preferred {
+		return min(wait, overdueIn), true
+	}
+	return overdueIn, true
+}
+
+// take makes the turn this node's, unless it is no longer due or another was first.
+func (t *turn) take(ctx context.Context, preferred bool) error {
+	if err := t.mirror.Sync(ctx); err != nil {
+		return err
+	}
+	if wait, due := t.dueIn(preferred); !due || wait > 0 {
+		return nil
+	}
+	h := t.current()
+	_, err := t.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(holderKey, h.holderRevision)},
+		Then: []catalog.Op{catalog.Put(holderKey, holderFormat.Marshal(holder{Node: t.node, Through: h.through, Stalls: h.stalls()}))},
+	})
+	if err != nil && !errors.Is(err, catalog.ErrConflict) {
+		return err
+	}
+	return t.mirror.Sync(ctx)
+}

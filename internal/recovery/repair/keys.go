@@ -1,0 +1,139 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// maxLayoutFiles is how many of a chain's newest files are asked for their columns.
+const maxLayoutFiles = 32
+
+// decodeKeys decodes a table's keys, as far as they can be. It plans the mend of
+// the first that cannot, and reports whether the rest of the table can be looked at.
+func (t *tableLook) decodeKeys(ctx context.Context, items []catalog.Item) (usable bool, _ error) {
+	var sound, damaged []catalog.Item
+	for _, item := range items {
+		_, err := index.DecodeTable(t.topic.ID, [][]catalog.Item{{item}})
+		switch {
+		case err == nil:
+			sound = append(sound, item)
+		case errors.Is(err, envelope.ErrVersion):
+			return false, err
+		default:
+			t.suspect(item.Key)
+			damaged = append(damaged, item)
+		}
+	}
+	var err error
+	if t.table, err = index.DecodeTable(t.topic.ID, [][]catalog.Item{sound}); err != nil {
+		return false, err
+	}
+	layoutKey := index.LayoutKey(t.topic.ID)
+	switch {
+	case len(damaged) > 0:
+		return false, t.mendKey(ctx, damaged[0])
+	case t.table.LayoutRevision == 0 && t.table.Root.Iceberg.LayoutVersion() > 0:
+		t.suspect(layoutKey)
+		return false, t.mendKey(ctx, catalog.Item{Key: layoutKey})
+	}
+	return true, nil
+}
+
+func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
+	txn := catalog.Txn{If: []catalog.Cond{catalog.Unchanged(item.Key, item.Revision), t.topics.Unchanged(t.topic)}}
+	t.commit = func(ctx context.Context) error { return t.send(ctx, cluster.NoObjects, txn) }
+	if strings.HasPrefix(item.Key, index.ProposalPrefix) {
+		txn.Then = []catalog.Op{catalog.Delete(catalog.Key(item.Key))}
+		t.mended(item.Key, "dropped the proposal; compactors make its file again")
+		return nil
+	}
+
+	// Only the very revision will do. An older root may name what has been swept.
+	values, err := t.past(ctx, catalog.Key(item.Key))
+	if err != nil {
+		return err
+	}
+	for _, past := range values {
+		if past.Revision != item.Revision {
+			continue
+		}
+		if _, err := index.DecodeTable(t.topic.ID, [][]catalog.Item{{past}}); err == nil {
+			txn.Then = []catalog.Op{catalog.Put(item.Key, past.Value)}
+			t.mended(item.Key, "put back the value that a backup has for the same revision")
+			return nil
+		}
+	}
+	if item.Key == index.RootKey(t.topic.ID) {
+		return fmt.Errorf("catalog key %s is damaged, and no backup has its value; see docs/recovery.md", item.Key)
+	}
+
+	layout, err := t.deriveLayout(ctx)
+	if err != nil {
+		return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
+	}
+	txn.If = append(txn.If, catalog.Unchanged(index.RootKey(t.topic.ID), t.table.Root.Revision))
+	txn.Then = t.table.SetLayout(layout).Then
+	t.mended(item.Key, "took the columns from the newest table files; compactors tie the schemas to them again")
+	return nil
+}
+
+// deriveLayout returns a layout with the columns of the newest files. Layouts only
+// grow, so those are all that any file has.
+func (t *tableLook) deriveLayout(ctx context.Context) (tablefile.Layout, error) {
+	var files []*index.Node
+	for _, p := range t.table.Proposals {
+		files = append(files, index.FileNode(p.Object, p.Info))
+	}
+	for _, band := range t.table.Root.Bands() {
+		chain, err := t.readChain(ctx, band)
+		if err != nil {
+			return tablefile.Layout{}, err
+		}
+		if slices.ContainsFunc(chain, func(s stretch) bool { return s.lost != "" }) {
+			return tablefile.Layout{}, errors.New("the index is damaged too")
+		}
+		chain = slices.DeleteFunc(chain, func(s stretch) bool { return !s.node.HasObject() })
+		// Names sort by age. A file of the oldest rows may be the one that was written last.
+		slices.SortStableFunc(chain, func(a, b stretch) int { return cmp.Compare(a.node.Object, b.node.Object) })
+		for _, s := range chain[max(0, len(chain)-maxLayoutFiles):] {
+			files = append(files, s.node)
+		}
+	}
+
+	var newest tablefile.Layout
+	for _, file := range files {
+		if !file.HasObject() {
+			continue
+		}
+		var layout tablefile.Layout
+		err := inspect.Confirm(ctx, func(ctx context.Context) error {
+			footer, err := t.readFooter(ctx, file.Object, file.Footer)
+			if err == nil {
+				layout, err = footer.Columns()
+			}
+			return err
+		})
+		if err != nil {
+			return tablefile.Layout{}, err
+		}
+		newest = slices.MaxFunc([]tablefile.Layout{newest, layout}, func(a, b tablefile.Layout) int { return cmp.Compare(a.Version, b.Version) })
+	}
+	// The lost layout may have been newer than every file, and a compactor may
+	// still have it. Its version must not be given to other columns.
+	newest.Version = max(newest.Version, t.table.Root.Iceberg.LayoutVersion()) + skippedVersions
+	return newest, nil
+}
+
+// skippedVersions is more than a layout grows between two files.
+const skippedVersions = 100

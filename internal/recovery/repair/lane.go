@@ -1,0 +1,277 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// remakePoll is how often a repair looks whether a broker has made a checkpoint.
+const remakePoll = 250 * time.Millisecond
+
+// A laneMemory is what one attempt at a lane leaves for the next.
+type laneMemory struct {
+	// asked says that the brokers were asked for the lane's producers while its
+	// newest entry was at head. No id from nextID on had been handed out by then.
+	asked  bool
+	head   lane.Position
+	nextID record.ProducerID
+}
+
+// A laneLook is an attempt at a lane.
+type laneLook struct {
+	*run
+	*attempt
+	memory      *laneMemory
+	afterTables bool // all that can be done for the lane's tables has been
+
+	id         lane.ID
+	topics     *topic.Set
+	checkpoint *lane.Checkpoint
+	entries    []*lane.Entry
+
+	mend    *lane.Mend
+	changed bool     // the mend is to be committed
+	givenUp []string // the objects with producers that it does without
+}
+
+func (r *run) mendLane(ctx context.Context, id lane.ID, afterTables bool) error {
+	memory := new(laneMemory)
+	look := func(ctx context.Context, a *attempt) error {
+		return (&laneLook{run: r, attempt: a, memory: memory, id: id, afterTables: afterTables}).look(ctx)
+	}
+	return r.settle(ctx, fmt.Sprint("lane ", id), look, func() {})
+}
+
+func (l *laneLook) look(ctx context.Context) (err error) {
+	if l.topics = l.allTopics; len(l.topics.Tenants(l.id)) == 0 {
+		return nil
+	}
+	if l.checkpoint, l.entries, err = l.log.Read(ctx, l.id); err != nil {
+		return err
+	}
+	damage, err := confirm(ctx, func(ctx context.Context) error { return inspect.History(ctx, l.log, l.id, l.checkpoint, l.entries) })
+	if err != nil || damage == nil && !l.checkpoint.Hold.Lasts(l.nowMs()) {
+		return err
+	}
+	// The topics may have changed since the run began, which matters from here on.
+	if l.topics, err = l.readTopics(ctx); err != nil || len(l.topics.Tenants(l.id)) == 0 {
+		return err
+	}
+
+	l.mend = lane.NewMend(l.id, l.checkpoint, l.entries)
+	found := 0
+	for _, part := range []func(context.Context) (int, error){l.planSpills, l.planCold, l.planHot} {
+		n, err := part(ctx)
+		if err != nil {
+			return err
+		}
+		found += n
+	}
+	if damage != nil && found == 0 {
+		return damage // it is in the entries
+	}
+	l.planHold()
+	if l.changed && l.commit == nil {
+		l.commit = l.install
+	}
+	return nil
+}
+
+// nowMs is for telling an operator whether a hold is over. Brokers decide that.
+func (l *laneLook) nowMs() int64 { return time.Now().UnixMilli() }
+
+// planSpills drops the damaged spills that no table needs any more.
+func (l *laneLook) planSpills(ctx context.Context) (found int, _ error) {
+	folded, err := index.ReadFolded(ctx, l.catalog, l.topics, l.id)
+	if err != nil {
+		return 0, err
+	}
+	spills, err := l.readSpills(ctx, l.checkpoint.Spills)
+	if err != nil {
+		return 0, err
+	}
+	for _, spill := range l.checkpoint.Spills {
+		if _, sound := spills[spill.Extent]; sound {
+			continue
+		}
+		found++
+		l.suspect(spill.Object)
+		switch {
+		case !folded.LacksSpill(spill):
+			l.mend.DropSpill(spill)
+			l.changed = true
+			l.mended(spill.Object, "dropped a spill whose events are all in their tables")
+		case !l.afterTables:
+			l.run.mu.Lock()
+			l.neededSpills[spill.Object] = l.id
+			l.run.mu.Unlock()
+		case !l.DryRun: // in which the tables' own findings say what would happen
+			l.unmended("%s is damaged, and has entries that a table of %s still lacks", spill.Object, l.tenants())
+		}
+	}
+	return found, nil
+}
+
+// readSpills returns the entries of those spills that are sound.
+func (r *run) readSpills(ctx context.Context, spills []lane.Spill) (map[lane.Extent][]*lane.Entry, error) {
+	var mu sync.Mutex
+	sound := map[lane.Extent][]*lane.Entry{}
+	err := each(spills, maxParallelReads, func(spill lane.Spill) error {
+		_, err := confirm(ctx, func(ctx context.Context) error {
+			entries, err := r.log.ReadSpill(ctx, spill)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				sound[spill.Extent] = entries
+			}
+			return err
+		})
+		return err
+	})
+	return sound, err
+}
+
+func (l *laneLook) planCold(ctx context.Context) (found int, _ error) {
+	for _, run := range l.checkpoint.Cold {
+		damage, err := confirm(ctx, func(ctx context.Context) error { return l.log.VerifyCold(ctx, run) })
+		if err != nil {
+			return 0, err
+		}
+		if damage == nil {
+			continue
+		}
+		found++
+		l.suspect(run.Object)
+		if l.mayGiveUp(run.Object) {
+			l.mend.HoldCold(run)
+		}
+	}
+	return found, nil
+}
+
+// planHot looks for the producers of a damaged checkpoint in the catalog's entries,
+// and then in the brokers' memory.
+func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
+	damage, err := confirm(ctx, func(ctx context.Context) error { return l.log.VerifyHot(ctx, l.checkpoint) })
+	if damage == nil {
+		return 0, err
+	}
+	object := l.checkpoint.Hot.Object
+	l.suspect(object)
+	if l.mend.DeriveHot() {
+		l.changed = true
+		l.mended(object, "worked out the producers' sequence numbers from the lane's entries")
+		return 1, nil
+	}
+	if len(l.entries) == 0 {
+		return 1, fmt.Errorf("lane %d has a checkpoint, but no entries", l.id)
+	}
+
+	head := l.entries[len(l.entries)-1].Position
+	if asked := l.memory.asked && l.memory.head == head; !asked && !l.DryRun {
+		l.done, l.givenUp, l.changed = Report{}, nil, false
+		l.commit = func(ctx context.Context) error { return l.askBrokers(ctx, head) }
+		return 1, nil
+	}
+	if l.mayGiveUp(object) {
+		err = l.mend.HoldHot(l.memory.nextID)
+	}
+	return 1, err
+}
+
+// askBrokers waits for a broker that has the lane's producers in memory to store
+// them again. The wait is also long enough for brokers to drop the producer ids that
+// they had in hand, so that no producer which starts afterwards is held.
+func (l *laneLook) askBrokers(ctx context.Context, head lane.Position) error {
+	nextID, err := l.cluster.NextProducerID(ctx)
+	if err != nil {
+		return inspect.UnreachableError{Err: err}
+	}
+	defer l.hint(ctx, l.id.RemakeKey())()
+	for began := time.Now(); time.Since(began) <= cluster.IDBlockLife; {
+		if err := catalog.Sleep(ctx, remakePoll); err != nil {
+			return err
+		}
+		now, err := l.log.ReadCheckpoint(ctx, l.id)
+		if err != nil {
+			return err
+		}
+		if now.Hot != l.checkpoint.Hot {
+			l.mended(l.checkpoint.Hot.Object, "a broker had the producers' sequence numbers in memory, and stored them again")
+			return nil
+		}
+	}
+	*l.memory = laneMemory{asked: true, head: head, nextID: nextID}
+	return nil
+}
+
+// mayGiveUp reports whether to do without the producers in a damaged object. That
+// takes a hold, which older brokers do not know, or else the operator's word.
+func (l *laneLook) mayGiveUp(object string) bool {
+	if !l.AcceptLoss && l.cluster.Level() < level.HeldProducers {
+		l.left.LostProducers = append(l.left.LostProducers, l.loss(object))
+		l.unmended("%s is damaged; below format level %d, the lane can be opened only with --accept-loss", object, level.HeldProducers)
+		return false
+	}
+	l.changed = true
+	l.givenUp = append(l.givenUp, object)
+	return true
+}
+
+// planHold reports the lane's hold, new or old, and lifts it if the loss is accepted.
+func (l *laneLook) planHold() {
+	hold := l.mend.Hold()
+	switch {
+	case l.commit != nil:
+	case hold.Lasts(l.nowMs()) && !l.AcceptLoss:
+		l.left.LostProducers = append(l.left.LostProducers, l.loss(hold.Object))
+		for _, object := range l.givenUp {
+			l.mended(object, "opened the lane to new producers, and to those that are not idempotent")
+		}
+	case l.AcceptLoss && hold != lane.Hold{}:
+		loss := l.loss(hold.Object)
+		loss.Accepted = !l.DryRun
+		l.done.LostProducers = append(l.done.LostProducers, loss)
+		l.mend.Release()
+		l.changed = true
+	default:
+		for _, object := range l.givenUp {
+			l.mended(object, "did without its producers, which have been idle for longer than they are remembered")
+		}
+	}
+}
+
+func (l *laneLook) install(ctx context.Context) error {
+	if err := l.keep(ctx, l.givenUp...); err != nil {
+		return err
+	}
+	generation := l.cluster.Generation()
+	txn, err := l.mend.Stage(ctx, l.store, l.cluster.NewName())
+	if err != nil {
+		return err
+	}
+	txn.If = append(txn.If, l.topics.Guard())
+	return l.sendWithAccount(ctx, &l.done, generation, txn)
+}
+
+func (l *laneLook) loss(object string) ProducerLoss {
+	loss := ProducerLoss{Lane: uint32(l.id), Object: object}
+	for _, t := range l.topics.Tenants(l.id) {
+		loss.Topics = append(loss.Topics, t.Topic.Name)
+	}
+	return loss
+}
+
+func (l *laneLook) tenants() string { return strings.Join(l.loss("").Topics, ", ") }

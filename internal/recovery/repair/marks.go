@@ -1,0 +1,33 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+)
+
+// mendMarks lets nodes, and this repair, into a bucket that has lost all its marks.
+func (r *run) mendMarks(ctx context.Context) error {
+	_, unmarked := cluster.ReadClaim(ctx, r.Store)
+	if !errors.Is(unmarked, cluster.ErrUnmarked) {
+		return unmarked
+	}
+	claim, err := backup.ReadClaim(ctx, r.Store)
+	switch {
+	case errors.Is(err, backup.ErrNoBackup):
+		return unmarked
+	case err != nil:
+		return err
+	case r.DryRun:
+		return fmt.Errorf("the bucket has lost the marks under %s, and nothing else can be looked at until a repair has written one", cluster.Folder)
+	}
+	object, err := cluster.MarkAgain(ctx, r.Catalog, r.Store, claim)
+	if err != nil {
+		return err
+	}
+	r.record(&Report{Mended: []Mend{{In: "cluster", Object: object, How: "marked the bucket again, by its newest backup"}}})
+	return nil
+}

@@ -1,0 +1,50 @@
+package repair_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+func TestLostMarksAreWrittenAgainFromTheBackups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.grow(2)
+		im, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+		must(0, err)
+		loseMarks := func() {
+			for _, mark := range s.Store.Objects(cluster.Folder) {
+				must(0, s.Store.Delete(s.ctx, mark.Name))
+			}
+		}
+		loseMarks()
+
+		stranger := s.config()
+		stranger.Catalog = catalog.NewMemory()
+		must(cluster.Join(s.ctx, stranger.Catalog, objstore.NewMemory()))
+		if _, err := repair.Run(s.ctx, stranger); !errors.Is(err, cluster.ErrMismatch) || len(s.Store.Objects(cluster.Folder)) > 0 {
+			t.Fatalf("with another cluster's catalog: %v", err)
+		}
+
+		if report := s.repair(); len(report.Mended) != 1 {
+			t.Fatal(report.Summary())
+		}
+		must(cluster.Join(s.ctx, s.Catalog, s.Store))
+		s.expectWhole(offsetSet{})
+
+		// The bucket knows of a later revision than the catalog has.
+		loseMarks()
+		im.Revision += 1 << 20
+		_, _, err = backup.Put(s.ctx, s.Store, im)
+		must(0, err)
+		if _, err := repair.Run(s.ctx, s.config()); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("with a catalog that has gone back: %v", err)
+		}
+	})
+}

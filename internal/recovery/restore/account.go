@@ -1,0 +1,132 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+)
+
+// endsPerLine is how many partitions one line of an account has.
+const endsPerLine = 8
+
+type page struct{ strings.Builder }
+
+func (p *page) say(format string, args ...any) { fmt.Fprintf(p, format+"\n", args...) }
+
+// account tells an operator what is back, and what accepting it means.
+func (b *builder) account() string {
+	p, id := new(page), b.epoch.Identity()
+	p.say("Cluster %s is restored from epoch %d as epoch %d, at format level %d. It is read-only.\n", id.ID, b.Root.Cluster.Epoch, id.Epoch, b.epoch.Level())
+	p.say("  Topics, schemas and tables are as of    %s", moment(b.Root))
+	p.say("  Groups and unfolded events are as of    %s\n", moment(b.Tail))
+	b.sayEnds(p)
+	b.sayDamage(p)
+	b.sayLostEvents(p)
+	p.say(`  - Later changes to topics and schemas. Schema ids %d to %d will not be given
+    out, so an event that carries one stays untyped unless it is imported again.
+  - Later changes to users and ACLs. Withdraw again any right that was just withdrawn.
+  - Later commits of groups (%d are back), and their members. They will read some
+    events again.
+  - What was known of producers. Each is told that it is unknown and starts its
+    sequence again, so a batch that it was retrying may be stored twice.
+
+To accept this, and let the cluster take writes:
+  tarn restore --accept %s`, b.firstSchema, b.lastSchema, len(b.groups), id.Restore)
+	return p.String()
+}
+
+func (b *builder) sayEnds(p *page) {
+	p.say("Each partition's events end before the offset given, which its next event will get.")
+	if b.leavesHoles() {
+		p.say("Where a hole follows them, its length is added: after 7+3 the next offset is 10.")
+	}
+	for _, stored := range b.topics.All() {
+		t := b.tables[stored.ID]
+		var folded record.Offset
+		for _, end := range t.folded {
+			folded += end
+		}
+		p.say("  %s: %d events in its table, and %d more in its tail", t.Name, folded, t.tail)
+		if t.skipped > 0 {
+			p.say("    %d offsets are skipped", t.skipped)
+		}
+		if t.newestMs > 0 {
+			p.say("    the table's newest event was committed at %s", clock(t.newestMs))
+		}
+		for partition, kept := range t.kept {
+			fmt.Fprintf(p, "    %d:%d", partition, kept)
+			if length := t.ends[partition] - kept; length > 0 {
+				fmt.Fprintf(p, "+%d", length)
+			}
+			if (partition+1)%endsPerLine == 0 || partition+1 == len(t.kept) {
+				p.say("")
+			}
+		}
+		if t.lowered {
+			p.say("    its records had been deleted up to beyond the end, and now are up to the end")
+		}
+	}
+	for _, g := range b.groups {
+		if g.lowered > 0 {
+			p.say("  group %q: %d offsets were beyond the end, and are now at it", g.name, g.lowered)
+		}
+	}
+}
+
+func (b *builder) sayDamage(p *page) {
+	var damage []string
+	for _, stored := range b.topics.All() {
+		if t := b.tables[stored.ID]; len(t.missing) > 0 {
+			damage = append(damage, fmt.Sprintf("%s names %d objects that are not in the bucket, such as %s", t.Name, len(t.missing), t.missing[0]))
+		}
+	}
+	if err := errors.Join(slices.Concat(b.Damaged, b.trouble)...); err != nil {
+		damage = append(damage, strings.Split(err.Error(), "\n")...)
+	}
+	if len(damage) > 0 {
+		p.say("\nDAMAGE in the bucket, which the restore has fallen back past:\n  %s", strings.Join(damage, "\n  "))
+	}
+	if len(b.Undone) > 0 {
+		p.say("\nFalling back undoes changes to these keys. ACCEPTING DELETES THE TABLE OF ANY TOPIC")
+		p.say("that is among them and is not listed above:\n  %s", strings.Join(b.Undone, "\n  "))
+	}
+}
+
+func (b *builder) sayLostEvents(p *page) {
+	p.say("\nWhat is lost:")
+	if b.leavesHoles() {
+		p.say(`  - Any event at a skipped offset, even if it was acknowledged and consumed. No
+    offset is given out twice, so consumers can carry on from where they are.`)
+	} else {
+		p.say(`  - Every event at or after those ends, even if it was acknowledged and consumed.
+    THEIR OFFSETS WILL BE GIVEN TO NEW EVENTS, since this format level has no holes.
+    A consumer that keeps a position beyond an end would skip those: restart
+    consumers before you accept, and lower any offsets that are stored outside Tarn.
+    Or restore into another empty catalog with --upgrade, which skips them.`)
+	}
+	if s := &b.salvage; s.topic != nil {
+		p.say(`    Topic %s has the %d events that were found without an offset, each
+    with its topic and partition in its headers. Some may never have been
+    acknowledged, or may be in their own topic as well.`, s.topic.Name, s.events)
+		if s.unknown > 0 {
+			p.say("    %d of them are of partitions that were created later, and are lost too.", s.unknown)
+		}
+	}
+	segments, bytes := b.segments()
+	p.say(`    The %d segments (%d MiB) under %s are kept until "tarn restore --release-segments".`, segments, (bytes+1<<20-1)>>20, segment.Folder)
+}
+
+func moment(im *backup.Image) string {
+	if im == nil {
+		return "no time: there is no backup"
+	}
+	return fmt.Sprintf("%s (revision %d)", clock(im.TakenMs), im.Revision)
+}
+
+func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }

@@ -1,0 +1,312 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// generationSlack is for old nodes that have yet to notice the new epoch, and
+	// go on naming objects.
+	generationSlack = 120
+
+	maxParallel     = 32
+	indexCacheBytes = 256 << 20
+	readTries       = 3
+)
+
+// A builder makes a new catalog's keys, and notes what an operator must know.
+type builder struct {
+	backup.Found
+	store objstore.Store
+	epoch cluster.Epoch
+	index *index.Reader
+
+	old, keys *catalog.Memory // what was found of groups and checkpoints, and the result
+	objects   map[string]int64
+	topics    *topic.Set
+	tables    map[topic.ID]*table
+	lanes     map[lane.ID]*laneTail // those that have topics
+	newestMs  int64                 // the time of the newest event that is known
+
+	mu      sync.Mutex           // guards the next two while lanes or tables are read
+	named   map[segment.Ref]bool // the blocks that are known to have been committed
+	trouble []error
+
+	salvage                 salvage
+	firstSchema, lastSchema schema.ID // the ids that are skipped
+	groups                  []group
+}
+
+type table struct {
+	*topic.Topic
+	root *index.Root
+	// Where each partition ends: in the table, after the last event that is back, and
+	// after the hole that follows that.
+	folded, kept, ends index.Offsets
+	tail, skipped      record.Offset // events after folded, and holes that the restore makes
+	newestMs           int64
+	named              map[string]bool
+	missing            []string
+	lowered            bool // a start lay beyond the end
+}
+
+type group struct {
+	name    string
+	lowered int
+}
+
+func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found backup.Found) (*builder, error) {
+	b := &builder{
+		Found: found, store: store, epoch: epoch, index: index.NewReader(store, indexCacheBytes),
+		old: catalog.NewMemory(), keys: catalog.NewMemory(),
+		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{},
+	}
+	for _, step := range []func(context.Context) error{
+		b.survey, b.copyKeys, b.readTables, b.readEntries, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.limitStarts, b.carryGroups,
+	} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
+}
+
+// leavesHoles reports whether the offsets of lost events can be skipped.
+func (b *builder) leavesHoles() bool { return b.epoch.Level() >= level.Holes }
+
+// report adds to the damage that the account tells of.
+func (b *builder) report(err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.trouble = append(b.trouble, err)
+}
+
+// isDamage tells an object that cannot be had from a store that does not answer.
+func isDamage(err error) bool {
+	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
+}
+
+// insist repeats a read that finds damage, since the object itself may be sound.
+func insist(read func() error) (err error) {
+	for range readTries {
+		if err = read(); !errors.Is(err, envelope.ErrCorrupt) {
+			break
+		}
+	}
+	return err
+}
+
+// survey lists the bucket, and starts the generations above all that it holds.
+func (b *builder) survey(ctx context.Context) (err error) {
+	if b.objects, err = sizes(ctx, b.store, ""); err != nil {
+		return err
+	}
+	newest := cluster.DecodeFence(b.Root.In(cluster.Keys)).Generation
+	for object := range b.objects {
+		g, _ := cluster.GenerationOf(object)
+		newest = max(newest, g)
+	}
+	b.epoch.StartAt(newest + generationSlack)
+	return nil
+}
+
+// copyKeys takes over every key but those that are made anew.
+func (b *builder) copyKeys(ctx context.Context) error {
+	var copied, remade []catalog.Item
+	for _, item := range b.Root.Items {
+		if cluster.Keys.Contains(item.Key) || ledger.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix) {
+			remade = append(remade, item)
+		} else {
+			copied = append(copied, item)
+		}
+	}
+	if err := errors.Join(putAll(ctx, b.keys, nil, copied), putAll(ctx, b.old, nil, remade)); err != nil {
+		return err
+	}
+	if len(b.Root.In(access.Keys)) > 0 {
+		if err := b.write(ctx, access.NewTokenKey()); err != nil {
+			return err
+		}
+	}
+	skip, first, last, err := schema.SkipIDs(b.Root.In(schema.Keys))
+	if err != nil {
+		return err
+	}
+	b.firstSchema, b.lastSchema = first, last
+	return b.write(ctx, skip)
+}
+
+func (b *builder) write(ctx context.Context, ops ...catalog.Op) error {
+	_, err := b.keys.Commit(ctx, catalog.Txn{Then: ops})
+	return err
+}
+
+func (b *builder) exists(object string) bool {
+	_, ok := b.objects[object]
+	return ok
+}
+
+func (b *builder) readTables(ctx context.Context) error {
+	topics, stored, err := b.Root.Tables()
+	if err != nil {
+		return err
+	}
+	b.topics = topics
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for _, t := range topics.All() {
+		tb := &table{Topic: t, root: stored[t.ID].Root, named: map[string]bool{}}
+		b.tables[t.ID] = tb
+		work.Go(func() error {
+			if err := b.readTable(ctx, tb); err != nil {
+				return fmt.Errorf("cannot tell where topic %s ends: %w", t.Name, err)
+			}
+			return nil
+		})
+	}
+	return work.Wait()
+}
+
+// readTable finds where a table ends, and which of its objects are gone.
+func (b *builder) readTable(ctx context.Context, t *table) (err error) {
+	check := func(object string) {
+		t.named[object] = true
+		if object != "" && !b.exists(object) {
+			t.missing = append(t.missing, object)
+		}
+	}
+	// The index's head alone tells where the table ends, and is read again below.
+	err = insist(func() error {
+		t.missing = nil
+		check(t.root.Iceberg.Metadata)
+		check(t.root.Iceberg.List)
+		return b.index.Objects(ctx, t.root, check)
+	})
+	if isDamage(err) {
+		b.leaveToRepair(t, err)
+	} else if err != nil {
+		return err
+	}
+	t.folded = make(index.Offsets, t.Partitions)
+	for partition := range t.Partitions {
+		if t.folded[partition], err = b.index.End(ctx, t.root, partition); err != nil {
+			return err
+		}
+	}
+	t.kept = slices.Clone(t.folded)
+	t.ends = slices.Clone(t.folded)
+	for _, band := range t.root.Bands() {
+		for n, err := range b.index.Walk(ctx, t.root, band, func(*index.Node) bool { return false }) {
+			if err != nil {
+				return err
+			}
+			t.newestMs = max(t.newestMs, n.MaxCommit)
+		}
+	}
+	return nil
+}
+
+// leaveToRepair reports damage that a restore can pass over. A repair needs a
+// catalog, so to stop at it would leave the whole cluster without either.
+func (b *builder) leaveToRepair(t *table, damage error) {
+	b.report(fmt.Errorf("the index of %s is damaged; run `tarn repair` after accepting: %w", t.Name, damage))
+}
+
+func (b *builder) limitStarts(ctx context.Context) error {
+	for _, t := range b.tables {
+		err := insist(func() error { return b.limitStartsOf(ctx, t) })
+		// With holes no partition gets shorter, so its start can stay unread.
+		if isDamage(err) && b.leavesHoles() {
+			b.leaveToRepair(t, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *builder) limitStartsOf(ctx context.Context, t *table) (err error) {
+	edit := b.index.Edit(t.Topic, t.root, b.epoch.NewName)
+	if t.lowered, err = edit.LimitStarts(ctx, t.ends); err != nil || !t.lowered {
+		return err
+	}
+	root, err := edit.Write(ctx)
+	if err != nil {
+		return err
+	}
+	t.root = root
+	return b.write(ctx, catalog.Put(index.RootKey(t.ID), root.Encode()))
+}
+
+// carryGroups takes a group whose log has a gap from the backup instead.
+func (b *builder) carryGroups(ctx context.Context) error {
+	heads, err := ledger.AllHeads(ctx, b.old)
+	if err != nil {
+		return err
+	}
+	end := func(p ledger.Partition) (int64, bool) {
+		if t := b.tables[p.Topic]; t != nil && t.Has(p.Index) {
+			return int64(t.ends[p.Index]), true
+		}
+		return 0, false
+	}
+	backedUp, err := b.backedUpGroups(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(heads)) {
+		lowered, err := ledger.Carry(ctx, b.old, b.keys, b.topics, name, end)
+		if errors.Is(err, envelope.ErrCorrupt) {
+			b.report(fmt.Errorf("%w; its offsets are as of the backup, if that has it", err))
+			lowered, err = ledger.Carry(ctx, backedUp, b.keys, b.topics, name, end)
+		}
+		if errors.Is(err, envelope.ErrCorrupt) {
+			b.report(fmt.Errorf("%w; it is left out", err))
+			continue
+		} else if err != nil {
+			return err
+		}
+		b.groups = append(b.groups, group{name, lowered})
+	}
+	return nil
+}
+
+func (b *builder) backedUpGroups(ctx context.Context) (*catalog.Memory, error) {
+	groups := catalog.NewMemory()
+	if b.Backup == nil {
+		return groups, nil
+	}
+	return groups, putAll(ctx, groups, nil, b.Backup.In(ledger.Keys))
+}
+
+func (b *builder) segments() (count int, bytes int64) {
+	for object, size := range b.objects {
+		if strings.HasPrefix(object, segment.Folder) {
+			count, bytes = count+1, bytes+size
+		}
+	}
+	return count, bytes
+}

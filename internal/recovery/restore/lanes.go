@@ -1,0 +1,191 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+// A laneTail is what is known of a lane beyond its tables.
+type laneTail struct {
+	lane.Rebuild
+	entries map[lane.Position]*lane.Entry // those that a table lacks
+	// known are the slots that had been given to a topic as of the restored topics.
+	known lane.SlotSet
+	// given is where each slot is proven to have ended at some time, and stray how many
+	// offsets it may have given out after that.
+	given, stray [lane.Slots]record.Offset
+}
+
+// readEntries gathers the lanes' entries from the images and the spills.
+func (b *builder) readEntries(ctx context.Context) error {
+	for _, id := range b.topics.LanesInUse() {
+		b.lanes[id] = b.newLaneTail(id)
+		b.newestMs = max(b.newestMs, b.lanes[id].TimeMs)
+	}
+	if err := b.Entries(ctx, b.addEntry); err != nil {
+		return err
+	}
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for _, l := range b.lanes {
+		work.Go(func() error { return b.readSpills(ctx, l) })
+	}
+	return work.Wait()
+}
+
+func (b *builder) newLaneTail(id lane.ID) *laneTail {
+	l := &laneTail{Rebuild: lane.Rebuild{Lane: id, Folded: lane.FoldedTo(0, 0)}, entries: map[lane.Position]*lane.Entry{}, known: b.topics.Vacated(id)}
+	for _, tenant := range b.topics.Tenants(id) {
+		t := b.tables[tenant.Topic.ID]
+		l.known |= tenant.Slots()
+		l.TimeMs = max(l.TimeMs, t.newestMs)
+		for partition, slot := range tenant.Partitions() {
+			l.Folded[slot] = t.root.Folded(id)
+			l.Ends[slot] = t.folded[partition]
+		}
+	}
+	return l
+}
+
+func (b *builder) addEntry(e *lane.Entry) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l := b.lanes[e.Lane]
+	if l == nil {
+		return
+	}
+	b.newestMs = max(b.newestMs, e.TimeMs)
+	// The events of a topic that the restore does not know can only be salvaged.
+	if e.Filled()&^l.known == 0 && b.mayBeStray(e.Block.Segment) {
+		b.named[e.Block] = true
+	}
+	for slot, run := range e.Runs {
+		l.given[slot] = max(l.given[slot], run.End)
+	}
+	if l.entries[e.Position] == nil && l.Folded.Lacks(e) {
+		l.entries[e.Position] = e
+	}
+}
+
+func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
+	log := lane.Log{Catalog: b.old, Store: b.store}
+	checkpoint, err := log.ReadCheckpoint(ctx, l.Lane)
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	for slot, end := range checkpoint.Ends {
+		l.given[slot] = max(l.given[slot], end)
+	}
+	b.mu.Unlock()
+	for _, spill := range checkpoint.Spills {
+		if !l.Folded.LacksSpill(spill) {
+			continue
+		}
+		var entries []*lane.Entry
+		err := insist(func() (err error) {
+			entries, err = log.ReadSpill(ctx, spill)
+			return err
+		})
+		if isDamage(err) {
+			b.report(fmt.Errorf("some entries of lane %d cannot be read from their spill: %w", l.Lane, err))
+		} else if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			b.addEntry(e)
+		}
+	}
+	return nil
+}
+
+func (b *builder) buildLanes(ctx context.Context) error {
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for _, l := range b.lanes {
+		work.Go(func() error { return b.buildLane(ctx, l) })
+	}
+	return work.Wait()
+}
+
+// buildLane continues a lane's tables with each entry that is known, at its own
+// offsets, and then skips all that may have been given out besides. Without holes, a
+// partition ends before its first gap.
+func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
+	var events [lane.Slots]record.Offset
+	kept, gone := l.Ends, 0
+	for _, position := range slices.Sorted(maps.Keys(l.entries)) {
+		e := l.entries[position]
+		if !e.IsHole() && !b.exists(e.Block.Segment) {
+			gone++
+			continue
+		}
+		b.skip(l, l.Gap(e), e.TimeMs)
+		before := l.Ends
+		l.Extend(e)
+		for slot, end := range l.Ends {
+			if end > before[slot] && !e.IsHole() {
+				events[slot] += end - before[slot]
+				kept[slot] = end
+			}
+		}
+	}
+	if gone > 0 {
+		b.report(fmt.Errorf("%d entries of lane %d name segments that are not in the bucket", gone, l.Lane))
+	}
+
+	var unknown [lane.Slots]record.Offset
+	for _, tenant := range b.topics.Tenants(l.Lane) {
+		for _, slot := range tenant.Partitions() {
+			unknown[slot] = max(0, l.given[slot]-l.Ends[slot]) + l.stray[slot]
+		}
+	}
+	b.skip(l, unknown, b.nowMs())
+
+	b.mu.Lock()
+	for _, tenant := range b.topics.Tenants(l.Lane) {
+		t := b.tables[tenant.Topic.ID]
+		for partition, slot := range tenant.Partitions() {
+			t.tail += events[slot]
+			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]
+		}
+	}
+	b.mu.Unlock()
+	return b.stage(ctx, &l.Rebuild)
+}
+
+// skip leaves holes, if the format level has them.
+func (b *builder) skip(l *laneTail, lengths [lane.Slots]record.Offset, atMs int64) {
+	if !b.leavesHoles() || lengths == [lane.Slots]record.Offset{} {
+		return
+	}
+	l.Skip(lengths, hole.LostCatalog, atMs)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, tenant := range b.topics.Tenants(l.Lane) {
+		for _, slot := range tenant.Partitions() {
+			b.tables[tenant.Topic.ID].skipped += lengths[slot]
+		}
+	}
+}
+
+func (b *builder) stage(ctx context.Context, r *lane.Rebuild) error {
+	ops, err := r.Stage(ctx, b.store, b.epoch.NewName())
+	if err != nil {
+		return err
+	}
+	return b.write(ctx, ops...)
+}
+
+// nowMs is the time of the entries that a restore makes. It is not this machine's,
+// since a lane's time can never be taken back.
+func (b *builder) nowMs() int64 { return cmp.Or(b.newestMs, b.Root.TakenMs) }

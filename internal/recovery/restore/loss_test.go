@@ -1,0 +1,425 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/internal/table/sweep"
+)
+
+// A place is where an event is.
+type place struct {
+	topic     string
+	partition int32
+	offset    record.Offset
+}
+
+// A stream is what consumers find in a cluster.
+type stream struct {
+	events map[place]string
+	ends   map[place]record.Offset // by place without an offset
+	// salvaged are the side topic's values, each under "topic/partition/value".
+	salvaged map[string]bool
+}
+
+func consume(t *testing.T, cat *catalog.Memory, store objstore.Store) stream {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	topics := must(topic.Open(ctx, cat, must(cluster.Join(ctx, cat, store)), quiet))
+	reader := read.New(read.Config{Catalog: cat, Store: store, Topics: topics, Logger: quiet})
+	var running sync.WaitGroup
+	running.Go(func() { reader.Run(ctx) })
+	defer running.Wait()
+	defer cancel()
+
+	s := stream{events: map[place]string{}, ends: map[place]record.Offset{}, salvaged: map[string]bool{}}
+	for _, of := range topics.Current().All() {
+		for partition := range of.Partitions {
+			seeks := []read.Seek{{Topic: of, Partition: partition, Timestamp: read.Latest}}
+			reader.ListOffsets(ctx, seeks)
+			end := must(seeks[0].Offset, seeks[0].Err)
+			s.ends[place{of.Name, partition, 0}] = end
+			for next := record.Offset(0); next < end; {
+				wants := []read.Want{{Topic: of, Partition: partition, Offset: next, MaxBytes: 1 << 20}}
+				reader.Fetch(ctx, wants, read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: time.Millisecond})
+				for _, batch := range must(wants[0].Batches, wants[0].Err) {
+					s.add(of.Name, partition, batch)
+					next = batch.End() + batch.Shift
+				}
+			}
+		}
+	}
+	return s
+}
+
+func (s *stream) add(name string, partition int32, batch read.Shifted) {
+	const atAttributes, control = 22, 0x20
+	if batch.Built[atAttributes]&control != 0 {
+		return // it takes a consumer past a hole
+	}
+	must(0, record.Scan(batch.Built, func(offset record.Offset, r *record.Record) error {
+		if !strings.HasPrefix(name, SalvagePrefix) {
+			s.events[place{name, partition, offset + batch.Shift}] = string(r.Value)
+			return nil
+		}
+		headers := map[string]string{}
+		for key, value := range r.Headers.All() {
+			headers[string(key)] = string(value)
+		}
+		if headers[StatusHeader] != Unconfirmed {
+			return fmt.Errorf("a salvaged event has the headers %v", headers)
+		}
+		s.salvaged[path.Join(headers[TopicHeader], headers[PartitionHeader], string(r.Value))] = true
+		return nil
+	}))
+}
+
+// lost checks a restored stream against the one before, and returns the places whose
+// events are gone. No offset may have another event, or be free for one.
+func (s *stream) lost(t *testing.T, before map[place]string) (lost []place) {
+	t.Helper()
+	for at, value := range before {
+		got, kept := s.events[at]
+		if end, exists := s.ends[place{at.topic, at.partition, 0}]; exists && end <= at.offset {
+			t.Fatalf("%v will be given out again: the partition ends at %d", at, end)
+		}
+		if !kept {
+			lost = append(lost, at)
+		} else if got != value {
+			t.Fatalf("%v had %s, and now has %s", at, value, got)
+		}
+	}
+	return lost
+}
+
+func (s *stream) wantSalvaged(t *testing.T, before map[place]string, lost []place) {
+	t.Helper()
+	for _, at := range lost {
+		if !s.salvaged[path.Join(at.topic, fmt.Sprint(at.partition), before[at])] {
+			t.Fatalf("%v is neither back nor salvaged", at)
+		}
+	}
+}
+
+func (w *world) consume() stream { return consume(w.t, w.Catalog, w.Store) }
+
+func (w *world) record() { w.Must(w.recorder.Record(w.ctx)) }
+
+// restoreDespiteDamage is restore for a bucket that may be damaged.
+func (w *world) restoreDespiteDamage() string {
+	cat := catalog.NewMemory()
+	account := must(Run(w.ctx, w.config(cat)))
+	w.Must(Accept(w.ctx, cat, w.Store, token(account)))
+	w.MoveTo(cat)
+	return account
+}
+
+func (w *world) images() (names []string) {
+	for _, object := range w.Store.Objects(backup.Folder) {
+		names = append(names, object.Name)
+	}
+	return names
+}
+
+func (w *world) replace(object string, edit func([]byte) []byte) {
+	data := edit(must(w.Store.Get(w.ctx, object, objstore.Whole)))
+	w.Must(w.Store.Delete(w.ctx, object))
+	w.Must(w.Store.Put(w.ctx, object, data))
+}
+
+func flip(data []byte) []byte {
+	if len(data) > 0 {
+		data[len(data)/2] ^= 1
+	}
+	return data
+}
+
+func TestWhatTheTranscriptLacksBecomesAHoleAndIsSalvaged(t *testing.T) {
+	w := newWorld(t)
+	for range 5 {
+		w.Produce(w.a, w.b)
+		w.Checkpoint(0)
+		w.record()
+	}
+	w.Produce(w.a)
+	w.Produce(w.a)
+	unacknowledged, _ := w.Upload(w.a)
+	lostTopic := w.Produce(w.Create("lost", 1))
+	before := w.consume()
+
+	account := w.restore()
+	if !strings.Contains(account, "0:6+3    1:6+3") || !strings.Contains(account, "0:6    1:6\n") || !strings.Contains(account, SalvagePrefix+"1 has the 7 events") {
+		t.Error(account)
+	}
+	after := w.consume()
+	lost := slices.DeleteFunc(after.lost(t, before.events), func(at place) bool { return at.topic == "lost" })
+	after.wantSalvaged(t, before.events, lost)
+	if len(lost) != 4 || !after.salvaged["a/1/"+unacknowledged] || !after.salvaged[lostTopic] {
+		t.Errorf("%v are lost, and %v are salvaged", lost, after.salvaged)
+	}
+
+	// The hole and the side topic outlive another loss, whether folded or not.
+	for _, folded := range []bool{false, true} {
+		w.recorder = w.newRecorder()
+		w.Produce(w.a)
+		if folded {
+			w.fold(w.a, w.Topics.Current().ByName(SalvagePrefix+"1"))
+		}
+		w.record()
+		before = w.consume()
+		w.restore()
+		if after = w.consume(); !reflect.DeepEqual(before, after) || after.events[place{"a", 0, 9}] == "" {
+			t.Errorf("there was %v, and there is %v", before, after)
+		}
+	}
+}
+
+func TestARestoreThatLosesNothingLeavesNoHoleAndNoSideTopic(t *testing.T) {
+	w := newWorld(t)
+	for range 3 { // their entries are in no backup, but their segments are still there
+		w.Produce(w.a)
+		w.record()
+		w.fold(w.a)
+		w.Checkpoint(0)
+		w.backUp()
+	}
+	before := w.consume()
+	w.restore()
+	if after := w.consume(); !reflect.DeepEqual(before, after) {
+		t.Errorf("there was %v, and there is %v", before, after)
+	}
+}
+
+// history makes images of all kinds, with a topic that is created and one that grows.
+func (w *world) history() {
+	for step := range 8 {
+		w.Produce(w.a, w.b)
+		switch step {
+		case 1:
+			w.backUp()
+		case 2:
+			w.Produce(w.Create("late", 1))
+		case 3:
+			w.fold(w.a)
+		case 4:
+			w.Checkpoint(0)
+		}
+		w.commitOffset("g", int64(step))
+		w.record()
+	}
+}
+
+func (w *world) commitOffset(name string, at int64) {
+	group := must(ledger.Read(w.ctx, w.Catalog, name))
+	w.Must(group.Offsets.Set(ledger.Partition{Topic: w.a.ID}, ledger.Offset{At: at}))
+	must(group.Save(w.Topics.Current(), 1, func(write ledger.Write) (catalog.Revision, error) {
+		result, err := w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{write.Part}})
+		return result.Revision, err
+	}))
+}
+
+func (w *world) offsetOf(name string) int64 {
+	offset, _ := must(ledger.Read(w.ctx, w.Catalog, name)).Offsets.Get(ledger.Partition{Topic: w.a.ID})
+	return offset.At
+}
+
+func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
+	spoil := func(data []byte) []byte {
+		im := must(backup.Decode(data))
+		for _, item := range slices.Concat(im.Items, im.Log) {
+			flip(item.Value)
+		}
+		return im.Encode()
+	}
+	harms := map[string]func(w *world, object string){
+		"flipped":      func(w *world, object string) { w.replace(object, flip) },
+		"missing":      func(w *world, object string) { w.Must(w.Store.Delete(w.ctx, object)) },
+		"badly valued": func(w *world, object string) { w.replace(object, spoil) },
+	}
+	const images = 10
+	for name, harm := range harms {
+		for count := 1; count <= 3; count++ {
+			for first := range images - count + 1 {
+				w := newWorld(t)
+				w.history()
+				before, all := w.consume(), w.images()
+				if len(all) != images {
+					t.Fatal(all)
+				}
+				bad := all[first : first+count]
+				for _, object := range bad {
+					harm(w, object)
+				}
+				if first == 0 && count == 3 { // all that have the first topics
+					if _, err := Run(w.ctx, w.config(catalog.NewMemory())); !errors.Is(err, backup.ErrNoBackup) || w.Cluster.Verify(w.ctx) != nil {
+						t.Errorf("%s: %v", name, err)
+					}
+					continue
+				}
+				account := w.restoreDespiteDamage()
+				t.Logf("%s: %v", name, bad)
+				after, newest := w.consume(), first+count == images
+				lost := after.lost(t, before.events)
+
+				if _, exists := after.ends[place{topic: "late"}]; !exists {
+					if !strings.Contains(account, "ACCEPTING DELETES") || !strings.Contains(account, "topics/name/late") {
+						t.Fatal(account)
+					}
+					lost = slices.DeleteFunc(lost, func(at place) bool { return at.topic == "late" })
+				}
+				after.wantSalvaged(t, before.events, lost)
+				if count == 1 && !newest && (len(lost) > 0 || w.offsetOf("g") != 7) {
+					t.Fatalf("one image cost %v, and the group is at %d", lost, w.offsetOf("g"))
+				}
+				// Nothing shows that the newest images were ever there.
+				if unseen := name == "missing" && newest; len(lost) > 0 && !unseen && !strings.Contains(account, "DAMAGE") {
+					t.Fatal(account)
+				}
+			}
+		}
+	}
+}
+
+func TestOffsetsThatOnlyATableFileTellsOfAreSkipped(t *testing.T) {
+	w := newWorld(t)
+	known := w.images()
+	for range 3 {
+		w.Produce(w.a)
+	}
+	w.fold(w.a)
+	w.Pass(2)
+	w.Must(sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	before := w.consume()
+	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
+	if left := w.Store.Objects(segment.Folder); len(left) > 0 {
+		t.Fatal(left)
+	}
+
+	w.restore()
+	if after := w.consume(); len(after.lost(t, before.events)) != 6 {
+		t.Error(after)
+	}
+}
+
+func TestAStraySegmentThatCannotBeCountedLeavesALongHole(t *testing.T) {
+	for _, harm := range []func([]byte) []byte{flip, func(data []byte) []byte { return data[:5] }, func([]byte) []byte { return nil }} {
+		w := newWorld(t)
+		name := w.Produce(w.a, w.b)
+		before := w.consume()
+		w.replace(name, harm)
+		if account := w.restoreDespiteDamage(); !strings.Contains(account, name+" may hold lost events") {
+			t.Error(account)
+		}
+		after := w.consume()
+		after.lost(t, before.events)
+	}
+}
+
+func TestLevelOneSkipsOffsetsOnlyIfTheRestoreUpgradesIt(t *testing.T) {
+	for _, upgrade := range []bool{false, true} {
+		w := newWorldAt(t, level.Oldest)
+		w.Produce(w.a)
+		w.backUp()
+		w.Produce(w.a)
+		w.record()
+		before := w.consume()
+
+		cat := catalog.NewMemory()
+		cfg := w.config(cat)
+		cfg.Upgrade = upgrade
+		account := must(Run(w.ctx, cfg))
+		w.adopt(cat, account)
+		after, lost := w.consume(), []place{{"a", 0, 2}, {"a", 1, 2}}
+		after.wantSalvaged(t, before.events, lost)
+		if upgraded := w.Cluster.Level() == level.Newest; upgraded != upgrade || strings.Contains(account, "WILL BE GIVEN TO NEW EVENTS") == upgrade {
+			t.Errorf("level %d: %s", w.Cluster.Level(), account)
+		}
+		if upgrade {
+			after.lost(t, before.events)
+		} else {
+			w.wantEvents(w.a, 2)
+		}
+	}
+}
+
+func TestALevelThatOnlyTheTranscriptKnowsOfIsKept(t *testing.T) {
+	w := newWorldAt(t, level.Oldest)
+	marks := w.Store.Objects(cluster.Folder)
+	w.Must(w.Cluster.RaiseLevel(w.ctx, level.Newest))
+	w.record()
+	for _, mark := range w.Store.Objects(cluster.Folder) {
+		if !slices.Contains(marks, mark) {
+			w.Must(w.Store.Delete(w.ctx, mark.Name))
+		}
+	}
+	if w.restore(); w.Cluster.Level() != level.Newest {
+		t.Error(w.Cluster.Level())
+	}
+}
+
+func TestAKeyOfAnUnknownKindIsRestoredAndAHintIsNot(t *testing.T) {
+	w := newWorld(t)
+	value := envelope.Format{Tag: "XX", Version: 1}.Seal(nil)
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("new/k", value), catalog.Put("routes/k", value)}}))
+	w.record()
+	w.restore()
+	if !bytes.Equal(must(catalog.Get(w.ctx, w.Catalog, "new/k")).Value, value) || must(catalog.Get(w.ctx, w.Catalog, "routes/k")).Revision != 0 {
+		t.Error("the wrong keys are back")
+	}
+}
+
+func TestAGroupIsAsOfTheTranscriptThoughItsLogHasStartedAfresh(t *testing.T) {
+	w := newWorld(t)
+	const commits = 600
+	w.Skip(w.a, commits, hole.LostObject)
+	for at := range int64(commits) {
+		w.commitOffset("g", at)
+		if at%50 == 49 {
+			w.record()
+		}
+	}
+	if must(ledger.Read(w.ctx, w.Catalog, "g")).Head.First == 0 {
+		t.Fatal("the log has not started afresh")
+	}
+	if w.restore(); w.offsetOf("g") != commits-1 {
+		t.Error(w.offsetOf("g"))
+	}
+}
+
+// An operator who has read the account may want to restore again, in another way.
+func TestAnEpochThatIsNotAcceptedLeavesNoImage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, cat := newWorld(t), catalog.NewMemory()
+		must(Run(w.ctx, w.config(cat)))
+		w.MoveTo(cat)
+		before, recorder := w.images(), w.newRecorder()
+		running, stop := context.WithTimeout(w.ctx, time.Minute)
+		defer stop()
+		w.Must(recorder.Run(running))
+		if err := recorder.Record(w.ctx); !errors.Is(err, cluster.ErrReadOnly) || !slices.Equal(before, w.images()) {
+			t.Error(err, w.images())
+		}
+	})
+}

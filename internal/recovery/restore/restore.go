@@ -1,0 +1,305 @@
+// Package restore builds a new catalog from what a lost one left in the bucket.
+//
+// A restore goes in this order, and may be killed and run again at any point:
+//
+//  1. Mark the bucket with a new epoch. No earlier catalog can now start a node
+//     or sweep, so what step 2 finds stays there.
+//  2. Put the backups and the transcript together, and build the new keys in memory.
+//     Leave a hole for the offsets that may have been given out since, and salvage
+//     the events that they may have gone to.
+//  3. Claim the catalog and clear it. Every later write compares the claim, so a
+//     restore that was paused cannot disturb one that came after.
+//  4. Write the keys, and the identity last. Until then no node can join.
+//
+// The cluster is then read-only until Accept. See docs/recovery.md.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Folder is where accounts live in the bucket. Nothing deletes them.
+const Folder = "restores/"
+
+// claimKey sorts after every other key, and names the last restore to write. It
+// is never deleted, so that a stalled one fails however late it wakes.
+const claimKey = "~restore"
+
+const (
+	// fenceWait is how long the nodes of a catalog that is still up take to notice a
+	// new epoch, with some slack. Until then they may give out offsets.
+	fenceWait = 12 * time.Second
+	// lateImages is how many PUTs of a catalog's last moments may land after it is gone.
+	lateImages = 2
+)
+
+var otherKeys = catalog.Range{Start: "\x00", End: claimKey}
+
+// Errors with which a restore refuses to begin. It has changed nothing.
+var (
+	ErrHealthy = errors.New("this catalog is the bucket's own and has lost nothing; there is nothing to restore")
+	ErrInUse   = errors.New("a node is still working on this bucket, so it has a catalog that works; check --catalog, or stop the old cluster first")
+)
+
+// Config is what a restore needs.
+type Config struct {
+	Catalog catalog.Catalog
+	Store   objstore.Store
+	// Backups are used besides those in the bucket.
+	Backups []*backup.Image
+	// Quiet is how long the bucket must show no sign of a working catalog.
+	Quiet time.Duration
+	// Upgrade restores at the newest format level. Only from level.Holes can a restore
+	// skip the offsets of lost events.
+	Upgrade bool
+
+	Logger *slog.Logger
+}
+
+// Run restores into a catalog that is empty, or that is the bucket's own and has
+// lost writes. It returns the account of what was lost. If a restore already
+// waits to be accepted, it only returns the account again.
+func Run(ctx context.Context, cfg Config) (account string, _ error) {
+	claim, err := cluster.ReadClaim(ctx, cfg.Store)
+	if err != nil {
+		return "", err
+	}
+	before, err := cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cluster.IdentityKey), catalog.Key(claimKey))
+	if err != nil {
+		return "", err
+	}
+	remains, waiting, err := examine(ctx, cfg, claim, before.First(0))
+	if err != nil {
+		return "", err
+	} else if waiting != "" {
+		text, err := cfg.Store.Get(ctx, waiting, objstore.Whole)
+		return string(text), err
+	}
+	// Step 1 cannot be taken back, so first make sure that step 2 is possible.
+	if _, _, err := find(ctx, cfg.Store, claim, slices.Concat(cfg.Backups, remains)); err != nil {
+		return "", err
+	}
+	if err := awaitQuiet(ctx, cfg, claim); err != nil {
+		return "", err
+	}
+
+	epoch, err := cluster.BeginEpoch(ctx, cfg.Store, claim)
+	if err != nil {
+		return "", err
+	}
+	for _, im := range remains {
+		// Step 3 destroys the original.
+		if _, _, err := backup.Put(ctx, cfg.Store, im); err != nil {
+			return "", err
+		}
+	}
+	if err := catalog.Sleep(ctx, min(cfg.Quiet, fenceWait)); err != nil {
+		return "", err
+	}
+	found, recorded, err := find(ctx, cfg.Store, claim, cfg.Backups)
+	if err != nil {
+		return "", err
+	}
+	epoch.AtLeast(recorded)
+	if cfg.Upgrade {
+		epoch.AtLeast(level.Newest)
+	}
+	b, err := build(ctx, cfg.Store, epoch, found)
+	if err != nil {
+		return "", err
+	}
+	account, name := b.account(), accountName(epoch.Identity())
+	if err := cfg.Store.Put(ctx, name, []byte(account)); err != nil {
+		return "", err
+	}
+	if err := install(ctx, cfg.Catalog, before.First(1), b.keys, epoch, name); err != nil {
+		return "", err
+	}
+	_, err = cluster.Join(ctx, cfg.Catalog, cfg.Store) // fails if another restore has overtaken this one
+	return account, err
+}
+
+// find returns what there is to restore from, and the highest format level that it shows.
+func find(ctx context.Context, store objstore.Store, claim cluster.Claim, given []*backup.Image) (backup.Found, level.Level, error) {
+	found, err := backup.Find(ctx, store, claim.ID, given...)
+	if err != nil {
+		return found, 0, err
+	}
+	if _, _, err := found.Root.Tables(); err != nil {
+		return found, 0, err
+	}
+	identity := found.Root.In(catalog.Key(cluster.IdentityKey))
+	if len(identity) == 0 {
+		return found, 0, fmt.Errorf("%w: the newest image has no %s", envelope.ErrCorrupt, cluster.IdentityKey)
+	}
+	recorded, err := cluster.DecodeLevel(identity[0])
+	return found, max(recorded, found.Level), err
+}
+
+func accountName(id cluster.Identity) string {
+	return fmt.Sprintf("%s%04x-%s.txt", Folder, id.Epoch, id.Restore)
+}
+
+// examine decides whether the catalog may be overwritten. It returns a backup
+// of what is left in it, if that is of use, or else the account that it waits with.
+func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity catalog.Item) (remains []*backup.Image, waiting string, _ error) {
+	if identity.Revision == 0 {
+		return nil, "", nil
+	}
+	id, err := cluster.DecodeIdentity(identity)
+	if err != nil {
+		return nil, "", err
+	} else if id.ID != claim.ID {
+		return nil, "", fmt.Errorf("the bucket belongs to cluster %s, but the catalog to %s", claim.ID, id.ID)
+	}
+	member, err := cluster.Join(ctx, cfg.Catalog, cfg.Store)
+	if err == nil {
+		err = backup.VerifyCatalog(ctx, member, cfg.Store)
+	}
+	switch {
+	case err == nil && member.ReadOnly():
+		waiting, err = member.Account(ctx)
+		return nil, waiting, err
+	case err == nil:
+		return nil, "", ErrHealthy
+	case !errors.Is(err, cluster.ErrMismatch):
+		return nil, "", err
+	}
+	// An epoch that was accepted has a backup. Any other has nothing to add.
+	switch found, err := backup.Find(ctx, cfg.Store, id.ID); {
+	case errors.Is(err, backup.ErrNoBackup) && id.Epoch == 0:
+	case err != nil && !errors.Is(err, backup.ErrNoBackup):
+		return nil, "", err
+	case err != nil || found.Root.Cluster != id:
+		return nil, "", nil
+	}
+	im, err := backup.Take(ctx, cfg.Catalog)
+	if errors.Is(err, envelope.ErrCorrupt) {
+		cfg.Logger.Warn("what is left in the catalog is damaged, so only the bucket's images are used", "error", err)
+		return nil, "", nil
+	}
+	return []*backup.Image{im}, "", err
+}
+
+// awaitQuiet guards against a restore that was given the wrong, empty catalog.
+// That would stop a healthy cluster, and lose its tail.
+func awaitQuiet(ctx context.Context, cfg Config, before cluster.Claim) error {
+	cfg.Logger.Info("making sure that no catalog is using the bucket", "for", cfg.Quiet)
+	images, err := sizes(ctx, cfg.Store, backup.Folder)
+	if err != nil {
+		return err
+	}
+	if err := catalog.Sleep(ctx, cfg.Quiet); err != nil {
+		return err
+	}
+	// Compactors leave marks even when idle. Brokers leave only the transcript.
+	after, err := cluster.ReadClaim(ctx, cfg.Store)
+	if err != nil {
+		return err
+	}
+	later, err := sizes(ctx, cfg.Store, backup.Folder)
+	if err != nil {
+		return err
+	}
+	for name := range images {
+		delete(later, name)
+	}
+	if after != before || len(later) > lateImages {
+		return ErrInUse
+	}
+	return nil
+}
+
+// sizes lists a folder.
+func sizes(ctx context.Context, store objstore.Store, folder string) (map[string]int64, error) {
+	all := map[string]int64{}
+	for object, err := range store.List(ctx, folder) {
+		if err != nil {
+			return nil, err
+		}
+		all[object.Name] = object.Size
+	}
+	return all, nil
+}
+
+// install makes cat hold exactly the keys of built, and opens the epoch. claim is
+// the item of claimKey from when cat was examined.
+func install(ctx context.Context, cat catalog.Catalog, claim catalog.Item, built catalog.Catalog, epoch cluster.Epoch, account string) error {
+	view, err := built.Read(ctx, catalog.Latest, otherKeys)
+	if err != nil {
+		return err
+	}
+	_, err = cat.Commit(ctx, catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(claimKey, claim.Revision)},
+		Then: []catalog.Op{catalog.Delete(otherKeys), catalog.Put(claimKey, []byte(account))},
+	})
+	claimed := []catalog.Cond{catalog.Equal(claimKey, []byte(account))}
+	if err == nil {
+		err = putAll(ctx, cat, claimed, view.Ranges[0])
+	}
+	if err == nil {
+		_, err = cat.Commit(ctx, catalog.Txn{If: claimed, Then: epoch.Open(account)})
+	}
+	if err != nil {
+		return fmt.Errorf("the restore is not complete, and must be run again: %w", err)
+	}
+	return nil
+}
+
+// putAll writes items in as few transactions as fit.
+func putAll(ctx context.Context, cat catalog.Catalog, conds []catalog.Cond, items []catalog.Item) error {
+	for len(items) > 0 {
+		txn := catalog.Txn{If: conds}
+		for size := 0; len(items) > 0 && len(txn.Then) < catalog.MaxOps; items = items[1:] {
+			if size += len(items[0].Key) + len(items[0].Value); size > catalog.MaxBytes/2 && len(txn.Then) > 0 {
+				break
+			}
+			txn.Then = append(txn.Then, catalog.Put(items[0].Key, items[0].Value))
+		}
+		if _, err := cat.Commit(ctx, txn); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Accept lets a restored cluster take writes. token is the one in its account.
+func Accept(ctx context.Context, cat catalog.Catalog, store objstore.Store, token string) error {
+	member, err := cluster.Visit(ctx, cat, store)
+	if err != nil {
+		return err
+	}
+	id := member.Identity()
+	if id.Restore == "" || !strings.EqualFold(token, id.Restore) {
+		return fmt.Errorf("no restore with the token %q waits in this catalog; `tarn restore` prints the account again", token)
+	} else if !member.ReadOnly() {
+		return nil
+	}
+	// Once this epoch gives out an offset, no later restore may go back to the one before.
+	if _, _, err := backup.Save(ctx, member, store); err != nil {
+		return err
+	}
+	return member.Unseal(ctx, accountName(id))
+}
+
+// Release lets the sweep delete the segments from before the last restore.
+func Release(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
+	member, err := cluster.Visit(ctx, cat, store)
+	if err != nil {
+		return err
+	}
+	return member.Release(ctx)
+}

@@ -1,0 +1,335 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A world has two topics in one lane, each with one event in its table.
+type world struct {
+	*tabletest.World
+	t        *testing.T
+	ctx      context.Context
+	a, b     *topic.Topic
+	recorder *backup.Recorder
+}
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func (w *world) newRecorder() *backup.Recorder {
+	return backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Logger: quiet})
+}
+
+func newWorld(t *testing.T) *world { return newWorldAt(t, level.Newest) }
+
+func newWorldAt(t *testing.T, l level.Level) *world {
+	w := &world{World: tabletest.NewAt(t, 0, l), t: t, ctx: t.Context()}
+	w.recorder = w.newRecorder()
+	w.a, w.b = w.Create("a", 2), w.Create("b", 2)
+	w.Produce(w.a, w.b)
+	w.fold(w.a, w.b)
+	w.Must(w.recorder.Record(w.ctx))
+	return w
+}
+
+func (w *world) fold(topics ...*topic.Topic) {
+	for _, t := range topics {
+		w.Propose(t)
+		w.Commit(t)
+	}
+}
+
+func (w *world) backUp() {
+	_, _, err := backup.Save(w.ctx, w.Cluster, w.Store)
+	w.Must(err)
+}
+
+func (w *world) config(cat catalog.Catalog) Config {
+	return Config{Catalog: cat, Store: w.Store, Logger: w.Logger}
+}
+
+func token(account string) string {
+	return regexp.MustCompile(`--accept (\w+)`).FindStringSubmatch(account)[1]
+}
+
+// restore moves the world to a new catalog, and returns the account.
+func (w *world) restore() string {
+	cat := catalog.NewMemory()
+	account := must(Run(w.ctx, w.config(cat)))
+	w.adopt(cat, account)
+	return account
+}
+
+func (w *world) adopt(cat *catalog.Memory, account string) {
+	w.t.Helper()
+	if strings.Contains(account, "DAMAGE") {
+		w.t.Fatal(account)
+	}
+	w.Must(Accept(w.ctx, cat, w.Store, token(account)))
+	w.MoveTo(cat)
+}
+
+// wantEvents adds an event to each partition, and checks that the table then
+// has one more than n in each.
+func (w *world) wantEvents(t *topic.Topic, n int) {
+	w.t.Helper()
+	w.Produce(t)
+	w.fold(t)
+	w.Must(w.Query(must(snapshot.Reader{Store: w.Store}.MetadataJSON(w.ctx, w.Table(t).Root.Iceberg)), t, n+1))
+}
+
+func TestAtLevelOneEachTopicOfALaneKeepsTheMoreOfItsTableAndItsTail(t *testing.T) {
+	w := newWorldAt(t, level.Oldest)
+	for range 3 { // enough for a spill
+		w.Produce(w.a, w.b)
+		w.Checkpoint(0)
+	}
+	w.backUp()
+	w.Produce(w.a, w.b)
+	late := w.Create("late", 1)
+	w.Produce(late)
+	w.fold(w.a, late)
+	w.Must(w.recorder.Record(w.ctx))
+
+	w.restore()
+	w.wantEvents(w.a, 5)
+	w.wantEvents(w.b, 4)
+	w.wantEvents(late, 1)
+}
+
+func TestAtLevelOneATailEndsBeforeASegmentThatIsGone(t *testing.T) {
+	w := newWorldAt(t, level.Oldest)
+	w.Produce(w.a, w.b)
+	gone := w.Produce(w.a)
+	w.Produce(w.a, w.b)
+	send := func(write ledger.Write) (catalog.Revision, error) {
+		result, err := w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{write.Part}})
+		return result.Revision, err
+	}
+	group, first := must(ledger.Read(w.ctx, w.Catalog, "g")), ledger.Partition{Topic: w.a.ID}
+	w.Must(group.Offsets.Set(first, ledger.Offset{At: 4}))
+	must(group.Save(w.Topics.Current(), 1, send))
+	pages := index.NewReader(w.Store, 1<<20)
+	must(expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: pages}.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: 4}))
+	w.backUp()
+	w.Must(w.Store.Delete(w.ctx, gone))
+
+	if account := w.restoreDespiteDamage(); !strings.Contains(account, "0:2    1:2") || !strings.Contains(account, `group "g": 1 offsets`) {
+		t.Error(account)
+	}
+	if got, _ := must(ledger.Read(w.ctx, w.Catalog, "g")).Offsets.Get(first); got.At != 2 {
+		t.Errorf("the group is at %d, and would skip new events", got.At)
+	}
+	if start := must(pages.Starts(w.ctx, w.Table(w.a).Root)).At(0); start != 2 {
+		t.Errorf("the partition starts at %d, and would hide new events", start)
+	}
+	w.wantEvents(w.a, 2)
+	w.wantEvents(w.b, 3)
+}
+
+func TestTheSweepLeavesARootBeforeItDeletes(t *testing.T) {
+	w := newWorld(t)
+	sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Record: w.recorder.Record, Logger: w.Logger})
+	for n, pass := range []func(context.Context) error{sweeper.SweepLog, sweeper.SweepTables} {
+		w.wantEvents(w.a, n+1)
+		w.Pass(3)
+		w.Must(pass(w.ctx))
+		if _, tables, _ := must(backup.Find(w.ctx, w.Store, w.Cluster.Identity().ID)).Root.Tables(); tables[w.a.ID].Root.Revision != w.Table(w.a).Root.Revision {
+			t.Errorf("pass %d acted on a commit that no root has", n)
+		}
+	}
+}
+
+func TestARestoreThatDiesAtAnyStepCanBeRunAgain(t *testing.T) {
+	for _, landed := range []bool{false, true} {
+		for fatal, done := 1, false; !done; fatal++ {
+			w, cat, steps := newWorld(t), catalog.NewMemory(), make(chan struct{}, fatal)
+			w.Produce(w.a)
+			w.backUp()
+			step := func(do func() error) error {
+				select {
+				case steps <- struct{}{}:
+					if len(steps) < fatal {
+						return do()
+					} else if landed {
+						_ = do()
+					}
+				default:
+				}
+				return errors.New("killed")
+			}
+			store := objstore.NewFaulty(w.Store, 1)
+			store.SetHook(func(_ context.Context, _ objstore.Call, do func() error) error { return step(do) })
+			account, err := Run(w.ctx, Config{Catalog: stepped{cat, step}, Store: store, Logger: w.Logger})
+			done = err == nil
+			if c, err := cluster.Join(w.ctx, cat, w.Store); err == nil && !c.ReadOnly() {
+				t.Fatalf("after step %d, a node can write", fatal)
+			}
+			if !done {
+				account = must(Run(w.ctx, w.config(cat)))
+			}
+			w.adopt(cat, account)
+			w.wantEvents(w.a, 2)
+		}
+	}
+}
+
+// stepped runs each commit through step.
+type stepped struct {
+	catalog.Catalog
+	step func(do func() error) error
+}
+
+func (s stepped) Commit(ctx context.Context, txn catalog.Txn) (result catalog.Result, _ error) {
+	return result, s.step(func() (err error) { result, err = s.Catalog.Commit(ctx, txn); return err })
+}
+
+func TestARestoreThatStallsCannotHarmOneThatOvertookIt(t *testing.T) {
+	for stall, stalled := 1, true; stalled; stall++ {
+		w, cat, steps := newWorld(t), catalog.NewMemory(), 0
+		stalled = false
+		step := func(do func() error) error {
+			if steps++; steps == stall {
+				stalled = true
+				w.adopt(cat, must(Run(w.ctx, w.config(cat))))
+				w.wantEvents(w.a, 1)
+			}
+			return do()
+		}
+		store := objstore.NewFaulty(w.Store, 1)
+		store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+			if strings.HasPrefix(call.Name, cluster.Folder) || strings.HasPrefix(call.Name, Folder) {
+				return step(do)
+			}
+			return do()
+		})
+		_, _ = Run(w.ctx, Config{Catalog: stepped{cat, step}, Store: store, Logger: w.Logger})
+		if stalled {
+			w.Must(w.Cluster.Verify(w.ctx))
+			w.wantEvents(w.a, 2)
+		}
+	}
+}
+
+func TestTheOldCatalogIsFinishedOnceARestoreBegins(t *testing.T) {
+	w := newWorld(t)
+	old, member := w.Catalog, w.Cluster
+	w.Pass(500)
+	link := &struct{ catalog.Catalog }{old}
+	unaware := must(cluster.Join(w.ctx, link, w.Store))
+	_, commit := w.Upload(w.a)
+	w.restore()
+	if w.Cluster.Generation() <= member.Generation() || w.Cluster.Identity().Epoch != 1 {
+		t.Errorf("%+v is in generation %d, after %d", w.Cluster.Identity(), w.Cluster.Generation(), member.Generation())
+	}
+	if err := member.Mark(w.ctx); !errors.Is(err, cluster.ErrMismatch) {
+		t.Errorf("the old catalog may sweep: %v", err)
+	}
+	for _, cat := range []catalog.Catalog{old, w.Catalog} {
+		link.Catalog = cat
+		if _, err := unaware.Commit(w.ctx, cluster.NoObjects, catalog.Txn{}); !errors.Is(err, catalog.ErrConflict) {
+			t.Errorf("a node of the old epoch may write: %v", err)
+		}
+	}
+	if commit() == nil {
+		t.Error("a segment of the old epoch was committed")
+	}
+}
+
+// At level 1 the earlier epoch knows other events under the same offsets.
+func TestALaterRestoreIgnoresAnEarlierEpoch(t *testing.T) {
+	w := newWorldAt(t, level.Oldest)
+	for range 20 {
+		w.Produce(w.a)
+	}
+	file := must(backup.Take(w.ctx, w.Catalog))
+	w.restore()
+	w.wantEvents(w.a, 1)
+	w.backUp()
+
+	cat := catalog.NewMemory()
+	cfg := w.config(cat)
+	cfg.Backups = []*backup.Image{file}
+	w.adopt(cat, must(Run(w.ctx, cfg)))
+	w.wantEvents(w.a, 2)
+}
+
+func TestAWorkingClusterIsNotRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		if _, err := Run(w.ctx, w.config(w.Catalog)); !errors.Is(err, ErrHealthy) {
+			t.Error(err)
+		}
+		time.AfterFunc(time.Second, func() { w.Pass(1); w.Must(w.Cluster.Mark(w.ctx)) })
+		cfg := w.config(catalog.NewMemory())
+		cfg.Quiet = time.Minute
+		if _, err := Run(w.ctx, cfg); !errors.Is(err, ErrInUse) {
+			t.Error(err)
+		}
+		w.Must(w.Cluster.Verify(w.ctx))
+	})
+}
+
+func TestOnlyTheAccountsTokenAcceptsIt(t *testing.T) {
+	w, cat := newWorld(t), catalog.NewMemory()
+	account := must(Run(w.ctx, w.config(cat)))
+	if Accept(w.ctx, cat, w.Store, "yes") == nil || must(Run(w.ctx, w.config(cat))) != account {
+		t.Error("the account did not stay as it was")
+	}
+	member := must(cluster.Join(w.ctx, cat, w.Store))
+	if _, err := member.Commit(w.ctx, cluster.NoObjects, catalog.Txn{}); !errors.Is(err, cluster.ErrReadOnly) {
+		t.Errorf("a write before the account was accepted: %v", err)
+	}
+}
+
+func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
+	w := newWorld(t)
+	var topics []*topic.Topic
+	for i := range 2000 {
+		topics = append(topics, w.Create(fmt.Sprint("topic-", i), 1))
+	}
+	w.Must(w.recorder.Record(w.ctx))
+	for _, changed := range [][]*topic.Topic{topics, topics[:1]} {
+		w.Produce(changed...)
+		w.fold(changed...)
+		before := w.Store.Objects(backup.Folder)
+		w.Must(w.recorder.Record(w.ctx))
+		stored := slices.DeleteFunc(w.Store.Objects(backup.Folder), func(o objstore.Object) bool { return slices.Contains(before, o) })
+		if len(stored) != 1 {
+			t.Fatalf("%d objects", len(stored))
+		}
+		t.Logf("a root for %d commits has %d bytes", len(changed), stored[0].Size)
+	}
+	w.restore()
+	w.wantEvents(topics[0], 2)
+	w.wantEvents(topics[1999], 1)
+}

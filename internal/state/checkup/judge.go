@@ -1,0 +1,187 @@
+package checkup
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/health"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// reportLife is how long a report counts. A slow node's come late.
+	reportLife = 2500 * time.Millisecond
+	// firstReportTime is how long a healthy node may take to have something to report.
+	firstReportTime = 2 * reportPeriod
+	// restPeriod is how often a judge looks at the verdicts between examinations.
+	restPeriod = time.Second
+)
+
+// A judge is what one of the judges remembers. There are several, because one may
+// be the slow node. They see the same reports, so whichever writes first will do.
+type judge struct {
+	*Monitor
+	state   health.State
+	reports map[string]received // by reporter
+	// silent has, for each suspect without a report that counts, since when that is so.
+	silent map[string]time.Time
+}
+
+type received struct {
+	revision catalog.Revision
+	at       time.Time // zero for a report that was there before the examination
+	samples  []health.Sample
+}
+
+// judge keeps the verdicts whenever this node is one of the judges, until ctx ends.
+func (m *Monitor) judge(ctx context.Context) {
+	j := judge{Monitor: m}
+	for ctx.Err() == nil {
+		latest := m.news.Load()
+		if len(latest.doubts)+len(latest.Verdicts) == 0 || !m.isJudge(latest) {
+			j = judge{Monitor: m}
+			latest.await(ctx, j.watchPeriod(latest))
+			continue
+		}
+		if examining := j.sit(ctx, latest); examining {
+			_ = catalog.Sleep(ctx, lookPeriod)
+		} else {
+			latest.await(ctx, j.watchPeriod(latest))
+		}
+	}
+}
+
+// watchPeriod is short while anything is pending, also for a node that may have to replace a judge.
+func (j *judge) watchPeriod(latest *news) time.Duration {
+	for _, verdict := range latest.Verdicts {
+		if verdict.Phase != health.Healthy {
+			return restPeriod
+		}
+	}
+	if len(latest.doubts) > 0 {
+		return restPeriod
+	}
+	return idlePeriod
+}
+
+func (m *Monitor) isJudge(latest *news) bool {
+	panel := latest.panel(m.cfg.Nodes())
+	// If only avoided nodes are left, they must let each other back.
+	return len(panel) == 0 || slices.Contains(panel[:min(len(panel), judges)], m.cfg.Self)
+}
+
+// sit judges once, and reports whether an examination is going on.
+func (j *judge) sit(ctx context.Context, latest *news) (examining bool) {
+	nodes := j.cfg.Nodes()
+	suspects := latest.suspects(nodes)
+	examining = len(suspects) > 0
+	var samples []health.Sample
+	if examining {
+		var ok bool
+		if samples, ok = j.readReports(ctx); !ok {
+			return true
+		}
+		samples = append(samples, j.silences(suspects)...)
+	} else if j.reports != nil {
+		j.reports = nil
+		j.silent = nil
+		j.commit(ctx, nil, catalog.Delete(catalog.Prefix(j.keys.reports())))
+	}
+
+	now := time.Now()
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node health.Node) bool { return latest.Drained[node.Name] })
+	if j.cfg.Busy != nil {
+		busy := j.cfg.Busy()
+		for i := range nodes {
+			nodes[i].Busy = busy[nodes[i].Name]
+		}
+	}
+	j.state = j.state.Adopt(latest.Verdicts, now)
+	next := j.policy.Judge(j.state, now, nodes, samples)
+	if maps.Equal(next.Verdicts, latest.Verdicts) {
+		j.state = next
+	} else {
+		// The verdicts follow once the catalog shows the change. If it never does, it is made again.
+		j.state = j.state.Pending(next)
+		j.store(ctx, latest, next.Verdicts)
+	}
+	j.deleteOldDoubts(ctx, latest)
+	return examining
+}
+
+// silences returns a sample for each suspect whose report is overdue. A node whose
+// network is clogged can often send its doubt, and then never hears of the examination.
+func (j *judge) silences(suspects []health.Node) (samples []health.Sample) {
+	silent := map[string]time.Time{}
+	for _, suspect := range suspects {
+		if time.Since(j.reports[suspect.Name].at) < reportLife {
+			continue
+		}
+		since := cmp.Or(j.silent[suspect.Name], time.Now())
+		silent[suspect.Name] = since
+		if overdue := time.Since(since) - firstReportTime; overdue > 0 {
+			samples = append(samples, health.Sample{Signal: catalogSignal.Name, Subject: suspect.Name, Delay: overdue, Suspect: true})
+		}
+	}
+	j.silent = silent
+	return samples
+}
+
+func (j *judge) store(ctx context.Context, latest *news, verdicts health.Verdicts) {
+	key := j.keys.verdicts()
+	if !j.commit(ctx, []catalog.Cond{catalog.Unchanged(key, latest.revision)}, catalog.Put(key, verdictsFormat.Marshal(verdicts))) {
+		return
+	}
+	for name, verdict := range verdicts {
+		if verdict.Share() == 0 && latest.Verdicts[name].Share() > 0 {
+			j.cfg.Logger.Info("a node is much slower than its peers; moving its work to them", "node", name, "reason", verdict.Reason())
+		}
+	}
+}
+
+func (j *judge) deleteOldDoubts(ctx context.Context, latest *news) {
+	var conds []catalog.Cond
+	var ops []catalog.Op
+	for name, written := range latest.doubted {
+		if key := j.keys.doubts() + name; time.Since(written) >= doubtLife && len(ops) < catalog.MaxOps/2 {
+			conds = append(conds, catalog.Unchanged(key, latest.doubts[name]))
+			ops = append(ops, catalog.Delete(catalog.Key(key)))
+		}
+	}
+	if len(ops) > 0 {
+		j.commit(ctx, conds, ops...)
+	}
+}
+
+// readReports returns the samples of the reports that have lately been written.
+func (j *judge) readReports(ctx context.Context) (samples []health.Sample, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	// A report is dated by the asking, so that a judge that was paused finds it old.
+	asked := time.Now()
+	view, err := j.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Prefix(j.keys.reports()))
+	if err != nil {
+		return nil, false
+	}
+	reports := make(map[string]received, len(view.Ranges[0]))
+	for _, item := range view.Ranges[0] {
+		reporter := strings.TrimPrefix(item.Key, j.keys.reports())
+		report := j.reports[reporter]
+		switch {
+		case j.reports == nil:
+			report = received{revision: item.Revision}
+		case report.revision != item.Revision:
+			report = received{revision: item.Revision, at: asked, samples: decodeReport(reporter, item.Value)}
+		}
+		reports[reporter] = report
+		if time.Since(report.at) < reportLife {
+			samples = append(samples, report.samples...)
+		}
+	}
+	j.reports = reports
+	return samples, true
+}

@@ -1,0 +1,144 @@
+package checkup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/health"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// See docs/formats/health.md.
+var (
+	verdictsFormat = envelope.Format{Tag: "HV", Version: 1}
+	reportFormat   = envelope.Format{Tag: "HR", Version: 1}
+)
+
+// keys are those of one role.
+type keys string
+
+// followed is what every node of the role has a copy of.
+func (k keys) followed() string { return "health/" + string(k) + "/" }
+func (k keys) verdicts() string { return k.followed() + "verdicts" }
+func (k keys) drains() string   { return k.followed() + "drain/" }
+func (k keys) doubts() string   { return k.followed() + "doubt/" }
+
+// reports are read by the judges alone.
+func (k keys) reports() string { return "health/reports/" + string(k) + "/" }
+
+// Standings say which of a role's nodes should have work. They never change.
+type Standings struct {
+	Verdicts health.Verdicts
+	Drained  map[string]bool
+
+	revision catalog.Revision            // of Verdicts
+	doubts   map[string]catalog.Revision // by the node in doubt
+}
+
+// Share returns how much of a healthy node's work a node should have, in percent.
+func (s *Standings) Share(name string) int {
+	if s.Drained[name] {
+		return 0
+	}
+	return s.Verdicts[name].Share()
+}
+
+// Describe says why a node has less than a full share. It is empty if it has one.
+func (s *Standings) Describe(name string) string {
+	switch verdict := s.Verdicts[name]; {
+	case s.Drained[name]:
+		return "drained by an operator"
+	case verdict.Share() == 0:
+		return "avoided for being slow (" + verdict.Reason() + ")"
+	case verdict.Share() < health.FullShare:
+		return fmt.Sprintf("returning, with %d%% of its share (%s)", verdict.Share(), verdict.Reason())
+	}
+	return ""
+}
+
+// decode finds everybody healthy if the verdicts are unreadable. The next ones replace them.
+func (k keys) decode(items []catalog.Item) *Standings {
+	s := &Standings{Drained: map[string]bool{}, doubts: map[string]catalog.Revision{}}
+	for _, item := range items {
+		if item.Key == k.verdicts() {
+			s.revision = item.Revision
+			if verdictsFormat.Unmarshal(item.Value, &s.Verdicts) != nil {
+				s.Verdicts = nil
+			}
+		}
+		if name, ok := strings.CutPrefix(item.Key, k.drains()); ok {
+			s.Drained[name] = true
+		}
+		if name, ok := strings.CutPrefix(item.Key, k.doubts()); ok {
+			s.doubts[name] = item.Revision
+		}
+	}
+	return s
+}
+
+// Read returns a role's standings, for a caller that has no Monitor of that role.
+func Read(ctx context.Context, from catalog.Reader, role string) (*Standings, error) {
+	k := keys(role)
+	view, err := from.Read(ctx, catalog.Latest, catalog.Prefix(k.followed()))
+	if err != nil {
+		return nil, fmt.Errorf("reading which %ss are avoided: %w", role, err)
+	}
+	return k.decode(view.Ranges[0]), nil
+}
+
+// ErrLevel refuses a drain that an older node would not obey.
+var ErrLevel = errors.New("draining a node needs format level 2; run `tarn upgrade` first")
+
+// SetDrained takes all work from a node, or lets it have work again. It lasts through restarts.
+func SetDrained(ctx context.Context, c *cluster.Cluster, role, name string, drained bool) error {
+	if c.Level() < level.Checkups {
+		return ErrLevel
+	}
+	key := keys(role).drains() + name
+	op := catalog.Delete(catalog.Key(key))
+	if drained {
+		op = catalog.Put(key, nil)
+	}
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{op}})
+	return err
+}
+
+// A reading is a health.Sample as a report holds it.
+type reading struct {
+	Signal string `json:"signal"`
+	// Subject is empty if the reading is of the reporter.
+	Subject string `json:"subject,omitempty"`
+	// Client is the client's host, for a reading of the way between that and the reporter.
+	Client  string `json:"client,omitempty"`
+	Micros  int64  `json:"us"`
+	Suspect bool   `json:"suspect,omitempty"`
+}
+
+// maxReadings bounds one report.
+const maxReadings = 64
+
+// decodeReport does not let a reporter speak for another observer.
+func decodeReport(reporter string, value []byte) (samples []health.Sample) {
+	var readings []reading
+	if reportFormat.Unmarshal(value, &readings) != nil {
+		return nil
+	}
+	for _, r := range readings[:min(len(readings), maxReadings)] {
+		sample := health.Sample{Signal: r.Signal, Subject: reporter, Delay: time.Duration(r.Micros) * time.Microsecond, Suspect: r.Suspect}
+		switch {
+		case r.Subject != "":
+			sample.Subject = r.Subject
+			sample.Observer = reporter
+		case r.Client != "":
+			sample.Observer = "client " + r.Client
+		}
+		samples = append(samples, sample)
+	}
+	return samples
+}

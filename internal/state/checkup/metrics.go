@@ -1,0 +1,62 @@
+package checkup
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tarnhq/tarn/internal/state/health"
+)
+
+type metrics struct {
+	doubts       *prometheus.CounterVec
+	examinations prometheus.Counter
+}
+
+func newMetrics(m *Monitor) *metrics {
+	with := promauto.With(m.cfg.Registerer)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_node_share_percent", Help: "How much of a healthy node's work this one may have: 0 if it is avoided or drained.",
+	}, func() float64 { return float64(m.Standings().Share(m.cfg.Self.Name)) })
+	if m.cfg.Registerer != nil {
+		m.cfg.Registerer.MustRegister(avoidedNodes{m})
+	}
+	return &metrics{
+		doubts: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "tarn_node_doubts_total", Help: "Times that this node found its work slower than usual, and asked to be compared with its peers.",
+		}, []string{"signal"}),
+		examinations: with.NewCounter(prometheus.CounterOpts{
+			Name: "tarn_node_examinations_total", Help: "Comparisons of all nodes that this one has taken part in.",
+		}),
+	}
+}
+
+var avoidedDesc = prometheus.NewDesc("tarn_node_avoided",
+	"1 for each running node that gets no work. The reason is drained, or the signal that it is slow on. Only a few healthy nodes report it.",
+	[]string{"node", "reason"}, nil)
+
+// avoidedNodes leaves the reporting to the judges, because a slow node may not be scraped.
+type avoidedNodes struct{ m *Monitor }
+
+func (a avoidedNodes) Describe(to chan<- *prometheus.Desc) { to <- avoidedDesc }
+
+func (a avoidedNodes) Collect(to chan<- prometheus.Metric) {
+	// So that the series exists in a healthy cluster.
+	to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 0, a.m.cfg.Self.Name, "none")
+
+	latest := a.m.news.Load()
+	if len(latest.Verdicts)+len(latest.Drained) == 0 || !a.m.isJudge(latest) {
+		return
+	}
+	for _, node := range a.m.cfg.Nodes() {
+		if latest.Share(node.Name) == 0 {
+			to <- prometheus.MustNewConstMetric(avoidedDesc, prometheus.GaugeValue, 1, node.Name, latest.reason(node))
+		}
+	}
+}
+
+func (s *Standings) reason(node health.Node) string {
+	if s.Drained[node.Name] {
+		return "drained"
+	}
+	return s.Verdicts[node.Name].Signal
+}

@@ -1,0 +1,351 @@
+// Package health decides which nodes are so much slower than their peers that
+// work should avoid them, and when they get it back.
+//
+// It does no I/O and reads no clock. Its verdicts are hints: a wrong one costs
+// time, never an answer.
+//
+//	          slow for Confirm           Hold is over          well for Clear
+//	Healthy ───────────────────► Avoided ───────────► Retesting ─────────────► Returning ──► Healthy
+//	                                ▲ ▲      still slow   │                        │   (share doubles
+//	                                │ └───────────────────┘                        │    each Step)
+//	                                └────────────── slow again: a longer Hold ─────┘
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A Policy says what is too slow, and how patient to be.
+type Policy struct {
+	// Signals that nodes measure for themselves come first. See Compare.
+	Signals []Signal
+
+	// Confirm is how long a node must be slow before it is avoided.
+	Confirm time.Duration
+	// Hold is how long it is avoided the first time. Each relapse multiplies that
+	// by four, up to MaxHold, which bounds the moves that a flapping node causes.
+	Hold, MaxHold time.Duration
+	// Clear is how long it must then be well. If nothing can be learnt about it, it
+	// returns after four times that. If it is still slow, it waits twice as long for
+	// the next retest, up to eight times Hold.
+	Clear time.Duration
+	// Step is how long it stays at each share on its way back.
+	Step time.Duration
+	// Forget is how long a node must be healthy, or away, for its past not to count.
+	Forget time.Duration
+}
+
+// NewPolicy returns the usual timing for some signals.
+func NewPolicy(signals ...Signal) Policy {
+	return Policy{
+		Signals: signals,
+		Confirm: time.Second,
+		Hold:    15 * time.Second,
+		MaxHold: 30 * time.Minute,
+		Clear:   4 * time.Second,
+		Step:    10 * time.Second,
+		Forget:  time.Hour,
+	}
+}
+
+const (
+	// FullShare is that of a healthy node, in percent.
+	FullShare  = 100
+	firstShare = 25
+
+	// For blamesLoad, a node is slow for slowTime after it was last found so, and for lostWorkTime after it was avoided.
+	slowTime     = 3 * time.Second
+	lostWorkTime = time.Minute
+
+	// catchUpTime is how long a node may be slow after it has taken over work.
+	catchUpTime = 20 * time.Second
+
+	holdGrowth = 4
+	// blindClears is how many times Policy.Clear a retest waits for evidence.
+	blindClears = 4
+	// maxFailures bounds how often failed retests double the wait for the next.
+	maxFailures = 3
+)
+
+// A Phase is where a node stands.
+type Phase string
+
+const (
+	Healthy   Phase = ""
+	Avoided   Phase = "avoided"
+	Retesting Phase = "retesting" // still avoided; the caller should gather samples of it
+	Returning Phase = "returning"
+)
+
+// A Verdict is what all nodes need to know about one. The zero Verdict is a healthy node's.
+type Verdict struct {
+	Phase Phase `json:"phase,omitempty"`
+	// Percent is the share of a returning node. Use Share.
+	Percent int `json:"percent,omitempty"`
+	// Strikes counts the times that work has been taken from it.
+	Strikes int `json:"strikes,omitempty"`
+	// Failures counts the retests that it has failed since, up to a few.
+	Failures int `json:"failures,omitempty"`
+
+	// These are from the finding that it was last avoided for.
+	Signal  string `json:"signal,omitempty"`
+	DelayMs int64  `json:"delay_ms,omitempty"`
+	PeersMs int64  `json:"peers_ms,omitempty"`
+}
+
+// Share returns how much of a healthy node's work this one should have, in percent.
+func (v Verdict) Share() int {
+	switch v.Phase {
+	case Avoided, Retesting:
+		return 0
+	case Returning:
+		return min(max(v.Percent, 1), FullShare)
+	}
+	return FullShare
+}
+
+// Reason says why the node was avoided.
+func (v Verdict) Reason() string {
+	return fmt.Sprintf("%s: %d ms, against %d ms for its peers", v.Signal, v.DelayMs, v.PeersMs)
+}
+
+// Verdicts are by node. A node that has none is healthy.
+type Verdicts map[string]Verdict
+
+// A State is what a judge remembers. The zero State finds everybody healthy.
+//
+// Only the Verdicts are worth storing. The times are by this judge's own clock, so
+// no two clocks are ever compared, and a new judge merely waits a little longer.
+type State struct {
+	Verdicts Verdicts
+	timers   map[string]timers
+}
+
+type timers struct {
+	entered   time.Time // its present verdict
+	slowSince time.Time // zero unless it was slow at the last look
+	wellSince time.Time // the same, for being compared and not slow
+	lastSlow  time.Time
+	lastBusy  time.Time
+	gotWork   time.Time // zero unless this judge has seen it go from idle to busy
+	seen      time.Time // when it was last among the nodes
+}
+
+// Adopt returns s with the verdicts that some judge has stored.
+func (s State) Adopt(stored Verdicts, now time.Time) State {
+	next := State{Verdicts: stored, timers: maps.Clone(s.timers)}
+	for name, t := range next.timers {
+		if stored[name] != s.Verdicts[name] {
+			t.entered = now
+			t.wellSince = time.Time{}
+			next.timers[name] = t
+		}
+	}
+	return next
+}
+
+// Pending returns s with what next has seen, but without its verdicts. It is for
+// a judge that does not know yet whether they have been stored.
+func (s State) Pending(next State) State {
+	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers)}
+	for name, t := range pending.timers {
+		t.entered = cmp.Or(s.timers[name].entered, t.entered)
+		pending.timers[name] = t
+	}
+	return pending
+}
+
+// MaxAvoided is how many of so many nodes may be avoided at once. The others then
+// have at most half as much work again, except that one of two may do it all.
+func MaxAvoided(nodes int) int {
+	if nodes < 2 {
+		return 0
+	}
+	return max(nodes/3, 1)
+}
+
+// Judge returns the state that follows s, which it leaves as it is. Nodes are those
+// that could be given work now, and samples are the latest that there are. Call it
+// several times in each Confirm while there are samples.
+func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) State {
+	// What an avoided node sees of others is not to be trusted.
+	samples = slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return s.Verdicts[sample.Observer].Share() == 0 })
+	slow, compared := p.Compare(nodes, samples)
+
+	next := State{Verdicts: Verdicts{}, timers: map[string]timers{}}
+	var accused []string
+	for _, node := range nodes {
+		finding, isSlow := slow[node.Name]
+		t := s.timers[node.Name].observe(now, isSlow, compared[node.Name])
+		if node.Busy {
+			t.noteWork(now, s.timers[node.Name])
+		}
+		confirmed := isSlow && now.Sub(t.slowSince) >= p.Confirm && !t.catchingUp(now)
+
+		before := s.Verdicts[node.Name]
+		if confirmed && before.Share() > 0 {
+			accused = append(accused, node.Name)
+		}
+		after := p.advance(before, t, now)
+		if confirmed && before.Phase == Retesting {
+			after = avoid(finding, before.Strikes) // no strike, since no work moves
+			after.Failures = min(before.Failures+1, maxFailures)
+		}
+		next.timers[node.Name] = t
+		next.set(node.Name, before, after, now)
+	}
+	if next.blamesLoad(nodes, now) {
+		accused = slices.DeleteFunc(accused, func(name string) bool { return next.timers[name].lastBusy.Equal(now) })
+	}
+	next.fitLimit(nodes, accused, slow, now)
+
+	// A node that is away keeps its verdict, or dropping out would be a pardon.
+	for name, verdict := range s.Verdicts {
+		if _, present := next.timers[name]; present {
+			continue
+		}
+		if seen := cmp.Or(s.timers[name].seen, now); now.Sub(seen) < p.Forget {
+			next.Verdicts[name] = verdict
+			next.timers[name] = timers{entered: s.timers[name].entered, seen: seen}
+		}
+	}
+	return next
+}
+
+// blamesLoad reports whether nearly every node that has work, or has lately lost it, is slow.
+// They are then slower than the idle ones because of that work, which would do the same to any other.
+func (s State) blamesLoad(nodes []Node, now time.Time) bool {
+	slow, well := 0, 0
+	for _, node := range nodes {
+		t := s.timers[node.Name]
+		lostWork := s.Verdicts[node.Name].Phase != Healthy && now.Sub(t.lastBusy) < lostWorkTime
+		switch {
+		case lostWork && !node.Busy, node.Busy && now.Sub(t.lastSlow) < slowTime:
+			slow++
+		case node.Busy:
+			well++
+		}
+	}
+	return slow >= 2 && slow > 2*well
+}
+
+func (t *timers) noteWork(now time.Time, before timers) {
+	t.lastBusy = now
+	if before.seen.After(before.lastBusy) {
+		t.gotWork = now
+	}
+}
+
+// catchingUp reports whether a node has become slow only since it took over another's work. That comes
+// with a backlog, which would follow it to the next node and grow.
+func (t timers) catchingUp(now time.Time) bool {
+	return now.Sub(t.gotWork) < catchUpTime && t.slowSince.After(t.gotWork)
+}
+
+func (t timers) observe(now time.Time, slow, compared bool) timers {
+	next := timers{entered: cmp.Or(t.entered, now), lastSlow: t.lastSlow, lastBusy: t.lastBusy, gotWork: t.gotWork, seen: now}
+	if slow {
+		next.lastSlow = now
+		next.slowSince = cmp.Or(t.slowSince, now)
+	} else if compared {
+		next.wellSince = cmp.Or(t.wellSince, now)
+	}
+	return next
+}
+
+// advance moves a node one phase on its way back, if that is due.
+func (p Policy) advance(v Verdict, t timers, now time.Time) Verdict {
+	age := now.Sub(t.entered)
+	switch v.Phase {
+	case Avoided:
+		if age >= p.hold(v) {
+			v.Phase = Retesting
+		}
+	case Retesting:
+		passed := !t.wellSince.IsZero() && min(age, now.Sub(t.wellSince)) >= p.Clear
+		overdue := age >= blindClears*p.Clear
+		switch {
+		case passed, overdue && t.lastSlow.Before(t.entered):
+			v.Phase = Returning
+			v.Percent = firstShare
+		case overdue: // it is slow now and then
+			v.Phase = Avoided
+			v.Failures = min(v.Failures+1, maxFailures)
+		}
+	case Returning:
+		if age >= p.Step && t.slowSince.IsZero() {
+			v.Percent = 2 * v.Share()
+		}
+		if v.Percent >= FullShare {
+			v = Verdict{Strikes: v.Strikes}
+		}
+	default:
+		if age >= p.Forget {
+			v = Verdict{}
+		}
+	}
+	return v
+}
+
+func (p Policy) hold(v Verdict) time.Duration {
+	if v.Failures > 0 {
+		return p.Hold << min(v.Failures, maxFailures)
+	}
+	hold := p.Hold
+	for strikes := v.Strikes; strikes > 1 && hold < p.MaxHold; strikes-- {
+		hold *= holdGrowth
+	}
+	return min(hold, p.MaxHold)
+}
+
+func avoid(f Finding, strikes int) Verdict {
+	return Verdict{Phase: Avoided, Strikes: strikes, Signal: f.Signal, DelayMs: f.Delay.Milliseconds(), PeersMs: f.Peers.Milliseconds()}
+}
+
+func (s State) set(name string, before, after Verdict, now time.Time) {
+	if after != (Verdict{}) {
+		s.Verdicts[name] = after
+	}
+	if after != before {
+		t := s.timers[name]
+		t.entered = now
+		s.timers[name] = t
+	}
+}
+
+// fitLimit avoids the slowest of the accused, as far as MaxAvoided allows. If too many
+// are avoided already, because others have gone, the least slow of them return.
+func (s State) fitLimit(nodes []Node, accused []string, slow map[string]Finding, now time.Time) {
+	var avoided []string
+	for _, node := range nodes {
+		if s.Verdicts[node.Name].Share() == 0 {
+			avoided = append(avoided, node.Name)
+		}
+	}
+	room := MaxAvoided(len(nodes)) - len(avoided)
+
+	slices.SortFunc(accused, func(a, b string) int { return cmp.Or(compareSeverity(slow[b], slow[a]), cmp.Compare(a, b)) })
+	for _, name := range accused[:min(max(room, 0), len(accused))] {
+		before := s.Verdicts[name]
+		s.set(name, before, avoid(slow[name], before.Strikes+1), now)
+	}
+
+	slices.SortFunc(avoided, func(a, b string) int {
+		return cmp.Or(cmp.Compare(s.Verdicts[a].DelayMs, s.Verdicts[b].DelayMs), cmp.Compare(a, b))
+	})
+	for _, name := range avoided[:max(-room, 0)] {
+		before := s.Verdicts[name]
+		after := before
+		after.Phase = Returning
+		after.Percent = firstShare
+		s.set(name, before, after, now)
+	}
+}
+
+func compareSeverity(a, b Finding) int {
+	return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(a.Delay, b.Delay))
+}

@@ -1,0 +1,68 @@
+package lane
+
+import (
+	"math"
+
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/record"
+)
+
+// MaxHole is the most offsets that one entry can give to a slot.
+const MaxHole = math.MaxInt32
+
+// IsHole reports whether e has offsets but no block.
+func (e *Entry) IsHole() bool { return e.Hole != hole.None }
+
+// Holes returns how many of a slot's offsets in e have no event.
+func (e *Entry) Holes(slot Slot) hole.Counts {
+	return hole.Count(e.Hole, int64(e.Runs[slot].End-e.Runs[slot].First))
+}
+
+// AsHole returns an entry with e's offsets and none of its events. Folding it in
+// the place of e takes a table past a block that is lost. It is for reading only:
+// the lane keeps e.
+func (e *Entry) AsHole(cause hole.Cause) *Entry {
+	emptied := &Entry{Lane: e.Lane, Position: e.Position, TimeMs: e.TimeMs, Hole: cause}
+	for slot, run := range e.Runs {
+		emptied.Runs[slot] = Run{First: run.First, End: run.End}
+		if run.End > run.First {
+			emptied.Runs[slot].MaxTimestamp = hole.NoRows
+		}
+	}
+	return emptied
+}
+
+// Skip returns the entry after Head that leaves a hole at the end of each slot, of
+// at most MaxHole. Like Sequence, it leaves s unchanged. The entry may be stored
+// only from level.Holes.
+func (s *State) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64) *Entry {
+	e := Entry{Lane: s.Lane, Position: s.Head + 1, TimeMs: max(s.TimeMs, nowMs)}
+	for slot, end := range s.Ends {
+		e.Runs[slot] = Run{First: end, End: end + lengths[slot]}
+	}
+	return e.AsHole(cause)
+}
+
+// Skip leaves a hole of any length at the end of each slot. It is allowed only
+// from level.Holes. Retention counts the hole's age from nowMs.
+func (r *Rebuild) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64) {
+	for lengths != [Slots]record.Offset{} {
+		var step [Slots]record.Offset
+		for slot := range lengths {
+			step[slot] = min(lengths[slot], MaxHole)
+			lengths[slot] -= step[slot]
+		}
+		state := State{Lane: r.Lane, Head: r.head(), Clock: Clock{TimeMs: r.TimeMs}, Ends: r.Ends}
+		e := state.Skip(step, cause, nowMs)
+		r.tail = append(r.tail, e)
+		r.Ends = e.ends()
+		r.TimeMs = e.TimeMs
+	}
+}
+
+func (e *Entry) ends() (ends [Slots]record.Offset) {
+	for slot, run := range e.Runs {
+		ends[slot] = run.End
+	}
+	return ends
+}

@@ -1,0 +1,179 @@
+package lane
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// RemakePrefix is followed by a lane whose checkpoint is damaged. A broker that
+// has that lane's producers in memory writes a new one at once. It is a hint.
+const RemakePrefix = "remake/"
+
+// RemakeKey returns the key that asks for a new checkpoint of the lane.
+func (id ID) RemakeKey() string { return fmt.Sprintf("%s%08x", RemakePrefix, uint32(id)) }
+
+// ParseRemakeKey reverses RemakeKey.
+func ParseRemakeKey(key string) (ID, bool) {
+	id, err := strconv.ParseUint(strings.TrimPrefix(key, RemakePrefix), 16, 32)
+	return ID(id), err == nil
+}
+
+// A Mend builds the successor of a checkpoint that names damaged objects.
+//
+// Invariant: the result has each producer's newest state, or none of it. A stale
+// state is worse than none, since it would take a retry for the next batch.
+type Mend struct {
+	lane    ID
+	base    *Checkpoint
+	entries []*Entry
+	next    Checkpoint
+
+	hot   []byte // replaces the base's, unless it is nil
+	fence *Entry // is appended, unless it is nil
+}
+
+// NewMend takes what Log.Read returned.
+func NewMend(id ID, c *Checkpoint, entries []*Entry) *Mend {
+	m := &Mend{lane: id, base: c, entries: entries, next: *c}
+	m.next.Spills = slices.Clone(c.Spills)
+	return m
+}
+
+// DeriveHot works out the checkpoint's producers from the entries in the catalog,
+// and reports whether that gave all of them.
+func (m *Mend) DeriveHot() bool {
+	known, err := m.replay(m.base.Position)
+	if err != nil {
+		return false
+	}
+	// The known producers are some of those that were stored, each in the very
+	// same state. So they take as many bytes only if they are all of them.
+	data := known.encodeHot()
+	if int64(len(data)) != m.base.Hot.Range.Length {
+		return false
+	}
+	m.hot = data
+	return true
+}
+
+// HoldHot gives up the checkpoint's producers, but for those that the entries in
+// the catalog tell all about, and holds the rest. No id from nextID on may have
+// been handed out when the entries were read.
+func (m *Mend) HoldHot(nextID record.ProducerID) error {
+	if len(m.entries) == 0 {
+		return fmt.Errorf("lane %d has a checkpoint but no entries", m.lane)
+	}
+	newest := m.entries[len(m.entries)-1]
+	known, err := m.replay(newest.Position)
+	if err != nil {
+		return err
+	}
+	// A broker may still have the old state, and write entries that make no sense
+	// without it. It cannot apply an entry that has no progress, so this one makes
+	// it load the lane again.
+	m.fence = &Entry{Lane: m.lane, Position: newest.Position + 1, TimeMs: newest.TimeMs}
+	for slot, end := range known.Ends {
+		m.fence.Runs[slot] = Run{First: end, End: end}
+	}
+	m.hot = known.encodeHot()
+	m.next.Position, m.next.Clock, m.next.Ends = m.fence.Position, known.Clock, known.Ends
+	m.next.Cold = nil // any of them may have returned since it was written
+	m.next.Hold = m.next.Hold.widened(nextID, newest.TimeMs, m.base.Hot.Object)
+	return nil
+}
+
+// HoldCold gives up one of the checkpoint's runs of idle producers, and holds
+// them. The older runs go too, since it may have had newer states of theirs.
+func (m *Mend) HoldCold(lost ColdRun) {
+	end := slices.Index(m.next.Cold, lost) + 1
+	for _, run := range m.next.Cold[:end] {
+		m.next.Hold = m.next.Hold.widened(run.MaxID+1, run.NewestMs, lost.Object)
+	}
+	m.next.Cold = m.next.Cold[end:]
+}
+
+// Hold returns the one that the mended lane will have.
+func (m *Mend) Hold() Hold { return m.next.Hold }
+
+// Release lets the held producers go on, as unknown ones.
+func (m *Mend) Release() { m.next.Hold = Hold{} }
+
+// DropSpill does without a spill that no table lacks.
+func (m *Mend) DropSpill(lost Spill) {
+	m.next.Spills = slices.DeleteFunc(m.next.Spills, func(s Spill) bool { return s == lost })
+}
+
+// Stage uploads what is new under a name from Cluster.NewName, and returns the
+// transaction that installs it. The caller adds the guard for that name.
+func (m *Mend) Stage(ctx context.Context, store objstore.Store, name string) (catalog.Txn, error) {
+	next := m.next
+	if m.hot != nil {
+		next.Hot = Extent{Folder + name, objstore.Range{Length: int64(len(m.hot))}}
+		if err := store.Put(ctx, next.Hot.Object, m.hot); err != nil {
+			return catalog.Txn{}, err
+		}
+	}
+
+	key := m.lane.checkpointKey()
+	txn := catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(key, m.base.revision)},
+		Then: []catalog.Op{catalog.Put(key, next.encode())},
+	}
+	if m.fence != nil {
+		txn.If = append(txn.If, catalog.Empty(m.lane.After(m.fence.Position-1)))
+		txn.Then = append(txn.Then, catalog.Put(m.lane.entryKey(m.fence.Position), m.fence.Encode()))
+	}
+	return txn, nil
+}
+
+// replay returns the lane's state at a position, with only those producers whose
+// whole state is in one of the entries: they are new, or have returned.
+func (m *Mend) replay(through Position) (*State, error) {
+	s := NewState(m.lane)
+	s.partial = true
+	if len(m.entries) == 0 || m.entries[0].Position > m.base.Position {
+		return nil, fmt.Errorf("lane %d lacks the entry of its checkpoint", m.lane)
+	}
+	first := m.entries[0]
+	s.Head = first.Position - 1
+	for slot, run := range first.Runs {
+		s.Ends[slot] = run.First
+	}
+	// The clock is known at the checkpoint, and is wound back to the first entry.
+	elapsed := Clock{TimeMs: first.TimeMs}
+	for _, e := range m.entries {
+		if e.Position <= m.base.Position {
+			elapsed = elapsed.at(e.TimeMs)
+		}
+	}
+	s.Clock = Clock{TimeMs: first.TimeMs, BusyMs: m.base.BusyMs - elapsed.BusyMs}
+
+	for _, e := range m.entries {
+		if e.Position > through {
+			break
+		}
+		if e.progress == nil && e.Filled() == 0 {
+			// An earlier repair or a restore left this one, and may have forgotten anybody.
+			s.Head, s.Clock = e.Position, s.at(e.TimeMs)
+			clear(s.hot)
+		} else if err := s.Apply(e); err != nil {
+			return nil, err
+		}
+	}
+	maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.last.BusyMs < m.base.ColdMs })
+	return s, nil
+}
+
+func (s *State) encodeHot() []byte {
+	data, _ := appendProducers(nil, s.hot, slices.Sorted(maps.Keys(s.hot)), math.MaxInt)
+	return data
+}

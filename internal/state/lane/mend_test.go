@@ -1,0 +1,123 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+)
+
+// mend installs a Mend of the lane as it is now, unless edit returns false.
+func (r *rig) mend(edit func(*Mend, *Checkpoint) bool) {
+	c, entries, err := r.Read(ctx, rigLane)
+	m := NewMend(rigLane, must(c, err), entries)
+	if edit(m, c) {
+		must(r.catalog.Commit(ctx, must(m.Stage(ctx, r.Store, r.name()))))
+	}
+}
+
+// sendOne is rig.send for a lane that may have been fenced, as a broker does it.
+func (r *rig) sendOne(s **State, b Batch) Outcome {
+	_, entries, err := r.Read(ctx, rigLane)
+	for _, e := range must(entries, err) {
+		if e.Position > (*s).Head && (*s).Apply(e) != nil {
+			*s = r.load()
+		}
+	}
+	return r.send(*s, b)
+}
+
+// Whatever part of the producers' state is lost, and whatever brokers still
+// remember, a batch gets Kafka's answer or is held. It is never stored twice, and
+// never taken for one that was stored.
+func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
+	var derived, held, answeredAfterLoss int
+	property := func(t *rapid.T) {
+		r, m := newRig(), &model{history: map[[2]int64][]modelBatch{}}
+		brokers := []*State{r.load(), r.load()}
+		broker := func(t *rapid.T) **State {
+			s := &brokers[rapid.IntRange(0, 1).Draw(t, "broker")]
+			r.sendOne(s, Batch{Producer: record.NoProducer, Count: 1, Slot: Slots - 1}) // to catch up
+			return s
+		}
+		lost := false
+		write := func(t *rapid.T) {
+			b := m.draw(t, rapid.SampledFrom([]Slot{0, 1}).Draw(t, "slot"))
+			got := r.sendOne(&brokers[rapid.IntRange(0, 1).Draw(t, "broker")], b)
+			if got.Err == ErrHeld && lost {
+				held++
+				return
+			}
+			if want := m.write(b); got != want {
+				t.Fatalf("got %v, want %v", got, want)
+			}
+			if lost && b.Producer != record.NoProducer {
+				answeredAfterLoss++
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"write": write, "write again": write, "and again": write,
+			"restart":    func(t *rapid.T) { *broker(t) = r.load() },
+			"checkpoint": func(t *rapid.T) { r.checkpoint(*broker(t)) },
+			"fold":       func(*rapid.T) { r.folded = FoldedTo(1<<Slots-1, r.load().Head) },
+			"idle":       func(t *rapid.T) { r.keepBusy(*broker(t), 2*IdleAfter+time.Minute) },
+			"lose hot": func(*rapid.T) {
+				r.mend(func(m *Mend, c *Checkpoint) bool {
+					switch {
+					case c.Hot.Object == "":
+						return false
+					case m.DeriveHot():
+						derived++
+					default:
+						must(0, m.HoldHot(1<<62))
+						lost = true
+					}
+					return true
+				})
+			},
+			"lose cold": func(t *rapid.T) {
+				r.mend(func(m *Mend, c *Checkpoint) bool {
+					if len(c.Cold) > 0 {
+						m.HoldCold(rapid.SampledFrom(c.Cold).Draw(t, "run"))
+						lost = true
+					}
+					return len(c.Cold) > 0
+				})
+			},
+		})
+	}
+	metAll := func() bool { return derived > 0 && held > 0 && answeredAfterLoss > 0 }
+	// The twenty histories of a short run can miss one of the three by chance.
+	const mostRounds = 5
+	for round := 0; round < mostRounds && !metAll(); round++ {
+		rapid.Check(t, property)
+	}
+	if !metAll() {
+		t.Errorf("%d checkpoints were derived, %d batches held and %d answered after a loss", derived, held, answeredAfterLoss)
+	}
+}
+
+func TestHoldSparesNewProducersAndEndsAfterADay(t *testing.T) {
+	r := newRig()
+	r.folded = FoldedTo(0, 0)
+	s := r.load()
+	r.send(s, Batch{Producer: 1, Count: 1})
+	r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1})
+	r.checkpoint(s)
+	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(2) == nil })
+
+	expect(t, r.sendOne(&s, Batch{Producer: 1, Count: 1}), -1, ErrHeld)
+	expect(t, r.sendOne(&s, Batch{Producer: 2, Count: 1}), 2, nil)
+	r.checkpoint(s)
+	s = r.load()
+	expect(t, r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}), -1, ErrHeld)
+
+	r.nowMs += ForgetAfter.Milliseconds() + 1
+	expect(t, r.send(s, Batch{Producer: 1, Sequence: 2, Count: 1}), -1, ErrUnknownProducer)
+	r.keepBusy(s, time.Second)
+	if c := r.checkpoint(s); c.Hold != (Hold{}) {
+		t.Errorf("the hold outlives its day: %+v", c.Hold)
+	}
+}

@@ -1,0 +1,53 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+func TestASmallRequestCannotNameMuchText(t *testing.T) {
+	r := New(newConfig())
+	words := strings.Repeat("w", 200<<10)
+
+	must(r.Register(ctx, "json", Draft{Type: shred.JSON, Text: `{"description":"` + words + `"}`}))
+	aliases := Draft{Type: shred.JSON, Text: "{}"}
+	for i := range maxReferences {
+		aliases.References = append(aliases.References, Reference{Name: fmt.Sprint(i), Subject: "json", Version: 1})
+	}
+	wantError[[]string](t, shred.ErrInvalid)(r.Check(ctx, "s", AllVersions, aliases))
+	aliases.References = aliases.References[:5]
+	must(r.Register(ctx, "s", aliases))
+
+	must(r.Register(ctx, "R", Draft{Text: `{"type":"record","name":"R","fields":[],"doc":"` + words + `"}`}))
+	users := Draft{Text: `"int"`}
+	for i := range 12 {
+		name := fmt.Sprint("U", i)
+		text := `{"type":"record","name":"` + name + `","fields":[{"name":"r","type":"R"}]}`
+		must(r.Register(ctx, name, Draft{Text: text, References: []Reference{{Name: "R", Subject: "R", Version: 1}}}))
+		users.References = append(users.References, Reference{Name: name, Subject: name, Version: 1})
+	}
+	wantError[[]string](t, shred.ErrInvalid)(r.Check(ctx, "u", AllVersions, users))
+}
+
+func TestComparingEndsWithItsRequestAndIsNotRepeatedInTheTurn(t *testing.T) {
+	r := New(newConfig())
+	old := must(r.Register(ctx, "s", record("a")))
+	s := must(r.Latest(ctx))
+	versions := s.Subject("s").Upto(Live)
+	c := must(s.resolve(record("b"), Live))
+
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	wantError[[]string](t, context.Canceled)(s.incompatibilities(ended, c, versions, FullTransitive))
+
+	before := must(s.incompatibilities(ctx, c, versions, FullTransitive))
+	old.Text = "this does not parse"
+	again := must(s.incompatibilities(ctx, must(s.resolveAgain(record("b"), c)), versions, FullTransitive))
+	if len(before) == 0 || len(again) != len(before) {
+		t.Errorf("first %q, then %q", before, again)
+	}
+}

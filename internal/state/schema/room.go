@@ -1,0 +1,213 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/limit"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// keyCost is charged for each schema and subject beside its bytes. Every node
+// looks at every key after each change, so small ones must not be free.
+const keyCost = 2 << 10
+
+// maxPurged is how many keys one transaction removes.
+const maxPurged = catalog.MaxOps - 8
+
+func cost(value []byte) int64 { return keyCost + int64(len(value)) }
+
+// Usage returns the bytes that schemas and subjects are charged.
+func (s *Set) Usage() limit.Tally { return s.usage }
+
+// charge makes e the caller's, and refuses it if there is no room for it.
+func (r *Registry) charge(ctx context.Context, s *Set, e edit) error {
+	if e.subject.empty() {
+		return nil
+	}
+	user, name := limit.ClientOf(ctx).User, e.subject.Name
+	old := s.subjects[name]
+	if r.cfg.Cluster.Level() >= level.Owners {
+		if old == nil {
+			e.subject.User = user
+		}
+		if e.schema != nil {
+			e.schema.User = user
+		}
+	}
+
+	more := cost(subjectFormat.Marshal(e.subject))
+	if old != nil {
+		more -= cost(subjectFormat.Marshal(old))
+	}
+	var requests []limit.Request
+	if old != nil && len(e.subject.Versions) > len(old.Versions) {
+		// In an open cluster nothing else holds a producer that registers a schema for each event.
+		requests = append(requests, limit.Request{Kind: limit.SubjectVersions, User: user, What: name, More: 1, All: int64(len(old.Versions))})
+	}
+	if e.schema != nil {
+		schemaCost := cost(e.schema.encode())
+		more += schemaCost
+		requests = append(requests, limit.Request{Kind: limit.SubjectBytes, User: user, What: name, More: schemaCost, All: s.subjectBytes(name)})
+	}
+	whole := s.usage.Request(limit.SchemaBytes, user, name, more)
+	whole.Modest = old != nil && len(e.subject.Versions) == len(old.Versions) // only a setting changes
+	for _, request := range append(requests, whole) {
+		if err := r.cfg.Limits.Admit(request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// subjectBytes is what a subject's schemas take.
+func (s *Set) subjectBytes(name string) (bytes int64) {
+	for _, v := range s.Subject(name).Versions {
+		bytes += keyCost + int64(len(s.byID[v.ID].Text))
+	}
+	return bytes
+}
+
+// A Selection says what Purge may remove. The zero Selection is every schema that no subject has.
+type Selection struct {
+	// User, if set, leaves alone what others have registered.
+	User string
+	// SubjectPrefix, if set, selects these subjects, and only their schemas.
+	SubjectPrefix string
+	// InTable are the schemas from which a table has columns. They stay.
+	InTable map[ID]bool
+}
+
+// A Purge is subjects and schemas to remove for good.
+type Purge struct {
+	Subjects []string
+	Schemas  []ID
+	Bytes    int64 // of the schemas' texts
+}
+
+// PlanPurge returns what is selected and not in use. It changes nothing.
+func (r *Registry) PlanPurge(ctx context.Context, sel Selection) (p Purge, _ error) {
+	s, err := r.Latest(ctx)
+	if err != nil {
+		return p, err
+	}
+	if err := errors.Join(s.Damage(), r.cfg.Topics.Sync(ctx)); err != nil {
+		return p, err
+	}
+	selects := func(user string) bool { return sel.User == "" || user == sel.User }
+	referenced := s.referencedSubjects()
+	rest := *s
+	rest.subjects = maps.Clone(s.subjects)
+	ofSubjects := map[ID]bool{}
+	for _, subject := range s.Subjects() {
+		named := sel.SubjectPrefix != "" && strings.HasPrefix(subject.Name, sel.SubjectPrefix)
+		if !named || !selects(subject.User) || referenced[subject.Name] {
+			continue
+		}
+		p.Subjects = append(p.Subjects, subject.Name)
+		delete(rest.subjects, subject.Name)
+		for _, id := range subject.schemas(r.cfg.Topics.Current()) {
+			ofSubjects[id] = true
+		}
+	}
+	inUse := rest.schemasInUse(r.cfg.Topics.Current())
+	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
+		selected := selects(s.byID[id].User) && (sel.SubjectPrefix == "" || ofSubjects[id])
+		if selected && !inUse[id] && !sel.InTable[id] {
+			p.Schemas = append(p.Schemas, id)
+			p.Bytes += int64(len(s.byID[id].Text))
+		}
+	}
+	return p, nil
+}
+
+// Purge carries out a plan, in several transactions. It passes over whatever has come
+// into use since. Ids are never given out again.
+//
+// A table may take up a schema just as it goes. That is harmless: a layout needs no registry.
+func (r *Registry) Purge(ctx context.Context, p Purge) error {
+	for names := range slices.Chunk(p.Subjects, maxPurged) {
+		err := r.remove(ctx, func(s *Set) (keys []string, _ error) {
+			referenced := s.referencedSubjects()
+			for _, name := range names {
+				if s.subjects[name] != nil && !referenced[name] {
+					keys = append(keys, subjectPrefix+name)
+				}
+			}
+			return keys, nil
+		})
+		if err != nil {
+			return fmt.Errorf("removing subjects: %w", err)
+		}
+	}
+	for ids := range slices.Chunk(p.Schemas, maxPurged) {
+		err := r.remove(ctx, func(s *Set) (keys []string, _ error) {
+			if err := r.cfg.Topics.Sync(ctx); err != nil {
+				return nil, err
+			}
+			inUse := s.schemasInUse(r.cfg.Topics.Current())
+			for _, id := range ids {
+				if s.byID[id] != nil && !inUse[id] {
+					keys = append(keys, idKey(id))
+				}
+			}
+			return keys, nil
+		})
+		if err != nil {
+			return fmt.Errorf("removing schemas: %w", err)
+		}
+	}
+	return nil
+}
+
+func (r *Registry) remove(ctx context.Context, plan func(*Set) ([]string, error)) error {
+	_, err := change(ctx, r, func(s *Set) (struct{}, edit, error) {
+		keys, err := plan(s)
+		return struct{}{}, edit{removed: keys}, err
+	})
+	return err
+}
+
+// referencedSubjects are those through which consumers follow a reference.
+func (s *Set) referencedSubjects() map[string]bool {
+	names := map[string]bool{}
+	for _, schema := range s.byID {
+		for _, r := range schema.References {
+			names[r.Subject] = true
+		}
+	}
+	return names
+}
+
+// schemasInUse are those that a subject has, or another schema refers to.
+func (s *Set) schemasInUse(topics *topic.Set) map[ID]bool {
+	ids := map[ID]bool{}
+	for _, subject := range s.subjects {
+		for _, id := range subject.schemas(topics) {
+			ids[id] = true
+		}
+	}
+	for _, schema := range s.byID {
+		for _, r := range schema.References {
+			ids[r.ID] = true
+		}
+	}
+	return ids
+}
+
+// schemas returns those of s's versions, and those that its topic's table is still owed.
+func (s *Subject) schemas(topics *topic.Set) (ids []ID) {
+	for _, v := range s.Versions {
+		ids = append(ids, v.ID)
+	}
+	if !topics.Gone(s.Topic) {
+		ids = append(ids, s.Retired...)
+	}
+	return ids
+}

@@ -1,0 +1,83 @@
+package topic
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/limit"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Each of these changes fails the writes that any node has under way: see Set.Guard.
+func TestOneUserMovesTheGuardOnlySoOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, log := catalog.NewMemory(), slog.New(slog.DiscardHandler)
+		member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
+		if err != nil {
+			t.Fatal(err)
+		}
+		r, err := Open(t.Context(), cat, member, log)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Limits = limit.New(limit.Config{Topics: 1000, Partitions: 1000, UserPercent: 25, Unshared: []string{"admin"}, Logger: log})
+		churn := func(user string) time.Duration {
+			ctx := limit.For(t.Context(), limit.Client{User: user})
+			began := time.Now()
+			for range 20 {
+				topic, err := r.Create(ctx, Spec{Name: "a", Partitions: 1})
+				if err != nil {
+					t.Fatal(err)
+				}
+				flip := func(c Config) error { c[AckAfterTranscript] = "true"; return nil }
+				if err := errors.Join(r.Configure(ctx, topic.ID, flip), r.Delete(ctx, topic.ID)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return time.Since(began)
+		}
+		user, super := churn("eve"), churn("admin")
+		if user < 1900*time.Millisecond || super < 39*guardGap || super > 41*guardGap {
+			t.Errorf("40 changes took a user %v, and a super user %v", user, super)
+		}
+	})
+}
+
+func TestAUserHasOnlySoManyTopicsAndPartitions(t *testing.T) {
+	cat, log := catalog.NewMemory(), slog.New(slog.DiscardHandler)
+	member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Open(t.Context(), cat, member, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Limits = limit.New(limit.Config{Topics: 8, Partitions: 400, UserPercent: 25, Logger: log})
+	eve := limit.For(t.Context(), limit.Client{User: "eve"})
+	create := func(name string, partitions int32) error {
+		_, err := r.Create(eve, Spec{Name: name, Partitions: partitions})
+		return err
+	}
+	id := func(name string) ID { return r.Current().ByName(name).ID }
+	expect := func(what string, err, want error) {
+		t.Helper()
+		if !errors.Is(err, want) {
+			t.Fatalf("%s: got %v, want %v", what, err, want)
+		}
+	}
+	expect("too many partitions", create("a", 101), limit.ErrExceeded)
+	expect("the first", create("a", 90), nil)
+	expect("the second", create("b", 1), nil)
+	expect("too many topics", create("c", 1), limit.ErrExceeded)
+	expect("growing too far", r.Grow(eve, id("b"), 11), limit.ErrExceeded)
+	expect("deleting", r.Delete(eve, id("a")), nil)
+	expect("in its place", create("c", 90), nil)
+	expect("deleting", r.Delete(eve, id("c")), nil)
+	expect("using up lanes", create("d", 90), limit.ErrExceeded)
+}

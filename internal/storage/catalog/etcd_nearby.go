@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const (
+	// nearbyPatience is how late the nearby member may be with a read or a watch.
+	nearbyPatience = 300 * time.Millisecond
+	// nearbyRest is how long it is then left alone.
+	nearbyRest = 30 * time.Second
+)
+
+var errNearbyLate = errors.New("catalog: the member in this zone is late")
+
+// nearby is the member in this node's zone. It has every key anyway, so reads and
+// watches that it serves send nothing between zones again. A read is as fresh as from
+// the leader: the member asks it how far to catch up, before it answers.
+//
+// It is only a saving. When it fails or is late, calls go where all the others do.
+type nearby struct {
+	member    *etcdMember  // nil if there is none
+	restsTill atomic.Int64 // since started
+	started   time.Time
+	// committed is a revision that this node's newest commit has seen.
+	committed atomic.Int64
+}
+
+// resting returns how much longer the member is left alone.
+func (n *nearby) resting() time.Duration {
+	return time.Duration(n.restsTill.Load()) - time.Since(n.started)
+}
+
+func (n *nearby) rest() { n.restsTill.Store(int64(time.Since(n.started) + nearbyRest)) }
+
+// differsFrom reports whether there is a nearby member that usual does not lead to.
+func (n *nearby) differsFrom(usual *route) bool { return n.member != nil && n.member != usual.member }
+
+// query makes one attempt, and returns nil if the usual member must be asked.
+func (n *nearby) query(ctx context.Context, usual *route, req *pb.TxnRequest) *pb.TxnResponse {
+	if !n.differsFrom(usual) || n.resting() > 0 {
+		return nil
+	}
+	attempt, cancel := context.WithTimeout(ctx, nearbyPatience)
+	defer cancel()
+	attempt, unbind := bind(attempt, usual.current)
+	defer unbind()
+	resp, err := n.member.kv().Txn(attempt, req)
+	if err != nil && ctx.Err() == nil && !permanent(err) {
+		n.rest()
+	}
+	return resp
+}
+
+// supervise returns when a watch has fallen behind this node's own commits, or its
+// member does not answer, or ctx ends. heard is the revision of the watch's last message,
+// and supervise sets it to zero to see whether another comes.
+func (n *nearby) supervise(ctx context.Context, stream pb.Watch_WatchClient, heard *atomic.Int64) error {
+	ask := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	for {
+		due := n.committed.Load()
+		heard.Store(0)
+		answered := func() bool { return heard.Load() >= max(due, 1) }
+		if err := Sleep(ctx, nearbyPatience); err != nil {
+			return err
+		}
+		// A quiet watch must be asked. etcd ignores that while the watch is catching up.
+		for asked := 0; !answered(); asked++ {
+			if asked == 2 {
+				return errNearbyLate
+			}
+			if err := stream.Send(ask); err != nil {
+				return err
+			}
+			if err := Sleep(ctx, nearbyPatience/2); err != nil {
+				return err
+			}
+		}
+	}
+}

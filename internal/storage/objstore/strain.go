@@ -1,0 +1,59 @@
+package objstore
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A call is troubled if an attempt failed, or it took troubledNominals times the nominal time.
+	troubledNominals = 2
+
+	// The store is strained if most of the calls in a strainPeriod are troubled,
+	// and that is at least minTroubled. The period outlasts a bad second.
+	strainPeriod = 3 * time.Second
+	minTroubled  = 4
+	// strainRest is long, since twins that have overloaded a store will do so again.
+	strainRest = 30 * time.Second
+
+	// A store that has answered nothing for silenceLimit gets no twins either.
+	silenceLimit = time.Second
+)
+
+// strain judges from foreground calls whether the store, or the way to it, has room for twins.
+type strain struct {
+	mu              sync.Mutex
+	periodBegan     time.Time
+	calls, troubled int
+	until           time.Time
+	owedSince       time.Time // of the first call since the last one ended; zero if there is none
+}
+
+// begin notes a call, and reports whether it may have a twin.
+func (s *strain) begin(now time.Time) (room bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owedSince.IsZero() {
+		s.owedSince = now
+	}
+	silent := now.Sub(s.owedSince) > silenceLimit
+	return !silent && !now.Before(s.until)
+}
+
+func (s *strain) end(now time.Time, troubled bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owedSince = time.Time{}
+	if now.Sub(s.periodBegan) >= strainPeriod {
+		if s.troubled >= minTroubled && 2*s.troubled > s.calls {
+			s.until = s.periodBegan.Add(strainPeriod + strainRest)
+		}
+		s.periodBegan = now
+		s.calls = 0
+		s.troubled = 0
+	}
+	s.calls++
+	if troubled {
+		s.troubled++
+	}
+}

@@ -1,0 +1,106 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// maxNewTopicWait bounds the wait of a topic that has not asked for one.
+const maxNewTopicWait = time.Second
+
+// A Transcript is the copy of the catalog in the bucket, from which a lost one is restored.
+type Transcript interface {
+	// AwaitEntry returns once it has a lane's entries up to a position, and their topics.
+	AwaitEntry(context.Context, lane.ID, lane.Position) error
+	// AwaitRevision returns once it has Reached a revision.
+	AwaitRevision(context.Context, catalog.Revision) error
+	Reached(catalog.Revision) bool
+}
+
+// delayedAcks are the batches of one commit that have their offsets, but are not
+// acknowledged until the Transcript has caught up. The lane goes on meanwhile, and
+// consumers can read the events.
+type delayedAcks struct {
+	// Topics with topic.AckAfterTranscript wait for the entries.
+	entrySlots lane.SlotSet
+	forEntry   []*Batch
+
+	// A topic that has just been created or changed waits only until that is recorded.
+	// A restore cannot skip the offsets of partitions that it does not know.
+	topicSlots    lane.SlotSet
+	topicRevision catalog.Revision
+	forTopic      []*Batch
+}
+
+// delayAcks finds the slots of a lane whose acknowledgements must wait.
+func (w *Writer) delayAcks(topics *topic.Set, id lane.ID) (d delayedAcks) {
+	if w.cfg.Transcript == nil {
+		return d
+	}
+	for _, tenant := range topics.Tenants(id) {
+		switch revision := topics.Revision(tenant.Topic); {
+		case tenant.Topic.Config.AcksAfterTranscript():
+			d.entrySlots |= tenant.Slots()
+		case !w.cfg.Transcript.Reached(revision):
+			d.topicSlots |= tenant.Slots()
+			d.topicRevision = max(d.topicRevision, revision)
+		}
+	}
+	return d
+}
+
+func (d *delayedAcks) covers(b *Batch) bool { return (d.entrySlots | d.topicSlots).Has(b.slot) }
+
+func (d *delayedAcks) add(b *Batch, offset record.Offset) {
+	b.Offset = offset
+	if d.entrySlots.Has(b.slot) {
+		d.forEntry = append(d.forEntry, b)
+	} else {
+		d.forTopic = append(d.forTopic, b)
+	}
+}
+
+// ackLater answers d's batches. head is the lane's position after their commit, so it
+// covers a duplicate's original too.
+func (w *Writer) ackLater(ctx context.Context, deadline time.Time, d delayedAcks, id lane.ID, head lane.Position) {
+	if batches := d.forEntry; len(batches) > 0 {
+		w.tasks.Go(func() { w.ackAfterEntry(ctx, deadline, batches, id, head) })
+	}
+	if batches, revision := d.forTopic, d.topicRevision; len(batches) > 0 {
+		w.tasks.Go(func() { w.ackAfterTopic(ctx, batches, revision) })
+	}
+}
+
+func (w *Writer) ackAfterEntry(ctx context.Context, deadline time.Time, batches []*Batch, id lane.ID, head lane.Position) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	began := time.Now()
+	err := w.cfg.Transcript.AwaitEntry(ctx, id, head)
+	w.metrics.transcriptSeconds.Observe(time.Since(began).Seconds())
+	if err != nil {
+		err = fmt.Errorf("%w: it is committed, but the transcript does not have it yet: %v", ErrUnknown, err)
+		w.metrics.refused.WithLabelValues("unknown").Add(float64(len(batches)))
+		w.warn("the transcript is behind, so a topic that waits for it gets no acknowledgements", "lane", id)
+	}
+	for _, b := range batches {
+		if err != nil {
+			b.Offset = -1
+		}
+		b.finish(b.Offset, err)
+	}
+}
+
+func (w *Writer) ackAfterTopic(ctx context.Context, batches []*Batch, revision catalog.Revision) {
+	ctx, cancel := context.WithTimeout(ctx, maxNewTopicWait)
+	defer cancel()
+	_ = w.cfg.Transcript.AwaitRevision(ctx, revision) // the events are saved either way
+	for _, b := range batches {
+		b.finish(b.Offset, nil)
+	}
+}

@@ -1,0 +1,130 @@
+package route
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+// staleFor is how long after a lane has left a client may still come here because
+// of its old metadata. Stock clients keep it for five or ten minutes.
+const staleFor = 20 * time.Minute
+
+// A Viewpoint is the routing as the clients of one zone see it. It is comparable.
+type Viewpoint struct {
+	router *Router
+	zone   string
+}
+
+// From returns the Viewpoint of a zone, which is empty for clients that name none.
+func (r *Router) From(zone string) Viewpoint { return Viewpoint{r, zone} }
+
+// Sync reads the routing now.
+func (v Viewpoint) Sync(ctx context.Context) error { return v.router.Sync(ctx) }
+
+// Left reports whether a lane that was lately routed to this broker is routed to another,
+// or has been at some moment since the one given. A client may then have sent to both.
+func (v Viewpoint) Left(id lane.ID, since time.Time) bool {
+	r := v.router
+	here := r.Current().InZone(v.zone).Lane(id).ID == r.cfg.Self.ID
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	past, known := r.past[id]
+	if here {
+		return past.returned.After(since)
+	}
+	return known && time.Since(past.had) < staleFor
+}
+
+// Departures returns when each lane that was lately routed to this broker left it.
+func (v Viewpoint) Departures() Departures {
+	t := v.router.Current()
+	if v.zone == v.router.cfg.Self.Zone || t.zones[v.zone] != nil {
+		return t.departures[v.zone]
+	}
+	return t.departures[anyZone] // as InZone does for a zone with no broker
+}
+
+// Overloaded reports whether this broker takes so many events that the planner would recruit spares.
+func (v Viewpoint) Overloaded() bool { return v.router.overloaded.Load() }
+
+// Departed returns when a lane last left the broker that made t, for the clients of any zone.
+// It is the zero time if the lane has not lately.
+func (t *Table) Departed(id lane.ID) (latest time.Time) {
+	for _, d := range t.departures {
+		if left := d.Of(id); left.After(latest) {
+			latest = left
+		}
+	}
+	return latest
+}
+
+// Departures says when lanes left a broker. It never changes, and the zero value has none.
+type Departures struct {
+	left   map[lane.ID]time.Time
+	latest time.Time
+}
+
+// AnySince reports whether a lane has left after a moment.
+func (d Departures) AnySince(moment time.Time) bool { return d.latest.After(moment) }
+
+// Of returns when a lane left, or the zero time if it is here or has not been lately.
+func (d Departures) Of(id lane.ID) time.Time { return d.left[id] }
+
+// after returns the Departures that follow d when a broker's lanes change from before to after.
+func (d Departures) after(before, after []lane.ID, now time.Time) Departures {
+	next := Departures{left: map[lane.ID]time.Time{}}
+	for id, left := range d.left {
+		if now.Sub(left) < staleFor {
+			next.left[id] = left
+		}
+	}
+	for _, id := range before {
+		next.left[id] = now
+	}
+	for _, id := range after {
+		delete(next.left, id)
+	}
+	for _, left := range next.left {
+		if left.After(next.latest) {
+			next.latest = left
+		}
+	}
+	return next
+}
+
+// A lanePast is what a Router remembers of a lane that it has had.
+type lanePast struct {
+	had      time.Time // when a table that routed it here was last replaced
+	returned time.Time // when it last came back from another broker
+}
+
+// remember notes what the change from one table to the next does to this
+// broker's lanes. The caller holds r.mu, and has not shared next yet.
+func (r *Router) remember(old, next *Table) {
+	// With no broker listed, a table gives every lane to this one. No client has seen that.
+	if old == nil || len(old.from.members) == 0 {
+		return
+	}
+	now, self := time.Now(), r.cfg.Self
+	maps.DeleteFunc(r.past, func(id lane.ID, _ lanePast) bool { return next.topics.Dead(id) })
+	next.departures = map[string]Departures{}
+	// The clients of no other zone are sent here.
+	for _, zone := range []string{anyZone, self.Zone} {
+		before, after := old.InZone(zone), next.InZone(zone)
+		had := slices.DeleteFunc(before.LanesOf(self.ID), next.topics.Dead)
+		has := after.LanesOf(self.ID)
+		next.departures[zone] = old.departures[zone].after(had, has, now)
+		for _, id := range has {
+			if past, known := r.past[id]; known && before.Lane(id).ID != self.ID {
+				r.past[id] = lanePast{had: past.had, returned: now}
+			}
+		}
+		for _, id := range had {
+			r.past[id] = lanePast{had: now, returned: r.past[id].returned}
+		}
+	}
+}

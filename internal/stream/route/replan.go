@@ -1,0 +1,105 @@
+package route
+
+import "slices"
+
+const (
+	// Spares are recruited when the writers have this many times their capacity. They are released
+	// when fewer would have no more than their capacity, so a steady load changes nothing.
+	recruitAbove = 1.25
+	// releaseBelow keeps a slow decline from moving lanes for the sake of one writer in fifty.
+	releaseBelow = 0.87
+	// With --writers auto, no lane moves for balance until a writer has this share of its capacity.
+	balanceAbove = 0.6
+	// idleShare is how much of the writers' capacity all the idle lanes weigh together.
+	idleShare = 0.1
+
+	// Topics are packed anew when they lie on this many times the writers that they need,
+	repackAbove = 1.4
+	// and there are at least this many events a second to gain by it.
+	repackEvents = 10_000
+)
+
+// An outlook is what the planner knows about one pool, beside the routing.
+type outlook struct {
+	traffic []int32 // each lane's events a second
+	// demand is the load that has lasted, and peak the highest of late. See gauge.
+	demand, peak int
+	// watched says that peak covers long enough for writers to be released.
+	watched bool
+	// settled says that the brokers have stayed the same for settleTime.
+	settled bool
+	// rested says that no lane has moved for restTime.
+	rested bool
+}
+
+// replan returns where lanes should go next, or s if they should stay. It is a pure function.
+// Only a lack of writers is urgent. All else waits for calm, so that lanes move seldom.
+func (s *spread) replan(o outlook) *spread {
+	if len(s.lanes) == 0 {
+		return s
+	}
+	next := s.clone()
+	overloaded := float64(o.demand) > recruitAbove*float64(s.capacity*len(s.writers))
+	switch {
+	case overloaded && s.writersFor(o.demand) > len(s.writers):
+		next.enlist(s.writersFor(o.demand))
+	case !o.settled || !o.rested:
+		return s
+	case s.capacity == 0:
+	case len(s.writers) < s.writersFor(0):
+		next.enlist(s.writersFor(0))
+	case o.watched && float64(s.writersFor(o.peak)) <= releaseBelow*float64(len(s.writers)):
+		next.weigh(o.traffic, s.idleWeight(s.writersFor(o.peak)))
+		next.release(s.writersFor(o.peak))
+	default:
+		next.disperse()
+	}
+
+	next.weigh(o.traffic, s.idleWeight(len(next.writers)))
+	resized := len(next.writers) != len(s.writers)
+	if resized || float64(slices.Max(next.loads)) > balanceAbove*float64(s.capacity) {
+		next.balance()
+	}
+	if resized || o.demand >= repackEvents {
+		next = next.packedIfWorthIt(s.owners, o.traffic)
+	}
+	if slices.Equal(next.owners, s.owners) {
+		return s
+	}
+	return next
+}
+
+// writersFor returns how many writers a load needs, in events a second.
+func (s *spread) writersFor(load int) int {
+	if s.capacity == 0 {
+		return len(s.candidates)
+	}
+	needed := max(s.fewestWriters(), (load+s.capacity-1)/s.capacity)
+	return min(needed, len(s.lanes), len(s.candidates))
+}
+
+// idleWeight is what the planner adds to each lane's traffic. Many idle lanes must not look like a writer's load.
+func (s *spread) idleWeight(writers int) int {
+	if s.capacity == 0 {
+		return idleWeight
+	}
+	return 1 + int(idleShare*float64(s.capacity*writers)/float64(len(s.owners)))
+}
+
+// packedIfWorthIt chooses between s, which moves few lanes from their former owners, and a
+// layout made afresh. Small moves scatter topics, so now and then a large one gathers them.
+func (s *spread) packedIfWorthIt(former []int, traffic []int32) *spread {
+	packed := s.clone()
+	packed.owners = slices.Clone(former)
+	packed.weigh(traffic, s.idleWeight(len(s.writers)))
+	packed.repack()
+	packed.balance()
+
+	scattered := s.fanOut(traffic) > repackAbove*packed.fanOut(traffic)
+	// As when the writers double: half the lanes move either way.
+	free := packed.movedFrom(former) <= s.movedFrom(former)*5/4
+	if scattered || free {
+		return packed
+	}
+	return s
+}

@@ -1,0 +1,128 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A commit reads little of a table's Iceberg metadata, and an idle table has no
+// commits. So a Committer also audits its tables in turn, to find damage before
+// a query does.
+const (
+	// auditEvery is the least time from one round of audits to the next.
+	auditEvery = 20 * time.Second
+	// auditBytesPerSecond bounds what the audits read. A request counts as
+	// auditRequestBytes at least, so there are at most eight a second.
+	auditBytesPerSecond = 2 << 20
+	auditRequestBytes   = 256 << 10
+)
+
+// A finding is damage that an audit found in a table's Iceberg metadata.
+type finding struct {
+	id  topic.ID
+	err error
+}
+
+// RebuildIceberg uploads new Iceberg metadata that has exactly the files of root's
+// index: see snapshot.Writer.Rebuild. The caller puts the result into a root,
+// and guards that commit with the result's Generation.
+func RebuildIceberg(ctx context.Context, w *snapshot.Writer, r *index.Reader, root *index.Root, layout tablefile.Layout) (snapshot.State, error) {
+	var files []iceberg.DataFile
+	for n, err := range r.Files(ctx, root) {
+		if err != nil {
+			return snapshot.State{}, fmt.Errorf("reading the file index: %w", err)
+		}
+		if n.HasObject() {
+			files = append(files, iceberg.DataFile{Object: n.Object, Hour: iceberg.HourOf(n.MinCommit), Size: n.Size, Rows: n.Rows()})
+		}
+	}
+	ranges, err := r.Ranges(ctx, root)
+	if err != nil {
+		return snapshot.State{}, fmt.Errorf("reading the file index: %w", err)
+	}
+	schema := w.Schema(ctx, root.Iceberg, layout)
+	if schema.Backfill, err = r.Backfill(ctx, root, layout); err != nil {
+		return snapshot.State{}, fmt.Errorf("reading the file index: %w", err)
+	}
+	return w.Rebuild(ctx, root.Iceberg, schema, files, ranges)
+}
+
+// rebuild replaces a table's Iceberg metadata, in a commit that changes nothing
+// else. It is right for any root, damaged or not, so a finding that is out of
+// date, or a commit whose reply was lost, costs only a second rebuild.
+func (tb *table) rebuild(ctx context.Context, set *topic.Set, t *topic.Topic, base *index.Table, damage error) error {
+	state, err := RebuildIceberg(ctx, tb.writer, tb.Index, base.Root, base.Layout)
+	if err != nil {
+		return fmt.Errorf("rebuilding Iceberg metadata after %q: %w", damage, err)
+	}
+	next := *base.Root
+	next.Iceberg = state
+	next.Commits++
+	txn := base.Root.Swap(tb.id, &next, nil)
+	txn.If = append(txn.If, set.Unchanged(t))
+	if _, err := tb.Cluster.Commit(ctx, state.Generation(), txn); err != nil {
+		return fmt.Errorf("committing rebuilt Iceberg metadata: %w", err)
+	}
+	tb.damage.Store(nil)
+	tb.commits = next.Commits
+	tb.postpone(Spacing)
+	tb.rebuilds.Inc()
+	tb.Logger.Error("rebuilt a table's damaged Iceberg metadata; no event is lost, but its older snapshots are", "topic", t.Name, "error", damage)
+	return nil
+}
+
+// audit checks the Iceberg metadata of the Committer's tables, round after
+// round, until ctx ends.
+func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
+	reader := snapshot.NewReader(c.Store, c.Bucket)
+	limiter := rate.NewLimiter(auditBytesPerSecond, auditBytesPerSecond)
+	pace := func(bytes int64) error {
+		for left := max(bytes, auditRequestBytes); left > 0; left -= auditBytesPerSecond {
+			if err := limiter.WaitN(ctx, int(min(left, auditBytesPerSecond))); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	check := func(id topic.ID) error {
+		// For metadata.json and the list.
+		if err := pace(2 * auditRequestBytes); err != nil {
+			return err
+		}
+		roots, _, err := index.ReadRoots(ctx, c.Catalog, catalog.Latest, id)
+		if err != nil {
+			return err
+		}
+		return reader.Check(ctx, roots[0].Iceberg, pace)
+	}
+
+	for catalog.Sleep(ctx, auditEvery) == nil {
+		for _, t := range c.Topics.Current().All() {
+			if !c.Owns(t) {
+				continue
+			}
+			// Any other error is an outage, which commits report. The second check
+			// reads the root anew: what an old root named may rightly be gone.
+			if !errors.Is(check(t.ID), snapshot.ErrDamaged) {
+				continue
+			}
+			if err := check(t.ID); errors.Is(err, snapshot.ErrDamaged) {
+				select {
+				case findings <- finding{t.ID, err}:
+				case <-ctx.Done():
+				}
+			}
+		}
+	}
+}

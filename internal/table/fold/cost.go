@@ -1,0 +1,103 @@
+package fold
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+)
+
+// ErrCostly means that a Job's events took more work than its MaxExcess allows.
+var ErrCostly = errors.New("its events have far more column entries than bytes")
+
+// usualEntriesPerByte is the most that counts as in proportion. Ordinary events
+// have a tenth of an entry for each byte.
+const usualEntriesPerByte = 4
+
+// A file with more than swollenExcess takes far more memory than its batch has
+// reserved. Only maxSwollen of an Encoder's files may, or a costly table in many
+// bands would take that much in each.
+const (
+	swollenExcess = 1 << 20
+	maxSwollen    = 2
+)
+
+// A swelling says what becomes of a Job's file if maxSwollen others are swollen.
+type swelling int
+
+const (
+	swellInTurn swelling = iota // it waits
+	swellOrFail                 // its Job is costly, since others wait for it
+	swellFreely                 // the memory for it is reserved
+)
+
+// A cost sums up the work on one Job. It is counted, not timed, so a busy machine
+// makes no table look costly.
+type cost struct {
+	work    atomic.Int64 // bytes and entries
+	excess  atomic.Int64 // entries beyond usualEntriesPerByte
+	crowded atomic.Bool  // a file could not swell
+}
+
+// A meter charges the work on one file to its Job, and tells when to stop.
+type meter struct {
+	ctx     context.Context
+	job     *Job
+	charged tablefile.Work
+
+	excess  int64
+	swollen *semaphore.Weighted
+	holds   bool // one of swollen
+}
+
+// due reports whether enough has been done since the last charge.
+func (m *meter) due(done tablefile.Work) bool {
+	return done.Bytes+done.Entries >= m.charged.Bytes+m.charged.Entries+tablefile.PauseWork
+}
+
+// charge takes all that the file has cost so far. After an error the file must be given up.
+func (m *meter) charge(done tablefile.Work) error {
+	bytes, entries := done.Bytes-m.charged.Bytes, done.Entries-m.charged.Entries
+	m.charged = done
+	m.job.cost.work.Add(bytes + entries)
+	excess := max(0, entries-usualEntriesPerByte*bytes)
+	m.job.cost.excess.Add(excess)
+	m.excess += excess
+	if m.excess > swollenExcess && !m.holds {
+		m.swell()
+	}
+	if m.job.costly() {
+		return ErrCostly
+	}
+	return m.ctx.Err()
+}
+
+func (m *meter) swell() {
+	switch m.job.swelling {
+	case swellInTurn:
+		m.holds = m.swollen.Acquire(m.ctx, 1) == nil
+	case swellOrFail:
+		m.holds = m.swollen.TryAcquire(1)
+		if !m.holds {
+			m.job.cost.crowded.Store(true)
+		}
+	}
+}
+
+// close is called when the file is finished or given up.
+func (m *meter) close() {
+	if m.holds {
+		m.swollen.Release(1)
+		m.holds = false
+	}
+}
+
+func (j *Job) costly() bool {
+	exceeded := j.MaxExcess > 0 && j.cost.excess.Load() > j.MaxExcess
+	return exceeded || j.cost.crowded.Load()
+}
+
+func (j *Job) large() bool { return j.maxWork > 0 && j.cost.work.Load() > j.maxWork }

@@ -1,0 +1,71 @@
+package fold
+
+import (
+	"context"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A table with a long table.lag.ms is folded early once its tail has so many entries in
+// all bands, or bytes in one. A union read must fold all of that tail while an engine waits.
+const (
+	maxTailEntries = 200_000
+	maxTailBytes   = 2 * maxBatchBytes
+)
+
+// growthTimeout bounds how long the band's other tables wait for noticeGrowth.
+const growthTimeout = time.Second
+
+// noticeGrowth makes due the tables whose tail has outgrown what their pace expected.
+// It looks once in a defaultLag, and only at tables with a longer one.
+//
+// It is a hint. If it cannot tell, the tables' next rounds meet the error and report it.
+func (b *band) noticeGrowth(ctx context.Context) {
+	now := b.clock()
+	if now < b.measuredAt+defaultLag {
+		return
+	}
+	b.measuredAt = now
+
+	var queries []lane.Query
+	var owners []*topic.Topic
+	set := b.Topics.Current()
+	for i := range lane.ID(index.BandLanes) {
+		for _, tenant := range set.Tenants(b.id.FirstLane() + i) {
+			t := tenant.Topic
+			if _, paced := b.paces[t.ID]; paced && t.Config.TableLag() > defaultLag {
+				seen := b.marks[place{t.ID, tenant.Lane}].clear
+				queries = append(queries, lane.Query{Lane: tenant.Lane, Folded: lane.FoldedTo(tenant.Slots(), seen)})
+				owners = append(owners, t)
+			}
+		}
+	}
+	if len(queries) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, growthTimeout)
+	defer cancel()
+	backlogs, err := lane.Log{Catalog: b.Catalog, Store: b.Store}.Backlogs(ctx, catalog.Latest, queries...)
+	if err != nil {
+		return
+	}
+
+	tails := map[*topic.Topic]struct{ lanes, entries, bytes int64 }{}
+	for i, backlog := range backlogs {
+		tail := tails[owners[i]]
+		tail.lanes++
+		tail.entries += backlog.Entries()
+		tail.bytes += backlog.Bytes()
+		tails[owners[i]] = tail
+	}
+	for t, tail := range tails {
+		entriesInAllBands := tail.entries * int64(len(t.Shares())) / tail.lanes
+		if tail.bytes > maxTailBytes || entriesInAllBands > maxTailEntries {
+			delete(b.paces, t.ID)
+		}
+	}
+}

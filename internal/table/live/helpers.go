@@ -1,0 +1,205 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// partsPerHelper is how many of one load's parts a broker has at once, on average.
+	partsPerHelper = 4
+	// maxRunningParts bounds one load's connections to other brokers.
+	maxRunningParts = 512
+	// maxTries is how many brokers may get one part. The last is this one.
+	maxTries = 3
+
+	// A part goes to the broker with the least load: the parts that it has from this
+	// one, plus these. So writers get parts only when the spares have plenty.
+	otherZoneLoad = 2
+	writerLoad    = 8
+	restingLoad   = 32
+	// restTime is how long a broker that failed, or was too slow, comes last.
+	restTime = 5 * time.Second
+
+	// A part also goes to a second broker if it takes longer than these add up to.
+	basePatience     = time.Second
+	patiencePerMiB   = 60 * time.Millisecond
+	patiencePerEntry = 500 * time.Microsecond
+)
+
+// A Helper is a broker that can fold parts of union reads.
+type Helper struct {
+	// Address is for Config.Call. It is empty for this broker.
+	Address string
+	// Writes is set if it takes producers' events, which come first.
+	Writes    bool
+	OtherZone bool
+}
+
+// A roster remembers how other brokers have been doing. It is only a hint.
+type roster struct {
+	seed maphash.Seed
+
+	mu      sync.Mutex
+	running map[string]int       // parts, by address
+	resting map[string]time.Time // until when
+}
+
+// take picks the best of helpers for a part, leaving out those that have had it.
+// It returns false if none is left. Otherwise the caller must call release.
+func (r *roster) take(helpers []Helper, p *part, tried []string) (best string, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(r.resting, func(_ string, until time.Time) bool { return now.After(until) })
+	var leastLoad int
+	var bestRank uint64
+	for _, h := range helpers {
+		load := r.load(h)
+		if slices.Contains(tried, h.Address) || ok && load > leastLoad {
+			continue
+		}
+		// Among equals a table keeps to one broker, which has a writer for its layout.
+		rank := maphash.Comparable(r.seed, [2]any{p.Topic, h.Address})
+		if !ok || load < leastLoad || rank > bestRank {
+			best, leastLoad, bestRank, ok = h.Address, load, rank, true
+		}
+	}
+	if ok {
+		r.running[best]++
+	}
+	return best, ok
+}
+
+func (r *roster) load(h Helper) int {
+	load := r.running[h.Address]
+	if h.OtherZone {
+		load += otherZoneLoad
+	}
+	if h.Writes {
+		load += writerLoad
+	}
+	if _, rests := r.resting[h.Address]; rests {
+		load += restingLoad
+	}
+	return load
+}
+
+func (r *roster) release(address string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.running[address]--
+	if r.running[address] == 0 {
+		delete(r.running, address)
+	}
+}
+
+func (r *roster) rest(address string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.resting[address] = time.Now().Add(restTime)
+}
+
+// helpers always includes this broker. One that the routing lacks is the last resort.
+func (l *Loader) helpers() []Helper {
+	var helpers []Helper
+	if l.cfg.Helpers != nil {
+		helpers = l.cfg.Helpers()
+	}
+	if !slices.ContainsFunc(helpers, func(h Helper) bool { return h.Address == "" }) {
+		helpers = append(slices.Clip(helpers), Helper{Writes: true, OtherZone: true})
+	}
+	return helpers
+}
+
+func (p *part) patience() time.Duration {
+	return basePatience + time.Duration(min(p.bytes, maxPartBytes)>>20)*patiencePerMiB + time.Duration(p.entries)*patiencePerEntry
+}
+
+// delegate has a part folded by some broker. If that fails or is slow it asks the
+// next, and takes the first result. Only this broker's own error is returned: another's
+// may mean no more than that it is dead, cut off or of another release.
+func (l *Loader) delegate(ctx context.Context, p *part) (*result, error) {
+	type outcome struct {
+		address string
+		*result
+		err error
+	}
+	outcomes := make(chan outcome, maxTries)
+	ctx, cancel := context.WithCancel(ctx)
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	defer cancel()
+
+	var tried []string
+	overdue := time.NewTimer(p.patience())
+	defer overdue.Stop()
+	tryNext := func() {
+		helpers := l.helpers()
+		if len(tried) == maxTries-1 && !slices.Contains(tried, "") {
+			helpers = []Helper{{}}
+		}
+		if len(tried) == maxTries {
+			return
+		}
+		address, ok := l.roster.take(helpers, p, tried)
+		if !ok {
+			return
+		}
+		tried = append(tried, address)
+		overdue.Reset(p.patience())
+		tries.Go(func() {
+			defer l.roster.release(address)
+			r, err := l.ask(ctx, address, p)
+			outcomes <- outcome{address, r, err}
+		})
+	}
+
+	for tryNext(); ; {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-overdue.C:
+			l.parts.WithLabelValues("overdue").Inc()
+			tryNext()
+		case o := <-outcomes:
+			switch {
+			case o.err == nil:
+				for _, slower := range tried[:slices.Index(tried, o.address)] {
+					l.roster.rest(slower)
+				}
+				return o.result, nil
+			case o.address == "" || ctx.Err() != nil:
+				return nil, o.err
+			}
+			l.parts.WithLabelValues("failed").Inc()
+			l.failureLog.Do(func() {
+				l.cfg.Logger.Info("another broker could not fold its part of a union read; asking the next", "broker", o.address, "error", o.err)
+			})
+			l.roster.rest(o.address)
+			tryNext()
+		}
+	}
+}
+
+func (l *Loader) ask(ctx context.Context, address string, p *part) (*result, error) {
+	if address == "" {
+		l.parts.WithLabelValues("kept").Inc()
+		return l.foldPart(ctx, p)
+	}
+	l.parts.WithLabelValues("sent").Inc()
+	reply, err := l.cfg.Call(ctx, address, partFormat.Marshal(p))
+	if err != nil {
+		return nil, err
+	}
+	r, err := decodeResult(p.Topic, reply)
+	if err != nil {
+		return nil, fmt.Errorf("its reply: %w", err)
+	}
+	return r, nil
+}

@@ -1,0 +1,216 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/table/fold"
+)
+
+// maxWrites bounds how often one file is written because it brought new columns.
+const maxWrites = 3
+
+// errNotNow means that a rewrite must wait for a later pass. It is no failure.
+var errNotNow = errors.New("the compactor has no time for rewriting")
+
+// A rewrite renders one file's rows and writes them again: shredded under the
+// newest layout, and without those below starts.
+//
+// Like a merge it is only proposed, and commits only if its input is still the
+// table's. So it may be repeated, abandoned or delayed at any point.
+type rewrite struct {
+	*Merger
+	topic  *topic.Topic
+	band   index.Band
+	grower *fold.Grower
+	file   *index.Node
+	starts index.Offsets // nil for a backfill
+
+	yield func(context.Context) error
+	in    *inputs // of the last writing, with its output
+	spent int64   // bytes of events that were read, or their column entries if those are more
+}
+
+// rewriteAll does a plan's rewrites one after another, for one pass at most.
+func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, grower *fold.Grower, p plan) error {
+	deadline := time.Now().Add(m.passEvery())
+	run := func(file *index.Node, starts index.Offsets, b *budget) error {
+		if time.Now().After(deadline) {
+			return errNotNow
+		}
+		r := rewrite{Merger: m, topic: t, band: c.band, grower: grower, file: file, starts: starts}
+		return r.run(ctx, b)
+	}
+
+	var failures []error
+	for _, file := range p.trims {
+		// A later file cannot commit before this one has.
+		if err := run(file, c.trim.starts, m.trimming); err != nil {
+			failures = append(failures, err)
+			break
+		}
+		c.settled = min(c.settled, file.From) // it may now be small enough to merge
+	}
+	for _, file := range p.backfills {
+		err := run(file, nil, m.backfilling)
+		if errors.Is(err, errNotNow) {
+			break
+		}
+		// A file that fails waits for the next round, and holds up no other.
+		c.backfill.next = file.To
+		if err != nil {
+			failures = append(failures, err)
+			c.backfill.failed = true
+			c.failed = c.failed || c.backfill.failedBefore // so it is no first failure
+		}
+	}
+	return errors.Join(slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, errNotNow) })...)
+}
+
+func (r *rewrite) run(ctx context.Context, b *budget) error {
+	trimming := r.starts != nil
+	if !trimming && r.Busy() {
+		return errNotNow
+	}
+	done, ok := b.admit(r.file.Size)
+	if !ok {
+		return errNotNow
+	}
+	defer func() { done(r.spent) }()
+	if trimming && r.file.AllBelow(r.starts) {
+		return r.propose(ctx, index.Trimmed, nil, tablefile.Info{})
+	}
+
+	// Trimming has a deadline, so it gives way as a merge does. Backfill has none.
+	r.yield = r.yieldOrGiveUp
+	if trimming {
+		yielding := &yielder{merger: r.Merger}
+		defer yielding.done()
+		r.yield = yielding.yield
+	}
+	size := r.file.Size
+	release, err := r.reserve(ctx, weight(r.file)+size/8+workingBytes(size), r.yield)
+	if err != nil {
+		return err
+	}
+	defer release()
+
+	rewriter, err := r.write(ctx)
+	if err != nil {
+		return fmt.Errorf("rewriting %s: %w", r.file.Object, err)
+	}
+	_, info, err := rewriter.Finish()
+	data := r.in.out
+	switch {
+	case err != nil:
+		r.checker.Report(err)
+		return fmt.Errorf("rewriting %s: %w", r.file.Object, err)
+	case trimming:
+		return r.propose(ctx, index.Trimmed, data, info)
+	// A file of format level 1 is worth replacing for its small row groups alone.
+	case rewriter.Gained() > 0, len(info.Splits) < r.in.footers[0].RowGroups():
+		return r.propose(ctx, index.Refilled, data, info)
+	}
+	return r.propose(ctx, index.Examined, nil, tablefile.Info{Layout: info.Layout, Rows: info.Rows, Stats: info.Stats})
+}
+
+// write puts the file's rows into a Rewriter. If they have members that should be
+// columns, it adds those to the table and begins again.
+func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
+	for try := 1; ; try++ {
+		layout := r.grower.Layout()
+		var survey *shred.Survey
+		if try < maxWrites {
+			survey = r.grower.NewSurvey()
+		}
+		rewriter, err := r.copy(ctx, layout, survey)
+		if err != nil || survey == nil || survey.Empty() {
+			return rewriter, err
+		}
+		grown, err := r.grower.Grow(ctx, survey)
+		if err != nil || grown.Version == layout.Version {
+			return rewriter, err
+		}
+	}
+}
+
+func (r *rewrite) copy(ctx context.Context, layout tablefile.Layout, survey *shred.Survey) (*tablefile.Rewriter, error) {
+	r.in = nil // its memory is needed again
+	in, err := r.open(ctx, []*index.Node{r.file})
+	if err != nil {
+		return nil, err
+	}
+	r.in = in
+	typing := r.file.Typing
+	rewriter, err := tablefile.NewRewriter(layout, tablefile.RewriteOptions{
+		Options: r.optionsOf(r.topic), Out: in,
+		Start: r.starts.At, Survey: survey, Hidden: typing.Oldest == 0 && typing.Done < r.file.Rows(),
+		Pause: ctx.Err,
+	})
+	if err != nil {
+		return nil, err
+	}
+	footer := in.footers[0]
+	var reads []tablefile.Read
+	for i := range footer.Groups {
+		if g := &footer.Groups[i]; rewriter.Needs(g) {
+			reads = append(reads, tablefile.Read{Group: g})
+		}
+	}
+	if err := in.fetch(ctx, reads, r.file.Size/8+footersBytes(r.file)); err != nil {
+		return nil, err
+	}
+	// Rows that are mostly nulls are paid for by their entries.
+	began := r.spent
+	defer func() { r.spent = max(r.spent, began+rewriter.Work().Entries) }()
+
+	for i := range footer.Groups {
+		g := &footer.Groups[i]
+		var data []byte
+		if rewriter.Needs(g) {
+			if err := r.yield(ctx); err != nil {
+				return nil, err
+			}
+			data = in.next(tablefile.Read{Group: g})
+			for _, run := range g.Runs {
+				r.spent += run.Bytes
+			}
+		}
+		if err := rewriter.Add(footer, i, data); err != nil {
+			return nil, err
+		}
+	}
+	return rewriter, nil
+}
+
+// yieldOrGiveUp stands still while folding needs the node. If that lasts, it gives
+// up, so that folding gets the memory too.
+func (r *rewrite) yieldOrGiveUp(ctx context.Context) error {
+	for waited := time.Duration(0); r.Busy(); waited += yieldStep {
+		if waited >= maxYield {
+			return errNotNow
+		}
+		if err := catalog.Sleep(ctx, yieldStep); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *rewrite) propose(ctx context.Context, kind index.Rewrite, data []byte, info tablefile.Info) error {
+	p := &index.Proposal{Band: r.band, Info: info, Replaces: []string{r.file.Object}, From: r.file.From, Rewrite: kind}
+	if err := r.offer(ctx, r.topic, p, data); err != nil {
+		return err
+	}
+	r.rewrites.WithLabelValues(string(kind)).Inc()
+	r.rewrittenBytes.WithLabelValues(string(kind)).Add(float64(r.spent))
+	return nil
+}

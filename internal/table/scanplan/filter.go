@@ -1,0 +1,179 @@
+package scanplan
+
+// Everything here errs on one side: what is not understood may match. The engine
+// applies the whole filter again, so a needless file costs only time.
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// An Expression is a filter as Iceberg's REST protocol writes it, decoded as any JSON is.
+// The nil one passes every row.
+type Expression struct{ tree any }
+
+// UnmarshalJSON keeps the digits of numbers, which a float64 would round.
+func (e *Expression) UnmarshalJSON(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	return decoder.Decode(&e.tree)
+}
+
+// A test reports whether a row of a file with these statistics may pass.
+type test func([]column.Stats) bool
+
+func always([]column.Stats) bool { return true }
+
+func (e *Expression) bind(columns []column.Column, ignoreCase bool) test {
+	if e == nil {
+		return always
+	}
+	return binder{columns, ignoreCase}.bind(e.tree)
+}
+
+type binder struct {
+	columns    []column.Column
+	ignoreCase bool
+}
+
+func (b binder) bind(tree any) test {
+	if constant, ok := tree.(bool); ok {
+		return func([]column.Stats) bool { return constant }
+	}
+	node, _ := tree.(map[string]any)
+	operator, _ := node["type"].(string)
+	switch operator {
+	case "and":
+		left, right := b.bind(node["left"]), b.bind(node["right"])
+		return func(stats []column.Stats) bool { return left(stats) && right(stats) }
+	case "or":
+		left, right := b.bind(node["left"]), b.bind(node["right"])
+		return func(stats []column.Stats) bool { return left(stats) || right(stats) }
+	}
+
+	name, _ := node["term"].(string)
+	found := b.find(b.columns, "", name)
+	if len(found) != 1 {
+		return always
+	}
+	c := found[0]
+	passes := predicate(c, operator, node)
+	return func(stats []column.Stats) bool {
+		i := slices.IndexFunc(stats, func(s column.Stats) bool { return s.ID == c.ID })
+		return i < 0 || stats[i].Values == 0 || passes(&stats[i])
+	}
+}
+
+// find returns the primitive columns outside of lists and maps that a name could mean.
+// There may be several, since a field's own name can have a dot.
+func (b binder) find(columns []column.Column, prefix, name string) (found []*column.Column) {
+	for i := range columns {
+		c, path := &columns[i], prefix+columns[i].Name
+		switch {
+		case c.Kind == column.Struct:
+			found = append(found, b.find(c.Children, path+".", name)...)
+		case c.Nested():
+		case path == name || b.ignoreCase && strings.EqualFold(path, name):
+			found = append(found, c)
+		}
+	}
+	return found
+}
+
+func predicate(c *column.Column, operator string, node map[string]any) func(*column.Stats) bool {
+	switch operator {
+	case "is-null":
+		return func(s *column.Stats) bool { return s.Nulls > 0 }
+	case "not-null":
+		return func(s *column.Stats) bool { return s.Nulls < s.Values }
+	case "eq", "lt", "lt-eq", "gt", "gt-eq":
+		value := parseValue(c, node["value"])
+		return func(s *column.Stats) bool { return value.mayMatch(operator, s) }
+	case "in":
+		list, isList := node["values"].([]any)
+		values := make([]value, len(list))
+		for i, item := range list {
+			values[i] = parseValue(c, item)
+		}
+		return func(s *column.Stats) bool {
+			return !isList || slices.ContainsFunc(values, func(v value) bool { return v.mayMatch("eq", s) })
+		}
+	}
+	return func(*column.Stats) bool { return true }
+}
+
+// A value compares a column's bound with a constant. It is nil if the constant is not understood.
+type value func(bound []byte) (order int, known bool)
+
+func (v value) mayMatch(operator string, s *column.Stats) bool {
+	if v == nil {
+		return true
+	}
+	// An unknown bound lies beyond every constant.
+	lower, upper := -1, +1
+	if order, known := v(s.Lower); known {
+		lower = order
+	}
+	if order, known := v(s.Upper); known {
+		upper = order
+	}
+	anyValue := s.Nulls < s.Values
+	switch operator {
+	case "lt":
+		return anyValue && lower < 0
+	case "lt-eq":
+		return anyValue && lower <= 0
+	case "gt":
+		return anyValue && upper > 0
+	case "gt-eq":
+		return anyValue && upper >= 0
+	}
+	return anyValue && lower <= 0 && upper >= 0
+}
+
+func parseValue(c *column.Column, constant any) value {
+	text, isText := constant.(string)
+	number, _ := constant.(json.Number)
+	switch c.Kind {
+	case column.Int, column.Long:
+		if n, err := number.Int64(); err == nil {
+			return integer(n)
+		}
+	case column.Date:
+		if day, err := time.Parse(time.DateOnly, text); err == nil {
+			return integer(day.Unix() / (24 * 60 * 60))
+		}
+	case column.Timestamp, column.TimestampTZ:
+		// PyIceberg turns a datetime into UTC, and writes it with no zone.
+		for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04:05.999999999"} {
+			if t, err := time.Parse(layout, text); err == nil && t.Nanosecond()%1000 == 0 {
+				return integer(t.UnixMicro())
+			}
+		}
+	case column.String:
+		if isText {
+			return func(bound []byte) (int, bool) { return strings.Compare(string(bound), text), len(bound) > 0 }
+		}
+	}
+	return nil
+}
+
+// integer also takes the bounds of a file from before its column was widened.
+func integer(n int64) value {
+	return func(bound []byte) (int, bool) {
+		switch len(bound) {
+		case 4:
+			return cmp.Compare(int64(int32(binary.LittleEndian.Uint32(bound))), n), true
+		case 8:
+			return cmp.Compare(int64(binary.LittleEndian.Uint64(bound)), n), true
+		}
+		return 0, false
+	}
+}

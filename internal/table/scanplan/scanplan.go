@@ -1,0 +1,121 @@
+// Package scanplan chooses the files that a query needs, for an engine that asks the
+// REST catalog to do so. See docs/tables.md#planning-in-the-catalog.
+//
+// An engine must read every manifest of a table to filter on _kafka_timestamp. Tarn
+// need not, because its manifest lists say which hours of that each manifest has.
+package scanplan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/fair"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+)
+
+// These bound what planning takes from a broker.
+const (
+	plansAtOnce     = 4  // one user gets half
+	maxWaitingPlans = 32 // of one user
+	manifestsAtOnce = 4  // for one plan
+)
+
+// The failures that are the request's fault.
+var (
+	ErrNoSnapshot = errors.New("the table has no such snapshot")
+	ErrTooLarge   = errors.New("the query needs too many files to be planned by the catalog; narrow it, or let the engine plan it")
+)
+
+// A Request is a scan of one snapshot.
+type Request struct {
+	User       string
+	SnapshotID int64 // zero for the current one
+	Filter     *Expression
+	IgnoreCase bool // in the filter's names
+	MaxFiles   int
+}
+
+// A Planner is safe for concurrent use.
+type Planner struct {
+	reader snapshot.Reader
+	plans  *fair.Slots
+}
+
+// New returns a Planner.
+func New(reader snapshot.Reader) *Planner {
+	return &Planner{reader: reader, plans: fair.NewSlots(plansAtOnce, maxWaitingPlans)}
+}
+
+// URL returns the address under which engines know a file.
+func (p *Planner) URL(f *iceberg.DataFile) string { return p.reader.Bucket.URL(f.Object) }
+
+// Plan returns the files that may have a row which passes the filter, without their Stats.
+// It fails with fair.ErrGreedy if the user has too many plans waiting.
+func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]iceberg.DataFile, error) {
+	if err := p.plans.Enter(ctx, r.User); err != nil {
+		return nil, err
+	}
+	defer p.plans.Leave(r.User)
+
+	metadata, err := iceberg.DecodeMetadata(metadataJSON)
+	if err != nil {
+		return nil, err
+	}
+	s := metadata.Current()
+	if r.SnapshotID != 0 {
+		i := slices.IndexFunc(metadata.Snapshots, func(s iceberg.Snapshot) bool { return s.ID == r.SnapshotID })
+		if i < 0 {
+			return nil, fmt.Errorf("%w: %d", ErrNoSnapshot, r.SnapshotID)
+		}
+		s = &metadata.Snapshots[i]
+	}
+	if s == nil {
+		return nil, nil
+	}
+	// Tarn never renames or drops a column, so the current schema serves for any snapshot.
+	schema, err := metadata.CurrentSchema()
+	if err != nil {
+		return nil, err
+	}
+	list, err := p.reader.Bucket.Object(s.ListURL)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := p.reader.List(ctx, list)
+	if err != nil {
+		return nil, err
+	}
+	return p.search(ctx, manifests, r.Filter.bind(schema.Columns, r.IgnoreCase), r.MaxFiles)
+}
+
+func (p *Planner) search(ctx context.Context, manifests []iceberg.Manifest, mayMatch test, maxFiles int) ([]iceberg.DataFile, error) {
+	files := make([][]iceberg.DataFile, len(manifests))
+	var found atomic.Int64
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(manifestsAtOnce)
+	for i, m := range manifests {
+		if m.Live() == 0 || !mayMatch(m.TimeStats()) {
+			continue
+		}
+		group.Go(func() (err error) {
+			if groupCtx.Err() != nil {
+				return groupCtx.Err()
+			}
+			files[i], err = p.reader.Select(groupCtx, m, mayMatch)
+			if found.Add(int64(len(files[i]))) > int64(maxFiles) {
+				return ErrTooLarge
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(files...), nil
+}

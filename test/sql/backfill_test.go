@@ -1,0 +1,100 @@
+package sql
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sr"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/table/query"
+	"github.com/tarnhq/tarn/test/harness"
+)
+
+// warnings returns what a statement is warned of.
+func (s session) warnings(statement string) (warnings []string) {
+	s.t.Helper()
+	warn := func(warning string) { warnings = append(warnings, warning) }
+	_, err := s.Run(s.t.Context(), query.Request{SQL: statement, Warn: warn}, new(lines))
+	harness.Must(s.t, err)
+	return warnings
+}
+
+// An app ships each field before its schema, to a cluster that is upgraded only afterwards.
+func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second, Level: level.Oldest})
+	c.CreateTopic("drift", 1)
+	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
+	harness.Must(t, err)
+	harness.Must(t, registry.SetCompatibility(t.Context(), sr.SetCompatibility{Level: sr.CompatNone})[0].Err)
+	register := func(properties string) {
+		schema := sr.Schema{Type: sr.TypeJSON, Schema: `{"type":"object","properties":{"city":{"type":"string"},` + properties + `}}`}
+		_, err := registry.RegisterSchema(t.Context(), "drift-value", schema, -1, -1)
+		harness.Must(t, err)
+	}
+	s, client := open(t, c, query.Config{}), c.Client()
+	var sent []string
+	send := func(values ...string) {
+		for _, value := range values {
+			harness.Must(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "drift", Value: []byte(value)}).FirstErr())
+		}
+		sent = append(sent, values...)
+		s.await("drift", len(sent))
+	}
+	send(`{"city":"oslo","total":10}`)
+	register(`"total":{"type":"integer"}`)
+	send(`{"city":"oslo","total":20,"tip":5,"note":"late"}`)
+	register(`"total":{"type":"integer"},"tip":{"type":"integer"}`)
+	send(`{"city":"oslo","total":30,"tip":7}`, `{"city":"oslo","total":12.5,"tip":1}`)
+	s.want("SELECT count(*), sum(tip), sum(total) FROM drift WHERE city = 'oslo'", "3|8|50")
+	const places = "SELECT _kafka_offset, _kafka_timestamp, _kafka_commit_time FROM tables.drift ORDER BY 1"
+	before, _ := s.ask(places)
+
+	caughtUp := func(statement, want string) {
+		t.Helper()
+		harness.Eventually(t, func() error {
+			if got, _, err := s.try(statement); err != nil || got != want {
+				return fmt.Errorf("%s gives %s, not %s (%v)", statement, got, want, err)
+			}
+			return nil
+		})
+		if warnings := s.warnings(statement); warnings != nil {
+			t.Errorf("%s is right, but is warned: %q", statement, warnings)
+		}
+	}
+	c.Run("upgrade")
+	caughtUp("SELECT count(*), sum(tip), sum(total), list(_kafka_extra ORDER BY _kafka_offset) FROM tables.drift WHERE city = 'oslo'",
+		`4|13|60|[NULL, '{"note":"late"}', NULL, '{"total":12.5}']`)
+
+	c.Kill("compactor-0")
+	register(`"total":{"type":"number"},"tip":{"type":"integer"},"note":{"type":"string"}`)
+	want := "in drift, column note is incomplete until the backfill of 2 older rows is done"
+	if got := s.warnings("SELECT count(note), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
+		t.Errorf("got the warnings %q", got)
+	}
+	if got := s.warnings("SELECT sum(tip) FROM drift"); got != nil {
+		t.Errorf("a column that is complete got the warnings %q", got)
+	}
+	c.Restart("compactor-0")
+	for _, table := range []string{"tables.drift", "live.drift"} {
+		caughtUp("SELECT count(*), sum(tip), sum(coalesce(total, total_double)), max(note), count(_kafka_extra) FROM "+table, "4|13|72.5|late|0")
+	}
+
+	s.want(places, before)
+	var consumed []string
+	c.Stream("drift", func(r *kgo.Record) { consumed = append(consumed, string(r.Value)) })
+	if !slices.Equal(consumed, sent) {
+		t.Errorf("a consumer got\n%s", strings.Join(consumed, "\n"))
+	}
+	if files := c.Sum(up.Compactor, "tarn_rewrite_files_total", "outcome", "refilled"); files == 0 {
+		t.Error("no metric counts the backfill")
+	}
+	_, err = c.Check()
+	harness.Must(t, err)
+}

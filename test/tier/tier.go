@@ -1,0 +1,26 @@
+// Package tier divides the tests between `make test` and `make test-all`.
+//
+// `make test` runs `go test -short`. It needs only Go and a C compiler, and must
+// fit in 15 minutes on two cores, build included. A test is part of it unless it
+// calls one of these functions, which it does before it starts anything.
+package tier
+
+import "testing"
+
+// Slow leaves a test to `make test-all`, because it takes more than about ten
+// seconds of a core, or keeps a cluster for more than about half a minute.
+func Slow(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("slow: run `make test-all`")
+	}
+}
+
+// Outside leaves a test to `make test-all`, because it needs what `make tools`
+// installs, or another program than Go, make and a C compiler.
+func Outside(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("needs outside programs: run `make test-all`")
+	}
+}

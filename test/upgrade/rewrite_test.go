@@ -1,0 +1,76 @@
+package upgrade
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
+)
+
+func TestAnEarlierReleasesRowsCatchUpAndCanBeDeleted(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	s := resume(t, "0abc5be")
+	s.awaitTable("tables", "clicks")
+	s.Run("upgrade")
+	s.await("the first rewrite", func() bool { return s.Sum(up.Compactor, "tarn_rewrite_files_total") > 0 })
+	s.Restart("compactor-0") // with SIGKILL, part of the way through
+
+	for _, topic := range []string{"orders", "calls", "positions", "framed", "clicks", "wide"} {
+		s.await("the backfill of "+topic, func() bool {
+			pending := must(s.Tables().Load(t.Context(), "tables."+topic)).Metadata.Properties.PendingRows
+			return pending != nil && *pending == 0
+		})
+	}
+	s.wantEverything()
+
+	// Of the odd events, the empty one, the binary one and the one that repeats a key stay whole.
+	clicks := s.awaitTable("tables", "clicks")
+	if whole := filled(clicks.Files, column.ValueID); whole != 3 || filled(clicks.Files, column.FirstTypedID) == 0 {
+		t.Errorf("%d of %d rows without a schema are still whole", whole, clicks.Rows)
+	}
+	if filled(s.awaitTable("tables", "positions").Files, column.ExtraID) == 0 {
+		t.Error("no field that the schema lacks has come to _kafka_extra")
+	}
+
+	// Half of every other partition, in two bands.
+	ends := s.awaitTable("tables", "wide").Ends
+	tables := s.Tables()
+	tables.Deleted = harness.Ends{}
+	var starts kadm.Offsets
+	for partition, end := range ends {
+		if partition%2 == 0 {
+			tables.Deleted[partition] = (end + 1) / 2
+			starts.AddOffset("wide", partition, tables.Deleted[partition], -1)
+		}
+	}
+	var kept harness.Digest
+	s.Stream("wide", func(r *kgo.Record) {
+		if r.Offset >= tables.Deleted[r.Partition] {
+			kept.Add(r)
+		}
+	})
+	harness.Must(t, must(kadm.NewClient(s.producer).DeleteRecords(t.Context(), starts)).Error())
+	harness.Eventually(t, func() error {
+		table, err := tables.Read(t.Context(), "tables.wide")
+		if err == nil && table.Digest != kept {
+			return fmt.Errorf("the table holds %+v, want %+v", table.Digest, kept)
+		}
+		return err
+	})
+	must(s.Check())
+}
+
+func filled(files []iceberg.DataFile, id int) (rows int64) {
+	for _, f := range files {
+		rows += column.Filled(f.Stats, id)
+	}
+	return rows
+}
