@@ -60,6 +60,7 @@ type catalogFlags struct {
 	CatalogCA     string   `name:"catalog-ca" group:"Catalog" type:"path" placeholder:"FILE" help:"The catalog's authorities. A node's default is its --tls-ca."`
 
 	nearby string // the member in this node's zone, if any
+	upkeep bool   // this node is a compactor
 }
 
 // tls returns a node's own TLS, which may be nil, but for what the flags say.
@@ -79,7 +80,7 @@ func (f catalogFlags) tls(log *slog.Logger, node *certs.Source) (*certs.Source, 
 // dial returns at once. Close the result when done.
 func (f catalogFlags) dial(source *certs.Source, log *slog.Logger, reg prometheus.Registerer) (*catalog.Etcd, error) {
 	cfg := catalog.EtcdConfig{
-		Endpoints: f.Catalog, Nearby: f.nearby, Prefix: f.CatalogPrefix, KeepRoom: true, Logger: log, Registerer: reg,
+		Endpoints: f.Catalog, Nearby: f.nearby, Prefix: f.CatalogPrefix, KeepRoom: true, Upkeep: f.upkeep, Logger: log, Registerer: reg,
 		User: os.Getenv("TARN_CATALOG_USER"), Password: os.Getenv("TARN_CATALOG_PASSWORD"),
 	}
 	if source != nil {

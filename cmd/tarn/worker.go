@@ -49,6 +49,7 @@ func (f workerFlags) with(ctx context.Context, log *slog.Logger, run func(worker
 	if i := slices.Index(f.CatalogZones, f.Zone); i >= 0 {
 		f.nearby = f.Catalog[i]
 	}
+	f.upkeep = role == "compactor"
 	var w worker
 	if w.admin, w.tls, err = f.secure(log, role, adminAddress, others...); err != nil {
 		return err

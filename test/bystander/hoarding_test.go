@@ -145,10 +145,23 @@ func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
 	raw, err := catalog.Dial(catalog.EtcdConfig{Endpoints: s.Info().Catalog, KeepRoom: true})
 	harness.Must(t, err)
 	defer raw.Close()
-	n := 0
+	const junkBytes = 128 << 10
+	junk := func(n int) catalog.Txn {
+		return catalog.Txn{Then: []catalog.Op{catalog.Put(fmt.Sprint("~junk/", n), make([]byte, junkBytes))}}
+	}
+	// The bytes in use include pages that are about to be free, so they can pass 85% and fall
+	// back. The junk alone must be that much, and only a client that keeps no room can write it.
+	hoarder, err := catalog.Dial(catalog.EtcdConfig{Endpoints: s.Info().Catalog})
+	harness.Must(t, err)
+	defer hoarder.Close()
+	for n := 1; (n-1)*junkBytes < (32<<20)/100*85; n++ {
+		harness.Eventually(t, func() error {
+			_, err := hoarder.Commit(t.Context(), junk(n))
+			return err
+		})
+	}
 	harness.Eventually(t, func() error {
-		n++
-		_, err := raw.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(fmt.Sprint("~junk/", n), make([]byte, 128<<10))}})
+		_, err := raw.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put("~junk/more", make([]byte, 1<<10))}})
 		if err == nil || !strings.Contains(err.Error(), "takes only deletions") {
 			return fmt.Errorf("the catalog takes more: %v", err)
 		}

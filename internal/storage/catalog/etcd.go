@@ -41,6 +41,9 @@ type EtcdConfig struct {
 	User, Password string
 	// KeepRoom stops writes short of the quota, so that deleting goes on. See checkRoom.
 	KeepRoom bool
+	// Upkeep is for a client whose writes finish work that others have brought in, and so
+	// lead to deletions. With KeepRoom it stops later than they do.
+	Upkeep bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -59,7 +62,7 @@ type Etcd struct {
 	metrics etcdMetrics
 	stop    func()
 
-	keepRoom bool
+	stopPercent int64 // see checkRoom
 }
 
 // An etcdMember is the connection to one member.
@@ -93,7 +96,7 @@ func Dial(cfg EtcdConfig) (*Etcd, error) {
 		members = append(members, m)
 	}
 
-	e := &Etcd{keepRoom: cfg.KeepRoom, prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
+	e := &Etcd{stopPercent: cfg.stopPercent(), prefix: keyPrefix(cmp.Or(cfg.Prefix, DefaultPrefix)), metrics: newEtcdMetrics(cfg.Registerer)}
 	e.nearby.started = time.Now()
 	if i := slices.Index(cfg.Endpoints, cfg.Nearby); i >= 0 {
 		e.nearby.member = members[i]

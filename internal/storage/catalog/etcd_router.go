@@ -182,6 +182,7 @@ func (r *router) run() {
 			r.space.used.Store(best.status.DbSizeInUse)
 			r.space.quota.Store(best.status.DbSizeQuota)
 			r.use(best.member, best.status.RaftTerm)
+			r.promptRecount(best)
 			timeout, lastWell = probeTimeout, time.Now()
 			if wait = jitter(probeEvery); !best.leads() {
 				wait = slowCall // its leader may be about to be replaced

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -8,19 +9,32 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+// Shares of the quota, in percent.
 const (
-	// fullPercent of the quota is where EtcdConfig.KeepRoom stops writes.
+	// From recountPercent on a figure that is too high does harm, since the first
+	// refusals are near: see docs/limits.md.
+	recountPercent = 50
+	// fullPercent is where EtcdConfig.KeepRoom stops writes.
 	fullPercent = 85
+	// upkeepPercent is where it stops those of EtcdConfig.Upkeep too. Beyond it,
+	// members that have reached their quota do not get going again by themselves.
+	upkeepPercent = 90
+)
+
+const (
 	// tinyBytes is a write that is never stopped. The fence's is one, and the sweep needs that.
 	tinyBytes = 64
 	// A node that has written one part in probeParts of the quota asks again how much is in use.
 	probeParts = 64
+	// recountLeaseSeconds is the shortest lease that etcd gives.
+	recountLeaseSeconds = 2
 )
 
 // space is how full the database was when a member last said.
 type space struct {
 	used, quota atomic.Int64
 	written     atomic.Int64 // by this node, since it last asked
+	revision    int64        // of the last status; only the router's loop uses it
 }
 
 // Space returns the bytes of the database that were in use a moment ago, and its
@@ -29,14 +43,33 @@ func (e *Etcd) Space() (used, quota int64) {
 	return e.router.space.used.Load(), e.router.space.quota.Load()
 }
 
-func isFull(used, quota int64) bool { return quota > 0 && used > quota/100*fullPercent }
+func isOver(percent, used, quota int64) bool { return quota > 0 && used > quota/100*percent }
 
 // alarmsOf returns a member's alarms, and one more if nodes have stopped writing for want of room.
 func alarmsOf(status *pb.StatusResponse) []string {
-	if !isFull(status.DbSizeInUse, status.DbSizeQuota) {
+	if !isOver(fullPercent, status.DbSizeInUse, status.DbSizeQuota) {
 		return status.Errors
 	}
 	return append(slices.Clip(status.Errors), "nearly full: nodes send only deletions")
+}
+
+// promptRecount sees to it that the bytes in use, as a member's status gives them, can fall.
+//
+// etcd counts the pages that a compaction has freed as free only some commits later.
+// Nodes that hold back their writes because of the figure would never make those, and
+// so would hold back for ever. A lease is a commit when it is granted and another when
+// it expires, and it changes no key and no revision.
+func (r *router) promptRecount(from probeAnswer) {
+	revision := from.status.Header.GetRevision()
+	quiet := revision == r.space.revision
+	r.space.revision = revision
+	if !quiet || !isOver(recountPercent, from.status.DbSizeInUse, from.status.DbSizeQuota) {
+		return
+	}
+	// Calls may be waiting for the next probe, so this takes no longer than one.
+	ctx, cancel := context.WithTimeout(r.open, probeTimeout)
+	defer cancel()
+	_, _ = from.member.leases().LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: recountLeaseSeconds}) // or after the next probe
 }
 
 // checkRoom refuses a transaction that only adds to a database that is nearly full.
@@ -45,7 +78,7 @@ func alarmsOf(status *pb.StatusResponse) []string {
 // a group needs one, so a database that got there could never be emptied.
 func (e *Etcd) checkRoom(txn Txn) error {
 	used, quota := e.Space()
-	if !e.keepRoom || quota <= 0 {
+	if e.stopPercent == 0 || quota <= 0 {
 		return nil
 	}
 	bytes, deletes := 0, false
@@ -53,7 +86,7 @@ func (e *Etcd) checkRoom(txn Txn) error {
 		bytes += op.keys.bytes() + len(op.value)
 		deletes = deletes || op.delete
 	}
-	if isFull(used, quota) && !deletes && bytes > tinyBytes {
+	if isOver(e.stopPercent, used, quota) && !deletes && bytes > tinyBytes {
 		// Callers know how to wait this out, as it is what a full etcd gives them.
 		return fmt.Errorf("%w: the catalog uses %d MiB of %d, and takes only deletions; see docs/limits.md", ErrUnknown, used>>20, quota>>20)
 	}
@@ -62,4 +95,15 @@ func (e *Etcd) checkRoom(txn Txn) error {
 		nudge(e.router.prompt)
 	}
 	return nil
+}
+
+// stopPercent is the share of the quota at which this client stops writing, or zero if it never does.
+func (cfg EtcdConfig) stopPercent() int64 {
+	switch {
+	case !cfg.KeepRoom:
+		return 0
+	case cfg.Upkeep:
+		return upkeepPercent
+	}
+	return fullPercent
 }

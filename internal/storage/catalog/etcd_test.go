@@ -15,11 +15,14 @@ import (
 
 // startEtcd starts one member with etcd's default limits. What happens when
 // members fail is tested on real processes, in node/catalog.
-func startEtcd(t *testing.T) *embed.Etcd {
+func startEtcd(t *testing.T, changes ...func(*embed.Config)) *embed.Etcd {
 	cfg := embed.NewConfig()
 	cfg.Dir, cfg.UnsafeNoFsync = t.TempDir(), true
 	cfg.ListenPeerUrls, cfg.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	for _, change := range changes {
+		change(cfg)
+	}
 	server := must(embed.StartEtcd(cfg))
 	t.Cleanup(server.Close)
 	<-server.Server.ReadyNotify()
