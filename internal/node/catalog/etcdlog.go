@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"go.uber.org/zap/zapcore"
@@ -46,7 +47,7 @@ func (l etcdLog) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	var attrs []slog.Attr
 	level := l.level(entry.Level)
 	for _, field := range slices.Concat(l.fields, fields) {
-		if abandoned(field) && entry.Level <= zapcore.ErrorLevel {
+		if (abandoned(field) || tooEarly(field)) && entry.Level <= zapcore.ErrorLevel {
 			level = slog.LevelDebug
 		}
 		field.AddTo(values)
@@ -60,6 +61,13 @@ func (l etcdLog) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 func abandoned(field zapcore.Field) bool {
 	err, _ := field.Interface.(error)
 	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// tooEarly reports whether field is the error of a look at a new database, which etcd
+// may take before its first term is stored. It looks again a few seconds later.
+func tooEarly(field zapcore.Field) bool {
+	err, _ := field.Interface.(error)
+	return err != nil && strings.HasSuffix(err.Error(), "missing term information")
 }
 
 func (etcdLog) Sync() error { return nil }

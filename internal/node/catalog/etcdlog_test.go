@@ -22,3 +22,12 @@ func TestAReadThatItsClientAbandonsIsNoError(t *testing.T) {
 		t.Errorf("logged:\n%s", &out)
 	}
 }
+
+func TestEtcdsEarlyLookAtANewDatabaseIsNoError(t *testing.T) {
+	var out strings.Builder
+	log := zap.New(etcdLog{log: slog.New(slog.NewTextHandler(&out, nil)), stopping: new(atomic.Bool)})
+	log.Error("failed to update storage version", zap.Error(errors.New("cannot detect storage schema version: missing term information")))
+	if out.Len() > 0 {
+		t.Errorf("logged:\n%s", &out)
+	}
+}

@@ -405,3 +405,33 @@ func TestManyTablesKeepTheDefaultLag(t *testing.T) {
 		}
 	})
 }
+
+func TestACommitThatTimesOutIsLoggedOnlyIfThatGoesOn(t *testing.T) {
+	for _, prefix := range []string{index.ProposalPrefix, index.RootPrefix} {
+		t.Run(strings.Trim(prefix, "/"), func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				orders := s.create("orders", 4, nil)
+				var timeouts atomic.Int32
+				s.start("x").catalog.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+					if txn.Writes(catalog.Prefix(prefix)) && timeouts.Add(-1) >= 0 {
+						return catalog.Result{}, fmt.Errorf("%w: %w", catalog.ErrUnknown, context.DeadlineExceeded)
+					}
+					return send()
+				})
+
+				timeouts.Store(1)
+				s.flow(30*time.Second, orders)
+				s.caughtUp(30*time.Second, orders)
+				if log := s.log.String(); log != "" || timeouts.Load() >= 0 {
+					s.t.Fatalf("after one timeout: %s", log)
+				}
+
+				timeouts.Store(1000)
+				s.flow(30*time.Second, orders)
+				if s.log.String() == "" {
+					s.t.Error("half a minute of timeouts was not logged")
+				}
+			})
+		})
+	}
+}

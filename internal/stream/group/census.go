@@ -153,6 +153,7 @@ func (c *census) recount(ctx context.Context, cat catalog.Reader) error {
 
 // keepCensus counts whenever that is due, until ctx ends.
 func (c *Coordinator) keepCensus(ctx context.Context) {
+	var patience catalog.Patience
 	for {
 		select {
 		case <-c.census.due:
@@ -160,7 +161,7 @@ func (c *Coordinator) keepCensus(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		if err := c.census.recount(ctx, c.cfg.Catalog); err != nil && ctx.Err() == nil {
+		if err := c.census.recount(ctx, c.cfg.Catalog); patience.Exhausted(err) && ctx.Err() == nil {
 			c.cfg.Logger.Warn("cannot count the groups; their limits go by an older count", "error", err)
 		}
 		_ = catalog.Sleep(ctx, max(minRecountGap, recountRest*time.Since(began)))

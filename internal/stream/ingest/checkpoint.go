@@ -91,10 +91,13 @@ func (l *laneWriter) maintain(ctx context.Context) {
 		} else {
 			err = l.watchBacklog(ctx)
 		}
+		worthReporting := l.chorePatience.Exhausted(err)
 		if err != nil && ctx.Err() == nil {
 			if !errors.Is(err, catalog.ErrConflict) {
 				l.w.metrics.checkpointErrors.Inc()
-				l.w.warn("cannot checkpoint a lane", "lane", l.id, "error", err)
+				if worthReporting {
+					l.w.warn("cannot checkpoint a lane", "lane", l.id, "error", err)
+				}
 			}
 			rest := catalog.Backoff{Min: checkpointRest, Max: checkpointRest}
 			_ = rest.Wait(ctx)

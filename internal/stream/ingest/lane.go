@@ -29,6 +29,8 @@ type laneWriter struct {
 	id   lane.ID
 	wake chan struct{}
 
+	chorePatience catalog.Patience // with checkpoints that fail
+
 	// Guarded by Writer.mu.
 	gathered      []*Batch
 	gatheredBytes int

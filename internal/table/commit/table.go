@@ -40,6 +40,8 @@ type table struct {
 	readyAt time.Time     // Spacing after that count was first seen
 	lead    time.Duration // how long before readyAt to begin, so that the uploads are done by then
 	horizon cluster.Generation
+
+	patience catalog.Patience
 }
 
 func (c *Committer) newTable(id topic.ID) *table {
@@ -92,6 +94,7 @@ func (tb *table) postpone(wait time.Duration) {
 // is more to do at readyAt. Whatever its outcome, the next reads the table anew.
 func (tb *table) attempt(ctx context.Context) (again bool) {
 	again, err := tb.commit(ctx)
+	worthReporting := tb.patience.Exhausted(err)
 	if err == nil || ctx.Err() != nil {
 		return again
 	}
@@ -106,7 +109,9 @@ func (tb *table) attempt(ctx context.Context) (again bool) {
 		tb.postpone(pollEvery / 4)
 	} else if t != nil {
 		tb.attempts.WithLabelValues("failed").Inc()
-		tb.complaints.Do(func() { tb.report(ctx, t, "cannot commit a table; will try again", err) })
+		if worthReporting {
+			tb.complaints.Do(func() { tb.report(ctx, t, "cannot commit a table; will try again", err) })
+		}
 		tb.postpone(pollEvery)
 	}
 	return t != nil && tb.Owns(t)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,6 +119,8 @@ type band struct {
 	// tables is how many the band had in the last round, and heldEntries what that took of Folder.entries.
 	tables      int
 	heldEntries int64
+	// patience is with rounds that fail, and tablePatience with those in which single tables do.
+	patience, tablePatience catalog.Patience
 
 	// The shared loop has asides. Each of those has a band of its own, in which own is set.
 	asides        map[topic.ID]*aside
@@ -163,7 +166,7 @@ func (b *band) run(ctx context.Context) {
 		overdue.Stop()
 		// A topic may be deleted in the middle of a round. The next one leaves it out.
 		deleted := errors.Is(err, topic.ErrNotFound)
-		if err != nil && !deleted && ctx.Err() == nil {
+		if b.patience.Exhausted(err) && !deleted && ctx.Err() == nil {
 			b.Logger.Warn("cannot fold now; will try again", "band", b.id, "error", err)
 		}
 		b.setBehind(more || b.clock()-began > Period || b.asidesBehind())
@@ -196,6 +199,9 @@ func (b *band) round(ctx context.Context) (more bool, err error) {
 	}
 	if err != nil {
 		return false, err
+	}
+	if !slices.ContainsFunc(tables, func(t *table) bool { return t.failed }) {
+		b.tablePatience.Exhausted(nil)
 	}
 	if more {
 		return true, nil
@@ -243,7 +249,7 @@ func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err erro
 // giveUp leaves one table to the next round, and lets the others go on.
 func (b *band) giveUp(ctx context.Context, t *table, err error) {
 	t.failed, t.more = true, false
-	if ctx.Err() == nil && b.Topics.Current().ByID(t.ID) != nil {
+	if b.tablePatience.Exhausted(err) && ctx.Err() == nil && b.Topics.Current().ByID(t.ID) != nil {
 		b.Logger.Error("cannot fold a table", "topic", t.Name, "band", b.id, "error", err)
 	}
 }

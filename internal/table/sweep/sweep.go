@@ -119,10 +119,13 @@ func (s *Sweeper) Run(ctx context.Context) error {
 // or less after a failure.
 func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, pass func(context.Context) error) error {
 	passes, failures := s.passes.WithLabelValues(kind), s.failures.WithLabelValues(kind)
+	var patience catalog.Patience
 	for {
 		wait := min(pause, minPause)
 		if s.cfg.Mine == nil || s.cfg.Mine() {
-			switch err := pass(ctx); {
+			err := pass(ctx)
+			worthReporting := patience.Exhausted(err)
+			switch {
 			case ctx.Err() != nil:
 				return nil
 			case errors.Is(err, cluster.ErrMismatch), errors.Is(err, cluster.ErrReplaced):
@@ -130,7 +133,9 @@ func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, 
 			case err != nil:
 				wait = min(pause, 2*maxLogPause)
 				failures.Inc()
-				s.cfg.Logger.Warn("the sweep keeps what it cannot account for", "pass", kind, "error", err)
+				if worthReporting {
+					s.cfg.Logger.Warn("the sweep keeps what it cannot account for", "pass", kind, "error", err)
+				}
 			default:
 				wait = pause
 				passes.Inc()
