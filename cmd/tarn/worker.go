@@ -84,7 +84,9 @@ func (f workerFlags) witnesses(catalogTLS *certs.Source) (all []clock.Witness) {
 		urls = []string{"https://s3." + f.S3Region + ".amazonaws.com"}
 	}
 	for _, url := range urls {
-		all = append(all, clock.HTTP(url, f.settings().DialTLS))
+		store := clock.HTTP(url, f.settings().DialTLS)
+		store.Store = true
+		all = append(all, store)
 	}
 	var dialCatalog login.DialFunc
 	if catalogTLS != nil {

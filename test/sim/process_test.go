@@ -164,7 +164,7 @@ func (p *process) closePorts() {
 // newClock has the store and the catalog tell the true time, whatever the process's own clock says.
 func (p *process) newClock() *clock.Clock {
 	witness := func(name string, reach *gate) clock.Witness {
-		return clock.Witness{Name: name, Ask: func(ctx context.Context) (time.Time, error) {
+		return clock.Witness{Name: name, Machine: name, Ask: func(ctx context.Context) (time.Time, error) {
 			time.Sleep(hop)
 			err := reach.pass(ctx)
 			return time.Now().Truncate(time.Second), err

@@ -5,8 +5,8 @@
 // day early. And retention compares those times with the present.
 //
 // A node therefore asks witnesses, the store and the catalog's members, and counts
-// its own clock as one more. From a majority that agrees it takes a fix, and from
-// there it counts on the monotonic clock. See docs/time.md.
+// its own clock as one more. From a majority of them all that agrees it takes a fix,
+// and from there it counts on the monotonic clock. See docs/time.md.
 package clock
 
 import (
@@ -125,7 +125,7 @@ func (c *Clock) Run(ctx context.Context) {
 	for agreed := time.Now(); ctx.Err() == nil; {
 		f := fix{at: time.Now(), own: c.own()}
 		votes := c.canvass(ctx, f)
-		offset, ok := decide(votes)
+		offset, ok := decide(votes, c.cfg.Witnesses)
 		wait, doubt := pollEvery, c.doubt
 		if ok {
 			f.agreed, agreed = f.own.Add(offset), time.Now()
@@ -148,9 +148,9 @@ func (c *Clock) report(votes []vote, offset time.Duration) {
 		if skew.Abs() <= tolerance {
 			skew = 0
 		} else {
-			c.complain("a clock is wrong, and is outvoted; set it right", "clock", v.name, "ahead_by", skew.Round(time.Second))
+			c.complain("a clock is wrong, and is outvoted; set it right", "clock", v.Name, "ahead_by", skew.Round(time.Second))
 		}
-		c.skew.WithLabelValues(v.name).Set(skew.Seconds())
+		c.skew.WithLabelValues(v.Name).Set(skew.Seconds())
 	}
 }
 

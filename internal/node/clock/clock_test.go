@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,9 @@ const day = 24 * time.Hour
 type dial struct {
 	shift  atomic.Int64
 	silent atomic.Bool
+
+	machine string // if empty, it has one to itself
+	store   bool
 }
 
 func (d *dial) set(shift time.Duration) { d.shift.Store(int64(shift)) }
@@ -35,7 +39,8 @@ func (d *dial) ask(ctx context.Context) (time.Time, error) {
 func start(t *testing.T, dials []dial) *Clock {
 	cfg := Config{Own: dials[0].now, Logger: slog.New(slog.DiscardHandler)}
 	for i := 1; i < len(dials); i++ {
-		cfg.Witnesses = append(cfg.Witnesses, Witness{fmt.Sprint(i), dials[i].ask})
+		name := fmt.Sprint(i)
+		cfg.Witnesses = append(cfg.Witnesses, Witness{Name: name, Machine: cmp.Or(dials[i].machine, name), Store: dials[i].store, Ask: dials[i].ask})
 	}
 	c := New(cfg)
 	var running sync.WaitGroup
@@ -137,4 +142,72 @@ func TestMachineThatWasSuspendedDoesNotStampInThePast(t *testing.T) {
 			t.Errorf("it tells %v at %v", c.Now(), dials[0].now())
 		}
 	})
+}
+
+// The member's address does not show that it shares the node's clock, as between containers.
+func TestWrongMachineThatIsCutOffDoesNotAgreeWithItself(t *testing.T) {
+	for _, shift := range []time.Duration{8 * day, -8 * day} {
+		for _, cutAtStart := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				dials := make([]dial, 5) // the node, three members and the store
+				dials[4].store = true
+				dials[0].set(shift)
+				dials[1].set(shift)
+				cut := func(off bool) {
+					for i := 2; i < len(dials); i++ {
+						dials[i].silent.Store(off)
+					}
+				}
+				cut(cutAtStart)
+				c := start(t, dials)
+				watch(t, c, 2*pollEvery)
+				cut(true)
+				watch(t, c, 2*fixLife)
+				cut(false)
+				if watch(t, c, 2*pollEvery); c.Past().IsZero() {
+					t.Error("no agreement after the cut")
+				}
+			})
+		}
+	}
+}
+
+func TestWrongMachineWithMostOfTheClocksDoesNotOutvoteAnother(t *testing.T) {
+	for _, shift := range []time.Duration{8 * day, -8 * day} {
+		synctest.Test(t, func(t *testing.T) {
+			dials := make([]dial, 3) // the node, the only member beside it, and the store
+			dials[1].machine = self
+			dials[2].store = true
+			dials[0].set(shift)
+			dials[1].set(shift)
+			c := start(t, dials)
+			watch(t, c, fixLife)
+			dials[2].silent.Store(true)
+			watch(t, c, fixLife)
+		})
+	}
+}
+
+func TestCatalogThatTellsNoTimeLeavesItToTheNodeAndTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dials := make([]dial, 5)
+		dials[4].store = true
+		for i := 1; i <= 3; i++ {
+			dials[i].silent.Store(true)
+		}
+		c := start(t, dials)
+		if watch(t, c, pollEvery); c.Past().IsZero() {
+			t.Error("no agreement")
+		}
+	})
+}
+
+func TestWitnessesOnThisMachineAreKnownByTheirAddresses(t *testing.T) {
+	for address, want := range map[string]string{
+		"http://127.0.0.1:2379/version": self, "https://[::1]:9000": self, "http://192.0.2.7:2379/version": "192.0.2.7",
+	} {
+		if got := HTTP(address, nil).Machine; got != want {
+			t.Errorf("%s is on %q, want %q", address, got, want)
+		}
+	}
 }

@@ -5,27 +5,34 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
 )
 
-// self is the name of the node's own vote.
+// self is the name of the node's own vote, and of its machine.
 const self = "own"
 
-// A Witness is another machine's clock.
+// A Witness is another process's clock.
 type Witness struct {
 	Name string
+	// Machine is the same for witnesses that are known to share a clock.
+	Machine string
+	// Store is set if it is the object store.
+	Store bool
 	// Ask returns its time, cut to the second.
 	Ask func(context.Context) (time.Time, error)
 }
 
+func (w Witness) isRemote() bool { return w.Machine != self }
+
 // HTTP returns the witness that is a server's Date header. Any reply has one,
 // so no credentials are needed. dialTLS may be nil.
-func HTTP(url string, dialTLS func(ctx context.Context, network, address string) (net.Conn, error)) Witness {
+func HTTP(address string, dialTLS func(ctx context.Context, network, address string) (net.Conn, error)) Witness {
 	transport := &http.Transport{DisableKeepAlives: true, DialTLSContext: dialTLS}
-	return Witness{url, func(ctx context.Context) (time.Time, error) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	return Witness{Name: address, Machine: machineOf(address), Ask: func(ctx context.Context) (time.Time, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, address, nil)
 		if err != nil {
 			return time.Time{}, err
 		}
@@ -38,13 +45,36 @@ func HTTP(url string, dialTLS func(ctx context.Context, network, address string)
 	}}
 }
 
+// machineOf returns the host of a URL, or self if that is this machine.
+func machineOf(address string) string {
+	parsed, err := url.Parse(address)
+	if err != nil {
+		return address
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), maxRoundTrip)
+	defer cancel()
+	// If either fails, the host passes for another machine, and the majority alone must do.
+	theirs, _ := net.DefaultResolver.LookupIP(ctx, "ip", parsed.Hostname())
+	ours, _ := net.InterfaceAddrs()
+	for _, ip := range theirs {
+		isOurs := func(a net.Addr) bool {
+			network, ok := a.(*net.IPNet)
+			return ok && network.IP.Equal(ip)
+		}
+		if ip.IsLoopback() || ip.IsUnspecified() || slices.ContainsFunc(ours, isOurs) {
+			return self
+		}
+	}
+	return parsed.Hostname()
+}
+
 // A vote is how far a clock is ahead of the node's own.
 type vote struct {
-	name  string
+	Witness
 	ahead time.Duration
 }
 
-func (v vote) String() string { return fmt.Sprintf("%s: %v", v.name, v.ahead.Round(time.Second)) }
+func (v vote) String() string { return fmt.Sprintf("%s: %v", v.Name, v.ahead.Round(time.Second)) }
 
 // canvass returns the votes of the node and of the witnesses that answer in time.
 // Once most of all the clocks agree, it gives the rest only a moment more.
@@ -62,43 +92,57 @@ func (c *Clock) canvass(ctx context.Context, from fix) []vote {
 				answers <- nil
 				return
 			}
-			answers <- &vote{w.Name, told.Add(time.Second/2 - took/2).Sub(from.own)}
+			answers <- &vote{w, told.Add(time.Second/2 - took/2).Sub(from.own)}
 		})
 	}
-	votes := []vote{{name: self}}
+	votes := []vote{{Witness: Witness{Name: self, Machine: self}}}
 	for range c.cfg.Witnesses {
 		if v := <-answers; v != nil {
 			votes = append(votes, *v)
 		}
-		if offset, ok := decide(votes); ok && 2*support(votes, offset) > 1+len(c.cfg.Witnesses) {
+		if offset, ok := decide(votes, c.cfg.Witnesses); ok && isMajority(supporters(votes, offset), c.cfg.Witnesses) {
 			defer time.AfterFunc(retryEvery, cancel).Stop()
 		}
 	}
 	return votes
 }
 
-// decide returns what to add to the node's own clock: nothing if most votes agree
-// with it, since it is the finest, and otherwise their median if most agree with
-// that. It takes two to agree, so one wrong clock never has its way.
-func decide(votes []vote) (offset time.Duration, ok bool) {
+// decide returns what to add to the node's own clock: nothing if enough votes agree
+// with it, since it is the finest, and otherwise their median if enough agree with that.
+//
+// The processes of one machine share a clock, and when the machine is cut off they
+// are all who answer. So a majority of the answers proves nothing.
+func decide(votes []vote, all []Witness) (offset time.Duration, ok bool) {
 	aheads := make([]time.Duration, len(votes))
 	for i, v := range votes {
 		aheads[i] = v.ahead
 	}
 	slices.Sort(aheads)
+	oneMachine := !slices.ContainsFunc(all, Witness.isRemote)
 	for _, offset := range []time.Duration{0, aheads[len(aheads)/2]} {
-		if n := support(votes, offset); n >= 2 && 2*n > len(votes) {
+		agreed := supporters(votes, offset)
+		if isMajority(agreed, all) && (oneMachine || spansMachines(agreed)) {
+			return offset, true
+		}
+		// Some catalogs tell no time, and would leave a majority out of reach for good. A remote
+		// member could be a container on this machine, but a store is hardly ever one.
+		remoteStore := slices.ContainsFunc(agreed, func(v vote) bool { return v.Store && v.isRemote() })
+		if remoteStore && len(agreed) == len(votes) {
 			return offset, true
 		}
 	}
 	return 0, false
 }
 
-func support(votes []vote, offset time.Duration) (n int) {
-	for _, v := range votes {
-		if (v.ahead - offset).Abs() <= tolerance {
-			n++
-		}
-	}
-	return n
+// isMajority counts the node's own clock among all, and wants two votes at least.
+func isMajority(agreed []vote, all []Witness) bool {
+	return len(agreed) >= 2 && 2*len(agreed) > 1+len(all)
+}
+
+func spansMachines(votes []vote) bool {
+	return slices.ContainsFunc(votes, func(v vote) bool { return v.Machine != votes[0].Machine })
+}
+
+func supporters(votes []vote, offset time.Duration) []vote {
+	return slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return (v.ahead - offset).Abs() > tolerance })
 }
