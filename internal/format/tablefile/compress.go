@@ -3,6 +3,7 @@ package tablefile
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 )
@@ -13,6 +14,9 @@ import (
 // So a page is sampled, and unless matches pay it is written as a zstd frame
 // of literals alone (RFC 8878), which any reader takes and which is also
 // several times faster to read.
+//
+// Every frame ends with zstd's checksum. Tarn has its own, but this is the only one
+// that all engines check: DuckDB ignores Parquet's, and would return changed values.
 const (
 	sampleBytes = 2 << 10
 	// minSampledBytes is the size below which sampling costs more than it saves.
@@ -45,7 +49,7 @@ func newCompressor() compressor {
 		// Random ids have no matches, and without entropy coding they would be
 		// stored at twice their size.
 		zstd: must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true))),
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(true), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(true))),
 		huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone},
 	}
 }
@@ -125,9 +129,21 @@ func (c *compressor) judge(sample []byte, zstdBytes, pageBytes int) method {
 
 // appendLiterals writes a frame without matches. Given a code, it codes the body.
 func (c *compressor) appendLiterals(dst, head, body []byte, code *code) []byte {
-	const zstdMagic, oneSegmentWithSize = 0xfd2fb528, 2<<6 | 1<<5
+	const zstdMagic, oneSegmentWithSize, withChecksum = 0xfd2fb528, 2<<6 | 1<<5, 1 << 2
+	dst = append(le.AppendUint32(dst, zstdMagic), oneSegmentWithSize|withChecksum)
+	dst = le.AppendUint32(dst, uint32(len(head)+len(body)))
+	dst = c.appendBlocks(dst, head, body, code)
+
+	var sum xxhash.Digest
+	sum.Reset()
+	_, _ = sum.Write(head) // it cannot fail
+	_, _ = sum.Write(body)
+	return le.AppendUint32(dst, uint32(sum.Sum64()))
+}
+
+func (c *compressor) appendBlocks(dst, head, body []byte, code *code) []byte {
 	left := len(head) + len(body)
-	if dst = le.AppendUint32(append(le.AppendUint32(dst, zstdMagic), oneSegmentWithSize), uint32(left)); left == 0 {
+	if left == 0 {
 		return appendBlockHeader(dst, rawBlock, 0, true)
 	}
 	for block := range slices.Chunk(head, literalBlockBytes) {

@@ -57,3 +57,29 @@ func TestThriftReadsPageHeaders(t *testing.T) {
 		}
 	})
 }
+
+// An engine that ignores Parquet's checksums has only zstd between it and a changed value.
+func TestZstdNoticesEveryFlipThatChangesAPage(t *testing.T) {
+	reader := must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<20)))
+	defer reader.Close()
+	page := make([]byte, 600)
+	random := rand.New(rand.NewPCG(1, 0))
+	for i := range page {
+		page[i] = byte(random.IntN(16))
+	}
+	c := newCompressor()
+	head, body := page[:10], page[10:]
+	for name, frame := range map[string][]byte{
+		"stored":        c.appendLiterals(nil, head, body, nil),
+		"entropy coded": c.appendLiterals(nil, head, body, new(code)),
+		"matched":       c.appendMatched(nil, head, body),
+	} {
+		for bit := range 8 * len(frame) {
+			damaged := bytes.Clone(frame)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if got, err := reader.DecodeAll(damaged, nil); err == nil && !bytes.Equal(got, page) {
+				t.Fatalf("%s: a flip of bit %d gives another page", name, bit)
+			}
+		}
+	}
+}

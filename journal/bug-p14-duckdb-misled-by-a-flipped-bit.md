@@ -1,0 +1,12 @@
+# P14: stock DuckDB returned changed bytes from a damaged page
+
+**How it showed.** With one bit of a page flipped in the store, DuckDB returned the changed value and no error.
+
+**Cause.** DuckDB ignores Parquet's page CRC, and Tarn's zstd frames had no checksum of their own.
+
+**Fix.** Every frame has zstd's checksum, the hand-written ones too. Decompressors check it unasked.
+Files that were written earlier gain it when they are merged or rewritten. Page headers and Parquet's footer still have nothing that a stock engine checks.
+
+**Test.** `TestZstdNoticesEveryFlipThatChangesAPage`.
+
+**Cost.** Four bytes and one xxHash for each page and each stretch of a dictionary. Earlier releases read such frames, so it needs no format level.
