@@ -27,6 +27,20 @@ type span struct {
 
 func (s span) values() int { return s.to.Value - s.from.Value }
 
+// textBytes returns the length of the values together, once decoded. For numbers it is zero.
+func (s span) textBytes() (bytes int) {
+	if len(s.Bytes) == 0 {
+		return 0
+	}
+	if s.indexes == nil {
+		return int(s.Offsets[s.to.Value] - s.Offsets[s.from.Value])
+	}
+	for _, i := range s.indexes[s.from.Value:s.to.Value] {
+		bytes += int(s.Offsets[i+1] - s.Offsets[i])
+	}
+	return bytes
+}
+
 func (s span) appendLevels(v *column.Vector) { v.AppendLevels(&s.Vector, s.from.Entry, s.to.Entry) }
 
 func (s span) appendValues(v *column.Vector) {

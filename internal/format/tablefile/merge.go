@@ -253,9 +253,12 @@ func (f *file) addPiece(p piece) {
 	for i := range f.vectors {
 		src, from := &p.part.chunks[i], p.part.at[i]
 		p.part.at[i] = src.Advance(from, p.Rows())
-		f.spans[i] = append(f.spans[i], span{src, from, p.part.at[i]})
+		s := span{src, from, p.part.at[i]}
+		f.spans[i] = append(f.spans[i], s)
+		// Text can be far longer than its event: an enum's symbol is only a number there.
+		f.groupEntries += s.textBytes() / valueBytes
 		if i >= ownLeaves {
-			f.groupEntries += p.part.at[i].Entry - from.Entry
+			f.groupEntries += s.to.Entry - s.from.Entry
 		}
 	}
 	f.addRun(p.Run)

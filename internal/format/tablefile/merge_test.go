@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // deal splits events among n files, as folds at different times would.
@@ -98,4 +100,30 @@ func TestMergeJoinsChunksWithAndWithoutDictionaries(t *testing.T) {
 			t.Fatalf("statistics of the merge\n%+v\nof one fold\n%+v", info.Stats, want.Stats)
 		}
 	})
+}
+
+// An event of six bytes has 200 kB in its column, so the events' own size says nothing.
+func TestMergeEndsAPageGroupByItsDecodedSize(t *testing.T) {
+	layout := layoutOf(t, shred.Schema{ID: 1, Type: shred.Avro, Text: `{"type":"record","name":"R","fields":[{"name":"e","type":
+		{"type":"enum","name":"E","symbols":["` + strings.Repeat("A", 200_000) + `"]}}]}`})
+	const inputs, rows = 8, 50
+	var events []Event
+	var files [][]byte
+	for range inputs {
+		for range rows {
+			e := Event{Offset: record.Offset(len(events)), CommitMillis: 1.8e12}
+			e.Value = []byte(framed + "\x00")
+			events = append(events, e)
+		}
+		data, _ := write(t, layout, events[len(events)-rows:], rows)
+		files = append(files, data)
+	}
+	data, _, err := merge(t, layout, files, maxWindowMemory)
+	check(t, err)
+	wantEvents(t, data, nil, events)
+	for i, g := range must(Open(data)).Groups {
+		if g.memory > 2*maxGroupEntries*valueBytes {
+			t.Errorf("page group %d decodes to %d MiB", i, g.memory>>20)
+		}
+	}
 }

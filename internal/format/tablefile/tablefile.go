@@ -151,6 +151,8 @@ const (
 	rowOverhead = 48
 	// maxGroupEntries bounds rows that are far larger in columns than as events.
 	maxGroupEntries = 4 << 20
+	// valueBytes of text count as one such entry.
+	valueBytes = 8
 )
 
 // WriteBytes is the most that writing a file holds of it, beside what it has given out.

@@ -95,7 +95,6 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 // of the memory of a value, and a group costs memory for each column until its file
 // ends, so one that is mostly nulls goes on.
 func (w *Writer) columnsAreFull() bool {
-	const valueBytes = 8
 	size := 0
 	for i := range w.file.vectors {
 		size += w.file.vectors[i].Size()
