@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -50,17 +51,22 @@ func (s *size) UnmarshalText(text []byte) error {
 }
 
 func main() {
-	if len(os.Args) == 2 && os.Args[1] == workerArgument {
-		sqlbox.Work(login.DialTLS)
-	}
 	var flags cli
-	kong.Parse(&flags, kong.Name("tarn sql"), kong.DefaultEnvars("TARN"), kong.Description(
-		"Answer SQL over topics. A topic's name means live.<topic>, which has every acknowledged event; tables.<topic> is the committed table."))
+	run := flags.run
+	switch {
+	case slices.Equal(os.Args[1:], []string{workerArgument}):
+		sqlbox.Work()
+	case slices.Equal(os.Args[1:], []string{sandboxArgument}):
+		run = runSandboxed
+	default:
+		kong.Parse(&flags, kong.Name("tarn sql"), kong.DefaultEnvars("TARN"), kong.Description(
+			"Answer SQL over topics. A topic's name means live.<topic>, which has every acknowledged event; tables.<topic> is the committed table."))
+	}
 
 	// When a reader such as head leaves, there is still a folder to remove.
 	signal.Ignore(syscall.SIGPIPE)
-	if err := flags.run(); err != nil {
-		if !errors.Is(err, syscall.EPIPE) && !errors.Is(err, context.Canceled) {
+	if err := run(); err != nil {
+		if !errors.Is(err, syscall.EPIPE) && !errors.Is(err, context.Canceled) && !errors.Is(err, errSaid) {
 			fmt.Fprintf(os.Stderr, "tarn: %v\n", err)
 		}
 		os.Exit(1)
@@ -82,13 +88,38 @@ func (c *cli) run() (err error) {
 	if user, err = c.Over(user); err != nil {
 		return err
 	}
-	interactive := c.Query == nil && term.IsTerminal(int(os.Stdin.Fd()))
-	if c.Query == nil && !interactive {
+	s := session{
+		Query: c.Query, Format: c.Format, Verbose: c.Verbose,
+		Dir: c.TempDir, DiskBytes: cmp.Or(int64(c.MaxDisk), query.DefaultDiskBytes), MemoryBytes: int64(c.MaxMemory),
+	}
+	cluster := query.Config{Catalog: c.Iceberg, Authorization: user.Authorization(), DialTLS: login.DialTLS(user.CA)}
+	if c.Sandbox {
+		return s.sandbox(cluster)
+	}
+	if cache, err := os.UserCacheDir(); err == nil {
+		s.History = filepath.Join(cache, "tarn", "sql-history")
+	}
+	return s.run(query.Open, cluster)
+}
+
+// A session is the statements of one command, and how to run them. It holds no secret.
+type session struct {
+	Query                  *string
+	Format, Dir, History   string
+	Verbose                bool
+	DiskBytes, MemoryBytes int64
+}
+
+func (s session) interactive() bool { return s.Query == nil && term.IsTerminal(int(os.Stdin.Fd())) }
+
+func (s session) run(open func(context.Context, query.Config) (*query.Engine, error), cfg query.Config) (err error) {
+	interactive := s.interactive()
+	if s.Query == nil && !interactive {
 		script, err := io.ReadAll(os.Stdin)
 		if err != nil {
 			return err
 		}
-		c.Query = new(string(script))
+		s.Query = new(string(script))
 	}
 	endings := []os.Signal{syscall.SIGTERM, syscall.SIGHUP}
 	if !interactive {
@@ -97,21 +128,15 @@ func (c *cli) run() (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), endings...)
 	defer stop()
 
-	engine, err := query.Open(ctx, query.Config{
-		Catalog: c.Iceberg, Dir: c.TempDir, DiskBytes: int64(c.MaxDisk), MemoryBytes: int64(c.MaxMemory), Sandbox: c.Sandbox,
-		Authorization: user.Authorization(), DialTLS: login.DialTLS(user.CA),
-	})
+	cfg.Dir, cfg.DiskBytes, cfg.MemoryBytes = s.Dir, s.DiskBytes, s.MemoryBytes
+	engine, err := open(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
-	sh := shell.Shell{Engine: engine, Format: c.Format, Verbose: c.Verbose || interactive, Out: os.Stdout, Err: os.Stderr}
+	sh := shell.Shell{Engine: engine, Format: s.Format, Verbose: s.Verbose || interactive, Out: os.Stdout, Err: os.Stderr}
 	if !interactive {
-		return sh.Run(ctx, *c.Query)
+		return sh.Run(ctx, *s.Query)
 	}
-	var history string
-	if cache, err := os.UserCacheDir(); err == nil {
-		history = filepath.Join(cache, "tarn", "sql-history")
-	}
-	return sh.Prompt(ctx, history)
+	return sh.Prompt(ctx, s.History)
 }

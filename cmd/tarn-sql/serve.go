@@ -59,7 +59,7 @@ func (c *cli) serve(ca string) error {
 	}
 	routes := gate.New(gate.Config{})
 	sqlbox.Mount(routes, sqlbox.Config{
-		Broker: c.Iceberg, Transport: &http.Transport{DialTLSContext: login.DialTLS(ca)}, CA: ca, Exposed: exposed,
+		Broker: c.Iceberg, Transport: &http.Transport{DialTLSContext: login.DialTLS(ca)}, DialTLS: login.DialTLS(ca), Exposed: exposed,
 		Worker: []string{self, workerArgument}, Dir: dir, Queries: int(c.MaxQueries), Logger: log,
 		Limits: sqlbox.Limits{Time: c.MaxTime, MemoryBytes: cmp.Or(int64(c.MaxMemory), defaultQueryMemory), DiskBytes: int64(c.MaxDisk), Rows: int(c.MaxRows)},
 	})

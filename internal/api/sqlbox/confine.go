@@ -4,134 +4,94 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"net"
 	"os"
-	"os/signal"
-	"path/filepath"
-	"strings"
+	"os/exec"
+	"sync"
 	"syscall"
-	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/landlock-lsm/go-landlock/landlock"
-	landlocksys "github.com/landlock-lsm/go-landlock/landlock/syscall"
+	"github.com/tarnhq/tarn/internal/table/query"
 )
 
-// DuckDB's own settings keep a query inside its folder, but not from writing there:
-// a COPY can hide in a WITH, or in a string that a function runs. And whoever can
-// write a file can feed DuckDB's native readers any bytes. So the box is held
-// from outside DuckDB:
+// DuckDB's own settings cannot hold a stranger's query. A COPY can hide in a WITH, or in a
+// string that a function runs. A computed NUL makes DuckDB check one path and the kernel open
+// another. And whoever can write a file can feed DuckDB's native readers any bytes. So
+// the query's process is taken to be the stranger's own, and the box is held from outside:
 //
-//   - Landlock lets the process write only in its folder, read little else, and run no program.
+//   - It is given no secret: no variable, no login and no key. Its parent relays what it may read (query.Relay).
+//   - Landlock lets it open no file outside its folder, which shuts /proc too.
+//   - A seccomp filter leaves it the system calls that computing needs: no socket, no program, no other process.
 //   - RLIMIT_FSIZE bounds each file.
-//   - The server watches the folder's total, for which the kernel has no limit that needs no root.
+//   - The server watches the folder's total and the memory, for which the kernel has no limit that needs no root.
 
-const (
-	// watchDiskEvery bounds how far a query gets past its disk: by what it can write in this time.
-	watchDiskEvery = 20 * time.Millisecond
-	// minFileBytes is what any file or folder is taken to cost.
-	minFileBytes = 4 << 10
-)
+// relayDescriptor is where a boxed process finds its connection: the first of exec.Cmd.ExtraFiles.
+const relayDescriptor = 3
 
-// systemPaths are what name resolution, TLS, time zones and DuckDB's sizing of itself read.
-var systemPaths = []string{
-	"/usr", "/lib", "/lib64", "/etc/ssl/certs", "/etc/pki/tls/certs", "/etc/pki/ca-trust", "/etc/hosts", "/etc/resolv.conf",
-	"/etc/nsswitch.conf", "/etc/gai.conf", "/etc/localtime", "/proc/self", "/proc/meminfo", "/proc/stat", "/sys/fs/cgroup",
-	"/sys/devices/system", "/dev/urandom",
+// Start starts a program that will call Open, and relays its requests to the cluster that
+// cfg describes. The function that it returns is child.Wait.
+func Start(ctx context.Context, child *exec.Cmd, cfg query.Config) (wait func() error, _ error) {
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, fmt.Errorf("connecting to the query's process: %w", err)
+	}
+	defer theirs.Close()
+	child.ExtraFiles = []*os.File{theirs}
+	if child.Env == nil {
+		child.Env = []string{} // nil would mean all of ours
+	}
+	if err := child.Start(); err != nil {
+		return nil, errors.Join(err, ours.Close())
+	}
+
+	ctx, stop := context.WithCancel(ctx)
+	var relaying sync.WaitGroup
+	relaying.Go(func() { query.Relay(ctx, ours, cfg) })
+	return func() error {
+		defer relaying.Wait()
+		defer stop()
+		return child.Wait()
+	}, nil
 }
 
-// CanConfine reports whether this kernel has Landlock.
-func CanConfine() bool {
-	_, err := landlocksys.LandlockGetABIVersion()
-	return err == nil
+func socketPair() (ours net.Conn, theirs *os.File, _ error) {
+	// Under the lock, no other query's process can start before the ends are marked, and inherit them.
+	syscall.ForkLock.RLock()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(ends[0])
+		syscall.CloseOnExec(ends[1])
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, nil, err
+	}
+	theirs = os.NewFile(uintptr(ends[1]), "relay")
+	if ours, err = connOf(ends[0]); err != nil {
+		return nil, nil, errors.Join(err, theirs.Close())
+	}
+	return ours, theirs, nil
 }
 
-// Confine binds this process, for good, to a folder and to files of at most maxFileBytes.
-// ca is one more file that it may read.
-func Confine(dir, ca string, maxFileBytes int64) error {
-	// Or a write past the limit would kill the process if one of DuckDB's threads made it, and the user would not learn why.
-	signal.Ignore(syscall.SIGXFSZ)
-	limit := uint64(maxFileBytes)
-	if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: limit, Max: limit}); err != nil {
-		return fmt.Errorf("limiting the size of files: %w", err)
-	}
-
-	const (
-		readFile = landlocksys.AccessFSReadFile
-		read     = readFile | landlocksys.AccessFSReadDir
-		write    = landlocksys.AccessFSWriteFile | landlocksys.AccessFSTruncate | landlocksys.AccessFSRefer |
-			landlocksys.AccessFSMakeReg | landlocksys.AccessFSMakeDir | landlocksys.AccessFSRemoveFile | landlocksys.AccessFSRemoveDir
-	)
-	rules := []landlock.Rule{
-		landlock.PathAccess(read|write, dir),
-		landlock.PathAccess(landlocksys.AccessFSRemoveDir, filepath.Dir(dir)), // only empty ones, and so dir in the end
-	}
-	for _, path := range append(credentialPaths(ca), systemPaths...) {
-		switch stat, err := os.Stat(path); {
-		case err != nil: // not every system has it
-		case stat.IsDir():
-			rules = append(rules, landlock.PathAccess(read, path))
-		default:
-			rules = append(rules, landlock.PathAccess(readFile, path))
-		}
-	}
-	if err := landlock.V3.BestEffort().RestrictPaths(rules...); err != nil {
-		return fmt.Errorf("confining the query: %w", err)
-	}
-	return nil
+// connOf takes over a socket.
+func connOf(descriptor int) (net.Conn, error) {
+	file := os.NewFile(uintptr(descriptor), "relay")
+	defer file.Close()
+	return net.FileConn(file)
 }
 
-// credentialPaths are the files that workerEnv's variables lead to.
-func credentialPaths(ca string) []string {
-	paths := []string{ca}
-	if home, err := os.UserHomeDir(); err == nil {
-		paths = append(paths, filepath.Join(home, ".aws"))
+// Open returns the Engine of a process that Start has started, and confines the process to cfg.Dir.
+func Open(ctx context.Context, cfg query.Config) (_ *query.Engine, err error) {
+	if cfg.Relay, err = connOf(relayDescriptor); err != nil {
+		return nil, err
 	}
-	for _, variable := range os.Environ() {
-		name, value, _ := strings.Cut(variable, "=")
-		if strings.HasSuffix(name, "_FILE") || name == "SSL_CERT_DIR" || name == "AWS_CA_BUNDLE" {
-			paths = append(paths, filepath.SplitList(value)...)
-		}
+	cfg.Sandbox = true
+	// DuckDB reads /proc and /sys as it starts, and never again. So by starting first it needs no exceptions.
+	engine, err := query.Open(ctx, cfg)
+	if err != nil {
+		return nil, err
 	}
-	return paths
-}
-
-// diskUse leaves out a file's holes. A local copy is as long as its table file, however little of it was fetched.
-func diskUse(info fs.FileInfo) int64 {
-	const blockBytes = 512
-	bytes := info.Size()
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		bytes = stat.Blocks * blockBytes
+	if err := Confine(cfg.Dir, cfg.DiskBytes); err != nil {
+		return nil, errors.Join(err, engine.Close())
 	}
-	return max(bytes, minFileBytes)
-}
-
-// watchDisk calls stop if dir ever holds more than limit. It returns when ctx ends.
-func watchDisk(ctx context.Context, dir string, limit int64, stop context.CancelCauseFunc) {
-	errFull := fmt.Errorf("the query needs more than %s of disk", humanize.IBytes(uint64(limit)))
-	ticker := time.NewTicker(watchDiskEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		var used int64
-		err := filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-			if err != nil {
-				return nil // it has just been removed
-			}
-			if info, err := entry.Info(); err == nil {
-				used += diskUse(info)
-			}
-			if used > limit {
-				return errFull
-			}
-			return nil
-		})
-		if errors.Is(err, errFull) {
-			stop(errFull)
-		}
-	}
+	return engine, nil
 }

@@ -1,19 +1,19 @@
 // Package sqlbox answers the console's SQL for people who have no account on this
 // machine. It is `tarn-sql --serve`. See docs/console.md.
 //
-// It holds no credentials, and each query gets a process and a folder of its own.
-// So users share nothing, and whatever a query does to DuckDB, killing its
-// process ends it.
+// It has no login of its own, and each query gets a process and a folder of its own,
+// to which the kernel holds it (confine.go). So users share nothing, and whatever a
+// query does to DuckDB, killing its process ends it.
 package sqlbox
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -24,10 +24,13 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
+	"github.com/tarnhq/tarn/internal/table/query"
 )
 
 const (
 	maxQueryBytes = 64 << 10
+	// maxOutputBytes allows for names and a last row at their longest, and for JSON's six bytes to one.
+	maxOutputBytes = 7 * (maxAnswerBytes + 2*maxColumns*maxCellBytes)
 	// loginTimeout bounds the question of who the caller is.
 	loginTimeout = 10 * time.Second
 
@@ -45,7 +48,8 @@ type Limits struct {
 type Config struct {
 	Broker    string            // the URL of a broker's HTTP port, or of a load balancer before them
 	Transport http.RoundTripper // to it; may be nil
-	CA        string            // the file of those that vouch for it and for the store, if not the system's
+	// DialTLS is that of query.Config.
+	DialTLS func(ctx context.Context, network, address string) (net.Conn, error)
 	// Exposed is set if strangers can connect. An open cluster is then not served.
 	Exposed bool
 
@@ -61,6 +65,7 @@ type Config struct {
 
 type server struct {
 	Config
+	off error // why no query may run here
 
 	mu      sync.Mutex
 	running []string // a user for each query
@@ -68,10 +73,10 @@ type server struct {
 
 // Mount adds the routes. The Router needs no users: a broker checks each caller.
 func Mount(routes *gate.Router, cfg Config) {
-	s := &server{Config: cfg}
+	s := &server{Config: cfg, off: Check()}
 	s.removeAbandoned()
-	if !CanConfine() {
-		cfg.Logger.Warn("this kernel has no Landlock, so only DuckDB keeps queries from this user's files; see docs/console.md")
+	if s.off != nil {
+		cfg.Logger.Warn("the console's SQL page is off; see docs/console.md", "reason", s.off)
 	}
 	routes.HandleFunc("GET /readyz", gate.Public, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ready") })
 	routes.HandleFunc("POST /query", gate.User, func(w http.ResponseWriter, r *http.Request) {
@@ -100,6 +105,9 @@ func (s *server) serve(r *http.Request) (answer []byte, status int, _ error) {
 	if err != nil {
 		return nil, status, err
 	}
+	if s.off != nil {
+		return nil, http.StatusNotImplemented, fmt.Errorf("the SQL page is off, because %w", s.off)
+	}
 	var request struct{ SQL string }
 	// Reading to the end lets net/http see the caller leave.
 	if body, err := io.ReadAll(io.LimitReader(r.Body, maxQueryBytes+1)); err != nil || len(body) > maxQueryBytes || json.Unmarshal(body, &request) != nil {
@@ -109,9 +117,7 @@ func (s *server) serve(r *http.Request) (answer []byte, status int, _ error) {
 		return nil, http.StatusTooManyRequests, errors.New("too many queries are running; try again when one has ended")
 	}
 	defer s.leave(caller)
-	answer, err = s.run(r.Context(), job{
-		SQL: request.SQL, Authorization: r.Header.Get("Authorization"), Catalog: s.Broker, CA: s.CA, Limits: s.Limits,
-	})
+	answer, err = s.run(r.Context(), job{SQL: request.SQL, Limits: s.Limits}, r.Header.Get("Authorization"))
 	return answer, http.StatusUnprocessableEntity, err
 }
 
@@ -162,9 +168,8 @@ func (s *server) leave(c caller) {
 	s.running = slices.Delete(s.running, i, i+1)
 }
 
-// run gives the job to a worker on its stdin, where no other user of the machine
-// can read the credentials.
-func (s *server) run(ctx context.Context, j job) (_ []byte, err error) {
+// run gives the job to a worker on its stdin, where no other user of the machine can read it.
+func (s *server) run(ctx context.Context, j job, authorization string) (_ []byte, err error) {
 	if j.Dir, err = os.MkdirTemp(s.Dir, folderPattern); err != nil {
 		return nil, err
 	}
@@ -177,40 +182,41 @@ func (s *server) run(ctx context.Context, j job) (_ []byte, err error) {
 	defer watching.Wait()
 	defer stop(nil)
 
-	var answer, complaint bytes.Buffer
+	var answer, complaint output
 	worker := exec.CommandContext(ctx, s.Worker[0], s.Worker[1:]...)
-	worker.Dir, worker.Env, worker.Stdout, worker.Stderr = j.Dir, workerEnv(), &answer, &complaint
+	worker.Dir, worker.Stdout, worker.Stderr = j.Dir, &answer, &complaint
 	stdin, err := worker.StdinPipe()
-	if err == nil {
-		err = worker.Start()
-	}
 	if err != nil {
 		return nil, err
 	}
-	_ = json.NewEncoder(stdin).Encode(j) // Wait tells of a worker that died first
-	switch err := worker.Wait(); {
+	wait, err := Start(ctx, worker, query.Config{Catalog: s.Broker, Authorization: authorization, DialTLS: s.DialTLS})
+	if err != nil {
+		return nil, err
+	}
+	watching.Go(func() { watchMemory(ctx, worker.Process.Pid, j.Limits.MemoryBytes, stop) })
+	_ = json.NewEncoder(stdin).Encode(j) // wait tells of a worker that died first
+	switch err := wait(); {
 	case err == nil:
-		return answer.Bytes(), nil
+		return answer, nil
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
 	case worker.ProcessState.ExitCode() == exitRefused:
-		return nil, errors.New(complaint.String())
+		return nil, errors.New(string(complaint))
 	default:
 		// What it printed may hold the user's data, so only its first line is logged.
-		first, _, _ := strings.Cut(complaint.String(), "\n")
+		first, _, _ := strings.Cut(string(complaint), "\n")
 		s.Logger.Warn("a query's process died", "error", err, "said", first)
 		return nil, errors.New("the query's process died")
 	}
 }
 
-// workerEnv keeps what the AWS SDK's standard chain and TLS need, for clusters
-// that leave engines to bring their own keys.
-func workerEnv() []string {
-	env := []string{} // nil would mean all
-	for _, variable := range os.Environ() {
-		if strings.HasPrefix(variable, "AWS_") || strings.HasPrefix(variable, "SSL_CERT_") || strings.HasPrefix(variable, "HOME=") {
-			env = append(env, variable)
-		}
+// An output collects what a worker prints.
+type output []byte
+
+func (o *output) Write(data []byte) (int, error) {
+	if len(*o)+len(data) > maxOutputBytes {
+		return 0, errors.New("it printed more than any answer has")
 	}
-	return env
+	*o = append(*o, data...)
+	return len(data), nil
 }

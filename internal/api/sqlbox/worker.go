@@ -7,15 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
-	"syscall"
-	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/tarnhq/tarn/internal/table/query"
 )
@@ -29,15 +24,11 @@ const (
 	maxColumns      = 1100 // a table's most, and a few more
 	maxMessageBytes = 4 << 10
 	maxThreads      = 4
-
-	// weighEvery bounds how far a query gets past its memory: by what it can touch in this time.
-	weighEvery = 10 * time.Millisecond
 )
 
 type job struct {
-	SQL, Authorization string
-	Catalog, CA, Dir   string
-	Limits             Limits
+	SQL, Dir string
+	Limits   Limits
 }
 
 type answer struct {
@@ -49,12 +40,8 @@ type answer struct {
 	Warnings  []string    `json:"warnings,omitempty"`
 }
 
-// A Dial is query.Config.DialTLS.
-type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
-
-// Work is the whole life of a query's process. It does not return. trusting gives
-// the Dial for Config.CA.
-func Work(trusting func(ca string) Dial) {
+// Work is the whole life of a query's process. It does not return.
+func Work() {
 	var j job
 	if err := json.NewDecoder(os.Stdin).Decode(&j); err != nil {
 		refuse(err)
@@ -64,11 +51,7 @@ func Work(trusting func(ca string) Dial) {
 		removeOwnFolder(j.Dir)
 		os.Exit(1)
 	}()
-	if err := Confine(j.Dir, j.CA, j.Limits.DiskBytes); err != nil {
-		refuse(err)
-	}
-	go weigh(j.Limits.MemoryBytes)
-	out, err := j.run(context.Background(), trusting(j.CA))
+	out, err := j.run(context.Background())
 	if err == nil {
 		err = json.NewEncoder(os.Stdout).Encode(out)
 	}
@@ -92,28 +75,11 @@ func refuse(err error) {
 	os.Exit(exitRefused)
 }
 
-// weigh ends a process that has grown too large. DuckDB's own limit covers its
-// operators, but not, for one, the strings that a function builds.
-func weigh(limit int64) {
-	unit := int64(1024)
-	if runtime.GOOS == "darwin" {
-		unit = 1
-	}
-	for range time.Tick(weighEvery) {
-		var usage syscall.Rusage
-		if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil && usage.Maxrss*unit > limit {
-			refuse(fmt.Errorf("the query needs more than %s of memory", humanize.IBytes(uint64(limit))))
-		}
-	}
-}
-
-func (j job) run(ctx context.Context, dial Dial) (*answer, error) {
-	cfg := query.Config{
-		Catalog: j.Catalog, Authorization: j.Authorization, DialTLS: dial, Dir: j.Dir, Sandbox: true,
-		// With half, a large sort or join goes to disk before weigh objects.
-		DiskBytes: j.Limits.DiskBytes, MemoryBytes: j.Limits.MemoryBytes / 2, Threads: min(maxThreads, runtime.GOMAXPROCS(0)),
-	}
-	engine, err := query.Open(ctx, cfg) // the server removes its folder
+func (j job) run(ctx context.Context) (*answer, error) {
+	engine, err := Open(ctx, query.Config{ // the server removes its folder
+		// With half, a large sort or join goes to disk before watchMemory objects.
+		Dir: j.Dir, DiskBytes: j.Limits.DiskBytes, MemoryBytes: j.Limits.MemoryBytes / 2, Threads: min(maxThreads, runtime.GOMAXPROCS(0)),
+	})
 	if err != nil {
 		return nil, err
 	}

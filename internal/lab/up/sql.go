@@ -9,8 +9,8 @@ import (
 	"github.com/tarnhq/tarn/internal/node/admin"
 )
 
-// addSQL adds the process of tarn-sql. It runs strangers' queries, so it gets
-// neither the store's keys nor the nodes' certificate, which opens the catalog.
+// addSQL adds the process of tarn-sql. It does not get the nodes' certificate, which opens
+// the catalog. It may need the AWS variables for an outside bucket, and passes none on to a query.
 func (c *Cluster) addSQL(ports admin.Client) error {
 	cfg, info := c.cfg, c.info
 	if cfg.SQL == "" {

@@ -89,6 +89,8 @@ type restCatalog struct {
 	manifests          *lru.Cache[string, []iceberg.Entry] // objects never change
 	// A store is kept for its connections, and for what it has learned about latency.
 	stores *lru.Cache[storeID, objstore.Store]
+	// relay, if set, makes all requests in this process's stead.
+	relay *relayClient
 }
 
 func newRESTCatalog(cfg Config) *restCatalog {
@@ -129,7 +131,7 @@ func (c *restCatalog) load(ctx context.Context, namespace, name string) (*table,
 	if err != nil {
 		return nil, err
 	}
-	bucket, _, _ := strings.Cut(strings.TrimPrefix(reply.Metadata.Location, "s3://"), "/")
+	bucket := bucketOf(reply.Metadata.Location)
 	store, err := c.store(ctx, path, bucket, reply.Metadata.Location, reply.Config)
 	if err != nil {
 		return nil, err
@@ -139,6 +141,11 @@ func (c *restCatalog) load(ctx context.Context, namespace, name string) (*table,
 		properties: reply.Metadata.Properties,
 		reader:     snapshot.Reader{Store: store, Bucket: iceberg.Bucket(bucket)},
 	}, nil
+}
+
+func bucketOf(location string) string {
+	bucket, _, _ := strings.Cut(strings.TrimPrefix(location, "s3://"), "/")
+	return bucket
 }
 
 // files returns the files that t's scans need.
@@ -178,6 +185,9 @@ func (c *restCatalog) files(ctx context.Context, t *table) ([]iceberg.DataFile, 
 }
 
 func (c *restCatalog) get(ctx context.Context, path string, reply any) error {
+	if c.relay != nil {
+		return c.relay.get(ctx, path, reply)
+	}
 	for attempt := 1; ; attempt++ {
 		again, err := c.try(ctx, path, reply)
 		if !again || attempt == requestAttempts {

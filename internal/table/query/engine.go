@@ -48,6 +48,9 @@ type Config struct {
 	Authorization string
 	// DialTLS, if set, connects to the catalog and the store, as for a private CA.
 	DialTLS func(ctx context.Context, network, address string) (net.Conn, error)
+	// Relay, if set, is a connection to a process that calls Relay. It takes the place of
+	// Catalog, Authorization and DialTLS.
+	Relay net.Conn
 
 	// DiskBytes bounds that folder. Three quarters are for fetched data, and the
 	// rest for sorts and joins that outgrow memory.
@@ -56,7 +59,8 @@ type Config struct {
 	Threads     int   // by default, one for each core
 
 	// Sandbox is for statements from someone who has no account on this machine.
-	// Only queries run, and they cannot reach its files, network or settings.
+	// Only queries run, and DuckDB is told to keep them from its files, network and
+	// settings. A crafted path gets past that, so package sqlbox has the kernel hold them too.
 	Sandbox bool
 }
 
@@ -76,6 +80,12 @@ type Engine struct {
 
 // Open starts an Engine. It sends no request.
 func Open(ctx context.Context, cfg Config) (_ *Engine, err error) {
+	catalog := newRESTCatalog(cfg)
+	if cfg.Relay != nil {
+		if catalog.relay, err = newRelayClient(ctx, cfg.Relay); err != nil {
+			return nil, err
+		}
+	}
 	folder, err := newFolder(cfg.Dir)
 	if err != nil {
 		return nil, err
@@ -86,7 +96,7 @@ func Open(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	}
 	diskBytes := cmp.Or(cfg.DiskBytes, DefaultDiskBytes)
 	e := &Engine{
-		sandbox: cfg.Sandbox, catalog: newRESTCatalog(cfg), folder: folder,
+		sandbox: cfg.Sandbox, catalog: catalog, folder: folder,
 		cache: newCache(folder.path, diskBytes-diskBytes/4), db: sql.OpenDB(connector), originals: newOriginals(),
 	}
 	if e.conn, err = e.db.Conn(ctx); err == nil {

@@ -31,6 +31,9 @@ type storeID struct {
 
 // store returns a client for the files of the table that was loaded from path.
 func (c *restCatalog) store(ctx context.Context, path, bucket, location string, s storeSettings) (objstore.Store, error) {
+	if c.relay != nil {
+		return relayedStore{relay: c.relay, location: location}, nil
+	}
 	id := storeID{endpoint: s.Endpoint, region: s.Region, bucket: bucket}
 	cfg := objstore.S3Config{Endpoints: strings.Fields(s.Endpoint), Bucket: bucket, Region: s.Region}
 	if c.transport.DialTLSContext != nil {
