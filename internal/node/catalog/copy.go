@@ -153,6 +153,9 @@ func (m *Member) fetchCopy(ctx context.Context, next step) (size int64, err erro
 	m.post.expect(vetted.records)
 
 	err = withDatabase(dir, func(db database) error { return m.adopt(db, entries, end, next) })
+	if err == nil && next.lossy {
+		err = m.confess(dir)
+	}
 	if err == nil {
 		err = os.WriteFile(m.disk.marker(dir, stageFounded, next.cluster), nil, 0o600)
 	}

@@ -14,6 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
@@ -263,6 +266,12 @@ func TestTheFreshestDiskIsNotCopiedIfItIsDamaged(t *testing.T) {
 		"member":    func(path string) { overwrite(path, []byte(`"name":"b"`), []byte(`"name":"f"`)) },
 		"version":   func(path string) { overwrite(path, []byte("clusterVersion3.7"), []byte("clusterVersion3.5")) },
 		"truncated": func(path string) { check(os.Truncate(path, 3*int64(os.Getpagesize()))) },
+		"emptied":   func(path string) { check(os.Truncate(path, 0)) },
+		"zeroed": func(path string) {
+			data, page := must(os.ReadFile(path)), os.Getpagesize()
+			clear(data[2*page:]) // all but the two meta pages
+			check(os.WriteFile(path, data, 0o600))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name != "value" {
@@ -298,6 +307,53 @@ func TestALoneMemberWithADamagedDiskWaitsAndDoesNotCrash(t *testing.T) {
 	overwrite(c.members[0].database(), old, wrong)
 	c.start(c.members...)
 	c.awaitSays("is damaged", c.members...)
+}
+
+func TestALoneMemberWhoseLogIsGoneKeepsItsDatabase(t *testing.T) {
+	for name, lose := range map[string]func(member string){
+		"removed": func(member string) { check(os.RemoveAll(walDir(member))) },
+		"emptied": func(member string) {
+			ids := must(readLog(member)).ids
+			check(os.RemoveAll(walDir(member)))
+			check(createLog(member, raftLog{ids: ids, state: &raftpb.HardState{}}, nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			lone := c.members[0]
+			c.putPrecious()
+			c.stop(lone)
+			lose(lone.disk().member())
+
+			c.start(lone)
+			c.await("a decision", func() bool {
+				state := lone.state()
+				return state == "<nil>" || strings.Contains(state, "no member has a readable log")
+			})
+			if lone.report().Running || !lone.holds(preciousValue) {
+				t.Error("a new catalog has replaced the only database")
+			}
+		})
+	}
+}
+
+// etcd creates its database before its log.
+func TestAFoundingThatWasCutShortIsNoDamage(t *testing.T) {
+	d := disk{dir: t.TempDir(), name: "a"}
+	check(os.MkdirAll(filepath.Dir(databasePath(d.member())), 0o700))
+	check(os.WriteFile(databasePath(d.member()), nil, 0o600))
+	if fault := d.examine().fault; fault != nil {
+		t.Errorf("an empty file: %v", fault)
+	}
+	check(backend.NewDefaultBackend(zap.NewNop(), databasePath(d.member())).Close())
+	if fault := d.examine().fault; fault != nil {
+		t.Errorf("a new database: %v", fault)
+	}
+	check(withDatabase(d.member(), func(database) error { return nil }))
+	if fault := d.examine().fault; fault != nil {
+		t.Errorf("a database with empty buckets: %v", fault)
+	}
 }
 
 // outrun makes a paused member need a snapshot.

@@ -129,7 +129,7 @@ func (o *ownDisk) records() checksums {
 // only full never looks damaged.
 func (d disk) examine() *ownDisk {
 	if !fileutil.Exist(walDir(d.member())) {
-		return &ownDisk{}
+		return d.examineWithoutLog()
 	}
 	if fileutil.Exist(d.condemned()) {
 		return &ownDisk{fault: errors.New("a majority of the members hold other data")}
@@ -139,7 +139,7 @@ func (d disk) examine() *ownDisk {
 		return &ownDisk{fault: fmt.Errorf("its log: %w", err)}
 	}
 	if !log.begun() {
-		return &ownDisk{}
+		return d.examineWithoutLog()
 	}
 
 	// etcd records a leader's snapshot in the log before it puts that database in
@@ -156,6 +156,24 @@ func (d disk) examine() *ownDisk {
 		return &ownDisk{fault: fmt.Errorf("its database: %w", err)}
 	}
 	return &ownDisk{log: log, database: database}
+}
+
+// examineWithoutLog tells an interrupted founding, whose files may be removed, from
+// a disk that has lost its log, whose database may be the only one left.
+func (d disk) examineWithoutLog() *ownDisk {
+	// etcd creates the file before it writes the first pages.
+	if file, err := os.Stat(databasePath(d.member())); errors.Is(err, fs.ErrNotExist) || err == nil && file.Size() == 0 {
+		return &ownDisk{}
+	}
+	database, err := verifyFile(databasePath(d.member()))
+	if err != nil {
+		return &ownDisk{fault: fmt.Errorf("it has no log, and its database: %w", err)}
+	}
+	// The entries of the first term only name the members.
+	if database.applied.Term > 1 {
+		return &ownDisk{fault: fmt.Errorf("its log is gone, though its database has applied %d entries", database.applied.Index)}
+	}
+	return &ownDisk{}
 }
 
 // condemn makes the disk count as damaged, although it passes its own checks.

@@ -50,17 +50,17 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 			if err := m.disk.keep(next.term, m.cfg.peerURLs()); err != nil {
 				return "", err
 			}
-			return next.cluster, m.confess(next)
+			if next.lossy {
+				return next.cluster, m.confess(m.disk.member())
+			}
+			return next.cluster, nil
 		case actCopy:
 			m.waiting.Store(new("catching up from " + next.donor))
 			began := time.Now()
 			size, err := m.fetchCopy(ctx, next)
 			if err == nil {
 				m.log.Info("recovered: caught up from another member", "from", next.donor, "bytes", size, "took", time.Since(began).Round(time.Millisecond))
-				if err := m.disk.install(); err != nil {
-					return "", err
-				}
-				return next.cluster, m.confess(next)
+				return next.cluster, m.disk.install()
 			}
 			next = wait("could not catch up from %s: %v", next.donor, errors.Join(err, os.RemoveAll(m.disk.incoming())))
 			// A full disk must not keep a donor sending copies all the time.
@@ -98,6 +98,9 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 		m.own = m.disk.examine()
 		if m.own.fault != nil {
 			_ = m.noteDamage(m.own.fault) // the steps below replace the disk
+		}
+		if err := m.finishConfession(); err != nil {
+			return step{}, err
 		}
 	}
 	others, silent := m.survey(ctx)

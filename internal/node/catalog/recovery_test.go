@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	tarn "github.com/tarnhq/tarn/internal/state/cluster"
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -245,5 +247,41 @@ func TestAMemberGivesNoSecondVoteInATermThatItForgot(t *testing.T) {
 	after := must(readLog(dir))
 	if after.state.GetTerm() != 40 || after.state.GetVote() != after.ids.GetNodeID() || after.last() != before.last() {
 		t.Errorf("state %v with log to %v, from %v with log to %v", after.state, after.last(), before.state, before.last())
+	}
+}
+
+// Three members cannot serve then, and no safe rule would let them: see
+// journal/bug-a4-one-paused-one-restarted.md.
+func TestOneMemberRestartsWhileAnotherIsPaused(t *testing.T) {
+	tier.Slow(t)
+	for _, n := range []int{3, 5} {
+		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, n)
+			rev := c.put("x", nil)
+			paused, restarted := c.members[0], c.members[1]
+			c.signal(syscall.SIGSTOP, paused)
+			c.await("the pause", func() bool { return paused.report().Name == "" })
+			c.kill(restarted)
+			c.start(restarted)
+
+			var state string
+			waits := func() bool { return strings.HasPrefix(state, "waiting for a: the other members have no quorum") }
+			c.await("a start, or a wait that cannot end", func() bool {
+				state = restarted.state()
+				return state == "<nil>" || n == 3 && waits()
+			})
+			if n == 3 {
+				var verdict error
+				if waits() {
+					verdict = errors.New(state)
+				}
+				knownbug.Shows(t, verdict)
+			}
+
+			c.signal(syscall.SIGCONT, paused)
+			c.awaitReady(c.members...)
+			c.wantKept("x", rev)
+		})
 	}
 }
