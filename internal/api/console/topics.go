@@ -34,8 +34,8 @@ type topicFacts struct {
 	TableColumns string `json:"table_columns"`
 }
 
-func factsOf(t *topic.Topic) topicFacts {
-	f := topicFacts{t.Name, t.Table, t.Partitions, t.Config.Retention().Milliseconds(), t.Config.TableLag().Milliseconds(), t.Config.TableColumns()}
+func (c *Console) factsOf(t *topic.Topic) topicFacts {
+	f := topicFacts{t.Name, c.cfg.Topics.Current().TableOf(t), t.Partitions, t.Config.Retention().Milliseconds(), t.Config.TableLag().Milliseconds(), t.Config.TableColumns()}
 	if t.Config.Retention() == topic.Forever {
 		f.RetentionMs = -1
 	}
@@ -109,7 +109,7 @@ func (c *Console) listTopics(r *http.Request) (any, error) {
 	}
 	rows := make([]row, len(shown))
 	for i, t := range shown {
-		rows[i] = row{factsOf(t), tableOf(roots[i])}
+		rows[i] = row{c.factsOf(t), tableOf(roots[i])}
 	}
 	return map[string]any{"topics": rows, "total": total, "partitions": partitions, "limit": topicsShown}, nil
 }
@@ -178,7 +178,7 @@ func (c *Console) describeTopic(r *http.Request, t *topic.Topic) (any, error) {
 		topicFacts
 		Columns []shownColumn  `json:"columns"`
 		Schema  map[string]any `json:"schema,omitempty"`
-	}{topicFacts: factsOf(t), Columns: showColumns(shown.Columns)}
+	}{topicFacts: c.factsOf(t), Columns: showColumns(shown.Columns)}
 	schemas := c.cfg.Schemas.Current()
 	if v, err := schemas.Version(t.Name+"-value", schema.Latest, schema.Live); err == nil {
 		s := schemas.ByID(v.ID)

@@ -6,12 +6,12 @@ package kafka
 //     store's. Of a manual assignment, only the number of partitions counts.
 //   - The request's timeout is ignored. Success means that every broker knows the topic.
 //   - Compacted topics, and other settings that Tarn cannot honour, are refused.
+//   - So is a name by which SQL already finds another topic, such as one that differs only in case.
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -93,8 +93,8 @@ func (s *Server) create(ctx context.Context, spec topic.Spec, validateOnly bool)
 	if err := s.cfg.Topics.Sync(ctx); err != nil {
 		return nil, err
 	}
-	if s.cfg.Topics.Current().ByName(spec.Name) != nil {
-		return nil, fmt.Errorf("%w: %s", topic.ErrExists, spec.Name)
+	if err := s.cfg.Topics.Current().CheckName(spec.Name); err != nil {
+		return nil, err
 	}
 	return &topic.Topic{Partitions: spec.Partitions, Config: spec.Config}, nil
 }
@@ -109,7 +109,7 @@ func (s *Server) autoCreate(ctx context.Context, who *caller, name string) (*top
 		finder := s.topicFinder(ctx, who.to(access.Describe))
 		return finder.byName(name)
 	}
-	if errors.Is(err, limit.ErrExceeded) {
+	if errors.Is(err, limit.ErrExceeded) || errors.Is(err, topic.ErrInvalidName) {
 		return nil, err
 	}
 	return nil, refusal{kerr.LeaderNotAvailable, err.Error()}

@@ -38,7 +38,7 @@ func (h *handler) storeSettings(r *http.Request, t *topic.Topic) (map[string]str
 	settings["s3.session-token"] = keys.Token
 	settings["s3.session-token-expires-at-ms"] = strconv.FormatInt(keys.Expires.UnixMilli(), 10)
 	// Relative to the catalog's address, which only the engine knows.
-	settings["client.refresh-credentials-endpoint"] = "v1/namespaces/" + r.PathValue("namespace") + "/tables/" + url.PathEscape(t.Table) + "/credentials"
+	settings["client.refresh-credentials-endpoint"] = "v1/namespaces/" + r.PathValue("namespace") + "/tables/" + url.PathEscape(h.Topics.Current().TableOf(t)) + "/credentials"
 	return settings, nil
 }
 

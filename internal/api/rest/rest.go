@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
@@ -153,9 +154,10 @@ func (h *handler) listTables(r *http.Request) (any, error) {
 		return nil, err
 	}
 	identifiers, caller := []object{}, gate.CallerOf(r)
-	for _, t := range h.Topics.Current().All() {
+	topics := h.Topics.Current()
+	for _, t := range topics.All() {
 		if caller.CanTopic(access.Read, t.Name) {
-			identifiers = append(identifiers, object{"namespace": []string{namespace}, "name": t.Table})
+			identifiers = append(identifiers, object{"namespace": []string{namespace}, "name": topics.TableOf(t)})
 		}
 	}
 	return object{"identifiers": identifiers}, nil
@@ -173,15 +175,34 @@ func (h *handler) find(r *http.Request) (*topic.Topic, loadFunc, error) {
 
 // findKnown is find by this node's copy of the topics, which may be out of date.
 func (h *handler) findKnown(r *http.Request) (*topic.Topic, loadFunc, error) {
-	t, load := h.Topics.Current().ByTable(r.PathValue("table")), h.namespaces[r.PathValue("namespace")]
+	topics := h.Topics.Current()
+	t, load := topics.ByTable(r.PathValue("table")), h.namespaces[r.PathValue("namespace")]
 	switch caller := gate.CallerOf(r); {
-	case t == nil || load == nil:
+	case load == nil:
+	case t == nil:
+		return nil, nil, whyUnknown(r, topics)
 	case caller.CanTopic(access.Read, t.Name):
 		return t, load, nil
 	case caller.CanTopic(access.Describe, t.Name):
 		return nil, nil, &failure{http.StatusForbidden, "ForbiddenException", "reading this table needs Read on the topic " + t.Name}
 	}
 	return nil, nil, topic.ErrNotFound
+}
+
+// whyUnknown explains a name that finds no topic. If that is because it could mean
+// several, the caller learns what to call those that it may know of.
+func whyUnknown(r *http.Request, topics *topic.Set) error {
+	name := r.PathValue("table")
+	var choices []string
+	for _, t := range topics.Rivals(name) {
+		if gate.CallerOf(r).CanTopic(access.Describe, t.Name) {
+			choices = append(choices, topics.TableOf(t)+" for the topic "+t.Name)
+		}
+	}
+	if len(choices) == 0 {
+		return topic.ErrNotFound
+	}
+	return &failure{http.StatusBadRequest, "BadRequestException", "the name " + name + " could mean more than one topic; use " + strings.Join(choices, ", or ")}
 }
 
 func (h *handler) hasTable(r *http.Request) (any, error) {
@@ -191,7 +212,7 @@ func (h *handler) hasTable(r *http.Request) (any, error) {
 
 // loadTable spares the catalog a read if it can. A topic keeps its table's name for as
 // long as it exists, and a load finds out whether it still does. A topic's own name is
-// not so safe: a newer topic's table may have taken it.
+// not so safe: an earlier release may have given it to a newer topic's table.
 func (h *handler) loadTable(r *http.Request) (any, error) {
 	t, load, err := h.findKnown(r)
 	if err == nil && t.Table == r.PathValue("table") {

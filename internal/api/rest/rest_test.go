@@ -10,7 +10,9 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/api/rest"
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
@@ -85,4 +87,44 @@ func TestCatalogAnswersAsEnginesExpect(t *testing.T) {
 	}
 	expect("POST /v1/namespaces/tables/tables/my_orders/metrics", 204)
 	expect("POST /v1/oauth/tokens", 400, "AUTHORIZATION_TYPE")
+}
+
+// createUnchecked makes a topic as an earlier release would, whoever else has a claim to its names.
+func createUnchecked(t *testing.T, w *tabletest.World, name, table string) {
+	stored := *w.Create("placeholder", 1)
+	stored.Name, stored.Table = name, table
+	sentinel, err := catalog.Get(t.Context(), w.Catalog, topic.SentinelKey)
+	w.Must(err)
+	_, err = w.Catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{
+		catalog.Delete(topic.Key("placeholder")),
+		catalog.Put("topics/name/"+name, envelope.Format{Tag: "TO", Version: 1}.Marshal(&stored)),
+		catalog.Put(topic.SentinelKey, sentinel.Value),
+	}})
+	w.Must(err)
+	w.Must(w.Topics.Sync(t.Context()))
+}
+
+func TestANameThatTwoOldTopicsShareLoadsNeither(t *testing.T) {
+	w := tabletest.New(t, time.Hour)
+	older := w.Create("order-events", 1)
+	createUnchecked(t, w, "order_events", "order_events_2")
+
+	handler := gate.New(gate.Config{})
+	rest.Mount(handler, rest.Config{Topics: w.Topics, Tables: tables{w.Topics}, Logger: w.Logger})
+	long := "order_events_" + older.ID.String()[:8]
+	for path, want := range map[string][]string{
+		"":                {`"` + long + `"`, `"order_events_2"`},
+		"/order_events":   {"BadRequestException", long + " for the topic order-events", "order_events_2 for the topic order_events"},
+		"/order-events":   {"union order-events"},
+		"/" + long:        {"union order-events"},
+		"/order_events_2": {"union order_events"},
+	} {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest("GET", "/v1/namespaces/live/tables"+path, nil))
+		for _, part := range want {
+			if !strings.Contains(response.Body.String(), part) {
+				t.Errorf("tables%s: %s lacks %s", path, response.Body, part)
+			}
+		}
+	}
 }

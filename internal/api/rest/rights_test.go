@@ -37,9 +37,10 @@ func TestOnlyReadersOfATopicGetItsTableAndNobodyTheBrokersKeys(t *testing.T) {
 	w, users := tabletest.New(t, time.Hour), gatetest.New(t)
 	// The first takes the second one's name for its table.
 	w.Create("My.Orders", 1)
-	w.Create("my_orders", 1)
+	createUnchecked(t, w, "my_orders", "my_orders_2")
 	mine := w.Topics.Current().ByName("my_orders")
 	reader, writer := users.Add("reader", access.Read, "my_orders"), users.Add("writer", access.Write, "my_orders")
+	stranger := users.Add("stranger", access.Read, "other")
 	for _, lends := range []rest.Lender{nil, lender{}} {
 		routes := gate.New(gate.Config{Access: users.Registry})
 		rest.Mount(routes, rest.Config{Topics: w.Topics, Tables: tables{w.Topics}, Lender: lends, Logger: w.Logger,
@@ -53,7 +54,10 @@ func TestOnlyReadersOfATopicGetItsTableAndNobodyTheBrokersKeys(t *testing.T) {
 			}
 			expect(reader, "", `[{"name":"my_orders_2","namespace":["`+namespace+`"]}]`)
 			expect(reader, "/my_orders_2", view+" my_orders")
-			expect(reader, "/my_orders", "NoSuchTableException")
+			// The refusal does not name the topic that the reader may not know of.
+			const refusal = `more than one topic; use my_orders_2 for the topic my_orders"`
+			expect(reader, "/my_orders", refusal)
+			expect(stranger, "/my_orders", "NoSuchTableException")
 			expect(reader, "/My.Orders", "NoSuchTableException")
 			expect(writer, "", `"identifiers":[]`)
 			expect(writer, "/my_orders_2", "ForbiddenException")
@@ -62,7 +66,7 @@ func TestOnlyReadersOfATopicGetItsTableAndNobodyTheBrokersKeys(t *testing.T) {
 				token := `"s3.session-token":"reader tables/` + mine.ID.String() + `/"`
 				expect(reader, "/my_orders_2", token)
 				expect(reader, "/my_orders_2/credentials", token)
-				expect(reader, "/my_orders/credentials", "NoSuchTableException")
+				expect(reader, "/my_orders/credentials", refusal)
 				expect(writer, "/my_orders_2/credentials", "ForbiddenException")
 			}
 		}

@@ -41,18 +41,19 @@ func TestBrokerWithOldTopicsNeverAnswersWithADeletedTable(t *testing.T) {
 	}
 }
 
-// A topic is also found by its own name, but only until a table has that name.
+// A topic is also found by its own name, but only until a broker of an earlier release
+// gives a table that name.
 func TestBrokerWithOldTopicsNeverAnswersWithAnotherTopicsTable(t *testing.T) {
 	for _, namespace := range []string{"tables", "live"} {
 		w := tabletest.New(t, time.Hour)
 		first := w.Create("Orders", 1)
-		w.Create("orders", 1) // its table is orders_2
+		createUnchecked(t, w, "orders", "orders_2")
 		w.Must(w.Topics.Delete(t.Context(), first.ID))
 		handler := brokerThatHearsNothing(t, w)
 
-		owner := w.Create("ORDERS", 1)
-		if got := loadOrders(handler, namespace); !strings.Contains(got, owner.ID.String()) {
-			t.Errorf("%s: got another table than %s's: %s", namespace, owner.Name, got)
+		createUnchecked(t, w, "ORDERS", "orders")
+		if got := loadOrders(handler, namespace); !strings.Contains(got, "more than one topic") {
+			t.Errorf("%s: the name was not refused: %s", namespace, got)
 		}
 	}
 }

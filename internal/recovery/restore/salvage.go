@@ -106,7 +106,7 @@ func (b *builder) beginSalvage(ctx context.Context) error {
 	if b.epoch.Level() > level.Oldest {
 		spec.Config[topic.TableColumns] = topic.ColumnsNone
 	}
-	if b.topics.ByName(spec.Name) != nil {
+	if b.topics.CheckName(spec.Name) != nil {
 		spec.Name += "_" + b.epoch.Identity().Restore
 	}
 	t, ops, err := b.topics.Plan(spec, b.nowMs())

@@ -98,8 +98,8 @@ func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
 	}
 	admit := r.admission(user, spec.Name)
 	return t, r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
-		if s.ByName(spec.Name) != nil {
-			return nil, fmt.Errorf("%w: %s", ErrExists, spec.Name)
+		if err := s.CheckName(spec.Name); err != nil {
+			return nil, err
 		}
 		t.Table, t.Spans = s.tableName(spec.Name), make([]Span, 1)
 		// This also keeps a new topic from overwriting one that cannot be read.

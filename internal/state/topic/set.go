@@ -51,7 +51,7 @@ func Key(name string) catalog.Range { return catalog.Key(namePrefix + name) }
 type Set struct {
 	all     []*Topic
 	byName  map[string]*Topic
-	byTable map[string]*Topic
+	byClaim map[string][]*Topic // see names.go
 	byID    map[ID]*Topic
 	byLane  map[lane.ID][]Tenant
 
@@ -80,7 +80,7 @@ func NewSet(items []catalog.Item) (*Set, error) {
 // next decodes what it can of items. A topic that has not changed keeps its pointer.
 func (s *Set) next(items []catalog.Item) *Set {
 	n := &Set{
-		byName: map[string]*Topic{}, byTable: map[string]*Topic{}, byID: map[ID]*Topic{},
+		byName: map[string]*Topic{}, byClaim: map[string][]*Topic{}, byID: map[ID]*Topic{},
 		byLane: map[lane.ID][]Tenant{}, revisions: map[string]catalog.Revision{}, unreadable: map[string]error{},
 	}
 	for _, item := range items {
@@ -174,7 +174,10 @@ func decodeTopic(value []byte) (*Topic, error) {
 
 func (s *Set) add(t *Topic) {
 	s.all = append(s.all, t)
-	s.byName[t.Name], s.byTable[t.Table], s.byID[t.ID] = t, t, t
+	s.byName[t.Name], s.byID[t.ID] = t, t
+	for _, name := range t.claims() {
+		s.byClaim[name] = append(s.byClaim[name], t)
+	}
 	for _, share := range t.Shares() {
 		s.byLane[share.Lane] = append(s.byLane[share.Lane], Tenant{t, share})
 	}
@@ -197,14 +200,6 @@ func (s *Set) ByName(name string) *Topic { return s.byName[name] }
 
 // ByID returns nil if there is no such topic.
 func (s *Set) ByID(id ID) *Topic { return s.byID[id] }
-
-// ByTable finds a topic by its table's name, or else by its own, or returns nil.
-func (s *Set) ByTable(name string) *Topic {
-	if t := s.byTable[name]; t != nil {
-		return t
-	}
-	return s.byName[name]
-}
 
 // Tenants returns the topics that have partitions in a lane.
 func (s *Set) Tenants(id lane.ID) []Tenant { return s.byLane[id] }
@@ -281,8 +276,8 @@ func (s *Set) Plan(spec Spec, nowMs int64) (*Topic, []catalog.Op, error) {
 	if err := spec.Validate(); err != nil {
 		return nil, nil, err
 	}
-	if s.ByName(spec.Name) != nil {
-		return nil, nil, fmt.Errorf("%w: %s", ErrExists, spec.Name)
+	if err := s.CheckName(spec.Name); err != nil {
+		return nil, nil, err
 	}
 	span, free := allocate(s.free, spec.Partitions, false)
 	t := &Topic{

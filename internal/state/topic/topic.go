@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"regexp"
-	"strings"
 
 	"github.com/google/uuid"
 
@@ -34,7 +33,7 @@ type ID = uuid.UUID
 type Topic struct {
 	Name       string `json:"Name"`
 	ID         ID     `json:"ID"`
-	Table      string `json:"Table"` // its name in the Iceberg catalog
+	Table      string `json:"Table"` // its name in the Iceberg catalog; see Set.TableOf
 	Partitions int32  `json:"Partitions"`
 	Spans      []Span `json:"Spans"`
 	Config     Config `json:"Config,omitempty"`
@@ -126,10 +125,7 @@ func allocate(free Cell, count int32, mayShare bool) (Span, Cell) {
 	return span, free
 }
 
-var (
-	validName    = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
-	notTableChar = regexp.MustCompile(`[^a-z0-9_]`)
-)
+var validName = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
 
 // A Spec asks for a new topic.
 type Spec struct {
@@ -147,28 +143,4 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("%w: %d is not between 1 and %d", ErrInvalidPartitions, s.Partitions, MaxPartitions)
 	}
 	return s.Config.Validate()
-}
-
-// mayBeTaken returns an error if a topic that cannot be read may have this table.
-func (s *Set) mayBeTaken(table string) error {
-	for key, err := range s.unreadable {
-		if strings.HasPrefix(table, tableBase(strings.TrimPrefix(key, namePrefix))) {
-			return err
-		}
-	}
-	return nil
-}
-
-func tableBase(topic string) string {
-	return notTableChar.ReplaceAllString(strings.ToLower(topic), "_")
-}
-
-// tableName returns a name that every engine can spell and no table has.
-func (s *Set) tableName(topic string) string {
-	base := tableBase(topic)
-	name := base
-	for n := 2; s.byTable[name] != nil; n++ {
-		name = fmt.Sprintf("%s_%d", base, n)
-	}
-	return name
 }
