@@ -155,6 +155,7 @@ func TestNoHTTPServerGoesRoundTheGate(t *testing.T) {
 		"internal/lab/s3/server.go":      "every request must be signed",
 		"internal/node/catalog/peers.go": "every connection needs a node's certificate",
 		"internal/node/catalog/tls.go":   "likewise",
+		"internal/table/query/relay.go":  "it has no port, only a socket pair to one query; TestARelayKeepsTheKeysAndReadsOnlyLoadedTables tries its routes",
 	}
 	root := os.DirFS(harness.Root(t))
 	for _, folder := range []string{"cmd", "internal"} {
