@@ -49,6 +49,8 @@ var contract = map[string]func(*testing.T, backend){
 			want error
 		}{
 			{Unchanged("k", rev), nil}, {Unchanged("k", rev-1), ErrConflict}, {Unchanged("k", 0), ErrConflict},
+			{WrittenSince("k", rev), nil}, {WrittenSince("k", rev-1), nil}, {WrittenSince("k", rev+1), ErrConflict},
+			{WrittenSince("absent", 0), nil}, {WrittenSince("absent", 1), ErrConflict},
 			{Unchanged("absent", 0), nil}, {Unchanged("absent", rev), ErrConflict},
 			{Empty(Range{Start: "lane/6", End: "lane0"}), nil}, {Empty(Range{Start: "lane/", End: "lane/5"}), nil},
 			{Empty(Range{Start: "lane/4", End: "lane0"}), ErrConflict}, {Empty(Key("lane/5")), ErrConflict},

@@ -48,13 +48,15 @@ func (p keyPrefix) compares(conds []Cond) []*pb.Compare {
 		case condUnchanged, condEmpty:
 			// Every key of a range must pass, and only absence has revision zero.
 			cmp.Target, cmp.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: int64(c.revision)}
+		case condWrittenSince:
+			cmp.Target, cmp.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: int64(c.revision) - 1}
 		case condEqual, condBelow, condAbove:
 			cmp.Target, cmp.TargetUnion = pb.Compare_VALUE, &pb.Compare_Value{Value: c.value}
 		}
 		switch c.kind {
 		case condBelow:
 			cmp.Result = pb.Compare_LESS
-		case condAbove:
+		case condAbove, condWrittenSince:
 			cmp.Result = pb.Compare_GREATER
 		}
 		out[i] = cmp

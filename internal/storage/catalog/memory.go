@@ -115,6 +115,8 @@ func (m *Memory) hold(conds []Cond) bool {
 		switch c.kind {
 		case condUnchanged:
 			ok = exists && items[0].Revision == c.revision || !exists && c.revision == 0
+		case condWrittenSince:
+			ok = c.revision == 0 || exists && items[0].Revision >= c.revision
 		case condEmpty:
 			ok = !exists
 		case condEqual:

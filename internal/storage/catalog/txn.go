@@ -42,6 +42,7 @@ const (
 	condEqual
 	condBelow
 	condAbove
+	condWrittenSince
 )
 
 // A Cond is a condition on the catalog's state.
@@ -55,6 +56,11 @@ type Cond struct {
 // Unchanged holds if key was last written at rev, or is absent and rev is zero.
 func Unchanged(key string, rev Revision) Cond {
 	return Cond{kind: condUnchanged, keys: Key(key), revision: rev}
+}
+
+// WrittenSince holds if key was last written at rev or later. An absent key has revision zero.
+func WrittenSince(key string, rev Revision) Cond {
+	return Cond{kind: condWrittenSince, keys: Key(key), revision: rev}
 }
 
 // Empty holds if r has no key.
