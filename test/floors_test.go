@@ -64,7 +64,7 @@ func TestPackagesImportOnlyFromFloorsBelow(t *testing.T) {
 // catalog holds no cluster yet.
 var unfenced = []string{
 	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalog/", "lab/", "table/tabletest/",
-	"/restore/", "recovery/repair/repair.go", "state/ledger/restore.go",
+	"/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/ledger/restore.go",
 }
 
 var writableCatalog = regexp.MustCompile(`\bcatalog\.(Catalog|Etcd|Memory)\b`)

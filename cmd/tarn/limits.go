@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/node/usage"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -61,7 +62,7 @@ func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, command *kong.
 		return err
 	}
 	return f.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
-		member, err := cluster.Visit(ctx, cat, store)
+		member, err := backup.Visit(ctx, cat, store)
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,7 @@ func (c *backupCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Con
 		return err
 	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
-		member, err := cluster.Visit(ctx, cat, store)
+		member, err := backup.Visit(ctx, cat, store)
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/node/upgrade"
-	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -35,7 +35,7 @@ func (c *upgradeCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Co
 		return err
 	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
-		member, err := cluster.Visit(ctx, cat, store)
+		member, err := backup.Visit(ctx, cat, store)
 		if err != nil {
 			return err
 		}

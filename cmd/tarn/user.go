@@ -13,8 +13,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tarnhq/tarn/internal/lab/client"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -80,7 +80,7 @@ func (c *userRescueCmd) Run(ctx context.Context, log *slog.Logger, command *kong
 		return err
 	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
-		member, err := cluster.Visit(ctx, cat, store)
+		member, err := backup.Visit(ctx, cat, store)
 		if err != nil {
 			return err
 		}

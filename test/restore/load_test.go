@@ -173,7 +173,7 @@ func salvagedIn(t *testing.T, c *harness.Cluster, account string) map[string]boo
 	return salvaged
 }
 
-// waitingTopic has ack.after.transcript.
+// waitingTopic has ack.after.transcript, as is the default. The others have turned it off.
 const waitingTopic = "waits"
 
 type loss struct {
@@ -206,10 +206,10 @@ func (l loss) run(t *testing.T) {
 	c := harness.Start(t, l.Options)
 	topics := []string{"wide", "small", "neighbour"}
 	for i, partitions := range []int32{340, 3, 3} {
-		c.CreateTopic(topics[i], partitions)
+		c.CreateTopic(topics[i], partitions, "ack.after.transcript=false")
 	}
 	if l.setting {
-		c.CreateTopic(waitingTopic, 3, "ack.after.transcript=true")
+		c.CreateTopic(waitingTopic, 3)
 		topics = append(topics, waitingTopic)
 	}
 	var nodes []string

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -58,9 +59,9 @@ func (c *crowd) join(ctx context.Context) {
 	c.running.Go(func() {
 		defer client.Close()
 		var offsets [surgePartitions]int64
-		for n := 0; ctx.Err() == nil; n++ {
+		for ctx.Err() == nil {
 			sent := time.Now()
-			event := &kgo.Record{Topic: "t", Partition: rand.N[int32](surgePartitions), Value: []byte(strconv.Itoa(n))}
+			event := &kgo.Record{Topic: "t", Partition: rand.N[int32](surgePartitions), Value: strconv.AppendInt(nil, sent.UnixMilli(), 10)}
 			client.Produce(context.Background(), event, func(r *kgo.Record, err error) {
 				c.mu.Lock()
 				defer c.mu.Unlock()
@@ -95,13 +96,14 @@ func TestASurgeRecruitsSparesAndNoProducerNotices(t *testing.T) {
 	}
 }
 
+// surge holds acknowledgements to what routing adds, so its topic does not wait for the transcript.
 func surge(t *testing.T, options []kgo.Opt) {
 	// An event of a few bytes counts as half of one.
 	w := newWorld(&scenario{Brokers: 6, Grace: time.Minute, WriterEvents: 110})
 	w.restartAll(w.nodes)
 	defer w.end()
 	time.Sleep(5 * time.Second)
-	w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
+	w.create(topic.Spec{Name: "t", Partitions: surgePartitions, Config: topic.Config{topic.AckAfterTranscript: "false"}})
 	time.Sleep(time.Second)
 
 	ctx, stop := context.WithCancel(t.Context())
@@ -134,6 +136,59 @@ func surge(t *testing.T, options []kgo.Opt) {
 	c.running.Wait()
 	if c.slowest > 1200*time.Millisecond { // in simulated time
 		t.Errorf("an event waited %v", c.slowest)
+	}
+	for _, v := range w.violations {
+		t.Error(v.Detail)
+	}
+}
+
+// Consumers do not wait for the transcript, but an event may wait in its producer for the
+// acknowledgement of the one before. Without idempotence franz-go has one request in flight.
+func TestWaitingForTheTranscriptLeavesEventsWithinASecondOfTheirConsumers(t *testing.T) {
+	for name, options := range map[string][]kgo.Opt{"idempotent": nil, "not idempotent": {kgo.DisableIdempotentWrite()}} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) { surgeToAConsumer(t, options) })
+		})
+	}
+}
+
+func surgeToAConsumer(t *testing.T, options []kgo.Opt) {
+	w := newWorld(&scenario{Brokers: 6, Grace: time.Minute, WriterEvents: 110})
+	w.restartAll(w.nodes)
+	defer w.end()
+	time.Sleep(5 * time.Second)
+	w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
+	time.Sleep(time.Second)
+
+	ctx, stop := context.WithCancel(t.Context())
+	c := &crowd{T: t, w: w, options: options, writes: map[int32]time.Time{}}
+	var waits []time.Duration
+	c.running.Go(func() {
+		consumer := must(kgo.NewClient(kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(w.dial), kgo.ConsumeTopics("t")))
+		defer consumer.Close()
+		for ctx.Err() == nil {
+			consumer.PollFetches(ctx).EachRecord(func(r *kgo.Record) {
+				waits = append(waits, time.Since(time.UnixMilli(must(strconv.ParseInt(string(r.Value), 10, 64)))))
+			})
+		}
+	})
+	c.gap.Store(int64(20 * time.Millisecond))
+	for range 7 {
+		c.join(ctx)
+	}
+	time.Sleep(10 * time.Second)
+	c.gap.Store(int64(10 * time.Millisecond))
+	c.join(ctx)
+	time.Sleep(20 * time.Second)
+	if writers := w.writersListed(t); writers < 3 {
+		t.Errorf("%d writers in the surge, so no lane has moved", writers)
+	}
+	stop()
+	c.running.Wait()
+
+	slices.Sort(waits)
+	if p99 := waits[len(waits)*99/100]; p99 > time.Second { // in simulated time
+		t.Errorf("the p99 from producer to consumer is %v", p99)
 	}
 	for _, v := range w.violations {
 		t.Error(v.Detail)

@@ -34,7 +34,9 @@ const (
 	Stored Level = 2
 	// CommitInOlderEpoch stores when a group's member was given each partition (KIP-1251).
 	CommitInOlderEpoch Level = 2
-	// Transcript puts every lane's new entries into the bucket four times a second.
+	// Stamps lets catalog and bucket vouch for each other: see cluster.Cluster.Stamp.
+	Stamps Level = 2
+	// Transcript puts every lane's new entries into the bucket several times a second.
 	Transcript Level = 2
 	// HeldProducers lets a checkpoint refuse the producers whose state a lane has lost.
 	HeldProducers Level = 2

@@ -39,9 +39,9 @@ func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
 }
 
 // AwaitEntry returns once the transcript has a lane's entries up to a position, and
-// with them the topics that they belong to. The Recorder must be running.
-func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Position) error {
-	return r.await(ctx, func(c *cursor) bool { return c.has(id, position) })
+// with them a topic that was last changed at the given revision. The Recorder must be running.
+func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Position, topicChanged catalog.Revision) error {
+	return r.await(ctx, func(c *cursor) bool { return c.has(id, position, topicChanged) })
 }
 
 // AwaitRevision returns once the transcript has reached a revision. Below

@@ -27,6 +27,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/golden"
 )
 
@@ -47,7 +48,7 @@ var (
 		Cluster: sample.Cluster, Level: 2, Revision: 9, Since: 5, Follows: 7, TakenMs: sample.TakenMs,
 		Items: sample.Items, Log: []catalog.Item{{Key: "entry", Revision: 4, Value: []byte("logged")}},
 	}
-	sampleCursor = cursor{level: 2, through: 11, newest: 9, previous: 7, listed: 2, lanes: map[lane.ID]lane.Position{3: 300, 70: 1}, owed: []string{"bad"}}
+	sampleCursor = cursor{level: 2, through: 11, newest: 9, previous: 7, listed: 2, lanes: map[lane.ID]lane.Position{3: 300, 70: 1}, owed: []string{"bad"}, sound: 6}
 )
 
 func TestWhatIsStoredCanStillBeRead(t *testing.T) {
@@ -201,7 +202,7 @@ func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
 		nodes := []*node{s.node(false), s.node(false), s.node(false), s.node(false)}
 		watched := catalog.Prefix("schemas/")
 		if l >= level.Transcript {
-			watched = catalog.Prefix("unheard-of/") // a new kind of key needs no mention
+			watched = catalog.Prefix("quotas/unheard-of/") // a new kind of key in a known family needs no mention
 		}
 		var stalled []func()
 		for step := range 400 {
@@ -250,7 +251,7 @@ func TestLevelOneGetsOnlyWhatItsProgramsUnderstand(t *testing.T) {
 	s := newScene(t, level.Oldest)
 	n := s.node(true)
 	s.append(s.member, 0)
-	s.write(s.member, catalog.Put("unheard-of/k", value(1)))
+	s.write(s.member, catalog.Put("quotas/unheard-of/k", value(1)))
 	must(0, n.backUp(s.ctx))
 	must(0, n.Record(s.ctx))
 	for _, object := range s.store.Objects(Folder) {
@@ -260,7 +261,7 @@ func TestLevelOneGetsOnlyWhatItsProgramsUnderstand(t *testing.T) {
 			t.Errorf("%s has keys that older roots cannot complete", object.Name)
 		}
 	}
-	if found := s.find(); len(found.Root.In(catalog.Key("unheard-of/k"))) != 1 {
+	if found := s.find(); len(found.Root.In(catalog.Key("quotas/unheard-of/k"))) != 1 {
 		t.Error("a key that only the backup has is not found")
 	}
 
@@ -344,7 +345,7 @@ func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 		await := func(id lane.ID) error {
 			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 			defer cancel()
-			return n.AwaitEntry(ctx, id, s.heads[id])
+			return n.AwaitEntry(ctx, id, s.heads[id], 0)
 		}
 		s.append(n.member, 0)
 		must(0, await(0))
@@ -358,8 +359,8 @@ func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 		if await(0) == nil || await(1) != nil {
 			t.Error("the wrong lane is held up")
 		}
-		before := s.names()
-		if time.Sleep(5 * time.Second); !slices.Equal(before, s.names()) {
+		before := s.store.Objects(Folder)
+		if time.Sleep(5 * time.Second); !slices.Equal(before, s.store.Objects(Folder)) {
 			t.Error("the damaged entry is news again and again")
 		}
 		s.rot(bad, false)
@@ -377,6 +378,14 @@ func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 			t.Error(found.Undone, found.Damaged)
 		}
 		s.wantAllSound()
+		// It would keep the entries of older topics, so only newer ones are held up.
+		s.append(n.member, 0)
+		must(0, await(0))
+		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+		defer cancel()
+		if n.AwaitEntry(ctx, 0, s.heads[0], must(catalog.Get(s.ctx, s.catalog, "schemas/k")).Revision+1) == nil {
+			t.Error("a topic that a restore would undo is acknowledged")
+		}
 		s.rot("schemas/k", false)
 		must(0, n.Record(s.ctx))
 		if found := s.find(); len(found.Root.In(catalog.Key("schemas/k"))) != 1 || len(found.Damaged) > 0 {
@@ -472,7 +481,7 @@ func TestTheTranscriptIsNeverASecondBehindWhateverBecomesOfTheHolder(t *testing.
 		for range 100 {
 			s.append(writer.member, 0)
 			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-			must(0, writer.AwaitEntry(ctx, 0, s.heads[0]))
+			must(0, writer.AwaitEntry(ctx, 0, s.heads[0], 0))
 			cancel()
 		}
 	})
@@ -496,18 +505,19 @@ func TestANodeThatStopsOrStartsRecordsWhatIsLeft(t *testing.T) {
 	})
 }
 
-// The transcript leaves no marks.
+// Marks are rarer than Images, and a neighbour in the same etcd raises its revision.
 func TestANodeDoesNotStartOnACatalogThatIsOlderThanTheTranscript(t *testing.T) {
 	s := newScene(t, level.Newest)
-	old := catalog.NewMemory()
-	for _, item := range must(s.catalog.Read(s.ctx, catalog.Latest, allKeys)).Ranges[0] {
-		must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
-	}
-	for range 20 {
-		s.append(s.member, 0)
-	}
-	must(0, s.node(false).Record(s.ctx))
+	n := s.node(false)
+	must(0, n.Record(s.ctx))
+	old := catalogtest.Copy(t, s.catalog)
+	s.append(s.member, 0)
+	must(0, n.Record(s.ctx))
+	catalogtest.BusyNeighbour(t, old)
 
+	if _, err := Visit(s.ctx, catalogtest.Copy(t, old), s.store); !errors.Is(err, cluster.ErrMismatch) {
+		t.Errorf("a tool: %v", err)
+	}
 	member := must(cluster.Join(s.ctx, old, s.store))
 	if _, err := Open(s.ctx, Config{Catalog: member.Catalog(), Store: s.store, Cluster: member, Logger: quiet}); !errors.Is(err, cluster.ErrMismatch) {
 		t.Error(err)

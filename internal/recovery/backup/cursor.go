@@ -32,6 +32,8 @@ type cursor struct {
 	lanes map[lane.ID]lane.Position
 	// owed are keys whose values failed their check, and are to be read again.
 	owed []string
+	// sound is the last through at which nothing was owed that holds back a restore.
+	sound catalog.Revision
 }
 
 // firstCursor comes before an Image with all values.
@@ -43,9 +45,11 @@ func firstCursor(l level.Level) cursor {
 // as a key is owed.
 func holdsBackRestore(key string) bool { return !ledger.Keys.Contains(key) }
 
-// has reports whether a restore would bring back a lane's entries up to a position.
-func (c *cursor) has(id lane.ID, position lane.Position) bool {
-	return c.lanes[id] >= position && !slices.ContainsFunc(c.owed, holdsBackRestore)
+// has reports whether a restore would bring back a lane's entries up to a position, for
+// a topic that was last changed at the given revision. For want of a value, a restore
+// takes the topics from before that. It still takes every entry of those topics.
+func (c *cursor) has(id lane.ID, position lane.Position, topicChanged catalog.Revision) bool {
+	return c.lanes[id] >= position && topicChanged <= c.sound
 }
 
 func (c *cursor) encode() []byte {
@@ -63,6 +67,7 @@ func (c *cursor) encode() []byte {
 	for _, key := range c.owed {
 		b = envelope.AppendBytes(b, key)
 	}
+	b = binary.AppendUvarint(b, uint64(c.sound))
 	return cursorFormat.End(b, 0)
 }
 
@@ -85,5 +90,6 @@ func decodeCursor(data []byte) (cursor, error) {
 	for range r.Count() {
 		c.owed = append(c.owed, string(r.Bytes()))
 	}
+	c.sound = catalog.Revision(r.AtMost(int64(c.through)))
 	return c, r.Close()
 }

@@ -1,7 +1,7 @@
 // Package backup copies the catalog into the bucket, so that it can be lost.
 //
 // A backup has all that a restore can use, but is soon out of date. So backups
-// are followed by the transcript: four times a second, an Image of what has
+// are followed by the transcript: up to ten times a second, an Image of what has
 // changed. At format level 1 recovery roots take its place, which come once a
 // second and have neither entries nor groups.
 //

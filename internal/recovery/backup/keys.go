@@ -21,39 +21,66 @@ import (
 // ownPrefix holds the transcript's own keys.
 const ownPrefix = "transcript/"
 
-// unrecorded are the keys that no Image has: hints, announcements, work that can be
-// done again, and what belongs to one catalog only. Any other key is recorded and
-// restored without being named here, and its value must be an envelope.
-var unrecorded = []catalog.Range{
-	catalog.Key(cluster.SealKey),
-	catalog.Key(access.TokenKey),
-	catalog.Key("producer-ids"), // a new epoch has ids of its own
-	catalog.Key("hurry"),        // only older releases write it
-	catalog.Prefix(ownPrefix),
-	catalog.Prefix(index.ProposalPrefix),
-	ledger.GraveKeys,
-	catalog.Prefix("compactors/"),
-	catalog.Prefix("fanout/"),
-	catalog.Prefix("health/"),
-	catalog.Prefix("pause/"),
-	catalog.Prefix("pulse/"),
-	catalog.Prefix("remake/"),
-	catalog.Prefix("routes/"),
-	catalog.Prefix("scrub/"),
-	catalog.Prefix("traffic/"),
-	catalog.Prefix("weights/"),
+// A key is the cluster's only if it is of one of these families. Others under the same
+// prefix may be a neighbour's: /tarn-eu begins with /tarn, and /tarn/staging/ with /tarn/.
+// So no backup reads them, and no restore deletes them.
+var (
+	// recorded are the families that Images have, in order. Their values must be envelopes.
+	recorded = []catalog.Range{
+		access.Keys,
+		checkpointKeys,
+		cluster.Keys,
+		entryKeys,
+		ledger.Keys,
+		catalog.Prefix(index.LayoutPrefix),
+		catalog.Prefix("quotas/"),
+		schema.Keys,
+		tableKeys,
+		topic.Keys,
+	}
+	// transient are hints, announcements, and work that can be done again.
+	transient = []catalog.Range{
+		catalog.Key("producer-ids"), // a new epoch has ids of its own
+		catalog.Key("hurry"),        // only older releases write it
+		catalog.Prefix(ownPrefix),
+		catalog.Prefix(index.ProposalPrefix),
+		catalog.Prefix("compactors/"),
+		catalog.Prefix("fanout/"),
+		catalog.Prefix("health/"),
+		catalog.Prefix("pause/"),
+		catalog.Prefix("pulse/"),
+		catalog.Prefix("remake/"),
+		catalog.Prefix("routes/"),
+		catalog.Prefix("scrub/"),
+		catalog.Prefix("traffic/"),
+		catalog.Prefix("weights/"),
+	}
+)
+
+// RecordedKeys returns the families of keys that a restore brings back.
+func RecordedKeys() []catalog.Range { return slices.Clone(recorded) }
+
+// OwnKeys returns every family of keys that a cluster writes.
+func OwnKeys() []catalog.Range { return slices.Concat(recorded, transient) }
+
+// unrecorded are the keys of recorded families that belong to one catalog only.
+var unrecorded = append(keysOf(cluster.VouchingKeys), catalog.Key(access.TokenKey), ledger.GraveKeys)
+
+func keysOf(keys []string) (ranges []catalog.Range) {
+	for _, key := range keys {
+		ranges = append(ranges, catalog.Key(key))
+	}
+	return ranges
 }
 
 var (
-	// allKeys ends before a restore's claim.
-	allKeys        = catalog.Range{Start: "\x00", End: "~"}
 	entryKeys      = catalog.Prefix(lane.EntryPrefix)
 	checkpointKeys = catalog.Prefix(lane.CheckpointPrefix)
 	tableKeys      = catalog.Prefix(index.RootPrefix)
 
 	// listedRanges are the keys that the transcript names in every Image. Those of
 	// logs are too many for that, and never change, so it has each only when it is new.
-	listedRanges = without([]catalog.Range{allKeys}, append([]catalog.Range{entryKeys, ledger.LogKeys}, unrecorded...))
+	listedRanges = without(recorded, append([]catalog.Range{entryKeys, ledger.LogKeys}, unrecorded...))
 	// rootRanges are the keys of a recovery root. Programs of level 1 depend on them.
 	rootRanges = without([]catalog.Range{
 		access.Keys, cluster.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys, tableKeys, topic.Keys,
@@ -71,11 +98,7 @@ func listedAt(l level.Level) []catalog.Range {
 // newsAt returns the keys whose change calls for an Image. The fence moves every
 // second, also in an idle cluster, and an older one is good enough for a restore.
 func newsAt(l level.Level) []catalog.Range {
-	var fence []catalog.Range
-	for _, key := range cluster.GenerationKeys {
-		fence = append(fence, catalog.Key(key))
-	}
-	news := without(listedAt(l), fence)
+	news := without(listedAt(l), keysOf(cluster.GenerationKeys))
 	if l >= level.Transcript {
 		news = append(news, entryKeys)
 	}

@@ -29,7 +29,9 @@ const (
 	// stopTimeout is how long a node that stops waits to see its last commits recorded.
 	stopTimeout = 2 * time.Second
 	// forgetEvery is how often the cursor is cleared of lanes that were dropped.
-	forgetEvery   = time.Minute
+	forgetEvery = time.Minute
+	// minImageGap is short because acknowledgements wait for the next Image.
+	minImageGap   = 100 * time.Millisecond
 	complainEvery = 30 * time.Second
 )
 
@@ -95,13 +97,16 @@ func NewRecorder(cfg Config) *Recorder {
 	return r
 }
 
-// Open is NewRecorder for a node that is starting. It first calls VerifyCatalog, and
-// keeps trying while the catalog or the store cannot be reached.
+// Open is NewRecorder for a node that is starting. It first makes sure that catalog
+// and bucket are each other's newest, and keeps trying while either cannot be reached.
 func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	for {
 		// No deadline: the listing is long after compactors have been away for hours.
 		err := VerifyCatalog(ctx, cfg.Cluster, cfg.Store)
+		if err == nil {
+			err = cfg.Cluster.Introduce(ctx)
+		}
 		if err == nil {
 			return NewRecorder(cfg), nil
 		}
@@ -123,6 +128,7 @@ func (r *Recorder) Run(ctx context.Context) error {
 	parts.Go(func() error { r.turn.mirror.Run(running); return nil })
 	parts.Go(func() error { return r.transcribe(running) })
 	parts.Go(func() error { return r.keepBackups(running) })
+	parts.Go(func() error { return r.keepMarks(running) })
 	if err := parts.Wait(); err != nil {
 		return err
 	}
@@ -169,6 +175,9 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	switch {
 	case held:
 		_, err = r.step(ctx)
+		if err == nil && r.cfg.Cluster.Level() >= level.Transcript {
+			pause = minImageGap
+		}
 	case due && dueIn <= 0:
 		claim, cancel := context.WithTimeout(ctx, claimTimeout)
 		defer cancel()
@@ -297,14 +306,18 @@ func (r *Recorder) storeDraft(ctx context.Context, d *draft) error {
 		return err
 	}
 	r.last.revision, r.last.entries = d.image.Revision, d.entries
-	return nil
+	if d.image.isRoot() {
+		return nil
+	}
+	// A restore marks the bucket and then looks for Images. This node has stored an Image
+	// and now looks for that mark. One of them must see the other, so the cursor never
+	// vouches for an Image that a restore has missed, however long anybody was paused.
+	return r.cfg.Cluster.Verify(objstore.Foreground(ctx))
 }
 
 func (r *Recorder) store(ctx context.Context, im *Image) error {
-	if im.kind() != transcriptKind {
-		if err := vouch(ctx, r.cfg.Cluster, im); err != nil {
-			return err
-		}
+	if err := vouch(ctx, r.cfg.Cluster, im); err != nil {
+		return err
 	}
 	_, size, err := Put(ctx, r.cfg.Store, im)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -18,6 +19,9 @@ const (
 	// settleIn is how long a broker has the turn before the backups are its job too.
 	// Mostly a compactor has it back by then.
 	settleIn = 2 * retakeAfter
+	// markEvery bounds how much a copy of the bucket can lack, and still be accepted by a
+	// cluster whose nodes have all stopped.
+	markEvery = 2 * time.Second
 )
 
 // An occasion says how readily a backup is taken.
@@ -31,6 +35,28 @@ const (
 	// whenQuiet: if anything has changed since any of those that are kept.
 	whenQuiet
 )
+
+// keepMarks marks the bucket while the transcript moves. Without a compactor nothing else would.
+func (r *Recorder) keepMarks(ctx context.Context) error {
+	var marked catalog.Revision
+	for catalog.Sleep(ctx, markEvery) == nil {
+		held, _ := r.turn.held()
+		through := r.turn.current().through
+		if !held || through == marked || r.cfg.Cluster.Level() < level.Stamps {
+			continue
+		}
+		marking, cancel := context.WithTimeout(ctx, stepTimeout)
+		err := r.cfg.Cluster.Mark(marking)
+		cancel()
+		if err == nil {
+			marked = through
+		}
+		if err := r.handle(ctx, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // keepBackups runs beside the transcript, since a large backup takes many seconds.
 func (r *Recorder) keepBackups(ctx context.Context) error {

@@ -99,11 +99,14 @@ func Save(ctx context.Context, c *cluster.Cluster, store objstore.Store) (im *Im
 	return im, object, err
 }
 
-// vouch comes before a backup or a root is stored. With a mark that is no older, a
+// vouch comes before an Image is stored. With a stamp or a mark that is no older, a
 // catalog from before the Image can never again add to its epoch's history.
 func vouch(ctx context.Context, c *cluster.Cluster, im *Image) error {
 	if im.Cluster != c.Identity() {
 		return cluster.ErrReplaced
+	}
+	if im.kind() == transcriptKind {
+		return c.Stamp(ctx)
 	}
 	return c.Mark(ctx)
 }
@@ -131,8 +134,8 @@ func ReadClaim(ctx context.Context, store objstore.Store) (cluster.Claim, error)
 }
 
 // VerifyCatalog returns cluster.ErrMismatch if the catalog is older than an Image
-// of it. The transcript leaves no marks, which would double its requests. A running
-// node notices a catalog that goes back, and one that starts calls this.
+// of it. Marks are far rarer than Images. A running node notices a catalog that goes
+// back, and whatever starts calls this before it writes.
 func VerifyCatalog(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
 	all, err := list(ctx, store)
 	if err != nil {

@@ -208,6 +208,7 @@ func (d *draft) take(ctx context.Context) error {
 	if err := d.readEntries(ctx, view.Revision); err != nil {
 		return err
 	}
+	defer d.noteSound()
 	if err := d.readOwed(ctx); err != nil || !d.news {
 		return err
 	}
@@ -218,6 +219,13 @@ func (d *draft) take(ctx context.Context) error {
 		return err
 	}
 	return d.finish()
+}
+
+func (d *draft) noteSound() {
+	d.next.sound = d.next.through
+	if slices.ContainsFunc(d.next.owed, holdsBackRestore) {
+		d.next.sound = d.after.sound
+	}
 }
 
 func (d *draft) checkIdentity(item catalog.Item) error {

@@ -43,7 +43,7 @@ var (
 	throughFormat = envelope.Format{Tag: "TT", Version: 1}
 )
 
-// period returns the least time between two Images.
+// period returns the time within which an Image should follow a change.
 func period(l level.Level) time.Duration {
 	if l < level.Transcript {
 		return rootEvery

@@ -32,6 +32,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -129,7 +130,7 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.mendMarks(joining); err != nil {
 		return err
 	}
-	if r.cluster, err = cluster.Visit(joining, r.Catalog, r.Store); err != nil {
+	if r.cluster, err = backup.Visit(joining, r.Catalog, r.Store); err != nil {
 		return err
 	}
 	if r.cluster.ReadOnly() && !r.DryRun {

@@ -382,10 +382,10 @@ func TestALevelThatOnlyTheTranscriptKnowsOfIsKept(t *testing.T) {
 func TestAKeyOfAnUnknownKindIsRestoredAndAHintIsNot(t *testing.T) {
 	w := newWorld(t)
 	value := envelope.Format{Tag: "XX", Version: 1}.Seal(nil)
-	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("new/k", value), catalog.Put("routes/k", value)}}))
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("quotas/new", value), catalog.Put("routes/k", value)}}))
 	w.record()
 	w.restore()
-	if !bytes.Equal(must(catalog.Get(w.ctx, w.Catalog, "new/k")).Value, value) || must(catalog.Get(w.ctx, w.Catalog, "routes/k")).Revision != 0 {
+	if !bytes.Equal(must(catalog.Get(w.ctx, w.Catalog, "quotas/new")).Value, value) || must(catalog.Get(w.ctx, w.Catalog, "routes/k")).Revision != 0 {
 		t.Error("the wrong keys are back")
 	}
 }

@@ -34,7 +34,7 @@ import (
 // Folder is where accounts live in the bucket. Nothing deletes them.
 const Folder = "restores/"
 
-// claimKey sorts after every other key, and names the last restore to write. It
+// claimKey names the last restore to write. It
 // is never deleted, so that a stalled one fails however late it wakes.
 const claimKey = "~restore"
 
@@ -46,12 +46,12 @@ const (
 	lateImages = 2
 )
 
-var otherKeys = catalog.Range{Start: "\x00", End: claimKey}
-
 // Errors with which a restore refuses to begin. It has changed nothing.
 var (
-	ErrHealthy = errors.New("this catalog is the bucket's own and has lost nothing; there is nothing to restore")
-	ErrInUse   = errors.New("a node is still working on this bucket, so it has a catalog that works; check --catalog, or stop the old cluster first")
+	ErrHealthy      = errors.New("this catalog is the bucket's own and has lost nothing; there is nothing to restore")
+	ErrNotEmpty     = errors.New("this catalog holds no cluster, but has keys where a cluster would keep its own; check --catalog and --catalog-prefix")
+	ErrCatalogInUse = errors.New("a node is still working with this catalog, so it has a bucket that works; check --s3-bucket, or stop the old cluster first")
+	ErrInUse        = errors.New("a node is still working on this bucket, so it has a catalog that works; check --catalog, or stop the old cluster first")
 )
 
 // Config is what a restore needs.
@@ -71,7 +71,7 @@ type Config struct {
 
 // Run restores into a catalog that is empty, or that is the bucket's own and has
 // lost writes. It returns the account of what was lost. If a restore already
-// waits to be accepted, it only returns the account again.
+// waits to be accepted, and no backup is given, it only returns the account again.
 func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	claim, err := cluster.ReadClaim(ctx, cfg.Store)
 	if err != nil {
@@ -81,10 +81,17 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err != nil {
 		return "", err
 	}
+	if before.First(0).Revision == 0 && before.First(1).Revision == 0 {
+		if err := checkEmpty(ctx, cfg.Catalog); err != nil {
+			return "", err
+		}
+	}
 	remains, waiting, err := examine(ctx, cfg, claim, before.First(0))
 	if err != nil {
 		return "", err
-	} else if waiting != "" {
+	}
+	// A backup that is given may hold more than the waiting restore had.
+	if waiting != "" && len(cfg.Backups) == 0 {
 		text, err := cfg.Store.Get(ctx, waiting, objstore.Whole)
 		return string(text), err
 	}
@@ -125,7 +132,7 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err := cfg.Store.Put(ctx, name, []byte(account)); err != nil {
 		return "", err
 	}
-	if err := install(ctx, cfg.Catalog, before.First(1), b.keys, epoch, name); err != nil {
+	if err := install(ctx, cfg.Catalog, before, b.keys, epoch, name); err != nil {
 		return "", err
 	}
 	_, err = cluster.Join(ctx, cfg.Catalog, cfg.Store) // fails if another restore has overtaken this one
@@ -153,6 +160,26 @@ func accountName(id cluster.Identity) string {
 	return fmt.Sprintf("%s%04x-%s.txt", Folder, id.Epoch, id.Restore)
 }
 
+// checkEmpty refuses a catalog in which the restore would overwrite somebody else's keys.
+func checkEmpty(ctx context.Context, cat catalog.Reader) error {
+	families := backup.RecordedKeys()
+	for i := range families {
+		families[i].KeysOnly = true
+		families[i].Limit = 2
+	}
+	view, err := cat.Read(ctx, catalog.Latest, families...)
+	if err != nil {
+		return err
+	}
+	for _, item := range slices.Concat(view.Ranges...) {
+		// Members that were overridden seal a catalog, even an empty one.
+		if item.Key != cluster.SealKey {
+			return fmt.Errorf("%w (such as %.100q)", ErrNotEmpty, item.Key)
+		}
+	}
+	return nil
+}
+
 // examine decides whether the catalog may be overwritten. It returns a backup
 // of what is left in it, if that is of use, or else the account that it waits with.
 func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity catalog.Item) (remains []*backup.Image, waiting string, _ error) {
@@ -165,17 +192,14 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 	} else if id.ID != claim.ID {
 		return nil, "", fmt.Errorf("the bucket belongs to cluster %s, but the catalog to %s", claim.ID, id.ID)
 	}
-	member, err := cluster.Join(ctx, cfg.Catalog, cfg.Store)
-	if err == nil {
-		err = backup.VerifyCatalog(ctx, member, cfg.Store)
-	}
+	member, err := backup.Visit(ctx, cfg.Catalog, cfg.Store)
 	switch {
 	case err == nil && member.ReadOnly():
 		waiting, err = member.Account(ctx)
 		return nil, waiting, err
 	case err == nil:
 		return nil, "", ErrHealthy
-	case !errors.Is(err, cluster.ErrMismatch):
+	case errors.Is(err, cluster.ErrOldBucket), !errors.Is(err, cluster.ErrMismatch):
 		return nil, "", err
 	}
 	// An epoch that was accepted has a backup. Any other has nothing to add.
@@ -195,15 +219,25 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 }
 
 // awaitQuiet guards against a restore that was given the wrong, empty catalog.
-// That would stop a healthy cluster, and lose its tail.
+// That would stop a healthy cluster, and lose its tail. So would a healthy catalog
+// with the wrong bucket, such as a copy on which a restore was rehearsed.
 func awaitQuiet(ctx context.Context, cfg Config, before cluster.Claim) error {
 	cfg.Logger.Info("making sure that no catalog is using the bucket", "for", cfg.Quiet)
 	images, err := sizes(ctx, cfg.Store, backup.Folder)
 	if err != nil {
 		return err
 	}
+	written, err := cluster.LastWritten(ctx, cfg.Catalog)
+	if err != nil {
+		return err
+	}
 	if err := catalog.Sleep(ctx, cfg.Quiet); err != nil {
 		return err
+	}
+	if again, err := cluster.LastWritten(ctx, cfg.Catalog); err != nil {
+		return err
+	} else if again != written {
+		return ErrCatalogInUse
 	}
 	// Compactors leave marks even when idle. Brokers leave only the transcript.
 	after, err := cluster.ReadClaim(ctx, cfg.Store)
@@ -235,20 +269,29 @@ func sizes(ctx context.Context, store objstore.Store, folder string) (map[string
 	return all, nil
 }
 
-// install makes cat hold exactly the keys of built, and opens the epoch. claim is
-// the item of claimKey from when cat was examined.
-func install(ctx context.Context, cat catalog.Catalog, claim catalog.Item, built catalog.Catalog, epoch cluster.Epoch, account string) error {
-	view, err := built.Read(ctx, catalog.Latest, otherKeys)
+// install replaces the cluster's keys in cat with those of built, and opens the epoch.
+// before has the identity and the claim from when cat was examined.
+func install(ctx context.Context, cat catalog.Catalog, before catalog.View, built catalog.Catalog, epoch cluster.Epoch, account string) error {
+	view, err := built.Read(ctx, catalog.Latest, backup.OwnKeys()...)
 	if err != nil {
 		return err
 	}
-	_, err = cat.Commit(ctx, catalog.Txn{
-		If:   []catalog.Cond{catalog.Unchanged(claimKey, claim.Revision)},
-		Then: []catalog.Op{catalog.Delete(otherKeys), catalog.Put(claimKey, []byte(account))},
-	})
+	identity, claim := before.First(0), before.First(1)
+	txn := catalog.Txn{
+		// Another cluster may have been founded here meanwhile.
+		If:   []catalog.Cond{catalog.Unchanged(cluster.IdentityKey, identity.Revision), catalog.Unchanged(claimKey, claim.Revision)},
+		Then: []catalog.Op{catalog.Put(claimKey, []byte(account))},
+	}
+	// Where no cluster or restore has been, no key is this one's to delete.
+	if identity.Revision != 0 || claim.Revision != 0 {
+		for _, family := range backup.OwnKeys() {
+			txn.Then = append(txn.Then, catalog.Delete(family))
+		}
+	}
+	_, err = cat.Commit(ctx, txn)
 	claimed := []catalog.Cond{catalog.Equal(claimKey, []byte(account))}
 	if err == nil {
-		err = putAll(ctx, cat, claimed, view.Ranges[0])
+		err = putAll(ctx, cat, claimed, slices.Concat(view.Ranges...))
 	}
 	if err == nil {
 		_, err = cat.Commit(ctx, catalog.Txn{If: claimed, Then: epoch.Open(account)})
@@ -278,7 +321,7 @@ func putAll(ctx context.Context, cat catalog.Catalog, conds []catalog.Cond, item
 
 // Accept lets a restored cluster take writes. token is the one in its account.
 func Accept(ctx context.Context, cat catalog.Catalog, store objstore.Store, token string) error {
-	member, err := cluster.Visit(ctx, cat, store)
+	member, err := backup.Visit(ctx, cat, store)
 	if err != nil {
 		return err
 	}
@@ -297,7 +340,7 @@ func Accept(ctx context.Context, cat catalog.Catalog, store objstore.Store, toke
 
 // Release lets the sweep delete the segments from before the last restore.
 func Release(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
-	member, err := cluster.Visit(ctx, cat, store)
+	member, err := backup.Visit(ctx, cat, store)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,10 @@ func restoreAndConsume(t *testing.T, store objstore.Store) stream {
 	return consume(t, cat, store)
 }
 
-var waits = topic.Config{topic.AckAfterTranscript: "true"}
+var (
+	waits = topic.Config{topic.AckAfterTranscript: "true"}
+	hasty = topic.Config{topic.AckAfterTranscript: "false"}
+)
 
 // Brokers share lanes, producers retry through any of them, and one broker after another
 // is cut off. The catalog is lost at any moment.
@@ -105,8 +108,8 @@ func loseUnderLoad(t *testing.T, seed uint64) {
 	cat, store, random := catalog.NewMemory(), objstore.NewMemory(), rand.New(rand.NewPCG(seed, 0))
 	brokers := []*broker{startBroker(t, cat, store, 3*seed)}
 	topics := []*topic.Topic{
-		must(brokers[0].topics.Create(t.Context(), topic.Spec{Name: "plain", Partitions: 3})),
-		must(brokers[0].topics.Create(t.Context(), topic.Spec{Name: "waits", Partitions: 3, Config: waits})),
+		must(brokers[0].topics.Create(t.Context(), topic.Spec{Name: "hasty", Partitions: 3, Config: hasty})),
+		must(brokers[0].topics.Create(t.Context(), topic.Spec{Name: "waits", Partitions: 3})),
 	}
 	brokers = append(brokers, startBroker(t, cat, store, 3*seed+1), startBroker(t, cat, store, 3*seed+2))
 	// With faults as well, a second may not be enough, but all else must hold.
@@ -193,8 +196,8 @@ func TestNeitherAnEventNorItsDuplicateIsAcknowledgedBeforeTheTranscriptHasIt(t *
 	synctest.Test(t, func(t *testing.T) {
 		cat, store := catalog.NewMemory(), objstore.NewMemory()
 		first := startBroker(t, cat, store, 1)
-		orders := must(first.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
-		neighbour := must(first.topics.Create(t.Context(), topic.Spec{Name: "neighbour", Partitions: 1}))
+		orders := must(first.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1, Config: hasty}))
+		neighbour := must(first.topics.Create(t.Context(), topic.Spec{Name: "neighbour", Partitions: 1, Config: hasty}))
 		second := startBroker(t, cat, store, 2)
 		time.Sleep(2 * time.Second)
 		releases := []func(){first.holdTranscript(), second.holdTranscript()}
@@ -206,7 +209,7 @@ func TestNeitherAnEventNorItsDuplicateIsAcknowledgedBeforeTheTranscriptHasIt(t *
 				t.Fatal(answer.Offset, answer.Err)
 			}
 		}
-		created := must(first.topics.Create(t.Context(), topic.Spec{Name: "created", Partitions: 1, Config: waits}))
+		created := must(first.topics.Create(t.Context(), topic.Spec{Name: "created", Partitions: 1}))
 		if _, answer := first.produce(created, 0, 7, 0); !errors.Is(answer.Err, ingest.ErrUnknown) {
 			t.Fatal(answer.Offset, answer.Err)
 		}
@@ -237,7 +240,7 @@ func TestANewTopicIsInTheTranscriptBeforeItsFirstAcknowledgement(t *testing.T) {
 		b := startBroker(t, cat, store, 1)
 		time.Sleep(2 * time.Second)
 		time.AfterFunc(700*time.Millisecond, b.holdTranscript())
-		_, answer := b.produce(must(b.topics.Create(t.Context(), topic.Spec{Name: "new", Partitions: 1})), 0, 7, 0)
+		_, answer := b.produce(must(b.topics.Create(t.Context(), topic.Spec{Name: "new", Partitions: 1, Config: hasty})), 0, 7, 0)
 		b.catalog.CutOff(true)
 		b.holdTranscript()
 		if after := restoreAndConsume(t, store); after.ends[place{topic: "new"}] <= must(answer.Offset, answer.Err) {

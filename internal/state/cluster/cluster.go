@@ -44,6 +44,9 @@ var Keys = catalog.Prefix(prefix)
 // GenerationKeys are the keys that each hold a Generation, with no envelope.
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
+// VouchingKeys are of use only to the catalog that has them, and are not backed up.
+var VouchingKeys = []string{SealKey, stampKey, markedKey, knockKey}
+
 const (
 	joinTimeout = 15 * time.Second
 	// verifyEvery bounds how long a node goes on with an old catalog that is
@@ -63,9 +66,14 @@ type Cluster struct {
 	identity Identity
 	stored   atomic.Pointer[storedIdentity] // what the catalog last held of it
 	mirror   *catalog.Mirror
-	stopped  chan error // why the node must stop
+	stopped  chan error    // why the node must stop
+	knocked  chan struct{} // another node may be waiting for a mark
+
+	visitor bool        // a tool, whose bucket no running node has vouched for
+	joined  atomic.Bool // this bucket has been seen to match this catalog
 
 	seen     atomic.Int64 // the highest revision that the catalog has answered with
+	stamped  atomic.Int64 // the newest revision that stampKey is known to have had
 	void     atomic.Bool  // the catalog has gone back
 	readOnly atomic.Bool
 	onCommit atomic.Pointer[func(catalog.Txn, catalog.Result)]
@@ -84,7 +92,7 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 
 // JoinAt is Join with the format level that the cluster gets if it is new.
 func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, first level.Level) (*Cluster, error) {
-	c := &Cluster{catalog: cat, store: store, writer: randomHex(8), stopped: make(chan error, 1)}
+	c := &Cluster{catalog: cat, store: store, writer: randomHex(8), stopped: make(chan error, 1), knocked: make(chan struct{}, 1)}
 	if err := checkLevel(first); err != nil {
 		return nil, err
 	}
@@ -94,6 +102,7 @@ func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, firs
 	if err := c.Verify(ctx); err != nil {
 		return nil, err
 	}
+	c.joined.Store(true)
 	c.mirror = catalog.NewMirror(c.Catalog(), catalog.MirrorConfig{Range: Keys, Hint: true, OnChange: c.observe})
 	return c, c.Sync(ctx)
 }
@@ -146,11 +155,15 @@ func (c *Cluster) Run(ctx context.Context) error {
 	defer wg.Wait()
 	defer cancel()
 	wg.Go(func() { c.mirror.Run(ctx) })
+	wg.Go(func() { c.answerKnocks(ctx) })
 	wg.Go(func() {
 		for pause := (catalog.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
-			if err := c.Verify(ctx); isFinal(err) {
+			// Without a limit, a catalog that is down would keep the next listing from being made.
+			try, cancel := context.WithTimeout(ctx, verifyEvery)
+			if err := c.Verify(try); isFinal(err) {
 				c.stop(err)
 			}
+			cancel()
 		}
 	})
 	select {
@@ -180,6 +193,13 @@ func (c *Cluster) observe(items []catalog.Item) {
 			identity = item
 		case SealKey:
 			seal = string(item.Value)
+		case stampKey:
+			raise(&c.stamped, item.Revision)
+		case knockKey:
+			select {
+			case c.knocked <- struct{}{}:
+			default:
+			}
 		case generationKey:
 			c.generation.Store(uint32(decodeGeneration(item.Value)))
 		}
@@ -189,6 +209,13 @@ func (c *Cluster) observe(items []catalog.Item) {
 		c.stop(err)
 	} else if seal == SealLost {
 		c.stop(errLost)
+	}
+}
+
+// raise makes highest at least revision.
+func raise(highest *atomic.Int64, revision catalog.Revision) {
+	for old := highest.Load(); old < int64(revision) && !highest.CompareAndSwap(old, int64(revision)); {
+		old = highest.Load()
 	}
 }
 

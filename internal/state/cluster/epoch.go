@@ -41,10 +41,11 @@ func ReadClaim(ctx context.Context, store objstore.Store) (Claim, error) {
 // MarkAgain replaces a bucket's lost marks. The claim must come from the bucket
 // itself, so that a catalog that is older than it is still refused.
 func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, claim Claim) (object string, _ error) {
-	item, err := catalog.Get(ctx, cat, IdentityKey)
+	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(markedKey))
 	if err != nil {
 		return "", err
 	}
+	item := view.First(0)
 	// An empty catalog may wait for a restore, which needs the mark too.
 	if item.Revision != 0 {
 		stored, err := decodeIdentity(item)
@@ -56,16 +57,37 @@ func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, cl
 		}
 		claim.Level = max(claim.Level, stored.Level)
 	}
+	if named := decodeMarked(view.First(1)); named != 0 {
+		if err := store.Put(ctx, claim.at(named, claim.Level).name(), nil); err != nil {
+			return "", err
+		}
+	}
 	object = claim.at(claim.Revision, claim.Level).name()
 	return object, store.Put(ctx, object, nil)
 }
 
-// Visit is Join for a tool. It never founds a cluster.
+// Visit is Join for a tool. It never founds a cluster, and its marks do not
+// make its bucket the cluster's own. A tool that may Mark uses backup.Visit.
 func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
 	if _, err := ReadClaim(ctx, store); err != nil {
 		return nil, err
 	}
-	return Join(ctx, cat, store)
+	c, err := Join(ctx, cat, store)
+	if err != nil {
+		return nil, err
+	}
+	c.visitor = true
+	return c, nil
+}
+
+// LastWritten returns a revision that rises while any compactor or busy broker works
+// with a catalog, and stands still once that is sealed.
+func LastWritten(ctx context.Context, cat catalog.Reader) (catalog.Revision, error) {
+	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(generationKey), catalog.Key(stampKey))
+	if err != nil {
+		return 0, err
+	}
+	return max(view.First(0).Revision, view.First(1).Revision), nil
 }
 
 // DecodeIdentity decodes the item of IdentityKey.

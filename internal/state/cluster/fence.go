@@ -72,11 +72,13 @@ func GenerationOf(object string) (Generation, bool) {
 
 // guard returns the conditions that Commit adds.
 func (c *Cluster) guard(identity *storedIdentity, oldest Generation) []catalog.Cond {
-	conds := append(make([]catalog.Cond, 0, 6),
+	conds := append(make([]catalog.Cond, 0, 7),
 		identity.holds(),
 		catalog.Empty(catalog.Key(SealKey)),
 		// Generations never fall, so this fails in an earlier copy of the catalog.
 		catalog.Above(generationKey, (max(c.Generation(), 1)-1).encode()),
+		// So does this, also while no compactor moves the generation.
+		catalog.WrittenSince(stampKey, catalog.Revision(c.stamped.Load())),
 	)
 	if oldest != NoObjects {
 		conds = append(conds, catalog.Below(horizonKey, (oldest+1).encode()))

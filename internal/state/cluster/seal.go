@@ -103,11 +103,11 @@ func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) err
 	case revision < least:
 		return c.wentBack(ctx, least)
 	}
-	for seen := c.seen.Load(); seen < int64(revision) && !c.seen.CompareAndSwap(seen, int64(revision)); {
-		seen = c.seen.Load()
-	}
+	raise(&c.seen, revision)
 	return nil
 }
+
+var deleteNothing = []catalog.Op{catalog.Delete(catalog.Key(prefix + "probe"))}
 
 // wentBack handles an answer from before a revision that the catalog is known
 // to have had. It always returns an error.
@@ -115,7 +115,7 @@ func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) err
 // Much is at stake, so a read is not proof enough: a deletion of nothing asks the
 // leader's own log.
 func (c *Cluster) wentBack(ctx context.Context, known catalog.Revision) error {
-	probe, err := c.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(prefix + "probe"))}})
+	probe, err := c.catalog.Commit(ctx, catalog.Txn{Then: deleteNothing})
 	if err != nil || probe.Revision >= known {
 		return errors.Join(fmt.Errorf("the catalog answered from before revision %d, which it has had", known), err)
 	}

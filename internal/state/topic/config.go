@@ -48,7 +48,7 @@ const noEffect = "Accepted so that tools work. It has no effect on an object sto
 
 // Settings lists every setting, by name.
 var Settings = []Setting{
-	{AckAfterTranscript, "false", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a quarter of a second more.", isBool},
+	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a quarter of a second more, and needs format level 2.", isBool},
 	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
 	{CompressionType, "producer", "How batches are compressed for consumers. Producers' codecs are not kept, so producer means the broker's --fetch-codec.", isCodec},
 	{"delete.retention.ms", "86400000", noEffect, anything},
@@ -186,7 +186,7 @@ func (c Config) duration(name string) time.Duration {
 }
 
 // AcksAfterTranscript reports whether acknowledgements wait for the transcript.
-func (c Config) AcksAfterTranscript() bool { return c[AckAfterTranscript] == "true" }
+func (c Config) AcksAfterTranscript() bool { return c[AckAfterTranscript] != "false" }
 
 // Retention is how long the stream keeps an event.
 func (c Config) Retention() time.Duration { return c.duration(RetentionMs) }

@@ -30,7 +30,7 @@ func TestOneUserMovesTheGuardOnlySoOften(t *testing.T) {
 			ctx := limit.For(t.Context(), limit.Client{User: user})
 			began := time.Now()
 			for range 20 {
-				topic, err := r.Create(ctx, Spec{Name: "a", Partitions: 1})
+				topic, err := r.Create(ctx, Spec{Name: "a", Partitions: 1, Config: Config{AckAfterTranscript: "false"}})
 				if err != nil {
 					t.Fatal(err)
 				}

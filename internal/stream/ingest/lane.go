@@ -194,7 +194,7 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 		}
 		outcomes = outcomes[len(o.batches):]
 	}
-	l.w.ackLater(running, deadline, delayed, l.id, head)
+	l.w.ackLater(running, delayed, l.id, head)
 }
 
 // preload loads the state while the first upload is under way. If it fails,

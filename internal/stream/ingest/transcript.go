@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -16,8 +17,9 @@ const maxNewTopicWait = time.Second
 
 // A Transcript is the copy of the catalog in the bucket, from which a lost one is restored.
 type Transcript interface {
-	// AwaitEntry returns once it has a lane's entries up to a position, and their topics.
-	AwaitEntry(context.Context, lane.ID, lane.Position) error
+	// AwaitEntry returns once it has a lane's entries up to a position, and their
+	// topics as of a revision.
+	AwaitEntry(context.Context, lane.ID, lane.Position, catalog.Revision) error
 	// AwaitRevision returns once it has Reached a revision.
 	AwaitRevision(context.Context, catalog.Revision) error
 	Reached(catalog.Revision) bool
@@ -27,11 +29,12 @@ type Transcript interface {
 // acknowledged until the Transcript has caught up. The lane goes on meanwhile, and
 // consumers can read the events.
 type delayedAcks struct {
-	// Topics with topic.AckAfterTranscript wait for the entries.
+	// Topics wait for the entries, unless topic.AckAfterTranscript is off.
 	entrySlots lane.SlotSet
-	forEntry   []*Batch
+	forEntry   map[catalog.Revision][]*Batch // by when their topics were last changed
+	changed    [lane.Slots]catalog.Revision
 
-	// A topic that has just been created or changed waits only until that is recorded.
+	// Any other that has just been created or changed waits only until that is recorded.
 	// A restore cannot skip the offsets of partitions that it does not know.
 	topicSlots    lane.SlotSet
 	topicRevision catalog.Revision
@@ -40,13 +43,16 @@ type delayedAcks struct {
 
 // delayAcks finds the slots of a lane whose acknowledgements must wait.
 func (w *Writer) delayAcks(topics *topic.Set, id lane.ID) (d delayedAcks) {
-	if w.cfg.Transcript == nil {
+	if w.cfg.Transcript == nil || w.cfg.Cluster.Level() < level.Transcript {
 		return d
 	}
 	for _, tenant := range topics.Tenants(id) {
 		switch revision := topics.Revision(tenant.Topic); {
 		case tenant.Topic.Config.AcksAfterTranscript():
 			d.entrySlots |= tenant.Slots()
+			for _, slot := range tenant.Partitions() {
+				d.changed[slot] = revision
+			}
 		case !w.cfg.Transcript.Reached(revision):
 			d.topicSlots |= tenant.Slots()
 			d.topicRevision = max(d.topicRevision, revision)
@@ -60,7 +66,11 @@ func (d *delayedAcks) covers(b *Batch) bool { return (d.entrySlots | d.topicSlot
 func (d *delayedAcks) add(b *Batch, offset record.Offset) {
 	b.Offset = offset
 	if d.entrySlots.Has(b.slot) {
-		d.forEntry = append(d.forEntry, b)
+		if d.forEntry == nil {
+			d.forEntry = map[catalog.Revision][]*Batch{}
+		}
+		changed := d.changed[b.slot]
+		d.forEntry[changed] = append(d.forEntry[changed], b)
 	} else {
 		d.forTopic = append(d.forTopic, b)
 	}
@@ -68,25 +78,26 @@ func (d *delayedAcks) add(b *Batch, offset record.Offset) {
 
 // ackLater answers d's batches. head is the lane's position after their commit, so it
 // covers a duplicate's original too.
-func (w *Writer) ackLater(ctx context.Context, deadline time.Time, d delayedAcks, id lane.ID, head lane.Position) {
-	if batches := d.forEntry; len(batches) > 0 {
-		w.tasks.Go(func() { w.ackAfterEntry(ctx, deadline, batches, id, head) })
+func (w *Writer) ackLater(ctx context.Context, d delayedAcks, id lane.ID, head lane.Position) {
+	for changed, batches := range d.forEntry {
+		w.tasks.Go(func() { w.ackAfterEntry(ctx, batches, id, head, changed) })
 	}
 	if batches, revision := d.forTopic, d.topicRevision; len(batches) > 0 {
 		w.tasks.Go(func() { w.ackAfterTopic(ctx, batches, revision) })
 	}
 }
 
-func (w *Writer) ackAfterEntry(ctx context.Context, deadline time.Time, batches []*Batch, id lane.ID, head lane.Position) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+func (w *Writer) ackAfterEntry(ctx context.Context, batches []*Batch, id lane.ID, head lane.Position, topicChanged catalog.Revision) {
+	// The wait has a Timeout of its own, since a slow store has used up some of the first.
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout)
 	defer cancel()
 	began := time.Now()
-	err := w.cfg.Transcript.AwaitEntry(ctx, id, head)
+	err := w.cfg.Transcript.AwaitEntry(ctx, id, head, topicChanged)
 	w.metrics.transcriptSeconds.Observe(time.Since(began).Seconds())
 	if err != nil {
 		err = fmt.Errorf("%w: it is committed, but the transcript does not have it yet: %v", ErrUnknown, err)
 		w.metrics.refused.WithLabelValues("unknown").Add(float64(len(batches)))
-		w.warn("the transcript is behind, so a topic that waits for it gets no acknowledgements", "lane", id)
+		w.warn("the transcript is behind, so events are not acknowledged", "lane", id)
 	}
 	for _, b := range batches {
 		if err != nil {

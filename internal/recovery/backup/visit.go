@@ -1,0 +1,18 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Visit is cluster.Visit, and then VerifyCatalog.
+func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*cluster.Cluster, error) {
+	c, err := cluster.Visit(ctx, cat, store)
+	if err != nil {
+		return nil, err
+	}
+	return c, VerifyCatalog(ctx, c, store)
+}

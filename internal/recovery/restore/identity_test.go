@@ -1,0 +1,153 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/catalogtest"
+)
+
+// These are the keys of /tarn-eu, /tarn/staging/ and a stranger, as /tarn and /tarn/ see them.
+var neighboursKeys = []catalog.Range{catalog.Key("-eucluster/identity"), catalog.Key("staging/cluster/horizon"), catalog.Key("notes")}
+
+func (w *world) writeAsNeighbours(cat catalog.Catalog, value string) [][]catalog.Item {
+	for _, key := range neighboursKeys {
+		must(cat.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(key.Start, []byte(value))}}))
+	}
+	return must(cat.Read(w.ctx, catalog.Latest, neighboursKeys...)).Ranges
+}
+
+func TestARestoreTouchesNoKeyOfANeighbour(t *testing.T) {
+	for _, l := range []level.Level{level.Oldest, level.Newest} {
+		for _, empty := range []bool{true, false} {
+			w := newWorldAt(t, l)
+			w.writeAsNeighbours(w.Catalog, "as of the backup")
+			cat := catalogtest.Copy(t, w.Catalog)
+			if empty {
+				cat = catalog.NewMemory()
+			}
+			w.Pass(20)
+			w.Produce(w.a)
+			w.backUp()
+			w.record()
+
+			before := w.writeAsNeighbours(cat, "now")
+			w.adopt(cat, must(Run(w.ctx, w.config(cat))))
+			if after := must(cat.Read(w.ctx, catalog.Latest, neighboursKeys...)).Ranges; !reflect.DeepEqual(before, after) {
+				t.Errorf("level %d: %v became %v", l, before, after)
+			}
+			w.wantEvents(w.a, 2)
+		}
+	}
+}
+
+func TestARestoreRefusesACatalogWithOthersKeysInItsPlace(t *testing.T) {
+	w, cat := newWorld(t), catalog.NewMemory()
+	must(cat.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("topics/of/another/program", nil)}}))
+	if _, err := Run(w.ctx, w.config(cat)); !errors.Is(err, ErrNotEmpty) {
+		t.Error(err)
+	}
+	w.Must(w.Cluster.Verify(w.ctx))
+}
+
+func TestALiveCatalogIsNotRestoredFromACopyOfItsBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, copied := newWorld(t), objstore.NewMemory()
+		for _, object := range w.Store.Objects("") {
+			w.Must(copied.Put(w.ctx, object.Name, must(w.Store.Get(w.ctx, object.Name, objstore.Whole))))
+		}
+		w.Must(w.Cluster.Mark(w.ctx))
+		mixed := Config{Catalog: w.Catalog, Store: copied, Quiet: time.Minute, Logger: quiet}
+		if _, err := Run(w.ctx, mixed); !errors.Is(err, cluster.ErrOldBucket) {
+			t.Error(err)
+		}
+
+		must(Run(w.ctx, Config{Catalog: catalog.NewMemory(), Store: copied, Logger: quiet}))
+		time.AfterFunc(time.Second, func() { w.Pass(1) })
+		if _, err := Run(w.ctx, mixed); !errors.Is(err, ErrCatalogInUse) {
+			t.Errorf("after a rehearsal: %v", err)
+		}
+		w.wantEvents(w.a, 1)
+	})
+}
+
+func TestABackupThatIsGivenIsUsedThoughARestoreWaits(t *testing.T) {
+	w, cat := newWorld(t), catalog.NewMemory()
+	w.Create("only-in-the-file", 1)
+	cfg := w.config(cat)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	must(Run(w.ctx, cfg))
+	cfg.Backups = []*backup.Image{file}
+	if account := must(Run(w.ctx, cfg)); !strings.Contains(account, "only-in-the-file") {
+		t.Error(account)
+	}
+}
+
+// The broker and its catalog are sound, and nothing has told them of the restore.
+func TestNothingIsAcknowledgedThatARestoreHasMissed(t *testing.T) {
+	for _, stalls := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			cat, store := catalog.NewMemory(), objstore.NewMemory()
+			b := startBroker(t, cat, store, 1)
+			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+			value, first := b.produce(orders, 0, 7, 0)
+			acked := map[place]string{{"orders", 0, must(first.Offset, first.Err)}: value}
+			time.Sleep(5 * time.Second)
+
+			var after stream
+			if stalls {
+				// The whole restore happens while the next image is on its way.
+				b.store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+					if call.Op == objstore.OpPut && strings.HasSuffix(call.Name, ".transcript") {
+						b.store.SetHook(nil)
+						after = restoreAndConsume(t, store)
+					}
+					return do()
+				})
+			} else {
+				after = restoreAndConsume(t, store)
+			}
+			if value, late := b.produce(orders, 0, 7, 1); late.Err == nil {
+				acked[place{"orders", 0, late.Offset}] = value
+			}
+			b.stop()
+			if lost := after.lost(t, acked); len(lost) > 0 {
+				t.Errorf("stalls %v: %v was acknowledged", stalls, lost)
+			}
+		})
+	}
+}
+
+// No compactor runs, and the copy is put back as soon as the event is acknowledged.
+func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		b := startBroker(t, cat, store, 1)
+		orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+		time.Sleep(10 * time.Second)
+		old := catalogtest.Copy(t, cat)
+		value, answer := b.produce(orders, 0, 7, 0)
+		b.catalog.CutOff(true)
+		b.holdTranscript()
+
+		if _, err := backup.Visit(t.Context(), old, store); !errors.Is(err, cluster.ErrMismatch) {
+			t.Fatalf("the old catalog passes: %v", err)
+		}
+		must(Run(t.Context(), Config{Catalog: old, Store: store, Logger: quiet}))
+		after := consume(t, old, store)
+		if lost := after.lost(t, map[place]string{{"orders", 0, must(answer.Offset, answer.Err)}: value}); len(lost) > 0 {
+			t.Error(lost)
+		}
+	})
+}

@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// From level.Stamps, catalog and bucket each hold something that only the right
+// state of the other can match:
+//
+//   - stampKey is rewritten before anything that names a revision goes into the bucket.
+//     So a catalog whose stamp is older than such an object has gone back. The catalog's
+//     own revision would not do, since whoever shares an etcd raises that.
+//   - markedKey names a mark after the bucket has taken it, and is replaced only by a
+//     node that has seen that mark. So a bucket without it is an old copy.
+const (
+	stampKey  = prefix + "stamp"
+	markedKey = prefix + "marked"
+)
+
+var markedFormat = envelope.Format{Tag: "MK", Version: 1}
+
+// decodeMarked returns the revision of the mark that the catalog names. It is zero if
+// the key is absent or damaged, until the next Mark.
+func decodeMarked(item catalog.Item) (revision catalog.Revision) {
+	if markedFormat.Unmarshal(item.Value, &revision) != nil {
+		return 0
+	}
+	return revision
+}
+
+// A mark is an empty object that says: this cluster's catalog has been at this
+// revision. Marks are new objects, never overwritten, and sort in their order.
+type mark struct {
+	cluster  string
+	epoch    uint16
+	revision catalog.Revision
+	restore  string
+	level    level.Level
+	twin     bool // the second copy
+}
+
+func (id Identity) at(revision catalog.Revision, l level.Level) mark {
+	return mark{cluster: id.ID, epoch: id.Epoch, revision: revision, restore: id.Restore, level: l}
+}
+
+const (
+	markPattern = "%16s-%04x-%016x"
+	twinSuffix  = ".twin"
+)
+
+// name puts the level last, where every release can still read the rest. One that
+// saw no marks would take the bucket for an empty one.
+func (m mark) name() string {
+	name := Folder + fmt.Sprintf(markPattern, m.cluster, m.epoch, m.revision)
+	switch {
+	case m.twin:
+		return fmt.Sprintf("%s.%s.%d%s", name, m.restore, m.level, twinSuffix)
+	case m.level >= level.Stored:
+		return fmt.Sprintf("%s.%s.%d", name, m.restore, m.level)
+	case m.restore != "":
+		return name + "." + m.restore
+	}
+	return name
+}
+
+func parseMark(name string) (m mark, ok bool) {
+	name, twin := strings.CutSuffix(name, twinSuffix)
+	name, suffix, _ := strings.Cut(strings.TrimPrefix(name, Folder), ".")
+	restore, digits, _ := strings.Cut(suffix, ".")
+	m = mark{restore: restore, level: level.Oldest, twin: twin}
+	if n, err := strconv.ParseUint(digits, 10, 8); err == nil {
+		m.level = level.Level(n)
+	}
+	_, err := fmt.Sscanf(name, markPattern, &m.cluster, &m.epoch, &m.revision)
+	return m, err == nil
+}
+
+func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err error) {
+	for object, err := range store.List(ctx, Folder) {
+		if err != nil {
+			return nil, err
+		}
+		if m, ok := parseMark(object.Name); ok {
+			marks = append(marks, m)
+		}
+	}
+	return marks, nil
+}
+
+// Stamp must succeed after a revision was read, and before an object that names it is
+// stored. See VerifyReached.
+func (c *Cluster) Stamp(ctx context.Context) error {
+	_, err := c.stamp(ctx)
+	return err
+}
+
+func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
+	result, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(stampKey, nil)}})
+	if err == nil {
+		raise(&c.stamped, result.Revision)
+	}
+	return result.Revision, err
+}
+
+// keptMarks is how many old marks outlive a new one, so that a listing that
+// races with Mark still finds some.
+const keptMarks = 8
+
+// Mark verifies, and then records the catalog's revision in the bucket. The
+// sweep calls it before it deletes anything.
+func (c *Cluster) Mark(ctx context.Context) error {
+	seen, err := c.verify(ctx)
+	if err != nil {
+		return err
+	}
+	now := c.identity.at(seen.revision, c.Level())
+	switch {
+	case now.level >= level.Stamps && seen.seal.Revision != 0:
+		// A restore waits to be accepted. Its last write was the identity, which serves as a stamp.
+		now.revision = seen.identity.Revision
+		err = c.store.Put(ctx, now.name(), nil)
+	case now.level >= level.Stamps:
+		err = c.markBothWays(ctx, seen)
+	case now == seen.newest():
+		return nil
+	default:
+		err = c.store.Put(ctx, now.name(), nil)
+	}
+	if err != nil {
+		return err
+	}
+	named := decodeMarked(seen.marked)
+	var stale []string
+	for _, m := range seen.marks[:max(0, len(seen.marks)-keptMarks)] {
+		// The catalog may yet come to name any mark after the one that it names now.
+		if m.level < level.Stamps || m.epoch < now.epoch || m.revision < named {
+			stale = append(stale, m.name())
+		}
+	}
+	if len(stale) > 0 {
+		stale = append(stale, ProbeObject) // in the same request, so it costs nothing
+	}
+	return c.store.Delete(ctx, stale...)
+}
+
+// markBothWays stamps the catalog, marks the bucket, and names that mark in the catalog.
+func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
+	stamp, err := c.stamp(ctx)
+	if err != nil {
+		return err
+	}
+	// No other mark has this revision, in any bucket. It is stored twice, since a
+	// bucket that lacks it is refused, and one lost object must not stop the cluster.
+	var puts errgroup.Group
+	for _, twin := range []bool{false, true} {
+		m := c.identity.at(stamp, c.Level())
+		m.twin = twin
+		puts.Go(func() error { return c.store.Put(ctx, m.name(), nil) })
+	}
+	if err := puts.Wait(); err != nil || c.visitor {
+		return err
+	}
+	_, err = c.Commit(ctx, NoObjects, catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(markedKey, seen.marked.Revision)},
+		Then: []catalog.Op{catalog.Put(markedKey, markedFormat.Marshal(stamp))},
+	})
+	if errors.Is(err, catalog.ErrConflict) {
+		return nil // another node was first, and the next Verify looks for its mark
+	}
+	return err
+}

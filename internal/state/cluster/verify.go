@@ -1,0 +1,161 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// ErrOldBucket is the ErrMismatch in which the catalog is sound, and must not be restored.
+var ErrOldBucket = fmt.Errorf("this bucket lacks the catalog's newest mark, so it is a copy or has been put back: %w", ErrMismatch)
+
+// evidence is what bucket and catalog say of each other.
+type evidence struct {
+	marks []mark // listed before the rest was read
+
+	revision       catalog.Revision
+	stamp          catalog.Revision
+	identity, seal catalog.Item
+	marked         catalog.Item
+}
+
+func (e evidence) newest() mark { return e.marks[len(e.marks)-1] }
+
+// Verify checks that catalog and bucket are each other's own, that neither is older
+// than the other knows it to have been, and that no restore has begun. If it succeeds,
+// any restore will find what the bucket held before the call.
+func (c *Cluster) Verify(ctx context.Context) error {
+	_, err := c.verify(ctx)
+	return err
+}
+
+func (c *Cluster) verify(ctx context.Context) (evidence, error) {
+	// A mark can be newer than a listing, and be named by the time that the catalog is
+	// read. It is missing only if a listing lacks it that began after it was named.
+	var lacking catalog.Revision
+	for {
+		e, err := c.verifyCatalog(ctx)
+		if err != nil {
+			return evidence{}, err
+		}
+		named := decodeMarked(e.marked)
+		isNamed := func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == named }
+		switch {
+		case named == 0, slices.ContainsFunc(e.marks, isNamed):
+			return e, nil
+		case lacking != 0 && slices.ContainsFunc(e.marks, func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == lacking }):
+			// Nodes mark faster than this one can list. The bucket was right a moment ago.
+			e.marked = catalog.Item{}
+			return e, nil
+		case named == lacking:
+			return evidence{}, ErrOldBucket
+		}
+		lacking = named
+	}
+}
+
+// verifyCatalog holds the catalog against the bucket's marks.
+func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
+	stamped := catalog.Revision(c.stamped.Load())
+	// Marks first, or one could be newer than a healthy catalog's answer.
+	marks, err := readMarks(ctx, c.store)
+	if err != nil {
+		return evidence{}, err
+	}
+	if err := c.checkOwner(marks); err != nil {
+		return evidence{}, err
+	}
+	// This needs no answer from the catalog, which may be down for as long as it likes.
+	if len(marks) > 0 && marks[len(marks)-1].epoch > c.identity.Epoch {
+		return evidence{}, c.superseded(ctx)
+	}
+	e, err := c.readEvidence(ctx)
+	if err != nil {
+		return evidence{}, err
+	}
+	e.marks = marks
+	if err := c.follow(e.identity); err != nil {
+		return evidence{}, err
+	}
+	// Two restores that took the same epoch stop each other for as long as they are
+	// sealed. One that was accepted had no rival by then, so it wins.
+	isRival := func(m mark) bool { return m.epoch == c.identity.Epoch && m.restore != c.identity.Restore }
+	switch {
+	case len(marks) == 0:
+		err = fmt.Errorf("the catalog belongs to cluster %s, but this bucket has never held it, or has lost its marks and needs `tarn repair`: %w", c.identity.ID, ErrMismatch)
+	case string(e.seal.Value) == SealLost:
+		err = errLost
+	case e.newest().epoch < c.identity.Epoch:
+		err = ErrOldBucket
+	case e.seal.Revision != 0 && slices.ContainsFunc(marks, isRival):
+		err = c.superseded(ctx)
+	default:
+		err = c.checkReached(ctx, e, max(e.newest().revision, stamped), max(e.newest().level, c.Level()))
+	}
+	return e, err
+}
+
+func (c *Cluster) readEvidence(ctx context.Context) (evidence, error) {
+	view, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(markedKey))
+	if err != nil {
+		return evidence{}, err
+	}
+	return evidence{revision: view.Revision, identity: view.First(0), seal: view.First(1), stamp: view.First(2).Revision, marked: view.First(3)}, nil
+}
+
+// VerifyReached is Verify for other evidence than a mark: before the call, the bucket
+// held an object of this epoch that names the given revision.
+func (c *Cluster) VerifyReached(ctx context.Context, known catalog.Revision) error {
+	e, err := c.readEvidence(ctx)
+	if err != nil {
+		return err
+	}
+	return c.checkReached(ctx, e, known, c.Level())
+}
+
+// checkReached fails if the catalog is from before a revision that the bucket names.
+func (c *Cluster) checkReached(ctx context.Context, e evidence, known catalog.Revision, l level.Level) error {
+	if l < level.Stamps {
+		// Nodes of the previous release leave no stamps.
+		if e.revision < known {
+			return c.wentBack(ctx, known)
+		}
+		return nil
+	}
+	// Writing the identity, as an upgrade does, stamps all that came before.
+	reached := max(e.stamp, e.identity.Revision)
+	if reached >= known {
+		return nil
+	}
+	// As in wentBack, a read is not proof enough.
+	var probe catalog.Txn
+	for _, key := range []string{stampKey, IdentityKey} {
+		probe.Parts = append(probe.Parts, catalog.Part{If: []catalog.Cond{catalog.WrittenSince(key, known)}, Then: deleteNothing})
+	}
+	result, err := c.catalog.Commit(ctx, probe)
+	if err != nil || result.Parts[0].Applied || result.Parts[1].Applied {
+		return errors.Join(fmt.Errorf("the catalog answered from before revision %d, which it has had", known), err)
+	}
+	if !c.joined.Load() {
+		// The old stamp goes on giving the catalog away, and it may be the bucket that is wrong.
+		return fmt.Errorf("the catalog is at revision %d, but it has been at %d: %w", reached, known, ErrMismatch)
+	}
+	return c.condemn(ctx, reached, known)
+}
+
+// superseded handles the mark of a later restore. It always returns an error.
+func (c *Cluster) superseded(ctx context.Context) error {
+	err := fmt.Errorf("the catalog is of epoch %d, and another restore has taken its place: %w", c.identity.Epoch, ErrMismatch)
+	// Only a node that has seen this bucket match this catalog may seal. Any other may
+	// have been given a copy, on which somebody rehearsed a restore.
+	if c.joined.Load() {
+		c.void.Store(true)
+		_ = c.seal(ctx) // the other nodes would find out by themselves, but later
+		c.stop(err)
+	}
+	return err
+}

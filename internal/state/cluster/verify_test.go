@@ -1,0 +1,161 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/golden"
+)
+
+func copyBucket(ctx context.Context, from *objstore.Memory) *objstore.Memory {
+	copied := objstore.NewMemory()
+	for _, object := range from.Objects("") {
+		must(0, copied.Put(ctx, object.Name, nil))
+	}
+	return copied
+}
+
+// start joins as a node does, and runs it until the test ends.
+func start(t *testing.T, cat catalog.Catalog, store objstore.Store) (c *Cluster, stopped <-chan error, err error) {
+	if c, err = Join(t.Context(), cat, store); err != nil {
+		return nil, nil, err
+	}
+	if err := c.Introduce(t.Context()); err != nil {
+		return nil, nil, err
+	}
+	result := make(chan error, 1)
+	go func() { result <- c.Run(t.Context()) }()
+	return c, result, nil
+}
+
+func TestANeighboursWritesDoNotMakeAnOldCatalogPass(t *testing.T) {
+	ctx, cat, store := t.Context(), &swapped{catalog.NewMemory()}, objstore.NewMemory()
+	running := must(Join(ctx, cat, store))
+	must(0, running.Mark(ctx))
+	old := catalogtest.Copy(t, cat)
+	must(0, write(ctx, running))
+	must(0, running.Mark(ctx))
+	catalogtest.BusyNeighbour(t, old)
+
+	if _, err := Join(ctx, old, store); !errors.Is(err, ErrMismatch) {
+		t.Errorf("a node that starts: %v", err)
+	}
+	cat.Catalog = old
+	if write(ctx, running) == nil || !errors.Is(running.Verify(ctx), ErrMismatch) {
+		t.Error("a running node carries on")
+	}
+	golden.Equal(t, "marked.golden", markedFormat.Marshal(catalog.Revision(11)))
+}
+
+func TestANodeStopsForARestoreThoughItsCatalogIsDown(t *testing.T) {
+	for _, l := range []level.Level{level.Oldest, level.Newest} {
+		synctest.Test(t, func(t *testing.T) {
+			link, store := catalog.NewFaulty(catalog.NewMemory(), 1, catalog.Faults{}), objstore.NewMemory()
+			defer link.Close()
+			must(JoinAt(t.Context(), link, store, l))
+			c, stopped, err := start(t, link, store)
+			must(0, err)
+			link.CutOff(true)
+			time.Sleep(time.Minute)
+
+			must(BeginEpoch(t.Context(), store, must(ReadClaim(t.Context(), store))))
+			select {
+			case err = <-stopped:
+			case <-time.After(3 * verifyEvery):
+			}
+			link.CutOff(false)
+			if !errors.Is(err, ErrMismatch) || write(t.Context(), c) == nil {
+				t.Errorf("level %d: the node carries on: %v", l, err)
+			}
+		})
+	}
+}
+
+func TestAFreshCopyOfTheBucketIsRefusedBesideARunningNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		running, _, err := start(t, cat, store)
+		must(0, err)
+		if _, _, err := start(t, cat, copyBucket(t.Context(), store)); !errors.Is(err, ErrOldBucket) {
+			t.Errorf("with the copy: %v", err)
+		}
+		began := time.Now()
+		if _, _, err := start(t, cat, store); err != nil || time.Since(began) >= knockPatience {
+			t.Errorf("with the bucket: %v after %v", err, time.Since(began))
+		}
+		must(0, errors.Join(running.Verify(t.Context()), write(t.Context(), running)))
+	})
+}
+
+// Either may be the bucket from now on, as after a move, but never both.
+func TestOfNodesThatStartTogetherOnTwoCopiesOnlyOneCopysGoOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		must(0, must(Join(t.Context(), cat, store)).Introduce(t.Context()))
+		buckets := []*objstore.Memory{store, copyBucket(t.Context(), store)}
+		errs := make([]error, 6)
+		var nodes sync.WaitGroup
+		for i := range errs {
+			nodes.Go(func() { _, _, errs[i] = start(t, cat, buckets[i%2]) })
+		}
+		nodes.Wait()
+		for i, err := range errs {
+			if (err == nil) == (errs[(i+1)%len(errs)] == nil) {
+				t.Fatal(errs)
+			}
+		}
+	})
+}
+
+func TestAToolWithACopyOfTheBucketDoesNotHarmTheCluster(t *testing.T) {
+	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+	running := must(Join(ctx, cat, store))
+	must(0, running.Introduce(ctx))
+
+	copied := copyBucket(ctx, store)
+	must(0, must(Visit(ctx, cat, copied)).Mark(ctx))
+	must(BeginEpoch(ctx, copied, must(ReadClaim(ctx, copied))))
+	if _, err := Visit(ctx, cat, copied); !errors.Is(err, ErrMismatch) {
+		t.Errorf("after a rehearsed restore: %v", err)
+	}
+	if err := errors.Join(running.Verify(ctx), write(ctx, running)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoOneMarkIsNeededAndOldOnesGo(t *testing.T) {
+	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+	var nodes sync.WaitGroup
+	for range 4 {
+		c := must(Join(ctx, cat, store))
+		nodes.Go(func() {
+			for range 100 {
+				if err := c.Mark(ctx); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	nodes.Wait()
+	c := must(Join(ctx, cat, store))
+	must(0, errors.Join(c.Mark(ctx), c.Mark(ctx)))
+	marks := store.Objects(Folder)
+	if len(marks) > keptMarks+2 {
+		t.Errorf("%d marks are kept", len(marks))
+	}
+	for _, lost := range marks {
+		damaged := copyBucket(ctx, store)
+		must(0, damaged.Delete(ctx, lost.Name))
+		if _, err := Join(ctx, cat, damaged); err != nil {
+			t.Errorf("without %s: %v", lost.Name, err)
+		}
+	}
+}

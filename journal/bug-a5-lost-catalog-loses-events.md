@@ -1,0 +1,24 @@
+# A5, P1: losing the catalog lost acknowledged events, and gave their offsets out again
+
+**How it showed.** All catalog disks were emptied and `tarn restore` was run. At `0abc5be` 266 of 1,235 acknowledged events were gone, and new events got their offsets.
+With [the transcript](transcript.md) no offset was reused, but the last moment's events were still lost (29 in one run), unless their topic had asked to wait.
+
+**Cause.** An event was acknowledged when only the catalog knew its offset.
+
+**Fix.** `ack.after.transcript` is now on unless a topic turns it off. Since everybody waits for them, images may follow each other after 100 ms in place of 250.
+One damaged value used to stop every waiting topic, which would now be all of them. It holds up only topics that were created or changed after it, which are those that a restore would undo.
+
+**Tests.** `TestTheCatalogIsLostUnderLoadAndFaults` and `TestTheCatalogIsLostUnderLoad`, whose lossless topic now has no setting; `TestANewValueThatIsDamagedIsOwedUntilItCanBeRead`;
+`TestWaitingForTheTranscriptLeavesEventsWithinASecondOfTheirConsumers`.
+
+**Cost.** In the simulation, where every request to the store takes 10 to 150 ms, with eight franz-go producers through a surge that moves lanes. Two runs each, in ms:
+
+| | Acknowledged: p50 | p99 | max | At the consumer: p50 | p99 | max |
+|---|---|---|---|---|---|---|
+| Idempotent, not waiting | 178 | 400 | 776 | 178 | 408 | 774 |
+| Idempotent | 513 | 1,056 | 1,955 | 230 | 694 | 1,722 |
+| One request in flight, not waiting | 154 | 347 | 626 | 166 | 389 | 625 |
+| One request in flight | 572 | 986 | 1,710 | 279 | 662 | 1,334 |
+
+The second holds at the 99th percentile, so this is the default. A producer whose rate is bound by its requests in flight sends about a third as much.
+Producing now needs the transcript to work, and stops for about half a second when its writer dies. A cluster at format level 1 has no transcript until `tarn upgrade`.

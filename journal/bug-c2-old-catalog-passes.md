@@ -1,0 +1,13 @@
+# C2: a catalog that was put back passed for a good one in a shared etcd
+
+**How it showed.** Two clusters shared a catalog, which was put back. Once the first had been restored and had taken some writes, `tarn restore` said that the second had lost nothing.
+100 of its 110 acknowledged events were gone, and the sweep deleted their table files.
+
+**Cause.** Marks and images were compared with etcd's revision, which anybody raises.
+
+**Fix.** A key of the cluster's own, `cluster/stamp`, is rewritten before any mark or image is stored, and they are compared with that key's revision. Every commit compares it too,
+so running nodes write nothing to such a catalog. Commands check the images before they write, as nodes do, or their own stamp would cover the loss up.
+
+**Tests.** `TestANeighboursWritesDoNotMakeAnOldCatalogPass`, `TestANodeDoesNotStartOnACatalogThatIsOlderThanTheTranscript`.
+
+**Cost.** One more small commit for each image and mark, and one more condition in every commit. It needs format level 2, since nodes of the previous release leave no stamps.
