@@ -167,7 +167,8 @@ func (s *scene) caughtUp(within time.Duration, topics ...*topic.Topic) {
 }
 
 func (s *scene) table(t *topic.Topic) *index.Table {
-	table, err := index.ReadTable(s.t.Context(), s.catalog, t.ID)
+	// A hook may ask while the compactors are being stopped, after the test's context has ended.
+	table, err := index.ReadTable(context.WithoutCancel(s.t.Context()), s.catalog, t.ID)
 	s.must(err)
 	return table
 }
