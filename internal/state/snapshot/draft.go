@@ -12,9 +12,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
-// maxLead is how much later than its newest row a snapshot can be dated.
+// maxLead is how much later than its newest row a snapshot can be dated by one node's clock.
 // Timestamps must rise, and DuckDB does not see a snapshot from the future, so
-// one compactor's fast clock would otherwise hide the table until it came true.
+// a fast clock would otherwise hide the table until it came true.
 const maxLead = 10 * time.Second
 
 // A draft is a commit in the making.
@@ -175,12 +175,23 @@ func (d *draft) finish(manifests []iceberg.Manifest, dropped int64) error {
 	s.Files, s.Rows, s.Bytes = d.Files, d.Rows, d.Bytes
 	s.Manifests, s.Generation = len(d.written), uint32(d.cfg.Cluster.Generation())
 
-	d.next.TimeMs = max(d.metadata.UpdatedMs+1, min(d.cfg.Now().UnixMilli(), d.NewestMs+maxLead.Milliseconds()))
+	d.next.TimeMs = max(d.metadata.UpdatedMs+1, d.nowMs())
 	d.SnapshotID, d.Sequence, d.TimeMs, d.metadata.UpdatedMs = d.next.ID, d.next.Sequence, d.next.TimeMs, d.next.TimeMs
 	d.metadata.Snapshots = append(d.metadata.Snapshots, d.next)
 	d.manifests = withFiles(manifests)
 	d.uploads[d.List] = d.reader.Bucket.EncodeList(&d.next, manifests)
 	return nil
+}
+
+// nowMs dates a snapshot. Time travel picks by that date, so one that is too early
+// answers for a time at which the table still had other rows.
+func (d *draft) nowMs() int64 {
+	if d.cfg.Agreed != nil {
+		if now := d.cfg.Agreed(); !now.IsZero() {
+			return now.UnixMilli()
+		}
+	}
+	return min(d.cfg.Now().UnixMilli(), d.NewestMs+maxLead.Milliseconds())
 }
 
 // expire drops the snapshots whose successor has been there for the grace

@@ -33,8 +33,10 @@ type Config struct {
 	Store   objstore.Store
 	Bucket  string
 	Cluster *cluster.Cluster
-	Grace   time.Duration    // how long a snapshot stays after the next one
-	Now     func() time.Time // for snapshots' timestamps only; time.Now if nil
+	Grace   time.Duration // how long a snapshot stays after the next one
+	// Snapshots are dated by Agreed, the cluster's time. While that is nil or gives the
+	// zero Time they are dated by Now, this node's own, which is time.Now if nil.
+	Agreed, Now func() time.Time
 }
 
 // A Writer commits to one table, and remembers what it wrote. It is for one
@@ -78,8 +80,8 @@ type Change struct {
 
 	// Ranges are the table's after the change, if it then has holes.
 	Ranges iceberg.Ranges
-	// Fileless says that offsets which are in no file have come or gone. That takes
-	// a snapshot too.
+	// Fileless asks for a snapshot though no file changes, as when offsets which are
+	// in no file have come or gone.
 	Fileless bool
 }
 

@@ -46,7 +46,7 @@ type table struct {
 
 func (c *Committer) newTable(id topic.ID) *table {
 	return &table{Committer: c, id: id, known: &index.Table{ID: id}, writer: snapshot.NewWriter(snapshot.Config{
-		Store: c.Store, Bucket: c.Bucket, Cluster: c.Cluster, Grace: c.Grace, Now: c.Now,
+		Store: c.Store, Bucket: c.Bucket, Cluster: c.Cluster, Grace: c.Grace, Agreed: c.Now,
 	}, id)}
 }
 
