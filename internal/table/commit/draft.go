@@ -49,7 +49,16 @@ type draft struct {
 }
 
 func (d *draft) changes() []snapshot.Change {
-	return slices.DeleteFunc([]snapshot.Change{d.expired, d.trimmed, d.merged, d.salvaged, d.appended}, snapshot.Change.IsZero)
+	changes := slices.DeleteFunc([]snapshot.Change{d.expired, d.trimmed, d.merged, d.salvaged, d.appended}, snapshot.Change.IsZero)
+	if len(changes) == 0 {
+		return nil
+	}
+	// A Spark stream keeps its place at the last append, and dies if that snapshot expires.
+	// The current one never does, so a commit ends in an append, if only an empty one.
+	if last := changes[len(changes)-1]; len(last.Remove) > 0 {
+		changes = append(changes, snapshot.Change{Fileless: true, Ranges: last.Ranges})
+	}
+	return changes
 }
 
 // changeFor returns the snapshot that a proposal belongs in.

@@ -381,6 +381,12 @@ func TestSnapshotsTellWhatBecameOfTheRows(t *testing.T) {
 				t.Helper()
 				m := s.metadata()
 				got := m.Current().Summary
+				if got.Rows != rows || got.Holes != holes || (got.RangesURL != "") != (holes > 0) {
+					t.Errorf("want %d rows and %d holes now, got %+v", rows, holes, got)
+				}
+				if n := len(m.Snapshots); n > 1 && operation != iceberg.Append {
+					got = m.Snapshots[n-2].Summary // the commit ends in an empty append
+				}
 				if got.Operation != operation || got.Rows != rows || got.Holes != holes || (got.RangesURL != "") != (holes > 0) {
 					t.Errorf("want %s with %d rows and %d holes, got %+v", operation, rows, holes, got)
 				}
