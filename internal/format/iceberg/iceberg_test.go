@@ -1,8 +1,10 @@
 package iceberg_test
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -157,4 +159,21 @@ func FuzzDecodersNeverPanic(f *testing.F) {
 		_, _ = iceberg.DecodeMetadata(data)
 		_, _ = iceberg.Unpack(data)
 	})
+}
+
+func TestAManifestLeavesOutABoundThatMayHaveTheWrongSign(t *testing.T) {
+	const lat = 34
+	double := func(f float64) []byte { return binary.LittleEndian.AppendUint64(nil, math.Float64bits(f)) }
+	for _, c := range []struct{ lower, upper, wantLower, wantUpper []byte }{
+		{double(math.Copysign(0, -1)), double(12.5), nil, double(12.5)},
+		{double(-1), double(0), double(-1), nil},
+		{double(-2), double(2), double(-2), double(2)},
+	} {
+		entry := entries[1]
+		entry.Stats = []column.Stats{{ID: lat, Bytes: 16, Values: 2, Lower: c.lower, Upper: c.upper}}
+		manifest, _ := bucket.EncodeManifest(iceberg.Manifest{Object: "t/m", SnapshotID: snapshot.ID, Sequence: snapshot.Sequence}, schema, []iceberg.Entry{entry})
+		got, err := bucket.DecodeManifest(manifest)
+		entry.Stats[0].Lower, entry.Stats[0].Upper = c.wantLower, c.wantUpper
+		same(t, got, []iceberg.Entry{entry}, err)
+	}
 }

@@ -73,13 +73,17 @@ func (b Bucket) writeFile(out *container, f *DataFile, kinds map[int]column.Kind
 		if !ok {
 			continue
 		}
-		if scalar = append(scalar, s); kind == column.Float || kind == column.Double {
+		scalar = append(scalar, s)
+		isFloating := kind == column.Float || kind == column.Double
+		if isFloating {
 			floating = append(floating, s)
 		}
-		if s.Lower != nil {
+		// A file's bounds at zero admit both signs, so they need not be values that it has.
+		// Spark answers min and max from a manifest's bounds, and reads the file if there is none.
+		if s.Lower != nil && !(isFloating && isZero(s.Lower)) {
 			lower = append(lower, s)
 		}
-		if s.Upper != nil {
+		if s.Upper != nil && !(isFloating && isZero(s.Upper)) {
 			upper = append(upper, s)
 		}
 	}
@@ -98,6 +102,13 @@ func (b Bucket) writeFile(out *container, f *DataFile, kinds map[int]column.Kind
 	}
 	out.longs(absent) // equality_ids
 	out.longs(present, sortOrderID, present, int64(f.Hour))
+}
+
+// isZero reports whether a little-endian float or double is zero, of either sign.
+func isZero(bound []byte) bool {
+	const signBit = 0x80
+	last := len(bound) - 1
+	return last >= 0 && bound[last]&^signBit == 0 && bytes.Count(bound[:last], []byte{0}) == last
 }
 
 // DecodeManifest reverses EncodeManifest.
