@@ -21,6 +21,9 @@ type Metadata struct {
 	Snapshots    []Snapshot        `json:"snapshots"`
 	Log          []LogEntry        `json:"metadata-log"`
 	Properties   Properties        `json:"properties"`
+
+	// NoHistory leaves the snapshot-log empty, so that time travel finds no snapshot.
+	NoHistory bool `json:"-"`
 }
 
 // A LogEntry points at an earlier metadata.json.
@@ -170,15 +173,17 @@ func (m Metadata) Encode() []byte {
 		Orders          []object   `json:"sort-orders"`
 		Properties      properties `json:"properties"`
 	}{
-		Version: formatVersion, Metadata: m, Refs: object{}, SnapshotLog: make([]logged, len(m.Snapshots)),
+		Version: formatVersion, Metadata: m, Refs: object{}, SnapshotLog: []logged{},
 		Specs:           []object{{"spec-id": 0, "fields": partitionFields()}},
 		LastPartitionID: partitionFieldID,
 		OrderID:         sortOrderID,
 		Orders:          []object{{"order-id": sortOrderID, "fields": []object{ascending(column.PartitionID), ascending(column.OffsetID)}}},
 		Properties:      properties{Properties: m.Properties},
 	}
-	for i, s := range m.Snapshots {
-		whole.SnapshotLog[i] = logged{s.ID, s.TimeMs}
+	if !m.NoHistory {
+		for _, s := range m.Snapshots {
+			whole.SnapshotLog = append(whole.SnapshotLog, logged{s.ID, s.TimeMs})
+		}
 	}
 	if s := m.Current(); s != nil {
 		whole.Sequence, whole.CurrentID = s.Sequence, s.ID

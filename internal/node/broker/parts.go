@@ -224,7 +224,7 @@ func (p *parts) addHTTP() {
 	})
 	p.helperCalls = rest.NewPartsClient(cfg.DialHelper)
 	tables := live.New(live.Config{
-		Catalog: p.catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas,
+		Catalog: p.catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas, Now: cfg.Now,
 		LayoutRoom:  &fold.LayoutRoom{Catalog: p.catalog, Limits: cfg.Limits},
 		MemoryBytes: int64(cfg.share(3)), DelegateBytes: cfg.DelegateBytes, Helpers: p.helpers, Call: p.helperCalls.Call,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,

@@ -79,6 +79,8 @@ type Config struct {
 	Topics     *topic.Registry
 	Schemas    fold.Schemas
 	LayoutRoom *fold.LayoutRoom
+	// Now is the cluster's time, or the zero Time while there is none. It only dates answers.
+	Now func() time.Time
 
 	// MemoryBytes bounds all that the Loader holds, for its own loads and for other brokers'.
 	MemoryBytes int64

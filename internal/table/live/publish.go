@@ -16,11 +16,25 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
-// backdatedMs, the start of the year 2000, is the date of every answer. DuckDB
-// reads a table as of the start of its transaction by its own clock, and an
-// answer is always made after that. For the same reason an answer has one
-// snapshot only: given an older one, DuckDB would silently read that.
-const backdatedMs = 946_684_800_000
+// An answer is dated before it was made. DuckDB reads a table as of the start of its
+// transaction by its own clock, and an answer is always made after that. For the same
+// reason an answer has one snapshot only: given an older one, DuckDB would silently read that.
+const (
+	// backdate allows for a slow load, an open transaction and an engine's slow clock.
+	// It is no longer because DuckDB's time travel into it gets the present rows.
+	backdate = 5 * time.Minute
+	// undatedMs, the start of the year 2000, is for a broker that does not know the time.
+	undatedMs = 946_684_800_000
+)
+
+func (l *Loader) dateMs() int64 {
+	if l.cfg.Now != nil {
+		if now := l.cfg.Now(); !now.IsZero() {
+			return now.Add(-backdate).UnixMilli()
+		}
+	}
+	return undatedMs
+}
 
 // folder is below the table's location, which is all that engines get access to.
 func folder(id topic.ID) string { return snapshot.Folder(id) + "live/" }
@@ -62,10 +76,10 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 	name, bucket, uploads := l.cfg.Cluster.NewName(), l.reader.Bucket, map[string][]byte{}
 	schema := c.base.Schema(c.level, c.layout, c.tail...)
 	schema.Backfill = c.backfill
-	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: backdatedMs}
+	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: l.dateMs(), NoHistory: true}
 	metadata.SetSchema(schema)
 	if len(c.manifests)+len(c.tail)+len(c.ranges) > 0 {
-		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, folder(m.ID)+name, uploads)}
+		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, folder(m.ID)+name, metadata.UpdatedMs, uploads)}
 	}
 	object := folder(m.ID) + iceberg.MetadataName(c.base.Sequence+1, name)
 	next.Table = Table{bucket.URL(object), metadata.Encode()}
@@ -84,10 +98,10 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 
 // snapshot adds to uploads the manifest of the tail, and a list of it with the
 // committed manifests.
-func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem string, uploads map[string][]byte) iceberg.Snapshot {
+func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem string, dateMs int64, uploads map[string][]byte) iceberg.Snapshot {
 	list, manifests := stem+"-list.avro", c.manifests
 	s := iceberg.Snapshot{
-		ID: iceberg.NewSnapshotID(), Sequence: c.base.Sequence + 1, TimeMs: backdatedMs, SchemaID: schema.ID, ListURL: bucket.URL(list),
+		ID: iceberg.NewSnapshotID(), Sequence: c.base.Sequence + 1, TimeMs: dateMs, SchemaID: schema.ID, ListURL: bucket.URL(list),
 		Summary: iceberg.Summary{Operation: iceberg.Append, BuiltMs: time.Now().UnixMilli()},
 	}
 	sum, entries := &s.Summary, make([]iceberg.Entry, len(c.tail))
