@@ -20,6 +20,15 @@ var (
 	reporting = regexp.MustCompile(`(?i)^(explain|pragma|call|execute)\b`)
 )
 
+// isReceipt reports whether a result with these columns is only DuckDB's word that a
+// statement has run. Every other result is shown, whatever the statement looks like.
+func isReceipt(statement string, columns []string) bool {
+	if reporting.MatchString(statement) || hasWord(statement, "returning") {
+		return false
+	}
+	return len(columns) == 0 || len(columns) == 1 && (columns[0] == "Count" || columns[0] == "Success")
+}
+
 // answer runs a statement whose tables are in place. DuckDB renders the values
 // of a query, so that each type reads as it would be written in SQL.
 func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out Output) error {
@@ -30,8 +39,6 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 		statement = "SELECT to_json(COLUMNS(*))::VARCHAR FROM (\n" + statement + "\n)"
 	case isQuery:
 		statement = "SELECT COLUMNS(*)::VARCHAR FROM (\n" + statement + "\n)"
-	case !reporting.MatchString(statement):
-		return e.exec(ctx, statement)
 	}
 	rows, err := e.conn.QueryContext(ctx, statement)
 	if err != nil {
@@ -41,6 +48,9 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 	names, err := rows.Columns()
 	if err != nil {
 		return err
+	}
+	if !isQuery && isReceipt(statement, names) {
+		return rows.Close()
 	}
 	values, targets := make([]sql.NullString, len(names)), make([]any, len(names))
 	for i := range values {

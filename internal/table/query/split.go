@@ -17,7 +17,7 @@ func Split(text string) (statements []string, rest string) {
 	start := -1 // of the current statement
 	for at := 0; at < len(text); {
 		piece, ended := nextPiece(text[at:])
-		blank := strings.TrimSpace(piece) == "" || strings.HasPrefix(piece, "--") || ended && strings.HasPrefix(piece, "/*")
+		blank := isSpace(piece) || strings.HasPrefix(piece, "--") || ended && strings.HasPrefix(piece, "/*")
 		switch {
 		case piece == ";":
 			if start >= 0 {
@@ -33,6 +33,23 @@ func Split(text string) (statements []string, rest string) {
 		rest = text[start:]
 	}
 	return statements, rest
+}
+
+// isSpace counts what DuckDB passes over, which includes a byte order mark and spaces of no width.
+func isSpace(piece string) bool {
+	return strings.Trim(strings.TrimSpace(piece), "\ufeff\u200b\u200c\u200d\u200e\u200f\u2060") == ""
+}
+
+// hasWord reports whether word is in statement, outside its quotations and comments.
+func hasWord(statement, word string) bool {
+	for statement != "" {
+		piece, _ := nextPiece(statement)
+		if strings.EqualFold(piece, word) {
+			return true
+		}
+		statement = statement[len(piece):]
+	}
+	return false
 }
 
 // nextPiece returns the word, sign, quotation or comment with which text begins.

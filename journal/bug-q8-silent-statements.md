@@ -1,0 +1,9 @@
+# Q8. `tarn sql` ran some statements, printed nothing and exited 0
+
+**How it showed.** With a file that begins with a byte order mark, and with `INSERT … RETURNING`.
+
+**Cause.** A pattern on the first word decided whether a statement has rows, and the rows of all others were thrown away.
+
+**Fix.** Every statement's result is read. Only DuckDB's receipt is dropped: a lone `Count` or `Success`, of a statement with no `RETURNING`. A byte order mark and spaces of no width count as space.
+
+**Test.** `TestEveryStatementThatHasRowsPrintsThem`. **Cost.** None.
