@@ -1,10 +1,13 @@
 package test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tarnhq/tarn/test/harness"
@@ -109,5 +112,44 @@ func TestBackupAndRescueGoToTheClusterThatIsNamed(t *testing.T) {
 		if out, _ := cmd.CombinedOutput(); !strings.Contains(string(out), step.want) {
 			t.Errorf("%s tarn %s printed %q, want %q in it", step.variable, step.args, out, step.want)
 		}
+	}
+}
+
+func TestAnInterruptedCommandFails(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	c.CreateTopic("orders", 1)
+
+	produce := c.Command("produce", "orders")
+	input, err := produce.StdinPipe()
+	harness.Must(t, err)
+	harness.Must(t, produce.Start())
+	fmt.Fprintln(input, "first")
+
+	consume := c.Command("consume", "orders", "--count", "2")
+	output, err := consume.StdoutPipe()
+	harness.Must(t, err)
+	harness.Must(t, consume.Start())
+	// Once this is out, both are at work, and neither has reached its end.
+	_, err = bufio.NewReader(output).ReadString('\n')
+	harness.Must(t, err)
+
+	for _, cmd := range []*exec.Cmd{produce, consume} {
+		harness.Must(t, cmd.Process.Signal(syscall.SIGTERM))
+		if err := cmd.Wait(); err == nil || !cmd.ProcessState.Exited() {
+			t.Errorf("tarn %s ended with %v, want an error of its own", cmd.Args[1], cmd.ProcessState)
+		}
+	}
+}
+
+func TestProduceSendsEachHeaderAsItIsGiven(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	c.CreateTopic("orders", 1)
+	c.Run("produce", "orders", "-H", "type=text/plain; charset=utf-8", "-H", "via=a,b", "-H", "via=c", "x")
+	var event struct{ Headers []struct{ Key, Value string } }
+	harness.Must(t, json.Unmarshal([]byte(c.Run("consume", "orders", "-n", "1", "--format", "json")), &event))
+	if got, want := fmt.Sprint(event.Headers), "[{type text/plain; charset=utf-8} {via a,b} {via c}]"; got != want {
+		t.Errorf("the headers are %s, want %s", got, want)
 	}
 }

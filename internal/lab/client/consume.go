@@ -27,7 +27,8 @@ type Consumption struct {
 	Format     string  // value, text or json
 }
 
-// Consume prints events until c says to stop, or ctx ends.
+// Consume prints events until c says to stop, or ctx ends. That is an error if c has
+// an end, since the caller then relies on having seen all.
 func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) error {
 	if c.Group != "" && len(c.Partitions) > 0 {
 		return errors.New("a group chooses its own partitions; give either --group or --partition")
@@ -54,12 +55,16 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 		maps.DeleteFunc(positions, func(partition int32, at int64) bool { return at >= spans[partition].end })
 		return len(positions) == 0
 	}
+	var unfinished error
 	buffered, printed := bufio.NewWriter(out), 0
 	for (c.Count == 0 || printed < c.Count) && (!c.StopAtEnd || !allRead()) {
 		poll, cancel := context.WithTimeout(ctx, QuietAfter)
 		fetches := client.PollRecords(poll, max(c.Count-printed, 0))
 		cancel()
 		if ctx.Err() != nil {
+			if c.StopAtEnd || c.Count > 0 {
+				unfinished = fmt.Errorf("interrupted after %d events, before the end", printed)
+			}
 			break
 		}
 		if errors.Is(fetches.Err0(), context.DeadlineExceeded) {
@@ -84,11 +89,11 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 		client.MarkCommitRecords(shown...)
 	}
 	if c.Group == "" {
-		return nil
+		return unfinished
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
-	return client.CommitMarkedOffsets(ctx)
+	return errors.Join(unfinished, client.CommitMarkedOffsets(ctx))
 }
 
 func (c Consumption) options(spans map[int32]span) []kgo.Opt {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,11 +26,13 @@ type Production struct {
 	Partition *int32 // nil: by the key's hash
 	Key       string // for lines that have none of their own; "" for no key
 	Separator string // if set, ends a line's own key
-	Headers   map[string]string
+	Headers   []kgo.RecordHeader
+	// Typed says that a person types the lines, for whom an interrupt is one way to end them.
+	Typed bool
 }
 
 // Produce sends each line of in as an event, until in or ctx ends. It returns how
-// many were acknowledged, and no error only if that is all that it read.
+// many were acknowledged, and no error only if that is all of in.
 func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (int64, error) {
 	options := []kgo.Opt{
 		kgo.DefaultProduceTopic(p.Topic),
@@ -82,10 +83,14 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (int64
 	if err := context.Cause(flush); err != nil {
 		return acked.Load(), fmt.Errorf("only %d events are known to be saved: %w", acked.Load(), err)
 	}
-	if err := scanner.Err(); err != nil && err != context.Canceled {
+	switch err := scanner.Err(); {
+	case err == nil, err == context.Canceled && p.Typed:
+		return acked.Load(), nil
+	case err == context.Canceled:
+		return acked.Load(), fmt.Errorf("interrupted before the end of the input; only its first %d lines are saved", acked.Load())
+	default:
 		return acked.Load(), fmt.Errorf("reading line %d: %w", acked.Load()+1, err)
 	}
-	return acked.Load(), nil
 }
 
 func (p Production) record(line []byte) *kgo.Record {
@@ -98,8 +103,6 @@ func (p Production) record(line []byte) *kgo.Record {
 	if p.Partition != nil {
 		r.Partition = *p.Partition
 	}
-	for _, name := range slices.Sorted(maps.Keys(p.Headers)) {
-		r.Headers = append(r.Headers, kgo.RecordHeader{Key: name, Value: []byte(p.Headers[name])})
-	}
+	r.Headers = slices.Clone(p.Headers)
 	return r
 }
