@@ -139,6 +139,7 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 	rebuilt = map[index.Band]bool{}
 	var candidates []*index.Node
 	var allDescribed bool
+	var headless []index.Band
 	for _, band := range t.table.Root.Bands() {
 		var filled []stretch
 		for _, s := range t.chains[band] {
@@ -160,6 +161,7 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 					space.firsts[run.Partition], space.ends[run.Partition] = run.First, run.End
 				}
 			} else {
+				headless = append(headless, band)
 				if space.ends, err = t.ends(ctx, band); err != nil {
 					return nil, err
 				}
@@ -185,12 +187,62 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 			t.mended(s.lost, "rebuilt this part of the index from the table files' footers")
 		}
 		t.chains[band] = filled
-		dateGaps(filled, t.table.Root.Iceberg.NewestMs)
 	}
 	if len(rebuilt) == 0 {
 		return rebuilt, nil
 	}
+	if err := t.coverFronts(ctx, headless); err != nil {
+		return nil, err
+	}
+	for _, chain := range t.chains {
+		dateGaps(chain, t.table.Root.Iceberg.NewestMs)
+	}
 	return rebuilt, t.recallHoles(ctx)
+}
+
+// coverFronts puts a gap before the chains that have lost their head, if the table
+// had more rows than it now has room for. Those lay before the stream's starts, where
+// nothing else would miss them. Any partition may have had all of them.
+func (t *tableLook) coverFronts(ctx context.Context, headless []index.Band) error {
+	missing := t.table.Root.Iceberg.Rows
+	for _, chain := range t.chains {
+		for _, s := range chain {
+			missing -= s.node.Rows()
+		}
+	}
+	if missing <= 0 || !t.topic.Config.HasTableRetention() {
+		return nil
+	}
+	for _, band := range headless {
+		firsts, err := t.firsts(ctx, band)
+		if err != nil {
+			return err
+		}
+		gap := &index.Node{MaxCommit: math.MaxInt64}
+		for _, partition := range slices.Sorted(maps.Keys(firsts)) {
+			if first := firsts[partition]; first > 0 {
+				gap.Runs = append(gap.Runs, index.Run{Partition: partition, First: max(0, first-record.Offset(missing)), End: first})
+			}
+		}
+		if len(gap.Runs) > 0 {
+			t.chains[band] = slices.Insert(t.chains[band], 0, stretch{lost: t.table.Root.Head(), node: gap})
+		}
+	}
+	return nil
+}
+
+// firsts returns where a filled chain begins in each of its band's partitions.
+func (t *tableLook) firsts(ctx context.Context, band index.Band) (offsets, error) {
+	firsts, err := t.ends(ctx, band)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range slices.Backward(t.chains[band]) {
+		for _, run := range s.node.Runs {
+			firsts[run.Partition] = run.First
+		}
+	}
+	return firsts, nil
 }
 
 // isGap reports whether s is offsets for which no file was found.
@@ -458,20 +510,16 @@ func (t *tableLook) deriveStarts(ctx context.Context) error {
 	starts := make(index.Offsets, max(int(t.topic.Partitions), len(t.starts)))
 	copy(starts, t.starts)
 	for _, band := range t.table.Root.Bands() {
-		firsts, err := t.ends(ctx, band)
+		firsts, err := t.firsts(ctx, band)
 		if err != nil {
 			return err
-		}
-		for _, s := range slices.Backward(t.chains[band]) {
-			for _, run := range s.node.Runs {
-				firsts[run.Partition] = run.First
-			}
 		}
 		for partition, first := range firsts {
 			starts[partition] = max(starts[partition], first)
 		}
 	}
 	t.mending.Starts = starts
+	t.forgone = append(t.forgone, t.table.Root.Starts)
 	t.mended(t.table.Root.Starts, "took the log start offsets from the files and the last earlier starts; repeat any recent DeleteRecords")
 	return nil
 }

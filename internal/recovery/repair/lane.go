@@ -51,7 +51,7 @@ func (r *run) mendLane(ctx context.Context, id lane.ID, afterTables bool) error 
 	look := func(ctx context.Context, a *attempt) error {
 		return (&laneLook{run: r, attempt: a, memory: memory, id: id, afterTables: afterTables}).look(ctx)
 	}
-	return r.settle(ctx, fmt.Sprint("lane ", id), look, func() {})
+	return r.settle(ctx, subject{name: fmt.Sprint("lane ", id), look: look})
 }
 
 func (l *laneLook) look(ctx context.Context) (err error) {
@@ -85,6 +85,7 @@ func (l *laneLook) look(ctx context.Context) (err error) {
 	l.planHold()
 	if l.changed && l.commit == nil {
 		l.commit = l.install
+		l.forgone = l.givenUp
 	}
 	return nil
 }

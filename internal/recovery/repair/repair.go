@@ -12,6 +12,8 @@
 //     may be on the sweep's list already, so its rows are copied.
 //   - Something is damaged only if steady reads say so, and a catalog that was
 //     read after that still names it. Any other failure ends the run without a verdict.
+//   - Nothing is given up on one look. Two must come to the same, secondLookAfter
+//     apart, and the second takes no damage on the word of the first.
 //   - The account of a loss, and the bytes that are given up, are in the bucket
 //     before the commit that accepts it.
 package repair
@@ -58,6 +60,10 @@ const (
 	maxAttempts = 24
 	// maxOutages bounds the attempts in a row that the store or the catalog fails.
 	maxOutages = 5
+
+	// secondLookAfter is how long an object may be missing and still not be given up.
+	// What can be mended without a loss does not wait, since its sources are soon swept.
+	secondLookAfter = 20 * time.Second
 
 	// commitTimeout bounds one send of a transaction, and maxSends how often one
 	// with an unknown outcome is sent.
@@ -240,6 +246,28 @@ type attempt struct {
 	done   Report // what its commit mends, or in a dry run would
 	left   Report // what stays as it is
 	commit func(context.Context) error
+
+	// forgone are the objects that the commit does without, at a price other than events.
+	forgone []string
+}
+
+// sacrifices names all that the commit gives up for good.
+func (a *attempt) sacrifices() []string {
+	all := slices.Clone(a.forgone)
+	for _, l := range a.done.Lost {
+		all = append(all, l.String())
+	}
+	return all
+}
+
+// A subject is something that a repair looks at, and mends, by itself.
+type subject struct {
+	name string
+	look func(context.Context, *attempt) error
+	// outrun is called whenever the cluster has been too quick for a look. It may be nil.
+	outrun func()
+	// forget drops what earlier looks found to be damaged. It may be nil.
+	forget func()
 }
 
 // suspect notes that something is damaged, under any number of names. If all are
@@ -271,10 +299,17 @@ func (a *attempt) unmended(format string, args ...any) {
 	a.left.Unmended = append(a.left.Unmended, Problem{In: a.in, What: fmt.Sprintf(format, args...)})
 }
 
-// settle repeats look, and commits what it plans, until it plans nothing. It calls
-// outrun whenever the cluster has been too quick for it.
-func (r *run) settle(ctx context.Context, in string, look func(context.Context, *attempt) error, outrun func()) error {
+// settle looks at a subject, and commits what that plans, until it plans nothing.
+func (r *run) settle(ctx context.Context, s subject) error {
+	in := s.name
+	outrun := func() {
+		if s.outrun != nil {
+			s.outrun()
+		}
+	}
 	suspects := map[string]bool{}
+	awaited := map[string]bool{} // the sacrifices of the look before the last wait
+	isNews := func(sacrifice string) bool { return !awaited[sacrifice] }
 	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	outages := 0
 	var lastErr error
@@ -282,7 +317,7 @@ func (r *run) settle(ctx context.Context, in string, look func(context.Context, 
 		a := &attempt{in: in, before: maps.Clone(suspects), suspects: suspects}
 		err := r.sync(ctx)
 		if err == nil {
-			err = look(ctx, a)
+			err = s.look(ctx, a)
 		}
 		if inspect.Damage(err) {
 			// It is of a kind that cannot be mended, or else a passing sight.
@@ -302,6 +337,15 @@ func (r *run) settle(ctx context.Context, in string, look func(context.Context, 
 		case r.DryRun || a.commit == nil:
 			r.record(&a.done, &a.left)
 			return nil
+		case slices.ContainsFunc(a.sacrifices(), isNews):
+			clear(awaited)
+			for _, sacrifice := range a.sacrifices() {
+				awaited[sacrifice] = true
+			}
+			if err := r.awaitSecondLook(ctx, s); err != nil {
+				return err
+			}
+			continue
 		default:
 			err = r.carryOut(ctx, a)
 		}
@@ -330,6 +374,14 @@ func (r *run) settle(ctx context.Context, in string, look func(context.Context, 
 		}
 	}
 	return errors.Join(fmt.Errorf("%s kept changing, through %d attempts; try again", in, maxAttempts), lastErr)
+}
+
+func (r *run) awaitSecondLook(ctx context.Context, s subject) error {
+	r.Logger.Info("will look again before giving anything up", "in", s.name, "after", secondLookAfter)
+	if s.forget != nil {
+		s.forget()
+	}
+	return catalog.Sleep(ctx, secondLookAfter)
 }
 
 // sync learns the generation for new names, and the format level.

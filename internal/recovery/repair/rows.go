@@ -62,6 +62,7 @@ type source struct {
 	object string
 	runs   []index.Run
 	load   func(context.Context) (rows, error)
+	draft  bool // an earlier look made it, so its holes prove nothing
 }
 
 // A rewrite is new table files for some offsets, made from whatever sources have them.
@@ -153,6 +154,24 @@ func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources func() ([]
 			return nil, err
 		}
 	}
+	w := t.memory.unconfirmed[key]
+	if w == nil || !slices.Equal(w.lost, a.lost) {
+		if w, err = t.finishRewrite(ctx, o, a); err != nil {
+			return nil, err
+		}
+	}
+	t.memory.mu.Lock()
+	t.memory.rewrites[key] = w
+	t.memory.mu.Unlock()
+	if len(w.lost) > 0 {
+		// The sources may have been swept because another repair got there first.
+		t.doubt()
+	}
+	return w, nil
+}
+
+// finishRewrite ends an assembly's files, and uploads them if they may be committed.
+func (t *tableLook) finishRewrite(ctx context.Context, o order, a *assembly) (*rewrite, error) {
 	w := &a.rewrite
 	w.from = slices.Collect(maps.Keys(a.used))
 	if err := t.sync(ctx); err != nil {
@@ -177,13 +196,6 @@ func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources func() ([]
 			}
 		}
 		w.files = append(w.files, file)
-	}
-	t.memory.mu.Lock()
-	t.memory.rewrites[key] = w
-	t.memory.mu.Unlock()
-	if len(w.lost) > 0 {
-		// The sources may have been swept because another repair got there first.
-		t.doubt()
 	}
 	return w, nil
 }
@@ -267,7 +279,7 @@ func (a *assembly) find(ctx context.Context, run index.Run, at record.Offset) ([
 			i, isRow := slices.BinarySearchFunc(of, at, func(r row, at record.Offset) int { return cmp.Compare(r.offset, at) })
 			switch {
 			case a.unusable[s]:
-			case !isRow && run.Holes.IsZero():
+			case !isRow && (run.Holes.IsZero() || s.draft):
 				// The source is a repair's that was never committed. An older one may have the rows.
 				g.end = min(g.end, has.End)
 				if i < len(of) {

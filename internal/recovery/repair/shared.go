@@ -32,7 +32,7 @@ var sharedSets = []sharedSet{
 func (r *run) mendSharedKeys(ctx context.Context) error {
 	for _, set := range sharedSets {
 		look := func(ctx context.Context, a *attempt) error { return r.lookAtSet(ctx, a, set) }
-		if err := r.settle(ctx, set.name, look, func() {}); err != nil {
+		if err := r.settle(ctx, subject{name: set.name, look: look}); err != nil {
 			return err
 		}
 	}

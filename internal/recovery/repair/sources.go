@@ -92,9 +92,19 @@ func (t *tableLook) findDonors(ctx context.Context) ([]*source, error) {
 		return nil, err
 	}
 	t.donors = []*source{}
+	var drafts []*source // last, for the rows whose sources were swept since they were made
 	for _, object := range objects {
-		t.donors = append(t.donors, t.groupsOf(object, t.memory.footers[object])...)
+		groups := t.groupsOf(object, t.memory.footers[object])
+		if !t.memory.drafts[object] {
+			t.donors = append(t.donors, groups...)
+			continue
+		}
+		for _, s := range groups {
+			s.draft = true
+		}
+		drafts = append(drafts, groups...)
 	}
+	t.donors = append(t.donors, drafts...)
 	return t.donors, nil
 }
 

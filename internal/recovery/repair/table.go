@@ -42,6 +42,32 @@ type tableMemory struct {
 	spills    map[lane.Extent][]*lane.Entry
 	damaged   map[string]error             // table files and blocks
 	footers   map[string]*tablefile.Footer // of unnamed files; nil if there is none
+
+	// These are filled by forget, between attempts.
+	doubted     map[string]bool     // was damaged, and is to be read again
+	unconfirmed map[string]*rewrite // has a loss that another look must find too
+	drafts      map[string]bool     // the files of those
+}
+
+// forget makes the next attempt find all damage anew.
+func (m *tableMemory) forget() {
+	for key := range m.damaged {
+		m.doubted[key] = true
+	}
+	for key, w := range m.rewrites {
+		if len(w.lost) == 0 {
+			continue
+		}
+		for _, f := range w.files {
+			m.drafts[f.Object] = true
+		}
+		m.unconfirmed[key] = w
+		delete(m.rewrites, key)
+	}
+	clear(m.damaged)
+	clear(m.footers)
+	clear(m.recovered)
+	m.blocksRead = false
 }
 
 // lasting returns for how long new names should be good. If a rewrite takes longer
@@ -83,6 +109,7 @@ type tableLook struct {
 func (r *run) mendTable(ctx context.Context, of *topic.Topic, reads func(object string) bool) error {
 	memory := &tableMemory{
 		reads: reads, began: time.Now(), rewrites: map[string]*rewrite{}, kept: map[string]bool{},
+		doubted: map[string]bool{}, unconfirmed: map[string]*rewrite{}, drafts: map[string]bool{},
 		recovered: map[string][]*lane.Entry{}, spills: map[lane.Extent][]*lane.Entry{}, damaged: map[string]error{}, footers: map[string]*tablefile.Footer{},
 	}
 	look := func(ctx context.Context, a *attempt) error {
@@ -97,11 +124,18 @@ func (r *run) mendTable(ctx context.Context, of *topic.Topic, reads func(object 
 			resume = r.hint(ctx, index.PauseKey(of.ID))
 		}
 	}
-	err := r.settle(ctx, "topic "+of.Name, look, pause)
-	if resume != nil {
-		resume()
+	unpause := func() {
+		if resume != nil {
+			resume()
+			resume = nil
+		}
 	}
-	return err
+	defer unpause()
+	forget := func() {
+		unpause() // the table need not wait with the repair
+		memory.forget()
+	}
+	return r.settle(ctx, subject{name: "topic " + of.Name, look: look, outrun: pause, forget: forget})
 }
 
 // look plans the next commit that the table needs. There are up to four kinds, in
@@ -112,7 +146,9 @@ func (t *tableLook) look(ctx context.Context, of *topic.Topic) error {
 	if err != nil {
 		return inspect.UnreachableError{Err: err}
 	}
-	maps.DeleteFunc(t.memory.rewrites, func(_ string, w *rewrite) bool { return w.generation < fence.Horizon })
+	tooOld := func(_ string, w *rewrite) bool { return w.generation < fence.Horizon }
+	maps.DeleteFunc(t.memory.rewrites, tooOld)
+	maps.DeleteFunc(t.memory.unconfirmed, tooOld)
 
 	items, err := t.read(ctx, of)
 	if err != nil || t.topic == nil || t.unsure {
@@ -249,12 +285,13 @@ func (t *tableLook) putOff(why string) {
 		t.unmended("%s is damaged; %s", m.Object, why)
 	}
 	t.done, t.mending, t.givenUp = Report{}, index.Mending{}, nil
+	t.forgone = nil
 	t.stuck = true
 }
 
 // readSnapshot lists the current snapshot's files, if there is any use for them.
 func (t *tableLook) readSnapshot(ctx context.Context) error {
-	if t.memory.filesRead && t.indexSound && len(t.memory.damaged) == 0 {
+	if t.memory.filesRead && t.indexSound && len(t.memory.damaged)+len(t.memory.doubted) == 0 {
 		return nil
 	}
 	damage, err := confirm(ctx, func(ctx context.Context) (err error) {
@@ -301,7 +338,7 @@ func (t *tableLook) checkFiles(ctx context.Context) error {
 			return nil
 		}
 		chosen := !t.memory.filesRead && (t.memory.reads == nil || t.memory.reads(n.Object))
-		if t.memory.damage(n.Object) == nil && (chosen || t.sizes[n.Object] != n.Size) {
+		if t.memory.damage(n.Object) == nil && (chosen || t.memory.doubted[n.Object] || t.sizes[n.Object] != n.Size) {
 			damage, err := confirm(ctx, func(ctx context.Context) error { return t.verifyFile(ctx, n) })
 			if err != nil {
 				return err
@@ -378,7 +415,11 @@ func (t *tableLook) checkMetadata(ctx context.Context) (damage, _ error) {
 		for _, object := range slices.Sorted(maps.Keys(seen.Claims)) {
 			size, exists := t.sizes[object]
 			if !exists {
-				return inspect.MissingError{Object: object}
+				// A listing can be short, so the object is asked for by name.
+				if _, err := t.store.Get(ctx, object, objstore.Range{Length: 1}); err != nil {
+					return err
+				}
+				continue
 			}
 			if err := seen.Claims[object].Check(object, size); err != nil {
 				return err
