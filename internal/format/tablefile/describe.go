@@ -150,3 +150,17 @@ func parseBound(physical format.Type, b []byte) (n int64, ok bool) {
 	}
 	return 0, false
 }
+
+// VouchesForParquet reports whether f has the checksum of Parquet's footer, which Describe then checks.
+func (f *Footer) VouchesForParquet() bool { return f.sums != nil }
+
+// Appendix returns where the page indexes and the bloom filters lie.
+func (f *Footer) Appendix() Range { return Range{f.dataEnd(), f.appendix.length} }
+
+// CheckAppendix holds the bytes that Appendix names against their checksum.
+func (f *Footer) CheckAppendix(data []byte) error {
+	if crc32.Checksum(data, castagnoli) != f.appendix.checksum {
+		return corrupt("its page indexes or bloom filters fail their checksum")
+	}
+	return nil
+}

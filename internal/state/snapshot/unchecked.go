@@ -141,6 +141,15 @@ func (r Reader) decodeCheckedManifest(ctx context.Context, m iceberg.Manifest, d
 	return entries, err
 }
 
+func entryOf(object string, info *tablefile.Info) iceberg.DataFile {
+	return iceberg.DataFile{Object: object, Hour: iceberg.HourOf(info.MinCommit), Size: info.Size, Rows: info.Rows, Splits: info.Splits, Stats: info.Stats}
+}
+
+// Confirms reports whether a manifest's entry agrees with what tablefile.Describe made of its file.
+func Confirms(listed *iceberg.DataFile, described *tablefile.Info) bool {
+	return agree(listed, new(entryOf(listed.Object, described)))
+}
+
 // agree reports whether nothing that a manifest says of a file contradicts its
 // footers. Either may leave statistics out.
 func agree(listed, described *iceberg.DataFile) bool {
@@ -186,8 +195,7 @@ func (r Reader) describe(ctx context.Context, object string, size int64) (iceber
 		case readErr != nil:
 			return iceberg.DataFile{}, fmt.Errorf("%s: %w", object, readErr)
 		case bytes.Equal(tail, last):
-			hour := iceberg.HourOf(info.MinCommit)
-			return iceberg.DataFile{Object: object, Hour: hour, Size: size, Rows: info.Rows, Splits: info.Splits, Stats: info.Stats}, nil
+			return entryOf(object, &info), nil
 		default:
 			last = tail
 		}

@@ -161,6 +161,14 @@ func (c *restCatalog) files(ctx context.Context, t *table) ([]iceberg.DataFile, 
 	if err != nil {
 		return nil, err
 	}
+	// A list from before checksums can lose lines, and still decode.
+	listed := 0
+	for _, m := range manifests {
+		listed += int(m.Live())
+	}
+	if listed != t.fileCount() {
+		return nil, fmt.Errorf("%s is damaged: it has %d files, and its snapshot %d", object, listed, t.fileCount())
+	}
 	entries := make([][]iceberg.Entry, len(manifests))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(manifestsAtOnce)

@@ -108,16 +108,10 @@ func (f *fetcher) readBytes(group int) (bytes int64) {
 	return bytes
 }
 
-// offsetIndexes returns those of the columns that are read, or nil unless all have one.
-func (f *fetcher) offsetIndexes(group int) (indexes []span) {
-	for _, leaf := range f.footer.read {
-		index := offsetIndexSpan(&f.footer.groups[group].Columns[leaf])
-		if index.empty() {
-			return nil
-		}
-		indexes = append(indexes, index)
-	}
-	return indexes
+// hasOffsetIndexes reports whether any columns are read, and all of them have one.
+func (f *fetcher) hasOffsetIndexes(group int) bool {
+	lacks := func(leaf int) bool { return offsetIndexSpan(&f.footer.groups[group].Columns[leaf]).empty() }
+	return len(f.footer.read) > 0 && !slices.ContainsFunc(f.footer.read, lacks)
 }
 
 // pages reads an offset index that has been brought.
@@ -132,22 +126,16 @@ func (f *fetcher) pages(group, leaf int) ([]page, error) {
 
 // selectPages widens spans of rows to whole pages, or to the row group if it has no index.
 func (f *fetcher) selectPages(ctx context.Context, rows []span) (selections []selection, _ error) {
-	indexes := make([][]span, len(rows))
-	for group, r := range rows {
-		if !r.empty() && r.length() < f.footer.groups[group].NumRows {
-			indexes[group] = f.offsetIndexes(group)
-		}
-	}
-	if err := f.bring(ctx, slices.Concat(indexes...), maxGapBytes, nil); err != nil {
-		return nil, err
-	}
 	for group, r := range rows {
 		if r.empty() {
 			continue
 		}
 		s := f.wholeGroup(group)
-		if indexes[group] != nil {
-			var err error
+		if r.length() < s.rows.length() && f.hasOffsetIndexes(group) {
+			err := f.bringAppendix(ctx)
+			if err != nil {
+				return nil, err
+			}
 			if s, err = f.somePages(group, r); err != nil {
 				return nil, err
 			}
@@ -211,6 +199,9 @@ func (f *fetcher) writeExtract(selections []selection) (extract, error) {
 			meta, err := f.checkChunk(c, s.data[i])
 			if err != nil {
 				return extract{}, fmt.Errorf("it is damaged: %w", err)
+			}
+			if f.footer.doubted {
+				meta.Statistics = nil
 			}
 			if meta.StoredBytes < chunkSpan(c).length() {
 				// DuckDB wants a chunk's pages straight after its dictionary.

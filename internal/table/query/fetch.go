@@ -1,9 +1,9 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -48,6 +50,9 @@ type fetcher struct {
 	local  *local
 	out    *os.File // the local copy
 	footer *footer
+	own    *tablefile.Footer // Tarn's
+
+	appendixChecked bool
 }
 
 // fetch brings the rows and columns that t's scans need, and returns an extract of each file.
@@ -104,28 +109,67 @@ func (f *fetcher) run(ctx context.Context) (_ extract, err error) {
 	return f.extract(ctx, rows)
 }
 
-// readFooter guesses the footer's size from the manifest, so that one request brings it and little else.
+// readFooter reads and checks both footers. Whole row groups are skipped on their word.
 func (f *fetcher) readFooter(ctx context.Context) error {
-	size := f.file.Size
-	// The schema takes about as much as another row group or two.
-	guess := int64(len(f.file.Stats)*(len(f.file.Splits)+2)*footerBytesPerChunk) + trailerBytes
-	if size <= smallFileBytes {
-		guess = size
-	}
-	if size < trailerBytes {
-		return errNotParquet
-	}
-	if err := f.bring(ctx, []span{{max(0, size-guess), size}}, 0, nil); err != nil {
-		return err
-	}
-	trailer, err := f.read(span{size - trailerBytes, size})
+	tail, err := f.readTail(ctx)
 	if err != nil {
 		return err
 	}
-	place := span{size - trailerBytes - int64(binary.LittleEndian.Uint32(trailer)), size - trailerBytes}
-	if !strings.HasSuffix(string(trailer), parquetMagic) || place.start < 0 {
-		return errNotParquet
+	described, err := tablefile.Describe(tail, f.file.Size)
+	if err == nil {
+		f.own, err = tablefile.FooterIn(tail)
 	}
+	if err != nil {
+		return fmt.Errorf("it is damaged: %w", err)
+	}
+	ownBytes := described.Footer.Length
+	f.local.footerAt = described.Footer.Offset + ownBytes
+	f.footer, err = parseFooter(tail[ownBytes:len(tail)-trailerBytes], f.file.Rows, f.local.footerAt, f.table.readsAllOf)
+	if err != nil {
+		return fmt.Errorf("its footer: %w", err)
+	}
+	// At format level 1, the manifest is the only other witness to the statistics.
+	f.footer.doubted = !f.own.VouchesForParquet() && !snapshot.Confirms(&f.file, &described)
+	return nil
+}
+
+// readTail returns the two footers. It guesses their size from the manifest, so that
+// one request brings them and little else.
+func (f *fetcher) readTail(ctx context.Context) ([]byte, error) {
+	size := f.file.Size
+	// The schemas take about as much as another few row groups.
+	length := int64(len(f.file.Stats)*(len(f.file.Splits)+3)*footerBytesPerChunk) + trailerBytes
+	if size <= smallFileBytes {
+		length = size
+	}
+	for length = min(length, size); ; {
+		place := span{size - length, size}
+		if err := f.bring(ctx, []span{place}, 0, nil); err != nil {
+			return nil, err
+		}
+		tail, err := f.read(place)
+		if err != nil {
+			return nil, err
+		}
+		needed := tablefile.FootersLength(tail)
+		switch {
+		case needed > size || !bytes.HasSuffix(tail, []byte(parquetMagic)):
+			return nil, errNotParquet
+		case needed <= length:
+			return tail[length-needed:], nil
+		}
+		length = needed
+	}
+}
+
+// bringAppendix brings the page indexes and the bloom filters. They have one checksum,
+// so it takes all of them to trust any.
+func (f *fetcher) bringAppendix(ctx context.Context) error {
+	if f.appendixChecked {
+		return nil
+	}
+	appendix := f.own.Appendix()
+	place := span{appendix.Offset, appendix.Offset + appendix.Length}
 	if err := f.bring(ctx, []span{place}, 0, nil); err != nil {
 		return err
 	}
@@ -133,11 +177,10 @@ func (f *fetcher) readFooter(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.local.footerAt = place.start
-	f.footer, err = parseFooter(data, f.file.Rows, place.start, f.table.readsAllOf)
-	if err != nil {
-		return fmt.Errorf("its footer: %w", err)
+	if err := f.own.CheckAppendix(data); err != nil {
+		return fmt.Errorf("it is damaged: %w", err)
 	}
+	f.appendixChecked = true
 	return nil
 }
 

@@ -23,7 +23,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// maxBloomValues bounds the requests for one row group's bloom filter: there is one for each value.
+// maxBloomValues are looked for in a bloom filter. With more, it would seldom rule a row group out.
 const maxBloomValues = 8
 
 // A narrowing is the rows of one file that one scan may still need.
@@ -75,6 +75,9 @@ func (n *narrowing) byStatistics() {
 	for group := range n.rows {
 		n.rows[group] = span{0, n.footer.groups[group].NumRows}
 	}
+	if n.footer.doubted {
+		return
+	}
 	for _, f := range n.filters {
 		for group, chunk := range n.chunks(f.leaf) {
 			// A chunk with a NaN has no bounds, so its NaNs need no count.
@@ -98,25 +101,18 @@ func (n *narrowing) byLimit(rows int64) {
 	}
 }
 
-// byBloomFilters fetches, of each filter, only the block in which a value would be.
 func (n *narrowing) byBloomFilters(ctx context.Context) error {
 	for _, f := range n.filters {
 		if f.values == nil || len(f.values) > maxBloomValues {
 			continue
 		}
-		var blocks []span
-		for _, chunk := range n.chunks(f.leaf) {
-			for _, hash := range bloomHashes(chunk, f.values) {
-				blocks = append(blocks, bloomBlock(chunk, hash))
-			}
-		}
-		if err := n.bring(ctx, blocks, blockBytes, nil); err != nil {
-			return err
-		}
 		for group, chunk := range n.chunks(f.leaf) {
 			hashes := bloomHashes(chunk, f.values)
 			mayHave := len(hashes) == 0
 			for _, hash := range hashes {
+				if err := n.bringAppendix(ctx); err != nil {
+					return err
+				}
 				block, err := n.read(bloomBlock(chunk, hash))
 				if err != nil {
 					return err
@@ -156,20 +152,12 @@ func bloomBlock(chunk *format.ColumnChunk, hash uint64) span {
 // byPageIndex uses the bounds of single pages, which _kafka_partition has.
 func (n *narrowing) byPageIndex(ctx context.Context) error {
 	for _, f := range n.filters {
-		var indexes []span
-		for group, chunk := range n.chunks(f.leaf) {
-			if !columnIndexSpan(chunk).empty() {
-				// The offset indexes lie beside it, and the extract will need them.
-				indexes = append(indexes, columnIndexSpan(chunk), offsetIndexSpan(chunk))
-				indexes = append(indexes, n.offsetIndexes(group)...)
-			}
-		}
-		if err := n.bring(ctx, indexes, maxGapBytes, nil); err != nil {
-			return err
-		}
 		for group, chunk := range n.chunks(f.leaf) {
 			if columnIndexSpan(chunk).empty() {
 				continue
+			}
+			if err := n.bringAppendix(ctx); err != nil {
+				return err
 			}
 			rows, err := n.matchingPages(f, group)
 			if err != nil {

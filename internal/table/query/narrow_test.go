@@ -73,6 +73,10 @@ func tripFile(t *testing.T, layout shred.Layout, options tablefile.Options) ([]b
 // trips returns a way to open sessions on a table "trips" of one file. In each, DuckDB
 // reads that file by itself as "plain".
 func trips(t *testing.T, options tablefile.Options) (open func() *Engine) {
+	return tripsIn(t, objstore.NewMemory(), options)
+}
+
+func tripsIn(t *testing.T, store objstore.Store, options tablefile.Options) (open func() *Engine) {
 	const bucket iceberg.Bucket = "b"
 	layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: tripSchema}})
 	must(t, err)
@@ -84,7 +88,6 @@ func trips(t *testing.T, options tablefile.Options) (open func() *Engine) {
 	file := iceberg.DataFile{Object: "trips.parquet", Size: info.Size, Rows: info.Rows, Splits: info.Splits, Stats: info.Stats}
 	manifest, line := bucket.EncodeManifest(iceberg.Manifest{Object: "manifest", SnapshotID: 1}, schema, []iceberg.Entry{{SnapshotID: 1, DataFile: file}})
 	snapshot := iceberg.Snapshot{ID: 1, ListURL: bucket.URL("list"), Summary: iceberg.Summary{Files: 1}}
-	store := objstore.NewMemory()
 	must(t, store.Put(t.Context(), file.Object, data))
 	must(t, store.Put(t.Context(), "manifest", manifest))
 	must(t, store.Put(t.Context(), "list", bucket.EncodeList(&snapshot, []iceberg.Manifest{line})))

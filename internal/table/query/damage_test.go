@@ -1,0 +1,113 @@
+package query
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A damageable is a table of one file, in which a test flips bits.
+type damageable struct {
+	t      *testing.T
+	store  objstore.Store
+	engine *Engine
+	data   []byte
+	groups []format.RowGroup
+}
+
+func newDamageable(t *testing.T, options tablefile.Options) *damageable {
+	d := &damageable{t: t, store: objstore.NewMemory()}
+	d.engine = tripsIn(t, d.store, options)()
+	var err error
+	d.data, err = d.store.Get(t.Context(), "trips.parquet", objstore.Whole)
+	must(t, err)
+	file, err := parquet.OpenFile(bytes.NewReader(d.data), int64(len(d.data)))
+	must(t, err)
+	d.groups = file.Metadata().RowGroups
+	return d
+}
+
+func (d *damageable) chunk(group int, name string) *format.ColumnChunk {
+	for i, c := range d.groups[group].Columns {
+		if c.MetaData.PathInSchema[0] == name {
+			return &d.groups[group].Columns[i]
+		}
+	}
+	d.t.Fatalf("there is no column %s", name)
+	return nil
+}
+
+// expectNoLie flips the bits of a mask, one at a time, in each byte of a span. The statement
+// must then fail, or give the right answer.
+func (d *damageable) expectNoLie(statement string, where span, mask byte) {
+	d.t.Helper()
+	run := func(data []byte) (string, error) {
+		must(d.t, d.store.Put(d.t.Context(), "trips.parquet", data))
+		d.engine.cache.forget(d.engine.cache.copies.Keys())
+		var out text
+		_, err := d.engine.Run(d.t.Context(), Request{SQL: statement}, &out)
+		return out.String(), err
+	}
+	want, err := run(d.data)
+	must(d.t, err)
+	for at := where.start; at < where.end; at++ {
+		for bit := byte(1); bit != 0; bit <<= 1 {
+			if bit&mask == 0 {
+				continue
+			}
+			damaged := bytes.Clone(d.data)
+			damaged[at] ^= bit
+			if got, err := run(damaged); err == nil && got != want {
+				d.t.Errorf("%s\nwith bit %#x of byte %d (%d into the span) flipped: %s, not %s", statement, bit, at, at-where.start, got, want)
+			}
+		}
+	}
+}
+
+func TestAFlippedBoundInParquetsFooterHidesNoRow(t *testing.T) {
+	t.Parallel()
+	for _, at := range []level.Level{level.Oldest, level.Newest} {
+		d := newDamageable(t, tablefile.Options{Level: at})
+		largest := int64(bytes.LastIndex(d.data, binary.LittleEndian.AppendUint64(nil, 2*(tripRows-1))))
+		d.expectNoLie("SELECT count(*) FROM trips WHERE n > 4000", span{largest, largest + 2}, 0xff)
+	}
+}
+
+func TestAFlippedPageIndexOrBloomFilterHidesNoRow(t *testing.T) {
+	t.Parallel()
+	d := newDamageable(t, tablefile.Options{Level: level.Newest, Blooms: []string{"rare"}})
+	d.expectNoLie("SELECT count(n) FROM trips WHERE _kafka_partition = 7", columnIndexSpan(d.chunk(0, "_kafka_partition")), 0x04)
+	filter := bloomSpan(d.chunk(0, "rare"))
+	d.expectNoLie("SELECT count(*) FROM trips WHERE rare = 1", span{filter.end - 8, filter.end}, 0xff)
+}
+
+// Parquet's checksum covers only what follows the header.
+func TestAFlippedPageHeaderChangesNoValue(t *testing.T) {
+	t.Parallel()
+	const headerBytes = 28
+	d := newDamageable(t, tablefile.Options{Level: level.Newest})
+	for _, name := range []string{"n", "_kafka_key", "stops", "note"} {
+		c := d.chunk(0, name)
+		for _, page := range []int64{chunkSpan(c).start, c.MetaData.DataPageOffset} {
+			d.expectNoLie("SELECT sum(hash("+name+")) FROM trips", span{page, page + headerBytes}, 0xff)
+		}
+	}
+}
+
+func TestAManifestListThatHasLostALineIsAnError(t *testing.T) {
+	t.Parallel()
+	d := newDamageable(t, tablefile.Options{})
+	must(t, d.store.Put(t.Context(), "list", iceberg.Bucket("b").EncodeList(&iceberg.Snapshot{ID: 1}, nil)))
+	var out text
+	if _, err := d.engine.Run(t.Context(), Request{SQL: "SELECT count(*) FROM trips"}, &out); err == nil {
+		t.Errorf("it counts %s rows", &out)
+	}
+}
