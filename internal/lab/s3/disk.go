@@ -145,7 +145,7 @@ func (d *disk) receive(key string, write func(*os.File) (checksum uint32, size i
 		return "", object{}, err
 	}
 	checksum, size, err := write(f)
-	if err == nil && d.capacity > 0 && d.stored.Load()+size > d.capacity {
+	if err == nil && !d.admits(key, size) {
 		err = syscall.ENOSPC
 	}
 	o = object{Key: key, Size: size, Modified: time.Unix(time.Now().Unix(), int64(checksum%1e9))}

@@ -143,3 +143,14 @@ func TestFullDiskRefusesPutsUntilThereIsRoom(t *testing.T) {
 	want(t, signed(url, "DELETE", "a", ""), 204, "")
 	want(t, signed(url, "PUT", "b", body), 200, "")
 }
+
+func TestProducersLeaveRoomForWhatFreesTheStore(t *testing.T) {
+	store := s3test.Start(t, 1, func(c *s3.Config) { c.Capacity = 1000 })
+	url, tenth := store.URLs[0], strings.Repeat("x", 100)
+	want(t, signed(url, "PUT", "log/1", strings.Repeat(tenth, 8)), 200, "")
+	want(t, signed(url, "PUT", "log/2", "x"), 507, "InsufficientStorage")
+	want(t, signed(url, "PUT", "tables/t/data/1.parquet", tenth), 200, "")
+	want(t, signed(url, "PUT", "tables/t/data/2.parquet", "x"), 507, "InsufficientStorage")
+	want(t, signed(url, "PUT", "backups/1", tenth), 200, "")
+	want(t, signed(url, "PUT", "backups/2", "x"), 507, "InsufficientStorage")
+}
