@@ -55,7 +55,7 @@ func TestOtherClientsGetPastHoles(t *testing.T) {
 		"kafka-python": {start: outside(installed(t, "bin/python"), "programs/with_kafka_python.py"), commitsPosition: true},
 		"kafkajs":      {start: outside("node", "programs/with_kafkajs.js")},
 		"sarama":       {start: outside(installed(t, "bin/go-clients"), "sarama")},
-		"kafka-go":     {start: outside(installed(t, "bin/go-clients"), "kafka-go"), deliversMarkers: true},
+		"kafka-go":     {start: outside(installed(t, "bin/go-clients"), "kafka-go")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,7 +67,6 @@ func TestOtherClientsGetPastHoles(t *testing.T) {
 type holeClient struct {
 	start           func(*testing.T, *harness.Cluster) *program
 	commitsPosition bool // and not the offset after its last event, so its group has no lag
-	deliversMarkers bool // to the application, as events: see docs/holes.md
 }
 
 func getPastHoles(t *testing.T, client holeClient) {
@@ -84,7 +83,7 @@ func getPastHoles(t *testing.T, client holeClient) {
 	log.awaitEnds("fetches from", tap.offsets)
 
 	// Now a hole opens in front of a consumer that is waiting at the end.
-	markerAt := []place{{onlyAHole, 49}, {holeAtStart, log.skip(holeAtStart, 30) - 1}}
+	log.skip(holeAtStart, 30)
 	log.awaitEnds("fetches from", tap.offsets)
 	if client.commitsPosition {
 		log.awaitEnds("has committed", log.committed)
@@ -94,9 +93,6 @@ func getPastHoles(t *testing.T, client holeClient) {
 	}
 	got := consumer.awaitAll(t, log.events)
 
-	if client.deliversMarkers {
-		got = slices.DeleteFunc(got, func(e event) bool { return slices.Contains(markerAt, e.place) })
-	}
 	byPartition := func(a, b event) int { return cmp.Compare(a.partition, b.partition) }
 	slices.SortStableFunc(got, byPartition)
 	slices.SortStableFunc(log.events, byPartition)

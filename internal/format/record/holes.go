@@ -43,3 +43,10 @@ func Marker(offset Offset, timestamp int64) Built {
 
 // IsMarker reports whether b is a Marker.
 func (b Built) IsMarker() bool { return b[atAttributes+1]&transactionalMask == transactionalMask }
+
+// MarkerBehind returns a Marker that moves a consumer from one offset towards end, as
+// far as a batch can. Its record lies just before from, so that a client which does not
+// know markers drops it as one that it has had, and then goes on after the batch.
+func MarkerBehind(from, end Offset, timestamp int64) Built {
+	return Marker(from-1, timestamp).Stretched(end)
+}

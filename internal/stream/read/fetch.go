@@ -72,6 +72,8 @@ func (b *Shifted) stretchTo(end record.Offset) {
 type Limits struct {
 	MinBytes, MaxBytes int
 	MaxWait            time.Duration
+	// MarkAtOnce ends the wait for a consumer in a hole, once no event is on its way.
+	MarkAtOnce bool
 }
 
 // A place is a partition, with where its entries are.
@@ -103,6 +105,9 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 		loaded := r.loaded.next()
 		f.collect()
 		wait := limits.MaxWait
+		if limits.MarkAtOnce && f.anyInHole() {
+			wait = 0
+		}
 		if (f.loading || f.expecting) && f.bytes == 0 {
 			wait = max(wait, loadPatience)
 		}
@@ -300,15 +305,30 @@ func (f *fetch) collectOne(i int) {
 }
 
 // markHoles moves on each consumer that is in a hole, and gets no event beyond it.
-// It is a last resort, after the fetch has waited for one, because kafka-go hands
-// a marker to the application as if it were an event.
+// It is a last resort, after the fetch has waited for one, because a client that does
+// not know markers may take it for an event.
 func (f *fetch) markHoles() {
 	for i, c := range f.cursors {
-		if w := &f.wants[i]; w.Err == nil && len(w.Batches) == 0 && c.from > w.Offset {
+		if w := &f.wants[i]; f.inHole(i) {
 			w.Batches = append(w.Batches, Shifted{Built: record.Marker(c.from-1, f.now.UnixMilli())})
 			f.r.markers.Inc()
 		}
 	}
+}
+
+// inHole reports whether a want has got past a hole, and to no event.
+func (f *fetch) inHole(i int) bool {
+	w := &f.wants[i]
+	return w.Err == nil && len(w.Batches) == 0 && f.cursors[i].from > w.Offset
+}
+
+func (f *fetch) anyInHole() bool {
+	for i := range f.wants {
+		if f.inHole(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // releaseRead gives up the claims on pieces that are returned to their end.
