@@ -54,6 +54,10 @@ func (n *nearby) query(ctx context.Context, usual *route, req *pb.TxnRequest) *p
 	if err != nil && ctx.Err() == nil && !permanent(err) {
 		n.rest()
 	}
+	if err == nil && resp.GetHeader().GetClusterId() != usual.etcdID {
+		n.rest()
+		return nil
+	}
 	return resp
 }
 

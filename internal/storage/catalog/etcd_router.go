@@ -36,6 +36,8 @@ var (
 type route struct {
 	member *etcdMember
 	term   uint64
+	// etcdID is etcd's own id for the cluster that the member belongs to.
+	etcdID uint64
 	// current ends when calls move elsewhere. Reads and watches follow at once.
 	current context.Context
 	retire  context.CancelFunc
@@ -45,7 +47,7 @@ type route struct {
 }
 
 // A router chooses the member that calls go to. The choice is a hint: any
-// member gives right answers or none.
+// member gives right answers or none. See roll for an address that is no member's.
 type router struct {
 	open    context.Context
 	members []*etcdMember
@@ -53,6 +55,7 @@ type router struct {
 	metrics etcdMetrics
 	prompt  chan struct{}
 	space   space
+	roll    roll // only run uses it
 
 	mu     sync.Mutex
 	route  *route
@@ -62,7 +65,7 @@ type router struct {
 
 func newRouter(open context.Context, members []*etcdMember, log *slog.Logger, metrics etcdMetrics) *router {
 	return &router{
-		open: open, members: members, log: log, metrics: metrics,
+		open: open, members: members, log: log, metrics: metrics, roll: newRoll(members),
 		prompt: make(chan struct{}, 1), usable: make(chan struct{}),
 	}
 }
@@ -134,15 +137,15 @@ func (r *router) hold() {
 	}
 }
 
-func (r *router) use(m *etcdMember, term uint64) {
+func (r *router) use(m *etcdMember, term, etcdID uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if old := r.route; old == nil || old.member != m || old.term != term {
-		next := &route{member: m, term: term}
+	if old := r.route; old == nil || old.member != m || old.term != term || old.etcdID != etcdID {
+		next := &route{member: m, term: term, etcdID: etcdID}
 		if old != nil {
 			old.retire()
 			r.metrics.reroutes.Inc()
-			if old.term == term {
+			if old.term == term && old.etcdID == etcdID {
 				next.leader = old.leader
 			} else {
 				r.depose()
@@ -176,12 +179,15 @@ func (r *router) run() {
 			best, routed = r.awaitLeader(best), true
 		}
 		r.metrics.probed(best.status)
+		if r.roll.mixed() {
+			warn("the catalog's addresses lead to different etcd clusters; check --catalog", "clusters", r.roll.String())
+		}
 		wait := probeRest
 		switch {
 		case best.member != nil:
 			r.space.used.Store(best.status.DbSizeInUse)
 			r.space.quota.Store(best.status.DbSizeQuota)
-			r.use(best.member, best.status.RaftTerm)
+			r.use(best.member, best.status.RaftTerm, best.etcdID())
 			r.promptRecount(best)
 			timeout, lastWell = probeTimeout, time.Now()
 			if wait = jitter(probeEvery); !best.leads() {
@@ -229,6 +235,8 @@ type probeAnswer struct {
 
 func (a probeAnswer) leads() bool { return a.status.Leader == a.status.Header.GetMemberId() }
 
+func (a probeAnswer) etcdID() uint64 { return a.status.Header.GetClusterId() }
+
 // probe returns the best member that has a leader, if any, how many answered,
 // and why one did not, which may be a certificate or a password.
 func (r *router) probe(timeout time.Duration, options ...grpc.CallOption) (best probeAnswer, answers int, failure error) {
@@ -247,22 +255,32 @@ func (r *router) probe(timeout time.Duration, options ...grpc.CallOption) (best 
 	r.mu.Lock()
 	inUse := r.route
 	r.mu.Unlock()
+	var heard []probeAnswer
 	for range r.members {
 		a := <-replies
 		if a.status == nil {
 			failure = a.err
 			continue
 		}
-		answers++
-		if a.status.Leader != 0 && !a.status.IsLearner && a.beats(best, inUse) {
-			best = a
-		}
+		heard = append(heard, a)
+		r.roll[a.member] = a.etcdID()
+		trusted := r.roll.trusted(heard)
+		best = bestOf(trusted, inUse)
 		// A deposed leader may not know it yet, but any majority does.
-		if best.member != nil && best.leads() && answers > len(r.members)/2 {
+		if best.member != nil && best.leads() && len(trusted) > len(r.members)/2 {
 			break
 		}
 	}
-	return best, answers, failure
+	return best, len(heard), failure
+}
+
+func bestOf(answers []probeAnswer, inUse *route) (best probeAnswer) {
+	for _, a := range answers {
+		if a.status.Leader != 0 && !a.status.IsLearner && a.beats(best, inUse) {
+			best = a
+		}
+	}
+	return best
 }
 
 // beats prefers the later term, then the leader, then the member in use.

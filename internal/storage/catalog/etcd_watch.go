@@ -35,7 +35,7 @@ func (e *Etcd) Watch(ctx context.Context, r Range, after Revision, deliver func(
 			member = e.nearby.member
 		}
 	}
-	err = e.watchOn(ctx, member, member != route.member, r, after, deliver)
+	err = e.watchOn(ctx, member, route, r, after, deliver)
 	switch {
 	case errors.Is(err, ErrCompacted):
 		return err
@@ -50,7 +50,8 @@ func (e *Etcd) Watch(ctx context.Context, r Range, after Revision, deliver func(
 }
 
 // watchOn watches on one member. The router does not judge the nearby one, which must be supervised.
-func (e *Etcd) watchOn(ctx context.Context, member *etcdMember, supervised bool, r Range, after Revision, deliver func([]Change)) error {
+func (e *Etcd) watchOn(ctx context.Context, member *etcdMember, usual *route, r Range, after Revision, deliver func([]Change)) error {
+	supervised := member != usual.member
 	var supervisor sync.WaitGroup
 	defer supervisor.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -84,6 +85,8 @@ func (e *Etcd) watchOn(ctx context.Context, member *etcdMember, supervised bool,
 		switch {
 		case err != nil:
 			return cmp.Or(context.Cause(ctx), err)
+		case supervised && resp.GetHeader().GetClusterId() != usual.etcdID:
+			return errStranger
 		case resp.CompactRevision != 0:
 			return ErrCompacted
 		case resp.Canceled:
