@@ -47,7 +47,7 @@ func (s *Server) createTopics(ctx context.Context, who *caller, req *kmsg.Create
 		}
 		if answer.ErrorCode, answer.ErrorMessage = explained(err); err == nil {
 			answer.TopicID, answer.NumPartitions, answer.ReplicationFactor = t.ID, t.Partitions, 1
-			for _, setting := range topic.Settings {
+			for _, setting := range t.Config.Described() {
 				answer.Configs = append(answer.Configs, kmsg.CreateTopicsResponseTopicConfig{
 					Name: setting.Name, Value: new(t.Config.Value(setting.Name)), Source: int8(sourceOf(t.Config, setting.Name)),
 				})

@@ -2,7 +2,7 @@ package kafka
 
 // DescribeConfigs, versions 0 to 4.
 //
-//   - A topic has the settings in topic.Settings.
+//   - A topic has the settings of topic.Config.Described.
 //   - A broker shows, read-only, the few of Kafka's settings that tools ask about.
 
 import (
@@ -40,7 +40,7 @@ func (s *Server) describeConfigs(ctx context.Context, who *caller, req *kmsg.Des
 		case asked.ResourceType == kmsg.ConfigResourceTypeTopic:
 			var t *topic.Topic
 			if t, err = finder.byName(asked.ResourceName); err == nil {
-				configs = topicConfigs(t, req)
+				configs = topicConfigs(t, asked.ConfigNames, req)
 			}
 		case asked.ResourceType != kmsg.ConfigResourceTypeBroker:
 			err = errResourceType
@@ -59,8 +59,8 @@ func (s *Server) describeConfigs(ctx context.Context, who *caller, req *kmsg.Des
 	return resp
 }
 
-func topicConfigs(t *topic.Topic, req *kmsg.DescribeConfigsRequest) (configs []describedConfig) {
-	for _, setting := range topic.Settings {
+func topicConfigs(t *topic.Topic, names []string, req *kmsg.DescribeConfigsRequest) (configs []describedConfig) {
+	for _, setting := range t.Config.Described(names...) {
 		c := describedConfig{
 			Name: setting.Name, Value: new(t.Config.Value(setting.Name)),
 			Source: sourceOf(t.Config, setting.Name), ConfigType: kmsg.ConfigTypeString,

@@ -52,6 +52,8 @@ const (
 	Sums Level = 2
 	// Quotas lets the catalog hold client quotas, which an older broker would not enforce.
 	Quotas Level = 2
+	// RareSettings lets a topic have all of Kafka's settings that mean nothing here.
+	RareSettings Level = 2
 	// Owners notes whose each topic, schema, subject and group is, for the limits of one user.
 	Owners Level = 2
 	// BlocksInPieces compresses the blocks of segments that have over 8 MiB.

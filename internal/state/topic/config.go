@@ -46,30 +46,91 @@ type Setting struct {
 
 const noEffect = "Accepted so that tools work. It has no effect on an object store."
 
-// Settings lists every setting, by name.
-var Settings = []Setting{
+// unlimited is how Kafka writes a duration that has no limit.
+const unlimited = "9223372036854775807"
+
+// commonSettings are described for every topic. They are in the order of their names.
+var commonSettings = []Setting{
 	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a quarter of a second more, and needs format level 2.", isBool},
 	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
 	{CompressionType, "producer", "How batches are compressed for consumers. Producers' codecs are not kept, so producer means the broker's --fetch-codec.", isCodec},
-	{"delete.retention.ms", "86400000", noEffect, anything},
-	{"file.delete.delay.ms", "60000", noEffect, anything},
-	{"flush.messages", "1", noEffect, anything},
-	{"flush.ms", "0", noEffect, anything},
+	{"delete.retention.ms", "86400000", noEffect, isNumber},
+	{"file.delete.delay.ms", "60000", noEffect, isNumber},
+	{"flush.messages", "1", noEffect, isNumber},
+	{"flush.ms", "0", noEffect, isNumber},
 	{MaxMessageBytes, "1048588", "The largest batch that a producer may send.", between(1, 16<<20)},
 	{"message.timestamp.type", "CreateTime", "Only CreateTime. The table has the broker's time as well.", only("CreateTime", "producers' timestamps are always kept")},
-	{"min.insync.replicas", "1", noEffect, anything},
+	{"min.insync.replicas", "1", noEffect, isNumber},
 	{"retention.bytes", "-1", "Only -1: retention is by time.", only("-1", "retention by size is not supported; use retention.ms")},
 	{RetentionMs, "604800000", "How long consumers can read an event; -1 is for ever.", between(-1, math.MaxInt64)},
-	{"segment.bytes", "1073741824", noEffect, anything},
-	{"segment.ms", "604800000", noEffect, anything},
+	{"segment.bytes", "1073741824", noEffect, isNumber},
+	{"segment.ms", "604800000", noEffect, isNumber},
 	{TableBloomColumns, "", "The columns that get bloom filters in merged files, parted by commas. A dot parts a struct from its field.", isBloomColumns},
 	{TableColumns, ColumnsAuto, "Where typed columns come from. auto: the registry's schema, or else the JSON itself; schema: only the registry; none: values are kept whole.", isColumns},
 	{TableLagMs, "15000", "How far the table may lag. Longer makes fewer, larger files.", between(15_000, 900_000)},
 	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, or longer. If it is set, DeleteRecords does not reach the table.", between(-1, math.MaxInt64)},
-	{"unclean.leader.election.enable", "false", noEffect, anything},
+	{"unclean.leader.election.enable", "false", noEffect, isFlag},
+}
+
+// rareSettings are the rest of Kafka's, which come with topic definitions that were
+// copied from it. They need level.RareSettings.
+var rareSettings = []Setting{
+	{"compression.gzip.level", "-1", noEffect, isNumber},
+	{"compression.lz4.level", "9", noEffect, isNumber},
+	{"compression.zstd.level", "3", noEffect, isNumber},
+	{"follower.replication.throttled.replicas", "", noEffect, anything},
+	{"index.interval.bytes", "4096", noEffect, isNumber},
+	{"leader.replication.throttled.replicas", "", noEffect, anything},
+	{"local.retention.bytes", "-2", noEffect, isNumber},
+	{"local.retention.ms", "-2", noEffect, isNumber},
+	{"max.compaction.lag.ms", unlimited, noEffect, isNumber},
+	{"message.downconversion.enable", "true", noEffect, isFlag},
+	{"message.format.version", "3.0-IV1", noEffect, anything},
+	{"message.timestamp.after.max.ms", unlimited, "Timestamps are not checked. Kafka's default, 3600000, is accepted and has no effect.", isUncheckedFuture},
+	{"message.timestamp.before.max.ms", unlimited, "Only no limit: timestamps are not checked.", isUnchecked},
+	{"message.timestamp.difference.max.ms", unlimited, "Only no limit: timestamps are not checked.", isUnchecked},
+	{"min.cleanable.dirty.ratio", "0.5", noEffect, isRatio},
+	{"min.compaction.lag.ms", "0", noEffect, isNumber},
+	{"preallocate", "false", noEffect, isFlag},
+	{"remote.copy.lag.bytes", "-1", noEffect, isNumber},
+	{"remote.copy.lag.ms", "0", noEffect, isNumber},
+	{"remote.log.copy.disable", "false", noEffect, isFlag},
+	{"remote.log.delete.on.disable", "false", noEffect, isFlag},
+	{"remote.storage.enable", "false", noEffect, isFlag},
+	{"segment.index.bytes", "10485760", noEffect, isNumber},
+	{"segment.jitter.ms", "0", noEffect, isNumber},
 }
 
 func anything(string) error { return nil }
+
+// isNumber, isFlag and isRatio check values that Tarn never reads, as leniently as Kafka does.
+func isNumber(value string) error {
+	if _, err := strconv.ParseInt(strings.TrimSpace(value), 10, 64); err != nil {
+		return errors.New("must be a whole number")
+	}
+	return nil
+}
+
+func isFlag(value string) error { return isBool(strings.ToLower(strings.TrimSpace(value))) }
+
+func isRatio(value string) error {
+	ratio, err := strconv.ParseFloat(strings.TrimSpace(value), 64)
+	if within := ratio >= 0 && ratio <= 1; err != nil || !within {
+		return errors.New("must be a number from 0 to 1")
+	}
+	return nil
+}
+
+var isUnchecked = only(unlimited, "timestamps are not checked")
+
+// isUncheckedFuture also takes the default of Kafka 4, which a copied definition
+// holds although nobody chose it.
+func isUncheckedFuture(value string) error {
+	if strings.TrimSpace(value) == "3600000" {
+		return nil
+	}
+	return isUnchecked(value)
+}
 
 func isBool(value string) error {
 	if value != "true" && value != "false" {
@@ -130,12 +191,26 @@ func between(low, high int64) func(string) error {
 	}
 }
 
+var allSettings = slices.Concat(commonSettings, rareSettings)
+
 func setting(name string) (Setting, bool) {
-	i := slices.IndexFunc(Settings, func(s Setting) bool { return s.Name == name })
+	i := slices.IndexFunc(allSettings, func(s Setting) bool { return s.Name == name })
 	if i < 0 {
 		return Setting{}, false
 	}
-	return Settings[i], true
+	return allSettings[i], true
+}
+
+// Described returns the settings to describe a topic by. A rare one is among them only
+// if it was given or is asked for, since all of them would double each description.
+func (c Config) Described(asked ...string) []Setting {
+	described := slices.Clip(commonSettings)
+	for _, s := range rareSettings {
+		if _, given := c[s.Name]; given || slices.Contains(asked, s.Name) {
+			described = append(described, s)
+		}
+	}
+	return described
 }
 
 const maxValueBytes = 256

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -80,4 +81,22 @@ func TestAUserHasOnlySoManyTopicsAndPartitions(t *testing.T) {
 	expect("in its place", create("c", 90), nil)
 	expect("deleting", r.Delete(eve, id("c")), nil)
 	expect("using up lanes", create("d", 90), limit.ErrExceeded)
+}
+
+func TestLaneIDsNeverWrapAround(t *testing.T) {
+	cat, nodes := twoRegistries()
+	r := nodes[0]
+	nearlyAll := freeFormat.Marshal(endCell - 2*lane.Slots)
+	must(cat.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(freeKey, nearlyAll)}}))
+
+	last := must(r.Create(ctx, Spec{Name: "last", Partitions: lane.Slots + 1}))
+	if _, err := r.Create(ctx, Spec{Name: "beyond", Partitions: 1}); !errors.Is(err, limit.ErrExceeded) {
+		t.Errorf("creating: %v", err)
+	}
+	if err := r.Grow(ctx, last.ID, 100); !errors.Is(err, limit.ErrExceeded) {
+		t.Errorf("growing: %v", err)
+	}
+	if err := r.Delete(ctx, last.ID); err != nil {
+		t.Errorf("deleting: %v", err)
+	}
 }

@@ -121,6 +121,9 @@ type admission func(s *Set, topics, partitions int32) error
 func (r *Registry) admission(user, name string) admission {
 	spent := false
 	return func(s *Set, topics, partitions int32) error {
+		if s.free.roundedUp()+Cell(partitions) > endCell {
+			return fmt.Errorf("%w: this cluster has had as many partitions as it can ever have", limit.ErrExceeded)
+		}
 		topicsUsed, partitionsUsed := s.Usage()
 		if err := r.Limits.Admit(topicsUsed.Request(limit.Topics, user, name, int64(topics))); err != nil {
 			return err
@@ -198,9 +201,10 @@ func (r *Registry) Configure(ctx context.Context, id ID, edit func(Config) error
 
 // checkLevel refuses settings that the cluster's format level does not allow.
 func (r *Registry) checkLevel(ctx context.Context, c Config) error {
-	for name, needed := range settingLevels {
+	for name := range c {
 		// Even the default would keep a node of level 1 from changing the topic's other settings.
-		if _, given := c[name]; !given || r.cluster.Level() >= needed {
+		needed := levelOf(name)
+		if r.cluster.Level() >= needed {
 			continue
 		}
 		if err := r.cluster.Sync(ctx); err != nil {
@@ -213,7 +217,18 @@ func (r *Registry) checkLevel(ctx context.Context, c Config) error {
 	return nil
 }
 
-var settingLevels = map[string]level.Level{AckAfterTranscript: level.Transcript, TableBloomColumns: level.PageGroups}
+// levelOf returns the format level from which every node knows a setting.
+func levelOf(name string) level.Level {
+	switch {
+	case name == AckAfterTranscript:
+		return level.Transcript
+	case name == TableBloomColumns:
+		return level.PageGroups
+	case slices.ContainsFunc(rareSettings, func(s Setting) bool { return s.Name == name }):
+		return level.RareSettings
+	}
+	return level.Oldest
+}
 
 func (r *Registry) update(ctx context.Context, id ID, edit func(s *Set, t *Topic, free *Cell) error) error {
 	return r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"regexp"
 
 	"github.com/google/uuid"
@@ -43,6 +44,10 @@ type Topic struct {
 
 // A Cell numbers the slots of all lanes in one row, lane after lane.
 type Cell uint64
+
+// endCell is where lanes run out. They are never used again, and their ids have 32
+// bits, so without an end a new topic would at last get the lanes of an old one.
+const endCell Cell = math.MaxInt32 * lane.Slots
 
 // Lane returns the lane that c lies in.
 func (c Cell) Lane() lane.ID { return lane.ID(c / lane.Slots) }

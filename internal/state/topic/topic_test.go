@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -124,10 +125,43 @@ func TestWhatCannotBeHonouredIsRefused(t *testing.T) {
 		{Spec{"a", 1, Config{"no.such": "1"}}, ErrInvalidConfig},
 		{Spec{"a", 1, Config{TableRetentionMs: "1000"}}, ErrInvalidConfig},
 		{Spec{"a", 1, Config{TableLagMs: "1"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{"segment.bytes": "banana"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{"min.cleanable.dirty.ratio": "NaN"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{"message.timestamp.before.max.ms": "1000"}}, ErrInvalidConfig},
+		{Spec{"a", 1, Config{"message.timestamp.after.max.ms": "1000"}}, ErrInvalidConfig},
 	} {
 		if err := c.Validate(); !errors.Is(err, c.want) {
 			t.Errorf("%v: got %v, want %v", c.Spec, err, c.want)
 		}
+	}
+}
+
+func TestADefinitionWithAllOfKafkasDefaultsIsAccepted(t *testing.T) {
+	const described = `cleanup.policy=delete compression.gzip.level=-1 compression.lz4.level=9 compression.type=producer
+		compression.zstd.level=3 delete.retention.ms=86400000 file.delete.delay.ms=60000 flush.messages=9223372036854775807
+		flush.ms=9223372036854775807 follower.replication.throttled.replicas= index.interval.bytes=4096
+		leader.replication.throttled.replicas= local.retention.bytes=-2 local.retention.ms=-2 max.compaction.lag.ms=9223372036854775807
+		max.message.bytes=1048588 message.timestamp.after.max.ms=3600000 message.timestamp.before.max.ms=9223372036854775807
+		message.timestamp.type=CreateTime min.cleanable.dirty.ratio=0.5 min.compaction.lag.ms=0 min.insync.replicas=1 preallocate=false
+		remote.log.copy.disable=false remote.log.delete.on.disable=false remote.storage.enable=false retention.bytes=-1
+		retention.ms=604800000 segment.bytes=1073741824 segment.index.bytes=10485760 segment.jitter.ms=0 segment.ms=604800000
+		unclean.leader.election.enable=false`
+	kafkas, own := Config{}, Config{}
+	for pair := range strings.FieldsSeq(described) {
+		name, value, _ := strings.Cut(pair, "=")
+		kafkas[name] = value
+	}
+	for _, s := range allSettings {
+		own[s.Name] = Config{}.Value(s.Name)
+	}
+	_, nodes := twoRegistries()
+	for name, config := range map[string]Config{"kafkas": kafkas, "own": own} {
+		if _, err := nodes[0].Create(ctx, Spec{name, 1, config}); err != nil {
+			t.Errorf("%s defaults: %v", name, err)
+		}
+	}
+	if !slices.ContainsFunc(kafkas.Described(), func(s Setting) bool { return s.Name == "segment.index.bytes" }) {
+		t.Error("a setting that was given is not described")
 	}
 }
 
