@@ -179,3 +179,37 @@ func TestSilentConnectionsMakeWayAndBusyOnesDoNot(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsThatFallSilentInsideARequestMakeWay(t *testing.T) {
+	t.Parallel()
+	for path, header := range map[string]string{
+		"/unread": "Content-Length: 1\r\n", "/read": "Content-Length: 1\r\n", "/endless": "",
+	} {
+		t.Run(path[1:], func(t *testing.T) {
+			entered := make(chan struct{}, 1)
+			address := serve(t, bounded.Limits{Connections: 1, Patience: time.Hour}, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == path {
+					entered <- struct{}{}
+				}
+				for r.URL.Path == "/endless" {
+					if _, err := w.Write(make([]byte, 1<<20)); err != nil {
+						return
+					}
+				}
+				count(w, r)
+			})
+			dial(t, address, "POST "+path+" HTTP/1.1\r\nHost: x\r\n"+header+"\r\n")
+			<-entered
+
+			// Until the kernel's buffers are full, the endless reply is honest work.
+			for deadline := time.Now().Add(stuck); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+				conn := dial(t, address, "GET / HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+				if strings.Contains(awaitClose(t, conn), "200 OK") {
+					return
+				}
+				conn.Close()
+			}
+			t.Error("a silent client kept the port's only place")
+		})
+	}
+}

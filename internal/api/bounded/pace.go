@@ -38,19 +38,23 @@ func (p *pace) step(sure int64, move func() (int64, error)) (int64, error) {
 	return n, err
 }
 
-func paced(next http.Handler, patience time.Duration, maxBodyBytes int64) http.Handler {
+func paced(next http.Handler, crowd *crowd, patience time.Duration, maxBodyBytes int64) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		control := http.NewResponseController(w)
 		held := heldBy(r)
-		if r.Body != http.NoBody {
+		visit := crowd.visit(r)
+		defer visit.end()
+		if r.Body == http.NoBody {
+			visit.endWait()
+		} else {
 			// For a body that the handler leaves unread, which net/http then reads.
 			_ = control.SetReadDeadline(time.Now().Add(patience))
 			r = r.WithContext(r.Context())
-			body := &pacedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBodyBytes), pace: pace{patience, patience, control.SetReadDeadline}, held: held}
+			body := &pacedBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxBodyBytes), pace: pace{patience, patience, control.SetReadDeadline}, held: held, visit: visit}
 			defer func() { held.Free(int(body.cost.Load())) }()
 			r.Body = body
 		}
-		next.ServeHTTP(&pacedReply{w, pace{patience, patience, control.SetWriteDeadline}, held}, r)
+		next.ServeHTTP(&pacedReply{w, pace{patience, patience, control.SetWriteDeadline}, held, visit}, r)
 		// For what is still buffered, which may have to wait for that body.
 		_ = control.SetWriteDeadline(time.Now().Add(2 * patience))
 	})
@@ -61,6 +65,7 @@ type pacedBody struct {
 	pace
 	held  *shed.Conn[string]
 	cost  atomic.Int64 // of what has been read, perhaps by another goroutine than the handler's
+	visit *visit
 	ended error
 }
 
@@ -75,6 +80,9 @@ func (b *pacedBody) Read(p []byte) (int, error) {
 		return int64(n), err
 	})
 	b.ended = err
+	if errors.Is(err, io.EOF) {
+		b.visit.endWait()
+	}
 	b.cost.Add(n * bodyGrowth)
 	b.held.Hold(int(n * bodyGrowth))
 	return int(n), err
@@ -83,7 +91,15 @@ func (b *pacedBody) Read(p []byte) (int, error) {
 type pacedReply struct {
 	http.ResponseWriter
 	pace
-	held *shed.Conn[string]
+	held  *shed.Conn[string]
+	visit *visit
+}
+
+// step is the pace's, during which the connection may have to make way.
+func (w *pacedReply) step(sure int64, move func() (int64, error)) (int64, error) {
+	w.visit.beginWait()
+	defer w.visit.endWait()
+	return w.pace.step(sure, move)
 }
 
 func (w *pacedReply) Unwrap() http.ResponseWriter { return w.ResponseWriter }

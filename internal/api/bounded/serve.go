@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -44,8 +43,10 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 	crowd := &crowd{limit: cmp.Or(limits.Connections, 2048), places: map[net.Conn]*list.Element{}}
 	memory := newMemory(limits)
 	server := &http.Server{
-		Handler:     paced(handler, patience, cmp.Or(limits.BodyBytes, 4<<20)),
-		ConnContext: memory.open,
+		Handler: paced(handler, crowd, patience, cmp.Or(limits.BodyBytes, 4<<20)),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return withConn(memory.open(ctx, conn), conn)
+		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			memory.track(conn, state)
 			crowd.track(conn, state)
@@ -81,54 +82,4 @@ func (serverLog) Write(line []byte) (int, error) {
 	}
 	slog.Error(strings.TrimSpace(string(line)))
 	return len(line), nil
-}
-
-// A crowd bounds a server's connections. When it is full, the one that has gone
-// longest without a whole request makes way, so that strangers who connect and
-// say nothing cannot shut out clients that have work.
-type crowd struct {
-	limit int
-
-	mu      sync.Mutex
-	places  map[net.Conn]*list.Element // in waiting, or nil during a request
-	waiting list.List
-}
-
-func (c *crowd) track(conn net.Conn, state http.ConnState) {
-	if evicted := c.move(conn, state); evicted != nil {
-		cut(evicted)
-	}
-}
-
-// cut closes a connection at once. Closing TLS would first send an alert, and wait for a client that does not read.
-func cut(conn net.Conn) {
-	if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		conn = secure.NetConn()
-	}
-	_ = conn.Close()
-}
-
-func (c *crowd) move(conn net.Conn, state http.ConnState) (evicted net.Conn) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	place, admitted := c.places[conn]
-	if !admitted && state != http.StateNew {
-		return nil
-	}
-	if place != nil {
-		c.waiting.Remove(place)
-	}
-	switch state {
-	case http.StateNew, http.StateIdle:
-		c.places[conn] = c.waiting.PushBack(conn)
-	case http.StateActive:
-		c.places[conn] = nil
-	default:
-		delete(c.places, conn)
-	}
-	if len(c.places) > c.limit {
-		evicted = c.waiting.Remove(c.waiting.Front()).(net.Conn)
-		delete(c.places, evicted)
-	}
-	return evicted
 }
