@@ -44,6 +44,9 @@ func (d *draft) writes() (ops []catalog.Op) {
 
 // AlterUser sets some of a user's credentials and deletes others. A user exists
 // while they have one. Sessions that rest on a replaced credential end.
+//
+// FromPassword gives a user a credential for each mechanism, and whoever replaces
+// one of them may not know of the other. So that goes too, or the old password would still log in.
 func (r *Registry) AlterUser(ctx context.Context, user string, set []Credential, drop []Mechanism) error {
 	if err := ValidateName(user); err != nil {
 		return err
@@ -58,6 +61,13 @@ func (r *Registry) AlterUser(ctx context.Context, user string, set []Credential,
 				return ErrNotFound
 			}
 			remove(m)
+		}
+		replaces := slices.ContainsFunc(set, func(c Credential) bool {
+			_, had := d.from.credential(user, c.Mechanism)
+			return had
+		})
+		if replaces {
+			a.Credentials = slices.DeleteFunc(a.Credentials, Credential.isFromPassword)
 		}
 		for _, c := range set {
 			remove(c.Mechanism)

@@ -103,6 +103,12 @@ func FromPassword(password string) ([]Credential, error) {
 	return all, nil
 }
 
+// isFromPassword goes by the salt's length, and not by a mark, which earlier releases did not
+// store. Kafka's tools, librdkafka and franz-go all choose longer salts.
+func (c Credential) isFromPassword() bool {
+	return len(c.Salt) == saltBytes && c.Iterations == MinIterations
+}
+
 // admits hashes a password, which takes a millisecond or more.
 func (c Credential) admits(password string) bool {
 	given, err := derive(c.Mechanism, c.Iterations, c.Salt, password)

@@ -222,3 +222,29 @@ func TestFailedLoginsAreLoggedWithTheirAddressAtABoundedRate(t *testing.T) {
 		}
 	})
 }
+
+func TestReplacingOneCredentialEndsTheOldPasswordForBothMechanisms(t *testing.T) {
+	for _, m := range Mechanisms {
+		twoNodes(t, func(t *testing.T, p pair) {
+			set := func(m Mechanism, password string) {
+				c := must(derive(m, MinIterations, []byte("a salt as long as Kafka's"), password))
+				wantErr(t, "the change", p.a.AlterUser(p.ctx, "bob", []Credential{c}, nil), nil)
+			}
+			set(m, "pen")
+			for _, c := range p.a.Current().Credentials("bob") {
+				if c.admits("pencil") {
+					t.Errorf("after a change of %v, the old password works with %v", m, c.Mechanism)
+				}
+			}
+			wantErr(t, "the new password", failure(p.a.Login(p.ctx, "bob", "pen", from)), nil)
+
+			// Credentials that were asked for one by one stay apart, as in Kafka.
+			set(SHA256, "one")
+			set(SHA512, "two")
+			set(SHA256, "three")
+			if got := p.a.Current().Credentials("bob"); len(got) != 2 {
+				t.Errorf("bob has %d credentials", len(got))
+			}
+		})
+	}
+}
