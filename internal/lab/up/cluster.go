@@ -93,8 +93,8 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if cfg.Secure && settings.Secrets == nil {
-		settings.Secrets = newSecrets()
+	if cfg.Secure || settings.Secrets != nil {
+		settings.secure()
 	}
 	plan := newPlan(cfg, settings)
 	if err := plan.ports.awaitFree(ctx); err != nil {

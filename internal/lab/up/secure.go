@@ -27,9 +27,22 @@ const (
 type secrets struct {
 	Password   string `json:"password"`
 	AdminToken string `json:"admin_token"`
+	// StoreKeyRenewed means that the store's key dates from after the cluster was secured.
+	StoreKeyRenewed bool `json:"store_key_renewed"`
 }
 
-func newSecrets() *secrets { return &secrets{Password: rand.Text(), AdminToken: rand.Text()} }
+// secure adds what a secured cluster still lacks.
+func (s *settings) secure() {
+	if s.Secrets == nil {
+		s.Secrets = &secrets{Password: rand.Text(), AdminToken: rand.Text()}
+	}
+	// An open cluster gives the store's key to everybody who loads a table. Earlier
+	// releases kept it when they secured a folder, so those folders get a new one too.
+	if !s.Secrets.StoreKeyRenewed {
+		s.SecretKey = rand.Text()
+		s.Secrets.StoreKeyRenewed = true
+	}
+}
 
 // Security is how to get into a secured cluster. It is zero for an open one.
 type Security struct {
