@@ -18,15 +18,7 @@ func (s *Schema) parseAvro(text string, references []shred.Reference) error {
 	if err != nil {
 		return err
 	}
-	trees := []any{tree}
-	for _, r := range references {
-		referred, _, err := decodeJSON(r.Text)
-		if err != nil {
-			return fmt.Errorf("reference %s: %w", r.Name, err)
-		}
-		trees = append(trees, referred)
-	}
-	if err := checkAvroCost(trees); err != nil {
+	if err := checkAvroCostWith(tree, references); err != nil {
 		return err
 	}
 
@@ -42,6 +34,18 @@ func (s *Schema) parseAvro(text string, references []shred.Reference) error {
 	s.Text = compact
 	s.Canonical, err = json.Marshal(respellAvro(tree, ""))
 	return err
+}
+
+func checkAvroCostWith(tree any, references []shred.Reference) error {
+	trees := []any{tree}
+	for _, r := range references {
+		referred, _, err := decodeJSON(r.Text)
+		if err != nil {
+			return fmt.Errorf("reference %s: %w", r.Name, err)
+		}
+		trees = append(trees, referred)
+	}
+	return checkAvroCost(trees)
 }
 
 // respellAvro writes every name in full and every type in its shortest form.

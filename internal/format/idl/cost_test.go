@@ -1,11 +1,15 @@
 package idl
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"runtime"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/descriptorpb"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -61,6 +65,38 @@ func TestSchemasThatMultiplyInTheParserAreRefused(t *testing.T) {
 				t.Errorf("%s gave %.100v", name, err)
 			}
 		})
+	}
+}
+
+func TestPathsOfPublicImportsAreCountedBeforeTheyAreWalked(t *testing.T) {
+	const header = `syntax="proto3";`
+	// layered returns levels of two files, each of which imports both of the level below.
+	layered := func(levels int) (top string, references []shred.Reference) {
+		for i := range levels {
+			a, b := fmt.Sprint("a", i), fmt.Sprint("b", i)
+			references = append(references, shred.Reference{Name: a, Text: header + top}, shred.Reference{Name: b, Text: header + top})
+			top = fmt.Sprintf(`import public %q; import public %q;`, a, b)
+		}
+		return top, references
+	}
+	imports, references := layered(40)
+	user := header + imports + "message M{Missing x=1;}"
+	descriptor, _ := proto.Marshal(&descriptorpb.FileDescriptorProto{
+		Dependency: []string{"a39"}, Extension: []*descriptorpb.FieldDescriptorProto{{Name: new("x"), Number: new(int32(1)), Extendee: new("Missing")}},
+	})
+	references = append(references, shred.Reference{Name: "user", Text: user})
+	for _, text := range []string{user, header + `import "user";`, base64.StdEncoding.EncodeToString(descriptor)} {
+		if _, err := Parse(shred.Protobuf, text, references); err == nil || !strings.Contains(err.Error(), errDearImports.Error()) {
+			t.Errorf("%s gave %v", text, err)
+		}
+	}
+	if CheckCost(shred.Schema{Type: shred.Protobuf, Text: user, References: references}) == nil {
+		t.Error("it would be parsed if it was stored")
+	}
+
+	imports, references = layered(5)
+	if _, err := Parse(shred.Protobuf, header+"package com.example.orders;"+imports+"message M{"+series(5000, "M f%[1]d=%[1]d;", "")+"}", references); err != nil {
+		t.Errorf("a large schema with a few public imports gave %v", err)
 	}
 }
 

@@ -59,6 +59,25 @@ func Parse(t shred.Type, text string, references []shred.Reference) (*Schema, er
 	return s, nil
 }
 
+// CheckCost applies only those checks of Parse that bound the libraries' work. It is
+// for a stored schema, which a release that lacked them may have accepted.
+func CheckCost(s shred.Schema) (err error) {
+	switch s.Type {
+	case shred.Protobuf:
+		err = checkProtobufCost(s.Text, s.References)
+	case shred.JSON: // Tarn's own code reads it, and counts as it goes
+	default:
+		var tree any
+		if tree, _, err = decodeJSON(s.Text); err == nil {
+			err = checkAvroCostWith(tree, s.References)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %v", shred.ErrInvalid, err)
+	}
+	return nil
+}
+
 // AddedImports returns the files of shred.IsAddedImport that s imports directly.
 func (s *Schema) AddedImports() (paths []string) {
 	if file, ok := s.parsed.(protoreflect.FileDescriptor); ok {

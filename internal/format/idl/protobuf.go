@@ -1,6 +1,7 @@
 package idl
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -31,10 +32,7 @@ func (s *Schema) parseProtobuf(text string, references []shred.Reference) error 
 			return err
 		}
 	}
-	if err := checkSourceDepth(text); err != nil {
-		return err
-	}
-	if err := checkSourceNames(text); err != nil {
+	if err := checkProtobufCost(text, references); err != nil {
 		return err
 	}
 	file, err := compile(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
@@ -48,6 +46,16 @@ func (s *Schema) parseProtobuf(text string, references []shred.Reference) error 
 	return err
 }
 
+// checkProtobufCost looks at the references too, which a release without bounds may have stored.
+func checkProtobufCost(text string, references []shred.Reference) error {
+	for _, file := range append([]shred.Reference{{Text: text}}, references...) {
+		if err := cmp.Or(checkSourceDepth(file.Text), checkSourceNames(file.Text)); err != nil {
+			return err
+		}
+	}
+	return checkLookups(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
+}
+
 // sourceOf prints a descriptor. The compiler lets through some that no source
 // could give, such as an extension of nothing, and the printer panics on those.
 func sourceOf(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (text string, err error) {
@@ -55,6 +63,12 @@ func sourceOf(descriptor *descriptorpb.FileDescriptorProto, references []shred.R
 		return "", err
 	}
 	if err := checkDescriptorNames(descriptor); err != nil {
+		return "", err
+	}
+	if err := checkProtobufCost("", references); err != nil {
+		return "", err
+	}
+	if err := checkLookups(protocompile.SearchResult{Proto: descriptor}, references); err != nil {
 		return "", err
 	}
 	file, err := compile(protocompile.SearchResult{Proto: descriptor}, references)

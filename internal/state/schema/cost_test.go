@@ -51,3 +51,19 @@ func TestComparingEndsWithItsRequestAndIsNotRepeatedInTheTurn(t *testing.T) {
 		t.Errorf("first %q, then %q", before, again)
 	}
 }
+
+func TestAStoredSchemaThatIsTooDearHoldsUpNoTable(t *testing.T) {
+	doubling := `{"type":"record","name":"r0","fields":[{"name":"a","type":"int","default":1}]}`
+	for i := 1; i < 20; i++ {
+		doubling = fmt.Sprintf(`{"type":"record","name":"r%d","fields":[{"name":"a","type":%s,"default":{}},{"name":"b","type":"r%d","default":{}}]}`, i, doubling, i-1)
+	}
+	r := New(newConfig())
+	dear := must(r.Register(ctx, "orders-value", record("a")))
+	plain := must(r.Register(ctx, "orders-value", record("a", "b?")))
+	must(r.Latest(ctx)).byID[dear.ID].Text = doubling // as a release without bounds stored it
+
+	layout := must(r.Evolve("orders", shred.Layout{Extra: true}, nil))
+	if layout.Knows(int(dear.ID)) || !layout.Knows(int(plain.ID)) {
+		t.Errorf("the table has the columns %v", columnNames(layout))
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/idl"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -35,9 +36,25 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	if t := r.cfg.Topics.Current().ByName(topicName); t != nil {
 		owner = t.ID
 	}
-	isRefused := func(s shred.Schema) bool { return r.refused.Contains(refusal{owner, s.ID, old.Extra}) }
-
+	refuse := func(s shred.Schema, err error) {
+		r.refused.Add(refusal{owner, s.ID, old.Extra}, struct{}{})
+		r.cfg.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", topicName, "schema", s.ID, "error", err)
+	}
 	s := r.Current()
+	isRefused := func(schema shred.Schema) bool {
+		if r.refused.Contains(refusal{owner, schema.ID, old.Extra}) {
+			return true
+		}
+		if old.Knows(schema.ID) {
+			return false // it is not parsed again
+		}
+		err := s.checkStored(schema)
+		if err != nil {
+			refuse(schema, err)
+		}
+		return err != nil
+	}
+
 	schemas := slices.DeleteFunc(s.tableSchemas(topicName+valueSuffix, owner), isRefused)
 	triedBytes := 0
 	for _, seen := range sighted {
@@ -62,10 +79,16 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 			}
 		}
 	}
-	return grow(old, schemas, func(s shred.Schema, err error) {
-		r.refused.Add(refusal{owner, s.ID, old.Extra}, struct{}{})
-		r.cfg.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", topicName, "schema", s.ID, "error", err)
-	})
+	return grow(old, schemas, refuse)
+}
+
+// checkStored refuses a schema that would be too dear to parse. A release without
+// bounds may have stored one, which would stop every compactor again at each start.
+func (s *Set) checkStored(schema shred.Schema) error {
+	if err := s.checkNeeds(s.byID[ID(schema.ID)], schema.References); err != nil {
+		return err
+	}
+	return idl.CheckCost(schema)
 }
 
 // isAnotherTopics reports whether typing a topic's rows by a schema would show its
