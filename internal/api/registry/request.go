@@ -106,13 +106,19 @@ func draftOf(r *http.Request) (schema.Draft, error) {
 	if !blank(body.RuleSet) {
 		return schema.Draft{}, fmt.Errorf("%w: Tarn keeps no rule sets", shred.ErrInvalid)
 	}
-	// Messages about a draft, and its serialized form, quote what it refers to.
+	mayUse := func(subject string) error {
+		if !mayRead(gate.CallerOf(r).Rights, subject) {
+			return fail(codeForbidden, "you may not read the subject %s, which the schema needs", subject)
+		}
+		return nil
+	}
+	// These come first, or the answer would tell whether a hidden subject exists.
 	for _, reference := range body.References {
-		if !mayRead(gate.CallerOf(r).Rights, reference.Subject) {
-			return schema.Draft{}, fail(codeForbidden, "you may not read the subject %s, to which the schema refers", reference.Subject)
+		if err := mayUse(reference.Subject); err != nil {
+			return schema.Draft{}, err
 		}
 	}
-	draft := schema.Draft{Type: body.SchemaType, Text: body.Schema, References: body.References, ID: body.ID, Version: body.Version}
+	draft := schema.Draft{Type: body.SchemaType, Text: body.Schema, References: body.References, ID: body.ID, Version: body.Version, MayUse: mayUse}
 	if m := body.Metadata; len(m.Tags)+len(m.Properties)+len(m.Sensitive) > 0 {
 		draft.Metadata = &m
 	}

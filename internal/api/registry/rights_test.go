@@ -62,5 +62,14 @@ func TestATopicsACLsGuardItsSchemas(t *testing.T) {
 	// The last id would leave none for anybody.
 	play(t, `POST /subjects/mine/versions {"schema":"\"float\"","id":2147483647} -> 403 ...`, as("importer", access.Write, "mine"))
 	play(t, `POST /subjects/mine/versions {"schema":"\"float\"","id":100} -> 200 ...`, as(access.Admin, access.Read, "any"))
+	// What a readable subject refers to is no more readable for that.
+	const throughMine = `{"schema":"\"Secret\"","references":[{"name":"Via","subject":"via-value","version":1}]}`
+	play(t, `POST /subjects/via-value/versions {"schema":"[\"null\",\"Secret\"]","references":[{"name":"Secret","subject":"secret-value","version":1}]} -> 200 ...`,
+		as(access.Admin, access.Read, "any"))
+	play(t, `
+		POST /subjects/via-key/versions `+throughMine+` -> 403 ...
+		POST /compatibility/subjects/via-value/versions `+throughMine+` -> 403 ...
+		POST /subjects/via-value `+throughMine+` -> 403 ...
+	`, as("neighbour", access.Write, "via"))
 	play(t, `GET /subjects -> 401 {"error_code":40101,...`, routes)
 }

@@ -32,6 +32,12 @@ func (r *Roster) retarget(now time.Time, topics *topic.Set) {
 	// A static member keeps its place in the order when its id changes.
 	seats := r.sorted()
 	slices.SortStableFunc(seats, func(a, b *seat) int { return cmp.Compare(a.InstanceID, b.InstanceID) })
+	// A topic that is new must not count for a member that it is hidden from, even until that one's next beat.
+	for _, s := range seats {
+		if s.vetted.topics != nil && s.vet(vetting{s.vetted.rights, topics}) {
+			r.outdate()
+		}
+	}
 	demands, sum := demandsOf(seats, topics), fnv.New64a()
 	for _, d := range demands {
 		fmt.Fprintln(sum, d.topic.ID, d.topic.Partitions)
@@ -102,10 +108,12 @@ type vetting struct {
 }
 
 // vet bars a member from the topics that it may not describe, or the partitions
-// that it was given would go unread. It reports whether that has changed.
+// that it was given would go unread. It reports whether the member has thereby gained
+// or lost a topic. One that was hidden all along is no change, or a member could tell
+// from its epoch whether a pattern matches it, and so spell out its name.
 //
 // Only a member's own beat brings its rights. Until the next, it may be the
-// target of a topic that is new or newly denied.
+// target of a topic that is newly denied.
 func (s *seat) vet(v vetting) (changed bool) {
 	if v == s.vetted {
 		return false
@@ -120,7 +128,14 @@ func (s *seat) vet(v vetting) (changed bool) {
 			}
 		}
 	}
-	changed = !slices.Equal(barred, s.Barred)
+	for _, name := range barred {
+		lost := s.Target[v.topics.ByName(name).ID] != nil
+		changed = changed || lost
+	}
+	for _, name := range s.Barred {
+		gained := v.topics.ByName(name) != nil && (v.rights == nil || v.rights.Allows(access.Describe, access.Topic(name)))
+		changed = changed || gained
+	}
 	s.Barred, s.vetted = barred, v
 	return changed
 }

@@ -19,6 +19,9 @@ type Draft struct {
 	Text       string
 	References []Reference
 	Metadata   *Metadata // nil if there is none
+	// MayUse, if set, is asked about each subject that the schema needs, directly or not.
+	// Messages about a draft quote those, and a table shows their fields.
+	MayUse func(subject string) error
 
 	// Only a subject in Import mode takes these.
 	ID      ID
@@ -48,6 +51,13 @@ func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 			return candidate{}, fmt.Errorf("%w: reference %q: %v", shred.ErrInvalid, r.Name, err)
 		}
 		r.Version, r.ID = v.Number, v.ID
+	}
+	var forbidden error
+	if d.MayUse != nil {
+		s.eachNeeded(schema, func(r Reference, _ *Schema) { forbidden = cmp.Or(forbidden, d.MayUse(r.Subject)) })
+	}
+	if forbidden != nil {
+		return candidate{}, forbidden
 	}
 	needs := s.needs(schema)
 	if err := s.checkNeeds(schema, needs); err != nil {

@@ -1,0 +1,81 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// rightsTo returns those of a user who may read the named topics.
+func rightsTo(t *testing.T, names ...string) *access.Rights {
+	ctx, cat := context.Background(), catalog.NewMemory()
+	member, err := cluster.Join(ctx, cat, objstore.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	users, err := access.Open(ctx, access.Config{Catalog: cat, Cluster: member})
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = users.SetPassword(ctx, "eve", "pencil")
+	for _, name := range names {
+		err = errors.Join(err, users.AddACLs(ctx, access.ACL{
+			Principal: access.UserPrefix + "eve", Host: access.Wildcard, Permission: access.Allow,
+			Operation: access.Read, Kind: access.TopicKind, Pattern: access.Literal, Name: name,
+		}))
+	}
+	session, loginErr := users.Login(ctx, "eve", "pencil", "10.0.0.1:1")
+	if err := errors.Join(err, loginErr); err != nil {
+		t.Fatal(err)
+	}
+	rights, err := session.Rights()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rights
+}
+
+func TestAnEpochTellsNothingOfHiddenTopics(t *testing.T) {
+	s, topics, none := newStage(), newTopics(t, 2), rightsTo(t)
+	epochs := map[string]int32{}
+	// rise returns how far a beat moves the group's epoch.
+	rise := func(id, pattern string, rights *access.Rights) int32 {
+		t.Helper()
+		s.now = s.now.Add(time.Second)
+		before := s.Generation
+		pulse, err := s.Beat(s.now, topics.Current(), Beat{
+			Caller: Caller{id, "", epochs[id]}, RebalanceTimeout: time.Minute, Pattern: &pattern, Owned: Partitions{}, Rights: rights,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		epochs[id] = pulse.Epoch
+		return int32(s.Generation - before)
+	}
+	rise("a", "x", none)
+	rise("b", "new.*", none)
+	if miss, hit, back := rise("a", "y", none), rise("a", "t0", none), rise("a", "z", none); hit != miss || back != miss {
+		t.Errorf("the epoch rose by %d for no match, by %d for a hidden one, and by %d after that", miss, hit, back)
+	}
+
+	if _, err := topics.Create(t.Context(), topic.Spec{Name: "new-secret", Partitions: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if others, own := rise("a", "z", none), rise("b", "new.*", none); others+own != 0 {
+		t.Errorf("a hidden topic's creation raised the epoch by %d and %d", others, own)
+	}
+
+	if rise("b", "new.*", rightsTo(t, "new-secret")); s.seats["b"].Target.count() != 1 {
+		t.Error("a member that gains the right is not given the topic")
+	}
+	if rise("b", "new.*", none); s.seats["b"].Target.count() != 0 {
+		t.Error("a member that loses the right keeps the topic")
+	}
+}
