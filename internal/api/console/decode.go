@@ -119,8 +119,11 @@ func (d decoder) event(partition int32, offset record.Offset, r *record.Record) 
 	case len(r.Value) > frameBytes && r.Value[frameBytes] == '{' && json.Valid(r.Value[frameBytes:]):
 		e.Value = show(r.Value[frameBytes:], maxValueBytes)
 	default:
-		e.Value, e.Decoded = show(column.AppendJSON(nil, d.typed(), d.vectors), maxValueBytes), true
+		e.Value, e.Decoded = show(column.AppendJSON(nil, d.typed(), d.vectors, maxValueBytes), maxValueBytes), true
 		e.Value.Form = "json"
+		if e.Value.Cut {
+			e.Value.Bytes = len(r.Value) // the text's own length is not known
+		}
 	}
 	return e
 }

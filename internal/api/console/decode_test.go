@@ -2,7 +2,9 @@ package console
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/big"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -25,11 +27,15 @@ const orderSchema = `{"type": "record", "name": "Order", "fields": [
 	{"name": "extras", "type": {"type": "map", "values": "bytes"}}]}`
 
 func testDecoder(t testing.TB) decoder {
-	evolved, err := shred.Evolve(shred.Layout{}, []shred.Schema{
+	return decoderOf(t, []shred.Schema{
 		{ID: 1, Type: shred.Avro, Text: orderSchema},
 		{ID: 2, Type: shred.Protobuf, Text: `syntax = "proto3"; message Scan { map<int32, bool> seen = 1; }`},
 		{ID: 3, Type: shred.JSON, Text: `{"type": "object", "properties": {"id": {"type": "integer"}}}`},
-	})
+	}...)
+}
+
+func decoderOf(t testing.TB, schemas ...shred.Schema) decoder {
+	evolved, err := shred.Evolve(shred.Layout{}, schemas)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,4 +103,22 @@ func FuzzEvent(f *testing.F) {
 			t.Errorf("%q is shown as %s", value, text)
 		}
 	})
+}
+
+func TestARowIsRenderedNoFurtherThanItIsShown(t *testing.T) {
+	var fields strings.Builder
+	for i := 1; i <= 100; i++ {
+		fmt.Fprintf(&fields, "int64 %s%d = %[2]d;", strings.Repeat("n", 240), i)
+	}
+	d := decoderOf(t, shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3"; message M { repeated E a = 1; } message E {` + fields.String() + "}"})
+	r := &record.Record{Value: []byte(framed(1, "\x00"+strings.Repeat("\x0a\x02\x08\x01", 10_000)))}
+	d.event(0, 0, r) // its columns grow once
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	e := d.event(0, 0, r)
+	runtime.ReadMemStats(&after)
+	if mib := (after.TotalAlloc - before.TotalAlloc) >> 20; mib > 32 || !e.Decoded || !e.Value.Cut {
+		t.Errorf("showing 40 kB took %d MiB; decoded: %t, cut: %t, unfit: %s", mib, e.Decoded, e.Value.Cut, e.Unfit)
+	}
 }

@@ -12,21 +12,30 @@ import (
 // AppendJSON appends the first row of some top-level columns as a JSON object,
 // for a person to read. vectors has one for each leaf of their Tree. Times are
 // RFC 3339, binary is hexadecimal, and a map's keys become strings.
-func AppendJSON(dst []byte, columns []*Node, vectors []Vector) []byte {
-	p := printer{out: dst, vectors: vectors, at: make([]Position, len(vectors))}
+//
+// It breaks off soon after dst has more than maxBytes: each element of a list repeats
+// its fields' names, so the text can be thousands of times the value.
+func AppendJSON(dst []byte, columns []*Node, vectors []Vector, maxBytes int) []byte {
+	p := printer{out: dst, maxBytes: maxBytes, vectors: vectors, at: make([]Position, len(vectors))}
 	p.fields(columns)
 	return p.out
 }
 
 type printer struct {
-	out     []byte
-	vectors []Vector
-	at      []Position
+	out      []byte
+	maxBytes int
+	vectors  []Vector
+	at       []Position
 }
+
+func (p *printer) full() bool { return len(p.out) > p.maxBytes }
 
 func (p *printer) fields(nodes []*Node) {
 	p.out = append(p.out, '{')
 	for i, n := range nodes {
+		if p.full() {
+			return
+		}
 		if i > 0 {
 			p.out = append(p.out, ',')
 		}
@@ -52,7 +61,7 @@ func (p *printer) value(n *Node) {
 		if def == n.Def {
 			p.skip(n)
 		}
-		for more := def > n.Def; more; {
+		for more := def > n.Def; more && !p.full(); {
 			p.element(n)
 			if more = at.Entry < len(first.Rep) && first.Rep[at.Entry] == n.Rep+1; more {
 				p.out = append(p.out, ',')
