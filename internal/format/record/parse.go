@@ -42,6 +42,10 @@ type Batch struct {
 // need a header of its own, ten times its size. A block must hold the result.
 const maxRecords = 1 << 20
 
+// MaxHeaders bounds a record's headers. One takes two bytes here, next to nothing once
+// compressed, and dozens in a table's columns, where a record cannot be divided.
+const MaxHeaders = 1 << 16
+
 const (
 	codecMask         = 0x07
 	transactionalMask = 0x30 // the transactional and control bits
@@ -118,6 +122,9 @@ func (b *Batch) checkRecords() error {
 		offsetDelta, at = recordAt(b.Records, at, &r)
 		if at < 0 || offsetDelta != i || !canonical(b.Records[start:at], &r) {
 			return fmt.Errorf("%w: record %d of %d is missing or malformed", ErrInvalid, i, b.Count)
+		}
+		if r.Headers.Count > MaxHeaders {
+			return fmt.Errorf("%w: record %d has more than %d headers", ErrTooLarge, i, MaxHeaders)
 		}
 		r.Timestamp += b.BaseTimestamp
 		b.MaxTimestamp = max(b.MaxTimestamp, r.Timestamp)

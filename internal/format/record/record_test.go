@@ -157,6 +157,8 @@ func TestBadBatchesAreRefusedWithTheirReason(t *testing.T) {
 		"offset gap":       {rawRecord(0, 0, 2, 1, 1, 0), ErrInvalid},
 		"null header key":  {rawRecord(0, 0, 0, 1, 1, 2, 1, 1), ErrInvalid},
 		"after headers":    {rawRecord(0, 0, 0, 1, 1, 0, 9), ErrInvalid},
+		"most headers":     {produced([]kmsg.Record{{Headers: make([]kmsg.Header, MaxHeaders)}}, 0, nil, nil), nil},
+		"more headers":     {produced([]kmsg.Record{{Headers: make([]kmsg.Header, MaxHeaders+1)}}, 0, nil, nil), ErrTooLarge},
 		"padded length":    {rawRecord(0, 0, 0, 0x81, 0, 1, 0), ErrInvalid},
 	} {
 		if _, err := Parse(c.wire, 1<<20); !errors.Is(err, c.want) {

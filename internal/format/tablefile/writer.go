@@ -46,6 +46,9 @@ type Work struct {
 // recordOverhead is about what an event takes in a batch beside its key, value and headers.
 const recordOverhead = 8
 
+// headerEntries is what one header adds to the columns, however few its bytes.
+const headerEntries = headerRawKeyLeaf - headerKeyLeaf + 1
+
 // NewWriter fails only for a malformed layout.
 func NewWriter(layout Layout) (*Writer, error) {
 	f, err := newFile(layout)
@@ -213,6 +216,7 @@ func (w *Writer) addHeaders(headers record.Headers) {
 		addNullable(&v[headerRawKeyLeaf], rep, rawKey)
 		rep = 1
 	}
+	w.file.groupEntries += headerEntries * headers.Count
 	if rep == 0 {
 		const emptyList = 1
 		for leaf := headerKeyLeaf; leaf <= headerRawKeyLeaf; leaf++ {

@@ -75,6 +75,20 @@ func (m *meter) charge(done tablefile.Work) error {
 	return m.ctx.Err()
 }
 
+// brace comes before an event with more than record.MaxHeaders, which only an earlier release
+// took. It alone may fill hundreds of megabytes, so charging afterwards would be too late.
+func (m *meter) brace() error {
+	m.job.cost.excess.Add(swollenExcess + 1)
+	if m.job.swelling == swellOrFail {
+		m.job.cost.crowded.Store(true)
+		return ErrCostly
+	}
+	if !m.holds {
+		m.swell()
+	}
+	return m.ctx.Err()
+}
+
 func (m *meter) swell() {
 	switch m.job.swelling {
 	case swellInTurn:

@@ -177,6 +177,11 @@ func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) 
 				}
 			}
 			err := record.Scan(records[i][slot], func(n record.Offset, r *record.Record) error {
+				if r.Headers.Count > record.MaxHeaders {
+					if err := f.meter.brace(); err != nil {
+						return err
+					}
+				}
 				if err := f.writer.Add(partition, run.First+n, timeMs, r); err != nil {
 					return err
 				}
