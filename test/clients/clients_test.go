@@ -152,8 +152,7 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 		{"librdkafka-2.6", []string{"env", "PYTHONPATH=" + installed(t, "older"), installed(t, "bin/python"), "programs/with_librdkafka.py"}, true},
 		{"kafka-python", []string{installed(t, "bin/python"), "programs/with_kafka_python.py"}, true},
 		{"kafkajs", []string{"node", "programs/with_kafkajs.js"}, true},
-		// Its retry of a send that spans brokers takes new sequence numbers for what is still in flight.
-		{"kafkajs-across-brokers", []string{"env", "ACROSS_BROKERS=1", "node", "programs/with_kafkajs.js"}, false},
+		{"kafkajs-across-brokers", []string{"env", "ACROSS_BROKERS=1", "node", "programs/with_kafkajs.js"}, true},
 		{"sarama", []string{installed(t, "bin/go-clients"), "sarama"}, true},
 		{"kafka-go", []string{installed(t, "bin/go-clients"), "kafka-go"}, false},
 	} {

@@ -190,7 +190,7 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "a new epoch that starts late", ask: sequenced(1, 1, 12)},
 		{name: "a new epoch", ask: sequenced(1, 1, 0)},
 		{name: "an old epoch", ask: sequenced(1, 0, 12)},
-		{name: "an unknown producer that starts late", ask: sequenced(0, 1, 6), differs: "UNKNOWN_PRODUCER_ID -1"},
+		{name: "an unknown producer that starts late", ask: sequenced(0, 1, 6), differs: "NOT_LEADER_FOR_PARTITION -1"},
 
 		{name: "fetch", ask: fetch("t", 1, 0)},
 		{name: "fetch inside a batch", ask: fetch("t", 1, 3)},

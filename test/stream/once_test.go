@@ -1,13 +1,11 @@
 package stream
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/lab/up"
@@ -34,11 +32,8 @@ func TestRetryOnAnotherBrokerKeepsItsOffset(t *testing.T) {
 	c.Restart("broker-0", "broker-1")
 	var want []string
 	for sequence := range int32(batches) {
-		if want = append(want, p.value(sequence)); sequence >= batches-5 {
-			p.expect(int(sequence%2), sequence, int64(sequence))
-		} else if _, err := p.send(0, sequence, 1); !errors.Is(err, kerr.OutOfOrderSequenceNumber) {
-			t.Errorf("a retry older than five batches got %v", err)
-		}
+		want = append(want, p.value(sequence))
+		p.expect(int(sequence%2), sequence, int64(sequence))
 	}
 	if got := values(t, c, "orders")[0]; !slices.Equal(got, want) {
 		t.Errorf("the partition holds %q, want %q", got, want)

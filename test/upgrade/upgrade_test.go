@@ -179,7 +179,7 @@ func (s *scene) wantEverything() {
 func (s *scene) wantNoSecondCopyOfTheRetry() {
 	s.t.Helper()
 	offset, err := s.sendBatch(s.Retry)
-	if forgotten := errors.Is(err, kerr.UnknownProducerID); !forgotten && (err != nil || offset != s.RetryOffset) {
+	if forgotten := errors.Is(err, kerr.UnknownProducerID) || errors.Is(err, kerr.NotLeaderForPartition); !forgotten && (err != nil || offset != s.RetryOffset) {
 		s.t.Errorf("a retry got offset %d and %v, want %d", offset, err, s.RetryOffset)
 	}
 }

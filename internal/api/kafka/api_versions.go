@@ -25,6 +25,7 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	name := string(in.string())
 	version := string(in.string())
 	c.software.Store(int32(softwareOf(name, version)))
+	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
 	c.steering.knownClient = outlivesReplicas(name, version)
 
 	for _, a := range c.server.apis {

@@ -24,7 +24,7 @@ func (c *conn) limitNewProducers(p *produceCall) {
 	var refused error
 	for i := range p.Batches {
 		b := &p.Batches[i]
-		if b.Err != nil || b.Producer == record.NoProducer || b.Sequence != 0 {
+		if b.Err != nil || b.Producer == record.NoProducer || b.Sequence != 0 && !b.Resumes {
 			continue
 		}
 		if refused == nil {

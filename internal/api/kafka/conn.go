@@ -66,9 +66,11 @@ type conn struct {
 	// unanswered counts the requests that are queued and have no reply yet.
 	unanswered atomic.Int32
 	order      orderGuard
+	setbacks   setbacks
 	starvation starvation
 	zoneBytes  atomic.Pointer[prometheus.Counter] // for the client id of the last request
 	software   atomic.Int32                       // see clientSoftware
+	notKafkaJS atomic.Bool                        // by its ApiVersions
 
 	// These are for paths.go and dismiss.go.
 	tcp           *net.TCPConn // nil for another kind of socket
@@ -88,6 +90,7 @@ type conn struct {
 	who          *caller
 	asked        bool // a request has been queued
 	produceMoves moves
+	kafkaJS      kafkaJSProducer
 	sender       *relay.Sender
 	writable     permit
 	metered      [quota.Kinds]bool // see muteNewcomer
@@ -99,7 +102,6 @@ type conn struct {
 	bookmarks   bookmarks
 	catchUp     catchUp
 	steering    steering
-	setbacks    setbacks
 	fetchMoves  moves
 	readable    permit
 	writerKeeps int // of held

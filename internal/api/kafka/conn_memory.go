@@ -109,6 +109,5 @@ func (c *conn) keepReaderState() {
 }
 
 func (c *conn) keepWriterState() {
-	entries := len(c.bookmarks) + len(c.setbacks.open)
-	c.keep(&c.writerKeeps, c.session.cost()+entries*mapEntryCost+c.setbacks.nameBytes+c.readable.cost())
+	c.keep(&c.writerKeeps, c.session.cost()+len(c.bookmarks)*mapEntryCost+c.setbacks.cost()+c.readable.cost())
 }

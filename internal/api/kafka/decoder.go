@@ -94,3 +94,17 @@ func (d *decoder) skipTags() (skipped int) {
 	}
 	return skipped
 }
+
+// hasTag is skipTags, and reports whether one of them was the given tag.
+func (d *decoder) hasTag(tag uint32) (found bool) {
+	if !d.flexible {
+		return false
+	}
+	for n := d.Uvarint(); n > 0 && d.Ok(); n-- {
+		if d.Uvarint() == tag {
+			found = true
+		}
+		d.take(int(d.Uvarint()))
+	}
+	return found
+}

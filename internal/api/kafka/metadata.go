@@ -7,6 +7,7 @@ package kafka
 //     to which the client may be sent for a replay (fetch_spare.go).
 //   - A client id can ask for a zone, or for more connections (caller.go).
 //     A librdkafka producer that needs more is given them unasked (alias.go).
+//   - KafkaJS is shown one leader for all partitions (kafkajs.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that
@@ -42,6 +43,10 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	s, version, req := c.server, r.version, decoded.(*kmsg.MetadataRequest)
 	topics := c.describe(r.who, req)
+	isKafkaJS := c.mayBeKafkaJS(r, kafkaJSMetadata)
+	if isKafkaJS {
+		c.software.Store(int32(unnamed))
+	}
 	aliases := c.aliasesFor(r.who, req, topics)
 	if c.clientSoftware() == franzGo {
 		c.confirmLeaders(r.who, topics)
@@ -73,6 +78,9 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		out.int32(controller(routes))
 	}
 	layout := layoutKey{routes: routes, replayers: c.mayUseSpares(r.who)}
+	if isKafkaJS {
+		layout.sole = chooseSoleLeader(r.who, topics, routes)
+	}
 	out.length(len(topics))
 	for _, d := range topics {
 		if d.operations = operationsNotGiven; d.err == nil {

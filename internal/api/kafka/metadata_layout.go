@@ -18,6 +18,7 @@ type layoutKey struct {
 	topic                     *topic.Topic
 	routes                    *route.Table
 	aliases                   aliasing
+	sole                      soleLeader
 	replayers                 bool // list them as replicas
 	offline, epochs, flexible bool // what the version has
 }
@@ -50,6 +51,9 @@ func (k layoutKey) encode() []byte {
 	out.length(int(k.topic.Partitions))
 	for partition := range k.topic.Partitions {
 		leader := k.aliases.leader(k.routes, k.topic, partition)
+		if k.sole.chosen {
+			leader = k.sole.id
+		}
 		out.int16(0) // error
 		out.int32(partition)
 		out.int32(leader)

@@ -8,9 +8,11 @@ package kafka
 //   - Versions 0 to 2 take only the record format of Kafka 0.11 and later. They are
 //     advertised because librdkafka does not compress for a broker without them.
 //   - The request's timeout is ignored: the Writer has its own.
-//   - A batch that is too old to be recognised as a retry is out of order. It is
-//     never DUPLICATE_SEQUENCE_NUMBER, which clients take for success.
+//   - A batch with used sequence numbers is out of order, unless its very events are
+//     found. It is never DUPLICATE_SEQUENCE_NUMBER, which clients take for success.
 //   - A batch behind one that failed is told to try again (produce_setback.go).
+//   - So is an unknown producer, which may then start anywhere. It is never
+//     UNKNOWN_PRODUCER_ID, except to a relay.
 //   - The log start offset of a reply is not looked up, and says 0.
 //   - Transactions are refused.
 
@@ -91,18 +93,30 @@ func (c *conn) startProduce(r *request) error {
 	}
 	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
 	p.place(&finder)
+	c.noticeKafkaJS(r)
 	grownBytes, err := c.checkBatches(r)
 	if err != nil {
 		return err
 	}
 	c.charge(r, len(r.body)+grownBytes)
+	// A relay does not say whose batches it has. It writes them itself after an ingest.ErrGone.
+	if r.who.relay() || c.clientSoftware() == unnamed {
+		for i := range p.Batches {
+			p.Batches[i].MayReuse = true
+		}
+	}
 	if p.sender = c.sender; r.who.relay() {
 		c.sender.SubmitHere(&p.Request)
 	} else {
+		c.setbacks.markResumers(p)
 		c.limitNewProducers(p)
+		c.kafkaJS.admit(p.Batches)
 		c.redirectProduce(r)
 		c.feedStarved(r)
-		c.order.protect(p, c.server.cfg.Router.From(r.who.zone))
+		// KafkaJS stays with its broker when a lane leaves, and would send a whole request again.
+		if !c.kafkaJS.seen {
+			c.order.protect(p, c.server.cfg.Router.From(r.who.zone))
+		}
 		c.sender.Submit(&p.Request)
 	}
 	return nil

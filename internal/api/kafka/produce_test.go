@@ -87,7 +87,8 @@ func TestWritersErrorsCarryNoOffset(t *testing.T) {
 	for cause, want := range map[error]*kerr.Error{
 		lane.ErrOutOfOrder:      kerr.OutOfOrderSequenceNumber,
 		lane.ErrStaleEpoch:      kerr.InvalidProducerEpoch,
-		lane.ErrUnknownProducer: kerr.UnknownProducerID,
+		lane.ErrUnknownProducer: kerr.NotLeaderForPartition,
+		ingest.ErrGone:       kerr.OutOfOrderSequenceNumber,
 		topic.ErrNotFound:       kerr.UnknownTopicOrPartition,
 		ingest.ErrRefused:       kerr.NotLeaderForPartition,
 		ingest.ErrUnknown:       kerr.RequestTimedOut,
@@ -170,10 +171,10 @@ func TestLibrdkafkaIsToldOfAGapOnlyIfItLasts(t *testing.T) {
 	}
 	expect(t, "another client's gap", verdict(franzGo, lane.ErrOutOfOrder), lane.ErrOutOfOrder)
 	expect(t, "a new gap", verdict(librdkafka, lane.ErrOutOfOrder), error(errFollowed))
-	expect(t, "a gap at the start", verdict(oldLibrdkafka, lane.ErrUnknownProducer), error(errFollowed))
+	expect(t, "an old release's gap", verdict(oldLibrdkafka, lane.ErrOutOfOrder), error(errFollowed))
 
 	s.open[partitionRef{}] = setback{gapSeen: time.Now().Add(-gapPatience)}
-	expect(t, "a gap that has lasted", verdict(librdkafka, lane.ErrUnknownProducer), lane.ErrUnknownProducer)
+	expect(t, "a gap that has lasted", verdict(librdkafka, lane.ErrOutOfOrder), lane.ErrOutOfOrder)
 	expect(t, "a success", verdict(librdkafka, nil), nil)
 	expect(t, "the next gap", verdict(librdkafka, lane.ErrOutOfOrder), error(errFollowed))
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
 // A request with many more topics and partitions than it has room for batches is
@@ -28,8 +29,9 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 		p.topics = append(p.topics, named)
 		p.nameBytes += len(named.ref.name)
 		for range named.count {
-			p.Batches = append(p.Batches, ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.bytes()}})
-			in.skipTags()
+			b := ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.bytes()}}
+			b.Resumes = in.hasTag(relay.ResumesTag)
+			p.Batches = append(p.Batches, b)
 		}
 		in.skipTags()
 	}
@@ -64,9 +66,7 @@ func encodeProduced(out *encoder, version int16, b *ingest.Batch) {
 		out.int64(record.NoTimestamp) // log append time
 	}
 	if version >= 5 {
-		// Given a log start of -1 with UNKNOWN_PRODUCER_ID, Java resends the same
-		// batch until it times out, where it should start a new epoch.
-		out.int64(0)
+		out.int64(0) // log start offset
 	}
 	if version >= 8 {
 		out.length(0) // errors of single records

@@ -18,9 +18,9 @@ const (
 	// oldLibrdkafka is one before 2.10. It tells brokers apart by their address, and
 	// given two ids for one, renames it for ever. So it is shown no aliases.
 	oldLibrdkafka
-	// unnamed may be KafkaJS, which can drop events without an error when it is given two ids
-	// for one address, or is refused by one of the brokers of a send. So it is shown no aliases,
-	// and is left to find out about moves by itself. See journal/kafkajs-lost-events.md.
+	// unnamed may be KafkaJS (kafkajs.go), which can drop events without an error when it is given
+	// two ids for one address, or is refused by one of the brokers of a send. So it is shown no
+	// aliases, and is left to find out about moves by itself. See journal/kafkajs-lost-events.md.
 	unnamed
 )
 

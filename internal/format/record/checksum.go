@@ -35,10 +35,12 @@ func hashNullable(b []byte) uint64 {
 // A Digest stands for some records in their order. It is never stored.
 type Digest uint64
 
+// digestFactor is odd, so that no earlier bit is shifted out.
+const digestFactor = 0x9e3779b97f4a7c15
+
 // Add appends a record.
 func (d *Digest) Add(r *Record) {
-	const odd = 0x9e3779b97f4a7c15 // so that no earlier bit is shifted out
-	*d = *d*odd + Digest(r.Hash())
+	*d = *d*digestFactor + Digest(r.Hash())
 }
 
 // intact reports whether b passes Kafka's checksum. Whatever gives its records a

@@ -90,6 +90,14 @@ func Compressed(wire []byte) bool {
 	return len(wire) >= HeaderBytes && wire[atAttributes+1]&codecMask != 0
 }
 
+// Origin returns two fields of a batch's header, unchecked, which tell who made it.
+func Origin(wire []byte) (_ ProducerID, leaderEpoch int32, ok bool) {
+	if len(wire) < HeaderBytes {
+		return NoProducer, -1, false
+	}
+	return ProducerID(be.Uint64(wire[atProducer:])), int32(be.Uint32(wire[atLeaderEpoch:])), true
+}
+
 func checkHeader(wire []byte) error {
 	if len(wire) > atMagic && wire[atMagic] < 2 {
 		return ErrOldFormat

@@ -128,7 +128,7 @@ func (p *prober) repeat(ctx context.Context) {
 		errs := make([]error, len(attempts))
 		var sends sync.WaitGroup
 		for i := range attempts {
-			sends.Go(func() { attempts[i], errs[i] = p.send(ctx, routes, partition, item) })
+			sends.Go(func() { attempts[i], errs[i] = p.send(ctx, routes, partition, item, partition.MayForgetProducers()) })
 		}
 		sends.Wait()
 		for i, got := range attempts {
@@ -164,11 +164,14 @@ func (p *prober) leaveGap(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// An unknown producer is told to try again, and would be let in if it did.
+	unknown := item.Sequence == 0 || partition.MayForgetProducers()
 	item.Sequence += probeGap
-	switch got, err := p.send(ctx, routes, partition, item); {
+	switch got, err := p.send(ctx, routes, partition, item, false); {
 	case err == nil:
 		p.run.checker.Violate(verify.Sequenced, "%v: a batch that skips %d sequence numbers got offset %d", partition, probeGap, got.Offset)
-	case errors.Is(err, kerr.OutOfOrderSequenceNumber), errors.Is(err, kerr.UnknownProducerID):
+	case errors.Is(err, kerr.OutOfOrderSequenceNumber), errors.Is(err, kerr.UnknownProducerID),
+		errors.Is(err, kerr.NotLeaderForPartition) && unknown:
 		p.run.checker.Refused(id)
 	default:
 		return err
@@ -176,7 +179,9 @@ func (p *prober) leaveGap(ctx context.Context) error {
 	return nil
 }
 
-func (p *prober) send(ctx context.Context, routes *wire.Routes, partition *verify.Partition, item wire.Item) (wire.Item, error) {
+// send sends a batch on a new connection. With insist, one that is told to try again does
+// so on that connection, which is how a producer resumes where it has been forgotten.
+func (p *prober) send(ctx context.Context, routes *wire.Routes, partition *verify.Partition, item wire.Item, insist bool) (wire.Item, error) {
 	config := p.run.wire
 	conn, err := wire.Dial(ctx, config.Dial, p.run.brokerFor(routes, partition), config.ClientID, probeTimeout)
 	if err != nil {
@@ -184,8 +189,16 @@ func (p *prober) send(ctx context.Context, routes *wire.Routes, partition *verif
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	got, err := p.sendOn(conn, partition, item)
+	if insist && errors.Is(err, kerr.NotLeaderForPartition) {
+		return p.sendOn(conn, partition, item)
+	}
+	return got, err
+}
+
+func (p *prober) sendOn(conn *wire.Conn, partition *verify.Partition, item wire.Item) (wire.Item, error) {
 	r := request{sent: time.Now(), Produce: wire.Produce{
-		ClientID: config.ClientID, From: p.identity, Timeout: probeTimeout, Items: []wire.Item{item},
+		ClientID: p.run.wire.ClientID, From: p.identity, Timeout: probeTimeout, Items: []wire.Item{item},
 	}}
 	if _, err := conn.Write(r.AppendTo(nil)); err != nil {
 		return item, err

@@ -142,8 +142,8 @@ func (p *parts) openStream(ctx context.Context) error {
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
 	p.writer = ingest.New(ingest.Config{
-		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Transcript: p.recorder,
-		Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Stream: p.reader,
+		Transcript: p.recorder, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
 		Writers:           func() int { return p.router.Current().Writers() },
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog,

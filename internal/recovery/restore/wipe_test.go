@@ -15,14 +15,13 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 // A broker is the write path and a Recorder, behind unreliable links.
@@ -34,13 +33,6 @@ type broker struct {
 	stop    func()
 }
 
-type noTail struct{}
-
-func (noTail) EntriesAfter(lane.ID, lane.Position) []*lane.Entry { return nil }
-
-func (noTail) Staged(segment.Ref, *segment.Block) {}
-func (noTail) Committed([]*lane.Entry)            {}
-
 // startBroker does not follow the topics, so it learns only what a commit forces it to.
 func startBroker(t *testing.T, cat *catalog.Memory, store objstore.Store, seed uint64) *broker {
 	ctx, cancel := context.WithCancel(t.Context())
@@ -48,12 +40,14 @@ func startBroker(t *testing.T, cat *catalog.Memory, store objstore.Store, seed u
 	member := must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, member, quiet))
 	recorder := must(backup.Open(ctx, backup.Config{Catalog: b.catalog, Store: b.store, Cluster: member, BackupEvery: 3 * time.Second, Logger: quiet}))
+	reader := read.New(read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: quiet})
 	b.writer = ingest.New(ingest.Config{
-		Catalog: b.catalog, Store: b.store, Cluster: member, Topics: b.topics, Tail: noTail{}, Transcript: recorder,
+		Catalog: b.catalog, Store: b.store, Cluster: member, Topics: b.topics, Tail: reader, Stream: reader, Transcript: recorder,
 		Now: time.Now, Logger: quiet, CheckpointEntries: 8,
 	})
 	b.store.SetFaults(objstore.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 150 * time.Millisecond})
 	var parts sync.WaitGroup
+	parts.Go(func() { reader.Run(ctx) })
 	parts.Go(func() { b.writer.Run(ctx) })
 	parts.Go(func() { _ = recorder.Run(ctx) })
 	b.stop = sync.OnceFunc(func() {

@@ -34,7 +34,7 @@ func TestAHoleMovesTheEndsAndLeavesTheProducers(t *testing.T) {
 		{Producer: 5, Count: 2, Slot: 1},              // sent before the hole
 		{Producer: 5, Sequence: 2, Count: 1, Slot: 1}, // its next
 	}}}, nil, 0)
-	if want := []Outcome{{Offset: 0}, {Offset: 103}}; !reflect.DeepEqual(outcomes, want) {
+	if want := []Outcome{{Offset: 0, Repeats: true}, {Offset: 103}}; !reflect.DeepEqual(outcomes, want) {
 		t.Errorf("got %v, want %v", outcomes, want)
 	}
 	if err := s.Apply(sampleHole()); err == nil {

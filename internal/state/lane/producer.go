@@ -3,8 +3,10 @@ package lane
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -14,7 +16,10 @@ import (
 var (
 	ErrOutOfOrder      = errors.New("sequence number is neither the next nor one of the last five batches'")
 	ErrStaleEpoch      = errors.New("producer epoch is older than one already seen")
-	ErrUnknownProducer = errors.New("an unknown producer must start at sequence number 0")
+	ErrUnknownProducer = errors.New("an unknown producer must start at sequence number 0, or resume")
+	// ErrUsed is for a batch whose sequence numbers have all been given to stored events.
+	// It may be a retry of which the lane no longer knows the offset.
+	ErrUsed = fmt.Errorf("%w; it has been used", ErrOutOfOrder)
 )
 
 // remembered is how many batches of a producer can be retried, as in Kafka.
@@ -22,7 +27,7 @@ const remembered = 5
 
 // A pair is what a lane remembers of one producer in one partition. Accepted
 // batches have consecutive sequence numbers, so only the next is kept. The
-// zero pair is an unknown producer.
+// pair of an unknown producer has no batches.
 type pair struct {
 	offsets [remembered]record.Offset // newest first
 	counts  [remembered]int32         // zero past the oldest
@@ -34,14 +39,14 @@ type verdict uint8
 
 const (
 	refuse  verdict = iota
-	repeat          // a retry of a remembered batch
+	repeat          // it has the numbers of a remembered batch
 	extend          // the next batch
 	restart         // the first batch of a producer or an epoch
 )
 
 // judge decides on b. A repeat comes with its offset, and a refusal with its reason.
 func (p *pair) judge(b *Batch) (verdict, record.Offset, error) {
-	switch known := p.counts[0] > 0; {
+	switch known := p.known(); {
 	case known && b.Epoch < p.epoch:
 		return refuse, -1, ErrStaleEpoch
 	case known && b.Epoch == p.epoch:
@@ -49,6 +54,8 @@ func (p *pair) judge(b *Batch) (verdict, record.Offset, error) {
 		return restart, -1, nil
 	case known:
 		return refuse, -1, ErrOutOfOrder
+	case b.Resumes && b.Epoch == p.epoch && b.Sequence == p.next:
+		return extend, -1, nil // see draft.expectResumers
 	default:
 		return refuse, -1, ErrUnknownProducer
 	}
@@ -62,8 +69,13 @@ func (p *pair) judge(b *Batch) (verdict, record.Offset, error) {
 			return repeat, p.offsets[i], nil
 		}
 	}
+	if behind := (p.next - b.Sequence) & math.MaxInt32; behind >= b.Count && behind < math.MaxInt32/2 {
+		return refuse, -1, ErrUsed
+	}
 	return refuse, -1, ErrOutOfOrder
 }
+
+func (p *pair) known() bool { return p != nil && p.counts[0] > 0 }
 
 func (p *pair) accept(offset record.Offset, count int32) {
 	for i := remembered - 1; i > 0; i-- {
@@ -88,6 +100,14 @@ func (p *Producer) find(slot Slot) *pair {
 		return nil
 	}
 	return &p.pairs[p.rank(slot)]
+}
+
+// clone returns a copy that shares nothing with p. A nil p is a producer with no history.
+func (p *Producer) clone() *Producer {
+	if p == nil {
+		return &Producer{}
+	}
+	return &Producer{last: p.last, slots: p.slots, pairs: slices.Clone(p.pairs)}
 }
 
 // reset returns a zero pair for slot. Pairs are most of a broker's memory, so

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
@@ -30,6 +31,9 @@ type Batch struct {
 	Slot         Slot
 	// Withdrawn refuses the batch, although it is in the block. Only one without a producer may be.
 	Withdrawn bool
+	// Resumes says that the producer will send no earlier batch. If the slot does not know
+	// the producer, it then starts at this batch's sequence number.
+	Resumes bool
 }
 
 // ErrWithdrawn is the outcome of a batch that is Withdrawn.
@@ -46,6 +50,9 @@ const maxReturnBytes = 256 << 10
 type Outcome struct {
 	Offset record.Offset
 	Err    error
+	// Repeats says that the batch added nothing, because it has the numbers of the one at
+	// Offset. The lane does not know whether it has that one's events.
+	Repeats bool
 }
 
 // Recalled holds the answers to State.Forgotten. A nil value means that the
@@ -54,7 +61,7 @@ type Recalled map[record.ProducerID]*Producer
 
 // Sequence gives offsets to the offers' batches in order, and returns an
 // outcome for each batch and an entry for each offer that added anything. A
-// batch that was accepted before gets its original offset and adds nothing.
+// batch whose numbers were accepted before gets their offset and adds nothing.
 //
 // It leaves s unchanged: apply the entries once the catalog has taken them.
 // No outcome may be reported before the catalog has confirmed that s.Head is
@@ -70,6 +77,9 @@ func (s *State) Sequence(offers []Offer, recalled Recalled, nowMs int64) ([]*Ent
 		total += len(offers[i].Batches)
 	}
 	d.changed.reset(total)
+	for i := range offers {
+		d.expectResumers(offers[i].Batches)
+	}
 	outcomes := make([]Outcome, total)
 	var entries []*Entry
 	rest := outcomes
@@ -97,21 +107,48 @@ type draft struct {
 	changed       changes
 	returned      map[record.ProducerID]bool // their state is in an entry already
 	returnedBytes int
+	resuming      producers // stand in for what the state and the store have
 
 	returns, items []byte // of the entry in the making
 	returnCount    int
 }
 
 var drafts = sync.Pool{New: func() any {
-	return &draft{changed: changes{seed: maphash.MakeSeed()}, returned: map[record.ProducerID]bool{}}
+	return &draft{changed: changes{seed: maphash.MakeSeed()}, returned: map[record.ProducerID]bool{}, resuming: producers{}}
 }}
 
 func (d *draft) release() {
 	clear(d.returned)
+	clear(d.resuming)
 	d.returnedBytes = 0
 	clear(d.owners[:cap(d.owners)])
 	d.state, d.recalled = nil, nil
 	drafts.Put(d)
+}
+
+// expectResumers gives each producer that resumes a pair that has no batches, and
+// expects its sequence number next. An item cannot start a producer anywhere but at
+// zero. So the producer is made to return, and the entry repeats its state with that pair.
+func (d *draft) expectResumers(batches []Batch) {
+	for i := range batches {
+		b := &batches[i]
+		if !b.Resumes {
+			continue
+		}
+		producer := cmp.Or(d.resuming[b.Producer], d.state.hot[b.Producer], d.recalled[b.Producer])
+		held := producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs)
+		if held || producer.find(b.Slot).known() {
+			continue
+		}
+		expecting, taken := d.changed.at(b.Producer, b.Slot)
+		if taken {
+			continue // by an earlier batch
+		}
+		*expecting = pair{epoch: b.Epoch, next: b.Sequence}
+		producer = producer.clone()
+		*producer.reset(b.Slot) = *expecting
+		d.resuming[b.Producer] = producer
+	}
 }
 
 func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
@@ -141,7 +178,7 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 			e.addSkip(skip{b.Slot, inBlock[b.Slot], inBlock[b.Slot] + count})
 		}
 		inBlock[b.Slot] += count
-		outcomes[i] = Outcome{offset, err}
+		outcomes[i] = Outcome{Offset: offset, Err: err, Repeats: v == repeat}
 	}
 
 	e.progress = make([]byte, 0, binary.MaxVarintLen32+len(d.returns)+len(d.items))
@@ -161,6 +198,9 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	hot := producer != nil
 	if !hot {
 		producer = d.recalled[b.Producer]
+	}
+	if resuming := d.resuming[b.Producer]; resuming != nil {
+		producer, hot = resuming, false
 	}
 	if producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs) {
 		return refuse, -1, ErrHeld

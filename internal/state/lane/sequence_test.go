@@ -111,27 +111,32 @@ type modelBatch struct {
 	offset record.Offset
 }
 
+func refused(err error) Outcome { return Outcome{Offset: -1, Err: err} }
+
 func (m *model) write(b Batch) Outcome {
 	key := [2]int64{int64(b.Producer), int64(b.Slot)}
 	past := m.history[key]
 	if b.Producer != record.NoProducer {
 		switch n := len(past); {
-		case n == 0 && b.Sequence != 0:
-			return Outcome{-1, ErrUnknownProducer}
+		case n == 0 && b.Sequence != 0 && !b.Resumes:
+			return refused(ErrUnknownProducer)
 		case n == 0:
 		case b.Epoch < past[0].Epoch:
-			return Outcome{-1, ErrStaleEpoch}
+			return refused(ErrStaleEpoch)
 		case b.Epoch > past[0].Epoch && b.Sequence == 0:
 			past = nil
 		case b.Epoch > past[0].Epoch:
-			return Outcome{-1, ErrOutOfOrder}
+			return refused(ErrOutOfOrder)
 		case b.Sequence != past[n-1].Sequence+past[n-1].Count:
 			for _, old := range past[max(0, n-5):] {
 				if old.Sequence == b.Sequence && old.Count == b.Count {
-					return Outcome{Offset: old.offset}
+					return Outcome{Offset: old.offset, Repeats: true}
 				}
 			}
-			return Outcome{-1, ErrOutOfOrder}
+			if b.Sequence+b.Count <= past[n-1].Sequence+past[n-1].Count {
+				return refused(ErrUsed)
+			}
+			return refused(ErrOutOfOrder)
 		}
 	}
 	offset := m.ends[b.Slot]
@@ -156,6 +161,8 @@ func (m *model) draw(t *rapid.T, slot Slot) Batch {
 	case kind == 3:
 		b.Sequence = rapid.Int32Range(0, 5).Draw(t, "sequence")
 		b.Epoch = max(0, b.Epoch+rapid.Int16Range(-1, 1).Draw(t, "epoch"))
+	case kind == 4 && b.Producer != record.NoProducer:
+		b.Sequence, b.Resumes = rapid.Int32Range(0, 5).Draw(t, "resumed at"), true
 	}
 	return b
 }
@@ -215,7 +222,7 @@ func TestAnyBrokersGiveKafkasAnswersAcrossCheckpointsAndIdleness(t *testing.T) {
 }
 
 func expect(t failer, got Outcome, offset record.Offset, err error) {
-	if got != (Outcome{offset, err}) {
+	if got.Offset != offset || got.Err != err {
 		t.Fatalf("got %v, want offset %d and error %v", got, offset, err)
 	}
 }
@@ -280,6 +287,8 @@ func TestIdleProducersLeaveMemoryAndAreRememberedForADay(t *testing.T) {
 		t.Errorf("%d runs outlived their producers", len(c.Cold))
 	}
 	expect(t, r.send(s, Batch{Producer: 77, Sequence: 1, Count: 1}), -1, ErrUnknownProducer)
+	expect(t, r.send(s, Batch{Producer: 77, Sequence: 1, Count: 1, Resumes: true}), 5*perRound, nil)
+	expect(t, r.send(r.load(), Batch{Producer: 77, Sequence: 2, Count: 1}), 5*perRound+1, nil)
 }
 
 func TestAnEntryTakesAFewBytesForEachBatchEvenAfterAnOutage(t *testing.T) {

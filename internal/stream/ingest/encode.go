@@ -130,6 +130,7 @@ func (o *offer) build(dst []byte) *segment.Block {
 			o.Batches[i] = lane.Batch{
 				Producer: b.Producer, Epoch: b.Epoch, Sequence: b.Sequence,
 				Count: b.Count, MaxTimestamp: b.MaxTimestamp, Slot: b.slot,
+				Resumes: b.Resumes,
 			}
 		}
 		block.Data = builder.Finish()

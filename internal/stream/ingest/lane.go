@@ -177,6 +177,7 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 	topics := l.w.cfg.Topics.Current()
 	vacated := topics.Unclaimed(l.id)
 	delayed := l.w.delayAcks(topics, l.id)
+	var retries []*Batch
 	for _, o := range offers {
 		for i, b := range o.batches {
 			switch {
@@ -186,15 +187,19 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 				b.finish(-1, ErrOvertaken)
 			case outcomes[i].Err == lane.ErrCrowded:
 				b.finish(-1, errCrowded)
-			case outcomes[i].Err == nil && delayed.covers(b):
-				delayed.add(b, outcomes[i].Offset)
+			case outcomes[i].Repeats || outcomes[i].Err == lane.ErrUsed:
+				b.Offset, b.Err = outcomes[i].Offset, outcomes[i].Err
+				retries = append(retries, b)
 			default:
-				b.finish(outcomes[i].Offset, outcomes[i].Err)
+				delayed.finishOrAdd(b, outcomes[i].Offset, outcomes[i].Err)
 			}
 		}
 		outcomes = outcomes[len(o.batches):]
 	}
 	l.w.ackLater(running, delayed, l.id, head)
+	if len(retries) > 0 {
+		l.w.tasks.Go(func() { l.w.answerRetries(running, retries, l.id, head) })
+	}
 }
 
 // preload loads the state while the first upload is under way. If it fails,

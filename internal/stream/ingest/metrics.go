@@ -15,7 +15,7 @@ type metrics struct {
 	batches, records, segments, segmentBytes prometheus.Counter
 	conflicts, unknowns, loads, recalls      prometheus.Counter
 	checkpoints, checkpointErrors            prometheus.Counter
-	mismatches                               prometheus.Counter
+	mismatches, falseRetries                 prometheus.Counter
 	refused                                  *prometheus.CounterVec
 
 	uploadSeconds, commitSeconds, ackSeconds, transcriptSeconds prometheus.Histogram
@@ -43,6 +43,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		checkpoints:      counter("checkpoints", "Lane checkpoints written."),
 		checkpointErrors: counter("checkpoint_failures", "Lane checkpoints that failed."),
 		mismatches:       counter("mismatches", "Segments that were refused because they did not read back as what producers sent."),
+		falseRetries:     counter("false_retries", "Batches that were refused because they had a stored batch's sequence numbers, and other events."),
 		refused: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_ingest_failed_batches_total", Help: "Batches that were not acknowledged, by reason.",
 		}, []string{"reason"}),

@@ -58,6 +58,9 @@ func (r *rig) start(seed uint64, edit func(*ingest.Config, *read.Config)) *broke
 	}
 	b.reader = read.New(reading)
 	writing.Tail = b.reader
+	if writing.Stream == nil {
+		writing.Stream = b.reader
+	}
 	b.writer = ingest.New(writing)
 
 	// The topics are not followed, so a broker learns only what it must.

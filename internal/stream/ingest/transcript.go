@@ -61,18 +61,20 @@ func (w *Writer) delayAcks(topics *topic.Set, id lane.ID) (d delayedAcks) {
 	return d
 }
 
-func (d *delayedAcks) covers(b *Batch) bool { return (d.entrySlots | d.topicSlots).Has(b.slot) }
-
-func (d *delayedAcks) add(b *Batch, offset record.Offset) {
+// finishOrAdd answers b now, unless it is to be acknowledged and that must wait.
+func (d *delayedAcks) finishOrAdd(b *Batch, offset record.Offset, err error) {
 	b.Offset = offset
-	if d.entrySlots.Has(b.slot) {
+	switch {
+	case err == nil && d.entrySlots.Has(b.slot):
 		if d.forEntry == nil {
 			d.forEntry = map[catalog.Revision][]*Batch{}
 		}
 		changed := d.changed[b.slot]
 		d.forEntry[changed] = append(d.forEntry[changed], b)
-	} else {
+	case err == nil && d.topicSlots.Has(b.slot):
 		d.forTopic = append(d.forTopic, b)
+	default:
+		b.finish(offset, err)
 	}
 }
 

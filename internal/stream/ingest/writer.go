@@ -51,6 +51,7 @@ type Config struct {
 	Cluster    *cluster.Cluster
 	Topics     *topic.Registry
 	Tail       Tail
+	Stream     Stream           // to compare retries with
 	Transcript Transcript       // without it, no acknowledgement waits
 	Now        func() time.Time // for entries; while it is zero, commits wait
 	Logger     *slog.Logger
@@ -101,6 +102,11 @@ type Batch struct {
 	record.Batch
 	// Follows, if set, keeps the order of a batch that has no sequence number. See order.go.
 	Follows Routing
+	// Resumes lets a producer that the partition does not know start here. See lane.Batch.
+	Resumes bool
+	// MayReuse says that the producer is of a kind that gives used sequence numbers
+	// to new events. See retry.go.
+	MayReuse bool
 
 	// Offset is that of the first record, or -1 if Err is set. A batch that is
 	// submitted with Err set is left out.
@@ -129,6 +135,7 @@ type Writer struct {
 	metrics   *metrics
 	committer *committer
 	loads     chan struct{} // bounds the lanes that load or checkpoint at once
+	searches  chan struct{} // bounds the old retries that are looked for at once
 	tasks     sync.WaitGroup
 	warned    atomic.Int64  // when the last warning was logged
 	kick      chan struct{} // the gathered bytes went above zero, or above a segment
@@ -162,15 +169,16 @@ func New(cfg Config) *Writer {
 	cfg.CheckpointEntries = cmp.Or(cfg.CheckpointEntries, 256)
 	cfg.MaxBacklog = cmp.Or(cfg.MaxBacklog, 240)
 	w := &Writer{
-		cfg:     cfg,
-		log:     lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
-		metrics: newMetrics(cfg.Registerer),
-		loads:   make(chan struct{}, maxParallelLoads),
-		kick:    make(chan struct{}, 1),
-		holding: make(chan struct{}, 1),
-		pace:    newPace(&cfg),
-		window:  objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
-		lanes:   map[lane.ID]*laneWriter{},
+		cfg:      cfg,
+		log:      lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
+		metrics:  newMetrics(cfg.Registerer),
+		loads:    make(chan struct{}, maxParallelLoads),
+		searches: make(chan struct{}, maxSearches),
+		kick:     make(chan struct{}, 1),
+		holding:  make(chan struct{}, 1),
+		pace:     newPace(&cfg),
+		window:   objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
+		lanes:    map[lane.ID]*laneWriter{},
 	}
 	w.committer = newCommitter(w)
 	w.reportQueues()

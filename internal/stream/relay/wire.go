@@ -26,6 +26,10 @@ const (
 	maxReplyBytes  = 64 << 20
 )
 
+// ResumesTag is an empty tagged field on the partition of a batch that Resumes. Kafka
+// numbers its own from zero. A broker that does not know it skips it, and refuses the batch.
+const ResumesTag = 10_000
+
 var errStrayReply = errors.New("it sent a reply that fits no request")
 
 // verdicts are the answers that this broker would give too.
@@ -54,12 +58,22 @@ func (f *flight) appendRequest(dst []byte, batches int) []byte {
 			dst = kbin.AppendCompactArrayLen(dst, 1)
 			dst = kbin.AppendInt32(dst, b.Partition)
 			dst = kbin.AppendCompactArrayLen(dst, record.HeaderBytes+len(b.Records))
-			dst = append(b.AppendTo(dst), noTags, noTags)
+			dst = appendPartitionTags(b.AppendTo(dst), b.Resumes)
+			dst = append(dst, noTags)
 		}
 	}
 	dst = append(dst, noTags)
 	binary.BigEndian.PutUint32(dst, uint32(len(dst)-4))
 	return dst
+}
+
+func appendPartitionTags(dst []byte, resumes bool) []byte {
+	if !resumes {
+		return append(dst, noTags)
+	}
+	const count, size = 1, 0
+	dst = kbin.AppendUvarint(append(dst, count), ResumesTag)
+	return append(dst, size)
 }
 
 func readReply(in io.Reader, buf []byte) ([]byte, error) {

@@ -124,10 +124,14 @@ func (t *Table) LanesOf(broker int32) (lanes []lane.ID) {
 }
 
 // Coordinator returns the broker for a consumer group.
-func (t *Table) Coordinator(group string) Broker {
+func (t *Table) Coordinator(group string) Broker { return Pick(t.Brokers, group) }
+
+// Pick chooses one of some brokers. A key keeps its broker while that is among them,
+// unless a new one ranks higher.
+func Pick(brokers []Broker, key string) Broker {
 	h := fnv.New64a()
-	h.Write([]byte(group))
-	return highest(t.Brokers, h.Sum64())
+	h.Write([]byte(key))
+	return highest(brokers, h.Sum64())
 }
 
 // highest ranks brokers by a hash, so that few keys move when one comes or goes.

@@ -5,19 +5,15 @@ const { Kafka, Partitioners, logLevel } = require('kafkajs')
 const [action, brokers, topic] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
 
-// A send that spans brokers can resolve without having sent everything: see
-// docs/clients.md. So each is for one partition, or else its result is checked.
+// A send is for one partition, with many sends at once, or else for all of them.
 const acrossBrokers = Boolean(process.env.ACROSS_BROKERS)
 
 async function send(producer, messages) {
-  while (messages.length > 0) {
-    const offsets = new Map((await producer.send({ topic, messages })).map(r => [r.partition, Number(r.baseOffset)]))
-    for (const { partition, value } of messages.filter(m => offsets.has(m.partition))) {
-      console.log(`${partition} ${offsets.get(partition)} ${value}`)
-      offsets.set(partition, offsets.get(partition) + 1)
-    }
-    messages = messages.filter(m => !offsets.has(m.partition))
-    if (messages.length > 0 && !acrossBrokers) throw new Error('a send for one partition resolved without it')
+  const offsets = new Map((await producer.send({ topic, messages })).map(r => [r.partition, Number(r.baseOffset)]))
+  for (const { partition, value } of messages) {
+    if (!offsets.has(partition)) throw new Error(`a send resolved without partition ${partition}`)
+    console.log(`${partition} ${offsets.get(partition)} ${value}`)
+    offsets.set(partition, offsets.get(partition) + 1)
   }
 }
 
