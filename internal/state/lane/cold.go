@@ -23,6 +23,9 @@ const ForgetAfter = 25 * time.Hour
 const (
 	coldPageBytes     = 64 << 10
 	maxParallelRecall = 16
+	// maxMergedRun bounds the producers of a run that is made from others, since
+	// making or searching one can take all of them into memory.
+	maxMergedRun = 100_000
 )
 
 var (
@@ -228,7 +231,7 @@ func (l Log) addCold(ctx context.Context, runs []ColdRun, idle []byte, object st
 	if err := decodeProducers(idle, all); err != nil {
 		return nil, err
 	}
-	for len(runs) > 0 && runs[len(runs)-1].Count <= len(all) {
+	for len(runs) > 0 && runs[len(runs)-1].Count <= min(len(all), maxMergedRun-len(all)) {
 		older := producers{}
 		if err := l.readCold(ctx, runs[len(runs)-1], older); err != nil {
 			return nil, err

@@ -40,8 +40,8 @@ type Batch struct {
 var ErrWithdrawn = errors.New("the batch was withdrawn")
 
 // ErrCrowded refuses an idle producer's batch because too many others return in the same
-// commit. It wrote nothing, and a later commit has room.
-var ErrCrowded = errors.New("too many idle producers returned at once")
+// commit, or a new producer's in a slot that is rationed. It wrote nothing, and a later commit has room.
+var ErrCrowded = errors.New("too many producers are starting or returning at once")
 
 // maxReturnBytes bounds the states that one call of Sequence repeats, so that its entries fit a transaction.
 const maxReturnBytes = 256 << 10
@@ -107,6 +107,7 @@ type draft struct {
 	changed       changes
 	returned      map[record.ProducerID]bool // their state is in an entry already
 	returnedBytes int
+	rationsTaken  int
 	resuming      producers // stand in for what the state and the store have
 
 	returns, items []byte // of the entry in the making
@@ -121,6 +122,7 @@ func (d *draft) release() {
 	clear(d.returned)
 	clear(d.resuming)
 	d.returnedBytes = 0
+	d.rationsTaken = 0
 	clear(d.owners[:cap(d.owners)])
 	d.state, d.recalled = nil, nil
 	drafts.Put(d)
@@ -196,6 +198,7 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 		return extend, offset, nil
 	}
 	hot := producer != nil
+	rationed := !hot && d.state.rationed.Has(b.Slot) && !d.returned[b.Producer]
 	if !hot {
 		producer = d.recalled[b.Producer]
 	}
@@ -216,10 +219,16 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	if returning && producer != nil && v != repeat && d.returnedBytes > maxReturnBytes {
 		return refuse, -1, ErrCrowded
 	}
-	switch v {
-	case refuse, repeat:
+	if v == refuse || v == repeat {
 		return v, original, err
-	case restart:
+	}
+	if rationed {
+		if d.rationsTaken == ration {
+			return refuse, -1, ErrCrowded
+		}
+		d.rationsTaken++
+	}
+	if v == restart {
 		*p = pair{epoch: b.Epoch}
 	}
 	p.accept(offset, b.Count)

@@ -46,6 +46,8 @@ type State struct {
 	cold []ColdRun
 	hold Hold
 
+	rationed SlotSet // see Ration
+
 	// partial makes Apply pass over the batches of producers that are not in hot.
 	partial bool
 }

@@ -41,6 +41,7 @@ type laneWriter struct {
 
 	state       *lane.State   // nil if it must be loaded
 	recalled    lane.Recalled // for the offers in hand; no checkpoint is adopted meanwhile
+	producers   int           // its part of Writer.producers
 	uncontested uncontested
 	checkpointer
 
@@ -136,6 +137,7 @@ func (l *laneWriter) retire() bool {
 	}
 	l.running = false
 	l.state = nil
+	l.countProducers(0)
 	l.behind = 0
 	if len(l.gathered) == 0 && l.w.cfg.Topics.Current().Dead(l.id) {
 		delete(l.w.lanes, l.id)

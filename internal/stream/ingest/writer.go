@@ -72,6 +72,8 @@ type Config struct {
 	// MaxBacklog is how many checkpoints a table may be behind before its
 	// topic's producers are refused.
 	MaxBacklog int
+	// ProducerBytes is the memory for the lanes' producers, beyond which new ones are slowed.
+	ProducerBytes int
 }
 
 // A Tail is told what the Writer writes, so that consumers need not fetch it
@@ -137,6 +139,7 @@ type Writer struct {
 	loads     chan struct{} // bounds the lanes that load or checkpoint at once
 	searches  chan struct{} // bounds the old retries that are looked for at once
 	tasks     sync.WaitGroup
+	producers atomic.Int64  // in the memory of all lanes
 	warned    atomic.Int64  // when the last warning was logged
 	kick      chan struct{} // the gathered bytes went above zero, or above a segment
 	holding   chan struct{} // a request is held
@@ -168,6 +171,7 @@ func New(cfg Config) *Writer {
 	cfg.Timeout = cmp.Or(cfg.Timeout, 8*time.Second)
 	cfg.CheckpointEntries = cmp.Or(cfg.CheckpointEntries, 256)
 	cfg.MaxBacklog = cmp.Or(cfg.MaxBacklog, 240)
+	cfg.ProducerBytes = cmp.Or(cfg.ProducerBytes, 320<<20)
 	w := &Writer{
 		cfg:      cfg,
 		log:      lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},

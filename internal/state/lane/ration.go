@@ -1,0 +1,31 @@
+package lane
+
+import "math/bits"
+
+// ration is how many producers one call of Sequence brings into memory through the slots that
+// are rationed. It is not zero, because only a lane that commits lets its idle producers go.
+const ration = 16
+
+// Producers returns how many are in memory.
+func (s *State) Producers() int { return len(s.hot) }
+
+// Ration slows the growth of a lane that has more than most producers in memory. Clients
+// can make up ids, or ask for new ones, without end. It holds until the next call, for the slots
+// that have more than their share, so the lane's other topics take new producers as before.
+func (s *State) Ration(most int) {
+	s.rationed = 0
+	if len(s.hot) <= most {
+		return
+	}
+	var counts [Slots]int
+	for _, p := range s.hot {
+		for rest := uint32(p.slots); rest != 0; rest &= rest - 1 {
+			counts[bits.TrailingZeros32(rest)]++
+		}
+	}
+	for slot, count := range counts {
+		if count > most/Slots {
+			s.rationed |= 1 << slot
+		}
+	}
+}

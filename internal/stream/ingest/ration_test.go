@@ -1,0 +1,54 @@
+package ingest_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
+)
+
+func TestMadeUpProducersAreSlowedAndTheirLanesOtherTopicIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = 1 << 20 })
+		flooded, bystander := b.create("flooded", 1), b.create("bystander", 1)
+		var next record.ProducerID
+		// start has each of count new producers send a batch, and returns how many were let in.
+		start := func(count int, batch func() ingest.Batch) (accepted int) {
+			batches := make([]ingest.Batch, count)
+			for i := range batches {
+				next++
+				batches[i] = batch()
+			}
+			for _, got := range b.submit(batches...)() {
+				if got.Err == nil {
+					accepted++
+				} else if !errors.Is(got.Err, ingest.ErrRefused) {
+					t.Fatal(got.Err)
+				}
+			}
+			return accepted
+		}
+		madeUp := func() ingest.Batch { return event(flooded, 0, next, 0) }
+		resuming := func() ingest.Batch {
+			batch := event(flooded, 0, next, 7)
+			batch.Resumes = true
+			return batch
+		}
+
+		start(5000, madeUp)
+		for _, batch := range []func() ingest.Batch{madeUp, resuming} {
+			if accepted := start(5000, batch); accepted == 0 || accepted > 100 {
+				t.Errorf("%d more producers were let in", accepted)
+			}
+		}
+		if accepted := start(100, func() ingest.Batch { return event(bystander, 0, next, 0) }); accepted != 100 {
+			t.Errorf("the other topic took %d of 100 new producers", accepted)
+		}
+		if got := b.produce(event(flooded, 0, 1, 1)); got.Err != nil {
+			t.Errorf("a producer that was under way got %v", got.Err)
+		}
+	})
+}
