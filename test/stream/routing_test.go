@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/lab/s3"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
@@ -68,6 +69,18 @@ func TestClientsLeaveABrokerThatAloneCannotWrite(t *testing.T) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 		return true
+	})
+}
+
+func TestClientsLeaveABrokerThatAloneCannotWriteItsSegments(t *testing.T) {
+	tier.Slow(t)
+	leaveBroker0While(t, func(w http.ResponseWriter, r *http.Request) bool {
+		denied := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/"+segment.Folder)
+		if denied {
+			_, _ = io.Copy(io.Discard, r.Body)
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		}
+		return denied
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/api/nodes"
 	"github.com/tarnhq/tarn/internal/api/registry"
 	"github.com/tarnhq/tarn/internal/api/rest"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/checkup"
@@ -105,6 +106,7 @@ func (p *parts) openState(ctx context.Context) (err error) {
 	}
 	p.gauges = p.activity.Gauges(cfg.Store, cfg.RawCatalog)
 	p.store = objstore.Watch(p.activity.Store(cfg.Store))
+	p.store.WatchFolder(segment.Folder, func() (string, []byte) { return ingest.EmptySegment(p.member) })
 	p.catalog = p.member.Catalog()
 	cfg.Store = p.store
 	if p.member.ReadOnly() {
@@ -146,7 +148,7 @@ func (p *parts) openStream(ctx context.Context) error {
 		Transcript: p.recorder, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
 		Writers:           func() int { return p.router.Current().Writers() },
-		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog,
+		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
 	})
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,

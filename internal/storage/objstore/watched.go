@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,9 @@ const (
 type Watched struct {
 	Store
 	reads, writes way
-	largeWrites   way // apart, or small ones that get through would answer for them
+	largeWrites   way    // apart, or small ones that get through would answer for them
+	folder        string // see WatchFolder
+	folderWrites  *way
 	called        chan struct{}
 }
 
@@ -53,6 +56,25 @@ func Watch(s Store) *Watched {
 	return w
 }
 
+// WatchFolder also watches the writes to one folder apart, since a policy or a store can
+// fail those alone. probe makes an object there, which somebody else must remove.
+// It is called before w is used.
+func (w *Watched) WatchFolder(folder string, probe func() (name string, data []byte)) {
+	w.folder = folder
+	w.folderWrites = &way{probe: func(ctx context.Context) error {
+		name, data := probe()
+		return w.Store.Put(Foreground(ctx), name, data)
+	}}
+}
+
+// withFolder returns ways, and the folder's if one is watched.
+func (w *Watched) withFolder(ways ...*way) []*way {
+	if w.folderWrites != nil {
+		return append(ways, w.folderWrites)
+	}
+	return ways
+}
+
 // Get implements Store.
 func (w *Watched) Get(ctx context.Context, name string, r Range) (data []byte, err error) {
 	w.begin(&w.reads)
@@ -68,6 +90,10 @@ func (w *Watched) Put(ctx context.Context, name string, data []byte) (err error)
 	}
 	w.begin(y)
 	defer func() { y.end(err) }()
+	if w.folderWrites != nil && strings.HasPrefix(name, w.folder) {
+		w.begin(w.folderWrites)
+		defer func() { w.folderWrites.end(err) }()
+	}
 	return w.Store.Put(ctx, name, data)
 }
 
@@ -133,7 +159,7 @@ func all(ctx context.Context, patience time.Duration, ways ...*way) bool {
 
 // Answers reports whether the store answers both a read and a write in time.
 func (w *Watched) Answers(ctx context.Context, patience time.Duration) bool {
-	return all(ctx, patience, &w.reads, &w.largeWrites)
+	return all(ctx, patience, w.withFolder(&w.reads, &w.largeWrites)...)
 }
 
 // AwaitSilence returns once reads or writes have gone unanswered for a second,
@@ -142,7 +168,7 @@ func (w *Watched) Answers(ctx context.Context, patience time.Duration) bool {
 func (w *Watched) AwaitSilence(ctx context.Context, patience time.Duration) error {
 	for ctx.Err() == nil {
 		owing := map[*way]uint64{}
-		for _, y := range []*way{&w.reads, &w.writes, &w.largeWrites} {
+		for _, y := range w.withFolder(&w.reads, &w.writes, &w.largeWrites) {
 			if y.owesAnswer() {
 				owing[y] = y.answers.Load()
 			}

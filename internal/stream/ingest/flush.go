@@ -147,6 +147,12 @@ func (w *Writer) upload(ctx context.Context, u *upload) {
 	w.metrics.uploadSeconds.Observe(time.Since(u.flushed).Seconds())
 }
 
+// EmptySegment makes one without events, with which a broker can learn whether it may
+// write segments. Nothing names it, so it is swept like that of a commit which failed.
+func EmptySegment(c *cluster.Cluster) (name string, data []byte) {
+	return segment.Folder + c.NewName(), segment.Append(nil, &segment.Block{Ends: make([]int, lane.Slots)}, segment.Plain)
+}
+
 // put sends a segment to the store, and gives its place in the window to held requests.
 func (w *Writer) put(ctx context.Context, name string, data []byte, twinned bool) error {
 	ctx = objstore.Foreground(ctx)
