@@ -8,6 +8,7 @@ package kafka
 //   - A client id can ask for a zone, or for more connections (caller.go).
 //     A librdkafka producer that needs more is given them unasked (alias.go).
 //   - KafkaJS is shown one leader for all partitions (kafkajs.go).
+//   - A broker that is stopping leads nothing, but stays listed for some clients (software.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that
@@ -61,6 +62,9 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		out.int32(r.throttleMillis)
 	}
 	brokers := aliases.brokers(routes, s.cfg.Topics.Current())
+	if c.hangsUpOnUnlisted() && len(req.Topics) > 0 {
+		brokers = s.cfg.Router.WithLeaving(brokers)
+	}
 	out.length(len(brokers))
 	for _, b := range brokers {
 		out.int32(b.ID)

@@ -162,3 +162,26 @@ func TestTrafficSurgesOnlyUntilItIsUsual(t *testing.T) {
 	expect(t, "the same, a minute later", run(60, 100e6), false)
 	expect(t, "a network that slows down", run(5, 30e6), false)
 }
+
+func TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
+	f := newFixture(t)
+	f.announce(f.cfg.Router.Self())
+	var running sync.WaitGroup
+	ctx, stop := context.WithCancel(f.Context())
+	defer running.Wait()
+	defer stop()
+	stopping := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: route.Broker{ID: 8}, Logger: slog.New(slog.DiscardHandler)})
+	running.Go(func() { stopping.Run(ctx) })
+	f.await("it has joined", stopping.Announced)
+
+	stopping.Leave()
+	f.await("it has left the routing, and is announced as leaving", func() bool {
+		router := f.cfg.Router
+		return router.From("").Sync(ctx) == nil && len(router.Current().Brokers) == 1 && len(router.WithLeaving(nil)) == 1
+	})
+	for software, want := range map[string]int{"kgo": 2, "librdkafka": 2, "apache-kafka-java": 1} {
+		reply := ask[*kmsg.MetadataResponse](f.dialWith(software, "4.4.0"), metadataFor(12, "t"))
+		expect(t, "the brokers that "+software+" is shown", len(reply.Brokers), want)
+		expect(t, "the leader", reply.Topics[0].Partitions[0].Leader, f.cfg.Router.Self().ID)
+	}
+}

@@ -88,7 +88,7 @@ func TestWritersErrorsCarryNoOffset(t *testing.T) {
 		lane.ErrOutOfOrder:      kerr.OutOfOrderSequenceNumber,
 		lane.ErrStaleEpoch:      kerr.InvalidProducerEpoch,
 		lane.ErrUnknownProducer: kerr.NotLeaderForPartition,
-		ingest.ErrGone:       kerr.OutOfOrderSequenceNumber,
+		ingest.ErrGone:          kerr.OutOfOrderSequenceNumber,
 		topic.ErrNotFound:       kerr.UnknownTopicOrPartition,
 		ingest.ErrRefused:       kerr.NotLeaderForPartition,
 		ingest.ErrUnknown:       kerr.RequestTimedOut,

@@ -84,6 +84,7 @@ type Router interface {
 	Avoided() bool
 	Confirm(context.Context, []route.Broker)
 	From(zone string) route.Viewpoint
+	WithLeaving([]route.Broker) []route.Broker
 }
 
 // Reader is the part of read.Reader that a Server uses.

@@ -47,4 +47,11 @@ func softwareOf(name, version string) software {
 	return librdkafka
 }
 
+// hangsUpOnUnlisted reports whether the client closes its connection to a broker that Metadata
+// leaves out. It then sends again, or reports as failed, what that broker is about to acknowledge.
+func (c *conn) hangsUpOnUnlisted() bool {
+	client := c.clientSoftware()
+	return client == franzGo || client == librdkafka
+}
+
 func (c *conn) clientSoftware() software { return software(c.software.Load()) }

@@ -62,6 +62,8 @@ const (
 	Checkups Level = 2
 	// Fanout gives starved producers more connections, which an older broker's Metadata would take away again.
 	Fanout Level = 2
+	// Leaving keeps a broker that is stopping in Metadata, under a key that an older one would take for a member's.
+	Leaving Level = 2
 	// LiveLanes leaves the lanes of deleted topics out of the routing's plan.
 	LiveLanes Level = 2
 	// Trimming takes the rows below a DeleteRecords start out of their table.

@@ -18,6 +18,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,6 +126,7 @@ func (v *view) add(a announcement) {
 // News is what the catalog said last, beside the view. None of it changes a Table.
 type news struct {
 	announced map[Broker]catalog.Revision
+	leaving   []Broker
 	doubt     catalog.Revision // zero if there is none
 	old       chan struct{}    // closed when there is newer
 }
@@ -173,6 +175,7 @@ func (r *Router) Run(ctx context.Context) {
 	}
 	select {
 	case <-r.leaving:
+		r.announceLeaving(ctx, &wg)
 	case <-ctx.Done():
 	}
 }
@@ -211,6 +214,10 @@ func (r *Router) observe(items []catalog.Item) {
 		var err error
 		if item.Key == doubtKey {
 			latest.doubt = item.Revision
+		} else if strings.HasPrefix(item.Key, leavingPrefix) {
+			if err = brokerFormat.Unmarshal(item.Value, &a); err == nil {
+				latest.leaving = append(latest.leaving, a.Broker)
+			}
 		} else if item.Key == planKey {
 			next.planRevision, err = item.Revision, planFormat.Unmarshal(item.Value, &next.plan)
 		} else if err = brokerFormat.Unmarshal(item.Value, &a); err == nil {
