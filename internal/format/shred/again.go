@@ -1,7 +1,6 @@
 package shred
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -11,58 +10,78 @@ import (
 // That takes _kafka_extra: without it, nothing tells which rows could gain.
 func (l Layout) Backfills() bool { return l.Extra && !l.Whole }
 
-// ForOldRows returns the layouts under which to shred an old row again, best first.
-// They have l's columns, and differ from l only in their plans.
+// ForOldRows returns the layout under which to shred an old row again. It has l's
+// columns, and differs from l only in its plans.
 //
-// A new row follows one schema. An old row may have a field that only a later
-// schema describes, beside one that only an earlier one did, and it was never meant
-// to fit the later one. So each plan here has the fields of all the others too, and
-// requires none. Where a field has changed its type, the first layout gives plain
-// JSON the newest column. The second, if there is one, gives it the oldest.
-func (l Layout) ForOldRows() []Layout {
-	newestFirst := slices.Clone(l.Plans)
-	slices.Reverse(newestFirst)
-
-	first := l
-	first.Plans = nil
-	for _, p := range l.Plans {
-		p.Root = widen(p.Type, p.Root, rootsLike(p, newestFirst))
-		first.Plans = append(first.Plans, p)
+// An old row may have a field that only a later schema describes, beside one that
+// only an earlier one did, and it was never meant to fit the later one. So each
+// plan here has the fields of its other versions too, and requires none.
+func (l Layout) ForOldRows() Layout {
+	members := newJSONMembers(l)
+	plans := slices.Clone(l.Plans)
+	for i, p := range l.Plans {
+		switch p.Type {
+		case JSON:
+			plans[i].Root = lenient(members.widen(p.Root))
+		case Protobuf:
+			plans[i].Root = widenMessage(p.Root, versionsOf(p, l.Plans))
+		default: // an Avro value has no more than its schema says
+		}
 	}
-
-	i := slices.IndexFunc(l.Plans, func(p Plan) bool { return p.SchemaID == l.PlainJSON })
-	if i < 0 {
-		return []Layout{first}
-	}
-	roots := rootsLike(l.Plans[i], l.Plans)
-	second := first
-	second.Plans = slices.Clone(first.Plans)
-	second.Plans[i].Root = widen(JSON, roots[0], roots)
-	if sameColumns(first.Plans[i].Root, second.Plans[i].Root) {
-		return []Layout{first}
-	}
-	return []Layout{first, second}
+	l.Plans = plans
+	return l
 }
 
-// rootsLike returns the roots of the plans that could describe p's values too.
-func rootsLike(p Plan, plans []Plan) (roots []*Field) {
-	for _, other := range plans {
-		if other.Type == p.Type && slices.Equal(other.Message, p.Message) {
+// lenient returns a copy of f in which any member may be missing or null.
+func lenient(f *Field) *Field {
+	c := *f
+	c.Required = false
+	c.Nullable = true
+	c.Fields = nil
+	for _, child := range f.Fields {
+		c.Fields = append(c.Fields, lenient(child))
+	}
+	return &c
+}
+
+// versionsOf returns the roots of all versions of p's message, the newest first. A
+// field's number means nothing in any other message, even one that has had p's index.
+func versionsOf(p Plan, plans []Plan) (roots []*Field) {
+	for _, other := range slices.Backward(plans) {
+		if other.Type != Protobuf {
+			continue
+		}
+		same := p.Name == other.Name
+		if p.Name == "" || other.Name == "" { // it was planned at format level 1
+			same = slices.Equal(p.Message, other.Message) && numberedAlike(p.Root, other.Root)
+		}
+		if same {
 			roots = append(roots, other.Root)
 		}
 	}
 	return roots
 }
 
-// widen returns a copy of f with the fields of others that it lacks, at any depth.
-// Of two fields that a value could not tell apart, the earlier wins.
-func widen(language Type, f *Field, others []*Field) *Field {
-	if language != JSON && language != Protobuf {
-		return f // an Avro value has no more than its schema says
+// numberedAlike reports whether two messages share a field, and give no number to different ones.
+func numberedAlike(a, b *Field) (alike bool) {
+	names := map[int32]string{}
+	for _, f := range a.Fields {
+		names[f.Number] = f.Name
 	}
+	for _, f := range b.Fields {
+		name, shared := names[f.Number]
+		if shared && name != f.Name {
+			return false
+		}
+		alike = alike || shared
+	}
+	return alike
+}
+
+// widenMessage returns a copy of f with the fields of others that it lacks, at any depth.
+// Of two fields that a value could not tell apart, the earlier wins.
+func widenMessage(f *Field, others []*Field) *Field {
 	wide := *f
-	wide.Required = false
-	wide.Nullable = language == JSON
 	others = slices.DeleteFunc(slices.Clone(others), func(other *Field) bool {
 		return other.Column != f.Column || other.Kind != f.Kind || other.Wire != f.Wire
 	})
@@ -76,10 +95,9 @@ func widen(language Type, f *Field, others []*Field) *Field {
 	theirs = slices.DeleteFunc(theirs, func(field *Field) bool { return field.Wire == wireSpare })
 	for _, field := range theirs {
 		clashes := func(have *Field) bool {
-			sameNumber := language == Protobuf && have.Number == field.Number
-			return have.Column == field.Column || have.Name == field.Name || sameNumber
+			return have.Column == field.Column || have.Name == field.Name || have.Number == field.Number
 		}
-		if f.Kind == column.Struct && f.Wire != wireBare && !slices.ContainsFunc(fields, clashes) {
+		if f.Kind == column.Struct && !slices.ContainsFunc(fields, clashes) {
 			// The value's own schema lacks this field, so its absence is not a zero.
 			borrowed := *withoutSpares(field)
 			borrowed.Implicit, borrowed.Oneof = false, 0
@@ -88,7 +106,7 @@ func widen(language Type, f *Field, others []*Field) *Field {
 	}
 	wide.Fields = nil
 	for _, field := range fields {
-		wide.Fields = append(wide.Fields, widen(language, field, theirs))
+		wide.Fields = append(wide.Fields, widenMessage(field, theirs))
 	}
 	return &wide
 }
@@ -102,17 +120,4 @@ func withoutSpares(f *Field) *Field {
 		}
 	}
 	return &c
-}
-
-// sameColumns reports whether two plans fill the same columns.
-func sameColumns(a, b *Field) bool {
-	var collect func(f *Field, ids map[int]bool) map[int]bool
-	collect = func(f *Field, ids map[int]bool) map[int]bool {
-		ids[f.Column] = true
-		for _, child := range f.Fields {
-			collect(child, ids)
-		}
-		return ids
-	}
-	return maps.Equal(collect(a, map[int]bool{}), collect(b, map[int]bool{}))
 }

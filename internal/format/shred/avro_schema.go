@@ -77,6 +77,9 @@ var avroPrimitives = map[string]Field{
 	"long local-timestamp-micros": {Kind: column.Timestamp, Wire: wireZigzag},
 }
 
+// avroTimeUnits are the logical types whose columns are plain numbers.
+var avroTimeUnits = []string{"time-millis", "time-micros", "timestamp-nanos", "local-timestamp-nanos"}
+
 // typeOf names the result after its type, which is what a union's branch needs.
 func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) {
 	if _, ok := avroPrimitives[n.Type]; !ok {
@@ -91,11 +94,15 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		t = avroPrimitives[n.Type]
 	}
 	t.Name = n.Type
+	if slices.Contains(avroTimeUnits, n.LogicalType) {
+		t.unit = n.LogicalType
+	}
 	if n.Name != "" {
 		name := fullName(n.Namespace, n.Name)
 		dot := strings.LastIndexByte(name, '.')
 		namespace = name[:max(dot, 0)]
 		t.Name = name[dot+1:]
+		t.fullName = name
 		w.named[name] = &t
 	}
 
@@ -151,6 +158,7 @@ func (w *avroWalk) expand(t *Field) *Field {
 	f.Fields = nil
 	f.Record = 0
 	f.Symbols = nil
+	f.fullName = "" // only a branch goes by its type
 	var name string
 	if t.Record != 0 {
 		name = fmt.Sprint("record ", t.Record)
@@ -185,9 +193,14 @@ func (w *avroWalk) expand(t *Field) *Field {
 
 func (w *avroWalk) expandBranches(union, t *Field) {
 	values := 0
-	taken := map[string]bool{}
+	taken, uses := map[string]bool{}, map[string]int{}
+	for _, branch := range t.Fields {
+		uses[strings.ToLower(branch.Name)]++
+	}
 	for _, branch := range t.Fields {
 		f := w.expand(branch)
+		f.fullName = branch.fullName
+		f.namesake = uses[strings.ToLower(branch.Name)] > 1
 		// Types of different namespaces may share a name. One that grows too long gets no column anyway.
 		for len(f.Name) <= maxNameBytes && taken[strings.ToLower(f.Name)] {
 			f.Name += "_"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -12,8 +13,9 @@ import (
 // A binder gives each Field a column, and adds those that the table lacks. A
 // member that can have none becomes spare: see spare.go.
 type binder struct {
-	layout *Layout
-	lastID int
+	layout  *Layout
+	history *history
+	lastID  int
 	// paths has the columns' names as engines compare them: they ignore case, and
 	// join the names of nested columns with dots.
 	paths map[string]bool
@@ -24,8 +26,8 @@ type binder struct {
 	planBytes int
 }
 
-func newBinder(l *Layout) *binder {
-	b := &binder{layout: l, lastID: max(column.LastID(l.Typed), column.FirstTypedID-1), paths: map[string]bool{}}
+func newBinder(l *Layout, h *history) *binder {
+	b := &binder{layout: l, history: h, lastID: max(column.LastID(l.Typed), column.FirstTypedID-1), paths: map[string]bool{}}
 	b.notePaths(l.Typed, "")
 	return b
 }
@@ -38,12 +40,21 @@ func (b *binder) notePaths(columns []column.Column, parent string) {
 	}
 }
 
+// A use is what one version of a struct does with a name.
+type use uint8
+
+const (
+	unused   use = iota
+	asField      // one of its fields has the name, and no column yet
+	asColumn     // the column of that name is bound
+)
+
 // bindStruct matches fields to columns by name. It fails if parent is left with no
 // column, or is a union with a branch that can have none.
 func (b *binder) bindStruct(parent *Field, columns *[]column.Column, path string) error {
-	taken := map[string]bool{}
+	taken := map[string]use{}
 	for _, f := range parent.Fields {
-		taken[f.Name] = true
+		taken[f.Name] = asField
 	}
 	var bound int
 	var refused error
@@ -82,8 +93,8 @@ func (b *binder) makeSpare(f *Field, reason error) {
 
 // bindMember leaves the columns as they were if it fails. A field whose type has
 // changed in a way that Iceberg cannot follow gets a second column, such as price_double.
-func (b *binder) bindMember(f *Field, columns *[]column.Column, parent string, taken map[string]bool) error {
-	name, i := columnFor(f, *columns, taken)
+func (b *binder) bindMember(f *Field, columns *[]column.Column, parent string, taken map[string]use) error {
+	name, i := b.columnFor(f, *columns, taken)
 	c := column.Column{Name: name}
 	if i >= 0 {
 		c = column.Clone((*columns)[i : i+1])[0]
@@ -100,7 +111,7 @@ func (b *binder) bindMember(f *Field, columns *[]column.Column, parent string, t
 		return err
 	}
 
-	taken[name] = true
+	taken[name] = asColumn
 	if i >= 0 {
 		(*columns)[i] = c
 	} else {
@@ -110,19 +121,36 @@ func (b *binder) bindMember(f *Field, columns *[]column.Column, parent string, t
 }
 
 // columnFor returns the name of f's column, and its index or -1 if it is to be new.
-func columnFor(f *Field, columns []column.Column, taken map[string]bool) (name string, index int) {
-	name = f.Name
-	for n := 1; ; n++ {
-		i := slices.IndexFunc(columns, func(c column.Column) bool { return c.Name == name })
-		free := n == 1 || !taken[name]
-		if free && (i < 0 || fits(f, &columns[i])) {
-			return name, i
+func (b *binder) columnFor(f *Field, columns []column.Column, taken map[string]use) (name string, index int) {
+	retyped := f.Name + "_" + string(f.value().Kind)
+	second := retyped
+	if f.value().Wire == wireText {
+		second = f.Name + "_json"
+	}
+	for i := range columns {
+		c := &columns[i]
+		madeUp := strings.HasPrefix(c.Name, retyped) || strings.HasPrefix(c.Name, second)
+		if taken[c.Name] == asColumn || c.Name != f.Name && !madeUp && f.fullName == "" {
+			continue
 		}
-		name = f.Name + "_" + string(f.value().Kind)
-		if n > 1 {
-			name = fmt.Sprint(name, "_", n)
+		// An older release let a field share the column that was made up for another. The field keeps it.
+		neighbours := f.fullName == "" && madeUp && taken[c.Name] == asField && slices.Contains(b.history.meanings[c.ID].fields, c.Name)
+		if !neighbours && b.history.isOf(f, c) && b.history.fits(f, c) {
+			return c.Name, i
 		}
 	}
+
+	exists := func(name string) bool {
+		return slices.ContainsFunc(columns, func(c column.Column) bool { return c.Name == name })
+	}
+	if !exists(f.Name) {
+		return f.Name, -1
+	}
+	name = second
+	for n := 2; taken[name] != unused || exists(name); n++ {
+		name = fmt.Sprint(second, "_", n)
+	}
+	return name, -1
 }
 
 // value returns the branch of an optional that is not null, or else f.
@@ -137,25 +165,6 @@ func (f *Field) value() *Field {
 
 func (f *Field) columnType() *column.Column {
 	return &column.Column{Kind: f.Kind, Precision: f.precision, Scale: f.scale}
-}
-
-// fits reports whether c can hold f, perhaps after widening.
-func fits(f *Field, c *column.Column) bool {
-	f = f.value()
-	if f.awkward != nil {
-		return true // bind refuses it, under any name
-	}
-	jsonInteger := f.Kind == column.Long && f.Wire == wireNatural
-	if t := f.columnType(); !c.Holds(t) && !t.Holds(c) && !(jsonInteger && c.Kind == column.Double) {
-		return false
-	}
-	switch c.Kind {
-	case column.List:
-		return fits(f.Fields[0], &c.Children[0])
-	case column.Map: // Iceberg does not let a key change at all
-		return f.Fields[0].columnType().Type() == c.Children[0].Type() && fits(f.Fields[1], &c.Children[1])
-	}
-	return true
 }
 
 // bind ties a field to c, which either fits it or is new and has only a name.

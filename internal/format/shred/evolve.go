@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/google/uuid"
 
@@ -31,6 +32,9 @@ type Schema struct {
 	NamedOnly bool
 	// GUID, if set, lets events name the schema by that too. It needs Layout.Extra.
 	GUID uuid.UUID
+	// Messages are the indexes by which Protobuf values have named theirs. Each gets a plan, even
+	// if the layout has the schema already. They need Layout.Extra.
+	Messages [][]int
 }
 
 // A Reference is a schema under the name by which another imports it.
@@ -59,8 +63,9 @@ const (
 // reservedNames are metadata columns that make Spark refuse or misread a table.
 var reservedNames = []string{"_partition", "_file", "_pos", "_deleted", "_spec_id", "_row_id", "_last_updated_sequence_number"}
 
-// Evolve returns old with all the schemas that it lacks, which come oldest
-// first. Values that are not framed follow the last JSON Schema among them.
+// Evolve returns old with all the schemas that it lacks. The earlier ones have the first
+// choice of names, and values that are not framed follow the last JSON Schema. Those that
+// old has should be given too: they tell more of what its columns mean than its plans do.
 // The Version rises by one if anything changed. old is left as it was.
 func Evolve(old Layout, schemas []Schema) (Layout, error) {
 	l := old
@@ -68,15 +73,17 @@ func Evolve(old Layout, schemas []Schema) (Layout, error) {
 	l.Enums = slices.Clip(old.Enums)
 	l.Plans = slices.Clone(old.Plans)
 	changed := false
+	history := sync.OnceValue(func() *history { return newHistory(old, schemas) })
 	for _, s := range schemas {
 		if s.Type == JSON && !s.NamedOnly {
 			l.PlainJSON = s.ID
 		}
-		if !l.Knows(s.ID) {
-			if err := l.add(s); err != nil {
+		if !l.Knows(s.ID) || slices.ContainsFunc(s.Messages, func(index []int) bool { return l.LacksMessage(s.ID, index) }) {
+			before := len(l.Plans)
+			if err := l.add(s, history()); err != nil {
 				return old, err
 			}
-			changed = true
+			changed = changed || len(l.Plans) > before
 		}
 		for i := range l.Plans {
 			if p := &l.Plans[i]; p.SchemaID == s.ID && s.GUID != uuid.Nil && p.GUID != s.GUID {
@@ -92,13 +99,13 @@ func Evolve(old Layout, schemas []Schema) (Layout, error) {
 	return l, nil
 }
 
-func (l *Layout) add(s Schema) error {
-	plans, err := parse(s)
+func (l *Layout) add(s Schema, h *history) error {
+	plans, err := l.parse(s)
 	if err != nil {
 		return err
 	}
 	limitFields(plans)
-	b := newBinder(l)
+	b := newBinder(l, h)
 	for _, p := range plans {
 		if l.Inferred != nil && p.Type == JSON && p.Root.Wire != wireBare {
 			adopt(p.Root, l.Inferred)
@@ -107,11 +114,15 @@ func (l *Layout) add(s Schema) error {
 		if p.Root.Wire == wireBare && len(p.Root.Fields) == 0 {
 			// The whole value is no member, so it cannot be left over.
 			p.Root = bare(jsonText(), wireBare)
-			if err := b.bindMember(p.Root.Fields[0], &l.Typed, "", map[string]bool{}); err != nil {
+			if err := b.bindMember(p.Root.Fields[0], &l.Typed, "", map[string]use{}); err != nil {
 				return err
 			}
 		}
+		h.note(p.Root)
 		p.SchemaID = s.ID
+		if !l.Extra {
+			p.Name = ""
+		}
 		p.Records = b.keepRecords(p.Root, p.Records)
 		if b.planBytes > maxPlanBytes {
 			return notTable("describing it takes more than %d bytes", maxPlanBytes)
@@ -124,7 +135,8 @@ func (l *Layout) add(s Schema) error {
 	return nil
 }
 
-func parse(s Schema) ([]Plan, error) {
+// parse returns the plans that l is to gain, not yet bound to columns.
+func (l *Layout) parse(s Schema) ([]Plan, error) {
 	switch {
 	case s.ID <= 0:
 		return nil, invalid(fmt.Errorf("its id is %d", s.ID))
@@ -133,7 +145,7 @@ func parse(s Schema) ([]Plan, error) {
 	case s.Type == JSON:
 		return parseJSONSchema(s)
 	case s.Type == Protobuf:
-		return parseProtobuf(s)
+		return parseProtobuf(l, s)
 	}
 	return nil, invalid(fmt.Errorf("unknown type %q", s.Type))
 }

@@ -35,10 +35,10 @@ func with(s Schema, references ...Reference) Schema {
 
 func TestSchemasBecomeColumns(t *testing.T) {
 	for want, schemas := range map[string][]Schema{
-		"value string":             {{ID: 1, Text: `"string"`}, {ID: 2, Type: JSON, Text: `{"type":"object"}`}},
-		"a long, b double, c date": {record(1, `{"name":"a","type":"int"},{"name":"b","type":"float"}`), object(2, `"a":{"type":"integer"},"b":{"type":"number"},"c":{"type":"string","format":"date"}`)},
-		"a long, a_double double":  {object(1, `"a":{"type":"integer"}`), object(2, `"a":{"type":"number"}`), object(3, `"a":{"type":"number"}`)},
-		"a double":                 {object(1, `"a":{"type":"number"}`), object(2, `"a":{"type":"integer"}`)},
+		"value string, value_json string": {{ID: 1, Text: `"string"`}, {ID: 2, Type: JSON, Text: `{"type":"object"}`}},
+		"a long, b double, c date":        {record(1, `{"name":"a","type":"int"},{"name":"b","type":"float"}`), object(2, `"a":{"type":"integer"},"b":{"type":"number"},"c":{"type":"string","format":"date"}`)},
+		"a long, a_double double":         {object(1, `"a":{"type":"integer"}`), object(2, `"a":{"type":"number"}`), object(3, `"a":{"type":"number"}`)},
+		"a double":                        {object(1, `"a":{"type":"number"}`), object(2, `"a":{"type":"integer"}`)},
 		"a long, a_string_2 string, a_string boolean": {
 			object(1, `"a":{"type":"integer"}`), object(2, `"a":{"type":"string"},"a_string":{"type":"boolean"}`)},
 		"a list<element struct<x long, y boolean>>": {

@@ -195,6 +195,9 @@ func (s *Shredder) leftoverValue(f *field, rep uint8) {
 		return
 	}
 	f.addNull(rep)
+	if f.echoed { // another column has it, and the shape keeps its spelling
+		return
+	}
 	s.emitJSON(opExtra, f, start, s.at)
 	s.keep(s.placeOf(f), formValue, s.in[start:s.at])
 }

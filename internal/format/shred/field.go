@@ -2,7 +2,6 @@ package shred
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -26,6 +25,8 @@ type field struct {
 	names       [4]pattern // from prefixName on, unless the column has another name
 	prefixes    [prefixByte]string
 	byName      map[string]*field
+	echoes      []*field // the other columns of this member: see echo.go
+	echoed      bool     // one of them holds the whole of its latest value
 
 	// For Protobuf.
 	byNumber map[int32]*field
@@ -178,11 +179,31 @@ func (f *field) index() {
 	}
 }
 
+// filled returns the ids of the columns right under f that its walk fills.
+func (f *field) filled() map[int]bool {
+	if len(f.children) == 0 && f.parent != nil {
+		return nil
+	}
+	ids := map[int]bool{}
+	for _, child := range f.children {
+		ids[child.node.ID] = true
+		for _, echo := range child.echoes {
+			ids[echo.node.ID] = true
+		}
+	}
+	if f.node.Parent == nil { // a root's echoes are columns of the table, and so under it
+		for _, echo := range f.echoes {
+			ids[echo.node.ID] = true
+		}
+	}
+	return ids
+}
+
 // findOthers fills in the others of f and of all under it.
 func (f *field) findOthers() {
+	filled := f.filled()
 	for _, n := range f.node.Children {
-		mine := slices.ContainsFunc(f.children, func(child *field) bool { return child.node == n })
-		if !mine && n.ID >= column.FirstTypedID {
+		if !filled[n.ID] && n.ID >= column.FirstTypedID {
 			f.others = append(f.others, n)
 		}
 	}

@@ -72,7 +72,7 @@ func Infer(old Layout, v *Survey) Layout {
 	l.Version++
 	l.Inferred = root
 	l.Typed = column.Clone(old.Typed)
-	_ = newBinder(&l).bindStruct(root, &l.Typed, "") // a root needs no column
+	_ = newBinder(&l, newHistory(old, nil)).bindStruct(root, &l.Typed, "") // a root needs no column
 	return l
 }
 

@@ -15,9 +15,11 @@ var jsonExpectations = map[column.Kind]string{
 func (s *Shredder) jsonRoot(root *field) {
 	s.peek()
 	if s.begin = s.at; root.Wire == wireBare {
+		s.echo(root.children[0], 0)
 		s.jsonValue(root.children[0], 0)
 		s.endStruct(root, 0)
 	} else {
+		s.echo(root, 0)
 		s.jsonValue(root, 0)
 	}
 	if s.peek(); s.at < len(s.in) {

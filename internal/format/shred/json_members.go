@@ -50,11 +50,16 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 		}
 		if member.seen == instance {
 			s.undo(member)
+			for _, echo := range member.echoes {
+				s.undo(echo)
+			}
 		} else {
 			found++
 		}
 		member.seen, expected = instance, &member.next
 		switch {
+		case member.echoes != nil:
+			s.echo(member, rep)
 		case s.at != s.prefixEnd:
 		case member.usual == usualString && s.plainString(member, rep):
 			continue
@@ -67,6 +72,9 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 		if member := f.children[i]; member.seen != instance {
 			if member.addNull(rep); member.Required {
 				s.misfit(member, "missing")
+			}
+			for _, echo := range member.echoes {
+				echo.addNull(rep)
 			}
 			found++
 		}

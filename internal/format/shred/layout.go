@@ -62,6 +62,11 @@ func (l Layout) Lacks(name SchemaName) bool {
 	})
 }
 
+// LacksMessage reports whether l has no plan for one message of a Protobuf schema.
+func (l Layout) LacksMessage(schemaID int, index []int) bool {
+	return !slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.SchemaID == schemaID && slices.Equal(p.Message, index) })
+}
+
 // A Plan maps one schema, or one message of a Protobuf schema, to columns.
 // Plans are stored instead of schemas, so that a new version of a parser
 // cannot change what a Layout means.
@@ -72,6 +77,7 @@ type Plan struct {
 	Root     *Field `json:"root"`
 
 	// These need Layout.Extra.
+	Name    string    `json:"name,omitempty"`    // a Protobuf message's full name
 	GUID    uuid.UUID `json:"guid,omitzero"`     // set once an event has named the schema by it
 	Records []*Field  `json:"records,omitempty"` // the records or messages that spare fields refer to
 }
@@ -102,6 +108,7 @@ type Field struct {
 	// Only while a schema is parsed.
 	spare   *Field // what Spare is to be, should the field get no column
 	awkward error  // why it can have none
+	nuance
 
 	// Evolve moves these into the Layout's columns and Enums.
 	precision, scale int

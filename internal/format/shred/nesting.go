@@ -114,7 +114,9 @@ func (s *Shredder) undo(f *field) {
 	for i := range f.leaves {
 		f.leaves[i].Undo(f.node.Rep)
 	}
-	s.dropPlace(f)
+	if f.parent != nil { // an echo has none, and no place
+		s.dropPlace(f)
+	}
 	s.inexact = true
 	s.charge(f, len(f.leaves)+f.spares)
 }

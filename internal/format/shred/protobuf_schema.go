@@ -13,10 +13,8 @@ import (
 // mainFile is a path that no import can be expected to have.
 const mainFile = "<schema>"
 
-// parseProtobuf plans for the messages that a producer is likely to send: the
-// first, and each that is not just a part of another. A schema does not say
-// which, and columns for all of them would clutter the table.
-func parseProtobuf(s Schema) ([]Plan, error) {
+// parseProtobuf plans for those messages that a choice picks.
+func parseProtobuf(l *Layout, s Schema) ([]Plan, error) {
 	files := map[string]string{}
 	for _, r := range s.References {
 		files[r.Name] = r.Text
@@ -29,31 +27,29 @@ func parseProtobuf(s Schema) ([]Plan, error) {
 		return nil, invalid(err)
 	}
 	messages := listMessages(compiled[0].Messages(), nil)
-	parts := map[protoreflect.FullName]bool{}
-	for _, m := range messages {
-		for i := range m.Fields().Len() {
-			if part := m.Fields().Get(i).Message(); part != nil && part != m.MessageDescriptor {
-				parts[part.FullName()] = true
-			}
+	choice := newChoice(l, s, messages)
+	plans := choice.settle(planMessages(choice.candidates(messages)), planMessages(messages))
+	// A layout knows a schema by its plans, even if all its messages wait, or it has only enums.
+	if len(plans) == 0 && !l.Knows(s.ID) {
+		plans = []Plan{{Type: Protobuf, Root: &Field{Kind: column.Struct}}}
+		if len(messages) == 0 {
+			plans[0].Message = []int{0}
 		}
 	}
-	// A file of enums alone has no message, but can still be a subject.
-	plans := []Plan{{Type: Protobuf, Message: []int{0}, Root: &Field{Kind: column.Struct}}}
+	return plans, nil
+}
+
+func planMessages(messages []indexedMessage) (plans []Plan) {
 	w := protobufWalk{recordOf: map[protoreflect.FullName]int{}, enums: map[protoreflect.FullName]*Field{}}
-	for i, m := range messages {
-		if i == 0 {
-			plans = nil
-		} else if parts[m.FullName()] || besideAMap(m.MessageDescriptor) {
-			continue
-		}
+	for _, m := range messages {
 		root := &Field{Kind: column.Struct}
 		w.addFields(root, m)
-		plans = append(plans, Plan{Type: Protobuf, Message: m.index, Root: root})
+		plans = append(plans, Plan{Type: Protobuf, Message: m.index, Name: string(m.FullName()), Root: root})
 	}
 	for i := range plans {
 		plans[i].Records = w.records
 	}
-	return plans, nil
+	return plans
 }
 
 // besideAMap reports whether m is nested in a message that has a map. A map takes

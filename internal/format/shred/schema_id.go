@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/google/uuid"
 
@@ -26,7 +27,8 @@ const (
 // What a Survey remembers of the schemas that a layout lacks.
 const (
 	maxSightedSchemas = 64
-	maxSamples        = 4 // of each
+	maxSamples        = 4  // of each, or of each of its messages
+	maxMessageSamples = 64 // of all its messages
 	maxSampleBytes    = 8 << 20
 )
 
@@ -54,13 +56,39 @@ func parseSchemaName(b []byte, inHeader bool) (name SchemaName, size int) {
 	return SchemaName{}, 0
 }
 
-// A Sighted schema is one that events name, and that their table's layout lacks.
+// A Sighted schema is one that events name, and that their table's layout lacks, or lacks a message of.
 type Sighted struct {
 	Name    SchemaName
 	samples []sample
 }
 
-type sample struct{ value, header []byte }
+type sample struct {
+	value, header []byte
+	message       []int // the index that it has, if it is Protobuf
+}
+
+// messageOf returns nil if an event that names a schema goes on with no message index.
+func messageOf(value, header []byte) []int {
+	_, size := parseSchemaName(header, true)
+	b := header[size:]
+	if size == 0 {
+		b = value[frameBytes:]
+	}
+	count, size := binary.Varint(b)
+	if size <= 0 || count < 0 || count > column.MaxDepth {
+		return nil
+	}
+	index := make([]int, max(count, 1)) // an empty list stands for the first
+	for i := range count {
+		b = b[size:]
+		var n int64
+		if n, size = binary.Varint(b); size <= 0 {
+			return nil
+		}
+		index[i] = int(n)
+	}
+	return index
+}
 
 // Schemas returns what v has sighted.
 func (v *Survey) Schemas() []*Sighted { return v.schemas }
@@ -84,31 +112,58 @@ func (v *Survey) sight(name SchemaName, value, header []byte) {
 		sighted = &Sighted{Name: name}
 		v.schemas = append(v.schemas, sighted)
 	}
-	if len(sighted.samples) < maxSamples {
-		sighted.samples = append(sighted.samples, sample{bytes.Clone(value), bytes.Clone(header)})
+	if len(sighted.samples) == maxMessageSamples {
+		return
+	}
+	message, alike := messageOf(value, header), 0
+	for _, other := range sighted.samples {
+		if slices.Equal(other.message, message) {
+			alike++
+		}
+	}
+	if alike < maxSamples {
+		sighted.samples = append(sighted.samples, sample{bytes.Clone(value), bytes.Clone(header), message})
 		v.sampleBytes += len(value) + len(header)
 	}
 }
 
-// Fits reports whether any of the values that were seen fits a schema. Other binary
-// values can begin as if they named one, and must not give their table its columns.
-func (s *Sighted) Fits(schema Schema) bool {
-	layout, err := Evolve(Layout{Extra: true}, []Schema{schema})
+// NamesNewMessage reports whether a value that was seen names a message that l has no plan for.
+func (s *Sighted) NamesNewMessage(l Layout, schema Schema) bool {
+	return schema.Type == Protobuf && slices.ContainsFunc(s.samples, func(seen sample) bool {
+		return seen.message != nil && l.LacksMessage(schema.ID, seen.message)
+	})
+}
+
+// Try reports whether any of the values that were seen fits a schema, and returns that with the
+// Messages of those that do. Other binary values can begin as if they named one, and must not
+// give their table its columns.
+func (s *Sighted) Try(schema Schema) (_ Schema, fits bool) {
+	trial := schema
+	for _, seen := range s.samples {
+		if schema.Type == Protobuf && seen.message != nil {
+			trial.Messages = append(trial.Messages, seen.message)
+		}
+	}
+	layout, err := Evolve(Layout{Extra: true}, []Schema{trial})
 	if err != nil {
-		return false
+		return schema, false
 	}
 	tree, err := column.NewTree(layout.Columns())
 	if err != nil {
-		return false
+		return schema, false
 	}
 	shredder, err := NewShredder(layout, tree, column.NewVectors(tree))
 	if err != nil {
-		return false
+		return schema, false
 	}
-	for _, sample := range s.samples {
-		if shredder.ShredNamed(sample.value, sample.header).Unfit == nil {
-			return true
+	for _, seen := range s.samples {
+		if shredder.ShredNamed(seen.value, seen.header).Unfit != nil {
+			continue
 		}
+		if schema.Type != Protobuf {
+			return schema, true
+		}
+		schema.Messages = append(schema.Messages, seen.message)
 	}
-	return false
+	return schema, len(schema.Messages) > 0
 }

@@ -28,19 +28,23 @@ type Shredder struct {
 	// SkipAudit is for a caller that renders every row itself: see exact.go.
 	SkipAudit bool
 
-	tree     *column.Tree
-	vectors  []column.Vector
-	typed    []column.Vector
-	plans    map[SchemaName][]plan
-	records  []*Field // of the plan that is being compiled or followed
-	plain    *field   // the JSON Schema for values that are not framed
-	inferred *field   // for JSON objects, if plain is nil
-	canInfer bool
-	survey   *Survey // of members
-	sighted  *Survey // of schemas
-	renderer *Renderer
-	symbols  map[int]map[int32][]byte // see symbolsOf
-	instance uint64                   // counts the structs walked
+	tree    *column.Tree
+	vectors []column.Vector
+	typed   []column.Vector
+	plans   map[SchemaName][]plan
+	records []*Field // of the plan that is being compiled or followed
+	plain   *field   // the JSON Schema for values that are not framed
+	// plainObject takes the place of plain for objects. It may be nil.
+	plainObject *field
+	inferred    *field         // for JSON objects, if plain is nil
+	members     *jsonMembers   // nil if the layout has no _kafka_extra
+	echoes      map[int]*field // by column
+	canInfer    bool
+	survey      *Survey // of members
+	sighted     *Survey // of schemas
+	renderer    *Renderer
+	symbols     map[int]map[int32][]byte // see symbolsOf
+	instance    uint64                   // counts the structs walked
 
 	// The value being walked. A walk that cannot go on sets at to the end, so
 	// that every open struct and list is closed with what it has.
@@ -65,7 +69,7 @@ type Shredder struct {
 	spacing                prefix // what to add to a name's prefix, going by the last that was not guessed
 
 	scratch, rendered []byte
-	index             []int
+	index, counts     []int
 }
 
 type plan struct {
@@ -105,6 +109,11 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	if layout.Whole {
 		return s, nil
 	}
+	// Only tables with _kafka_extra have echoes, so that all releases agree on the others.
+	if layout.Extra {
+		s.members = newJSONMembers(layout)
+		s.echoes = map[int]*field{}
+	}
 	for _, p := range layout.Plans {
 		root, err := s.compilePlan(p)
 		if err != nil {
@@ -115,8 +124,14 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		if p.GUID != uuid.Nil {
 			s.plans[byGUID] = append(s.plans[byGUID], plan{p, root})
 		}
-		if p.SchemaID == layout.PlainJSON {
+		switch {
+		case p.SchemaID != layout.PlainJSON:
+		case s.members == nil:
 			s.plain = root
+		default:
+			if err := s.compilePlain(p.Root); err != nil {
+				return nil, fmt.Errorf("plain JSON: %w", err)
+			}
 		}
 	}
 	s.canInfer = layout.CanInfer()
@@ -136,6 +151,9 @@ func (s *Shredder) compilePlan(p Plan) (*field, error) {
 			return nil, errors.New("a record is malformed")
 		}
 	}
+	if p.Type == JSON && s.members != nil {
+		return s.compileJSON(p.Root, nil)
+	}
 	return s.compileRoot(p.Root)
 }
 
@@ -144,9 +162,13 @@ func (s *Shredder) compileRoot(p *Field) (*field, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.finishRoot(root)
+	return root, nil
+}
+
+func (s *Shredder) finishRoot(root *field) {
 	root.findOthers()
 	root.leaves = s.typed
-	return root, nil
 }
 
 // Shred adds one row to every typed column and to _kafka_extra, with all that it
@@ -221,6 +243,8 @@ type naming struct {
 	plans []plan // nil if the layout lacks the schema
 	// header is what follows the name in the header, or nil if the name is in the value.
 	header []byte
+	// wholeHeader is for a Survey.
+	wholeHeader []byte
 }
 
 // findPlans looks in the header first, as Confluent's deserializers do.
@@ -236,6 +260,7 @@ func (s *Shredder) findPlans(value, header []byte) {
 		return
 	}
 	s.named.found, s.named.name = true, name
+	s.named.wholeHeader = header
 	s.named.plans = s.plans[name]
 	if s.named.plans == nil {
 		s.sighted.sight(name, value, header)
@@ -255,6 +280,9 @@ func (s *Shredder) walk() bool {
 	case len(s.plans) == 0: // without a schema, no value is at fault
 	case s.in == nil:
 		s.misfit(nil, "the value is null")
+	case !framed && s.plainObject != nil && s.peek() == '{':
+		s.jsonRoot(s.plainObject)
+		return true
 	case !framed && s.plain != nil:
 		s.jsonRoot(s.plain)
 		return true
@@ -283,6 +311,7 @@ func (s *Shredder) followPlans() bool {
 		index := s.namedMessage()
 		i := slices.IndexFunc(plans, func(p plan) bool { return slices.Equal(p.Message, index) })
 		if i < 0 || s.broken {
+			s.sighted.sight(s.named.name, s.in, s.named.wholeHeader)
 			s.misfit(nil, "the message index names no message that has columns")
 			return false
 		}

@@ -1,6 +1,7 @@
 package tablefile
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 
@@ -32,18 +33,17 @@ const PauseWork = 1 << 20
 // A Rewriter writes one file again, under a layout that has grown since. Events,
 // offsets, commit times and holes stay as they are.
 //
-// Invariant: no value leaves a typed column. A row is shredded again only if it
-// has leftovers, and keeps its old cells unless that fills more and empties none.
+// Invariant: no value in a typed column leaves it or changes. A row is shredded again only
+// if it has leftovers, and keeps its old cells unless that fills more and disturbs none.
 // Shredding every row as if it were new would be simpler, but a field that a later
 // schema drops or retypes would then turn null in rows that queries have seen.
 type Rewriter struct {
 	RewriteOptions
-	writer    *Writer
-	enums     []shred.Enum
-	shredders []*shred.Shredder // in the order in which they are tried
-	before    []int             // how many values each leaf had before the row
-	gained    int64
-	pausedAt  int64 // the work that was done by then
+	writer   *Writer
+	enums    []shred.Enum
+	before   []int // how many values each leaf had before the row
+	gained   int64
+	pausedAt int64 // the work that was done by then
 
 	// The input's open page group, and its row that is being added.
 	old      *batch
@@ -69,14 +69,11 @@ func NewRewriter(layout Layout, options RewriteOptions) (*Rewriter, error) {
 	f.setOptions(options.Options)
 	f.sink = options.Out
 	r := &Rewriter{RewriteOptions: options, enums: layout.Enums, before: make([]int, len(f.vectors))}
-	for _, variant := range layout.ForOldRows() {
-		shredder, err := shred.NewShredder(variant, f.tree, f.vectors)
-		if err != nil {
-			return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
-		}
-		r.shredders = append(r.shredders, shredder)
+	shredder, err := shred.NewShredder(layout.ForOldRows(), f.tree, f.vectors)
+	if err != nil {
+		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
 	}
-	r.writer = &Writer{file: f, shredder: r.shredders[0], rewriter: r, summed: make([]int, len(f.vectors))}
+	r.writer = &Writer{file: f, shredder: shredder, rewriter: r, summed: make([]int, len(f.vectors))}
 	r.writer.Survey(options.Survey)
 	return r, nil
 }
@@ -244,23 +241,16 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 	for i := ownLeaves; i < len(vectors); i++ {
 		r.before[i] = vectors[i].Values()
 	}
-	lost := false
-	for _, shredder := range r.shredders {
-		row := shredder.ShredNamed(value, schemaHeader)
-		var filled bool
-		filled, lost = r.compareCells()
-		if !lost && (filled || showsMore(row, old)) {
-			r.gained++
-			return row
-		}
-		for i := ownLeaves; i < len(vectors); i++ {
-			vectors[i].Undo(0)
-		}
-		r.writer.work.Entries += int64(row.Entries)
-		if !lost {
-			break
-		}
+	row := r.writer.shredder.ShredNamed(value, schemaHeader)
+	filled, lost := r.compareCells()
+	if !lost && (filled || showsMore(row, old)) {
+		r.gained++
+		return row
 	}
+	for i := ownLeaves; i < len(vectors); i++ {
+		vectors[i].Undo(0)
+	}
+	r.writer.work.Entries += int64(row.Entries)
 	// No plan has all the types of this row. If its shape may hide a field, only
 	// _kafka_value can show that.
 	if lost && r.Hidden && old.Shape != nil && old.Extra == nil {
@@ -272,7 +262,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 }
 
 // compareCells reports whether the row that was just shredded has more values than
-// it had in any typed leaf, and whether it has fewer in any.
+// it had in any typed leaf, and whether any that it had is gone.
 func (r *Rewriter) compareCells() (filled, lost bool) {
 	vectors := r.writer.file.vectors
 	for i := ownLeaves; i < len(vectors); i++ {
@@ -281,9 +271,23 @@ func (r *Rewriter) compareCells() (filled, lost bool) {
 		}
 		now, was := vectors[i].Values()-r.before[i], r.oldValues(i)
 		filled = filled || now > was
-		lost = lost || now < was
+		lost = lost || was > 0 && !r.keepsValues(i)
 	}
 	return filled, lost
+}
+
+// keepsValues reports whether a leaf's old values are among the row's new ones, in order.
+// Counting them is not enough: an older release let two plans spell one column differently.
+func (r *Rewriter) keepsValues(leaf int) bool {
+	source := r.sources[leaf].leaf
+	was, now := &r.old.vectors[source], &r.writer.file.vectors[leaf]
+	next, end := r.from[source].Value, r.to[source].Value
+	for i := r.before[leaf]; i < now.Values() && next < end; i++ {
+		if now.Leaf.HoldsBytes && bytes.Equal(now.At(i), was.At(next)) || !now.Leaf.HoldsBytes && now.Numbers[i] == was.Numbers[next] {
+			next++
+		}
+	}
+	return next == end
 }
 
 // showsMore reports whether a row is better than old, though it has the same typed values.

@@ -2,6 +2,8 @@ package tablefile
 
 import (
 	"encoding/binary"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -96,7 +98,8 @@ func TestWhatOldRowsGain(t *testing.T) {
 		"a field that is still unknown": {[]shred.Schema{jsonSchema(`"a":int`)}, 1, `{"a":1,"b":2}`, "_kafka_extra a"},
 		"a framed value":                {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"a":int,"b":int`)}, 1, framed + `{"a":1,"b":2}`, "a b"},
 		"beside a dropped field":        {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"b":int`)}, 1, `{"a":1,"b":2}`, "a b"},
-		"beside a retyped field":        {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"a":num,"b":int`)}, 1, `{"a":1,"b":2}`, "a b"},
+		"beside a retyped field":        {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"a":num,"b":int`)}, 1, `{"a":1,"b":2}`, "a a_double b"},
+		"a value of a type in between":  {[]shred.Schema{jsonSchema(`"a":{"type":"boolean"}`), jsonSchema(`"a":int`), jsonSchema(`"a":str,"b":int`)}, 2, `{"a":1,"b":2}`, "a_long b"},
 		"a value of the later type":     {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"a":num`)}, 1, `{"a":1.5}`, "a_double"},
 		"a Protobuf field": {
 			[]shred.Schema{protobuf(`int32 a = 1;`), protobuf(`int32 a = 1; int32 b = 2; int32 c = 3;`)}, 1, framed + "\x00\x08\x01\x10\x02", "a b",
@@ -127,17 +130,34 @@ func TestWhatOldRowsGain(t *testing.T) {
 }
 
 func TestAHiddenFieldThatNoPlanCanFreeMakesItsRowWhole(t *testing.T) {
-	var schemas []shred.Schema
-	for i, kind := range []string{"boolean", "integer", "string"} {
-		schemas = append(schemas, shred.Schema{ID: i + 1, Type: shred.JSON, Text: `{"properties":{"a":{"type":"` + kind + `"}}}`})
-	}
-	events := eventsOf(`{"a":1,"b":2}`)
-	data, before := write(t, layoutOf(t, schemas[:2]...), events, 1)
-	data, after, _ := rewrite(t, withExtra(layoutOf(t, schemas...)), data, RewriteOptions{Hidden: true})
+	// The first release bound a string and then JSON text to one column.
+	const mixed = `{"version":2,"typed":[{"id":%[1]d,"name":"a","kind":"string"}],"plain_json":%[2]d,"plans":[
+		{"schema_id":1,"type":"JSON","root":{"kind":"struct","fields":[{"name":"a","column":%[1]d,"kind":"string"}]}},
+		{"schema_id":2,"type":"JSON","root":{"kind":"struct","fields":[{"name":"a","column":%[1]d,"kind":"string","wire":15}]}}]}`
+	var old, next Layout
+	check(t, json.Unmarshal(fmt.Appendf(nil, mixed, column.FirstTypedID, 1), &old))
+	check(t, json.Unmarshal(fmt.Appendf(nil, mixed, column.FirstTypedID, 2), &next))
+
+	events := eventsOf(`{"a":"Oslo","b":2}`)
+	data, _ := write(t, old, events, 1)
+	data, _, _ = rewrite(t, withExtra(next), data, RewriteOptions{Hidden: true})
 	wantEvents(t, data, nil, events)
-	integer := before.Stats[len(before.Stats)-1].ID
-	if column.Filled(after.Stats, column.ValueID) != 1 || column.Filled(after.Stats, integer) != 1 {
-		t.Errorf("got %+v", after.Stats)
+	if row := readRows(t, data)[0]; !row.whole || len(row.cells) != 1 || row.cells[0].value != "Oslo" {
+		t.Errorf("got %+v", row)
+	}
+}
+
+func TestAnOldRowsUnknownFieldIsNotTakenForAnotherMessages(t *testing.T) {
+	order := shred.Schema{ID: 1, Type: shred.Protobuf, Text: `syntax = "proto3"; message Order { int64 order = 1; }`}
+	refund := shred.Schema{ID: 2, Type: shred.Protobuf, Text: `syntax = "proto3"; message Refund { int64 refund = 1; int64 amount = 2; }`}
+	for _, extra := range []bool{false, true} {
+		old := must(shred.Evolve(Layout{Extra: extra}, []shred.Schema{order}))
+		data, _ := write(t, old, eventsOf("\x00\x00\x00\x00\x01\x00\x08\x01\x10\x02"), 1)
+		next := must(shred.Evolve(withExtra(old), []shred.Schema{order, refund}))
+		data, _, _ = rewrite(t, next, data, RewriteOptions{Hidden: !extra})
+		if row := readRows(t, data)[0]; len(row.cells) != 1 || row.extra != `{"2":[2]}` {
+			t.Errorf("got %+v", row)
+		}
 	}
 }
 

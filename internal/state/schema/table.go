@@ -62,23 +62,27 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 			break
 		}
 		found := cmp.Or(s.byID[ID(seen.Name.ID)], s.byGUID[seen.Name.GUID])
-		if found == nil || !old.Lacks(seen.Name) || r.isAnotherTopics(s, found.ID, topicName) {
+		if found == nil || r.isAnotherTopics(s, found.ID, topicName) {
 			continue
 		}
 		named := s.forTable(found.ID, found)
 		named.NamedOnly = true
 		named.GUID = seen.Name.GUID
-		switch {
-		case isRefused(named):
-		case old.Knows(named.ID):
-			schemas = append(schemas, named)
-		default:
+		if isRefused(named) {
+			continue
+		}
+		wanted := old.Knows(named.ID) // it may lack only the GUID
+		if !wanted || seen.NamesNewMessage(old, named) {
 			triedBytes += len(named.Text) + textBytes(named.References)
-			if seen.Fits(named) {
-				schemas = append(schemas, named)
-			}
+			var fits bool
+			named, fits = seen.Try(named)
+			wanted = wanted || fits
+		}
+		if wanted {
+			schemas = append(schemas, named)
 		}
 	}
+	schemas = append(schemas, s.otherPlanned(old, schemas)...)
 	return grow(old, schemas, refuse)
 }
 
@@ -147,20 +151,39 @@ func evolve(old shred.Layout, schemas []shred.Schema) (shred.Layout, error) {
 	return layout, err
 }
 
-// tableSchemas returns the schemas that a topic's values may use. Live ones
-// come last, because plain JSON follows the last.
+// tableSchemas returns the schemas that a topic's values may use. Live ones come
+// first, so that a version that was rolled back takes no column's name from them.
 func (s *Set) tableSchemas(name string, owner topic.ID) (schemas []shred.Schema) {
 	subject := s.Subject(name)
-	var ids []ID
-	if subject.Topic == owner {
-		ids = slices.Clone(subject.Retired)
-	}
+	hasLiveJSON := false
 	for _, v := range subject.Upto(Live) {
-		ids = append(ids, v.ID)
+		schema := s.byID[v.ID]
+		schemas = append(schemas, s.forTable(v.ID, schema))
+		hasLiveJSON = hasLiveJSON || schema.Type == shred.JSON
 	}
-	for _, id := range ids {
+	if subject.Topic != owner {
+		return schemas
+	}
+	for _, id := range subject.Retired {
 		if schema := s.byID[id]; schema != nil {
-			schemas = append(schemas, s.forTable(id, schema))
+			retired := s.forTable(id, schema)
+			retired.NamedOnly = hasLiveJSON // plain JSON follows a deleted version only for want of another
+			schemas = append(schemas, retired)
+		}
+	}
+	return schemas
+}
+
+// otherPlanned returns the Avro schemas that a layout has, and listed lacks. They add
+// nothing to it, but tell shred.Evolve what its columns mean.
+func (s *Set) otherPlanned(l shred.Layout, listed []shred.Schema) (schemas []shred.Schema) {
+	isListed := map[int]bool{}
+	for _, schema := range listed {
+		isListed[schema.ID] = true
+	}
+	for _, p := range l.Plans {
+		if schema := s.byID[ID(p.SchemaID)]; schema != nil && p.Type == shred.Avro && schema.Type == shred.Avro && !isListed[p.SchemaID] {
+			schemas = append(schemas, s.forTable(schema.ID, schema))
 		}
 	}
 	return schemas

@@ -1,0 +1,251 @@
+package shred
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// JSON spells a member alike under every version of a schema, and plain JSON does
+// not even say which version it was written for. It is shredded for `live` under one
+// layout, and may be folded under the next.
+//
+// Invariant: whatever a JSON value fills under one layout, it fills under every
+// later one. So a member goes into *each* column that its name has ever had and that
+// can hold it. One of those belongs to the plan, and the others are its echoes. Plain
+// JSON also keeps the members that its latest schema has dropped.
+//
+// Following the latest schema alone is simpler, but removing or retyping a property
+// then empties cells that queries have seen.
+
+// wholeValue stands in for the id of the struct above a bare root's field.
+const wholeValue = -1
+
+// echoBytesPerEntry is how much of a value an echo reads again for the price of an entry.
+const echoBytesPerEntry = 64
+
+// jsonMembers sums up all of a layout's plans for JSON. Its Fields require nothing.
+type jsonMembers struct {
+	// names has the members of each struct, by the id of its column. The root's is 0.
+	names map[int][]string
+	// columns has a Field for each column of a member, the newest first.
+	columns map[jsonMember][]*Field
+}
+
+type jsonMember struct {
+	parent int
+	name   string
+}
+
+func newJSONMembers(l Layout) *jsonMembers {
+	var objects, bare []*Field
+	for _, p := range slices.Backward(l.Plans) {
+		switch {
+		case p.Type != JSON:
+		case p.Root.Wire == wireBare:
+			bare = append(bare, p.Root)
+		default:
+			objects = append(objects, p.Root)
+		}
+	}
+	if l.Inferred != nil {
+		objects = append(objects, l.Inferred)
+	}
+	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}}
+	all.merge(objects)
+	all.merge(bare)
+	return all
+}
+
+// structID is where jsonMembers has the members of f.
+func structID(f *Field) int {
+	if f.Wire == wireBare {
+		return wholeValue
+	}
+	return f.Column
+}
+
+// merge returns one Field for several that fill the same column.
+func (all *jsonMembers) merge(versions []*Field) *Field {
+	if len(versions) == 0 {
+		return nil
+	}
+	var ids []int
+	byColumn := map[int][]*Field{}
+	for _, version := range versions {
+		for _, child := range version.Fields {
+			if byColumn[child.Column] == nil {
+				ids = append(ids, child.Column)
+			}
+			byColumn[child.Column] = append(byColumn[child.Column], child)
+		}
+	}
+
+	merged := *versions[0]
+	merged.Required = false
+	merged.Nullable = true
+	merged.Fields = nil
+	for _, id := range ids {
+		child := all.merge(byColumn[id])
+		member := jsonMember{structID(&merged), child.Name}
+		if all.columns[member] == nil {
+			all.names[member.parent] = append(all.names[member.parent], child.Name)
+			merged.Fields = append(merged.Fields, child)
+		}
+		all.columns[member] = append(all.columns[member], child)
+	}
+	return &merged
+}
+
+// widen returns a copy of f with the members that only other plans have, at any depth.
+func (all *jsonMembers) widen(f *Field) *Field {
+	wide := *f
+	wide.Fields = nil
+	names, ids := map[string]bool{}, map[int]bool{}
+	for _, child := range f.Fields {
+		wide.Fields = append(wide.Fields, all.widen(child))
+		names[child.Name] = true
+		ids[child.Column] = true
+	}
+	for _, name := range all.names[structID(f)] {
+		newest := all.columns[jsonMember{structID(f), name}][0]
+		if f.Kind == column.Struct && !names[name] && !ids[newest.Column] {
+			wide.Fields = append(wide.Fields, newest)
+		}
+	}
+	return &wide
+}
+
+// compilePlain compiles the plans for plain JSON, given the root of the latest schema. A schema
+// may have changed between an object with columns and a bare value, so there can be one of each.
+func (s *Shredder) compilePlain(latest *Field) error {
+	object := &Field{Kind: column.Struct}
+	bare := &Field{Kind: column.Struct, Wire: wireBare}
+	if latest.Wire == wireBare {
+		bare = latest
+	} else {
+		object = latest
+	}
+	object, bare = s.members.widen(object), s.members.widen(bare)
+
+	var err error
+	if len(bare.Fields) > 0 {
+		if s.plain, err = s.compileJSON(bare, nil); err != nil {
+			return err
+		}
+	}
+	if len(object.Fields) > 0 || s.plain == nil {
+		if s.plainObject, err = s.compileJSON(object, s.members.columns[jsonMember{wholeValue, bareName}]); err != nil {
+			return err
+		}
+	}
+	if s.plain == nil {
+		s.plain = s.plainObject
+	}
+	return nil
+}
+
+// compileJSON is compileRoot with echoes. whole are those of the root itself.
+func (s *Shredder) compileJSON(p *Field, whole []*Field) (*field, error) {
+	root, err := s.compile(p, s.tree.Root, "")
+	if err != nil {
+		return nil, err
+	}
+	if err := s.addEchoes(root); err != nil {
+		return nil, err
+	}
+	if root.echoes, err = s.echoesIn(root, whole, root.filled()); err != nil {
+		return nil, err
+	}
+	s.finishRoot(root)
+	return root, nil
+}
+
+// addEchoes gives the members under f theirs.
+func (s *Shredder) addEchoes(f *field) (err error) {
+	filled := f.filled()
+	for _, child := range f.children {
+		columns := s.members.columns[jsonMember{structID(&f.Field), child.Name}]
+		if child.echoes, err = s.echoesIn(f, columns, filled); err != nil {
+			return err
+		}
+		if child.echoes != nil {
+			child.usual = unusual
+		}
+		if err := s.addEchoes(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// echoesIn returns a field for each of the columns under parent that is not filled already.
+// All plans share them, since there may be a thousand plans and a thousand columns.
+func (s *Shredder) echoesIn(parent *field, columns []*Field, filled map[int]bool) (echoes []*field, err error) {
+	for _, p := range columns {
+		if filled[p.Column] {
+			continue
+		}
+		echo := s.echoes[p.Column]
+		if echo == nil {
+			if echo, err = s.compileChild(parent, p); err != nil {
+				return nil, err
+			}
+			if err := s.addEchoes(echo); err != nil {
+				return nil, err
+			}
+			echo.findOthers()
+			s.echoes[p.Column] = echo
+		}
+		echoes = append(echoes, echo)
+	}
+	return echoes, nil
+}
+
+// echo adds the value that comes next to f's echoes, and leaves it to be read again for f.
+// An echo takes what it can. It finds no fault, keeps no leftover, and renders nothing.
+func (s *Shredder) echo(f *field, rep uint8) {
+	s.peek()
+	f.echoed = false
+	for _, echo := range f.echoes {
+		// The counts of an echo's own echoes go on top of these.
+		base := len(s.counts)
+		for i := range echo.leaves {
+			s.counts = append(s.counts, echo.leaves[i].Values())
+		}
+		s.walkUnseen(echo, rep)
+		// A shape must take every value of its row.
+		for i := range echo.leaves {
+			leaf := &echo.leaves[i]
+			for range leaf.Values() - s.counts[base+i] {
+				s.shape = binary.AppendUvarint(append(s.shape, byte(opSkip)), uint64(leaf.Leaf.ID))
+				f.echoed = f.echoed || echo.vector != nil
+			}
+		}
+		s.counts = s.counts[:base]
+	}
+}
+
+// walkUnseen is jsonValue without any effect but on f's columns, and on the row's cost.
+func (s *Shredder) walkUnseen(f *field, rep uint8) {
+	if s.broken {
+		f.addNull(rep)
+		return
+	}
+	at, shaped, shapeBytes, unfitBytes := s.at, s.shaped, len(s.shape), len(s.unfit)
+	misfits, inexact, extra := s.misfits, s.inexact, s.extra
+	prefix, prefixStart, prefixEnd, spacing := s.prefix, s.prefixStart, s.prefixEnd, s.spacing
+
+	s.shaped, s.prefixEnd = at, -1
+	s.extra = extras{}
+	s.jsonValue(f, rep)
+	read := s.at - at
+
+	s.at, s.shaped, s.shape, s.unfit = at, shaped, s.shape[:shapeBytes], s.unfit[:unfitBytes]
+	s.misfits, s.inexact, s.extra = misfits, inexact, extra
+	s.prefix, s.prefixStart, s.prefixEnd, s.spacing = prefix, prefixStart, prefixEnd, spacing
+	// If the value is malformed, the plan's own walk finds that too.
+	s.broken = false
+	s.charge(nil, read/echoBytesPerEntry)
+}

@@ -1,0 +1,120 @@
+package shred
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// stored returns the layout that schemas give when each comes in a later fold than the last.
+func stored(t failer, l Layout, schemas ...Schema) Layout {
+	t.Helper()
+	for i := range schemas {
+		next, err := Evolve(l, schemas[:i+1])
+		check(t, err)
+		text, err := json.Marshal(next)
+		check(t, err)
+		l = Layout{}
+		check(t, json.Unmarshal(text, &l))
+	}
+	return l
+}
+
+func TestAColumnKeepsItsMeaningAtEveryLevel(t *testing.T) {
+	union := func(id int, namespaces ...string) Schema {
+		branches := []string{`"int"`}
+		for _, namespace := range namespaces {
+			branches = append(branches, fmt.Sprintf(`{"type":"record","name":"%s.Event","fields":[{"name":%[1]q,"type":"int"}]}`, namespace))
+		}
+		return record(id, `{"name":"u","type":[`+strings.Join(branches, ",")+`]}`)
+	}
+	opens := func(id int, kind, unit string) Schema {
+		return record(id, fmt.Sprintf(`{"name":"opens","type":["null",{"type":%q,"logicalType":%q}]}`, kind, unit))
+	}
+	const text, either = `"city":{"type":"string"}`, `"city":{"type":["string","integer"]}`
+	for want, schemas := range map[string][]Schema{
+		"city string, city_json string":   {object(1, text), object(2, either), object(3, text), object(4, either)},
+		"city string, city_string string": {object(1, either), object(2, text)},
+		"a list<element string>, a_list list<element string>": {
+			object(1, `"a":{"items":{"type":"string"}}`), object(2, `"a":{"items":{}}`)},
+		"opens int, opens_long long": {opens(1, "int", "time-millis"), opens(2, "long", "time-micros"), opens(3, "int", "time-millis")},
+		"opens long":                 {opens(1, "long", "none"), opens(2, "long", "time-micros")},
+		"opens long, opens_long long": {
+			opens(1, "int", "time-millis"), opens(2, "long", "none"), opens(3, "long", "time-micros")},
+		"u struct<int int, Event struct<paid int>, Event_ struct<refunded int>, Event_struct struct<created int>>": {
+			union(1, "paid", "refunded"), union(2, "created", "paid", "refunded"), union(3, "refunded", "created", "paid")},
+		"u struct<int int, Event struct<paid int>, Event_struct struct<created int>>": {union(1, "paid"), union(2, "created", "paid")},
+		"u struct<int int, Event struct<old int, moved int>>":                         {union(1, "old"), union(2, "moved")},
+		"price long, price_double double, price_double_double double": {
+			object(1, `"price":{"type":"integer"}`), object(2, `"price":{"type":"number"}`),
+			object(3, `"price":{"type":"number"},"price_double":{"type":"number"}`)},
+		"price long, price_double double, price_double_2 double": {
+			object(1, `"price":{"type":"integer"},"price_double":{"type":"number"}`), object(2, `"price":{"type":"number"}`)},
+	} {
+		for _, empty := range []Layout{{}, {Extra: true}} {
+			together, err := Evolve(empty, schemas)
+			check(t, err)
+			for _, l := range []Layout{together, stored(t, empty, schemas...)} {
+				if got := describe(l.Typed); got != want {
+					t.Errorf("got %s, want %s", got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAJSONMemberFillsEveryColumnThatItHasHad(t *testing.T) {
+	tb := evolvedTable(t, Layout{Extra: true},
+		object(1, `"city":{"type":"string"},"price":{"type":"integer"},"tip":{"type":"integer"},"to":{"properties":{"zip":{"type":"integer"}}}`),
+		object(2, `"city":{"type":["string","integer"]},"price":{"type":"number"},"to":{}`),
+		object(3, `"city":{"type":["string","integer"]},"price":{"type":"boolean"},"to":{}`))
+	for _, e := range []example{
+		{"a string that may now be anything", `{"city":"Oslo"}`, "typed", row{"city": "Oslo", "city_json": `"Oslo"`, "_kafka_extra": nil}},
+		{"and is", `{"city":7}`, "typed", row{"city": nil, "city_json": "7", "_kafka_extra": nil}},
+		{"under the schema that it names", string(frame(2)) + `{"city":"Oslo","price":5}`, "typed", row{"city": "Oslo", "price": int64(5), "price_double": 5.0}},
+		{"a fraction", string(frame(2)) + `{"price":5.5}`, "typed", row{"price": nil, "price_double": 5.5, "_kafka_extra": nil}},
+		{"an earlier type", `{"price":5}`, "typed", row{"price": int64(5), "price_double": 5.0, "price_boolean": nil, "_kafka_extra": nil}},
+		{"a type that it never had", `{"price":"5"}`, "typed", row{"price": nil, "_kafka_extra": `{"price":"5"}`}},
+		{"a removed member", `{"tip":5}`, "typed", row{"tip": int64(5), "_kafka_extra": nil}},
+		{"of another type", `{"tip":"5"}`, "typed", row{"tip": nil, "_kafka_extra": `{"tip":"5"}`}},
+		{"an object", `{"to":{"zip":1,"x":2}}`, "typed", row{"to": row{"zip": int64(1)}, "to_json": `{"zip":1,"x":2}`, "_kafka_extra": nil}},
+		{"a member twice", `{"city":"Oslo","city":7}`, "raw", row{"city": nil, "city_json": "7"}},
+		{"cut short", `{"tip":5,"to":{"zip":1,`, notJSON, row{"tip": int64(5)}},
+	} {
+		e.run(t, tb)
+	}
+}
+
+func TestPlainJSONKeepsItsColumnsWhenTheSchemaGainsOrLosesAllProperties(t *testing.T) {
+	open, rides := Schema{ID: 1, Type: JSON, Text: `{}`}, object(2, `"tip":{"type":"integer"}`)
+	for _, schemas := range [][]Schema{{open, rides}, {rides, open}} {
+		tb := evolvedTable(t, Layout{Extra: true}, schemas...)
+		example{"an object", `{"tip":5}`, "typed", row{"tip": int64(5), "value": `{"tip":5}`}}.run(t, tb)
+		example{"a number", `5`, "typed", row{"tip": nil, "value": `5`}}.run(t, tb)
+	}
+}
+
+func TestEchoesCountAgainstAValuesCost(t *testing.T) {
+	var schemas []Schema
+	for depth := range 28 {
+		for _, kind := range []string{"integer", "string", "boolean"} {
+			nested := strings.Repeat(`{"items":`, depth) + `{"type":"` + kind + `"}` + strings.Repeat("}", depth)
+			schemas = append(schemas, object(len(schemas)+1, `"a":`+nested))
+		}
+	}
+	value := []byte(`{"a":"` + strings.Repeat("x", 4<<20) + `"}`)
+	if result, _ := evolvedTable(t, Layout{Extra: true}, schemas...).shred(t, value); !result.OverBound {
+		t.Errorf("reading %d bytes %d times cost %d entries", len(value), len(schemas), result.Entries)
+	}
+}
+
+func TestAtLevel1AMessageThatIsProducedKeepsItsColumns(t *testing.T) {
+	const messages = `syntax = "proto3"; message Item { string id = 1; } message Order { int64 id = 1; repeated Item items = 2; }`
+	tb := evolvedTable(t, stored(t, Layout{},
+		Schema{ID: 1, Type: Protobuf, Text: messages},
+		Schema{ID: 2, Type: Protobuf, Text: messages + ` message Batch { repeated Order orders = 1; }`}))
+	for id := 1; id <= 2; id++ {
+		example{fmt.Sprint("version ", id), string(frame(id, 2, 2, 8, 7)), "typed", row{"id": int64(7)}}.run(t, tb)
+	}
+}

@@ -1,0 +1,142 @@
+package shred
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// A .proto file does not say which of its messages are produced, and columns for
+// all of them would clutter the table. So those that are likely get theirs at once,
+// and any other when a value first names it.
+//
+// A guess must cost no more than clutter. Where two messages want one name for different
+// types, neither gets it before a value has shown which one is produced. Only the first
+// message, which most files are written for, does not wait for one that is a part.
+
+// A choice has what it takes to pick the messages of one schema that get plans.
+type choice struct {
+	layout *Layout
+	schema Schema
+	parts  map[protoreflect.FullName]bool // the types of the file's fields
+}
+
+func newChoice(l *Layout, s Schema, messages []indexedMessage) choice {
+	c := choice{layout: l, schema: s, parts: map[protoreflect.FullName]bool{}}
+	if len(messages) == 0 {
+		return c
+	}
+	// The first message is no part of its own parts, even if they refer back to it.
+	first, withinFirst := messages[0].MessageDescriptor, map[protoreflect.FullName]bool{}
+	addParts(withinFirst, first)
+	for _, m := range messages {
+		for i := range m.Fields().Len() {
+			part := m.Fields().Get(i).Message()
+			refersBack := part == m.MessageDescriptor || part == first && withinFirst[m.FullName()]
+			if part != nil && !refersBack {
+				c.parts[part.FullName()] = true
+			}
+		}
+	}
+	return c
+}
+
+// addParts adds the messages within m, at any depth.
+func addParts(parts map[protoreflect.FullName]bool, m protoreflect.MessageDescriptor) {
+	for i := range m.Fields().Len() {
+		if part := m.Fields().Get(i).Message(); part != nil && !parts[part.FullName()] {
+			parts[part.FullName()] = true
+			addParts(parts, part)
+		}
+	}
+}
+
+func (c choice) isNamed(index []int) bool {
+	return slices.ContainsFunc(c.schema.Messages, func(named []int) bool { return slices.Equal(named, index) })
+}
+
+// candidates returns the messages that values have named, and for a new schema the likely
+// ones: those that are no part of another, and those that an earlier version planned. At
+// format level 1, where no value can add a plan, the first is one too.
+func (c choice) candidates(messages []indexedMessage) (chosen []indexedMessage) {
+	isNew := !c.layout.Knows(c.schema.ID)
+	earlier := map[string]bool{}
+	for _, p := range c.layout.Plans {
+		earlier[cmp.Or(p.Name, fmt.Sprint(p.Message))] = true
+	}
+	for i, m := range messages {
+		likely := i == 0 && !c.layout.Extra || !c.parts[m.FullName()] || earlier[string(m.FullName())] || earlier[fmt.Sprint(m.index)]
+		wanted := isNew && likely || c.isNamed(m.index) && c.layout.LacksMessage(c.schema.ID, m.index)
+		if wanted && !besideAMap(m.MessageDescriptor) {
+			chosen = append(chosen, m)
+		}
+	}
+	return chosen
+}
+
+// settle returns those of the candidates' plans that are to be bound now, in that order.
+// all has a plan for every message of the file.
+func (c choice) settle(plans, all []Plan) []Plan {
+	amongLikely, amongAll := contestedMessages(plans), contestedMessages(all)
+	var now, last []Plan
+	for _, p := range plans {
+		contested := amongLikely[p.Name] || amongAll[p.Name] && !slices.Equal(p.Message, []int{0})
+		switch {
+		case !contested || c.isNamed(p.Message):
+			now = append(now, p)
+		case c.layout.Extra: // it waits to be named
+		case c.parts[protoreflect.FullName(p.Name)]:
+			last = append(last, p)
+		default:
+			now = append(now, p)
+		}
+	}
+	return append(now, last...)
+}
+
+// A claim is the first field that wants the column at some path.
+type claim struct {
+	field     *Field
+	under     map[string]*claim
+	contested bool // here or further down
+}
+
+// contestedMessages reports for each plan, by name, whether another wants one of its columns for something else.
+func contestedMessages(plans []Plan) map[string]bool {
+	root := new(claim)
+	claims := make([][]*claim, len(plans))
+	for i, p := range plans {
+		claims[i] = root.addMembers(p.Root)
+	}
+	contested := map[string]bool{}
+	for i, p := range plans {
+		contested[p.Name] = len(plans) > 1 && slices.ContainsFunc(claims[i], func(c *claim) bool { return c.contested })
+	}
+	return contested
+}
+
+// addMembers returns the claims on the columns of f's members.
+func (parent *claim) addMembers(f *Field) (claims []*claim) {
+	if parent.under == nil && len(f.Fields) > 0 {
+		parent.under = map[string]*claim{}
+	}
+	for _, member := range f.Fields {
+		if member.awkward != nil || len(member.Name) > maxNameBytes {
+			continue
+		}
+		name := foldCase(member.Name)
+		c := cmp.Or(parent.under[name], &claim{field: member})
+		parent.under[name] = c
+
+		first, next := c.field.columnType(), member.columnType()
+		if c.field.Name != member.Name || !first.Holds(next) && !next.Holds(first) {
+			c.contested = true
+		}
+		c.addMembers(member)
+		parent.contested = parent.contested || c.contested
+		claims = append(claims, c)
+	}
+	return claims
+}

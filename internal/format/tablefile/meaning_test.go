@@ -1,0 +1,427 @@
+package tablefile
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/idl"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+// A story is one topic whose random schema changes in ways that the registry would take.
+// Its rows are read as `live` shows them, again when they are folded under a later layout,
+// and after each merge and backfill. Each time:
+//
+//   - every cell holds a scalar of its event, from the place that its column stands for;
+//   - a column always stands for the same field, spelled the same way;
+//   - a cell that has been seen is still there;
+//   - a scalar that is in no column is in _kafka_extra or _kafka_value.
+//
+// The last two need format level 2, but for the cells of files that have been committed.
+type story struct {
+	modeler
+	t *testing.T
+
+	level    level.Level
+	layout   Layout
+	closed   bool // JSON objects take no other members
+	versions []version
+	schemas  []shred.Schema // that are registered; the last version may be still to come
+
+	events   []*storyEvent
+	folded   int // events
+	files    [][]byte
+	meanings map[string]string // by a column's id, and what about it
+}
+
+type version struct {
+	model  *model
+	schema shred.Schema
+	frame  []byte
+	decode func([]byte) any
+}
+
+type storyEvent struct {
+	Event
+	planted map[int][]string
+	ahead   bool // it has fields that the schema which it names lacks
+	seen    []cell
+}
+
+func tell(t *testing.T, seed uint64, language shred.Type) {
+	s := &story{modeler: modeler{generator: newGenerator(seed), language: language}, t: t, level: level.Oldest, meanings: map[string]string{}}
+	s.closed = s.oneIn(2)
+	s.versions = []version{s.version(s.structModel(3))}
+	for step := range 6 {
+		if s.level < level.Newest && (s.oneIn(2) || step == 5) {
+			s.level, s.layout = level.Newest, withExtra(s.layout)
+		}
+		// Plain JSON may come before any schema does.
+		if language != shred.JSON || step > 0 || s.oneIn(2) {
+			s.schemas = append(s.schemas, s.versions[len(s.schemas)].schema)
+			t.Logf("level %d registers %s", s.level, s.schemas[len(s.schemas)-1].Text)
+			s.versions = append(s.versions, s.compatibleVersion())
+		}
+		s.fold()
+		s.produce()
+		s.inspect(s.write(), s.layout.Extra)
+		if s.oneIn(2) {
+			s.fold()
+		}
+		s.upkeep(s.oneIn(2))
+	}
+	s.fold()
+	s.upkeep(true)
+}
+
+func (s *story) version(m *model) version {
+	id := len(s.versions) + 1
+	v := version{model: m, schema: shred.Schema{ID: id, Type: s.language}, frame: binary.BigEndian.AppendUint32([]byte{0}, uint32(id))}
+	switch s.language {
+	case shred.JSON:
+		v.schema.Text = m.jsonSchema(s.closed)
+	case shred.Avro:
+		v.schema.Text = m.avroSchema()
+	case shred.Protobuf:
+		messages := map[string]string{}
+		for _, earlier := range s.versions { // no message may go
+			earlier.model.protobufType(messages)
+		}
+		m.protobufType(messages)
+		if id > 2 {
+			messages["Batch"] = "message Batch { string a = 1; repeated " + m.typeName + " b = 2; }"
+		}
+		names := slices.Sorted(maps.Keys(messages))
+		s.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		v.schema.Text = `syntax = "proto3";`
+		for _, name := range names {
+			v.schema.Text += " " + messages[name]
+		}
+		v.frame = binary.AppendVarint(binary.AppendVarint(v.frame, 1), int64(slices.Index(names, m.typeName)))
+	}
+	v.decode = decoderFor(s.t, v.schema, m.typeName)
+	return v
+}
+
+// compatibleVersion returns one that passes BACKWARD or FORWARD.
+func (s *story) compatibleVersion() version {
+	last := s.versions[len(s.versions)-1]
+	old := must(idl.Parse(s.language, last.schema.Text, nil))
+	for range 20 {
+		v := s.version(s.changed(last.model, 3))
+		if next := must(idl.Parse(s.language, v.schema.Text, nil)); next.CannotRead(old) == nil || old.CannotRead(next) == nil {
+			return v
+		}
+	}
+	return s.version(last.model)
+}
+
+func (s *story) produce() {
+	for range 12 {
+		i := max(s.IntN(len(s.versions)), s.IntN(len(s.versions)))
+		named := min(i, len(s.schemas)-1)
+		if s.language == shred.Avro {
+			i = named
+		}
+		v := s.versions[i]
+		s.planted = map[int][]string{}
+		var body []byte
+		switch s.language {
+		case shred.JSON:
+			body = []byte(s.json(v.model, nil))
+		case shred.Avro:
+			body = s.avro(nil, v.model, nil)
+		case shred.Protobuf:
+			body = s.protobufMessage(v.model, nil)
+		}
+		s.checkPlanted(v.decode(body))
+
+		e := &storyEvent{Event: Event{Offset: record.Offset(len(s.events)), CommitMillis: 1.8e12}, planted: s.planted, ahead: i != named}
+		e.Value = body
+		if named >= 0 && (s.language != shred.JSON || s.oneIn(3)) {
+			e.Value = slices.Concat(s.versions[named].frame, body)
+		}
+		s.events = append(s.events, e)
+	}
+}
+
+// checkPlanted makes sure that a stock library finds each scalar where the checks expect it.
+func (s *story) checkPlanted(decoded any) {
+	missing := maps.Clone(s.planted)
+	eachScalar(decoded, nil, func(n int, path []string) {
+		if want := slices.DeleteFunc(slices.Clone(s.planted[n]), isNuance); slices.Equal(path, want) {
+			delete(missing, n)
+		}
+	})
+	if len(missing) > 0 {
+		s.t.Fatalf("the library does not find %v in %v", missing, decoded)
+	}
+}
+
+func isNuance(step string) bool { return strings.HasPrefix(step, ":") }
+
+// write makes a file of the tail as a fold does: twice, if its events make the layout grow.
+func (s *story) write() []byte {
+	s.grow(new(shred.Survey))
+	for again := false; ; again = true {
+		survey := new(shred.Survey)
+		w := must(NewWriter(s.layout))
+		w.SetOptions(Options{Level: s.level})
+		if s.layout.Extra {
+			w.Survey(survey)
+		}
+		for _, e := range s.events[s.folded:] {
+			check(s.t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
+		}
+		data, info := finish(s.t, w, s.level)
+		if info.BadShapes > 0 {
+			s.t.Fatalf("%d shapes failed their audit", info.BadShapes)
+		}
+		if again || !s.grow(survey) {
+			return data
+		}
+	}
+}
+
+func (s *story) grow(survey *shred.Survey) (grown bool) {
+	schemas := slices.Clone(s.schemas)
+	for _, seen := range survey.Schemas() {
+		if named, fits := seen.Try(s.schemas[seen.Name.ID-1]); fits {
+			schemas = append(schemas, named)
+		}
+	}
+	next := shred.Infer(must(shred.Evolve(s.layout, schemas)), survey)
+	grown = next.Version != s.layout.Version
+	// A layout reaches its writers through the catalog.
+	s.layout = Layout{}
+	check(s.t, json.Unmarshal(must(json.Marshal(next)), &s.layout))
+	return grown
+}
+
+func (s *story) fold() {
+	if s.folded < len(s.events) {
+		data := s.write()
+		s.inspect(data, true)
+		s.files = append(s.files, data)
+		s.folded = len(s.events)
+	}
+}
+
+// upkeep backfills each file, and may merge them.
+func (s *story) upkeep(merging bool) {
+	for i := 0; i < len(s.files) && s.layout.Extra; i++ {
+		hidden := !readRows(s.t, s.files[i])[0].hasExtra
+		s.files[i], _, _ = rewrite(s.t, s.layout, s.files[i], RewriteOptions{Hidden: hidden})
+		s.inspect(s.files[i], true)
+	}
+	if merging && len(s.files) > 1 {
+		merged, _, err := merge(s.t, s.layout, s.files, 1<<20)
+		check(s.t, err)
+		s.inspect(merged, true)
+		s.files = [][]byte{merged}
+	}
+}
+
+// inspect checks a file's rows. lasting says that its cells must never go.
+func (s *story) inspect(data []byte, lasting bool) {
+	rows := readRows(s.t, data)
+	for i, got := range must(read(data, nil)) {
+		e, row := s.events[got.Offset], rows[i]
+		fail := func(format string, args ...any) {
+			s.t.Fatalf("%s\nevent %q\nrow %+v", fmt.Sprintf(format, args...), e.Value, row)
+		}
+		if string(got.Value) != string(e.Value) {
+			fail("consumers get %q", got.Value)
+		}
+		for _, c := range e.seen {
+			if !slices.ContainsFunc(row.cells, c.equals) {
+				fail("the cell %v has changed or is gone", c)
+			}
+		}
+		if lasting {
+			e.seen = row.cells
+		}
+
+		missing := maps.Clone(e.planted)
+		for _, c := range row.cells {
+			s.checkCell(c, e.planted, fail, func(n int) { delete(missing, n) })
+		}
+		var extra any
+		_ = json.Unmarshal([]byte(row.extra), &extra) // it is nil for no text
+		eachScalar(extra, nil, func(n int, path []string) {
+			if slices.Equal(path, e.planted[n]) || len(path) > 0 && path[0] == "value" && slices.Equal(path[1:], e.planted[n]) {
+				delete(missing, n)
+			}
+		})
+		underNumbers := s.language == shred.Protobuf && e.ahead && row.extra != ""
+		if row.hasExtra && len(missing) > 0 && !row.whole && !underNumbers {
+			fail("SQL cannot reach %v", missing)
+		}
+		if row.hasExtra && row.whole && s.language == shred.Protobuf && !lasting {
+			fail("a message that is produced has no columns")
+		}
+	}
+}
+
+// checkCell calls found for each scalar in c.
+func (s *story) checkCell(c cell, planted map[int][]string, fail func(string, ...any), found func(int)) {
+	means := func(n *column.Node, aspect, meaning string) {
+		key := fmt.Sprint(n.ID, " ", aspect)
+		if earlier, ok := s.meanings[key]; ok && earlier != meaning {
+			fail("the %s of column %s was %s, and is %s", aspect, n.Name, earlier, meaning)
+		}
+		s.meanings[key] = meaning
+	}
+	value, steps, leaf := c.value, c.steps, c.steps[len(c.steps)-1].column
+	if text, ok := value.(string); ok && text != "" {
+		means(leaf, "spelling as JSON", fmt.Sprint(json.Unmarshal([]byte(text), &value) == nil))
+	}
+	if steps[0].column.Name == "value" || strings.HasPrefix(steps[0].column.Name, "value_") {
+		steps = steps[1:] // the whole value
+	}
+	eachScalar(value, nil, func(n int, within []string) {
+		path, ok := planted[n]
+		if ok && len(path) > 0 && isNuance(path[len(path)-1]) {
+			means(leaf, "unit", path[len(path)-1])
+			path = path[:len(path)-1]
+		}
+		if !ok || len(path) != len(steps)+len(within) || !slices.Equal(path[len(steps):], within) {
+			fail("the cell %v has the scalar of %v", c, path)
+		}
+		for i, step := range steps {
+			switch {
+			case step.key != "" && step.key != path[i], step.key == "" && !isNuance(path[i]) && !strings.HasPrefix(step.column.Name, path[i]):
+				fail("the cell %v has the scalar of %v", c, path)
+			case step.key == "":
+				means(step.column, "field", path[i])
+			}
+		}
+		found(n)
+	})
+}
+
+func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
+	for _, language := range []shred.Type{shred.JSON, shred.Avro, shred.Protobuf} {
+		for seed := range uint64(40) {
+			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language) })
+		}
+	}
+}
+
+// FuzzColumnsKeepTheirMeaning tries more seeds.
+func FuzzColumnsKeepTheirMeaning(f *testing.F) {
+	f.Add(uint64(1000))
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		tell(t, seed, []shred.Type{shred.JSON, shred.Avro, shred.Protobuf}[seed%3])
+	})
+}
+
+// A shownRow is what SQL sees of an event.
+type shownRow struct {
+	cells    []cell // that are not null
+	extra    string
+	whole    bool // it has a _kafka_value
+	hasExtra bool // its file has that column
+}
+
+type cell struct {
+	steps []step
+	value any // a string or a float64
+}
+
+// A step leads to a member, or with a key to an entry of a list or a map.
+type step struct {
+	column *column.Node
+	key    string
+}
+
+func (s step) String() string { return s.column.Name + s.key }
+
+func (c cell) String() string { return fmt.Sprint(c.steps, "=", c.value) }
+
+func (c cell) equals(other cell) bool {
+	return c.value == other.value && slices.EqualFunc(c.steps, other.steps, func(a, b step) bool { return a.column.ID == b.column.ID && a.key == b.key })
+}
+
+// readRows assembles rows from levels and values, as an engine does. It uses no shapes.
+func readRows(t failer, data []byte) (rows []shownRow) {
+	footer := must(Open(data))
+	for g := range footer.Groups {
+		b, err := decoders.New().(*decoder).decode(footer, g, footer.Groups[g].Of(data))
+		check(t, err)
+		a := assembler{vectors: b.vectors, at: make([]column.Position, len(b.vectors))}
+		for range footer.Groups[g].Rows() {
+			row := shownRow{hasExtra: b.tree.Node(column.ExtraID) != nil}
+			for _, n := range b.tree.Root.Children {
+				switch {
+				case n.ID >= column.FirstTypedID:
+					row.cells = append(row.cells, a.read(t, n, nil, "")...)
+				case n.ID == column.ValueID:
+					row.whole = a.read(t, n, nil, "") != nil
+				case n.ID == column.ExtraID:
+					for _, c := range a.read(t, n, nil, "") {
+						row.extra = c.value.(string)
+					}
+				}
+			}
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+type assembler struct {
+	vectors []column.Vector
+	at      []column.Position
+}
+
+// read returns the cells of n's next instance.
+func (a *assembler) read(t failer, n *column.Node, steps []step, key string) (cells []cell) {
+	steps = append(slices.Clip(steps), step{n, key})
+	v, at := &a.vectors[n.Lo], &a.at[n.Lo]
+	def := v.Def[at.Entry]
+	repeated := n.Kind == column.List || n.Kind == column.Map
+	if def < n.Def || repeated && def == n.Def {
+		for leaf := n.Lo; leaf < n.Hi; leaf++ {
+			if a.vectors[leaf].Def[a.at[leaf].Entry] != def {
+				t.Fatalf("the columns under %s disagree on whether it is null", n.Name)
+			}
+			a.at[leaf].Entry++
+		}
+		return nil
+	}
+	switch {
+	case n.Kind == column.Struct:
+		for _, child := range n.Children {
+			cells = append(cells, a.read(t, child, steps, "")...)
+		}
+		return cells
+	case repeated:
+		for i := 0; i == 0 || at.Entry < len(v.Rep) && v.Rep[at.Entry] == n.Rep+1; i++ {
+			key := fmt.Sprint(i)
+			if n.Kind == column.Map {
+				key = a.read(t, n.Children[0], nil, "")[0].value.(string)
+			}
+			cells = append(cells, a.read(t, n.Children[len(n.Children)-1], steps, key)...)
+		}
+		return cells
+	}
+	at.Entry++
+	at.Value++
+	switch {
+	case n.HoldsBytes:
+		return []cell{{steps, string(v.At(at.Value - 1))}}
+	case n.Kind == column.Float || n.Kind == column.Double:
+		return []cell{{steps, math.Float64frombits(uint64(v.Numbers[at.Value-1]))}}
+	}
+	return []cell{{steps, float64(v.Numbers[at.Value-1])}}
+}

@@ -1,0 +1,83 @@
+package schema
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+	kafka "github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+func registryWithOrders() *Registry {
+	r := New(newConfig())
+	must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
+	return r
+}
+
+// foldOrders returns the layout that a fold of one value leaves, and the value's typed columns.
+func foldOrders(r *Registry, layout shred.Layout, value []byte) (_ shred.Layout, filled []string) {
+	must(0, r.Sync(ctx))
+	survey := new(shred.Survey)
+	var info tablefile.Info
+	for range 2 {
+		layout = must(r.Evolve("orders", layout, survey.Schemas()))
+		writer := must(tablefile.NewWriter(layout))
+		writer.Survey(survey)
+		must(0, writer.Add(0, 0, 0, &kafka.Record{Value: value}))
+		var err error
+		_, info, err = writer.Finish(r.cfg.Cluster.Level())
+		must(0, err)
+	}
+	for _, leaf := range must(column.NewTree(layout.Columns())).Leaves {
+		if leaf.ID >= column.FirstTypedID && column.Filled(info.Stats, leaf.ID) > 0 {
+			filled = append(filled, leaf.Name)
+		}
+	}
+	return layout, filled
+}
+
+func TestTheMessageThatIsProducedGetsItsColumnsWhereverItIsInItsFile(t *testing.T) {
+	const (
+		item   = `message Item { string id = 1; }`
+		order  = `message Order { int64 id = 1; repeated Item items = 2; }`
+		refund = `message Refund { bool id = 1; }`
+		batch  = `message Batch { bool id = 1; repeated Order orders = 2; }`
+		list   = `message List { repeated Order orders = 1; }`
+	)
+	for _, file := range []struct {
+		messages string
+		index    byte // of Order
+	}{{item + order, 1}, {order + item + list, 0}, {refund + item + order, 2}, {item + order + list, 1}, {item + order + batch, 1}} {
+		r := registryWithOrders()
+		id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: `syntax = "proto3";` + file.messages})).ID
+		value := []byte{0, 0, 0, 0, byte(id), 2, 2 * file.index, 8, 7}
+		layout, filled := foldOrders(r, shred.Layout{Extra: true}, value)
+		if !slices.Equal(filled, []string{"id"}) {
+			t.Errorf("%s: Order{id: 7} is in %v", file.messages, filled)
+		}
+
+		value[6] = 100
+		if again, _ := foldOrders(r, layout, value); again.Version != layout.Version {
+			t.Errorf("%s: a value that names no message changed the layout", file.messages)
+		}
+	}
+}
+
+func TestAVersionThatWasRolledBackTakesNoColumn(t *testing.T) {
+	for kind, c := range map[shred.Type]struct{ first, second, value string }{
+		shred.Avro: {record("price").Text, `{"type":"record","name":"R","fields":[{"name":"price","type":"double"}]}`, "\x00\x00\x00\x00\x01\x0e"},
+		shred.JSON: {`{"properties":{"price":{"type":"string"}}}`, `{"properties":{"price":{}}}`, `{"price":"7"}`},
+	} {
+		r := registryWithOrders()
+		first := must(r.Register(ctx, "orders-value", Draft{Type: kind, Text: c.first}))
+		must(r.Register(ctx, "orders-value", Draft{Type: kind, Text: c.second}))
+		must(r.DeleteVersion(ctx, "orders-value", 2, false))
+		layout, filled := foldOrders(r, shred.Layout{}, []byte(c.value))
+		if !slices.Equal(filled, []string{"price"}) || kind == shred.JSON && layout.PlainJSON != int(first.ID) {
+			t.Errorf("%s: the price is in %v, and plain JSON follows schema %d", kind, filled, layout.PlainJSON)
+		}
+	}
+}
