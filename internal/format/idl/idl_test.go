@@ -110,6 +110,32 @@ func TestJSONChangesMustAcceptEveryOldValue(t *testing.T) {
 	})
 }
 
+func TestAJSONKeywordThatIsSpelledTheSameMayHaveChangedItsMeaning(t *testing.T) {
+	const (
+		text, whole = `{"type":"string"}`, `{"type":"integer"}`
+		closed      = `,"additionalProperties":false`
+		sealed      = `,"unevaluatedProperties":false`
+		notNo       = `"not":{"$ref":"#/$defs/no"},"$defs":{"no":`
+		needs       = `"dependencies":{"a":{"$ref":"#/$defs/b"},"c":["d"]},"$defs":{"b":`
+	)
+	checkChanges(t, shred.JSON, `{%s}`, []change{
+		{"a sealed object loses a property", `"properties":{"a":{},"b":{}}` + sealed, `"properties":{"a":{}}` + sealed, false, true},
+		{"so does its base", `"allOf":[{"properties":{"a":{},"b":{}}}]` + sealed, `"allOf":[{"properties":{"a":{}}}]` + sealed, false, true},
+		{"or one of its alternatives", `"anyOf":[{"properties":{"a":{},"b":{}}}]` + sealed, `"anyOf":[{"properties":{"a":{}}}]` + sealed, false, false},
+		{"a sealed object widens one", `"properties":{"a":` + whole + `}` + sealed, `"properties":{"a":{"type":"number"}}` + sealed, true, false},
+		{"a sealed tuple shrinks", `"prefixItems":[{},{}],"unevaluatedItems":false`, `"prefixItems":[{}],"unevaluatedItems":false`, false, true},
+		{"patterns overlap", `"patternProperties":{"^ab":` + text + `}` + closed, `"patternProperties":{"^a":` + whole + `}`, false, false},
+		{"a letter is optional", `"patternProperties":{"^ab":` + text + `}` + closed, `"patternProperties":{"^ac?":` + whole + `}`, false, false},
+		{"patterns are apart", `"patternProperties":{"^a":` + text + `}` + closed, `"patternProperties":{"^a":` + text + `,"^b":` + whole + `}` + closed, true, false},
+		{"a pattern that Go lacks", `"properties":{"a":` + text + `}` + closed, `"properties":{"a":` + text + `},"patternProperties":{"^(?!x)":` + whole + `}`, false, false},
+		{"the target of a not", notNo + text + `}`, notNo + whole + `}`, false, false},
+		{"something beside it", notNo + text + `,"other":` + text + `}`, notNo + text + `,"other":` + whole + `}`, true, true},
+		{"the target of a dependency", needs + `{"required":["b"]}}`, needs + `{"required":["c"]}}`, false, false},
+		{"a then under another if", `"allOf":[{"if":` + text + `},{"if":` + whole + `,"then":false}]`, `"if":` + text + `,"then":false`, false, false},
+		{"contains, at least once", `"contains":` + text + `,"minContains":0`, `"contains":` + text, false, false},
+	})
+}
+
 // valid is a validator for the keywords that randomSchema uses.
 func valid(schema map[string]any, value any) bool {
 	sub := func(v any) map[string]any { return v.(map[string]any) }

@@ -144,6 +144,12 @@ func (n *jsonSchema) subtrees() map[string]any {
 			for name, tree := range members {
 				found[keyword+"/"+pointerEscaper.Replace(name)] = tree
 			}
+		case isMap && keyword == "dependencies": // each is a schema, or a list of names
+			for name, tree := range members {
+				if _, isSchema := tree.(map[string]any); isSchema {
+					found[keyword+"/"+pointerEscaper.Replace(name)] = tree
+				}
+			}
 		case slices.Contains(schemaKeywords, keyword):
 			found[keyword] = value
 		}

@@ -5,18 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
 )
-
-// opaqueKeywords are not reasoned about: a reader may have one only if the
-// writer has it too, spelled the same. They are listed by the type they limit.
-var opaqueKeywords = map[string][]string{
-	"":       {"not", "if", "then", "else"},
-	"string": {"pattern"},
-	"array":  {"contains", "minContains", "maxContains", "unevaluatedItems"},
-	"object": {"propertyNames", "dependencies", "dependentRequired", "dependentSchemas", "unevaluatedProperties"},
-}
 
 // sizes names the keywords that limit each type's size, after "min" or "max".
 var sizes = map[string]string{"string": "Length", "array": "Items", "object": "Properties"}
@@ -36,8 +26,8 @@ func (w *jsonWalk) keywords(c claim, jsonType string) (p problems) {
 		p.add(c.path, "the reader's enum or const lacks values that the writer allows")
 	}
 	for _, keyword := range slices.Concat(opaqueKeywords[""], opaqueKeywords[jsonType]) {
-		if value, ok := c.reader.keywords[keyword]; ok && !c.anyWriter(func(n *jsonSchema) bool { return reflect.DeepEqual(value, n.keywords[keyword]) }) {
-			p.add(c.path, "the reader's %q is new or has changed", keyword)
+		if _, ok := c.reader.keywords[keyword]; ok && !c.anyWriter(func(n *jsonSchema) bool { return w.meansTheSame(keyword, c.reader, n) }) {
+			p.add(c.path, "the reader's %q is new or has changed, or what it depends on has", keyword)
 		}
 	}
 	if size, ok := sizes[jsonType]; ok {
@@ -155,8 +145,8 @@ func (w *jsonWalk) objects(c claim) (p problems) {
 		if !w.spend(len(c.writer) * (1 + len(name)/stepBytes)) {
 			return p
 		}
-		written := c.below(func(n *jsonSchema) []*jsonSchema { return w.property(n, name) })
-		for _, reader := range w.property(c.reader, name) {
+		written := c.below(func(n *jsonSchema) []*jsonSchema { return w.surelyPassed(n, name) })
+		for _, reader := range w.perhapsAsked(c, name) {
 			more := w.compare(c.path+"/"+name, reader, written...)
 			if len(more) > 0 && len(written) == 0 {
 				more = problems{c.path + "/" + name + `: the writer allows any value here, because it lacks "additionalProperties": false`}
@@ -169,26 +159,64 @@ func (w *jsonWalk) objects(c claim) (p problems) {
 		if !w.spend(len(c.writer) * (1 + len(pattern)/stepBytes)) {
 			return p
 		}
-		others := func(n *jsonSchema) []*jsonSchema {
-			return []*jsonSchema{cmp.Or(n.member("patternProperties", pattern), n.children["additionalProperties"])}
-		}
-		p.join(w.compare(c.path+"/"+cmp.Or(pattern, "*"), others(c.reader)[0], c.below(others)...))
+		asked := cmp.Or(c.reader.member("patternProperties", pattern), c.reader.children["additionalProperties"])
+		written := c.below(func(n *jsonSchema) []*jsonSchema { return []*jsonSchema{w.passedUnder(n, pattern)} })
+		p.join(w.compare(c.path+"/"+cmp.Or(pattern, "*"), asked, written...))
 	}
 	return p
 }
 
-// property returns the schemas that a member of n with this name must pass.
-func (w *jsonWalk) property(n *jsonSchema, name string) (found []*jsonSchema) {
+// passedUnder returns a schema that the writer's members pass if their names match a pattern, or nil.
+func (w *jsonWalk) passedUnder(writer *jsonSchema, pattern string) *jsonSchema {
+	if own := writer.member("patternProperties", pattern); own != nil {
+		return own
+	}
+	for _, other := range writer.names("patternProperties") {
+		// A name that matches both is no additional property.
+		if !w.spend(1+(len(pattern)+len(other))/stepBytes) || pattern != "" && !disjoint(pattern, other) {
+			return nil
+		}
+	}
+	return writer.children["additionalProperties"]
+}
+
+// property returns the schemas that a member of n with this name must pass, other than
+// additionalProperties, and the patterns of which it cannot tell whether they apply.
+func (w *jsonWalk) property(n *jsonSchema, name string) (found []*jsonSchema, unsure []string) {
 	if own := n.member("properties", name); own != nil {
 		found = append(found, own)
 	}
 	for _, pattern := range n.names("patternProperties") {
-		if w.matches(pattern, name) {
+		switch {
+		case w.matches(pattern, name):
 			found = append(found, n.member("patternProperties", pattern))
+		case w.patterns[pattern].expression == nil:
+			unsure = append(unsure, pattern)
 		}
 	}
-	if rest := n.children["additionalProperties"]; len(found) == 0 && rest != nil {
-		found = append(found, rest)
+	return found, unsure
+}
+
+// surelyPassed returns schemas that the writer's member of this name passes.
+func (w *jsonWalk) surelyPassed(writer *jsonSchema, name string) []*jsonSchema {
+	found, unsure := w.property(writer, name)
+	if len(found) == 0 && len(unsure) == 0 {
+		return []*jsonSchema{writer.children["additionalProperties"]}
+	}
+	return found
+}
+
+// perhapsAsked returns all schemas that the reader may apply to a member of this name.
+func (w *jsonWalk) perhapsAsked(c claim, name string) []*jsonSchema {
+	found, unsure := w.property(c.reader, name)
+	if len(found) == 0 {
+		found = append(found, c.reader.children["additionalProperties"])
+	}
+	for _, pattern := range unsure {
+		// One that the writer has too is compared with that, for all names at once.
+		if !c.anyWriter(func(n *jsonSchema) bool { return n.member("patternProperties", pattern) != nil }) {
+			found = append(found, c.reader.member("patternProperties", pattern))
+		}
 	}
 	return found
 }
