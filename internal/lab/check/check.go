@@ -31,6 +31,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -118,6 +119,9 @@ func (a *audit) run(ctx context.Context) error {
 	if err := a.settle(ctx, subject{name: "users"}, func(ctx context.Context, p *pass) error { return p.users(ctx) }); err != nil {
 		return err
 	}
+	if err := a.settle(ctx, subject{name: "schemas"}, func(ctx context.Context, p *pass) error { return p.schemas(ctx) }); err != nil {
+		return err
+	}
 	var topics *topic.Set
 	err := a.settle(ctx, subject{name: "topics"}, func(ctx context.Context, _ *pass) (err error) {
 		topics, _, err = a.readTopics(ctx)
@@ -147,6 +151,15 @@ func (a *audit) users(ctx context.Context) error {
 		_, err = access.NewSet(view.Ranges[0])
 	}
 	return err
+}
+
+// schemas checks that every node can read the schema registry.
+func (a *audit) schemas(ctx context.Context) error {
+	view, err := a.Catalog.Read(ctx, catalog.Latest, schema.Keys)
+	if err != nil {
+		return err
+	}
+	return schema.Verify(view.Ranges[0])
 }
 
 // readTopics returns the topics, and more ranges as of the same revision.

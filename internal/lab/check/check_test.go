@@ -157,6 +157,7 @@ func TestEachKindOfDamageIsFoundAndNamed(t *testing.T) {
 		{"lost lane", check.Names, func(s *scene) string { s.write(lane.ID(0).Drop()...); return index.RootKey(s.orders.ID) }},
 		{"damaged entry", check.Names, func(s *scene) string { s.write(catalog.Put(s.entry(6).Start, []byte("?"))); return s.entry(6).Start }},
 		{"damaged user", check.Names, func(s *scene) string { s.write(catalog.Put("access/user/bob", []byte("?"))); return "access/user/bob" }},
+		{"damaged schema", check.Names, func(s *scene) string { s.write(catalog.Put("schemas/id/1", []byte("?"))); return "schemas/id/1" }},
 		{"lost root", check.Names, func(s *scene) string {
 			s.Commit(s.orders)
 			s.write(lane.ID(0).Drop()[1], catalog.Delete(catalog.Key(index.RootKey(s.orders.ID))))

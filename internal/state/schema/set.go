@@ -120,6 +120,9 @@ func (s *Set) takeSchema(item catalog.Item, schema *Schema) error {
 // that s lacks may exist all the same, and no change can be decided.
 func (s *Set) Damage() error { return errors.Join(s.damage...) }
 
+// Verify returns the Damage of the registry that has these items of Keys.
+func Verify(items []catalog.Item) error { return new(Set).next(items).Damage() }
+
 // UnreadableKeys counts what Damage reports.
 func (s *Set) UnreadableKeys() int { return len(s.damage) }
 
