@@ -122,11 +122,15 @@ func (s *Shredder) avroNumber(f *field, rep uint8) {
 			return
 		}
 	case f.Wire == wireMillis:
-		fits = fits && math.MinInt64/1000 <= n && n <= math.MaxInt64/1000
+		fits = fits && isOfYears1To9999(n, 1e3)
 		n, code = n*1000, opZigzagMillis
 	case f.Wire == wireVarint:
 		n, code, fits = int64(raw), opVarint, fits && raw <= 1
-	case f.Kind == column.Int || f.Kind == column.Date:
+	case f.Kind == column.Timestamp || f.Kind == column.TimestampTZ:
+		fits = fits && isOfYears1To9999(n, 1e6)
+	case f.Kind == column.Date:
+		fits = fits && n == int64(int32(n)) && isOfYears1To9999(n*secondsPerDay, 1)
+	case f.Kind == column.Int:
 		fits = fits && n == int64(int32(n))
 	}
 	if !fits {

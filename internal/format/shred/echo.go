@@ -214,24 +214,26 @@ func (s *Shredder) echo(f *field, rep uint8) {
 		for i := range echo.leaves {
 			s.counts = append(s.counts, echo.leaves[i].Values())
 		}
-		s.walkUnseen(echo, rep)
+		read := s.walkUnseen(echo, rep)
+		holdsAll := echo.vector != nil && (echo.Kind != column.Double || read <= exactDigits)
 		// A shape must take every value of its row.
 		for i := range echo.leaves {
 			leaf := &echo.leaves[i]
 			for range leaf.Values() - s.counts[base+i] {
 				s.shape = binary.AppendUvarint(append(s.shape, byte(opSkip)), uint64(leaf.Leaf.ID))
-				f.echoed = f.echoed || echo.vector != nil
+				f.echoed = f.echoed || holdsAll
 			}
 		}
 		s.counts = s.counts[:base]
 	}
 }
 
-// walkUnseen is jsonValue without any effect but on f's columns, and on the row's cost.
-func (s *Shredder) walkUnseen(f *field, rep uint8) {
+// walkUnseen is jsonValue without any effect but on f's columns, and on the row's cost. It
+// returns the size of the value.
+func (s *Shredder) walkUnseen(f *field, rep uint8) (read int) {
 	if s.broken {
 		f.addNull(rep)
-		return
+		return 0
 	}
 	at, shaped, shapeBytes, unfitBytes := s.at, s.shaped, len(s.shape), len(s.unfit)
 	misfits, inexact, extra := s.misfits, s.inexact, s.extra
@@ -240,7 +242,7 @@ func (s *Shredder) walkUnseen(f *field, rep uint8) {
 	s.shaped, s.prefixEnd = at, -1
 	s.extra = extras{}
 	s.jsonValue(f, rep)
-	read := s.at - at
+	read = s.at - at
 
 	s.at, s.shaped, s.shape, s.unfit = at, shaped, s.shape[:shapeBytes], s.unfit[:unfitBytes]
 	s.misfits, s.inexact, s.extra = misfits, inexact, extra
@@ -248,4 +250,5 @@ func (s *Shredder) walkUnseen(f *field, rep uint8) {
 	// If the value is malformed, the plan's own walk finds that too.
 	s.broken = false
 	s.charge(nil, read/echoBytesPerEntry)
+	return read
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/google/uuid"
@@ -97,6 +98,23 @@ func Evolve(old Layout, schemas []Schema) (Layout, error) {
 	}
 	l.Version++
 	return l, nil
+}
+
+// Check returns ErrInvalid for a schema that no table could be given, and for one with a field
+// that is named like Tarn's own columns: a query for that would be answered from another column.
+func Check(s Schema) error {
+	plans, err := new(Layout).parse(s)
+	if errors.Is(err, ErrInvalid) {
+		return err
+	}
+	for _, p := range plans {
+		for _, f := range p.Root.Fields {
+			if len(f.Name) <= maxNameBytes && strings.HasPrefix(foldCase(f.Name), column.OwnPrefix) {
+				return invalid(fmt.Errorf("the field name %q is reserved for the table's own columns", f.Name))
+			}
+		}
+	}
+	return nil
 }
 
 func (l *Layout) add(s Schema, h *history) error {

@@ -126,9 +126,16 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 		if !ok || f.Exact && n.roundsTo(v, code) {
 			return false
 		}
-		if f.vector.AddNumber(rep, int64(math.Float64bits(v))); code == opSkip {
+		f.vector.AddNumber(rep, int64(math.Float64bits(v)))
+		switch {
+		case s.extra.column != nil && n.roundsTo(v, code):
+			// The schema asks for a double, so the column has one. But it does not have everything.
+			s.emitJSON(opExtra, f, start, s.at)
+			s.keep(s.placeOf(f), formValue, s.in[start:s.at])
+			s.shape = append(append(s.shape, byte(opSkip)), f.id...)
+		case code == opSkip:
 			s.emitJSON(opSkip, f, start, start)
-		} else {
+		default:
 			s.emitJSON(code, f, start, s.at)
 			s.argument(uint32(decimals))
 		}

@@ -3,7 +3,6 @@ package shred
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"net/url"
 	"path"
 	"slices"
@@ -50,19 +49,25 @@ func (n *jsonNode) decode(d *json.Decoder, document *jsonNode) error {
 		n.scalar = token
 		return err
 	}
-	seen := map[string]bool{}
+	places := map[string]int{}
 	for d.More() {
+		var key string
 		if n.isObject {
 			token, _ := d.Token() // the text is known to be JSON
-			key, _ := token.(string)
-			if seen[key] {
-				return errors.New("an object repeats the key " + strconv.Quote(key))
-			}
-			seen[key], n.keys = true, append(n.keys, key)
+			key, _ = token.(string)
 		}
 		child := &jsonNode{}
 		if err := child.decode(d, document); err != nil {
 			return err
+		}
+		// The last of a repeated key counts, as it does when the registry tells which schemas are the same.
+		if i, repeated := places[key]; repeated {
+			n.children[i] = child
+			continue
+		}
+		if n.isObject {
+			places[key] = len(n.keys)
+			n.keys = append(n.keys, key)
 		}
 		n.children = append(n.children, child)
 	}

@@ -107,6 +107,9 @@ func (w *jsonWalk) field(n *jsonNode, name string) (*Field, error) {
 			}
 			joined = w.combine(joined, other, keyword == "allOf")
 		}
+		if joined != nil && keyword != "allOf" {
+			joined.markAlternative()
+		}
 		f = w.combine(f, joined, true)
 	}
 	required := n.get("required").list()
@@ -219,13 +222,20 @@ func (w *jsonWalk) combine(a, b *Field, both bool) *Field {
 	yields := func(f *Field) bool {
 		return f.Kind == "" || both && f.Wire == wireText
 	}
-	pair := func(x, y column.Kind) bool { return a.Kind == x && b.Kind == y || a.Kind == y && b.Kind == x }
 	switch {
 	case yields(b):
 	case yields(a):
 		a = b
-	case pair(column.Long, column.Double):
-		a.Kind = column.Double
+	case a.Wire == b.Wire && (widerJSON[a.Kind] == b.Kind || widerJSON[b.Kind] == a.Kind):
+		narrow, wide := a, b
+		if widerJSON[b.Kind] == a.Kind {
+			narrow, wide = b, a
+		}
+		if both && !narrow.alternative {
+			a.Kind, a.alternative = narrow.Kind, false
+		} else {
+			a.Kind = wide.Kind
+		}
 	case a.Kind != b.Kind || a.Wire != b.Wire:
 		a = &Field{Name: a.Name, Kind: column.String, Wire: wireText}
 	case !w.spend(2 * len(a.Fields) * (1 + len(b.Fields))):
@@ -247,6 +257,16 @@ func (w *jsonWalk) combine(a, b *Field, both bool) *Field {
 	}
 	a.Nullable, a.Required = nullable, required
 	return a
+}
+
+// widerJSON gives the kind that has all of another's values.
+var widerJSON = map[column.Kind]column.Kind{column.Long: column.Double, column.TimestampTZ: column.String, column.Date: column.String}
+
+func (f *Field) markAlternative() {
+	f.alternative = true
+	for _, child := range f.Fields {
+		child.markAlternative()
+	}
 }
 
 // settle makes text of whatever the schema left open.

@@ -109,6 +109,8 @@ type Field struct {
 	spare   *Field // what Spare is to be, should the field get no column
 	awkward error  // why it can have none
 	nuance
+	// alternative says that a JSON Schema gives the Kind in a oneOf or anyOf, so other values may be valid too.
+	alternative bool
 
 	// Evolve moves these into the Layout's columns and Enums.
 	precision, scale int

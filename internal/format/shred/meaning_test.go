@@ -1,8 +1,10 @@
 package shred
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 )
@@ -116,5 +118,52 @@ func TestAtLevel1AMessageThatIsProducedKeepsItsColumns(t *testing.T) {
 		Schema{ID: 2, Type: Protobuf, Text: messages + ` message Batch { repeated Order orders = 1; }`}))
 	for id := 1; id <= 2; id++ {
 		example{fmt.Sprint("version ", id), string(frame(id, 2, 2, 8, 7)), "typed", row{"id": int64(7)}}.run(t, tb)
+	}
+}
+
+func TestARepeatedKeyOfAJSONSchemaCountsOnce(t *testing.T) {
+	l := stored(t, Layout{}, object(1, `"a":{"type":"string"},"b":{"type":"boolean"},"a":{"type":"integer"}`))
+	if got := describe(l.Typed); got != "a long, b boolean" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestBranchesOfRelatedTypesGiveOneOfThem(t *testing.T) {
+	const numbers, times = `[{"type":"number"},{"type":"integer"}]`, `[{"type":"string"},{"type":"string","format":"date-time"}]`
+	l := stored(t, Layout{}, object(1, `"a":{"allOf":`+numbers+`},"b":{"anyOf":`+numbers+`},"c":{"allOf":`+times+`},"d":{"anyOf":`+times+`},
+		"e":{"properties":{"n":{"type":"number"}},"oneOf":[{"properties":{"n":{"type":"integer"}}},{"required":["n"]}]}`))
+	if got := describe(l.Typed); got != "a long, b double, c timestamptz, d string, e struct<n double>" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestWhatAColumnRoundsOrLacksIsInExtra(t *testing.T) {
+	const big = "9007199254740993"
+	tb := evolvedTable(t, Layout{Extra: true},
+		object(1, `"was":{"type":"number"},"text":{"type":"number"}`),
+		Schema{ID: 2, Type: JSON, Text: `{"properties":{"a":{"type":"number"},"was":{"type":"integer"},"text":{"type":"string"},
+			"l":{"items":{"type":"number"}},"at":{"type":"string","format":"date-time"}},"if":{},"then":{"properties":{"b":{"type":"integer"}}}}`})
+	for _, e := range []example{
+		{"a number", `{"a":` + big + `,"l":[1,` + big + `,2]}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": `{"a":` + big + `,"l":[null,` + big + `]}`}},
+		{"one that it keeps", `{"a":9007199254740992}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": nil}},
+		{"an integer in a double", `{"was":` + big + `}`, "typed", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
+		{"an echo that rounds", `{"text":` + big + `}`, "typed", row{"_kafka_extra": `{"text":` + big + `}`}},
+		{"under then", `{"b":1}`, "typed", row{"_kafka_extra": `{"b":1}`}},
+		{"a time before the year 1", `{"at":"0001-01-01T00:00:00+01:00"}`, "typed", row{"at": nil, "_kafka_extra": `{"at":"0001-01-01T00:00:00+01:00"}`}},
+	} {
+		e.run(t, tb)
+	}
+}
+
+func TestAnAvroTimeThatEnginesCannotShowIsUnfit(t *testing.T) {
+	for kind, c := range map[string]struct{ first, last int64 }{
+		`"int","logicalType":"date"`:                    {-719162, 2932896},
+		`"long","logicalType":"timestamp-millis"`:       {-62135596800000, 253402300799999},
+		`"long","logicalType":"local-timestamp-micros"`: {-62135596800000000, 253402300799999999},
+	} {
+		tb := newTable(t, record(1, `{"name":"at","type":{"type":`+kind+`}}`))
+		for n, kept := range map[int64]string{c.first: "typed", c.last: "typed", c.first - 1: "at: out of range", c.last + 1: "at: out of range", math.MinInt64: "at: out of range"} {
+			example{fmt.Sprint(kind, " ", n), string(binary.AppendVarint(frame(1), n)), kept, nil}.run(t, tb)
+		}
 	}
 }

@@ -9,6 +9,13 @@ const (
 	timeBytes     = len("2006-01-02T15:04:05")
 )
 
+// isOfYears1To9999 reports whether engines can show a time, given in fractions of a second.
+// A single one that they cannot makes every query of its column fail.
+func isOfYears1To9999(n, perSecond int64) bool {
+	seconds, _ := floorDivide(n, perSecond)
+	return minTimestampSeconds <= seconds && seconds <= maxTimestampSeconds
+}
+
 // timeArgument packs how a time was spelled: the digits of its fraction (up to
 // six), whether a space stands for the T, and its zone.
 func timeArgument(digits int, spaced bool, eastMinutes int) uint32 {
@@ -87,7 +94,9 @@ func parseTime(b []byte) (micros int64, arg uint32, size int, ok bool) {
 	}
 	east, ok := parseZone(rest)
 	micros += 1e6 * (days*secondsPerDay + int64(3600*hour+60*(minute-east)+second))
-	return micros, timeArgument(digits, b[10] == ' ', east), size, ok && hour < 24 && minute < 60 && second <= 60
+	// A zone can take the first or the last day out of its year.
+	ok = ok && hour < 24 && minute < 60 && second <= 60 && isOfYears1To9999(micros, 1e6)
+	return micros, timeArgument(digits, b[10] == ' ', east), size, ok
 }
 
 func parseZone(b []byte) (eastMinutes int, ok bool) {

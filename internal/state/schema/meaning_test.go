@@ -81,3 +81,56 @@ func TestAVersionThatWasRolledBackTakesNoColumn(t *testing.T) {
 		}
 	}
 }
+
+func TestASchemaThatNeedsTwoVersionsUnderOneName(t *testing.T) {
+	for kind, texts := range map[shred.Type]struct{ first, second, line, order string }{
+		shred.Protobuf: {
+			`syntax = "proto3"; message Money { int64 units = 1; }`,
+			`syntax = "proto3"; message Money { int64 units = 1; string currency = 2; }`,
+			`syntax = "proto3"; import "money"; message Line { Money price = 1; }`,
+			`syntax = "proto3"; import "money"; import "line"; message Order { Money total = 1; Line line = 2; }`,
+		},
+		shred.JSON: {
+			`{"properties":{"units":{}},"additionalProperties":false}`,
+			`{"properties":{"units":{},"currency":{}},"additionalProperties":false}`,
+			`{"properties":{"price":{"$ref":"money"}}}`,
+			`{"properties":{"total":{"$ref":"money"},"line":{"$ref":"line"}}}`,
+		},
+	} {
+		r := registryWithOrders()
+		ref := func(name string, version int) Reference {
+			return Reference{Name: name, Subject: name, Version: version}
+		}
+		must(r.Register(ctx, "money", Draft{Type: kind, Text: texts.first}))
+		must(r.Register(ctx, "money", Draft{Type: kind, Text: texts.second}))
+		must(r.Register(ctx, "line", Draft{Type: kind, Text: texts.line, References: []Reference{ref("money", 1)}}))
+		order := Draft{Type: kind, Text: texts.order, References: []Reference{ref("money", 2), ref("line", 1)}}
+		wantError[Registered](t, shred.ErrInvalid)(r.Register(ctx, "orders-value", order))
+
+		// One that the first release took is typed by the later version.
+		set := must(r.Latest(ctx))
+		layout := must(shred.Evolve(shred.Layout{}, []shred.Schema{set.forTable(9, must(set.resolve(order, Live)).Schema)}))
+		if total := layout.Typed[0]; len(total.Children) != 2 {
+			t.Errorf("%s: got the column %+v", kind, total)
+		}
+
+		must(r.SetLevel(ctx, "line", None))
+		must(r.Register(ctx, "line", Draft{Type: kind, Text: texts.line, References: []Reference{ref("money", 2)}}))
+		order.References[1].Version = 2
+		must(r.Register(ctx, "orders-value", order))
+	}
+}
+
+func TestAnotherSubjectsSpellingOfASchemaBecomesColumnsToo(t *testing.T) {
+	r := registryWithOrders()
+	const rest = `"title":"Order","properties":{"city":{"type":"string"}}}`
+	must(r.Register(ctx, "other", Draft{Type: shred.JSON, Text: `{"title":"Draft",` + rest}))
+	must(r.Register(ctx, "orders-value", Draft{Type: shred.JSON, Text: `{` + rest}))
+	if _, filled := foldOrders(r, shred.Layout{}, []byte(`{"city":"Oslo"}`)); !slices.Equal(filled, []string{"city"}) {
+		t.Errorf("the city is in %v", filled)
+	}
+}
+
+func TestAFieldOfATopicsValuesCannotPassForOneOfTarnsColumns(t *testing.T) {
+	wantError[Registered](t, shred.ErrInvalid)(registryWithOrders().Register(ctx, "orders-value", record("_kafka_offset")))
+}

@@ -133,10 +133,38 @@ func (c candidate) guidWith(m *Metadata) uuid.UUID {
 
 // needs returns all that a schema refers to, each after those that it uses.
 func (s *Set) needs(schema *Schema) (all []shred.Reference) {
+	// The first release took schemas that checkNames refuses. The latest version knows the most fields.
+	latest := map[[2]string]Reference{}
+	s.eachNeeded(schema, func(r Reference, _ *Schema) {
+		if key := [2]string{r.Name, r.Subject}; r.Version > latest[key].Version {
+			latest[key] = r
+		}
+	})
 	s.eachNeeded(schema, func(r Reference, target *Schema) {
-		all = append(all, shred.Reference{Name: r.Name, Text: target.Text})
+		if schema.Type == shred.Avro || r == latest[[2]string{r.Name, r.Subject}] {
+			all = append(all, shred.Reference{Name: r.Name, Text: target.Text})
+		}
 	})
 	return all
+}
+
+// checkNames refuses a schema that needs two different ones under one name. Parsers know only
+// one by each name, so some fields would be typed, and compared, by the wrong one.
+func (s *Set) checkNames(schema *Schema) (err error) {
+	if schema.Type == shred.Avro {
+		return nil // it finds types by their own names, and refuses two of one
+	}
+	first := map[string]Reference{}
+	s.eachNeeded(schema, func(r Reference, target *Schema) {
+		other, repeated := first[r.Name]
+		if !repeated {
+			first[r.Name] = r
+		} else if s.byID[other.ID].Text != target.Text {
+			err = fmt.Errorf("%w: it needs both version %d of %s and version %d of %s as %q; make all its references use the same",
+				shred.ErrInvalid, other.Version, other.Subject, r.Version, r.Subject, r.Name)
+		}
+	})
+	return err
 }
 
 func (s *Set) eachNeeded(schema *Schema, found func(Reference, *Schema)) {

@@ -117,7 +117,7 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		}
 		v, e, err := s.register(ctx, subject, d, c)
 		if err == nil && e.subject != nil {
-			err = cmp.Or(r.checkLevel(c), valuesErr)
+			err = cmp.Or(r.checkLevel(c), s.checkNames(c.Schema), valuesErr)
 		}
 		if err == nil && e.subject != nil {
 			err = r.charge(ctx, s, e)

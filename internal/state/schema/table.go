@@ -3,7 +3,6 @@ package schema
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -214,9 +213,6 @@ func (s *Set) checkValues(subject string, c candidate) error {
 	if !strings.HasSuffix(subject, valueSuffix) {
 		return nil
 	}
-	_, err := shred.Evolve(shred.Layout{Extra: true}, []shred.Schema{s.forTable(1, c.Schema)})
-	if errors.Is(err, shred.ErrInvalid) {
-		return err
-	}
-	return nil
+	// An id keeps the first spelling that was registered, and the table will be given that.
+	return shred.Check(s.forTable(1, cmp.Or(s.byGUID[c.GUID], c.Schema)))
 }
