@@ -266,8 +266,8 @@ func (s *story) inspect(data []byte, lasting bool) {
 		if row.hasExtra && len(missing) > 0 && !row.whole && !underNumbers {
 			fail("SQL cannot reach %v", missing)
 		}
-		if row.hasExtra && row.whole && s.language == shred.Protobuf && !lasting {
-			fail("a message that is produced has no columns")
+		if isTail := int(got.Offset) >= s.folded; isTail && row.hasExtra && row.whole && s.language != shred.JSON {
+			fail("a value that follows its schema is not typed")
 		}
 	}
 }

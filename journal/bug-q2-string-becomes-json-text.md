@@ -1,0 +1,18 @@
+# Q2: one column held `Oslo` in old rows and `"Oslo"` in new ones
+
+**How it showed.** After the compatible change from `string` to `["string","integer"]`, `WHERE city = 'Oslo'` missed all newer rows, with no error.
+
+**Cause.** A field was matched to a column by name and Iceberg type, and JSON text is a string too.
+
+**Fix.** A column's meaning is worked out from the plans that fill it (`shred/history.go`), so nothing new is stored and old tables have one too. JSON text gets
+`city_json`. That alone would leave `city` null in newer rows, so from format level 2 a JSON member fills every column that it has had (`shred/echo.go`), and the query finds all rows.
+
+The same history keeps a real field `price_double` out of the column that Tarn made up under that name, which had been suspected and was true.
+
+Backfill compared only how many values a row had before and after. In a column that the first release had mixed, it turned `Oslo` into `"Oslo"`. It now compares the values.
+
+**Tests.** `TestAColumnKeepsItsMeaningAtEveryLevel` and `TestAJSONMemberFillsEveryColumnThatItHasHad` in `shred`;
+`TestAHiddenFieldThatNoPlanCanFreeMakesItsRowWhole` and `TestColumnsKeepTheirMeaningThroughCompatibleChanges` in `tablefile`. The last tells 40 random stories in each language,
+through `live`, fold, backfill and merge; 70 of the 120 failed before.
+
+**Cost.** A member whose type has changed is parsed and stored once for each of its columns; not measured. Columns that are already mixed stay so: no value that SQL has shown may change.

@@ -1,0 +1,13 @@
+# Smaller findings about types and values
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| 9007199254740993 read as ...992 under `number`, with no sign | Only inferred doubles were checked. The column keeps the double that the schema asks for, and `_kafka_extra` now has the integer | `TestWhatAColumnRoundsOrLacksIsInExtra` |
+| The same for an `integer` whose column is a double | `2c366c1` already put it into `_kafka_extra` | The same |
+| Properties under `then` got no column and no error | They are in `_kafka_extra` since `2c366c1` | The same |
+| `allOf` of `integer` and `number` was a double, and of `string` and `date-time` JSON text with quotes | Related types were not told from unrelated ones. `allOf` now gives the narrower, and the alternatives the wider | `TestBranchesOfRelatedTypesGiveOneOfThem` |
+| One Avro timestamp of -2^63 made `SELECT *` fail | Avro's dates and timestamps are now held to the years 1 to 9999, and so is a JSON time with a zone. An Avro row beyond them is unfit, with its other fields typed | `TestAnAvroTimeThatEnginesCannotShowIsUnfit` |
+| A `-value` schema with a field `_kafka_offset` was taken, and a query for it got Tarn's column | `2c366c1` had dropped that refusal with the others. It is back | `TestAFieldOfATopicsValuesCannotPassForOneOfTarnsColumns` |
+| `tarn check` reported no violation for a registry key that cannot be read | It never read them, and now does | `TestEachKindOfDamageIsFoundAndNamed` |
+
+**Cost.** An Avro sentinel such as the largest long is now a null with a `_kafka_error`; rows that already hold one keep it.
