@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A story is one topic whose random schema changes in ways that the registry would take.
@@ -424,4 +425,32 @@ func (a *assembler) read(t failer, n *column.Node, steps []step, key string) (ce
 		return []cell{{steps, math.Float64frombits(uint64(v.Numbers[at.Value-1]))}}
 	}
 	return []cell{{steps, float64(v.Numbers[at.Value-1])}}
+}
+
+// An Avro reader with the second schema gets 7 for the event, and a query of the same field does not.
+func TestOneColumnHasAFieldThatWasRetypedRenamedOrGivenADefault(t *testing.T) {
+	schema := func(id int, fields string) shred.Schema {
+		return shred.Schema{ID: id, Type: shred.Avro, Text: `{"type":"record","name":"R","fields":[` + fields + `]}`}
+	}
+	const price = `{"name":"price","type":"int"}`
+	first := schema(1, price)
+	for name, c := range map[string]struct{ fields, value, column string }{
+		"retyped":         {`{"name":"price","type":"double"}`, "\x02\x00\x00\x00\x00\x00\x00\x1c\x40", "price"},
+		"renamed":         {`{"name":"cost","type":"int","aliases":["price"]}`, "\x01\x0e", "cost"},
+		"given a default": {price + `,{"name":"tip","type":"int","default":7}`, "\x01\x0e", "tip"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			layout := must(shred.Evolve(Layout{Extra: true}, []shred.Schema{first, schema(2, c.fields)}))
+			data, _ := write(t, layout, eventsOf("\x00\x00\x00\x00"+c.value), 1)
+			cells := readRows(t, data)[0].cells
+			if len(cells) == 0 || cells[0].value != 7.0 {
+				t.Fatalf("the event's value is in no column: %v", cells)
+			}
+			var verdict error
+			if !slices.ContainsFunc(cells, func(got cell) bool { return got.steps[0].column.Name == c.column }) {
+				verdict = fmt.Errorf("%s is null, and the row has only %v", c.column, cells)
+			}
+			knownbug.Shows(t, verdict)
+		})
+	}
 }
