@@ -115,6 +115,9 @@ func (h *history) recall() {
 		if parsedBytes > maxRecalledBytes {
 			break
 		}
+		if tooDear := h.schemas[i].TooDear; tooDear != nil && tooDear() {
+			continue
+		}
 		if again, err := parseAvro(h.schemas[i]); err == nil {
 			h.recallFields(p.Root, again[0].Root)
 		}

@@ -167,3 +167,19 @@ func TestAnAvroTimeThatEnginesCannotShowIsUnfit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierSchemaIsParsedAgainOnlyIfNeedBeAndIfItIsNotTooDear(t *testing.T) {
+	millis := record(1, `{"name":"at","type":{"type":"int","logicalType":"time-millis"}}`)
+	micros := record(2, `{"name":"at","type":{"type":"long","logicalType":"time-micros"}}`)
+	old := stored(t, Layout{}, millis)
+	asked := 0
+	millis.TooDear = func() bool { asked++; return true }
+
+	_, err := Evolve(old, []Schema{millis, record(2, `{"name":"at","type":"long"}`)})
+	check(t, err)
+	l, err := Evolve(old, []Schema{millis, micros})
+	check(t, err)
+	if got := describe(l.Typed); asked != 1 || got != "at long" {
+		t.Errorf("asked %d times, and got %s", asked, got)
+	}
+}

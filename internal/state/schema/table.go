@@ -45,7 +45,7 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 			return true
 		}
 		if old.Knows(schema.ID) {
-			return false // it is not parsed again
+			return false // it is seldom parsed again, and then checked first
 		}
 		err := s.checkStored(schema)
 		if err != nil {
@@ -71,7 +71,7 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 			continue
 		}
 		wanted := old.Knows(named.ID) // it may lack only the GUID
-		if !wanted || seen.NamesNewMessage(old, named) {
+		if !wanted || seen.NamesNewMessage(old, named) && s.checkStored(named) == nil {
 			triedBytes += len(named.Text) + textBytes(named.References)
 			var fits bool
 			named, fits = seen.Try(named)
@@ -189,7 +189,9 @@ func (s *Set) otherPlanned(l shred.Layout, listed []shred.Schema) (schemas []shr
 }
 
 func (s *Set) forTable(id ID, schema *Schema) shred.Schema {
-	return shred.Schema{ID: int(id), Type: schema.Type, Text: schema.Text, References: s.needs(schema)}
+	given := shred.Schema{ID: int(id), Type: schema.Type, Text: schema.Text, References: s.needs(schema)}
+	given.TooDear = func() bool { return s.checkStored(given) != nil }
+	return given
 }
 
 // owner returns the topic whose values a subject describes, or the zero ID.
