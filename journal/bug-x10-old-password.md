@@ -4,9 +4,11 @@
 
 **Cause.** Tarn makes two credentials of one password, and `AlterUser` replaced one.
 
-**Fix.** Replacing a credential deletes those that Tarn made. They are known by their salt of 16 bytes, so users of earlier releases are covered, and no format changes.
+**Fix.** Replacing a credential deletes those that Tarn made. They are known by their binary salt of 24 bytes, or 16, so users of earlier releases are covered, and no format changes.
 
-**Test.** `TestReplacingOneCredentialEndsTheOldPasswordForBothMechanisms`.
+This showed a second leak. The made-up salt of a user who does not exist had 16 bytes, and those of `tarn user set` have 24, so a stranger could tell who exists. Both now have 24.
 
-**Cost.** After such a change the user has only the mechanism that was named. A client that itself chooses 16-byte salts and 4,096 iterations must set both again.
+**Tests.** `TestReplacingOneCredentialEndsTheOldPasswordForBothMechanisms`, and `TestAPasswordThatTarnSetEndsWithEitherCredential` through the real command.
+
+**Cost.** After such a change the user has only the mechanism that was named. The same goes for credentials that another franz-go program made with 4,096 iterations.
 A password that was half replaced under an earlier release works until the next change.

@@ -45,7 +45,7 @@ func (d *draft) writes() (ops []catalog.Op) {
 // AlterUser sets some of a user's credentials and deletes others. A user exists
 // while they have one. Sessions that rest on a replaced credential end.
 //
-// FromPassword gives a user a credential for each mechanism, and whoever replaces
+// SetPassword and `tarn user set` make a credential for each mechanism, and whoever replaces
 // one of them may not know of the other. So that goes too, or the old password would still log in.
 func (r *Registry) AlterUser(ctx context.Context, user string, set []Credential, drop []Mechanism) error {
 	if err := ValidateName(user); err != nil {
@@ -67,7 +67,7 @@ func (r *Registry) AlterUser(ctx context.Context, user string, set []Credential,
 			return had
 		})
 		if replaces {
-			a.Credentials = slices.DeleteFunc(a.Credentials, Credential.isFromPassword)
+			a.Credentials = slices.DeleteFunc(a.Credentials, Credential.isOfAPair)
 		}
 		for _, c := range set {
 			remove(c.Mechanism)

@@ -30,7 +30,10 @@ const (
 	MinIterations = 4096
 	MaxIterations = 16384
 
-	saltBytes    = 16
+	// saltBytes is what franz-go chooses, and so `tarn user set`. A decoy's salt must look the same.
+	saltBytes = 24
+	// oldSaltBytes is what earlier releases chose for the first user.
+	oldSaltBytes = 16
 	maxSaltBytes = 256
 )
 
@@ -103,10 +106,12 @@ func FromPassword(password string) ([]Credential, error) {
 	return all, nil
 }
 
-// isFromPassword goes by the salt's length, and not by a mark, which earlier releases did not
-// store. Kafka's tools, librdkafka and franz-go all choose longer salts.
-func (c Credential) isFromPassword() bool {
-	return len(c.Salt) == saltBytes && c.Iterations == MinIterations
+// isOfAPair reports whether Tarn made c, and so with one for the other mechanism. It goes
+// by the salt, and not by a mark, which earlier releases did not store: Kafka's own
+// tools choose letters and digits, and librdkafka 64 bytes.
+func (c Credential) isOfAPair() bool {
+	isText := strings.Trim(string(c.Salt), "0123456789abcdefghijklmnopqrstuvwxyz") == ""
+	return (len(c.Salt) == saltBytes || len(c.Salt) == oldSaltBytes) && !isText && c.Iterations == MinIterations
 }
 
 // admits hashes a password, which takes a millisecond or more.

@@ -227,7 +227,7 @@ func TestReplacingOneCredentialEndsTheOldPasswordForBothMechanisms(t *testing.T)
 	for _, m := range Mechanisms {
 		twoNodes(t, func(t *testing.T, p pair) {
 			set := func(m Mechanism, password string) {
-				c := must(derive(m, MinIterations, []byte("a salt as long as Kafka's"), password))
+				c := must(derive(m, MinIterations, []byte("1kafkaspellsitssaltinb36"), password))
 				wantErr(t, "the change", p.a.AlterUser(p.ctx, "bob", []Credential{c}, nil), nil)
 			}
 			set(m, "pen")
