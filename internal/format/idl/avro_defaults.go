@@ -3,6 +3,7 @@ package idl
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 )
 
@@ -17,7 +18,11 @@ const (
 	unionPasses = 3
 	// stepBytes of a string count as one step.
 	stepBytes = 16
+	// maxAvroObjects bounds the fields and types of a schema and all that it needs. The parser keeps kilobytes for each.
+	maxAvroObjects = 25_000
 )
+
+var errManyFields = fmt.Errorf("with the schemas that it needs, it has more than %d fields and types", maxAvroObjects)
 
 var errDearDefaults = errors.New("its defaults are too large or too deep once they are filled in")
 
@@ -25,9 +30,10 @@ type avroObject = map[string]any
 
 type defaultWalk struct {
 	// named goes by the last part of a name, and so errs towards counting too much.
-	named  map[string][]avroObject
-	fields []avroObject // those that have a default
-	steps  int
+	named   map[string][]avroObject
+	fields  []avroObject // those that have a default
+	steps   int
+	objects int
 	// longestScope is of the namespaces, which collect passes anyway.
 	longestScope int
 }
@@ -38,6 +44,9 @@ func checkAvroCost(trees []any) error {
 	w.collect(trees)
 	if w.longestScope > maxScopeBytes {
 		return errLongName
+	}
+	if w.objects > maxAvroObjects {
+		return errManyFields
 	}
 	for _, field := range w.fields {
 		w.walk(field["default"], field, 0)
@@ -55,6 +64,7 @@ func (w *defaultWalk) collect(tree any) {
 			w.collect(part)
 		}
 	case avroObject:
+		w.objects++
 		name, _ := t["name"].(string)
 		namespace, _ := t["namespace"].(string)
 		w.longestScope = max(w.longestScope, len(namespace), strings.LastIndexByte(name, '.'))

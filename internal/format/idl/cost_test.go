@@ -68,6 +68,21 @@ func TestSchemasThatMultiplyInTheParserAreRefused(t *testing.T) {
 	}
 }
 
+func TestManySmallAvroReferencesAreRefused(t *testing.T) {
+	var references []shred.Reference
+	for i := range 250 {
+		name := fmt.Sprint("X", i)
+		references = append(references, shred.Reference{
+			Name: name, Text: `{"type":"record","name":"` + name + `","fields":[` + series(250, `{"name":"a%[1]d","type":"int"}`, ",") + `]}`,
+		})
+	}
+	withinMemory(t, "parsing", func() {
+		if _, err := Parse(shred.Avro, `"X0"`, references); err == nil || !strings.Contains(err.Error(), errManyFields.Error()) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 func TestPathsOfPublicImportsAreCountedBeforeTheyAreWalked(t *testing.T) {
 	const header = `syntax="proto3";`
 	// layered returns levels of two files, each of which imports both of the level below.
