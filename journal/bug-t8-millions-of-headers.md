@@ -6,6 +6,7 @@
 
 **Fix.** A record with more than 65,536 headers is refused with `MESSAGE_TOO_LARGE`, and headers count towards a page group's entries.
 An event that an earlier release stored is still folded, but makes its table a costly one first, and those take turns.
+With the refusal switched off, the first case then peaked at 1,005 MiB of 1,024, in one run.
 
 **Tests.** `TestBadBatchesAreRefusedWithTheirReason`, `TestAnEventWithTooManyHeadersIsFoldedButCountsAsCostly`.
 

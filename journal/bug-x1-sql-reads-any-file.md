@@ -14,7 +14,7 @@ open, `--sandbox` had no box, and a kernel without Landlock got only a warning.
 - `--sandbox` runs in the same box. Where the kernel lacks either part, the page is off and says why, and the flag is refused.
 
 **Tests.** `TestAPathThatFoolsDuckDBReachesNoFileAndNoKey` (it fails on the first box), `TestTheKernelKeepsAConfinedProcessInItsFolder`,
-`TestARelayKeepsTheKeysAndReadsOnlyLoadedTables`. The first two were run as root and as `nobody`.
+`TestARelayKeepsTheKeysAndReadsOnlyLoadedTables`, `TestWhereTheKernelCannotHoldAQueryThePageSaysWhy`. The first two were run as root and as `nobody`.
 
 **Cost.** The page and `--sandbox` need Linux 6.2 with Landlock. Fetched bytes take one more hop; that was not measured. `--sandbox` keeps no history.
 The list of calls for arm64 has not been run. A query can still learn whether a path exists.
