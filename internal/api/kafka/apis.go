@@ -35,21 +35,21 @@ func served() []*api {
 		decoded(0, 1, (*Server).consumerGroupDescribe),
 
 		decoded(0, 7, (*Server).createTopics),
-		decoded(0, 6, (*Server).deleteTopics),
+		decoded(0, 6, lasting((*Server).deleteTopics)),
 		decoded(0, 3, (*Server).createPartitions),
-		decoded(0, 2, (*Server).deleteRecords),
+		decoded(0, 2, lasting((*Server).deleteRecords)),
 		decoded(0, 4, (*Server).describeConfigs),
-		decoded(0, 2, (*Server).alterConfigs),
-		decoded(0, 1, (*Server).incrementalAlterConfigs),
+		decoded(0, 2, lasting((*Server).alterConfigs)),
+		decoded(0, 1, lasting((*Server).incrementalAlterConfigs)),
 		decoded(0, 1, (*Server).describeCluster),
 
 		decoded(0, 1, (*Server).lateHandshake), // conn_login.go answers those that come in time
 		decoded(0, 2, (*Server).lateAuthenticate),
 		decoded(1, 3, (*Server).describeACLs),
-		decoded(1, 3, (*Server).createACLs),
-		decoded(1, 3, (*Server).deleteACLs),
+		decoded(1, 3, lasting((*Server).createACLs)),
+		decoded(1, 3, lasting((*Server).deleteACLs)),
 		decoded(0, 0, (*Server).describeUsers),
-		decoded(0, 0, (*Server).alterUsers),
+		decoded(0, 0, lasting((*Server).alterUsers)),
 		decoded(0, 1, (*Server).describeClientQuotas),
 		decoded(0, 1, (*Server).alterClientQuotas),
 	}

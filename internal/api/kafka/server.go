@@ -42,6 +42,9 @@ import (
 
 // Config is what a Server needs.
 type Config struct {
+	// AwaitTranscript, if set, returns once the bucket has what this broker has committed.
+	AwaitTranscript func(context.Context) error
+
 	// Guard bounds how many producers a user starts.
 	Guard *limit.Guard
 

@@ -50,6 +50,12 @@ func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision)
 	return r.await(ctx, func(*cursor) bool { return r.Reached(revision) })
 }
 
+// AwaitOwn returns once the transcript has what this node has committed so far.
+func (r *Recorder) AwaitOwn(ctx context.Context) error {
+	wanted, _ := r.turn.lag()
+	return r.AwaitRevision(ctx, wanted)
+}
+
 // Reached reports whether AwaitRevision would seem to have nothing to wait for. It
 // goes by hints, and never blocks.
 func (r *Recorder) Reached(revision catalog.Revision) bool {
