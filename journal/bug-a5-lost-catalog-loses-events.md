@@ -22,3 +22,5 @@ One damaged value used to stop every waiting topic, which would now be all of th
 
 The second holds at the 99th percentile, so this is the default. A producer whose rate is bound by its requests in flight sends about a third as much.
 Producing now needs the transcript to work, and stops for about half a second when its writer dies. A cluster at format level 1 has no transcript until `tarn upgrade`.
+
+**Still open at format level 1,** where nodes may write only what the previous release can restore from: `TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog`.

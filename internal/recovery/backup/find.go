@@ -305,7 +305,7 @@ func byKey(a, b catalog.Item) int { return cmp.Compare(a.Key, b.Key) }
 
 // Entries visits the sound entries of all Images of Root's epoch, most of them more
 // than once. Those of Images that are newer than Root count too, since they tell of
-// offsets that were given out.
+// offsets that were given out. One that CanBeApplied keeps its whole Image in memory.
 //
 // Of two at one position the first is right. So backups come last: one may be of a
 // catalog that went back, and took a few entries that nobody was told of.
@@ -346,7 +346,7 @@ func (f *Found) walk(ctx context.Context, keys catalog.Range, visit func(catalog
 
 // Search returns the newest sound value that any Image of a cluster's epoch has of
 // each key in a range, in key order. Some may have been changed or deleted since.
-// Entries say nothing of their producers.
+// Entries may say nothing of their producers.
 func Search(ctx context.Context, store objstore.Store, id cluster.Identity, keys catalog.Range) ([]catalog.Item, error) {
 	all, err := list(ctx, store)
 	if err != nil {

@@ -154,7 +154,7 @@ func decodeEntry(item catalog.Item) (*lane.Entry, error) {
 	entries, err := lane.DecodeEntries([]catalog.Item{item})
 	switch {
 	case err == nil:
-		return entries[0].ForReading(), nil
+		return entries[0], nil
 	case errors.Is(err, envelope.ErrCorrupt), errors.Is(err, envelope.ErrVersion):
 		return nil, err
 	}

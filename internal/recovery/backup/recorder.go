@@ -105,6 +105,9 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 		// No deadline: the listing is long after compactors have been away for hours.
 		err := VerifyCatalog(ctx, cfg.Cluster, cfg.Store)
 		if err == nil {
+			err = verifyBucket(ctx, cfg.Cluster, cfg.Store)
+		}
+		if err == nil {
 			err = cfg.Cluster.Introduce(ctx)
 		}
 		if err == nil {

@@ -19,8 +19,7 @@ const (
 	// settleIn is how long a broker has the turn before the backups are its job too.
 	// Mostly a compactor has it back by then.
 	settleIn = 2 * retakeAfter
-	// markEvery bounds how much a copy of the bucket can lack, and still be accepted by a
-	// cluster whose nodes have all stopped.
+	// markEvery is how soon running nodes notice a bucket that has been put back.
 	markEvery = 2 * time.Second
 )
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -34,6 +35,7 @@ const (
 	maxParallelReads = 16
 	// readTries tells an object that is damaged from a read that went wrong.
 	readTries = 3
+	readPause = 20 * time.Millisecond
 )
 
 // A source is an Image in the bucket, or one at hand.
@@ -149,6 +151,48 @@ func VerifyCatalog(ctx context.Context, c *cluster.Cluster, store objstore.Store
 	return nil
 }
 
+// verifyBucket returns cluster.ErrOldBucket for a copy that has the newest mark, but not the
+// events that were acknowledged after it. A lost Image alone is no such proof, and nor is a
+// lost segment: neither may keep a cluster from starting.
+func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
+	item, err := catalog.Get(ctx, c.Catalog(), cursorKey)
+	if err != nil {
+		return err
+	}
+	stored, err := decodeCursor(item.Value)
+	if err != nil {
+		return nil // it is absent or damaged, and will be written anew
+	}
+	all, err := list(ctx, store)
+	if err != nil || len(all) == 0 || all[0].revision >= stored.newest {
+		return err
+	}
+	var last []catalog.Range
+	for id, position := range stored.lanes {
+		last = append(last, catalog.Key(id.After(position-1).Start))
+	}
+	view, err := c.Catalog().Read(ctx, catalog.Latest, last...)
+	if err != nil {
+		return err
+	}
+	for _, item := range slices.Concat(view.Ranges...) {
+		e, err := decodeEntry(item)
+		if err != nil || item.Revision <= all[0].revision || e.Block.Segment == "" {
+			continue
+		}
+		err = Insist(ctx, func() error {
+			_, err := store.Get(ctx, e.Block.Segment, objstore.Range{Length: 1})
+			return err
+		})
+		if errors.Is(err, objstore.ErrNotFound) {
+			return fmt.Errorf("%s is missing, and so is the image that tells of it: %w", e.Block.Segment, cluster.ErrOldBucket)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // list returns the Images in the bucket, newest first.
 func list(ctx context.Context, store objstore.Store) (all []source, _ error) {
 	for object, err := range store.List(ctx, Folder) {
@@ -224,20 +268,33 @@ func fetch(ctx context.Context, store objstore.Store, sources []source) iter.Seq
 	}
 }
 
+// Insist repeats a read that finds an object damaged or missing. The object itself may be
+// sound, and a restore gives up whatever it cannot read.
+func Insist(ctx context.Context, read func() error) error {
+	for try := 1; ; try++ {
+		err := read()
+		lost := errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
+		if !lost || try == readTries {
+			return err
+		}
+		if err := catalog.Sleep(ctx, readPause); err != nil {
+			return err
+		}
+	}
+}
+
 func (s source) read(ctx context.Context, store objstore.Store) (im *Image, err error) {
-	for range readTries {
-		var data []byte
-		if data, err = store.Get(ctx, s.object, objstore.Whole); err != nil {
-			return nil, err
+	err = Insist(ctx, func() error {
+		data, err := store.Get(ctx, s.object, objstore.Whole)
+		if err != nil {
+			return err
 		}
 		im, err = Decode(data)
 		if err == nil && im.source().compare(s) != 0 {
 			err = fmt.Errorf("%w: it holds revision %d of epoch %d", envelope.ErrCorrupt, im.Revision, im.Cluster.Epoch)
 		}
-		if !errors.Is(err, envelope.ErrCorrupt) {
-			break
-		}
-	}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.object, err)
 	}

@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	// pageEntries bounds what one read returns of one lane. Entries shrink to a
-	// tenth as they are copied, so a backlog is never in memory as it is stored.
+	// maxWholeBytes bounds the entries of one Image that keep their producers. The others
+	// shrink to a tenth as they are copied, so a backlog is never in memory as it is stored.
+	maxWholeBytes = 32 << 20
+	// pageEntries bounds what one read returns of one lane.
 	pageEntries = 64
 	// maxParallelPages bounds the requests for entries that are under way at once.
 	maxParallelPages = 4
@@ -29,8 +31,8 @@ const (
 	maxOwed = 1024
 )
 
-// Take reads a backup: all recorded keys, but of entries only those that some table
-// lacks, and not what they say of producers. If a value fails its check, the error
+// Take reads a backup: all recorded keys, but of entries only those that a restore
+// can use. If a value fails its check, the error
 // wraps envelope.ErrCorrupt.
 //
 // The backup's Revision is the last that wrote one of its keys. Unlike the catalog's
@@ -61,7 +63,7 @@ func takeBackup(ctx context.Context, cat catalog.Reader) (*Image, catalog.Revisi
 	if im.Cluster, im.Level, err = decodeIdentity(identity[0]); err != nil {
 		return nil, 0, err
 	}
-	if err := im.addUnfolded(ctx, cat, view.Revision); err != nil {
+	if err := im.addEntries(ctx, cat, view.Revision); err != nil {
 		return nil, 0, err
 	}
 	for _, item := range im.Items {
@@ -70,27 +72,105 @@ func takeBackup(ctx context.Context, cat catalog.Reader) (*Image, catalog.Revisi
 	return im, view.Revision, nil
 }
 
-// addUnfolded adds the entries that a backup's tables lack.
-func (im *Image) addUnfolded(ctx context.Context, cat catalog.Reader, at catalog.Revision) error {
+// addEntries adds those that a restore can use:
+//
+//   - Those that the backup's tables lack.
+//   - Each lane's newest, which tells where its tables end if their index is lost too.
+//   - Whole, all since a lane's checkpoint, which tell of its producers. But only if they
+//     are few. A busy lane checkpoints far more often than the transcript is deleted.
+func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.Revision) error {
 	topics, tables, err := im.Tables()
 	if err != nil {
 		return err
 	}
-	progress := map[lane.ID]*lane.Folded{}
-	var ranges []catalog.Range
-	for _, id := range topics.LanesInUse() {
-		folded := index.FoldedIn(topics, tables, id)
-		progress[id] = &folded
-		ranges = append(ranges, id.After(slices.Min(folded[:])))
+	lanes := topics.LanesInUse()
+	newest, err := im.readNewest(ctx, cat, at, lanes)
+	if err != nil {
+		return err
 	}
+	type wanted struct {
+		folded     lane.Folded
+		newest     lane.Position
+		wholeAfter lane.Position
+	}
+	wants, checkpointOf := map[lane.ID]*wanted{}, lane.CheckpointPositions(im.In(checkpointKeys))
+	var ranges []catalog.Range
+	for _, id := range lanes {
+		w := &wanted{folded: index.FoldedIn(topics, tables, id), wholeAfter: lane.AllFolded}
+		after := slices.Min(w.folded[:])
+		if last, has := newest[id]; has {
+			w.newest = last.position
+			if count := int(w.newest - min(checkpointOf(id), w.newest)); count*last.bytes <= maxWholeBytes/len(lanes) {
+				w.wholeAfter = checkpointOf(id)
+			}
+			after = min(after, w.newest-1, w.wholeAfter)
+		}
+		wants[id] = w
+		ranges = append(ranges, id.After(after))
+	}
+	var room wholeRoom
 	return readPages(ctx, cat, at, ranges, func(item catalog.Item) error {
 		e, err := decodeEntry(item)
-		if err == nil && progress[e.Lane].Lacks(e) {
-			item.Value = e.Encode()
-			im.Items = append(im.Items, item)
+		if err != nil {
+			// A backup is better without an entry that every table has than not taken.
+			if id, position, _ := lane.ParseEntryKey(item.Key); wants[id] != nil && position <= slices.Min(wants[id].folded[:]) {
+				return nil
+			}
+			return err
 		}
-		return err
+		switch w := wants[e.Lane]; {
+		case e.Position > w.wholeAfter:
+			item.Value = room.encode(e)
+		case e.Position == w.newest, w.folded.Lacks(e):
+			item.Value = e.ForReading().Encode()
+		default:
+			return nil
+		}
+		im.Items = append(im.Items, item)
+		return nil
 	})
+}
+
+type newestEntry struct {
+	position lane.Position
+	bytes    int
+}
+
+// readNewest finds nothing at level 1, whose backups stay as its programs made them.
+func (im *Image) readNewest(ctx context.Context, cat catalog.Reader, at catalog.Revision, lanes []lane.ID) (map[lane.ID]newestEntry, error) {
+	if im.Level < level.Transcript {
+		return nil, nil
+	}
+	ranges := make([]catalog.Range, len(lanes))
+	for i, id := range lanes {
+		ranges[i] = id.After(0)
+		ranges[i].Reverse, ranges[i].Limit = true, 1
+	}
+	view, err := cat.Read(ctx, at, ranges...)
+	if err != nil {
+		return nil, err
+	}
+	newest := map[lane.ID]newestEntry{}
+	for _, item := range slices.Concat(view.Ranges...) {
+		if id, position, err := lane.ParseEntryKey(item.Key); err == nil {
+			newest[id] = newestEntry{position, len(item.Value)}
+		}
+	}
+	return newest, nil
+}
+
+// A wholeRoom counts the bytes of the entries that an Image has with their producers.
+type wholeRoom struct{ used int }
+
+// encode leaves out an entry's producers once the room is used up. A restore then does
+// without those of its lane, unless that has had another checkpoint by then.
+func (r *wholeRoom) encode(e *lane.Entry) []byte {
+	if r.used >= maxWholeBytes {
+		return e.ForReading().Encode()
+	}
+	whole := e.Encode()
+	r.used += len(whole)
+	return whole
 }
 
 func decodeIdentity(item catalog.Item) (cluster.Identity, level.Level, error) {
@@ -155,6 +235,7 @@ type draft struct {
 	news bool
 	// entries are those that are new to the transcript.
 	entries []catalog.Item
+	room    wholeRoom
 	// read is how far each lane has been read. That is further than next says if
 	// the lane has a damaged entry.
 	read    map[lane.ID]lane.Position
@@ -381,7 +462,7 @@ func (d *draft) addEntry(item catalog.Item) error {
 	} else if err != nil {
 		return err
 	}
-	item.Value = e.Encode()
+	item.Value = d.room.encode(e)
 	d.entries = append(d.entries, item)
 	d.read[e.Lane] = e.Position
 	if !d.stuck[e.Lane] {

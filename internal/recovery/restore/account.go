@@ -28,13 +28,15 @@ func (b *builder) account() string {
 	b.sayEnds(p)
 	b.sayDamage(p)
 	b.sayLostEvents(p)
-	p.say(`  - Later changes to topics and schemas. Schema ids %d to %d will not be given
-    out, so an event that carries one stays untyped unless it is imported again.
+	p.say(`  - Later changes to topics and schemas. Repeat any deletion of a topic or of records,
+    and any change of a retention, that was made after the time above. Schema ids
+    %d to %d will not be given out, so an event that carries one stays untyped
+    unless it is imported again.
   - Later changes to users and ACLs. Withdraw again any right that was just withdrawn.
   - Later commits of groups (%d are back), and their members. They will read some
     events again.
-  - What was known of producers. Each is told that it is unknown and starts its
-    sequence again, so a batch that it was retrying may be stored twice.
+  - The sequence numbers of the producers that are said above to be forgotten. A batch
+    that one of them was retrying may be stored twice.
 
 To accept this, and let the cluster take writes:
   tarn restore --accept %s`, b.firstSchema, b.lastSchema, len(b.groups), id.Restore)
@@ -67,6 +69,9 @@ func (b *builder) sayEnds(p *page) {
 			if (partition+1)%endsPerLine == 0 || partition+1 == len(t.kept) {
 				p.say("")
 			}
+		}
+		if t.forgetful {
+			p.say("    its producers are forgotten")
 		}
 		if t.lowered {
 			p.say("    its records had been deleted up to beyond the end, and now are up to the end")

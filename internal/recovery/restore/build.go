@@ -34,7 +34,6 @@ const (
 
 	maxParallel     = 32
 	indexCacheBytes = 256 << 20
-	readTries       = 3
 )
 
 // A builder makes a new catalog's keys, and notes what an operator must know.
@@ -69,6 +68,8 @@ type table struct {
 	tail, skipped      record.Offset // events after folded, and holes that the restore makes
 	newestMs           int64
 	named              map[string]bool
+	forgetful          bool // some of its lanes have lost their producers
+	headless           bool // its index cannot tell where it ends
 	missing            []string
 	lowered            bool // a start lay beyond the end
 }
@@ -85,7 +86,7 @@ func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found
 		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{},
 	}
 	for _, step := range []func(context.Context) error{
-		b.survey, b.copyKeys, b.readTables, b.readEntries, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.limitStarts, b.carryGroups,
+		b.survey, b.copyKeys, b.readTables, b.readEntries, b.inferEnds, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -107,16 +108,6 @@ func (b *builder) report(err error) {
 // isDamage tells an object that cannot be had from a store that does not answer.
 func isDamage(err error) bool {
 	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
-}
-
-// insist repeats a read that finds damage, since the object itself may be sound.
-func insist(read func() error) (err error) {
-	for range readTries {
-		if err = read(); !errors.Is(err, envelope.ErrCorrupt) {
-			break
-		}
-	}
-	return err
 }
 
 // survey lists the bucket, and starts the generations above all that it holds.
@@ -169,6 +160,18 @@ func (b *builder) exists(object string) bool {
 	return ok
 }
 
+// isGone asks for a segment that the listing lacks. One wrong answer must not make a hole.
+func (b *builder) isGone(ctx context.Context, object string) (bool, error) {
+	if b.exists(object) {
+		return false, nil
+	}
+	_, err := b.store.Get(ctx, object, objstore.Range{Length: 1})
+	if isDamage(err) {
+		return true, nil
+	}
+	return false, err
+}
+
 func (b *builder) readTables(ctx context.Context) error {
 	topics, stored, err := b.Root.Tables()
 	if err != nil {
@@ -199,7 +202,7 @@ func (b *builder) readTable(ctx context.Context, t *table) (err error) {
 		}
 	}
 	// The index's head alone tells where the table ends, and is read again below.
-	err = insist(func() error {
+	err = backup.Insist(ctx, func() error {
 		t.missing = nil
 		check(t.root.Iceberg.Metadata)
 		check(t.root.Iceberg.List)
@@ -211,13 +214,22 @@ func (b *builder) readTable(ctx context.Context, t *table) (err error) {
 		return err
 	}
 	t.folded = make(index.Offsets, t.Partitions)
+	t.kept = make(index.Offsets, t.Partitions)
+	t.ends = make(index.Offsets, t.Partitions)
+	err = backup.Insist(ctx, func() error { return b.readHead(ctx, t) })
+	if isDamage(err) {
+		t.headless = true
+		return nil
+	}
+	return err
+}
+
+func (b *builder) readHead(ctx context.Context, t *table) (err error) {
 	for partition := range t.Partitions {
 		if t.folded[partition], err = b.index.End(ctx, t.root, partition); err != nil {
 			return err
 		}
 	}
-	t.kept = slices.Clone(t.folded)
-	t.ends = slices.Clone(t.folded)
 	for _, band := range t.root.Bands() {
 		for n, err := range b.index.Walk(ctx, t.root, band, func(*index.Node) bool { return false }) {
 			if err != nil {
@@ -237,7 +249,7 @@ func (b *builder) leaveToRepair(t *table, damage error) {
 
 func (b *builder) limitStarts(ctx context.Context) error {
 	for _, t := range b.tables {
-		err := insist(func() error { return b.limitStartsOf(ctx, t) })
+		err := backup.Insist(ctx, func() error { return b.limitStartsOf(ctx, t) })
 		// With holes no partition gets shorter, so its start can stay unread.
 		if isDamage(err) && b.leavesHoles() {
 			b.leaveToRepair(t, err)

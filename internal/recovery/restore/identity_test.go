@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // These are the keys of /tarn-eu, /tarn/staging/ and a stranger, as /tarn and /tarn/ see them.
@@ -61,12 +62,18 @@ func TestARestoreRefusesACatalogWithOthersKeysInItsPlace(t *testing.T) {
 	w.Must(w.Cluster.Verify(w.ctx))
 }
 
+func (w *world) copyBucket() *objstore.Memory {
+	copied := objstore.NewMemory()
+	for _, object := range w.Store.Objects("") {
+		w.Must(copied.Put(w.ctx, object.Name, must(w.Store.Get(w.ctx, object.Name, objstore.Whole))))
+	}
+	return copied
+}
+
 func TestALiveCatalogIsNotRestoredFromACopyOfItsBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, copied := newWorld(t), objstore.NewMemory()
-		for _, object := range w.Store.Objects("") {
-			w.Must(copied.Put(w.ctx, object.Name, must(w.Store.Get(w.ctx, object.Name, objstore.Whole))))
-		}
+		w := newWorld(t)
+		copied := w.copyBucket()
 		w.Must(w.Cluster.Mark(w.ctx))
 		mixed := Config{Catalog: w.Catalog, Store: copied, Quiet: time.Minute, Logger: quiet}
 		if _, err := Run(w.ctx, mixed); !errors.Is(err, cluster.ErrOldBucket) {
@@ -149,5 +156,83 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 		if lost := after.lost(t, map[place]string{{"orders", 0, must(answer.Offset, answer.Err)}: value}); len(lost) > 0 {
 			t.Error(lost)
 		}
+	})
+}
+
+// The batches are stored, but the catalog is lost before their producer hears of it.
+func TestARetryAfterARestoreGetsItsOriginalOffset(t *testing.T) {
+	// With eight entries a lane has a checkpoint. After a quiet hour only backups are left.
+	for _, batches := range []int32{3, 21} {
+		for _, idle := range []time.Duration{0, time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				cat, store := catalog.NewMemory(), objstore.NewMemory()
+				b := startBroker(t, cat, store, 1)
+				orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+				for sequence := range batches {
+					_, answer := b.produce(orders, 0, 7, sequence)
+					must(0, answer.Err)
+				}
+				time.Sleep(idle)
+				b.stop()
+				if idle > 0 {
+					for _, image := range store.Objects(backup.Folder) {
+						if !strings.HasSuffix(image.Name, ".backup") {
+							must(0, store.Delete(t.Context(), image.Name))
+						}
+					}
+				}
+
+				cat = catalog.NewMemory()
+				account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Logger: quiet}))
+				must(0, Accept(t.Context(), cat, store, token(account)))
+				b = startBroker(t, cat, store, 2)
+				for sequence := batches - 2; sequence <= batches; sequence++ {
+					if _, answer := b.produce(orders, 0, 7, sequence); answer.Err != nil || int32(answer.Offset) != sequence {
+						t.Fatalf("batch %d got offset %d, and %v\n%s", sequence, answer.Offset, answer.Err, account)
+					}
+				}
+			})
+		}
+	}
+}
+
+// Every node has stopped, and no mark is newer than the copy.
+func TestACopyOfTheBucketFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
+	w := newWorld(t)
+	copied := w.copyBucket()
+	w.Produce(w.a)
+	w.record()
+	open := func(store objstore.Store) error {
+		member := must(cluster.Join(w.ctx, w.Catalog, store))
+		_, err := backup.Open(w.ctx, backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet})
+		return err
+	}
+	if err := open(copied); !errors.Is(err, cluster.ErrOldBucket) {
+		t.Errorf("with the copy: %v", err)
+	}
+	images := w.Store.Objects(backup.Folder)
+	w.Must(w.Store.Delete(w.ctx, images[len(images)-1].Name))
+	if err := open(w.Store); err != nil {
+		t.Errorf("without the newest image: %v", err)
+	}
+}
+
+// The previous release must be able to take over again, and knows no transcript.
+func TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		must(cluster.JoinAt(t.Context(), cat, store, level.Oldest))
+		b := startBroker(t, cat, store, 1)
+		orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+		time.Sleep(5 * time.Second)
+		value, answer := b.produce(orders, 0, 7, 0)
+		b.catalog.CutOff(true)
+		b.holdTranscript()
+
+		var verdict error
+		if after := restoreAndConsume(t, store); after.events[place{"orders", 0, must(answer.Offset, answer.Err)}] != value {
+			verdict = errors.New("the event is not at its offset")
+		}
+		knownbug.Shows(t, verdict)
 	})
 }

@@ -45,3 +45,32 @@ func TestADamagedPageOrStartsAreLeftToARepairAfterTheRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestALostHeadIsLeftToARepairAfterTheRestore(t *testing.T) {
+	for _, unfolded := range []int{0, 2} {
+		w := newWorld(t)
+		wide := w.Create("wide", 400)
+		for range 6 { // enough for a head that is too large for the root
+			w.Produce(wide)
+			w.fold(wide)
+		}
+		for range unfolded {
+			w.Produce(wide)
+		}
+		// Only a backup is left, as in a cluster that has long been idle.
+		for _, image := range w.images() {
+			w.Must(w.Store.Delete(w.ctx, image))
+		}
+		w.backUp()
+		before := w.consume()
+		w.Must(w.Store.Delete(w.ctx, w.Table(wide).Root.Objects()[0]))
+
+		if account := w.restoreDespiteDamage(); !strings.Contains(account, "tarn repair") {
+			t.Errorf("the account says:\n%s", account)
+		}
+		must(repair.Run(w.ctx, repair.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket}))
+		if after := w.consume(); len(after.lost(t, before.events)) > 0 {
+			t.Errorf("with %d rounds unfolded, %d events became %d", unfolded, len(before.events), len(after.events))
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
@@ -23,6 +24,9 @@ type laneTail struct {
 	// given is where each slot is proven to have ended at some time, and stray how many
 	// offsets it may have given out after that.
 	given, stray [lane.Slots]record.Offset
+	producers    producerTrail
+	// next has, for each slot, the earliest known entry that is not before its table's position.
+	next [lane.Slots]*lane.Entry
 }
 
 // readEntries gathers the lanes' entries from the images and the spills.
@@ -30,6 +34,11 @@ func (b *builder) readEntries(ctx context.Context) error {
 	for _, id := range b.topics.LanesInUse() {
 		b.lanes[id] = b.newLaneTail(id)
 		b.newestMs = max(b.newestMs, b.lanes[id].TimeMs)
+		checkpoint, err := lane.Log{Catalog: b.old}.ReadCheckpoint(ctx, id)
+		if err != nil {
+			return err
+		}
+		b.lanes[id].producers = producerTrail{checkpoint: checkpoint, entries: map[lane.Position]*lane.Entry{}}
 	}
 	if err := b.Entries(ctx, b.addEntry); err != nil {
 		return err
@@ -63,6 +72,8 @@ func (b *builder) addEntry(e *lane.Entry) {
 	if l == nil {
 		return
 	}
+	l.producers.add(e)
+	e = e.ForReading()
 	b.newestMs = max(b.newestMs, e.TimeMs)
 	// The events of a topic that the restore does not know can only be salvaged.
 	if e.Filled()&^l.known == 0 && b.mayBeStray(e.Block.Segment) {
@@ -70,6 +81,9 @@ func (b *builder) addEntry(e *lane.Entry) {
 	}
 	for slot, run := range e.Runs {
 		l.given[slot] = max(l.given[slot], run.End)
+		if e.Position >= l.Folded[slot] && (l.next[slot] == nil || e.Position < l.next[slot].Position) {
+			l.next[slot] = e
+		}
 	}
 	if l.entries[e.Position] == nil && l.Folded.Lacks(e) {
 		l.entries[e.Position] = e
@@ -77,11 +91,7 @@ func (b *builder) addEntry(e *lane.Entry) {
 }
 
 func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
-	log := lane.Log{Catalog: b.old, Store: b.store}
-	checkpoint, err := log.ReadCheckpoint(ctx, l.Lane)
-	if err != nil {
-		return err
-	}
+	log, checkpoint := lane.Log{Store: b.store}, l.producers.checkpoint
 	b.mu.Lock()
 	for slot, end := range checkpoint.Ends {
 		l.given[slot] = max(l.given[slot], end)
@@ -92,7 +102,7 @@ func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
 			continue
 		}
 		var entries []*lane.Entry
-		err := insist(func() (err error) {
+		err := backup.Insist(ctx, func() (err error) {
 			entries, err = log.ReadSpill(ctx, spill)
 			return err
 		})
@@ -103,6 +113,33 @@ func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
 		}
 		for _, e := range entries {
 			b.addEntry(e)
+		}
+	}
+	return nil
+}
+
+// inferEnds finds where a table ends whose index has lost its head. Every entry has a run
+// for every slot, and of those after a table's position the Images leave out only some
+// that have no records for it.
+func (b *builder) inferEnds(context.Context) error {
+	for _, t := range b.tables {
+		if !t.headless {
+			continue
+		}
+		for partition := range t.Partitions {
+			id, slot := t.Place(partition)
+			l := b.lanes[id]
+			switch e := l.next[slot]; {
+			case l.Folded[slot] == 0:
+				l.Ends[slot] = 0
+			case e == nil:
+				return fmt.Errorf("cannot tell where topic %s ends: the head of its index is lost, and no image has a later entry of lane %d", t.Name, id)
+			case e.Position == l.Folded[slot]:
+				l.Ends[slot], l.TimeMs = e.Runs[slot].End, max(l.TimeMs, e.TimeMs)
+			default:
+				l.Ends[slot], l.TimeMs = e.Runs[slot].First, max(l.TimeMs, e.TimeMs)
+			}
+			t.folded[partition] = l.Ends[slot]
 		}
 	}
 	return nil
@@ -125,9 +162,14 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	kept, gone := l.Ends, 0
 	for _, position := range slices.Sorted(maps.Keys(l.entries)) {
 		e := l.entries[position]
-		if !e.IsHole() && !b.exists(e.Block.Segment) {
-			gone++
-			continue
+		if !e.IsHole() {
+			isGone, err := b.isGone(ctx, e.Block.Segment)
+			if err != nil {
+				return err
+			} else if isGone {
+				gone++
+				continue
+			}
 		}
 		b.skip(l, l.Gap(e), e.TimeMs)
 		before := l.Ends
@@ -149,6 +191,11 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			unknown[slot] = max(0, l.given[slot]-l.Ends[slot]) + l.stray[slot]
 		}
 	}
+	if gone == 0 && b.leavesHoles() {
+		if err := b.keepProducers(ctx, l, unknown); err != nil {
+			return err
+		}
+	}
 	b.skip(l, unknown, b.nowMs())
 
 	b.mu.Lock()
@@ -156,6 +203,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		t := b.tables[tenant.Topic.ID]
 		for partition, slot := range tenant.Partitions() {
 			t.tail += events[slot]
+			t.forgetful = t.forgetful || !l.producers.kept
 			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]
 		}
 	}

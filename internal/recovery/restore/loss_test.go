@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"path"
 	"reflect"
 	"slices"
@@ -422,4 +423,47 @@ func TestAnEpochThatIsNotAcceptedLeavesNoImage(t *testing.T) {
 			t.Error(err, w.images())
 		}
 	})
+}
+
+// The store leaves every segment out of its listings, or denies each object once.
+func TestOneWrongAnswerOfTheStoreLosesNothing(t *testing.T) {
+	for _, unlisted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.Produce(w.a)
+			w.record()
+			before, cat := w.consume(), catalog.NewMemory()
+			cfg := w.config(cat)
+			cfg.Store = &mistaken{Store: w.Store, unlisted: unlisted}
+			w.adopt(cat, must(Run(w.ctx, cfg)))
+			if after := w.consume(); len(after.lost(t, before.events)) > 0 {
+				t.Errorf("%d events became %d", len(before.events), len(after.events))
+			}
+		})
+	}
+}
+
+type mistaken struct {
+	objstore.Store
+	unlisted bool
+	denied   sync.Map
+}
+
+func (m *mistaken) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	if _, again := m.denied.LoadOrStore(name, true); !again && !m.unlisted {
+		return nil, objstore.ErrNotFound
+	}
+	m.denied.Delete(name)
+	return m.Store.Get(ctx, name, r)
+}
+
+func (m *mistaken) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		for object, err := range m.Store.List(ctx, prefix) {
+			hidden := m.unlisted && strings.HasPrefix(object.Name, segment.Folder)
+			if !hidden && !yield(object, err) {
+				return
+			}
+		}
+	}
 }

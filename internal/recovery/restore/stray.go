@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -61,7 +62,7 @@ func (b *builder) readStrayFiles(ctx context.Context) error {
 
 func (b *builder) readStrayFile(ctx context.Context, t *table, object string) error {
 	var footer *tablefile.Footer
-	err := insist(func() (err error) {
+	err := backup.Insist(ctx, func() (err error) {
 		footer, err = tablefile.FindFooter(b.objects[object], func(r tablefile.Range) ([]byte, error) {
 			return b.store.Get(ctx, object, objstore.Range(r))
 		})
@@ -100,7 +101,7 @@ func (b *builder) readStrayBlocks(ctx context.Context) error {
 	for batch := range slices.Chunk(b.straySegments(), maxParallel) {
 		var reads sync.WaitGroup
 		for _, s := range batch {
-			reads.Go(func() { s.err = insist(func() error { return s.read(ctx, b.store) }) })
+			reads.Go(func() { s.err = backup.Insist(ctx, func() error { return s.read(ctx, b.store) }) })
 		}
 		reads.Wait()
 		for _, s := range batch {

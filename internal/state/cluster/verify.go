@@ -11,7 +11,7 @@ import (
 )
 
 // ErrOldBucket is the ErrMismatch in which the catalog is sound, and must not be restored.
-var ErrOldBucket = fmt.Errorf("this bucket lacks the catalog's newest mark, so it is a copy or has been put back: %w", ErrMismatch)
+var ErrOldBucket = fmt.Errorf("this bucket lacks what the cluster last stored, so it is a copy or has been put back: %w", ErrMismatch)
 
 // evidence is what bucket and catalog say of each other.
 type evidence struct {

@@ -140,6 +140,18 @@ func decodeCheckpoint(item catalog.Item) (*Checkpoint, error) {
 	return c, nil
 }
 
+// CheckpointPositions returns a function that tells the position of a lane's checkpoint
+// among items. That is zero if the lane has none that can be read.
+func CheckpointPositions(items []catalog.Item) func(ID) Position {
+	positions := map[string]Position{}
+	for _, item := range items {
+		if c, err := decodeCheckpoint(item); err == nil {
+			positions[item.Key] = c.Position
+		}
+	}
+	return func(id ID) Position { return positions[id.checkpointKey()] }
+}
+
 // Adopt lets go of the producers that c holds as cold. It does nothing if c is
 // ahead of s.
 func (s *State) Adopt(c *Checkpoint) {

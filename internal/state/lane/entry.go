@@ -69,6 +69,9 @@ func (e *Entry) ForReading() *Entry {
 	return &lean
 }
 
+// CanBeApplied is false for an entry that came from ForReading.
+func (e *Entry) CanBeApplied() bool { return len(e.progress) > 0 || e.IsHole() }
+
 // Batches returns exactly the records of slot's Run, from the entry's block.
 // They are numbered from zero: add the Run's First.
 func (e *Entry) Batches(block *segment.Block, slot Slot) ([]byte, error) {

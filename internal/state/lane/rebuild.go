@@ -13,7 +13,7 @@ import (
 const rebuiltSpill = 512
 
 // A Rebuild makes a lane anew after the catalog was lost. It starts from where
-// the lane's tables end, and knows no producers.
+// the lane's tables end, and knows no producers unless it is given them.
 type Rebuild struct {
 	Lane   ID
 	Folded Folded
@@ -21,6 +21,16 @@ type Rebuild struct {
 	TimeMs int64 // of the newest event
 
 	tail []*Entry
+
+	producers *State
+	base      *Checkpoint // that producers was restored from
+}
+
+// KeepProducers gives the lane the producers of a State that was restored from base.
+// Every batch that s has accepted must be in the tables or the tail.
+func (r *Rebuild) KeepProducers(s *State, base *Checkpoint) {
+	r.producers, r.base = s, base
+	r.TimeMs = max(r.TimeMs, s.TimeMs)
 }
 
 // Extend takes those runs of e that continue their partitions. e must come after
@@ -80,7 +90,13 @@ func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) 
 
 	object := Folder + name
 	data, _ := appendProducers(nil, nil, nil, 0)
-	c := Checkpoint{Position: last.Position, Clock: Clock{TimeMs: r.TimeMs}, Ends: r.Ends, Hot: Extent{object, objstore.Range{Length: int64(len(data))}}}
+	c := Checkpoint{Position: last.Position, Clock: Clock{TimeMs: r.TimeMs}, Ends: r.Ends}
+	if r.producers != nil {
+		data = r.producers.encodeHot()
+		c.Clock = r.producers.at(r.TimeMs)
+		c.Cold, c.ColdMs, c.Hold = r.base.Cold, r.base.ColdMs, r.base.Hold
+	}
+	c.Hot = Extent{object, objstore.Range{Length: int64(len(data))}}
 	for entries := range slices.Chunk(r.tail, rebuiltSpill) {
 		var spill Spill
 		spill, data = appendSpill(data, object, entries)

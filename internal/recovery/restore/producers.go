@@ -1,0 +1,79 @@
+package restore
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+// A producerTrail is what the Images tell of a lane's producers. Without those, a batch
+// that was stored, and whose answer was lost with the catalog, is stored again by its retry.
+type producerTrail struct {
+	checkpoint *lane.Checkpoint
+	entries    map[lane.Position]*lane.Entry // those after it
+	kept       bool
+}
+
+// add keeps the first entry of each position, or a later copy of it that says more.
+func (p *producerTrail) add(e *lane.Entry) {
+	first := p.entries[e.Position]
+	saysMore := first != nil && !first.CanBeApplied() && e.CanBeApplied() && e.Block == first.Block
+	if e.Position <= p.checkpoint.Position || first != nil && !saysMore {
+		return
+	}
+	// A copy, or each entry would keep its whole Image in memory.
+	if copied, err := lane.DecodeEntry(e.Encode()); err == nil {
+		p.entries[e.Position] = copied
+	}
+}
+
+// keepProducers gives a lane its producers, if their state is exactly that of its last
+// restored event. A stale state is worse than none. lost counts the offsets that may have
+// been given out after that event.
+func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slots]record.Offset) error {
+	checkpoint := l.producers.checkpoint
+	// Log.Restore wants to see that the lane has reached its checkpoint.
+	entries := []*lane.Entry{{Position: checkpoint.Position}}
+	for _, position := range slices.Sorted(maps.Keys(l.producers.entries)) {
+		entries = append(entries, l.producers.entries[position])
+	}
+	l.producers.entries = nil
+	if slices.ContainsFunc(entries[1:], func(e *lane.Entry) bool { return !e.CanBeApplied() }) ||
+		slices.ContainsFunc(checkpoint.Cold, func(run lane.ColdRun) bool { return !b.exists(run.Object) }) {
+		return nil
+	}
+	var state *lane.State
+	err := backup.Insist(ctx, func() (err error) {
+		state, err = lane.Log{Store: b.store}.Restore(ctx, l.Lane, checkpoint, entries)
+		return err
+	})
+	if isDamage(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+
+	for slot, end := range state.Ends {
+		// The slot of a topic that is lost will be given to another.
+		if end > 0 && !l.known.Has(lane.Slot(slot)) {
+			return nil
+		}
+	}
+	for _, tenant := range b.topics.Tenants(l.Lane) {
+		for _, slot := range tenant.Partitions() {
+			// A producer sends a lost batch again, unless it was acknowledged. Then its
+			// next one would be out of order for ever.
+			lostAcknowledged := lost[slot] > 0 && !tenant.Topic.Config.AcksAfterTranscript()
+			if state.Ends[slot] != l.Ends[slot] || l.given[slot] > l.Ends[slot] || lostAcknowledged {
+				return nil
+			}
+		}
+	}
+	l.KeepProducers(state, checkpoint)
+	l.producers.kept = true
+	return nil
+}
