@@ -69,6 +69,9 @@ type Beat struct {
 // Subscribes reports whether the beat says what the member reads.
 func (b *Beat) Subscribes() bool { return b.Topics != nil || b.Pattern != nil }
 
+// full reports whether the beat says everything. A client does that after a failure, when it may have missed a reply.
+func (b *Beat) full() bool { return b.RebalanceTimeout >= 0 && b.Subscribes() }
+
 // A Pulse answers a Beat.
 type Pulse struct {
 	MemberID string
@@ -114,7 +117,7 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 	}
 	r.retarget(now, topics)
 	before, revoking := s.Assigned, s.Revoking
-	r.reconcile(now, s, b.Owned)
+	r.reconcile(now, s, &b)
 	moved := !before.equal(s.Assigned) || !revoking.equal(s.Revoking)
 	if b.Level >= level.CommitInOlderEpoch && (moved || s.Granted == nil) {
 		s.dateGrants()
@@ -127,9 +130,7 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 	if !r.settled() {
 		pulse.Interval = busyInterval
 	}
-	// A client says everything again after a failure, when it may have missed a reply.
-	full := b.RebalanceTimeout >= 0 && b.Subscribes()
-	if full || b.Retell || !s.told || b.Generation != s.Epoch || !before.equal(s.Assigned) {
+	if b.full() || b.Retell || !s.told || b.Generation != s.Epoch || !before.equal(s.Assigned) {
 		if pulse.Assigned, s.told = s.Assigned, true; s.Assigned == nil {
 			pulse.Assigned = Partitions{}
 		}
@@ -216,14 +217,23 @@ func (s *seat) subscribe(b Beat) (changed bool) {
 // reconcile moves a member on. It gives up partitions first, in its old epoch,
 // so that it can still commit for them. Only then does it get the new epoch,
 // and such of its new partitions as others have let go of.
-func (r *Roster) reconcile(now time.Time, s *seat, owned Partitions) {
-	holds := func(p Partitions) bool { return len(p) > 0 && (owned == nil || owned.meets(p)) }
-	if holds(s.Revoking) {
-		return
+func (r *Roster) reconcile(now time.Time, s *seat, b *Beat) {
+	if len(s.Revoking) > 0 {
+		if b.Owned != nil {
+			s.disowned = !b.Owned.meets(s.Revoking)
+		}
+		// A new coordinator has no record of a recall, but nothing else gives a revoking member the newest epoch.
+		recalled := s.recalled || s.Epoch == r.TargetEpoch
+		heard := b.Generation == s.Epoch && (recalled || !b.full())
+		switch {
+		case s.disowned && heard:
+			s.Revoking = nil
+		case !s.disowned || recalled:
+			return
+		}
 	}
-	s.Revoking = nil
-	if lost := s.Assigned.without(s.Target); s.Epoch != epochJoin && holds(lost) {
-		s.Assigned, s.Revoking, s.revokeBy = s.Assigned.without(lost), lost, now.Add(s.RebalanceTimeout)
+	if lost := s.Assigned.without(s.Target); s.Epoch != epochJoin && len(lost)+len(s.Revoking) > 0 {
+		r.recall(now, s, lost, b.Owned)
 		return
 	}
 	if s.Epoch = r.TargetEpoch; s.Assigned.equal(s.Target) {
@@ -238,10 +248,26 @@ func (r *Roster) reconcile(now time.Time, s *seat, owned Partitions) {
 	s.Assigned = free
 }
 
+// recall tells a member to give up partitions.
+//
+// One that says that it does not hold them may yet take them, on the word of an earlier
+// reply, if this one is lost. So nobody else gets them until it shows that it has heard.
+// It has nothing to commit for them, so it gets its new epoch now, and shows it by using that.
+func (r *Roster) recall(now time.Time, s *seat, lost, owned Partitions) {
+	s.Assigned = s.Assigned.without(lost)
+	s.Revoking = s.Revoking.with(lost)
+	s.revokeBy = now.Add(s.RebalanceTimeout)
+	s.disowned = owned != nil && !owned.meets(s.Revoking)
+	s.recalled = s.disowned
+	if s.recalled {
+		s.Epoch = r.TargetEpoch
+	}
+}
+
 // settled reports whether every member has reached its target.
 func (r *Roster) settled() bool {
 	for _, s := range r.seats {
-		if s.Epoch != epochAway && (s.Epoch != r.Generation || !s.Assigned.equal(s.Target)) {
+		if s.Epoch != epochAway && (s.Epoch != r.Generation || !s.Assigned.equal(s.Target) || len(s.Revoking) > 0) {
 			return false
 		}
 	}

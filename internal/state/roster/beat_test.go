@@ -73,11 +73,7 @@ func settle(t interface{ Fatalf(string, ...any) }, s *stage, topics *topic.Set, 
 	for range 8 {
 		s.wait(time.Second)
 		for _, c := range consumers {
-			if !c.unsure {
-				c.owned = c.told
-			} else {
-				c.owned = c.owned.without(c.owned.without(c.told))
-			}
+			c.owned = c.told
 			if err := c.beat(s, topics, false); err != nil {
 				t.Fatalf("%s: %v", c.id, err)
 			}
@@ -115,13 +111,8 @@ func TestNoPartitionEverHasTwoOwnersAndAllEndWithOne(t *testing.T) {
 				}
 			},
 			"obey": func(t *rapid.T) {
-				// The protocol has no way to take back, in a reply that is lost,
-				// a partition that the member has not yet said that it owns.
-				if c := pick(t); !c.unsure {
-					c.owned = c.told
-				} else {
-					c.owned = c.owned.without(c.owned.without(c.told))
-				}
+				c := pick(t)
+				c.owned = c.told
 			},
 			"resubscribe": func(t *rapid.T) {
 				c := pick(t)
@@ -173,6 +164,28 @@ func TestNoPartitionEverHasTwoOwnersAndAllEndWithOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestPartitionThatAMemberMayYetTakeGoesToNobodyElse(t *testing.T) {
+	s, topics := newStage(), newTopics(t, 4).Current()
+	a, b := &consumer{id: "a", pattern: "t0"}, &consumer{id: "b", pattern: "t0"}
+	for a.told.count() == 0 {
+		s.wait(time.Second)
+		_ = a.beat(s, topics, false)
+	}
+	// a is slow to take what it was given, and hears nothing more.
+	for range 4 {
+		s.wait(time.Second)
+		_ = b.beat(s, topics, false)
+		_ = a.beat(s, topics, true)
+		s.failover()
+	}
+	if a.told.meets(b.told) {
+		t.Fatalf("a was told to have %v, and b %v", a.told, b.told)
+	}
+	if settle(t, s, topics, a, b); a.owned.count() != 2 || b.owned.count() != 2 {
+		t.Fatalf("a has %v and b has %v", a.owned, b.owned)
+	}
 }
 
 func TestMemberThatWillNotLetGoIsPutOut(t *testing.T) {

@@ -77,6 +77,10 @@ type seat struct {
 	revokeBy         time.Time // when it is put out if it is still Revoking
 	told             bool      // this coordinator has sent it its Assigned
 	vetted           vetting
+
+	// These are about Revoking. See recall.
+	disowned bool // the member's last word is that it holds none of them
+	recalled bool // it was given a new epoch together with them
 }
 
 // A Roster is one group's membership.

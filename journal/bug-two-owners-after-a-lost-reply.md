@@ -1,0 +1,13 @@
+# A KIP-848 partition could have two owners after a lost reply
+
+**How it showed.** The property test of `state/roster` had a rule that kept its consumers from doing this: a member is given a partition, and beats before it has taken it.
+The coordinator takes it back, and that reply is lost. The member takes the partition, and so does its next owner.
+
+**Cause.** A partition that the member did not list as its own was freed at once.
+
+**Fix.** It stays in `Revoking` until the member shows that it has heard. The member gets its new epoch together with the smaller assignment, and using that epoch is the proof.
+A beat that says everything again may follow a lost reply, so it no longer confirms an ordinary revocation by itself either.
+
+**Tests.** `TestPartitionThatAMemberMayYetTakeGoesToNobodyElse`; `TestNoPartitionEverHasTwoOwnersAndAllEndWithOne` has lost the rule.
+
+**Cost.** One more heartbeat, of half a second, before such a partition moves. No format changes.
