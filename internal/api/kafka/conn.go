@@ -45,7 +45,7 @@ const (
 	dropCrowded     drop = "too many connections"
 	dropShed        drop = "its client held the most of a full broker"
 	dropUnheard     drop = "failed produce without acks"
-	dropOld         drop = "older than its group's last move"
+	dropOld         drop = "older than a change to its group's offsets"
 	dropPanic       drop = "panic"
 )
 

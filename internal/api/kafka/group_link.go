@@ -5,19 +5,15 @@ import (
 	"hash/maphash"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
-// maxChallenges is how often a client is made to ask again, if it never asks the same
-// thing twice. Sarama, for one, follows a refused commit with its newest offsets.
+// maxChallenges is how often a client is made to ask again, if it never asks the same thing twice
+// and only moves offsets forward. Sarama, for one, follows a refused commit with its newest offsets.
 const maxChallenges = 3
-
-// errAskAgain is a refusal that clients retry on the same connection.
-var errAskAgain = kerr.CoordinatorLoadInProgress
 
 var requestSeed = maphash.MakeSeed()
 
@@ -62,37 +58,37 @@ func (l *groupLink) begin(r *request) {
 	}
 }
 
-// changeOffsets calls change with a moment before the request was sent. If that matters
-// and is not known, it returns errAskAgain and leaves the connection open.
+// changeOffsets calls change with the connection's mark, and how sure it is that the request is younger.
+// If that is not sure enough, it returns group.ErrUnproven and leaves the connection open.
 func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
-	if l.present || l.meetsChallenge() {
+	follows := l.followsChallenge()
+	if follows && maphash.Bytes(requestSeed, l.current.body) == l.challenge.request {
 		l.present = true
-		err := change(l.mark)
-		if errors.Is(err, group.ErrOldConnection) {
-			l.old = true
+	}
+	mark := l.mark
+	switch {
+	case l.present:
+	case follows && l.challenge.count >= maxChallenges:
+		mark = mark.Likely()
+	default:
+		mark = mark.Unproven()
+	}
+
+	err := change(mark)
+	switch {
+	case errors.Is(err, group.ErrOldConnection):
+		l.old = true
+	case errors.Is(err, group.ErrUnproven):
+		if l.challenge.count == 0 || follows {
+			l.challenge.count++
 		}
-		return err
+		l.challenge.at = time.Now()
+		l.challenge.request = maphash.Bytes(requestSeed, l.current.body)
 	}
-	if err := change(group.Unmarked); !errors.Is(err, group.ErrOldConnection) {
-		return err
-	}
-	if l.challenge.count == 0 || l.followsChallenge() {
-		l.challenge.count++
-	}
-	l.challenge.at = time.Now()
-	l.challenge.request = maphash.Bytes(requestSeed, l.current.body)
-	return errAskAgain
+	return err
 }
 
 // followsChallenge reports whether the current request could have been sent because of the last refusal.
 func (l *groupLink) followsChallenge() bool {
 	return l.challenge.count > 0 && l.current.who.waited && l.current.arrived.After(l.challenge.at)
-}
-
-func (l *groupLink) meetsChallenge() bool {
-	if !l.followsChallenge() {
-		return false
-	}
-	repeated := maphash.Bytes(requestSeed, l.current.body) == l.challenge.request
-	return repeated || l.challenge.count >= maxChallenges
 }

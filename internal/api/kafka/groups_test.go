@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func commitOf(group string, version int16, generation int32, member string, partitions ...int32) *kmsg.OffsetCommitRequest {
@@ -99,4 +102,43 @@ func TestOffsetFetchThatFailsCarriesNoOffset(t *testing.T) {
 	}).Topics[0].Partitions[0]
 	expect(t, "code", p.ErrorCode, kerr.CoordinatorNotAvailable.Code)
 	expect(t, "offset", p.Offset, -1)
+}
+
+func commitAt(c *client, offset int64) error {
+	req := commitOf("g", 7, -1, "", 0)
+	req.Topics[0].Partitions[0].Offset = offset
+	return kerr.ErrorForCode(ask[*kmsg.OffsetCommitResponse](c, req).Topics[0].Partitions[0].ErrorCode)
+}
+
+func TestOlderConnectionIsClosedWhenItCommitsAfterANewerOne(t *testing.T) {
+	f := newFixture(t)
+	old := f.dial()
+	expect(t, "the first commit", commitAt(old, 1), nil)
+	expect(t, "the later commit", commitAt(f.dial(), 9), nil)
+	expect[error](t, "the old commit", commitAt(old, 5), kerr.NotCoordinator)
+	old.expectClosed()
+}
+
+func TestNoNumberOfOldCommitsLowersAnOffset(t *testing.T) {
+	f := newFixture(t)
+	expect(t, "the later commit", commitAt(f.dial(), 101), nil)
+	heldBack := f.dial()
+	for offset := range int64(3 * maxChallenges) {
+		expect[error](t, "an old commit", commitAt(heldBack, offset), kerr.CoordinatorLoadInProgress)
+	}
+	expect(t, "a commit that moves forward", commitAt(heldBack, 102), nil)
+}
+
+// To a broker, this is a client that rewinds and asks again. See journal/bug-k2-old-request-after-a-refusal.md.
+func TestSameOldCommitTwiceCannotOverwriteNewerOffsets(t *testing.T) {
+	f := newFixture(t)
+	expect(t, "the later commit", commitAt(f.dial(), 101), nil)
+	heldBack := f.dial()
+	var verdict error
+	for range 2 {
+		if commitAt(heldBack, 5) == nil {
+			verdict = errors.New("the old commit of 5 has replaced 101")
+		}
+	}
+	knownbug.Shows(t, verdict)
 }

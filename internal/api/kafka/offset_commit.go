@@ -15,8 +15,9 @@ import (
 // OffsetCommit, versions 0 to 9.
 //
 // The timestamps and retention times of old versions are ignored. A commit over
-// a connection that is older than the group's last move is refused, and the
-// connection closed: see group.Mark and groupLink.
+// a connection that is older than the group's last move, or than that of its
+// client's last commit, is refused, and the connection closed:
+// see group.Mark and groupLink.
 
 func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
 	var offsets []group.Offset

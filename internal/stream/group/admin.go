@@ -67,20 +67,22 @@ const maxHeldBack = 15 * time.Minute
 
 // Delete removes a group that has no members, with its offsets.
 //
-// An Unmarked deletion is also carried out if the group has been idle for maxHeldBack.
+// An Unproven deletion is also carried out if the group has been idle for maxHeldBack.
 // KafkaJS opens a connection with one, and does not ask again when it is refused.
 func (c *Coordinator) Delete(ctx context.Context, name string, mark Mark) error {
 	return c.do(ctx, name, &call{run: func(g *group, _ time.Time) error {
+		deletion := deletionOf(name)
 		switch {
 		case !g.Exists():
 			return kerr.GroupIDNotFound
 		case g.Roster.Len() > 0:
 			return kerr.NonEmptyGroup
-		case mark != Unmarked || !g.idleFor(maxHeldBack):
-			if err := g.admit(mark); err != nil {
+		case mark.proof != unproven || !g.idleFor(maxHeldBack):
+			if err := g.admit(mark, deletion); err != nil {
 				return err
 			}
 		}
+		g.noteChange(mark, deletion)
 		g.deleting = true
 		return nil
 	}})

@@ -87,6 +87,9 @@ type Coordinator struct {
 	loading chan struct{}
 	behind  chan struct{} // the mark has been found too old
 
+	connections atomic.Uint64 // that have taken a Mark
+	order       *commitOrder
+
 	publishing atomic.Int64 // bytes on their way to the OffsetsTopic
 
 	life    context.Context // of the groups' goroutines
@@ -109,6 +112,7 @@ func New(cfg Config) *Coordinator {
 		parcels: make(chan *parcel),
 		turns:   newTurns(),
 		census:  newCensus(),
+		order:   newCommitOrder(),
 		loading: make(chan struct{}, maxLoading),
 		behind:  make(chan struct{}, 1),
 		groups:  map[string]*group{},

@@ -18,9 +18,14 @@ const markPeriod = 400 * time.Millisecond
 // ErrOldConnection refuses a change to offsets that may have been overtaken.
 // Close the connection after answering, so that the client asks again on a new
 // one: more such requests may be queued behind this one.
-var ErrOldConnection = fmt.Errorf("the connection is older than another coordinator's last write: %w", kerr.NotCoordinator)
+var ErrOldConnection = fmt.Errorf("the connection is older than a change that this one could undo: %w", kerr.NotCoordinator)
 
-// A Mark is a moment in the catalog's history before a connection was opened.
+// ErrUnproven refuses a change to offsets that may be older than its connection's Mark.
+// Clients ask again on the same connection, and so show that they are still there.
+var ErrUnproven = fmt.Errorf("the request may have been held back: %w", kerr.CoordinatorLoadInProgress)
+
+// A Mark says when a connection was accepted: after which moment in the catalog's
+// history, and in which place among this broker's connections.
 //
 // Compare-and-swap alone does not stop this:
 //
@@ -31,27 +36,74 @@ var ErrOldConnection = fmt.Errorf("the connection is older than another coordina
 // A's state is fresh and the request is valid. All that is wrong with it is
 // its age, and the only bound on that is the age of its connection. So offsets
 // are changed only over connections that were opened after the last write by
-// any other coordinator.
-type Mark catalog.Revision
+// any other coordinator. A commitOrder does the same for this coordinator's own writes.
+type Mark struct {
+	revision   catalog.Revision
+	connection uint64
+	proof      proof
+}
 
-// Unmarked is for a request of any age. Only a group that has never changed
-// hands admits it.
-const Unmarked Mark = 0
+// A proof is how sure it is that a request was sent after its connection was accepted.
+type proof int
 
-// Mark returns the mark for a connection that is being opened now.
-func (c *Coordinator) Mark() Mark { return Mark(c.mark.Load()) }
+const (
+	proven proof = iota
+	likely
+	unproven
+)
 
-// admit checks that nobody else can have written since a request was sent.
-func (g *group) admit(m Mark) error {
-	if catalog.Revision(m) < g.Head.Since {
-		g.c.metrics.oldConnections.Inc()
+// Mark returns the mark for a connection that is being accepted now.
+func (c *Coordinator) Mark() Mark {
+	return Mark{revision: catalog.Revision(c.mark.Load()), connection: c.connections.Add(1)}
+}
+
+// Unproven returns m for a request of any age, which may have been held back together with its connection.
+func (m Mark) Unproven() Mark {
+	m.proof = unproven
+	return m
+}
+
+// Likely returns m for a request that is probably younger than m. That is enough to move offsets forward.
+func (m Mark) Likely() Mark {
+	m.proof = likely
+	return m
+}
+
+// admit checks that a request can undo nothing that was written since it was sent.
+// If it is then carried out, call noteChange.
+func (g *group) admit(m Mark, c change) error {
+	last := g.c.order.last(c.follows)
+	moved := g.Head.Since > 0
+	// If its client has changed offsets over another connection, there is no telling which came first.
+	contested := last.connection != 0 && last.connection != m.connection
+	// A higher offset can be the older one only where offsets have been rewound.
+	mayUndo := c.stepsBack || last.rewound
+
+	var err error
+	switch {
+	case m.connection < last.connection:
+		err = ErrOldConnection
+	case m.proof == unproven && (moved || contested && mayUndo):
+		err = ErrUnproven
+	case m.revision < g.Head.Since:
+		err = ErrOldConnection
+	case m.proof == likely && c.stepsBack:
+		err = ErrUnproven
+	default:
+		return nil
+	}
+	g.c.metrics.oldConnections.Inc()
+	if m.revision < g.Head.Since {
 		select {
 		case g.c.behind <- struct{}{}:
 		default:
 		}
-		return ErrOldConnection
 	}
-	return nil
+	return err
+}
+
+func (g *group) noteChange(m Mark, c change) {
+	g.c.order.note(c.changes, lastChange{connection: m.connection, rewound: c.stepsBack})
 }
 
 // advanceMark moves the mark until ctx ends. An old mark is always safe, and is

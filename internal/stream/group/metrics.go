@@ -25,6 +25,6 @@ func newMetrics(reg prometheus.Registerer) metrics {
 		unpublished:    counter("unpublished_commits", "Commits that were stored, but may not have been copied to __consumer_offsets."),
 		loads:          counter("loads", "Times that a group was read from the catalog."),
 		failures:       counter("failures", "Times that a group was forgotten, after a conflict or a catalog error."),
-		oldConnections: counter("old_connections", "Requests refused because another coordinator wrote after their connection was opened."),
+		oldConnections: counter("old_connections", "Requests refused because offsets may have been changed since they were sent."),
 	}
 }

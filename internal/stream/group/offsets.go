@@ -51,12 +51,14 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 		if !g.Exists() && who.Generation >= 0 {
 			return nil, kerr.IllegalGeneration
 		}
-		if err := cmp.Or(g.admit(mark), g.mayCommit(now, who, offsets)); err != nil {
+		commit := g.commitBy(who, offsets)
+		if err := cmp.Or(g.admit(mark, commit), g.mayCommit(now, who, offsets)); err != nil {
 			return nil, err
 		}
 		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), offsets); err != nil {
 			return nil, errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
+		g.noteChange(mark, commit)
 		errs := make([]error, len(offsets))
 		for i, o := range offsets {
 			if p, ok := o.resolve(g.topics); !ok {
@@ -72,6 +74,24 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 		c.publish(name, offsets, errs)
 	}
 	return errs, err
+}
+
+func (g *group) commitBy(who roster.Caller, offsets []Offset) change {
+	var known []Partition
+	stepsBack := false
+	for _, o := range offsets {
+		if p, ok := o.resolve(g.topics); ok {
+			known = append(known, o.Partition)
+			stored, has := g.Offsets.Get(p)
+			stepsBack = stepsBack || has && o.At < stored.At
+		}
+	}
+	commit := changeByMember(g.name, who.MemberID)
+	if who.Generation < 0 {
+		commit = changeFromOutside(g.name, known)
+	}
+	commit.stepsBack = stepsBack
+	return commit
 }
 
 func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error {
@@ -146,10 +166,16 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, mark Mark,
 		if !g.Exists() {
 			return nil, kerr.GroupIDNotFound
 		}
+		deletion := changeFromOutside(name, slices.DeleteFunc(slices.Clone(partitions), func(p Partition) bool {
+			_, known := p.resolve(g.topics)
+			return !known
+		}))
+		deletion.stepsBack = true
 		subscribed, err := g.Roster.Subscribed(g.topics)
-		if err = cmp.Or(g.admit(mark), err); err != nil {
+		if err = cmp.Or(g.admit(mark, deletion), err); err != nil {
 			return nil, err
 		}
+		g.noteChange(mark, deletion)
 		errs := make([]error, len(partitions))
 		for i, p := range partitions {
 			if id, ok := p.resolve(g.topics); !ok {

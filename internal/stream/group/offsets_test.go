@@ -195,14 +195,103 @@ func TestDeletionOfUnknownAgeWaitsUntilAGroupThatHasMovedIsIdle(t *testing.T) {
 		b := w.start(sighted)
 		w.commit(b, outside, 2)
 		time.Sleep(maxHeldBack - time.Minute)
-		if err := b.Delete(w.Context(), "g", Unmarked); err != ErrOldConnection {
+		if err := b.Delete(w.Context(), "g", b.Mark().Unproven()); err != ErrUnproven {
 			w.Fatalf("got %v", err)
 		}
 		w.expect(b, 2)
 		time.Sleep(2 * time.Minute)
-		if err := b.Delete(w.Context(), "g", Unmarked); err != nil {
+		if err := b.Delete(w.Context(), "g", b.Mark().Unproven()); err != nil {
 			w.Fatal(err)
 		}
 		w.expect(b, -1)
 	})
+}
+
+// atOneCoordinator runs a test with one broker, once for a member and once for a client outside any generation.
+func atOneCoordinator(t *testing.T, test func(w *world, b *broker, who roster.Caller)) {
+	t.Run("member", func(t *testing.T) {
+		simulate(t, func(w *world) {
+			b := w.start(sighted)
+			test(w, b, w.form(b, "g", 1)[0])
+		})
+	})
+	t.Run("outsider", func(t *testing.T) {
+		simulate(t, func(w *world) { test(w, w.start(sighted), outside) })
+	})
+}
+
+func (w *world) expectOutcome(got, want error) {
+	w.Helper()
+	if got != want {
+		w.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func TestCommitOverAnOlderConnectionCannotUndoALaterOne(t *testing.T) {
+	atOneCoordinator(t, func(w *world, b *broker, who roster.Caller) {
+		old, fresh := b.Mark(), b.Mark()
+		w.expectOutcome(w.tryOver(b, old, who, 1), nil)
+		w.expectOutcome(w.tryOver(b, fresh, who, 9), nil)
+		w.expectOutcome(w.tryOver(b, old, who, 5), ErrOldConnection)
+
+		b.holdNextWrite() // so that the group leaves memory
+		w.expectOutcome(w.tryOver(b, fresh, who, 9), kerr.CoordinatorNotAvailable)
+		w.expectOutcome(w.tryOver(b, old, who, 20), ErrOldConnection)
+		w.expect(b, 9)
+		w.expectOutcome(w.tryOver(b, fresh, who, 2), nil)
+	})
+}
+
+func TestCommitOnAConnectionThatWasHeldBackCannotUndoALaterOne(t *testing.T) {
+	atOneCoordinator(t, func(w *world, b *broker, who roster.Caller) {
+		w.expectOutcome(w.tryOver(b, b.Mark().Unproven(), who, 8), nil)
+		w.expectOutcome(w.tryOver(b, b.Mark().Unproven(), who, 9), nil)
+		late := b.Mark()
+		w.expectOutcome(w.tryOver(b, late.Unproven(), who, 5), ErrUnproven)
+		w.expectOutcome(w.tryOver(b, late.Likely(), who, 6), ErrUnproven)
+		w.expect(b, 9)
+
+		w.expectOutcome(w.tryOver(b, late, who, 2), nil)
+		w.expectOutcome(w.tryOver(b, b.Mark().Unproven(), who, 9), ErrUnproven)
+		w.expect(b, 2)
+	})
+}
+
+func TestClientsThatShareAGroupKeepTheirConnections(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		marks, members := []Mark{b.Mark(), b.Mark()}, w.form(b, "g", 2)
+		for at := range int64(4) {
+			w.expectOutcome(w.tryOver(b, marks[at%2], members[at%2], at), nil)
+			must(b.Commit(w.Context(), "outsiders", marks[at%2], outside, []Offset{{Partition: Partition{"t", int32(at % 2)}}}))
+		}
+	})
+}
+
+func TestDeletionsAndCommitsFromOutsideKeepTheirOrder(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		old, fresh := b.Mark(), b.Mark()
+		w.expectOutcome(w.tryOver(b, fresh, outside, 9), nil)
+		w.expectOutcome(b.Delete(w.Context(), "g", old), ErrOldConnection)
+		_, err := b.DeleteOffsets(w.Context(), "g", old, []Partition{t0})
+		w.expectOutcome(err, ErrOldConnection)
+		w.expect(b, 9)
+
+		w.expectOutcome(b.Delete(w.Context(), "g", b.Mark()), nil)
+		w.expectOutcome(w.tryOver(b, fresh, outside, 10), ErrOldConnection)
+		w.expect(b, -1)
+	})
+}
+
+func TestCommitOrderIsBoundedAndForgetsSafely(t *testing.T) {
+	order, first := newCommitOrder(), changeByMember("g", "first")
+	order.note(first.changes, lastChange{connection: 7})
+	for i := range int32(3 * orderKeys) {
+		order.note([]subject{{partition: Partition{Index: i}}}, lastChange{connection: 1})
+	}
+	kept, last := len(order.recent)+len(order.older), order.last(first.follows)
+	if kept > 2*orderKeys || last.connection < 7 {
+		t.Fatalf("it keeps %d subjects, and has %+v for the first", kept, last)
+	}
 }

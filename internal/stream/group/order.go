@@ -1,0 +1,130 @@
+package group
+
+import (
+	"hash/maphash"
+	"sync"
+)
+
+// orderKeys is how many subjects a commitOrder surely remembers. It keeps at most twice as many.
+const orderKeys = 256 << 10
+
+// A commitOrder keeps a request that the network held back from undoing a later one at the
+// same coordinator. A client that gives up on a request gives up on its connection too,
+// and goes on over a newer one. So once a subject has been changed over some connection,
+// older connections may not change it.
+//
+// It outlives the groups in memory, which are dropped after every failure. It need not be
+// stored, because no connection outlives its broker.
+type commitOrder struct {
+	seed maphash.Seed
+
+	mu            sync.Mutex
+	recent, older map[uint64]lastChange // by the hash of the subject
+	forgotten     uint64                // the newest connection of the subjects that were dropped
+}
+
+// A subject is what the changes of one client have in common, as far as a broker can tell.
+// A member has its id. Clients outside any generation have none, so for them it is the partition.
+type subject struct {
+	group     string
+	kind      subjectKind
+	member    string
+	partition Partition
+}
+
+type subjectKind int
+
+const (
+	ofMember    subjectKind = iota
+	ofPartition             // changed from outside
+	ofAnyOffset             // some partition was changed from outside
+	ofDeletion              // the whole group was deleted
+)
+
+type lastChange struct {
+	connection uint64 // zero if there was none
+	rewound    bool   // some change has lowered or deleted an offset
+}
+
+func newCommitOrder() *commitOrder {
+	return &commitOrder{seed: maphash.MakeSeed(), recent: map[uint64]lastChange{}}
+}
+
+// last sums up the changes to any of the subjects.
+func (o *commitOrder) last(subjects []subject) (sum lastChange) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range subjects {
+		last := o.find(maphash.Comparable(o.seed, s))
+		sum.connection = max(sum.connection, last.connection)
+		sum.rewound = sum.rewound || last.rewound
+	}
+	return sum
+}
+
+func (o *commitOrder) find(key uint64) lastChange {
+	if last, known := o.recent[key]; known {
+		return last
+	}
+	if last, known := o.older[key]; known {
+		return last
+	}
+	return lastChange{connection: o.forgotten}
+}
+
+// note records a change to the subjects.
+func (o *commitOrder) note(subjects []subject, change lastChange) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range subjects {
+		key := maphash.Comparable(o.seed, s)
+		last := o.find(key)
+		if len(o.recent) >= orderKeys {
+			o.forgetOlder()
+		}
+		o.recent[key] = lastChange{max(last.connection, change.connection), last.rewound || change.rewound}
+		delete(o.older, key)
+	}
+}
+
+// forgetOlder makes room. Forgetting costs some clients a reconnect, and lets no old connection through.
+func (o *commitOrder) forgetOlder() {
+	for _, last := range o.older {
+		o.forgotten = max(o.forgotten, last.connection)
+	}
+	o.older, o.recent = o.recent, map[uint64]lastChange{}
+}
+
+// A change is a request to commit or delete offsets, as the fences see it.
+type change struct {
+	follows   []subject // whose later changes it must not undo
+	changes   []subject
+	stepsBack bool // it lowers or deletes an offset
+}
+
+func changeByMember(group, member string) change {
+	own := []subject{{group: group, kind: ofMember, member: member}}
+	return change{follows: own, changes: own}
+}
+
+func changeFromOutside(group string, partitions []Partition) change {
+	c := change{
+		follows: []subject{{group: group, kind: ofDeletion}},
+		changes: []subject{{group: group, kind: ofAnyOffset}},
+	}
+	for _, p := range partitions {
+		s := subject{group: group, kind: ofPartition, partition: p}
+		c.follows = append(c.follows, s)
+		c.changes = append(c.changes, s)
+	}
+	return c
+}
+
+func deletionOf(group string) change {
+	deletion := subject{group: group, kind: ofDeletion}
+	return change{
+		follows:   []subject{deletion, {group: group, kind: ofAnyOffset}},
+		changes:   []subject{deletion},
+		stepsBack: true,
+	}
+}
