@@ -56,8 +56,9 @@ func TestCommitIsNeverStoredForADeletedNamesake(t *testing.T) {
 	commit := func(offset int64) {
 		asked := kmsg.OffsetCommitRequestTopic{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset}}}
 		req := &kmsg.OffsetCommitRequest{Version: 8, Group: "g", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{asked}}
+		client := f.dial()
 		f.await("the commit is acknowledged", func() bool {
-			return ask[*kmsg.OffsetCommitResponse](f.dial(), req).Topics[0].Partitions[0].ErrorCode == 0
+			return ask[*kmsg.OffsetCommitResponse](client, req).Topics[0].Partitions[0].ErrorCode == 0
 		})
 	}
 	var routing sync.WaitGroup
