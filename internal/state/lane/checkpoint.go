@@ -54,6 +54,9 @@ type Spill struct {
 	Newest [Slots]Position `json:"Newest"` // the last entry with records for each slot
 }
 
+// last returns the position of the last entry in s that has records.
+func (s *Spill) last() Position { return slices.Max(s.Newest[:]) }
+
 // Folded says how far each slot of a lane is in its table.
 type Folded [Slots]Position
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -128,6 +129,31 @@ func (l Log) readSpills(ctx context.Context, spills []Spill) ([]*Entry, error) {
 	}
 	err := group.Wait()
 	return slices.Concat(entries...), err
+}
+
+// Skip returns a position, no lower than after, up to which a slot has no record
+// at offset or beyond. It leaves only a few spills between there and that record.
+func (l Log) Skip(ctx context.Context, id ID, slot Slot, after Position, offset record.Offset) Position {
+	// So few are read as fast as they are searched, and partitions that begin at one position share the reads.
+	const few = 4
+	c, err := l.ReadCheckpoint(ctx, id)
+	if err != nil {
+		return after
+	}
+	spills := slices.DeleteFunc(c.Spills, func(s Spill) bool { return s.last() <= after })
+	for len(spills) > few {
+		middle := len(spills) / 2
+		entries, err := l.ReadSpill(ctx, spills[middle])
+		if err != nil || len(entries) == 0 {
+			break // whoever needs this spill will report it
+		}
+		if last := entries[len(entries)-1]; last.Runs[slot].End <= offset {
+			after, spills = last.Position, spills[middle+1:]
+		} else {
+			spills = spills[:middle+1]
+		}
+	}
+	return after
 }
 
 // ReadSpill returns a spill's entries, which are for reading only.
