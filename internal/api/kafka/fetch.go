@@ -10,6 +10,7 @@ package kafka
 //   - There are no transactions, so both isolation levels read the same.
 //   - A distant consumer that is behind may get one large batch (fetch_catchup.go).
 //   - A replay is told to prefer a spare broker (fetch_spare.go).
+//   - A partition that is named twice is answered once.
 //   - A session belongs to its connection (fetch_session.go).
 
 import (
@@ -36,6 +37,7 @@ const (
 type fetchCall struct {
 	limits                  read.Limits
 	sessionID, sessionEpoch int32
+	byID                    bool        // its version names topics by id
 	named, forgotten        []fetchPart // as the request has them
 
 	parts []fetchPart // what is read: named, or the session's

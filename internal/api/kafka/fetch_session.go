@@ -30,6 +30,7 @@ const (
 type fetchSession struct {
 	id              int32 // zero if there is none
 	nextEpoch       int32
+	byID            bool // it names topics by id, so all its replies do
 	parts           []fetchPart
 	index           map[partitionRef]int
 	unreadableBytes int
@@ -49,14 +50,16 @@ func (s *fetchSession) apply(f *fetchCall) *kerr.Error {
 		if f.sessionID == s.id {
 			*s = fetchSession{}
 		}
-		f.sessionID, f.parts = 0, f.named
+		f.sessionID, f.parts = 0, withoutRepeats(f.named)
 		return nil
 	case f.sessionEpoch == newSession:
-		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), index: make(map[partitionRef]int, len(f.named))}
+		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byID: f.byID, index: make(map[partitionRef]int, len(f.named))}
 	case s.id == 0 || f.sessionID != s.id:
 		return kerr.FetchSessionIDNotFound
 	case f.sessionEpoch != s.nextEpoch:
 		return kerr.InvalidFetchSessionEpoch
+	case f.byID != s.byID:
+		return kerr.FetchSessionTopicIDError
 	}
 	s.update(f.named)
 	s.forget(f.forgotten)
@@ -67,6 +70,13 @@ func (s *fetchSession) apply(f *fetchCall) *kerr.Error {
 	s.nextEpoch = s.nextEpoch%math.MaxInt32 + 1
 	f.sessionID, f.parts = s.id, s.parts
 	return nil
+}
+
+// withoutRepeats leaves each partition its first place and its last offset and limit, as a session does.
+func withoutRepeats(named []fetchPart) []fetchPart {
+	once := fetchSession{parts: named[:0], index: make(map[partitionRef]int, len(named))}
+	once.update(named)
+	return once.parts
 }
 
 // endIfHoarding ends the session if too many of f's wants could not be placed.

@@ -89,6 +89,27 @@ func TestSessionCarriesOnlyWhatChanged(t *testing.T) {
 	expect(t, "a closed session", ask[*kmsg.FetchResponse](c, stale).ErrorCode, kerr.FetchSessionIDNotFound.Code)
 }
 
+func TestSessionKeepsToNamesOrToIDs(t *testing.T) {
+	f := newFixture(t)
+	for _, versions := range [][2]int16{{12, 13}, {13, 12}} {
+		c, req := f.dial(), f.fetch(0)
+		req.Version, req.SessionEpoch = versions[0], newSession
+		id := ask[*kmsg.FetchResponse](c, req).SessionID
+		ask[*kmsg.ProduceResponse](c, f.produce(batchOf("a")))
+		req = f.fetch()
+		req.Version, req.SessionID, req.SessionEpoch = versions[1], id, 1
+		expect(t, "the error", ask[*kmsg.FetchResponse](c, req).ErrorCode, kerr.FetchSessionTopicIDError.Code)
+	}
+}
+
+func TestPartitionThatAFetchNamesTwiceIsAnsweredOnce(t *testing.T) {
+	f := newFixture(t)
+	c, req := f.dial(), f.fetch(0, 0)
+	ask[*kmsg.ProduceResponse](c, f.produce(batchOf("a")))
+	req.Topics = append(req.Topics, req.Topics[0])
+	expect(t, "the reply", summary(ask[*kmsg.FetchResponse](c, req)), "p0 end=1 [0]; p1 end=0 []")
+}
+
 func TestListOffsetsAnswersEachPartitionInItsPlace(t *testing.T) {
 	f := newFixture(t)
 	c := f.dial()

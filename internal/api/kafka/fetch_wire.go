@@ -24,12 +24,13 @@ func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
 	f.limits.MaxBytes = min(int(max(in.Int32(), 0)), maxFetchBytes)
 	f.limits.MinBytes = min(f.limits.MinBytes, max(f.limits.MaxBytes, 1))
 	in.Int8() // isolation level
+	f.byID = version >= 13
 	f.sessionEpoch = noSession
 	if version >= 7 {
 		f.sessionID, f.sessionEpoch = in.Int32(), in.Int32()
 	}
 	for range in.count(3) {
-		ref, count := in.topicRef(version >= 13, known), in.count(16)
+		ref, count := in.topicRef(f.byID, known), in.count(16)
 		if len(f.named)+count > maxFetchPartitions {
 			return errWideFetch
 		}
@@ -41,7 +42,7 @@ func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
 	}
 	if version >= 7 {
 		for range in.count(3) {
-			ref, count := in.topicRef(version >= 13, known), in.count(4)
+			ref, count := in.topicRef(f.byID, known), in.count(4)
 			if len(f.forgotten)+count > maxFetchPartitions {
 				return errWideFetch
 			}
