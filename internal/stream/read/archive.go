@@ -23,7 +23,8 @@ const (
 	planEvents = 100_000
 	planPieces = 64
 
-	pageEntries = 1024
+	pageEntries    = 1024
+	maxPageEntries = 16 * pageEntries
 	// maxLookups is how often a lookup starts again because the table moved
 	// under it. After that, what is missing is really missing.
 	maxLookups = 4
@@ -97,7 +98,9 @@ func (a *archive) plan(ctx context.Context, at place, p *plan) error {
 			return ErrOutOfRange
 		}
 		if p.pieces, err = a.filePieces(ctx, root, at, p.offset); err == nil && len(p.pieces) == 0 {
-			err = a.walkEntries(ctx, at, max(resume, root.Folded(at.lane)), func(e piece) bool {
+			after := max(resume, root.Folded(at.lane))
+			skip := func(after lane.Position) lane.Position { return a.r.log.Skip(ctx, at.lane, at.slot, after, p.offset) }
+			err = a.walkEntries(ctx, at, after, skip, func(e piece) bool {
 				if e.End > p.offset {
 					p.pieces, p.resume = append(p.pieces, e), e.entry.Position
 				}
@@ -202,14 +205,17 @@ func (a *archive) open(ctx context.Context, f index.Piece) (*file, error) {
 // walkEntries calls visit with a partition's entries after a position, until it
 // returns false, or enough holds at the end of a page, or there are no more.
 // Entries that have been folded meanwhile may be left out.
-func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position, visit func(piece) bool, enough func() bool) error {
-	for {
+//
+// A backlog can be hours long. If the first page is not enough, skip, if not nil, says
+// where to go on. Otherwise the pages grow, since each is read from many spills at once.
+func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position, skip func(lane.Position) lane.Position, visit func(piece) bool, enough func() bool) error {
+	for limit := pageEntries; ; {
 		// A kept page may end before the lane does, so only a page that was
 		// read for this walk can tell that there is no more.
 		key, fresh := pageKey{at.lane, after}, false
 		page, err := a.pages.get(ctx, key, func() (lane.Tail, error) {
 			fresh = true
-			tails, err := a.r.log.Tails(ctx, 0, lane.Query{Lane: at.lane, Folded: lane.FoldedTo(1<<lane.Slots-1, after), Limit: pageEntries})
+			tails, err := a.r.log.Tails(ctx, 0, lane.Query{Lane: at.lane, Folded: lane.FoldedTo(1<<lane.Slots-1, after), Limit: limit})
 			if err != nil {
 				return lane.Tail{}, err
 			}
@@ -230,5 +236,10 @@ func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position
 			return nil
 		}
 		after = page.Through
+		if skip == nil {
+			limit = min(2*limit, maxPageEntries)
+		} else if page.More {
+			after = skip(after)
+		}
 	}
 }

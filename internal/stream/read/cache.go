@@ -51,6 +51,7 @@ type unit struct {
 	failedAt uint64   // by Reader.clock
 	claims   []demand // of those who have asked for it and not read it yet
 	rank     rank     // the highest of its claims
+	added    time.Time
 	touched  time.Time
 	place    *list.Element // in the queue of its rank
 }
@@ -78,7 +79,8 @@ type demand struct {
 // Plain LRU collapses when more partitions replay than fit: each load evicts a
 // unit that nobody has read yet. So a load evicts only units of a lower rank
 // than its own, and otherwise waits. Needed units are about to be read and
-// released, so some partition can always go on.
+// released, so some partition can always go on. Those that are not, because their
+// consumer does not move on, give way to one who gets nothing (insist).
 type cache struct {
 	r                *Reader
 	budget, maxLoads int
@@ -207,6 +209,20 @@ func (c *cache) ask(p *piece, d demand, now time.Time) (*content, failure) {
 	return data, failed
 }
 
+// insist is ask for a needed piece, which may evict needed units that have had claimLife to be read.
+func (c *cache) insist(p *piece, who claimant, now time.Time) (*content, failure) {
+	c.mu.Lock()
+	for e := c.queues[needed].Front(); e != nil && c.units[p.key()] == nil && c.bytes[needed]+p.unitBytes() > c.budget; {
+		u := e.Value.(*unit)
+		e = e.Next()
+		if now.Sub(u.added) > claimLife && u.content.Load() != nil {
+			c.evict(u)
+		}
+	}
+	c.mu.Unlock()
+	return c.ask(p, demand{who, needed}, now)
+}
+
 // admit leaves a quarter of the cache to needed units, so that they seldom have
 // to evict what was loaded ahead.
 func (c *cache) admit(p *piece, rank rank, now time.Time) *unit {
@@ -291,7 +307,7 @@ func (c *cache) add(key unitKey, bytes int) *unit {
 			c.evict(c.oldest(rank))
 		}
 	}
-	u := &unit{key: key, bytes: bytes, touched: time.Now()}
+	u := &unit{key: key, bytes: bytes, added: time.Now(), touched: time.Now()}
 	u.place = c.queues[free].PushBack(u)
 	c.units[key] = u
 	c.bytes[free] += bytes

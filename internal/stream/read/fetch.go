@@ -22,6 +22,11 @@ const (
 	// loadPatience is how long a fetch with nothing to show waits for its loads,
 	// even past its MaxWait. Tools take an empty answer for the end of the data.
 	loadPatience = 2 * time.Second
+	// overCollection is how many times its reply a fetch may collect, to share that among
+	// its partitions. Beyond it each gets one batch, whatever its own limit.
+	overCollection = 4
+	// maxShutOut bounds the loads for which a fetch makes way at a time.
+	maxShutOut = 16
 )
 
 // errLost sends a consumer to look for another broker. Told that there is nothing
@@ -96,6 +101,7 @@ func (p place) claimant() claimant { return claimant(p.lane)*lane.Slots + claima
 func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 	began := time.Now()
 	f := r.newFetch(wants)
+	f.mostBytes = overCollection * max(limits.MaxBytes, limits.MinBytes)
 	defer f.close()
 	r.archive.fillStarts(ctx, wants)
 	f.confirm(ctx)
@@ -147,6 +153,8 @@ type fetch struct {
 	lanes   map[lane.ID]*laneUse
 	wake    chan struct{}
 
+	mostBytes int // to collect
+
 	// Of the last collect.
 	now       time.Time
 	bytes     int
@@ -157,6 +165,7 @@ type fetch struct {
 	claimed   []claim
 	putOff    []int // wants that are collected again, in a last pass
 	lastPass  bool
+	shutOut   []shutOut
 }
 
 // A laneUse is a fetch's use of one lane.
@@ -180,6 +189,13 @@ type claim struct {
 	end   record.Offset
 	cache *cache
 	key   unitKey
+	who   claimant
+}
+
+// A shutOut is a piece that a partition is at, and that a cache would not load.
+type shutOut struct {
+	piece piece
+	cache *cache
 	who   claimant
 }
 
@@ -263,6 +279,7 @@ func (f *fetch) collect() {
 	f.expecting = false
 	f.claimed = f.claimed[:0]
 	f.putOff = f.putOff[:0]
+	f.shutOut = f.shutOut[:0]
 	pass := func(wants iter.Seq[int], last bool) {
 		f.lastPass = last
 		for i := range wants {
@@ -274,6 +291,18 @@ func (f *fetch) collect() {
 	}
 	pass(rotated(len(f.wants)), false)
 	pass(slices.Values(f.putOff), true)
+	f.insist()
+}
+
+// insist loads pieces at the cost of what others leave unread, if a cache has nothing for
+// this fetch. One that it has something for makes room by reading that.
+func (f *fetch) insist() {
+	for i := range f.shutOut {
+		s := &f.shutOut[i]
+		if !slices.ContainsFunc(f.claimed, func(c claim) bool { return c.cache == s.cache }) {
+			s.cache.insist(&s.piece, s.who, f.now)
+		}
+	}
 }
 
 func (f *fetch) collectOne(i int) {

@@ -16,7 +16,8 @@
 //
 // Everything cached here is immutable, so being out of date can only mean
 // knowing less. The catalog is read afresh before any answer that says "no":
-// out of range, the latest offset, or a missing object.
+// out of range, the latest offset, or a missing object. Only deletions can make
+// an answer wrong, so those are known to within seconds (starts.go).
 package read
 
 import (
@@ -160,12 +161,13 @@ func (r *Reader) Run(ctx context.Context) {
 }
 
 // spawn runs background work, unless the Reader has stopped.
-func (r *Reader) spawn(work func(context.Context)) {
+func (r *Reader) spawn(work func(context.Context)) (started bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if !r.stopped {
 		r.tasks.Go(func() { work(r.ctx) })
 	}
+	return !r.stopped
 }
 
 // Staged keeps a block that this broker is uploading.

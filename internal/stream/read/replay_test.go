@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -38,6 +39,22 @@ func writeSteadily(ctx context.Context, t *testing.T, r *Reader) {
 	}
 }
 
+// onlyTopic gives cfg its topics, which are one of one partition.
+func onlyTopic(t *testing.T, cfg *Config) *topic.Topic {
+	member, err := cluster.Join(t.Context(), cfg.Catalog.(catalog.Catalog), cfg.Store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cfg.Topics, err = topic.Open(t.Context(), cfg.Catalog, member, cfg.Logger); err != nil {
+		t.Fatal(err)
+	}
+	only, err := cfg.Topics.Create(t.Context(), topic.Spec{Name: "hot", Partitions: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return only
+}
+
 func TestEveryReplayGainsOnItsLane(t *testing.T) {
 	const mib, backlog, replayFor = 1 << 20, time.Minute, 20 * time.Second
 	for name, c := range map[string]struct {
@@ -52,13 +69,15 @@ func TestEveryReplayGainsOnItsLane(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				// It is not Run, so the whole backlog stays in the window.
-				r := New(Config{Catalog: catalog.NewMemory(), Store: objstore.NewMemory(), Logger: slog.New(slog.DiscardHandler), ReplayBytesPerSecond: 1})
+				cfg := Config{Catalog: catalog.NewMemory(), Store: objstore.NewMemory(), Logger: slog.New(slog.DiscardHandler), ReplayBytesPerSecond: 1}
+				hot := onlyTopic(t, &cfg)
+				r := New(cfg)
 				defer r.tasks.Wait()
 				defer r.cancel()
 				r.tasks.Go(func() { writeSteadily(r.ctx, t, r) })
 				time.Sleep(backlog)
 
-				f, hot := r.follower(0), &topic.Topic{Partitions: 1, Spans: []topic.Span{{Count: 1}}}
+				f := r.follower(0)
 				f.replays.join(0, time.Now()) // as if they had come from a table file
 				f.replays.leave(0, time.Now())
 				before := f.window.Load().end(0)

@@ -1,10 +1,10 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -108,12 +108,11 @@ func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
 		answer.Offset = s.from
 		return nil
 	}
-	tail, err := s.tail(ctx)
-	if err == nil && target == Newest {
-		target, err = s.largest(ctx, tail)
-	}
-	if err != nil {
-		return err
+	if target == Newest {
+		var err error
+		if target, err = s.largest(ctx); err != nil {
+			return err
+		}
 	}
 	for from := s.from; ; {
 		found, ok, err := s.r.archive.index.LocateTime(ctx, s.root, s.partition, from, target)
@@ -121,7 +120,10 @@ func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
 			return err
 		}
 		if !ok {
-			return s.scan(ctx, tail, target, answer)
+			return s.walkTail(ctx, func(p piece) (done bool, _ error) {
+				err := s.scan(ctx, []piece{p}, target, answer)
+				return answer.Offset >= 0, err
+			})
 		}
 		pieces, err := s.r.archive.piecesIn(ctx, found, from)
 		if err != nil {
@@ -134,41 +136,51 @@ func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
 	}
 }
 
-// tail returns the pieces between the table's end and the partition's.
-func (s *search) tail(ctx context.Context) (pieces []piece, err error) {
+// walkTail visits the pieces between the table's end and the partition's, until visit is done or fails.
+func (s *search) walkTail(ctx context.Context, visit func(piece) (done bool, _ error)) error {
 	next, err := s.r.archive.index.End(ctx, s.root, s.partition)
 	if err != nil || next >= s.end {
-		return nil, err
+		return err
 	}
-	err = s.r.archive.walkEntries(ctx, s.place, s.root.Folded(s.lane), func(p piece) bool {
+	var done bool
+	var failed error
+	err = s.r.archive.walkEntries(ctx, s.place, s.root.Folded(s.lane), nil, func(p piece) bool {
 		if p.First != next {
 			return false
 		}
 		if next = p.End; p.End > s.from {
-			pieces = append(pieces, p)
+			done, failed = visit(p)
 		}
-		return next < s.end
+		return next < s.end && !done && failed == nil
 	}, func() bool { return false })
-	if err == nil && next < s.end {
+	if err = cmp.Or(err, failed); err == nil && !done && next < s.end {
 		err = errGap
 	}
-	return pieces, err
+	return err
 }
 
 // largest returns the largest timestamp of the events that have not expired.
 // The piece that the start lies in may owe its own to one that has.
-func (s *search) largest(ctx context.Context, tail []piece) (int64, error) {
+func (s *search) largest(ctx context.Context) (int64, error) {
 	largest := int64(math.MinInt64)
+	consider := func(p piece) (done bool, err error) {
+		switch {
+		case p.empty:
+		case p.First >= s.from:
+			largest = max(largest, p.MaxTimestamp)
+		default:
+			err = s.each(ctx, &p, func(_ record.Offset, timestamp int64) bool {
+				largest = max(largest, timestamp)
+				return true
+			})
+		}
+		return false, err
+	}
 	first, err := s.r.archive.index.Locate(ctx, s.root, s.partition, s.from, 1)
 	if err != nil {
 		return 0, err
 	}
 	if len(first) > 0 {
-		pieces, err := s.r.archive.piecesIn(ctx, first[0], s.from)
-		if err != nil {
-			return 0, err
-		}
-		tail = slices.Concat(pieces, tail)
 		later, found, err := s.r.archive.index.MaxTimestamp(ctx, s.root, s.partition, first[0].End)
 		if err != nil {
 			return 0, err
@@ -176,25 +188,16 @@ func (s *search) largest(ctx context.Context, tail []piece) (int64, error) {
 		if found {
 			largest = later
 		}
-	}
-	for i := range tail {
-		p := &tail[i]
-		if p.empty {
-			continue
+		pieces, err := s.r.archive.piecesIn(ctx, first[0], s.from)
+		for i := 0; i < len(pieces) && err == nil; i++ {
+			_, err = consider(pieces[i])
 		}
-		if p.First >= s.from {
-			largest = max(largest, p.MaxTimestamp)
-			continue
-		}
-		err := s.each(ctx, p, func(_ record.Offset, timestamp int64) bool {
-			largest = max(largest, timestamp)
-			return true
-		})
 		if err != nil {
 			return 0, err
 		}
 	}
-	return largest, nil
+	err = s.walkTail(ctx, consider)
+	return largest, err
 }
 
 // scan answers with the first event of pieces that is at or after target.
@@ -242,7 +245,7 @@ func (r *Reader) await(ctx context.Context, p *piece, who claimant) (*content, e
 	defer r.replay.release(p.key(), who)
 	for {
 		loaded := r.loaded.next()
-		data, failed := r.replay.ask(p, demand{who, needed}, time.Now())
+		data, failed := r.replay.insist(p, who, time.Now())
 		if failed.err != nil {
 			r.replay.forget(p.key())
 		}

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -12,6 +13,9 @@ import (
 // When not everything fits, partitions take a batch each in turn, from a random
 // one. Filling them in order would starve the last, for clients that always
 // ask in the same order.
+//
+// As in Kafka, one record may be larger than its partition's limit. It need not
+// come first, unless it is also larger than what is left of the reply.
 func share(wants []Want, maxBytes int) (total int) {
 	fits := true
 	for i := range wants {
@@ -27,11 +31,13 @@ func share(wants []Want, maxBytes int) (total int) {
 
 	total = 0
 	var open []int
-	for i := range rotated(len(wants)) {
-		if len(wants[i].Batches) > 0 {
+	first := drawFirst(wants)
+	for n := range wants {
+		if i := (first + n) % len(wants); len(wants[i].Batches) > 0 {
 			open = append(open, i)
 		}
 	}
+	excepted := false // a record has been let past a limit
 	bytes := make([]int, len(wants))
 	for round := 0; len(open) > 0; round++ {
 		open = slices.DeleteFunc(open, func(i int) bool {
@@ -42,8 +48,12 @@ func share(wants []Want, maxBytes int) (total int) {
 				if round > 0 || total > 0 && room <= record.HeaderBytes {
 					return true
 				}
-				if *batch = clip(*batch, w.Offset, room); len(batch.Built) > room && total > 0 {
-					return true
+				*batch = clip(*batch, w.Offset, room)
+				if len(batch.Built) > room {
+					if total > 0 && (excepted || len(batch.Built) > maxBytes-total) {
+						return true
+					}
+					excepted = true
 				}
 				w.Batches = w.Batches[:1]
 			}
@@ -52,6 +62,21 @@ func share(wants []Want, maxBytes int) (total int) {
 		})
 	}
 	return total
+}
+
+// drawFirst picks a want by the size of its first batch, since large ones are the least likely to fit later.
+func drawFirst(wants []Want) (first int) {
+	total := 0
+	for i := range wants {
+		if batches := wants[i].Batches; len(batches) > 0 {
+			size := len(batches[0].Built)
+			total += size
+			if rand.IntN(total) < size {
+				first = i
+			}
+		}
+	}
+	return first
 }
 
 // clip rebuilds a batch with as many records from offset as fit, and at least

@@ -2,37 +2,48 @@ package read
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// Fetches use starts that may be a few seconds old. Starts only rise, so the
-// worst that can follow is that a consumer gets an event that has just expired.
+// Fetches use starts that may be a few seconds old. Starts only rise, so the worst that
+// can follow is that a consumer gets an event that has just expired, or been deleted.
 const (
 	// startsFresh is the age at which starts are read again, behind the fetch.
 	startsFresh = 2 * time.Second
-	// startsStale is the age at which the fetch waits for that, for startsWait.
+	// startsStale is the age beyond which nothing is served by them. A fetch then waits for newer ones.
 	startsStale = 10 * time.Second
-	startsWait  = time.Second
 
 	tableLife        = time.Minute
 	maxParallelReads = 64
 )
+
+// errStaleStarts sends a consumer to look for another broker.
+var errStaleStarts = errors.New("cannot tell which events have been deleted: the catalog or the store cannot be read")
 
 // A table is what a broker remembers of one topic's table.
 type table struct {
 	root *catalog.Fresh[*index.Root]
 
 	// Guarded by archive.mu.
-	starts   index.Offsets
-	revision catalog.Revision // of the Root that starts came from
-	asked    time.Time
+	starts    index.Offsets
+	object    string           // that starts came from
+	revision  catalog.Revision // of the Root that starts came from
+	asked     time.Time
+	confirmed time.Time     // when the last refresh began that succeeded
+	refreshed chan struct{} // closed when the last refresh has ended
 }
+
+func (t *table) stale(now time.Time) bool { return now.Sub(t.confirmed) > startsStale }
 
 func (a *archive) table(id topic.ID) *table {
 	a.mu.Lock()
@@ -55,12 +66,13 @@ func (a *archive) starts(ctx context.Context, t *table, root *index.Root) (index
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil && root.Revision >= t.revision {
-		t.starts, t.revision = starts, root.Revision
+		t.starts, t.object, t.revision = starts, root.Starts, root.Revision
 	}
 	return starts, err
 }
 
-// fillStarts sets each want's Start.
+// fillStarts sets each want's Start. It fails the wants whose topics are deleted, or
+// might have lost events without this broker having heard.
 func (a *archive) fillStarts(ctx context.Context, wants []Want) {
 	tables := map[*topic.Topic]*table{}
 	var last *topic.Topic
@@ -69,65 +81,135 @@ func (a *archive) fillStarts(ctx context.Context, wants []Want) {
 			last, tables[w.Topic] = w.Topic, a.table(w.Topic.ID)
 		}
 	}
-	a.refreshStarts(ctx, tables)
+	began := time.Now()
+	for _, refreshed := range a.refreshStarts(tables, began) {
+		select {
+		case <-refreshed:
+		case <-ctx.Done():
+		}
+	}
 
+	topics := a.r.cfg.Topics.Current()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var starts index.Offsets
+	var err error
 	last = nil
 	for i := range wants {
-		if w := &wants[i]; w.Err == nil {
-			if w.Topic != last {
-				last, starts = w.Topic, tables[w.Topic].starts
-			}
-			w.Start = starts.At(w.Partition)
+		w := &wants[i]
+		if w.Err != nil {
+			continue
 		}
+		if w.Topic != last {
+			last, starts, err = w.Topic, tables[w.Topic].starts, nil
+			if topics.Gone(w.Topic.ID) {
+				err = topic.ErrNotFound
+			} else if tables[w.Topic].stale(began) {
+				err = errStaleStarts
+			}
+		}
+		w.Start, w.Err = starts.At(w.Partition), err
 	}
 }
 
-func (a *archive) refreshStarts(ctx context.Context, tables map[*topic.Topic]*table) {
+// refreshStarts begins to read the tables that are due. It returns the refreshes that a fetch must wait for.
+func (a *archive) refreshStarts(tables map[*topic.Topic]*table, now time.Time) (awaited []chan struct{}) {
 	var ids []topic.ID
 	var due []*table
-	wait, now := false, time.Now()
+	var refreshed chan struct{}
+	anyStale := false
 	a.mu.Lock()
 	for topic, t := range tables {
-		if age := now.Sub(t.asked); age > startsFresh {
-			ids, due, wait, t.asked = append(ids, topic.ID), append(due, t), wait || age > startsStale, now
+		stale := t.stale(now)
+		if now.Sub(t.asked) > startsFresh || stale && isClosed(t.refreshed) {
+			if refreshed == nil {
+				refreshed = make(chan struct{})
+			}
+			t.asked, t.refreshed = now, refreshed
+			ids = append(ids, topic.ID)
+			due = append(due, t)
+			anyStale = anyStale || stale
+		}
+		if stale && !slices.Contains(awaited, t.refreshed) {
+			awaited = append(awaited, t.refreshed)
 		}
 	}
 	a.mu.Unlock()
 	if len(due) == 0 {
-		return
+		return awaited
 	}
 
-	done := make(chan struct{})
-	a.r.spawn(func(ctx context.Context) {
-		defer close(done)
+	started := a.r.spawn(func(ctx context.Context) {
+		defer close(refreshed)
 		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 		defer cancel()
-		roots, _, _ := index.ReadRoots(ctx, a.r.cfg.Catalog, catalog.Latest, ids...)
-		var reads errgroup.Group
-		reads.SetLimit(maxParallelReads)
-		for i, root := range roots {
-			reads.Go(func() error {
-				_, err := a.starts(ctx, due[i], root)
-				return err
-			})
+		// A broker that has been out of touch may not know of deleted topics either.
+		if !anyStale || a.r.cfg.Topics.Sync(ctx) == nil {
+			a.confirmStarts(ctx, ids, due, now)
 		}
-		_ = reads.Wait() // the old starts will do until the next try
 	})
-	if wait {
-		select {
-		case <-done:
-		case <-time.After(startsWait):
-		case <-ctx.Done():
-		}
+	if !started {
+		close(refreshed)
 	}
+	return awaited
+}
+
+func isClosed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// confirmStarts reads the starts of tables. Those that it can read count as confirmed at began.
+func (a *archive) confirmStarts(ctx context.Context, ids []topic.ID, tables []*table, began time.Time) {
+	keys := make([]catalog.Range, len(ids))
+	for i, id := range ids {
+		keys[i] = catalog.Key(index.RootKey(id))
+	}
+	view, err := a.r.cfg.Catalog.Read(ctx, catalog.Latest, keys...)
+	if err != nil {
+		return
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxParallelReads)
+	for i, t := range tables {
+		reads.Go(func() error {
+			err := a.takeStarts(ctx, t, view.First(i))
+			// Damage fails every read of the table's files, loudly. It need not stop those who follow the tail too.
+			if err == nil || errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) {
+				a.mu.Lock()
+				defer a.mu.Unlock()
+				if began.After(t.confirmed) {
+					t.confirmed = began
+				}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait()
+}
+
+// takeStarts needs the store only if the starts have moved.
+func (a *archive) takeStarts(ctx context.Context, t *table, stored catalog.Item) error {
+	root, err := index.DecodeRoot(stored)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	same := root.Starts == t.object
+	a.mu.Unlock()
+	if !same {
+		_, err = a.starts(ctx, t, root)
+	}
+	return err
 }
 
 func (a *archive) tidy(now time.Time) {
 	a.footers.tidy(now.Add(-tableLife))
-	a.pages.tidy(now.Add(-planLife))
+	a.pages.tidy(now.Add(-tableLife))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, t := range a.tables {

@@ -192,7 +192,11 @@ func (w *walk) expectPages(pieces []piece) {
 func (w *walk) ask(p *piece, c *cache, d demand) (*content, failure) {
 	urgent := d.rank == needed && w.lastPass
 	if urgent || !p.inPages() || !w.r.pages.isDear(p.key()) || c.has(p.key()) {
-		return c.ask(p, d, w.now)
+		data, failed := c.ask(p, d, w.now)
+		if data == nil && d.rank == needed && len(w.shutOut) < maxShutOut && !c.has(p.key()) {
+			w.shutOut = append(w.shutOut, shutOut{*p, c, d.who})
+		}
+		return data, failed
 	}
 	if d.rank == needed {
 		w.putOff = append(w.putOff, w.index)
@@ -271,7 +275,7 @@ func (w *walk) take(p *piece, data *content) {
 			w.want.Batches = append(w.want.Batches, Shifted{batch, p.First})
 			w.taken += len(batch)
 			w.bytes += len(batch)
-			w.stopped = w.taken >= w.want.MaxBytes
+			w.stopped = w.taken >= w.want.MaxBytes || w.bytes >= w.mostBytes
 		}
 	}
 	if err != nil {

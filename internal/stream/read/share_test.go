@@ -1,0 +1,46 @@
+package read
+
+import (
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+)
+
+// wantOf returns a want that has collected one record of the given size.
+func wantOf(recordBytes, maxBytes int) Want {
+	builder := record.NewBuilder(nil, 0)
+	builder.Add(&record.Record{Value: make([]byte, recordBytes)})
+	return Want{MaxBytes: maxBytes, Batches: []Shifted{{Built: builder.Finish()}}}
+}
+
+// besideBusyPartitions shares a reply among the given wants and a hundred with small records.
+func besideBusyPartitions(maxBytes int, wants ...Want) ([]Want, int) {
+	for range 100 {
+		wants = append(wants, wantOf(100, 1000))
+	}
+	return wants, share(wants, maxBytes)
+}
+
+func TestOneLargeRecordIsSentInEveryReplyThatHasRoom(t *testing.T) {
+	for range 100 {
+		wants, _ := besideBusyPartitions(1<<20, wantOf(2000, 1000), wantOf(2000, 1000))
+		if sent := len(wants[0].Batches) + len(wants[1].Batches); sent != 1 {
+			t.Fatalf("%d records passed their partitions' limits, want one", sent)
+		}
+	}
+}
+
+func TestRecordThatIsLargerThanTheReplyTakesTurnsWithTheOthers(t *testing.T) {
+	const fetches = 1000
+	sent := 0
+	for range fetches {
+		wants, total := besideBusyPartitions(15_000, wantOf(17_000, 1000))
+		sent += len(wants[0].Batches)
+		if len(wants[0].Batches) == 0 && total > 15_000 {
+			t.Fatalf("the reply has %d bytes", total)
+		}
+	}
+	if sent < fetches/4 || sent > fetches*3/4 {
+		t.Fatalf("it was in %d of %d replies, and is half of the bytes", sent, fetches)
+	}
+}
