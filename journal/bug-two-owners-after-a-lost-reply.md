@@ -6,7 +6,7 @@ The coordinator takes it back, and that reply is lost. The member takes the part
 **Cause.** A partition that the member did not list as its own was freed at once.
 
 **Fix.** It stays in `Revoking` until the member shows that it has heard. The member gets its new epoch together with the smaller assignment, and using that epoch is the proof.
-A beat that says everything again may follow a lost reply, so it no longer confirms an ordinary revocation by itself either.
+A beat that says everything again may follow a lost reply, so it confirms a revocation by itself only if the member has listed those partitions as its own.
 
 **Tests.** `TestPartitionThatAMemberMayYetTakeGoesToNobodyElse`; `TestNoPartitionEverHasTwoOwnersAndAllEndWithOne` has lost the rule.
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -125,6 +126,21 @@ func forget(group, topic string) question {
 			return answer(got.ErrorCode)
 		}
 		return answer(got.Topics[0].Partitions[0].ErrorCode)
+	}
+}
+
+// sinceEpochs asks a question in the versions of Kafka 4.0, which has incremental groups and still names topics.
+func sinceEpochs(q question) question { return inVersions(kversion.V4_0_0(), q) }
+
+func inspectIncremental(group string) question {
+	return sinceEpochs(func(s *subject) string {
+		return answer(ask[*kmsg.ConsumerGroupDescribeResponse](s, &kmsg.ConsumerGroupDescribeRequest{Groups: []string{group}}).Groups[0].ErrorCode)
+	})
+}
+
+func firstHost(group string) question {
+	return func(s *subject) string {
+		return ask[*kmsg.DescribeGroupsResponse](s, &kmsg.DescribeGroupsRequest{Groups: []string{group}}).Groups[0].Members[0].ClientHost
 	}
 }
 
@@ -268,6 +284,9 @@ func TestGroupAnswersAreKafkas(t *testing.T) {
 		{name: "commit as a member of an unknown group", ask: commit("g", "nobody", 1, "t", 0, "")},
 		{name: "delete an unknown group", ask: disband("g")},
 		{name: "delete offsets of an unknown group", ask: forget("g", "t")},
+		{name: "commit as a member of an unknown group in version 9", ask: sinceEpochs(commit("g", "nobody", 1, "t", 0, ""))},
+		{name: "delete offsets of no group", ask: forget("", "t")},
+		{name: "describe no group by the new protocol", ask: inspectIncremental("")},
 
 		{name: "join with no group", ask: join("", "x")},
 		{name: "join with a tiny session", ask: join("g", "x", func(r joining) { r.SessionTimeoutMillis = 1 })},
@@ -286,6 +305,7 @@ func TestGroupAnswersAreKafkas(t *testing.T) {
 		{name: "sync again", ask: assign("g", "a", 1)},
 		{name: "sync with no protocol", ask: assignBy(nil, "g", "a", 1), differs: "OK true"},
 		{name: "describe", ask: inspect("g")},
+		{name: "a member's host", ask: firstHost("g")},
 		{name: "list the stable", ask: listed("Stable")},
 		{name: "join with another type", ask: join("g", "x", func(r joining) { r.ProtocolType = "connect" })},
 		{name: "join with another protocol", ask: join("g", "x", func(r joining) { r.Protocols[0].Name = "sticky" })},
@@ -337,6 +357,7 @@ func TestGroupAnswersAreKafkas(t *testing.T) {
 		{name: "join with an unknown assignor", ask: beat("n", "m", 0, func(r beating) { r.ServerAssignor = new("best") })},
 		{name: "join with a bad pattern", ask: beat("n", "m", 0, func(r beating) { r.SubscribedTopicRegex = new("(") })},
 		{name: "join by beating", ask: beat("n", "m", 0)},
+		{name: "commit in a version without epochs", ask: commit("n", "m", 1, "t", 0, "")},
 		{name: "beat in a later epoch", ask: beat("n", "m", 99)},
 		{name: "beat as a stranger", ask: beat("n", "nobody", 1)},
 		{name: "join as a static member by beating", ask: beat("n", "p", 0, func(r beating) { r.InstanceID = new("pod") })},

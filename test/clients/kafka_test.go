@@ -54,6 +54,7 @@ group.initial.rebalance.delay.ms=0
 
 // A subject is a broker that a script is played to.
 type subject struct {
+	address  string
 	t        *testing.T
 	broker   *kgo.Broker
 	newest   *kgo.Broker // for requests that are younger than Kafka 3.0
@@ -69,7 +70,7 @@ func newSubject(t *testing.T, address string) *subject {
 	newest, err := kgo.NewClient(kgo.SeedBrokers(address))
 	harness.Must(t, err)
 	t.Cleanup(newest.Close)
-	s := &subject{t: t, broker: client.SeedBrokers()[0], newest: newest.SeedBrokers()[0], members: map[string]string{}}
+	s := &subject{t: t, address: address, broker: client.SeedBrokers()[0], newest: newest.SeedBrokers()[0], members: map[string]string{}}
 	harness.Eventually(t, func() error {
 		resp, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(patiently(t), s.broker)
 		if err != nil || resp.ErrorCode != 0 {

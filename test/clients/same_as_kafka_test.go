@@ -1,13 +1,16 @@
 package clients
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -132,6 +135,41 @@ func alter(name string, op kmsg.IncrementalAlterConfigOp, setting, value string)
 	}
 }
 
+func setAll(name, setting string, values ...*string) question {
+	return func(s *subject) string {
+		asked := kmsg.IncrementalAlterConfigsRequestResource{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: name}
+		for _, value := range values {
+			asked.Configs = append(asked.Configs, kmsg.IncrementalAlterConfigsRequestResourceConfig{Name: setting, Value: value})
+		}
+		req := &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{asked}}
+		return answer(ask[*kmsg.IncrementalAlterConfigsResponse](s, req).Resources[0].ErrorCode)
+	}
+}
+
+func settings(name string) question {
+	return func(s *subject) string {
+		asked := []kmsg.DescribeConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: name}}
+		return answer(ask[*kmsg.DescribeConfigsResponse](s, &kmsg.DescribeConfigsRequest{Resources: asked}).Resources[0].ErrorCode)
+	}
+}
+
+func clusterIDBytes(s *subject) string {
+	id, err := base64.RawURLEncoding.DecodeString(*ask[*kmsg.MetadataResponse](s, new(kmsg.MetadataRequest)).ClusterID)
+	return fmt.Sprint(len(id), err)
+}
+
+// inVersions asks a question over a connection of its own, in at most these versions.
+func inVersions(versions *kversion.Versions, q question) question {
+	return func(s *subject) string {
+		client, err := kgo.NewClient(kgo.SeedBrokers(s.address), kgo.MaxVersions(versions))
+		harness.Must(s.t, err)
+		defer client.Close()
+		other := *s
+		other.broker = client.SeedBrokers()[0]
+		return q(&other)
+	}
+}
+
 func remove(name string) question {
 	return func(s *subject) string {
 		return answer(ask[*kmsg.DeleteTopicsResponse](s, &kmsg.DeleteTopicsRequest{
@@ -159,6 +197,7 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "create with a bad value", ask: create("u", 1, 1, "retention.ms", "soon")},
 		{name: "create with an unknown codec", ask: create("u", 1, 1, "compression.type", "rar")},
 		{name: "create the offsets topic", ask: create("__consumer_offsets", 1, 1)},
+		{name: "create the metadata topic", ask: create("__cluster_metadata", 1, 1)},
 		{name: "create compacted", ask: create("compacted", 1, 1, "cleanup.policy", "compact"), differs: "INVALID_CONFIG -1"},
 		{name: "create with a small limit", ask: create("small", 1, 1, "max.message.bytes", "70")},
 		{name: "describe", ask: describe("t")},
@@ -204,6 +243,7 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "list the earliest", ask: list("t", 1, -2)},
 		{name: "list the latest", ask: list("t", 1, -1)},
 		{name: "list the largest timestamp", ask: list("t", 1, -3)},
+		{name: "list the largest timestamp in version 6", ask: inVersions(kversion.V2_8_0(), list("t", 1, -3))},
 		{name: "list a time", ask: list("t", 1, 1500)},
 		{name: "list a time after all", ask: list("t", 1, 2001)},
 		{name: "list a time in an empty partition", ask: list("t", 3, 0)},
@@ -222,6 +262,11 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "alter to a bad value", ask: alter("t", set, "retention.ms", "soon")},
 		{name: "alter an unknown topic", ask: alter("u", set, "retention.ms", "1")},
 		{name: "append to a number", ask: alter("t", add, "retention.ms", "1")},
+		{name: "alter a setting twice", ask: setAll("t", "retention.ms", new("5000"), new("6000"))},
+		{name: "alter to no value", ask: setAll("t", "retention.ms", nil)},
+		{name: "settings of an unknown topic", ask: settings("u")},
+		{name: "settings of a bad name", ask: settings("a b")},
+		{name: "the cluster's id", ask: clusterIDBytes, differs: "12 <nil>"},
 		{name: "delete", ask: remove("t")},
 		{name: "delete again", ask: remove("t")},
 	})

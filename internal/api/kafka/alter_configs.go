@@ -25,6 +25,11 @@ func (s *Server) alterConfigs(ctx context.Context, who *caller, req *kmsg.AlterC
 		answer := kmsg.AlterConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
 		answer.ErrorCode, answer.ErrorMessage = explained(s.configure(ctx, who, asked.ResourceType, asked.ResourceName, req.ValidateOnly,
 			func(config topic.Config) error {
+				if err := checkEdits(asked.Configs, func(c kmsg.AlterConfigsRequestResourceConfig) (string, bool) {
+					return c.Name, c.Value != nil
+				}); err != nil {
+					return err
+				}
 				clear(config)
 				for _, c := range asked.Configs {
 					if err := setConfig(config, c.Name, c.Value); err != nil {
@@ -53,6 +58,22 @@ func (s *Server) configure(ctx context.Context, who *caller, kind kmsg.ConfigRes
 		}
 		return config.Validate()
 	})
+}
+
+// checkEdits refuses a setting that is changed twice, or without the value that it needs.
+func checkEdits[Edit any](edits []Edit, about func(Edit) (name string, complete bool)) error {
+	seen := make(map[string]bool, len(edits))
+	for _, edit := range edits {
+		name, complete := about(edit)
+		if seen[name] {
+			return refusal{kerr.InvalidRequest, "the request names " + name + " more than once"}
+		}
+		if !complete {
+			return refusal{kerr.InvalidRequest, name + " needs a value"}
+		}
+		seen[name] = true
+	}
+	return nil
 }
 
 func setConfig(config topic.Config, name string, value *string) error {

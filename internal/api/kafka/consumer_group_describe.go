@@ -22,6 +22,9 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, who *caller, req *km
 		if err == nil && !d.Incremental {
 			err = kerr.GroupIDNotFound
 		}
+		if name == "" && err == kerr.GroupIDNotFound {
+			err = kerr.InvalidGroupID
+		}
 		out := kmsg.NewConsumerGroupDescribeResponseGroup()
 		out.AuthorizedOperations = who.operations(req.IncludeAuthorizedOperations, access.Group(name))
 		if out.Group, out.ErrorCode = name, groupCode(err); err == nil {
@@ -29,7 +32,7 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, who *caller, req *km
 			for _, m := range d.Members {
 				out.Members = append(out.Members, kmsg.ConsumerGroupDescribeResponseGroupMember{
 					MemberID: m.ID, InstanceID: orNull(m.InstanceID), RackID: orNull(m.Rack), MemberEpoch: m.Epoch,
-					ClientID: m.ClientID, ClientHost: m.ClientHost, MemberType: memberTypeConsumer,
+					ClientID: m.ClientID, ClientHost: describedHost(m), MemberType: memberTypeConsumer,
 					SubscribedTopics: m.Topics, SubscribedTopicRegex: orNull(m.Pattern),
 					Assignment: s.namedAssignment(who, m.Assigned), TargetAssignment: s.namedAssignment(who, m.Target),
 				})

@@ -25,7 +25,11 @@ import (
 // changeLimit bounds one change to the catalog.
 const changeLimit = 8 * time.Second
 
+// metadataTopic is the log of a Kafka cluster's controllers. Tools take a topic of that name for it.
+const metadataTopic = "__cluster_metadata"
+
 var (
+	errReserved    = refusal{kerr.InvalidRequest, "this name is reserved"}
 	errRepeated    = refusal{kerr.InvalidRequest, "the request names this more than once"}
 	errReplication = refusal{kerr.InvalidReplicationFactor, "the replication factor must be -1, or 1 or more"}
 	errAssignment  = refusal{kerr.InvalidRequest, "give either an assignment, or partitions and a replication factor"}
@@ -85,6 +89,9 @@ func (s *Server) specOf(asked kmsg.CreateTopicsRequestTopic) (topic.Spec, error)
 func (s *Server) defaultPartitions() int32 { return max(s.cfg.AutoCreatePartitions, 1) }
 
 func (s *Server) create(ctx context.Context, spec topic.Spec, validateOnly bool) (*topic.Topic, error) {
+	if spec.Name == metadataTopic {
+		return nil, errReserved
+	}
 	ctx, cancel := context.WithTimeout(ctx, changeLimit)
 	defer cancel()
 	if !validateOnly {
@@ -109,7 +116,7 @@ func (s *Server) autoCreate(ctx context.Context, who *caller, name string) (*top
 		finder := s.topicFinder(ctx, who.to(access.Describe))
 		return finder.byName(name)
 	}
-	if errors.Is(err, limit.ErrExceeded) || errors.Is(err, topic.ErrInvalidName) {
+	if err == errReserved || errors.Is(err, limit.ErrExceeded) || errors.Is(err, topic.ErrInvalidName) {
 		return nil, err
 	}
 	return nil, refusal{kerr.LeaderNotAvailable, err.Error()}

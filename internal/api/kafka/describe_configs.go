@@ -6,7 +6,9 @@ package kafka
 //   - A broker shows, read-only, the few of Kafka's settings that tools ask about.
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -41,6 +43,8 @@ func (s *Server) describeConfigs(ctx context.Context, who *caller, req *kmsg.Des
 			var t *topic.Topic
 			if t, err = finder.byName(asked.ResourceName); err == nil {
 				configs = topicConfigs(t, asked.ConfigNames, req)
+			} else if errors.Is(err, topic.ErrNotFound) {
+				err = cmp.Or(topic.Spec{Name: asked.ResourceName, Partitions: 1}.Validate(), err)
 			}
 		case asked.ResourceType != kmsg.ConfigResourceTypeBroker:
 			err = errResourceType

@@ -30,7 +30,7 @@ func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.Desc
 			}
 		}
 		for _, m := range d.Members {
-			member := kmsg.DescribeGroupsResponseGroupMember{MemberID: m.ID, InstanceID: orNull(m.InstanceID), ClientID: m.ClientID, ClientHost: m.ClientHost}
+			member := kmsg.DescribeGroupsResponseGroupMember{MemberID: m.ID, InstanceID: orNull(m.InstanceID), ClientID: m.ClientID, ClientHost: describedHost(m)}
 			if d.Phase == roster.Stable {
 				out.Protocol, member.ProtocolMetadata, member.MemberAssignment = d.Protocol, m.Metadata(d.Protocol), m.Assignment
 			}
@@ -39,6 +39,9 @@ func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.Desc
 		return out
 	})}
 }
+
+// describedHost writes an address as Java prints it, which is what tools expect.
+func describedHost(m roster.Member) string { return "/" + m.ClientHost }
 
 func (s *Server) describeGroup(ctx context.Context, who *caller, name string) (group.Description, error) {
 	if err := who.onGroup(access.Describe, name); err != nil {

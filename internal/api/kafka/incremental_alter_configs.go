@@ -24,6 +24,11 @@ func (s *Server) incrementalAlterConfigs(ctx context.Context, who *caller, req *
 		answer := kmsg.IncrementalAlterConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
 		answer.ErrorCode, answer.ErrorMessage = explained(s.configure(ctx, who, asked.ResourceType, asked.ResourceName, req.ValidateOnly,
 			func(config topic.Config) error {
+				if err := checkEdits(asked.Configs, func(c kmsg.IncrementalAlterConfigsRequestResourceConfig) (string, bool) {
+					return c.Name, c.Value != nil || c.Op == kmsg.IncrementalAlterConfigOpDelete
+				}); err != nil {
+					return err
+				}
 				for _, c := range asked.Configs {
 					if err := alterConfig(config, c); err != nil {
 						return err

@@ -6,6 +6,7 @@ package kafka
 // when a static member comes back with other topics.
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -30,8 +31,9 @@ func (s *Server) joinGroup(ctx context.Context, who *caller, req *kmsg.JoinGroup
 	if req.Version == 0 {
 		join.RebalanceTimeout = join.SessionTimeout
 	}
+	// A slice of the frame would keep all of it in memory, for as long as the member stays.
 	for _, p := range req.Protocols {
-		join.Protocols = append(join.Protocols, roster.Protocol{Name: p.Name, Metadata: p.Metadata})
+		join.Protocols = append(join.Protocols, roster.Protocol{Name: p.Name, Metadata: bytes.Clone(p.Metadata)})
 	}
 	reply := s.cfg.Groups.Join(ctx, req.Group, join)
 

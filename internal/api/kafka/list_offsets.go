@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	errTimestamp     = refusal{kerr.UnsupportedVersion, "the timestamp must be a time, or -1, -2 or -3"}
+	errTimestamp     = refusal{kerr.UnsupportedVersion, "the timestamp must be a time, -1, -2 or, from version 7, -3"}
 	errSearchedTwice = refusal{kerr.InvalidRequest, "a request may search each partition once"}
 )
 
@@ -37,7 +37,8 @@ func (s *Server) listOffsets(ctx context.Context, who *caller, req *kmsg.ListOff
 	for _, asked := range req.Topics {
 		for _, p := range asked.Partitions {
 			seek := read.Seek{Partition: p.Partition, Timestamp: p.Timestamp}
-			if seek.Topic, seek.Err = finder.find(topicRef{name: asked.Topic}, p.Partition); p.Timestamp < read.Newest {
+			seek.Topic, seek.Err = finder.find(topicRef{name: asked.Topic}, p.Partition)
+			if p.Timestamp < read.Newest || p.Timestamp == read.Newest && req.Version < 7 {
 				seek.Err = errTimestamp
 			} else if finder.stale != nil {
 				seek.Err = finder.stale

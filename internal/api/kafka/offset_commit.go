@@ -33,7 +33,7 @@ func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.Offset
 			})
 		}
 	}
-	member := roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
+	member := roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation, KnowsNoEpochs: req.Version < 9}
 	var each []error
 	var err error
 	if len(offsets) > 0 {

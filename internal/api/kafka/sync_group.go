@@ -3,6 +3,7 @@ package kafka
 // SyncGroup, versions 0 to 5.
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -17,7 +18,7 @@ func (s *Server) syncGroup(ctx context.Context, who *caller, req *kmsg.SyncGroup
 	}
 	assignments := make(map[string][]byte, len(req.GroupAssignment))
 	for _, a := range req.GroupAssignment {
-		assignments[a.MemberID] = a.MemberAssignment
+		assignments[a.MemberID] = bytes.Clone(a.MemberAssignment) // or it would keep the whole frame in memory
 	}
 	reply := s.cfg.Groups.Sync(ctx, req.Group, roster.Sync{
 		Caller:       roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation},

@@ -147,7 +147,7 @@ func (b *Beat) validate() error {
 		size += len(*b.Pattern)
 	}
 	switch {
-	case size > maxSubscriptionBytes, !wellFormed(b.MemberID, b.InstanceID),
+	case size > maxSubscriptionBytes, b.Rack != nil && !wellFormed(*b.Rack), !wellFormed(b.MemberID, b.InstanceID),
 		b.Generation < epochAway, b.Generation == epochAway && b.InstanceID == "",
 		b.Generation != epochJoin && b.MemberID == "",
 		b.Generation == epochJoin && (b.RebalanceTimeout < 0 || !b.Subscribes() || len(b.Owned) > 0):
@@ -221,10 +221,11 @@ func (r *Roster) reconcile(now time.Time, s *seat, b *Beat) {
 	if len(s.Revoking) > 0 {
 		if b.Owned != nil {
 			s.disowned = !b.Owned.meets(s.Revoking)
+			s.claimed = s.claimed || !s.disowned
 		}
 		// A new coordinator has no record of a recall, but nothing else gives a revoking member the newest epoch.
 		recalled := s.recalled || s.Epoch == r.TargetEpoch
-		heard := b.Generation == s.Epoch && (recalled || !b.full())
+		heard := b.Generation == s.Epoch && (recalled || s.claimed || !b.full())
 		switch {
 		case s.disowned && heard:
 			s.Revoking = nil
@@ -257,7 +258,8 @@ func (r *Roster) recall(now time.Time, s *seat, lost, owned Partitions) {
 	s.Assigned = s.Assigned.without(lost)
 	s.Revoking = s.Revoking.with(lost)
 	s.revokeBy = now.Add(s.RebalanceTimeout)
-	s.disowned = owned != nil && !owned.meets(s.Revoking)
+	s.claimed = owned.meets(s.Revoking)
+	s.disowned = owned != nil && !s.claimed
 	s.recalled = s.disowned
 	if s.recalled {
 		s.Epoch = r.TargetEpoch

@@ -52,7 +52,7 @@ type consumer struct {
 }
 
 func (c *consumer) beat(s *stage, topics *topic.Set, replyLost bool) error {
-	b := Beat{Caller: Caller{c.id, c.instance, c.epoch}, RebalanceTimeout: -1, Owned: Partitions{}, Level: level.Newest}
+	b := Beat{Caller: Caller{MemberID: c.id, InstanceID: c.instance, Generation: c.epoch}, RebalanceTimeout: -1, Owned: Partitions{}, Level: level.Newest}
 	maps.Copy(b.Owned, c.owned)
 	if c.epoch == epochJoin || c.unsure {
 		b.RebalanceTimeout, b.Pattern = 30*time.Second, &c.pattern
@@ -129,12 +129,12 @@ func TestNoPartitionEverHasTwoOwnersAndAllEndWithOne(t *testing.T) {
 			"failover": func(*rapid.T) { s.failover() },
 			"": func(t *rapid.T) {
 				for i, a := range consumers {
-					if a.epoch > epochJoin && !a.unsure && !s.HeldSince(Caller{a.id, "", a.epoch}, a.told) {
+					if a.epoch > epochJoin && !a.unsure && !s.HeldSince(Caller{MemberID: a.id, Generation: a.epoch}, a.told) {
 						t.Fatalf("%s may not commit for %v", a.id, a.told)
 					}
 					for _, b := range consumers {
 						for id, list := range b.owned {
-							if a != b && s.HeldSince(Caller{a.id, "", a.epoch}, Partitions{id: list[:1]}) {
+							if a != b && s.HeldSince(Caller{MemberID: a.id, Generation: a.epoch}, Partitions{id: list[:1]}) {
 								t.Fatalf("%s may commit for a partition of %s", a.id, b.id)
 							}
 						}
@@ -196,7 +196,7 @@ func TestMemberThatWillNotLetGoIsPutOut(t *testing.T) {
 		if b.beat(s, topics, false) != nil || a.beat(s, topics, false) != nil || b.told.count() > 0 {
 			t.Fatal("a lost its partitions before its rebalance timeout")
 		}
-		if err := s.MayCommit(s.now, Caller{"a", "", a.epoch}); err != nil {
+		if err := s.MayCommit(s.now, Caller{MemberID: "a", Generation: a.epoch}); err != nil {
 			t.Fatalf("a cannot commit for what it is to give up: %v", err)
 		}
 		s.wait(time.Second)
@@ -207,7 +207,7 @@ func TestMemberThatWillNotLetGoIsPutOut(t *testing.T) {
 	if settle(t, s, topics, b); b.owned.count() != 4 {
 		t.Fatalf("b has %v", b.owned)
 	}
-	if err := s.MayCommit(s.now, Caller{"b", "", b.epoch - 1}); err != kerr.StaleMemberEpoch {
+	if err := s.MayCommit(s.now, Caller{MemberID: "b", Generation: b.epoch - 1}); err != kerr.StaleMemberEpoch {
 		t.Fatalf("a commit in an old epoch got %v", err)
 	}
 }
@@ -216,7 +216,7 @@ func TestMemberMayCommitInAnOlderEpochForWhatItHasKept(t *testing.T) {
 	s, topics := newStage(), newTopics(t, 4).Current()
 	a, b := &consumer{id: "a", pattern: "t0"}, &consumer{id: "b", pattern: "t0"}
 	settle(t, s, topics, a)
-	old := Caller{"a", "", a.epoch}
+	old := Caller{MemberID: "a", Generation: a.epoch}
 	settle(t, s, topics, a, b)
 	kept, lost := a.owned, b.owned
 	expect := func(when string) {

@@ -10,6 +10,8 @@ import (
 type Caller struct {
 	MemberID, InstanceID string
 	Generation           int32 // negative outside any generation
+	// KnowsNoEpochs says that a commit is of a version from before incremental groups.
+	KnowsNoEpochs bool
 }
 
 // find returns the member that a request names.
@@ -62,10 +64,15 @@ func (r *Roster) MayCommit(now time.Time, c Caller) error {
 	}
 	if r.Incremental {
 		s, err := r.find(c.MemberID, c.InstanceID)
-		if err == nil && (c.Generation != s.Epoch || s.Epoch == epochAway) {
+		switch {
+		case err != nil:
+			return err
+		case c.KnowsNoEpochs:
+			return kerr.UnsupportedVersion
+		case c.Generation != s.Epoch || s.Epoch == epochAway:
 			return kerr.StaleMemberEpoch
 		}
-		return err
+		return nil
 	}
 	if _, err := r.current(now, c); err != nil {
 		return err

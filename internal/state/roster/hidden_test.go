@@ -51,7 +51,7 @@ func TestAnEpochTellsNothingOfHiddenTopics(t *testing.T) {
 		s.now = s.now.Add(time.Second)
 		before := s.Generation
 		pulse, err := s.Beat(s.now, topics.Current(), Beat{
-			Caller: Caller{id, "", epochs[id]}, RebalanceTimeout: time.Minute, Pattern: &pattern, Owned: Partitions{}, Rights: rights,
+			Caller: Caller{MemberID: id, Generation: epochs[id]}, RebalanceTimeout: time.Minute, Pattern: &pattern, Owned: Partitions{}, Rights: rights,
 		})
 		if err != nil {
 			t.Fatal(err)

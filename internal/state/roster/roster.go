@@ -80,6 +80,7 @@ type seat struct {
 
 	// These are about Revoking. See recall.
 	disowned bool // the member's last word is that it holds none of them
+	claimed  bool // it has said that it holds some, so it disowns them only if it has heard
 	recalled bool // it was given a new epoch together with them
 }
 

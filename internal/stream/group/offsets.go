@@ -49,7 +49,10 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 	}
 	errs, err := ask(ctx, c, name, call{stale: unknown}, func(g *group, now time.Time) ([]error, error) {
 		if !g.Exists() && who.Generation >= 0 {
-			return nil, kerr.IllegalGeneration
+			if who.KnowsNoEpochs {
+				return nil, kerr.IllegalGeneration
+			}
+			return nil, kerr.GroupIDNotFound
 		}
 		commit := g.commitBy(who, offsets)
 		if err := cmp.Or(g.admit(mark, commit), g.mayCommit(now, who, offsets)); err != nil {
@@ -162,6 +165,9 @@ func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, erro
 // DeleteOffsets forgets the offsets of partitions that no member reads, and
 // returns an outcome for each.
 func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, mark Mark, partitions []Partition) ([]error, error) {
+	if name == "" {
+		return nil, kerr.InvalidGroupID
+	}
 	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]error, error) {
 		if !g.Exists() {
 			return nil, kerr.GroupIDNotFound

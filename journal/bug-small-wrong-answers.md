@@ -1,0 +1,19 @@
+# Nine small answers were not Kafka's
+
+**How it showed.** Apache Kafka's own tests, run against Tarn. **Cause.** Each was a case that no comparison had covered.
+
+| Request | Now |
+|---|---|
+| OffsetCommit below version 9 by a KIP-848 member | `UNSUPPORTED_VERSION` |
+| OffsetCommit version 9, with a generation, to an unknown group | `GROUP_ID_NOT_FOUND` |
+| OffsetDelete or ConsumerGroupDescribe with an empty group id | `INVALID_GROUP_ID` |
+| A member's host | `/127.0.0.1` |
+| DescribeConfigs for an illegal topic name | `INVALID_TOPIC_EXCEPTION` |
+| A setting that is altered twice in one request, or without a value | `INVALID_REQUEST` |
+| ListOffsets for the largest timestamp, below version 7 | `UNSUPPORTED_VERSION` |
+| Create `__cluster_metadata` | `INVALID_REQUEST` |
+
+**Not changed: the cluster's id** is still 16 hex digits. The protocol takes any string. An id of 22 letters was tried for new clusters, and they did not start:
+the bucket's marks hold 16, and older releases read those too. Showing clients another id than the stored one would change it under those of every existing cluster.
+
+**Tests.** `TestAnswersAreKafkas` and `TestGroupAnswersAreKafkas` ask each of Kafka 4.4.0 and of Tarn. **Cost.** None.
