@@ -129,8 +129,11 @@ func (c *conn) checkBatches(r *request) (grownBytes int, err error) {
 		return c.inflate(r)
 	}
 	began := r.startWork()
-	_, _, err = p.check(maxInflatedBytes)
+	swell, _, err := p.check(maxInflatedBytes)
 	r.endWork(began, len(p.Batches))
+	if err == nil && swell > 0 {
+		p.inflated, err = c.claim(c.writing, c.server.inflated, swell)
+	}
 	return 0, err
 }
 

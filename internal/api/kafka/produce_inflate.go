@@ -8,6 +8,7 @@ package kafka
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -137,7 +138,7 @@ func (p *produceCall) compressed() bool {
 	return false
 }
 
-// check parses the batches. It returns the memory that decompressing took, and by how
+// check parses the batches. It returns the memory that decompressing took and swelling will, and by how
 // much they grew. A batch that proved too large grew to the limit before it was refused.
 func (p *produceCall) check(maxBytes int) (inflatedBytes, grownBytes int, _ error) {
 	trial := maxBytes < maxInflatedBytes
@@ -145,7 +146,7 @@ func (p *produceCall) check(maxBytes int) (inflatedBytes, grownBytes int, _ erro
 	left := maxBytes
 	for i := range p.Batches {
 		b := &p.Batches[i]
-		wire := b.Records
+		wire, before := b.Records, inflatedBytes
 		if trial {
 			p.sent = append(p.sent, wire)
 		}
@@ -178,6 +179,17 @@ func (p *produceCall) check(maxBytes int) (inflatedBytes, grownBytes int, _ erro
 			inflatedBytes += cap(b.Records)
 			left -= len(b.Records)
 		}
+		switch {
+		case b.Err != nil || b.Swell == 0:
+		case inflatedBytes-before+b.Swell > maxInflatedBytes:
+			b.Err = errSwelling
+		case inflatedBytes+b.Swell > maxInflatedBytes:
+			b.Err = errInflation
+		default:
+			inflatedBytes += b.Swell
+		}
 	}
 	return inflatedBytes, grownBytes, nil
 }
+
+var errSwelling = fmt.Errorf("%w: it has too many records whose timestamps are far apart", record.ErrTooLarge)

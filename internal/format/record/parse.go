@@ -36,7 +36,12 @@ type Batch struct {
 	MaxTimestamp  int64  // found in the records, not taken from the header
 	Records       []byte // uncompressed and checked
 	Digest        Digest // of Records, from when they were checked
+	// Swell is the most that a Builder adds in headers, for timestamps that are too far apart to share one.
+	Swell int
 }
+
+// BuiltBytes is about the most that b takes in a Builder.
+func (b *Batch) BuiltBytes() int { return len(b.Records) + b.Swell }
 
 // maxRecords bounds what a batch can grow to in a Builder, where each record may
 // need a header of its own, ten times its size. A block must hold the result.
@@ -123,8 +128,10 @@ func checkHeader(wire []byte) error {
 func (b *Batch) checkRecords() error {
 	var r Record
 	b.MaxTimestamp = math.MinInt64
+	oldest, changes := int64(math.MaxInt64), 0
 	at := 0
 	for i := range int64(b.Count) {
+		previous := r.Timestamp
 		var offsetDelta int64
 		start := at
 		offsetDelta, at = recordAt(b.Records, at, &r)
@@ -136,7 +143,14 @@ func (b *Batch) checkRecords() error {
 		}
 		r.Timestamp += b.BaseTimestamp
 		b.MaxTimestamp = max(b.MaxTimestamp, r.Timestamp)
+		oldest = min(oldest, r.Timestamp)
+		if r.Timestamp != previous {
+			changes++
+		}
 		b.Digest.Add(&r)
+	}
+	if !near(oldest, b.MaxTimestamp) {
+		b.Swell = changes * HeaderBytes
 	}
 	if at != len(b.Records) {
 		return fmt.Errorf("%w: it holds more than its %d records", ErrInvalid, b.Count)

@@ -103,7 +103,7 @@ func (w *Writer) nextOffer(l *laneWriter, rest []*Batch) (n, size int) {
 		return len(rest), l.gatheredBytes
 	}
 	for ; n < min(len(rest), maxOfferBatches) && size < w.cfg.SegmentBytes; n++ {
-		size += len(rest[n].Records)
+		size += rest[n].BuiltBytes()
 	}
 	return n, size
 }

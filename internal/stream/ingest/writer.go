@@ -250,8 +250,8 @@ func (w *Writer) gather(b *Batch) error {
 	if len(l.gathered) == 0 {
 		w.gathered = append(w.gathered, l)
 	}
-	l.gathered, l.gatheredBytes = append(l.gathered, b), l.gatheredBytes+len(b.Records)
-	w.bytes += len(b.Records)
+	l.gathered, l.gatheredBytes = append(l.gathered, b), l.gatheredBytes+b.BuiltBytes()
+	w.bytes += b.BuiltBytes()
 	l.work += eventBytes + len(b.Records)
 	return nil
 }
