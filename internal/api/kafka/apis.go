@@ -99,6 +99,9 @@ func decoded[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle 
 		if throttled, ok := any(resp).(kmsg.SetThrottleResponse); ok {
 			throttled.SetThrottle(r.throttleMillis)
 		}
+		if err := c.claimReply(r, resp, out); err != nil {
+			return err
+		}
 		return out.message(resp)
 	})
 }

@@ -22,7 +22,7 @@ const (
 	forInflated                // what those decompress to
 	forControl                 // the frames of other requests
 	forWorking                 // decoding and answering those
-	forReplies                 // replies to Fetch and Metadata
+	forReplies                 // replies to Fetch and Metadata, and those that tell of groups
 	purposes
 )
 

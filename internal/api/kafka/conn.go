@@ -88,7 +88,8 @@ type conn struct {
 	in           *bufio.Reader
 	paced        *pacedSocket // under in
 	who          *caller
-	asked        bool // a request has been queued
+	asked        bool          // a request has been queued
+	parked       chan struct{} // see awaitParked
 	produceMoves moves
 	kafkaJS      kafkaJSProducer
 	sender       *relay.Sender

@@ -44,6 +44,8 @@ type appetite struct {
 	each, once int
 	// parks says that it waits for other clients, so it must not keep a budget from them.
 	parks bool
+	// tellsOfGroups says that its reply may be as large as all groups are.
+	tellsOfGroups bool
 }
 
 const listingBytes = 8 << 20
@@ -51,9 +53,9 @@ const listingBytes = 8 << 20
 var appetites = map[kmsg.Key]appetite{
 	kmsg.DescribeConfigs:              {each: 8 << 10},
 	kmsg.CreateTopics:                 {each: 2 << 10},
-	kmsg.OffsetFetch:                  {once: 1 << 20},
-	kmsg.DescribeGroups:               {once: listingBytes},
-	kmsg.ConsumerGroupDescribe:        {once: listingBytes},
+	kmsg.OffsetFetch:                  {once: 1 << 20, tellsOfGroups: true},
+	kmsg.DescribeGroups:               {once: listingBytes, tellsOfGroups: true},
+	kmsg.ConsumerGroupDescribe:        {once: listingBytes, tellsOfGroups: true},
 	kmsg.ListGroups:                   {once: listingBytes},
 	kmsg.DescribeACLs:                 {once: listingBytes},
 	kmsg.DeleteACLs:                   {once: listingBytes},
@@ -82,6 +84,10 @@ func (c *conn) decode(r *request) (kmsg.Request, error) {
 	began := r.startWork()
 	req, err := r.decode()
 	r.endWork(began, things)
+	if err == nil && listsAllOffsets(req) {
+		r.working.release()
+		r.working, err = c.claim(c.writing, c.server.working, cost+listingBytes)
+	}
 	if wants.parks && cost > smallWorkBytes {
 		c.hold(r, len(r.body)+things*thingCost)
 		r.memory.release()

@@ -140,6 +140,10 @@ func (c *conn) take(r *request, size int) error {
 			return err
 		}
 	}
+	if r.api.key == kmsg.Fetch || r.api.appetite.parks {
+		r.finished = make(chan struct{})
+		c.parked = r.finished
+	}
 	queued, c.asked = true, true
 	c.unanswered.Add(1)
 	c.queue <- r
@@ -164,6 +168,11 @@ func (c *conn) waitAside(r *request) (err error) {
 // Produce live on the connection's window alone, so that heartbeats, metadata
 // and fetches go on while producers are held back.
 func (c *conn) makeRoom(r *request, size int) (frame []byte, err error) {
+	if r.api.key == kmsg.Produce || size > readBufferBytes {
+		if err := c.awaitParked(); err != nil {
+			return nil, err
+		}
+	}
 	if r.api.key == kmsg.Produce {
 		r.memory, err = c.claim(c.reading, c.server.produced, frameCost(size)+requestCost)
 	} else {
@@ -185,6 +194,21 @@ func (c *conn) makeRoom(r *request, size int) (frame []byte, err error) {
 	}
 	r.frame = newFrame(size)
 	return r.frame.bytes, nil
+}
+
+// awaitParked waits until no request is queued that can take as long as its client likes.
+// Those behind one must claim no memory, or they would keep it from others all that time.
+func (c *conn) awaitParked() error {
+	if c.parked == nil {
+		return nil
+	}
+	select {
+	case <-c.parked:
+		c.parked = nil
+		return nil
+	case <-c.reading.Done():
+		return c.reading.Err()
+	}
 }
 
 func (c *conn) fill(frame []byte) error {

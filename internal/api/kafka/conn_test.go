@@ -1,9 +1,12 @@
 package kafka
 
 import (
+	"bytes"
 	"net"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -211,4 +214,60 @@ func TestClientThatNeverReadsMakesWay(t *testing.T) {
 	if len(got.RecordBatches) < 30*1000<<10 {
 		t.Errorf("got %d bytes, error %d", len(got.RecordBatches), got.ErrorCode)
 	}
+}
+
+func TestRequestsBehindALongPollTakeNoMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, small)
+	idle, poll := f.dial(), f.fetch(0)
+	poll.MaxWaitMillis = int32(maxFetchWait.Milliseconds())
+	refused := f.produce(make([][]byte, 1000)...)
+	refused.Topics[0].Topic = "absent"
+	idle.Write(append(framed(poll, 0), bytes.Repeat(framed(refused, 1), 2)...))
+	f.await("it polls", func() bool { return f.log.polls() == 1 })
+	for range 20 {
+		ask[*kmsg.ProduceResponse](f.dial(), f.produce(nil, batchOf("a")))
+	}
+	for deadline := time.Now().Add(maxFetchWait / 2); f.produced.used.Load() > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d bytes wait for the poll", f.produced.used.Load())
+		}
+	}
+}
+
+// swelling returns a batch in which every other record has no timestamp.
+func swelling(records int) []byte {
+	var wire []byte
+	for i := range records {
+		r := kmsg.Record{OffsetDelta: int32(i), TimestampDelta64: -2 * int64(i%2)}
+		r.Length = int32(len(r.AppendTo(nil)) - 1)
+		wire = r.AppendTo(wire)
+	}
+	return edited(batchOf("a"), func(b *kmsg.RecordBatch) {
+		b.Records, b.NumRecords, b.LastOffsetDelta = wire, int32(records), int32(records-1)
+	})
+}
+
+func TestBatchesAreChargedWhatTheySwellTo(t *testing.T) {
+	t.Parallel()
+	const records = 100_000
+	f := newFixture(t)
+	f.log.pause()
+	c, batch := f.dial(), swelling(records)
+	req := f.produce(batch)
+	req.Topics[0].Partitions = slices.Repeat(req.Topics[0].Partitions, 6)
+	c.send(req)
+	f.await("the log has it", func() bool { return f.log.holding() == 1 })
+	built := 0
+	f.log.locked(func() {
+		key, _ := f.log.partition(f.topic, 0)
+		built = batchBytes(f.log.batches[key])
+	})
+	if charged := int(f.produced.used.Load() + f.inflated.used.Load()); charged < built {
+		t.Errorf("%d bytes are charged for %d", charged, built)
+	}
+	f.log.resume()
+	answers := produced(c.receive())
+	expect(t, "the first batch", answers[0].ErrorCode, 0)
+	expect(t, "the one that is too many", answers[5].ErrorCode, kerr.NotLeaderForPartition.Code)
 }

@@ -85,7 +85,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 		return nil
 	}
 	f.dropSpare()
-	c.hold(r, (len(f.parts)+len(f.forgotten))*fetchWantCost)
+	c.hold(r, (max(len(f.parts), len(f.named))+len(f.forgotten))*fetchWantCost)
 	if c.writing.Err() != nil {
 		return nil // that was too much, and nobody will hear the answer
 	}

@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -141,4 +142,59 @@ func TestSameOldCommitTwiceCannotOverwriteNewerOffsets(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, verdict)
+}
+
+func joinWith(group string, metadataBytes int) *kmsg.JoinGroupRequest {
+	return &kmsg.JoinGroupRequest{
+		Version: 3, Group: group, SessionTimeoutMillis: 600_000, RebalanceTimeoutMillis: 600_000,
+		ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p", Metadata: make([]byte, metadataBytes)}},
+	}
+}
+
+func TestGroupFormsThoughItsJoinsOutweighTheBudgets(t *testing.T) {
+	t.Parallel()
+	const members = 20
+	f := newFixture(t, small)
+	slow, join := f.dial(), joinWith("g", 0)
+	join.MemberID = ask[*kmsg.JoinGroupResponse](slow, join).MemberID
+	for range members {
+		f.dial().send(joinWith("g", 50<<10))
+	}
+	f.await("all joins have been read", func() bool {
+		described, _ := f.cfg.Groups.Describe(t.Context(), "g")
+		return len(described.Members) == 1+members
+	})
+	expect(t, "members", len(ask[*kmsg.JoinGroupResponse](slow, join).Members), 1+members)
+}
+
+func TestMemberKeepsNoMoreOfItsRequestsThanItIsChargedFor(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c, join := f.dial(), joinWith("g", 10)
+	join.Version, join.InstanceID = 9, new("pod")
+	join.UnknownTags.Set(99, make([]byte, 1<<20))
+	ask[*kmsg.JoinGroupResponse](c, join)
+	kept := must(f.cfg.Groups.Describe(t.Context(), "g")).Members[0].Protocols[0].Metadata
+	if cap(kept) > 100 {
+		t.Errorf("ten bytes of metadata keep %d", cap(kept))
+	}
+
+	beat := &kmsg.ConsumerGroupHeartbeatRequest{Group: "h", SubscribedTopicNames: []string{"t"}, RackID: new(strings.Repeat("x", 30_000))}
+	expect(t, "a huge rack", ask[*kmsg.ConsumerGroupHeartbeatResponse](c, beat).ErrorCode, kerr.InvalidRequest.Code)
+}
+
+func TestReplyThatTellsOfAGroupWaitsForItsMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, small)
+	c := f.dial()
+	id := ask[*kmsg.JoinGroupResponse](c, joinWith("g", 80<<10)).MemberID
+	ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: "g", MemberID: id, Generation: 1})
+
+	all := must(f.replies.claim(t.Context(), newTenant(tenantName{}), 1))
+	all.resize(f.replies.bytes)
+	defer all.release()
+	c.send(&kmsg.DescribeGroupsRequest{Groups: []string{"g"}})
+	f.await("the reply waits", f.replies.short)
+	all.release()
+	expect(t, "metadata", len(c.receive().(*kmsg.DescribeGroupsResponse).Groups[0].Members[0].ProtocolMetadata), 80<<10)
 }

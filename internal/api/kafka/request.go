@@ -29,6 +29,8 @@ type request struct {
 	window  int64  // its share of the connection's window
 	held    int    // what it has added to the connection's held
 
+	finished chan struct{} // if not nil, it is closed once the request is finished with
+
 	busy           time.Duration // the work done for it, if its caller has quotas
 	throttleMillis int32
 
@@ -80,6 +82,9 @@ func (r *request) recycle() {
 	r.dropFrame()
 	r.memory.release()
 	r.working.release()
+	if r.finished != nil {
+		close(r.finished)
+	}
 	r.produce.reset()
 	*r = request{produce: r.produce}
 	requests.Put(r)
