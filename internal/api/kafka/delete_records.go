@@ -60,7 +60,7 @@ func (s *Server) raiseStarts(ctx context.Context, t *topic.Topic, asked []kmsg.D
 			starts[p.Partition] = max(starts[p.Partition], offset)
 		}
 	}
-	if _, err := s.cfg.Deleter.DeleteRecords(ctx, t.ID, starts); err != nil {
+	if err := s.cfg.Deleter.DeleteRecords(ctx, t.ID, starts); err != nil {
 		return err
 	}
 	// Asking the Reader also makes this broker's fetches obey the new starts at once.

@@ -55,7 +55,7 @@ type Config struct {
 	Relay       *relay.Relay // the way to the Writer
 	Turns       Turns        // without it, every request is read as it arrives
 	Reader      Reader
-	Deleter     expire.Deleter
+	Deleter     *expire.Queue
 	Groups      *group.Coordinator
 	Quotas      *quota.Registry
 	Fanout      *fanout.Registry // without it, only those who ask get more connections

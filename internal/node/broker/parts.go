@@ -174,7 +174,7 @@ func (p *parts) addKafka() {
 		Router: p.router, Relay: p.relay, Turns: p.writer, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
 		AwaitTranscript:      p.recorder.AwaitOwn,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,
-		Deleter: expire.Deleter{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)},
+		Deleter: expire.NewQueue(expire.Deleter{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)}),
 		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(2)},
 		Logger:  cfg.Logger, Registerer: cfg.Registerer,
 	}

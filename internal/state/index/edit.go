@@ -304,5 +304,9 @@ func (e *Edit) collect(nodes []*Node, uploads map[string][]byte) {
 }
 
 func (e *Edit) name(kind string) string {
-	return snapshot.Folder(e.topic.ID) + "index/" + e.newName() + "." + kind
+	return objectName(e.topic.ID, e.newName(), kind)
+}
+
+func objectName(id topic.ID, name, kind string) string {
+	return snapshot.Folder(id) + "index/" + name + "." + kind
 }

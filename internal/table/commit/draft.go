@@ -234,9 +234,8 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 	if err != nil {
 		return err
 	}
-	txn := d.base.Root.Swap(tb.id, next, d.done)
-	txn.If = slices.Concat(txn.If, d.pins, []catalog.Cond{set.Unchanged(d.topic)})
-	if _, err := tb.Cluster.Commit(ctx, d.oldest, txn); err != nil {
+	guards := slices.Concat(d.pins, []catalog.Cond{set.Unchanged(d.topic)})
+	if err := tb.swap(ctx, d.base.Root, next, d.done, d.oldest, guards...); err != nil {
 		return err
 	}
 	if next.Commits != tb.commits {

@@ -69,9 +69,7 @@ func (tb *table) rebuild(ctx context.Context, set *topic.Set, t *topic.Topic, ba
 	next := *base.Root
 	next.Iceberg = state
 	next.Commits++
-	txn := base.Root.Swap(tb.id, &next, nil)
-	txn.If = append(txn.If, set.Unchanged(t))
-	if _, err := tb.Cluster.Commit(ctx, state.Generation(), txn); err != nil {
+	if err := tb.swap(ctx, base.Root, &next, nil, state.Generation(), set.Unchanged(t)); err != nil {
 		return fmt.Errorf("committing rebuilt Iceberg metadata: %w", err)
 	}
 	tb.damage.Store(nil)

@@ -13,9 +13,14 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// maxTries bounds how often DeleteRecords loses to a commit or reads a page that
-// has just been replaced.
-const maxTries = 8
+const (
+	// maxTries bounds how often DeleteRecords reads a page that has just been
+	// replaced, or does not learn its outcome.
+	maxTries = 8
+	// maxConflicts bounds how often it loses to a commit or to another broker.
+	// Somebody else has then made progress, so it is worth going on for longer.
+	maxConflicts = 64
+)
 
 // A Deleter serves Kafka's DeleteRecords.
 type Deleter struct {
@@ -33,12 +38,20 @@ type Deleter struct {
 // see FollowsStarts.
 func (d Deleter) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) (index.Offsets, error) {
 	backoff := catalog.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
-	for try := 1; ; try++ {
+	tries, conflicts := 0, 0
+	for {
 		// Raising a start twice does no harm, so an unknown outcome is just tried again.
 		now, err := d.raise(ctx, id, starts)
-		again := errors.Is(err, catalog.ErrConflict) || errors.Is(err, catalog.ErrUnknown) || errors.Is(err, objstore.ErrNotFound)
-		if !again || try == maxTries {
+		switch {
+		case errors.Is(err, catalog.ErrConflict):
+			conflicts++
+		case errors.Is(err, catalog.ErrUnknown), errors.Is(err, objstore.ErrNotFound):
+			tries++
+		default:
 			return now, err
+		}
+		if tries == maxTries || conflicts == maxConflicts {
+			return nil, err
 		}
 		if err := errors.Join(backoff.Wait(ctx), d.Topics.Sync(ctx), d.Cluster.Sync(ctx)); err != nil {
 			return nil, err

@@ -1,0 +1,119 @@
+package expire
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// After a swap, a topic's line rests for restFactor times as long as that took, or
+// for maxRest. The table's commits and other brokers need the root to stand still too.
+const (
+	restFactor = 2
+	maxRest    = time.Second
+)
+
+// A Queue joins one broker's DeleteRecords for a topic. Each swaps the table's root
+// after an upload, so of those that run side by side all but one would lose.
+type Queue struct {
+	deleter Deleter
+
+	mu    sync.Mutex
+	lines map[topic.ID]*line
+}
+
+// A line is the calls for one topic. Whoever has the turn writes for the whole group.
+type line struct {
+	turn  chan struct{}
+	open  *group // which new calls join
+	users int    // calls, and a rest
+}
+
+// A group is calls that are written together. Its starts stop changing once it is not open.
+type group struct {
+	starts  map[int32]record.Offset
+	written chan struct{}
+}
+
+// NewQueue returns a Queue that writes through deleter.
+func NewQueue(deleter Deleter) *Queue {
+	return &Queue{deleter: deleter, lines: map[topic.ID]*line{}}
+}
+
+// DeleteRecords is like the Deleter's. After an error the starts may still be raised.
+func (q *Queue) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) error {
+	l, g := q.join(id, starts)
+	select {
+	case l.turn <- struct{}{}:
+	case <-g.written:
+		q.leave(id, l)
+		return nil
+	case <-ctx.Done():
+		q.leave(id, l)
+		return ctx.Err()
+	}
+
+	began := time.Now()
+	err := q.write(ctx, id, l, g)
+	endTurn := func() {
+		<-l.turn
+		q.leave(id, l)
+	}
+	if err != nil {
+		// The error may be this caller's own, so another of the group tries at once.
+		endTurn()
+		return err
+	}
+	time.AfterFunc(min(restFactor*time.Since(began), maxRest), endTurn)
+	return nil
+}
+
+func (q *Queue) join(id topic.ID, starts map[int32]record.Offset) (*line, *group) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := q.lines[id]
+	if l == nil {
+		l = &line{turn: make(chan struct{}, 1)}
+		q.lines[id] = l
+	}
+	if l.open == nil {
+		l.open = &group{starts: map[int32]record.Offset{}, written: make(chan struct{})}
+	}
+	for partition, start := range starts {
+		l.open.starts[partition] = max(l.open.starts[partition], start)
+	}
+	l.users++
+	return l, l.open
+}
+
+func (q *Queue) leave(id topic.ID, l *line) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l.users--
+	if l.users == 0 {
+		delete(q.lines, id)
+	}
+}
+
+// write needs the line's turn.
+func (q *Queue) write(ctx context.Context, id topic.ID, l *line, g *group) error {
+	select {
+	case <-g.written:
+		return nil
+	default:
+	}
+	q.mu.Lock()
+	if l.open == g {
+		l.open = nil
+	}
+	q.mu.Unlock()
+
+	if _, err := q.deleter.DeleteRecords(ctx, id, g.starts); err != nil {
+		return err
+	}
+	close(g.written)
+	return nil
+}
