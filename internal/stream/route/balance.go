@@ -19,15 +19,22 @@ func (s *spread) meanLoad() float64 {
 	return float64(total) / float64(len(s.writers))
 }
 
+// addBallast makes a writer that may take only a share count as having the rest already.
+func (s *spread) addBallast() (remove func()) {
+	whole := int(s.meanLoad())
+	add := func(sign int) {
+		for _, w := range s.writers {
+			s.loads[w] += sign * whole * s.unfit(w) / 100
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
 // balance moves as few lanes as it can to even out the writers' loads.
 func (s *spread) balance() {
-	// A writer that may take only a share counts as having the rest already.
-	whole := s.meanLoad()
-	for _, w := range s.writers {
-		ballast := int(whole) * s.unfit(w) / 100
-		s.loads[w] += ballast
-		defer func() { s.loads[w] -= ballast }()
-	}
+	removeBallast := s.addBallast()
+	defer removeBallast()
 	mean := s.meanLoad()
 	within := func(skew float64, from, to int) bool {
 		return float64(s.loads[from]) <= mean*(1+skew) && float64(s.loads[to]) >= mean*(1-skew)

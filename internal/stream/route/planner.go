@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -19,9 +20,13 @@ const (
 	// settleTime is how long the brokers must have stayed the same before the plan follows
 	// them. One that restarts within it gets its lanes back, unless a spare has taken them.
 	settleTime = 15 * time.Second
-	// restTime lets the reports from around a move be replaced. They count a
-	// moved lane twice or not at all, and would cause further moves.
-	restTime = 2*reportPeriod + 5*time.Second
+	// The reports from around a move count a moved lane twice or not at all, and would
+	// cause further moves. They are gone after replaceTime, and restTime outlasts that.
+	replaceTime = 2 * reportPeriod
+	restTime    = replaceTime + 5*time.Second
+	// dropTime is how long a lane keeps its weight after its traffic has dropped. A writer
+	// that falls sick takes in less, and must not pass for one with room until it is judged.
+	dropTime = 15 * time.Second
 	// releaseTime is how long the load must have been low before writers are released.
 	releaseTime = 2 * time.Minute
 	// storeTime is how long a new topic's lanes may stay out of the stored plan. They have
@@ -33,6 +38,29 @@ const (
 type gauge struct {
 	last   int
 	recent []int // the demands of the last releaseTime
+
+	lanes   []lane.ID
+	samples [][]int32 // the traffic of those lanes, for the last dropTime
+}
+
+// highest takes a sample of the lanes' traffic, and returns each one's highest of late.
+func (g *gauge) highest(lanes []lane.ID, traffic []int32) []int32 {
+	const kept = int(dropTime / samplePeriod)
+	if !slices.Equal(lanes, g.lanes) {
+		before := plan{Lanes: g.lanes}
+		for i, sample := range g.samples {
+			g.samples[i] = before.valuesFor(lanes, sample, 0)
+		}
+		g.lanes = lanes
+	}
+	g.samples = append(g.samples[max(0, len(g.samples)+1-kept):], traffic)
+	highest := make([]int32, len(lanes))
+	for _, sample := range g.samples {
+		for i, events := range sample {
+			highest[i] = max(highest[i], events)
+		}
+	}
+	return highest
 }
 
 // add returns the load that has lasted for two samples. One alone may be only the
@@ -172,7 +200,10 @@ func (p *planner) next(t *Table, byZone map[string][]int32, now time.Time) (_ pl
 		}
 		current := t.InZone(zone).spread
 		o := calm
-		o.traffic = traffic
+		if now.Sub(p.moved) <= replaceTime {
+			gauges[zone].samples = nil
+		}
+		o.traffic = gauges[zone].highest(t.lanes, traffic)
 		o.demand, o.peak, o.watched = gauges[zone].add(current.divisible(traffic))
 
 		better := current.replan(o)

@@ -21,7 +21,7 @@ const (
 
 // An outlook is what the planner knows about one pool, beside the routing.
 type outlook struct {
-	traffic []int32 // each lane's events a second
+	traffic []int32 // each lane's events a second, at their highest of late
 	// demand is the load that has lasted, and peak the highest of late. See gauge.
 	demand, peak int
 	// watched says that peak covers long enough for writers to be released.

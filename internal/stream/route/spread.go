@@ -112,6 +112,8 @@ func (s *spread) weigh(traffic []int32, idle int) {
 
 // place deals n neighbouring lanes out in runs, each to the lightest writer.
 func (s *spread) place(first, n int) {
+	removeBallast := s.addBallast()
+	defer removeBallast()
 	runs := min(len(s.writers), n/max(1, min(minRun, n/16)))
 	for run := range runs {
 		to := s.lightest()
