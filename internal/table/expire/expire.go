@@ -38,21 +38,36 @@ func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, at level
 	}
 	gone := func(n *index.Node) bool { return leftTable != nil && leftTable(n) || n.AllBelow(starts) }
 
-	bands := root.Bands()
-	for i, band := range bands {
-		if leftStream != nil {
+	if leftStream != nil {
+		for _, band := range root.Bands() {
 			if err := raiseStarts(ctx, reader, edit, root, band, leftStream); err != nil {
 				return nil, err
 			}
 		}
-		if leftTable == nil && len(starts) == 0 {
-			continue
+	}
+	if leftTable == nil && len(starts) == 0 {
+		return nil, nil
+	}
+	return dropFronts(ctx, edit, root.Bands(), gone)
+}
+
+// dropFronts divides MaxFiles among the bands. What some leave of their shares goes to
+// the others, so a result that is far below MaxFiles means that no more files are gone.
+func dropFronts(ctx context.Context, edit *index.Edit, bands []index.Band, gone func(*index.Node) bool) (dropped []*index.Node, _ error) {
+	for len(bands) > 0 && len(dropped) < MaxFiles {
+		var unfinished []index.Band
+		for i, band := range bands {
+			share := (MaxFiles - len(dropped)) / (len(bands) - i)
+			files, err := edit.DropOldest(ctx, band, share, gone)
+			if err != nil {
+				return nil, err
+			}
+			dropped = append(dropped, files...)
+			if len(files) == share {
+				unfinished = append(unfinished, band)
+			}
 		}
-		files, err := edit.DropOldest(ctx, band, (MaxFiles-len(dropped))/(len(bands)-i), gone)
-		if err != nil {
-			return nil, err
-		}
-		dropped = append(dropped, files...)
+		bands = unfinished
 	}
 	return dropped, nil
 }
