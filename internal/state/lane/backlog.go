@@ -21,6 +21,8 @@ type Backlog struct {
 	// No entry between the position and First has records for Slots. Last is the
 	// lane's newest. Both are nil if there is none beyond the position.
 	First, Last *Entry
+	// Spills is how many of the lane's have records for Slots beyond the position.
+	Spills int
 }
 
 // Begin returns how many offsets some slots had been given before e, in all.
@@ -131,6 +133,11 @@ func (l Log) backlog(ctx context.Context, q Query, checkpoint catalog.Item, ends
 	first := slices.IndexFunc(c.Spills, q.Folded.LacksSpill)
 	if first < 0 {
 		return b, nil
+	}
+	for _, spill := range c.Spills[first:] {
+		if q.Folded.LacksSpill(spill) {
+			b.Spills++
+		}
 	}
 	spilled, err := l.ReadSpill(ctx, c.Spills[first])
 	if err != nil {

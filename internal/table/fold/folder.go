@@ -141,6 +141,7 @@ type mark struct {
 	settled bool          // after is committed, not just proposed
 	stuck   lane.Position // this one could not be folded
 	missing bool          // because its segment was gone
+	lasting bool          // it has failed again, and that was reported
 }
 
 // Run folds a band until ctx ends. It asks wanted before each round, and returns at the first no.
@@ -211,11 +212,20 @@ func (b *band) round(ctx context.Context) (more bool, err error) {
 		case !b.folds(t.ID): // it has just been set aside
 		case t.more:
 			more = true
-		case !t.failed:
+		case !t.failed && !b.stumbled(t):
 			b.paces[t.ID] = pace{t.dueAt, fillTime(t.sources)}
 		}
 	}
 	return more, nil
+}
+
+// stumbled reports whether one of a table's lanes was cut short by a fault that may
+// have passed. The table is then not caught up, and must not rest for its interval.
+func (b *band) stumbled(t *table) bool {
+	return slices.ContainsFunc(t.shares, func(s topic.Share) bool {
+		m := b.marks[place{t.ID, s.Lane}]
+		return m.stuck != 0 && !m.lasting
+	})
 }
 
 // jobs settles the layout of each table that has something to fold.

@@ -17,6 +17,10 @@ const (
 	maxTailBytes   = 2 * maxBatchBytes
 )
 
+// It is also folded once one lane has so many spills for it. Brokers refuse its producers
+// at --max-backlog, by default four times that, which short flushes reach within the lag.
+const maxTailSpills = 60
+
 // growthTimeout bounds how long the band's other tables wait for noticeGrowth.
 const growthTimeout = time.Second
 
@@ -56,6 +60,9 @@ func (b *band) noticeGrowth(ctx context.Context) {
 
 	tails := map[*topic.Topic]struct{ lanes, entries, bytes int64 }{}
 	for i, backlog := range backlogs {
+		if backlog.Spills >= maxTailSpills {
+			delete(b.paces, owners[i].ID)
+		}
 		tail := tails[owners[i]]
 		tail.lanes++
 		tail.entries += backlog.Entries()

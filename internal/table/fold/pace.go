@@ -40,7 +40,10 @@ func (p pace) due(t *topic.Topic, topics int, now time.Duration) bool {
 	every := defaultInterval(t, topics)
 	if lag := t.Config.TableLag(); lag > defaultLag {
 		// Waiting for more than a batch saves no file, and makes a burst of work.
-		every = max(every, min((lag*9/10-commitAllowance).Truncate(Period), p.fill))
+		longest := min((lag*9/10 - commitAllowance).Truncate(Period), p.fill)
+		// A file can only expire whole, so its span is how late retention can be.
+		longest = min(longest, (t.Config.Retention() / 4).Truncate(Period))
+		every = max(every, longest)
 	}
 	return now.Truncate(every) > p.servedAt
 }

@@ -180,11 +180,14 @@ func (b *band) note(f fault) {
 	missing := errors.Is(f.err, objstore.ErrNotFound)
 	switch position := f.entry.Position; {
 	case m.stuck == position && (m.missing || !missing):
+		m.lasting = true
+		b.marks[at] = m
 		b.faults.Inc()
 		b.Logger.Error("cannot fold an entry; its table stays behind in this lane until it can be read; run `tarn repair`",
 			"table", f.job.Topic, "lane", f.share.Lane, "position", position, "error", f.err)
 	case m.stuck == 0 || position <= m.stuck:
 		m.stuck, m.missing = position, missing
+		m.lasting = false
 		b.marks[at] = m
 	}
 }
