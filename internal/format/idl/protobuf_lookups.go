@@ -81,11 +81,13 @@ func checkLookups(main protocompile.SearchResult, references []shred.Reference) 
 	return nil
 }
 
-func outlineOf(file protocompile.SearchResult) *outline {
+func outlineOf(file protocompile.SearchResult) (o *outline) {
 	if file.Proto != nil {
 		return outlineOfDescriptor(file.Proto)
 	}
-	o := new(outline)
+	o = new(outline)
+	// The lexer panics at some malformed escapes. The compiler meets them again, and reports them.
+	defer func() { _ = recover() }()
 	tree, err := parser.Parse(mainFile, file.Source, reporter.NewHandler(nil))
 	if err != nil {
 		return o
