@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -182,4 +183,27 @@ func TestAnEarlierSchemaIsParsedAgainOnlyIfNeedBeAndIfItIsNotTooDear(t *testing.
 	if got := describe(l.Typed); asked != 1 || got != "at long" {
 		t.Errorf("asked %d times, and got %s", asked, got)
 	}
+}
+
+// FuzzEchoes checks, whatever the text, that each column gets one whole row and that a shape is exact.
+func FuzzEchoes(f *testing.F) {
+	for _, seed := range []string{
+		`{"a":1,"l":[{"x":1,"y":"2"},{"x":2.5}]}`, `{"a":{"b":[1,2.5],"b":{}},"l":{"k":9007199254740993,"k":1}}`, `[1,"2020-01-01"]`, `{"l":[{"x":`,
+	} {
+		f.Add(uint8(0), []byte(seed))
+	}
+	schemas := []Schema{
+		object(1, `"a":{"type":"integer"},"l":{"items":{"properties":{"x":{"type":"integer"},"y":{"type":"string"}}}}`),
+		object(2, `"a":{"properties":{"b":{"items":{"type":"integer"}}}},"l":{"items":{"properties":{"x":{"type":"number"},"y":{}}}}`),
+		{ID: 3, Type: JSON, Text: `{"items":{"type":"string","format":"date"}}`},
+		object(4, `"a":{"properties":{"b":{"items":{"type":"number"}}}},"l":{"type":"object","additionalProperties":{"type":"number"}}`),
+		{ID: 5, Type: JSON, Text: `{}`},
+		object(6, `"a":{},"value":{"type":"boolean"}`),
+	}
+	f.Fuzz(func(t *testing.T, latest uint8, value []byte) {
+		last := schemas[int(latest)%len(schemas)]
+		tb := evolvedTable(t, Layout{Extra: true}, append(slices.Clone(schemas), last)...)
+		tb.shred(t, value)
+		tb.shred(t, frame(last.ID, value...))
+	})
 }

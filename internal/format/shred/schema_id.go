@@ -156,7 +156,11 @@ func (s *Sighted) Try(schema Schema) (_ Schema, fits bool) {
 	if err != nil {
 		return schema, false
 	}
-	for _, seen := range s.samples {
+	samples := s.samples
+	if schema.Type != Protobuf { // each further one is a chance to fit by accident
+		samples = samples[:min(len(samples), maxSamples)]
+	}
+	for _, seen := range samples {
 		if shredder.ShredNamed(seen.value, seen.header).Unfit != nil {
 			continue
 		}
