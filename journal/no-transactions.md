@@ -24,7 +24,7 @@ They were left out from the start. Nothing here was built or measured; these are
 ## The choice
 
 Refuse, early and with a reason. FindCoordinator is a transactional producer's first request, and has room for a message: "transactions are not
-supported". Its code is `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, which misnames the cause, but which clients take as final and do not retry.
+supported". Its code is `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, which misnames the cause, but which clients take as final and do not retry. Java, which would drop the message, gets `INVALID_REQUEST`.
 InitProducerId and Produce refuse a transactional id too, and a batch with the transactional bit is invalid.
 `TestTransactionalProducerIsRefused` shows that franz-go and kcat stop, and that kcat prints the reason.
 

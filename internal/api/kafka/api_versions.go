@@ -26,6 +26,7 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	version := string(in.string())
 	c.software.Store(int32(softwareOf(name, version)))
 	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
+	r.who.groups.java = name == "apache-kafka-java"
 	c.steering.knownClient = outlivesReplicas(name, version)
 
 	for _, a := range c.server.apis {

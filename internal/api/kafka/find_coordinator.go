@@ -41,6 +41,10 @@ func (s *Server) coordinators(ctx context.Context, who *caller, keyType int8, ke
 		return found
 	}
 	if keyType != groupKeyType {
+		// Java gives up at either code, but with the usual one it drops the message and blames the ACLs.
+		if who.groups.java {
+			return refuse(kerr.InvalidRequest.Code, errTransactions.Error())
+		}
 		return refuse(kerr.TransactionalIDAuthorizationFailed.Code, errTransactions.Error())
 	}
 	// Each name is a read of the catalog, so it takes the right first.

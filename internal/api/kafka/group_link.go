@@ -33,6 +33,7 @@ type groupLink struct {
 	old  bool // the connection is to be closed after the current reply
 	// toldUnder is the rights by which the last assignment was filtered.
 	toldUnder *access.Rights
+	java      bool // the client is Kafka's own
 
 	current    *request
 	negotiated bool // the first request was ApiVersions
