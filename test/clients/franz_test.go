@@ -37,7 +37,7 @@ var knownFailures = map[string]string{
 // gaveUp is what a group test logs when a commit in an older epoch is refused. It then passes without its checks.
 const gaveUp = "skipping validation"
 
-// withPatchedFranzGo returns a go.mod like ours, but with a copy of franz-go in which a race in its own test is mended.
+// withPatchedFranzGo returns a go.mod like ours, but with a copy of franz-go in which races in its own tests are mended.
 func withPatchedFranzGo(t *testing.T) string {
 	const module = "github.com/twmb/franz-go"
 	dir := t.TempDir()
@@ -45,9 +45,11 @@ func withPatchedFranzGo(t *testing.T) string {
 	original := harness.Output(t, exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module))
 	harness.Must(t, os.CopyFS(patched, os.DirFS(strings.TrimSpace(original))))
 
-	patch, err := filepath.Abs("testdata/franz-go-commit-before-rebalance.patch")
+	patches, err := filepath.Glob(filepath.Join(harness.Root(t), "test/clients/testdata/franz-go-*.patch"))
 	harness.Must(t, err)
-	harness.Output(t, exec.Command("git", "-C", patched, "apply", patch))
+	for _, patch := range patches {
+		harness.Output(t, exec.Command("git", "-C", patched, "apply", patch))
+	}
 
 	for _, name := range []string{"go.mod", "go.sum"} {
 		text, err := os.ReadFile(filepath.Join(harness.Root(t), name))

@@ -1,0 +1,7 @@
+# R2. Tests that failed now and then
+
+Each was seen in a whole run of the tests. [R1](bug-r1-nearly-full-for-ever.md) and [K6](bug-k6-warnings-when-healthy.md) have pages of their own.
+
+| Test | Cause | Fix |
+|---|---|---|
+| franz-go's `Test848RegexBrokerResolves`, once: "did not consume from" | The test's own. It polls until it has seen two topics, and counted `__consumer_offsets`, which its pattern also matches | [A patch](../test/clients/testdata/franz-go-count-wanted-topics.patch) makes it count only the two that it then checks |
