@@ -6,7 +6,7 @@ catalog member logged "failed to update storage version".
 **Cause.** Work that is tried again logged its first failure, and one catalog commit that takes over 2 s is such a failure. The other line is etcd's: it may look at a new database before the first term is stored.
 
 **Fix.** `catalog.Patience` holds a timeout back until the work has failed for ten seconds without a success. Any other error is logged at once. Commits, folds,
-checkpoints, the sweep, the count of groups and the expiry of producers use it. Their metrics still count every failure. etcd's line is logged at debug level.
+checkpoints, the transcript, a broker's polls of quiet lanes, the sweep, the count of groups and the expiry of producers use it. Their metrics still count every failure. etcd's line is logged at debug level.
 
 **Tests.** `TestACommitThatTimesOutIsLoggedOnlyIfThatGoesOn`, `TestOnlyFailuresThatLastOrCannotPassAreWorthReporting`, `TestEtcdsEarlyLookAtANewDatabaseIsNoError`.
 

@@ -161,8 +161,9 @@ func (r *Recorder) transcribe(ctx context.Context) error {
 			return nil
 		}
 	}
+	var patience catalog.Patience
 	for ctx.Err() == nil {
-		if err := r.handle(ctx, r.takeTurn(ctx)); err != nil {
+		if err := r.handlePatiently(ctx, &patience, r.takeTurn(ctx)); err != nil {
 			return err
 		}
 	}
@@ -200,6 +201,17 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	}
 	_ = catalog.Sleep(ctx, pause-time.Since(began))
 	return err
+}
+
+// handlePatiently is handle for work that is tried again at once. It only counts a timeout that has not gone on.
+func (r *Recorder) handlePatiently(ctx context.Context, patience *catalog.Patience, err error) error {
+	if patience.Exhausted(err) || isFatal(err) {
+		return r.handle(ctx, err)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.failures.Inc()
+	}
+	return nil
 }
 
 // handle returns err if the node must stop, and otherwise reports it.

@@ -38,6 +38,7 @@ const (
 // keepMarks marks the bucket while the transcript moves. Without a compactor nothing else would.
 func (r *Recorder) keepMarks(ctx context.Context) error {
 	var marked catalog.Revision
+	var patience catalog.Patience
 	for catalog.Sleep(ctx, markEvery) == nil {
 		held, _ := r.turn.held()
 		through := r.turn.current().through
@@ -50,7 +51,7 @@ func (r *Recorder) keepMarks(ctx context.Context) error {
 		if err == nil {
 			marked = through
 		}
-		if err := r.handle(ctx, err); err != nil {
+		if err := r.handlePatiently(ctx, &patience, err); err != nil {
 			return err
 		}
 	}

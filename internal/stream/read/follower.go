@@ -378,8 +378,11 @@ func (r *Reader) tidyFollowers(ctx context.Context, now time.Time) {
 	r.reviewFeeds()
 
 	if len(quiet) > 0 {
-		if _, err := r.refresh(ctx, quiet); err != nil && ctx.Err() == nil {
+		_, err := r.refresh(ctx, quiet)
+		if r.pollPatience.Exhausted(err) && ctx.Err() == nil {
 			r.complain("cannot read the newest entries", err)
+		}
+		if err != nil && ctx.Err() == nil {
 			for _, f := range quiet {
 				f.mu.Lock()
 				f.lost.Store(time.Since(f.heard) > lostAfter)

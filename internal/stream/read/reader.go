@@ -100,6 +100,7 @@ type Reader struct {
 
 	servedBytes, unreadable, markers prometheus.Counter
 	complained                       atomic.Int64
+	pollPatience                     catalog.Patience // with reads of lanes whose watch is quiet
 }
 
 // New returns a Reader. Run it, to keep it tidy and to stop it.
