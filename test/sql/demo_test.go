@@ -67,10 +67,20 @@ func TestTheDemoGivesItsTourAndRunsUntilInterrupted(t *testing.T) {
 
 	info, err := up.ReadInfo(filepath.Join(dir, up.DefaultDir))
 	harness.Must(t, err)
+	// On a busy machine a node's process id soon goes to another process or thread.
+	// The command line, with its ports, tells them apart wherever there is a /proc.
+	commandLine := func(pid int) string {
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return string(line)
+	}
+	before := map[int]string{}
+	for _, node := range info.Nodes {
+		before[node.PID] = commandLine(node.PID)
+	}
 	harness.Must(t, demo.Process.Signal(os.Interrupt))
 	harness.Must(t, demo.Wait())
 	for _, node := range info.Nodes {
-		if syscall.Kill(node.PID, 0) == nil {
+		if syscall.Kill(node.PID, 0) == nil && commandLine(node.PID) == before[node.PID] {
 			t.Errorf("%s is still running", node.Name)
 		}
 	}
