@@ -21,24 +21,31 @@ const (
 	minFileBytes = 4 << 10
 )
 
-// watchMemory calls stop if a process ever holds more than limit. It returns when ctx ends.
-// DuckDB's own limit covers its operators, but not, for one, the strings that a function builds.
-func watchMemory(ctx context.Context, pid int, limit int64, stop context.CancelCauseFunc) {
-	ticker := time.NewTicker(watchMemoryEvery)
+// repeat calls check at every tick, until ctx ends.
+func repeat(ctx context.Context, every time.Duration, check func()) {
+	ticker := time.NewTicker(every)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			check()
 		}
+	}
+}
+
+// watchMemory calls stop if a process ever holds more than limit. It returns when ctx ends.
+// DuckDB's own limit covers its operators, but not, for one, the strings that a function builds.
+func watchMemory(ctx context.Context, pid int, limit int64, stop context.CancelCauseFunc) {
+	repeat(ctx, watchMemoryEvery, func() {
 		var mapped, resident int64
 		figures, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid)) // one that has ended holds nothing
 		_, _ = fmt.Sscan(string(figures), &mapped, &resident)
 		if resident*int64(os.Getpagesize()) > limit {
 			stop(fmt.Errorf("the query needs more than %s of memory", humanize.IBytes(uint64(limit))))
 		}
-	}
+	})
 }
 
 // diskUse leaves out a file's holes. A local copy is as long as its table file, however little of it was fetched.
@@ -54,14 +61,7 @@ func diskUse(info fs.FileInfo) int64 {
 // watchDisk calls stop if dir ever holds more than limit. It returns when ctx ends.
 func watchDisk(ctx context.Context, dir string, limit int64, stop context.CancelCauseFunc) {
 	errFull := fmt.Errorf("the query needs more than %s of disk", humanize.IBytes(uint64(limit)))
-	ticker := time.NewTicker(watchDiskEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	repeat(ctx, watchDiskEvery, func() {
 		var used int64
 		err := filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 			if err != nil {
@@ -78,5 +78,5 @@ func watchDisk(ctx context.Context, dir string, limit int64, stop context.Cancel
 		if errors.Is(err, errFull) {
 			stop(errFull)
 		}
-	}
+	})
 }
