@@ -112,6 +112,9 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 		s.vetted = vetting{}
 		r.outdate()
 	}
+	if s.vetted.topics == nil {
+		r.topics = nil // so that retarget looks again at what vouchedFor has dropped
+	}
 	if s.vet(vetting{b.Rights, topics}) {
 		r.outdate()
 	}

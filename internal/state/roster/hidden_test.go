@@ -79,3 +79,36 @@ func TestAnEpochTellsNothingOfHiddenTopics(t *testing.T) {
 		t.Error("a member that loses the right keeps the topic")
 	}
 }
+
+func TestANewCoordinatorWaitsForAMembersRightsBeforeANewTopicCounts(t *testing.T) {
+	for _, mayRead := range [][]string{nil, {"new-secret"}} {
+		s, topics, rights := newStage(), newTopics(t, 2), rightsTo(t, mayRead...)
+		epochs := map[string]int32{}
+		beat := func(id, pattern string) {
+			t.Helper()
+			s.now = s.now.Add(time.Second)
+			pulse, err := s.Beat(s.now, topics.Current(), Beat{
+				Caller: Caller{MemberID: id, Generation: epochs[id]}, RebalanceTimeout: time.Minute, Pattern: &pattern, Owned: Partitions{}, Rights: rights,
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			epochs[id] = pulse.Epoch
+		}
+		beat("a", "x")
+		beat("b", "new.*")
+		stored, before := s.Changes(), s.Generation
+		s.Roster = New()
+		s.Apply(stored)
+		s.Resume(s.now)
+		if _, err := topics.Create(t.Context(), topic.Spec{Name: "new-secret", Partitions: 1}); err != nil {
+			t.Fatal(err)
+		}
+
+		beat("a", "x")
+		beat("b", "new.*")
+		if rose, given := s.Generation != before, s.seats["b"].Target.count(); given != len(mayRead) || rose != (given > 0) {
+			t.Errorf("with the right to %v, the epoch rose: %t, and the member has %d partitions", mayRead, rose, given)
+		}
+	}
+}

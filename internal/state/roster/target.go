@@ -38,7 +38,7 @@ func (r *Roster) retarget(now time.Time, topics *topic.Set) {
 			r.outdate()
 		}
 	}
-	demands, sum := demandsOf(seats, topics), fnv.New64a()
+	demands, sum := vouchedFor(demandsOf(seats, topics), seats), fnv.New64a()
 	for _, d := range demands {
 		fmt.Fprintln(sum, d.topic.ID, d.topic.Partitions)
 	}
@@ -94,6 +94,20 @@ func demandsOf(seats []*seat, topics *topic.Set) (demands []demand) {
 		}
 	}
 	return demands
+}
+
+// vouchedFor drops the new topics that may be hidden from all of their readers. A new
+// coordinator does not know a member's rights until its first beat.
+func vouchedFor(demands []demand, seats []*seat) []demand {
+	secured := slices.ContainsFunc(seats, func(s *seat) bool { return s.vetted.rights != nil })
+	if !secured {
+		return demands
+	}
+	return slices.DeleteFunc(demands, func(d demand) bool {
+		return !slices.ContainsFunc(d.readers, func(i int) bool {
+			return seats[i].vetted.topics != nil || seats[i].Target[d.topic.ID] != nil
+		})
+	})
 }
 
 func has(sorted []string, name string) bool {
