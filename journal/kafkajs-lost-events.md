@@ -37,3 +37,5 @@ the ids of an address, and then looks for the partitions of the wrong id. And th
 
 KafkaJS does not name its software, and nearly every other client does. So since 7e0183a a producer with no name is shown no aliases, and is not told of moves.
 Its idempotent batches are relayed until it refreshes its metadata.
+
+That recognised only its first connection, and the eased tests hid a loss of our own: see [K1](bug-k1-false-retries.md).

@@ -66,4 +66,4 @@ writes before it deletes.
 **A wrong guess.** One probe seemed enough for the last try. At the end of an outage in which PUTs hung, a broker sent it just before its own path had healed, and left the routing for a second
 (`TestNobodyMovesWhenWritesFailForAll`). It now starts another every 0.7 s.
 
-**What is left.** A policy that lets a node write `cluster/` but not `log/` passes the probe.
+A policy that let a broker write `cluster/` but not `log/` passed that probe, so [segments are now watched apart](bug-k4-segments-denied.md).

@@ -40,6 +40,24 @@ func TestRetryOnAnotherBrokerKeepsItsOffset(t *testing.T) {
 	}
 }
 
+// One of the two brokers relays. The producers have written nothing here, as after a quiet day.
+func TestAProducerThatThePartitionDoesNotKnowCarriesOnThroughEitherBroker(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	c.CreateTopic("orders", 1)
+	var want []string
+	for broker := range 2 {
+		p, offset := newProducer(t, c, "orders"), int64(len(want))
+		p.expect(broker, 7, offset)
+		p.expect(1-broker, 7, offset)
+		p.expect(1-broker, 8, offset+1)
+		want = append(want, p.value(7), p.value(8))
+	}
+	if got := values(t, c, "orders")[0]; !slices.Equal(got, want) {
+		t.Errorf("the partition holds %q, want %q", got, want)
+	}
+}
+
 func TestEightBrokersWriteTheSamePartitionsDenselyAndInOrder(t *testing.T) {
 	t.Parallel()
 	c := writeThroughEightBrokers(t, "--no-relay")

@@ -10,9 +10,9 @@ import (
 var ErrHeld = errors.New("the lane has lost this producer's sequence numbers; start a new producer, or see `tarn repair`")
 
 // A Hold stands in for producer state that was lost. Without it, a producer that
-// the lane had forgotten would be called unknown. Clients answer that by sending
-// the batch again in a new epoch, so one that was stored already would be stored
-// twice, and nobody would know. The zero Hold holds nobody.
+// the lane had forgotten would resume with whatever it sent next. If that was
+// a batch which was stored already, it would be stored twice, and nobody
+// would know. The zero Hold holds nobody.
 type Hold struct {
 	// A producer is held if its id is below BelowID and the lane has no state of it.
 	BelowID record.ProducerID `json:"below_id"`

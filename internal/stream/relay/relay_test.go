@@ -172,6 +172,19 @@ func TestAVerdictOnASequenceIsPassedOn(t *testing.T) {
 	})
 }
 
+func TestAProducerResumesHereIfTheOtherBrokerIsTooOldToLetIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.peerAnswers(func(*record.Batch) (int16, bool) { return kerr.UnknownProducerID.Code, true })
+		resuming := r.batch(r.theirs, 5, 9)
+		resuming.Resumes = true
+		results := r.send(resuming)
+		r.finishWrites(nil)
+		if b := results()[0]; b.Err != nil {
+			r.Errorf("got %v", b.Err)
+		}
+	})
+}
+
 func TestWhatTheOtherBrokerDoesNotDecideIsWrittenHereInOrder(t *testing.T) {
 	for name, answer := range map[string]func(*record.Batch) (int16, bool){
 		"silent": func(b *record.Batch) (int16, bool) { return 0, b.Sequence < 1 },

@@ -27,7 +27,8 @@ const (
 )
 
 // ResumesTag is an empty tagged field on the partition of a batch that Resumes. Kafka
-// numbers its own from zero. A broker that does not know it skips it, and refuses the batch.
+// numbers its own from zero. A broker that does not know it skips it and refuses the batch,
+// which is then written here.
 const ResumesTag = 10_000
 
 var errStrayReply = errors.New("it sent a reply that fits no request")
@@ -109,8 +110,10 @@ func (f *flight) readResults(reply []byte) (decided int, _ error) {
 			if b := &p.Batches[i]; r.TopicID != b.Topic.ID || len(r.Partitions) != 1 || r.Partitions[0].Partition != b.Partition {
 				return n, errStrayReply
 			}
-			if _, known := verdicts[r.Partitions[0].ErrorCode]; !known {
-				return n, fmt.Errorf("it answered %w", kerr.ErrorForCode(r.Partitions[0].ErrorCode))
+			code := r.Partitions[0].ErrorCode
+			ignoredTag := p.Batches[i].Resumes && code == kerr.UnknownProducerID.Code
+			if _, known := verdicts[code]; !known || ignoredTag {
+				return n, fmt.Errorf("it answered %w", kerr.ErrorForCode(code))
 			}
 		}
 		for i := range p.Batches {
