@@ -1,0 +1,31 @@
+# K1: KafkaJS's events were acknowledged with other events' offsets, and dropped
+
+**How it showed.** On a healthy cluster a lane moved, every `send` resolved, and 190 events were nowhere in the log. A broker that died after its commit did the same.
+A drain dropped events that a `send` simply left out of its result.
+
+**Cause.** Three things together.
+
+1. A lane took any batch with a remembered sequence number and count for a retry.
+2. When one broker of a `send` fails, KafkaJS takes back the request's sequence numbers, stored or not, and sends again only to brokers that have not answered.
+   Its next `send` then has old numbers and new events.
+3. Brokers refuse one partition to announce a move. They were to spare KafkaJS, but it sends ApiVersions only to its first broker, and the others took it for franz-go.
+
+**Fix.** A retry is acknowledged only after its events have been read at the original offset (`stream/ingest/retry.go`). Other events get `OUT_OF_ORDER_SEQUENCE_NUMBER`.
+And KafkaJS is recognised on every connection, and shown one leader for all partitions (`api/kafka/kafkajs.go`), so a `send` fails whole and is repeated whole.
+
+| Option | Why not |
+|---|---|
+| A digest of each batch in its entry | A batch is often one event and takes under three bytes. It would triple the catalog's writes, and leave old entries and level 1 unprotected |
+| Compare timestamps too | KafkaJS takes new ones for each attempt. So the same keys, values and headers with the same numbers still pass for a retry |
+| Store the other events, and wind the sequence back | No error, but a retry that deals keyless messages to other partitions would add copies unnoticed |
+
+Events that have expired or lie in a hole cannot be compared. Then the numbers decide, as before, except that KafkaJS is refused. Refusing everybody was tried for holes:
+it stopped sound producers in `TestNoDamageGivesAWrongAnswer`.
+
+KafkaJS still reuses numbers when a `send` has used up its retries, when sends overlap, or when a retry deals keyless messages anew. That `send` now rejects, and the application needs a new producer.
+
+**Tests.** `TestOtherEventsWithAStoredBatchsNumbersAreNotARetry`, `TestARetryIsNotConfirmedWhileItsOriginalCannotBeRead`, `TestARetryOfExpiredEventsIsTrustedUnlessItsClientReusesNumbers`,
+and `TestKafkaJSLosesNothingOfSendsThatSpanBrokersAsTheyComeAndGo`, which fails on `2c366c1` with and without idempotence. `kafkajs-across-brokers` no longer resends what a result lacks, nor allows copies.
+
+**Cost.** No format changes. A retry waits for a read, usually one GET, and times out while its original is unreadable. KafkaJS uses one broker, for fetches too, so its events may take one more hop,
+and without idempotence two brokers may write a lane. A broker of `0abc5be` that is handed a batch during an upgrade does not compare it.

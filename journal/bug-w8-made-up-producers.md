@@ -1,0 +1,13 @@
+# W8: made-up producer ids grew a lane's state without a bound
+
+**How it showed.** One connection took a broker of 512 MiB to 801, and a new broker that wrote only the lane's other topic to 704.
+
+**Cause.** Producers leave memory only after minutes. `--max-new-producers` slows a user, but not an open cluster's clients, and is not tied to memory.
+
+**Fix.** A lane with over 100,000 producers in memory is rationed (`state/lane/ration.go`): its crowded partitions take 16 more in each commit, and tell the rest to try again.
+The bound falls to 2,048 while all of a broker's lanes take over an eighth of its memory. The ration is not zero, since only a lane that commits lets producers go.
+Runs of idle producers are no longer merged beyond 100,000, which bounds what a checkpoint or a recall decodes at once. Played again, the new broker's peak was 101 MiB.
+
+**Tests.** `TestMadeUpProducersAreSlowedAndTheirLanesOtherTopicIsNot`, `TestRunsOfIdleProducersAreNotMergedWithoutEnd`.
+
+**Cost.** A new producer of a flooded partition competes with the flood. A commit to a rationed lane counts its producers. A flood that lasts a day leaves hundreds of runs in the store.
