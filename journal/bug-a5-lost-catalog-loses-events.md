@@ -20,6 +20,16 @@ One damaged value used to stop every waiting topic, which would now be all of th
 | One request in flight, not waiting | 154 | 347 | 626 | 166 | 389 | 625 |
 | One request in flight | 572 | 986 | 1,710 | 279 | 662 | 1,334 |
 
+On real processes, three brokers and the `standard` store, with `tarn load --scale 0.005` for 40 s on a shared and busy machine:
+
+| | Acknowledged: p50 | p99 | At the consumer: p50 | p99 | max |
+|---|---|---|---|---|---|
+| Not waiting (2c366c1) | 177 | 274 | 179 | 276 | 363 |
+| Waiting, two runs | 583, 610 | 955, 1,136 | 238, 238 | 579, 661 | 732, 1,026 |
+| Waiting, with the image's PUT and the LIST after it each sent twice, as they now are | 507 | 841 | 224 | 505 | 677 |
+
+The full load has not been run with it.
+
 The second holds at the 99th percentile, so this is the default. A producer whose rate is bound by its requests in flight sends about a third as much.
 Producing now needs the transcript to work, and stops for about half a second when its writer dies. A cluster at format level 1 has no transcript until `tarn upgrade`.
 

@@ -327,7 +327,7 @@ func (r *Recorder) storeDraft(ctx context.Context, d *draft) error {
 	// A restore marks the bucket and then looks for Images. This node has stored an Image
 	// and now looks for that mark. One of them must see the other, so the cursor never
 	// vouches for an Image that a restore has missed, however long anybody was paused.
-	return r.cfg.Cluster.Verify(objstore.Foreground(ctx))
+	return r.cfg.Cluster.Verify(objstore.Urgent(ctx))
 }
 
 func (r *Recorder) store(ctx context.Context, im *Image) error {

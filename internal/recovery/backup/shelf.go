@@ -70,8 +70,12 @@ func Put(ctx context.Context, store objstore.Store, im *Image) (object string, s
 	}
 	object += strings.ToLower(rand.Text()[:12]) + "." + im.kind()
 	data := im.Encode()
-	// The next image waits for this one, and so may acknowledgements.
-	return object, len(data), store.Put(objstore.Foreground(ctx), object, data)
+	// The next image waits for this one, and for the transcript so does every acknowledgement.
+	ctx = objstore.Foreground(ctx)
+	if im.kind() == transcriptKind {
+		ctx = objstore.Urgent(ctx)
+	}
+	return object, len(data), store.Put(ctx, object, data)
 }
 
 func (im *Image) newestSegment() (newest cluster.Generation) {

@@ -51,7 +51,7 @@ const unlimited = "9223372036854775807"
 
 // commonSettings are described for every topic. They are in the order of their names.
 var commonSettings = []Setting{
-	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a quarter of a second more, and needs format level 2.", isBool},
+	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a third of a second more, and needs format level 2.", isBool},
 	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
 	{CompressionType, "producer", "How batches are compressed for consumers. Producers' codecs are not kept, so producer means the broker's --fetch-codec.", isCodec},
 	{"delete.retention.ms", "86400000", noEffect, isNumber},
