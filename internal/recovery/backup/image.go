@@ -93,7 +93,9 @@ func (im *Image) kind() string {
 
 // Encode returns the Image's stored form.
 func (im *Image) Encode() []byte {
-	b := envelope.AppendBytes(envelope.AppendBytes(nil, im.Cluster.ID), im.Cluster.Restore)
+	// A backup can have hundreds of MiB, and growing a buffer would copy it again and again.
+	b := make([]byte, 0, im.maxEncodedBytes())
+	b = envelope.AppendBytes(envelope.AppendBytes(b, im.Cluster.ID), im.Cluster.Restore)
 	for _, n := range []int64{int64(im.Cluster.Epoch), int64(im.Revision), int64(im.Since), im.TakenMs} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
@@ -107,7 +109,21 @@ func (im *Image) Encode() []byte {
 		b = envelope.AppendSection(b, levelSection, binary.AppendUvarint(nil, uint64(im.Level)))
 		b = envelope.AppendSection(b, logSection, appendItems(binary.AppendUvarint(nil, uint64(im.Follows)), im.Log, 0))
 	}
-	return format.End(envelope.AppendCompressed(format.Begin(nil), b), 0)
+	stored := format.Begin(make([]byte, 0, len(b)+len(b)/1000+headerBytes)) // zstd adds a little to what does not compress
+	return format.End(envelope.AppendCompressed(stored, b), 0)
+}
+
+// headerBytes is more than an Image needs besides its items.
+const headerBytes = 256
+
+func (im *Image) maxEncodedBytes() int {
+	size := headerBytes
+	for _, items := range [][]catalog.Item{im.Items, im.Log} {
+		for _, item := range items {
+			size += len(item.Key) + len(item.Value) + 3*binary.MaxVarintLen64
+		}
+	}
+	return size
 }
 
 func appendItems(b []byte, items []catalog.Item, since catalog.Revision) []byte {

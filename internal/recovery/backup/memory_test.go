@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"crypto/rand"
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+const largeCatalogBytes = 32 << 20
+
+// largeScene has values that do not compress.
+func largeScene(t *testing.T) *scene {
+	s, value := newScene(t, level.Newest), make([]byte, 256<<10)
+	for i := range largeCatalogBytes / len(value) {
+		rand.Read(value)
+		s.write(s.member, catalog.Put(fmt.Sprint("schemas/", i), envelope.Format{Tag: "XX", Version: 1}.Seal(value)))
+	}
+	return s
+}
+
+func TestEncodingABackupCopiesItOnlyTwice(t *testing.T) {
+	s := largeScene(t)
+	im := must(Take(s.ctx, s.catalog))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	im.Encode()
+	runtime.ReadMemStats(&after)
+	// The rest is for the compressor's own tables.
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 4*largeCatalogBytes {
+		t.Errorf("%d MiB for a catalog of %d", allocated>>20, largeCatalogBytes>>20)
+	}
+}
+
+// An object is in memory as a whole while it is stored.
+func TestABackupNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
+	s := largeScene(t)
+	must(0, s.node(false).backUp(s.ctx))
+	var verdict error
+	for _, object := range s.store.Objects(Folder) {
+		if object.Size >= largeCatalogBytes {
+			verdict = fmt.Errorf("%s has all %d MiB", object.Name, object.Size>>20)
+		}
+	}
+	knownbug.Shows(t, verdict)
+}
