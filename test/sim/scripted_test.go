@@ -79,6 +79,9 @@ func TestARetryKeepsItsOffsetAfterItsEventHasExpiredAndBeenSwept(t *testing.T) {
 			t.Fatalf("segments remain: %v", left)
 		}
 		w.restartAll(w.nodes)
+		// Lanes move while the brokers come up, and a connection that is open then is refused once.
+		time.Sleep(rejoinTime)
+		w.requireAllListed()
 		conn = w.connect(t, 1)
 		for i := int32(3); i < 9; i++ {
 			wantOffset(t, send(conn, i)(), int64(i))
