@@ -212,6 +212,18 @@ func TestALaneThatLostItsProducersTakesNewOnesAndHoldsTheOldUntilThatIsAccepted(
 	expectClean(t, c)
 }
 
+func TestALaneThatLostItsCheckpointOpensWithoutAnOperator(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := startToDamage(t, harness.Options{Compactors: 1, Grace: time.Hour, Flags: brokerFlags("--checkpoint-entries=2")})
+	sent := loseCheckpoint(t, c, c.Client())
+	c.Restart("broker-0")
+	if offset, err := send(patiently(t), c.Client(), "new"); err != nil || offset != sent {
+		t.Fatalf("a new producer got offset %d of %d: %v", offset, sent, err)
+	}
+	expectClean(t, c)
+}
+
 // Each round damages objects that can be derived, while producers write and
 // compactors fold, merge and sweep. One repair is killed, and two more race.
 func TestRepairsUnderLoadLoseNothing(t *testing.T) {

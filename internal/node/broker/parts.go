@@ -60,11 +60,12 @@ type parts struct {
 	fanout   *fanout.Registry
 	users    *access.Registry // nil in an open cluster
 
-	reader *read.Reader
-	writer *ingest.Writer
-	router *route.Router
-	relay  *relay.Relay
-	groups *group.Coordinator
+	reader  *read.Reader
+	writer  *ingest.Writer
+	damaged *damagedLanes
+	router  *route.Router
+	relay   *relay.Relay
+	groups  *group.Coordinator
 
 	activity *checkup.Activity
 	gauges   []checkup.Gauge
@@ -143,12 +144,14 @@ func (p *parts) openStream(ctx context.Context) error {
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
+	p.damaged = newDamagedLanes()
 	p.writer = ingest.New(ingest.Config{
 		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Stream: p.reader,
 		Transcript: p.recorder, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
 		Writers:           func() int { return p.router.Current().Writers() },
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
+		Damaged: p.damaged.add,
 	})
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,

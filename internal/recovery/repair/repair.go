@@ -115,6 +115,27 @@ type run struct {
 // Run repairs a cluster. An error means that it could not finish, and should be
 // run again. The Report then holds what it had done.
 func Run(ctx context.Context, cfg Config) (*Report, error) {
+	r := newRun(cfg)
+	err := r.run(ctx)
+	r.report.finish(cfg.DryRun)
+	return &r.report, err
+}
+
+// Lanes is a plain repair of some lanes' checkpoints alone, for a broker that cannot read them.
+func Lanes(ctx context.Context, cat catalog.Catalog, store objstore.Store, lanes []lane.ID, logger *slog.Logger) (*Report, error) {
+	r := newRun(Config{Catalog: cat, Store: store, Logger: logger})
+	err := r.join(ctx)
+	if err == nil {
+		_, err = r.chooseTopics(ctx)
+	}
+	if err == nil {
+		err = r.mendLanes(ctx, lanes, false)
+	}
+	r.report.finish(false)
+	return &r.report, err
+}
+
+func newRun(cfg Config) *run {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	store := inspect.Store{Store: bounded{cfg.Store, semaphore.NewWeighted(maxRequests)}}
 	r := &run{
@@ -125,18 +146,13 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	r.entrySearch = catalog.NewFresh(func(ctx context.Context) ([]catalog.Item, error) {
 		return r.past(ctx, catalog.Prefix(lane.EntryPrefix))
 	})
-	err := r.run(ctx)
-	r.report.finish(cfg.DryRun)
-	return &r.report, err
+	return r
 }
 
-func (r *run) run(ctx context.Context) (err error) {
-	joining, cancel := context.WithTimeout(ctx, commitTimeout)
+func (r *run) join(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	if err := r.mendMarks(joining); err != nil {
-		return err
-	}
-	if r.cluster, err = backup.Visit(joining, r.Catalog, r.Store); err != nil {
+	if r.cluster, err = backup.Visit(ctx, r.Catalog, r.Store); err != nil {
 		return err
 	}
 	if r.cluster.ReadOnly() && !r.DryRun {
@@ -144,7 +160,18 @@ func (r *run) run(ctx context.Context) (err error) {
 	}
 	r.catalog = inspect.Catalog{Reader: r.cluster.Catalog()}
 	r.log = lane.Log{Catalog: r.catalog, Store: r.store}
+	return nil
+}
 
+func (r *run) run(ctx context.Context) error {
+	marking, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	if err := r.mendMarks(marking); err != nil {
+		return err
+	}
+	if err := r.join(ctx); err != nil {
+		return err
+	}
 	if err := r.mendSharedKeys(ctx); err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type Checkpoint struct {
 	ColdMs int64     `json:"ColdMs"` // producers last heard before this BusyMs are in Cold
 	Spills []Spill   `json:"Spills"` // oldest first
 
+	// HotBelowID is above every id in Hot, and bounds who is held if that is lost. Zero says nothing.
+	HotBelowID record.ProducerID `json:"hot_below_id,omitzero"`
 	// Hold is written only from level.HeldProducers.
 	Hold Hold `json:"Hold,omitzero"`
 
@@ -171,6 +173,8 @@ type Image struct {
 	base      *Checkpoint
 	next      Checkpoint
 	hot, idle []byte
+
+	hotBelowID record.ProducerID
 }
 
 // Image freezes s, which has adopted base, as base's successor. Idle producers
@@ -194,11 +198,23 @@ func (s *State) Image(base *Checkpoint) *Image {
 			hot = append(hot, id)
 		}
 	}
+	im.hotBelowID = idAbove(hot)
 	im.hot, _ = appendProducers(make([]byte, 0, base.Hot.Range.Length*5/4), s.hot, hot, math.MaxInt)
 	if len(idle) > 0 {
 		im.idle, _ = appendProducers(nil, s.hot, idle, math.MaxInt)
 	}
 	return im
+}
+
+// BoundIDs gives the checkpoint its HotBelowID. That is for level.HeldProducers and later.
+func (im *Image) BoundIDs() { im.next.HotBelowID = im.hotBelowID }
+
+// idAbove returns an id above all of some that are in order, and never zero.
+func idAbove(ids []record.ProducerID) record.ProducerID {
+	if len(ids) == 0 {
+		return 1
+	}
+	return min(ids[len(ids)-1], math.MaxInt64-1) + 1
 }
 
 // Stage uploads an Image, and returns the checkpoint with the transaction that

@@ -86,10 +86,28 @@ func (m *Mend) HoldHot(nextID record.ProducerID) error {
 	}
 	m.hot = known.encodeHot()
 	m.next.Position, m.next.Clock, m.next.Ends = m.fence.Position, known.Clock, known.Ends
-	m.next.Cold = nil // any of them may have returned since it was written
-	m.next.Hold = m.next.Hold.widened(nextID, newest.TimeMs, m.base.Hot.Object)
+	m.next.HotBelowID = 0 // it has newer producers than the base
+	m.next.Cold = nil     // any of them may have returned since it was written
+	m.next.Hold = m.next.Hold.widened(min(nextID, m.storedBelow()), newest.TimeMs, m.base.Hot.Object)
 	return nil
 }
+
+// storedBelow returns an id above those of all the producers whose state is not in the
+// entries. It spares the newer ones, such as the one whose first batch met the damage.
+func (m *Mend) storedBelow() record.ProducerID {
+	forgetsLater := func(e *Entry) bool { return e.Position > m.base.Position && e.mayForget() }
+	if m.base.HotBelowID == 0 || slices.ContainsFunc(m.entries, forgetsLater) {
+		return math.MaxInt64
+	}
+	below := m.base.HotBelowID
+	for _, run := range m.base.Cold {
+		below = max(below, idAbove([]record.ProducerID{run.MaxID}))
+	}
+	return below
+}
+
+// mayForget reports whether a repair or a restore left e, and may have forgotten anybody.
+func (e *Entry) mayForget() bool { return e.progress == nil && e.Filled() == 0 }
 
 // HoldCold gives up one of the checkpoint's runs of idle producers, and holds
 // them. The older runs go too, since it may have had newer states of theirs.
@@ -161,8 +179,7 @@ func (m *Mend) replay(through Position) (*State, error) {
 		if e.Position > through {
 			break
 		}
-		if e.progress == nil && e.Filled() == 0 {
-			// An earlier repair or a restore left this one, and may have forgotten anybody.
+		if e.mayForget() {
 			s.Head, s.Clock = e.Position, s.at(e.TimeMs)
 			clear(s.hot)
 		} else if err := s.Apply(e); err != nil {

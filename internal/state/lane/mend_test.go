@@ -36,6 +36,7 @@ func TestLostProducersAreDerivedOrHeldAndNeverMisjudged(t *testing.T) {
 	var derived, held, answeredAfterLoss int
 	property := func(t *rapid.T) {
 		r, m := newRig(), &model{history: map[[2]int64][]modelBatch{}}
+		r.boundsIDs = rapid.Bool().Draw(t, "bounds ids")
 		brokers := []*State{r.load(), r.load()}
 		broker := func(t *rapid.T) **State {
 			s := &brokers[rapid.IntRange(0, 1).Draw(t, "broker")]
@@ -119,5 +120,23 @@ func TestHoldSparesNewProducersAndEndsAfterADay(t *testing.T) {
 	r.keepBusy(s, time.Second)
 	if c := r.checkpoint(s); c.Hold != (Hold{}) {
 		t.Errorf("the hold outlives its day: %+v", c.Hold)
+	}
+}
+
+func TestHoldSparesAProducerThatIsNewerThanTheLostCheckpoint(t *testing.T) {
+	r := newRig()
+	r.folded, r.boundsIDs = FoldedTo(0, 0), true
+	s := r.load()
+	r.send(s, Batch{Producer: 1, Count: 1})
+	r.send(s, Batch{Producer: 1, Sequence: 1, Count: 1})
+	r.checkpoint(s)
+	r.mend(func(m *Mend, _ *Checkpoint) bool { return !m.DeriveHot() && m.HoldHot(100) == nil })
+
+	s = r.load()
+	if got := r.sendOne(&s, Batch{Producer: 1, Sequence: 2, Count: 1}); got.Err != ErrHeld {
+		t.Errorf("the lost producer got %v", got)
+	}
+	if got := r.sendOne(&s, Batch{Producer: 2, Count: 1}); got.Err != nil {
+		t.Errorf("a newer one got %v", got)
 	}
 }

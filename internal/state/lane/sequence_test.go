@@ -33,6 +33,8 @@ type rig struct {
 	nowMs   int64
 	names   int
 	folded  Folded
+
+	boundsIDs bool // in its checkpoints
 }
 
 const rigLane = 3
@@ -86,7 +88,11 @@ func (r *rig) checkpoint(s *State) *Checkpoint {
 	if s.Adopt(must(base, err)); s.Head <= base.Position {
 		return base
 	}
-	next, txn, err := r.Stage(ctx, s.Image(base), entries, &r.folded, r.name)
+	image := s.Image(base)
+	if r.boundsIDs {
+		image.BoundIDs()
+	}
+	next, txn, err := r.Stage(ctx, image, entries, &r.folded, r.name)
 	must(r.catalog.Commit(ctx, must(txn, err)))
 	s.Adopt(next)
 	return next

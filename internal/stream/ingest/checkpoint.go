@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -142,6 +143,9 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 		l.remake.Store(false)
 	}) || image == nil {
 		return nil
+	}
+	if l.w.cfg.Cluster.Level() >= level.HeldProducers {
+		image.BoundIDs()
 	}
 
 	topics := cfg.Topics.Current()

@@ -2,12 +2,10 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -46,6 +44,7 @@ type laneWriter struct {
 	checkpointer
 
 	holdReviewed time.Time
+	badReads     int // of its stored producers
 }
 
 func newLaneWriter(w *Writer, id lane.ID) *laneWriter {
@@ -249,9 +248,12 @@ func (l *laneWriter) prepare(ctx context.Context, offers []lane.Offer) error {
 			l.w.metrics.recalls.Add(float64(len(ids)))
 			l.recalled, err = l.w.log.Recall(objstore.Foreground(ctx), l.state, ids)
 			// A newer checkpoint, or a repair, may have replaced the object.
-			if errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange) || errors.Is(err, envelope.ErrCorrupt) {
+			if isDamage(err) {
 				l.state = nil
 			}
+		}
+		if isDamage(err) {
+			l.noteDamage()
 		}
 		if err != nil && backoff.Wait(ctx) != nil {
 			return fmt.Errorf("%w: cannot read the state of lane %d: %v", ErrRefused, l.id, err)

@@ -57,6 +57,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
+	// Damaged, if set, is told of a lane whose stored producers are missing or wrong. It must not wait.
+	Damaged func(lane.ID)
 	// Writers says how many brokers write now. Without it, this one is alone.
 	Writers func() int
 	// Flushes are from MinFlushAfter to FlushAfter apart, which bound the load on
