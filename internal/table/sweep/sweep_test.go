@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/sweep"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const grace = 5 * time.Second
@@ -380,6 +381,25 @@ func TestNothingGoesIfTheCatalogIsNotTheBuckets(t *testing.T) {
 	if err := sweep.New(w.cfg).Run(t.Context()); !errors.Is(err, cluster.ErrMismatch) {
 		t.Errorf("Run returned %v", err)
 	}
+}
+
+// As a bucket does that has reached its quota.
+func TestAStoreThatRefusesEveryPutIsSwept(t *testing.T) {
+	w := newWorld(t, grace)
+	orphan := w.orphan(w.Create("x", 2))
+	full := objstore.NewFaulty(w.Store, 1)
+	full.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if call.Op == objstore.OpPut {
+			return errors.New("507")
+		}
+		return do()
+	})
+	w.cfg.Store = full
+	err := w.sweepAll()
+	if !w.has(orphan) {
+		err = nil
+	}
+	knownbug.Shows(t, err)
 }
 
 // run keeps n sweepers going, each restarted after every life, until the test ends.
