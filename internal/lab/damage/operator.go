@@ -24,7 +24,8 @@ const (
 	patience    = 8 * time.Minute
 )
 
-var checkpointName = regexp.MustCompile(`checkpoints/[\w-]+`)
+// underivable finds the names of spills and of starts.
+var underivable = regexp.MustCompile(`checkpoints/[\w-]+|tables/[\w/-]+\.starts`)
 
 // An outcome is what the run needs of a repair's line of JSON. See docs/repair.md.
 type outcome struct {
@@ -146,9 +147,9 @@ func (v *Vandal) sortOut(found *outcome) (needed []string, hopeless bool) {
 			hopeless = true
 		}
 	}
-	// A spill can be derived only while a backup has its entries.
+	// A spill can be derived only while a backup has its entries, and starts while their spare is sound.
 	for _, problem := range found.Unmended {
-		for _, name := range checkpointName.FindAllString(problem.What, -1) {
+		for _, name := range underivable.FindAllString(problem.What, -1) {
 			if target := v.objects[name]; target != nil && target.original != nil {
 				needed = append(needed, name)
 			}

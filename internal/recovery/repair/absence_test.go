@@ -83,7 +83,7 @@ func TestStartsThatAreBrieflyMissingBringNoDeletedEventBack(t *testing.T) {
 		s := newScene(t)
 		s.grow(3)
 		s.deleteRecords(2)
-		s.repair(without(s.indexObject(".starts")))
+		s.repair(acceptLoss, without(s.indexObject(".starts"), s.Table(s.orders).Root.SpareStarts()))
 		if starts := must(s.reader().Starts(s.ctx, s.Table(s.orders).Root)); starts.At(0) != 2 {
 			t.Errorf("the partitions start at %v", starts)
 		}

@@ -477,7 +477,7 @@ func lastOf(files []*index.Node) int {
 	}))
 }
 
-// readStarts reads the partitions' starts, or else the last earlier ones that are left.
+// readStarts reads the partitions' starts or their spare copy, or else the last earlier ones that are left.
 func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
 	read := func(root *index.Root) (damage, _ error) {
 		return confirm(ctx, func(ctx context.Context) (err error) {
@@ -491,6 +491,11 @@ func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
 		return false, err
 	}
 	t.suspect(root.Starts)
+	if damage, err = read(&index.Root{Starts: root.SpareStarts()}); damage == nil {
+		t.mending.Starts = append(index.Offsets{}, t.starts...)
+		t.mended(root.Starts, "took the log start offsets from their spare copy")
+		return false, err
+	}
 
 	// Starts only rise, so any that were written before are a lower bound.
 	for _, object := range slices.Backward(slices.Sorted(maps.Keys(t.sizes))) {

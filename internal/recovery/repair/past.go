@@ -1,13 +1,16 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -47,8 +50,7 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 	if err != nil {
 		return nil, err
 	}
-	keys := id.After(0)
-	entries, err = lane.DecodeEntries(slices.DeleteFunc(slices.Clone(items), func(item catalog.Item) bool { return !keys.Contains(item.Key) }))
+	entries, err = entriesOf(id, items)
 	if err != nil {
 		return nil, err
 	}
@@ -56,4 +58,67 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 	defer t.memory.mu.Unlock()
 	t.memory.recovered[key] = entries
 	return entries, nil
+}
+
+// pastBlocks returns the blocks of a band's entries that have left the catalog, as
+// far as their segments are still there. A busy lane is trimmed long before that ends.
+func (t *tableLook) pastBlocks(ctx context.Context, band index.Band) (sources []*source, _ error) {
+	entries, err := t.unsweptEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, share := range t.topic.Shares() {
+		if index.BandOf(share.Lane) != band {
+			continue
+		}
+		inTail := t.tails[share].entries
+		trimmed := slices.DeleteFunc(slices.Clone(entries[share.Lane]), func(e *lane.Entry) bool {
+			_, known := slices.BinarySearchFunc(inTail, e.Position, func(e *lane.Entry, p lane.Position) int { return cmp.Compare(e.Position, p) })
+			return known
+		})
+		sources = append(sources, t.blocksOf(share, trimmed)...)
+	}
+	return sources, nil
+}
+
+// unsweptEntries returns the past entries of the topic's lanes whose segments are in the bucket.
+func (t *tableLook) unsweptEntries(ctx context.Context) (map[lane.ID][]*lane.Entry, error) {
+	if err := t.findingDonors.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.findingDonors.Release(1)
+	if t.memory.unswept != nil {
+		return t.memory.unswept, nil
+	}
+	items, err := t.entrySearch.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	segments := map[string]bool{}
+	for object, err := range t.store.List(ctx, segment.Folder) {
+		if err != nil {
+			return nil, err
+		}
+		segments[object.Name] = true
+	}
+	unswept := map[lane.ID][]*lane.Entry{}
+	for _, share := range t.topic.Shares() {
+		entries, err := entriesOf(share.Lane, items)
+		if err != nil {
+			return nil, err
+		}
+		unswept[share.Lane] = slices.DeleteFunc(entries, func(e *lane.Entry) bool { return !segments[e.Block.Segment] })
+	}
+	t.memory.unswept = unswept
+	return unswept, nil
+}
+
+// entriesOf decodes a lane's entries among items, which are in key order.
+func entriesOf(id lane.ID, items []catalog.Item) ([]*lane.Entry, error) {
+	keys := id.After(0)
+	place := func(key string) int {
+		i, _ := slices.BinarySearchFunc(items, key, func(item catalog.Item, key string) int { return cmp.Compare(item.Key, key) })
+		return i
+	}
+	return lane.DecodeEntries(items[place(keys.Start):place(keys.End)])
 }

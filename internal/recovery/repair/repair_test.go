@@ -136,6 +136,15 @@ var harms = []harm{
 		s.remove(s.fold())
 		return nil
 	}},
+	{name: "lost file whose segments only a backup names", do: func(s *scene) offsetSet {
+		s.produce(3)
+		_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+		s.Must(err)
+		file := s.fold()
+		s.trim()
+		s.remove(file)
+		return nil
+	}},
 	{name: "damaged file whose inputs are there", typical: true, do: func(s *scene) offsetSet {
 		s.grow(4)
 		s.Must(s.sweep())
@@ -246,6 +255,14 @@ func (s *scene) spill(before ...func()) string {
 		do()
 	}
 	return s.Checkpoint(0).Spills[0].Object
+}
+
+// trim takes the lane's folded entries out of the catalog, but for the newest.
+func (s *scene) trim() {
+	_, entries, err := lane.Log{Catalog: s.Catalog}.Read(s.ctx, 0)
+	s.Must(err)
+	s.Checkpoint(0)
+	s.write(catalog.Delete(catalog.Range{Start: lane.ID(0).After(0).Start, End: lane.ID(0).After(entries[len(entries)-2].Position).Start}))
 }
 
 func (s *scene) deleteRecords(before record.Offset) {
@@ -762,6 +779,20 @@ func TestAHoleOutlastsTheIndexAndTheSnapshotAndKeepsItsAge(t *testing.T) {
 	}
 }
 
+func TestDamagedStartsBringNoDeletedEventBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.grow(3)
+		s.deleteRecords(2)
+		s.Must(s.sweep())
+		s.flip(s.indexObject(".starts"), 4)
+		report := s.repair()
+		if starts := must(s.reader().Starts(s.ctx, s.Table(s.orders).Root)); starts.At(0) != 2 || report.Violations > 0 {
+			t.Errorf("the partitions start at %v:\n%s", starts, report.Summary())
+		}
+	})
+}
+
 func TestLostStartsFallBackToTheLastEarlierOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
@@ -769,8 +800,11 @@ func TestLostStartsFallBackToTheLastEarlierOnes(t *testing.T) {
 		s.deleteRecords(2)
 		s.Pass(1)
 		s.deleteRecords(3)
-		s.remove(s.indexObject(".starts"))
-		s.repair()
+		s.remove(s.indexObject(".starts"), s.Table(s.orders).Root.SpareStarts())
+		if before, report := s.state(), s.repair(); report.Violations == 0 || s.state() != before {
+			t.Fatalf("earlier starts were taken unasked:\n%s", report.Summary())
+		}
+		s.repair(acceptLoss)
 		if starts := must(s.reader().Starts(s.ctx, s.Table(s.orders).Root)); starts.At(0) != 2 || starts.At(1) != 0 {
 			t.Errorf("the partitions start at %v", starts)
 		}

@@ -125,8 +125,11 @@ type order struct {
 	dateMs     int64 // for its holes, if want has no upper bound on their times
 }
 
+// A sourceFinder returns where an order's rows may be. If thorough, it adds the sources that are slow to find.
+type sourceFinder func(thorough bool) ([]*source, error)
+
 // rewriteOnce returns the rewrite that an earlier attempt made of an order, or makes it.
-func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources func() ([]*source, error)) (*rewrite, error) {
+func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources sourceFinder) (*rewrite, error) {
 	want := o.want
 	// A rewrite with a loss is uploaded only if that is accepted, and the level may rise.
 	key := fmt.Sprint(want.Object, want.Runs, t.accepts())
@@ -136,23 +139,15 @@ func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources func() ([]
 	if known != nil {
 		return known, nil
 	}
-	all, err := sources()
-	if err != nil {
-		return nil, err
-	}
 	room := min(max(2*o.plainBytes+rowBytes*want.Rows(), minLoadedBytes), maxLoadedBytes)
 	if err := t.rewriting.Acquire(ctx, room); err != nil {
 		return nil, err
 	}
 	defer t.rewriting.Release(room)
 
-	a := newAssembly(want, t.table.Layout, all)
-	a.room = int(room)
-	a.options = tablefile.Options{Level: t.cluster.Level()}
-	for _, run := range want.Runs {
-		if err := a.addRun(ctx, run); err != nil {
-			return nil, err
-		}
+	a, err := t.assemble(ctx, want, int(room), sources)
+	if err != nil {
+		return nil, err
 	}
 	w := t.memory.unconfirmed[key]
 	if w == nil || !slices.Equal(w.lost, a.lost) {
@@ -168,6 +163,33 @@ func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources func() ([]
 		t.doubt()
 	}
 	return w, nil
+}
+
+// assemble writes all of want's offsets. It searches thoroughly before it calls any lost.
+func (t *tableLook) assemble(ctx context.Context, want *index.Node, room int, sources sourceFinder) (a *assembly, _ error) {
+	tried := 0
+	for _, thorough := range []bool{false, true} {
+		all, err := sources(thorough)
+		if err != nil {
+			return nil, err
+		}
+		if thorough && len(all) == tried {
+			break
+		}
+		tried = len(all)
+		a = newAssembly(want, t.table.Layout, all)
+		a.room = room
+		a.options = tablefile.Options{Level: t.cluster.Level()}
+		for _, run := range want.Runs {
+			if err := a.addRun(ctx, run); err != nil {
+				return nil, err
+			}
+		}
+		if len(a.lost) == 0 {
+			break
+		}
+	}
+	return a, nil
 }
 
 // finishRewrite ends an assembly's files, and uploads them if they may be committed.

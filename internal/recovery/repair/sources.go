@@ -32,7 +32,7 @@ func (t *tableLook) rewriteFile(ctx context.Context, band index.Band, n *index.N
 	if n.HasObject() {
 		plainBytes = n.Size * expansion
 	}
-	return t.rewriteOnce(ctx, order{n, plainBytes, dateMs}, func() (sources []*source, err error) {
+	return t.rewriteOnce(ctx, order{n, plainBytes, dateMs}, func(thorough bool) (sources []*source, err error) {
 		if n.HasObject() {
 			footer, err := t.findFooter(ctx, n.Object, n.Footer)
 			if err != nil {
@@ -44,6 +44,13 @@ func (t *tableLook) rewriteFile(ctx context.Context, band index.Band, n *index.N
 			if index.BandOf(share.Lane) == band {
 				sources = append(sources, t.blocksOf(share, t.tails[share].entries)...)
 			}
+		}
+		if thorough {
+			blocks, err := t.pastBlocks(ctx, band)
+			if err != nil {
+				return nil, err
+			}
+			sources = append(sources, blocks...)
 		}
 		donors, err := t.findDonors(ctx)
 		return append(sources, donors...), err

@@ -35,6 +35,7 @@ type tableMemory struct {
 	// So is the Iceberg metadata, unless it is damaged or a commit fails on it.
 	metadataSound bool
 	kept          map[string]bool
+	unswept       map[lane.ID][]*lane.Entry // see unsweptEntries
 
 	mu        sync.Mutex
 	rewrites  map[string]*rewrite
@@ -67,6 +68,7 @@ func (m *tableMemory) forget() {
 	clear(m.damaged)
 	clear(m.footers)
 	clear(m.recovered)
+	m.unswept = nil
 	m.blocksRead = false
 }
 
@@ -92,7 +94,7 @@ type tableLook struct {
 	sizes      map[string]int64
 	tails      map[topic.Share]*tail
 
-	findingDonors *semaphore.Weighted // guards donors
+	findingDonors *semaphore.Weighted // guards donors, and the memory's unswept
 	donors        []*source           // nil until they are needed
 
 	outdated bool // see settled
@@ -250,6 +252,11 @@ func (t *tableLook) planTable(ctx context.Context) error {
 	metadataDamage, err := t.checkMetadata(ctx)
 	if err != nil || !t.settled(ctx) {
 		return err
+	}
+
+	if startsLost && !t.AcceptLoss {
+		t.putOff("the log start offsets are lost, and only --accept-loss takes earlier ones, which may bring deleted events back")
+		return nil
 	}
 
 	for _, band := range root.Bands() {

@@ -345,7 +345,7 @@ func (t *tail) spillOf(share topic.Share, position lane.Position) string {
 // that come before one which can be taken.
 func (t *tableLook) rewriteSteps(ctx context.Context, steps []*step) error {
 	rewrite := func(s *step) (err error) {
-		s.rewrite, err = t.rewriteOnce(ctx, order{want: s.want, plainBytes: int64(s.bytes)}, func() ([]*source, error) {
+		s.rewrite, err = t.rewriteOnce(ctx, order{want: s.want, plainBytes: int64(s.bytes)}, func(bool) ([]*source, error) {
 			donors, err := t.findDonors(ctx)
 			return append(t.blocksOf(s.share, s.entries), donors...), err
 		})

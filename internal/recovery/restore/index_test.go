@@ -26,6 +26,7 @@ func TestADamagedPageOrStartsAreLeftToARepairAfterTheRestore(t *testing.T) {
 		before := w.consume()
 		if suffix == ".starts" {
 			must(deleter.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: 1}))
+			delete(before.events, place{w.a.Name, 0, 0})
 		}
 		w.record()
 		var damaged string

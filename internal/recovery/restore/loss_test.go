@@ -58,11 +58,11 @@ func consume(t *testing.T, cat *catalog.Memory, store objstore.Store) stream {
 	s := stream{events: map[place]string{}, ends: map[place]record.Offset{}, salvaged: map[string]bool{}}
 	for _, of := range topics.Current().All() {
 		for partition := range of.Partitions {
-			seeks := []read.Seek{{Topic: of, Partition: partition, Timestamp: read.Latest}}
+			seeks := []read.Seek{{Topic: of, Partition: partition, Timestamp: read.Latest}, {Topic: of, Partition: partition, Timestamp: read.Earliest}}
 			reader.ListOffsets(ctx, seeks)
 			end := must(seeks[0].Offset, seeks[0].Err)
 			s.ends[place{of.Name, partition, 0}] = end
-			for next := record.Offset(0); next < end; {
+			for next := must(seeks[1].Offset, seeks[1].Err); next < end; {
 				wants := []read.Want{{Topic: of, Partition: partition, Offset: next, MaxBytes: 1 << 20}}
 				reader.Fetch(ctx, wants, read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: time.Millisecond})
 				for _, batch := range must(wants[0].Batches, wants[0].Err) {

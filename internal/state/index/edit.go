@@ -250,6 +250,7 @@ func (e *Edit) Write(ctx context.Context) (*Root, error) {
 	if e.starts != nil {
 		root.Starts = e.name("starts")
 		uploads[root.Starts] = encodeStarts(e.starts)
+		uploads[root.SpareStarts()] = uploads[root.Starts]
 		e.reader.cache.put(cacheKey{object: root.Starts}, &page{ends: e.starts})
 	}
 	if e.chains != nil {

@@ -60,6 +60,10 @@ func (r *Root) Objects() (objects []string) {
 	return objects
 }
 
+// SpareStarts names a copy of Starts, which nothing else could give back. Only a repair
+// reads it. It may be missing, since earlier releases neither write nor keep it.
+func (r *Root) SpareStarts() string { return r.Starts + "-spare" }
+
 // Bands returns the bands that ever had a file, in order.
 func (r *Root) Bands() []Band {
 	bands := make([]Band, len(r.sections))

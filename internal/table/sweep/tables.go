@@ -130,6 +130,7 @@ func (c *census) update(ctx context.Context, reader *index.Reader, root *index.R
 	if err := reader.Objects(ctx, root, name); err != nil {
 		return err
 	}
+	name(root.SpareStarts())
 	slices.Sort(named)
 	c.revision, c.named = root.Revision, slices.Compact(named)
 	return nil
