@@ -62,9 +62,9 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 	tier.Slow(t)
 	t.Parallel()
 	c := loadUnderFaults(t, 20*time.Second, merged, expired, swept)
-	// What stays is each table's empty snapshot and starts, producers' state for a day, and the catalog's backups.
+	// What stays is each table's empty snapshot, its starts and their spare, producers' state for a day, and the catalog's backups.
 	const bytesForATable = 16 << 10
-	kinds, store := regexp.MustCompile(`^(tables/[^/]+)/(?:metadata|index)/.*(\.metadata\.json|-list\.avro|-m0\.avro|\.starts)$`), c.Store()
+	kinds, store := regexp.MustCompile(`^(tables/[^/]+)/(?:metadata|index)/.*(\.metadata\.json|-list\.avro|-m0\.avro|\.starts|\.starts-spare)$`), c.Store()
 	awaitBucket(t, c, func(r check.Report) bool {
 		seen, checkpoints := map[string]bool{}, 0
 		var rest, backups int64

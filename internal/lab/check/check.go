@@ -195,7 +195,8 @@ func (a *audit) weigh(ctx context.Context) error {
 		}
 		r.Objects, r.Bytes = r.Objects+1, r.Bytes+object.Size
 		inFolder := func(folder string) bool { return strings.HasPrefix(object.Name, folder) }
-		if !a.named[object.Name] && !slices.ContainsFunc(ownFolders, inFolder) {
+		original := strings.TrimSuffix(object.Name, index.SpareSuffix)
+		if !a.named[original] && !slices.ContainsFunc(ownFolders, inFolder) {
 			r.UnnamedObjects, r.UnnamedBytes = r.UnnamedObjects+1, r.UnnamedBytes+object.Size
 		}
 	}

@@ -62,7 +62,10 @@ func (r *Root) Objects() (objects []string) {
 
 // SpareStarts names a copy of Starts, which nothing else could give back. Only a repair
 // reads it. It may be missing, since earlier releases neither write nor keep it.
-func (r *Root) SpareStarts() string { return r.Starts + "-spare" }
+func (r *Root) SpareStarts() string { return r.Starts + SpareSuffix }
+
+// SpareSuffix follows the name of an object in that of its copy.
+const SpareSuffix = "-spare"
 
 // Bands returns the bands that ever had a file, in order.
 func (r *Root) Bands() []Band {
