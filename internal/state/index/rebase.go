@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -39,5 +41,10 @@ func (r *Reader) Rebase(ctx context.Context, id topic.ID, base, next, current *R
 	}
 	rebased.Starts = objectName(id, newName(), "starts")
 	r.cache.put(cacheKey{object: rebased.Starts}, &page{ends: starts})
-	return &rebased, r.store.Put(ctx, rebased.Starts, encodeStarts(starts))
+	data := encodeStarts(starts)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, object := range []string{rebased.Starts, rebased.SpareStarts()} {
+		group.Go(func() error { return r.store.Put(ctx, object, data) })
+	}
+	return &rebased, group.Wait()
 }
