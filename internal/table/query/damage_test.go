@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // A damageable is a table of one file, in which a test flips bits.
@@ -91,6 +92,7 @@ func TestAFlippedPageIndexOrBloomFilterHidesNoRow(t *testing.T) {
 
 // Parquet's checksum covers only what follows the header.
 func TestAFlippedPageHeaderChangesNoValue(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const headerBytes = 28
 	d := newDamageable(t, tablefile.Options{Level: level.Newest})
