@@ -9,7 +9,7 @@ both, but `tarn sql` used only the list's. It also trusted the new page indexes 
 against the snapshot's. A file of level 1 has no checksum for its statistics, so they are used only if the manifest agrees with them.
 
 **What is left.** In a level 1 file of several row groups, a manifest confirms only the outermost bounds. A flip in another one can still hide rows, until
-`tarn upgrade` and the backfill have rewritten that file.
+`tarn upgrade` and the backfill have rewritten that file. `TestAFlippedInnerBoundOfALevelOneFileHidesNoRow` shows it, as a known bug. Never using such bounds would fix it, and make every lookup in such a file read its columns whole.
 
 **Tests.** `TestAFlippedBoundInParquetsFooterHidesNoRow`, `TestAFlippedPageIndexOrBloomFilterHidesNoRow` and `TestAManifestListThatHasLostALineIsAnError` fail without it.
 `TestAFlippedPageHeaderChangesNoValue` tries what no checksum covers, and passed before too.

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -12,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -80,6 +82,25 @@ func TestAFlippedBoundInParquetsFooterHidesNoRow(t *testing.T) {
 		largest := int64(bytes.LastIndex(d.data, binary.LittleEndian.AppendUint64(nil, 2*(tripRows-1))))
 		d.expectNoLie("SELECT count(*) FROM trips WHERE n > 4000", span{largest, largest + 2}, 0xff)
 	}
+}
+
+// Nothing vouches for a bound that is not the whole file's, so the manifest cannot tell.
+func TestAFlippedInnerBoundOfALevelOneFileHidesNoRow(t *testing.T) {
+	t.Parallel()
+	d := newDamageable(t, tablefile.Options{Level: level.Oldest})
+	bound := d.chunk(0, "n").MetaData.Statistics.MaxValue
+	largest := binary.LittleEndian.Uint64(bound)
+	damaged := bytes.Clone(d.data)
+	binary.LittleEndian.PutUint64(damaged[bytes.LastIndex(damaged, bound):], largest&(largest-1)) // one bit less
+	must(t, d.store.Put(t.Context(), "trips.parquet", damaged))
+
+	var out text
+	var verdict error
+	_, err := d.engine.Run(t.Context(), Request{SQL: fmt.Sprint("SELECT count(*) FROM trips WHERE n = ", largest)}, &out)
+	if err == nil && out.String() != "1|" {
+		verdict = fmt.Errorf("it counts %s rows of one", &out)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestAFlippedPageIndexOrBloomFilterHidesNoRow(t *testing.T) {
