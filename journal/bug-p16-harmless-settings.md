@@ -10,4 +10,6 @@ Kafka 4's default for `after` is an hour: it is accepted, and a later timestamp 
 **Tests.** `TestADefinitionWithAllOfKafkasDefaultsIsAccepted` and `TestWhatCannotBeHonouredIsRefused`, in `internal/state/topic`.
 
 **Cost.** The new settings need format level 2, since an older broker could not change a topic that has one. They are described only if set or asked for by name, which keeps replies as small as they were.
-A topic that already holds a senseless value must have it mended along with its next change of settings.
+
+**What the fix broke.** A topic to which `0abc5be` had given `segment.bytes=1GB` could no longer have its retention changed. Only values that change are checked now.
+Test: `TestAValueThatIsNoLongerAcceptedDoesNotBlockOtherChanges`.

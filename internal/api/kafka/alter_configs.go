@@ -56,7 +56,7 @@ func (s *Server) configure(ctx context.Context, who *caller, kind kmsg.ConfigRes
 		if err := edit(config); err != nil {
 			return err
 		}
-		return config.Validate()
+		return config.ValidateAfter(t.Config)
 	})
 }
 

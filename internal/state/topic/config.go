@@ -216,8 +216,15 @@ func (c Config) Described(asked ...string) []Setting {
 const maxValueBytes = 256
 
 // Validate returns ErrInvalidConfig, with the reason, if c cannot be honoured.
-func (c Config) Validate() error {
+func (c Config) Validate() error { return c.ValidateAfter(nil) }
+
+// ValidateAfter is Validate for settings that replace old ones. A value that stays is
+// not judged again, since an earlier release may have been more lenient.
+func (c Config) ValidateAfter(old Config) error {
 	for _, name := range slices.Sorted(maps.Keys(c)) {
+		if before, had := old[name]; had && before == c[name] {
+			continue
+		}
 		s, known := setting(name)
 		if !known {
 			return fmt.Errorf("%w: %.100q is unknown", ErrInvalidConfig, name)

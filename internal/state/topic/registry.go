@@ -191,10 +191,10 @@ func (r *Registry) Configure(ctx context.Context, id ID, edit func(Config) error
 		if err := edit(config); err != nil {
 			return err
 		}
-		t.Config = config
-		if err := config.Validate(); err != nil {
+		if err := config.ValidateAfter(t.Config); err != nil {
 			return err
 		}
+		t.Config = config
 		return r.checkLevel(ctx, config)
 	})
 }

@@ -194,3 +194,25 @@ func TestATopicThatCannotBeReadNeverLooksDeleted(t *testing.T) {
 		}
 	}
 }
+
+// An earlier release took any text for the settings that have no effect.
+func TestAValueThatIsNoLongerAcceptedDoesNotBlockOtherChanges(t *testing.T) {
+	cat, nodes := twoRegistries()
+	r := nodes[0]
+	old := *must(r.Create(ctx, Spec{"old", 1, nil}))
+	old.Config = Config{"segment.bytes": "1GB"}
+	sentinel := must(catalog.Get(ctx, cat, SentinelKey))
+	must(cat.Commit(ctx, catalog.Txn{Then: []catalog.Op{
+		catalog.Put(namePrefix+old.Name, topicFormat.Marshal(&old)), catalog.Put(SentinelKey, sentinel.Value),
+	}}))
+
+	set := func(name, value string) error {
+		return r.Configure(ctx, old.ID, func(c Config) error { c[name] = value; return nil })
+	}
+	if err := set(RetentionMs, "1000"); err != nil {
+		t.Errorf("another setting: %v", err)
+	}
+	if err := set("segment.bytes", "2GB"); !errors.Is(err, ErrInvalidConfig) {
+		t.Errorf("a new value that is no number: %v", err)
+	}
+}
