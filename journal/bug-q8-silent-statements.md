@@ -7,3 +7,7 @@
 **Fix.** Every statement's result is read. Only DuckDB's receipt is dropped: a lone `Count` or `Success`, of a statement with no `RETURNING`. A byte order mark and spaces of no width count as space.
 
 **Test.** `TestEveryStatementThatHasRowsPrintsThem`. **Cost.** None.
+
+**What the fix broke.** The rows of `RETURNING` were left to the Go driver. A UUID came out as raw bytes, and a list or a decimal failed the script after the change was made.
+DuckDB now renders those of `INSERT`, `UPDATE` and `DELETE`, as it does a query's. Test: `TestValuesArePrintedAsTheirTypesAsk`.
+It takes no `MERGE`, `CALL` or `EXECUTE` inside a query, so their rows still go through the driver.

@@ -9,5 +9,6 @@
 | One Avro timestamp of -2^63 made `SELECT *` fail | Avro's dates and timestamps are now held to the years 1 to 9999, and so is a JSON time with a zone. An Avro row beyond them is unfit, with its other fields typed | `TestAnAvroTimeThatEnginesCannotShowIsUnfit` |
 | A `-value` schema with a field `_kafka_offset` was taken, and a query for it got Tarn's column | `2c366c1` had dropped that refusal with the others. It is back | `TestAFieldOfATopicsValuesCannotPassForOneOfTarnsColumns` |
 | `tarn check` reported no violation for a registry key that cannot be read | It never read them, and now does | `TestEachKindOfDamageIsFoundAndNamed` |
+| `tarn sql --format json` printed a `DECIMAL(16,16)` as the string `".5000000000000000"`, and a struct that held one as a string | DuckDB leaves out the zero before the point, which is no JSON. It is put back | `TestValuesArePrintedAsTheirTypesAsk` |
 
 **Cost.** An Avro sentinel such as the largest long is now a null with a `_kafka_error`; rows that already hold one keep it.

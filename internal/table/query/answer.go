@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"encoding/json"
 	"regexp"
+	"strings"
 )
 
 // An Output takes a statement's result.
@@ -18,6 +19,9 @@ type Output interface {
 var (
 	subquery  = regexp.MustCompile(`(?i)^(\(|(select|from|with|values|table|describe|desc|show|summarize|pivot|unpivot)\b)`)
 	reporting = regexp.MustCompile(`(?i)^(explain|pragma|call|execute)\b`)
+	changing  = regexp.MustCompile(`(?i)^(insert|update|delete)\b`)
+	// barePoint matches a number that begins with its point, and strings so as to pass over them.
+	barePoint = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^0-9"]\.|^\.`)
 )
 
 // isReceipt reports whether a result with these columns is only DuckDB's word that a
@@ -32,13 +36,19 @@ func isReceipt(statement string, columns []string) bool {
 // answer runs a statement whose tables are in place. DuckDB renders the values
 // of a query, so that each type reads as it would be written in SQL.
 func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out Output) error {
-	// The sandbox admits only queries, some of which hide their first word from the pattern.
-	isQuery := e.sandbox || subquery.MatchString(statement)
+	render := "SELECT COLUMNS(*)::VARCHAR"
+	if asJSON {
+		render = "SELECT to_json(COLUMNS(*))::VARCHAR"
+	}
+	rendered := true
 	switch {
-	case isQuery && asJSON:
-		statement = "SELECT to_json(COLUMNS(*))::VARCHAR FROM (\n" + statement + "\n)"
-	case isQuery:
-		statement = "SELECT COLUMNS(*)::VARCHAR FROM (\n" + statement + "\n)"
+	// The sandbox admits only queries, some of which hide their first word from the pattern.
+	case e.sandbox || subquery.MatchString(statement):
+		statement = render + " FROM (\n" + statement + "\n)"
+	case changing.MatchString(statement) && hasWord(statement, "returning"):
+		statement = "WITH _tarn_returned AS (\n" + statement + "\n) " + render + " FROM _tarn_returned"
+	default:
+		rendered = false
 	}
 	rows, err := e.conn.QueryContext(ctx, statement)
 	if err != nil {
@@ -49,7 +59,7 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 	if err != nil {
 		return err
 	}
-	if !isQuery && isReceipt(statement, names) {
+	if !rendered && isReceipt(statement, names) {
 		return rows.Close()
 	}
 	values, targets := make([]sql.NullString, len(names)), make([]any, len(names))
@@ -61,10 +71,12 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 			return err
 		}
 		for i, v := range values {
-			// DuckDB writes NaN and Infinity bare, which JSON does not allow.
-			if asJSON && v.Valid && !(isQuery && json.Valid([]byte(v.String))) {
-				quoted, _ := json.Marshal(v.String) // a string cannot fail
-				values[i].String = string(quoted)
+			switch {
+			case !asJSON || !v.Valid:
+			case rendered:
+				values[i].String = mendJSON(v.String)
+			default:
+				values[i].String = jsonString(v.String)
 			}
 		}
 	}
@@ -72,4 +84,27 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 		return err
 	}
 	return rows.Err()
+}
+
+// mendJSON makes JSON of what DuckDB takes for it. DuckDB leaves out the zero before the point
+// of a long decimal that has no room for a whole part, and writes NaN and Infinity bare.
+func mendJSON(text string) string {
+	if json.Valid([]byte(text)) {
+		return text
+	}
+	text = barePoint.ReplaceAllStringFunc(text, func(match string) string {
+		if before, isPoint := strings.CutSuffix(match, "."); isPoint {
+			return before + "0."
+		}
+		return match
+	})
+	if json.Valid([]byte(text)) {
+		return text
+	}
+	return jsonString(text)
+}
+
+func jsonString(text string) string {
+	quoted, _ := json.Marshal(text) // a string cannot fail
+	return string(quoted)
 }
