@@ -9,4 +9,7 @@ The id is not fixed for good, as a catalog that was lost is founded again at the
 
 **Test.** `TestAnAddressOfAnotherCatalogIsLeftAlone` in `internal/node/catalog`.
 
+**A second way.** If one of its own members had never answered, no cluster had most addresses, and the stranger was trusted as soon as the others fell silent.
+Now an answer without a majority counts only while no other cluster has been heard of. Test: `TestALoneAnswerIsTrustedOnlyIfNothingSpeaksAgainstIt`.
+
 **Cost.** After a catalog is founded again, a client that knew the old one waits until it has heard from a majority of the new.

@@ -39,20 +39,18 @@ func (r roll) tally() map[uint64]int {
 func (r roll) mixed() bool { return len(r.tally()) > 1 }
 
 // trusted returns the answers of the cluster that has most addresses. While none is known
-// to, it returns them all if they agree, so that one member that can be reached is enough.
+// to, it returns them all if no other cluster has been heard of, so that one member that can
+// be reached is enough.
 func (r roll) trusted(answers []probeAnswer) []probeAnswer {
-	of := func(id uint64) []probeAnswer {
-		return slices.DeleteFunc(slices.Clone(answers), func(a probeAnswer) bool { return a.etcdID() != id })
-	}
 	for id, addresses := range r.tally() {
 		if addresses > len(r)/2 {
-			return of(id)
+			return slices.DeleteFunc(slices.Clone(answers), func(a probeAnswer) bool { return a.etcdID() != id })
 		}
 	}
-	if agreeing := of(answers[0].etcdID()); len(agreeing) == len(answers) {
-		return agreeing
+	if r.mixed() {
+		return nil
 	}
-	return nil
+	return answers
 }
 
 func (r roll) String() string {
