@@ -11,6 +11,6 @@ Now a node that sees over half the quota in use, and no new revision since its l
 it changes no key and no revision, and it works on any etcd. Test: `TestANearlyFullCatalogTakesWritesAgainThoughNobodyWrites`, which never ends without the lease.
 
 **Folding was refused too.** A catalog that is full of lanes' entries and spills is freed by folding them, and a fold begins with a proposal, which deletes nothing.
-Compactors now write on to 90% (`EtcdConfig.Upkeep`). Test: `TestUpkeepGoesOnAfterOtherWritesHaveStopped`. This was found by reading; no catalog was filled with entries to show it.
+Compactors now write on to 88% (`EtcdConfig.Upkeep`). It was 90% at first, but a client stops only once it is past its line, and past 90% a member at its quota no longer makes room by itself. Test: `TestUpkeepGoesOnAfterOtherWritesHaveStopped`. This was found by reading; no catalog was filled with entries to show it.
 
 **Cost.** In a cluster that is both quiet and over half full, each node makes a lease every few seconds.

@@ -21,7 +21,7 @@ const (
 	smallBytes        = 32 << 20
 	keepHistory       = 10 * time.Second
 	// A full database takes writes again once it is down to this share of its
-	// quota. Nodes send it only deletions from 85%, so the alarm does not come straight back.
+	// quota. Nodes send it only deletions from 85% (compactors from 88%), so the alarm does not come straight back.
 	roomPercent = 90
 )
 

@@ -16,9 +16,10 @@ const (
 	recountPercent = 50
 	// fullPercent is where EtcdConfig.KeepRoom stops writes.
 	fullPercent = 85
-	// upkeepPercent is where it stops those of EtcdConfig.Upkeep too. Beyond it,
-	// members that have reached their quota do not get going again by themselves.
-	upkeepPercent = 90
+	// upkeepPercent is where it stops those of EtcdConfig.Upkeep too. A client sees that
+	// only once it is past, and must still be under 90: beyond that, members that have
+	// reached their quota do not get going again by themselves.
+	upkeepPercent = 88
 )
 
 const (

@@ -65,7 +65,7 @@ func TestUpkeepGoesOnAfterOtherWritesHaveStopped(t *testing.T) {
 		{84, false, addition, true},
 		{86, false, addition, false},
 		{86, true, addition, true},
-		{91, true, addition, false},
+		{89, true, addition, false}, // up to 90%, a member that is full makes room by itself
 		{91, false, deletion, true},
 	} {
 		e := &Etcd{router: &router{}, stopPercent: EtcdConfig{KeepRoom: true, Upkeep: c.upkeep}.stopPercent()}
