@@ -173,6 +173,16 @@ func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
 		}
 		return nil
 	})
+	// A broker that wrote on would take the room that deleting needs.
+	acknowledged := make(chan error, 1)
+	s.Client().Produce(t.Context(), &kgo.Record{Topic: "theirs"}, func(_ *kgo.Record, err error) { acknowledged <- err })
+	select {
+	case err := <-acknowledged:
+		if err == nil {
+			t.Error("the broker wrote to a full catalog")
+		}
+	case <-time.After(3 * time.Second):
+	}
 
 	harness.Eventually(t, func() error {
 		deleted, err := admin.DeleteGroup(t.Context(), "doomed")
