@@ -9,4 +9,8 @@ Keeping the last real append instead would have kept expired files for ever.
 
 **Test.** `TestAStreamThatHasReadEverythingKeepsItsPlaceInAQuietTable`. `TestSnapshotsTellWhatBecameOfTheRows` now looks for the kind one snapshot earlier, and checks rows and holes in both.
 
+Stock DuckDB, PyIceberg, Spark, Trino, Polars and ClickHouse read a table that had wholly expired, and so ends in an empty append, as empty.
+Stock Spark also kept its place through the expiry of every row, and through two restarts from its checkpoint. A stream that is *stopped* while the table is merged or
+expires must still be back within the grace period.
+
 **Cost.** One more snapshot and one more PUT in a commit that merges or expires and appends nothing.

@@ -82,7 +82,7 @@ func TestTablesKeepUpAndCommitAtMostEveryThreeSeconds(t *testing.T) {
 	})
 }
 
-// Snapshots of a backlog are dated by their events, so they look old when new.
+// A backlog's events are old when their snapshot is new.
 func TestTakeoverDuringCatchUpWaitsThreeSeconds(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
