@@ -28,4 +28,6 @@ KafkaJS still reuses numbers when a `send` has used up its retries, when sends o
 and `TestKafkaJSLosesNothingOfSendsThatSpanBrokersAsTheyComeAndGo`, which fails on `2c366c1` with and without idempotence. `kafkajs-across-brokers` no longer resends what a result lacks, nor allows copies.
 
 **Cost.** No format changes. A retry waits for a read, usually one GET, and times out while its original is unreadable. KafkaJS uses one broker, for fetches too, so its events may take one more hop,
-and without idempotence two brokers may write a lane. A broker of `0abc5be` that is handed a batch during an upgrade does not compare it.
+and without idempotence two brokers may write a lane. A KafkaJS producer has one request in flight in all, where it had one to each broker.
+When its coordinator is killed, a KafkaJS consumer waits 5 s for each idle fetcher between retries, as it does beside any spare: it was back after 74 to 93 s, where it took 47 to 57.
+A broker of `0abc5be` that is handed a batch during an upgrade does not compare it.
