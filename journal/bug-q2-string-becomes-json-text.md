@@ -5,7 +5,7 @@
 **Cause.** A field was matched to a column by name and Iceberg type, and JSON text is a string too.
 
 **Fix.** A column's meaning is worked out from the plans that fill it (`shred/history.go`), so nothing new is stored and old tables have one too. JSON text gets
-`city_json`. That alone would leave `city` null in newer rows, so from format level 2 a JSON member fills every column that it has had (`shred/echo.go`), and the query finds all rows.
+`city_json`. That alone would leave `city` null in newer rows, so a JSON member fills every column that it has had (`shred/echo.go`), and the query finds all rows.
 
 The same history keeps a real field `price_double` out of the column that Tarn made up under that name, which had been suspected and was true.
 

@@ -12,4 +12,8 @@ not help a producer that still sends the field.
 **Tests.** `TestAJSONMemberFillsEveryColumnThatItHasHad` and `TestPlainJSONKeepsItsColumnsWhenTheSchemaGainsOrLosesAllProperties` in `shred`;
 `TestColumnsKeepTheirMeaningThroughCompatibleChanges` in `tablefile`.
 
-**Cost.** As for Q2. It needs format level 2, so that all releases shred alike until then; after `tarn upgrade`, backfill restores what was blanked.
+**At format level 1.** The fix first held only from level 2, so that all releases would shred alike, and a cluster that had not yet run `tarn upgrade` still had the bug. But nothing
+needs them to be alike: an echo's shape only skips a value, which `0abc5be` reads. It now holds at every level. A removed member that comes with another type keeps its row whole there,
+with no error, for want of `_kafka_extra`. `TestAtLevel1AJSONMemberFillsItsColumnsToo` shows it, and the random stories now hold `live` to the rule at level 1 too.
+
+**Cost.** As for Q2. While a node of `0abc5be` serves `live` or folds, its rows still have the bug; after `tarn upgrade`, backfill restores what was blanked.

@@ -18,6 +18,9 @@ import (
 //
 // Following the latest schema alone is simpler, but removing or retyping a property
 // then empties cells that queries have seen.
+//
+// This holds at every format level: the first release fills no echoes, but reads
+// them, since their shapes only skip a value.
 
 // wholeValue stands in for the id of the struct above a bare root's field.
 const wholeValue = -1
@@ -85,6 +88,7 @@ func (all *jsonMembers) merge(versions []*Field) *Field {
 	merged := *versions[0]
 	merged.Required = false
 	merged.Nullable = true
+	merged.borrowed = true
 	merged.Fields = nil
 	for _, id := range ids {
 		child := all.merge(byColumn[id])

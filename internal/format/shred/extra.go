@@ -190,6 +190,12 @@ func (s *Shredder) leftoverValue(f *field, rep uint8) {
 	start, misfits := s.at, s.misfits
 	s.skipValue(0)
 	malformed := s.misfits != misfits || s.at == len(s.in) && start > s.begin
+	if s.extra.column == nil && f.borrowed && !malformed {
+		// The value breaks no rule of its schema, but only _kafka_value can show this part.
+		f.addNull(rep)
+		s.inexact = true
+		return
+	}
 	if s.extra.column == nil || f.parent == nil || malformed {
 		s.reject(f, rep, jsonExpectations[f.Kind])
 		return

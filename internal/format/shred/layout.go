@@ -112,6 +112,9 @@ type Field struct {
 	// alternative says that a JSON Schema gives the Kind in a oneOf or anyOf, so other values may be valid too.
 	alternative bool
 
+	// borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
+	borrowed bool
+
 	// Evolve moves these into the Layout's columns and Enums.
 	precision, scale int
 	symbols          Enum

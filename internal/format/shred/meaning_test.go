@@ -89,6 +89,20 @@ func TestAJSONMemberFillsEveryColumnThatItHasHad(t *testing.T) {
 	}
 }
 
+func TestAtLevel1AJSONMemberFillsItsColumnsToo(t *testing.T) {
+	tb := newTable(t,
+		object(1, `"city":{"type":"string"},"price":{"type":"integer"},"tip":{"type":"integer"},"to":{"properties":{"zip":{"type":"integer"}}}`),
+		object(2, `"city":{"type":["string","integer"]},"price":{"type":"boolean"}`))
+	for _, e := range []example{
+		{"a string that may now be anything", `{"city":"Oslo"}`, "typed", row{"city": "Oslo", "city_json": `"Oslo"`}},
+		{"removed members", `{"tip":5,"to":{"zip":1}}`, "typed", row{"tip": int64(5), "to": row{"zip": int64(1)}}},
+		{"of another type, which the schema now allows", `{"tip":"5","to":{"zip":[]}}`, "raw", row{"tip": nil}},
+		{"an earlier type, which it forbids", `{"price":5}`, "price: not a boolean", row{"price": int64(5)}},
+	} {
+		e.run(t, tb)
+	}
+}
+
 func TestPlainJSONKeepsItsColumnsWhenTheSchemaGainsOrLosesAllProperties(t *testing.T) {
 	open, rides := Schema{ID: 1, Type: JSON, Text: `{}`}, object(2, `"tip":{"type":"integer"}`)
 	for _, schemas := range [][]Schema{{open, rides}, {rides, open}} {
@@ -119,6 +133,13 @@ func TestAtLevel1AMessageThatIsProducedKeepsItsColumns(t *testing.T) {
 		Schema{ID: 2, Type: Protobuf, Text: messages + ` message Batch { repeated Order orders = 1; }`}))
 	for id := 1; id <= 2; id++ {
 		example{fmt.Sprint("version ", id), string(frame(id, 2, 2, 8, 7)), "typed", row{"id": int64(7)}}.run(t, tb)
+	}
+}
+
+func TestAMapsEntryContestsNoName(t *testing.T) {
+	l := stored(t, Layout{Extra: true}, Schema{ID: 1, Type: Protobuf, Text: `syntax = "proto3"; message Reading { double value = 1; map<string, string> tags = 2; }`})
+	if got := describe(l.Typed); got != "value double, tags map<key string, value string>" {
+		t.Errorf("got %s", got)
 	}
 }
 
@@ -202,8 +223,10 @@ func FuzzEchoes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, latest uint8, value []byte) {
 		last := schemas[int(latest)%len(schemas)]
-		tb := evolvedTable(t, Layout{Extra: true}, append(slices.Clone(schemas), last)...)
-		tb.shred(t, value)
-		tb.shred(t, frame(last.ID, value...))
+		for _, empty := range []Layout{{}, {Extra: true}} {
+			tb := evolvedTable(t, empty, append(slices.Clone(schemas), last)...)
+			tb.shred(t, value)
+			tb.shred(t, frame(last.ID, value...))
+		}
 	})
 }

@@ -12,19 +12,24 @@ import (
 // all of them would clutter the table. So those that are likely get theirs at once,
 // and any other when a value first names it.
 //
-// A guess must cost no more than clutter. Where two messages want one name for different
-// types, neither gets it before a value has shown which one is produced. Only the first
-// message, which most files are written for, does not wait for one that is a part.
+// Where two messages want one name for different types, neither gets it before a value has
+// shown which one is produced. That goes for a message and its own parts too: an Order
+// of Items looks just like a Batch of Orders. But once the table has the first message,
+// which most files are written for, its later versions do not wait for a part.
 
 // A choice has what it takes to pick the messages of one schema that get plans.
 type choice struct {
-	layout *Layout
-	schema Schema
-	parts  map[protoreflect.FullName]bool // the types of the file's fields
+	layout  *Layout
+	schema  Schema
+	parts   map[protoreflect.FullName]bool // the types of the file's fields
+	earlier map[string]bool                // the messages that have plans: by name, or at format level 1 by index
 }
 
 func newChoice(l *Layout, s Schema, messages []indexedMessage) choice {
-	c := choice{layout: l, schema: s, parts: map[protoreflect.FullName]bool{}}
+	c := choice{layout: l, schema: s, parts: map[protoreflect.FullName]bool{}, earlier: map[string]bool{}}
+	for _, p := range l.Plans {
+		c.earlier[cmp.Or(p.Name, fmt.Sprint(p.Message))] = true
+	}
 	if len(messages) == 0 {
 		return c
 	}
@@ -57,19 +62,20 @@ func (c choice) isNamed(index []int) bool {
 	return slices.ContainsFunc(c.schema.Messages, func(named []int) bool { return slices.Equal(named, index) })
 }
 
+// wasPlanned reports whether the layout has a plan for any version of a message.
+func (c choice) wasPlanned(name string, index []int) bool {
+	return c.earlier[name] || c.earlier[fmt.Sprint(index)]
+}
+
 // candidates returns the messages that values have named, and for a new schema the likely
 // ones: those that are no part of another, and those that an earlier version planned. At
 // format level 1, where no value can add a plan, the first is one too.
 func (c choice) candidates(messages []indexedMessage) (chosen []indexedMessage) {
 	isNew := !c.layout.Knows(c.schema.ID)
-	earlier := map[string]bool{}
-	for _, p := range c.layout.Plans {
-		earlier[cmp.Or(p.Name, fmt.Sprint(p.Message))] = true
-	}
 	for i, m := range messages {
-		likely := i == 0 && !c.layout.Extra || !c.parts[m.FullName()] || earlier[string(m.FullName())] || earlier[fmt.Sprint(m.index)]
+		likely := i == 0 && !c.layout.Extra || !c.parts[m.FullName()] || c.wasPlanned(string(m.FullName()), m.index)
 		wanted := isNew && likely || c.isNamed(m.index) && c.layout.LacksMessage(c.schema.ID, m.index)
-		if wanted && !besideAMap(m.MessageDescriptor) {
+		if wanted {
 			chosen = append(chosen, m)
 		}
 	}
@@ -77,12 +83,13 @@ func (c choice) candidates(messages []indexedMessage) (chosen []indexedMessage) 
 }
 
 // settle returns those of the candidates' plans that are to be bound now, in that order.
-// all has a plan for every message of the file.
+// all has a plan for every message of the file that could get one.
 func (c choice) settle(plans, all []Plan) []Plan {
 	amongLikely, amongAll := contestedMessages(plans), contestedMessages(all)
 	var now, last []Plan
 	for _, p := range plans {
-		contested := amongLikely[p.Name] || amongAll[p.Name] && !slices.Equal(p.Message, []int{0})
+		established := slices.Equal(p.Message, []int{0}) && c.wasPlanned(p.Name, p.Message)
+		contested := amongLikely[p.Name] || amongAll[p.Name] && !established
 		switch {
 		case !contested || c.isNamed(p.Message):
 			now = append(now, p)

@@ -26,8 +26,9 @@ func parseProtobuf(l *Layout, s Schema) ([]Plan, error) {
 	if err != nil {
 		return nil, invalid(err)
 	}
-	messages := listMessages(compiled[0].Messages(), nil)
-	choice := newChoice(l, s, messages)
+	listed := listMessages(compiled[0].Messages(), nil)
+	choice := newChoice(l, s, listed)
+	messages := slices.DeleteFunc(slices.Clone(listed), func(m indexedMessage) bool { return besideAMap(m.MessageDescriptor) })
 	plans := choice.settle(planMessages(choice.candidates(messages)), planMessages(messages))
 	// A layout knows a schema by its plans, even if all its messages wait, or it has only enums.
 	if len(plans) == 0 && !l.Knows(s.ID) {

@@ -37,7 +37,7 @@ type Shredder struct {
 	// plainObject takes the place of plain for objects. It may be nil.
 	plainObject *field
 	inferred    *field         // for JSON objects, if plain is nil
-	members     *jsonMembers   // nil if the layout has no _kafka_extra
+	members     *jsonMembers
 	echoes      map[int]*field // by column
 	canInfer    bool
 	survey      *Survey // of members
@@ -109,11 +109,8 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	if layout.Whole {
 		return s, nil
 	}
-	// Only tables with _kafka_extra have echoes, so that all releases agree on the others.
-	if layout.Extra {
-		s.members = newJSONMembers(layout)
-		s.echoes = map[int]*field{}
-	}
+	s.members = newJSONMembers(layout)
+	s.echoes = map[int]*field{}
 	for _, p := range layout.Plans {
 		root, err := s.compilePlan(p)
 		if err != nil {
@@ -124,11 +121,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		if p.GUID != uuid.Nil {
 			s.plans[byGUID] = append(s.plans[byGUID], plan{p, root})
 		}
-		switch {
-		case p.SchemaID != layout.PlainJSON:
-		case s.members == nil:
-			s.plain = root
-		default:
+		if p.SchemaID == layout.PlainJSON {
 			if err := s.compilePlain(p.Root); err != nil {
 				return nil, fmt.Errorf("plain JSON: %w", err)
 			}
@@ -151,7 +144,7 @@ func (s *Shredder) compilePlan(p Plan) (*field, error) {
 			return nil, errors.New("a record is malformed")
 		}
 	}
-	if p.Type == JSON && s.members != nil {
+	if p.Type == JSON {
 		return s.compileJSON(p.Root, nil)
 	}
 	return s.compileRoot(p.Root)

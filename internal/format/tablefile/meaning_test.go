@@ -27,7 +27,7 @@ import (
 //   - a cell that has been seen is still there;
 //   - a scalar that is in no column is in _kafka_extra or _kafka_value.
 //
-// The last two need format level 2, but for the cells of files that have been committed.
+// The last needs format level 2.
 type story struct {
 	modeler
 	t *testing.T
@@ -74,7 +74,7 @@ func tell(t *testing.T, seed uint64, language shred.Type) {
 		}
 		s.fold()
 		s.produce()
-		s.inspect(s.write(), s.layout.Extra)
+		s.inspect(s.write())
 		if s.oneIn(2) {
 			s.fold()
 		}
@@ -211,7 +211,7 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 func (s *story) fold() {
 	if s.folded < len(s.events) {
 		data := s.write()
-		s.inspect(data, true)
+		s.inspect(data)
 		s.files = append(s.files, data)
 		s.folded = len(s.events)
 	}
@@ -222,18 +222,18 @@ func (s *story) upkeep(merging bool) {
 	for i := 0; i < len(s.files) && s.layout.Extra; i++ {
 		hidden := !readRows(s.t, s.files[i])[0].hasExtra
 		s.files[i], _, _ = rewrite(s.t, s.layout, s.files[i], RewriteOptions{Hidden: hidden})
-		s.inspect(s.files[i], true)
+		s.inspect(s.files[i])
 	}
 	if merging && len(s.files) > 1 {
 		merged, _, err := merge(s.t, s.layout, s.files, 1<<20)
 		check(s.t, err)
-		s.inspect(merged, true)
+		s.inspect(merged)
 		s.files = [][]byte{merged}
 	}
 }
 
-// inspect checks a file's rows. lasting says that its cells must never go.
-func (s *story) inspect(data []byte, lasting bool) {
+// inspect checks a file's rows.
+func (s *story) inspect(data []byte) {
 	rows := readRows(s.t, data)
 	for i, got := range must(read(data, nil)) {
 		e, row := s.events[got.Offset], rows[i]
@@ -248,9 +248,7 @@ func (s *story) inspect(data []byte, lasting bool) {
 				fail("the cell %v has changed or is gone", c)
 			}
 		}
-		if lasting {
-			e.seen = row.cells
-		}
+		e.seen = row.cells
 
 		missing := maps.Clone(e.planted)
 		for _, c := range row.cells {

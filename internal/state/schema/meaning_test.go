@@ -1,7 +1,9 @@
 package schema
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -9,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func registryWithOrders() *Registry {
@@ -50,7 +53,10 @@ func TestTheMessageThatIsProducedGetsItsColumnsWhereverItIsInItsFile(t *testing.
 	for _, file := range []struct {
 		messages string
 		index    byte // of Order
-	}{{item + order, 1}, {order + item + list, 0}, {refund + item + order, 2}, {item + order + list, 1}, {item + order + batch, 1}} {
+	}{
+		{item + order, 1}, {order + item + list, 0}, {refund + item + order, 2}, {item + order + list, 1}, {item + order + batch, 1},
+		{order + item, 0}, {batch + order + item, 1}, {batch + item + order, 2},
+	} {
 		r := registryWithOrders()
 		id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: `syntax = "proto3";` + file.messages})).ID
 		value := []byte{0, 0, 0, 0, byte(id), 2, 2 * file.index, 8, 7}
@@ -66,17 +72,59 @@ func TestTheMessageThatIsProducedGetsItsColumnsWhereverItIsInItsFile(t *testing.
 	}
 }
 
+func TestALaterVersionOfTheFirstMessageDoesNotWaitForItsParts(t *testing.T) {
+	const file = `syntax = "proto3"; message Order { int64 id = 1; repeated Item items = 2; %s } message Item { string id = 1; }`
+	r := registryWithOrders()
+	id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: fmt.Sprintf(file, "")})).ID
+	value := []byte{0, 0, 0, 0, byte(id), 0, 8, 7}
+	layout, _ := foldOrders(r, shred.Layout{Extra: true}, value)
+
+	must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: fmt.Sprintf(file, "int64 tip = 3;")}))
+	layout, _ = foldOrders(r, layout, value)
+	if last := layout.Typed[len(layout.Typed)-1]; last.Name != "tip" {
+		t.Errorf("got the columns %+v", layout.Typed)
+	}
+}
+
+// Only Orders are produced, and a Batch has got the column id before the table could know that they want it.
+func TestAMessageThatIsNeverProducedTakesNoColumn(t *testing.T) {
+	const file = `syntax = "proto3"; message Batch { string id = 1; repeated Order orders = 2; } message Order { %s }`
+	for name, c := range map[string]struct {
+		earlier string
+		extra   bool
+	}{"the field is added later": {"", true}, "the schema came at format level 1": {"int64 id = 1;", false}} {
+		t.Run(name, func(t *testing.T) {
+			r := registryWithOrders()
+			order := func(fields string) []byte {
+				id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: fmt.Sprintf(file, fields)})).ID
+				return []byte{0, 0, 0, 0, byte(id), 2, 2, 8, 7}
+			}
+			layout, _ := foldOrders(r, shred.Layout{Extra: c.extra}, order(c.earlier))
+			layout.Extra = true
+			_, filled := foldOrders(r, layout, order("int64 id = 1;"))
+			if len(filled) != 1 {
+				t.Fatalf("Order{id: 7} is in %v", filled)
+			}
+			var verdict error
+			if filled[0] != "id" {
+				verdict = fmt.Errorf("Order{id: 7} is in %s, and id is null", filled[0])
+			}
+			knownbug.Shows(t, verdict)
+		})
+	}
+}
+
 func TestAVersionThatWasRolledBackTakesNoColumn(t *testing.T) {
-	for kind, c := range map[shred.Type]struct{ first, second, value string }{
-		shred.Avro: {record("price").Text, `{"type":"record","name":"R","fields":[{"name":"price","type":"double"}]}`, "\x00\x00\x00\x00\x01\x0e"},
-		shred.JSON: {`{"properties":{"price":{"type":"string"}}}`, `{"properties":{"price":{}}}`, `{"price":"7"}`},
+	for kind, c := range map[shred.Type]struct{ first, second, value, columns string }{
+		shred.Avro: {record("price").Text, `{"type":"record","name":"R","fields":[{"name":"price","type":"double"}]}`, "\x00\x00\x00\x00\x01\x0e", "price"},
+		shred.JSON: {`{"properties":{"price":{"type":"string"}}}`, `{"properties":{"price":{}}}`, `{"price":"7"}`, "price price_json"},
 	} {
 		r := registryWithOrders()
 		first := must(r.Register(ctx, "orders-value", Draft{Type: kind, Text: c.first}))
 		must(r.Register(ctx, "orders-value", Draft{Type: kind, Text: c.second}))
 		must(r.DeleteVersion(ctx, "orders-value", 2, false))
 		layout, filled := foldOrders(r, shred.Layout{}, []byte(c.value))
-		if !slices.Equal(filled, []string{"price"}) || kind == shred.JSON && layout.PlainJSON != int(first.ID) {
+		if !slices.Equal(filled, strings.Fields(c.columns)) || kind == shred.JSON && layout.PlainJSON != int(first.ID) {
 			t.Errorf("%s: the price is in %v, and plain JSON follows schema %d", kind, filled, layout.PlainJSON)
 		}
 	}
