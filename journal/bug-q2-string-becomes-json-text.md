@@ -9,6 +9,9 @@
 
 The same history keeps a real field `price_double` out of the column that Tarn made up under that name, which had been suspected and was true.
 
+A schema without properties gives the column `value`, for the whole event. A later property `value` of mixed types still shared it, so `{"value":5}` turned into `5` in `live`.
+The history now tells the two apart (`TestAMemberCalledValueIsNotTheWholeValue`).
+
 Backfill compared only how many values a row had before and after. In a column that the first release had mixed, it turned `Oslo` into `"Oslo"`. It now compares the values.
 
 **Tests.** `TestAColumnKeepsItsMeaningAtEveryLevel` and `TestAJSONMemberFillsEveryColumnThatItHasHad` in `shred`;

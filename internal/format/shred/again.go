@@ -6,6 +6,10 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
+// maxBorrowedFields bounds the fields that ForOldRows adds to all plans together. Each costs a
+// Shredder over a kilobyte, and a thousand versions may each lack thousands.
+const maxBorrowedFields = 50_000
+
 // Backfills reports whether a table's old rows are to catch up with l's columns.
 // That takes _kafka_extra: without it, nothing tells which rows could gain.
 func (l Layout) Backfills() bool { return l.Extra && !l.Whole }
@@ -15,21 +19,36 @@ func (l Layout) Backfills() bool { return l.Extra && !l.Whole }
 //
 // An old row may have a field that only a later schema describes, beside one that
 // only an earlier one did, and it was never meant to fit the later one. So each
-// plan here has the fields of its other versions too, and requires none.
+// plan here has the fields of its other versions too, and requires none. Beyond
+// maxBorrowedFields the oldest plans do without, and their rows keep such fields in _kafka_extra.
 func (l Layout) ForOldRows() Layout {
 	members := newJSONMembers(l)
 	plans := slices.Clone(l.Plans)
-	for i, p := range l.Plans {
-		switch p.Type {
-		case JSON:
+	borrowed := 0
+	for i, p := range slices.Backward(l.Plans) {
+		hasRoom := borrowed < maxBorrowedFields
+		switch {
+		case p.Type == JSON && hasRoom:
 			plans[i].Root = lenient(members.widen(p.Root))
-		case Protobuf:
+		case p.Type == JSON:
+			plans[i].Root = lenient(p.Root)
+		case p.Type == Protobuf && hasRoom:
 			plans[i].Root = widenMessage(p.Root, versionsOf(p, l.Plans))
 		default: // an Avro value has no more than its schema says
 		}
+		borrowed += plans[i].Root.size() - p.Root.size()
 	}
 	l.Plans = plans
 	return l
+}
+
+// size counts f and all under it.
+func (f *Field) size() int {
+	size := 1
+	for _, child := range f.Fields {
+		size += child.size()
+	}
+	return size
 }
 
 // lenient returns a copy of f in which any member may be missing or null.

@@ -198,6 +198,7 @@ func (e *expansion) leave() { e.open = e.open[:len(e.open)-1] }
 // bare makes a root of a field that is not a struct.
 func bare(f *Field, w wire) *Field {
 	f.Name = bareName
+	f.whole = w == wireBare
 	return &Field{Kind: column.Struct, Wire: w, Fields: []*Field{f}}
 }
 

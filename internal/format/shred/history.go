@@ -22,6 +22,7 @@ const maxRecalledBytes = 4 << 20
 type meaning struct {
 	fields []string // their names
 	text   textKind
+	whole  bool // it holds all of a JSON value, and not a member that is called "value"
 	nuance
 }
 
@@ -81,6 +82,7 @@ func (h *history) note(parent *Field) {
 			m.fields = append(m.fields, member.Name)
 		}
 		m.text = cmp.Or(f.textKind(), m.text)
+		m.whole = parent.Wire == wireBare
 		m.nuance = member.ownNuance().or(m.nuance)
 		h.meanings[member.Column] = m
 		h.note(member)
@@ -153,6 +155,10 @@ func (h *history) isOf(member *Field, c *column.Column) bool {
 	// A branch goes by its short name, and may move to another namespace, until two share one.
 	if member.fullName != "" && m.fullName != "" && (member.namesake || m.namesake) {
 		return member.fullName == m.fullName
+	}
+	// An object and its member "value" cannot both be in one column.
+	if takesObjects := member.Wire == wireText || member.Kind == column.Map; takesObjects && member.whole != m.whole {
+		return false
 	}
 	return slices.Contains(m.fields, member.Name)
 }

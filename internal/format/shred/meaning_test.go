@@ -112,6 +112,41 @@ func TestPlainJSONKeepsItsColumnsWhenTheSchemaGainsOrLosesAllProperties(t *testi
 	}
 }
 
+func TestAMemberCalledValueIsNotTheWholeValue(t *testing.T) {
+	open, reading := Schema{ID: 1, Type: JSON, Text: `{"type":"object"}`}, object(2, `"value":{"type":["string","number"]}`)
+	const event = `{"value":5}`
+	example{"later", event, "typed", row{"value": event, "value_json": "5"}}.run(t, evolvedTable(t, stored(t, Layout{Extra: true}, open, reading)))
+	example{"earlier", event, "typed", row{"value": "5", "value_json": event}}.run(t, evolvedTable(t, stored(t, Layout{Extra: true}, reading, open)))
+
+	open.ID, reading.ID = 3, 4
+	l := stored(t, Layout{Extra: true}, Schema{ID: 1, Type: JSON, Text: `{}`}, object(2, `"value":{}`), open, reading)
+	if got := describe(l.Typed); got != "value string, value_json string" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestPlansForOldRowsDoNotGrowWithVersionsTimesColumns(t *testing.T) {
+	const versions = 400
+	for language, format := range map[Type]string{
+		JSON:     `{"properties":{"a%[1]d":{},"b%[1]d":{}}}`,
+		Protobuf: `syntax = "proto3"; message M { int32 a%[1]d = %[1]d1; int32 b%[1]d = %[1]d2; }`,
+	} {
+		var schemas []Schema
+		for id := 1; id <= versions; id++ {
+			schemas = append(schemas, Schema{ID: id, Type: language, Text: fmt.Sprintf(format, id)})
+		}
+		l, err := Evolve(Layout{Extra: true}, schemas)
+		check(t, err)
+		plans, fields := l.ForOldRows().Plans, 0
+		for _, p := range plans {
+			fields += len(p.Root.Fields)
+		}
+		if newest := len(plans[versions-1].Root.Fields); fields > 60_000 || newest != 2*versions {
+			t.Errorf("%s: the plans have %d fields, and the newest has %d", language, fields, newest)
+		}
+	}
+}
+
 func TestEchoesCountAgainstAValuesCost(t *testing.T) {
 	var schemas []Schema
 	for depth := range 28 {

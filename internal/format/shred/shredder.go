@@ -36,7 +36,7 @@ type Shredder struct {
 	plain   *field   // the JSON Schema for values that are not framed
 	// plainObject takes the place of plain for objects. It may be nil.
 	plainObject *field
-	inferred    *field         // for JSON objects, if plain is nil
+	inferred    *field // for JSON objects, if plain is nil
 	members     *jsonMembers
 	echoes      map[int]*field // by column
 	canInfer    bool
