@@ -12,6 +12,10 @@ not help a producer that still sends the field.
 **Tests.** `TestAJSONMemberFillsEveryColumnThatItHasHad` and `TestPlainJSONKeepsItsColumnsWhenTheSchemaGainsOrLosesAllProperties` in `shred`;
 `TestColumnsKeepTheirMeaningThroughCompatibleChanges` in `tablefile`.
 
+**A fault of the first fix.** If one version was a bare list or map, and another had a property `value` of that type, the two shared a column, and summing up their members met it twice.
+No shredder could then be made: `live` answered 503, and the table stopped for good. Random schema changes on a real cluster showed it. Each column is now met once
+(`TestAListMayBeTheWholeValueInOneVersionAndAMemberInAnother`).
+
 **At format level 1.** The fix first held only from level 2, so that all releases would shred alike, and a cluster that had not yet run `tarn upgrade` still had the bug. But nothing
 needs them to be alike: an echo's shape only skips a value, which `0abc5be` reads. It now holds at every level. A removed member that comes with another type keeps its row whole there,
 with no error, for want of `_kafka_extra`. `TestAtLevel1AJSONMemberFillsItsColumnsToo` shows it, and the random stories now hold `live` to the rule at level 1 too.

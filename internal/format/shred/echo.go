@@ -42,22 +42,17 @@ type jsonMember struct {
 }
 
 func newJSONMembers(l Layout) *jsonMembers {
-	var objects, bare []*Field
+	var roots []*Field
 	for _, p := range slices.Backward(l.Plans) {
-		switch {
-		case p.Type != JSON:
-		case p.Root.Wire == wireBare:
-			bare = append(bare, p.Root)
-		default:
-			objects = append(objects, p.Root)
+		if p.Type == JSON {
+			roots = append(roots, p.Root)
 		}
 	}
 	if l.Inferred != nil {
-		objects = append(objects, l.Inferred)
+		roots = append(roots, l.Inferred)
 	}
 	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}}
-	all.merge(objects)
-	all.merge(bare)
+	all.merge(roots)
 	return all
 }
 
@@ -69,20 +64,21 @@ func structID(f *Field) int {
 	return f.Column
 }
 
-// merge returns one Field for several that fill the same column.
+// merge returns one Field for several that fill the same column, or are roots. It must meet
+// each column only once, though the whole value and a member called "value" can share one.
 func (all *jsonMembers) merge(versions []*Field) *Field {
 	if len(versions) == 0 {
 		return nil
 	}
-	var ids []int
 	byColumn := map[int][]*Field{}
 	for _, version := range versions {
 		for _, child := range version.Fields {
-			if byColumn[child.Column] == nil {
-				ids = append(ids, child.Column)
-			}
 			byColumn[child.Column] = append(byColumn[child.Column], child)
 		}
+	}
+	children := map[int]*Field{}
+	for id, childVersions := range byColumn {
+		children[id] = all.merge(childVersions)
 	}
 
 	merged := *versions[0]
@@ -90,14 +86,23 @@ func (all *jsonMembers) merge(versions []*Field) *Field {
 	merged.Nullable = true
 	merged.borrowed = true
 	merged.Fields = nil
-	for _, id := range ids {
-		child := all.merge(byColumn[id])
-		member := jsonMember{structID(&merged), child.Name}
-		if all.columns[member] == nil {
-			all.names[member.parent] = append(all.names[member.parent], child.Name)
-			merged.Fields = append(merged.Fields, child)
+	listed := map[[2]int]bool{} // by the ids of a struct and a column
+	for _, version := range versions {
+		for _, own := range version.Fields {
+			member := jsonMember{structID(version), own.Name}
+			if listed[[2]int{member.parent, own.Column}] {
+				continue
+			}
+			listed[[2]int{member.parent, own.Column}] = true
+
+			child := *children[own.Column]
+			child.Name = own.Name
+			if all.columns[member] == nil {
+				all.names[member.parent] = append(all.names[member.parent], child.Name)
+				merged.Fields = append(merged.Fields, &child)
+			}
+			all.columns[member] = append(all.columns[member], &child)
 		}
-		all.columns[member] = append(all.columns[member], child)
 	}
 	return &merged
 }

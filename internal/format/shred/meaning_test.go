@@ -125,6 +125,19 @@ func TestAMemberCalledValueIsNotTheWholeValue(t *testing.T) {
 	}
 }
 
+func TestAListMayBeTheWholeValueInOneVersionAndAMemberInAnother(t *testing.T) {
+	list := func(kind string) string { return `{"items":{"properties":{"n":{"type":"` + kind + `"}}}}` }
+	schemas := []Schema{
+		{ID: 1, Type: JSON, Text: list("integer")}, object(2, `"value":`+list("number")), {ID: 3, Type: JSON, Text: list("string")}, object(4, `"tip":{}`),
+	}
+	want := row{"value": []any{row{"n": int64(5), "n_double": 5.0}}}
+	for latest := 2; latest <= len(schemas); latest++ {
+		tb := evolvedTable(t, Layout{Extra: true}, schemas[:latest]...)
+		example{"whole", `[{"n":5}]`, "typed", want}.run(t, tb)
+		example{"a member", `{"value":[{"n":5}]}`, "typed", want}.run(t, tb)
+	}
+}
+
 func TestPlansForOldRowsDoNotGrowWithVersionsTimesColumns(t *testing.T) {
 	const versions = 400
 	for language, format := range map[Type]string{
