@@ -35,6 +35,7 @@ func with(s Schema, references ...Reference) Schema {
 
 func TestSchemasBecomeColumns(t *testing.T) {
 	for want, schemas := range map[string][]Schema{
+		"value string":                    {{ID: 1, Text: `"string"`}, {ID: 2, Type: JSON, Text: `{"type":"string"}`}},
 		"value string, value_json string": {{ID: 1, Text: `"string"`}, {ID: 2, Type: JSON, Text: `{"type":"object"}`}},
 		"a long, b double, c date":        {record(1, `{"name":"a","type":"int"},{"name":"b","type":"float"}`), object(2, `"a":{"type":"integer"},"b":{"type":"number"},"c":{"type":"string","format":"date"}`)},
 		"a long, a_double double":         {object(1, `"a":{"type":"integer"}`), object(2, `"a":{"type":"number"}`), object(3, `"a":{"type":"number"}`)},
