@@ -10,3 +10,4 @@ where the restored partitions do, since a stale state is worse than none. Its ac
 **Test.** `TestARetryAfterARestoreGetsItsOriginalOffset`.
 
 **Cost.** Entries of busy lanes are up to ten times as large in the transcript; we have not measured that at the full load. An image has at most 32 MiB of whole ones.
+At first all three backups of an idle cluster had them, which made its bucket five times as large. Now one has.

@@ -12,3 +12,4 @@ if there are none. It also refuses a bucket that lacks both the last image and a
 `TestACopyOfTheBucketFromBeforeTheLastAcknowledgementIsRefused`, `TestALiveCatalogIsNotRestoredFromACopyOfItsBucket`, `TestNoOneMarkIsNeededAndOldOnesGo`.
 
 **Cost.** A node takes the time of one mark longer to start, and 2 s when no other runs. Marks are stored twice, and every 2 s while the transcript moves. It needs format level 2.
+A bucket that loses both copies of its newest mark stops the nodes until `tarn repair` (`TestTheNewestMarkIsWrittenAgainOnlyInABucketThatIsUpToDate`).

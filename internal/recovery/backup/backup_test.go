@@ -217,7 +217,7 @@ func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
 			n := nodes[min(random.IntN(12), len(nodes)-1)]
 			switch random.IntN(10) {
 			case 0:
-				must(0, n.backUp(s.ctx))
+				must(0, n.backUp(s.ctx, false))
 			case 1:
 				stored := must(n.readCursor(s.ctx))
 				if d := must(n.read(s.ctx, stored.cursor)); d.news {
@@ -252,7 +252,7 @@ func TestLevelOneGetsOnlyWhatItsProgramsUnderstand(t *testing.T) {
 	n := s.node(true)
 	s.append(s.member, 0)
 	s.write(s.member, catalog.Put("quotas/unheard-of/k", value(1)))
-	must(0, n.backUp(s.ctx))
+	must(0, n.backUp(s.ctx, false))
 	must(0, n.Record(s.ctx))
 	for _, object := range s.store.Objects(Folder) {
 		data := must(s.store.Get(s.ctx, object.Name, objstore.Whole))
@@ -292,13 +292,13 @@ func TestAValueThatRotsIsNotCopiedAndItsSoundCopyIsKept(t *testing.T) {
 	for _, l := range []level.Level{level.Oldest, level.Newest} {
 		s := newScene(t, l)
 		n := s.node(true)
-		must(0, n.backUp(s.ctx))
+		must(0, n.backUp(s.ctx, false))
 		must(0, n.Record(s.ctx))
 		s.rot(topic.Key("t").Start, true)
 		for step := range 10 {
 			s.write(s.member, catalog.Put("schemas/k", value(step)))
 			must(0, n.Record(s.ctx))
-			if err := n.backUp(s.ctx); !errors.Is(err, envelope.ErrCorrupt) || !strings.Contains(err.Error(), topic.Key("t").Start) {
+			if err := n.backUp(s.ctx, false); !errors.Is(err, envelope.ErrCorrupt) || !strings.Contains(err.Error(), topic.Key("t").Start) {
 				t.Fatal(err)
 			} else {
 				must(0, n.handle(s.ctx, err))
@@ -326,7 +326,7 @@ func TestImagesGoOnWhileNoBackupCanBeTaken(t *testing.T) {
 		must(s.catalog.Commit(s.ctx, catalog.Txn{Parts: []catalog.Part{lane.ID(0).Append(0, [][]byte{[]byte("damaged")})}}))
 
 		n := s.node(true)
-		if err := n.backUp(s.ctx); !errors.Is(err, envelope.ErrCorrupt) {
+		if err := n.backUp(s.ctx, false); !errors.Is(err, envelope.ErrCorrupt) {
 			t.Fatalf("level %d: a backup with a damaged entry: %v", l, err)
 		}
 		must(0, n.Record(s.ctx))
@@ -440,7 +440,7 @@ func TestEntriesAreKeptUntilTheHorizonHasPassedTheirSegments(t *testing.T) {
 			if horizonMoves {
 				s.tick(0)
 			}
-			must(0, n.backUp(s.ctx))
+			must(0, n.backUp(s.ctx, false))
 		}
 		if kept := len(must(list(s.ctx, s.store))) > keptBackups; kept == horizonMoves {
 			t.Errorf("kept is %v", kept)

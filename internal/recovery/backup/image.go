@@ -69,6 +69,8 @@ type Image struct {
 	// Log is what the transcript has besides Items, each with its value: new entries,
 	// new chunks of groups' logs, and values that earlier Images had to leave out.
 	Log []catalog.Item
+
+	lean bool // a backup that leaves the producers to another; only its name says so
 }
 
 // IsBackup tells a backup from the other kinds.

@@ -40,7 +40,7 @@ func TestEncodingABackupCopiesItOnlyTwice(t *testing.T) {
 // An object is in memory as a whole while it is stored.
 func TestABackupNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
 	s := largeScene(t)
-	must(0, s.node(false).backUp(s.ctx))
+	must(0, s.node(false).backUp(s.ctx, false))
 	var verdict error
 	for _, object := range s.store.Objects(Folder) {
 		if object.Size >= largeCatalogBytes {

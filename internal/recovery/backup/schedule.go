@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -126,13 +127,19 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 	if !needed {
 		return false, nil
 	}
-	return true, r.backUp(ctx)
+	// The entries that tell of producers can be most of what an idle cluster stores, so
+	// only one of the backups that are kept has them.
+	backups := slices.DeleteFunc(all, func(s source) bool { return !s.isBackup() })
+	lean := slices.ContainsFunc(backups[:min(len(backups), keptBackups-1)], func(s source) bool {
+		return !s.isLean() && s.epoch == r.cfg.Cluster.Identity().Epoch && s.revision >= through
+	})
+	return true, r.backUp(ctx, lean && r.cfg.Cluster.Level() >= level.Transcript)
 }
 
 // backUp stores a backup, and deletes what that makes needless. If a value is damaged
 // it does neither, so the older Images stay, and with them the value as it was.
-func (r *Recorder) backUp(ctx context.Context) error {
-	im, at, err := takeBackup(ctx, r.cfg.Catalog)
+func (r *Recorder) backUp(ctx context.Context, lean bool) error {
+	im, at, err := takeBackup(ctx, r.cfg.Catalog, lean)
 	if err != nil {
 		return err
 	}

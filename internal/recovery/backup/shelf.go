@@ -29,6 +29,9 @@ const (
 	namePattern       = "%04x-%016x-%016x-"
 	generationPattern = "g%08x-"
 
+	// leanTag is in the name of a backup without producers.
+	leanTag = "lean-"
+
 	backupKind, transcriptKind, rootKind = "backup", "transcript", "root"
 
 	// maxParallelReads bounds the Images that are fetched, and in memory, at once.
@@ -56,6 +59,8 @@ func (s source) compare(t source) int {
 
 func (s source) isBackup() bool { return s.since == 0 }
 
+func (s source) isLean() bool { return strings.Contains(s.object, "-"+leanTag) }
+
 func (s source) String() string { return cmp.Or(s.object, "the backup that was given") }
 
 func (im *Image) source() source {
@@ -67,6 +72,9 @@ func Put(ctx context.Context, store objstore.Store, im *Image) (object string, s
 	object = Folder + fmt.Sprintf(namePattern, im.Cluster.Epoch, im.Revision, im.Since)
 	if im.kind() == transcriptKind {
 		object += fmt.Sprintf(generationPattern, im.newestSegment())
+	}
+	if im.lean {
+		object += leanTag
 	}
 	object += strings.ToLower(rand.Text()[:12]) + "." + im.kind()
 	data := im.Encode()
@@ -153,6 +161,21 @@ func VerifyCatalog(ctx context.Context, c *cluster.Cluster, store objstore.Store
 		}
 	}
 	return nil
+}
+
+// IsUpToDate reports whether a bucket has one of the catalog's last two Images, or a
+// later one. Then it is no old copy, whatever marks it lacks.
+func IsUpToDate(ctx context.Context, cat catalog.Reader, store objstore.Store) (bool, error) {
+	item, err := catalog.Get(ctx, cat, cursorKey)
+	if err != nil {
+		return false, err
+	}
+	stored, err := decodeCursor(item.Value)
+	if err != nil {
+		return false, nil
+	}
+	all, err := list(ctx, store)
+	return len(all) > 0 && all[0].revision >= stored.previous, err
 }
 
 // verifyBucket returns cluster.ErrOldBucket for a copy that has the newest mark, but not the

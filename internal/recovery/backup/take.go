@@ -38,17 +38,17 @@ const (
 // The backup's Revision is the last that wrote one of its keys. Unlike the catalog's
 // own, that stands still once a catalog takes no more of the cluster's writes.
 func Take(ctx context.Context, cat catalog.Reader) (*Image, error) {
-	im, _, err := takeBackup(ctx, cat)
+	im, _, err := takeBackup(ctx, cat, false)
 	return im, err
 }
 
 // takeBackup also returns the revision that it read at.
-func takeBackup(ctx context.Context, cat catalog.Reader) (*Image, catalog.Revision, error) {
+func takeBackup(ctx context.Context, cat catalog.Reader, lean bool) (*Image, catalog.Revision, error) {
 	view, err := cat.Read(ctx, catalog.Latest, append(slices.Clone(listedRanges), ledger.LogKeys)...)
 	if err != nil {
 		return nil, 0, err
 	}
-	im := &Image{Items: slices.Concat(view.Ranges...), TakenMs: nowMs()}
+	im := &Image{Items: slices.Concat(view.Ranges...), TakenMs: nowMs(), lean: lean}
 	var damaged []error
 	for _, item := range im.Items {
 		damaged = append(damaged, check(item))
@@ -100,7 +100,7 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 		after := slices.Min(w.folded[:])
 		if last, has := newest[id]; has {
 			w.newest = last.position
-			if count := int(w.newest - min(checkpointOf(id), w.newest)); count*last.bytes <= maxWholeBytes/len(lanes) {
+			if count := int(w.newest - min(checkpointOf(id), w.newest)); !im.lean && count*last.bytes <= maxWholeBytes/len(lanes) {
 				w.wholeAfter = checkpointOf(id)
 			}
 			after = min(after, w.newest-1, w.wholeAfter)

@@ -9,10 +9,18 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
-// mendMarks lets nodes, and this repair, into a bucket that has lost all its marks.
+// mendMarks lets nodes, and this repair, into a bucket that has lost all its marks,
+// or the one that the catalog names.
 func (r *run) mendMarks(ctx context.Context) error {
 	_, unmarked := cluster.ReadClaim(ctx, r.Store)
-	if !errors.Is(unmarked, cluster.ErrUnmarked) {
+	if unmarked == nil {
+		if _, unmarked = cluster.Visit(ctx, r.Catalog, r.Store); !errors.Is(unmarked, cluster.ErrOldBucket) {
+			return nil
+		}
+		if upToDate, err := backup.IsUpToDate(ctx, r.Catalog, r.Store); !upToDate {
+			return errors.Join(unmarked, err)
+		}
+	} else if !errors.Is(unmarked, cluster.ErrUnmarked) {
 		return unmarked
 	}
 	claim, err := backup.ReadClaim(ctx, r.Store)
@@ -22,7 +30,7 @@ func (r *run) mendMarks(ctx context.Context) error {
 	case err != nil:
 		return err
 	case r.DryRun:
-		return fmt.Errorf("the bucket has lost the marks under %s, and nothing else can be looked at until a repair has written one", cluster.Folder)
+		return fmt.Errorf("the bucket has lost marks under %s, and nothing else can be looked at until a repair has written one", cluster.Folder)
 	}
 	object, err := cluster.MarkAgain(ctx, r.Catalog, r.Store, claim)
 	if err != nil {

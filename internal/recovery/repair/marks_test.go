@@ -48,3 +48,32 @@ func TestLostMarksAreWrittenAgainFromTheBackups(t *testing.T) {
 		}
 	})
 }
+
+func TestTheNewestMarkIsWrittenAgainOnlyInABucketThatIsUpToDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		recorder := backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
+		s.grow(1)
+		must(0, recorder.Record(s.ctx))
+		old := s.config()
+		old.Store = objstore.NewMemory()
+		for _, object := range s.Store.Objects("") {
+			must(0, old.Store.Put(s.ctx, object.Name, must(s.Store.Get(s.ctx, object.Name, objstore.Whole))))
+		}
+		for range 2 {
+			s.grow(1)
+			must(0, recorder.Record(s.ctx))
+		}
+		must(0, s.Cluster.Mark(s.ctx))
+		if _, err := repair.Run(s.ctx, old); !errors.Is(err, cluster.ErrOldBucket) {
+			t.Errorf("with an old copy: %v", err)
+		}
+
+		marks := s.Store.Objects(cluster.Folder)
+		must(0, s.Store.Delete(s.ctx, marks[len(marks)-2].Name, marks[len(marks)-1].Name))
+		if report := s.repair(); len(report.Mended) != 1 {
+			t.Fatal(report.Summary())
+		}
+		must(cluster.Join(s.ctx, s.Catalog, s.Store))
+	})
+}
