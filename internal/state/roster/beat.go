@@ -42,7 +42,7 @@ type Progress struct {
 	Topics        []string `json:"Topics,omitempty"` // sorted
 	Pattern       string   `json:"Pattern,omitempty"`
 	Assignor      string   `json:"Assignor,omitempty"`
-	Barred        []string `json:"Barred,omitempty"` // sorted: topics of its subscription that it may not describe
+	Barred        []string `json:"Barred,omitempty"` // sorted: topics of its subscription that it may not describe, up to maxBarredBytes
 
 	Target   Partitions `json:"Target,omitempty"`   // what it is to have in the end
 	Assigned Partitions `json:"Assigned,omitempty"` // what it was last told to have
@@ -109,7 +109,7 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 	}
 
 	if s.subscribe(b) {
-		s.vetted = vetting{}
+		s.vetted, s.barredBeyond = vetting{}, false
 		r.outdate()
 	}
 	if s.vetted.topics == nil {

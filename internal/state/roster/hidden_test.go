@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,5 +111,62 @@ func TestANewCoordinatorWaitsForAMembersRightsBeforeANewTopicCounts(t *testing.T
 		if rose, given := s.Generation != before, s.seats["b"].Target.count(); given != len(mayRead) || rose != (given > 0) {
 			t.Errorf("with the right to %v, the epoch rose: %t, and the member has %d partitions", mayRead, rose, given)
 		}
+	}
+}
+
+// A user who is near the limit on groups can measure a group's size to the byte.
+func TestAGroupsSizeTellsNothingOfHiddenTopics(t *testing.T) {
+	topics, none := newTopics(t, slices.Repeat([]int32{1}, 200)...), rightsTo(t)
+	size := func(pattern string) (charged, stored int) {
+		s := newStage()
+		beat := Beat{Caller: Caller{MemberID: "a"}, RebalanceTimeout: time.Minute, Pattern: &pattern, Rights: none}
+		if _, err := s.Beat(s.now, topics.Current(), beat); err != nil {
+			t.Fatal(err)
+		}
+		return s.Bytes(), stringsBytes(s.Changes().Members[0].Barred)
+	}
+	miss, _ := size("x.*")
+	for _, pattern := range []string{"t17", "t.*"} {
+		if charged, stored := size(pattern); charged != miss || stored > memberCost {
+			t.Errorf("%s is charged %d bytes and stores %d of hidden names; a pattern that matches nothing is charged %d", pattern, charged, stored, miss)
+		}
+	}
+}
+
+func TestAMemberIsBarredFromMoreTopicsThanItLists(t *testing.T) {
+	s, topics := newStage(), newTopics(t, slices.Repeat([]int32{1}, 200)...)
+	epochs := map[string]int32{}
+	// beat returns how many partitions the member is to have.
+	beat := func(id string, rights *access.Rights) int {
+		t.Helper()
+		s.now = s.now.Add(time.Second)
+		pulse, err := s.Beat(s.now, topics.Current(), Beat{
+			Caller: Caller{MemberID: id, Generation: epochs[id]}, RebalanceTimeout: time.Minute, Pattern: new("t.*"), Owned: Partitions{}, Rights: rights,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		epochs[id] = pulse.Epoch
+		return s.seats[id].Target.count()
+	}
+	// These two come last by name.
+	none, one, both := rightsTo(t), rightsTo(t, "t99"), rightsTo(t, "t98", "t99")
+	for i, rights := range []*access.Rights{none, one, both} {
+		if given := beat("a", rights); given != i {
+			t.Errorf("with the right to %d topics it has %d", i, given)
+		}
+	}
+	if given := beat("a", one); given != 1 {
+		t.Errorf("it keeps %d topics, with the right to one", given)
+	}
+
+	// A new coordinator knows only the list, until the member's first beat.
+	beat("b", none)
+	stored, before := s.Changes(), s.Generation
+	s.Roster = New()
+	s.Apply(stored)
+	s.Resume(s.now)
+	if a, b := beat("a", one), beat("b", none); a != 1 || b != 0 || s.Generation != before {
+		t.Errorf("under a new coordinator the members have %d and %d, and the epoch rose by %d", a, b, s.Generation-before)
 	}
 }

@@ -77,6 +77,7 @@ type seat struct {
 	revokeBy         time.Time // when it is put out if it is still Revoking
 	told             bool      // this coordinator has sent it its Assigned
 	vetted           vetting
+	barredBeyond     bool // Barred is cut short, so only vetted.rights know all
 
 	// These are about Revoking. See recall.
 	disowned bool // the member's last word is that it holds none of them

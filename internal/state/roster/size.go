@@ -9,6 +9,11 @@ const (
 	partitionCost  = 4
 )
 
+// maxBarredBytes bounds a member's Barred, which is not charged for: a user who is near
+// a limit could tell from the charge whether a pattern matches a hidden topic. A new
+// coordinator may take a topic beyond the bound to be the member's, until its first beat.
+const maxBarredBytes = 1 << 10
+
 // Bytes estimates the memory that r holds.
 func (r *Roster) Bytes() int {
 	bytes := len(r.invited) * invitationCost
@@ -23,7 +28,7 @@ func (m *Member) bytes() int {
 	for _, p := range m.Protocols {
 		bytes += len(p.Name) + len(p.Metadata)
 	}
-	bytes += stringsBytes(m.Topics) + stringsBytes(m.Barred)
+	bytes += stringsBytes(m.Topics)
 	bytes += m.Target.bytes() + m.Assigned.bytes() + m.Revoking.bytes()
 	for _, grant := range m.Granted {
 		bytes += grant.Partitions.bytes()

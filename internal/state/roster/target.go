@@ -85,7 +85,7 @@ func demandsOf(seats []*seat, topics *topic.Set) (demands []demand) {
 		}
 		d := demand{topic: t}
 		for i, s := range seats {
-			if (has(s.Topics, t.Name) || matches[s.Pattern]) && !has(s.Barred, t.Name) {
+			if (has(s.Topics, t.Name) || matches[s.Pattern]) && !s.isBarred(t.Name) {
 				d.readers = append(d.readers, i)
 			}
 		}
@@ -133,23 +133,35 @@ func (s *seat) vet(v vetting) (changed bool) {
 		return false
 	}
 	var barred []string
-	if v.rights != nil && !v.rights.Super() {
+	listedBytes := 0
+	restricted := v.rights != nil && !v.rights.Super()
+	if restricted || len(s.Barred) > 0 {
 		pattern, _ := compile(s.Pattern) // it was checked when it came; an empty one matches no topic
 		var m matcher
 		for _, t := range v.topics.All() {
-			if (has(s.Topics, t.Name) || m.matches(pattern, t.Name)) && !v.rights.Allows(access.Describe, access.Topic(t.Name)) {
+			if !has(s.Topics, t.Name) && !m.matches(pattern, t.Name) {
+				continue
+			}
+			if !restricted || v.rights.Allows(access.Describe, access.Topic(t.Name)) {
+				gained := s.isBarred(t.Name)
+				changed = changed || gained
+				continue
+			}
+			lost := s.Target[t.ID] != nil
+			changed = changed || lost
+			if listedBytes += stringCost + len(t.Name); listedBytes <= maxBarredBytes {
 				barred = append(barred, t.Name)
 			}
 		}
 	}
-	for _, name := range barred {
-		lost := s.Target[v.topics.ByName(name).ID] != nil
-		changed = changed || lost
-	}
-	for _, name := range s.Barred {
-		gained := v.topics.ByName(name) != nil && (v.rights == nil || v.rights.Allows(access.Describe, access.Topic(name)))
-		changed = changed || gained
-	}
-	s.Barred, s.vetted = barred, v
+	s.Barred, s.barredBeyond, s.vetted = barred, listedBytes > maxBarredBytes, v
 	return changed
+}
+
+// isBarred is about a topic of the member's subscription.
+func (s *seat) isBarred(name string) bool {
+	if s.barredBeyond {
+		return !s.vetted.rights.Allows(access.Describe, access.Topic(name))
+	}
+	return has(s.Barred, name)
 }
