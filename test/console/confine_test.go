@@ -18,7 +18,7 @@ import (
 
 // It stands in for a query that has got past DuckDB, in a process of its own.
 func TestTheKernelKeepsAConfinedProcessInItsFolder(t *testing.T) {
-	harness.Must(t, sqlbox.Check())
+	tier.Kernel(t, sqlbox.Check())
 	const variable = "TARN_TEST_CONFINED_IN"
 	dir := os.Getenv(variable)
 	if dir == "" {

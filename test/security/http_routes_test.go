@@ -125,7 +125,10 @@ func TestEveryHTTPRouteRefusesStrangersAndUsersWithoutRights(t *testing.T) {
 	_ = strangers.Wait()
 	for _, url := range []string{w.Info().SQL + "/query", w.Info().Console + "/console/api/sql"} {
 		const query = `{"sql": "SELECT count(*) FROM ` + secret + `"}`
-		if _, body := w.ask(powerless, "POST", url, query); !strings.Contains(body, "there is no topic") {
+		status, body := w.ask(powerless, "POST", url, query)
+		// `make test` must pass on a kernel that cannot confine a query. `make test-all` needs one that can.
+		off := testing.Short() && status == http.StatusNotImplemented && strings.Contains(body, "the SQL page is off")
+		if !off && !strings.Contains(body, "there is no topic") {
 			t.Errorf("%s answers a user without rights: %s", url, body)
 		}
 	}

@@ -24,3 +24,16 @@ func Outside(t testing.TB) {
 		t.Skip("needs outside programs: run `make test-all`")
 	}
 }
+
+// Kernel leaves a test to `make test-all` if lack, which says what this machine's kernel
+// cannot do, is not nil. There it fails: skipping would pass for having been tested.
+func Kernel(t testing.TB, lack error) {
+	t.Helper()
+	switch {
+	case lack == nil:
+	case testing.Short():
+		t.Skip(lack)
+	default:
+		t.Fatal(lack)
+	}
+}
