@@ -7,6 +7,10 @@
 **Fix.** `RLIMIT_FSIZE` bounds each file, and the server kills a query whose folder passes the bound. What such a file could make DuckDB's
 native readers do is held by [the kernel's box](bug-x1-sql-reads-any-file.md). The server also weighs the process's memory, which the process did itself.
 
-**Test.** `TestAQueryThatWritesFilesIsHeldToItsDisk`.
+The first measure passed over what it could not look at. A `COPY` with 18 levels of `PARTITION_BY` under a relative path made names that were too long
+from outside, and wrote 300 MB unseen. Such a query is now killed. Files that are removed but open were not counted either, and now are.
+
+**Tests.** `TestAQueryThatWritesFilesIsHeldToItsDisk`, `TestAFileBeyondTheLongestPathIsNotOverlooked`, `TestAnOpenFileCountsAfterItIsRemoved`.
 
 **Cost.** The folder is measured every 20 ms, so many small files can pass the bound by what is written in that time.
+Native code could still keep a removed file mapped, and unmeasured, until `--max-time`.

@@ -210,13 +210,24 @@ func TestAQueryThatWritesFilesIsHeldToItsDisk(t *testing.T) {
 		gigabyte = "(SELECT repeat('x', 1000) FROM range(1000000))"
 		own      = "(parse_dirpath(current_setting('temp_directory')) || '/big')"
 	)
-	hidden := func(options string) string {
-		statement := "WITH x AS (COPY " + gigabyte + " TO " + own + options + ") FROM x"
+	hide := func(statement string) string {
 		return "FROM json_execute_serialized_sql(json_serialize_sql('" + strings.ReplaceAll(statement, "'", "''") + "'))"
 	}
+	hidden := func(options string) string {
+		return hide("WITH x AS (COPY " + gigabyte + " TO " + own + options + ") FROM x")
+	}
+	// These files' paths fit the kernel's 4,096 bytes only from within the query's folder.
+	var levels string
+	for name := 'a'; name <= 'p'; name++ {
+		levels += fmt.Sprintf("repeat('x', 246) AS %c, ", name)
+	}
+	deep := "WITH x AS (COPY (SELECT " + levels + "repeat('x', 60) AS q, range // 10 AS r, repeat('x', 1000000) FROM range(100))" +
+		" TO (parse_filename(parse_dirpath(current_setting('temp_directory'))) || '/d') (PARTITION_BY (a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q,r)))" +
+		` SELECT sleep_ms(50000 + "Count") FROM x` // so that it cannot end between two measures
 	for sql, want := range map[string]string{
 		hidden(""):                         "File too large|more than 64 MiB of disk",
 		hidden(" (FILE_SIZE_BYTES '4MB')"): "more than 64 MiB of disk",
+		hide(deep):                         "cannot be measured",
 		"\ufeffWITH x AS (COPY (SELECT 1) TO " + own + ") FROM x": "Error",
 	} {
 		status, answer := askSQL(t, c, sql)

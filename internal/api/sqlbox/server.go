@@ -178,7 +178,6 @@ func (s *server) run(ctx context.Context, j job, authorization string) (_ []byte
 	defer cancel()
 	var watching sync.WaitGroup
 	ctx, stop := context.WithCancelCause(ctx)
-	watching.Go(func() { watchDisk(ctx, j.Dir, j.Limits.DiskBytes, stop) })
 	defer watching.Wait()
 	defer stop(nil)
 
@@ -193,6 +192,7 @@ func (s *server) run(ctx context.Context, j job, authorization string) (_ []byte
 	if err != nil {
 		return nil, err
 	}
+	watching.Go(func() { watchDisk(ctx, worker.Process.Pid, j.Dir, j.Limits.DiskBytes, stop) })
 	watching.Go(func() { watchMemory(ctx, worker.Process.Pid, j.Limits.MemoryBytes, stop) })
 	_ = json.NewEncoder(stdin).Encode(j) // wait tells of a worker that died first
 	switch err := wait(); {

@@ -58,25 +58,50 @@ func diskUse(info fs.FileInfo) int64 {
 	return max(bytes, minFileBytes)
 }
 
-// watchDisk calls stop if dir ever holds more than limit. It returns when ctx ends.
-func watchDisk(ctx context.Context, dir string, limit int64, stop context.CancelCauseFunc) {
-	errFull := fmt.Errorf("the query needs more than %s of disk", humanize.IBytes(uint64(limit)))
+// watchDisk calls stop if a process ever holds more than limit in dir. It returns when ctx ends.
+func watchDisk(ctx context.Context, pid int, dir string, limit int64, stop context.CancelCauseFunc) {
 	repeat(ctx, watchDiskEvery, func() {
-		var used int64
-		err := filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-			if err != nil {
-				return nil // it has just been removed
-			}
-			if info, err := entry.Info(); err == nil {
-				used += diskUse(info)
-			}
-			if used > limit {
-				return errFull
-			}
-			return nil
-		})
-		if errors.Is(err, errFull) {
-			stop(errFull)
+		if err := checkDisk(pid, dir, limit); err != nil {
+			stop(err)
 		}
 	})
+}
+
+var errHiddenFiles = errors.New("the query has made files that cannot be measured")
+
+func checkDisk(pid int, dir string, limit int64) error {
+	used := removedBytes(pid)
+	return filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = entry.Info()
+		}
+		switch {
+		// A relative path can be short enough for the query, and too long with dir before it.
+		case errors.Is(err, syscall.ENAMETOOLONG), errors.Is(err, fs.ErrPermission):
+			return errHiddenFiles
+		case err != nil:
+			return nil // it has just been removed
+		}
+		if used += diskUse(info); used > limit {
+			return fmt.Errorf("the query needs more than %s of disk", humanize.IBytes(uint64(limit)))
+		}
+		return nil
+	})
+}
+
+// removedBytes is the disk that a process holds in open files that no longer have a name.
+func removedBytes(pid int) (bytes int64) {
+	descriptors := fmt.Sprintf("/proc/%d/fd", pid)
+	entries, _ := os.ReadDir(descriptors) // one that has ended holds nothing
+	for _, entry := range entries {
+		info, err := os.Stat(filepath.Join(descriptors, entry.Name()))
+		if err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Nlink == 0 {
+			bytes += diskUse(info)
+		}
+	}
+	return bytes
 }
