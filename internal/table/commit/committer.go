@@ -12,9 +12,9 @@ package commit
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +48,9 @@ type Config struct {
 	Topics  *topic.Registry
 	Index   *index.Reader
 	Grace   time.Duration
+	// MemoryBytes bounds the Iceberg metadata that it remembers between commits,
+	// unless it is zero. A table that finds no room reads its own again each time.
+	MemoryBytes int64
 
 	// Owns is the hint that says which tables to commit.
 	Owns func(*topic.Topic) bool
@@ -65,6 +68,7 @@ type Committer struct {
 	nudges     chan topic.ID
 	turns      chan struct{}
 	complaints rate.Sometimes // an outage fails every table at once
+	held       atomic.Int64   // bytes that the tables' writers remember
 
 	mu    sync.Mutex
 	polls []sighting // of the last Spacing, and one before
@@ -155,9 +159,12 @@ func (c *Committer) Run(ctx context.Context) {
 			wake(c.Topics.Current().ByID(f.id), f.err)
 		case <-poll.C:
 			set := c.Topics.Current()
-			maps.DeleteFunc(tables, func(id topic.ID, tb *table) bool {
-				return tb.wishes.Load() == 0 && (set.ByID(id) == nil || !c.Owns(set.ByID(id)))
-			})
+			for id, tb := range tables {
+				if tb.wishes.Load() == 0 && (set.ByID(id) == nil || !c.Owns(set.ByID(id))) {
+					tb.release()
+					delete(tables, id)
+				}
+			}
 			var pendingRows int64
 			for _, tb := range tables {
 				pendingRows += tb.pendingRows.Load()

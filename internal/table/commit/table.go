@@ -41,6 +41,8 @@ type table struct {
 	lead    time.Duration // how long before readyAt to begin, so that the uploads are done by then
 	horizon cluster.Generation
 
+	heldBytes int64 // the writer's part of Committer.held
+
 	patience catalog.Patience
 }
 
@@ -77,10 +79,28 @@ func (tb *table) serve(ctx context.Context) {
 		}
 		served := tb.wishes.Load()
 		again := tb.attempt(ctx)
+		tb.keepWithinMemory()
 		if <-tb.turns; !again && tb.wishes.Add(-served) == 0 {
 			return
 		}
 	}
+}
+
+// keepWithinMemory makes the writer forget its table if the Committer has no room for that.
+// Tables commit in turn, so evicting another would only make every commit read its own again.
+func (tb *table) keepWithinMemory() {
+	bytes := tb.writer.HeldBytes()
+	total := tb.held.Add(bytes - tb.heldBytes)
+	tb.heldBytes = bytes
+	if tb.MemoryBytes > 0 && total > tb.MemoryBytes {
+		tb.release()
+	}
+}
+
+func (tb *table) release() {
+	tb.writer.Release()
+	tb.held.Add(-tb.heldBytes)
+	tb.heldBytes = 0
 }
 
 // postpone never brings readyAt forward, since an attempt may fail before it.
