@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -9,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -93,5 +96,22 @@ func TestStarvedCompactorFinishesTheOldestFilesFirst(t *testing.T) {
 			s.t.Error("after the time of four batches, none is in the table")
 		}
 		s.caughtUp(3*time.Minute, orders)
+	})
+}
+
+func TestStarvedCompactorBeginsABacklogWithASmallFile(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 3, nil)
+		large := bytes.Repeat([]byte("x"), 700_000)
+		s.valueOf = func(*topic.Topic, int32, record.Offset) []byte { return large }
+		for range 24 { // 48 MiB, and six minutes of that core
+			s.send(orders)
+		}
+		s.start("x", func(cfg *Config) { cfg.Store = oneCore{cfg.Store, new(atomic.Int64)} })
+		s.flow(2 * time.Minute)
+		if s.table(orders).Root.Commits == 0 {
+			s.t.Error("after a third of the backlog's time, nothing is in the table")
+		}
+		s.caughtUp(5*time.Minute, orders)
 	})
 }

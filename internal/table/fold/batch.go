@@ -71,7 +71,11 @@ type batch []piece
 // cut divides jobs into batches of about maxBytes at most. It cuts across time,
 // not between lanes: then every batch reads whole runs of blocks, even a single
 // lane spreads over many cores, and all files of a band have the same shape.
-func cut(jobs []*Job, maxBytes int) (batches []batch) {
+func cut(jobs []*Job, maxBytes int) []batch { return cutRising(jobs, maxBytes, maxBytes) }
+
+// cutRising is cut, but if the jobs have more than half of maxBytes then the first
+// batch has about firstBytes, and each of the next twice as many as the one before.
+func cutRising(jobs []*Job, firstBytes, maxBytes int) (batches []batch) {
 	for _, job := range jobs {
 		job.cost = new(cost)
 	}
@@ -89,14 +93,19 @@ func cut(jobs []*Job, maxBytes int) (batches []batch) {
 		}
 	}
 	even := total/(total/maxBytes+1) + 1
+	limit := even
+	if total > maxBytes/2 {
+		limit = min(firstBytes, even)
+	}
 
 	start, size := 0, 0
 	for i, p := range pieces {
 		if !newBlock(i) {
 			continue
 		}
-		if size >= even || iceberg.HourOf(p.entry.TimeMs) != iceberg.HourOf(pieces[start].entry.TimeMs) {
+		if size >= limit || iceberg.HourOf(p.entry.TimeMs) != iceberg.HourOf(pieces[start].entry.TimeMs) {
 			batches, start, size = append(batches, pieces[start:i]), i, 0
+			limit = min(2*limit, even)
 		}
 		size += p.entry.BlockBytes
 	}

@@ -134,9 +134,9 @@ func (e *Encoder) file(ctx context.Context, b batch) (File, error) {
 	return File{files[0].data, files[0].info, files[0].moves}, nil
 }
 
-func (e *Encoder) cut(jobs []*Job) []batch {
-	return cut(jobs, int(min(maxBatchBytes, e.memoryBytes/8+1)))
-}
+func (e *Encoder) cut(jobs []*Job) []batch { return cut(jobs, e.batchBytes()) }
+
+func (e *Encoder) batchBytes() int { return int(min(maxBatchBytes, e.memoryBytes/8+1)) }
 
 // Reserve waits for some of the Encoder's memory. Callers are served in turn, and
 // one that needs more than there is runs alone.

@@ -21,6 +21,11 @@ const (
 	quick        = 4 * Period
 )
 
+// Nothing is known of a band's speed before its first round, and where cores are scarce
+// one whole batch can take minutes. So that round's first batch is this fraction of one.
+// Its first smallBatches make no room for more, since they can be quick on any machine.
+const firstBatchShare, smallBatches = 16, 3
+
 // An outcome is what became of one batch.
 type outcome struct {
 	offers []index.Offer
@@ -38,6 +43,8 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 	defer cancel()
 
 	batches, more := b.cut(jobs)
+	firstRound := !b.begun
+	b.begun = true
 	outcomes := make([]chan outcome, len(batches))
 	for i := range outcomes {
 		outcomes[i] = make(chan outcome, 1)
@@ -67,7 +74,8 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 				started := time.Now()
 				outcomes[i] <- b.upload(ctx, batch)
 				turns <- struct{}{}
-				if time.Since(started) < quick {
+				small := firstRound && i < smallBatches
+				if time.Since(started) < quick && !small {
 					turns <- struct{}{}
 				}
 			})
@@ -104,11 +112,15 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 // cut divides a round's work. A costly table's small batches could be thousands,
 // so its round takes only as many as may wait for a commit.
 func (b *band) cut(jobs []*Job) (batches []batch, more bool) {
-	if !b.isCostly() {
+	switch {
+	case b.isCostly():
+		batches = cut(jobs, costlyBatchBytes)
+		return batches[:min(len(batches), maxPending)], len(batches) > maxPending
+	case b.begun:
 		return b.encoder.cut(jobs), false
 	}
-	batches = cut(jobs, costlyBatchBytes)
-	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
+	whole := b.encoder.batchBytes()
+	return cutRising(jobs, whole/firstBatchShare+1, whole), false
 }
 
 func (b *band) upload(ctx context.Context, batch batch) (o outcome) {

@@ -1,0 +1,14 @@
+# K7: a compactor that was short of cores never merged, and took minutes over its first file
+
+**How it showed.** With the race detector and about a core and a half, two tests of `test/upkeep` failed. In one no file was ever merged.
+In the other, three tables made no progress for 90 s after the faults had ended.
+
+**Cause.** Merges waited for as long as any band was behind. And the least step of a backlog was two batches of 64 MiB side by side, which a kill threw away.
+
+**Fix.** `2c366c1` had mended the first: a merge that has waited for 5 s goes on, one at a time. For the second, a band's first round now begins a backlog with batches of
+4, 8, 16 and 32 MiB. Later steps are as large as before, so a compactor with a quarter of a core can still take over a minute for one.
+
+**Tests.** `TestCompactorThatStaysBehindStillMerges` and `TestStarvedCompactorBeginsABacklogWithASmallFile`. Each fails without its fix.
+The two tests of `test/upkeep` are unchanged. They passed once with the race detector on two shared cores even before the second fix, so that run does not show its effect.
+
+**Cost.** Up to four more files for each table when a band is taken over with a backlog of over 32 MiB, and a few more round trips to the store.
