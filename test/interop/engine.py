@@ -6,6 +6,7 @@ of output its answer.
 """
 
 import base64
+import concurrent.futures
 import datetime
 import decimal
 import hashlib
@@ -127,6 +128,12 @@ class DuckDB:
         for (name,) in self.db.execute("SELECT name FROM duckdb_secrets() WHERE provider = 'iceberg'").fetchall():
             self.db.execute(f'DROP SECRET "{name}"')
 
+    def scan_with_own_renewal(self, table, seconds):
+        """Scans with DuckDB's default for expired keys, which the snippet turns off. It may hang, so a thread does it."""
+        self.db.execute("RESET httpfs_enable_credential_refresh")
+        query = concurrent.futures.ThreadPoolExecutor(1).submit(self.scan, table)
+        return query.result(timeout=float(seconds))
+
     def pin(self, table):
         """Loads a table for the next scan, without reading a data file."""
         self.db.execute(f"BEGIN; DESCRIBE tarn.{table}")
@@ -244,6 +251,15 @@ class Spark:
         if self.query.exception():
             raise self.query.exception()
         return digest(self.spark.sql(select("", "unix_micros", None).replace("tarn.", "streamed")).collect())
+
+
+class SparkWithItsCache(Spark):
+    """Leaves cache-enabled at its default."""
+
+    def __init__(self, url):
+        super().__init__(url)
+        self.spark = self.spark.newSession()
+        self.spark.conf.set("spark.sql.catalog.tarn.cache-enabled", "true")
 
 
 class SparkOnKafka:
@@ -419,7 +435,7 @@ def main():
     answers = os.fdopen(os.dup(1), "w", buffering=1)
     os.dup2(2, 1)
     os.environ["PYICEBERG_CATALOG__TARN__S3__RETRY_STRATEGY_IMPL"] = "__main__.ten_attempts"
-    engines = [DuckDB, PyIceberg, PyIcebergPlanned, Spark, SparkOnKafka, Trino, Flink, Polars, ClickHouse]
+    engines = [DuckDB, PyIceberg, PyIcebergPlanned, Spark, SparkWithItsCache, SparkOnKafka, Trino, Flink, Polars, ClickHouse]
     engine = {kind.__name__: kind for kind in engines}[sys.argv[1]](sys.argv[2])
     for line in sys.stdin:
         request = json.loads(line)
