@@ -53,6 +53,10 @@ func (d Deleter) DeleteRecords(ctx context.Context, id topic.ID, starts map[int3
 		if tries == maxTries || conflicts == maxConflicts {
 			return nil, err
 		}
+		if errors.Is(err, catalog.ErrConflict) {
+			// The winner rests, so this is the best moment. Waiting longer after each loss would favour those that have not lost.
+			backoff.Reset()
+		}
 		if err := errors.Join(backoff.Wait(ctx), d.Topics.Sync(ctx), d.Cluster.Sync(ctx)); err != nil {
 			return nil, err
 		}
