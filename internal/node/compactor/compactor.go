@@ -127,8 +127,10 @@ func (c *Compactor) run(ctx context.Context) error {
 	pages := index.NewReader(store, int(cfg.share(5)))
 	crew := newCrew(cfg.Name, cat, member, topics)
 	committer := commit.New(commit.Config{
+		MemoryBytes: cfg.share(10),
+
 		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages,
-		Grace: cfg.Grace, MemoryBytes: cfg.share(10), Owns: crew.OwnsTable, Now: cfg.Now, Past: cfg.Past, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Past: cfg.Past, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	schemas := schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Secured: cfg.Secured, Logger: cfg.Logger})
 	room := &fold.LayoutRoom{Catalog: cat, Limits: cfg.Limits}

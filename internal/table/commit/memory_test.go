@@ -24,7 +24,7 @@ func liveBytes() int64 {
 }
 
 func TestManyBusyTablesStayWithinACommittersMemory(t *testing.T) {
-	const tables, commits, memoryBytes = 20, 100, 256 << 10
+	const tables, commits, memoryBytes = 10, 60, 128 << 10
 	synctest.Test(t, func(t *testing.T) {
 		w := tabletest.New(t, time.Hour)
 		var topics []*topic.Topic

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -23,8 +24,7 @@ const (
 
 // Nothing is known of a band's speed before its first round, and where cores are scarce
 // one whole batch can take minutes. So that round's first batch is this fraction of one.
-// Its first smallBatches make no room for more, since they can be quick on any machine.
-const firstBatchShare, smallBatches = 16, 3
+const firstBatchShare = 16
 
 // An outcome is what became of one batch.
 type outcome struct {
@@ -32,6 +32,8 @@ type outcome struct {
 	faults []fault
 	bytes  int64 // of its blocks, decompressed
 	err    error
+
+	encoding time.Duration // without the waits for the store
 }
 
 // fold works on as many batches at once as memory and speed allow, and proposes their
@@ -72,10 +74,15 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 			wg.Go(func() {
 				defer release()
 				started := time.Now()
-				outcomes[i] <- b.upload(ctx, batch)
+				o := b.upload(ctx, batch)
+				outcomes[i] <- o
 				turns <- struct{}{}
-				small := firstRound && i < smallBatches
-				if time.Since(started) < quick && !small {
+				took := time.Since(started)
+				if share := firstBatchShare >> i; firstRound && share > 1 {
+					// A small batch can be quick on any machine, so it is judged as if it were whole.
+					took += o.encoding * time.Duration(share-1)
+				}
+				if took < quick {
 					turns <- struct{}{}
 				}
 			})
@@ -125,8 +132,11 @@ func (b *band) cut(jobs []*Job) (batches []batch, more bool) {
 
 func (b *band) upload(ctx context.Context, batch batch) (o outcome) {
 	_, o.bytes = batch.sizes()
+	fetched := b.encoder.fetch(ctx, batch)
+	began := time.Now()
 	var files []*file
-	files, o.faults, o.err = b.encodeTimed(ctx, batch)
+	files, o.faults, o.err = b.encodeTimed(ctx, batch, fetched)
+	o.encoding = time.Since(began)
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, f := range files {
@@ -154,8 +164,7 @@ func (b *band) upload(ctx context.Context, batch batch) (o outcome) {
 	return o
 }
 
-func (b *band) encodeTimed(ctx context.Context, batch batch) ([]*file, []fault, error) {
-	fetched := b.encoder.fetch(ctx, batch)
+func (b *band) encodeTimed(ctx context.Context, batch batch, fetched map[segment.Ref]fetched) ([]*file, []fault, error) {
 	if !b.isCostly() { // whose batches also wait for their turns
 		defer b.speed.begin()()
 	}
