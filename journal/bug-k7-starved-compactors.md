@@ -12,3 +12,4 @@ In the other, three tables made no progress for 90 s after the faults had ended.
 The two tests of `test/upkeep` are unchanged. They passed once with the race detector on two shared cores even before the second fix, so that run does not show its effect.
 
 **Cost.** Up to four more files for each table when a band is taken over with a backlog of over 32 MiB, and a few more round trips to the store.
+With uploads of 4 s, a bystander's worst lag in `TestALargeTableHoldsUpNoOther` rose from 9.5 s to 12 s.

@@ -8,5 +8,6 @@ but 240 spills of one lane are at most 61,440, so a topic of few lanes still met
 **Fix.** A table is also due once one of its lanes has 60 spills for it. Compactors do not know the brokers' `--max-backlog`, so one of about that size or less still needs a short lag.
 
 **Test.** `TestLongLagIsCutShortBeforeBrokersWouldRefuseTheTopic`. Without the fix the topic is refused after four minutes.
+The first case passes on real processes, but it did so before this fix too.
 
 **Cost.** Such a table gets a file every 60 checkpoints, and so more files.
