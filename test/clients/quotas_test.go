@@ -46,7 +46,8 @@ func TestClientsAreThrottled(t *testing.T) {
 
 	t.Run("clients", func(t *testing.T) {
 		for _, name := range []string{"java", "librdkafka", "franz-go"} {
-			c.CreateTopic(name, 1)
+			// With five small requests in flight, a client that waits for the transcript stays below the quota.
+			c.CreateTopic(name, 1, "ack.after.transcript=false")
 		}
 		t.Run("java", func(t *testing.T) {
 			t.Parallel()
