@@ -96,7 +96,8 @@ func (p *parts) dismissClients(ctx context.Context) {
 	for wasAvoided := p.router.Avoided(); ctx.Err() == nil; {
 		changed := p.router.Changed()
 		avoided := p.router.Avoided()
-		if avoided && !wasAvoided && catalog.Sleep(ctx, leaveTime) == nil {
+		// A broker that is back in the routing after the wait has new clients, who must stay.
+		if avoided && !wasAvoided && catalog.Sleep(ctx, leaveTime) == nil && p.router.Avoided() {
 			p.kafka.Dismiss(p.isSlow(p.cfg.Self))
 		}
 		wasAvoided = avoided
