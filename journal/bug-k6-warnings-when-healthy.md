@@ -8,6 +8,9 @@ catalog member logged "failed to update storage version".
 **Fix.** `catalog.Patience` holds a timeout back until the work has failed for ten seconds without a success. Any other error is logged at once. Commits, folds,
 checkpoints, the transcript, a broker's polls of quiet lanes, the sweep, the count of groups and the expiry of producers use it. Their metrics still count every failure. etcd's line is logged at debug level.
 
+**What the fix broke.** When the transcript's PUTs time out, nodes take the turn from each other, and each took that for a success. So the failure was not logged until a backup or a mark failed too.
+Now only a step that succeeds counts, or a transcript that moves. Test: `TestATranscriptThatTimesOutIsLoggedOnlyIfThatGoesOn`.
+
 **Tests.** `TestACommitThatTimesOutIsLoggedOnlyIfThatGoesOn`, `TestOnlyFailuresThatLastOrCannotPassAreWorthReporting`, `TestEtcdsEarlyLookAtANewDatabaseIsNoError`.
 
 **Cost.** An outage shows in those loops' logs ten seconds later.

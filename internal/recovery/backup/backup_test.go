@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -575,4 +576,50 @@ func TestAKeyWhoseNameRotsCostsOnlyTheImagesThatListIt(t *testing.T) {
 			t.Errorf("revision %d, and not %d: %v", found.Root.Revision, im.Follows, found.Damaged)
 		}
 	}
+}
+
+// While one node waits for its PUT another takes the turn, so none fails twice in a row.
+func TestATranscriptThatTimesOutIsLoggedOnlyIfThatGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Transcript)
+		var timeouts atomic.Int32
+		var warnings lineCounter
+		nodes := []*node{s.node(false), s.node(false)}
+		for _, n := range nodes {
+			n.cfg.Logger = slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+			n.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
+				if call.Op != objstore.OpPut || !strings.HasPrefix(call.Name, Folder) || timeouts.Add(-1) < 0 {
+					return do()
+				}
+				_ = catalog.Sleep(ctx, 9*time.Second)
+				return context.DeadlineExceeded
+			})
+			s.run(n)
+		}
+		appendWith := func(failures int32) {
+			time.Sleep(time.Minute)
+			timeouts.Store(failures)
+			for id, n := range nodes {
+				s.append(n.member, lane.ID(id))
+			}
+			time.Sleep(30 * time.Second)
+		}
+
+		appendWith(1)
+		appendWith(1)
+		if warnings.Load() > 0 {
+			t.Fatal("two timeouts, over a minute apart, were logged")
+		}
+		appendWith(1000)
+		if warnings.Load() == 0 {
+			t.Error("half a minute without a transcript was not logged")
+		}
+	})
+}
+
+type lineCounter struct{ atomic.Int32 }
+
+func (c *lineCounter) Write(line []byte) (int, error) {
+	c.Add(1)
+	return len(line), nil
 }

@@ -162,8 +162,17 @@ func (r *Recorder) transcribe(ctx context.Context) error {
 		}
 	}
 	var patience catalog.Patience
+	var lastThrough catalog.Revision
 	for ctx.Err() == nil {
-		if err := r.handlePatiently(ctx, &patience, r.takeTurn(ctx)); err != nil {
+		held, _ := r.turn.held()
+		err := r.takeTurn(ctx)
+		through := r.turn.current().through
+		// A node whose step times out loses the turn. To wait for it, or to get it back, is no success.
+		if err == nil && !held && through == lastThrough {
+			continue
+		}
+		lastThrough = through
+		if err := r.handlePatiently(ctx, &patience, err); err != nil {
 			return err
 		}
 	}
