@@ -55,7 +55,7 @@ func StartS3(t testing.TB, server string) up.S3 {
 		}
 		return nil
 	})
-	return up.S3{Endpoint: url, Endpoints: []string{url}, Bucket: "tarn", Region: "us-east-1", AccessKey: "any", SecretKey: "any"}
+	return up.S3{Endpoint: url, Endpoints: []string{url}, Bucket: "tarn", Region: "us-east-1", AccessKey: "any", SecretKey: "any-key-will-do"}
 }
 
 // FreePort returns the first of some two hundred ports that are the test's own.
