@@ -93,7 +93,7 @@ test-bounds: nodes
 	$(call e2e,test) -timeout 1h ./test/bystander
 
 # The end-to-end tests again, on servers that others wrote. docs/testing.md says why some are left out.
-outside = $(call e2e,test) -timeout 2h -skip '^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|TrinoAndFlink|TheDemoSays)'
+outside = $(call e2e,test) -timeout 2h -skip '^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|DuckDBWithItsDefaults|TrinoAndFlink|TheDemoSays)'
 test-outside: tools nodes
 	TARN_TEST_OUTSIDE=gofakes3,etcd $(outside) ./test/clients ./test/upkeep & gofakes3=$$!; \
 	TARN_TEST_OUTSIDE=moto,etcd $(outside) ./test $(addprefix ./test/,folding groups interop protocol restore schemas sql stream); \
