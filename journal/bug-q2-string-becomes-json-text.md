@@ -19,3 +19,6 @@ Backfill compared only how many values a row had before and after. In a column t
 through `live`, fold, backfill and merge; 70 of the 120 failed before.
 
 **Cost.** A member whose type has changed is parsed and stored once for each of its columns; not measured. Columns that are already mixed stay so: no value that SQL has shown may change.
+
+**A fault of the fix.** A column's meaning is read from the plans, and a layout that `tarn repair` derives from table files has none. Every field then got a new column.
+A column that no plan fills now goes by its name. Tests: `TestFieldsFindTheirColumnsInALayoutWithoutPlans`, `TestADamagedLayoutIsDerivedAndItsColumnsGoOnFilling`.

@@ -152,6 +152,11 @@ func (h *history) meaningFor(f *Field, c *column.Column) meaning {
 // isOf reports whether c is the column of a member, in an earlier version of it.
 func (h *history) isOf(member *Field, c *column.Column) bool {
 	m := h.meaningFor(member, c)
+	// A layout that a repair has derived from table files has columns and no plans. Only
+	// their names are left to go by: the member's own, or one that was made up from it.
+	if len(m.fields) == 0 {
+		return c.Name == member.Name || member.fullName == ""
+	}
 	// A branch goes by its short name, and may move to another namespace, until two share one.
 	if member.fullName != "" && m.fullName != "" && (member.namesake || m.namesake) {
 		return member.fullName == m.fullName

@@ -278,3 +278,24 @@ func FuzzEchoes(f *testing.F) {
 		}
 	})
 }
+
+// A repair derives a lost layout from table files, which have the columns and not the plans.
+func TestFieldsFindTheirColumnsInALayoutWithoutPlans(t *testing.T) {
+	schemas := []Schema{
+		object(1, `"city":{"type":"string"},"price":{"type":"integer"}`),
+		object(2, `"city":{"type":["string","integer"]},"price":{"type":"number"}`),
+	}
+	lost := stored(t, Layout{Extra: true}, schemas...)
+	again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, schemas)
+	check(t, err)
+	if got, want := spell(again.Typed), spell(lost.Typed); got != want {
+		t.Errorf("the columns are %s, and were %s", got, want)
+	}
+	for i, plan := range again.Plans {
+		for j, field := range plan.Root.Fields {
+			if was := lost.Plans[i].Root.Fields[j].Column; field.Column != was {
+				t.Errorf("%s of schema %d fills column %d, and filled %d", field.Name, plan.SchemaID, field.Column, was)
+			}
+		}
+	}
+}
