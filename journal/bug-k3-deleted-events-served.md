@@ -10,4 +10,7 @@ gets `NOT_LEADER_OR_FOLLOWER`. A topic that is known to be gone is refused too.
 **Test.** `TestABrokerThatIsCutOffStopsServingWhatMayHaveBeenDeleted`.
 
 **Cost.** When the catalog is away for over ten seconds, consumers that are behind no longer get the events that their broker has in memory.
-If a table's root or starts are damaged, reads of its files fail loudly, but consumers of the tail go on by the last starts that were known.
+
+**Damage.** At first a root or starts that were damaged counted as confirmed, so as not to stop the tail, and a broker that had never read them served deleted events.
+Now a broker reads the starts' spare. Without that, or without the root, it serves none of the topic's events until the damage is mended, and logs why.
+Starts that `0abc5be` wrote have no spare. `TestDamageToATableBringsNoDeletedEventBackToTheTail` shows it.

@@ -60,8 +60,8 @@ func (r *Root) Objects() (objects []string) {
 	return objects
 }
 
-// SpareStarts names a copy of Starts, which nothing else could give back. Only a repair
-// reads it. It may be missing, since earlier releases neither write nor keep it.
+// SpareStarts names a copy of Starts, which nothing else could give back. It is read
+// only when they are damaged. It may be missing, since earlier releases neither write nor keep it.
 func (r *Root) SpareStarts() string { return r.Starts + SpareSuffix }
 
 // SpareSuffix follows the name of an object in that of its copy.

@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -152,4 +153,36 @@ func TestAConsumerThatDoesNotMoveOnHoldsUpNoOther(t *testing.T) {
 			t.Errorf("the other consumer took %v", took)
 		}
 	})
+}
+
+func TestDamageToATableBringsNoDeletedEventBackToTheTail(t *testing.T) {
+	for _, damaged := range []string{"starts", "starts and their spare", "root"} {
+		t.Run(damaged, func(t *testing.T) {
+			twoBrokers(t, func(t *testing.T, r *rig, a, b *broker, orders *topic.Topic) {
+				ctx := t.Context()
+				a.produce(event(orders, 0, 1, 0))
+				a.produce(event(orders, 0, 1, 1))
+				deleter := expire.Deleter{Catalog: a.catalog, Cluster: a.cluster, Topics: a.topics, Index: index.NewReader(r.store, 1<<20)}
+				must(deleter.DeleteRecords(ctx, orders.ID, map[int32]record.Offset{0: 1}))
+				roots, _, err := index.ReadRoots(ctx, a.catalog, catalog.Latest, orders.ID)
+				must(0, err)
+				switch damaged {
+				case "root":
+					must(a.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(index.RootKey(orders.ID), []byte("damaged"))}}))
+				case "starts and their spare":
+					must(0, r.store.Delete(ctx, roots[0].SpareStarts()))
+					fallthrough
+				default:
+					must(0, r.store.Delete(ctx, roots[0].Starts))
+				}
+
+				if w := b.fetchAt(t, orders, 0); len(w.Batches) > 0 || w.Err == nil {
+					t.Errorf("at the deleted event it gives %d batches and %v", len(w.Batches), w.Err)
+				}
+				if w := b.fetchAt(t, orders, 1); damaged == "starts" && len(w.Batches) == 0 {
+					t.Errorf("the spare was not used: %v", w.Err)
+				}
+			})
+		})
+	}
 }

@@ -63,12 +63,23 @@ func (a *archive) table(id topic.ID) *table {
 // starts returns root's starts, and keeps them for fetches.
 func (a *archive) starts(ctx context.Context, t *table, root *index.Root) (index.Offsets, error) {
 	starts, err := a.index.Starts(ctx, root)
+	if isDamage(err) {
+		// Nothing is served without starts, so consumers would otherwise wait for a repair.
+		if spare, spareErr := a.index.Starts(ctx, &index.Root{Starts: root.SpareStarts()}); spareErr == nil {
+			a.r.complain("a table's starts are damaged, and their spare is used; run tarn repair", err)
+			starts, err = spare, nil
+		}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil && root.Revision >= t.revision {
 		t.starts, t.object, t.revision = starts, root.Starts, root.Revision
 	}
 	return starts, err
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound)
 }
 
 // fillStarts sets each want's Start. It fails the wants whose topics are deleted, or
@@ -178,13 +189,13 @@ func (a *archive) confirmStarts(ctx context.Context, ids []topic.ID, tables []*t
 	for i, t := range tables {
 		reads.Go(func() error {
 			err := a.takeStarts(ctx, t, view.First(i))
-			// Damage fails every read of the table's files, loudly. It need not stop those who follow the tail too.
-			if err == nil || errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) {
-				a.mu.Lock()
-				defer a.mu.Unlock()
-				if began.After(t.confirmed) {
-					t.confirmed = began
-				}
+			if isDamage(err) {
+				a.r.complain("a topic is not served, since its table's root or starts are damaged; run tarn check, and then tarn repair", err)
+			}
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			if err == nil && began.After(t.confirmed) {
+				t.confirmed = began
 			}
 			return nil
 		})
