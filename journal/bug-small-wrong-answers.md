@@ -15,5 +15,6 @@
 
 **Not changed: the cluster's id** is still 16 hex digits. The protocol takes any string. An id of 22 letters was tried for new clusters, and they did not start:
 the bucket's marks hold 16, and older releases read those too. Showing clients another id than the stored one would change it under those of every existing cluster.
+`TestClusterIDIsAUUIDAsKafkasIs` shows it, as a known bug.
 
 **Tests.** `TestAnswersAreKafkas` and `TestGroupAnswersAreKafkas` ask each of Kafka 4.4.0 and of Tarn. **Cost.** None.
