@@ -15,3 +15,5 @@ an offset, or follows one that did, now gets [the challenge](group-fencing.md) a
 `TestDeletionsAndCommitsFromOutsideKeepTheirOrder`, `TestCommitOrderIsBoundedAndForgetsSafely`.
 
 **Cost.** Of two clients outside a group that change the same offset, the one with the older connection gets one retriable error and reconnects. No format changes.
+Java's clients, and the consumers of librdkafka and kafka-python, retry that unseen. The admin clients of the last two report it, and the caller must ask again; in one run of two, librdkafka's
+next call got no answer for 50 s. KafkaJS's first `deleteGroups` on a new admin client fails if the same coordinator has deleted a group of that name before, since it could be the earlier deletion's lost twin.

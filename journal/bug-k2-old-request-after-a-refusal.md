@@ -12,9 +12,17 @@ was still taken, for Sarama's sake. Now it is taken only if it lowers no offset,
 
 **Cost.** A client without TLS, SASL or `ApiVersions` that has gone back, and never sends the same commit twice, is refused until it does or has caught up.
 
+## What the fix broke
+
+KafkaJS sends no `ApiVersions` to a coordinator, and commits a `seek` at once. If that is refused it drops the seek, so on a group that had moved `admin.setOffsets` reported success and left the offset as it was.
+Just after the move it was refused for its connection's age instead, and hung.
+Two things now spare it the refusal. A commit that names a generation which began at this coordinator was sent after the move, whatever its connection.
+And a `SyncGroup` that repeats the reply to a `JoinGroup` on the same connection shows that its client is there, as well as `ApiVersions` does.
+The tests are `TestKafkaJSSetsTheOffsetsOfAGroupThatHasMoved`, `TestCommitInAGenerationThatBeganHereIsYoungerThanTheMove` and `TestMemberThatHasJoinedOverItsConnectionMayGoBackAtOnce`.
+
 ## What stays open, and why
 
-`TestSameOldCommitTwiceCannotOverwriteNewerOffsets` shows it, as a known bug. Take two histories, which begin alike: 101 is acknowledged.
+`TestSameOldCommitTwiceCannotOverwriteNewerOffsets` shows it, as a known bug, and `TestNoRequestThatWasHeldBackUndoesALaterCommit` the related cases of [groups.md](../docs/groups.md). Take two histories, which begin alike: 101 is acknowledged.
 
 1. An operator's tool opens a connection and rewinds to 5. If it is refused, it sends the same bytes again.
 2. A client sent those bytes as often, long before. The network delivers the connection now, and each request just after the reply to the one before.

@@ -52,3 +52,24 @@ func TestKafkaJSLosesNothingOfSendsThatSpanBrokersAsTheyComeAndGo(t *testing.T) 
 		})
 	}
 }
+
+// KafkaJS sets an offset by joining the group and seeking. If that commit is refused, it drops the seek and reports success.
+func TestKafkaJSSetsTheOffsetsOfAGroupThatHasMoved(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1})
+	c.CreateTopic(topic, 1)
+	// By another name, so that it connects to the coordinator afresh, and without ApiVersions.
+	seed := strings.Replace(c.Info().Kafka[0], "127.0.0.1", "localhost", 1)
+	admin := start(t, []string{"node", "programs/reset_kafkajs.js"}, seed, topic)
+	fmt.Fprintln(admin.input, 9)
+	admin.await(t, 1)
+	c.Kill("broker-0")
+	c.Restart("broker-0")
+	fmt.Fprintln(admin.input, 5)
+	for _, e := range admin.await(t, 2) {
+		if fmt.Sprint(e.offset) != e.value {
+			t.Errorf("the offset was set to %s, and is %d", e.value, e.offset)
+		}
+	}
+}

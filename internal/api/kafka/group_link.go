@@ -26,7 +26,8 @@ var requestSeed = maphash.MakeSeed()
 // as the network may deliver old ones one by one. A client shows that it is there by
 //
 //   - logging in, with TLS or SASL;
-//   - opening with ApiVersions, whose reply it needs for all else; or
+//   - opening with ApiVersions, whose reply it needs for all else;
+//   - following JoinGroup with a SyncGroup that repeats what the reply told it; or
 //   - asking again when it is refused, which is the challenge.
 type groupLink struct {
 	mark group.Mark
@@ -38,7 +39,15 @@ type groupLink struct {
 	current    *request
 	negotiated bool // the first request was ApiVersions
 	present    bool // the client has shown that it is there
+	welcome    welcome
 	challenge  challenge
+}
+
+// A welcome is what the last successful JoinGroup told the client.
+type welcome struct {
+	memberID   string
+	generation int32
+	at         time.Time
 }
 
 // A challenge is the refusals that a client has had for not having shown that it is there.
@@ -55,6 +64,19 @@ func (l *groupLink) begin(r *request) {
 	}
 	l.current = r
 	if l.negotiated && r.who.waited {
+		l.present = true
+	}
+}
+
+// joined notes the reply to a JoinGroup.
+func (l *groupLink) joined(memberID string, generation int32) {
+	l.welcome = welcome{memberID, generation, time.Now()}
+}
+
+// syncing notes a SyncGroup. It spares KafkaJS the challenge, at which that would drop a seek without a word.
+func (l *groupLink) syncing(memberID string, generation int32) {
+	echoes := memberID != "" && memberID == l.welcome.memberID && generation == l.welcome.generation
+	if echoes && l.current.who.waited && l.current.arrived.After(l.welcome.at) {
 		l.present = true
 	}
 }

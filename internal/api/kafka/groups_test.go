@@ -198,3 +198,33 @@ func TestReplyThatTellsOfAGroupWaitsForItsMemory(t *testing.T) {
 	all.release()
 	expect(t, "metadata", len(c.receive().(*kmsg.DescribeGroupsResponse).Groups[0].Members[0].ProtocolMetadata), 80<<10)
 }
+
+// KafkaJS sends no ApiVersions to a coordinator, and drops a seek whose commit is refused.
+func TestMemberThatHasJoinedOverItsConnectionMayGoBackAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	join := &kmsg.JoinGroupRequest{
+		Version: 3, Group: "g", SessionTimeoutMillis: 600_000, RebalanceTimeoutMillis: 600_000,
+		ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p"}},
+	}
+	var generation int32
+	sync := func(c *client) {
+		req := &kmsg.SyncGroupRequest{Version: 2, Group: "g", Generation: generation, MemberID: join.MemberID}
+		expect(t, "the sync", ask[*kmsg.SyncGroupResponse](c, req).ErrorCode, 0)
+	}
+	commit := func(c *client, offset int64) error {
+		req := commitOf("g", 5, generation, join.MemberID, 0)
+		req.Topics[0].Partitions[0].Offset = offset
+		return kerr.ErrorForCode(ask[*kmsg.OffsetCommitResponse](c, req).Topics[0].Partitions[0].ErrorCode)
+	}
+	for _, offset := range []int64{9, 5} {
+		c := f.dial()
+		joined := ask[*kmsg.JoinGroupResponse](c, join)
+		join.MemberID, generation = joined.MemberID, joined.Generation
+		sync(c)
+		expect(t, "a commit after a join", commit(c, offset), nil)
+	}
+	heldBack := f.dial()
+	sync(heldBack)
+	expect[error](t, "a commit after a sync alone", commit(heldBack, 2), kerr.CoordinatorLoadInProgress)
+}

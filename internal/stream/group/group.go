@@ -63,6 +63,7 @@ type group struct {
 	due       time.Time  // the roster's next timeout, or zero
 	waiting   map[roster.Ticket]*call
 	tickets   roster.Ticket
+	inherited int32 // the generation in which the group was read; later ones began here
 
 	user       string       // whom the group is charged to
 	allowed    int64        // its last weight, and the growth that has been admitted since
@@ -196,6 +197,7 @@ func (g *group) load(ctx context.Context) error {
 	g.c.metrics.loads.Inc()
 	l.Roster.Resume(time.Now())
 	g.Ledger, g.confirmed = l, began
+	g.inherited = l.Roster.Generation
 	g.allowed = l.Bytes()
 	g.user = cmp.Or(l.Head.Charge.User, g.c.census.userOf(g.name))
 	return g.c.cfg.Router.Sync(ctx)

@@ -73,7 +73,11 @@ func (m Mark) Likely() Mark {
 // If it is then carried out, call noteChange.
 func (g *group) admit(m Mark, c change) error {
 	last := g.c.order.last(c.follows)
-	moved := g.Head.Since > 0
+	since := g.Head.Since // the last write by another coordinator that it might undo
+	if c.homeGrown {
+		since = 0
+	}
+	moved := since > 0
 	// If its client has changed offsets over another connection, there is no telling which came first.
 	contested := last.connection != 0 && last.connection != m.connection
 	// A higher offset can be the older one only where offsets have been rewound.
@@ -85,7 +89,7 @@ func (g *group) admit(m Mark, c change) error {
 		err = ErrOldConnection
 	case m.proof == unproven && (moved || contested && mayUndo):
 		err = ErrUnproven
-	case m.revision < g.Head.Since:
+	case m.revision < since:
 		err = ErrOldConnection
 	case m.proof == likely && c.stepsBack:
 		err = ErrUnproven

@@ -94,6 +94,7 @@ func (g *group) commitBy(who roster.Caller, offsets []Offset) change {
 		commit = changeFromOutside(g.name, known)
 	}
 	commit.stepsBack = stepsBack
+	commit.homeGrown = who.Generation > g.inherited
 	return commit
 }
 

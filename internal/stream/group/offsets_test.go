@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // inAndOutOfGeneration runs a test with two brokers that both believe that they
@@ -293,5 +294,56 @@ func TestCommitOrderIsBoundedAndForgetsSafely(t *testing.T) {
 	kept, last := len(order.recent)+len(order.older), order.last(first.follows)
 	if kept > 2*orderKeys || last.connection < 7 {
 		t.Fatalf("it keeps %d subjects, and has %+v for the first", kept, last)
+	}
+}
+
+func TestCommitInAGenerationThatBeganHereIsYoungerThanTheMove(t *testing.T) {
+	simulate(t, func(w *world) {
+		a, b := w.start(blind), w.start(blind)
+		connection := a.Mark().Unproven()
+		w.commit(b, outside, 9)
+		member := w.form(a, "g", 1)[0]
+		w.expectOutcome(w.tryOver(a, connection, member, 5), nil)
+
+		// Once another coordinator has written in that generation, it shows nothing.
+		w.commit(b, member, 20)
+		w.commit(a, member, 21)
+		w.expectOutcome(w.tryOver(a, a.Mark().Unproven(), member, 22), ErrUnproven)
+	})
+}
+
+// Each old request here is, to a broker, the same as a new one. See journal/bug-k2-old-request-after-a-refusal.md.
+func TestNoRequestThatWasHeldBackUndoesALaterCommit(t *testing.T) {
+	// Each commits 5, and then delivers a request that was sent before that.
+	for name, play := range map[string]func(w *world, b *broker) error{
+		"a plain commit that is higher than the later one": func(w *world, b *broker) error {
+			w.commit(b, outside, 5)
+			return w.tryOver(b, b.Mark().Unproven(), outside, 9)
+		},
+		"a plain deletion after a quarter of an hour": func(w *world, b *broker) error {
+			w.commit(b, outside, 5)
+			time.Sleep(maxHeldBack + time.Minute)
+			return b.Delete(w.Context(), "g", b.Mark().Unproven())
+		},
+		"a commit that a proxy passes on over a newer connection": func(w *world, b *broker) error {
+			w.commit(b, outside, 5)
+			return w.tryOver(b, b.Mark(), outside, 2)
+		},
+		"a commit from outside after a member's": func(w *world, b *broker) error {
+			old, member := b.Mark(), w.form(b, "g", 1)[0]
+			w.commit(b, member, 5)
+			time.Sleep(time.Hour) // the member's session ends
+			return w.tryOver(b, old, outside, 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var verdict error
+			simulate(t, func(w *world) {
+				if play(w, w.start(sighted)) == nil {
+					verdict = errors.New("the old request has undone the commit of 5")
+				}
+			})
+			knownbug.Shows(t, verdict)
+		})
 	}
 }

@@ -100,6 +100,9 @@ type change struct {
 	follows   []subject // whose later changes it must not undo
 	changes   []subject
 	stepsBack bool // it lowers or deletes an offset
+	// homeGrown says that it names a generation that began at this coordinator.
+	// So it was sent after all that others wrote, however old its connection is.
+	homeGrown bool
 }
 
 func changeByMember(group, member string) change {
