@@ -11,6 +11,11 @@ enough that a store on another machine agrees and nobody disagrees. Stamping and
 
 Waiting for a second poll after a jump was not built: a cut that outlasts one poll outlasts two.
 
+**What the fix broke at first.** A server that answers but tells no time counted as a clock that was cut off. So a broker never became ready beside its catalog
+with a remote store that sends no `Date`, or beside its store with members that serve no HTTP. Such a server is now left out of the count
+(`TestServersThatAnswerWithoutATimeAreNotWaitedFor`). A store that is reachable only through a proxy had the same effect, and is now asked through it
+(`TestAProxyPassesOnTheStoresTimeButNotItsOwn`).
+
 **Tests.** `TestWrongMachineThatIsCutOffDoesNotAgreeWithItself` and `TestWrongMachineWithMostOfTheClocksDoesNotOutvoteAnother` fail under the old rule.
 
 **Cost.** A broker that starts needs more clocks to answer, though no more than it needs for its work. With just two machines, one wrong clock keeps a broker

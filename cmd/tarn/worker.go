@@ -84,9 +84,7 @@ func (f workerFlags) witnesses(catalogTLS *certs.Source) (all []clock.Witness) {
 		urls = []string{"https://s3." + f.S3Region + ".amazonaws.com"}
 	}
 	for _, url := range urls {
-		store := clock.HTTP(url, f.settings().DialTLS)
-		store.Store = true
-		all = append(all, store)
+		all = append(all, clock.Store(url, f.settings().DialTLS))
 	}
 	var dialCatalog login.DialFunc
 	if catalogTLS != nil {

@@ -124,8 +124,8 @@ func (c *Clock) own() time.Time { return c.cfg.Own().Round(0) }
 func (c *Clock) Run(ctx context.Context) {
 	for agreed := time.Now(); ctx.Err() == nil; {
 		f := fix{at: time.Now(), own: c.own()}
-		votes := c.canvass(ctx, f)
-		offset, ok := decide(votes, c.cfg.Witnesses)
+		votes, clocks := c.canvass(ctx, f)
+		offset, ok := decide(votes, clocks)
 		wait, doubt := pollEvery, c.doubt
 		if ok {
 			f.agreed, agreed = f.own.Add(offset), time.Now()

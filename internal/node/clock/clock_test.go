@@ -3,8 +3,12 @@ package clock
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -208,6 +212,66 @@ func TestWitnessesOnThisMachineAreKnownByTheirAddresses(t *testing.T) {
 	} {
 		if got := HTTP(address, nil).Machine; got != want {
 			t.Errorf("%s is on %q, want %q", address, got, want)
+		}
+	}
+}
+
+// Each of these clusters is sound, and would never get the time if servers without a clock counted as cut off.
+func TestServersThatAnswerWithoutATimeAreNotWaitedFor(t *testing.T) {
+	withDate := func(http.ResponseWriter, *http.Request) {}
+	noDate := func(w http.ResponseWriter, _ *http.Request) { w.Header()["Date"] = nil }
+	onlyGRPC := func(w http.ResponseWriter, _ *http.Request) {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_, _ = conn.Write([]byte{0, 0, 0, 4, 0, 0, 0, 0, 0}) // HTTP/2's first frame
+			conn.Close()
+		}
+	}
+	hangsUp := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	type server struct {
+		machine string
+		serve   http.HandlerFunc
+	}
+	for name, c := range map[string]struct {
+		servers []server // the store, and the members
+		agrees  bool
+	}{
+		"a store with no Date":        {[]server{{"store", noDate}, {self, withDate}}, true},
+		"members that serve no HTTP":  {[]server{{self, withDate}, {"a", onlyGRPC}, {"b", onlyGRPC}, {"c", onlyGRPC}}, true},
+		"no Date, and a member down":  {[]server{{"store", noDate}, {self, withDate}, {"b", withDate}, {"c", hangsUp}}, true},
+		"no Date, and cut off":        {[]server{{"store", noDate}, {self, withDate}, {"b", hangsUp}, {"c", hangsUp}}, false},
+		"cut off from the only other": {[]server{{"store", hangsUp}, {self, withDate}}, false},
+		"no other clock at all":       {[]server{{"store", noDate}, {"a", onlyGRPC}}, false},
+	} {
+		cfg := Config{Own: time.Now}
+		for i, s := range c.servers {
+			listening := httptest.NewServer(s.serve)
+			t.Cleanup(listening.Close)
+			w := HTTP(listening.URL, nil)
+			w.Machine, w.Store = s.machine, i == 0
+			cfg.Witnesses = append(cfg.Witnesses, w)
+		}
+		agrees := func() bool {
+			_, ok := decide(New(cfg).canvass(t.Context(), fix{at: time.Now(), own: time.Now()}))
+			return ok
+		}
+		// On a busy machine an answer can come too late to count, and a node then asks again.
+		got := agrees()
+		for try := 0; c.agrees && !got && try < 10; try++ {
+			got = agrees()
+		}
+		if got != c.agrees {
+			t.Errorf("%s: agreement is %v", name, got)
+		}
+	}
+}
+
+func TestAProxyPassesOnTheStoresTimeButNotItsOwn(t *testing.T) {
+	for status, tells := range map[int]bool{http.StatusForbidden: true, http.StatusBadGateway: false} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		t.Cleanup(proxy.Close)
+		transport := &http.Transport{DisableKeepAlives: true, Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: proxy.Listener.Addr().String()})}
+		if _, err := through(transport, "http://127.0.0.1:1").Ask(t.Context()); (err == nil) != tells || errors.Is(err, errNoClock) {
+			t.Errorf("with status %d: %v", status, err)
 		}
 	}
 }
