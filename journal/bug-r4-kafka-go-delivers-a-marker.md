@@ -8,9 +8,9 @@
 stretched over the hole. Sarama would move only one offset for such a batch, so it goes only to Fetch version 10, which is kafka-go's. kafka-go follows the stretch only if the
 reply comes before its long poll ends, so it is answered at once; without that the first attempt left it in the hole.
 
-**What is left.** The quick answer needs `kafka-go` in the client id, as the default has. Under another id a trailing hole shows nothing either, but a hole with
-events behind it that the broker cannot find within one fetch still gets a plain marker.
+The first fix knew kafka-go by its default client id, so under another id it could still meet a plain marker. Now every client of that version gets the hidden marker.
+One that then asks for the very next offset, as Sarama can at that version, gets plain markers for the rest of its connection.
 
-**Test.** `TestOtherClientsGetPastHoles`, which no longer excuses kafka-go.
+**Tests.** `TestOtherClientsGetPastHoles`, which no longer excuses kafka-go, and `TestAMarkerIsHiddenWhateverTheClientIDUntilTheClientCrawls`.
 
-**Cost.** None in format or speed.
+**Cost.** None in format. A client that steps by one makes one fetch more on each connection that meets a hole.

@@ -102,6 +102,7 @@ type conn struct {
 	session     fetchSession
 	bookmarks   bookmarks
 	catchUp     catchUp
+	markers     markerHider
 	steering    steering
 	fetchMoves  moves
 	readable    permit

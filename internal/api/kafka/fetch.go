@@ -90,12 +90,12 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 		return nil // that was too much, and nobody will hear the answer
 	}
 	f.fitQuota(r.who)
-	f.limits.MarkAtOnce = isKafkaGo(r.version, r.who.clientID)
 	if f.place(&finder); c.session.endIfHoarding(f) && incremental {
 		c.charge(r, 0)
 		f.encode(out, r, kerr.FetchSessionIDNotFound.Code)
 		return nil
 	}
+	f.limits.MarkAtOnce = c.markers.observe(f, r.version)
 	c.bookmarks.confirmNames(f, &finder)
 	c.redirectFetch(r, f)
 	c.steer(r, f)
@@ -129,7 +129,9 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	f.showFirst(late)
 	c.catchUp.note(f)
 	began, found := r.startWork(), f.foundBytes()
-	f.hideMarkers(r.version, r.who.clientID)
+	if f.limits.MarkAtOnce {
+		c.markers.hide(f)
+	}
 	f.compress(r.version, c.server.cfg.FetchCodec)
 	r.endWork(began, len(f.wants))
 	c.charge(r, found)

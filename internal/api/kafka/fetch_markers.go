@@ -1,38 +1,55 @@
 package kafka
 
 import (
-	"strings"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
-// kafkaGoFetch is the version with which kafka-go fetches. It is years behind the defaults of other clients.
+// kafkaGoFetch is the version with which kafka-go fetches. So does Sarama, if it is told to expect Kafka 2.1 or 2.2.
 const kafkaGoFetch = 10
 
-// isKafkaGo knows that client by its default id. It follows a stretched batch only
-// if the reply comes before its long poll is over.
-func isKafkaGo(version int16, clientID string) bool {
-	return version == kafkaGoFetch && strings.Contains(clientID, "kafka-go")
+// A markerHider keeps kafka-go from handing a hole's marker to the application as an event.
+//
+// Not every client can have such a marker: Sarama takes it for a step of one offset, and
+// would crawl through a hole. A client id is the user's to choose, so the two are told
+// apart by what they ask for next.
+type markerHider struct {
+	crawls bool
+
+	// The last hidden marker, with the offset that a client which crawls asks for after it.
+	topic     topic.ID
+	partition int32
+	step      record.Offset
 }
 
-// hideMarkers keeps kafka-go from handing a hole's marker to the application as an event.
-//
-// Not every client can have such a marker: Sarama takes it for a step of one offset. That
-// is harmless in a hole that no event follows. So the version alone decides there, which
-// also serves a kafka-go that goes by another name.
-func (f *fetchCall) hideMarkers(version int16, clientID string) {
+// observe reports whether a fetch's markers are to be hidden. It must then not wait in a
+// hole, since kafka-go follows a stretched batch only if that comes before its long poll is over.
+func (h *markerHider) observe(f *fetchCall, version int16) (hides bool) {
 	if version != kafkaGoFetch {
-		return
+		return false
 	}
+	for i := range f.wants {
+		w := &f.wants[i]
+		if w.Topic != nil && w.Topic.ID == h.topic && w.Partition == h.partition && w.Offset == h.step {
+			h.crawls = true
+		}
+	}
+	return !h.crawls
+}
+
+func (h *markerHider) hide(f *fetchCall) {
 	for i := range f.wants {
 		w := &f.wants[i]
 		if len(w.Batches) != 1 || !w.Batches[0].IsMarker() {
 			continue
 		}
-		if end := w.Next(); end >= w.End || isKafkaGo(version, clientID) {
-			w.Batches[0] = read.Shifted{Built: record.MarkerBehind(w.Offset, end, time.Now().UnixMilli())}
+		hidden := record.MarkerBehind(w.Offset, w.Next(), time.Now().UnixMilli())
+		if step := w.Offset + 1; step < w.Next() {
+			h.topic, h.partition, h.step = w.Topic.ID, w.Partition, step
 		}
+		w.Batches[0] = read.Shifted{Built: hidden}
 	}
 }
