@@ -7,7 +7,7 @@
 **Fix.** A broker that keeps failing to read a lane's producers makes that same plain repair itself. It accepts no loss. From level 2 a checkpoint records a bound on its
 producers' ids, so newer producers are not held.
 
-The other two cases of A2: a lost manifest is [rebuilt](bug-v4-damaged-manifests.md). A lost spill, which places events that no table has yet, still stops its tables until `tarn repair` takes it from the transcript. A lost segment is lost events, which stay an error until an operator accepts that.
+The other two cases of A2: a lost manifest is [rebuilt](bug-v4-damaged-manifests.md). A lost spill is [written again by a compactor](bug-a2-lost-spill-waits-for-an-operator.md). A lost segment is lost events, which stay an error until an operator accepts that.
 
 **Tests.** `TestALaneThatLostItsCheckpointOpensWithoutAnOperator`, `TestHoldSparesAProducerThatIsNewerThanTheLostCheckpoint`.
 

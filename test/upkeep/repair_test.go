@@ -221,7 +221,7 @@ func TestALaneThatLostItsCheckpointOpensWithoutAnOperator(t *testing.T) {
 	if offset, err := send(patiently(t), c.Client(), "new"); err != nil || offset != sent {
 		t.Fatalf("a new producer got offset %d of %d: %v", offset, sent, err)
 	}
-	runRepair(t, c) // the object may have had a spill too, which a broker leaves alone
+	runRepair(t, c) // the object may have had a spill too, which a compactor may not have written again yet
 	expectClean(t, c)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/api/rest"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -62,7 +63,7 @@ type parts struct {
 
 	reader  *read.Reader
 	writer  *ingest.Writer
-	damaged *damagedLanes
+	damaged *repair.Suspects
 	router  *route.Router
 	relay   *relay.Relay
 	groups  *group.Coordinator
@@ -144,14 +145,14 @@ func (p *parts) openStream(ctx context.Context) error {
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
-	p.damaged = newDamagedLanes()
+	p.damaged = repair.NewSuspects()
 	p.writer = ingest.New(ingest.Config{
 		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Stream: p.reader,
 		Transcript: p.recorder, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
 		Writers:           func() int { return p.router.Current().Writers() },
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
-		Damaged: p.damaged.add,
+		Damaged: p.damaged.Add,
 	})
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,

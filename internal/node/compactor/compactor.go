@@ -18,6 +18,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/recovery/scrub"
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -134,9 +135,10 @@ func (c *Compactor) run(ctx context.Context) error {
 	})
 	schemas := schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Secured: cfg.Secured, Logger: cfg.Logger})
 	room := &fold.LayoutRoom{Catalog: cat, Limits: cfg.Limits}
+	damaged := repair.NewSuspects()
 	folder := fold.New(fold.Config{
 		Catalog: cat, Store: store, Cluster: member, Topics: topics, Schemas: schemas, LayoutRoom: room,
-		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Damaged: damaged.Add, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	monitor := checkup.New(checkup.Config{
 		Role: string(pulse.Compactor), Self: health.Node{Name: cfg.Name}, Catalog: cat, Cluster: member, Nodes: crew.nodes, Busy: crew.busy,
@@ -189,6 +191,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	for _, run := range []func(context.Context){topics.Run, crew.Run, monitor.Run, announce, bands.Run, committer.Run, merger.Run, scrubber.Run, producers.Run, reporter.Run} {
 		parts.Go(func() error { run(ctx); return nil })
 	}
+	parts.Go(func() error { c.mendSpills(ctx, damaged); return nil })
 	parts.Go(func() error { return member.Run(ctx) })
 	parts.Go(func() error { return recorder.Run(ctx) })
 	parts.Go(func() error { return sweeper.Run(ctx) })

@@ -39,6 +39,8 @@ type Mend struct {
 
 	hot   []byte // replaces the base's, unless it is nil
 	fence *Entry // is appended, unless it is nil
+
+	respilled map[Spill][]*Entry // what is to be written in the place of each
 }
 
 // NewMend takes what Log.Read returned.
@@ -130,13 +132,54 @@ func (m *Mend) DropSpill(lost Spill) {
 	m.next.Spills = slices.DeleteFunc(m.next.Spills, func(s Spill) bool { return s == lost })
 }
 
+// Respill replaces a damaged spill with what the tables lack of it, if past provably has
+// all of that. past is in order, and may have gaps. ends are the tables' end offsets.
+func (m *Mend) Respill(lost Spill, past []*Entry, folded *Folded, ends [Slots]record.Offset) bool {
+	var before Position // the entries up to here are other spills'
+	if i := slices.Index(m.base.Spills, lost); i > 0 {
+		before = m.base.Spills[i-1].last()
+	}
+	last := slices.IndexFunc(past, func(e *Entry) bool { return e.Position == lost.last() })
+	if last < 0 {
+		return false
+	}
+	first := last
+	for first > 0 && past[first].Position > before+1 && past[first-1].Position == past[first].Position-1 {
+		first--
+	}
+	oldest := past[first]
+	for slot, newest := range lost.Newest {
+		if newest <= folded[slot] {
+			continue
+		}
+		// The position of a table that was idle can be far older than the transcript.
+		adjoins := oldest.Position <= max(before, folded[slot])+1 || oldest.Runs[slot].First <= ends[slot]
+		if !adjoins {
+			return false
+		}
+	}
+	if m.respilled == nil {
+		m.respilled = map[Spill][]*Entry{}
+	}
+	m.respilled[lost] = slices.DeleteFunc(slices.Clone(past[first:last+1]), func(e *Entry) bool { return !folded.Lacks(e) })
+	return true
+}
+
 // Stage uploads what is new under a name from Cluster.NewName, and returns the
 // transaction that installs it. The caller adds the guard for that name.
 func (m *Mend) Stage(ctx context.Context, store objstore.Store, name string) (catalog.Txn, error) {
-	next := m.next
+	next, object, data := m.next, Folder+name, slices.Clip(m.hot)
 	if m.hot != nil {
-		next.Hot = Extent{Folder + name, objstore.Range{Length: int64(len(m.hot))}}
-		if err := store.Put(ctx, next.Hot.Object, m.hot); err != nil {
+		next.Hot = Extent{object, objstore.Range{Length: int64(len(m.hot))}}
+	}
+	next.Spills = slices.Clone(next.Spills)
+	for i, spill := range next.Spills {
+		if entries, ok := m.respilled[spill]; ok {
+			next.Spills[i], data = appendSpill(data, object, entries)
+		}
+	}
+	if data != nil {
+		if err := store.Put(ctx, object, data); err != nil {
 			return catalog.Txn{}, err
 		}
 	}

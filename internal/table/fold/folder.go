@@ -36,6 +36,7 @@ type Config struct {
 	LayoutRoom  *LayoutRoom
 	MemoryBytes int64
 	Proposed    func(topic.ID) // is told of each table that has new proposals
+	Damaged     func(lane.ID)  // if set, is told of each lane whose entries cannot be read; it must not wait
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
 }

@@ -205,6 +205,9 @@ func (b *band) readTails(ctx context.Context, at catalog.Revision, readers []rea
 			if tails, err = log.Tails(ctx, at, q); damaged(err) {
 				b.faults.Inc()
 				b.Logger.Error("cannot read a lane's entries; its tables stay behind", "lane", q.Lane, "error", err)
+				if b.Damaged != nil {
+					b.Damaged(q.Lane)
+				}
 				continue
 			} else if err != nil {
 				return err

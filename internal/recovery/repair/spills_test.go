@@ -1,0 +1,55 @@
+package repair_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A spill that lacked an entry would pass for sound, and nobody would look for that entry again.
+func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
+	const first, last = 2, 4 // the positions of the entries that the tables lack
+	for unknown := lane.Position(0); unknown <= last; unknown++ {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			s.grow(1)
+			s.produce(3)
+			s.Checkpoint(0)
+			s.produce(1)
+			if unknown > 0 {
+				keys := catalog.Range{Start: lane.ID(0).After(unknown - 1).Start, End: lane.ID(0).After(unknown).Start}
+				item := must(s.Catalog.Read(s.ctx, catalog.Latest, keys)).First(0)
+				s.write(catalog.Delete(keys))
+				s.backUp()
+				s.write(catalog.Put(item.Key, item.Value))
+			} else {
+				s.backUp()
+			}
+			spills := s.Checkpoint(0).Spills
+			s.flip(spills[len(spills)-1].Object, -9)
+
+			before := s.state()
+			report := must(repair.Spills(s.ctx, s.Catalog, s.Store, []lane.ID{0}, nil))
+			if unknown >= first {
+				if report.Violations == 0 || s.state() != before {
+					t.Fatalf("without entry %d:\n%s", unknown, report.Summary())
+				}
+				return
+			}
+			if report.Violations > 0 || len(report.Mended) != 1 {
+				t.Fatal(report.Summary())
+			}
+			s.Must(s.sweep())
+			s.expectWhole(nil)
+		})
+	}
+}
+
+func (s *scene) backUp() {
+	_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
+	s.Must(err)
+}

@@ -1,0 +1,14 @@
+# A2: a lost spill stopped its tables until an operator came
+
+**How it showed.** A checkpoint object that held a spill was deleted. The lane's tables stood still, and no segment was swept, until somebody ran `tarn repair`.
+That takes the entries from the transcript, which forgets them within minutes. An operator who came later could only accept their loss.
+
+**Cause.** A compactor that could not read a spill only logged it.
+
+**Fix.** It now writes the spill again from the transcript, under a new name, and swaps the checkpoint's key. It does so only if the entries that it finds have no gap, and
+begin where the tables or the spill before them end. Otherwise it changes nothing, and the spill is left to `tarn repair`.
+
+**Tests.** `TestALostSpillIsWrittenAgainWithoutAnOperator`, `TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown`.
+
+**Cost.** No format changes. While a spill cannot be mended, its compactor reads the transcript again every half minute. A spill that is lost after the transcript
+has forgotten its entries is still a loss.
