@@ -15,7 +15,7 @@ const mendPause = 30 * time.Second
 func (c *Compactor) mendSpills(ctx context.Context, damaged *repair.Suspects) {
 	log := c.cfg.Logger
 	damaged.Serve(ctx, mendPause, func(lanes []lane.ID) {
-		report, err := repair.Spills(ctx, c.cfg.RawCatalog, c.cfg.Store, lanes, log)
+		report, err := repair.Spills(ctx, repair.Config{Catalog: c.cfg.RawCatalog, Store: c.cfg.Store, Logger: log}, lanes)
 		if err != nil && ctx.Err() == nil {
 			log.Warn("cannot repair a damaged spill; will try again", "error", err)
 		} else if len(report.Mended)+report.Violations > 0 {

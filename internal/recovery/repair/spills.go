@@ -4,20 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // Spills writes some lanes' damaged spills again from the transcript, for a compactor that
 // cannot read them. It cannot wait for an operator, since the transcript soon forgets them.
 // It gives nothing up, and leaves alone a spill that it cannot prove to have whole.
-func Spills(ctx context.Context, cat catalog.Catalog, store objstore.Store, lanes []lane.ID, logger *slog.Logger) (*Report, error) {
-	r := newRun(Config{Catalog: cat, Store: store, Logger: logger})
+func Spills(ctx context.Context, cfg Config, lanes []lane.ID) (*Report, error) {
+	r := newRun(cfg)
 	if err := r.join(ctx); err != nil {
 		return &r.report, err
 	}

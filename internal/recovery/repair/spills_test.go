@@ -33,7 +33,7 @@ func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
 			s.flip(spills[len(spills)-1].Object, -9)
 
 			before := s.state()
-			report := must(repair.Spills(s.ctx, s.Catalog, s.Store, []lane.ID{0}, nil))
+			report := must(repair.Spills(s.ctx, s.config(), []lane.ID{0}))
 			if unknown >= first {
 				if report.Violations == 0 || s.state() != before {
 					t.Fatalf("without entry %d:\n%s", unknown, report.Summary())
