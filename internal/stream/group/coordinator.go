@@ -126,6 +126,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	c.running.Go(func() { c.carry(c.life) })
 	c.running.Go(func() { c.advanceMark(c.life) })
 	c.running.Go(func() { c.patrol(c.life) })
+	c.running.Go(func() { c.adoptOrphans(c.life) })
 	c.running.Go(func() { c.keepCensus(c.life) })
 	<-ctx.Done()
 	c.mu.Lock()

@@ -2,16 +2,21 @@ package group
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
 const (
 	defaultRetention = 7 * 24 * time.Hour
 	maxPatrolPeriod  = 10 * time.Minute
+	// adoptAfter is how long the groups of a broker that has gone are left alone, unless they
+	// are asked about. Their members may be waiting for that broker, and cannot be heard yet.
+	adoptAfter = 20 * time.Second
 )
 
 // nowMs returns the time by the clock that retention runs by, or zero.
@@ -40,13 +45,41 @@ func (g *group) idleFor(d time.Duration) bool {
 func (c *Coordinator) patrol(ctx context.Context) {
 	period := min(max(c.cfg.Retention/4, time.Second), maxPatrolPeriod)
 	for pause := (catalog.Backoff{Min: period, Max: period}); pause.Wait(ctx) == nil; {
-		heads, _ := c.myHeads(ctx) // what fails now is done next time
-		for name, head := range heads {
-			// Loading a group starts its members' sessions, so that it empties
-			// even if they all died together with their coordinator.
-			if head.Summary.Phase != roster.Empty || c.expired(head) {
-				_ = c.do(ctx, name, &call{run: (*group).expire})
-			}
+		c.visitGroups(ctx)
+	}
+}
+
+// adoptOrphans visits the groups soon after a broker has gone, until ctx ends. A client that
+// comes back late as a new member, as KafkaJS does, then waits no whole session for its old self.
+func (c *Coordinator) adoptOrphans(ctx context.Context) {
+	var known []route.Broker
+	var due <-chan time.Time
+	for {
+		changed := c.cfg.Router.Changed()
+		alive := c.cfg.Router.Current().Brokers
+		gone := func(b route.Broker) bool { return !slices.Contains(alive, b) }
+		if slices.ContainsFunc(known, gone) {
+			due = time.After(adoptAfter)
+		}
+		known = alive
+
+		select {
+		case <-changed:
+		case <-due:
+			c.visitGroups(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Coordinator) visitGroups(ctx context.Context) {
+	heads, _ := c.myHeads(ctx) // what fails now is done by the next patrol
+	for name, head := range heads {
+		// Loading a group starts its members' sessions, so that it empties
+		// even if they all died together with their coordinator.
+		if head.Summary.Phase != roster.Empty || c.expired(head) {
+			_ = c.do(ctx, name, &call{run: (*group).expire})
 		}
 	}
 }

@@ -39,6 +39,26 @@ func TestGroupThatDiedWithItsCoordinatorExpires(t *testing.T) {
 	})
 }
 
+// KafkaJS keeps trying a dead coordinator for most of a minute, and then joins as a new member.
+func TestSessionsRunAfterACoordinatorsDeathThoughNobodyAsks(t *testing.T) {
+	const session = 45 * time.Second // see joinAs
+	for away, wantMembers := range map[time.Duration]int{
+		adoptAfter + session - time.Second:    1,
+		adoptAfter + session + 10*time.Second: 0,
+	} {
+		simulate(t, func(w *world) {
+			first := w.start(sighted)
+			w.form(first, "g", 1)
+			second := w.start(sighted)
+			first.kill()
+			time.Sleep(away)
+			if got := len(must(second.Describe(w.Context(), "g")).Members); got != wantMembers {
+				w.Errorf("after %v the group has %d members, want %d", away, got, wantMembers)
+			}
+		})
+	}
+}
+
 func TestExpiryRunsByTheGivenClockAlone(t *testing.T) {
 	simulate(t, func(w *world) {
 		stopped := time.Now()
