@@ -13,7 +13,6 @@ package kafka
 
 import (
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -55,9 +54,10 @@ func (c *conn) noticeKafkaJS(r *request) {
 	if c.kafkaJS.seen || !c.mayBeKafkaJS(r, kafkaJSProduce) || len(batches) == 0 {
 		return
 	}
-	// Java had the same versions once, but leaves the leader epoch at -1.
-	if id, leaderEpoch, ok := record.Origin(batches[0].Records); ok && leaderEpoch == 0 {
-		c.kafkaJS = kafkaJSProducer{seen: true, id: id}
+	// Java had the same versions once, but leaves the leader epoch at -1. Sarama and kafka-python
+	// can have them too, and without idempotence they leave the producer's epoch at -1.
+	if origin, ok := record.OriginOf(batches[0].Records); ok && origin.LeaderEpoch == 0 && origin.Epoch == 0 {
+		c.kafkaJS = kafkaJSProducer{seen: true, id: origin.Producer}
 		c.software.Store(int32(unnamed))
 	}
 }
@@ -65,13 +65,20 @@ func (c *conn) noticeKafkaJS(r *request) {
 // admit lets the producer resume at once where it is unknown. It has one request in flight,
 // so there is no earlier batch. Nor would it send a refused one again as it was: a retry
 // deals the events without a key to other partitions.
-func (p kafkaJSProducer) admit(batches []ingest.Batch) {
+//
+// An idempotent Sarama can look the same, and does send a batch behind one that has failed.
+// KafkaJS never does, since it takes back the numbers.
+func (p kafkaJSProducer) admit(call *produceCall, failed *setbacks) {
 	if !p.seen {
 		return
 	}
-	for i := range batches {
-		if b := &batches[i]; b.Producer == p.id && b.Sequence > 0 {
-			b.Resumes = true
+	rest := call.Batches
+	for _, named := range call.topics {
+		for i := range rest[:named.count] {
+			if b := &rest[i]; b.Producer == p.id && b.Sequence > 0 && !failed.precede(named.ref, b) {
+				b.Resumes = true
+			}
 		}
+		rest = rest[named.count:]
 	}
 }

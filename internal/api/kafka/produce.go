@@ -110,7 +110,7 @@ func (c *conn) startProduce(r *request) error {
 	} else {
 		c.setbacks.markResumers(p)
 		c.limitNewProducers(p)
-		c.kafkaJS.admit(p.Batches)
+		c.kafkaJS.admit(p, &c.setbacks)
 		c.redirectProduce(r)
 		c.feedStarved(r)
 		// KafkaJS stays with its broker when a lane leaves, and would send a whole request again.

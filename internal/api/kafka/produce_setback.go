@@ -99,6 +99,14 @@ func (s *setbacks) resumes(key partitionRef, b *ingest.Batch) bool {
 	return false
 }
 
+// precede reports whether a batch before b is known to have failed, and has not come again.
+func (s *setbacks) precede(ref topicRef, b *ingest.Batch) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.open[partitionRef{ref, b.Partition}]
+	return time.Since(last.at) < setbackLife && last.sequence >= 0 && last.before(b.Sequence)
+}
+
 // review takes note of a batch's outcome, and may change its error.
 func (s *setbacks) review(ref topicRef, b *ingest.Batch, client software) {
 	s.mu.Lock()

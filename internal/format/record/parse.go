@@ -95,12 +95,23 @@ func Compressed(wire []byte) bool {
 	return len(wire) >= HeaderBytes && wire[atAttributes+1]&codecMask != 0
 }
 
-// Origin returns two fields of a batch's header, unchecked, which tell who made it.
-func Origin(wire []byte) (_ ProducerID, leaderEpoch int32, ok bool) {
+// An Origin is those fields of a batch's header, unchecked, that tell who made it.
+type Origin struct {
+	Producer    ProducerID
+	Epoch       int16
+	LeaderEpoch int32
+}
+
+// OriginOf fails if wire is too short for a header.
+func OriginOf(wire []byte) (_ Origin, ok bool) {
 	if len(wire) < HeaderBytes {
-		return NoProducer, -1, false
+		return Origin{}, false
 	}
-	return ProducerID(be.Uint64(wire[atProducer:])), int32(be.Uint32(wire[atLeaderEpoch:])), true
+	return Origin{
+		Producer:    ProducerID(be.Uint64(wire[atProducer:])),
+		Epoch:       int16(be.Uint16(wire[atEpoch:])),
+		LeaderEpoch: int32(be.Uint32(wire[atLeaderEpoch:])),
+	}, true
 }
 
 func checkHeader(wire []byte) error {
