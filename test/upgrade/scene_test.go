@@ -149,7 +149,11 @@ func (s *scene) sendBatch(batch []byte) (offset int64, _ error) {
 	versions := kversion.V3_8_0()
 	reply := must(request.RequestWith(s.t.Context(), s.Client(kgo.MaxVersions(versions))))
 	partition := reply.Topics[0].Partitions[0]
-	return partition.BaseOffset, kerr.ErrorForCode(partition.ErrorCode)
+	err := kerr.ErrorForCode(partition.ErrorCode)
+	if err != nil && partition.ErrorMessage != nil {
+		err = fmt.Errorf("%w: %s", err, *partition.ErrorMessage)
+	}
+	return partition.BaseOffset, err
 }
 
 func (s *scene) registry() *sr.Client {

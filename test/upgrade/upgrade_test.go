@@ -179,7 +179,9 @@ func (s *scene) wantEverything() {
 func (s *scene) wantNoSecondCopyOfTheRetry() {
 	s.t.Helper()
 	offset, err := s.sendBatch(s.Retry)
-	if forgotten := errors.Is(err, kerr.UnknownProducerID) || errors.Is(err, kerr.NotLeaderForPartition); !forgotten && (err != nil || offset != s.RetryOffset) {
+	// NOT_LEADER has other causes too.
+	unknown := errors.Is(err, kerr.NotLeaderForPartition) && strings.Contains(err.Error(), "does not know this producer")
+	if forgotten := unknown || errors.Is(err, kerr.UnknownProducerID); !forgotten && (err != nil || offset != s.RetryOffset) {
 		s.t.Errorf("a retry got offset %d and %v, want %d", offset, err, s.RetryOffset)
 	}
 }
