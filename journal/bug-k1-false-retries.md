@@ -26,8 +26,18 @@ KafkaJS still reuses numbers when a `send` has used up its retries, when sends o
 
 **Tests.** `TestOtherEventsWithAStoredBatchsNumbersAreNotARetry`, `TestARetryIsNotConfirmedWhileItsOriginalCannotBeRead`, `TestARetryOfExpiredEventsIsTrustedUnlessItsClientReusesNumbers`,
 and `TestKafkaJSLosesNothingOfSendsThatSpanBrokersAsTheyComeAndGo`, which fails on `2c366c1` with and without idempotence. `kafkajs-across-brokers` no longer resends what a result lacks, nor allows copies.
+`TestRetriesOfOddEventsKeepTheirOffsetsFromLogToTable` sends true retries of null, empty, large and compressed events, through a relay too, from the log, from the table and after DeleteRecords.
+
+**What the fix broke.** Sarama and kafka-python can send Produce v7 with leader epoch 0 and no ApiVersions, and were then taken for KafkaJS. That was found in their source, and shown with requests of that form.
+Without idempotence they lost the guard of their order at a move. They leave the producer's epoch at -1, which now tells them apart (`TestOnlyKafkaJSGoesWithoutTheGuardOfItsOrder`).
+With it, a batch could resume ahead of a first one that had failed. Now none resumes behind a failure on its connection (`TestAClientThatLooksLikeKafkaJSDoesNotOvertakeItsFirstBatch`).
+
+**Still open.** A producer that reuses numbers can be acknowledged for events that are not stored in two cases.
+
+- Only their timestamps differ from the stored ones (`TestUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). A true retry of KafkaJS's is the same bytes, so no broker can tell the two apart.
+- The stored ones are gone, and the client is not KafkaJS (`TestUsedNumbersPassForARetryIfTheirEventsAreGone`). Refusing was tried, as told above.
 
 **Cost.** No format changes. A retry waits for a read, usually one GET, and times out while its original is unreadable. KafkaJS uses one broker, for fetches too, so its events may take one more hop,
 and without idempotence two brokers may write a lane. A KafkaJS producer has one request in flight in all, where it had one to each broker.
-When its coordinator is killed, a KafkaJS consumer waits 5 s for each idle fetcher between retries, as it does beside any spare: it was back after 74 to 93 s, where it took 47 to 57.
+When its coordinator is killed, a KafkaJS consumer waits 5 s for each idle fetcher between retries, as it does beside any spare: it was back after 74 to 93 s, where it took 47 to 57, until [sessions began sooner](bug-orphaned-group-waits-a-session.md).
 A broker of `0abc5be` that is handed a batch during an upgrade does not compare it.

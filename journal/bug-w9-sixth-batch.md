@@ -10,3 +10,4 @@ are there once, it gets their offset. `DUPLICATE_SEQUENCE_NUMBER` would be simpl
 **Tests.** `TestARetryOlderThanFiveBatchesIsFoundByItsEvents`. `TestRetryOnAnotherBrokerKeepsItsOffset` now wants the original offset of older retries too.
 
 **Cost.** Such a retry reads up to 64 MiB, and a broker does four at a time. One that lies further on, or has an exact twin, is still out of order.
+That stays open (`TestAnOldRetryWithATwinIsRefusedThoughItIsStored`). Stored events do not say whose they are, so the offset of a twin would be a guess.

@@ -55,11 +55,20 @@ func (p *producer) value(sequence int32) string { return fmt.Sprintf("%d/%d", p.
 // send sends one record to each of the first partitions, through one broker,
 // and returns their offsets. It retries what a client would.
 func (p *producer) send(broker int, sequence int32, partitions int32) ([]int64, error) {
+	return p.sendBatch(broker, p.batch(sequence, record.Record{Value: []byte(p.value(sequence))}), partitions)
+}
+
+func (p *producer) batch(sequence int32, records ...record.Record) (batch kmsg.RecordBatch) {
 	builder := record.NewBuilder(nil, 0)
-	builder.Add(&record.Record{Value: []byte(p.value(sequence))})
-	var batch kmsg.RecordBatch
+	for i := range records {
+		builder.Add(&records[i])
+	}
 	must(0, batch.ReadFrom(builder.Finish()))
 	batch.ProducerID, batch.ProducerEpoch, batch.FirstSequence = p.id, 0, sequence
+	return batch
+}
+
+func (p *producer) sendBatch(broker int, batch kmsg.RecordBatch, partitions int32) ([]int64, error) {
 	wire := batch.AppendTo(nil)
 	binary.BigEndian.PutUint32(wire[17:], crc32.Checksum(wire[21:], crc32.MakeTable(crc32.Castagnoli)))
 

@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // batchOf returns a batch of producer 1 for partition 0.
@@ -126,5 +128,42 @@ func TestARetryOfExpiredEventsIsTrustedUnlessItsClientReusesNumbers(t *testing.T
 		expect(t, b.produce(retry), 0, nil)
 		retry.MayReuse = true
 		expect(t, b.produce(retry), -1, ingest.ErrGone)
+	})
+}
+
+// acknowledged is the verdict on a batch that was not stored.
+func acknowledged(b ingest.Batch) error {
+	if b.Err != nil {
+		return nil
+	}
+	return fmt.Errorf("it was acknowledged at offset %d, which holds another event", b.Offset)
+}
+
+func TestUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, nil)
+		pings := b.create("pings", 1)
+		expect(t, b.produce(batchOf(pings, 0, said("ping", 1))), 0, nil)
+		knownbug.Shows(t, acknowledged(b.produce(batchOf(pings, 0, said("ping", 2)))))
+	})
+}
+
+func TestUsedNumbersPassForARetryIfTheirEventsAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = expired{} })
+		orders := b.create("orders", 1)
+		expect(t, b.produce(batchOf(orders, 0, said("first", 1))), 0, nil)
+		knownbug.Shows(t, acknowledged(b.produce(batchOf(orders, 0, said("other", 2)))))
+	})
+}
+
+func TestAnOldRetryWithATwinIsRefusedThoughItIsStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, nil)
+		pings := b.create("pings", 1)
+		for sequence := range int32(6) {
+			expect(t, b.produce(batchOf(pings, sequence, said("ping", 1))), record.Offset(sequence), nil)
+		}
+		knownbug.Shows(t, b.produce(batchOf(pings, 0, said("ping", 1))).Err)
 	})
 }
