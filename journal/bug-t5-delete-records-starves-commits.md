@@ -12,5 +12,7 @@ and is followed by no growing backoff: with one, the test below once saw one of 
 
 **Test.** `TestATopicThatIsUsedAsAQueueKeepsItsLag`, with one broker and three, with and without retention that raises starts too. It fails without either half of the fix.
 On real processes the lag was then 5 s, no commit lost, and none of 2,341 calls failed. That topic had `table.retention.ms=-1`: otherwise deleted rows leave the table, and its count of rows does not tell its lag.
+With the default settings, and the lag taken from each partition's highest offset in the table, it was 5.5 s; no commit lost, none of 1,267 calls failed, and no start went back.
+`TestRebaseTakesTheHigherStartsAndUndoesNoCommit` covers a second compactor, whose commit a rebase must not undo.
 
 **Cost.** A DeleteRecords that closely follows another for its topic waits for up to a second longer.
