@@ -1,12 +1,30 @@
-# Open: tables fall behind for as long as the store is very slow
+# Tables fell behind for as long as the store was very slow
 
-Neither case loses anything, and `live` does not depend on commits.
+The first case is fixed, and the second is open. Neither loses anything.
 
-**Every request is over 3 s late.** A node's window takes that for a queue, and holds its background calls to four at once. `0abc5be` had no window.
-`TestAStoreThatIsOnlyLateIsStillUsedInParallel` shows it: at 3.5 s, 460 calls are made of 5,485 that the store would have served.
+## Every request is over 3 s late
 
-One node cannot tell delay from a queue that others fill, since its own restraint shortens neither. Raising the threshold when the least window does not help
-would therefore give tables a larger part of an overloaded store, at the stream's expense. [slow-store](slow-store.md) has the runs on both sides. It was left as it is.
+**How it showed.** At 3.5 s, a node made 460 calls of the 5,485 that the store would have served. `0abc5be` had no window, and did not stall.
+
+**Cause.** A node's window took the delay for a queue, and held its background calls to four at once.
+
+**Fix.** If half a minute with next to nothing in flight has not made the store quicker, the node takes its quickest call for the store's delay, up to 8 s.
+Only calls that take a quarter longer then count as slow. Any quicker answer lowers the delay again (`objstore/delay.go`).
+
+**Tests.** `TestAStoreThatIsOnlyLateIsStillUsedInParallel` fails without it. `TestTablesStillGiveWayInAQueueThatTheStreamFills` holds the other side.
+On real processes, with 1,500 events/s to 54 topics and every request 3.3 s late for 250 s, one run each on a shared machine:
+
+| | Longest lag of a table |
+|---|---|
+| `0abc5be` | 49 s |
+| Before | 256 s: it grew until the delay ended |
+| After | 122 s, by the time that the window had opened; lower from then on |
+
+**Cost.** One node cannot be sure of telling delay from a queue that others keep steady. In virtual time, segments got the same share of an overloaded store
+as before with 12 to 120 brokers, 85% instead of 91% with 200, and 89% instead of 92% with 300. On real processes, a store cut to 40 requests a second gave a median acknowledgement of 29 s before and 30 s after.
+Tables still stand for the first two minutes of such a delay.
+
+## Open: uploads of half a minute
 
 **Every upload takes over about 22 s.** A folded file must be committed within the 45 s by which the sweep's horizon trails, and that takes its own upload and then the commit's.
 It is dropped as stale, and folded again. `TestTablesAdvanceWhileEveryUploadTakesHalfAMinute` shows it, and also that the table catches up once the store is well.

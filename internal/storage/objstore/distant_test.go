@@ -2,41 +2,110 @@ package objstore
 
 import (
 	"context"
-	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // This store has no queue, so holding calls back gains nothing. A compactor that is held to a few calls at once never catches up.
 func TestAStoreThatIsOnlyLateIsStillUsedInParallel(t *testing.T) {
+	for _, spread := range []time.Duration{0, 1500 * ms} {
+		synctest.Test(t, func(t *testing.T) {
+			const callers, delay, duration = 64, slowCall + 500*ms, 5 * time.Minute
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			h := newHedger(defaultPolicy, newMetrics(nil))
+			late := func(ctx context.Context, _ attempt) (any, error) { return nil, sleep(ctx, delay+rand.N(spread+1)) }
+			var done atomic.Int64
+			var wg sync.WaitGroup
+			for range callers {
+				wg.Go(func() {
+					for ctx.Err() == nil {
+						if _, err := race(ctx, h, OpGet, 0, late); err == nil {
+							done.Add(1)
+						}
+					}
+				})
+			}
+			wg.Wait()
+
+			if possible := int64(callers * duration / (delay + spread/2)); done.Load() < possible/2 {
+				t.Errorf("%d calls were made, of the %d that the store would have served", done.Load(), possible)
+			}
+		})
+	}
+}
+
+// Brokers, each behind the window for its segments, would fill this store alone. Their
+// queue must not pass for a delay, or compactors would take the store from them.
+func TestTablesStillGiveWayInAQueueThatTheStreamFills(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const callers, delay, duration = 64, slowCall + 500*ms, 5 * time.Minute
+		const brokers, compactors, callers, service, duration = 40, 4, 128, 12 * ms, 5 * time.Minute
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		h := newHedger(defaultPolicy, newMetrics(nil))
-		late := func(ctx context.Context, _ attempt) (any, error) { return nil, sleep(ctx, delay) }
-		var done atomic.Int64
+		store := &busyStore{service: service}
+		var segments atomic.Int64
 		var wg sync.WaitGroup
-		for range callers {
+		for range brokers {
+			window := newSegmentWindow()
 			wg.Go(func() {
-				for ctx.Err() == nil {
-					if _, err := race(ctx, h, OpGet, 0, late); err == nil {
-						done.Add(1)
+				for sleep(ctx, 200*ms) == nil {
+					if !window.begin() {
+						continue
 					}
+					wg.Go(func() {
+						began := time.Now()
+						_, err := store.serve(ctx, attempt{})
+						window.end(began, err == nil)
+						if err == nil {
+							segments.Add(1)
+						}
+					})
 				}
 			})
 		}
-		wg.Wait()
-
-		var verdict error
-		if possible := int64(callers * duration / delay); done.Load() < possible/2 {
-			verdict = fmt.Errorf("%d calls were made, of the %d that the store would have served", done.Load(), possible)
+		for range compactors {
+			h := newHedger(defaultPolicy, newMetrics(nil))
+			for range callers {
+				wg.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = race(ctx, h, OpGet, 0, store.serve)
+					}
+				})
+			}
 		}
-		knownbug.Shows(t, verdict)
+		wg.Wait()
+		if share := float64(segments.Load()) / float64(duration/service); share < 0.75 {
+			t.Errorf("segments got %.0f%% of the store", 100*share)
+		}
 	})
+}
+
+type segmentWindow struct {
+	mu     sync.Mutex
+	window *Window
+}
+
+// newSegmentWindow has the limits that package ingest gives it.
+func newSegmentWindow() *segmentWindow {
+	return &segmentWindow{window: NewWindow(2, 32, 4*time.Second)}
+}
+
+func (s *segmentWindow) begin() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.window.Room() <= 0 {
+		return false
+	}
+	s.window.Begin()
+	return true
+}
+
+func (s *segmentWindow) end(began time.Time, answered bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.window.End(began, answered)
 }

@@ -24,6 +24,7 @@ var errQueued = fmt.Errorf("%w: not sent, because the store answers none of the 
 type queue struct {
 	mu     sync.Mutex
 	window *Window
+	delay  delayGauge
 	// Reads go last: most of them begin work, whereas a write completes work that is paid for.
 	reads, others list.List // of chan struct{}, closed when the call may begin
 	answers       uint64
@@ -85,10 +86,11 @@ func (q *queue) enter(ctx context.Context, op Op) error {
 func (q *queue) leave(began time.Time, answered bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.window.End(began, answered)
 	if answered {
 		q.answers++
+		q.window.delay = q.delay.observe(time.Since(began), q.window.InFlight())
 	}
+	q.window.End(began, answered)
 	for _, line := range []*list.List{&q.others, &q.reads} {
 		for line.Len() > 0 && q.window.Room() > 0 {
 			q.window.Begin()

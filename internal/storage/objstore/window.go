@@ -6,6 +6,13 @@ import "time"
 // has shrunk triples in each round trip once the store has recovered.
 const quickGrowth = 2
 
+// To a store that is late for no queue's sake, a request is slow once it takes a quarter
+// longer than that delay. Each that does not adds lateGrowth places.
+const (
+	delayMargin = 1.25
+	lateGrowth  = 0.25
+)
+
 // minSlowRun is how many requests in a row must be slow for a Window to shrink.
 const minSlowRun = 4
 
@@ -18,6 +25,7 @@ const minSlowRun = 4
 type Window struct {
 	least, most float64
 	slow        time.Duration
+	delay       time.Duration // what a request takes however few are sent, if its owner knows
 
 	limit              float64
 	inFlight           int
@@ -46,20 +54,21 @@ func (w *Window) Begin() { w.inFlight++ }
 func (w *Window) End(began time.Time, answered bool) {
 	now := time.Now()
 	took := now.Sub(began)
-	if answered && took <= w.slow {
+	slow := max(w.slow, time.Duration(delayMargin*float64(w.delay)))
+	if answered && took <= slow {
 		w.slowRun = 0
 	}
 	switch {
-	case took > w.slow:
+	case took > slow:
 		w.slowRun++
 		// A slow request among quicker ones was unlucky, and stood in no common queue.
-		allSlow := w.slowRun >= minSlowRun && now.Sub(w.lastQuick) > w.slow
+		allSlow := w.slowRun >= minSlowRun && now.Sub(w.lastQuick) > slow
 		// One that began before the last cut says nothing about the new limit.
 		current := began.After(w.lastCut)
 		crowded := float64(w.inFlight) > w.least
 		if allSlow && current && crowded {
 			// By Little's law, this many would wait for half of slow.
-			fitting := min(w.limit, float64(w.inFlight)) * float64(w.slow/2) / float64(took)
+			fitting := min(w.limit, float64(w.inFlight)) * float64(slow/2) / float64(took)
 			w.limit = max(fitting, w.least)
 			w.lastCut = now
 		}
@@ -67,6 +76,9 @@ func (w *Window) End(began time.Time, answered bool) {
 	case took < w.slow/4:
 		w.lastQuick = now
 		w.limit = min(w.limit+quickGrowth, w.most)
+	case slow > w.slow:
+		w.lastQuick = now // as quick as this store gets
+		w.limit = min(w.limit+lateGrowth, w.most)
 	default:
 		w.limit = min(w.limit+1/w.limit, w.most)
 	}
