@@ -12,7 +12,7 @@ import (
 // mendMarks lets nodes, and this repair, into a bucket that has lost all its marks,
 // or the one that the catalog names.
 func (r *run) mendMarks(ctx context.Context) error {
-	_, unmarked := cluster.ReadClaim(ctx, r.Store)
+	older, unmarked := cluster.ReadClaim(ctx, r.Store)
 	if unmarked == nil {
 		if _, unmarked = cluster.Visit(ctx, r.Catalog, r.Store); !errors.Is(unmarked, cluster.ErrOldBucket) {
 			return nil
@@ -24,6 +24,9 @@ func (r *run) mendMarks(ctx context.Context) error {
 		return unmarked
 	}
 	claim, err := backup.ReadClaim(ctx, r.Store)
+	if errors.Is(err, backup.ErrNoBackup) && older.ID != "" {
+		claim, err = older, nil // no image can be read, but the other marks tell whose bucket it is
+	}
 	switch {
 	case errors.Is(err, backup.ErrNoBackup):
 		return unmarked

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -69,11 +70,33 @@ func TestTheNewestMarkIsWrittenAgainOnlyInABucketThatIsUpToDate(t *testing.T) {
 			t.Errorf("with an old copy: %v", err)
 		}
 
-		marks := s.Store.Objects(cluster.Folder)
-		must(0, s.Store.Delete(s.ctx, marks[len(marks)-2].Name, marks[len(marks)-1].Name))
+		s.loseNewestMark()
 		if report := s.repair(); len(report.Mended) != 1 {
 			t.Fatal(report.Summary())
 		}
 		must(cluster.Join(s.ctx, s.Catalog, s.Store))
 	})
+}
+
+func TestTheNewestMarkIsWrittenAgainThoughEveryImageIsDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.grow(1)
+		must(0, backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger}).Record(s.ctx))
+		must(0, s.Cluster.Mark(s.ctx))
+		for _, image := range s.Store.Objects(backup.Folder) {
+			must(0, s.Store.Put(s.ctx, image.Name, []byte("damaged")))
+		}
+		s.loseNewestMark()
+		s.repair()
+		must(cluster.Join(s.ctx, s.Catalog, s.Store))
+	})
+}
+
+func (s *scene) loseNewestMark() {
+	marks := s.Store.Objects(cluster.Folder)
+	newest, _, _ := strings.Cut(marks[len(marks)-1].Name, ".")
+	for _, lost := range s.Store.Objects(newest) {
+		must(0, s.Store.Delete(s.ctx, lost.Name))
+	}
 }
