@@ -11,3 +11,8 @@ so running nodes write nothing to such a catalog. Commands check the images befo
 **Tests.** `TestANeighboursWritesDoNotMakeAnOldCatalogPass`, `TestANodeDoesNotStartOnACatalogThatIsOlderThanTheTranscript`.
 
 **Cost.** One more small commit for each image and mark, and one more condition in every commit. It needs format level 2, since nodes of the previous release leave no stamps.
+
+**A node that was away covered it up.** A node that had been paused or cut off knew nothing newer than the catalog that was put back. Its first stamp then passed the bucket's newest image,
+at once in a shared etcd or after a short way back, and the acknowledged events between were gone unnoticed. A node that has heard nothing from its catalog for 2 s now checks the images before it stamps
+(`TestANodeThatWasAwayDoesNotCoverUpACatalogThatWasPutBack`). That costs one listing of `backups/` after each such silence, also for the first event in an idle cluster without a compactor.
+A node that is paused in the instant between that check and the sending of its stamp is not covered.

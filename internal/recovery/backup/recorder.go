@@ -84,6 +84,8 @@ func NewRecorder(cfg Config) *Recorder {
 	r.registerMetrics()
 	r.cfg.Catalog = countReads(cfg.Catalog, cfg.Registerer)
 
+	cfg.Cluster.CheckAfterAbsence(func(ctx context.Context) error { return VerifyCatalog(ctx, cfg.Cluster, cfg.Store) })
+
 	rootNews, transcriptNews := newsAt(level.Oldest), newsAt(level.Transcript)
 	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
 		news := transcriptNews
@@ -184,6 +186,13 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	began, pause := time.Now(), period(r.cfg.Cluster.Level())
 	held, _ := r.turn.held()
 	preferred := r.cfg.Preferred()
+	if _, due := r.turn.dueIn(preferred); due && !held {
+		// Done with the turn in hand, this would make the others lose patience.
+		if err := r.settleAbsences(ctx); err != nil {
+			_ = catalog.Sleep(ctx, pause)
+			return err
+		}
+	}
 	dueIn, due := r.turn.dueIn(preferred)
 	switch {
 	case held:
@@ -210,6 +219,12 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	}
 	_ = catalog.Sleep(ctx, pause-time.Since(began))
 	return err
+}
+
+func (r *Recorder) settleAbsences(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return r.cfg.Cluster.SettleAbsences(ctx)
 }
 
 // handlePatiently is handle for work that is tried again at once. It only counts a timeout that has not gone on.

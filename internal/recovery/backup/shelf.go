@@ -212,6 +212,10 @@ func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 			return err
 		})
 		if errors.Is(err, objstore.ErrNotFound) {
+			// The segment may have been swept long ago, and the listing been short.
+			if again, err := list(ctx, store); err != nil || len(again) > 0 && again[0].revision >= item.Revision {
+				return err
+			}
 			return fmt.Errorf("%s is missing, and so is the image that tells of it: %w", e.Block.Segment, cluster.ErrOldBucket)
 		} else if err != nil {
 			return err

@@ -76,6 +76,7 @@ type Cluster struct {
 	stamped  atomic.Int64 // the newest revision that stampKey is known to have had
 	void     atomic.Bool  // the catalog has gone back
 	readOnly atomic.Bool
+	absences absences
 	onCommit atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
 	generation atomic.Uint32
@@ -185,6 +186,7 @@ func (c *Cluster) stop(reason error) {
 func (c *Cluster) Sync(ctx context.Context) error { return c.mirror.Sync(ctx) }
 
 func (c *Cluster) observe(items []catalog.Item) {
+	c.absences.hear()
 	var identity catalog.Item
 	var seal string
 	for _, item := range items {

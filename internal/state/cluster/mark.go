@@ -47,7 +47,7 @@ type mark struct {
 	revision catalog.Revision
 	restore  string
 	level    level.Level
-	twin     bool // the second copy
+	spare    int // which further copy this is, or zero
 }
 
 func (id Identity) at(revision catalog.Revision, l level.Level) mark {
@@ -56,7 +56,10 @@ func (id Identity) at(revision catalog.Revision, l level.Level) mark {
 
 const (
 	markPattern = "%16s-%04x-%016x"
-	twinSuffix  = ".twin"
+	spareTag    = ".spare"
+	// markCopies is how often a mark that the catalog names is stored. A bucket that
+	// lacks it is refused, and a few lost objects must not stop the cluster.
+	markCopies = 4
 )
 
 // name puts the level last, where every release can still read the rest. One that
@@ -64,8 +67,8 @@ const (
 func (m mark) name() string {
 	name := Folder + fmt.Sprintf(markPattern, m.cluster, m.epoch, m.revision)
 	switch {
-	case m.twin:
-		return fmt.Sprintf("%s.%s.%d%s", name, m.restore, m.level, twinSuffix)
+	case m.spare > 0:
+		return fmt.Sprintf("%s.%s.%d%s%d", name, m.restore, m.level, spareTag, m.spare)
 	case m.level >= level.Stored:
 		return fmt.Sprintf("%s.%s.%d", name, m.restore, m.level)
 	case m.restore != "":
@@ -75,10 +78,11 @@ func (m mark) name() string {
 }
 
 func parseMark(name string) (m mark, ok bool) {
-	name, twin := strings.CutSuffix(name, twinSuffix)
+	name, spare, _ := strings.Cut(name, spareTag)
 	name, suffix, _ := strings.Cut(strings.TrimPrefix(name, Folder), ".")
 	restore, digits, _ := strings.Cut(suffix, ".")
-	m = mark{restore: restore, level: level.Oldest, twin: twin}
+	m = mark{restore: restore, level: level.Oldest}
+	m.spare, _ = strconv.Atoi(spare) // the first copy has no number
 	if n, err := strconv.ParseUint(digits, 10, 8); err == nil {
 		m.level = level.Level(n)
 	}
@@ -106,6 +110,9 @@ func (c *Cluster) Stamp(ctx context.Context) error {
 }
 
 func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
+	if err := c.SettleAbsences(ctx); err != nil {
+		return 0, err
+	}
 	result, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(stampKey, nil)}})
 	if err == nil {
 		raise(&c.stamped, result.Revision)
@@ -160,12 +167,11 @@ func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
 	if err != nil {
 		return err
 	}
-	// No other mark has this revision, in any bucket. It is stored twice, since a
-	// bucket that lacks it is refused, and one lost object must not stop the cluster.
+	// No other mark has this revision, in any bucket.
 	var puts errgroup.Group
-	for _, twin := range []bool{false, true} {
+	for spare := range markCopies {
 		m := c.identity.at(stamp, c.Level())
-		m.twin = twin
+		m.spare = spare
 		puts.Go(func() error { return c.store.Put(ctx, m.name(), nil) })
 	}
 	if err := puts.Wait(); err != nil || c.visitor {

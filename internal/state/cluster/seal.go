@@ -104,6 +104,7 @@ func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) err
 		return c.wentBack(ctx, least)
 	}
 	raise(&c.seen, revision)
+	c.absences.hear()
 	return nil
 }
 

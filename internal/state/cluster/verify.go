@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -12,6 +13,15 @@ import (
 
 // ErrOldBucket is the ErrMismatch in which the catalog is sound, and must not be restored.
 var ErrOldBucket = fmt.Errorf("this bucket lacks what the cluster last stored, so it is a copy or has been put back: %w", ErrMismatch)
+
+var errNoMarks = fmt.Errorf("this bucket has never held it, or has lost its marks and needs `tarn repair`: %w", ErrMismatch)
+
+const (
+	// looks is how often a mark is sought before it counts as missing. Nodes list the
+	// marks ten times a second, and one listing that is short must not stop them.
+	looks     = 3
+	lookPause = 50 * time.Millisecond
+)
 
 // evidence is what bucket and catalog say of each other.
 type evidence struct {
@@ -34,6 +44,18 @@ func (c *Cluster) Verify(ctx context.Context) error {
 }
 
 func (c *Cluster) verify(ctx context.Context) (evidence, error) {
+	for look := 1; ; look++ {
+		e, err := c.verifyOnce(ctx)
+		if missing := errors.Is(err, errNoMarks) || errors.Is(err, ErrOldBucket); !missing || look == looks {
+			return e, err
+		}
+		if err := catalog.Sleep(ctx, lookPause); err != nil {
+			return evidence{}, err
+		}
+	}
+}
+
+func (c *Cluster) verifyOnce(ctx context.Context) (evidence, error) {
 	// A mark can be newer than a listing, and be named by the time that the catalog is
 	// read. It is missing only if a listing lacks it that began after it was named.
 	var lacking catalog.Revision
@@ -86,7 +108,7 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 	isRival := func(m mark) bool { return m.epoch == c.identity.Epoch && m.restore != c.identity.Restore }
 	switch {
 	case len(marks) == 0:
-		err = fmt.Errorf("the catalog belongs to cluster %s, but this bucket has never held it, or has lost its marks and needs `tarn repair`: %w", c.identity.ID, ErrMismatch)
+		err = fmt.Errorf("the catalog belongs to cluster %s, but %w", c.identity.ID, errNoMarks)
 	case string(e.seal.Value) == SealLost:
 		err = errLost
 	case e.newest().epoch < c.identity.Epoch:

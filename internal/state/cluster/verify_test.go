@@ -148,7 +148,7 @@ func TestNoOneMarkIsNeededAndOldOnesGo(t *testing.T) {
 	c := must(Join(ctx, cat, store))
 	must(0, errors.Join(c.Mark(ctx), c.Mark(ctx)))
 	marks := store.Objects(Folder)
-	if len(marks) > keptMarks+2 {
+	if len(marks) > keptMarks+markCopies {
 		t.Errorf("%d marks are kept", len(marks))
 	}
 	for _, lost := range marks {
@@ -156,6 +156,24 @@ func TestNoOneMarkIsNeededAndOldOnesGo(t *testing.T) {
 		must(0, damaged.Delete(ctx, lost.Name))
 		if _, err := Join(ctx, cat, damaged); err != nil {
 			t.Errorf("without %s: %v", lost.Name, err)
+		}
+	}
+}
+
+func TestAnyThreeMarksMayBeLost(t *testing.T) {
+	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+	c := must(Join(ctx, cat, store))
+	must(0, c.Mark(ctx))
+	marks := store.Objects(Folder)
+	for _, spared := range marks[max(0, len(marks)-4):] {
+		damaged := copyBucket(ctx, store)
+		for _, lost := range marks[max(0, len(marks)-4):] {
+			if lost != spared {
+				must(0, damaged.Delete(ctx, lost.Name))
+			}
+		}
+		if _, err := Join(ctx, cat, damaged); err != nil {
+			t.Errorf("with only %s: %v", spared.Name, err)
 		}
 	}
 }

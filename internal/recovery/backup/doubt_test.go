@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/catalogtest"
+)
+
+// swappable is a catalog's address.
+type swappable struct{ catalog.Catalog }
+
+func TestANodeThatWasAwayDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
+	for name, stamp := range map[string]func(context.Context, *Recorder) error{
+		"image": func(ctx context.Context, r *Recorder) error { return r.Record(ctx) },
+		"mark":  func(ctx context.Context, r *Recorder) error { return r.cfg.Cluster.Mark(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t, level.Newest)
+				awake := s.node(false)
+				must(0, awake.Record(s.ctx))
+				address := &swappable{s.catalog}
+				member := must(cluster.Join(s.ctx, address, s.store))
+				away := NewRecorder(Config{Catalog: member.Catalog(), Store: s.store, Cluster: member, Logger: quiet})
+
+				old := catalogtest.Copy(t, s.catalog)
+				s.append(s.member, 0)
+				must(0, awake.Record(s.ctx)) // and so the event is acknowledged
+				time.Sleep(3 * time.Second)
+				address.Catalog = old
+
+				s.append(member, 1)
+				if err := stamp(s.ctx, away); !errors.Is(err, cluster.ErrMismatch) {
+					t.Errorf("the node carries on: %v", err)
+				}
+				if _, err := Visit(s.ctx, old, s.store); !errors.Is(err, cluster.ErrMismatch) {
+					t.Errorf("the catalog passes for the newest: %v", err)
+				}
+			})
+		})
+	}
+}
+
+// shortOnce ends one listing early.
+type shortOnce struct {
+	objstore.Store
+	which, after int64 // the listing, counted from 1, and how many objects it yields
+	listings     atomic.Int64
+}
+
+func (s *shortOnce) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	short := s.listings.Add(1) == s.which
+	return func(yield func(objstore.Object, error) bool) {
+		var n int64
+		for object, err := range s.Store.List(ctx, prefix) {
+			if n++; short && n > s.after || !yield(object, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestOneShortListingStopsNoNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		s.append(s.member, 0) // its segment is not in the bucket, as if folded and swept
+		must(0, n.Record(s.ctx))
+
+		for which, listings := int64(1), int64(12); which <= listings; which++ {
+			for after := range int64(2) {
+				store := &shortOnce{Store: s.store, which: which, after: after}
+				if err := startAndRecord(s, store); err != nil {
+					t.Errorf("listing %d ends after %d objects: %v", which, after, err)
+				}
+				listings = max(listings, store.listings.Load())
+			}
+		}
+	})
+}
+
+func startAndRecord(s *scene, store objstore.Store) error {
+	member, err := cluster.Join(s.ctx, s.catalog, store)
+	if err != nil {
+		return err
+	}
+	r, err := Open(s.ctx, Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet})
+	if err != nil {
+		return err
+	}
+	s.append(member, 0)
+	return r.Record(s.ctx)
+}

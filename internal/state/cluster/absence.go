@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// absentAfter is longer than the time between two generations, and shorter than it
+// takes to put a catalog back.
+const absentAfter = 2 * Tick
+
+// An absence is a time in which a node heard nothing from its catalog, as when it was
+// paused or cut off. The catalog may have gone on meanwhile, and been put back to a state
+// that is still newer than any that the node knows. Only the bucket shows that, and only
+// until the next stamp.
+type absences struct {
+	mu      sync.Mutex
+	check   func(context.Context) error
+	heardAt time.Time
+	// count rises with each absence. Those up to checked are known to have been harmless.
+	count, checked int
+}
+
+// CheckAfterAbsence has check pass before the first stamp that follows each absence.
+// It must hold the catalog against the bucket, with VerifyReached.
+func (c *Cluster) CheckAfterAbsence(check func(context.Context) error) {
+	a := &c.absences
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.check, a.heardAt, a.checked = check, time.Now(), a.count
+}
+
+// hear notes word from the catalog.
+func (a *absences) hear() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.heardAt) > absentAfter {
+		a.count++
+	}
+	a.heardAt = time.Now()
+}
+
+// SettleAbsences returns nil once the absences so far have passed their check. Every stamp
+// waits for that, so a node that expects to stamp saves time by calling it ahead.
+func (c *Cluster) SettleAbsences(ctx context.Context) error {
+	a := &c.absences
+	a.hear() // this ends an absence that is still going on
+	a.mu.Lock()
+	check, count, due := a.check, a.count, a.checked < a.count
+	a.mu.Unlock()
+	if check == nil || !due {
+		return nil
+	}
+	if err := check(ctx); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.checked = max(a.checked, count)
+	return nil
+}
