@@ -11,12 +11,12 @@ if there are none. It also refuses a bucket that lacks both the last image and a
 **Tests.** `TestAFreshCopyOfTheBucketIsRefusedBesideARunningNode`, `TestOfNodesThatStartTogetherOnTwoCopiesOnlyOneCopysGoOn`, `TestAToolWithACopyOfTheBucketDoesNotHarmTheCluster`,
 `TestACopyOfTheBucketFromBeforeTheLastAcknowledgementIsRefused`, `TestALiveCatalogIsNotRestoredFromACopyOfItsBucket`, `TestNoOneMarkIsNeededAndOldOnesGo`.
 
-**Cost.** A node takes the time of one mark longer to start, and 2 s when no other runs. Marks are stored four times, and every 2 s while the transcript moves. It needs format level 2.
+**Cost.** A node takes the time of one mark longer to start, and 2 s when no other runs. Marks are stored six times, and every 2 s while the transcript moves. It needs format level 2.
 A bucket that loses all copies of its newest mark stops the nodes until `tarn repair` (`TestTheNewestMarkIsWrittenAgainOnlyInABucketThatIsUpToDate`).
 
 **One short listing stopped a node.** The marks are now listed ten times a second, and one empty answer was final. So was one short listing of the images when a node started.
 Both are looked at again (`TestOneShortListingStopsNoNode`), so a wrong bucket is refused about 0.1 s and a few listings later.
 
-**Two lost objects stopped the cluster.** With two copies of a mark, `TestNoDamageGivesAWrongAnswer` lost both in 2 of 60 new seeds (1020 and 1055), and nodes stopped. There are now four (`TestAnyThreeMarksMayBeLost`),
-which is two more PUTs for each mark. In one of those runs every image was damaged as well, and `tarn repair` refused for good, since it took the bucket's identity only from an image.
+**Two lost objects stopped the cluster.** With two copies of a mark, `TestNoDamageGivesAWrongAnswer` lost both in 2 of 60 new seeds (1020 and 1055), and nodes stopped. With four it was 2 of 105. There are now six (`TestAnyFiveMarksMayBeLost`),
+which is four more PUTs for each mark. That makes it rare, not impossible: a bucket without any of them looks just like a copy. `tarn repair` also refused for good if every image was damaged as well, since it took the bucket's identity only from an image.
 It now falls back on the other marks (`TestTheNewestMarkIsWrittenAgainThoughEveryImageIsDamaged`).

@@ -59,7 +59,7 @@ const (
 	spareTag    = ".spare"
 	// markCopies is how often a mark that the catalog names is stored. A bucket that
 	// lacks it is refused, and a few lost objects must not stop the cluster.
-	markCopies = 4
+	markCopies = 6
 )
 
 // name puts the level last, where every release can still read the rest. One that
@@ -122,7 +122,7 @@ func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
 
 // keptMarks is how many old marks outlive a new one, so that a listing that
 // races with Mark still finds some.
-const keptMarks = 8
+const keptMarks = 2 * markCopies
 
 // Mark verifies, and then records the catalog's revision in the bucket. The
 // sweep calls it before it deletes anything.

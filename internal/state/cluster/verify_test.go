@@ -160,14 +160,14 @@ func TestNoOneMarkIsNeededAndOldOnesGo(t *testing.T) {
 	}
 }
 
-func TestAnyThreeMarksMayBeLost(t *testing.T) {
+func TestAnyFiveMarksMayBeLost(t *testing.T) {
 	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
 	c := must(Join(ctx, cat, store))
 	must(0, c.Mark(ctx))
 	marks := store.Objects(Folder)
-	for _, spared := range marks[max(0, len(marks)-4):] {
+	for _, spared := range marks[max(0, len(marks)-6):] {
 		damaged := copyBucket(ctx, store)
-		for _, lost := range marks[max(0, len(marks)-4):] {
+		for _, lost := range marks[max(0, len(marks)-6):] {
 			if lost != spared {
 				must(0, damaged.Delete(ctx, lost.Name))
 			}
