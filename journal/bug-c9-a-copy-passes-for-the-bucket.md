@@ -20,3 +20,6 @@ Both are looked at again (`TestOneShortListingStopsNoNode`), so a wrong bucket i
 **Two lost objects stopped the cluster.** With two copies of a mark, `TestNoDamageGivesAWrongAnswer` lost both in 2 of 60 new seeds (1020 and 1055), and nodes stopped. With four it was 2 of 105. There are now six (`TestAnyFiveMarksMayBeLost`),
 which is four more PUTs for each mark. That makes it rare, not impossible: a bucket without any of them looks just like a copy. `tarn repair` also refused for good if every image was damaged as well, since it took the bucket's identity only from an image.
 It now falls back on the other marks (`TestTheNewestMarkIsWrittenAgainThoughEveryImageIsDamaged`).
+
+**A lost image and a lost segment kept a node from starting** (seed 1187), although others were running on that bucket. Their fresh mark now settles it (`TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment`).
+With no node running, such a bucket is still taken for a copy.

@@ -102,3 +102,21 @@ func startAndRecord(s *scene, store objstore.Store) error {
 	s.append(member, 0)
 	return r.Record(s.ctx)
 }
+
+func TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		s.append(s.member, 0)
+		must(0, n.Record(s.ctx))
+		must(0, s.store.Delete(s.ctx, must(list(s.ctx, s.store))[0].object))
+		if err := startAndRecord(s, s.store); !errors.Is(err, cluster.ErrOldBucket) {
+			t.Fatalf("alone: %v", err)
+		}
+		go func() { _ = n.member.Run(s.ctx) }()
+		if err := startAndRecord(s, s.store); err != nil {
+			t.Errorf("beside a running node: %v", err)
+		}
+	})
+}

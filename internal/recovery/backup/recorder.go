@@ -109,6 +109,9 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 		if err == nil {
 			err = verifyBucket(ctx, cfg.Cluster, cfg.Store)
 		}
+		if errors.Is(err, cluster.ErrOldBucket) && cfg.Cluster.Vouched(ctx) {
+			err = nil // it is no copy, but has lost those objects
+		}
 		if err == nil {
 			err = cfg.Cluster.Introduce(ctx)
 		}

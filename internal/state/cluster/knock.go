@@ -45,6 +45,12 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 	return c.Verify(ctx)
 }
 
+// Vouched reports whether a running node answers with a mark that this bucket has. Unlike
+// Introduce, it never makes this bucket the cluster's own.
+func (c *Cluster) Vouched(ctx context.Context) bool {
+	return c.Level() >= level.Stamps && c.knock(ctx) && c.Verify(ctx) == nil
+}
+
 // knock reports whether a running node has answered with a mark.
 func (c *Cluster) knock(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, knockPatience+markPatience)
