@@ -32,6 +32,7 @@ The full load has not been run with it.
 
 A late store costs about four of its delays instead of one. With every request 1.7 s late, an acknowledgement took 7 to 8 s, and 1.8 s without waiting.
 At 2.5 and 3.3 s, five of six requests timed out although their events were stored; without waiting, none did.
+So the wait for the transcript now lasts up to 20 s in place of 8: `TestEventsAreAcknowledgedWhileEveryRequestToTheStoreIsLate`, at 3.3 s. A store that is later than about 5 s still makes requests time out.
 
 The second holds at the 99th percentile, so this is the default. A producer whose rate is bound by its requests in flight sends about a third as much.
 Producing now needs the transcript to work, and stops for about half a second when its writer dies. A cluster at format level 1 has no transcript until `tarn upgrade`.

@@ -90,8 +90,10 @@ func (w *Writer) ackLater(ctx context.Context, d delayedAcks, id lane.ID, head l
 }
 
 func (w *Writer) ackAfterEntry(ctx context.Context, batches []*Batch, id lane.ID, head lane.Position, topicChanged catalog.Revision) {
-	// The wait has a Timeout of its own, since a slow store has used up some of the first.
-	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout)
+	// The wait has a limit of its own, since a slow store has used up some of the first. It spans the
+	// Image that is under way and the next, which is four requests to the store in a row. With the
+	// usual Timeout, both limits together stay below the 30 s for which clients wait.
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.Timeout*5/2)
 	defer cancel()
 	began := time.Now()
 	err := w.cfg.Transcript.AwaitEntry(ctx, id, head, topicChanged)
