@@ -16,3 +16,6 @@ so running nodes write nothing to such a catalog. Commands check the images befo
 at once in a shared etcd or after a short way back, and the acknowledged events between were gone unnoticed. A node that has heard nothing from its catalog for 2 s now checks the images before it stamps
 (`TestANodeThatWasAwayDoesNotCoverUpACatalogThatWasPutBack`). That costs one listing of `backups/` after each such silence, also for the first event in an idle cluster without a compactor.
 A node that is paused in the instant between that check and the sending of its stamp is not covered.
+
+**Still open.** A node that is paused between its check of the bucket and the sending of its stamp can stamp a catalog that was put back meanwhile:
+`TestANodeThatIsPausedAsItStampsDoesNotCoverUpACatalogThatWasPutBack`. No fix has been tried. A stamp that counts only once its writer has looked at the bucket again might do.

@@ -23,3 +23,5 @@ It now falls back on the other marks (`TestTheNewestMarkIsWrittenAgainThoughEver
 
 **A lost image and a lost segment kept a node from starting** (seed 1187), although others were running on that bucket. Their fresh mark now settles it (`TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment`).
 With no node running, such a bucket is still taken for a copy.
+
+**Still open.** A sound bucket that has lost all copies of the mark, or its last image and a segment, is refused too: `TestANodeStartsOnABucketThatHasLostItsNewestMarkOrImage`.

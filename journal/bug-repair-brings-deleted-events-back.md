@@ -9,3 +9,5 @@
 **Tests.** `TestDamagedStartsBringNoDeletedEventBack`, `TestLostStartsFallBackToTheLastEarlierOnes`.
 
 **Cost.** One small PUT more whenever a start moves, beside the first. Starts that an earlier release wrote have no spare until they next move.
+
+**Still open** when both copies are lost and an operator accepts that: `TestDeletedEventsStayDeletedThoughBothCopiesOfTheStartsAreLost`.

@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // swappable is a catalog's address.
@@ -119,4 +122,76 @@ func TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment(t *testi
 			t.Errorf("beside a running node: %v", err)
 		}
 	})
+}
+
+// pausing calls pause once, just before a commit is sent.
+type pausing struct {
+	swappable
+	pause func()
+}
+
+func (p *pausing) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+	if pause := p.pause; pause != nil {
+		p.pause = nil
+		pause()
+	}
+	return p.Catalog.Commit(ctx, txn)
+}
+
+func TestANodeThatIsPausedAsItStampsDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		awake := s.node(false)
+		must(0, awake.Record(s.ctx))
+		address := &pausing{swappable: swappable{s.catalog}}
+		member := must(cluster.Join(s.ctx, address, s.store))
+		address.pause = func() {
+			old := catalogtest.Copy(t, s.catalog)
+			s.append(s.member, 0)
+			must(0, awake.Record(s.ctx)) // and so the event is acknowledged
+			time.Sleep(time.Minute)
+			// The revision is etcd's, and others who share it raise it.
+			for range 100 {
+				must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("neighbour", nil)}}))
+			}
+			address.Catalog = old
+		}
+		_ = member.Stamp(s.ctx)
+
+		var verdict error
+		if _, err := Visit(s.ctx, address.Catalog, s.store); !errors.Is(err, cluster.ErrMismatch) {
+			verdict = fmt.Errorf("a catalog without the acknowledged event passes for the newest: %v", err)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+// Marks and images can be made again, but a bucket without them looks like an older copy of itself.
+func TestANodeStartsOnABucketThatHasLostItsNewestMarkOrImage(t *testing.T) {
+	for name, lose := range map[string]func(s *scene){
+		"every copy of the mark": func(s *scene) {
+			older := s.store.Objects(cluster.Folder)
+			must(0, s.member.Mark(s.ctx))
+			for _, mark := range s.store.Objects(cluster.Folder) {
+				if !slices.ContainsFunc(older, func(o objstore.Object) bool { return o.Name == mark.Name }) {
+					must(0, s.store.Delete(s.ctx, mark.Name))
+				}
+			}
+		},
+		"the image and its segment": func(s *scene) {
+			must(0, s.store.Delete(s.ctx, must(list(s.ctx, s.store))[0].object))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t, level.Newest)
+				n := s.node(false)
+				must(0, n.Record(s.ctx))
+				s.append(s.member, 0) // its segment is not in the bucket
+				must(0, n.Record(s.ctx))
+				lose(s)
+				knownbug.Shows(t, startAndRecord(s, s.store))
+			})
+		})
+	}
 }

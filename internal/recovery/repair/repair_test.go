@@ -27,6 +27,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -808,6 +809,21 @@ func TestLostStartsFallBackToTheLastEarlierOnes(t *testing.T) {
 		if starts := must(s.reader().Starts(s.ctx, s.Table(s.orders).Root)); starts.At(0) != 2 || starts.At(1) != 0 {
 			t.Errorf("the partitions start at %v", starts)
 		}
+	})
+}
+
+func TestDeletedEventsStayDeletedThoughBothCopiesOfTheStartsAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.grow(4)
+		s.deleteRecords(3)
+		s.remove(s.indexObject(".starts"), s.Table(s.orders).Root.SpareStarts())
+		s.repair(acceptLoss)
+		var verdict error
+		if start := must(s.reader().Starts(s.ctx, s.Table(s.orders).Root)).At(0); start < 3 {
+			verdict = fmt.Errorf("the partition starts at %d again", start)
+		}
+		knownbug.Shows(t, verdict)
 	})
 }
 
