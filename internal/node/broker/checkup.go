@@ -93,12 +93,25 @@ func (p *parts) isSlow(b route.Broker) bool {
 
 // dismissClients sends the broker's clients away each time that the routing begins to avoid it.
 func (p *parts) dismissClients(ctx context.Context) {
-	for wasAvoided := p.router.Avoided(); ctx.Err() == nil; {
-		changed := p.router.Changed()
-		avoided := p.router.Avoided()
-		// A broker that is back in the routing after the wait has new clients, who must stay.
-		if avoided && !wasAvoided && catalog.Sleep(ctx, leaveTime) == nil && p.router.Avoided() {
-			p.kafka.Dismiss(p.isSlow(p.cfg.Self))
+	whenAvoided(ctx, p.router, func() { p.kafka.Dismiss(p.isSlow(p.cfg.Self)) })
+}
+
+// A routing is the part of a route.Router that tells whether it leaves this broker out.
+type routing interface {
+	Avoided() bool
+	Changed() <-chan struct{}
+}
+
+// whenAvoided calls dismiss leaveTime after each time that the routing begins to avoid this broker, until ctx ends.
+func whenAvoided(ctx context.Context, router routing, dismiss func()) {
+	for wasAvoided := router.Avoided(); ctx.Err() == nil; {
+		changed := router.Changed()
+		avoided := router.Avoided()
+		if avoided && !wasAvoided && catalog.Sleep(ctx, leaveTime) == nil {
+			// A broker that is back in the routing after the wait has new clients, who must stay.
+			if avoided = router.Avoided(); avoided {
+				dismiss()
+			}
 		}
 		wasAvoided = avoided
 		select {
