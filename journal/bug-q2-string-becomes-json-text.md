@@ -22,3 +22,5 @@ through `live`, fold, backfill and merge; 70 of the 120 failed before.
 
 **A fault of the fix.** A column's meaning is read from the plans, and a layout that `tarn repair` derives from table files has none. Every field then got a new column.
 A column that no plan fills now goes by its name. Tests: `TestFieldsFindTheirColumnsInALayoutWithoutPlans`, `TestADamagedLayoutIsDerivedAndItsColumnsGoOnFilling`.
+At first that let a field `route` take the column of a real field `route_string`, if the version that made it had been deleted. Such a column now counts as made up only if it comes after
+the field's own (`TestAFieldTakesNoColumnThatOnlyLooksMadeUpInALayoutWithoutPlans`).

@@ -135,22 +135,25 @@ func (b *binder) columnFor(f *Field, columns []column.Column, taken map[string]u
 		}
 		// An older release let a field share the column that was made up for another. The field keeps it.
 		neighbours := f.fullName == "" && madeUp && taken[c.Name] == asField && slices.Contains(b.history.meanings[c.ID].fields, c.Name)
-		if !neighbours && b.history.isOf(f, c) && b.history.fits(f, c) {
+		// A name is made up only once the field's own is in use. That matters where no plan tells whose a column is.
+		lookalike := madeUp && len(b.history.meanings[c.ID].fields) == 0 && !hasColumn(columns[:i], f.Name)
+		if !neighbours && !lookalike && b.history.isOf(f, c) && b.history.fits(f, c) {
 			return c.Name, i
 		}
 	}
 
-	exists := func(name string) bool {
-		return slices.ContainsFunc(columns, func(c column.Column) bool { return c.Name == name })
-	}
-	if !exists(f.Name) {
+	if !hasColumn(columns, f.Name) {
 		return f.Name, -1
 	}
 	name = second
-	for n := 2; taken[name] != unused || exists(name); n++ {
+	for n := 2; taken[name] != unused || hasColumn(columns, name); n++ {
 		name = fmt.Sprint(second, "_", n)
 	}
 	return name, -1
+}
+
+func hasColumn(columns []column.Column, name string) bool {
+	return slices.ContainsFunc(columns, func(c column.Column) bool { return c.Name == name })
 }
 
 // value returns the branch of an optional that is not null, or else f.

@@ -299,3 +299,19 @@ func TestFieldsFindTheirColumnsInALayoutWithoutPlans(t *testing.T) {
 		}
 	}
 }
+
+// The version that made the first column has been deleted, so nothing tells that it was a field's own.
+func TestAFieldTakesNoColumnThatOnlyLooksMadeUpInALayoutWithoutPlans(t *testing.T) {
+	deleted := object(1, `"route_string":{"type":"string"}`)
+	for _, properties := range []string{`"route":{"type":"string"},"route_string":{"type":"string"}`, `"route":{"type":"string"}`} {
+		kept := object(2, properties)
+		lost := stored(t, Layout{Extra: true}, deleted, kept)
+		again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, []Schema{kept})
+		check(t, err)
+		for i, field := range again.Plans[0].Root.Fields {
+			if was := lost.Plans[1].Root.Fields[i].Column; field.Column != was {
+				t.Errorf("of {%s}, %s fills column %d, and filled %d", properties, field.Name, field.Column, was)
+			}
+		}
+	}
+}
