@@ -19,3 +19,7 @@ A node that is paused in the instant between that check and the sending of its s
 
 **Still open.** A node that is paused between its check of the bucket and the sending of its stamp can stamp a catalog that was put back meanwhile:
 `TestANodeThatIsPausedAsItStampsDoesNotCoverUpACatalogThatWasPutBack`. No fix has been tried. A stamp that counts only once its writer has looked at the bucket again might do.
+
+**The check had two gaps** for a node that tried to stamp while it was cut off. It listed the images and then waited for the catalog, so it missed those that came meanwhile. And each try
+counted as word from the catalog, so tries less than 2 s apart hid the absence. Now only an answer counts, and the images are listed after one, which costs one more read for each absence.
+`TestANodeThatTriesToStampWhileItIsCutOffChecksOnceItIsBack` shows both, in virtual time. A new cut that begins during the check itself is not covered.

@@ -195,3 +195,82 @@ func TestANodeStartsOnABucketThatHasLostItsNewestMarkOrImage(t *testing.T) {
 		})
 	}
 }
+
+// A firewall stands before a catalog's address. While it is shut, calls fail or wait.
+type firewall struct {
+	swappable
+	shut   bool
+	opened chan struct{} // calls wait for this, if it is set
+}
+
+func (f *firewall) pass() error {
+	switch {
+	case !f.shut:
+	case f.opened == nil:
+		return errors.New("connection refused")
+	default:
+		<-f.opened
+	}
+	return nil
+}
+
+func (f *firewall) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	if err := f.pass(); err != nil {
+		return catalog.View{}, err
+	}
+	return f.Catalog.Read(ctx, at, ranges...)
+}
+
+func (f *firewall) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+	if err := f.pass(); err != nil {
+		return catalog.Result{}, err
+	}
+	return f.Catalog.Commit(ctx, txn)
+}
+
+func TestANodeThatTriesToStampWhileItIsCutOffChecksOnceItIsBack(t *testing.T) {
+	// Each has a node stamp across a cut. putBack acknowledges an event, loses it, and ends the cut.
+	for name, play := range map[string]func(wall *firewall, stamp func() error, putBack func()) error{
+		"its calls fail at once": func(_ *firewall, stamp func() error, putBack func()) error {
+			for range 60 {
+				time.Sleep(time.Second)
+				_ = stamp()
+			}
+			putBack()
+			return stamp()
+		},
+		"its calls wait": func(wall *firewall, stamp func() error, putBack func()) error {
+			wall.opened = make(chan struct{})
+			time.Sleep(3 * time.Second)
+			stamped := make(chan error)
+			go func() { stamped <- stamp() }()
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			putBack()
+			close(wall.opened)
+			return <-stamped
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t, level.Newest)
+				awake := s.node(false)
+				must(0, awake.Record(s.ctx))
+				wall := &firewall{swappable: swappable{s.catalog}}
+				member := must(cluster.Join(s.ctx, wall, s.store))
+				NewRecorder(Config{Catalog: member.Catalog(), Store: s.store, Cluster: member, Logger: quiet})
+
+				old := catalogtest.Copy(t, s.catalog)
+				wall.shut = true
+				err := play(wall, func() error { return member.Stamp(s.ctx) }, func() {
+					s.append(s.member, 0)
+					must(0, awake.Record(s.ctx))
+					wall.Catalog, wall.shut = old, false
+				})
+				if !errors.Is(err, cluster.ErrMismatch) {
+					t.Errorf("the node carries on: %v", err)
+				}
+			})
+		})
+	}
+}

@@ -45,13 +45,22 @@ func (a *absences) hear() {
 // waits for that, so a node that expects to stamp saves time by calling it ahead.
 func (c *Cluster) SettleAbsences(ctx context.Context) error {
 	a := &c.absences
-	a.hear() // this ends an absence that is still going on
 	a.mu.Lock()
-	check, count, due := a.check, a.count, a.checked < a.count
+	check, due := a.check, a.checked < a.count || time.Since(a.heardAt) > absentAfter
 	a.mu.Unlock()
 	if check == nil || !due {
 		return nil
 	}
+
+	// The absence must be over first, or the bucket could gain images after the check has listed it.
+	if _, err := c.readEvidence(ctx); err != nil {
+		return err
+	}
+	a.hear()
+	a.mu.Lock()
+	count := a.count
+	a.mu.Unlock()
+
 	if err := check(ctx); err != nil {
 		return err
 	}
