@@ -229,6 +229,10 @@ func (c *contents) checkDigest() error {
 }
 
 func (c *contents) checkHistory() error {
+	// One bit in a page's count of keys can empty the bucket that has both the position and the digest.
+	if c.last.Main > 0 && c.applied.Index == 0 {
+		return errors.New("it has records, but does not say up to which entry")
+	}
 	if c.finished > c.scheduled || c.scheduled > c.revision {
 		return fmt.Errorf("it is at revision %d, but compacted to %d and being compacted to %d", c.revision, c.finished, c.scheduled)
 	}

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
 
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/golden"
@@ -85,6 +87,21 @@ func TestNoFlippedBitChangesADatabaseUnnoticed(t *testing.T) {
 		data[bit/8] ^= 1 << (bit % 8)
 	}
 	t.Logf("%d flips: %d were found, and the rest changed nothing; %d of those were opened", flips, found, opened)
+}
+
+func TestADatabaseThatHasLostItsPositionAndDigestIsDamaged(t *testing.T) {
+	t.Parallel()
+	d := smallDisk(t)
+	db := backend.NewDefaultBackend(zap.NewNop(), databasePath(d.member()))
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	tx.UnsafeDeleteBucket(schema.Meta)
+	tx.UnsafeCreateBucket(schema.Meta)
+	tx.Unlock()
+	check(db.Close())
+	if _, err := verifyFile(databasePath(d.member())); err == nil {
+		t.Error("it passes")
+	}
 }
 
 func wantOpens(t *testing.T, data []byte, records int) {
