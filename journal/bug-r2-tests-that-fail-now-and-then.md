@@ -6,3 +6,6 @@ Each was seen in a whole run of the tests. [R1](bug-r1-nearly-full-for-ever.md) 
 |---|---|---|
 | franz-go's `Test848RegexBrokerResolves`, once: "did not consume from" | The test's own. It polls until it has seen two topics, and counted `__consumer_offsets`, which its pattern also matches | [A patch](../test/clients/testdata/franz-go-count-wanted-topics.patch) makes it count only the two that it then checks |
 | `TestTheDemoGivesItsTourAndRunsUntilInterrupted`, once: "broker-1 is still running" | Most likely the test's own; it was not reproduced. The demo waits for every node to exit. The test asked only whether the id was in use, and a busy machine goes through its 32,768 ids, which threads share, in minutes | It also compares the command line |
+| `TestANearlyFullCatalogTakesWritesAgainThoughNobodyWrites`, once, with the race detector on full cores | The test's own. It deleted 10,000 keys in one commit, which has two seconds | It sets its scene inside the server, a hundred keys at a time |
+| `TestNoFlippedBitChangesADatabaseUnnoticed`, once | [Tarn's](bug-catalog-lost-position.md) | |
+| `TestADrainedBrokerGetsNoWorkUntilItIsUndrained`, once | Tarn's: a broker that was back in the routing dismissed its new clients | `TestClientsAreDismissedOnlyWhileTheBrokerIsOutOfTheRouting` |

@@ -16,19 +16,22 @@ func TestANearlyFullCatalogTakesWritesAgainThoughNobodyWrites(t *testing.T) {
 	// Values are smaller than a page, so that the file has no gaps and stays within the quota.
 	const quota, valueBytes = 16 << 20, 900
 	server := startEtcd(t, func(cfg *embed.Config) { cfg.QuotaBackendBytes = quota })
-	hoarder := dial(t, server, "")
-	for n := 0; !isOver(fullPercent+1, server.Server.Backend().SizeInUse(), quota); n++ {
+	// The scene is set inside the server, where a busy machine meets no client's deadline.
+	write := func(txn Txn) { must(server.Server.Txn(t.Context(), keyPrefix(DefaultPrefix).txn(txn))) }
+	hoards := 0
+	for ; !isOver(fullPercent+1, server.Server.Backend().SizeInUse(), quota); hoards++ {
 		var hoard Txn
 		for i := range 100 {
-			hoard.Then = append(hoard.Then, Put(fmt.Sprint("hoard/", n, "/", i), make([]byte, valueBytes)))
+			hoard.Then = append(hoard.Then, Put(fmt.Sprint("hoard/", hoards, "/", i), make([]byte, valueBytes)))
 		}
-		must(hoarder.Commit(t.Context(), hoard))
+		write(hoard)
 		server.Server.Backend().ForceCommit()
 	}
 	// A reader that is still open keeps the pages from being counted as free by the compaction's own commits.
 	reader := server.Server.Backend().ConcurrentReadTx()
-	must(hoarder.Commit(t.Context(), Txn{Then: []Op{Delete(Prefix("hoard/"))}}))
-	hoarder.Close()
+	for n := range hoards {
+		write(Txn{Then: []Op{Delete(Prefix(fmt.Sprint("hoard/", n, "/")))}})
+	}
 	must(server.Server.Compact(t.Context(), &pb.CompactionRequest{Revision: server.Server.KV().Rev(), Physical: true}))
 	reader.RUnlock()
 
