@@ -1,12 +1,14 @@
 package compactor
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestARepairedFileGetsBackTheCellsThatALaterSchemaDropped(t *testing.T) {
@@ -33,5 +35,31 @@ func TestARepairedFileGetsBackTheCellsThatALaterSchemaDropped(t *testing.T) {
 			s.t.Fatalf("nothing was mended: %+v", report)
 		}
 		s.filled(2*time.Hour, orders, "m1")
+	})
+}
+
+func TestATableGoesOnAfterItsIndexIsLost(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		wide := s.create("wide", 700, nil)
+		first := s.start("x")
+		for len(s.table(wide).Root.Objects()) == 0 {
+			s.flow(10*time.Second, wide) // until the index's head is an object of its own
+		}
+		first.stop()
+		root := s.table(wide).Root
+		s.must(s.store.Delete(s.t.Context(), root.Objects()...))
+
+		s.start("x")
+		s.flow(10*time.Second, wide)
+		time.Sleep(5 * time.Minute)
+		var verdict error
+		if s.table(wide).Root.Iceberg.Rows == root.Iceberg.Rows {
+			verdict = errors.New("the table has got no row since")
+		}
+		knownbug.Shows(s.t, verdict)
+
+		_, err := repair.Run(s.t.Context(), repair.Config{Catalog: s.catalog, Store: s.store, Bucket: "tarn"})
+		s.must(err)
+		s.caughtUp(2*time.Minute, wide)
 	})
 }

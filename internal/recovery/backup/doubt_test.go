@@ -274,3 +274,19 @@ func TestANodeThatTriesToStampWhileItIsCutOffChecksOnceItIsBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAtLevelOneACatalogThatWasPutBackIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Oldest)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old := catalogtest.Copy(t, s.catalog)
+		s.append(s.member, 0) // at this level, that is all that an acknowledgement waits for
+
+		var verdict error
+		if _, err := Visit(s.ctx, old, s.store); err == nil {
+			verdict = errors.New("a catalog without the acknowledged event passes for the newest")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
