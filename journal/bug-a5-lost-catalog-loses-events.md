@@ -34,7 +34,28 @@ A late store costs about four of its delays instead of one. With every request 1
 At 2.5 and 3.3 s, five of six requests timed out although their events were stored; without waiting, none did.
 So the wait for the transcript now lasts up to 20 s in place of 8: `TestEventsAreAcknowledgedWhileEveryRequestToTheStoreIsLate`, at 3.3 s. A store that is later than about 5 s still makes requests time out.
 
-The second holds at the 99th percentile, so this is the default. A producer whose rate is bound by its requests in flight sends about a third as much.
+In those runs the second holds at the 99th percentile. Under a heavy load it does not: see below. A producer whose rate is bound by its requests in flight sends about a third as much.
 Producing now needs the transcript to work, and stops for about half a second when its writer dies. A cluster at format level 1 has no transcript until `tarn upgrade`.
 
 **Still open at format level 1,** where nodes may write only what the previous release can restore from: `TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog`.
+
+## Under load
+
+On one 32-core machine, each commit with its own generator and store. Medians of three runs; the first two rows were run alternately.
+
+```
+STORE_IN=/dev/shm bench/run --no-sql --brokers 8 --compactors 4 --grace 10s -- --scale 0.6 --duration 75s --retention 30s
+```
+
+| Commit | Events/s | Acknowledged: p50 / p99, ms | At the consumer: p50 / p99, ms | Table lag, s | Events a core-second | Promises |
+|---|---|---|---|---|---|---|
+| `0abc5be` | 900,000 | 267 / 544 | 262 / 535 | 10.2 | 46,517 | kept |
+| `f9f87f1` | 900,000 | 1,182 / 2,645 | 542 / **1,809** | 12.4 | 39,421 | **late in all three runs** |
+| `f9f87f1`, 45 s, `NICE=0` | 900,000 | 1,703 / 3,619 | 817 / **2,711** | 13.4 | | **late in all three.** One fell 25 s behind, with a table lag of 34 s |
+| `f9f87f1`, 45 s, `--scale 0.3` | 450,000 | 639 / 1,139 | 298 / 719 | 8.0 | | kept |
+
+No run lost, changed or refused an event. The wait is the likely cause of the lateness: [the code just before](../docs/benchmarks.md#one-machine-against-0abc5be) did as many events a core-second, and kept the second at that rate.
+The present code was not run there with the wait turned off, nor on separate machines.
+
+Waiting stays the default, because an event that was confirmed counts for more than time. **The lateness is still open:** `TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow` shows how it comes about.
+An acknowledgement waits for the image that is under way and then for its own, each a PUT and a LIST. Images that overlap would halve that. It has not been tried.
