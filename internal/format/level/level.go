@@ -24,7 +24,7 @@ const (
 	// Oldest is the level of the oldest release that is supported.
 	Oldest Level = 1
 	// Newest is the highest level that this program can read.
-	Newest Level = 2
+	Newest Level = 3
 )
 
 // The level from which each feature may be written.
@@ -70,4 +70,7 @@ const (
 	Trimming Level = 2
 	// PageGroups gives table files large row groups of many pages, and bloom filters.
 	PageGroups Level = 2
+
+	// Third is the first level that ea5e78b cannot read.
+	Third Level = 3
 )
