@@ -15,11 +15,22 @@ so running nodes write nothing to such a catalog. Commands check the images befo
 **A node that was away covered it up.** A node that had been paused or cut off knew nothing newer than the catalog that was put back. Its first stamp then passed the bucket's newest image,
 at once in a shared etcd or after a short way back, and the acknowledged events between were gone unnoticed. A node that has heard nothing from its catalog for 2 s now checks the images before it stamps
 (`TestANodeThatWasAwayDoesNotCoverUpACatalogThatWasPutBack`). That costs one listing of `backups/` after each such silence, also for the first event in an idle cluster without a compactor.
-A node that is paused in the instant between that check and the sending of its stamp is not covered.
-
-**Still open.** A node that is paused between its check of the bucket and the sending of its stamp can stamp a catalog that was put back meanwhile:
-`TestANodeThatIsPausedAsItStampsDoesNotCoverUpACatalogThatWasPutBack`. No fix has been tried. A stamp that counts only once its writer has looked at the bucket again might do.
 
 **The check had two gaps** for a node that tried to stamp while it was cut off. It listed the images and then waited for the catalog, so it missed those that came meanwhile. And each try
 counted as word from the catalog, so tries less than 2 s apart hid the absence. Now only an answer counts, and the images are listed after one, which costs one more read for each absence.
-`TestANodeThatTriesToStampWhileItIsCutOffChecksOnceItIsBack` shows both, in virtual time. A new cut that begins during the check itself is not covered.
+`TestANodeThatTriesToStampWhileItIsCutOffChecksOnceItIsBack` shows both, in virtual time.
+
+**A pause or a cut after the check covered it up too.** The stamp then landed in the catalog that had been put back. No condition can prevent that, since the copy may hold exactly what the node last saw.
+So from format level 3 a stamp does not count by itself. Its writer gets the answer, checks any absence that this has ended, and then writes the stamp's revision into `cluster/confirmed`, on condition
+that it is still the newest. Marks and images are held against that value. A late stamp is never confirmed, and a late confirmation names a stamp from before the pause.
+
+A single write that named a revision which the node had read would not do: the copy may be from before that read, and no condition would show it.
+
+Commands had no check after an absence, and a node had none until it had started. Both have it now, from before their first look at the bucket, at level 2 as well.
+
+**Tests.** `TestANodeThatIsPausedAsItStampsDoesNotCoverUpACatalogThatWasPutBack`. `TestNoPauseCoversUpACatalogThatWasPutBack` pauses a node and a command before and after each of their reads,
+commits and listings in turn, also those of the check. `TestNodesThatStampAtOnceAllGetThroughAndStopNobody`.
+
+**Cost.** One more small commit before each image and mark, and so in each acknowledgement's wait. One more key, at level 3.
+
+**Still open at level 2,** whose nodes confirm nothing, so that a stamp must count by itself: `TestAtLevelTwoNoPauseCoversUpACatalogThatWasPutBack`. `tarn upgrade` ends it.

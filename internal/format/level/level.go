@@ -73,4 +73,6 @@ const (
 
 	// Third is the first level that ea5e78b cannot read.
 	Third Level = 3
+	// ConfirmedStamps has a stamp count only once a second write has named it, which an older node would not send.
+	ConfirmedStamps Level = 3
 )

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -158,11 +157,9 @@ func TestANodeThatIsPausedAsItStampsDoesNotCoverUpACatalogThatWasPutBack(t *test
 		}
 		_ = member.Stamp(s.ctx)
 
-		var verdict error
 		if _, err := Visit(s.ctx, address.Catalog, s.store); !errors.Is(err, cluster.ErrMismatch) {
-			verdict = fmt.Errorf("a catalog without the acknowledged event passes for the newest: %v", err)
+			t.Errorf("a catalog without the acknowledged event passes for the newest: %v", err)
 		}
-		knownbug.Shows(t, verdict)
 	})
 }
 

@@ -84,7 +84,7 @@ func NewRecorder(cfg Config) *Recorder {
 	r.registerMetrics()
 	r.cfg.Catalog = countReads(cfg.Catalog, cfg.Registerer)
 
-	cfg.Cluster.CheckAfterAbsence(func(ctx context.Context) error { return VerifyCatalog(ctx, cfg.Cluster, cfg.Store) })
+	verifyAfterAbsences(cfg.Cluster, cfg.Store)
 
 	rootNews, transcriptNews := newsAt(level.Oldest), newsAt(level.Transcript)
 	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
@@ -102,6 +102,7 @@ func NewRecorder(cfg Config) *Recorder {
 // Open is NewRecorder for a node that is starting. It first makes sure that catalog
 // and bucket are each other's newest, and keeps trying while either cannot be reached.
 func Open(ctx context.Context, cfg Config) (*Recorder, error) {
+	verifyAfterAbsences(cfg.Cluster, cfg.Store)
 	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	for {
 		// No deadline: the listing is long after compactors have been away for hours.

@@ -13,7 +13,7 @@ const absentAfter = 2 * Tick
 // An absence is a time in which a node heard nothing from its catalog, as when it was
 // paused or cut off. The catalog may have gone on meanwhile, and been put back to a state
 // that is still newer than any that the node knows. Only the bucket shows that, and only
-// until the next stamp.
+// until the next stamp that counts.
 type absences struct {
 	mu      sync.Mutex
 	check   func(context.Context) error
@@ -23,12 +23,15 @@ type absences struct {
 }
 
 // CheckAfterAbsence has check pass before the first stamp that follows each absence.
-// It must hold the catalog against the bucket, with VerifyReached.
+// It must hold the catalog against the bucket, with VerifyReached. Only the first call
+// counts, and absences before it are the caller's to check.
 func (c *Cluster) CheckAfterAbsence(check func(context.Context) error) {
 	a := &c.absences
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.check, a.heardAt, a.checked = check, time.Now(), a.count
+	if a.check == nil {
+		a.check, a.heardAt, a.checked = check, time.Now(), a.count
+	}
 }
 
 // hear notes word from the catalog.

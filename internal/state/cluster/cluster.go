@@ -45,7 +45,7 @@ var Keys = catalog.Prefix(prefix)
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
-var VouchingKeys = []string{SealKey, stampKey, markedKey, knockKey}
+var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey}
 
 const (
 	joinTimeout = 15 * time.Second

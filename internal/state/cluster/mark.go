@@ -20,7 +20,7 @@ import (
 //
 //   - stampKey is rewritten before anything that names a revision goes into the bucket.
 //     So a catalog whose stamp is older than such an object has gone back. The catalog's
-//     own revision would not do, since whoever shares an etcd raises that.
+//     own revision would not do, since whoever shares an etcd raises that. See also confirmedKey.
 //   - markedKey names a mark after the bucket has taken it, and is replaced only by a
 //     node that has seen that mark. So a bucket without it is an old copy.
 const (
@@ -100,24 +100,6 @@ func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err err
 		}
 	}
 	return marks, nil
-}
-
-// Stamp must succeed after a revision was read, and before an object that names it is
-// stored. See VerifyReached.
-func (c *Cluster) Stamp(ctx context.Context) error {
-	_, err := c.stamp(ctx)
-	return err
-}
-
-func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
-	if err := c.SettleAbsences(ctx); err != nil {
-		return 0, err
-	}
-	result, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(stampKey, nil)}})
-	if err == nil {
-		raise(&c.stamped, result.Revision)
-	}
-	return result.Revision, err
 }
 
 // keptMarks is how many old marks outlive a new one, so that a listing that

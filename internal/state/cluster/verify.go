@@ -27,10 +27,10 @@ const (
 type evidence struct {
 	marks []mark // listed before the rest was read
 
-	revision       catalog.Revision
-	stamp          catalog.Revision
-	identity, seal catalog.Item
-	marked         catalog.Item
+	revision          catalog.Revision
+	stamp             catalog.Revision
+	identity, seal    catalog.Item
+	confirmed, marked catalog.Item
 }
 
 func (e evidence) newest() mark { return e.marks[len(e.marks)-1] }
@@ -115,18 +115,25 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 		err = ErrOldBucket
 	case e.seal.Revision != 0 && slices.ContainsFunc(marks, isRival):
 		err = c.superseded(ctx)
+	case e.stamp < stamped:
+		// This node knows of the stamp itself, which may never have been confirmed.
+		err = c.checkReached(ctx, e, stamped, level.Stamps)
 	default:
-		err = c.checkReached(ctx, e, max(e.newest().revision, stamped), max(e.newest().level, c.Level()))
+		err = c.checkReached(ctx, e, e.newest().revision, max(e.newest().level, c.Level()))
 	}
 	return e, err
 }
 
 func (c *Cluster) readEvidence(ctx context.Context) (evidence, error) {
-	view, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(markedKey))
+	view, err := c.catalog.Read(ctx, catalog.Latest,
+		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey))
 	if err != nil {
 		return evidence{}, err
 	}
-	return evidence{revision: view.Revision, identity: view.First(0), seal: view.First(1), stamp: view.First(2).Revision, marked: view.First(3)}, nil
+	return evidence{
+		revision: view.Revision, identity: view.First(0), seal: view.First(1),
+		stamp: view.First(2).Revision, confirmed: view.First(3), marked: view.First(4),
+	}, nil
 }
 
 // VerifyReached is Verify for other evidence than a mark: before the call, the bucket
@@ -148,15 +155,19 @@ func (c *Cluster) checkReached(ctx context.Context, e evidence, known catalog.Re
 		}
 		return nil
 	}
+	stamp, unread := e.stamp, catalog.WrittenSince(stampKey, known)
+	if l >= level.ConfirmedStamps {
+		stamp, unread = decodeConfirmed(e.confirmed), catalog.WrittenSince(confirmedKey, e.confirmed.Revision+1)
+	}
 	// Writing the identity, as an upgrade does, stamps all that came before.
-	reached := max(e.stamp, e.identity.Revision)
+	reached := max(stamp, e.identity.Revision)
 	if reached >= known {
 		return nil
 	}
 	// As in wentBack, a read is not proof enough.
 	var probe catalog.Txn
-	for _, key := range []string{stampKey, IdentityKey} {
-		probe.Parts = append(probe.Parts, catalog.Part{If: []catalog.Cond{catalog.WrittenSince(key, known)}, Then: deleteNothing})
+	for _, cond := range []catalog.Cond{unread, catalog.WrittenSince(IdentityKey, known)} {
+		probe.Parts = append(probe.Parts, catalog.Part{If: []catalog.Cond{cond}, Then: deleteNothing})
 	}
 	result, err := c.catalog.Commit(ctx, probe)
 	if err != nil || result.Parts[0].Applied || result.Parts[1].Applied {

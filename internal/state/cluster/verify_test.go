@@ -53,6 +53,7 @@ func TestANeighboursWritesDoNotMakeAnOldCatalogPass(t *testing.T) {
 		t.Error("a running node carries on")
 	}
 	golden.Equal(t, "marked.golden", markedFormat.Marshal(catalog.Revision(11)))
+	golden.Equal(t, "confirmed.golden", confirmedFormat.Marshal(catalog.Revision(11)))
 }
 
 func TestANodeStopsForARestoreThoughItsCatalogIsDown(t *testing.T) {

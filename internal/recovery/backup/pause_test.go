@@ -1,0 +1,158 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// A stepped is a node's catalog and bucket. It calls step before and after each read,
+// commit and listing, which is wherever a pause makes a difference.
+type stepped struct {
+	swappable
+	step func()
+}
+
+func (s *stepped) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	s.step()
+	defer s.step()
+	return s.Catalog.Read(ctx, at, ranges...)
+}
+
+func (s *stepped) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+	s.step()
+	defer s.step()
+	return s.Catalog.Commit(ctx, txn)
+}
+
+type steppedStore struct {
+	objstore.Store
+	of *stepped
+}
+
+func (s steppedStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		s.of.step()
+		defer s.of.step()
+		s.Store.List(ctx, prefix)(yield)
+	}
+}
+
+// stampers are the ways in which a process comes to stamp. Each is idle for a while
+// first, so that it also checks an absence.
+var stampers = map[string]func(context.Context, catalog.Catalog, objstore.Store) error{
+	"a node": func(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
+		member, err := cluster.Join(ctx, cat, store)
+		if err != nil {
+			return err
+		}
+		r, err := Open(ctx, Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet})
+		if err != nil {
+			return err
+		}
+		time.Sleep(3 * time.Second)
+		return errors.Join(r.Record(ctx), member.Stamp(ctx), member.Mark(ctx))
+	},
+	"a tool": func(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
+		member, err := Visit(ctx, cat, store)
+		if err != nil {
+			return err
+		}
+		time.Sleep(3 * time.Second)
+		_, _, first := Save(ctx, member, store)
+		_, _, second := Save(ctx, member, store)
+		return errors.Join(first, second)
+	},
+}
+
+// pauseAtEveryStep plays a stamper once for each of its steps, with a pause at that one. The
+// catalog is copied a few steps before the pause, or at it, and is put back during it.
+func pauseAtEveryStep(t *testing.T, l level.Level) (coverUps error) {
+	for name, stamper := range stampers {
+		for _, copiedBefore := range []int{0, 4} {
+			for pauseAt, paused := copiedBefore, true; paused; pauseAt++ {
+				synctest.Test(t, func(t *testing.T) {
+					s := newScene(t, l)
+					// Without a first mark nobody knocks, which would be a hundred more steps.
+					awake := NewRecorder(Config{Catalog: s.member.Catalog(), Store: s.store, Cluster: s.member, Logger: quiet})
+					must(0, awake.Record(s.ctx))
+					s.append(s.member, 1)
+
+					var old *catalog.Memory
+					var steps int
+					address := &stepped{swappable: swappable{s.catalog}}
+					address.step = func() {
+						if steps == pauseAt-copiedBefore {
+							old = catalogtest.Copy(t, s.catalog)
+						}
+						if steps == pauseAt {
+							s.append(s.member, 0)
+							must(0, awake.Record(s.ctx)) // and so the event is acknowledged
+							time.Sleep(time.Minute)
+							catalogtest.BusyNeighbour(t, old)
+							address.Catalog = old
+						}
+						steps++
+					}
+					ctx, cancel := context.WithTimeout(s.ctx, time.Hour)
+					defer cancel()
+					_ = stamper(ctx, address, steppedStore{s.store, address})
+
+					if paused = steps > pauseAt; !paused {
+						return
+					}
+					if _, err := Visit(s.ctx, old, s.store); !errors.Is(err, cluster.ErrMismatch) {
+						coverUps = errors.Join(coverUps, fmt.Errorf("%s, paused at step %d, %d after the copy: the old catalog passes: %v", name, pauseAt, copiedBefore, err))
+					}
+				})
+			}
+		}
+	}
+	return coverUps
+}
+
+func TestNoPauseCoversUpACatalogThatWasPutBack(t *testing.T) {
+	if err := pauseAtEveryStep(t, level.Newest); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nodes of that level's release confirm no stamps, so a stamp must count by itself.
+func TestAtLevelTwoNoPauseCoversUpACatalogThatWasPutBack(t *testing.T) {
+	knownbug.Shows(t, pauseAtEveryStep(t, level.Stamps))
+}
+
+func TestNodesThatStampAtOnceAllGetThroughAndStopNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		var nodes sync.WaitGroup
+		for i := range 8 {
+			delay := time.Duration(1+i*i) * time.Millisecond
+			link := &stepped{swappable{s.catalog}, func() { time.Sleep(delay) }}
+			member := must(Visit(s.ctx, link, s.store))
+			nodes.Go(func() {
+				for range 20 {
+					if _, _, err := Save(s.ctx, member, s.store); err != nil {
+						t.Error(err)
+					}
+					if err := VerifyCatalog(s.ctx, member, s.store); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		nodes.Wait()
+	})
+}
