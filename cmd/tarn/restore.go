@@ -102,7 +102,7 @@ type restoreCmd struct {
 	Accept          string        `xor:"step" env:"-" placeholder:"TOKEN" help:"Accept the account that a restore printed, and let the cluster take writes."`
 	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
 	Upgrade         bool          `env:"-" help:"Restore at the newest format level, as after tarn upgrade. A cluster at level 1 cannot skip the offsets of lost events."`
-	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over."`
+	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over, and how long an object must be missing before it is given up."`
 	durableFlags
 }
 

@@ -44,6 +44,8 @@ const (
 	fenceWait = 12 * time.Second
 	// lateImages is how many PUTs of a catalog's last moments may land after it is gone.
 	lateImages = 2
+	// maxBuilds bounds how often step 2 is done again because a missing object came back.
+	maxBuilds = 4
 )
 
 // Errors with which a restore refuses to begin. It has changed nothing.
@@ -60,7 +62,8 @@ type Config struct {
 	Store   objstore.Store
 	// Backups are used besides those in the bucket.
 	Backups []*backup.Image
-	// Quiet is how long the bucket must show no sign of a working catalog.
+	// Quiet is how long the bucket must show no sign of a working catalog, and how long
+	// an object must be missing before the restore does without it.
 	Quiet time.Duration
 	// Upgrade restores at the newest format level. Only from level.Holes can a restore
 	// skip the offsets of lost events.
@@ -95,8 +98,12 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 		text, err := cfg.Store.Get(ctx, waiting, objstore.Whole)
 		return string(text), err
 	}
+	store := newRememberingStore(cfg.Store)
+	if err := store.look(ctx); err != nil {
+		return "", err
+	}
 	// Step 1 cannot be taken back, so first make sure that step 2 is possible.
-	if _, _, err := find(ctx, cfg.Store, claim, slices.Concat(cfg.Backups, remains)); err != nil {
+	if _, _, err := find(ctx, store, claim, slices.Concat(cfg.Backups, remains)); err != nil {
 		return "", err
 	}
 	if err := awaitQuiet(ctx, cfg, claim); err != nil {
@@ -116,15 +123,10 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err := catalog.Sleep(ctx, min(cfg.Quiet, fenceWait)); err != nil {
 		return "", err
 	}
-	found, recorded, err := find(ctx, cfg.Store, claim, cfg.Backups)
-	if err != nil {
-		return "", err
-	}
-	epoch.AtLeast(recorded)
 	if cfg.Upgrade {
 		epoch.AtLeast(level.Newest)
 	}
-	b, err := build(ctx, cfg.Store, epoch, found)
+	b, err := buildPatiently(ctx, cfg, store, claim, epoch)
 	if err != nil {
 		return "", err
 	}
@@ -137,6 +139,34 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	}
 	_, err = cluster.Join(ctx, cfg.Catalog, cfg.Store) // fails if another restore has overtaken this one
 	return account, err
+}
+
+// buildPatiently is step 2. It does without an object only if that is still missing after cfg.Quiet.
+func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, claim cluster.Claim, epoch cluster.Epoch) (*builder, error) {
+	if err := store.look(ctx); err != nil {
+		return nil, err
+	}
+	for range maxBuilds {
+		store.takeDenied()
+		found, recorded, err := find(ctx, store, claim, cfg.Backups)
+		if err != nil {
+			return nil, err
+		}
+		epoch.AtLeast(recorded)
+		b, err := build(ctx, store, epoch, found)
+		denied := store.takeDenied()
+		if err != nil || len(denied) == 0 {
+			return b, err
+		}
+		cfg.Logger.Info("some objects are missing; will ask again before doing without them", "objects", len(denied), "after", cfg.Quiet)
+		if err := catalog.Sleep(ctx, cfg.Quiet); err != nil {
+			return nil, err
+		}
+		if back, err := store.anyIsBack(ctx, denied); err != nil || !back {
+			return b, err
+		}
+	}
+	return nil, errors.New("the store keeps denying objects that it has; run the restore again when it is well")
 }
 
 // find returns what there is to restore from, and the highest format level that it shows.

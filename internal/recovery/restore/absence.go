@@ -1,0 +1,150 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// tailFolders hold the objects that nothing else names. A listing that lacks one leaves no
+// trace: an image's events would become a hole, and a segment's offsets be given out again.
+var tailFolders = []string{backup.Folder, segment.Folder}
+
+// A rememberingStore keeps a restore from giving up an object that is only briefly missing.
+// Its listings have all that an earlier one had of tailFolders, and it can ask again for
+// every object that was denied.
+type rememberingStore struct {
+	objstore.Store
+
+	mu     sync.Mutex
+	listed map[string]int64          // sizes
+	denied map[string]objstore.Range // what was last asked of each
+}
+
+func newRememberingStore(store objstore.Store) *rememberingStore {
+	return &rememberingStore{Store: store, listed: map[string]int64{}, denied: map[string]objstore.Range{}}
+}
+
+func isDenial(err error) bool {
+	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
+}
+
+// Get implements objstore.Store.
+func (s *rememberingStore) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, name, r)
+	// One wrong answer is not worth a wait.
+	if isDenial(err) {
+		data, err = s.Store.Get(ctx, name, r)
+	}
+	if isDenial(err) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.denied[name] = r
+	}
+	return data, err
+}
+
+// List implements objstore.Store.
+func (s *rememberingStore) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		all, err := sizes(ctx, s.Store, prefix)
+		if err == nil {
+			err = s.addUnlisted(ctx, prefix, all)
+		}
+		if err != nil {
+			yield(objstore.Object{}, err)
+			return
+		}
+		for _, name := range slices.Sorted(maps.Keys(all)) {
+			if !yield(objstore.Object{Name: name, Size: all[name]}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// addUnlisted remembers a listing, and adds to it what earlier ones had. The old
+// cluster may have deleted some of that, so each object is asked for by name.
+func (s *rememberingStore) addUnlisted(ctx context.Context, prefix string, listing map[string]int64) error {
+	s.mu.Lock()
+	for name, size := range listing {
+		if slices.ContainsFunc(tailFolders, func(folder string) bool { return strings.HasPrefix(name, folder) }) {
+			s.listed[name] = size
+		}
+	}
+	unlisted := maps.Clone(s.listed)
+	s.mu.Unlock()
+	maps.DeleteFunc(unlisted, func(name string, _ int64) bool {
+		_, listed := listing[name]
+		return listed || !strings.HasPrefix(name, prefix)
+	})
+
+	var adding sync.Mutex
+	var probes errgroup.Group
+	probes.SetLimit(maxParallel)
+	for name, size := range unlisted {
+		probes.Go(func() error {
+			_, err := s.Get(ctx, name, objstore.Range{Length: 1})
+			if isDenial(err) {
+				return nil
+			}
+			adding.Lock()
+			defer adding.Unlock()
+			listing[name] = size
+			return err
+		})
+	}
+	return probes.Wait()
+}
+
+// look lists tailFolders, so that a later listing need not be believed by itself.
+func (s *rememberingStore) look(ctx context.Context) error {
+	for _, folder := range tailFolders {
+		if _, err := sizes(ctx, s, folder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeDenied returns the reads that were denied since the last call.
+func (s *rememberingStore) takeDenied() map[string]objstore.Range {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	denied := s.denied
+	s.denied = map[string]objstore.Range{}
+	return denied
+}
+
+// anyIsBack repeats reads that were denied, and reports whether one succeeds.
+func (s *rememberingStore) anyIsBack(ctx context.Context, denied map[string]objstore.Range) (bool, error) {
+	var back atomic.Bool
+	var reads errgroup.Group
+	reads.SetLimit(maxParallel)
+	for name, r := range denied {
+		reads.Go(func() error {
+			err := backup.Insist(ctx, func() error {
+				_, err := s.Store.Get(ctx, name, r)
+				return err
+			})
+			if isDenial(err) {
+				return nil
+			}
+			back.Store(true)
+			return err
+		})
+	}
+	err := reads.Wait()
+	return back.Load(), err
+}
