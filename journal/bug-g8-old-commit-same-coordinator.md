@@ -8,8 +8,8 @@
 `NOT_COORDINATOR` and is closed. Clients outside any generation have no id, so for them the number is kept for each partition, and for the group's deletion.
 The record is the broker's and not the group's, because a group leaves memory after every failed write. It is bounded, and what it forgets counts as new.
 
-A connection that was itself held back gets a later number than it deserves. Where the client has not shown that it is there, a change that lowers
-an offset, or follows one that did, now gets [the challenge](group-fencing.md) also in a group that never moved.
+A connection that was itself held back gets a later number than it deserves. Where the client has not shown that it is there, a change that follows
+one over another connection now gets [the challenge](group-fencing.md) also in a group that never moved.
 
 **Tests.** `TestCommitOverAnOlderConnectionCannotUndoALaterOne`, `TestCommitOnAConnectionThatWasHeldBackCannotUndoALaterOne`,
 `TestDeletionsAndCommitsFromOutsideKeepTheirOrder`, `TestCommitOrderIsBoundedAndForgetsSafely`.

@@ -20,21 +20,30 @@ Two things now spare it the refusal. A commit that names a generation which bega
 And a `SyncGroup` that repeats the reply to a `JoinGroup` on the same connection shows that its client is there, as well as `ApiVersions` does.
 The tests are `TestKafkaJSSetsTheOffsetsOfAGroupThatHasMoved`, `TestCommitInAGenerationThatBeganHereIsYoungerThanTheMove` and `TestMemberThatHasJoinedOverItsConnectionMayGoBackAtOnce`.
 
+## The same request twice
+
+A client that sent one commit twice without waiting still looked like one that asks again, and 5 replaced 101. We had argued that no rule can tell them apart, and that
+refusing both means that nobody can rewind. The first half holds. The second does not: it stops only clients on a *plain* connection, without TLS, SASL, `ApiVersions` or a join.
+Each of the other cases was weighed again too.
+
+| Case | Fix | Cost |
+|---|---|---|
+| A member's lower commit, twice | Asking again no longer lowers an offset. The group is given a new generation, which no old request can name | That commit fails, and the group rebalances |
+| The same from outside the group | Refused with `POLICY_VIOLATION`. A new generation is no help, since such a commit names none | A plain client cannot lower or delete an offset from outside, once the group has moved or another connection has changed that offset |
+| One commit that is higher than the later one | Every plain commit that follows its client's commit over another connection is challenged. The later one need not look like a rewind: the higher one never arrived | One round trip after a reconnect |
+| A change from outside, after a member's commit | It needs a connection that was accepted after that commit | A Java or franz-go admin client reconnects once, unseen |
+
+**Tests.** `TestSameOldCommitTwiceCannotOverwriteNewerOffsets`, `TestMemberThatOnlyAsksAgainGoesBackInANewGeneration`, `TestSingleRequestThatWasHeldBackUndoesNoLaterCommit`,
+`TestOnlyAnAdminClientThatAsksAgainMustReconnectAfterTheMembersCommits`. No format changes.
+
 ## What stays open, and why
 
-`TestSameOldCommitTwiceCannotOverwriteNewerOffsets` shows it, as a known bug, and `TestNoRequestThatWasHeldBackUndoesALaterCommit` the related cases of [groups.md](../docs/groups.md). Take two histories, which begin alike: 101 is acknowledged.
+`TestNoRequestThatWasHeldBackUndoesALaterCommit` shows these. In each, the old request is the same bytes at the same moments as one that a stock client sends in ordinary use,
+so any rule answers both alike. They would differ only if a request held something that the broker had just said. A commit echoes a generation, and from outside a group nothing at all.
 
-1. An operator's tool opens a connection and rewinds to 5. If it is refused, it sends the same bytes again.
-2. A client sent those bytes as often, long before. The network delivers the connection now, and each request just after the reply to the one before.
-
-The broker sees the same bytes at the same moments, so any rule answers both alike. If it ever takes the commit, history 2 undoes 101. If it never does, nobody can rewind.
-The histories differ only if a request holds something that the broker said on this connection. TLS and SCRAM have such a nonce, so **a secured cluster is not affected**, unless a proxy ends TLS.
-A plain commit echoes a generation or epoch, and from outside a group nothing at all.
-
-| Tried or weighed | Outcome |
+| Case | Refusing it would mean |
 |---|---|
-| Ask for a repeat | Built. It leaves only a client that sends one request twice without waiting |
-| Let differing requests only move offsets forward | Built. It leaves a commit that is higher than a later rewind |
-| Challenge every first commit of a connection | It would stop a single held commit that undoes a rewind. But every plain client's first commit would fail in a healthy cluster, and the repeat remains |
-| Raise the generation when a member changes its connection | A rebalance at every reconnect, and nothing for clients outside a group |
-| Never take an unchallenged `DeleteGroups` | KafkaJS, which does not ask again, could not delete a group that has moved. The group must have been idle for 15 minutes, so the request was held for longer than TCP resends |
+| A plain client's higher commits, twice or four in a row, after it has gone back | From outside, a plain client could never commit after a reconnect. For a member a new generation would do, but every failover would then be a rebalance, against promise 4 |
+| A plain `DeleteGroups`, twice, or after 15 minutes | KafkaJS could not delete a group. It opens a connection with that request, and does not ask again |
+| A change from outside after a member's commit, by librdkafka or kafka-python | Their admin clients would report an error whenever they were connected before the consumers stopped, which is the usual order. Sarama, kafka-go and unknown clients are let through with them |
+| A proxy passes a request on over a newer connection | No client could rewind from outside. A member would need a new generation for each rewind, and one that seeks whenever it is assigned partitions would never settle |

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -71,5 +73,20 @@ func TestKafkaJSSetsTheOffsetsOfAGroupThatHasMoved(t *testing.T) {
 		if fmt.Sprint(e.offset) != e.value {
 			t.Errorf("the offset was set to %s, and is %d", e.value, e.offset)
 		}
+	}
+}
+
+// KafkaJS commits a seek at once, and drops it without a word if that is refused.
+func TestKafkaJSSeeksJustAfterItHasReconnected(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1})
+	c.CreateTopic(topic, 1)
+	harness.Must(t, c.Client().ProduceSync(patiently(t), &kgo.Record{Topic: topic}).FirstErr())
+	consumer := start(t, []string{"node", "programs/seek_kafkajs.js"}, c.Info().Kafka[0], topic)
+	consumer.await(t, 1)
+	for seeks := range 3 {
+		fmt.Fprintln(consumer.input)
+		consumer.await(t, 2+seeks)
 	}
 }

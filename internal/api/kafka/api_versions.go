@@ -27,6 +27,7 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	c.software.Store(int32(softwareOf(name, version)))
 	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
 	r.who.groups.java = name == "apache-kafka-java"
+	r.who.groups.asksAgain = r.who.groups.java || name == "kgo"
 	c.steering.knownClient = outlivesReplicas(name, version)
 
 	for _, a := range c.server.apis {

@@ -26,19 +26,24 @@ var requestSeed = maphash.MakeSeed()
 // as the network may deliver old ones one by one. A client shows that it is there by
 //
 //   - logging in, with TLS or SASL;
-//   - opening with ApiVersions, whose reply it needs for all else;
-//   - following JoinGroup with a SyncGroup that repeats what the reply told it; or
-//   - asking again when it is refused, which is the challenge.
+//   - opening with ApiVersions, whose reply it needs for all else; or
+//   - following JoinGroup with a SyncGroup that repeats what the reply told it.
+//
+// Any other can only ask again when it is refused, which is the challenge. Two old requests
+// can look like that, so it is not enough for lowering an offset.
 type groupLink struct {
 	mark group.Mark
 	old  bool // the connection is to be closed after the current reply
 	// toldUnder is the rights by which the last assignment was filtered.
 	toldUnder *access.Rights
 	java      bool // the client is Kafka's own
+	// asksAgain says that the client is known to hide a refusal from its user, also as an admin client.
+	asksAgain bool
 
 	current    *request
 	negotiated bool // the first request was ApiVersions
 	present    bool // the client has shown that it is there
+	repeated   bool // it has answered a challenge with the same request
 	welcome    welcome
 	challenge  challenge
 }
@@ -81,16 +86,29 @@ func (l *groupLink) syncing(memberID string, generation int32) {
 	}
 }
 
+// heartbeatMark returns the mark for a Heartbeat. Among members, only KafkaJS gives up at a refused commit.
+func (l *groupLink) heartbeatMark(version int16) group.Mark {
+	if l.present || version != kafkaJSHeartbeat {
+		return l.mark
+	}
+	return l.mark.Unproven().Brittle()
+}
+
 // changeOffsets calls change with the connection's mark, and how sure it is that the request is younger.
 // If that is not sure enough, it returns group.ErrUnproven and leaves the connection open.
 func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
 	follows := l.followsChallenge()
 	if follows && maphash.Bytes(requestSeed, l.current.body) == l.challenge.request {
-		l.present = true
+		l.repeated = true
 	}
 	mark := l.mark
+	if !l.asksAgain {
+		mark = mark.Brittle()
+	}
 	switch {
 	case l.present:
+	case l.repeated:
+		mark = mark.Repeated()
 	case follows && l.challenge.count >= maxChallenges:
 		mark = mark.Likely()
 	default:

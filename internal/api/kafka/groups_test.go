@@ -8,8 +8,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func commitOf(group string, version int16, generation int32, member string, partitions ...int32) *kmsg.OffsetCommitRequest {
@@ -115,7 +113,9 @@ func TestOlderConnectionIsClosedWhenItCommitsAfterANewerOne(t *testing.T) {
 	f := newFixture(t)
 	old := f.dial()
 	expect(t, "the first commit", commitAt(old, 1), nil)
-	expect(t, "the later commit", commitAt(f.dial(), 9), nil)
+	newer := f.dial()
+	expect[error](t, "the later commit", commitAt(newer, 9), kerr.CoordinatorLoadInProgress)
+	expect(t, "the later commit again", commitAt(newer, 9), nil)
 	expect[error](t, "the old commit", commitAt(old, 5), kerr.NotCoordinator)
 	old.expectClosed()
 }
@@ -130,7 +130,7 @@ func TestNoNumberOfOldCommitsLowersAnOffset(t *testing.T) {
 	expect(t, "a commit that moves forward", commitAt(heldBack, 102), nil)
 }
 
-// To a broker, this is a client that rewinds and asks again. See journal/bug-k2-old-request-after-a-refusal.md.
+// To a broker, this is a client that rewinds and asks again. So such a client cannot rewind.
 func TestSameOldCommitTwiceCannotOverwriteNewerOffsets(t *testing.T) {
 	f := newFixture(t)
 	expect(t, "the later commit", commitAt(f.dial(), 101), nil)
@@ -141,7 +141,28 @@ func TestSameOldCommitTwiceCannotOverwriteNewerOffsets(t *testing.T) {
 			verdict = errors.New("the old commit of 5 has replaced 101")
 		}
 	}
-	knownbug.Shows(t, verdict)
+	expect(t, "the verdict", verdict, nil)
+	expect[error](t, "once more", commitAt(heldBack, 5), kerr.PolicyViolation)
+
+	negotiated := f.dial()
+	ask[*kmsg.ApiVersionsResponse](negotiated, &kmsg.ApiVersionsRequest{})
+	expect(t, "a rewind after ApiVersions", commitAt(negotiated, 5), nil)
+}
+
+func TestOnlyAnAdminClientThatAsksAgainMustReconnectAfterTheMembersCommits(t *testing.T) {
+	for software, want := range map[string]error{"apache-kafka-java": kerr.NotCoordinator, "kgo": kerr.NotCoordinator, "librdkafka": nil} {
+		t.Run(software, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			admin, c := f.dial(), f.dial()
+			ask[*kmsg.ApiVersionsResponse](admin, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "1"})
+			id := ask[*kmsg.JoinGroupResponse](c, joinWith("g", 0)).MemberID
+			ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: "g", MemberID: id, Generation: 1})
+			ask[*kmsg.OffsetCommitResponse](c, commitOf("g", 7, 1, id, 0))
+			ask[*kmsg.LeaveGroupResponse](c, &kmsg.LeaveGroupRequest{Group: "g", MemberID: id})
+			expect(t, "the reset", commitAt(admin, 0), want)
+		})
+	}
 }
 
 func joinWith(group string, metadataBytes int) *kmsg.JoinGroupRequest {
@@ -224,7 +245,9 @@ func TestMemberThatHasJoinedOverItsConnectionMayGoBackAtOnce(t *testing.T) {
 		sync(c)
 		expect(t, "a commit after a join", commit(c, offset), nil)
 	}
+	expect(t, "a commit after the first reconnect", commit(f.dial(), 4), nil)
 	heldBack := f.dial()
 	sync(heldBack)
 	expect[error](t, "a commit after a sync alone", commit(heldBack, 2), kerr.CoordinatorLoadInProgress)
+	expect[error](t, "the same again", commit(heldBack, 2), kerr.RebalanceInProgress)
 }

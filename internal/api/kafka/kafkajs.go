@@ -19,6 +19,7 @@ import (
 // The newest versions that KafkaJS knows.
 const (
 	kafkaJSAPIVersions = 2
+	kafkaJSHeartbeat   = 3
 	kafkaJSMetadata    = 6
 	kafkaJSProduce     = 7
 )

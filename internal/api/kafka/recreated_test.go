@@ -57,6 +57,7 @@ func TestCommitIsNeverStoredForADeletedNamesake(t *testing.T) {
 		asked := kmsg.OffsetCommitRequestTopic{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset}}}
 		req := &kmsg.OffsetCommitRequest{Version: 8, Group: "g", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{asked}}
 		client := f.dial()
+		ask[*kmsg.ApiVersionsResponse](client, &kmsg.ApiVersionsRequest{}) // or it could not go back from 7
 		f.await("the commit is acknowledged", func() bool {
 			return ask[*kmsg.OffsetCommitResponse](client, req).Topics[0].Partitions[0].ErrorCode == 0
 		})

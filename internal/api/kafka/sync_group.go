@@ -21,7 +21,7 @@ func (s *Server) syncGroup(ctx context.Context, who *caller, req *kmsg.SyncGroup
 	for _, a := range req.GroupAssignment {
 		assignments[a.MemberID] = bytes.Clone(a.MemberAssignment) // or it would keep the whole frame in memory
 	}
-	reply := s.cfg.Groups.Sync(ctx, req.Group, roster.Sync{
+	reply := s.cfg.Groups.Sync(ctx, req.Group, who.groups.mark, roster.Sync{
 		Caller:       roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation},
 		ProtocolType: orEmpty(req.ProtocolType), Protocol: orEmpty(req.Protocol),
 		Assignments: assignments,

@@ -39,6 +39,12 @@ func (r *Roster) instance(id string) *seat {
 	return nil
 }
 
+// Has reports whether the caller is a classic member of this generation.
+func (r *Roster) Has(c Caller) bool {
+	_, err := r.find(c.MemberID, c.InstanceID)
+	return err == nil && !r.Incremental && c.Generation == r.Generation
+}
+
 // current returns the caller's seat if it is a classic member of this
 // generation, and takes the request as a sign of life.
 func (r *Roster) current(now time.Time, c Caller) (*seat, error) {

@@ -20,6 +20,16 @@ func (r *Roster) rebalance(now time.Time) {
 	}
 }
 
+// Renew asks the members of a classic group to join again, though nothing has changed.
+// It reports false for a group that has no generation to end.
+func (r *Roster) Renew(now time.Time) bool {
+	if r.Incremental || r.Phase == Empty {
+		return false
+	}
+	r.rebalance(now)
+	return true
+}
+
 func (r *Roster) rebalanceTimeout() time.Duration {
 	longest := minSessionTimeout
 	for _, s := range r.seats {

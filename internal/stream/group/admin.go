@@ -70,6 +70,9 @@ const maxHeldBack = 15 * time.Minute
 // An Unproven deletion is also carried out if the group has been idle for maxHeldBack.
 // KafkaJS opens a connection with one, and does not ask again when it is refused.
 func (c *Coordinator) Delete(ctx context.Context, name string, mark Mark) error {
+	if mark.proof == repeated {
+		mark.proof = proven
+	}
 	return c.do(ctx, name, &call{run: func(g *group, _ time.Time) error {
 		deletion := deletionOf(name)
 		switch {

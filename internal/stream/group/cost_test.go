@@ -104,7 +104,7 @@ func TestIdleGroupsWriteNothingAndLeaveMemory(t *testing.T) {
 		member := w.form(b, "listening", 1)[0]
 		keys := value(b.metrics.keys)
 		for range 500 {
-			if time.Sleep(3 * time.Second); b.Heartbeat(w.Context(), "listening", member) != nil {
+			if time.Sleep(3 * time.Second); b.Heartbeat(w.Context(), "listening", b.Mark(), member) != nil {
 				w.Fatal("the member was put out")
 			}
 		}

@@ -12,7 +12,7 @@ func TestOffsetsExpireOnlyAfterAWholePeriodWithoutMembersOrCommits(t *testing.T)
 		w.commit(b, member, 5)
 		for range 2 * time.Hour / (30 * time.Second) {
 			time.Sleep(30 * time.Second)
-			w.persist(func() error { return b.Heartbeat(w.Context(), "g", member) })
+			w.persist(func() error { return b.Heartbeat(w.Context(), "g", b.Mark(), member) })
 		}
 		time.Sleep(time.Hour) // the member's session ends 45 s into this
 		w.expect(b, 5)

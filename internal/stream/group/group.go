@@ -65,6 +65,9 @@ type group struct {
 	tickets   roster.Ticket
 	inherited int32 // the generation in which the group was read; later ones began here
 
+	homes         homes
+	lastCommitter uint64 // the connection of the last commit by a member; what follows on it is in order
+
 	user       string       // whom the group is charged to
 	allowed    int64        // its last weight, and the growth that has been admitted since
 	lastClient limit.Client // in whose turn it writes
@@ -198,6 +201,7 @@ func (g *group) load(ctx context.Context) error {
 	l.Roster.Resume(time.Now())
 	g.Ledger, g.confirmed = l, began
 	g.inherited = l.Roster.Generation
+	g.homes = homes{}
 	g.allowed = l.Bytes()
 	g.user = cmp.Or(l.Head.Charge.User, g.c.census.userOf(g.name))
 	return g.c.cfg.Router.Sync(ctx)

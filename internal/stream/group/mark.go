@@ -24,6 +24,10 @@ var ErrOldConnection = fmt.Errorf("the connection is older than a change that th
 // Clients ask again on the same connection, and so show that they are still there.
 var ErrUnproven = fmt.Errorf("the request may have been held back: %w", kerr.CoordinatorLoadInProgress)
 
+// ErrCannotGoBack refuses for good to lower an offset for a client outside the group that has only asked
+// again. That is all that such a client can do, and two old requests look the same.
+var ErrCannotGoBack = fmt.Errorf("lowering an offset takes a client that logs in or opens with ApiVersions: %w", kerr.PolicyViolation)
+
 // A Mark says when a connection was accepted: after which moment in the catalog's
 // history, and in which place among this broker's connections.
 //
@@ -41,6 +45,7 @@ type Mark struct {
 	revision   catalog.Revision
 	connection uint64
 	proof      proof
+	brittle    bool
 }
 
 // A proof is how sure it is that a request was sent after its connection was accepted.
@@ -48,6 +53,7 @@ type proof int
 
 const (
 	proven proof = iota
+	repeated
 	likely
 	unproven
 )
@@ -69,6 +75,19 @@ func (m Mark) Likely() Mark {
 	return m
 }
 
+// Repeated returns m for a client that has sent a refused request again. That is enough to move offsets
+// forward, and to delete a group, for which KafkaJS can show no more.
+func (m Mark) Repeated() Mark {
+	m.proof = repeated
+	return m
+}
+
+// Brittle returns m for a client that may not ask again when it is refused.
+func (m Mark) Brittle() Mark {
+	m.brittle = true
+	return m
+}
+
 // admit checks that a request can undo nothing that was written since it was sent.
 // If it is then carried out, call noteChange.
 func (g *group) admit(m Mark, c change) error {
@@ -79,20 +98,21 @@ func (g *group) admit(m Mark, c change) error {
 	}
 	moved := since > 0
 	// If its client has changed offsets over another connection, there is no telling which came first.
-	contested := last.connection != 0 && last.connection != m.connection
-	// A higher offset can be the older one only where offsets have been rewound.
-	mayUndo := c.stepsBack || last.rewound
+	// Even a higher offset may be the older one: the client may have gone back before it arrived.
+	contested := last != 0 && last != m.connection
 
 	var err error
 	switch {
-	case m.connection < last.connection:
+	case m.connection < last, c.fromOutside && g.predatesMembersCommit(m):
 		err = ErrOldConnection
-	case m.proof == unproven && (moved || contested && mayUndo):
+	case m.proof == unproven && (moved || contested):
 		err = ErrUnproven
 	case m.revision < since:
 		err = ErrOldConnection
 	case m.proof == likely && c.stepsBack:
 		err = ErrUnproven
+	case m.proof == repeated && c.stepsBack:
+		err = ErrCannotGoBack
 	default:
 		return nil
 	}
@@ -106,8 +126,24 @@ func (g *group) admit(m Mark, c change) error {
 	return err
 }
 
+// predatesMembersCommit reports whether the connection was already open when one of the members
+// that have all left by now last committed. While members go on committing, no connection would be new enough.
+//
+// Most admin clients keep a connection for that long, so one that would report the refusal is let through.
+func (g *group) predatesMembersCommit(m Mark) bool {
+	if m.brittle || g.Roster.Len() > 0 || m.connection == g.lastCommitter {
+		return false
+	}
+	return m.connection < g.c.order.last(anyMemberOf(g.name))
+}
+
 func (g *group) noteChange(m Mark, c change) {
-	g.c.order.note(c.changes, lastChange{connection: m.connection, rewound: c.stepsBack})
+	g.c.order.note(c.changes, m.connection)
+	if !c.fromOutside {
+		g.lastCommitter = m.connection
+		nextConnection := g.c.connections.Load() + 1
+		g.c.order.note(anyMemberOf(g.name), nextConnection)
+	}
 }
 
 // advanceMark moves the mark until ctx ends. An old mark is always safe, and is

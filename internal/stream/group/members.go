@@ -24,17 +24,22 @@ func (c *Coordinator) Join(ctx context.Context, name string, join roster.Join) r
 	}
 	join.FreshID = strings.ToValidUTF8(prefix[:min(len(prefix), maxIDPrefixBytes)], "") + "-" + uuid.NewString()
 	growth := func(r *roster.Roster) roster.Growth { return r.JoinGrowth(join) }
-	return c.await(ctx, name, growth, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Join(now, t, join) })
+	return c.await(ctx, name, growth, func(g *group, now time.Time, t roster.Ticket) { g.Roster.Join(now, t, join) })
 }
 
 // Sync waits for the leader's assignment.
-func (c *Coordinator) Sync(ctx context.Context, name string, sync roster.Sync) roster.Reply {
+func (c *Coordinator) Sync(ctx context.Context, name string, mark Mark, sync roster.Sync) roster.Reply {
 	growth := func(r *roster.Roster) roster.Growth { return r.SyncGrowth(sync) }
-	return c.await(ctx, name, growth, func(r *roster.Roster, now time.Time, t roster.Ticket) { r.Sync(now, t, sync) })
+	return c.await(ctx, name, growth, func(g *group, now time.Time, t roster.Ticket) {
+		if sync.Generation > g.inherited && g.Roster.Has(sync.Caller) {
+			g.homes.enter(sync.Caller, mark)
+		}
+		g.Roster.Sync(now, t, sync)
+	})
 }
 
 // await makes a request that the roster answers by ticket.
-func (c *Coordinator) await(ctx context.Context, name string, growth func(*roster.Roster) roster.Growth, request func(*roster.Roster, time.Time, roster.Ticket)) roster.Reply {
+func (c *Coordinator) await(ctx context.Context, name string, growth func(*roster.Roster) roster.Growth, request func(*group, time.Time, roster.Ticket)) roster.Reply {
 	if name == "" {
 		return roster.Reply{Err: kerr.InvalidGroupID}
 	}
@@ -45,7 +50,7 @@ func (c *Coordinator) await(ctx context.Context, name string, growth func(*roste
 		}
 		g.tickets++
 		g.waiting[g.tickets] = k
-		request(g.Roster, now, g.tickets)
+		request(g, now, g.tickets)
 		return errLater
 	}
 	if err := c.do(ctx, name, k); err != nil {
@@ -55,12 +60,22 @@ func (c *Coordinator) await(ctx context.Context, name string, growth func(*roste
 }
 
 // Heartbeat keeps a member's session alive.
-func (c *Coordinator) Heartbeat(ctx context.Context, name string, who roster.Caller) error {
+//
+// A Brittle member that has reconnected is given a new generation, so that it never comes to a
+// commit that has to be refused for its age. See homes.
+func (c *Coordinator) Heartbeat(ctx context.Context, name string, mark Mark, who roster.Caller) error {
 	if name == "" {
 		return kerr.InvalidGroupID
 	}
 	return c.do(ctx, name, &call{heartbeat: true, run: func(g *group, now time.Time) error {
-		return g.Roster.Heartbeat(now, who)
+		if err := g.Roster.Heartbeat(now, who); err != nil {
+			return err
+		}
+		away := g.homes.noteHeartbeat(who, mark)
+		if away && mark.brittle && mark.proof != proven && g.Roster.Renew(now) {
+			return kerr.RebalanceInProgress
+		}
+		return nil
 	}})
 }
 

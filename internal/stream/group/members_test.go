@@ -21,13 +21,13 @@ func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 		other := w.brokers[1-first.self.Broker]
 		members := w.form(first, "g", 3)
 		w.commit(first, members[0], 5)
-		if err := other.Heartbeat(w.Context(), "g", members[0]); err != kerr.NotCoordinator {
+		if err := other.Heartbeat(w.Context(), "g", other.Mark(), members[0]); err != kerr.NotCoordinator {
 			w.Fatalf("the other broker said %v", err)
 		}
 
 		first.link.CutOff(true)
 		for _, m := range members {
-			w.persist(func() error { return other.Heartbeat(w.Context(), "g", m) })
+			w.persist(func() error { return other.Heartbeat(w.Context(), "g", other.Mark(), m) })
 		}
 		w.expect(other, 5)
 		w.commit(other, members[1], 6)
@@ -35,7 +35,7 @@ func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 		// The group stays where it is, and the first broker soon says so.
 		first.link.CutOff(false)
 		time.Sleep(trustFor)
-		if first.Heartbeat(w.Context(), "g", members[0]) == nil || w.coordinator(first, "g") != other {
+		if first.Heartbeat(w.Context(), "g", first.Mark(), members[0]) == nil || w.coordinator(first, "g") != other {
 			w.Fatal("the first broker still acts as coordinator")
 		}
 	})
@@ -112,7 +112,7 @@ func TestBrokerWithStaleRoutesDoesNotTakeAGroupFromALiveOne(t *testing.T) {
 			name += "g"
 		}
 		member := w.form(young, name, 1)[0]
-		if err := old.Heartbeat(w.Context(), name, member); err != kerr.NotCoordinator {
+		if err := old.Heartbeat(w.Context(), name, old.Mark(), member); err != kerr.NotCoordinator {
 			w.Fatalf("the broker that has not heard of the coordinator said %v", err)
 		}
 	})

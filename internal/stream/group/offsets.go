@@ -55,13 +55,14 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 			return nil, kerr.GroupIDNotFound
 		}
 		commit := g.commitBy(who, offsets)
-		if err := cmp.Or(g.admit(mark, commit), g.mayCommit(now, who, offsets)); err != nil {
+		if err := g.admitCommit(now, mark, who, offsets, commit); err != nil {
 			return nil, err
 		}
 		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), offsets); err != nil {
 			return nil, errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
 		g.noteChange(mark, commit)
+		g.homes.noteCommit(who, mark)
 		errs := make([]error, len(offsets))
 		for i, o := range offsets {
 			if p, ok := o.resolve(g.topics); !ok {
@@ -77,6 +78,23 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 		c.publish(name, offsets, errs)
 	}
 	return errs, err
+}
+
+// admitCommit checks a commit's age, and then its sender.
+func (g *group) admitCommit(now time.Time, mark Mark, who roster.Caller, offsets []Offset, commit change) error {
+	if g.homes.neverLeft(who) {
+		mark.proof = proven
+	}
+	ageErr := g.admit(mark, commit)
+	senderErr := g.mayCommit(now, who, offsets)
+	if ageErr != ErrCannotGoBack {
+		return cmp.Or(ageErr, senderErr)
+	}
+	// A member can do better than ask again: no old request names a generation that has yet to begin.
+	if senderErr == nil && !commit.fromOutside && g.Roster.Renew(now) {
+		return kerr.RebalanceInProgress
+	}
+	return cmp.Or(senderErr, ageErr)
 }
 
 func (g *group) commitBy(who roster.Caller, offsets []Offset) change {

@@ -246,7 +246,7 @@ func TestCommitOverAnOlderConnectionCannotUndoALaterOne(t *testing.T) {
 func TestCommitOnAConnectionThatWasHeldBackCannotUndoALaterOne(t *testing.T) {
 	atOneCoordinator(t, func(w *world, b *broker, who roster.Caller) {
 		w.expectOutcome(w.tryOver(b, b.Mark().Unproven(), who, 8), nil)
-		w.expectOutcome(w.tryOver(b, b.Mark().Unproven(), who, 9), nil)
+		w.expectOutcome(w.tryOver(b, b.Mark().Repeated(), who, 9), nil)
 		late := b.Mark()
 		w.expectOutcome(w.tryOver(b, late.Unproven(), who, 5), ErrUnproven)
 		w.expectOutcome(w.tryOver(b, late.Likely(), who, 6), ErrUnproven)
@@ -287,12 +287,12 @@ func TestDeletionsAndCommitsFromOutsideKeepTheirOrder(t *testing.T) {
 
 func TestCommitOrderIsBoundedAndForgetsSafely(t *testing.T) {
 	order, first := newCommitOrder(), changeByMember("g", "first")
-	order.note(first.changes, lastChange{connection: 7})
+	order.note(first.changes, 7)
 	for i := range int32(3 * orderKeys) {
-		order.note([]subject{{partition: Partition{Index: i}}}, lastChange{connection: 1})
+		order.note([]subject{{partition: Partition{Index: i}}}, 1)
 	}
 	kept, last := len(order.recent)+len(order.older), order.last(first.follows)
-	if kept > 2*orderKeys || last.connection < 7 {
+	if kept > 2*orderKeys || last < 7 {
 		t.Fatalf("it keeps %d subjects, and has %+v for the first", kept, last)
 	}
 }
@@ -312,13 +312,72 @@ func TestCommitInAGenerationThatBeganHereIsYoungerThanTheMove(t *testing.T) {
 	})
 }
 
-// Each old request here is, to a broker, the same as a new one. See journal/bug-k2-old-request-after-a-refusal.md.
-func TestNoRequestThatWasHeldBackUndoesALaterCommit(t *testing.T) {
-	// Each commits 5, and then delivers a request that was sent before that.
-	for name, play := range map[string]func(w *world, b *broker) error{
+// A heldBack is a scene that commits 5, and then delivers a request that was sent before that.
+type heldBack func(w *world, b *broker) error
+
+func (play heldBack) verdict(t *testing.T) (verdict error) {
+	simulate(t, func(w *world) {
+		if play(w, w.start(sighted)) == nil {
+			verdict = errors.New("the old request has undone the commit of 5")
+		}
+	})
+	return verdict
+}
+
+func TestSingleRequestThatWasHeldBackUndoesNoLaterCommit(t *testing.T) {
+	afterAMember := func(deliver func(w *world, b *broker, old Mark) error) heldBack {
+		return func(w *world, b *broker) error {
+			old, member := b.Mark(), w.form(b, "g", 1)[0]
+			w.commit(b, member, 5)
+			time.Sleep(time.Hour) // the member's session ends
+			return deliver(w, b, old)
+		}
+	}
+	for name, play := range map[string]heldBack{
 		"a plain commit that is higher than the later one": func(w *world, b *broker) error {
 			w.commit(b, outside, 5)
 			return w.tryOver(b, b.Mark().Unproven(), outside, 9)
+		},
+		"a member's plain commit that is higher than the later one": func(w *world, b *broker) error {
+			member := w.form(b, "g", 1)[0]
+			w.commit(b, member, 5)
+			return w.tryOver(b, b.Mark().Unproven(), member, 9)
+		},
+		"a commit from outside after a member's": afterAMember(func(w *world, b *broker, old Mark) error {
+			return w.tryOver(b, old, outside, 2)
+		}),
+		"a deletion after a member's commit": afterAMember(func(w *world, b *broker, old Mark) error {
+			return b.Delete(w.Context(), "g", old)
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := play.verdict(t); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestOutsiderNeedsAConnectionThatIsYoungerThanTheMembersLastCommit(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		own, member := b.Mark(), w.form(b, "g", 1)[0]
+		admin := b.Mark()
+		w.expectOutcome(w.tryOver(b, own, member, 5), nil)
+		w.expectOutcome(w.tryOver(b, admin, outside, 2), kerr.UnknownMemberID)
+		must(b.Leave(w.Context(), "g", []roster.Caller{member}))
+		w.expectOutcome(w.tryOver(b, admin, outside, 2), ErrOldConnection)
+		w.expectOutcome(w.try(b, outside, 2), nil)
+	})
+}
+
+// Each old request here is, to a broker, the same as a new one that a stock client needs
+// to have taken. See journal/bug-k2-old-request-after-a-refusal.md.
+func TestNoRequestThatWasHeldBackUndoesALaterCommit(t *testing.T) {
+	for name, play := range map[string]heldBack{
+		"the same plain commit twice, which is higher than the later one": func(w *world, b *broker) error {
+			w.commit(b, outside, 5)
+			return w.tryOver(b, b.Mark().Repeated(), outside, 9)
 		},
 		"a plain deletion after a quarter of an hour": func(w *world, b *broker) error {
 			w.commit(b, outside, 5)
@@ -329,21 +388,13 @@ func TestNoRequestThatWasHeldBackUndoesALaterCommit(t *testing.T) {
 			w.commit(b, outside, 5)
 			return w.tryOver(b, b.Mark(), outside, 2)
 		},
-		"a commit from outside after a member's": func(w *world, b *broker) error {
+		"a commit from outside after a member's, by a client that would not ask again": func(w *world, b *broker) error {
 			old, member := b.Mark(), w.form(b, "g", 1)[0]
 			w.commit(b, member, 5)
 			time.Sleep(time.Hour) // the member's session ends
-			return w.tryOver(b, old, outside, 2)
+			return w.tryOver(b, old.Brittle(), outside, 2)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			var verdict error
-			simulate(t, func(w *world) {
-				if play(w, w.start(sighted)) == nil {
-					verdict = errors.New("the old request has undone the commit of 5")
-				}
-			})
-			knownbug.Shows(t, verdict)
-		})
+		t.Run(name, func(t *testing.T) { knownbug.Shows(t, play.verdict(t)) })
 	}
 }

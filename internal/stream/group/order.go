@@ -19,8 +19,8 @@ type commitOrder struct {
 	seed maphash.Seed
 
 	mu            sync.Mutex
-	recent, older map[uint64]lastChange // by the hash of the subject
-	forgotten     uint64                // the newest connection of the subjects that were dropped
+	recent, older map[uint64]uint64 // the newest connection, by the hash of the subject
+	forgotten     uint64            // the newest connection of the subjects that were dropped
 }
 
 // A subject is what the changes of one client have in common, as far as a broker can tell.
@@ -36,44 +36,38 @@ type subjectKind int
 
 const (
 	ofMember    subjectKind = iota
+	ofAnyMember             // its connection is the first that is younger than any member's commit
 	ofPartition             // changed from outside
 	ofAnyOffset             // some partition was changed from outside
 	ofDeletion              // the whole group was deleted
 )
 
-type lastChange struct {
-	connection uint64 // zero if there was none
-	rewound    bool   // some change has lowered or deleted an offset
-}
-
 func newCommitOrder() *commitOrder {
-	return &commitOrder{seed: maphash.MakeSeed(), recent: map[uint64]lastChange{}}
+	return &commitOrder{seed: maphash.MakeSeed(), recent: map[uint64]uint64{}}
 }
 
-// last sums up the changes to any of the subjects.
-func (o *commitOrder) last(subjects []subject) (sum lastChange) {
+// last returns the newest connection over which any of the subjects was changed, or zero.
+func (o *commitOrder) last(subjects []subject) (connection uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, s := range subjects {
-		last := o.find(maphash.Comparable(o.seed, s))
-		sum.connection = max(sum.connection, last.connection)
-		sum.rewound = sum.rewound || last.rewound
+		connection = max(connection, o.find(maphash.Comparable(o.seed, s)))
 	}
-	return sum
+	return connection
 }
 
-func (o *commitOrder) find(key uint64) lastChange {
+func (o *commitOrder) find(key uint64) (connection uint64) {
 	if last, known := o.recent[key]; known {
 		return last
 	}
 	if last, known := o.older[key]; known {
 		return last
 	}
-	return lastChange{connection: o.forgotten}
+	return o.forgotten
 }
 
 // note records a change to the subjects.
-func (o *commitOrder) note(subjects []subject, change lastChange) {
+func (o *commitOrder) note(subjects []subject, connection uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, s := range subjects {
@@ -82,7 +76,7 @@ func (o *commitOrder) note(subjects []subject, change lastChange) {
 		if len(o.recent) >= orderKeys {
 			o.forgetOlder()
 		}
-		o.recent[key] = lastChange{max(last.connection, change.connection), last.rewound || change.rewound}
+		o.recent[key] = max(last, connection)
 		delete(o.older, key)
 	}
 }
@@ -90,9 +84,9 @@ func (o *commitOrder) note(subjects []subject, change lastChange) {
 // forgetOlder makes room. Forgetting costs some clients a reconnect, and lets no old connection through.
 func (o *commitOrder) forgetOlder() {
 	for _, last := range o.older {
-		o.forgotten = max(o.forgotten, last.connection)
+		o.forgotten = max(o.forgotten, last)
 	}
-	o.older, o.recent = o.recent, map[uint64]lastChange{}
+	o.older, o.recent = o.recent, map[uint64]uint64{}
 }
 
 // A change is a request to commit or delete offsets, as the fences see it.
@@ -100,6 +94,8 @@ type change struct {
 	follows   []subject // whose later changes it must not undo
 	changes   []subject
 	stepsBack bool // it lowers or deletes an offset
+	// fromOutside says that it names no generation.
+	fromOutside bool
 	// homeGrown says that it names a generation that began at this coordinator.
 	// So it was sent after all that others wrote, however old its connection is.
 	homeGrown bool
@@ -110,10 +106,13 @@ func changeByMember(group, member string) change {
 	return change{follows: own, changes: own}
 }
 
+func anyMemberOf(group string) []subject { return []subject{{group: group, kind: ofAnyMember}} }
+
 func changeFromOutside(group string, partitions []Partition) change {
 	c := change{
-		follows: []subject{{group: group, kind: ofDeletion}},
-		changes: []subject{{group: group, kind: ofAnyOffset}},
+		follows:     []subject{{group: group, kind: ofDeletion}},
+		changes:     []subject{{group: group, kind: ofAnyOffset}},
+		fromOutside: true,
 	}
 	for _, p := range partitions {
 		s := subject{group: group, kind: ofPartition, partition: p}
@@ -126,8 +125,9 @@ func changeFromOutside(group string, partitions []Partition) change {
 func deletionOf(group string) change {
 	deletion := subject{group: group, kind: ofDeletion}
 	return change{
-		follows:   []subject{deletion, {group: group, kind: ofAnyOffset}},
-		changes:   []subject{deletion},
-		stepsBack: true,
+		follows:     []subject{deletion, {group: group, kind: ofAnyOffset}},
+		changes:     []subject{deletion},
+		stepsBack:   true,
+		fromOutside: true,
 	}
 }

@@ -170,7 +170,7 @@ func (w *world) form(b *broker, name string, n int) []roster.Caller {
 		wg.Go(func() {
 			joined := b.Join(w.Context(), name, joinAs(""))
 			members[i] = roster.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
-			if synced := b.Sync(w.Context(), name, roster.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
+			if synced := b.Sync(w.Context(), name, b.Mark(), roster.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
 				failure.Store(fmt.Sprint(joined.Err, synced.Err))
 			}
 		})

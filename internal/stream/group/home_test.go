@@ -1,0 +1,110 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// enter joins a group of one over a connection. The id is empty for a new member.
+func (w *world) enter(b *broker, connection Mark, id string) roster.Caller {
+	w.Helper()
+	joined := b.Join(w.Context(), "g", joinAs(id))
+	w.expectOutcome(joined.Err, nil)
+	member := roster.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
+	w.expectOutcome(b.Sync(w.Context(), "g", connection, roster.Sync{Caller: member}).Err, nil)
+	return member
+}
+
+// kafkaJS is a connection as KafkaJS opens it.
+func (b *broker) kafkaJS() Mark { return b.Mark().Unproven().Brittle() }
+
+func TestMemberThatOnlyAsksAgainGoesBackInANewGeneration(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		member := w.enter(b, b.Mark(), "")
+		w.commit(b, member, 101)
+		doubtful := b.Mark()
+		w.expectOutcome(w.tryOver(b, doubtful.Unproven(), member, 5), ErrUnproven)
+		for range 3 {
+			w.expectOutcome(w.tryOver(b, doubtful.Repeated(), member, 5), kerr.RebalanceInProgress)
+		}
+
+		renewed := w.enter(b, doubtful, member.MemberID)
+		w.expectOutcome(w.tryOver(b, b.Mark().Repeated(), member, 5), kerr.IllegalGeneration)
+		w.expect(b, 101)
+		w.expectOutcome(w.tryOver(b, doubtful.Repeated(), renewed, 5), nil)
+	})
+}
+
+func TestBrittleMemberMayGoBackAtOnceAfterEveryReconnect(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		connection := b.kafkaJS()
+		member := w.enter(b, connection, "")
+		for range 3 {
+			w.expectOutcome(b.Heartbeat(w.Context(), "g", connection, member), nil)
+			w.expectOutcome(w.tryOver(b, connection, member, 9), nil)
+			connection = b.kafkaJS()
+			w.expectOutcome(w.tryOver(b, connection, member, 5), nil)
+			w.expectOutcome(b.Heartbeat(w.Context(), "g", connection, member), kerr.RebalanceInProgress)
+			member = w.enter(b, connection, member.MemberID)
+		}
+	})
+}
+
+func TestOtherMembersReconnectWithoutARebalance(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		home := b.Mark()
+		member := w.enter(b, home, "")
+		// It may be a client that keeps a connection only for joining.
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", b.kafkaJS(), member), nil)
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", home, member), nil)
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", b.Mark(), member), nil)
+	})
+}
+
+func TestEnteringAGenerationAgainDatesNoCommit(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		member, second := w.enter(b, b.Mark(), ""), b.Mark()
+		w.expectOutcome(b.Sync(w.Context(), "g", second, roster.Sync{Caller: member}).Err, nil)
+		w.expectOutcome(w.tryOver(b, second, member, 9), nil)
+		w.expectOutcome(w.tryOver(b, b.kafkaJS(), member, 5), ErrUnproven)
+	})
+}
+
+// afterARestart returns a member that has committed 9, and the next process of its coordinator.
+func (w *world) afterARestart() (*broker, roster.Caller) {
+	a := w.start(sighted)
+	member := w.enter(a, a.kafkaJS(), "")
+	w.commit(a, member, 9)
+	a.kill()
+	b := w.start(sighted)
+	w.expect(b, 9)
+	return b, member
+}
+
+func TestBrittleMemberIsGivenANewGenerationByItsNextCoordinator(t *testing.T) {
+	simulate(t, func(w *world) {
+		b, member := w.afterARestart()
+		connection := b.kafkaJS()
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", connection, member), kerr.RebalanceInProgress)
+		member = w.enter(b, connection, member.MemberID)
+		w.expectOutcome(w.tryOver(b, connection, member, 5), nil)
+	})
+}
+
+// KafkaJS drops a seek whose commit is refused. See journal/bug-kafkajs-drops-a-seek.md.
+func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b, member := w.afterARestart()
+		verdict = w.tryOver(b, b.kafkaJS(), member, 5)
+	})
+	knownbug.Shows(t, verdict)
+}

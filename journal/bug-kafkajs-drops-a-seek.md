@@ -1,0 +1,16 @@
+# KafkaJS dropped a seek just after a reconnect
+
+**How it showed.** A consumer lost its idle connection to the coordinator, and called `seek`. It never read the events again, and reported nothing.
+
+**Cause.** KafkaJS takes the seek off its list, commits it, and does not put it back if that fails. The commit opened the new connection, without `ApiVersions`, and lowered an offset.
+So it got [the challenge](bug-g8-old-commit-same-coordinator.md).
+
+**Fix.** The coordinator keeps over which connection each member entered its generation (`stream/group/home.go`). A commit in that generation over another connection is
+younger than all on the first, so it needs no challenge. That holds once: a second and a third connection may arrive in either order. So a KafkaJS heartbeat over any but the first starts a rebalance.
+
+**Tests.** `TestKafkaJSSeeksJustAfterItHasReconnected`, with the stock client, and those of `home_test.go`.
+
+**Cost.** A group rebalances when a KafkaJS member without TLS or SASL reconnects, or its coordinator has read the group anew. KafkaJS is known by its version of `Heartbeat`, which a Sarama that is set to Kafka 2.3 and sends no `ApiVersions` shares.
+
+**What stays open.** A seek before the first heartbeat to a restarted coordinator, or after two reconnects without a heartbeat between them. It is the same bytes as a commit that was held back
+from before the last one, and taking it would undo that. KafkaJS sends a heartbeat about every 3 s while it fetches. `TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken` shows it.
