@@ -32,10 +32,7 @@ and `TestKafkaJSLosesNothingOfSendsThatSpanBrokersAsTheyComeAndGo`, which fails 
 Without idempotence they lost the guard of their order at a move. They leave the producer's epoch at -1, which now tells them apart (`TestOnlyKafkaJSGoesWithoutTheGuardOfItsOrder`).
 With it, a batch could resume ahead of a first one that had failed. Now none resumes behind a failure on its connection (`TestAClientThatLooksLikeKafkaJSDoesNotOvertakeItsFirstBatch`).
 
-**Still open.** A producer that reuses numbers can be acknowledged for events that are not stored in two cases.
-
-- Only their timestamps differ from the stored ones (`TestUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). A true retry of KafkaJS's is the same bytes, so no broker can tell the two apart.
-- The stored ones are gone, and the client is not KafkaJS (`TestUsedNumbersPassForARetryIfTheirEventsAreGone`). Refusing was tried, as told above.
+**What was left** is in [bug-used-numbers](bug-used-numbers.md): timestamps are now compared, and a short digest stands in for events that are gone.
 
 **Cost.** No format changes. A retry waits for a read, usually one GET, and times out while its original is unreadable. KafkaJS uses one broker, for fetches too, so its events may take one more hop,
 and without idempotence two brokers may write a lane. A KafkaJS producer has one request in flight in all, where it had one to each broker.

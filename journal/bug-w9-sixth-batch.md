@@ -9,5 +9,21 @@ are there once, it gets their offset. `DUPLICATE_SEQUENCE_NUMBER` would be simpl
 
 **Tests.** `TestARetryOlderThanFiveBatchesIsFoundByItsEvents`. `TestRetryOnAnotherBrokerKeepsItsOffset` now wants the original offset of older retries too.
 
-**Cost.** Such a retry reads up to 64 MiB, and a broker does four at a time. One that lies further on, or has an exact twin, is still out of order.
-That stays open (`TestAnOldRetryWithATwinIsRefusedThoughItIsStored`). Stored events do not say whose they are, so the offset of a twin would be a guess.
+**Cost.** Such a retry reads up to 64 MiB, twice if its timestamps mislead, and a broker does four at a time.
+
+## Twins, and retries that are not found
+
+**How it showed.** A stored batch was still refused as out of order if it had an exact twin, lay over 64 MiB past its first timestamp, or had expired. That is a definite error for something that was written.
+
+**Cause.** The search knew where to begin but not where to end, and took "not found once" for "not stored".
+
+**Fix.** The batches that a lane remembers bound the offset of an older one, since each sequence number between took an offset (`lane.Outcome.Latest`). Twins beyond that no longer count, and a
+second pass looks just before it. Events that are found twice are acknowledged as `DUPLICATE_SEQUENCE_NUMBER`, without an offset. That does not bring K1 back, since they have been read.
+A search that could not see every place answers `REQUEST_TIMED_OUT`. Only one that saw them all refuses. KafkaJS, which sends no old retries and would ask for ever, is refused if events are gone.
+
+**Tests.** `TestAnOldRetryWithATwinIsAcknowledged`, `TestAnOldRetryFarFromItsTimestampIsFoundOrLeftInDoubt`, `TestAnOldRetryWhoseEventsAreGoneIsLeftInDoubt`, and
+`TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker`.
+
+**Cost.** No format changes. A producer whose numbers somebody else has used for six batches or more, all expired since, is told to try again until it gives up, where it was refused.
+
+**Still open.** Behind a twin the offset is not given (`TestAnOldRetryBehindATwinLearnsItsOffset`). Stored events do not say whose they are, so it would be a guess.

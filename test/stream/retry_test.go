@@ -85,3 +85,32 @@ func TestRetriesOfOddEventsKeepTheirOffsetsFromLogToTable(t *testing.T) {
 	send("once deleted", batches[3:], 0, 1)
 	p.expect(0, end, int64(end))
 }
+
+// One of the two brokers hands its batches on to the other.
+func TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 2})
+	c.CreateTopic("pings", 1)
+	p := newProducer(t, c, "pings")
+	ping := func(sequence int32, timestamp int64, leaderEpoch int32) kmsg.RecordBatch {
+		batch := p.batch(sequence, record.Record{Value: []byte("ping"), Timestamp: timestamp})
+		batch.PartitionLeaderEpoch = leaderEpoch
+		return batch
+	}
+	const franzGo, kafkaJS, batches = -1, 0, 7
+	for sequence := range int32(batches) {
+		must(p.sendBatch(0, ping(sequence, 1, franzGo), 1))
+	}
+	for broker := range 2 {
+		if got, err := p.sendBatch(broker, ping(1, 1, franzGo), 1); !errors.Is(err, kerr.DuplicateSequenceNumber) {
+			t.Errorf("an old retry behind a twin got %v and %v through broker %d", got, err, broker)
+		}
+		if got, err := p.sendBatch(broker, ping(6, 2, kafkaJS), 1); err != nil || got[0] != 6 {
+			t.Errorf("a retry that was stamped anew got %v and %v through broker %d", got, err, broker)
+		}
+		if got, err := p.sendBatch(broker, ping(6, 2, franzGo), 1); !errors.Is(err, kerr.OutOfOrderSequenceNumber) {
+			t.Errorf("a later event with a used number got %v and %v through broker %d", got, err, broker)
+		}
+	}
+	p.expect(0, batches, batches)
+}

@@ -95,16 +95,16 @@ func (d *decoder) skipTags() (skipped int) {
 	return skipped
 }
 
-// hasTag is skipTags, and reports whether one of them was the given tag.
-func (d *decoder) hasTag(tag uint32) (found bool) {
+// hasTags is skipTags, and reports whether each of two tags was among them.
+func (d *decoder) hasTags(a, b uint32) (hasA, hasB bool) {
 	if !d.flexible {
-		return false
+		return false, false
 	}
 	for n := d.Uvarint(); n > 0 && d.Ok(); n-- {
-		if d.Uvarint() == tag {
-			found = true
-		}
+		tag := d.Uvarint()
+		hasA = hasA || tag == a
+		hasB = hasB || tag == b
 		d.take(int(d.Uvarint()))
 	}
-	return found
+	return hasA, hasB
 }

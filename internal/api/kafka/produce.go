@@ -9,7 +9,8 @@ package kafka
 //     advertised because librdkafka does not compress for a broker without them.
 //   - The request's timeout is ignored: the Writer has its own.
 //   - A batch with used sequence numbers is out of order, unless its very events are
-//     found. It is never DUPLICATE_SEQUENCE_NUMBER, which clients take for success.
+//     found. It is DUPLICATE_SEQUENCE_NUMBER, which clients take for success without an
+//     offset, only if they are found more than once.
 //   - A batch behind one that failed is told to try again (produce_setback.go).
 //   - So is an unknown producer, which may then start anywhere. It is never
 //     UNKNOWN_PRODUCER_ID, except to a relay.
@@ -42,6 +43,8 @@ var (
 	errAcks      = refusal{kerr.InvalidRequiredAcks, "acks must be 0, 1 or -1"}
 	errInternal  = refusal{kerr.InvalidTopicException, "only brokers write to this topic"}
 	errInflation = refusal{kerr.NotLeaderForPartition, "the request decompresses to too much; send this batch again"}
+	// errUndecided has a relay write the batch itself. An older one does not say whether the producer Restamps.
+	errUndecided = refusal{kerr.RequestTimedOut, "only its timestamps differ from the stored events'"}
 )
 
 // A produceCall is a Produce on its way through the Writer.
@@ -94,6 +97,9 @@ func (c *conn) startProduce(r *request) error {
 	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
 	p.place(&finder)
 	c.noticeKafkaJS(r)
+	if !r.who.relay() {
+		c.noticeRestamps(p)
+	}
 	grownBytes, err := c.checkBatches(r)
 	if err != nil {
 		return err
@@ -196,6 +202,8 @@ func (c *conn) answerProduce(r *request, out *encoder) error {
 			b := &rest[i]
 			if !r.who.relay() { // the broker that has the producer's connection does it
 				c.setbacks.review(named.ref, b, c.clientSoftware())
+			} else if b.Err == ingest.ErrOtherTimestamps {
+				b.Err = errUndecided
 			}
 			if b.Err != nil {
 				c.order.review(b, r.arrived)

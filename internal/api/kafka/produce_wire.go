@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"fmt"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -30,7 +32,7 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 		p.nameBytes += len(named.ref.name)
 		for range named.count {
 			b := ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.bytes()}}
-			b.Resumes = in.hasTag(relay.ResumesTag)
+			b.Resumes, b.Restamps = in.hasTags(relay.ResumesTag, relay.RestampsTag)
 			p.Batches = append(p.Batches, b)
 		}
 		in.skipTags()
@@ -59,6 +61,9 @@ func (p *produceCall) encode(out *encoder, version int16, throttleMillis int32) 
 
 func encodeProduced(out *encoder, version int16, b *ingest.Batch) {
 	code, offset := offsetOrError(b.Offset, b.Err)
+	if b.Err == nil && b.Offset < 0 {
+		code = kerr.DuplicateSequenceNumber.Code
+	}
 	out.int32(b.Partition)
 	out.int16(code)
 	out.int64(offset)

@@ -3,6 +3,8 @@ package kafka
 import (
 	"fmt"
 	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/record"
 )
 
 // A software is a kind of client whose habits a broker makes allowance for. Clients name
@@ -14,6 +16,7 @@ const (
 	// send one only on their first connection to a broker. See franzGoPatience.
 	franzGo software = iota
 	otherSoftware
+	sarama
 	librdkafka // see alias.go
 	// oldLibrdkafka is one before 2.10. It tells brokers apart by their address, and
 	// given two ids for one, renames it for ever. So it is shown no aliases.
@@ -32,6 +35,8 @@ func softwareOf(name, version string) software {
 		return unnamed
 	case "kgo":
 		return franzGo
+	case "sarama":
+		return sarama
 	}
 	if !strings.Contains(name, "rdkafka") && !strings.HasPrefix(name, "confluent-kafka") {
 		return otherSoftware
@@ -52,6 +57,20 @@ func softwareOf(name, version string) software {
 func (c *conn) hangsUpOnUnlisted() bool {
 	client := c.clientSoftware()
 	return client == franzGo || client == librdkafka
+}
+
+// noticeRestamps is for a client's Produce whose batches have not been parsed yet.
+//
+// KafkaJS and Sarama stamp an event that has no timestamp when they put it in a batch, and
+// make the batch anew for a retry. Other clients stamp it once. These two may not have
+// named themselves on this connection, but unlike Java and franz-go they set the leader epoch to 0.
+func (c *conn) noticeRestamps(p *produceCall) {
+	client := c.clientSoftware()
+	possible := client == sarama || client == unnamed || client == franzGo
+	for i := range p.Batches {
+		origin, _ := record.OriginOf(p.Batches[i].Records)
+		p.Batches[i].Restamps = possible && origin.LeaderEpoch == 0 && origin.Producer >= 0
+	}
 }
 
 func (c *conn) clientSoftware() software { return software(c.software.Load()) }

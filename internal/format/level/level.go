@@ -75,4 +75,6 @@ const (
 	Third Level = 3
 	// ConfirmedStamps has a stamp count only once a second write has named it, which an older node would not send.
 	ConfirmedStamps Level = 3
+	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried.
+	Fingerprints Level = 3
 )

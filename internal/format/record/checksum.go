@@ -32,7 +32,7 @@ func hashNullable(b []byte) uint64 {
 	return xxh3.Hash(b)
 }
 
-// A Digest stands for some records in their order. It is never stored.
+// A Digest stands for some records in their order. Only its Fingerprint is stored.
 type Digest uint64
 
 // digestFactor is odd, so that no earlier bit is shifted out.

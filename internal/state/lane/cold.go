@@ -30,7 +30,7 @@ const (
 
 var (
 	coldIndexFormat = envelope.Format{Tag: "CI", Version: 1}
-	producersFormat = envelope.Format{Tag: "CP", Version: 1}
+	producersFormat = envelope.Format{Tag: "CP", Version: 2, Oldest: 1}
 )
 
 // A ColdRun is an object of idle producers, in pages sorted by id, followed by
@@ -61,11 +61,17 @@ type coldPage struct {
 // has limit bytes, and returns how many it took.
 func appendProducers(b []byte, all producers, ids []record.ProducerID, limit int) ([]byte, int) {
 	start, taken := len(b), 0
-	b = producersFormat.Begin(b)
+	format := producersFormat.At(1)
+	b = format.Begin(b)
 	for ; taken < len(ids) && len(b)-start < limit; taken++ {
-		b = all[ids[taken]].appendTo(binary.AppendVarint(b, int64(ids[taken])))
+		p := all[ids[taken]]
+		b = p.appendTo(binary.AppendVarint(b, int64(ids[taken])))
+		if p.hasFingerprints() {
+			format = producersFormat
+		}
 	}
-	return producersFormat.End(b, start), taken
+	format.Begin(b[:start]) // again, now that the version is known
+	return format.End(b, start), taken
 }
 
 func decodeProducers(data []byte, into producers) error {

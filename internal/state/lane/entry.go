@@ -12,10 +12,13 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var entryFormat = envelope.Format{Tag: "EN", Version: 2, Oldest: 1}
+var entryFormat = envelope.Format{Tag: "EN", Version: 3, Oldest: 1}
 
-// The sections of version 2. An entry that needs none is written as version 1.
-const holeSection = 1
+// The sections. An entry is written in the oldest version that has all that it needs.
+const (
+	holeSection        = 1 // from version 2
+	fingerprintSection = 2 // from version 3
+)
 
 // An Entry is one commit to a lane. See docs/formats/entry.md.
 type Entry struct {
@@ -37,6 +40,9 @@ type Entry struct {
 
 	// progress tells which producer sent which offsets. Only Apply reads it.
 	progress []byte
+	// fingerprints has one for each item of progress that has a producer. It is empty
+	// unless one of them is set, or a returning producer has any.
+	fingerprints []byte
 }
 
 // A Run is the offsets that one entry gave to one slot.
@@ -65,7 +71,7 @@ func (e *Entry) Filled() (set SlotSet) {
 // ForReading returns a copy of e that is smaller, but cannot be applied.
 func (e *Entry) ForReading() *Entry {
 	lean := *e
-	lean.progress = nil
+	lean.progress, lean.fingerprints = nil, nil
 	return &lean
 }
 
@@ -120,8 +126,10 @@ func (e *Entry) Encode() []byte {
 	sections := e.sections()
 	if len(sections) == 0 {
 		format = format.At(1)
+	} else if len(e.fingerprints) == 0 {
+		format = format.At(2)
 	}
-	b := format.Begin(make([]byte, 0, 256+len(e.progress)))
+	b := format.Begin(make([]byte, 0, 256+len(e.progress)+len(sections)))
 	b = binary.AppendUvarint(b, uint64(e.Lane))
 	b = binary.AppendUvarint(b, uint64(e.Position))
 	b = binary.AppendVarint(b, e.TimeMs)
@@ -153,12 +161,18 @@ func (e *Entry) sections() (sections []byte) {
 	if e.IsHole() {
 		sections = envelope.AppendSection(sections, holeSection, binary.AppendUvarint(nil, uint64(e.Hole)))
 	}
+	if len(e.fingerprints) > 0 {
+		sections = envelope.AppendSection(sections, fingerprintSection, e.fingerprints)
+	}
 	return sections
 }
 
 func (e *Entry) readSections(r *envelope.Reader) {
 	for tag, section := range r.Sections() {
-		if tag == holeSection {
+		switch {
+		case tag == fingerprintSection && section.Len() > 0:
+			e.fingerprints = section.Take(section.Len())
+		case tag == holeSection:
 			e.Hole = hole.Cause(section.AtMost(int64(hole.Last)))
 			if !e.IsHole() || e.Block != (segment.Ref{}) {
 				section.Fail()

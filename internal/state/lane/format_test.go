@@ -48,6 +48,27 @@ func TestStoredFormatsHaveNotChanged(t *testing.T) {
 	golden.Equal(t, "checkpoint-held.golden", c.encode())
 }
 
+func fingerprintedEntry() *Entry {
+	offer := sampleOffer
+	offer.Batches = slices.Clone(offer.Batches)
+	for i := range offer.Batches {
+		offer.Batches[i].Fingerprint = record.Fingerprint(0xa000 + i)
+	}
+	entries, _ := NewState(rigLane).Sequence([]Offer{offer}, nil, 1_700_000_000_000)
+	return entries[0]
+}
+
+func TestStoredFingerprintsHaveNotChanged(t *testing.T) {
+	e := fingerprintedEntry()
+	golden.Equal(t, "entry-fingerprints.golden", e.Encode())
+	if back := must(DecodeEntry(e.Encode())); !reflect.DeepEqual(back, e) {
+		t.Errorf("got %+v, want %+v", back, e)
+	}
+	s := NewState(rigLane)
+	must(0, s.Apply(e))
+	golden.Equal(t, "hot-fingerprints.golden", s.encodeHot())
+}
+
 func TestRefusedAndRepeatedRecordsAreLeftOutOfABlock(t *testing.T) {
 	builder := record.NewBuilder(nil, 0)
 	for _, value := range []string{"a", "b", "a again", "b again", "refused", "c"} {
@@ -72,6 +93,7 @@ func TestRefusedAndRepeatedRecordsAreLeftOutOfABlock(t *testing.T) {
 func FuzzEntry(f *testing.F) {
 	f.Add(must(entryFormat.Open(sampleEntry().Encode())))
 	f.Add(must(entryFormat.Open(sampleHole().Encode())))
+	f.Add(must(entryFormat.Open(fingerprintedEntry().Encode())))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		for version := entryFormat.Oldest; version <= entryFormat.Version; version++ {
 			e, err := DecodeEntry(entryFormat.At(version).Seal(payload))

@@ -29,10 +29,11 @@ const remembered = 5
 // batches have consecutive sequence numbers, so only the next is kept. The
 // pair of an unknown producer has no batches.
 type pair struct {
-	offsets [remembered]record.Offset // newest first
-	counts  [remembered]int32         // zero past the oldest
-	next    int32
-	epoch   int16
+	offsets      [remembered]record.Offset // newest first
+	counts       [remembered]int32         // zero past the oldest
+	next         int32
+	epoch        int16
+	fingerprints [remembered]record.Fingerprint
 }
 
 type verdict uint8
@@ -44,45 +45,50 @@ const (
 	restart         // the first batch of a producer or an epoch
 )
 
-// judge decides on b. A repeat comes with its offset, and a refusal with its reason.
-func (p *pair) judge(b *Batch) (verdict, record.Offset, error) {
+// judge decides on b. The Outcome is for a repeat or a refusal.
+func (p *pair) judge(b *Batch) (verdict, Outcome) {
 	switch known := p.known(); {
 	case known && b.Epoch < p.epoch:
-		return refuse, -1, ErrStaleEpoch
+		return refuse, refused(ErrStaleEpoch)
 	case known && b.Epoch == p.epoch:
 	case b.Sequence == 0:
-		return restart, -1, nil
+		return restart, Outcome{}
 	case known:
-		return refuse, -1, ErrOutOfOrder
+		return refuse, refused(ErrOutOfOrder)
 	case b.Resumes && b.Epoch == p.epoch && b.Sequence == p.next:
-		return extend, -1, nil // see draft.expectResumers
+		return extend, Outcome{} // see draft.expectResumers
 	default:
-		return refuse, -1, ErrUnknownProducer
+		return refuse, refused(ErrUnknownProducer)
 	}
 	if b.Sequence == p.next {
-		return extend, -1, nil
+		return extend, Outcome{}
 	}
-	sequence := p.next
+
+	outcome := refused(ErrOutOfOrder)
+	end := p.next
 	for i, count := range p.counts {
-		sequence = (sequence - count) & math.MaxInt32
-		if sequence == b.Sequence && count == b.Count {
-			return repeat, p.offsets[i], nil
+		first := (end - count) & math.MaxInt32
+		if first == b.Sequence && count == b.Count {
+			return repeat, Outcome{Offset: p.offsets[i], Repeats: true, Fingerprint: p.fingerprints[i]}
 		}
+		// Each number from b's to the end of this batch has taken an offset of its own.
+		if behind := (end - b.Sequence) & math.MaxInt32; count > 0 && behind >= b.Count && behind < math.MaxInt32/2 {
+			outcome.Err = ErrUsed
+			outcome.Latest = p.offsets[i] + record.Offset(count) - record.Offset(behind)
+		}
+		end = first
 	}
-	if behind := (p.next - b.Sequence) & math.MaxInt32; behind >= b.Count && behind < math.MaxInt32/2 {
-		return refuse, -1, ErrUsed
-	}
-	return refuse, -1, ErrOutOfOrder
+	return refuse, outcome
 }
 
 func (p *pair) known() bool { return p != nil && p.counts[0] > 0 }
 
-func (p *pair) accept(offset record.Offset, count int32) {
+func (p *pair) accept(offset record.Offset, b *Batch) {
 	for i := remembered - 1; i > 0; i-- {
-		p.offsets[i], p.counts[i] = p.offsets[i-1], p.counts[i-1]
+		p.offsets[i], p.counts[i], p.fingerprints[i] = p.offsets[i-1], p.counts[i-1], p.fingerprints[i-1]
 	}
-	p.offsets[0], p.counts[0] = offset, count
-	p.next = (p.next + count) & math.MaxInt32 // sequence numbers wrap to zero
+	p.offsets[0], p.counts[0], p.fingerprints[0] = offset, b.Count, b.Fingerprint
+	p.next = (p.next + b.Count) & math.MaxInt32 // sequence numbers wrap to zero
 }
 
 // A Producer is what a lane remembers of one producer.
@@ -124,6 +130,36 @@ func (p *Producer) reset(slot Slot) *pair {
 	return &p.pairs[i]
 }
 
+// withFingerprints is set among a stored producer's slots if each of its batches has a fingerprint.
+const withFingerprints = 1 << Slots
+
+// hasFingerprints reports whether p takes a form that only level.Fingerprints allows.
+func (p *Producer) hasFingerprints() bool {
+	if p == nil {
+		return false
+	}
+	for i := range p.pairs {
+		if p.pairs[i].fingerprints != [remembered]record.Fingerprint{} {
+			return true
+		}
+	}
+	return false
+}
+
+func appendFingerprint(b []byte, f record.Fingerprint) []byte {
+	return binary.BigEndian.AppendUint16(b, uint16(f))
+}
+
+const fingerprintBytes = 2
+
+func readFingerprint(r *envelope.Reader) record.Fingerprint {
+	b := r.Take(fingerprintBytes)
+	if len(b) < fingerprintBytes {
+		return 0
+	}
+	return record.Fingerprint(binary.BigEndian.Uint16(b))
+}
+
 // appendTo encodes p. A nil p is a producer with no history.
 func (p *Producer) appendTo(b []byte) []byte {
 	if p == nil {
@@ -131,7 +167,11 @@ func (p *Producer) appendTo(b []byte) []byte {
 	}
 	b = binary.AppendVarint(b, p.last.TimeMs)
 	b = binary.AppendVarint(b, p.last.BusyMs)
-	b = binary.AppendUvarint(b, uint64(p.slots))
+	slots, fingerprinted := p.slots, p.hasFingerprints()
+	if fingerprinted {
+		slots |= withFingerprints
+	}
+	b = binary.AppendUvarint(b, uint64(slots))
 	for i := range p.pairs {
 		pair := &p.pairs[i]
 		b = binary.AppendUvarint(b, uint64(pair.epoch))
@@ -143,13 +183,18 @@ func (p *Producer) appendTo(b []byte) []byte {
 			}
 			b = binary.AppendVarint(b, int64(pair.offsets[j]-newer))
 			newer = pair.offsets[j]
+			if fingerprinted {
+				b = appendFingerprint(b, pair.fingerprints[j])
+			}
 		}
 	}
 	return b
 }
 
 func readProducer(r *envelope.Reader) *Producer {
-	p := &Producer{last: Clock{r.Varint(), r.Varint()}, slots: SlotSet(r.AtMost(1<<Slots - 1))}
+	p := &Producer{last: Clock{r.Varint(), r.Varint()}, slots: SlotSet(r.AtMost(2*withFingerprints - 1))}
+	fingerprinted := p.slots&withFingerprints != 0
+	p.slots &^= withFingerprints
 	p.pairs = make([]pair, bits.OnesCount32(uint32(p.slots)))
 	for i := range p.pairs {
 		pair := &p.pairs[i]
@@ -162,6 +207,9 @@ func readProducer(r *envelope.Reader) *Producer {
 			}
 			newer += record.Offset(r.Varint())
 			pair.offsets[j] = newer
+			if fingerprinted {
+				pair.fingerprints[j] = readFingerprint(r)
+			}
 		}
 	}
 	return p

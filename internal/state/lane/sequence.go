@@ -28,6 +28,7 @@ type Batch struct {
 	Sequence     int32
 	Count        int32
 	Epoch        int16
+	Fingerprint  record.Fingerprint // zero before level.Fingerprints
 	Slot         Slot
 	// Withdrawn refuses the batch, although it is in the block. Only one without a producer may be.
 	Withdrawn bool
@@ -53,7 +54,13 @@ type Outcome struct {
 	// Repeats says that the batch added nothing, because it has the numbers of the one at
 	// Offset. The lane does not know whether it has that one's events.
 	Repeats bool
+	// Fingerprint is that of the batch which it Repeats, if the lane was given one.
+	Fingerprint record.Fingerprint
+	// Latest comes with ErrUsed. The batch's first sequence number got no later offset.
+	Latest record.Offset
 }
+
+func refused(err error) Outcome { return Outcome{Offset: -1, Err: err} }
 
 // Recalled holds the answers to State.Forgotten. A nil value means that the
 // store has nothing either.
@@ -110,8 +117,10 @@ type draft struct {
 	rationsTaken  int
 	resuming      producers // stand in for what the state and the store have
 
-	returns, items []byte // of the entry in the making
-	returnCount    int
+	// These are of the entry in the making.
+	returns, items, fingerprints []byte
+	returnCount                  int
+	fingerprinted                bool // an item or a returning producer has a fingerprint
 }
 
 var drafts = sync.Pool{New: func() any {
@@ -159,6 +168,7 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 		e.Runs[slot] = Run{First: end, End: end}
 	}
 	d.returns, d.items, d.returnCount = d.returns[:0], d.items[:0], 0
+	d.fingerprints, d.fingerprinted = d.fingerprints[:0], false
 
 	d.owners = d.state.owners(d.owners[:0], offer.Batches)
 
@@ -167,35 +177,44 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 	for i := range offer.Batches {
 		b := &offer.Batches[i]
 		run, count := &e.Runs[b.Slot], record.Offset(b.Count)
-		v, offset, err := d.decide(b, d.owners[i], run.End)
+		v, outcome := d.decide(b, d.owners[i], run.End)
 		if v == extend || v == restart {
-			if offset = run.End; offset == run.First {
+			outcome.Offset = run.End
+			if run.End == run.First {
 				run.MaxTimestamp = math.MinInt64
 			}
 			run.End += count
 			run.MaxTimestamp = max(run.MaxTimestamp, b.MaxTimestamp)
 			d.ends[b.Slot] = run.End
 			d.items, previous = appendItem(d.items, previous, b, v), b.Producer
+			if b.Producer != record.NoProducer {
+				d.fingerprints = appendFingerprint(d.fingerprints, b.Fingerprint)
+				d.fingerprinted = d.fingerprinted || b.Fingerprint != 0
+			}
 		} else {
 			e.addSkip(skip{b.Slot, inBlock[b.Slot], inBlock[b.Slot] + count})
 		}
 		inBlock[b.Slot] += count
-		outcomes[i] = Outcome{Offset: offset, Err: err, Repeats: v == repeat}
+		outcomes[i] = outcome
 	}
 
 	e.progress = make([]byte, 0, binary.MaxVarintLen32+len(d.returns)+len(d.items))
 	e.progress = binary.AppendUvarint(e.progress, uint64(d.returnCount))
 	e.progress = append(append(e.progress, d.returns...), d.items...)
+	if d.fingerprinted {
+		e.fingerprints = slices.Clone(d.fingerprints)
+	}
 	return e
 }
 
 // decide judges b, and if it is accepted remembers that it began at offset.
-func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verdict, record.Offset, error) {
+// The Outcome is for a batch that is not.
+func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verdict, Outcome) {
 	if b.Withdrawn {
-		return refuse, -1, ErrWithdrawn
+		return refuse, refused(ErrWithdrawn)
 	}
 	if b.Producer == record.NoProducer {
-		return extend, offset, nil
+		return extend, Outcome{}
 	}
 	hot := producer != nil
 	rationed := !hot && d.state.rationed.Has(b.Slot) && !d.returned[b.Producer]
@@ -206,7 +225,7 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 		producer, hot = resuming, false
 	}
 	if producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs) {
-		return refuse, -1, ErrHeld
+		return refuse, refused(ErrHeld)
 	}
 	p, known := d.changed.at(b.Producer, b.Slot)
 	if stored := producer.find(b.Slot); !known && stored != nil {
@@ -214,33 +233,34 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	}
 	idle := !hot || d.clock.BusyMs-producer.last.BusyMs >= IdleAfter.Milliseconds() || forgettable(producer.last.TimeMs, d.clock.TimeMs)
 	returning := idle && !d.returned[b.Producer]
-	v, original, err := p.judge(b)
+	v, outcome := p.judge(b)
 	// A producer without a history takes a few bytes, which the bound on batches allows for.
 	if returning && producer != nil && v != repeat && d.returnedBytes > maxReturnBytes {
-		return refuse, -1, ErrCrowded
+		return refuse, refused(ErrCrowded)
 	}
 	if v == refuse || v == repeat {
-		return v, original, err
+		return v, outcome
 	}
 	if rationed {
 		if d.rationsTaken == ration {
-			return refuse, -1, ErrCrowded
+			return refuse, refused(ErrCrowded)
 		}
 		d.rationsTaken++
 	}
 	if v == restart {
 		*p = pair{epoch: b.Epoch}
 	}
-	p.accept(offset, b.Count)
+	p.accept(offset, b)
 
 	if returning {
 		before := len(d.returns)
 		d.returned[b.Producer] = true
 		d.returns = producer.appendTo(binary.AppendVarint(d.returns, int64(b.Producer)))
 		d.returnCount++
+		d.fingerprinted = d.fingerprinted || producer.hasFingerprints()
 		d.returnedBytes += len(d.returns) - before
 	}
-	return v, offset, nil
+	return v, Outcome{}
 }
 
 func (e *Entry) addSkip(s skip) {

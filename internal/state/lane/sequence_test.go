@@ -117,8 +117,6 @@ type modelBatch struct {
 	offset record.Offset
 }
 
-func refused(err error) Outcome { return Outcome{Offset: -1, Err: err} }
-
 func (m *model) write(b Batch) Outcome {
 	key := [2]int64{int64(b.Producer), int64(b.Slot)}
 	past := m.history[key]
@@ -136,11 +134,13 @@ func (m *model) write(b Batch) Outcome {
 		case b.Sequence != past[n-1].Sequence+past[n-1].Count:
 			for _, old := range past[max(0, n-5):] {
 				if old.Sequence == b.Sequence && old.Count == b.Count {
-					return Outcome{Offset: old.offset, Repeats: true}
+					return Outcome{Offset: old.offset, Repeats: true, Fingerprint: old.Fingerprint}
 				}
 			}
-			if b.Sequence+b.Count <= past[n-1].Sequence+past[n-1].Count {
-				return refused(ErrUsed)
+			for _, old := range past[max(0, n-5):] {
+				if b.Sequence+b.Count <= old.Sequence+old.Count {
+					return Outcome{Offset: -1, Err: ErrUsed, Latest: old.offset + record.Offset(b.Sequence-old.Sequence)}
+				}
 			}
 			return refused(ErrOutOfOrder)
 		}
@@ -155,6 +155,8 @@ func (m *model) draw(t *rapid.T, slot Slot) Batch {
 	b := Batch{
 		Producer: rapid.SampledFrom([]record.ProducerID{record.NoProducer, 1, 2, 900, 1 << 50}).Draw(t, "producer"),
 		Count:    rapid.Int32Range(1, 3).Draw(t, "count"), Slot: slot,
+		// A broker that has not heard of an upgrade gives none.
+		Fingerprint: rapid.SampledFrom([]record.Fingerprint{0, 1, 0xabcd}).Draw(t, "fingerprint"),
 	}
 	past := m.history[[2]int64{int64(b.Producer), int64(slot)}]
 	if len(past) > 0 {
@@ -351,7 +353,7 @@ func TestACrowdOfIdleProducersReturnsInSeveralCommits(t *testing.T) {
 		for slot := range Slot(Slots) {
 			pair := p.reset(slot)
 			for i := range record.Offset(remembered) {
-				pair.accept(i<<30, 1)
+				pair.accept(i<<30, &Batch{Count: 1})
 			}
 		}
 		recalled[id+1] = p

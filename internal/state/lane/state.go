@@ -133,6 +133,9 @@ func (s *State) applyProgress(r *envelope.Reader, e *Entry) {
 	d := drafts.Get().(*draft) // for its buffers
 	defer d.release()
 	d.accepted = readItems(d.accepted[:0], r, e)
+	if e.giveFingerprints(d.accepted) != nil {
+		r.Fail()
+	}
 	d.owners = s.owners(d.owners[:0], d.accepted)
 	for i := range d.accepted {
 		if !s.accept(&d.accepted[i], d.owners[i]) {
@@ -166,6 +169,20 @@ func readItems(batches []Batch, r *envelope.Reader, e *Entry) []Batch {
 	return batches
 }
 
+// giveFingerprints completes the batches that readItems has found.
+func (e *Entry) giveFingerprints(batches []Batch) error {
+	if len(e.fingerprints) == 0 {
+		return nil
+	}
+	r := envelope.NewReader(e.fingerprints)
+	for i := range batches {
+		if batches[i].Producer != record.NoProducer {
+			batches[i].Fingerprint = readFingerprint(r)
+		}
+	}
+	return r.Close()
+}
+
 // accept adds b to the end of its slot, and reports whether it can be there.
 func (s *State) accept(b *Batch, producer *Producer) bool {
 	offset := s.Ends[b.Slot]
@@ -183,7 +200,7 @@ func (s *State) accept(b *Batch, producer *Producer) bool {
 	if pair == nil || b.Count == 0 {
 		return false
 	}
-	pair.accept(offset, b.Count)
+	pair.accept(offset, b)
 	producer.last = s.Clock
 	return true
 }

@@ -44,6 +44,7 @@ func (w *Writer) encode(u *upload) *encoding {
 	}
 
 	codec := w.codec()
+	fingerprints := w.cfg.Cluster.Level() >= level.Fingerprints
 	var taken atomic.Int64
 	work := func(b *bench) {
 		b.encoded = b.encoded[:0]
@@ -53,6 +54,9 @@ func (w *Writer) encode(u *upload) *encoding {
 				return
 			}
 			block := u.offers[i].build(b.plain[:0])
+			if fingerprints {
+				u.offers[i].takeFingerprints()
+			}
 			b.plain = block.Data
 			start := len(b.encoded)
 			b.encoded = segment.Append(b.encoded, block, codec)

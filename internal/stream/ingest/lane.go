@@ -178,7 +178,7 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 	topics := l.w.cfg.Topics.Current()
 	vacated := topics.Unclaimed(l.id)
 	delayed := l.w.delayAcks(topics, l.id)
-	var retries []*Batch
+	var retries []retry
 	for _, o := range offers {
 		for i, b := range o.batches {
 			switch {
@@ -189,8 +189,7 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 			case outcomes[i].Err == lane.ErrCrowded:
 				b.finish(-1, errCrowded)
 			case outcomes[i].Repeats || outcomes[i].Err == lane.ErrUsed:
-				b.Offset, b.Err = outcomes[i].Offset, outcomes[i].Err
-				retries = append(retries, b)
+				retries = append(retries, retry{b, outcomes[i]})
 			default:
 				delayed.finishOrAdd(b, outcomes[i].Offset, outcomes[i].Err)
 			}

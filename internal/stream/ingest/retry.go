@@ -5,9 +5,8 @@ package ingest
 // events. And any writer can use another's producer id. So a batch is acknowledged with
 // an earlier offset only once its events have been read there.
 //
-// A digest of each batch in its entry would spare the read. But a batch is often one
-// event, so that would triple what the catalog takes, all day, for something that is
-// needed after a failure.
+// They may be gone by then: expired, deleted, or in a hole. For that case the lane keeps a
+// fingerprint of each batch. It does not replace the read, since it has only 16 bits.
 
 import (
 	"context"
@@ -41,9 +40,13 @@ var readBackLimits = read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: 100 * 
 var (
 	errOtherEvents = fmt.Errorf("%w: other events have been stored with this sequence number", lane.ErrOutOfOrder)
 
-	// ErrGone refuses a batch that MayReuse, if the events that it would repeat are
-	// not there to compare: they have expired, were deleted, or lie in a hole.
+	// ErrOtherTimestamps refuses a batch that would be a retry if its producer Restamps.
+	ErrOtherTimestamps = fmt.Errorf("%w: events with other timestamps have been stored with this sequence number", lane.ErrOutOfOrder)
+
+	// ErrGone refuses a batch that MayReuse, if nothing is left to compare it with.
 	ErrGone = errors.New("the events that had this sequence number are gone")
+
+	errTooFar = errors.New("they lie too far from its timestamps")
 )
 
 // A Stream reads what has been committed.
@@ -52,113 +55,186 @@ type Stream interface {
 	ListOffsets(context.Context, []read.Seek)
 }
 
-// answerRetries answers the batches of one commit whose sequence numbers have been used.
-// Each comes with its lane.Outcome. The lane goes on meanwhile.
-func (w *Writer) answerRetries(running context.Context, retries []*Batch, id lane.ID, head lane.Position) {
+// A retry is a batch whose sequence numbers have been used, with what its lane knows of them.
+type retry struct {
+	*Batch
+	known lane.Outcome
+}
+
+// takeFingerprints is for an offer that has been built.
+func (o *offer) takeFingerprints() {
+	for i, b := range o.batches {
+		digest := b.Digest
+		if b.Restamps {
+			digest = b.ContentDigest()
+		}
+		o.Batches[i].Fingerprint = digest.Fingerprint()
+	}
+}
+
+// has does not go by Restamps, since the original may have come on a connection that told less of its client.
+func (b *Batch) has(f record.Fingerprint) bool {
+	return f == b.Digest.Fingerprint() || f == b.ContentDigest().Fingerprint()
+}
+
+// answerRetries answers those of one commit. The lane goes on meanwhile.
+func (w *Writer) answerRetries(running context.Context, retries []retry, id lane.ID, head lane.Position) {
 	ctx, cancel := context.WithTimeout(running, w.cfg.Timeout)
 	defer cancel()
 	var comparisons errgroup.Group
 	comparisons.SetLimit(maxComparisons)
-	for _, b := range retries {
+	for _, r := range retries {
 		comparisons.Go(func() error {
-			b.Offset, b.Err = w.originalOffset(ctx, b)
+			r.Offset, r.Err = w.originalOffset(ctx, r)
 			return nil
 		})
 	}
 	_ = comparisons.Wait()
 
 	delayed := w.delayAcks(w.cfg.Topics.Current(), id)
-	for _, b := range retries {
-		delayed.finishOrAdd(b, b.Offset, b.Err)
+	for _, r := range retries {
+		delayed.finishOrAdd(r.Batch, r.Offset, r.Err)
 	}
 	w.ackLater(running, delayed, id, head)
 }
 
-// originalOffset returns where b's events are stored.
-func (w *Writer) originalOffset(ctx context.Context, b *Batch) (offset record.Offset, err error) {
-	if b.Err == lane.ErrUsed {
-		offset, err = w.search(ctx, b)
+// originalOffset returns where r's events are stored. It refuses r only if they are
+// known not to be, or if its producer would never stop asking. Any doubt is ErrUnknown.
+func (w *Writer) originalOffset(ctx context.Context, r retry) (offset record.Offset, err error) {
+	if r.known.Repeats {
+		offset, err = r.known.Offset, w.compare(ctx, r)
 	} else {
-		offset, err = b.Offset, w.compare(ctx, b)
+		offset, err = w.search(ctx, r)
 	}
 	switch {
 	case err == nil:
 		return offset, nil
-	case err == errOtherEvents:
+	case err == errOtherEvents, err == ErrOtherTimestamps:
 		w.metrics.falseRetries.Inc()
 		return -1, err
-	case err == lane.ErrUsed, err == ErrGone, errors.Is(err, topic.ErrNotFound):
+	case err == lane.ErrUsed, err == ErrGone && r.MayReuse, errors.Is(err, topic.ErrNotFound):
 		return -1, err
 	}
 	return -1, fmt.Errorf("%w: cannot read the events that it may repeat: %v", ErrUnknown, err)
 }
 
-// compare returns nil if b's events are the ones from b.Offset on. Their timestamps may
-// differ, since KafkaJS takes new ones for each attempt.
-func (w *Writer) compare(ctx context.Context, b *Batch) error {
-	sent, next, compared := b.Events(), b.Offset, int32(0)
-	err := w.scan(ctx, b, b.Offset, b.Offset+record.Offset(b.Count), func(offset record.Offset, stored *record.Record) error {
+// compare returns nil if r's events are the ones at the offset that its lane remembers.
+func (w *Writer) compare(ctx context.Context, r retry) error {
+	sent, next, compared := r.Events(), r.known.Offset, int32(0)
+	restamped := false
+	err := w.scan(ctx, r, next, next+record.Offset(r.Count), func(offset record.Offset, stored *record.Record) error {
 		for ; next < offset; next++ {
 			sent.Next() // it is in a hole
 		}
-		if !sent.Next().SameContent(stored) {
+		event := sent.Next()
+		if !event.SameContent(stored) {
 			return errOtherEvents
 		}
+		restamped = restamped || event.Timestamp != stored.Timestamp
 		next++
 		compared++
 		return nil
 	})
-	gone := errors.Is(err, read.ErrOutOfRange) || err == nil && compared < b.Count
+	gone := errors.Is(err, read.ErrOutOfRange) || err == nil && compared < r.Count
 	switch {
-	case gone && b.MayReuse:
-		return ErrGone
-	case gone:
-		// The numbers are all that is left. A refusal would stop the client, or bring deleted events back.
+	case err != nil && !gone:
+		return err
+	case restamped && !r.Restamps:
+		return ErrOtherTimestamps
+	case !gone:
 		return nil
+	case r.known.Fingerprint == 0 && r.MayReuse:
+		return ErrGone
+	case r.known.Fingerprint == 0:
+		// The original is from before level.Fingerprints, so the numbers are all that is
+		// left. A refusal would stop the client, or bring deleted events back.
+		return nil
+	case !r.has(r.known.Fingerprint):
+		return errOtherEvents
 	}
-	return err
+	return nil
 }
 
 // search finds a retry that is older than the batches which its lane remembers. Java sends
-// those, since it has five in flight to each broker, and not to each partition. Without
-// an offset to go by, the timestamps must match too, and in only one place.
-func (w *Writer) search(ctx context.Context, b *Batch) (record.Offset, error) {
+// those, since it has five in flight to each broker, and not to each partition. Without an
+// offset to go by, the timestamps must match too. Stored events do not say whose they
+// are, so if they match in several places the offset is -1.
+func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
+	if r.known.Latest < 0 {
+		return -1, lane.ErrUsed
+	}
 	select {
 	case w.searches <- struct{}{}:
 		defer func() { <-w.searches }()
 	case <-ctx.Done():
 		return -1, ctx.Err()
 	}
-	first, end, err := w.searchRange(ctx, b)
+	start, first, err := w.searchStart(ctx, r)
 	if err != nil {
 		return -1, err
 	}
+	end := r.known.Latest + record.Offset(r.Count)
 
-	var found []record.Offset
-	window := record.NewWindow(int(b.Count))
-	budget, next := searchBytes, first
-	err = w.scan(ctx, b, first, end, func(offset record.Offset, stored *record.Record) error {
-		if offset != next {
-			window.Clear() // a hole
+	s, err := w.searchBetween(ctx, r, first, end)
+	if err == nil && len(s.found) == 0 && s.reached < end {
+		// The timestamps may say nothing of when the events came, as in a replay of old data.
+		// A retry is recent, so it is then likely to be near the producer's later batches.
+		searched := s.reached - first
+		s, err = w.searchBetween(ctx, r, max(first, end-searched/2-record.Offset(r.Count)), end)
+		if err == nil && len(s.found) == 0 {
+			err = errTooFar
 		}
-		next = offset + 1
-		if window.Add(stored) == b.Digest {
-			found = append(found, next-record.Offset(b.Count))
-			budget = len(b.Records) + twinBytes
+	}
+	// No event is left from before its time, so its own may have been among those that went.
+	expired := start > 0 && (first == start || end <= start)
+	switch {
+	case err != nil:
+		return -1, err
+	case len(s.found) == 1:
+		return s.found[0], nil
+	case len(s.found) > 1:
+		return -1, nil
+	case expired || s.holes:
+		return -1, ErrGone
+	}
+	return -1, lane.ErrUsed
+}
+
+// A sighting is the result of one pass of a search.
+type sighting struct {
+	found   []record.Offset // two at most
+	reached record.Offset
+	holes   bool
+}
+
+// searchBetween looks for r's events from one offset up to another, or for searchBytes.
+func (w *Writer) searchBetween(ctx context.Context, r retry, first, end record.Offset) (sighting, error) {
+	s := sighting{reached: first}
+	window := record.NewWindow(int(r.Count))
+	budget := searchBytes
+	err := w.scan(ctx, r, first, end, func(offset record.Offset, stored *record.Record) error {
+		if offset != s.reached {
+			s.holes = true
+			window.Clear()
+		}
+		s.reached = offset + 1
+		if window.Add(stored) == r.Digest {
+			s.found = append(s.found, s.reached-record.Offset(r.Count))
+			budget = len(r.Records) + twinBytes
 		}
 		budget -= eventOverhead + len(stored.Key) + len(stored.Value) + len(stored.Headers.Wire)
-		if budget < 0 || len(found) > 1 {
+		if budget < 0 || len(s.found) > 1 {
 			return errSearched
 		}
 		return nil
 	})
-	if err != nil && err != errSearched {
-		return -1, err
+	if err == errSearched {
+		return s, nil
 	}
-	if len(found) != 1 {
-		return -1, lane.ErrUsed
+	if s.reached < end {
+		s.holes, s.reached = true, end
 	}
-	return found[0], nil
+	return s, err
 }
 
 // eventOverhead bounds a search among empty events.
@@ -166,48 +242,49 @@ const eventOverhead = 16
 
 var errSearched = errors.New("the search is over")
 
-// searchRange returns the offsets among which b's events would be.
-func (w *Writer) searchRange(ctx context.Context, b *Batch) (first, end record.Offset, _ error) {
-	since := b.Events().Next().Timestamp
+// searchStart returns where r's partition starts, and the first offset that is not older than r's events.
+func (w *Writer) searchStart(ctx context.Context, r retry) (start, first record.Offset, _ error) {
+	since := r.Events().Next().Timestamp
 	if since < 0 {
 		since = read.Earliest
 	}
 	seeks := []read.Seek{
-		{Topic: b.Topic, Partition: b.Partition, Timestamp: since},
-		{Topic: b.Topic, Partition: b.Partition, Timestamp: read.Latest},
+		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Earliest},
+		{Topic: r.Topic, Partition: r.Partition, Timestamp: since},
+		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Latest},
 	}
 	w.cfg.Stream.ListOffsets(ctx, seeks)
 	if i := slices.IndexFunc(seeks, func(s read.Seek) bool { return s.Err != nil }); i >= 0 {
 		return 0, 0, seeks[i].Err
 	}
-	if seeks[0].Offset < 0 {
-		return 0, 0, lane.ErrUsed
+	if seeks[1].Offset < 0 {
+		return seeks[0].Offset, seeks[2].Offset, nil // all are older
 	}
 	return seeks[0].Offset, seeks[1].Offset, nil
 }
 
-// scan visits the events of b's partition from one offset up to another, which must exist.
-func (w *Writer) scan(ctx context.Context, b *Batch, from, end record.Offset, visit func(record.Offset, *record.Record) error) error {
+// scan visits the events of r's partition from one offset up to another, which must exist.
+func (w *Writer) scan(ctx context.Context, r retry, from, end record.Offset, visit func(record.Offset, *record.Record) error) error {
 	for from < end {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		// Many small retries come at once after a failure, and each should read only its own events.
-		wants := []read.Want{{Topic: b.Topic, Partition: b.Partition, Offset: from, MaxBytes: readBackLimits.MaxBytes}}
-		if b.Err != lane.ErrUsed {
-			wants[0].MaxBytes = min(wants[0].MaxBytes, record.HeaderBytes+len(b.Records))
+		wants := []read.Want{{Topic: r.Topic, Partition: r.Partition, Offset: from, MaxBytes: readBackLimits.MaxBytes}}
+		if r.known.Repeats {
+			wants[0].MaxBytes = min(wants[0].MaxBytes, record.HeaderBytes+len(r.Records))
 		}
 		w.cfg.Stream.Fetch(ctx, wants, readBackLimits)
 		if wants[0].Err != nil {
 			return wants[0].Err
 		}
 		for _, batch := range wants[0].Batches {
-			err := record.Scan(batch.Built, func(offset record.Offset, r *record.Record) error {
+			err := record.Scan(batch.Built, func(offset record.Offset, stored *record.Record) error {
 				offset += batch.Shift
 				if offset < from || offset >= end {
 					return nil
 				}
-				return visit(offset, r)
+				return visit(offset, stored)
 			})
 			if err != nil {
 				return err

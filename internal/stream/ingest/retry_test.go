@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -32,6 +35,12 @@ func said(value string, timestamp int64) record.Record {
 	return record.Record{Value: []byte(value), Timestamp: timestamp}
 }
 
+// restamping makes b one of KafkaJS's.
+func restamping(b ingest.Batch) ingest.Batch {
+	b.Restamps, b.MayReuse = true, true
+	return b
+}
+
 // The first broker dies after its commit, and the client gives the numbers to its next events.
 func TestOtherEventsWithAStoredBatchsNumbersAreNotARetry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -47,7 +56,7 @@ func TestOtherEventsWithAStoredBatchsNumbersAreNotARetry(t *testing.T) {
 		for _, second := range []record.Record{said("c", 1), {Key: []byte{}, Value: []byte("b")}, withHeader} {
 			expect(t, b.produce(batchOf(orders, 0, said("a", 1), second)), -1, lane.ErrOutOfOrder)
 		}
-		expect(t, b.produce(batchOf(orders, 0, said("a", 2), said("b", 2))), 0, nil)
+		expect(t, b.produce(restamping(batchOf(orders, 0, said("a", 2), said("b", 2)))), 0, nil)
 		if end := b.end(orders, 0); end != 2 {
 			t.Errorf("the partition ends at %d", end)
 		}
@@ -100,11 +109,13 @@ func TestARetryOlderThanFiveBatchesIsFoundByItsEvents(t *testing.T) {
 
 		b := r.start(2, nil)
 		expect(t, b.produce(late), 2, nil)
+		expect(t, b.produce(batchOf(orders, 0, said("twin", 7))), 0, nil)
+		expect(t, b.produce(batchOf(orders, 1, said("twin", 7))), -1, nil)
 		for name, batch := range map[string]ingest.Batch{
-			"other events":           batchOf(orders, 2, said("a", 7), said("b", 3), said("d", 9)),
-			"other timestamps":       batchOf(orders, 2, said("a", 7), said("b", 3), said("c", 10)),
-			"newer than all events":  batchOf(orders, 2, said("a", 100)),
-			"events that have twins": batchOf(orders, 1, said("twin", 7)),
+			"other events":          batchOf(orders, 2, said("a", 7), said("b", 3), said("d", 9)),
+			"other timestamps":      batchOf(orders, 2, said("a", 7), said("b", 3), said("c", 10)),
+			"newer than all events": batchOf(orders, 2, said("a", 100)),
+			"later events":          batchOf(orders, 1, said("a", 7)),
 		} {
 			if got := b.produce(batch); !errors.Is(got.Err, lane.ErrOutOfOrder) || got.Offset != -1 {
 				t.Errorf("%s got offset %d and %v", name, got.Offset, got.Err)
@@ -120,14 +131,55 @@ func (expired) Fetch(_ context.Context, wants []read.Want, _ read.Limits) {
 	wants[0].Err = read.ErrOutOfRange
 }
 
+func withoutEvents(c *ingest.Config, _ *read.Config) { c.Stream = expired{} }
+
+// newRigAt is for a cluster that has not been upgraded beyond a level.
+func newRigAt(t *testing.T, l level.Level) *rig {
+	r := newRig(t)
+	must(cluster.JoinAt(t.Context(), r.catalog, r.store, l))
+	return r
+}
+
 func TestARetryOfExpiredEventsIsTrustedUnlessItsClientReusesNumbers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = expired{} })
+		b := newRigAt(t, level.Fingerprints-1).start(1, withoutEvents)
 		retry := event(b.create("orders", 1), 0, 1, 0)
 		expect(t, b.produce(retry), 0, nil)
 		expect(t, b.produce(retry), 0, nil)
 		retry.MayReuse = true
 		expect(t, b.produce(retry), -1, ingest.ErrGone)
+	})
+}
+
+// The second broker has the older fingerprints from a checkpoint, and the others from entries.
+func TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		first := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 3 })
+		orders := first.create("orders", 1)
+		sent := func(sequence int32, timestamp int64) ingest.Batch {
+			b := batchOf(orders, sequence, said(value(1, sequence), timestamp))
+			if sequence%2 == 1 {
+				return restamping(b)
+			}
+			return b
+		}
+		for sequence := range int32(5) {
+			expect(t, first.produce(sent(sequence, 1)), record.Offset(sequence), nil)
+		}
+		first.stop()
+
+		b := r.start(2, withoutEvents)
+		for sequence := range int32(5) {
+			expect(t, b.produce(sent(sequence, 1)), record.Offset(sequence), nil)
+			if later := sent(sequence, 2); later.Restamps {
+				expect(t, b.produce(later), record.Offset(sequence), nil)
+			} else {
+				expect(t, b.produce(later), -1, lane.ErrOutOfOrder)
+			}
+			expect(t, b.produce(batchOf(orders, sequence, said("other", 1))), -1, lane.ErrOutOfOrder)
+			expect(t, b.produce(restamping(batchOf(orders, sequence, said("other", 1)))), -1, lane.ErrOutOfOrder)
+		}
 	})
 }
 
@@ -139,31 +191,122 @@ func acknowledged(b ingest.Batch) error {
 	return fmt.Errorf("it was acknowledged at offset %d, which holds another event", b.Offset)
 }
 
-func TestUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer(t *testing.T) {
+func TestUsedNumbersDoNotPassForARetryIfOnlyTheTimestampsDiffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newRig(t).start(1, nil)
 		pings := b.create("pings", 1)
 		expect(t, b.produce(batchOf(pings, 0, said("ping", 1))), 0, nil)
-		knownbug.Shows(t, acknowledged(b.produce(batchOf(pings, 0, said("ping", 2)))))
+		if err := acknowledged(b.produce(batchOf(pings, 0, said("ping", 2)))); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
-func TestUsedNumbersPassForARetryIfTheirEventsAreGone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = expired{} })
-		orders := b.create("orders", 1)
-		expect(t, b.produce(batchOf(orders, 0, said("first", 1))), 0, nil)
-		knownbug.Shows(t, acknowledged(b.produce(batchOf(orders, 0, said("other", 2)))))
-	})
-}
-
-func TestAnOldRetryWithATwinIsRefusedThoughItIsStored(t *testing.T) {
+// Had the application left the timestamps to KafkaJS, these very bytes would be a true retry.
+func TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newRig(t).start(1, nil)
 		pings := b.create("pings", 1)
-		for sequence := range int32(6) {
-			expect(t, b.produce(batchOf(pings, sequence, said("ping", 1))), record.Offset(sequence), nil)
+		expect(t, b.produce(restamping(batchOf(pings, 0, said("ping", 1)))), 0, nil)
+		knownbug.Shows(t, acknowledged(b.produce(restamping(batchOf(pings, 0, said("ping", 2))))))
+	})
+}
+
+func reuseNumbersOfExpiredEvents(r *rig) (verdict error) {
+	b := r.start(1, withoutEvents)
+	orders := b.create("orders", 1)
+	expect(r.t, b.produce(batchOf(orders, 0, said("first", 1))), 0, nil)
+	return acknowledged(b.produce(batchOf(orders, 0, said("other", 2))))
+}
+
+func TestUsedNumbersDoNotPassForARetryIfTheirEventsAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := reuseNumbersOfExpiredEvents(newRig(t)); err != nil {
+			t.Error(err)
 		}
-		knownbug.Shows(t, b.produce(batchOf(pings, 0, said("ping", 1))).Err)
+	})
+}
+
+func TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Shows(t, reuseNumbersOfExpiredEvents(newRigAt(t, level.Fingerprints-1)))
+	})
+}
+
+// retryAmongTwins sends equal batches, and then one of them again, which the lane has forgotten.
+func retryAmongTwins(t *testing.T, batches, retried int32) ingest.Batch {
+	b := newRig(t).start(1, nil)
+	pings := b.create("pings", 1)
+	for sequence := range batches {
+		expect(t, b.produce(batchOf(pings, sequence, said("ping", 1))), record.Offset(sequence), nil)
+	}
+	return b.produce(batchOf(pings, retried, said("ping", 1)))
+}
+
+func TestAnOldRetryWithATwinIsAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expect(t, retryAmongTwins(t, 6, 0), 0, nil)
+	})
+}
+
+func TestAnOldRetryBehindATwinLearnsItsOffset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var verdict error
+		if got := retryAmongTwins(t, 7, 1); got.Offset != 1 {
+			expect(t, got, -1, nil)
+			verdict = errors.New("it was acknowledged without its offset")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+// In a replay of old data, the timestamps do not say where a batch is.
+func TestAnOldRetryFarFromItsTimestampIsFoundOrLeftInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, nil)
+		replay := b.create("replay", 1)
+		ballast := said(strings.Repeat("x", 1<<20-100), 5)
+		sent := func(sequence int32) ingest.Batch {
+			if sequence == 70 {
+				return batchOf(replay, sequence, said("small", 1))
+			}
+			return batchOf(replay, sequence, ballast)
+		}
+		for sequence := range int32(77) {
+			expect(t, b.produce(sent(sequence)), record.Offset(sequence), nil)
+		}
+		expect(t, b.produce(sent(70)), 70, nil)
+		expect(t, b.produce(batchOf(replay, 70, said("not seen", 1))), -1, ingest.ErrUnknown)
+	})
+}
+
+// cut is a Stream whose partitions start at an offset.
+type cut struct {
+	ingest.Stream
+	start record.Offset
+}
+
+func (c *cut) ListOffsets(ctx context.Context, seeks []read.Seek) {
+	c.Stream.ListOffsets(ctx, seeks)
+	for i := range seeks {
+		if seeks[i].Offset >= 0 {
+			seeks[i].Offset = max(seeks[i].Offset, c.start)
+		}
+	}
+}
+
+func TestAnOldRetryWhoseEventsAreGoneIsLeftInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := &cut{start: 2}
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		stream.Stream = b.reader
+		orders := b.create("orders", 1)
+		for sequence := range int32(9) {
+			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(sequence), nil)
+		}
+		expect(t, b.produce(event(orders, 0, 1, 1)), -1, ingest.ErrUnknown)
+		expect(t, b.produce(event(orders, 0, 1, 2)), 2, nil)
+		// KafkaJS would ask for ever.
+		expect(t, b.produce(restamping(event(orders, 0, 1, 1))), -1, ingest.ErrGone)
 	})
 }

@@ -111,9 +111,12 @@ type Batch struct {
 	// MayReuse says that the producer is of a kind that gives used sequence numbers
 	// to new events. See retry.go.
 	MayReuse bool
+	// Restamps says that the producer is of a kind that may give a retry new timestamps.
+	Restamps bool
 
 	// Offset is that of the first record, or -1 if Err is set. A batch that is
-	// submitted with Err set is left out.
+	// submitted with Err set is left out. An old retry can have -1 without an
+	// error: it is stored, among equal events, so nobody knows which are its own.
 	Offset record.Offset
 	Err    error
 

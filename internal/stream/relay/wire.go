@@ -18,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
 const (
@@ -26,16 +27,21 @@ const (
 	maxReplyBytes  = 64 << 20
 )
 
-// ResumesTag is an empty tagged field on the partition of a batch that Resumes. Kafka
-// numbers its own from zero. A broker that does not know it skips it and refuses the batch,
-// which is then written here.
-const ResumesTag = 10_000
+// These are empty tagged fields on the partition of a batch. Kafka numbers its own from zero.
+const (
+	// ResumesTag is for a batch that Resumes. A broker that does not know it skips it and
+	// refuses the batch, which is then written here.
+	ResumesTag = 10_000
+	// RestampsTag is for a batch that Restamps. A broker that does not know it takes any batch for one.
+	RestampsTag = 10_001
+)
 
 var errStrayReply = errors.New("it sent a reply that fits no request")
 
 // verdicts are the answers that this broker would give too.
 var verdicts = map[int16]error{
 	0:                                  nil,
+	kerr.DuplicateSequenceNumber.Code:  nil, // with offset -1
 	kerr.OutOfOrderSequenceNumber.Code: lane.ErrOutOfOrder,
 	kerr.InvalidProducerEpoch.Code:     lane.ErrStaleEpoch,
 	kerr.UnknownProducerID.Code:        lane.ErrUnknownProducer,
@@ -59,7 +65,7 @@ func (f *flight) appendRequest(dst []byte, batches int) []byte {
 			dst = kbin.AppendCompactArrayLen(dst, 1)
 			dst = kbin.AppendInt32(dst, b.Partition)
 			dst = kbin.AppendCompactArrayLen(dst, record.HeaderBytes+len(b.Records))
-			dst = appendPartitionTags(b.AppendTo(dst), b.Resumes)
+			dst = appendPartitionTags(b.AppendTo(dst), b)
 			dst = append(dst, noTags)
 		}
 	}
@@ -68,13 +74,20 @@ func (f *flight) appendRequest(dst []byte, batches int) []byte {
 	return dst
 }
 
-func appendPartitionTags(dst []byte, resumes bool) []byte {
-	if !resumes {
-		return append(dst, noTags)
+func appendPartitionTags(dst []byte, b *ingest.Batch) []byte {
+	tags := make([]uint32, 0, 2)
+	if b.Resumes {
+		tags = append(tags, ResumesTag)
 	}
-	const count, size = 1, 0
-	dst = kbin.AppendUvarint(append(dst, count), ResumesTag)
-	return append(dst, size)
+	if b.Restamps {
+		tags = append(tags, RestampsTag)
+	}
+	dst = append(dst, byte(len(tags)))
+	for _, tag := range tags {
+		const size = 0
+		dst = append(kbin.AppendUvarint(dst, tag), size)
+	}
+	return dst
 }
 
 func readReply(in io.Reader, buf []byte) ([]byte, error) {

@@ -1,0 +1,58 @@
+package kafka
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/relay"
+)
+
+// storedWithOtherTimestamps makes the log take each batch for a retry with new timestamps.
+func (f *fixture) storedWithOtherTimestamps() {
+	f.log.judge = func(b *ingest.Batch) error {
+		if b.Restamps {
+			return nil
+		}
+		return ingest.ErrOtherTimestamps
+	}
+}
+
+func TestOnlyKafkaJSAndSaramaMayGiveARetryNewTimestamps(t *testing.T) {
+	f := newFixture(t)
+	f.storedWithOtherTimestamps()
+	refused := kerr.OutOfOrderSequenceNumber.Code
+	for _, c := range []struct {
+		software    string
+		conn        *client
+		leaderEpoch int32
+		want        int16
+	}{
+		{"KafkaJS's first connection", f.dialWith("", ""), 0, 0},
+		{"KafkaJS or Sarama without ApiVersions", f.dial(), 0, 0},
+		{"Sarama", f.dialWith("sarama", "1.62.0"), 0, 0},
+		{"franz-go without ApiVersions", f.dial(), -1, refused},
+		{"Java", f.dialWith("apache-kafka-java", "4.4.0"), -1, refused},
+		{"kafka-python", f.dialWith("kafka-python", "3.0.12"), 0, refused},
+		{"librdkafka, which is spared a gap at first", f.dialWith("librdkafka", "2.16.1"), 0, kerr.NotLeaderForPartition.Code},
+	} {
+		got := produced(ask[*kmsg.ProduceResponse](c.conn, f.sequenced(0, c.leaderEpoch)))[0]
+		expect(t, "the error of "+c.software, got.ErrorCode, c.want)
+	}
+}
+
+func TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict(t *testing.T) {
+	f := newFixture(t)
+	f.storedWithOtherTimestamps()
+	for tagged, want := range map[bool]int16{true: 0, false: kerr.RequestTimedOut.Code} {
+		req := f.sequenced(0, 0)
+		if tagged {
+			req.Topics[0].Partitions[0].UnknownTags.Set(relay.RestampsTag, nil)
+		}
+		got := produced(ask[*kmsg.ProduceResponse](f.dialAs(relay.ClientID), req))[0]
+		expect(t, fmt.Sprint("the error when tagged is ", tagged), got.ErrorCode, want)
+	}
+}

@@ -1,0 +1,46 @@
+# Used sequence numbers still passed for a retry, by their timestamps or once their events were gone
+
+**How it showed.** After [K1](bug-k1-false-retries.md)'s fix, a batch with a stored batch's numbers was still acknowledged and dropped in two cases: if only its timestamps differed, and if the stored events had expired, were deleted or lay in a hole.
+
+## Timestamps
+
+**Cause.** They were ignored for every client, because one takes new ones for a retry.
+
+| Client | When an event without a timestamp gets one | Leader epoch in its batches |
+|---|---|---|
+| KafkaJS 2.2.4 | Each time that a request is encoded (`produce/v3/request.js`) | 0 |
+| Sarama 1.62 | Each time that it is put in a batch (`produce_set.go`), which some retries do anew | 0 |
+| Java, franz-go | Once | -1 |
+| librdkafka, kafka-python | Once | 0, but they name themselves |
+
+The first two rows were read in the clients' source for this. The others are as those clients are known to work, and the tests of stock clients through a kill depend on it.
+
+**Fix.** Timestamps are compared, unless a batch has leader epoch 0 and comes from Sarama or from a client without a name (`conn.noticeRestamps`). A relay says so in a tag.
+An older relay does not, so it gets no verdict on such a batch, and decides itself.
+
+**Still open,** for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
+each acknowledgement still has an event of its own with its key, value and headers. If it sets them, the event has the failed `send`'s timestamp.
+A batch does not say who stamped it, so that request and a true retry can be the same bytes, after the same history. Refusing both would stop every KafkaJS producer at its first lost reply, and storing both would double it.
+Asking for the batch once more, to see whether its timestamps move, was thought through and not built. Numbers are reused when sends overlap or retries are used up: in the first case the next batch
+is another `send`'s, and in the second the question itself would use up a true retry's last attempt.
+
+## Events that are gone
+
+**Cause.** Nothing was left to compare with.
+
+**Fix.** From level 3, an entry has a 16-bit fingerprint of each idempotent batch, and a producer's state keeps those of its last five. It decides only if the events cannot be read any more.
+KafkaJS's true retries, which were refused then, now get their offsets too.
+
+| Option | Why not |
+|---|---|
+| Refuse, or store again | Stops or doubles a sound producer |
+| Fingerprints only in the writer's memory and its checkpoints | Free for the catalog, but lost with the writer, which is when retries come |
+| 32 bits | A batch is often one event. Four bytes for each of 1.5 million a second would take the catalog from 5.6 MB/s past its 10 |
+
+**Still open.** Batches from before level 3 have none (`TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone`). And other events match by chance about once in 32,768, since a fingerprint is tried with and without timestamps.
+
+**Tests.** `TestUsedNumbersDoNotPassForARetryIfOnlyTheTimestampsDiffer`, `TestUsedNumbersDoNotPassForARetryIfTheirEventsAreGone`, `TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker`,
+`TestOnlyKafkaJSAndSaramaMayGiveARetryNewTimestamps`, `TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict`, and `TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker`.
+
+**Cost.** Entries of version 3 and producers of version 2. Two more bytes for each idempotent batch in the catalog and the transcript: at most 3 MB/s at Larkfield's peak, by arithmetic.
+Eight more bytes of memory for each producer in each partition. A client that is unknown to us, names itself, and takes new timestamps for a retry, is refused as out of order.
