@@ -13,4 +13,6 @@
 `TestAClusterThatChurnOfTopicsHadSpoiltComesBack` in `test/upgrade` produces, folds, upgrades and restores with 300 million dead lanes. `TestLanesOfDeletedTopicsAreDroppedAndThenCostNothing` covers the sweep.
 
 **Cost.** A spoilt cluster does not move lanes by their traffic until `tarn upgrade` has run. A cluster can create 42 billion partitions in its life. One user of a secured cluster may create 100,000 a day through each broker,
-but a super user, or any client of an open cluster, can use them all up in five hours. Existing topics then go on, and no more can be made.
+but a super user, or any client of an open cluster, could use them all up in five hours, after which no topic could ever be made.
+So once half are gone, those share an allowance too: twice `--max-partitions` a day through each broker (`TestTheSecondHalfOfTheLaneIDsIsGivenOutSlowly`). With the defaults, the other half takes 147 years through one broker,
+and seven through twenty at once, or about half that if each topic wastes most of a lane. Using ids again was not tried: the sweep, the routing and restores all rely on a dead lane staying dead.

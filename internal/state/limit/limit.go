@@ -185,6 +185,21 @@ func (g *Guard) Spend(kind Kind, user, what string, n int64) error {
 	return g.reporter.refuse(kind, user, what, fmt.Sprintf("user %s may have %d every %v", user, most, period))
 }
 
+// SpendScarce is Spend of NewPartitions in a cluster that has used up much of its lanes' ids.
+// Those who have no allowance of their own then share one.
+func (g *Guard) SpendScarce(user, what string, n int64) error {
+	if g == nil || g.shares(user) {
+		return g.Spend(NewPartitions, user, what, n)
+	}
+	const everybody = ""
+	most := 2 * g.cfg.Partitions
+	if g.buckets.take(NewPartitions, everybody, n, most, partitionsPeriod) {
+		return nil
+	}
+	why := fmt.Sprintf("this cluster has had half of the partitions that it can ever have, and now takes %d every %v", most, partitionsPeriod)
+	return g.reporter.refuse(NewPartitions, user, what, why)
+}
+
 // topicChangeGap is the time between one user's TopicChanges on one node. It is that
 // of several commits, so that one which has to be made again gets through.
 const topicChangeGap = 50 * time.Millisecond

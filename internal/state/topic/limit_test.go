@@ -100,3 +100,38 @@ func TestLaneIDsNeverWrapAround(t *testing.T) {
 		t.Errorf("deleting: %v", err)
 	}
 }
+
+// At full speed, a super user or any client of an open cluster would use the rest up in hours.
+func TestTheSecondHalfOfTheLaneIDsIsGivenOutSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, log := catalog.NewMemory(), slog.New(slog.DiscardHandler)
+		r := must(Open(t.Context(), cat, must(cluster.Join(t.Context(), cat, objstore.NewMemory())), log))
+		r.Limits = limit.New(limit.Config{Topics: 10, Partitions: 1000, UserPercent: 25, Unshared: []string{"admin"}, Logger: log})
+		churn := func(user string) (created int) {
+			ctx := limit.For(t.Context(), limit.Client{User: user})
+			for ; created < 50; created++ {
+				topic, err := r.Create(ctx, Spec{Name: "a", Partitions: 200})
+				if errors.Is(err, limit.ErrExceeded) {
+					break
+				}
+				must(0, r.Delete(ctx, must(topic, err).ID))
+			}
+			return created
+		}
+		if created := churn(""); created != 50 {
+			t.Errorf("a young cluster took only %d topics", created)
+		}
+
+		must(cat.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(freeKey, freeFormat.Marshal(scarceCell.roundedUp()))}}))
+		must(0, r.Sync(t.Context()))
+		for _, user := range []string{"", "admin"} {
+			if created := churn(user); created != 10 {
+				t.Errorf("user %q created %d topics in a day, want 10", user, created)
+			}
+			if created := churn("eve"); created != 2 {
+				t.Errorf("eve was left %d topics, want her own 2", created)
+			}
+			time.Sleep(24 * time.Hour)
+		}
+	})
+}

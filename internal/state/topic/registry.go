@@ -16,6 +16,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -133,6 +134,10 @@ func (r *Registry) admission(user, name string) admission {
 		}
 		// Deleting a topic does not give its lanes back, so creating is limited too.
 		spent = true
+		if s.free >= scarceCell {
+			// A few partitions can use up a whole lane.
+			return r.Limits.SpendScarce(user, name, int64(max(partitions, lane.Slots)))
+		}
 		return r.Limits.Spend(limit.NewPartitions, user, name, int64(partitions))
 	}
 }

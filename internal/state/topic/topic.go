@@ -49,6 +49,9 @@ type Cell uint64
 // bits, so without an end a new topic would at last get the lanes of an old one.
 const endCell Cell = math.MaxInt32 * lane.Slots
 
+// scarceCell is where creating is slowed for everybody, so that the other half lasts for years.
+const scarceCell = endCell / 2
+
 // Lane returns the lane that c lies in.
 func (c Cell) Lane() lane.ID { return lane.ID(c / lane.Slots) }
 
