@@ -116,6 +116,7 @@ type band struct {
 	known       map[topic.ID]*index.Table // only their IDs and layouts
 	slowLayouts slowLayouts
 	begun       bool // it has had a round with something to fold
+	stride      stride
 	// quickBatches is how many the last round had, if it was quick. So many may start at once.
 	quickBatches int
 	// tables is how many the band had in the last round, and heldEntries what that took of Folder.entries.

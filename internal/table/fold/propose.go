@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -57,11 +58,17 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 	for range first {
 		turns <- struct{}{}
 	}
+	whole := b.encoder.batchBytes()
+	var cutShort atomic.Bool // the next round cuts the rest anew
 	wg.Go(func() {
 		for i, batch := range batches {
 			<-turns // every batch gives its turn back, even if ctx has ended
 			batch = slices.DeleteFunc(slices.Clone(batch), func(p piece) bool { return p.job.costly() || p.job.large() })
-			if len(batch) == 0 {
+			// The first always runs, since one block can be larger than any stride.
+			if _, bytes := batch.sizes(); i > 0 && !b.stride.allows(int(bytes), whole) {
+				cutShort.Store(true)
+			}
+			if len(batch) == 0 || cutShort.Load() {
 				outcomes[i] <- outcome{}
 				turns <- struct{}{}
 				continue
@@ -75,6 +82,9 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 				defer release()
 				started := time.Now()
 				o := b.upload(ctx, batch)
+				if !b.isCostly() { // whose batches are small already, and wait for their turns
+					b.stride.note(int(o.bytes), whole, o.encoding)
+				}
 				outcomes[i] <- o
 				turns <- struct{}{}
 				took := time.Since(started)
@@ -113,21 +123,24 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 	for _, job := range jobs {
 		b.Proposed(job.Topic)
 	}
-	return more, failure
+	return more || cutShort.Load(), failure
 }
 
-// cut divides a round's work. A costly table's small batches could be thousands,
-// so its round takes only as many as may wait for a commit.
+// cut divides a round's work. The small batches of a costly table or a starved compactor
+// could be thousands, so such a round takes only as many as may wait for a commit.
 func (b *band) cut(jobs []*Job) (batches []batch, more bool) {
-	switch {
+	whole := b.encoder.batchBytes()
+	switch most := b.stride.bytes(whole); {
 	case b.isCostly():
 		batches = cut(jobs, costlyBatchBytes)
-		return batches[:min(len(batches), maxPending)], len(batches) > maxPending
+	case most < whole:
+		batches = cut(jobs, most+1)
 	case b.begun:
 		return b.encoder.cut(jobs), false
+	default:
+		return cutRising(jobs, whole/firstBatchShare+1, whole), false
 	}
-	whole := b.encoder.batchBytes()
-	return cutRising(jobs, whole/firstBatchShare+1, whole), false
+	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
 }
 
 func (b *band) upload(ctx context.Context, batch batch) (o outcome) {
