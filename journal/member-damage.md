@@ -56,6 +56,6 @@ With the real programs, one damaged member and a rolling restart, the damage spr
 ## What is not covered
 
 - The guard is attached just after etcd opens a database. Records that were verified are checked again then, but those written in between are taken as found.
-- etcd's few other keys are checked for their form. A lease's duration can change unnoticed. So can the number of the last applied entry, if it stays between
-  the digest's and the log's end, and if that very disk then starts the catalog after all members were down.
+- etcd's few other keys are checked for their form. A lease's duration can change unnoticed. For the number of the last applied entry, see
+  [its own bug](bug-catalog-wrong-position.md).
 - A leader does not check its snapshot before it sends it to a member of the earlier release.

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
@@ -47,7 +48,9 @@ func (m *Member) ensureGuard(ctx context.Context, etcd *server) error {
 		return nil
 	}
 	store, err := fieldsOf(etcd.KV())
-	if err != nil {
+	// Unlike AppliedIndex, this includes the entry that is being applied.
+	var index *cindex.ConsistentIndexer
+	if err = errors.Join(err, findField(reflect.ValueOf(etcd.EtcdServer).Elem(), "consistIndex", &index)); err != nil {
 		return fmt.Errorf("this build cannot guard etcd's database: %w", err)
 	}
 
@@ -70,7 +73,7 @@ func (m *Member) ensureGuard(ctx context.Context, etcd *server) error {
 	if *store.database != database || *store.compacted != compacted {
 		return nil
 	}
-	g := newGuard(database, m.post.verified, list(m.names), etcd.AppliedIndex, m.halt)
+	g := newGuard(database, m.post.verified, list(m.names), (*index).ConsistentIndex, m.halt)
 	m.post.guard, m.post.verified = g, nil
 	store.revMu.Lock()
 	defer store.revMu.Unlock()
@@ -104,7 +107,7 @@ func fieldsOf(kv mvcc.KV) (f storeFields, err error) {
 func findField[T any](of reflect.Value, name string, into **T) error {
 	field := of.FieldByName(name)
 	if !field.IsValid() || field.Type() != reflect.TypeFor[T]() {
-		return fmt.Errorf("its store has no field %s of type %v", name, reflect.TypeFor[T]())
+		return fmt.Errorf("it has no field %s of type %v", name, reflect.TypeFor[T]())
 	}
 	*into = (*T)(unsafe.Pointer(field.UnsafeAddr()))
 	return nil

@@ -39,6 +39,13 @@ func (db database) applied() position {
 	return position{Term: term, Index: index}
 }
 
+func (db database) setApplied(at position) {
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	schema.UnsafeUpdateConsistentIndexForce(tx, at.Index, at.Term)
+}
+
 func (db database) members() map[string]*membership.Member {
 	byID, _ := schema.NewMembershipBackend(zap.NewNop(), db).MustReadMembersFromBackend()
 	byName := map[string]*membership.Member{}

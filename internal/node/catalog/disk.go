@@ -211,12 +211,16 @@ func (d disk) inspect(own *ownDisk, names []string) (report, error) {
 }
 
 // keep prepares the member's own log and database for a start.
-func (d disk) keep(term uint64, peerURLs map[string]string) error {
+func (d disk) keep(own *ownDisk, term uint64, peerURLs map[string]string) error {
 	if err := forgoVote(d.member(), term); err != nil {
 		return err
 	}
 	return withDatabase(d.member(), func(db database) error {
 		db.readdress(peerURLs)
+		// It is another if a leader's snapshot is still to take its place.
+		if db.applied() == own.database.applied {
+			db.setApplied(own.database.settled(own.log))
+		}
 		return nil
 	})
 }

@@ -47,7 +47,7 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 		case actKeep:
 			m.log.Info("recovered: this member's log is the freshest")
 			m.post.expect(m.own.records())
-			if err := m.disk.keep(next.term, m.cfg.peerURLs()); err != nil {
+			if err := m.disk.keep(m.own, next.term, m.cfg.peerURLs()); err != nil {
 				return "", err
 			}
 			if next.lossy {

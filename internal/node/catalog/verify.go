@@ -37,7 +37,8 @@ type contents struct {
 	leases     map[int64]bool
 	leased     map[string]int64 // the lease of each key that has one
 	last       mvcc.Revision
-	denseAbove int64 // no record is missing after this revision
+	newest     record // the one at last, in bytes of its own
+	denseAbove int64  // no record is missing after this revision
 }
 
 func (c *contents) names() []string { return slices.Sorted(maps.Values(c.members)) }
@@ -143,6 +144,7 @@ func (c *contents) takeRecord(id, stored []byte) error {
 		c.denseAbove = r.Main - 1
 	}
 	c.last = r.Revision
+	c.newest = record{deleted: r.deleted, key: append(c.newest.key[:0], r.key...), value: append(c.newest.value[:0], r.value...)}
 
 	checksum := recordChecksum(id, stored)
 	c.add(r.Revision, checksum)
