@@ -6,6 +6,7 @@
 
 **Fix.** Every frame has zstd's checksum, the hand-written ones too. Decompressors check it unasked.
 Files that were written earlier gain it when they are merged or rewritten. Page headers and Parquet's footer still have nothing that a stock engine checks.
+With one bit flipped in each of the 7,761 bytes of a new file's pages, one at a time, DuckDB gave a wrong answer 12 times, all for a page header. For a file from before the fix it was 1,755 of 7,249.
 
 **Test.** `TestZstdNoticesEveryFlipThatChangesAPage`.
 
