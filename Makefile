@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
 # it installs goes into .tools/. See test/README.md.
 
-.PHONY: build bench bench-analysts demo test test-all test-rest nodes lint test-unit test-formats test-virtual test-e2e test-bounds test-outside promises simulate planted fuzz modules tools clean
+.PHONY: build bench bench-analysts demo test test-all test-rest nodes lint test-unit test-formats test-virtual test-e2e test-bounds test-outside test-long promises simulate planted fuzz modules tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -100,6 +100,9 @@ test-outside: tools nodes
 	moto=$$?; wait $$gofakes3 && exit $$moto
 
 # The long runs. docs/testing.md says what each one shows.
+test-long: nodes tools
+	TARN_TEST_LONG=1 $(call e2e,test) -v -timeout 1h ./test/long $(ARGS)
+
 promises:
 	scripts/check-promises $(SEED)
 

@@ -5,7 +5,10 @@
 // calls one of these functions, which it does before it starts anything.
 package tier
 
-import "testing"
+import (
+	"os"
+	"testing"
+)
 
 // Slow leaves a test to `make test-all`, because it takes more than about ten
 // seconds of a core, or keeps a cluster for more than about half a minute.
@@ -13,6 +16,14 @@ func Slow(t testing.TB) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("slow: run `make test-all`")
+	}
+}
+
+// Long leaves a test to `make test-long`, because it takes minutes or gigabytes. `make test-all` does without it.
+func Long(t testing.TB) {
+	t.Helper()
+	if os.Getenv("TARN_TEST_LONG") != "1" {
+		t.Skip("long: run `make test-long`")
 	}
 }
 
