@@ -310,3 +310,25 @@ func TestAnOldRetryWhoseEventsAreGoneIsLeftInDoubt(t *testing.T) {
 		expect(t, b.produce(restamping(event(orders, 0, 1, 1))), -1, ingest.ErrGone)
 	})
 }
+
+// Nothing here asks whether the second producer's user may read the topic.
+func TestARetryTellsNothingOfAnotherProducersEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, nil)
+		votes := b.create("votes", 1)
+		expect(t, b.produce(batchOf(votes, 0, said("yes", 1))), 0, nil)
+		for sequence := range int32(6) {
+			expect(t, b.produce(event(votes, 0, 2, sequence)), record.Offset(1+sequence), nil)
+		}
+		guess := func(value string) error {
+			batch := batchOf(votes, 0, said(value, 1))
+			batch.Producer = 2
+			return b.produce(batch).Err
+		}
+		var verdict error
+		if right, wrong := guess("yes"), guess("no"); right != wrong {
+			verdict = fmt.Errorf("the right guess got %v, and the wrong one %v", right, wrong)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
