@@ -10,4 +10,5 @@
 
 **What the fix broke.** The rows of `RETURNING` were left to the Go driver. A UUID came out as raw bytes, and a list or a decimal failed the script after the change was made.
 DuckDB now renders those of `INSERT`, `UPDATE` and `DELETE`, as it does a query's. Test: `TestValuesArePrintedAsTheirTypesAsk`.
-It takes no `MERGE`, `CALL` or `EXECUTE` inside a query, so their rows still go through the driver.
+It takes no `MERGE`, `CALL` or `EXECUTE` inside a query, so those still printed raw values. `CALL f()` now runs as `FROM f()`, and `EXECUTE` prepares a rendered copy of its statement.
+`MERGE` and `PRAGMA` have no such form: a column that the driver would misspell is an error that rolls the statement back, and asks for a cast. Test: `TestNoStatementPrintsAValueAsTheDriverHoldsIt`.

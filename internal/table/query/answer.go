@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"strings"
 )
@@ -18,7 +19,10 @@ type Output interface {
 
 var (
 	subquery  = regexp.MustCompile(`(?i)^(\(|(select|from|with|values|table|describe|desc|show|summarize|pivot|unpivot)\b)`)
-	reporting = regexp.MustCompile(`(?i)^(explain|pragma|call|execute)\b`)
+	reporting = regexp.MustCompile(`(?i)^(explain|pragma|execute)\b`)
+	calling   = regexp.MustCompile(`(?i)^call\b`)
+	preparing = regexp.MustCompile(`(?i)^prepare\b`)
+	executing = regexp.MustCompile(`(?i)^execute\b`)
 	changing  = regexp.MustCompile(`(?i)^(insert|update|delete)\b`)
 	// barePoint matches a number that begins with its point, and strings so as to pass over them.
 	barePoint = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^0-9"]\.|^\.`)
@@ -27,28 +31,101 @@ var (
 // isReceipt reports whether a result with these columns is only DuckDB's word that a
 // statement has run. Every other result is shown, whatever the statement looks like.
 func isReceipt(statement string, columns []string) bool {
-	if reporting.MatchString(statement) || hasWord(statement, "returning") {
+	if reporting.MatchString(statement) || hasWord(statement, "returning") && !preparing.MatchString(statement) {
 		return false
 	}
 	return len(columns) == 0 || len(columns) == 1 && (columns[0] == "Count" || columns[0] == "Success")
 }
 
-// answer runs a statement whose tables are in place. DuckDB renders the values
-// of a query, so that each type reads as it would be written in SQL.
-func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out Output) error {
-	render := "SELECT COLUMNS(*)::VARCHAR"
-	if asJSON {
-		render = "SELECT to_json(COLUMNS(*))::VARCHAR"
-	}
-	rendered := true
+// render returns a statement with the same effect and columns, whose values DuckDB spells as they
+// would be written in SQL, or as JSON. It reports false for one that cannot be put inside a query.
+func render(statement string, asJSON bool) (_ string, ok bool) {
 	switch {
-	// The sandbox admits only queries, some of which hide their first word from the pattern.
-	case e.sandbox || subquery.MatchString(statement):
-		statement = render + " FROM (\n" + statement + "\n)"
+	case subquery.MatchString(statement):
+		return renderQuery(statement, asJSON), true
+	case calling.MatchString(statement):
+		return renderQuery("FROM "+statement[len("call"):], asJSON), true
 	case changing.MatchString(statement) && hasWord(statement, "returning"):
-		statement = "WITH _tarn_returned AS (\n" + statement + "\n) " + render + " FROM _tarn_returned"
+		return "WITH _tarn_returned AS (\n" + statement + "\n) " + renderQuery("FROM _tarn_returned", asJSON), true
+	}
+	return statement, false
+}
+
+func renderQuery(query string, asJSON bool) string {
+	if asJSON {
+		return "SELECT to_json(COLUMNS(*))::VARCHAR FROM (\n" + query + "\n)"
+	}
+	return "SELECT COLUMNS(*)::VARCHAR FROM (\n" + query + "\n)"
+}
+
+// renderExecute is render for EXECUTE, which DuckDB takes only by itself. So what was prepared is rendered, and prepared anew.
+func (e *Engine) renderExecute(ctx context.Context, statement string, asJSON bool) (_ string, ok bool, _ error) {
+	// It may have been deallocated.
+	if err := e.check(ctx, statement); err != nil {
+		return "", false, err
+	}
+	name, arguments := nameAfterWord(statement)
+	rendered, ok := render(e.prepared[name], asJSON)
+	if !ok {
+		return statement, false, nil
+	}
+	return "EXECUTE _tarn_rendered " + arguments, true, e.exec(ctx, "PREPARE _tarn_rendered AS "+rendered)
+}
+
+// notePrepared keeps e.prepared in step with a statement that has run.
+func (e *Engine) notePrepared(statement string) {
+	if !preparing.MatchString(statement) {
+		return
+	}
+	name, rest := nameAfterWord(statement)
+	delete(e.prepared, name)
+	if word, body := nextWord(rest); strings.EqualFold(word, "as") {
+		first, rest := nextWord(body)
+		e.prepared[name] = first + rest
+	}
+}
+
+// nameAfterWord returns the name that follows a statement's first word, as DuckDB compares it, and all after that.
+func nameAfterWord(statement string) (name, rest string) {
+	_, rest = nextWord(statement)
+	name, rest = nextWord(rest)
+	return strings.ToLower(strings.Trim(name, `"`)), rest
+}
+
+// spelledAlike has the types whose values the driver spells well enough, and whether JSON has them without quotes.
+var spelledAlike = map[string]bool{
+	"VARCHAR": false, "ENUM": false, "BOOLEAN": true, "FLOAT": true, "DOUBLE": true,
+	"TINYINT": true, "SMALLINT": true, "INTEGER": true, "BIGINT": true,
+	"UTINYINT": true, "USMALLINT": true, "UINTEGER": true, "UBIGINT": true,
+}
+
+// bareColumns tells for each column that DuckDB has not rendered whether JSON has it without
+// quotes. It fails for one that the driver would misspell, as it does a UUID or a date.
+func bareColumns(rows *sql.Rows) (bare []bool, _ error) {
+	columns, err := rows.ColumnTypes()
+	for _, c := range columns {
+		isBare, ok := spelledAlike[c.DatabaseTypeName()]
+		if !ok {
+			return nil, fmt.Errorf("this kind of statement cannot print the %s column %q, so it was rolled back; cast the column to VARCHAR", c.DatabaseTypeName(), c.Name())
+		}
+		bare = append(bare, isBare)
+	}
+	return bare, err
+}
+
+// answer runs a statement whose tables are in place.
+func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out Output) (err error) {
+	var rendered bool
+	switch {
+	// The sandbox admits only queries, some of which hide their first word from the patterns.
+	case e.sandbox:
+		statement, rendered = renderQuery(statement, asJSON), true
+	case executing.MatchString(statement):
+		if statement, rendered, err = e.renderExecute(ctx, statement, asJSON); err != nil {
+			return err
+		}
 	default:
-		rendered = false
+		statement, rendered = render(statement, asJSON)
 	}
 	rows, err := e.conn.QueryContext(ctx, statement)
 	if err != nil {
@@ -60,7 +137,14 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 		return err
 	}
 	if !rendered && isReceipt(statement, names) {
+		e.notePrepared(statement)
 		return rows.Close()
+	}
+	var bare []bool
+	if !rendered {
+		if bare, err = bareColumns(rows); err != nil {
+			return err
+		}
 	}
 	values, targets := make([]sql.NullString, len(names)), make([]any, len(names))
 	for i := range values {
@@ -73,7 +157,7 @@ func (e *Engine) answer(ctx context.Context, statement string, asJSON bool, out 
 		for i, v := range values {
 			switch {
 			case !asJSON || !v.Valid:
-			case rendered:
+			case rendered || bare[i]:
 				values[i].String = mendJSON(v.String)
 			default:
 				values[i].String = jsonString(v.String)

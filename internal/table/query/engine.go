@@ -74,6 +74,7 @@ type Engine struct {
 	conn    *sql.Conn
 
 	originals *originals
+	prepared  map[string]string // the text of each prepared statement, by name
 
 	planningSetting string // switches off all optimizers but the planningOptimizers
 }
@@ -98,6 +99,7 @@ func Open(ctx context.Context, cfg Config) (_ *Engine, err error) {
 	e := &Engine{
 		sandbox: cfg.Sandbox, catalog: catalog, folder: folder,
 		cache: newCache(folder.path, diskBytes-diskBytes/4), db: sql.OpenDB(connector), originals: newOriginals(),
+		prepared: map[string]string{},
 	}
 	if e.conn, err = e.db.Conn(ctx); err == nil {
 		err = duckdb.RegisterScalarUDF(e.conn, originalFunction, e.originals)

@@ -52,6 +52,18 @@ func hasWord(statement, word string) bool {
 	return false
 }
 
+// nextWord returns the first piece of text that is no space or comment, and what follows it.
+func nextWord(text string) (word, rest string) {
+	for text != "" {
+		piece, _ := nextPiece(text)
+		text = text[len(piece):]
+		if !isSpace(piece) && !strings.HasPrefix(piece, "--") && !strings.HasPrefix(piece, "/*") {
+			return piece, text
+		}
+	}
+	return "", ""
+}
+
 // nextPiece returns the word, sign, quotation or comment with which text begins.
 func nextPiece(text string) (piece string, ended bool) {
 	switch piece = token.FindString(text); {
