@@ -1,16 +1,28 @@
-# Open: a field that was retyped or renamed is in two columns
+# A field that was renamed, retyped or given a default was null in some rows
 
-**How it shows.** After a compatible change from integer to number, `sum(price)` leaves out the values that are in `price_double`. An Avro field that is renamed with an alias
-is two columns, and a new field is null in older rows, whatever its default. No value is lost or hidden, and `docs/schemas.md` says so, but a query that does not use `coalesce` is short.
+**How it showed.** An Avro field that was renamed with an alias, or a Protobuf field that kept its number, was in two columns, each with some of the rows. So was one that went from
+integer to number. A new Avro field was null in older rows, whatever its default. A query of one column was short, with no error.
 
-**What was done.** For JSON, a value now goes into each of its member's columns that can hold it, so `price` lacks only the fractions, and a string that became JSON text lacks nothing.
+**Cause.** An Avro or Protobuf value filled only the columns of the schema that it named, and backfill read only files with leftovers.
 
-**Why the rest stays.**
+**Fix**, from format level 3. `shred.Relate` compares a table's plans, and stores *fills*: for the rows of these plans, this column is a copy of that one, or this default. They are applied to a row's
+cells after its walk, and the shape only skips them, so they cannot change an event. A plan never loses a fill, so what `live` has shown stays. A fill for a plan that may have rows is a *refill*:
+the index knows the last one that each file has seen, and backfill shreds the others again, and names the columns as incomplete meanwhile. That also completes a retyped JSON member's new column.
 
-- *Retyped.* Iceberg v2 cannot turn a long column into a double, and a long cannot hold 5.5. Giving the name to the new column instead would empty `price` in all older rows until
-  every file is rewritten, and change its type under running queries. That breaks the rule that a value which SQL has shown stays.
-- *Renamed.* One column under the old name would be complete, but the field would have no column of its name, which is promised. Two complete columns need a rewrite of every old file, where
-  backfill reads only those with leftovers. That is possible, and was not built.
-- *Default.* Iceberg v2 has no default for old files, so this needs the same rewrite.
+Renaming the Iceberg column by its field id would have needed no copy. It would stop every query of the old name, and shapes render JSON members by their columns' names.
 
-**Test.** `TestOneColumnHasAFieldThatWasRetypedRenamedOrGivenADefault` in `internal/format/tablefile`, expected to fail.
+**Tests.** `TestARenamedFieldIsInTheColumnsOfAllItsNames`, `TestAnAvroDefaultIsInTheRowsOfEarlierVersions`, `TestARetypedFieldIsInEveryColumnThatCanHoldIt`, and
+`TestOldRowsGainRenamedFieldsAndDefaultsWhileCompactorsFail`, which begins at level 2. `TestEachVersionsColumnsHaveWhatItsReadersGet` holds random histories against stock Avro and Protobuf readers
+of every version: in the tail, after backfill and after merges.
+
+**Cost.** Layouts, index pages and proposals have a version 3. A field is stored once for each name and type that it has had. Each such change, and each new field with a default other than null,
+has the whole table read and rewritten at `--backfill-mib-s`; so has the upgrade, for a table that has had one. Neither was measured.
+
+## Still open: the old column of a retyped field
+
+`price_double` now has every number, and `price` every whole one. 5.5 is not in `price`, which is a long: Iceberg v2 cannot turn that into a double. The name could only move to the other column.
+
+- Moving it at once empties `price` in all older rows until every file is rewritten.
+- Moving it after the backfill leaves `price` short until then, and changes what it has shown: an integer beyond 2⁵³ is rounded, and the type changes under running queries, against promise 90.
+
+Neither was built. **Test:** `TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger` in `internal/format/tablefile`, expected to fail.

@@ -37,9 +37,9 @@ func optional(city string, prefix ...byte) []byte {
 var formats = []format{
 	{"in_avro", sr.TypeAvro, [2]string{
 		`{"type":"record","name":"R","fields":[{"name":"n","type":"int"}]}`,
-		`{"type":"record","name":"R","fields":[{"name":"n","type":"long"},{"name":"city","type":"string","default":""}]}`,
+		`{"type":"record","name":"R","fields":[{"name":"n","type":"long"},{"name":"city","type":["null","string"],"default":null}]}`,
 	}, func(n int64, city string) []byte {
-		return append(binary.AppendVarint(nil, n), optional(city, byte(2*len(city)))...)
+		return append(binary.AppendVarint(nil, n), optional(city, 2, byte(2*len(city)))...)
 	}},
 	{"in_protobuf", sr.TypeProtobuf, [2]string{
 		`syntax = "proto3"; message R { int32 n = 1; }`,
@@ -135,6 +135,36 @@ func TestASchemaEvolvesAndIsDeletedWhileTrafficFlows(t *testing.T) {
 	expectTyped("live.")
 	s.expectStreamFromTables(topics()...)
 	expectTyped("tables.")
+}
+
+func TestOldRowsGainARenamedFieldAndADefault(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	s := start(t, harness.Options{Compactors: 1, Grace: 5 * time.Second})
+	s.CreateTopic("fares", 1)
+	register := func(fields string) int {
+		return s.register("fares-value", sr.TypeAvro, `{"type":"record","name":"R","fields":[`+fields+`]}`)
+	}
+	send := func(id int, body ...byte) {
+		harness.Must(t, s.produce(&kgo.Record{Topic: "fares", Value: frame(id, body...)}))
+	}
+	first := register(`{"name":"price","type":"int"}`)
+	send(first, 2)
+	s.awaitFolded("fares")
+	second := register(`{"name":"cost","type":"int","aliases":["price"]},{"name":"tip","type":"int","default":7}`)
+	send(first, 4)
+	send(second, 6, 8)
+
+	const rows = "SELECT price, cost, tip FROM %s.fares WHERE _kafka_value IS NULL AND _kafka_offset >= %d ORDER BY 1"
+	s.expect(fmt.Sprintf(rows, "live", 1), "2,2,7", "3,3,4")
+	s.awaitFolded("fares")
+	harness.Eventually(t, func() error {
+		if got := s.Run("sql", "--format", "csv", fmt.Sprintf(rows, "tables", 0)); got != "price,cost,tip\n1,1,7\n2,2,7\n3,3,4\n" {
+			return fmt.Errorf("the table has %q", got)
+		}
+		return nil
+	})
+	s.expectStreamFromTables("fares")
 }
 
 func TestASchemaMayArriveAfterTheFirstEvents(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 		{"name": "due", "type": {"type": "int", "logicalType": "date"}},
 		{"name": "place", "type": {"type": "record", "name": "Place", "fields": [{"name": "x", "type": "%[1]s"}%[3]s]}},
 		{"name": "stops", "type": {"type": "array", "items": "Place"}}%[3]s]}`
-	addedField = `, {"name": "added", "type": "int", "default": 0}`
+	addedField = `, {"name": "added", "type": ["null", "int"], "default": null}`
 )
 
 // parcel returns the Avro for event i of all the waves. n runs from -100 to 99.
@@ -54,7 +54,7 @@ func parcel(schemaID, i int, later bool) []byte {
 	b = binary.AppendVarint(binary.BigEndian.AppendUint16(append(b, 4), uint16(n*25)), n)
 	added := func(b []byte) []byte {
 		if later {
-			return binary.AppendVarint(b, n)
+			return binary.AppendVarint(append(b, 2), n)
 		}
 		return b
 	}

@@ -77,4 +77,6 @@ const (
 	ConfirmedStamps Level = 3
 	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried.
 	Fingerprints Level = 3
+	// Fills puts a field into the columns that other versions of its schema have for it, and defaults into older rows.
+	Fills Level = 3
 )

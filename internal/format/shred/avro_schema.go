@@ -11,7 +11,9 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-func parseAvro(s Schema) ([]Plan, error) {
+func parseAvro(s Schema) ([]Plan, error) { return new(avroWalk).parse(s) }
+
+func (w *avroWalk) parse(s Schema) ([]Plan, error) {
 	var cache avro.SchemaCache
 	// A reference parses only after those that it uses, so go round until none is left.
 	for waiting := slices.Clone(s.References); len(waiting) > 0; {
@@ -29,7 +31,7 @@ func parseAvro(s Schema) ([]Plan, error) {
 	if err != nil {
 		return nil, invalid(err)
 	}
-	w := avroWalk{named: map[string]*Field{}}
+	w.named = map[string]*Field{}
 	rootType, err := w.typeOf(parsed.Root(), "")
 	if err != nil {
 		return nil, err
@@ -37,7 +39,7 @@ func parseAvro(s Schema) ([]Plan, error) {
 	root := w.expand(rootType)
 	switch {
 	case root.Wire == wireEmpty:
-		root = &Field{Kind: column.Struct}
+		root = &Field{Kind: column.Struct, declared: root.declared}
 	case root.Kind != column.Struct || root.Wire == wireUnion:
 		root.spare = rootType
 		root = bare(root, wireNatural) // a record adds nothing to its field's encoding
@@ -51,6 +53,8 @@ type avroWalk struct {
 	expansion
 	named   map[string]*Field
 	records []*Field
+	// declares asks for the declarations of records and their fields.
+	declares bool
 }
 
 var avroPrimitives = map[string]Field{
@@ -134,6 +138,12 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		parent = &Field{Kind: column.Struct}
 		w.records = append(w.records, parent)
 		t.Record = len(w.records)
+		if w.declares {
+			t.declared = &declaration{names: []string{t.fullName}}
+			for _, alias := range n.Aliases {
+				t.declared.names = append(t.declared.names, fullName(namespace, alias))
+			}
+		}
 		for i := range n.Fields {
 			parts = append(parts, &n.Fields[i].Type)
 		}
@@ -146,6 +156,9 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		}
 		if t.Record != 0 {
 			child.Name = n.Fields[i].Name
+		}
+		if t.Record != 0 && w.declares {
+			child.declared = &declaration{names: append([]string{child.Name}, n.Fields[i].Aliases...), field: &n.Fields[i]}
 		}
 		parent.Fields = append(parent.Fields, child)
 	}

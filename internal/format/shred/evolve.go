@@ -29,6 +29,8 @@ type Schema struct {
 	Text       string
 	References []Reference // all that Text needs, directly or not, in any order
 
+	// Version is its number in the topic's subject, or 0 if it is deleted or from elsewhere. Only Relate needs it.
+	Version int
 	// NamedOnly is for a schema from outside the topic's subject. It describes only the values that name it.
 	NamedOnly bool
 	// GUID, if set, lets events name the schema by that too. It needs Layout.Extra.

@@ -34,6 +34,11 @@ type Layout struct {
 	Inferred *Field `json:"inferred,omitempty"`
 	// Whole keeps new values whole, and leaves the typed columns null.
 	Whole bool `json:"whole,omitempty"`
+
+	// These need level.Fills, and only grow. Related counts the Plans that Relate has seen.
+	Related int      `json:"related,omitempty"`
+	Fills   []Fill   `json:"fills,omitempty"`
+	Refills []Refill `json:"refills,omitempty"`
 }
 
 // An Enum gives the number that stands for each symbol on the wire.
@@ -112,6 +117,9 @@ type Field struct {
 	nuance
 	// alternative says that a JSON Schema gives the Kind in a oneOf or anyOf, so other values may be valid too.
 	alternative bool
+
+	// declared is set only for Relate.
+	declared *declaration
 
 	// borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
 	borrowed bool

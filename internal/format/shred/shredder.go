@@ -70,11 +70,13 @@ type Shredder struct {
 
 	scratch, rendered []byte
 	index, counts     []int
+	levels            []levels
 }
 
 type plan struct {
 	Plan
-	root *field
+	root       *field
+	completion completion
 }
 
 // A Row tells what became of a value. Its slices last until the next Shred.
@@ -111,15 +113,21 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	}
 	s.members = newJSONMembers(layout)
 	s.echoes = map[int]*field{}
+	var roots []*field
 	for _, p := range layout.Plans {
 		root, err := s.compilePlan(p)
 		if err != nil {
 			return nil, fmt.Errorf("schema %d: %w", p.SchemaID, err)
 		}
+		roots = append(roots, root)
+	}
+	completions := s.compileFills(layout, roots)
+	for i, p := range layout.Plans {
+		compiled := plan{p, roots[i], completions[i]}
 		byID, byGUID := SchemaName{ID: p.SchemaID}, SchemaName{GUID: p.GUID}
-		s.plans[byID] = append(s.plans[byID], plan{p, root})
+		s.plans[byID] = append(s.plans[byID], compiled)
 		if p.GUID != uuid.Nil {
-			s.plans[byGUID] = append(s.plans[byGUID], plan{p, root})
+			s.plans[byGUID] = append(s.plans[byGUID], compiled)
 		}
 		if p.SchemaID == layout.PlainJSON {
 			if err := s.compilePlain(p.Root); err != nil {
@@ -300,6 +308,7 @@ func (s *Shredder) followPlans() bool {
 	case Avro:
 		s.chargeSpares(plans[0].root)
 		s.avroRoot(plans[0].root)
+		s.complete(plans[0].completion)
 	default:
 		index := s.namedMessage()
 		i := slices.IndexFunc(plans, func(p plan) bool { return slices.Equal(p.Message, index) })
@@ -311,6 +320,7 @@ func (s *Shredder) followPlans() bool {
 		s.records = plans[i].Records
 		s.chargeSpares(plans[i].root)
 		s.message(plans[i].root, 0)
+		s.complete(plans[i].completion)
 	}
 	return true
 }

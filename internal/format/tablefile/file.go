@@ -18,10 +18,11 @@ const habitGroups = 32
 // A file turns the rows in its vectors into page groups and those into row groups, and
 // ends them with the two footers. Folding and merging differ only in where the rows are.
 type file struct {
-	version int
-	tree    *column.Tree
-	paths   [][]string // of each leaf
-	schema  string     // as the Footer holds it
+	version  int
+	refilled int // the layout's
+	tree     *column.Tree
+	paths    [][]string // of each leaf
+	schema   string     // as the Footer holds it
 
 	options       Options
 	maxPageGroups int // in a row group
@@ -63,15 +64,16 @@ func newFile(layout Layout) (*file, error) {
 		paths = append(paths, pathOf(leaf))
 	}
 	return &file{
-		paths:   paths,
-		spans:   make([][]span, len(tree.Leaves)),
-		version: layout.Version,
-		tree:    tree,
-		schema:  string(encodeSchema(layout)),
-		vectors: column.NewVectors(tree),
-		stats:   make([]summary, len(tree.Leaves)),
-		habits:  make([]habit, len(tree.Leaves)),
-		open:    openRowGroup{chunks: make([]openChunk, len(tree.Leaves))},
+		paths:    paths,
+		spans:    make([][]span, len(tree.Leaves)),
+		version:  layout.Version,
+		refilled: layout.Refilled(),
+		tree:     tree,
+		schema:   string(encodeSchema(layout)),
+		vectors:  column.NewVectors(tree),
+		stats:    make([]summary, len(tree.Leaves)),
+		habits:   make([]habit, len(tree.Leaves)),
+		open:     openRowGroup{chunks: make([]openChunk, len(tree.Leaves))},
 
 		maxPageGroups: maxPageGroups,
 	}, nil
@@ -211,6 +213,7 @@ func (f *file) finish(storeSums bool) (Info, error) {
 		return Info{}, f.err
 	}
 	info.Checksum = f.checksum
+	info.Refilled = f.refilled
 	return info, nil
 }
 

@@ -27,6 +27,9 @@ type model struct {
 	typeName string   // of a record or a message
 	number   int      // as a Protobuf field
 	parts    []*model // members, branches, or the one element
+
+	aliases  []string // its earlier names
+	fallback int      // if it is an Avro field with a default, the number in that
 }
 
 var modelScalars = map[shred.Type][]string{
@@ -38,11 +41,16 @@ var modelScalars = map[shred.Type][]string{
 // modelNames has some that Tarn makes up for a second column.
 var modelNames = []string{"a", "b", "c", "d", "a_double", "a_json", "a_string", "b_long"}
 
+// firstFallback is above the number of any scalar that is planted.
+const firstFallback = 1_000_000
+
 // A modeler makes models, and values in which every scalar has a number of its own.
 type modeler struct {
 	*generator
 	language shred.Type
 	serial   int
+	// renaming renames members and gives them defaults. No name is then used twice.
+	renaming bool
 	// planted has the path of each scalar of the latest value. In it a union's branch
 	// and a time's unit begin with a colon.
 	planted map[int][]string
@@ -55,7 +63,7 @@ func (m *modeler) next() int {
 
 func (m *modeler) anyModel(depth int) *model {
 	if depth == 0 || !m.oneIn(3) {
-		return &model{kind: pick(m.generator, modelScalars[m.language]...)}
+		return &model{kind: m.scalarKind()}
 	}
 	switch kind := pick(m.generator, "struct", "struct", "list", "map", "union"); {
 	case kind == "list" || kind == "map":
@@ -88,6 +96,12 @@ func (m *modeler) structModel(depth int) *model {
 func (m *modeler) addMember(t *model, depth int) {
 	member := m.anyModel(max(depth-1, 0))
 	member.name, member.number = pick(m.generator, modelNames...), m.next()
+	if m.renaming {
+		member.name = fmt.Sprint("f", member.number, "x")
+		if m.language == shred.Avro && member.kind != "union" && m.oneIn(2) {
+			member.fallback = firstFallback + member.number
+		}
+	}
 	if !slices.ContainsFunc(t.parts, func(other *model) bool { return other.name == member.name }) {
 		t.parts = slices.Insert(t.parts, m.IntN(len(t.parts)+1), member)
 	}
@@ -115,9 +129,27 @@ func (m *modeler) changed(t *model, depth int) *model {
 		other := m.anyModel(depth)
 		next.kind, next.parts = other.kind, other.parts
 	case len(t.parts) == 0:
-		next.kind = pick(m.generator, modelScalars[m.language]...)
+		next.kind = m.scalarKind()
+	}
+	if m.renaming && t.name != "" && m.oneIn(5) {
+		next.aliases = append(slices.Clip(t.aliases), t.name)
+		next.name = fmt.Sprint(m.stem(t.name), "_as", m.next())
 	}
 	return &next
+}
+
+func (m *modeler) scalarKind() string {
+	kinds := modelScalars[m.language]
+	if m.renaming { // a library that resolves a time does not tell its unit
+		kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return strings.HasPrefix(kind, "time") })
+	}
+	return pick(m.generator, kinds...)
+}
+
+// stem returns the part of a member's name that it always keeps.
+func (m *modeler) stem(name string) string {
+	stem, _, _ := strings.Cut(name, "_as")
+	return stem
 }
 
 // plant returns the number for a new scalar.
@@ -207,15 +239,34 @@ func (t *model) avroSchema() string {
 		return `["null",` + strings.Join(parts, ",") + `]`
 	case "struct":
 		for _, member := range t.parts {
-			optional := member.avroSchema()
-			if member.kind != "union" {
-				optional = `["null",` + optional + `]`
+			schema, fallback := member.avroSchema(), "null"
+			if member.fallback != 0 {
+				fallback = member.avroDefault(member.fallback)
+			} else if member.kind != "union" {
+				schema = `["null",` + schema + `]`
 			}
-			parts = append(parts, fmt.Sprintf(`{"name":%q,"type":%s,"default":null}`, member.name, optional))
+			aliases := must(json.Marshal(append([]string{}, member.aliases...)))
+			parts = append(parts, fmt.Sprintf(`{"name":%q,"aliases":%s,"type":%s,"default":%s}`, member.name, aliases, schema, fallback))
 		}
 		return fmt.Sprintf(`{"type":"record","name":%q,"fields":[%s]}`, t.typeName, strings.Join(parts, ","))
 	}
 	return `"` + t.kind + `"`
+}
+
+func (t *model) avroDefault(n int) string {
+	switch t.kind {
+	case "string":
+		return fmt.Sprintf(`"s%d"`, n)
+	case "list":
+		return "[" + t.parts[0].avroDefault(n) + "," + t.parts[0].avroDefault(n) + "]"
+	case "map":
+		return `{"k":` + t.parts[0].avroDefault(n) + "}"
+	case "struct":
+		return "{}" // each member has its own
+	case "union":
+		return "null"
+	}
+	return fmt.Sprint(n)
 }
 
 func (m *modeler) avro(dst []byte, t *model, path []string) []byte {
@@ -245,7 +296,7 @@ func (m *modeler) avro(dst []byte, t *model, path []string) []byte {
 		return m.avro(binary.AppendVarint(dst, int64(1+i)), t.parts[i], append(slices.Clip(path), ":"+t.parts[i].typeName))
 	case "struct":
 		for _, member := range t.parts {
-			if member.kind != "union" {
+			if member.kind != "union" && member.fallback == 0 {
 				dst = binary.AppendVarint(dst, 1)
 			}
 			dst = m.avro(dst, member, append(slices.Clip(path), member.name))
@@ -325,6 +376,22 @@ func decoderFor(t failer, schema shred.Schema, message string) func(body []byte)
 	}
 	return func(body []byte) (value any) {
 		check(t, json.Unmarshal(body, &value))
+		return value
+	}
+}
+
+// resolverFor returns what a stock library that has the reader's schema makes of the writer's values, or nil if it refuses them.
+func resolverFor(t failer, writer, reader version) func(body []byte) any {
+	if reader.schema.Type != shred.Avro {
+		return reader.decode
+	}
+	resolved, err := avro.Resolve(must(avro.Parse(writer.schema.Text)), must(avro.Parse(reader.schema.Text)))
+	if err != nil {
+		return nil
+	}
+	return func(body []byte) (value any) {
+		_, err := resolved.Decode(body, &value)
+		check(t, err)
 		return value
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A story is one topic whose random schema changes in ways that the registry would take.
@@ -25,9 +24,10 @@ import (
 //   - every cell holds a scalar of its event, from the place that its column stands for;
 //   - a column always stands for the same field, spelled the same way;
 //   - a cell that has been seen is still there;
-//   - a scalar that is in no column is in _kafka_extra or _kafka_value.
+//   - a scalar that is in no column is in _kafka_extra or _kafka_value, from format level 2.
 //
-// The last needs format level 2.
+// Some stories rename fields and give them defaults. From format level 3, a row that is new or
+// has been backfilled then has in each version's columns what a reader with that version gets.
 type story struct {
 	modeler
 	t *testing.T
@@ -38,10 +38,12 @@ type story struct {
 	versions []version
 	schemas  []shred.Schema // that are registered; the last version may be still to come
 
-	events   []*storyEvent
-	folded   int // events
-	files    [][]byte
-	meanings map[string]string // by a column's id, and what about it
+	events    []*storyEvent
+	folded    int // events
+	files     [][]byte
+	refilled  []int                       // each file's
+	resolvers map[[2]int]func([]byte) any // by the writer's and the reader's id
+	meanings  map[string]string           // by a column's id, and what about it
 }
 
 type version struct {
@@ -54,17 +56,24 @@ type version struct {
 type storyEvent struct {
 	Event
 	planted map[int][]string
+	writer  version
 	ahead   bool // it has fields that the schema which it names lacks
 	seen    []cell
 }
 
-func tell(t *testing.T, seed uint64, language shred.Type) {
-	s := &story{modeler: modeler{generator: newGenerator(seed), language: language}, t: t, level: level.Oldest, meanings: map[string]string{}}
+func tell(t *testing.T, seed uint64, language shred.Type, renaming bool) {
+	s := &story{
+		modeler: modeler{generator: newGenerator(seed), language: language, renaming: renaming},
+		t:       t, level: level.Oldest, meanings: map[string]string{}, resolvers: map[[2]int]func([]byte) any{},
+	}
 	s.closed = s.oneIn(2)
 	s.versions = []version{s.version(s.structModel(3))}
 	for step := range 6 {
 		if s.level < level.Newest && (s.oneIn(2) || step == 5) {
 			s.level, s.layout = level.Newest, withExtra(s.layout)
+			if renaming && step < 5 && s.oneIn(3) {
+				s.level = level.Extra
+			}
 		}
 		// Plain JSON may come before any schema does.
 		if language != shred.JSON || step > 0 || s.oneIn(2) {
@@ -74,7 +83,7 @@ func tell(t *testing.T, seed uint64, language shred.Type) {
 		}
 		s.fold()
 		s.produce()
-		s.inspect(s.write())
+		s.inspectCaughtUp(s.write())
 		if s.oneIn(2) {
 			s.fold()
 		}
@@ -146,7 +155,7 @@ func (s *story) produce() {
 		}
 		s.checkPlanted(v.decode(body))
 
-		e := &storyEvent{Event: Event{Offset: record.Offset(len(s.events)), CommitMillis: 1.8e12}, planted: s.planted, ahead: i != named}
+		e := &storyEvent{Event: Event{Offset: record.Offset(len(s.events)), CommitMillis: 1.8e12}, planted: s.planted, writer: v, ahead: i != named}
 		e.Value = body
 		if named >= 0 && (s.language != shred.JSON || s.oneIn(3)) {
 			e.Value = slices.Concat(s.versions[named].frame, body)
@@ -201,6 +210,14 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 		}
 	}
 	next := shred.Infer(must(shred.Evolve(s.layout, schemas)), survey)
+	if s.level >= level.Fills {
+		byID := map[int]shred.Schema{}
+		for _, schema := range s.schemas {
+			schema.Version = schema.ID
+			byID[schema.ID] = schema
+		}
+		next = shred.Relate(s.layout, next, byID)
+	}
 	grown = next.Version != s.layout.Version
 	// A layout reaches its writers through the catalog.
 	s.layout = Layout{}
@@ -211,8 +228,9 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 func (s *story) fold() {
 	if s.folded < len(s.events) {
 		data := s.write()
-		s.inspect(data)
+		s.inspectCaughtUp(data)
 		s.files = append(s.files, data)
+		s.refilled = append(s.refilled, s.layout.Refilled())
 		s.folded = len(s.events)
 	}
 }
@@ -221,15 +239,74 @@ func (s *story) fold() {
 func (s *story) upkeep(merging bool) {
 	for i := 0; i < len(s.files) && s.layout.Extra; i++ {
 		hidden := !readRows(s.t, s.files[i])[0].hasExtra
-		s.files[i], _, _ = rewrite(s.t, s.layout, s.files[i], RewriteOptions{Hidden: hidden})
-		s.inspect(s.files[i])
+		var info Info
+		s.files[i], info, _ = rewrite(s.t, s.layout, s.files[i], RewriteOptions{Hidden: hidden, Refill: s.refilled[i] < s.layout.Refilled()})
+		s.refilled[i] = info.Refilled
+		s.inspectCaughtUp(s.files[i])
 	}
 	if merging && len(s.files) > 1 {
 		merged, _, err := merge(s.t, s.layout, s.files, 1<<20)
 		check(s.t, err)
-		s.inspect(merged)
+		s.inspectCaughtUp(merged)
 		s.files = [][]byte{merged}
+		s.refilled = []int{slices.Min(s.refilled)}
 	}
+}
+
+// inspectCaughtUp is inspect for a file that waits for no backfill.
+func (s *story) inspectCaughtUp(data []byte) {
+	s.inspect(data)
+	if !s.renaming || s.level < level.Fills || s.layout.Unrelated() {
+		return
+	}
+	for _, got := range must(read(data, nil)) {
+		for _, reader := range s.versions[:len(s.schemas)] {
+			if e := s.events[got.Offset]; !e.ahead {
+				s.compareWithReader(e, reader)
+			}
+		}
+	}
+}
+
+// compareWithReader holds the cells in one version's columns against what a stock library with that version gets.
+func (s *story) compareWithReader(e *storyEvent, reader version) {
+	ids := [2]int{e.writer.schema.ID, reader.schema.ID}
+	if _, ok := s.resolvers[ids]; !ok {
+		s.resolvers[ids] = resolverFor(s.t, e.writer, reader)
+	}
+	i := slices.IndexFunc(s.layout.Plans, func(p shred.Plan) bool {
+		isProduced := s.language == shred.Avro || slices.Equal(p.Message, []int{int(reader.frame[len(reader.frame)-1] / 2)})
+		return p.SchemaID == reader.schema.ID && isProduced
+	})
+	if s.resolvers[ids] == nil || i < 0 {
+		return
+	}
+	got, want := map[int]int{}, map[int]int{}
+	count := func(counts map[int]int) func(int, []string) {
+		return func(n int, _ []string) {
+			// A field that has been dropped gets no default.
+			if n < firstFallback || reader.schema.ID >= e.writer.schema.ID {
+				counts[n]++
+			}
+		}
+	}
+	eachScalar(s.resolvers[ids](e.Value[len(e.writer.frame):]), nil, count(want))
+	for _, c := range e.seen {
+		if fillsColumn(s.layout.Plans[i].Root, c.steps[len(c.steps)-1].column.ID) {
+			eachScalar(c.value, nil, count(got))
+		}
+	}
+	// Avro's aliases lead only to older versions, so an older reader gets less than its columns have.
+	if s.language == shred.Avro && reader.schema.ID < e.writer.schema.ID {
+		maps.DeleteFunc(got, func(n, _ int) bool { return want[n] == 0 })
+	}
+	if !maps.Equal(got, want) {
+		s.t.Fatalf("in an event of version %d, a reader of version %d finds %v, and its columns have %v\ncells %v", ids[0], ids[1], want, got, e.seen)
+	}
+}
+
+func fillsColumn(f *shred.Field, id int) bool {
+	return f.Column == id || slices.ContainsFunc(f.Fields, func(child *shred.Field) bool { return fillsColumn(child, id) })
 }
 
 // inspect checks a file's rows.
@@ -288,6 +365,13 @@ func (s *story) checkCell(c cell, planted map[int][]string, fail func(string, ..
 		steps = steps[1:] // the whole value
 	}
 	eachScalar(value, nil, func(n int, within []string) {
+		if n >= firstFallback { // compareWithReader counts these
+			owner := fmt.Sprint("f", n-firstFallback, "x")
+			if !slices.ContainsFunc(steps, func(at step) bool { return strings.HasPrefix(at.column.Name, owner) }) {
+				fail("the cell %v has the default of %s", c, owner)
+			}
+			return
+		}
 		path, ok := planted[n]
 		if ok && len(path) > 0 && isNuance(path[len(path)-1]) {
 			means(leaf, "unit", path[len(path)-1])
@@ -298,10 +382,10 @@ func (s *story) checkCell(c cell, planted map[int][]string, fail func(string, ..
 		}
 		for i, step := range steps {
 			switch {
-			case step.key != "" && step.key != path[i], step.key == "" && !isNuance(path[i]) && !strings.HasPrefix(step.column.Name, path[i]):
+			case step.key != "" && step.key != path[i], step.key == "" && !isNuance(path[i]) && !strings.HasPrefix(step.column.Name, s.stem(path[i])):
 				fail("the cell %v has the scalar of %v", c, path)
 			case step.key == "":
-				means(step.column, "field", path[i])
+				means(step.column, "field", s.stem(path[i]))
 			}
 		}
 		found(n)
@@ -311,7 +395,15 @@ func (s *story) checkCell(c cell, planted map[int][]string, fail func(string, ..
 func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
 	for _, language := range []shred.Type{shred.JSON, shred.Avro, shred.Protobuf} {
 		for seed := range uint64(40) {
-			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language) })
+			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language, false) })
+		}
+	}
+}
+
+func TestEachVersionsColumnsHaveWhatItsReadersGet(t *testing.T) {
+	for _, language := range []shred.Type{shred.Avro, shred.Protobuf} {
+		for seed := range uint64(30) {
+			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language, true) })
 		}
 	}
 }
@@ -320,7 +412,8 @@ func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
 func FuzzColumnsKeepTheirMeaning(f *testing.F) {
 	f.Add(uint64(1000))
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		tell(t, seed, []shred.Type{shred.JSON, shred.Avro, shred.Protobuf}[seed%3])
+		language := []shred.Type{shred.JSON, shred.Avro, shred.Protobuf}[seed%3]
+		tell(t, seed, language, language != shred.JSON && seed%2 == 1)
 	})
 }
 
@@ -423,32 +516,4 @@ func (a *assembler) read(t failer, n *column.Node, steps []step, key string) (ce
 		return []cell{{steps, math.Float64frombits(uint64(v.Numbers[at.Value-1]))}}
 	}
 	return []cell{{steps, float64(v.Numbers[at.Value-1])}}
-}
-
-// An Avro reader with the second schema gets 7 for the event, and a query of the same field does not.
-func TestOneColumnHasAFieldThatWasRetypedRenamedOrGivenADefault(t *testing.T) {
-	schema := func(id int, fields string) shred.Schema {
-		return shred.Schema{ID: id, Type: shred.Avro, Text: `{"type":"record","name":"R","fields":[` + fields + `]}`}
-	}
-	const price = `{"name":"price","type":"int"}`
-	first := schema(1, price)
-	for name, c := range map[string]struct{ fields, value, column string }{
-		"retyped":         {`{"name":"price","type":"double"}`, "\x02\x00\x00\x00\x00\x00\x00\x1c\x40", "price"},
-		"renamed":         {`{"name":"cost","type":"int","aliases":["price"]}`, "\x01\x0e", "cost"},
-		"given a default": {price + `,{"name":"tip","type":"int","default":7}`, "\x01\x0e", "tip"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			layout := must(shred.Evolve(Layout{Extra: true}, []shred.Schema{first, schema(2, c.fields)}))
-			data, _ := write(t, layout, eventsOf("\x00\x00\x00\x00"+c.value), 1)
-			cells := readRows(t, data)[0].cells
-			if len(cells) == 0 || cells[0].value != 7.0 {
-				t.Fatalf("the event's value is in no column: %v", cells)
-			}
-			var verdict error
-			if !slices.ContainsFunc(cells, func(got cell) bool { return got.steps[0].column.Name == c.column }) {
-				verdict = fmt.Errorf("%s is null, and the row has only %v", c.column, cells)
-			}
-			knownbug.Shows(t, verdict)
-		})
-	}
 }

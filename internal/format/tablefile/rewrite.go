@@ -21,6 +21,9 @@ type RewriteOptions struct {
 	// Hidden says that some rows may come from a file without _kafka_extra, so
 	// that their shapes may hold fields which nothing else tells of.
 	Hidden bool
+	// Refill says that some rows may be older than the layout's last shred.Refill,
+	// so that they can gain though they have no leftovers.
+	Refill bool
 	// Survey, if set, hears of the members for which the layout has no column.
 	Survey *shred.Survey
 	// Pause, if set, is called every few milliseconds of work. Its error ends the rewrite.
@@ -34,7 +37,7 @@ const PauseWork = 1 << 20
 // offsets, commit times and holes stay as they are.
 //
 // Invariant: no value in a typed column leaves it or changes. A row is shredded again only
-// if it has leftovers, and keeps its old cells unless that fills more and disturbs none.
+// if it can gain, and keeps its old cells unless that fills more and disturbs none.
 // Shredding every row as if it were new would be simpler, but a field that a later
 // schema drops or retypes would then turn null in rows that queries have seen.
 type Rewriter struct {
@@ -232,7 +235,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		old.Extra = r.oldBytes(extra.Lo)
 	}
 	hasLeftovers := old.Shape == nil || old.Extra != nil || r.Hidden
-	if value == nil || !hasLeftovers {
+	if value == nil || !hasLeftovers && !r.Refill {
 		old.Entries = r.keepCells()
 		return old
 	}
@@ -243,7 +246,11 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 	}
 	row := r.writer.shredder.ShredNamed(value, schemaHeader)
 	filled, lost := r.compareCells()
-	if !lost && (filled || showsMore(row, old)) {
+	better := filled || showsMore(row, old)
+	if !hasLeftovers { // its columns had everything, so it must stay typed
+		better = filled && row.Shape != nil
+	}
+	if !lost && better {
 		r.gained++
 		return row
 	}

@@ -108,6 +108,7 @@ type Info struct {
 	MinCommit int64          `json:"min_commit"` // in milliseconds
 	MaxCommit int64          `json:"max_commit"`
 	Counts    Counts         `json:"counts"`
+	Refilled  int            `json:"refilled,omitempty"` // the Layout's; it is not in the file
 
 	// Only the writer of a file knows these.
 	Checksum  uint32 `json:"-"` // the CRC-32C of the bytes that were read back

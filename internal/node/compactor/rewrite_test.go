@@ -170,6 +170,53 @@ func TestRowsOfLevelOneCatchUpWhileCompactorsFail(t *testing.T) {
 	}
 }
 
+func TestOldRowsGainRenamedFieldsAndDefaultsWhileCompactorsFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSceneAt(t, 1, level.Extra)
+		s.grace = 5 * time.Second
+		orders := s.create("orders", 3, nil)
+		registry := schema.New(schema.Config{Catalog: s.catalog, Cluster: s.member, Topics: s.topics, Logger: slog.Default()})
+		var newest []byte
+		sent := map[[2]int64][]byte{}
+		s.valueOf = func(_ *topic.Topic, partition int32, offset record.Offset) []byte {
+			at := [2]int64{int64(partition), int64(offset)}
+			if sent[at] == nil {
+				sent[at] = newest
+			}
+			return sent[at]
+		}
+		register := func(fields string) {
+			got, err := registry.Register(t.Context(), "orders-value", schema.Draft{Type: shred.Avro, Text: `{"type":"record","name":"R","fields":[` + fields + `]}`})
+			s.must(err)
+			newest = append([]byte{0, 0, 0, 0, byte(got.ID)}, strings.Repeat("\x0e", strings.Count(fields, "type"))...)
+		}
+		nodes := []*node{s.startFlaky("c0"), s.startFlaky("c1"), nil}
+		const cost, tip = `{"name":"cost","type":"int","aliases":["price"]}`, `,{"name":"tip","type":"int","default":1}`
+		for _, fields := range []string{`{"name":"price","type":"int"}`, cost} {
+			register(fields)
+			s.flow(20*time.Second, orders)
+		}
+		s.caughtUp(2*time.Minute, orders)
+		if layout := s.table(orders).Layout; layout.Related > 0 || s.lacking(orders, "price") == 0 {
+			t.Fatalf("format level 2 has stored what only level 3 may: %+v", layout)
+		}
+
+		s.must(s.member.RaiseLevel(t.Context(), level.Fills))
+		for step := range 8 {
+			if step == 4 {
+				register(cost + tip)
+			}
+			s.harm(nodes)
+			s.flow(5*time.Second, orders)
+		}
+		s.caughtUp(2*time.Minute, orders)
+		for _, name := range []string{"tip", "cost", "price"} {
+			s.filled(10*time.Minute, orders, name)
+		}
+		s.wantNoAlarm()
+	})
+}
+
 func TestAFileOfLevelOneGetsLargeRowGroupsOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSceneAt(t, 1, level.Oldest)

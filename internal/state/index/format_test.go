@@ -48,6 +48,13 @@ var (
 	proposalOfRewrite = &Proposal{Band: 1, Object: "g", Replaces: []string{"f"}, From: 11, Rewrite: Trimmed, Info: tablefile.Info{
 		Size: 900, Rows: 50, Runs: []tablefile.Run{{Partition: 20, First: 350, End: 400, MaxTimestamp: 7}},
 	}}
+	pageWithRefills = &page{next: 12, nodes: []*Node{
+		{Object: "p", Size: 80, Height: 1, Children: 3, From: 2, To: 11, Runs: []Run{{20, 5, 300, -1, noHoles}}, Typing: Typing{Done: 295, OldestRefill: 3, NewestRefill: 7}},
+		{Object: "f", Size: 900, From: 11, To: 12, Runs: []Run{{20, 300, 400, 7, noHoles}}},
+	}}
+	proposalAfterARefill = &Proposal{Band: 1, Object: "g", Replaces: []string{"f"}, From: 11, Rewrite: Refilled, Info: tablefile.Info{
+		Layout: 8, Refilled: 7, Size: 900, Rows: 50, Runs: []tablefile.Run{{Partition: 20, First: 350, End: 400, MaxTimestamp: 7}},
+	}}
 	sampleStarts = Offsets{5, 0, 1 << 40}
 )
 
@@ -75,13 +82,15 @@ var codecs = map[string]codec{
 		root := new(Root)
 		return root, root.decode(b)
 	}},
-	"page.v1":                pageCodec,
-	"page-with-holes.v2":     pageCodec.of(pageWithHoles),
-	"proposal.v1":            proposalCodec,
-	"proposal-with-holes.v2": proposalCodec.of(proposalWithHoles),
-	"page-with-typing.v2":    pageCodec.of(pageWithTyping),
-	"proposal-of-rewrite.v2": proposalCodec.of(proposalOfRewrite),
-	"starts.v1":              {startsFormat, sampleStarts, func(v any) []byte { return encodeStarts(v.(Offsets)) }, func(b []byte) (any, error) { return decodeStarts(b) }},
+	"page.v1":                    pageCodec,
+	"page-with-holes.v2":         pageCodec.of(pageWithHoles),
+	"proposal.v1":                proposalCodec,
+	"proposal-with-holes.v2":     proposalCodec.of(proposalWithHoles),
+	"page-with-typing.v2":        pageCodec.of(pageWithTyping),
+	"proposal-of-rewrite.v2":     proposalCodec.of(proposalOfRewrite),
+	"page-with-refills.v3":       pageCodec.of(pageWithRefills),
+	"proposal-after-a-refill.v3": proposalCodec.of(proposalAfterARefill),
+	"starts.v1":                  {startsFormat, sampleStarts, func(v any) []byte { return encodeStarts(v.(Offsets)) }, func(b []byte) (any, error) { return decodeStarts(b) }},
 }
 
 func TestStoredFormsStayReadable(t *testing.T) {
@@ -100,6 +109,13 @@ func TestStoredFormsStayReadable(t *testing.T) {
 func TestWhatHasNoHolesIsStoredAsAtLevelOne(t *testing.T) {
 	golden.Equal(t, "page.v1", samplePage.encode())
 	golden.Equal(t, "proposal.v1", sampleProposal.encode())
+}
+
+func TestWhatHasNoRefillIsStoredAsAtLevelTwo(t *testing.T) {
+	golden.Equal(t, "page-with-holes.v2", pageWithHoles.encode())
+	golden.Equal(t, "page-with-typing.v2", pageWithTyping.encode())
+	golden.Equal(t, "proposal-with-holes.v2", proposalWithHoles.encode())
+	golden.Equal(t, "proposal-of-rewrite.v2", proposalOfRewrite.encode())
 }
 
 func FuzzDecodeIndex(f *testing.F) {

@@ -13,15 +13,16 @@ import (
 )
 
 var (
-	pageFormat   = envelope.Format{Tag: "IP", Version: 2, Oldest: 1}
+	pageFormat   = envelope.Format{Tag: "IP", Version: 3, Oldest: 1}
 	startsFormat = envelope.Format{Tag: "IS", Version: 1}
 )
 
 // The sections of version 2, in a page or a proposal. One that needs none is
 // written as version 1.
 const (
-	holesSection  = 1
-	typingSection = 2 // only in a page
+	holesSection   = 1
+	typingSection  = 2 // only in a page
+	refillsSection = 3 // only in a page of version 3
 )
 
 const (
@@ -55,8 +56,12 @@ func (p *page) encode() []byte {
 	format := pageFormat
 	sections := appendHoles(nil, p.nodes)
 	sections = appendTyping(sections, p.nodes)
-	if len(sections) == 0 {
+	sections = appendRefills(sections, p.nodes)
+	switch {
+	case len(sections) == 0:
 		format = format.At(1)
+	case !hasRefills(p.nodes):
+		format = format.At(2)
 	}
 	b := format.Begin(make([]byte, 0, p.memory()/5))
 	b = appendOffsets(binary.AppendUvarint(b, uint64(p.next)), p.ends)
@@ -100,6 +105,8 @@ func decodePage(data []byte) (*page, error) {
 				readHoles(section, p.nodes)
 			case typingSection:
 				readTyping(section, p.nodes)
+			case refillsSection:
+				readRefills(section, p.nodes)
 			}
 		}
 	}

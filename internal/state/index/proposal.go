@@ -18,7 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-var proposalFormat = envelope.Format{Tag: "PR", Version: 2, Oldest: 1}
+var proposalFormat = envelope.Format{Tag: "PR", Version: 3, Oldest: 1}
 
 // maxProposalText leaves room in a transaction for a proposal's runs and moves.
 const maxProposalText = catalog.MaxBytes / 2
@@ -108,8 +108,12 @@ func (p *Proposal) encode() []byte {
 	file := p.file()
 	format := proposalFormat
 	sections := appendHoles(nil, []*Node{file})
-	if len(sections) == 0 && p.Rewrite == "" {
+	switch {
+	case p.Info.Refilled > 0: // it needs the newest version
+	case len(sections) == 0 && p.Rewrite == "":
 		format = format.At(1)
+	default:
+		format = format.At(2)
 	}
 	b := envelope.AppendBytes(format.Begin(nil), text)
 	b = new(runCodec).append(b, file.Runs, p.Info.MaxCommit)

@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -142,4 +143,43 @@ func TestBackfillCountsExactlyTheRowsThatAreBehind(t *testing.T) {
 	old := m.next(1, threeEach) // as at level 1
 	m.append(old)
 	want(3, iceberg.Backfill{Rows: 2*leftovers + old.file().Rows()})
+}
+
+func TestAfterARefillRowsWithoutLeftoversAreBehindToo(t *testing.T) {
+	const files = 200
+	m, ctx := newModel(t), context.Background()
+	layout := tablefile.Layout{Version: 6, Extra: true, Refills: []shred.Refill{{Version: 2, Complete: 35}, {Version: 4, Complete: 41}}}
+	want := func(want iceberg.Backfill) {
+		t.Helper()
+		m.commit()
+		got, err := NewReader(m.store, 1<<20).Backfill(ctx, m.root, layout)
+		if must(t, err); got != want {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+	}
+	var rows int64
+	for range files {
+		p := shredded(m.next(0, threeEach), 3, 0)
+		p.Info.Refilled = 2
+		rows += p.Info.Rows
+		m.append(p)
+	}
+
+	// A merged file has the newest layout, but its rows were not shredded under it.
+	merged := shredded(m.merged(0, 0, 2), 6, 0)
+	merged.Info.Refilled = 4
+	_, err := m.edit.Replace(ctx, merged)
+	must(t, err)
+	m.files[0] = slices.Replace(m.files[0], 0, 2, merged)
+
+	for i := range m.files[0] {
+		want(iceberg.Backfill{Rows: rows, Complete: 41})
+		p := shredded(m.merged(0, i, i+1), 5, 0)
+		p.Info.Refilled = 4
+		p.Rewrite = []Rewrite{Examined, Refilled}[i%2]
+		_, err := m.edit.Rewrite(ctx, p)
+		must(t, err)
+		rows -= p.Info.Rows
+	}
+	want(iceberg.Backfill{})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // Version 2 is for a layout with _kafka_extra, whose files a reader of version 1 would misread.
-var layoutFormat = envelope.Format{Tag: "LA", Version: 2, Oldest: 1}
+var layoutFormat = envelope.Format{Tag: "LA", Version: 3, Oldest: 1}
 
 // A Table is what the catalog holds about one topic's table at one revision.
 type Table struct {
@@ -156,8 +156,11 @@ func (t *Table) add(item catalog.Item) (err error) {
 // never get two meanings. The caller adds its guards.
 func (t *Table) SetLayout(next tablefile.Layout) catalog.Txn {
 	key, format := LayoutKey(t.ID), layoutFormat
-	if !next.Extra {
+	switch {
+	case !next.Extra:
 		format = format.At(1)
+	case next.Related == 0:
+		format = format.At(2)
 	}
 	return catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(key, t.LayoutRevision)},

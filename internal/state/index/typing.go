@@ -14,7 +14,7 @@ import (
 
 // Typing tells whether a later layout could put more of a Node's values into
 // columns. That is so only for a row with leftovers: one that has a _kafka_value
-// or a _kafka_extra.
+// or a _kafka_extra. Only after a shred.Refill can any other row gain.
 //
 // The zero Typing assumes the worst. It is that of every file that was written
 // without _kafka_extra, since any of its shapes may hide a field.
@@ -26,6 +26,9 @@ type Typing struct {
 	// which Oldest had the field ids up to Columns. All are zero if there are none.
 	Oldest, Newest int
 	Columns        int
+
+	// All rows were last shredded under layouts whose Refilled lies between these two.
+	OldestRefill, NewestRefill int
 }
 
 // TypingOf returns the Typing of a file whose rows were all shredded under its layout.
@@ -35,10 +38,11 @@ func TypingOf(info *tablefile.Info) Typing {
 	}
 	// A row that has both is counted twice, which errs on the safe side.
 	leftovers := column.Filled(info.Stats, column.ValueID) + column.Filled(info.Stats, column.ExtraID)
+	t := Typing{Done: max(info.Rows-leftovers, 0), OldestRefill: info.Refilled, NewestRefill: info.Refilled}
 	if leftovers == 0 {
-		return Typing{Done: info.Rows}
+		return t
 	}
-	t := Typing{Done: max(info.Rows-leftovers, 0), Oldest: info.Layout, Newest: info.Layout}
+	t.Oldest, t.Newest = info.Layout, info.Layout
 	for _, s := range info.Stats {
 		t.Columns = max(t.Columns, s.ID)
 	}
@@ -47,10 +51,17 @@ func TypingOf(info *tablefile.Info) Typing {
 
 // sumTyping returns the Typing of some nodes' rows together.
 func sumTyping(nodes []*Node) (sum Typing) {
-	first := true
+	first, firstWithRows := true, true
 	for _, n := range nodes {
 		t := n.Typing
 		sum.Done += t.Done
+		if n.Rows() > 0 {
+			if firstWithRows || t.OldestRefill < sum.OldestRefill {
+				sum.OldestRefill = t.OldestRefill
+			}
+			sum.NewestRefill = max(sum.NewestRefill, t.NewestRefill)
+			firstWithRows = false
+		}
 		switch {
 		case t.Done >= n.Rows():
 		case first:
@@ -67,10 +78,18 @@ func sumTyping(nodes []*Node) (sum Typing) {
 
 // Backfill returns what some rows of this Typing may lack of layout's columns.
 func (t Typing) Backfill(rows int64, layout tablefile.Layout) iceberg.Backfill {
-	if !layout.Backfills() || t.Oldest >= layout.Version || t.Done >= rows {
-		return iceberg.Backfill{}
+	var b iceberg.Backfill
+	if !layout.Backfills() || rows == 0 {
+		return b
 	}
-	return iceberg.Backfill{Rows: rows - t.Done, Complete: t.Columns}
+	if t.Oldest < layout.Version && t.Done < rows {
+		b = iceberg.Backfill{Rows: rows - t.Done, Complete: t.Columns}
+	}
+	if t.OldestRefill < layout.Refilled() {
+		b = b.Plus(iceberg.Backfill{Rows: rows, Complete: layout.CompleteSince(t.OldestRefill)})
+		b.Rows = rows // those with leftovers are among them
+	}
+	return b
 }
 
 // Behind reports whether n has rows that are yet to be shredded under layout.
@@ -102,7 +121,8 @@ func (e *Edit) Backfill(ctx context.Context, layout tablefile.Layout) (sum icebe
 func (e *Edit) backfill(ctx context.Context, nodes []*Node, layout tablefile.Layout) (sum iceberg.Backfill) {
 	for _, n := range nodes {
 		part := n.Typing.Backfill(n.Rows(), layout)
-		mixed := part.Rows > 0 && n.Typing.Newest >= layout.Version
+		partlyRefilled := n.Typing.OldestRefill < layout.Refilled() && n.Typing.NewestRefill >= layout.Refilled()
+		mixed := part.Rows > 0 && n.Typing.Newest >= layout.Version || partlyRefilled
 		if mixed && !n.IsFile() {
 			// A page that cannot be read counts as behind altogether.
 			if children, err := e.children(ctx, n); err == nil {
@@ -137,5 +157,29 @@ func readTyping(section *envelope.Reader, nodes []*Node) {
 			Newest:  int(section.AtMost(math.MaxInt32)),
 			Columns: int(section.AtMost(math.MaxInt32)),
 		}
+	}
+}
+
+func hasRefills(nodes []*Node) bool {
+	return slices.ContainsFunc(nodes, func(n *Node) bool { return n.Typing.NewestRefill > 0 })
+}
+
+// appendRefills appends the section with the rest of the Typing of nodes, if they need it.
+func appendRefills(sections []byte, nodes []*Node) []byte {
+	if !hasRefills(nodes) {
+		return sections
+	}
+	var body []byte
+	for _, n := range nodes {
+		body = binary.AppendUvarint(body, uint64(n.Typing.OldestRefill))
+		body = binary.AppendUvarint(body, uint64(n.Typing.NewestRefill))
+	}
+	return envelope.AppendSection(sections, refillsSection, body)
+}
+
+func readRefills(section *envelope.Reader, nodes []*Node) {
+	for _, n := range nodes {
+		n.Typing.OldestRefill = int(section.AtMost(math.MaxInt32))
+		n.Typing.NewestRefill = int(section.AtMost(math.MaxInt32))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/idl"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -19,6 +20,8 @@ const (
 	valueSuffix = "-value"
 	// maxLayoutBytes keeps a layout well within one transaction.
 	maxLayoutBytes = catalog.MaxBytes * 3 / 4
+	// maxRelatedBytes leaves room for the fills of a layout that has reached that.
+	maxRelatedBytes = catalog.MaxBytes * 7 / 8
 	// maxTriedBytes bounds the text of the sighted schemas that one Evolve parses. Five bytes
 	// of a value can name any schema, in every fold anew. The rest wait to be sighted again.
 	maxTriedBytes = 512 << 10
@@ -82,7 +85,34 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		}
 	}
 	schemas = append(schemas, s.otherPlanned(old, schemas)...)
-	return grow(old, schemas, refuse)
+	layout, err := grow(old, schemas, refuse)
+	// The layout may know of a higher level before this node does.
+	if err != nil || !layout.Unrelated() || old.Related == 0 && r.cfg.Cluster.Level() < level.Fills {
+		return layout, err
+	}
+	related := shred.Relate(old, layout, s.planned(layout, topicName+valueSuffix))
+	if len(envelope.JSON(related)) > maxRelatedBytes {
+		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns", "topic", topicName)
+		related.Fills, related.Refills = layout.Fills, layout.Refills
+	}
+	return related, nil
+}
+
+// planned returns the schemas of a layout's plans, by id, with their versions in a subject.
+func (s *Set) planned(l shred.Layout, subject string) map[int]shred.Schema {
+	versions := map[ID]int{}
+	for _, v := range s.Subject(subject).Upto(Live) {
+		versions[v.ID] = v.Number
+	}
+	schemas := map[int]shred.Schema{}
+	for _, p := range l.Plans {
+		if schema := s.byID[ID(p.SchemaID)]; schema != nil {
+			given := s.forTable(schema.ID, schema)
+			given.Version = versions[schema.ID]
+			schemas[p.SchemaID] = given
+		}
+	}
+	return schemas
 }
 
 // checkStored refuses a schema that would be too dear to parse. A release without

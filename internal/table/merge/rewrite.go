@@ -119,7 +119,7 @@ func (r *rewrite) run(ctx context.Context, b *budget) error {
 	case rewriter.Gained() > 0, len(info.Splits) < r.in.footers[0].RowGroups():
 		return r.propose(ctx, index.Refilled, data, info)
 	}
-	return r.propose(ctx, index.Examined, nil, tablefile.Info{Layout: info.Layout, Rows: info.Rows, Stats: info.Stats})
+	return r.propose(ctx, index.Examined, nil, tablefile.Info{Layout: info.Layout, Refilled: info.Refilled, Rows: info.Rows, Stats: info.Stats})
 }
 
 // write puts the file's rows into a Rewriter. If they have members that should be
@@ -153,7 +153,7 @@ func (r *rewrite) copy(ctx context.Context, layout tablefile.Layout, survey *shr
 	rewriter, err := tablefile.NewRewriter(layout, tablefile.RewriteOptions{
 		Options: r.optionsOf(r.topic), Out: in,
 		Start: r.starts.At, Survey: survey, Hidden: typing.Oldest == 0 && typing.Done < r.file.Rows(),
-		Pause: ctx.Err,
+		Refill: typing.OldestRefill < layout.Refilled(), Pause: ctx.Err,
 	})
 	if err != nil {
 		return nil, err

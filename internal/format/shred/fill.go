@@ -1,0 +1,338 @@
+package shred
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// An Avro or Protobuf value follows the schema that it names, and other versions of that
+// schema have other columns: for a field that they call otherwise, give another type, or
+// add with a default. A reader with such a version finds a value there, and so must SQL.
+//
+// So once a row has been walked, its plan's Fills complete it. They work on cells, and
+// not on the input: a shape only skips what they add, so they cannot change an event.
+// Relate decides on them.
+
+// A Fill gives a column, in the rows of some plans that lack it, what another has or a default.
+type Fill struct {
+	Column int   `json:"column"`
+	Plans  []int `json:"plans"` // indexes into the Layout's
+
+	// From is the column to copy. Of a struct, a list or a map it gives only the
+	// instances and the keys: the columns under those have Fills of their own.
+	From int `json:"from,omitempty"`
+
+	// Without From, Default is a value in Avro's encoding, of the type that Column has in plan DefaultOf.
+	Default   []byte `json:"default,omitempty"`
+	DefaultOf int    `json:"default_of,omitempty"`
+}
+
+// origins has, for each column that one plan's rows have, the id of the column whose instances it shares.
+type origins map[int]int
+
+func originsOf(root *Field) origins {
+	o := origins{0: 0}
+	o.addOwn(root)
+	return o
+}
+
+// addOwn adds f and all under it.
+func (o origins) addOwn(f *Field) {
+	o[f.Column] = f.Column
+	for _, child := range f.Fields {
+		o.addOwn(child)
+	}
+}
+
+// lacks reports whether the rows have nothing in n yet, and its parent has an instance for each of parent's.
+func (o origins) lacks(n, parent *column.Node) bool {
+	_, filled := o[n.ID]
+	ours, hasOurs := o[n.Parent.ID]
+	theirs, hasTheirs := o[parent.ID]
+	return !filled && hasOurs && hasTheirs && ours == theirs && !n.Required
+}
+
+// admitCopy adds to, and reports true, if it can take its cells from a column that the rows have.
+func (o origins) admitCopy(to, from *column.Node) bool {
+	origin, filled := o[from.ID]
+	if !filled || !o.lacks(to, from.Parent) || to.Def != from.Def || !converts(to.Column, from.Column) {
+		return false
+	}
+	o[to.ID] = origin
+	return true
+}
+
+// admitDefault is the same for the default of a field, in a record that has the instances of parent.
+func (o origins) admitDefault(to, parent *column.Node, declared *Field) bool {
+	if !o.lacks(to, parent) || to.Parent.Kind != column.Struct {
+		return false
+	}
+	o.addOwn(declared)
+	return true
+}
+
+// converts reports whether values of one type can be told in another. Some, like 5.5 in an integer, may still not fit.
+func converts(to, from *column.Column) bool {
+	isText := func(k column.Kind) bool { return k == column.String || k == column.Binary }
+	switch {
+	case to.Kind != from.Kind:
+		return isNumber(to.Kind) && isNumber(from.Kind) || isText(to.Kind) && isText(from.Kind)
+	case to.Kind == column.List:
+		return converts(&to.Children[0], &from.Children[0])
+	case to.Kind == column.Map:
+		return to.Children[0].Type() == from.Children[0].Type() && converts(&to.Children[1], &from.Children[1])
+	}
+	return to.Type() == from.Type()
+}
+
+func isNumber(k column.Kind) bool { return k == column.Int || k == column.Long || isFloating(k) }
+
+func isFloating(k column.Kind) bool { return k == column.Float || k == column.Double }
+
+// convertNumber takes and gives a number as a Vector holds it. An integer is rounded to
+// a float or a double, as Avro's readers do. Any other change must be exact.
+func convertNumber(n int64, to, from column.Kind) (_ int64, fits bool) {
+	bits := func(f float64) int64 { return int64(math.Float64bits(f)) }
+	f := math.Float64frombits(uint64(n))
+	switch {
+	case to == from, to == column.Long && from == column.Int, to == column.Double && from == column.Float:
+		return n, true
+	case to == column.Float && from == column.Double:
+		return n, float64(float32(f)) == f || math.IsNaN(f)
+	case to == column.Float:
+		return bits(float64(float32(n))), true
+	case to == column.Double:
+		return bits(float64(n)), true
+	case isFloating(from):
+		if f != math.Trunc(f) || f < math.MinInt64 || f >= math.MaxInt64 {
+			return 0, false
+		}
+		n = int64(f)
+	}
+	return n, to == column.Long || n == int64(int32(n))
+}
+
+// A fill is a Fill tied to one Shredder. Plans share it.
+type fill struct {
+	*Fill
+	to, from *column.Node
+	declared *field   // for a default
+	records  []*Field // of its plan
+}
+
+// A completion is all the fills of one plan.
+type completion struct {
+	fills  []*fill // each after those of its parent and its source
+	leaves []int   // that they write
+}
+
+// compileFills returns a completion for each of l's plans, given their roots. It leaves out a Fill
+// that does not suit its plan, as when ForOldRows has given that a field for the same column.
+func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
+	completions := make([]completion, len(l.Plans))
+	known := make([]origins, len(l.Plans))
+	for i := range l.Fills {
+		f := &fill{Fill: &l.Fills[i], to: typedNode(s.tree, l.Fills[i].Column), from: typedNode(s.tree, l.Fills[i].From)}
+		if f.to != nil && f.From == 0 && uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type == Avro {
+			f.declared = roots[f.DefaultOf].find(f.to)
+			f.records = l.Plans[f.DefaultOf].Records
+		}
+		for _, p := range f.Plans {
+			if f.to == nil || uint(p) >= uint(len(l.Plans)) {
+				continue
+			}
+			if known[p] == nil {
+				known[p] = originsOf(l.Plans[p].Root)
+			}
+			if f.from != nil && known[p].admitCopy(f.to, f.from) || f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field) {
+				completions[p].add(f)
+			}
+		}
+	}
+	for i := range completions {
+		slices.Sort(completions[i].leaves)
+		completions[i].leaves = slices.Compact(completions[i].leaves)
+	}
+	return completions
+}
+
+func (c *completion) add(f *fill) {
+	c.fills = append(c.fills, f)
+	for leaf := f.to.Lo; leaf < f.to.Hi; leaf++ {
+		c.leaves = append(c.leaves, leaf)
+	}
+}
+
+func typedNode(tree *column.Tree, id int) *column.Node {
+	if id < column.FirstTypedID {
+		return nil
+	}
+	return tree.Node(id)
+}
+
+// find returns the outermost field under f that fills n, or nil.
+func (f *field) find(n *column.Node) *field {
+	for _, child := range f.children {
+		if child.Wire == wireSpare || child.node.Lo > n.Lo || child.node.Hi < n.Hi {
+			continue
+		}
+		if child.node == n {
+			return child
+		}
+		if found := child.find(n); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// complete replaces the nulls that the walk has left in the columns of a plan's fills.
+func (s *Shredder) complete(c completion) {
+	for _, f := range c.fills {
+		switch {
+		case s.overBound:
+		case f.declared != nil:
+			s.fillDefault(f)
+		case f.to.Nested():
+			s.copyInstances(f.to, f.from)
+		default:
+			s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo])
+		}
+	}
+	// A shape must take every value of its row.
+	for _, leaf := range c.leaves {
+		v := &s.vectors[leaf]
+		for range v.Values() - lastRow(v).Value {
+			s.shape = binary.AppendUvarint(append(s.shape, byte(opSkip)), uint64(v.Leaf.ID))
+		}
+	}
+}
+
+// lastRow returns where v's last row begins.
+func lastRow(v *column.Vector) column.Position {
+	entry := len(v.Def) - 1
+	for v.Leaf.Rep > 0 && v.Rep[entry] != 0 {
+		entry--
+	}
+	return column.Position{Entry: entry, Value: v.Values() - column.Count(v.Def[entry:], v.Leaf.Def)}
+}
+
+// levels are those of one entry of a Vector.
+type levels struct{ rep, def uint8 }
+
+func levelsAt(v *column.Vector, entry int) levels {
+	if v.Leaf.Rep == 0 {
+		return levels{def: v.Def[entry]}
+	}
+	return levels{v.Rep[entry], v.Def[entry]}
+}
+
+// instances returns the row's entries under n, as far as they tell of no more than the given levels.
+func (s *Shredder) instances(n *column.Node, limit levels) []levels {
+	v := &s.vectors[n.Lo]
+	s.levels = s.levels[:0]
+	for entry := lastRow(v).Entry; entry < len(v.Def); entry++ {
+		if l := levelsAt(v, entry); l.rep <= limit.rep {
+			s.levels = append(s.levels, levels{l.rep, min(l.def, limit.def)})
+		}
+	}
+	return s.levels
+}
+
+// copyInstances gives a nested column the instances, elements and keys of another, and nulls in them.
+func (s *Shredder) copyInstances(to, from *column.Node) {
+	limit := levels{from.Rep, from.Def}
+	if from.Kind != column.Struct {
+		limit = levels{from.Rep + 1, from.Def + 1}
+	}
+	instances := s.instances(from, limit)
+	for leaf := to.Lo; leaf < to.Hi; leaf++ {
+		v := &s.vectors[leaf]
+		if to.Kind == column.Map && leaf == to.Lo {
+			s.copyCells(v, &s.vectors[from.Lo])
+			continue
+		}
+		v.Undo(0)
+		for _, l := range instances {
+			v.AddLevels(l.rep, l.def)
+		}
+	}
+	s.charge(nil, len(instances)*(to.Hi-to.Lo))
+}
+
+// copyCells gives a leaf the row's cells of another. One that it cannot hold is null.
+func (s *Shredder) copyCells(to, from *column.Vector) {
+	to.Undo(0)
+	start, bytesBefore := lastRow(from), len(to.Bytes)
+	value := start.Value
+	for entry := start.Entry; entry < len(from.Def); entry++ {
+		l := levelsAt(from, entry)
+		if l.def < from.Leaf.Def {
+			to.AddLevels(l.rep, l.def)
+			continue
+		}
+		if !addConverted(to, l.rep, from, value) {
+			to.AddLevels(l.rep, l.def-1)
+		}
+		value++
+	}
+	s.charge(nil, len(from.Def)-start.Entry+(len(to.Bytes)-bytesBefore)/echoBytesPerEntry)
+}
+
+func addConverted(to *column.Vector, rep uint8, from *column.Vector, value int) (fits bool) {
+	if from.Leaf.HoldsBytes {
+		b := from.At(value)
+		fits = to.Leaf.Kind != column.String || from.Leaf.Kind == column.String || utf8.Valid(b)
+		if fits {
+			to.AddBytes(rep, b)
+		}
+		return fits
+	}
+	n, fits := convertNumber(from.Numbers[value], to.Leaf.Kind, from.Leaf.Kind)
+	if fits {
+		to.AddNumber(rep, n)
+	}
+	return fits
+}
+
+// fillDefault gives a column its default in each instance of its record. A value that
+// is cut short or malformed gets none, since no reader would get one from it.
+func (s *Shredder) fillDefault(f *fill) {
+	record := f.to.Parent
+	instances := s.instances(f.to, levels{record.Rep, record.Def})
+	for leaf := f.to.Lo; leaf < f.to.Hi; leaf++ {
+		s.vectors[leaf].Undo(0)
+	}
+	for i, l := range instances {
+		if l.def < record.Def || s.broken {
+			f.declared.addLevels(l.rep, l.def)
+			continue
+		}
+		cost := s.walkDefault(f, l.rep)
+		if i == 0 { // like a null, one default is the table's price for any value
+			s.maxEntries += cost
+		}
+		s.charge(nil, cost)
+	}
+}
+
+// walkDefault is avroValue without any effect but on the fill's columns. It returns the entries that it cost.
+func (s *Shredder) walkDefault(f *fill, rep uint8) int {
+	in, at, shaped, shapeBytes, unfitBytes := s.in, s.at, s.shaped, len(s.shape), len(s.unfit)
+	inexact, extra, records, entries, maxEntries := s.inexact, s.extra, s.records, s.entries, s.maxEntries
+
+	s.in, s.at, s.shaped = f.Default, 0, 0
+	s.extra, s.records = extras{}, f.records
+	s.entries, s.maxEntries = 0, maxDefaultEntries
+	s.avroValue(f.declared, rep)
+	cost := 1 + s.entries + len(f.Default)/echoBytesPerEntry
+
+	s.in, s.at, s.shaped, s.shape, s.unfit = in, at, shaped, s.shape[:shapeBytes], s.unfit[:unfitBytes]
+	s.inexact, s.extra, s.records, s.entries, s.maxEntries = inexact, extra, records, entries, maxEntries
+	s.broken, s.overBound = false, false
+	return cost
+}

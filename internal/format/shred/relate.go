@@ -1,0 +1,437 @@
+package shred
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/twmb/avro"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// Relate finds the columns that are one field in different versions of a schema, and the
+// defaults of fields that earlier versions lack. See fill.go for what a Shredder does with them.
+//
+// Invariant: a plan keeps every Fill that it has. So a cell that `live` has shown is the
+// same when its row is folded, whatever has been registered or deleted since.
+//
+// Renaming the column in Iceberg would need no copy and no rewrite. But it would stop
+// every query of the old name, and shapes render a JSON member by its column's name.
+
+const (
+	// A default is added to every row, so it must be small beside a page of them.
+	maxDefaultBytes   = 4 << 10
+	maxDefaultEntries = 4 * maxDefaultBytes
+	// maxRelatedBytes bounds the text that one Relate parses: earlier schemas, and the types of defaults.
+	maxRelatedBytes = 16 << 20
+)
+
+// A Refill is a change after which rows without leftovers can gain too.
+type Refill struct {
+	Version int `json:"version"` // of the Layout that it came with
+	// Complete is the field id up to which it changed nothing for them.
+	Complete int `json:"complete"`
+}
+
+// Refilled returns the Version of l's last Refill, or 0.
+func (l Layout) Refilled() int {
+	if len(l.Refills) == 0 {
+		return 0
+	}
+	return l.Refills[len(l.Refills)-1].Version
+}
+
+// CompleteSince returns the field id up to which no Refill has changed anything since the given one.
+func (l Layout) CompleteSince(refilled int) int {
+	complete := column.MaxID
+	for _, r := range l.Refills {
+		if r.Version > refilled {
+			complete = min(complete, r.Complete)
+		}
+	}
+	return complete
+}
+
+// Unrelated reports whether Relate has anything to look at in l.
+func (l Layout) Unrelated() bool {
+	several := len(l.Plans) > 1 || l.Inferred != nil
+	return l.Extra && several && l.Related < len(l.Plans)
+}
+
+// Relate returns l with the Fills that its plans call for. l is old, the table's stored layout, or
+// has been evolved from it. schemas are those of its plans, by id. It needs level.Fills.
+func Relate(old, l Layout, schemas map[int]Schema) Layout {
+	tree, err := column.NewTree(l.Columns())
+	if err != nil || !l.Unrelated() {
+		return l
+	}
+	r := newRelater(l, tree)
+	for _, family := range r.families(schemas) {
+		r.relate(family)
+	}
+
+	// Rows can have been written only under the plans that old has, or that a repair has lost.
+	lostPlans := len(old.Plans) == 0 && len(old.Typed) > 0
+	gaining := newEchoes(old, l)
+	for _, f := range r.added {
+		if lostPlans || slices.Min(f.Plans) < len(old.Plans) {
+			gaining = append(gaining, f.Column)
+		}
+	}
+	l.Version = old.Version + 1
+	if len(gaining) > 0 {
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: slices.Min(gaining) - 1})
+	}
+	l.Fills = slices.Concat(l.Fills, r.added)
+	l.Related = len(l.Plans)
+	return l
+}
+
+// newEchoes returns the columns that are not yet known to share a JSON member with
+// another. Their rows need no Fill, but old ones must be shredded again: see echo.go.
+func newEchoes(old, l Layout) (ids []int) {
+	if len(old.Typed) == 0 {
+		return nil
+	}
+	known := &jsonMembers{}
+	if l.Related > 0 {
+		known = newJSONMembers(Layout{Plans: l.Plans[:l.Related], Inferred: l.Inferred})
+	}
+	for member, columns := range newJSONMembers(l).columns {
+		for _, f := range columns {
+			isKnown := slices.ContainsFunc(known.columns[member], func(k *Field) bool { return k.Column == f.Column })
+			if len(columns) > 1 && !isKnown {
+				ids = append(ids, f.Column)
+			}
+		}
+	}
+	return ids
+}
+
+// A declaration is what an Avro schema says of a field or a record for the sake of other versions.
+type declaration struct {
+	names []string          // its own, and its aliases
+	field *avro.SchemaField // nil for a record
+
+	encoded bool
+	value   []byte // of the default, once it is encoded; nil if it gives no cell
+}
+
+// An occurrence is one version of a field.
+type occurrence struct {
+	stored, parsed *Field // parsed is nil unless it is Avro, and its schema could be read again
+	plan           int    // whose rows have it
+	lent           bool   // it is another plan's, and part of a default
+	rank           int    // its schema's place among the versions, the oldest first
+	// within is the index of its parent among that one's versions.
+	within int
+}
+
+// A relater holds the state of one Relate.
+type relater struct {
+	layout    Layout
+	tree      *column.Tree
+	origins   []origins // by plan
+	added     []Fill    // each after those that it depends on
+	bytesLeft int
+}
+
+func newRelater(l Layout, tree *column.Tree) *relater {
+	r := &relater{layout: l, tree: tree, bytesLeft: maxRelatedBytes}
+	for _, p := range l.Plans {
+		r.origins = append(r.origins, originsOf(p.Root))
+	}
+	for _, f := range l.Fills {
+		declared := origins{}
+		if f.From == 0 {
+			declared.addOwn(fieldOf(l.Plans[f.DefaultOf].Root, f.Column))
+		}
+		for _, p := range f.Plans {
+			r.origins[p][f.Column] = r.origins[p][f.From]
+			maps.Copy(r.origins[p], declared)
+		}
+	}
+	return r
+}
+
+// fieldOf returns the outermost field under parent that fills a column, or nil.
+func fieldOf(parent *Field, id int) *Field {
+	for _, f := range parent.Fields {
+		if f.Column == id {
+			return f
+		}
+		if found := fieldOf(f, id); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// families returns the roots of each record's or message's versions, the oldest first.
+// The types of a topic share columns by name, but one's aliases and defaults say nothing of another.
+func (r *relater) families(schemas map[int]Schema) [][]occurrence {
+	var roots []occurrence
+	names := map[int][]string{} // by plan
+	for i, p := range slices.Backward(r.layout.Plans) {
+		root, s := occurrence{stored: p.Root, plan: i}, schemas[p.SchemaID]
+		switch {
+		case p.Type == Avro:
+			root.parsed = r.parseAvro(s)
+			names[i] = recordNames(root.parsed, s)
+		case p.Type == Protobuf && p.Message != nil:
+			names[i] = r.messageNames(p, s)
+		}
+		if len(names[i]) > 0 {
+			roots = append(roots, root)
+		}
+	}
+	slices.SortFunc(roots, func(a, b occurrence) int {
+		x, y := schemas[r.layout.Plans[a.plan].SchemaID], schemas[r.layout.Plans[b.plan].SchemaID]
+		return cmp.Or(cmp.Compare(x.Version, y.Version), cmp.Compare(x.ID, y.ID), cmp.Compare(a.plan, b.plan))
+	})
+	for i := range roots {
+		roots[i].rank = i
+	}
+	return groupBy(roots, func(root occurrence) []string { return names[root.plan] })
+}
+
+// mayParse takes a schema out of the budget.
+func (r *relater) mayParse(s Schema) bool {
+	r.bytesLeft -= len(s.Text)
+	for _, reference := range s.References {
+		r.bytesLeft -= len(reference.Text)
+	}
+	return s.ID != 0 && r.bytesLeft >= 0 && (s.TooDear == nil || !s.TooDear())
+}
+
+// parseAvro returns the root of s with its declarations, or nil.
+func (r *relater) parseAvro(s Schema) *Field {
+	if !r.mayParse(s) {
+		return nil
+	}
+	plans, err := (&avroWalk{declares: true}).parse(s)
+	if err != nil {
+		return nil
+	}
+	return plans[0].Root
+}
+
+func recordNames(root *Field, s Schema) (names []string) {
+	switch {
+	case root == nil:
+		return nil
+	case root.declared == nil:
+		return []string{"no record"}
+	}
+	for _, name := range root.declared.names {
+		names = append(names, "record "+name)
+		// Avro lets a record move to another namespace. Outside one subject, that is another record.
+		if s.Version > 0 {
+			names = append(names, "version of "+name[strings.LastIndexByte(name, '.')+1:])
+		}
+	}
+	return names
+}
+
+func (r *relater) messageNames(p Plan, s Schema) []string {
+	if p.Name == "" && r.mayParse(s) { // it was planned at format level 1
+		s.Messages = [][]int{p.Message}
+		plans, _ := parseProtobuf(&Layout{Extra: true}, s) // without plans it stays unnamed
+		for _, again := range plans {
+			if slices.Equal(again.Message, p.Message) {
+				p.Name = again.Name
+			}
+		}
+	}
+	if p.Name == "" {
+		return nil
+	}
+	return []string{"message " + p.Name}
+}
+
+// groupBy joins the items that share a key, directly or through others. It keeps their order.
+func groupBy[T any](items []T, keysOf func(T) []string) (groups [][]T) {
+	leaders := make([]int, len(items))
+	leaderOf := func(i int) int {
+		for leaders[i] != i {
+			leaders[i] = leaders[leaders[i]]
+			i = leaders[i]
+		}
+		return i
+	}
+	first := map[string]int{}
+	for i, item := range items {
+		leaders[i] = i
+		for _, key := range keysOf(item) {
+			if other, ok := first[key]; ok {
+				leaders[leaderOf(i)] = leaderOf(other)
+			} else {
+				first[key] = i
+			}
+		}
+	}
+	places := map[int]int{}
+	for i, item := range items {
+		place, ok := places[leaderOf(i)]
+		if !ok {
+			place = len(groups)
+			places[leaderOf(i)] = place
+			groups = append(groups, nil)
+		}
+		groups[place] = append(groups[place], item)
+	}
+	return groups
+}
+
+// relate adds the Fills under the versions of one struct, union, list or map, the oldest first.
+func (r *relater) relate(parents []occurrence) {
+	var members []occurrence
+	siblings := &siblings{ranks: map[int][]int{}, met: map[[2]int]int{}}
+	for i, parent := range parents {
+		stored := parent.stored.value().Fields
+		for j, f := range stored {
+			member := occurrence{stored: f, plan: parent.plan, lent: parent.lent, rank: parent.rank, within: i}
+			if parent.parsed != nil && len(parent.parsed.value().Fields) == len(stored) {
+				member.parsed = parent.parsed.value().Fields[j]
+			}
+			members = append(members, member)
+			siblings.ranks[f.Column] = append(siblings.ranks[f.Column], parent.rank)
+		}
+	}
+	for _, field := range groupBy(members, r.identities) {
+		field = append(field, r.addDefaults(field, parents)...)
+		slices.SortStableFunc(field, func(a, b occurrence) int { return cmp.Compare(a.rank, b.rank) })
+		field = slices.DeleteFunc(field, func(o occurrence) bool { return typedNode(r.tree, o.stored.Column) == nil })
+		r.addCopies(field, siblings)
+
+		nested := slices.DeleteFunc(field, func(o occurrence) bool { return len(o.stored.value().Fields) == 0 })
+		for _, alike := range groupBy(nested, func(o occurrence) []string {
+			return []string{fmt.Sprint(o.stored.value().Kind, o.stored.value().Wire)}
+		}) {
+			r.relate(alike)
+		}
+	}
+}
+
+// identities returns what a member is known by in other versions: in Protobuf its number, and in Avro its names.
+func (r *relater) identities(o occurrence) []string {
+	switch {
+	case r.layout.Plans[o.plan].Type == Protobuf:
+		return []string{fmt.Sprint(o.stored.Number)}
+	case o.parsed != nil && o.parsed.fullName != "": // a branch, whose short name others may share
+		return []string{"type " + o.parsed.fullName, fmt.Sprint("column ", o.stored.Column)}
+	case o.parsed != nil && o.parsed.declared != nil && o.parsed.declared.field != nil:
+		return o.parsed.declared.names
+	}
+	return []string{o.stored.Name}
+}
+
+// addDefaults gives each parent that lacks a field the first default that a later version has for it.
+// A field that has been dropped stays null in newer rows. It returns the field as those parents now have it.
+func (r *relater) addDefaults(field, parents []occurrence) (added []occurrence) {
+	has := map[int]bool{}
+	var declaring []occurrence
+	for _, o := range field {
+		has[o.within] = true
+		if !o.lent && o.parsed != nil && o.parsed.declared.hasDefault() && o.stored.Column != 0 {
+			declaring = append(declaring, o)
+		}
+	}
+	fills := make([]Fill, len(declaring))
+	for i, parent := range parents {
+		later := slices.IndexFunc(declaring, func(o occurrence) bool { return o.rank > parent.rank })
+		if has[i] || later < 0 {
+			continue
+		}
+		o, known := declaring[later], r.origins[parent.plan]
+		to, record := r.tree.Node(o.stored.Column), cmp.Or(r.tree.Node(parent.stored.Column), r.tree.Root)
+		if to != nil && known.lacks(to, record) && r.encodeDefault(o.parsed.declared) && known.admitDefault(to, record, o.stored) {
+			fills[later] = Fill{Column: to.ID, Plans: append(fills[later].Plans, parent.plan), Default: o.parsed.declared.value, DefaultOf: o.plan}
+		}
+		o.plan, o.within = parent.plan, i
+		o.lent = true
+		added = append(added, o)
+	}
+	r.added = append(r.added, slices.DeleteFunc(fills, func(f Fill) bool { return f.Plans == nil })...)
+	return added
+}
+
+func (d *declaration) hasDefault() bool { return d != nil && d.field != nil && d.field.Default != nil }
+
+// encodeDefault sets d.value, and reports whether there is one.
+func (r *relater) encodeDefault(d *declaration) bool {
+	if d.encoded || r.bytesLeft < 0 {
+		return d.value != nil
+	}
+	d.encoded = true
+	// The library writes a field's default where a record lacks the field.
+	alone := avro.SchemaNode{Type: "record", Name: "_TarnDefault", Fields: []avro.SchemaField{*d.field}}
+	schema, err := alone.Schema()
+	if err != nil {
+		return false
+	}
+	r.bytesLeft -= len(schema.String())
+	if value, err := schema.AppendEncode([]byte{}, map[string]any{}); err == nil && len(value) <= maxDefaultBytes {
+		d.value = value
+	}
+	return d.value != nil
+}
+
+// addCopies gives each version of a field all the columns of the others.
+func (r *relater) addCopies(field []occurrence, siblings *siblings) {
+	units := map[int][]string{} // of each column
+	counts := map[int]int{}     // by parent: an alias may be another field's name
+	for _, o := range field {
+		if id := o.stored.Column; !slices.Contains(units[id], o.unit()) {
+			units[id] = append(units[id], o.unit())
+		}
+		counts[o.within]++
+	}
+	for _, id := range slices.Sorted(maps.Keys(units)) {
+		plans := map[int][]int{} // by the column that they copy
+		for _, o := range field {
+			from := o.stored.Column
+			// A name that was given up may have gone to another field since.
+			since, met := siblings.since(id, from)
+			apart := met && (since <= o.rank || counts[o.within] > 1)
+			if !apart && slices.Contains(units[id], o.unit()) && r.origins[o.plan].admitCopy(r.tree.Node(id), r.tree.Node(from)) {
+				plans[from] = append(plans[from], o.plan)
+			}
+		}
+		for _, from := range slices.Sorted(maps.Keys(plans)) {
+			r.added = append(r.added, Fill{Column: id, From: from, Plans: plans[from]})
+		}
+	}
+}
+
+// siblings tells which columns under one parent have been different fields of one version.
+type siblings struct {
+	ranks map[int][]int // of the versions that have each column, in order
+	met   map[[2]int]int
+}
+
+// since returns the rank of the first version that has both columns.
+func (s *siblings) since(a, b int) (rank int, met bool) {
+	rank, known := s.met[[2]int{a, b}]
+	if !known {
+		rank = -1
+		for _, candidate := range s.ranks[a] {
+			if _, met := slices.BinarySearch(s.ranks[b], candidate); met {
+				rank = candidate
+				break
+			}
+		}
+		s.met[[2]int{a, b}] = rank
+	}
+	return rank, rank >= 0
+}
+
+func (o occurrence) unit() string {
+	if o.parsed == nil {
+		return ""
+	}
+	return o.parsed.value().unit
+}

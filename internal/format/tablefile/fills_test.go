@@ -1,0 +1,179 @@
+package tablefile
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	pinned "github.com/tarnhq/tarn/test/golden"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func avroVersion(fields string) shred.Schema {
+	return shred.Schema{Type: shred.Avro, Text: `{"type":"record","name":"R","fields":[` + fields + `]}`}
+}
+
+func protobufVersion(fields string) shred.Schema {
+	return shred.Schema{Type: shred.Protobuf, Text: `syntax = "proto3"; message R {` + fields + `}`}
+}
+
+// related returns old grown by a subject's versions, whose ids count from 1.
+func related(old Layout, versions ...shred.Schema) Layout {
+	versions = slices.Clone(versions)
+	byID := map[int]shred.Schema{}
+	for i := range versions {
+		versions[i].ID, versions[i].Version = i+1, i+1
+		byID[i+1] = versions[i]
+	}
+	var stored Layout
+	_ = json.Unmarshal(must(json.Marshal(shred.Relate(old, must(shred.Evolve(old, versions)), byID))), &stored)
+	return stored
+}
+
+// cellsOf returns the cells of a file's only row, which must be typed and give back its value.
+func cellsOf(t *testing.T, data []byte, value string) string {
+	t.Helper()
+	row := readRows(t, data)[0]
+	if got := must(read(data, nil))[0].Value; string(got) != value || row.whole || row.extra != "" {
+		t.Fatalf("consumers get %q, and SQL %+v", got, row)
+	}
+	var cells []string
+	for _, c := range row.cells {
+		path := strings.ReplaceAll(strings.Trim(fmt.Sprint(c.steps), "[]"), " ", ".")
+		cells = append(cells, fmt.Sprint(path, "=", c.value))
+	}
+	return strings.Join(cells, " ")
+}
+
+// wantCells follows a value, which begins with its schema's id, through two tables. One has all
+// the versions first. In the other it is folded at once, and backfilled after each later version.
+func wantCells(t *testing.T, versions []shred.Schema, value, want string) {
+	t.Helper()
+	id := int(value[0])
+	value = "\x00\x00\x00\x00" + value
+	data, _ := write(t, related(Layout{Extra: true}, versions...), eventsOf(value), 1)
+	if got := cellsOf(t, data, value); got != want {
+		t.Errorf("a new row has %s; want %s", got, want)
+	}
+
+	layout := related(Layout{Extra: true}, versions[:id]...)
+	data, info := write(t, layout, eventsOf(value), 1)
+	for n := id + 1; n <= len(versions); n++ {
+		layout = related(layout, versions[:n]...)
+		data, info, _ = rewrite(t, layout, data, RewriteOptions{Refill: info.Refilled < layout.Refilled()})
+	}
+	if got := cellsOf(t, data, value); got != want {
+		t.Errorf("an old row has %s; want %s", got, want)
+	}
+}
+
+const (
+	intPrice    = `{"name":"price","type":"int"}`
+	doublePrice = `{"name":"price","type":"double"}`
+)
+
+func TestARenamedFieldIsInTheColumnsOfAllItsNames(t *testing.T) {
+	avro := []shred.Schema{
+		avroVersion(intPrice),
+		avroVersion(`{"name":"cost","type":"int","aliases":["price"]}`),
+		avroVersion(`{"name":"fee","type":"long","aliases":["cost"],"default":1}`),
+	}
+	protobuf := []shred.Schema{protobufVersion("int32 price = 1;"), protobufVersion("int32 cost = 1;"), protobufVersion("int64 fee = 1;")}
+	for _, id := range []string{"\x01", "\x02", "\x03"} {
+		wantCells(t, avro, id+"\x0e", "price=7 cost=7 fee=7")
+		wantCells(t, protobuf, id+"\x00\x08\x07", "price=7 cost=7 fee=7")
+	}
+}
+
+func TestANameThatHasGoneToAnotherFieldGetsNoCopy(t *testing.T) {
+	versions := []shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1; int32 a = 2;"), protobufVersion("int32 b = 1;")}
+	wantCells(t, versions, "\x01\x00\x08\x07", "a=7 b=7")
+	wantCells(t, versions, "\x02\x00\x08\x07\x10\x08", "a=8 b=7")
+	wantCells(t, versions, "\x03\x00\x08\x07", "b=7")
+}
+
+func TestAnAvroDefaultIsInTheRowsOfEarlierVersions(t *testing.T) {
+	for tip, want := range map[string]string{
+		`"int","default":7`:                                                               "tip=7",
+		`["int","null"],"default":0`:                                                      "tip=0",
+		`"boolean","default":false`:                                                       "tip=0",
+		`"string","default":""`:                                                           "tip=",
+		`["string","int"],"default":"a"`:                                                  "tip.string=a",
+		`{"type":"enum","name":"E","symbols":["A","B"]},"default":"B"`:                    "tip=B",
+		`{"type":"long","logicalType":"timestamp-millis"},"default":7`:                    "tip=7000",
+		`{"type":"bytes","logicalType":"decimal","precision":4},"default":"\u0000\u00ff"`: "tip=255",
+		`{"type":"array","items":"int"},"default":[1,2]`:                                  "tip.element0=1 tip.element1=2",
+		`{"type":"record","name":"T","fields":[{"name":"n","type":"int"},{"name":"next","type":["null","T"]}]},"default":{"n":1,"next":null}`: "tip.n=1",
+	} {
+		wantCells(t, []shred.Schema{avroVersion(intPrice), avroVersion(intPrice + `,{"name":"tip","type":` + tip + `}`)}, "\x01\x0e", "price=7 "+want)
+	}
+}
+
+func TestOnlyARowThatIsOlderThanItsFieldGetsTheFirstDefault(t *testing.T) {
+	tip := func(n string) shred.Schema {
+		return avroVersion(intPrice + `,{"name":"tip","type":["int","null"],"default":` + n + `}`)
+	}
+	refund := shred.Schema{Type: shred.Avro, Text: `{"type":"record","name":"Refund","fields":[` + intPrice + `]}`}
+	versions := []shred.Schema{avroVersion(intPrice), refund, tip("1"), tip("2"), avroVersion(intPrice + " ")}
+	wantCells(t, versions, "\x01\x0e", "price=7 tip=1")
+	wantCells(t, versions, "\x02\x0e", "price=7")     // another record
+	wantCells(t, versions, "\x03\x0e\x02", "price=7") // a null of its own
+	wantCells(t, versions, "\x05\x0e", "price=7")     // the field has been dropped
+}
+
+func TestDefaultsCannotMakeAValueTooMuchWork(t *testing.T) {
+	items := func(fields string) shred.Schema {
+		return avroVersion(`{"name":"items","type":{"type":"array","items":{"type":"record","name":"I","fields":[{"name":"a","type":"int"}` + fields + `]}}}`)
+	}
+	long := `,{"name":"b","type":{"type":"array","items":"int"},"default":[0` + strings.Repeat(",0", 3000) + `]}`
+	value := "\x00\x00\x00\x00\x01\xd0\x0f" + strings.Repeat("\x02", 1000) + "\x00"
+	data, info := write(t, related(Layout{Extra: true}, items(""), items(long)), eventsOf(value), 1)
+	if got := must(read(data, nil))[0].Value; string(got) != value || info.OverBound != 1 || len(readRows(t, data)[0].cells) > 100*len(value) {
+		t.Errorf("got %d cells, and %+v", len(readRows(t, data)[0].cells), info.Counts)
+	}
+}
+
+func TestARetypedFieldIsInEveryColumnThatCanHoldIt(t *testing.T) {
+	numbers := []shred.Schema{avroVersion(intPrice), avroVersion(doublePrice)}
+	wantCells(t, numbers, "\x01\x0e", "price=7 price_double=7")
+	wantCells(t, numbers, "\x02\x00\x00\x00\x00\x00\x00\x1c\x40", "price=7 price_double=7")
+
+	texts := []shred.Schema{avroVersion(`{"name":"city","type":"string"}`), avroVersion(`{"name":"city","type":"bytes"}`)}
+	wantCells(t, texts, "\x01\x08Oslo", "city=Oslo city_binary=Oslo")
+	wantCells(t, texts, "\x02\x02\xff", "city_binary=\xff")
+
+	price := func(kind string) shred.Schema {
+		return shred.Schema{Type: shred.JSON, Text: `{"properties":{"price":{"type":"` + kind + `"}}}`}
+	}
+	wantCells(t, []shred.Schema{price("integer"), price("number")}, "\x01"+`{"price":7}`, "price=7 price_double=7")
+}
+
+func TestAStoredLayoutKeepsItsFills(t *testing.T) {
+	versions := []shred.Schema{avroVersion(intPrice), avroVersion(`{"name":"cost","type":"int","aliases":["price"]},{"name":"tip","type":"int","default":1}`)}
+	var layout Layout
+	made := related(related(Layout{Extra: true}, versions[0]), versions...)
+	check(t, json.Unmarshal(pinned.File(t, "fills-v3.layout", must(json.Marshal(made))), &layout))
+	const value = "\x00\x00\x00\x00\x01\x0e"
+	data, info := write(t, layout, eventsOf(value), 1)
+	if got := cellsOf(t, data, value); got != "price=7 cost=7 tip=1" || info.Refilled != 2 || layout.Unrelated() {
+		t.Errorf("got %s from %+v", got, layout)
+	}
+}
+
+// An Avro reader with the second schema gets 5.5 for the event, and a query of the same field does not.
+func TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
+	const value = "\x00\x00\x00\x00\x02\x00\x00\x00\x00\x00\x00\x16\x40"
+	data, _ := write(t, related(Layout{Extra: true}, avroVersion(intPrice), avroVersion(doublePrice)), eventsOf(value), 1)
+	cells := cellsOf(t, data, value)
+	if !strings.Contains(cells, "=5.5") {
+		t.Fatalf("the event's value is in no column: %v", cells)
+	}
+	var verdict error
+	if !strings.Contains(cells, "price=5.5") {
+		verdict = fmt.Errorf("price is null, and the row has only %v", cells)
+	}
+	knownbug.Shows(t, verdict)
+}
