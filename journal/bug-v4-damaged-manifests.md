@@ -12,3 +12,11 @@ A lost manifest, list or `metadata.json` stopped the table for good.
 `TestDamagedIcebergMetadataIsRebuilt` and `TestIdleTableWithDamagedManifestsMendsItself` (P6).
 
 **Cost.** A table whose metadata is rebuilt loses its older snapshots.
+
+## Metadata that was only briefly missing
+
+**How it showed.** A store denied a table's metadata for 15 s. The compactor rebuilt it at once, which dropped the older snapshots for good.
+
+**Fix.** A file that is missing is waited for, 20 s, by commits and by the audit. Wrong bytes are not, since they can mislead an engine meanwhile.
+
+**Test.** `TestIcebergMetadataThatIsBrieflyMissingIsNotRebuilt`. **Cost.** A table whose metadata is really lost stands, and may fail to load, for 20 s longer.

@@ -114,3 +114,40 @@ func TestBadReadsOfIcebergMetadataCauseNoRebuild(t *testing.T) {
 		}
 	})
 }
+
+// A rebuild drops the table's older snapshots, and with them the place of every streaming read.
+func TestIcebergMetadataThatIsBrieflyMissingIsNotRebuilt(t *testing.T) {
+	for _, when := range []string{"idle", "busy"} {
+		t.Run(when, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				s.grace = 10 * time.Minute
+				orders := s.create("orders", 3, nil)
+				first := s.start("x")
+				s.flow(20*time.Second, orders)
+				s.caughtUp(20*time.Second, orders)
+				first.stop() // the next compactor must read what this one remembers
+
+				// A busy table reads its metadata at once, and an idle one at its first audit.
+				begin := time.Now().Add(map[string]time.Duration{"idle": 15 * time.Second}[when])
+				var denials atomic.Int64
+				s.start("y").store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
+					away := time.Now().After(begin) && time.Since(begin) < 15*time.Second
+					if away && c.Op == objstore.OpGet && strings.Contains(c.Name, "/metadata/") {
+						denials.Add(1)
+						return objstore.ErrNotFound
+					}
+					return do()
+				})
+				var sending []*topic.Topic
+				if when == "busy" {
+					sending = append(sending, orders)
+				}
+				s.flow(2*time.Minute, sending...)
+				s.caughtUp(20*time.Second, orders)
+				if denials.Load() == 0 || s.log.hasError(rebuilt) {
+					s.t.Errorf("after %d denials, it was rebuilt: %v", denials.Load(), s.log.hasError(rebuilt))
+				}
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // A commit reads little of a table's Iceberg metadata, and an idle table has no
@@ -27,6 +29,22 @@ const (
 	auditBytesPerSecond = 2 << 20
 	auditRequestBytes   = 256 << 10
 )
+
+// missingFor is how long Iceberg metadata must be missing before it is rebuilt, since that drops
+// the older snapshots for good. Wrong bytes are not waited for: they can mislead an engine.
+const missingFor = 20 * time.Second
+
+// mayComeBack reports whether to try a commit again that failed with err, before rebuilding.
+func (tb *table) mayComeBack(err error) bool {
+	if !errors.Is(err, snapshot.ErrDamaged) || !errors.Is(err, objstore.ErrNotFound) {
+		tb.missingSince = time.Time{}
+		return false
+	}
+	if tb.missingSince.IsZero() {
+		tb.missingSince = time.Now()
+	}
+	return time.Since(tb.missingSince) < missingFor
+}
 
 // A finding is damage that an audit found in a table's Iceberg metadata.
 type finding struct {
@@ -73,6 +91,7 @@ func (tb *table) rebuild(ctx context.Context, set *topic.Set, t *topic.Topic, ba
 		return fmt.Errorf("committing rebuilt Iceberg metadata: %w", err)
 	}
 	tb.damage.Store(nil)
+	tb.missingSince = time.Time{}
 	tb.commits = next.Commits
 	tb.postpone(Spacing)
 	tb.rebuilds.Inc()
@@ -104,22 +123,34 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 		}
 		return reader.Check(ctx, roots[0].Iceberg, pace)
 	}
+	// The second check reads the root anew: what an old root named may rightly be gone.
+	confirm := func(t *topic.Topic) {
+		if err := check(t.ID); errors.Is(err, snapshot.ErrDamaged) {
+			select {
+			case findings <- finding{t.ID, err}:
+			case <-ctx.Done():
+			}
+		}
+	}
 
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
 	for catalog.Sleep(ctx, auditEvery) == nil {
 		for _, t := range c.Topics.Current().All() {
 			if !c.Owns(t) {
 				continue
 			}
-			// Any other error is an outage, which commits report. The second check
-			// reads the root anew: what an old root named may rightly be gone.
-			if !errors.Is(check(t.ID), snapshot.ErrDamaged) {
-				continue
-			}
-			if err := check(t.ID); errors.Is(err, snapshot.ErrDamaged) {
-				select {
-				case findings <- finding{t.ID, err}:
-				case <-ctx.Done():
-				}
+			// Any other error is an outage, which commits report.
+			switch err := check(t.ID); {
+			case !errors.Is(err, snapshot.ErrDamaged):
+			case errors.Is(err, objstore.ErrNotFound):
+				waiting.Go(func() {
+					if catalog.Sleep(ctx, missingFor) == nil {
+						confirm(t)
+					}
+				})
+			default:
+				confirm(t)
 			}
 		}
 	}

@@ -41,6 +41,8 @@ type table struct {
 	lead    time.Duration // how long before readyAt to begin, so that the uploads are done by then
 	horizon cluster.Generation
 
+	missingSince time.Time // when commits began to fail for want of Iceberg metadata, or zero
+
 	heldBytes int64 // the writer's part of Committer.held
 
 	patience catalog.Patience
@@ -168,6 +170,9 @@ func (tb *table) commit(ctx context.Context) (again bool, err error) {
 	if err == nil && !d.empty() {
 		err = tb.publish(ctx, set, d)
 		tb.duration.Observe(time.Since(began).Seconds())
+	}
+	if tb.mayComeBack(err) {
+		return false, err
 	}
 	if errors.Is(err, snapshot.ErrDamaged) {
 		// If the root has moved on, and what it named was swept, this conflicts.
