@@ -13,4 +13,4 @@ from outside, and wrote 300 MB unseen. Such a query is now killed. Files that ar
 **Tests.** `TestAQueryThatWritesFilesIsHeldToItsDisk`, `TestAFileBeyondTheLongestPathIsNotOverlooked`, `TestAnOpenFileCountsAfterItIsRemoved`.
 
 **Cost.** The folder is measured every 20 ms, so many small files can pass the bound by what is written in that time.
-Native code could still keep a removed file mapped, and unmeasured, until `--max-time`.
+A removed file that stays mapped is in [a later entry](bug-sql-box-names-threads-mappings.md).

@@ -17,4 +17,4 @@ open, `--sandbox` had no box, and a kernel without Landlock got only a warning.
 `TestARelayKeepsTheKeysAndReadsOnlyLoadedTables`, `TestWhereTheKernelCannotHoldAQueryThePageSaysWhy`. The first two were run as root and as `nobody`.
 
 **Cost.** The page and `--sandbox` need Linux 6.2 with Landlock. Fetched bytes take one more hop; that was not measured. `--sandbox` keeps no history.
-The list of calls for arm64 has been type-checked, but not run. A query can still learn whether a path exists, and its size and date.
+The list of calls for arm64 has been type-checked, but not run. What the box still let through is in [a later entry](bug-sql-box-names-threads-mappings.md).

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/sqlbox"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -40,7 +41,16 @@ func TestTheKernelKeepsAConfinedProcessInItsFolder(t *testing.T) {
 		_, err := syscall.Socket(domain, kind, 0)
 		return err
 	}
+	small, err := os.Open(own + "/small")
+	harness.Must(t, err)
+	defer small.Close()
+	mapping := func(descriptor, flags int) error {
+		_, err := syscall.Mmap(descriptor, 0, 1000, syscall.PROT_READ, flags)
+		return err
+	}
 	for what, err := range map[string]error{
+		"mapping a file":                 mapping(int(small.Fd()), syscall.MAP_PRIVATE),
+		"mapping shared memory":          mapping(-1, syscall.MAP_SHARED|syscall.MAP_ANON),
 		"reading another file":           readErr,
 		"reading the server's variables": parentErr,
 		"writing another file":           os.WriteFile(dir+"/out", nil, 0o600),
@@ -60,6 +70,26 @@ func TestTheKernelKeepsAConfinedProcessInItsFolder(t *testing.T) {
 			t.Errorf("%s worked", what)
 		}
 	}
+}
+
+// Confine is all that a query gets on a machine for which CheckHiding fails.
+func TestAQueryWithoutARootOfItsOwnLearnsOfNoOtherFile(t *testing.T) {
+	tier.Kernel(t, sqlbox.Check())
+	const variable, found = "TARN_TEST_LOOKS_FROM", "the query found a file"
+	if dir := os.Getenv(variable); dir != "" {
+		harness.Must(t, sqlbox.Confine(dir, 1000))
+		if _, err := os.Stat(os.Args[0]); err == nil {
+			fmt.Println(found)
+		}
+		return
+	}
+	child := exec.Command(os.Args[0], "-test.run", t.Name())
+	child.Env = append(os.Environ(), variable+"="+t.TempDir())
+	var verdict error
+	if strings.Contains(harness.Output(t, child), found) {
+		verdict = errors.New(found)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 // disguised returns SQL for a path that DuckDB takes to lie in the query's folder. The kernel reads it only up to the NUL.
@@ -91,15 +121,30 @@ func TestAPathThatFoolsDuckDBReachesNoFileAndNoKey(t *testing.T) {
 		return string(said), err
 	}
 	write := "WITH x AS (COPY (SELECT 1) TO (" + disguised(out) + ") (FORMAT csv, USE_TMP_FILE false)) FROM x"
+	// A file that is hidden gives no row, where one that is forbidden gives an error.
+	const content = "SELECT if(count(*) = 0, error('no such file'), any_value(content)) FROM "
 	for name, ask := range map[string]func(string) (string, error){"the page": page, "--sandbox": command} {
 		for _, attack := range []string{
-			"SELECT content FROM read_text(" + disguised(file) + ")",
-			"SELECT content FROM read_blob(" + disguised("/proc/self/environ") + ")",
-			"SELECT content FROM read_blob(" + disguised(fmt.Sprintf("/proc/%d/environ", os.Getpid())) + ")",
+			content + "read_text(" + disguised(file) + ")",
+			content + "read_blob(" + disguised("/proc/self/environ") + ")",
+			content + "read_blob(" + disguised(fmt.Sprintf("/proc/%d/environ", os.Getpid())) + ")",
 			"FROM json_execute_serialized_sql(json_serialize_sql('" + strings.ReplaceAll(write, "'", "''") + "'))",
 		} {
 			if answer, err := ask(attack); err == nil || strings.Contains(answer, secret) {
 				t.Errorf("through %s, %s gave %.200q", name, attack, answer)
+			}
+		}
+		if lack := sqlbox.CheckHiding(); lack != nil {
+			t.Log(lack)
+		} else if answer, _ := ask("SELECT 'size: ' || size FROM read_blob(" + disguised(file) + ")"); strings.Contains(answer, "size: 20") {
+			t.Errorf("through %s, a query learnt a file's size: %s", name, answer)
+		} else {
+			look := func(path string) string {
+				answer, _ := ask("SELECT count(*) FROM glob(" + disguised(path) + ")")
+				return strings.ReplaceAll(answer, path, "PATH")
+			}
+			if there, missing := look(file), look(outside+"/nonexistent"); there != missing {
+				t.Errorf("through %s, a file gave %s, and a missing one %s", name, there, missing)
 			}
 		}
 		if answer, err := ask("SELECT 'rows: ' || count(_kafka_value) FROM orders"); err != nil || !strings.Contains(answer, "rows: 10") {

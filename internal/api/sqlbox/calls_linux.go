@@ -16,7 +16,7 @@ import (
 // list of what is allowed, so that it also binds root, and calls that later kernels add.
 var freeCalls = []uint32{
 	// Memory.
-	unix.SYS_BRK, unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE,
+	unix.SYS_BRK, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE,
 	// Threads, its own signals, and time.
 	unix.SYS_FUTEX, unix.SYS_SET_ROBUST_LIST, unix.SYS_RSEQ, unix.SYS_SCHED_YIELD, unix.SYS_SCHED_GETAFFINITY, unix.SYS_GETCPU,
 	unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_EXIT, unix.SYS_EXIT_GROUP, unix.SYS_RESTART_SYSCALL,
@@ -26,7 +26,7 @@ var freeCalls = []uint32{
 	unix.SYS_READ, unix.SYS_WRITE, unix.SYS_PREAD64, unix.SYS_PWRITE64, unix.SYS_READV, unix.SYS_WRITEV, unix.SYS_LSEEK,
 	unix.SYS_CLOSE, unix.SYS_FSTAT, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_FTRUNCATE, unix.SYS_FLOCK,
 	unix.SYS_GETDENTS64, unix.SYS_EPOLL_CTL, unix.SYS_EPOLL_PWAIT,
-	// Paths. Landlock judges all but the last, which tell whether a name exists, and its size.
+	// Paths. Landlock judges all but the last, which tell whether a name exists, and its size: see changeRoot.
 	unix.SYS_OPENAT, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT,
 	unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_READLINKAT, unix.SYS_STATFS, unix.SYS_GETCWD,
 }
@@ -40,8 +40,13 @@ type narrowCall struct {
 func narrowCalls() []narrowCall {
 	const all = ^uint32(0)
 	self := []uint32{uint32(os.Getpid())}
+	const thread = unix.CLONE_THREAD | unix.CLONE_FILES
 	return []narrowCall{
-		{unix.SYS_CLONE, 0, unix.CLONE_THREAD, []uint32{unix.CLONE_THREAD}}, // a thread, and no process
+		// No process, and no thread with descriptors of its own, which removedBytes would not see.
+		{unix.SYS_CLONE, 0, thread, []uint32{thread}},
+		// Plain memory only. A mapping keeps a removed file on the disk, and shared memory
+		// stays when it is no longer resident. The server could measure neither.
+		{unix.SYS_MMAP, 3, unix.MAP_TYPE | unix.MAP_ANONYMOUS, []uint32{unix.MAP_PRIVATE | unix.MAP_ANONYMOUS}},
 		{unix.SYS_KILL, 0, all, self},
 		{unix.SYS_TGKILL, 0, all, self},
 		// Not F_SETOWN, which would send signals.

@@ -20,9 +20,10 @@ import (
 //
 //   - It is given no secret: no variable, no login and no key. Its parent relays what it may read (query.Relay).
 //   - Landlock lets it open no file outside its folder, which shuts /proc too.
+//   - That folder is its root, so that it cannot learn what other files there are (CheckHiding).
 //   - A seccomp filter leaves it the system calls that computing needs: no socket, no program, no other process.
 //   - RLIMIT_FSIZE bounds each file.
-//   - The server watches the folder's total and the memory, for which the kernel has no limit that needs no root.
+//   - The server watches the folder's total, the memory and the threads, for which the kernel has no limit that needs no root.
 
 // relayDescriptor is where a boxed process finds its connection: the first of exec.Cmd.ExtraFiles.
 const relayDescriptor = 3
@@ -36,6 +37,7 @@ func Start(ctx context.Context, child *exec.Cmd, cfg query.Config) (wait func() 
 	}
 	defer theirs.Close()
 	child.ExtraFiles = []*os.File{theirs}
+	child.SysProcAttr = processAttributes()
 	if child.Env == nil {
 		child.Env = []string{} // nil would mean all of ours
 	}
@@ -90,7 +92,7 @@ func Open(ctx context.Context, cfg query.Config) (_ *query.Engine, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := Confine(cfg.Dir, cfg.DiskBytes); err != nil {
+	if err := confineAndHide(cfg.Dir, cfg.DiskBytes); err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
 	return engine, nil

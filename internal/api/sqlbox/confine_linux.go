@@ -30,6 +30,17 @@ func Check() error {
 // Confine binds this process, for good, to a folder, to files of at most maxFileBytes,
 // and to the descriptors that it has.
 func Confine(dir string, maxFileBytes int64) error {
+	return confine(dir, maxFileBytes, func() error { return nil })
+}
+
+// confineAndHide is Confine, and also makes dir the root if this process may.
+func confineAndHide(dir string, maxFileBytes int64) error {
+	return confine(dir, maxFileBytes, func() error { return changeRoot(dir) })
+}
+
+// confine calls hide after Landlock, which finds the threads through /proc, and
+// before the filter, which would refuse it.
+func confine(dir string, maxFileBytes int64, hide func() error) error {
 	if err := Check(); err != nil {
 		return err
 	}
@@ -50,6 +61,9 @@ func Confine(dir string, maxFileBytes int64) error {
 	)
 	if err != nil {
 		return fmt.Errorf("confining the query's files: %w", err)
+	}
+	if err := hide(); err != nil {
+		return fmt.Errorf("changing the query's root: %w", err)
 	}
 	if err := filterCalls(); err != nil {
 		return fmt.Errorf("confining the query's system calls: %w", err)

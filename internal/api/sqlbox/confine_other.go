@@ -2,10 +2,22 @@
 
 package sqlbox
 
-import "errors"
+import (
+	"errors"
+	"syscall"
+)
 
 // Check says why queries cannot be confined here.
 func Check() error { return errors.New("queries can be confined only on Linux, on amd64 or arm64") }
 
 // Confine fails, as Check does.
 func Confine(string, int64) error { return Check() }
+
+// CheckHiding fails, as Check does.
+func CheckHiding() error { return Check() }
+
+func confineAndHide(string, int64) error { return Check() }
+
+func processAttributes() *syscall.SysProcAttr { return nil }
+
+func remover(string) func() { return func() {} }

@@ -77,6 +77,8 @@ func Mount(routes *gate.Router, cfg Config) {
 	s.removeAbandoned()
 	if s.off != nil {
 		cfg.Logger.Warn("the console's SQL page is off; see docs/console.md", "reason", s.off)
+	} else if err := CheckHiding(); err != nil {
+		cfg.Logger.Warn("the console's SQL page is on, but see docs/console.md", "reason", err)
 	}
 	routes.HandleFunc("GET /readyz", gate.Public, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ready") })
 	routes.HandleFunc("POST /query", gate.User, func(w http.ResponseWriter, r *http.Request) {
@@ -193,7 +195,7 @@ func (s *server) run(ctx context.Context, j job, authorization string) (_ []byte
 		return nil, err
 	}
 	watching.Go(func() { watchDisk(ctx, worker.Process.Pid, j.Dir, j.Limits.DiskBytes, stop) })
-	watching.Go(func() { watchMemory(ctx, worker.Process.Pid, j.Limits.MemoryBytes, stop) })
+	watching.Go(func() { watchProcess(ctx, worker.Process.Pid, j.Limits.MemoryBytes, stop) })
 	_ = json.NewEncoder(stdin).Encode(j) // wait tells of a worker that died first
 	switch err := wait(); {
 	case err == nil:

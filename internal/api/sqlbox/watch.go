@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	watchMemoryEvery = 10 * time.Millisecond
 	// minFileBytes is what any file or folder is taken to cost.
 	minFileBytes = 4 << 10
+	// spareThreads is twice what a query has when all its fetches wait for the disk.
+	spareThreads = 256
 )
 
 // repeat calls check at every tick, until ctx ends.
@@ -35,17 +38,56 @@ func repeat(ctx context.Context, every time.Duration, check func()) {
 	}
 }
 
-// watchMemory calls stop if a process ever holds more than limit. It returns when ctx ends.
-// DuckDB's own limit covers its operators, but not, for one, the strings that a function builds.
-func watchMemory(ctx context.Context, pid int, limit int64, stop context.CancelCauseFunc) {
+// watchProcess calls stop if a process ever has too much memory, or too many threads. It returns when
+// ctx ends. DuckDB's own limit covers its operators, but not, for one, the strings that a function builds.
+func watchProcess(ctx context.Context, pid int, memoryBytes int64, stop context.CancelCauseFunc) {
+	threads := threadLimit()
 	repeat(ctx, watchMemoryEvery, func() {
-		var mapped, resident int64
-		figures, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid)) // one that has ended holds nothing
-		_, _ = fmt.Sscan(string(figures), &mapped, &resident)
-		if resident*int64(os.Getpagesize()) > limit {
-			stop(fmt.Errorf("the query needs more than %s of memory", humanize.IBytes(uint64(limit))))
+		if err := checkProcess(pid, memoryBytes, threads); err != nil {
+			stop(err)
 		}
 	})
+}
+
+// threadLimit allows for those that DuckDB and Go start for each core. DuckDB may count
+// the machine's, of which this process may be given only a few.
+func threadLimit() int {
+	cores, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*")
+	return spareThreads + 2*max(runtime.NumCPU(), len(cores))
+}
+
+func checkProcess(pid int, memoryBytes int64, threads int) error {
+	p := inspect(pid)
+	switch {
+	case p.threads > threads:
+		return fmt.Errorf("the query needs more than %d threads", threads)
+	case p.residentBytes > memoryBytes:
+		return fmt.Errorf("the query needs more than %s of memory", humanize.IBytes(uint64(memoryBytes)))
+	}
+	return nil
+}
+
+// A process is what /proc says of one. It is zero for one that has ended.
+type process struct {
+	threads       int
+	residentBytes int64
+	folder        string // of a thread that runs
+}
+
+// inspect asks a thread that runs. The first may have ended alone, and /proc then
+// shows the process without memory or descriptors.
+func inspect(pid int) process {
+	tasks := fmt.Sprintf("/proc/%d/task", pid)
+	threads, _ := os.ReadDir(tasks)
+	for _, thread := range threads {
+		folder := filepath.Join(tasks, thread.Name())
+		var mapped, resident int64
+		figures, _ := os.ReadFile(filepath.Join(folder, "statm"))
+		if _, _ = fmt.Sscan(string(figures), &mapped, &resident); mapped > 0 {
+			return process{threads: len(threads), residentBytes: resident * int64(os.Getpagesize()), folder: folder}
+		}
+	}
+	return process{}
 }
 
 // diskUse leaves out a file's holes. A local copy is as long as its table file, however little of it was fetched.
@@ -92,8 +134,12 @@ func checkDisk(pid int, dir string, limit int64) error {
 
 // removedBytes is the disk that a process holds in open files that no longer have a name.
 func removedBytes(pid int) (bytes int64) {
-	descriptors := fmt.Sprintf("/proc/%d/fd", pid)
-	entries, _ := os.ReadDir(descriptors) // one that has ended holds nothing
+	p := inspect(pid)
+	if p.folder == "" {
+		return 0
+	}
+	descriptors := filepath.Join(p.folder, "fd")
+	entries, _ := os.ReadDir(descriptors) // it may have just ended
 	for _, entry := range entries {
 		info, err := os.Stat(filepath.Join(descriptors, entry.Name()))
 		if err != nil || !info.Mode().IsRegular() {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 
@@ -46,9 +45,10 @@ func Work() {
 	if err := json.NewDecoder(os.Stdin).Decode(&j); err != nil {
 		refuse(err)
 	}
+	removeFolder := remover(j.Dir)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // ends when the server dies
-		removeOwnFolder(j.Dir)
+		removeFolder()
 		os.Exit(1)
 	}()
 	out, err := j.run(context.Background())
@@ -61,15 +61,6 @@ func Work() {
 	os.Exit(0)
 }
 
-// removeOwnFolder is os.RemoveAll for a confined process, which cannot open the folder's parent.
-func removeOwnFolder(dir string) {
-	entries, _ := os.ReadDir(dir) // whatever is left, a later server removes
-	for _, entry := range entries {
-		_ = os.RemoveAll(filepath.Join(dir, entry.Name()))
-	}
-	_ = os.Remove(dir)
-}
-
 func refuse(err error) {
 	fmt.Fprint(os.Stderr, cut(err.Error(), maxMessageBytes))
 	os.Exit(exitRefused)
@@ -77,7 +68,7 @@ func refuse(err error) {
 
 func (j job) run(ctx context.Context) (*answer, error) {
 	engine, err := Open(ctx, query.Config{ // the server removes its folder
-		// With half, a large sort or join goes to disk before watchMemory objects.
+		// With half, a large sort or join goes to disk before watchProcess objects.
 		Dir: j.Dir, DiskBytes: j.Limits.DiskBytes, MemoryBytes: j.Limits.MemoryBytes / 2, Threads: min(maxThreads, runtime.GOMAXPROCS(0)),
 	})
 	if err != nil {

@@ -1,0 +1,96 @@
+//go:build amd64 || arm64
+
+package sqlbox
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Landlock judges what a process opens, but not what it looks up: stat answers for any
+// path, and open tells a forbidden file from a missing one. So a query's folder also
+// becomes its root, where the machine allows that.
+
+var errNoOwnRoot = errors.New("a query can learn which files this machine has, and their sizes: hiding them needs user namespaces, or CAP_SYS_CHROOT")
+
+// CheckHiding says why this machine cannot hide its files' names from a query, or returns nil if it can.
+func CheckHiding() error {
+	_, err := rootChanger()
+	return err
+}
+
+// rootChanger returns how to start a process so that it may change its root.
+var rootChanger = sync.OnceValues(func() (syscall.SysProcAttr, error) {
+	inNamespace := syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER,
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: os.Geteuid(), HostID: os.Geteuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: os.Getegid(), HostID: os.Getegid(), Size: 1}},
+		AmbientCaps: []uintptr{unix.CAP_SYS_CHROOT},
+	}
+	for _, way := range []syscall.SysProcAttr{{}, inNamespace} {
+		trial := way
+		trial.Chroot = "/"
+		// No program can have this name, and only the last step fails in this way.
+		if _, err := syscall.ForkExec(os.DevNull+"/none", nil, &syscall.ProcAttr{Sys: &trial}); errors.Is(err, syscall.ENOTDIR) {
+			return way, nil
+		}
+	}
+	return syscall.SysProcAttr{}, errNoOwnRoot
+})
+
+// processAttributes are those of a process that will call confine.
+func processAttributes() *syscall.SysProcAttr {
+	way, _ := rootChanger() // without one it is confined all the same
+	return &way
+}
+
+// changeRoot makes dir the root, if this process may. What dir holds keeps its path,
+// which DuckDB has been given by now. A link would not do, since DuckDB resolves those.
+func changeRoot(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	switch err := syscall.Chroot(dir); {
+	case errors.Is(err, syscall.EPERM), errors.Is(err, syscall.EACCES), errors.Is(err, syscall.ENOSYS):
+		return nil // see CheckHiding
+	case err != nil:
+		return err
+	}
+	entries, err := os.ReadDir("/")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := os.Rename("/"+entry.Name(), filepath.Join(dir, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return os.Chdir(dir)
+}
+
+// remover returns what removes dir with all in it, also after it has become the root.
+// Whatever that fails to remove, a later server does.
+func remover(dir string) func() {
+	parent, _ := unix.Open(filepath.Dir(dir), unix.O_PATH|unix.O_CLOEXEC, 0)
+	own, err := os.OpenRoot(dir)
+	if err != nil {
+		return func() {}
+	}
+	return func() {
+		entries, _ := fs.ReadDir(own.FS(), ".")
+		for _, entry := range entries {
+			_ = own.RemoveAll(entry.Name())
+		}
+		_ = unix.Unlinkat(parent, filepath.Base(dir), unix.AT_REMOVEDIR)
+	}
+}
