@@ -49,6 +49,7 @@ func TestMain(m *testing.M) {
 	p.Config.Logger = slog.Default().With("member", p.Config.Name)
 	member := must(New(p.Config))
 	mux := http.NewServeMux()
+	mux.HandleFunc("/live", serveLiveBytes)
 	mux.HandleFunc("/override", member.ServeOverride)
 	mux.HandleFunc("/ready", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, member.Ready(r.Context())) })
 	go func() { check(http.ListenAndServe(p.Admin, mux)) }()

@@ -49,6 +49,8 @@ type Config struct {
 	PeerListen string            // host:port for other members; Members[Name] if empty
 	Members    map[string]string // the peer address of every member, this one included
 	QuotaBytes int64             // DefaultQuotaBytes if zero
+	// CatchUpBytes is how much of the log is held for slow followers; defaultCatchUpBytes if zero.
+	CatchUpBytes int64
 	// TLS, if set, admits only nodes to both ports. All members have it or none.
 	TLS *certs.Source
 
@@ -97,6 +99,7 @@ func New(cfg Config) (*Member, error) {
 		}
 	}
 	cfg.PeerListen = cmp.Or(cfg.PeerListen, cfg.Members[cfg.Name])
+	cfg.CatchUpBytes = cmp.Or(cfg.CatchUpBytes, defaultCatchUpBytes)
 	cfg.QuotaBytes = cmp.Or(cfg.QuotaBytes, DefaultQuotaBytes)
 	peers, err := newPeerClient(cfg.TLS)
 	if err != nil {

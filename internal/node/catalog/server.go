@@ -23,7 +23,7 @@ const (
 	heartbeatMs = 50
 	electionMs  = 750
 	// catchUpEntries lets a follower stall for five seconds at peak before it
-	// needs a whole database. They are held in memory.
+	// needs a whole database. They are held in memory, up to Config.CatchUpBytes.
 	catchUpEntries = 15_000
 	// handOverTimeout bounds how long a stopping leader looks for a successor.
 	handOverTimeout = time.Second
@@ -35,6 +35,7 @@ type server struct {
 	cluster   string
 	peers     http.Handler
 	embedded  *embed.Etcd
+	recent    recentLog
 	stopping  atomic.Bool
 	closePort func() // nil until the client port is open
 }
@@ -75,7 +76,10 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 	}
 	s.EtcdServer = s.embedded.Server
 	s.peers = etcdhttp.NewPeerHandler(logger, s.EtcdServer)
-	if s.closePort, err = s.serveNodes(cfg); err != nil {
+	if s.recent, err = recentLogOf(s.EtcdServer); err == nil {
+		s.closePort, err = s.serveNodes(cfg)
+	}
+	if err != nil {
 		s.stop()
 		return nil, err
 	}
