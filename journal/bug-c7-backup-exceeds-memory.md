@@ -6,7 +6,14 @@
 
 **What was done.** [Limits](../docs/limits.md) now keep groups, schemas and layouts to 512 MiB together, so those catalogs cannot be made with the defaults. Encoding allocates each of its two buffers once: 66 MiB for a catalog of 32, where it was 371.
 
-**Test.** `TestEncodingABackupCopiesItOnlyTwice`.
+**Fix.** From level 3 a node stores groups, schemas and layouts in [parts of 8 MiB](../docs/formats/backup.md#parts), three at a time. Reading the parts at the backup's revision was rejected:
+the catalog keeps a revision for ten seconds, so a slow store would have stopped all backups. Instead the parts come first, and the backup itself has the values that have changed since.
+The node holds the keys, a few parts, those values, and the other families.
 
-**Still open.** A backup needs about three times its size, outside `--memory-mib`, and a broker takes it if no compactor does. That matters with limits that were raised or are nearly reached,
-and with a large catalog from the previous release. The cure is to store backups in parts, which was not tried. `TestABackupNeedsLessMemoryThanTheCatalogHasBytes` shows it.
+**Tests.** `TestABackupNeedsLessMemoryThanTheCatalogHasBytes`, `TestEncodingABackupCopiesItOnlyTwice`, and those of `parts_test.go`: a catalog that changes meanwhile, a lost part, leftovers, and a paused writer.
+They look at the objects. A node's resident memory was not measured again.
+
+**Cost.** A new format. One PUT for each 8 MiB, and a request to the catalog for each 32 keys of those families. A small catalog's are read twice.
+
+**Still open.** Below level 3 a backup must be one object, and needs about three times its size: `TestBeforeLevelThreeABackupNeedsLessMemoryThanTheCatalogHasBytes`. So does the transcript's first image after
+an upgrade or a damaged cursor, which has every value. `tarn backup` and `tarn restore` hold a whole catalog too, in their own process.

@@ -70,6 +70,8 @@ const (
 	Trimming Level = 2
 	// PageGroups gives table files large row groups of many pages, and bloom filters.
 	PageGroups Level = 2
+	// BackupsInParts stores a large backup as several objects.
+	BackupsInParts Level = 3
 
 	// Third is the first level that ea5e78b cannot read.
 	Third Level = 3

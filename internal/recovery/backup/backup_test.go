@@ -68,11 +68,13 @@ func TestWhatIsStoredCanStillBeRead(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(sample.Encode())
 	f.Add(sampleTranscript.Encode())
+	f.Add(encodePart(sampleTranscript.Log))
 	f.Add(must(cursorFormat.Open(sampleCursor.encode())))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = Decode(data)
-		for version := range byte(2) {
-			if im, err := decodePayload(data, version+1); err == nil && !reflect.DeepEqual(must(Decode(im.Encode())), im) {
+		_, _ = decodePart(data)
+		for version := range byte(3) {
+			if im, err := decodePayload(data, version+1); err == nil && !reflect.DeepEqual(must(decode(im.Encode())), im) {
 				t.Errorf("%+v changes when it is stored", im)
 			}
 		}

@@ -323,7 +323,11 @@ func (f *Found) Entries(ctx context.Context, visit func(*lane.Entry)) error {
 
 // walk visits the values in a range. It notes those that visit finds damaged.
 func (f *Found) walk(ctx context.Context, keys catalog.Range, visit func(catalog.Item) error) error {
-	for from := range fetch(ctx, f.store, f.sources) {
+	sources := slices.Clone(f.sources)
+	for i := range sources {
+		sources[i].noParts = !touchesBulk(keys)
+	}
+	for from := range fetch(ctx, f.store, sources) {
 		if from.isLost() {
 			f.note(from.err)
 			continue

@@ -23,6 +23,7 @@ package backup
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -40,12 +41,13 @@ import (
 // maxImageBytes is the largest catalog that etcd recommends.
 const maxImageBytes = 8 << 30
 
-var imageFormat = envelope.Format{Tag: "BK", Version: 2, Oldest: 1}
+var imageFormat = envelope.Format{Tag: "BK", Version: 3, Oldest: 1}
 
-// The sections of version 2.
+// The sections of version 2, and the one that version 3 adds.
 const (
 	levelSection = iota + 1
 	logSection
+	partsSection
 )
 
 // emptyCatalog is the revision before any write, so an Image since then has all values.
@@ -71,6 +73,9 @@ type Image struct {
 	Log []catalog.Item
 
 	lean bool // a backup that leaves the producers to another; only its name says so
+	// parts hold those values of a large backup that Items has empty. Only the code
+	// that stores and fetches it sees such an Image.
+	parts parts
 }
 
 // IsBackup tells a backup from the other kinds.
@@ -107,16 +112,24 @@ func (im *Image) Encode() []byte {
 	// program of level 1 must refuse it, or it would restore what it cannot read.
 	format := imageFormat.At(1)
 	if im.Level >= level.Transcript {
-		format = imageFormat
+		format = imageFormat.At(2)
 		b = envelope.AppendSection(b, levelSection, binary.AppendUvarint(nil, uint64(im.Level)))
 		b = envelope.AppendSection(b, logSection, appendItems(binary.AppendUvarint(nil, uint64(im.Follows)), im.Log, 0))
 	}
+	if im.parts.count > 0 {
+		format = imageFormat
+		b = envelope.AppendSection(b, partsSection, im.parts.encode())
+	}
+	return compress(format, b)
+}
+
+func compress(format envelope.Format, b []byte) []byte {
 	stored := format.Begin(make([]byte, 0, len(b)+len(b)/1000+headerBytes)) // zstd adds a little to what does not compress
 	return format.End(envelope.AppendCompressed(stored, b), 0)
 }
 
 // headerBytes is more than an Image needs besides its items.
-const headerBytes = 256
+const headerBytes = 384
 
 func (im *Image) maxEncodedBytes() int {
 	size := headerBytes
@@ -140,22 +153,37 @@ func appendItems(b []byte, items []catalog.Item, since catalog.Revision) []byte 
 	return b
 }
 
-// Decode reverses Encode.
+// Decode reverses Encode, for an Image that is one object or file.
 func Decode(data []byte) (*Image, error) {
-	packed, version, err := imageFormat.OpenVersion(data)
+	im, err := decode(data)
+	if err == nil && im.parts.count > 0 {
+		return nil, errors.New("this backup has further parts in its bucket; `tarn backup --to` writes one that is whole")
+	}
+	return im, err
+}
+
+func decode(data []byte) (*Image, error) {
+	payload, version, err := decompress(imageFormat, data)
 	if err != nil {
 		return nil, err
+	}
+	return decodePayload(payload, version)
+}
+
+func decompress(format envelope.Format, data []byte) (payload []byte, version byte, _ error) {
+	packed, version, err := format.OpenVersion(data)
+	if err != nil {
+		return nil, 0, err
 	}
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxImageBytes), zstd.WithDecoderConcurrency(1))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer decoder.Close()
-	payload, err := decoder.DecodeAll(packed, nil)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
+	if payload, err = decoder.DecodeAll(packed, nil); err != nil {
+		return nil, 0, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err)
 	}
-	return decodePayload(payload, version)
+	return payload, version, nil
 }
 
 func decodePayload(payload []byte, version byte) (*Image, error) {
@@ -181,9 +209,11 @@ func decodePayload(payload []byte, version byte) (*Image, error) {
 		case logSection:
 			im.Follows = catalog.Revision(section.AtMost(int64(im.Revision)))
 			im.Log = readItems(section, 0, im.Revision)
+		case partsSection:
+			im.parts = readParts(section)
 		}
 	}
-	if im.Level < level.Transcript {
+	if im.Level < level.Transcript || (version == 3) != (im.parts.count > 0) {
 		r.Fail()
 	}
 	return im, r.Close()

@@ -15,8 +15,10 @@ import (
 const largeCatalogBytes = 32 << 20
 
 // largeScene has values that do not compress.
-func largeScene(t *testing.T) *scene {
-	s, value := newScene(t, level.Newest), make([]byte, 256<<10)
+func largeScene(t *testing.T) *scene { return largeSceneAt(t, level.Newest) }
+
+func largeSceneAt(t *testing.T, l level.Level) *scene {
+	s, value := newScene(t, l), make([]byte, 256<<10)
 	for i := range largeCatalogBytes / len(value) {
 		rand.Read(value)
 		s.write(s.member, catalog.Put(fmt.Sprint("schemas/", i), envelope.Format{Tag: "XX", Version: 1}.Seal(value)))
@@ -39,13 +41,21 @@ func TestEncodingABackupCopiesItOnlyTwice(t *testing.T) {
 
 // An object is in memory as a whole while it is stored.
 func TestABackupNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
-	s := largeScene(t)
+	if err := backUpInPieces(largeScene(t)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBeforeLevelThreeABackupNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
+	knownbug.Shows(t, backUpInPieces(largeSceneAt(t, level.BackupsInParts-1)))
+}
+
+func backUpInPieces(s *scene) (verdict error) {
 	must(0, s.node(false).backUp(s.ctx, false))
-	var verdict error
 	for _, object := range s.store.Objects(Folder) {
 		if object.Size >= largeCatalogBytes {
 			verdict = fmt.Errorf("%s has all %d MiB", object.Name, object.Size>>20)
 		}
 	}
-	knownbug.Shows(t, verdict)
+	return verdict
 }

@@ -93,13 +93,13 @@ func (r *Recorder) keepBackups(ctx context.Context) error {
 
 // backUpIfNeeded writes nothing in a cluster that has long been idle.
 func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through catalog.Revision) (wrote bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	looking, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	all, err := list(ctx, r.cfg.Store)
+	all, err := list(looking, r.cfg.Store)
 	if err != nil {
 		return false, err
 	}
-	fence, err := r.cfg.Cluster.Fence(ctx)
+	fence, err := r.cfg.Cluster.Fence(looking)
 	if err != nil {
 		return false, err
 	}
@@ -139,11 +139,25 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 // backUp stores a backup, and deletes what that makes needless. If a value is damaged
 // it does neither, so the older Images stay, and with them the value as it was.
 func (r *Recorder) backUp(ctx context.Context, lean bool) error {
-	im, at, err := takeBackup(ctx, r.cfg.Catalog, lean)
+	w := &partWriter{catalog: r.cfg.Catalog, store: r.cfg.Store}
+	defer w.discard(ctx)
+	if r.cfg.Cluster.Level() >= level.BackupsInParts {
+		if err := w.storeBulk(ctx, r.cfg.Cluster.Identity().Epoch); err != nil {
+			return err
+		}
+		r.bytes.WithLabelValues(backupKind).Add(float64(w.storedBytes))
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	im, at, err := takeBackup(ctx, r.cfg.Catalog, lean, w.stored)
 	if err != nil {
 		return err
 	}
 	im.Revision = at // so that it counts as no older than the transcript was
+	if im.parts, err = w.handOver(ctx); err != nil {
+		return err
+	}
 	if err := r.store(ctx, im); err != nil {
 		return err
 	}
@@ -151,5 +165,8 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	if err != nil {
 		return err
 	}
-	return r.cfg.Store.Delete(ctx, needless(all, im.horizon())...)
+	if err := r.cfg.Store.Delete(ctx, needless(all, im.horizon())...); err != nil || im.Level < level.BackupsInParts {
+		return err
+	}
+	return deleteNeedlessParts(ctx, r.cfg.Store, all)
 }

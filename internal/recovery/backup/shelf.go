@@ -49,6 +49,8 @@ type source struct {
 	revision, since catalog.Revision
 	// segments is the newest generation among the segments that its entries name.
 	segments cluster.Generation
+	// noParts is for a reader that needs none of the values that a backup's parts hold.
+	noParts bool
 }
 
 // compare orders sources by age. Of two at one revision, the one with more
@@ -76,7 +78,7 @@ func Put(ctx context.Context, store objstore.Store, im *Image) (object string, s
 	if im.lean {
 		object += leanTag
 	}
-	object += strings.ToLower(rand.Text()[:12]) + "." + im.kind()
+	object += cmp.Or(im.parts.token, newToken()) + "." + im.kind()
 	data := im.Encode()
 	// The next image waits for this one, and for the transcript so does every acknowledgement.
 	ctx = objstore.Foreground(ctx)
@@ -85,6 +87,9 @@ func Put(ctx context.Context, store objstore.Store, im *Image) (object string, s
 	}
 	return object, len(data), store.Put(ctx, object, data)
 }
+
+// newToken returns the random part of a name.
+func newToken() string { return strings.ToLower(rand.Text()[:12]) }
 
 func (im *Image) newestSegment() (newest cluster.Generation) {
 	var last string
@@ -320,12 +325,15 @@ func (s source) read(ctx context.Context, store objstore.Store) (im *Image, err 
 		if err != nil {
 			return err
 		}
-		im, err = Decode(data)
+		im, err = decode(data)
 		if err == nil && im.source().compare(s) != 0 {
 			err = fmt.Errorf("%w: it holds revision %d of epoch %d", envelope.ErrCorrupt, im.Revision, im.Cluster.Epoch)
 		}
 		return err
 	})
+	if err == nil && !s.noParts {
+		err = im.fetchParts(ctx, store)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.object, err)
 	}

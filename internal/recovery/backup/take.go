@@ -38,20 +38,22 @@ const (
 // The backup's Revision is the last that wrote one of its keys. Unlike the catalog's
 // own, that stands still once a catalog takes no more of the cluster's writes.
 func Take(ctx context.Context, cat catalog.Reader) (*Image, error) {
-	im, _, err := takeBackup(ctx, cat, false)
+	im, _, err := takeBackup(ctx, cat, false, nil)
 	return im, err
 }
 
-// takeBackup also returns the revision that it read at.
-func takeBackup(ctx context.Context, cat catalog.Reader, lean bool) (*Image, catalog.Revision, error) {
-	view, err := cat.Read(ctx, catalog.Latest, append(slices.Clone(listedRanges), ledger.LogKeys)...)
+// takeBackup also returns the revision that it read at. It leaves out the values that are stored already.
+func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored storedValues) (*Image, catalog.Revision, error) {
+	view, err := stored.readRest(ctx, cat, append(slices.Clone(listedRanges), ledger.LogKeys))
 	if err != nil {
 		return nil, 0, err
 	}
 	im := &Image{Items: slices.Concat(view.Ranges...), TakenMs: nowMs(), lean: lean}
 	var damaged []error
 	for _, item := range im.Items {
-		damaged = append(damaged, check(item))
+		if !stored.has(item) {
+			damaged = append(damaged, check(item))
+		}
 	}
 	if err := errors.Join(damaged...); err != nil {
 		return nil, 0, err
