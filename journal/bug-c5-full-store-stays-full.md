@@ -6,9 +6,14 @@
 
 **Fix.** The stand-in store keeps room for those writes. It refuses segments first, then table files, and the rest only when it is really full. The same case now frees the store by itself.
 
-**What is left.** Another store with a quota refuses all PUTs alike, and room must be added before Tarn can delete. Deleting without those writes was rejected: a restore could then name
-what is gone, and a catalog that was rolled back would not be noticed. A ballast object was rejected too, since producers would take its room before the sweep did.
+Another store with a quota refuses all PUTs alike. There the sweep now carries out the lists that it stored while there was room, which in a cluster with merges or retention are a grace period's worth of files.
+That needs no write: their root and mark were left when they were made, and the sweep only verifies the catalog again. While no compactor is working, each does it, and measures the rest of the grace period
+itself, since nobody advances the generations. The room brings the compactors back.
 
-**Tests.** `TestProducersLeaveRoomForWhatFreesTheStore`. `TestAStoreThatRefusesEveryPutIsSwept` shows what is left, as a known bug.
+**What is left.** A store that refuses every PUT while nothing is waiting stays full. No safe rule can delete more. Take a file that nothing names now. In one history it was named a moment ago, by a state of the catalog
+that the bucket's last mark and image still accept. In another it never was. Bucket and catalog look the same in both, and in the first a restore or a rollback would bring back a table with a missing file, unnoticed.
+Only a write to the bucket rules that out. A ballast object would make room for it, if producers were held off meanwhile and the store counted at once. That was not built.
+
+**Tests.** `TestProducersLeaveRoomForWhatFreesTheStore`, `TestAStoreAtItsQuotaIsFreedByWhatWasAlreadyJudged`. The second has no producers that compete for the room. `TestAStoreThatRefusesEveryPutIsSwept` shows what is left, as a known bug.
 
 **Cost.** Producers can use a fifth of the stand-in's disk less, or 256 MiB if that is smaller.

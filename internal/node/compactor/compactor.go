@@ -166,7 +166,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	}
 	sweeper := sweep.New(sweep.Config{
 		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record,
-		Mine: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Mine: func() bool { return crew.Owns("sweep") }, Unattended: crew.isEmpty, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 
 	scrubber := scrub.New(scrub.Config{

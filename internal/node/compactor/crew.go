@@ -184,6 +184,13 @@ func (c *crew) Owns(key string) bool {
 	return len(working) > 0 && rank(working, key)[0] == c.name
 }
 
+// isEmpty reports whether no compactor is working.
+func (c *crew) isEmpty() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.members) == 0
+}
+
 // publish tells the others of bands whose rates have changed much.
 func (c *crew) publish(ctx context.Context, rates map[index.Band]int64) {
 	var txn catalog.Txn

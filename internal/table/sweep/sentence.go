@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -33,6 +34,8 @@ type sentences map[string]pending
 
 type pending struct {
 	due cluster.Generation
+	// dueBy is when it would be due if the generations went on at their fastest.
+	dueBy time.Time
 	// Hashes take a tenth of the room. A collision only puts off a deletion.
 	objects []uint64
 }
@@ -41,8 +44,10 @@ var hashSeed = maphash.MakeSeed()
 
 func hash(object string) uint64 { return maphash.String(hashSeed, object) }
 
-func (x *sentence) pending() pending {
-	p := pending{x.Due, make([]uint64, len(x.Objects))}
+// pending is given a generation that has begun.
+func (x *sentence) pending(now cluster.Generation) pending {
+	left := time.Duration(x.Due-min(now, x.Due)) * cluster.Tick
+	p := pending{x.Due, time.Now().Add(left), make([]uint64, len(x.Objects))}
 	for i, object := range x.Objects {
 		p.objects[i] = hash(object)
 	}
@@ -77,19 +82,24 @@ func (s *Sweeper) pronounce(ctx context.Context, objects []string) error {
 		if err := s.cfg.Store.Put(ctx, name, sentenceFormat.Marshal(x)); err != nil {
 			return err
 		}
-		s.sentences[name] = x.pending()
+		s.sentences[name] = x.pending(fence.Generation)
 	}
 	return nil
 }
 
 // execute learns which sentences are in the store, and carries out those that
-// are due.
+// are due. It stores nothing, so it frees a store that takes nothing more: their
+// recovery roots and marks were left when they were pronounced.
+//
+// If nobody advances the generations, this node measures the time in their place.
 func (s *Sweeper) execute(ctx context.Context) error {
 	fence, err := s.cfg.Cluster.Fence(ctx)
 	if err != nil {
 		return err
 	}
-	listed, marked := map[string]bool{}, false
+	clockStands := s.unattended()
+	isDue := func(p pending) bool { return p.due <= fence.Generation || clockStands && time.Now().After(p.dueBy) }
+	listed, verified := map[string]bool{}, false
 	for object, err := range s.cfg.Store.List(ctx, Folder) {
 		if err != nil {
 			return err
@@ -99,21 +109,24 @@ func (s *Sweeper) execute(ctx context.Context) error {
 			continue
 		}
 		listed[name] = true
-		if p, known := s.sentences[name]; known && p.due > fence.Generation {
+		if p, known := s.sentences[name]; known && !isDue(p) {
 			continue
 		}
 		x, err := s.readSentence(ctx, name)
 		if err != nil {
 			return err
 		}
-		if s.sentences[name] = x.pending(); x.Due > fence.Generation {
+		if _, known := s.sentences[name]; !known {
+			s.sentences[name] = x.pending(fence.Generation)
+		}
+		if !isDue(s.sentences[name]) {
 			continue
 		}
-		if !marked {
-			if err := s.cfg.Cluster.Mark(ctx); err != nil {
+		if !verified {
+			if err := s.cfg.Cluster.Verify(ctx); err != nil {
 				return err
 			}
-			marked = true
+			verified = true
 		}
 		if err := s.remove(ctx, "tables", x.Objects); err != nil {
 			return err

@@ -65,6 +65,9 @@ type Config struct {
 	// Mine tells whether it is this node's turn. It is a hint that saves
 	// requests; nil means always.
 	Mine func() bool
+	// Unattended tells whether it is nobody's turn, as when every compactor has left its
+	// work because the store takes no writes. It may be nil.
+	Unattended func() bool
 	// Record leaves a recovery root in the bucket. Without it there is none.
 	Record func(context.Context) error
 
@@ -109,15 +112,26 @@ func (s *Sweeper) Run(ctx context.Context) error {
 	pause := max(minPause, s.cfg.Grace/4)
 	clock := clock{cluster: s.cfg.Cluster, trail: min(max(minTrail, 2*s.cfg.Grace), maxTrail)}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.repeat(ctx, "clock", cluster.Tick, clock.tick) })
-	group.Go(func() error { return s.repeat(ctx, "log", min(pause, maxLogPause), s.SweepLog) })
-	group.Go(func() error { return s.repeat(ctx, "tables", min(pause, maxTablePause), s.SweepTables) })
+	group.Go(func() error { return s.repeat(ctx, "clock", cluster.Tick, clock.tick, nil) })
+	group.Go(func() error { return s.repeat(ctx, "log", min(pause, maxLogPause), s.SweepLog, nil) })
+	group.Go(func() error { return s.repeat(ctx, "tables", min(pause, maxTablePause), s.SweepTables, s.makeRoom) })
 	return group.Wait()
 }
 
+// makeRoom deletes what was judged while the store still took writes. If it is at a
+// quota, nothing else would bring the compactors back.
+func (s *Sweeper) makeRoom(ctx context.Context) error {
+	if !s.unattended() {
+		return nil
+	}
+	return s.execute(ctx)
+}
+
+func (s *Sweeper) unattended() bool { return s.cfg.Unattended != nil && s.cfg.Unattended() }
+
 // repeat waits at least pause from the end of one pass to the start of the next,
-// or less after a failure.
-func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, pass func(context.Context) error) error {
+// or less after a failure. When it is not this node's turn it calls otherwise, unless that is nil.
+func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, pass, otherwise func(context.Context) error) error {
 	passes, failures := s.passes.WithLabelValues(kind), s.failures.WithLabelValues(kind)
 	var patience catalog.Patience
 	for {
@@ -140,6 +154,9 @@ func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, 
 				wait = pause
 				passes.Inc()
 			}
+		} else if otherwise != nil {
+			// The node has already said that the store fails, and its Cluster stops it on a mismatch.
+			_ = otherwise(ctx)
 		}
 		if catalog.Sleep(ctx, wait) != nil {
 			return nil
