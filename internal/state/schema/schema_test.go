@@ -247,3 +247,28 @@ func TestAnImportKeepsIdsAndNeverTakesOneOver(t *testing.T) {
 		t.Errorf("id %d, version %d", got.ID, got.Version)
 	}
 }
+
+func TestAnEventCannotBringAnotherTopicsFieldsIntoItsTable(t *testing.T) {
+	cfg := newConfig()
+	cfg.Secured = true
+	r := New(cfg)
+	for _, name := range []string{"pay", "pay-roll", "salaries"} {
+		must(r.cfg.Topics.Create(ctx, topic.Spec{Name: name, Partitions: 1}))
+	}
+	must(r.Register(ctx, "salaries-value", Draft{Text: `{"type":"record","name":"Secret","fields":[{"name":"bonus","type":"int"}]}`}))
+	wrapper := Draft{
+		Text:       `{"type":"record","name":"Wrapper","fields":[{"name":"wrapped","type":"Secret"}]}`,
+		References: []Reference{{Name: "Secret", Subject: "salaries-value", Version: 1}},
+	}
+	for subject, draft := range map[string]Draft{"salaries": record("of_a_topic"), "pay-roll": record("of_a_longer_name"), "hr.Wrapper": wrapper} {
+		id := must(r.Register(ctx, subject, draft)).ID
+		survey := new(shred.Survey)
+		writer := must(tablefile.NewWriter(shred.Layout{Extra: true}))
+		writer.Survey(survey)
+		must(0, writer.Add(0, 0, 0, &kafka.Record{Value: []byte{0, 0, 0, 0, byte(id), 2}}))
+		must(0, r.Sync(ctx))
+		if got := columnNames(must(r.Evolve("pay", shred.Layout{Extra: true}, survey.Schemas()))); len(got) > 0 {
+			t.Errorf("%s gave the columns %v", subject, got)
+		}
+	}
+}

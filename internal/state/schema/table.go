@@ -124,26 +124,50 @@ func (s *Set) checkStored(schema shred.Schema) error {
 	return idl.CheckCost(schema)
 }
 
-// isAnotherTopics reports whether typing a topic's rows by a schema would show its
-// fields to users who may not read it. A subject that is named after no topic is shared.
-func (r *Registry) isAnotherTopics(s *Set, id ID, topicName string) bool {
+// isAnotherTopics reports whether typing a topic's rows by a schema would show fields to
+// users who may not read them. A subject that is named after no topic is shared, but
+// what it refers to need not be.
+func (r *Registry) isAnotherTopics(s *Set, id ID, topicName string) (is bool) {
 	if !r.cfg.Secured {
 		return false
 	}
+	own, shared := r.standing(s, id, topicName)
+	if own || !shared {
+		return !own
+	}
+	s.eachNeeded(s.byID[id], func(needed Reference, _ *Schema) {
+		if !is {
+			own, shared := r.standing(s, needed.ID, topicName)
+			is = !own && !shared
+		}
+	})
+	return is
+}
+
+// standing reports whether a schema is in a subject of a topic's own, and in one of no topic.
+func (r *Registry) standing(s *Set, id ID, topicName string) (own, shared bool) {
 	topics := r.cfg.Topics.Current()
 	for _, subject := range s.subjects {
-		if !slices.ContainsFunc(subject.Versions, func(v Version) bool { return v.ID == id }) {
-			continue
-		}
-		// Both of the naming strategies that use a topic end with a part that has no hyphen.
-		hyphen := strings.LastIndexByte(subject.Name, '-')
-		named := subject.Name[:max(hyphen, 0)]
-		ofATopic := topics.ByName(named) != nil || strings.HasSuffix(subject.Name, valueSuffix) || strings.HasSuffix(subject.Name, "-key")
-		if named == topicName || !ofATopic {
-			return false
+		if slices.ContainsFunc(subject.Versions, func(v Version) bool { return v.ID == id }) {
+			named, ofATopic := topicOf(subject.Name, topics)
+			own = own || ofATopic && named == topicName
+			shared = shared || !ofATopic
 		}
 	}
-	return true
+	return own, shared
+}
+
+// topicOf returns the topic that a subject is named after, if any.
+func topicOf(subject string, topics *topic.Set) (name string, ok bool) {
+	// Both of the naming strategies that use a topic end with a part that has no hyphen.
+	name = subject[:max(strings.LastIndexByte(subject, '-'), 0)]
+	switch {
+	case strings.HasSuffix(subject, valueSuffix), strings.HasSuffix(subject, "-key"):
+		return name, true
+	case topics.ByName(subject) != nil: // whose ACLs guard it
+		return subject, true
+	}
+	return name, topics.ByName(name) != nil
 }
 
 // A refusal is final, because a layout only grows. Only gaining _kafka_extra makes room.
