@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -70,6 +71,9 @@ func (f *failure) status() int {
 func (h *handler) explain(r *http.Request, err error) *failure {
 	if f, ok := errors.AsType[*failure](err); ok {
 		return f
+	}
+	if errors.Is(err, schema.ErrDamaged) && !gate.CallerOf(r).Rights.Super() {
+		return fail(codeStore, "%v; the brokers' logs say what", schema.ErrDamaged)
 	}
 	for _, c := range codes {
 		if !errors.Is(err, c.err) {

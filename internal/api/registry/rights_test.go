@@ -73,3 +73,24 @@ func TestATopicsACLsGuardItsSchemas(t *testing.T) {
 	`, as("neighbour", access.Write, "via"))
 	play(t, `GET /subjects -> 401 {"error_code":40101,...`, routes)
 }
+
+func TestDamageToAHiddenSubjectDoesNotGiveAwayItsName(t *testing.T) {
+	users, cat := gatetest.New(t), catalog.NewMemory()
+	routes := newSecuredHandlers(t, cat, users.Registry)[0]
+	as := func(user, topic string) http.Handler {
+		authorization := users.Add(user, access.Write, topic)
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Set("Authorization", authorization)
+			routes.ServeHTTP(w, r)
+		})
+	}
+	if _, err := cat.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put("schemas/subject/merger-value", []byte("damaged"))}}); err != nil {
+		t.Fatal(err)
+	}
+	const told = `500 {"error_code":50001,"message":"some of the registry cannot be read; the brokers' logs say what"}`
+	play(t, `
+		GET /subjects/mine-value/versions -> `+told+`
+		GET /schemas/ids/9 -> `+told+`
+		POST /subjects/mine-value/versions {"schema":"\"long\""} -> `+told, as("eve", "mine"))
+	play(t, `GET /subjects/mine-value/versions -> 500 ...merger-value...`, as(access.Admin, "any"))
+}

@@ -30,6 +30,9 @@ var (
 	headFormat    = envelope.Format{Tag: "SH", Version: 1}
 )
 
+// ErrDamaged is in every error of Set.Damage, the rest of which may name any subject.
+var ErrDamaged = errors.New("some of the registry cannot be read")
+
 func idKey(id ID) string { return fmt.Sprintf("%s%010d", idPrefix, id) }
 
 // A Set is the whole registry at one moment. It never changes.
@@ -118,7 +121,12 @@ func (s *Set) takeSchema(item catalog.Item, schema *Schema) error {
 
 // Damage returns nil if every key could be read. Otherwise a schema or a subject
 // that s lacks may exist all the same, and no change can be decided.
-func (s *Set) Damage() error { return errors.Join(s.damage...) }
+func (s *Set) Damage() error {
+	if len(s.damage) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, errors.Join(s.damage...))
+}
 
 // Verify returns the Damage of the registry that has these items of Keys.
 func Verify(items []catalog.Item) error { return new(Set).next(items).Damage() }
