@@ -17,6 +17,8 @@ type caller struct {
 	rights   *access.Rights
 	quotas   *quota.Set // from which limits were found
 	limits   *limits    // nil if no quota applies
+	// isUser says that the caller has logged in. Nodes do not, and nor does anybody in an open cluster.
+	isUser bool
 	// waited says that a request has begun to arrive on this connection when all
 	// before it were answered. See groupLink.
 	waited bool
@@ -30,8 +32,8 @@ type caller struct {
 }
 
 // relay reports whether the caller is another broker, with many producers'
-// batches. Saying so falsely gains a client nothing.
-func (who *caller) relay() bool { return who.clientID == relay.ClientID }
+// batches. That broker has applied their users' limits, so no user's word is taken for it.
+func (who *caller) relay() bool { return who.clientID == relay.ClientID && !who.isUser }
 
 func (who caller) havingWaited() *caller {
 	who.waited = true

@@ -93,6 +93,9 @@ func (c *conn) converse(ctx context.Context, known func()) error {
 		c.login = access.OpenSession()
 		return nil
 	}
+	user := *c.who
+	user.isUser = true
+	c.who = &user
 	var talk sasl
 	for range maxLoginRequests {
 		frame, err := c.readSmallFrame()

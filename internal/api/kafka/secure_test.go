@@ -18,9 +18,11 @@ import (
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
 // A secured is a fixture with TLS and a user, bob, who may read and write "t".
@@ -326,4 +328,20 @@ func TestRequestCannotListMillionsOfEmptyNames(t *testing.T) {
 	c := newSecured(t).bob()
 	c.send(&kmsg.DeleteGroupsRequest{Version: 2, Groups: make([]string, 1<<20)})
 	c.expectClosed()
+}
+
+func TestARelaysClientIDSparesAUserNoLimit(t *testing.T) {
+	const most = 3
+	s := newSecured(t, func(cfg *Config) {
+		cfg.Guard = limit.New(limit.Config{NewProducers: most, Logger: slog.New(slog.DiscardHandler)})
+	})
+	c, accepted := s.bob(), 0
+	c.id = relay.ClientID
+	for id := range int64(10 * most) {
+		first := edited(batchOf("x"), func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = id+1, 0, 0 })
+		if produced(ask[kmsg.Response](c, s.produce(first)))[0].ErrorCode == 0 {
+			accepted++
+		}
+	}
+	expect(t, "new producers", accepted, most)
 }

@@ -24,8 +24,10 @@ const (
 	// muteCheck is how often a muted connection looks whether the quotas have changed.
 	muteCheck = time.Second
 
-	// maxMeters bounds the clients whose use is counted apart. Any more share one count.
+	// maxMeters bounds the clients whose use is counted apart, and maxUserMeters those of one user,
+	// who can make up client ids. A user's further clients share one count, with no other user's.
 	maxMeters     = 1 << 15
+	maxUserMeters = maxMeters / 4
 	meterSweepGap = 10 * time.Second
 
 	// Go does not tell a goroutine's processor time, and most of a request's life is waiting.
@@ -38,6 +40,7 @@ const (
 type quotaLimit struct {
 	rate    float64 // zero if there is none
 	sharers quota.Entity
+	user    string // the caller's; empty in an open cluster
 }
 
 type limits [quota.Kinds]quotaLimit
@@ -54,10 +57,12 @@ func (c *conn) withQuotas(who *caller) *caller {
 	var found limits
 	for kind := range quota.Kinds {
 		found[kind].rate, found[kind].sharers = set.Find(kind, c.login.User(), clipped(who.clientID))
+		if who.isUser && found[kind].rate != 0 {
+			found[kind].user = c.login.User()
+		}
 	}
-	// What another broker hands on was counted there. Only in an open cluster is the
-	// client id taken as proof, since a client could as well choose one with no quota.
-	broker := c.peer || who.relay() && !c.server.cfg.Users.Secured()
+	// What another broker hands on was counted there.
+	broker := c.peer || who.relay()
 	if found != (limits{}) && !broker {
 		renewed.limits = &found
 	}
@@ -171,20 +176,23 @@ func (c *conn) muteForDebt(who *caller, kind quota.Kind) (muted bool) {
 
 // meters count what clients have used of their quotas. They outlive connections.
 type meters struct {
-	mu    sync.Mutex
-	byKey map[meterKey]meter
-	swept time.Time
+	mu     sync.Mutex
+	byKey  map[meterKey]meter
+	byUser map[string]int // how many each has started
+	swept  time.Time
 }
 
 type meterKey struct {
 	kind    quota.Kind
 	sharers quota.Entity
+	restOf  string // in place of sharers: the user whose further clients it counts
 }
 
 // A meter is a leaky bucket: what was owed at a moment, and how fast that falls.
 type meter struct {
 	owed, rate float64
 	at         time.Time
+	startedBy  string
 }
 
 func (m meter) owedAt(now time.Time) float64 {
@@ -200,18 +208,33 @@ func (ms *meters) charge(kind quota.Kind, l quotaLimit, amount float64) time.Dur
 	defer ms.mu.Unlock()
 	now := time.Now()
 	if ms.byKey == nil {
-		ms.byKey = map[meterKey]meter{}
+		ms.byKey, ms.byUser = map[meterKey]meter{}, map[string]int{}
 	}
 	if now.Sub(ms.swept) >= meterSweepGap {
-		maps.DeleteFunc(ms.byKey, func(_ meterKey, m meter) bool { return m.owedAt(now) == 0 })
-		ms.swept = now
+		ms.sweep(now)
 	}
-	key := meterKey{kind, l.sharers}
-	if _, known := ms.byKey[key]; !known && len(ms.byKey) >= maxMeters {
-		key.sharers = quota.Entity{}
+	key := meterKey{kind: kind, sharers: l.sharers}
+	full := len(ms.byKey) >= maxMeters || l.user != "" && ms.byUser[l.user] >= maxUserMeters
+	if _, known := ms.byKey[key]; !known && full {
+		key = meterKey{kind: kind, restOf: l.user}
 	}
-	owed := ms.byKey[key].owedAt(now) + amount
-	ms.byKey[key] = meter{owed, l.rate, now}
+	m, known := ms.byKey[key]
+	if !known {
+		m.startedBy = l.user
+		ms.byUser[l.user]++
+	}
+	owed := m.owedAt(now) + amount
+	ms.byKey[key] = meter{owed, l.rate, now, m.startedBy}
 	seconds := min(owed/l.rate-quotaBurst.Seconds(), maxThrottle.Seconds()-1)
 	return time.Duration(max(seconds, 0) * float64(time.Second))
+}
+
+// sweep forgets the meters on which nothing is owed. The mutex is held.
+func (ms *meters) sweep(now time.Time) {
+	maps.DeleteFunc(ms.byKey, func(_ meterKey, m meter) bool { return m.owedAt(now) == 0 })
+	clear(ms.byUser)
+	for _, m := range ms.byKey {
+		ms.byUser[m.startedBy]++
+	}
+	ms.swept = now
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/quota"
 )
 
@@ -156,4 +157,27 @@ func TestMetricsNameOnlyTheLatestOffenders(t *testing.T) {
 		f.offenders.shed(name, 1)
 	}
 	expect(t, "series", testutil.CollectAndCount(f.offenders.seconds)+testutil.CollectAndCount(f.offenders.closed), 2*maxOffenders)
+}
+
+func TestAUserWhoMakesUpClientIDsPassesNoDebtToAnother(t *testing.T) {
+	s := newSecured(t)
+	expect(t, "adding eve", s.users.SetPassword(t.Context(), "eve", "pencil"), nil)
+	eves := bobs(access.Allow, access.Write, access.Topic("t"))
+	eves.Principal = "User:eve"
+	s.add(eves)
+	eachClient := quota.Change{Entity: quota.Entity{User: quota.Default, ClientID: quota.Default}, Set: map[quota.Kind]float64{quota.Produce: 1000}}
+	expect(t, "setting the quota", s.cfg.Quotas.Alter(t.Context(), []quota.Change{eachClient}, false), nil)
+	must(s.cfg.Quotas.Latest(t.Context()))
+
+	ask[*kmsg.ProduceResponse](s.loggedIn("eve"), s.produce(batchOf("x")))
+	s.meters.mu.Lock()
+	expect(t, "eve's meters", s.meters.byUser["eve"], 1)
+	s.meters.mu.Unlock()
+
+	// As a request under each id would. They owe enough to outlast the test.
+	for i := range maxMeters + 1 {
+		madeUp := quota.Entity{User: quota.Called("eve"), ClientID: quota.Called(fmt.Sprint(i))}
+		s.meters.charge(quota.Produce, quotaLimit{rate: 1000, user: "eve", sharers: madeUp}, 1e6)
+	}
+	expect(t, "bob's throttle time", ask[*kmsg.ProduceResponse](s.bob(), s.produce(batchOf("x"))).ThrottleMillis, 0)
 }
