@@ -70,6 +70,8 @@ const (
 	Trimming Level = 2
 	// PageGroups gives table files large row groups of many pages, and bloom filters.
 	PageGroups Level = 2
+	// GrantOwners notes whose each grant of connections is, so that one user cannot take all.
+	GrantOwners Level = 3
 	// BackupsInParts stores a large backup as several objects.
 	BackupsInParts Level = 3
 

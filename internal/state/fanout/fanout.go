@@ -18,6 +18,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -31,6 +32,8 @@ const (
 	MaxTopics = 1000
 	// maxNamed is about the most that all name together. It bounds each broker's copy at a few MiB.
 	maxNamed = 20_000
+	// maxUserNamed is the same for one user, who can make up client ids.
+	maxUserNamed = maxNamed / 2
 
 	// A Grant is written again when its client asks for Metadata after renewAfter. Stock
 	// clients ask every five minutes, so one that is older than dropAfter has no client.
@@ -61,6 +64,8 @@ func (c Client) key() string {
 type Grant struct {
 	Run    int32      `json:"Run"`
 	Topics []topic.ID `json:"Topics"`
+	// User is whose share it counts against, from level.GrantOwners. Replace sets it.
+	User string `json:"User,omitempty"`
 
 	revision catalog.Revision
 	seen     time.Time // when this broker first read that revision
@@ -138,22 +143,30 @@ func (r *Registry) Replace(ctx context.Context, c Client, old, next Grant) error
 	}
 	defer r.writing.Store(false)
 
+	next.User = ""
+	if c.User != access.Anonymous && r.cluster.Level() >= level.GrantOwners {
+		next.User = c.User
+	}
 	key := c.key()
 	txn := catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(key, old.revision)},
 		Then: []catalog.Op{catalog.Put(key, format.Marshal(next))},
 	}
-	named := len(next.Topics)
+	named, mine := len(next.Topics), len(next.Topics)
 	for other, g := range *r.grants.Load() {
 		switch {
 		case other == key:
 		case time.Since(g.seen) <= dropAfter:
 			named += max(len(g.Topics), 1)
+			if g.User == next.User {
+				mine += max(len(g.Topics), 1)
+			}
 		case len(txn.Then) < catalog.MaxOps/2:
 			txn.Then = append(txn.Then, catalog.Delete(catalog.Key(other)))
 		}
 	}
-	if named > maxNamed && len(next.Topics) > len(old.Topics) {
+	full := named > maxNamed || next.User != "" && mine > maxUserNamed
+	if full && len(next.Topics) > len(old.Topics) {
 		return errFull
 	}
 

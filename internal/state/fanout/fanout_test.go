@@ -85,6 +85,17 @@ func TestGrantsAreBoundedAndThoseNotRenewedMakeRoom(t *testing.T) {
 	})
 }
 
+func TestOneUserCannotTakeAllGrants(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, a, b *Registry) {
+		large := Grant{Run: 8, Topics: make([]topic.ID, MaxTopics)}
+		for i := range maxNamed / MaxTopics {
+			_ = []*Registry{a, b}[i%2].Replace(t.Context(), Client{User: "eve", ID: fmt.Sprint(i)}, Grant{}, large)
+			time.Sleep(time.Second)
+		}
+		replace(t, a, billing, orders)
+	})
+}
+
 func TestStoredFormatHasNotChanged(t *testing.T) {
 	golden.Equal(t, "grant.golden", append([]byte(billing.key()), format.Marshal(orders)...))
 }
