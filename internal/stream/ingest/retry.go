@@ -27,7 +27,10 @@ const (
 	// maxComparisons is how many retries of one commit are read at once.
 	maxComparisons = 16
 	// maxSearches is how many old retries a broker looks for at once.
+	// One topic gets half of them.
 	maxSearches = 4
+	// maxWaitingSearches is how many more one topic may have waiting. The rest are sent again.
+	maxWaitingSearches = 4096
 	// searchBytes is how much of a partition is searched for an old retry.
 	searchBytes = 64 << 20
 	// twinBytes is how far a search goes on, to see whether what it found is there twice.
@@ -163,12 +166,11 @@ func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 	if r.known.Latest < 0 {
 		return -1, lane.ErrUsed
 	}
-	select {
-	case w.searches <- struct{}{}:
-		defer func() { <-w.searches }()
-	case <-ctx.Done():
-		return -1, ctx.Err()
+	// A few bytes ask for a search, so any writer could keep them all busy.
+	if err := w.searches.Enter(ctx, r.Topic.Name); err != nil {
+		return -1, err
 	}
+	defer w.searches.Leave(r.Topic.Name)
 	start, first, err := w.searchStart(ctx, r)
 	if err != nil {
 		return -1, err

@@ -26,6 +26,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/fair"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -142,7 +143,7 @@ type Writer struct {
 	metrics   *metrics
 	committer *committer
 	loads     chan struct{} // bounds the lanes that load or checkpoint at once
-	searches  chan struct{} // bounds the old retries that are looked for at once
+	searches  *fair.Slots   // bounds the old retries that are looked for at once
 	tasks     sync.WaitGroup
 	producers atomic.Int64  // in the memory of all lanes
 	warned    atomic.Int64  // when the last warning was logged
@@ -182,7 +183,7 @@ func New(cfg Config) *Writer {
 		log:      lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		metrics:  newMetrics(cfg.Registerer),
 		loads:    make(chan struct{}, maxParallelLoads),
-		searches: make(chan struct{}, maxSearches),
+		searches: fair.NewSlots(maxSearches, maxWaitingSearches),
 		kick:     make(chan struct{}, 1),
 		holding:  make(chan struct{}, 1),
 		pace:     newPace(&cfg),
