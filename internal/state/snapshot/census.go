@@ -61,7 +61,7 @@ func (c *Census) Objects(ctx context.Context, s State) ([]string, error) {
 			names = append(names, manifestOf(list, n))
 		}
 		if i == 0 && list != s.List {
-			oldest, err := c.checkedList(ctx, list)
+			oldest, err := c.CheckedList(ctx, list)
 			if err != nil {
 				return nil, err
 			}

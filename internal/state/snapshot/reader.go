@@ -124,13 +124,13 @@ func (r Reader) currentList(ctx context.Context, s State) ([]iceberg.Manifest, e
 	})
 }
 
-// List returns the lines of any snapshot's manifest list, for a query. Like any
+// List returns the lines of any snapshot's manifest list. Like any
 // engine, it takes a list that has no checksum at its word.
 func (r Reader) List(ctx context.Context, object string) ([]iceberg.Manifest, error) {
 	return read(ctx, r, object, r.Bucket.DecodeList)
 }
 
-// Entries returns the entries of a manifest, for a query. If the manifest has no
+// Entries returns the entries of a manifest. If the manifest has no
 // checksum, they are only known to agree with its line.
 func (r Reader) Entries(ctx context.Context, m iceberg.Manifest) ([]iceberg.Entry, error) {
 	return read(ctx, r, m.Object, func(data []byte) ([]iceberg.Entry, error) {
@@ -141,6 +141,9 @@ func (r Reader) Entries(ctx context.Context, m iceberg.Manifest) ([]iceberg.Entr
 // Select returns those files of a manifest whose statistics pass a test, without the statistics.
 func (r Reader) Select(ctx context.Context, m iceberg.Manifest, passes func([]column.Stats) bool) ([]iceberg.DataFile, error) {
 	return read(ctx, r, m.Object, func(data []byte) (files []iceberg.DataFile, _ error) {
+		if err := r.checkUnlessChecksummed(ctx, m, data); err != nil {
+			return nil, err
+		}
 		visit := func(e *iceberg.Entry) {
 			selected := e.Status != iceberg.Deleted && passes(e.Stats)
 			e.Stats = nil

@@ -61,8 +61,8 @@ func each[T any](ctx context.Context, items []T, do func(context.Context, *T) er
 	return group.Wait()
 }
 
-// checkedList returns the lines of a list, fit to be built on.
-func (r Reader) checkedList(ctx context.Context, object string) ([]iceberg.Manifest, error) {
+// CheckedList returns the lines of a list, fit to be built on or to skip manifests by.
+func (r Reader) CheckedList(ctx context.Context, object string) ([]iceberg.Manifest, error) {
 	return read(ctx, r, object, func(data []byte) ([]iceberg.Manifest, error) { return r.decodeCheckedList(ctx, data) })
 }
 
@@ -98,8 +98,8 @@ func (r Reader) leanEntries(ctx context.Context, m iceberg.Manifest) ([]iceberg.
 	})
 }
 
-// checkedEntries returns the entries of a manifest, fit to be built on.
-func (r Reader) checkedEntries(ctx context.Context, m iceberg.Manifest) ([]iceberg.Entry, error) {
+// CheckedEntries returns the entries of a manifest, fit to be built on or to skip files by.
+func (r Reader) CheckedEntries(ctx context.Context, m iceberg.Manifest) ([]iceberg.Entry, error) {
 	return read(ctx, r, m.Object, func(data []byte) ([]iceberg.Entry, error) { return r.decodeCheckedManifest(ctx, m, data) })
 }
 
@@ -139,6 +139,18 @@ func (r Reader) decodeCheckedManifest(ctx context.Context, m iceberg.Manifest, d
 		return nil
 	})
 	return entries, err
+}
+
+// checkUnlessChecksummed holds a manifest that has no checksum against its files, once.
+func (r Reader) checkUnlessChecksummed(ctx context.Context, m iceberg.Manifest, data []byte) error {
+	checksummed, err := iceberg.Verify(data)
+	if err != nil || checksummed {
+		return err
+	}
+	return r.once(data, func() error {
+		_, err := r.decodeCheckedManifest(ctx, m, data)
+		return err
+	})
 }
 
 func entryOf(object string, info *tablefile.Info) iceberg.DataFile {

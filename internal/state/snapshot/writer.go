@@ -179,7 +179,7 @@ func (w *Writer) read(ctx context.Context, manifests []iceberg.Manifest) error {
 	group.SetLimit(maxParallel)
 	for i, m := range manifests {
 		if fetched[i] = w.entries[m.Object]; fetched[i] == nil {
-			group.Go(func() (err error) { fetched[i], err = w.reader.checkedEntries(ctx, m); return err })
+			group.Go(func() (err error) { fetched[i], err = w.reader.CheckedEntries(ctx, m); return err })
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -157,7 +157,7 @@ func (c *restCatalog) files(ctx context.Context, t *table) ([]iceberg.DataFile, 
 	if err != nil {
 		return nil, err
 	}
-	manifests, err := t.reader.List(ctx, object)
+	manifests, err := t.reader.CheckedList(ctx, object)
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +179,7 @@ func (c *restCatalog) files(ctx context.Context, t *table) ([]iceberg.DataFile, 
 		group.Go(func() (err error) {
 			var kept bool
 			if entries[i], kept = c.manifests.Get(m.Object); !kept {
-				if entries[i], err = t.reader.Entries(ctx, m); err == nil {
+				if entries[i], err = t.reader.CheckedEntries(ctx, m); err == nil {
 					c.manifests.Add(m.Object, entries[i])
 				}
 			}

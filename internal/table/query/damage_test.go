@@ -4,16 +4,17 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 
+	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -95,12 +96,48 @@ func TestAFlippedInnerBoundOfALevelOneFileHidesNoRow(t *testing.T) {
 	must(t, d.store.Put(t.Context(), "trips.parquet", damaged))
 
 	var out text
-	var verdict error
 	_, err := d.engine.Run(t.Context(), Request{SQL: fmt.Sprint("SELECT count(*) FROM trips WHERE n = ", largest)}, &out)
 	if err == nil && out.String() != "1|" {
-		verdict = fmt.Errorf("it counts %s rows of one", &out)
+		t.Errorf("it counts %s rows of one", &out)
 	}
-	knownbug.Shows(t, verdict)
+}
+
+// The first release gave manifests no checksum, and a flipped bit in one often decodes.
+func TestAWrongBoundInAManifestWithoutAChecksumHidesNoRow(t *testing.T) {
+	t.Parallel()
+	const bucket iceberg.Bucket = "b"
+	d := newDamageable(t, tablefile.Options{Level: level.Oldest})
+	table, err := d.engine.catalog.load(t.Context(), live, "trips")
+	must(t, err)
+	info, err := tablefile.Describe(d.data[int64(len(d.data))-tablefile.FootersLength(d.data):], int64(len(d.data)))
+	must(t, err)
+	count := func() (string, error) {
+		file := iceberg.DataFile{Object: "trips.parquet", Hour: iceberg.HourOf(info.MinCommit), Size: info.Size, Rows: info.Rows, Splits: info.Splits, Stats: info.Stats}
+		manifest, line := bucket.EncodeManifest(iceberg.Manifest{Object: "manifest", SnapshotID: 1}, iceberg.Schema{Columns: table.columns}, []iceberg.Entry{{SnapshotID: 1, DataFile: file}})
+		marker := manifest[len(manifest)-16:]
+		must(t, d.store.Put(t.Context(), "manifest", bytes.ReplaceAll(manifest, marker, []byte("an arbitrary one"))))
+		must(t, d.store.Put(t.Context(), "list", bucket.EncodeList(table.snapshot, []iceberg.Manifest{line})))
+		d.engine.catalog.manifests.Purge()
+		var out text
+		_, err := d.engine.Run(t.Context(), Request{SQL: "SELECT count(*) FROM trips WHERE n > 4000"}, &out)
+		return out.String(), err
+	}
+	want, err := count()
+	must(t, err)
+
+	largest := binary.LittleEndian.AppendUint64(nil, 2*(tripRows-1))
+	i := slices.IndexFunc(info.Stats, func(s column.Stats) bool { return bytes.Equal(s.Upper, largest) })
+	info.Stats[i].Upper = make([]byte, 8)
+	if got, err := count(); err == nil && got != want {
+		t.Errorf("it counts %s rows, not %s", got, want)
+	}
+
+	// A plan from the catalog chooses its files like this.
+	lines, err := table.reader.List(t.Context(), "list")
+	must(t, err)
+	if _, err := table.reader.Select(t.Context(), lines[0], func([]column.Stats) bool { return false }); err == nil {
+		t.Error("a plan takes the manifest at its word")
+	}
 }
 
 func TestAFlippedPageIndexOrBloomFilterHidesNoRow(t *testing.T) {
@@ -121,6 +158,20 @@ func TestAFlippedPageHeaderChangesNoValue(t *testing.T) {
 		c := d.chunk(0, name)
 		for _, page := range []int64{chunkSpan(c).start, c.MetaData.DataPageOffset} {
 			d.expectNoLie("SELECT sum(hash("+name+")) FROM trips", span{page, page + headerBytes}, 0xff)
+		}
+	}
+}
+
+// A table is a view of one snapshot, so the only right answer about another time is an error.
+func TestTimeTravelIsRefused(t *testing.T) {
+	t.Parallel()
+	d := newDamageable(t, tablefile.Options{})
+	for _, name := range []string{"trips", "tables.trips"} {
+		for _, at := range []string{"TIMESTAMP => now() - INTERVAL 1 MINUTE", "TIMESTAMP => TIMESTAMP '1960-01-01'", "VERSION => 1"} {
+			var out text
+			if _, err := d.engine.Run(t.Context(), Request{SQL: "SELECT count(*) FROM " + name + " AT (" + at + ")"}, &out); err == nil {
+				t.Errorf("%s has %s rows at %s", name, &out, at)
+			}
 		}
 	}
 }

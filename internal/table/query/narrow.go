@@ -10,6 +10,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
 
 // maxBloomValues are looked for in a bloom filter. With more, it would seldom rule a row group out.
@@ -76,6 +78,7 @@ func (n *narrowing) byStatistics() {
 		n.rows[group] = span{0, n.footer.groups[group].NumRows}
 	}
 	if n.footer.doubted {
+		n.byOwnFooter()
 		return
 	}
 	for _, f := range n.filters {
@@ -88,6 +91,28 @@ func (n *narrowing) byStatistics() {
 				Upper: bound(f.column, meta.Type, meta.Statistics.MaxValue),
 			}
 			if !f.condition.mayMatch(f.column, &stats) {
+				n.rows[group] = span{}
+			}
+		}
+	}
+}
+
+// byOwnFooter is for a file of format level 1. Tarn's footer has a checksum even there,
+// and knows each row group's partitions.
+func (n *narrowing) byOwnFooter() {
+	if len(n.own.Groups) != len(n.rows) {
+		return
+	}
+	bound := func(r tablefile.Run) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(r.Partition)) }
+	for _, f := range n.filters {
+		if f.column.ID != column.PartitionID {
+			continue
+		}
+		mayMatch := func(r tablefile.Run) bool {
+			return f.condition.mayMatch(f.column, &column.Stats{Values: 1, Lower: bound(r), Upper: bound(r)})
+		}
+		for group := range n.rows {
+			if !slices.ContainsFunc(n.own.Groups[group].Runs, mayMatch) {
 				n.rows[group] = span{}
 			}
 		}

@@ -87,7 +87,7 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 	if err != nil {
 		return nil, err
 	}
-	manifests, err := p.reader.List(ctx, list)
+	manifests, err := p.reader.CheckedList(ctx, list)
 	if err != nil {
 		return nil, err
 	}
