@@ -1,6 +1,6 @@
 # Tables fell behind for as long as the store was very slow
 
-The first case is fixed, and the second is open. Neither loses anything.
+Both cases are fixed. Neither lost anything.
 
 ## Every request is over 3 s late
 
@@ -24,10 +24,17 @@ On real processes, with 1,500 events/s to 54 topics and every request 3.3 s late
 as before with 12 to 120 brokers, 85% instead of 91% with 200, and 89% instead of 92% with 300. On real processes, a store cut to 40 requests a second gave a median acknowledgement of 29 s before and 30 s after.
 Tables still stand for the first two minutes of such a delay.
 
-## Open: uploads of half a minute
+## Uploads of half a minute
 
-**Every upload takes over about 22 s.** A folded file must be committed within the 45 s by which the sweep's horizon trails, and that takes its own upload and then the commit's.
-It is dropped as stale, and folded again. `TestTablesAdvanceWhileEveryUploadTakesHalfAMinute` shows it, and also that the table catches up once the store is well.
-A commit could pin its appended proposals as it does merges, but it has room for 32 pins, and a wide table has more files than that. That was not built.
+**How it showed.** While every upload took over about 22 s, no table advanced.
+
+**Cause.** A folded file had to be committed within the 45 s by which the sweep's horizon trails, and that takes its own upload and then the commit's. It was dropped as stale, and folded again.
+
+**Fix.** A commit pins folded files as it did merged ones: it applies only while their proposals stand, and the sweep keeps what is proposed. It has room for 32 pins, and gives them to the oldest files.
+If a further one is below the horizon too, the rest waits for the next commit, and is not dropped.
+
+**Tests.** `TestTablesAdvanceWhileEveryUploadTakesHalfAMinute`, and `TestABusyWideTableAdvancesInEveryBandWhileUploadsAreSlow` for a table with more files than pins.
+
+**Cost.** One more condition in a commit for each of up to 32 files. An upload that takes longer than a call's deadline still fails.
 
 **A queue of over 30 s,** in which every call failed and began again, was mended by that window: see `TestAStoreThatIsSlowForEverybodyWastesLittleAndRecovers`.

@@ -2,7 +2,6 @@ package compactor
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
+	"github.com/tarnhq/tarn/test/tier"
 )
 
 // Each upload is within a call's deadline, but a file's and its commit's together outlast the sweep's horizon.
@@ -29,13 +28,41 @@ func TestTablesAdvanceWhileEveryUploadTakesHalfAMinute(t *testing.T) {
 		s.flow(time.Minute) // until there is a horizon
 		s.send(orders)
 		s.flow(5 * time.Minute)
-		var verdict error
 		if lag := s.lag(orders); lag > 0 {
-			verdict = fmt.Errorf("the table is %v behind", lag)
+			s.t.Errorf("the table is %v behind", lag)
 		}
-		knownbug.Shows(s.t, verdict)
 
 		n.store.SetHook(nil)
 		s.caughtUp(time.Minute, orders)
+	})
+}
+
+// A commit has room to pin only some of these files.
+func TestABusyWideTableAdvancesInEveryBandWhileUploadsAreSlow(t *testing.T) {
+	tier.Slow(t)
+	play(t, 1, func(s *scene) {
+		const bands = 40
+		wide := s.create("wide", bands*320, nil)
+		n := s.start("x")
+		n.store.SetHook(func(ctx context.Context, c objstore.Call, do func() error) error {
+			if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, snapshot.Root) {
+				if err := catalog.Sleep(ctx, 29*time.Second); err != nil {
+					return err
+				}
+			}
+			return do()
+		})
+		time.Sleep(time.Minute) // until there is a horizon
+		for range 12 {
+			for range bands {
+				s.send(wide)
+			}
+			time.Sleep(30 * time.Second)
+		}
+		s.check()
+		if lag := s.lag(wide); lag > 5*time.Minute {
+			s.t.Errorf("the table is %v behind", lag)
+		}
+		s.caughtUp(10*time.Minute, wide)
 	})
 }

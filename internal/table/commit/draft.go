@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -43,7 +44,8 @@ type draft struct {
 	fates    []string           // of done
 	refused  error              // why a file did not fit
 	oldest   cluster.Generation // of the objects that the commit newly names
-	pins     []catalog.Cond     // hold while the merged files are still proposed
+	pinned   []*index.Proposal  // see choosePinned
+	pins     []catalog.Cond     // hold while those that were taken are still proposed
 	oldestMs int64              // of the appended events
 	more     bool               // work was left for the next commit
 }
@@ -88,6 +90,7 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 		}
 	}
 	d.done = base.Proposals[:min(len(base.Proposals), maxProposals)]
+	d.choosePinned(tb.horizon)
 	d.more = d.more || len(d.done) < len(base.Proposals)
 	// The edit goes through the snapshots in their order, so that each can be told
 	// the ranges that it covers.
@@ -120,15 +123,24 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 	return d, nil
 }
 
+// choosePinned decides which proposals the commit is made conditional on.
+//
+// A large file or a slow store can take so long that a file's generation is below the
+// horizon before its commit. It is safe all the same while its proposal stands. The oldest
+// are pinned, and if another is too old as well, all others wait for the next commit.
+func (d *draft) choosePinned(horizon cluster.Generation) {
+	byAge := slices.SortedStableFunc(slices.Values(d.done), func(a, b *index.Proposal) int {
+		return cmp.Compare(a.Generation(), b.Generation())
+	})
+	d.pinned = byAge[:min(len(byAge), maxPins)]
+	if len(byAge) > maxPins && byAge[maxPins].Generation() < horizon {
+		d.done = slices.DeleteFunc(slices.Clone(d.done), func(p *index.Proposal) bool { return !slices.Contains(d.pinned, p) })
+	}
+}
+
 // consider takes a proposal into d or drops it, and notes its fate.
 func (tb *table) consider(ctx context.Context, d *draft, p *index.Proposal) error {
-	// A large file can take so long to upload that its generation is below
-	// the horizon by now. It is safe all the same while its proposal stands.
-	pinned := p.IsMerge() && len(d.pins) < maxPins
-	fate, err := "stale", index.ErrStale
-	if pinned || p.Generation() >= tb.horizon {
-		fate, err = d.take(ctx, p)
-	}
+	fate, err := d.take(ctx, p)
 	switch {
 	case errors.Is(err, index.ErrStale):
 		fate = "stale"
@@ -139,7 +151,7 @@ func (tb *table) consider(ctx context.Context, d *draft, p *index.Proposal) erro
 		tb.report(ctx, d.topic, "cannot apply a merge", err)
 	case err != nil:
 		return err
-	case pinned:
+	case slices.Contains(d.pinned, p):
 		d.pins = append(d.pins, catalog.Unchanged(p.Key, p.Revision))
 	default:
 		d.oldest = min(d.oldest, p.Generation())
