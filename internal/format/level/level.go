@@ -83,4 +83,6 @@ const (
 	Fingerprints Level = 3
 	// Fills puts a field into the columns that other versions of its schema have for it, and defaults into older rows.
 	Fills Level = 3
+	// StartsInRoot keeps a copy of a table's log start offsets in its root, in the catalog.
+	StartsInRoot = Third
 )

@@ -479,19 +479,19 @@ func lastOf(files []*index.Node) int {
 
 // readStarts reads the partitions' starts or their spare copy, or else the last earlier ones that are left.
 func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
-	read := func(root *index.Root) (damage, _ error) {
+	read := func(get func(context.Context, *index.Root) (index.Offsets, error), root *index.Root) (damage, _ error) {
 		return confirm(ctx, func(ctx context.Context) (err error) {
-			t.starts, err = t.index.Starts(ctx, root)
+			t.starts, err = get(ctx, root)
 			return err
 		})
 	}
 	root := t.table.Root
-	damage, err := read(root)
+	damage, err := read(t.index.Starts, root)
 	if damage == nil {
 		return false, err
 	}
 	t.suspect(root.Starts)
-	if damage, err = read(&index.Root{Starts: root.SpareStarts()}); damage == nil {
+	if damage, err = read(t.index.SpareStarts, root); damage == nil {
 		t.mending.Starts = append(index.Offsets{}, t.starts...)
 		t.mended(root.Starts, "took the log start offsets from their spare copy")
 		return false, err
@@ -502,7 +502,7 @@ func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
 		if !strings.HasSuffix(object, ".starts") || object >= root.Starts {
 			continue
 		}
-		if damage, err := read(&index.Root{Starts: object}); damage == nil {
+		if damage, err := read(t.index.Starts, &index.Root{Starts: object}); damage == nil {
 			return true, err
 		}
 	}

@@ -796,7 +796,7 @@ func TestDamagedStartsBringNoDeletedEventBack(t *testing.T) {
 
 func TestLostStartsFallBackToTheLastEarlierOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
+		s := newSceneAt(t, level.StartsInRoot-1)
 		s.grow(4)
 		s.deleteRecords(2)
 		s.Pass(1)
@@ -812,18 +812,35 @@ func TestLostStartsFallBackToTheLastEarlierOnes(t *testing.T) {
 	})
 }
 
+// loseBothStarts deletes events, loses both objects that say so, and repairs.
+func (s *scene) loseBothStarts(options ...func(*repair.Config)) (verdict error) {
+	s.grow(4)
+	s.deleteRecords(3)
+	s.remove(s.indexObject(".starts"), s.Table(s.orders).Root.SpareStarts())
+	s.repair(options...)
+	if start := must(s.reader().Starts(s.ctx, s.Table(s.orders).Root)).At(0); start != 3 {
+		return fmt.Errorf("the partition starts at %d", start)
+	}
+	return nil
+}
+
 func TestDeletedEventsStayDeletedThoughBothCopiesOfTheStartsAreLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		s.grow(4)
-		s.deleteRecords(3)
-		s.remove(s.indexObject(".starts"), s.Table(s.orders).Root.SpareStarts())
-		s.repair(acceptLoss)
-		var verdict error
-		if start := must(s.reader().Starts(s.ctx, s.Table(s.orders).Root)).At(0); start < 3 {
-			verdict = fmt.Errorf("the partition starts at %d again", start)
-		}
-		knownbug.Shows(t, verdict)
+		s.Must(s.loseBothStarts(acceptLoss))
+	})
+}
+
+func TestAPlainRepairTakesLostStartsFromTheRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.Must(s.loseBothStarts())
+	})
+}
+
+func TestBelowLevelThreeDeletedEventsOutliveTheLossOfBothCopiesOfTheStarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Shows(t, newSceneAt(t, level.StartsInRoot-1).loseBothStarts(acceptLoss))
 	})
 }
 

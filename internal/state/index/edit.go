@@ -44,6 +44,8 @@ type Edit struct {
 	chains  map[Band]*chain  // all of them, once one is needed
 	written map[string]*page // new pages, not uploaded yet
 	starts  Offsets          // nil while they are the base's
+
+	copyStarts bool // see CopyStarts
 }
 
 // A chain is a band's section of the head, while it is edited.
@@ -238,6 +240,18 @@ func (e *Edit) LimitStarts(ctx context.Context, ends Offsets) (bool, error) {
 	return e.starts != nil, err
 }
 
+// CopyStarts makes the root hold a copy of the starts from now on, which takes
+// level.StartsInRoot. Starts that have none yet are written again, as if they had moved.
+func (e *Edit) CopyStarts(ctx context.Context) error {
+	e.copyStarts = true
+	if e.starts != nil || e.base.Starts == "" || e.base.startsCopy != nil {
+		return nil
+	}
+	old, err := e.reader.Starts(ctx, e.base)
+	e.starts = slices.Clone(old)
+	return err
+}
+
 // RaisedStarts reports whether any start has moved.
 func (e *Edit) RaisedStarts() bool { return e.starts != nil }
 
@@ -249,6 +263,9 @@ func (e *Edit) Write(ctx context.Context) (*Root, error) {
 	uploads := map[string][]byte{}
 	if e.starts != nil {
 		root.Starts = e.name("starts")
+		if e.copyStarts || root.startsCopy != nil {
+			root.startsCopy = e.starts
+		}
 		uploads[root.Starts] = encodeStarts(e.starts)
 		uploads[root.SpareStarts()] = uploads[root.Starts]
 		e.reader.cache.put(cacheKey{object: root.Starts}, &page{ends: e.starts})

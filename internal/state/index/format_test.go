@@ -55,7 +55,8 @@ var (
 	proposalAfterARefill = &Proposal{Band: 1, Object: "g", Replaces: []string{"f"}, From: 11, Rewrite: Refilled, Info: tablefile.Info{
 		Layout: 8, Refilled: 7, Size: 900, Rows: 50, Runs: []tablefile.Run{{Partition: 20, First: 350, End: 400, MaxTimestamp: 7}},
 	}}
-	sampleStarts = Offsets{5, 0, 1 << 40}
+	sampleStarts   = Offsets{5, 0, 1 << 40}
+	rootWithStarts = &Root{Commits: 7, Starts: "s", folded: map[lane.ID]lane.Position{15: 300}, startsCopy: sampleStarts}
 )
 
 // A codec decodes one format, and encodes the result again.
@@ -72,16 +73,18 @@ func (c codec) of(value any) codec {
 }
 
 var (
+	rootCodec = codec{rootFormat, sampleRoot, func(v any) []byte { return v.(*Root).Encode() }, func(b []byte) (any, error) {
+		root := new(Root)
+		return root, root.decode(b)
+	}}
 	pageCodec     = codec{pageFormat, samplePage, func(v any) []byte { return v.(*page).encode() }, func(b []byte) (any, error) { return decodePage(b) }}
 	proposalCodec = codec{proposalFormat, sampleProposal, func(v any) []byte { return v.(*Proposal).encode() }, func(b []byte) (any, error) { return decodeProposal(b) }}
 )
 
 // codecs are named by their golden files.
 var codecs = map[string]codec{
-	"root.v1": {rootFormat, sampleRoot, func(v any) []byte { return v.(*Root).Encode() }, func(b []byte) (any, error) {
-		root := new(Root)
-		return root, root.decode(b)
-	}},
+	"root.v1":                    rootCodec,
+	"root-with-starts.v2":        rootCodec.of(rootWithStarts),
 	"page.v1":                    pageCodec,
 	"page-with-holes.v2":         pageCodec.of(pageWithHoles),
 	"proposal.v1":                proposalCodec,
@@ -107,6 +110,7 @@ func TestStoredFormsStayReadable(t *testing.T) {
 }
 
 func TestWhatHasNoHolesIsStoredAsAtLevelOne(t *testing.T) {
+	golden.Equal(t, "root.v1", sampleRoot.Encode())
 	golden.Equal(t, "page.v1", samplePage.encode())
 	golden.Equal(t, "proposal.v1", sampleProposal.encode())
 }

@@ -15,7 +15,7 @@ import (
 // Each partition gets the higher of its two starts, which seldom takes an upload.
 func (r *Reader) Rebase(ctx context.Context, id topic.ID, base, next, current *Root, newName func() string) (*Root, error) {
 	expected := *base
-	expected.Starts = current.Starts
+	expected.Starts, expected.startsCopy = current.Starts, current.startsCopy
 	if !bytes.Equal(expected.Encode(), current.Encode()) {
 		return nil, ErrStale
 	}
@@ -35,6 +35,9 @@ func (r *Reader) Rebase(ctx context.Context, id topic.ID, base, next, current *R
 	}
 
 	rebased := *next
+	if next.startsCopy != nil || current.startsCopy != nil {
+		rebased.startsCopy = starts
+	}
 	if slices.Equal(starts, theirs) {
 		rebased.Starts = current.Starts
 		return &rebased, nil

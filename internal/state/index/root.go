@@ -17,7 +17,10 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-var rootFormat = envelope.Format{Tag: "RO", Version: 1}
+var rootFormat = envelope.Format{Tag: "RO", Version: 2, Oldest: 1}
+
+// startsSection is the one section of version 2. A root without it is written as version 1.
+const startsSection = 1
 
 // A Root is one state of a table. The zero Root is an empty table. A Root does
 // not change once it is shared.
@@ -36,6 +39,10 @@ type Root struct {
 	head     string // the object with each chain's newest nodes
 	inline   []byte // the head itself, if it is too small to be worth a PUT
 	sections []section
+
+	// startsCopy, unless nil, is what the object Starts holds. Nothing else could tell
+	// which events DeleteRecords has hidden, so the bucket is not trusted with that alone.
+	startsCopy Offsets
 }
 
 // A section is one band's part of the head.
@@ -114,7 +121,11 @@ func (r *Root) Swap(id topic.ID, next *Root, done []*Proposal) catalog.Txn {
 
 // Encode returns the Root's stored form.
 func (r *Root) Encode() []byte {
-	b := rootFormat.Begin(make([]byte, 0, 512+len(r.inline)+6*len(r.folded)))
+	format := rootFormat
+	if r.startsCopy == nil {
+		format = format.At(1)
+	}
+	b := format.Begin(make([]byte, 0, 512+len(r.inline)+6*len(r.folded)))
 	b = binary.AppendUvarint(b, r.Commits)
 	b = envelope.AppendBytes(b, r.Starts)
 	b = envelope.AppendBytes(b, r.head)
@@ -134,7 +145,10 @@ func (r *Root) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(r.folded[id]))
 		last = id
 	}
-	return rootFormat.End(b, 0)
+	if r.startsCopy != nil {
+		b = envelope.AppendSection(b, startsSection, appendOffsets(nil, r.startsCopy))
+	}
+	return format.End(b, 0)
 }
 
 // DecodeRoot decodes the item of a RootKey. An absent one gives the zero Root.
@@ -150,7 +164,7 @@ func DecodeRoot(item catalog.Item) (*Root, error) {
 }
 
 func (r *Root) decode(data []byte) error {
-	payload, err := rootFormat.Open(data)
+	payload, version, err := rootFormat.OpenVersion(data)
 	if err != nil {
 		return err
 	}
@@ -177,6 +191,13 @@ func (r *Root) decode(data []byte) error {
 	for range lanes {
 		id += lane.ID(in.AtMost(math.MaxUint32))
 		r.folded[id] = lane.Position(in.Uvarint())
+	}
+	if version > 1 {
+		for tag, section := range in.Sections() {
+			if tag == startsSection {
+				r.startsCopy = readOffsets(section)
+			}
+		}
 	}
 	return in.Close()
 }

@@ -17,6 +17,15 @@ type Piece struct {
 	Run
 }
 
+// SpareStarts is Starts from a copy, for when they are damaged: the root's own
+// if it has one, and otherwise that in the store.
+func (r *Reader) SpareStarts(ctx context.Context, root *Root) (Offsets, error) {
+	if root.startsCopy != nil {
+		return root.startsCopy, nil
+	}
+	return r.Starts(ctx, &Root{Starts: root.SpareStarts()})
+}
+
 // Starts returns each partition's log start offset. It reads the store only if
 // root.Starts is set, and new to this Reader. A start can lie inside a file, and
 // after DeleteRecords even beyond the table's End.

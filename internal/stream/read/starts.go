@@ -65,7 +65,7 @@ func (a *archive) starts(ctx context.Context, t *table, root *index.Root) (index
 	starts, err := a.index.Starts(ctx, root)
 	if isDamage(err) {
 		// Nothing is served without starts, so consumers would otherwise wait for a repair.
-		if spare, spareErr := a.index.Starts(ctx, &index.Root{Starts: root.SpareStarts()}); spareErr == nil {
+		if spare, spareErr := a.index.SpareStarts(ctx, root); spareErr == nil {
 			a.r.complain("a table's starts are damaged, and their spare is used; run tarn repair", err)
 			starts, err = spare, nil
 		}

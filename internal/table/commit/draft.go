@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -171,6 +172,11 @@ func (tb *table) tidy(ctx context.Context, d *draft) error {
 	// A table that gets no events still follows an upgrade, and a new schema.
 	outdated := state.Metadata != "" && state.Schema(tb.Cluster.Level(), d.base.Layout).ID != state.SchemaID
 	d.refresh = outdated || tb.writer.Due(state)
+	if tb.Cluster.Level() >= level.StartsInRoot {
+		if err := d.edit.CopyStarts(ctx); err != nil {
+			return err
+		}
+	}
 	dropped, err := expire.Apply(ctx, tb.Index, d.edit, tb.Cluster.Level(), d.topic, d.base.Root, tb.Past())
 	remove(&d.expired, dropped)
 	d.more = len(dropped) > expire.MaxFiles/2

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -77,6 +78,11 @@ func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record
 	edit := d.Index.Edit(t, root, d.Cluster.NewName)
 	for partition, start := range starts {
 		if err := edit.RaiseStart(ctx, partition, start); err != nil {
+			return nil, err
+		}
+	}
+	if d.Cluster.Level() >= level.StartsInRoot {
+		if err := edit.CopyStarts(ctx); err != nil {
 			return nil, err
 		}
 	}
