@@ -120,6 +120,9 @@ class DuckDB:
     def star(self, table, column):
         return arrow_star(self.db.execute(f"SELECT * FROM tarn.{table}").to_arrow_table(), column)
 
+    def count_at(self, table, time):
+        return {"rows": self.db.execute(f"SELECT count(*) FROM tarn.{table} AT (TIMESTAMP => TIMESTAMP '{time}')").fetchone()[0]}
+
     def write(self, table):
         self.db.execute(f"DROP TABLE tarn.{table}")
 

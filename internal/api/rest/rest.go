@@ -233,6 +233,12 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 	if err != nil {
 		return nil, err
 	}
+	if needsTimeTravelGuard(r) {
+		table.Metadata, err = guardTimeTravel(table.Metadata, r.PathValue("namespace") != "live")
+		if err != nil {
+			return nil, err
+		}
+	}
 	settings, err := h.storeSettings(r, t)
 	return object{"metadata-location": table.Location, "metadata": json.RawMessage(table.Metadata), "config": settings}, err
 }

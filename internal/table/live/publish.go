@@ -78,7 +78,8 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 	schema.Backfill = c.backfill
 	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: l.dateMs(), NoHistory: true}
 	metadata.SetSchema(schema)
-	if len(c.manifests)+len(c.tail)+len(c.ranges) > 0 {
+	// A table that was emptied has a snapshot too, or DuckDB would take it to have always been empty.
+	if c.base.List != "" || len(c.tail)+len(c.ranges) > 0 {
 		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, folder(m.ID)+name, metadata.UpdatedMs, uploads)}
 	}
 	object := folder(m.ID) + iceberg.MetadataName(c.base.Sequence+1, name)
