@@ -1,7 +1,16 @@
-# A table whose index is lost waits for an operator
+# A table whose index was lost waited for an operator
 
-**How it shows.** With the head of its index gone, a table gets no new rows until `tarn repair` has run. Nothing is lost.
+**How it showed.** With the head of its index gone, a table got no new rows until `tarn repair` had run. Nothing was lost.
 
-**Cause.** The index can be made again from the table's files, but only `tarn repair` does that. Nodes mend Iceberg's files, checkpoints and spills by themselves.
+**Cause.** The index can be made again from the table's files, but only `tarn repair` did that.
 
-**Still open.** No fix has been tried. A compactor could run the plain repair of that table, as it does for a spill. Test: `TestATableGoesOnAfterItsIndexIsLost`, which is expected to fail.
+**Fix.** A compactor runs that part of the repair (`repair.Indexes`) when a commit, its audit or scrubbing meets such damage. It wants the same damage twice, 20 s apart, reads no events,
+accepts no loss, and commits only an index with exactly the snapshot's files. It also replaces damaged starts with their copy.
+
+**Tests.** `TestATableGoesOnAfterItsIndexIsLost`, `TestTheIndexOfAnIdleTableIsRebuiltToo`. The other side: `TestAnIndexThatIsAwayOrSlowForAMomentIsNotRebuilt`, `TestNoIndexIsRebuiltWithoutOneOfItsFiles`.
+
+**Cost.** The audit makes up to two more GETs for a table, within the same rate. While it rebuilds, a compactor holds that table's index and list of files, which `--memory-mib` does not count.
+A damaged page that no commit reads waits for scrubbing, by default up to half an hour.
+
+**Still open** if the snapshot is lost at the same time. Nothing then says which of the folder's files are the table's, and the sweep may have listed any other, so a repair copies every file.
+That is not started unattended. Test: `TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether`.

@@ -25,6 +25,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/fanout"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -63,7 +64,7 @@ type parts struct {
 
 	reader  *read.Reader
 	writer  *ingest.Writer
-	damaged *repair.Suspects
+	damaged *repair.Suspects[lane.ID]
 	router  *route.Router
 	relay   *relay.Relay
 	groups  *group.Coordinator
@@ -145,7 +146,7 @@ func (p *parts) openStream(ctx context.Context) error {
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
-	p.damaged = repair.NewSuspects()
+	p.damaged = repair.NewSuspects[lane.ID]()
 	p.writer = ingest.New(ingest.Config{
 		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Stream: p.reader,
 		Transcript: p.recorder, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,

@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/pulse"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -127,15 +128,16 @@ func (c *Compactor) run(ctx context.Context) error {
 	store := objstore.Watch(activity.Store(cfg.Store))
 	pages := index.NewReader(store, int(cfg.share(5)))
 	crew := newCrew(cfg.Name, cat, member, topics)
+	damagedIndexes := repair.NewSuspects[string]()
 	committer := commit.New(commit.Config{
-		MemoryBytes: cfg.share(10),
+		MemoryBytes: cfg.share(10), IndexDamaged: damagedIndexes.Add,
 
 		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Topics: topics, Index: pages,
 		Grace: cfg.Grace, Owns: crew.OwnsTable, Now: cfg.Now, Past: cfg.Past, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	schemas := schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Secured: cfg.Secured, Logger: cfg.Logger})
 	room := &fold.LayoutRoom{Catalog: cat, Limits: cfg.Limits}
-	damaged := repair.NewSuspects()
+	damaged := repair.NewSuspects[lane.ID]()
 	folder := fold.New(fold.Config{
 		Catalog: cat, Store: store, Cluster: member, Topics: topics, Schemas: schemas, LayoutRoom: room,
 		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Damaged: damaged.Add, Logger: cfg.Logger, Registerer: cfg.Registerer,
@@ -172,7 +174,8 @@ func (c *Compactor) run(ctx context.Context) error {
 	scrubber := scrub.New(scrub.Config{
 		Catalog: cat, Store: store, Cluster: member, Topics: topics, Index: pages,
 		BytesPerSecond: cfg.ScrubBytesPerSecond, Every: cmp.Or(cfg.ScrubEvery, cfg.Grace/2),
-		Owns: crew.OwnsBand, Busy: bands.Behind, Borrow: merger.Reserve, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Owns: crew.OwnsBand, Busy: bands.Behind, Borrow: merger.Reserve, TableDamaged: damagedIndexes.Add,
+		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 
 	producers := expire.Producers{
@@ -192,6 +195,7 @@ func (c *Compactor) run(ctx context.Context) error {
 		parts.Go(func() error { run(ctx); return nil })
 	}
 	parts.Go(func() error { c.mendSpills(ctx, damaged); return nil })
+	parts.Go(func() error { c.mendIndexes(ctx, damagedIndexes); return nil })
 	parts.Go(func() error { return member.Run(ctx) })
 	parts.Go(func() error { return recorder.Run(ctx) })
 	parts.Go(func() error { return sweeper.Run(ctx) })

@@ -1,7 +1,9 @@
 package compactor
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,30 +43,131 @@ func TestARepairedFileGetsBackTheCellsThatALaterSchemaDropped(t *testing.T) {
 	})
 }
 
+// wideWithAHead returns a table whose index's head is an object of its own, with no compactor running.
+func (s *scene) wideWithAHead() (*topic.Topic, *index.Root) {
+	wide := s.create("wide", 700, nil)
+	first := s.start("x")
+	for len(s.table(wide).Root.Objects()) == 0 {
+		s.flow(10*time.Second, wide)
+	}
+	first.stop()
+	return wide, s.table(wide).Root
+}
+
+// goesOn returns an error unless a new compactor adds rows to a table within five minutes.
+// It then sees that a repair gets the table going in any case.
+func (s *scene) goesOn(t *topic.Topic, root *index.Root) (verdict error) {
+	s.start("x")
+	s.flow(10*time.Second, t)
+	time.Sleep(5 * time.Minute)
+	if s.table(t).Root.Iceberg.Rows == root.Iceberg.Rows {
+		verdict = errors.New("the table has got no row since")
+	}
+
+	_, err := repair.Run(s.t.Context(), repair.Config{Catalog: s.catalog, Store: s.store, Bucket: "tarn"})
+	s.must(err)
+	s.caughtUp(2*time.Minute, t)
+	return verdict
+}
+
 func TestATableGoesOnAfterItsIndexIsLost(t *testing.T) {
 	play(t, 1, func(s *scene) {
-		wide := s.create("wide", 700, nil)
-		first := s.start("x")
-		for len(s.table(wide).Root.Objects()) == 0 {
-			s.flow(10*time.Second, wide) // until the index's head is an object of its own
-		}
-		first.stop()
-		root := s.table(wide).Root
+		wide, root := s.wideWithAHead()
 		s.must(s.store.Delete(s.t.Context(), root.Objects()...))
-
-		s.start("x")
-		s.flow(10*time.Second, wide)
-		time.Sleep(5 * time.Minute)
-		var verdict error
-		if s.table(wide).Root.Iceberg.Rows == root.Iceberg.Rows {
-			verdict = errors.New("the table has got no row since")
-		}
-		knownbug.Shows(s.t, verdict)
-
-		_, err := repair.Run(s.t.Context(), repair.Config{Catalog: s.catalog, Store: s.store, Bucket: "tarn"})
-		s.must(err)
-		s.caughtUp(2*time.Minute, wide)
+		s.must(s.goesOn(wide, root))
 	})
+}
+
+func TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		wide, root := s.wideWithAHead()
+		s.must(s.store.Delete(s.t.Context(), root.Head(), root.Iceberg.List))
+		knownbug.Shows(s.t, s.goesOn(wide, root))
+	})
+}
+
+func TestNoIndexIsRebuiltWithoutOneOfItsFiles(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		wide, root := s.wideWithAHead()
+		s.check()
+		s.must(s.store.Delete(s.t.Context(), root.Head(), s.audit[wide.ID].files[0].Object))
+		s.start("x")
+		time.Sleep(5 * time.Minute)
+		if s.table(wide).Root.Head() != root.Head() || !s.log.hasError("tarn repair") {
+			s.t.Error("the index was replaced, or no operator was called")
+		}
+	})
+}
+
+func TestAnIndexThatIsAwayOrSlowForAMomentIsNotRebuilt(t *testing.T) {
+	for name, answer := range map[string]error{"missing": objstore.ErrNotFound, "slow": context.DeadlineExceeded} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				wide, root := s.wideWithAHead()
+				back := time.Now().Add(18 * time.Second)
+				if name == "slow" {
+					back = back.Add(5 * time.Minute)
+				}
+				s.start("x").store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
+					if c.Name == root.Head() && time.Now().Before(back) {
+						return answer
+					}
+					return do()
+				})
+				s.flow(10*time.Second, wide)
+				s.caughtUp(7*time.Minute, wide)
+				s.flow(time.Minute)
+				if s.log.hasError("index was damaged") {
+					s.t.Error("it was taken for damaged")
+				}
+			})
+		})
+	}
+}
+
+// No commit meets this damage: the table is idle, and its compactor has the objects in its cache.
+func TestTheIndexOfAnIdleTableIsRebuiltToo(t *testing.T) {
+	for _, kind := range []string{".head", ".starts", ".page"} {
+		t.Run(kind, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				ctx := s.t.Context()
+				wide := s.create("wide", 700, topic.Config{topic.TableRetentionMs: "-1"})
+				s.start("x", func(cfg *Config) {
+					if kind == ".page" {
+						cfg.ScrubBytesPerSecond, cfg.ScrubEvery = 4<<20, time.Minute
+					}
+				})
+				var objects []string
+				for len(objects) == 0 {
+					s.flow(20*time.Second, wide)
+					s.caughtUp(time.Minute, wide)
+					s.deleteRecords(wide, func(int32) bool { return true })
+					s.must(index.NewReader(s.store, 1<<20).Objects(ctx, s.table(wide).Root, func(object string) {
+						if strings.HasSuffix(object, kind) {
+							objects = append(objects, object)
+						}
+					}))
+				}
+				for _, object := range objects {
+					s.must(s.store.Put(ctx, object, []byte("damaged")))
+				}
+
+				time.Sleep(5 * time.Minute)
+				root := s.table(wide).Root
+				s.checkTable(wide, root, audited{})
+				starts, err := index.NewReader(s.store, 1<<20).Starts(ctx, root)
+				s.must(err)
+				for partition, want := range s.deleted[wide.ID] {
+					if starts.At(partition) != want {
+						s.t.Fatalf("partition %d starts at %d, not %d", partition, starts.At(partition), want)
+					}
+				}
+				if !s.log.hasError("index was damaged") {
+					s.t.Error("nothing was said of it")
+				}
+			})
+		})
+	}
 }
 
 func TestStartsFromBeforeAnUpgradeAreCopiedIntoTheRoot(t *testing.T) {

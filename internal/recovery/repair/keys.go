@@ -41,6 +41,8 @@ func (t *tableLook) decodeKeys(ctx context.Context, items []catalog.Item) (usabl
 	}
 	layoutKey := index.LayoutKey(t.topic.ID)
 	switch {
+	case t.onlyIndexes:
+		return len(damaged) == 0, nil
 	case len(damaged) > 0:
 		return false, t.mendKey(ctx, damaged[0])
 	case t.table.LayoutRevision == 0 && t.table.Root.Iceberg.LayoutVersion() > 0:

@@ -105,6 +105,7 @@ type run struct {
 	held        *semaphore.Weighted // bytes of the table files that are being checked
 	allTopics   *topic.Set          // as of the beginning
 	rewriting   *semaphore.Weighted // bytes of the sources of the files that are being made
+	onlyIndexes bool                // see Indexes
 
 	mu     sync.Mutex
 	report Report

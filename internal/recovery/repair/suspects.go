@@ -1,42 +1,42 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// Suspects are the lanes in which a node's own work has met damage.
-type Suspects struct {
+// Suspects are the lanes or topics in which a node's own work has met damage.
+type Suspects[T cmp.Ordered] struct {
 	mu    sync.Mutex
-	lanes map[lane.ID]bool
+	noted map[T]bool
 	added chan struct{}
 }
 
 // NewSuspects returns none.
-func NewSuspects() *Suspects {
-	return &Suspects{lanes: map[lane.ID]bool{}, added: make(chan struct{}, 1)}
+func NewSuspects[T cmp.Ordered]() *Suspects[T] {
+	return &Suspects[T]{noted: map[T]bool{}, added: make(chan struct{}, 1)}
 }
 
-// Add notes a lane, and does not wait.
-func (s *Suspects) Add(id lane.ID) {
+// Add notes one, and does not wait.
+func (s *Suspects[T]) Add(suspect T) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lanes[id] = true
+	s.noted[suspect] = true
 	select {
 	case s.added <- struct{}{}:
 	default:
 	}
 }
 
-// Serve hands the lanes to mend until ctx ends. It pauses after each call, so that
+// Serve hands them to mend until ctx ends. It pauses after each call, so that
 // damage which stays is not looked at without end.
-func (s *Suspects) Serve(ctx context.Context, pause time.Duration, mend func([]lane.ID)) {
+func (s *Suspects[T]) Serve(ctx context.Context, pause time.Duration, mend func([]T)) {
 	for {
 		select {
 		case <-s.added:
@@ -50,9 +50,9 @@ func (s *Suspects) Serve(ctx context.Context, pause time.Duration, mend func([]l
 	}
 }
 
-func (s *Suspects) take() []lane.ID {
+func (s *Suspects[T]) take() []T {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer clear(s.lanes)
-	return slices.Sorted(maps.Keys(s.lanes))
+	defer clear(s.noted)
+	return slices.Sorted(maps.Keys(s.noted))
 }

@@ -159,7 +159,11 @@ func (t *tableLook) look(ctx context.Context, of *topic.Topic) error {
 	if usable, err := t.decodeKeys(ctx, items); err != nil || !usable {
 		return err
 	}
-	for _, plan := range []func(context.Context) error{t.completeTails, t.planTable, t.planTails, t.planProposals} {
+	plans := []func(context.Context) error{t.completeTails, t.planTable, t.planTails, t.planProposals}
+	if t.onlyIndexes {
+		plans = []func(context.Context) error{t.planIndex}
+	}
+	for _, plan := range plans {
 		if err := plan(ctx); err != nil {
 			return err
 		}

@@ -62,6 +62,10 @@ func (t *tableLook) completeTail(ctx context.Context, share topic.Share, tail *t
 		known[e.Position] = e
 	}
 	lacked := slices.DeleteFunc(slices.Clone(tail.checkpoint.Spills), func(s lane.Spill) bool { return !folded.LacksSpill(s) })
+	if t.onlyIndexes {
+		// The first tells where the table ends, and hours of them would not fit a compactor.
+		lacked = lacked[:min(len(lacked), 1)]
+	}
 	spills, err := t.recallSpills(ctx, lacked)
 	if err != nil {
 		return err

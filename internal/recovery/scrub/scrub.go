@@ -66,6 +66,8 @@ type Config struct {
 	Busy func() bool
 	// Borrow waits for memory in which to hold a table file.
 	Borrow func(ctx context.Context, bytes int64) (release func(), err error)
+	// TableDamaged, if set, is told each time that a topic's index or list of files is found damaged.
+	TableDamaged func(topic string)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -288,6 +290,9 @@ func (s *Scrubber) check(ctx context.Context, b *band, u unit) error {
 	known := slices.IndexFunc(b.Findings, func(f finding) bool { return f.unit == u })
 	if damage != nil {
 		s.cfg.Logger.Error("found damage in the bucket; run `"+s.remedy(u)+"`", "in", s.describe(u), "error", damage)
+		if t := s.cfg.Topics.Current().ByID(u.Topic); u.Kind == tableKind && t != nil && s.cfg.TableDamaged != nil {
+			s.cfg.TableDamaged(t.Name)
+		}
 	}
 	switch {
 	case damage == nil && known >= 0:

@@ -54,6 +54,8 @@ type Config struct {
 
 	// Owns is the hint that says which tables to commit.
 	Owns func(*topic.Topic) bool
+	// IndexDamaged, if set, is told of a topic whose index seems to be missing or damaged.
+	IndexDamaged func(topic string)
 	// Now dates snapshots, and Past is the clock for retention: see expire.Apply.
 	// Either is the zero Time when it is not known.
 	Now, Past func() time.Time

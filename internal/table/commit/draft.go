@@ -87,6 +87,7 @@ func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, t
 		if err := tb.tidy(ctx, d); err != nil {
 			// Trouble with a table's old pages must not keep new events out of it.
 			tb.report(ctx, t, "cannot apply retention", err)
+			tb.suspectIndex(t, err)
 			d.edit = tb.Index.Edit(t, base.Root, tb.Cluster.NewName)
 		}
 	}

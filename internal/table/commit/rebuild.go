@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -99,6 +100,31 @@ func (tb *table) rebuild(ctx context.Context, set *topic.Set, t *topic.Topic, ba
 	return nil
 }
 
+// suspectIndex passes on an error that may come from a missing or damaged object of t's index.
+func (c *Committer) suspectIndex(t *topic.Topic, err error) {
+	aboutBytes := errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange) || errors.Is(err, envelope.ErrCorrupt)
+	if aboutBytes && c.IndexDamaged != nil {
+		c.IndexDamaged(t.Name)
+	}
+}
+
+// auditIndex reads the head and the starts past the cache, which would hide their loss
+// from the Committer while brokers fail on it. The pages are left to scrubbing.
+func (c *Committer) auditIndex(ctx context.Context, t *topic.Topic, root *index.Root, pace func(bytes int64) error) error {
+	objects := len(root.Objects())
+	if objects == 0 {
+		return nil
+	}
+	if err := pace(int64(objects) * auditRequestBytes); err != nil {
+		return err
+	}
+	reader := index.NewReader(c.Store, auditBytesPerSecond)
+	_, headErr := reader.Chains(ctx, root)
+	_, startsErr := reader.Starts(ctx, root)
+	c.suspectIndex(t, errors.Join(headErr, startsErr))
+	return nil
+}
+
 // audit checks the Iceberg metadata of the Committer's tables, round after
 // round, until ctx ends.
 func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
@@ -112,20 +138,23 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 		}
 		return nil
 	}
-	check := func(id topic.ID) error {
+	check := func(t *topic.Topic) error {
 		// For metadata.json and the list.
 		if err := pace(2 * auditRequestBytes); err != nil {
 			return err
 		}
-		roots, _, err := index.ReadRoots(ctx, c.Catalog, catalog.Latest, id)
+		roots, _, err := index.ReadRoots(ctx, c.Catalog, catalog.Latest, t.ID)
 		if err != nil {
+			return err
+		}
+		if err := c.auditIndex(ctx, t, roots[0], pace); err != nil {
 			return err
 		}
 		return reader.Check(ctx, roots[0].Iceberg, pace)
 	}
 	// The second check reads the root anew: what an old root named may rightly be gone.
 	confirm := func(t *topic.Topic) {
-		if err := check(t.ID); errors.Is(err, snapshot.ErrDamaged) {
+		if err := check(t); errors.Is(err, snapshot.ErrDamaged) {
 			select {
 			case findings <- finding{t.ID, err}:
 			case <-ctx.Done():
@@ -141,7 +170,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 				continue
 			}
 			// Any other error is an outage, which commits report.
-			switch err := check(t.ID); {
+			switch err := check(t); {
 			case !errors.Is(err, snapshot.ErrDamaged):
 			case errors.Is(err, objstore.ErrNotFound):
 				waiting.Go(func() {

@@ -131,6 +131,7 @@ func (tb *table) attempt(ctx context.Context) (again bool) {
 		tb.postpone(pollEvery / 4)
 	} else if t != nil {
 		tb.attempts.WithLabelValues("failed").Inc()
+		tb.suspectIndex(t, err)
 		if worthReporting {
 			tb.complaints.Do(func() { tb.report(ctx, t, "cannot commit a table; will try again", err) })
 		}

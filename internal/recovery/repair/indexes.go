@@ -1,0 +1,123 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+)
+
+// Indexes rebuilds the damaged indexes of cfg.Topics, for a compactor that cannot read them.
+//
+// Nobody watches it, so it does less than Run. It waits for a second look even though it gives
+// nothing up, and it writes only an index that has exactly the files of the table's snapshot.
+// It reads no events, and keeps cacheBytes of pages.
+func Indexes(ctx context.Context, cfg Config, cacheBytes int) (*Report, error) {
+	r := newRun(cfg)
+	r.onlyIndexes = true
+	r.index = index.NewReader(r.store, cacheBytes)
+	err := r.mendIndexes(ctx)
+	r.report.finish(false)
+	return &r.report, err
+}
+
+func (r *run) mendIndexes(ctx context.Context) (err error) {
+	if err := r.join(ctx); err != nil {
+		return err
+	}
+	if r.allTopics, err = r.readTopics(ctx); err != nil {
+		return err
+	}
+	// One table at a time, so that only one's index is in memory.
+	for _, t := range r.allTopics.All() {
+		if slices.Contains(r.Topics, t.Name) {
+			err = errors.Join(err, r.mendTable(ctx, t, nil))
+		}
+	}
+	return err
+}
+
+// planIndex is planTable for Indexes.
+func (t *tableLook) planIndex(ctx context.Context) error {
+	t.mending.Chains = map[index.Band]index.Mended{}
+	if err := t.readIndex(ctx); err != nil {
+		return err
+	}
+	startsLost, err := t.readStarts(ctx)
+	if err != nil {
+		return err
+	}
+	if startsLost {
+		t.unmended("the log start offsets are lost; run `tarn repair`")
+		return nil
+	}
+	if !t.indexSound {
+		if err := t.planChains(ctx); err != nil || t.stuck {
+			return err
+		}
+	}
+	if len(t.done.Mended) == 0 || !t.settled(ctx) {
+		return nil
+	}
+	for _, m := range t.done.Mended {
+		t.forgone = append(t.forgone, m.Object)
+	}
+	t.commit = t.committing(t.mending, func(context.Context, *index.Edit, *index.Root) (snapshot.State, error) {
+		return t.table.Root.Iceberg, nil
+	})
+	return nil
+}
+
+// planChains plans the chains that have lost a part, or sets stuck.
+func (t *tableLook) planChains(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{t.completeTails, t.readSnapshot, t.list} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if !t.allRead {
+		t.unmended("its index and its Iceberg metadata are both damaged; run `tarn repair`")
+		t.putOff("it waits for `tarn repair`")
+		return nil
+	}
+	rebuilt, err := t.fillIndex(ctx, false)
+	if err != nil {
+		return err
+	}
+	if !t.filledAsListed() {
+		t.putOff("not all of its files were found; run `tarn repair`")
+		return nil
+	}
+	for _, band := range slices.Sorted(maps.Keys(rebuilt)) {
+		whole, err := t.mendChain(ctx, band, true)
+		if err != nil {
+			return err
+		}
+		// Rows that turn up for a hole would have to go into the snapshot too.
+		unlisted := func(n *index.Node) bool { return n.HasObject() && t.listed[n.Object] == nil }
+		if !whole || slices.ContainsFunc(t.mending.Chains[band].Files, unlisted) {
+			t.putOff("its holes are not as the snapshot has them; run `tarn repair`")
+			return nil
+		}
+	}
+	return nil
+}
+
+// filledAsListed reports whether the filled index has the snapshot's files, and nothing else but holes.
+func (t *tableLook) filledAsListed() bool {
+	files := 0
+	for _, chain := range t.chains {
+		for _, s := range chain {
+			switch {
+			case s.lost == "" && s.node.HasObject() && t.listed[s.node.Object] != nil:
+				files++
+			case s.node.Rows() > 0:
+				return false
+			}
+		}
+	}
+	return files == len(t.listed)
+}
