@@ -7,19 +7,20 @@
 **Fix.** An answer's snapshot log is empty, so the engines that travel by it (Spark, Trino, PyIceberg) find no snapshot for any time. DuckDB goes by the snapshot's
 own date, which is now five minutes before the agreed time. Test: `TestTimeTravelOnLiveFindsNoSnapshot`.
 
-**Still open.** DuckDB's time travel into those five minutes gets the present rows. It loads the table with the same request as for a plain query, and applies the same
-rule to the answer, with the time asked for in place of its transaction's start. So any date that lets a plain query through lets such a time through too, and the window can only be made shorter.
-It must cover a load of up to 25 s, an open transaction and a slow clock. Test: `TestDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot`, which is expected to fail.
+## DuckDB
 
-**Asked of the engines.** Spark gives "Cannot find a snapshot older than", and PyIceberg finds none. DuckDB 1.5.5 takes a time with no snapshot for an empty table, so as of
-yesterday it gives **no rows and no error**. It does the same in `tables`, for a time before the oldest snapshot. With a proxy that edited the answer, we tried:
+**How it showed.** Its time travel into those five minutes got the present rows. For a time before the oldest snapshot, in `live` or in `tables`, it gave no rows and no error.
 
-| Answer | Plain query | Time travel |
-|---|---|---|
-| The snapshot dated now, and `last-updated-ms` long ago | "does not have a reachable state" | No rows |
-| The same, with a `metadata-log` that leads to a copy of the answer | The same | No rows |
-| A second, very old snapshot whose manifest list does not exist | Right | The present rows in the five minutes, and an error before them |
+**Cause.** It loads the table with the same request as for a plain query, and picks the snapshot by the same rule, with the time asked for in place of its transaction's start. So no date tells the two apart.
+A `last-updated-ms` long ago and a `metadata-log` were tried, and did not either.
 
-The last would turn the empty answer into an error. It is not taken, because the metadata would name a file that is not there, for every tool that reads all snapshots.
+**Fix.** Its source shows one difference: a plain query takes the table's current schema, and time travel the snapshot's. A client that calls itself DuckDB 1.5.5 or later now gets the snapshot of `live`
+with a schema id that does not exist, dated in the year 1, and such a snapshot before the oldest of `tables`. It then says "does not exist at timestamp". Nothing stored changes.
+`live` also keeps a snapshot once all rows have expired. `tarn sql` and the console always refused time travel.
 
-**Cost.** A DuckDB transaction that first touches a `live` table over five minutes after it began, or whose clock is that slow, now gets an error.
+**Tests.** `TestDuckDBsTimeTravelGivesTheRowsOfThatTimeOrAnError` (real DuckDB), `TestEachDuckDBGetsOnlyWhatItCanRead`, `TestTimeTravelIsRefused`.
+
+**Cost.** A broker decodes and encodes the metadata for each of DuckDB's loads. `AT (VERSION => ...)` on `live` is an error too. The fix rests on DuckDB's code, not on Iceberg's specification:
+its development branch picks schemas in the same way, but each new release must pass that test.
+
+**Still open** before 1.5.5. Given the same answer, 1.5.2 fails every plain query with an internal error. Test: `TestAnOlderDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot`.

@@ -137,6 +137,10 @@ class DuckDB:
         query = concurrent.futures.ThreadPoolExecutor(1).submit(self.scan, table)
         return query.result(timeout=float(seconds))
 
+    def begin(self):
+        """Starts a transaction, which takes its time from its first statement."""
+        self.db.execute("BEGIN; SELECT 1")
+
     def pin(self, table):
         """Loads a table for the next scan, without reading a data file."""
         self.db.execute(f"BEGIN; DESCRIBE tarn.{table}")
@@ -146,6 +150,15 @@ class DuckDB:
             return self.scan(table)
         finally:
             self.db.execute("ROLLBACK")
+
+
+class FreshDuckDB(DuckDB):
+    """Has read no table yet, and so has no address for the store. Its own default is a closed port, not Amazon."""
+
+    def __init__(self, url):
+        super().__init__(url)
+        self.forget_keys()
+        self.db.execute("SET s3_endpoint = '127.0.0.1:1'; SET s3_url_style = 'path'")
 
 
 class PyIceberg:
@@ -438,7 +451,7 @@ def main():
     answers = os.fdopen(os.dup(1), "w", buffering=1)
     os.dup2(2, 1)
     os.environ["PYICEBERG_CATALOG__TARN__S3__RETRY_STRATEGY_IMPL"] = "__main__.ten_attempts"
-    engines = [DuckDB, PyIceberg, PyIcebergPlanned, Spark, SparkWithItsCache, SparkOnKafka, Trino, Flink, Polars, ClickHouse]
+    engines = [DuckDB, FreshDuckDB, PyIceberg, PyIcebergPlanned, Spark, SparkWithItsCache, SparkOnKafka, Trino, Flink, Polars, ClickHouse]
     engine = {kind.__name__: kind for kind in engines}[sys.argv[1]](sys.argv[2])
     for line in sys.stdin:
         request = json.loads(line)

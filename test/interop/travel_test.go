@@ -36,3 +36,24 @@ func TestDuckDBsTimeTravelGivesTheRowsOfThatTimeOrAnError(t *testing.T) {
 		duck.expect(want, "scan", name)
 	}
 }
+
+// A slow load is enough to let a commit in between.
+func TestDuckDBsFirstQueryFindsTheStoreThoughACommitCameAfterItBegan(t *testing.T) {
+	tier.Outside(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Compactors: 1})
+	orders := c.Feed("orders", 1)
+	harness.Must(t, orders.Send(10))
+	awaitCommit(t, c, orders)
+	_, before := orders.Acked()
+
+	duck := startEngine(t, c, "FreshDuckDB")
+	duck.do("begin")
+	harness.Must(t, orders.Send(10))
+	awaitCommit(t, c, orders)
+	// Which snapshot it takes depends on its clock and the cluster's.
+	_, after := orders.Acked()
+	if got := duck.do("scan", "tables.orders").Digest; got != before && got != after {
+		t.Errorf("got %+v, want %+v or %+v", got, before, after)
+	}
+}

@@ -1,14 +1,11 @@
 package rest
 
-// DuckDB takes a time for which a table has no snapshot for an empty table, and gives no error.
-// It also reads every plain query as of its transaction's start, so no date can keep its time
-// travel away from the one snapshot of live.
-//
-// What tells the two apart is the schema: a plain query takes the table's current one, and time
-// travel the snapshot's own. So DuckDB is given snapshots whose schema does not exist, wherever
-// time travel has no right answer. Other engines need no such help, and might stumble over it.
+// DuckDB reads some sound metadata in a way that gives a wrong answer, or sends its requests to
+// Amazon. It names itself and its version, so it gets answers of its own. Other engines need no
+// such help, and might stumble over it.
 
 import (
+	"encoding/json"
 	"net/http"
 	"regexp"
 	"slices"
@@ -25,37 +22,64 @@ const (
 	guardID = 1
 )
 
-var (
-	duckDBAgent = regexp.MustCompile(`\bduckdb/v(\d+)\.(\d+)\.(\d+)`)
-	// oldestGuardedDuckDB is the oldest that is known to read a plain query in that way.
-	oldestGuardedDuckDB = []int{1, 5, 5}
-)
+var duckDBAgent = regexp.MustCompile(`\bduckdb/v(\d+)\.(\d+)\.(\d+)`)
 
-func needsTimeTravelGuard(r *http.Request) bool {
+// A duckDB is a client's version of it.
+type duckDB []int
+
+// duckDBOf returns nil for any other client.
+func duckDBOf(r *http.Request) (version duckDB) {
 	match := duckDBAgent.FindStringSubmatch(r.UserAgent())
 	if match == nil {
-		return false
+		return nil
 	}
-	var version []int
 	for _, digits := range match[1:] {
 		n, _ := strconv.Atoi(digits) // too many digits give the largest number
 		version = append(version, n)
 	}
-	return slices.Compare(version, oldestGuardedDuckDB) >= 0
+	return version
 }
 
-// guardTimeTravel returns a table's metadata as DuckDB is to see it.
-func guardTimeTravel(metadataJSON []byte, hasHistory bool) ([]byte, error) {
+func (d duckDB) atLeast(version ...int) bool { return slices.Compare(d, version) >= 0 }
+
+// amend changes the answer to a load, which has metadataJSON and settings.
+func (d duckDB) amend(answer object, metadataJSON []byte, settings map[string]string, hasHistory bool) error {
 	m, err := iceberg.DecodeMetadata(metadataJSON)
-	if err != nil || len(m.Snapshots) == 0 {
-		return metadataJSON, err
+	if err != nil {
+		return err
 	}
-	if hasHistory {
+	m.NoHistory = !hasHistory
+	// If a commit came after its transaction began, it would fetch an earlier metadata.json for
+	// the schema. It does so before it has taken the store's address from this answer.
+	m.Log = nil
+	// Earlier versions fail on the guard in a plain query too.
+	if d.atLeast(1, 5, 5) {
+		guardTimeTravel(&m)
+	}
+	// Earlier versions apply settings only below a folder named metadata, which live's is not in.
+	if !d.atLeast(1, 5) {
+		answer["storage-credentials"] = []object{{"prefix": m.Location, "config": settings}}
+	}
+	answer["metadata"] = json.RawMessage(m.Encode())
+	return nil
+}
+
+// guardTimeTravel makes DuckDB's time travel fail wherever it has no right answer.
+//
+// It takes a time that has no snapshot for an empty table. And it reads a plain query as of its
+// transaction's start, so no date can keep time travel away from the one snapshot of live.
+// What tells the two apart is that a plain query takes the table's current schema, and time
+// travel the snapshot's own. So those times get a snapshot whose schema does not exist.
+func guardTimeTravel(m *iceberg.Metadata) {
+	if len(m.Snapshots) == 0 {
+		return
+	}
+	if !m.NoHistory {
 		// A transaction that began before the oldest snapshot comes here too, and fails on the list.
 		guard := iceberg.Snapshot{ID: guardID, ListURL: m.Location + "/metadata/no-snapshot-is-that-old", Summary: m.Snapshots[0].Summary}
 		m.Snapshots = slices.Insert(m.Snapshots, 0, guard)
 	}
 	m.Snapshots[0].TimeMs = dawnMs
 	m.Snapshots[0].SchemaID = noSuchSchema
-	return m.Encode(), nil
+	m.NoHistory = false // only the log can have a date before 1970
 }

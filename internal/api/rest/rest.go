@@ -233,14 +233,15 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 	if err != nil {
 		return nil, err
 	}
-	if needsTimeTravelGuard(r) {
-		table.Metadata, err = guardTimeTravel(table.Metadata, r.PathValue("namespace") != "live")
-		if err != nil {
-			return nil, err
-		}
-	}
 	settings, err := h.storeSettings(r, t)
-	return object{"metadata-location": table.Location, "metadata": json.RawMessage(table.Metadata), "config": settings}, err
+	if err != nil {
+		return nil, err
+	}
+	answer := object{"metadata-location": table.Location, "metadata": json.RawMessage(table.Metadata), "config": settings}
+	if version := duckDBOf(r); version != nil {
+		err = version.amend(answer, table.Metadata, settings, r.PathValue("namespace") != "live")
+	}
+	return answer, err
 }
 
 // A failure is an error in the protocol's form. Java picks its exception by Type.

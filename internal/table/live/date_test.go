@@ -45,7 +45,8 @@ func TestTimeTravelOnLiveFindsNoSnapshot(t *testing.T) {
 	}
 }
 
-func TestDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot(t *testing.T) {
+// From 1.5.5 on, DuckDB gets other dates than these: see package rest.
+func TestAnOlderDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot(t *testing.T) {
 	now := time.Now()
 	var verdict error
 	if datesOfANewTopic(t, now).Snapshots[0].Ms <= now.Add(-time.Minute).UnixMilli() {

@@ -21,7 +21,7 @@ import (
 // reason an answer has one snapshot only: given an older one, DuckDB would silently read that.
 const (
 	// backdate allows for a slow load, an open transaction and an engine's slow clock.
-	// It is no longer because DuckDB's time travel into it gets the present rows.
+	// It is no longer because an older DuckDB's time travel into it gets the present rows.
 	backdate = 5 * time.Minute
 	// undatedMs, the start of the year 2000, is for a broker that does not know the time.
 	undatedMs = 946_684_800_000
