@@ -89,7 +89,7 @@ func TestEnginesReadWhatConsumersRead(t *testing.T) {
 	}
 }
 
-// DuckDB then goes back to a stored metadata.json, which it must unpack itself.
+// DuckDB then goes back to an earlier snapshot.
 func TestDuckDBReadsATableAsItWasWhenItsTransactionBegan(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
