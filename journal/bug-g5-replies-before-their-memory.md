@@ -11,3 +11,8 @@ An OffsetFetch for all offsets claims as much to work with as any other listing.
 **Tests.** `TestABrokerKeepsToItsMemory` (`unread-replies`), `TestReplyThatTellsOfAGroupWaitsForItsMemory`.
 
 **Cost.** One pass over each such reply.
+
+## JoinGroup and SyncGroup
+
+A leader that joins again is told every member's metadata again. With 50 members of 1 MB, 400 such joins of a few bytes, on connections that read nothing, took the broker past 3,840 MiB.
+These replies, and those to SyncGroup, are now claimed like the others. `TestRepliesToJoinAndSyncWaitForTheirMemory` shows it.

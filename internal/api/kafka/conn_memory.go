@@ -61,8 +61,8 @@ var appetites = map[kmsg.Key]appetite{
 	kmsg.DeleteACLs:                   {once: listingBytes},
 	kmsg.DescribeUserSCRAMCredentials: {once: listingBytes},
 	kmsg.DescribeClientQuotas:         {once: listingBytes},
-	kmsg.JoinGroup:                    {parks: true},
-	kmsg.SyncGroup:                    {parks: true},
+	kmsg.JoinGroup:                    {parks: true, tellsOfGroups: true},
+	kmsg.SyncGroup:                    {parks: true, tellsOfGroups: true},
 }
 
 // decode makes room for all that answering a request takes, and decodes it.

@@ -220,6 +220,34 @@ func TestReplyThatTellsOfAGroupWaitsForItsMemory(t *testing.T) {
 	expect(t, "metadata", len(c.receive().(*kmsg.DescribeGroupsResponse).Groups[0].Members[0].ProtocolMetadata), 80<<10)
 }
 
+// A member may ask for these again on any number of connections, each time with a few bytes.
+func TestRepliesToJoinAndSyncWaitForTheirMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, small)
+	leader, join := f.dial(), joinWith("g", 0)
+	join.MemberID = ask[*kmsg.JoinGroupResponse](leader, join).MemberID
+	f.dial().send(joinWith("g", 80<<10))
+	f.await("the second member has joined", func() bool {
+		return len(must(f.cfg.Groups.Describe(t.Context(), "g")).Members) == 2
+	})
+	askWithoutMemory := func(req kmsg.Request) kmsg.Response {
+		all := must(f.replies.claim(t.Context(), newTenant(tenantName{}), 1))
+		all.resize(f.replies.bytes)
+		defer all.release()
+		leader.send(req)
+		f.await("the reply waits", f.replies.short)
+		all.release()
+		return leader.receive()
+	}
+	expect(t, "members", len(askWithoutMemory(join).(*kmsg.JoinGroupResponse).Members), 2)
+
+	sync := &kmsg.SyncGroupRequest{Group: "g", MemberID: join.MemberID, Generation: 2}
+	sync.GroupAssignment = []kmsg.SyncGroupRequestGroupAssignment{{MemberID: join.MemberID, MemberAssignment: make([]byte, 80<<10)}}
+	ask[*kmsg.SyncGroupResponse](leader, sync)
+	sync.GroupAssignment = nil
+	expect(t, "assignment", len(askWithoutMemory(sync).(*kmsg.SyncGroupResponse).MemberAssignment), 80<<10)
+}
+
 // KafkaJS sends no ApiVersions to a coordinator, and drops a seek whose commit is refused.
 func TestMemberThatHasJoinedOverItsConnectionMayGoBackAtOnce(t *testing.T) {
 	t.Parallel()
