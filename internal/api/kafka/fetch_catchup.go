@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	// defaultPartitionBytes is what Java, librdkafka, franz-go, Sarama, kafka-python
-	// and KafkaJS ask of a partition unless they are told otherwise.
-	defaultPartitionBytes = 1 << 20
+	defaultPartitionBytes = read.DefaultPartitionBytes
 	// maxCatchUpBytes bounds a reply that has a large batch, the other partitions included.
 	maxCatchUpBytes = 16 << 20
 

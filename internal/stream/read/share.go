@@ -7,15 +7,19 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
+// DefaultPartitionBytes is what Java, librdkafka, franz-go, Sarama, kafka-python
+// and KafkaJS ask of a partition unless they are told otherwise.
+const DefaultPartitionBytes = 1 << 20
+
 // share cuts the wants' batches down to their own limits and to maxBytes in
 // all, and returns what they then come to.
 //
-// When not everything fits, partitions take a batch each in turn, from a random
-// one. Filling them in order would starve the last, for clients that always
-// ask in the same order.
+// When not everything fits, partitions take a batch each in turn, in a random
+// order. Any fixed one would starve a partition behind a neighbour with large records.
 //
 // As in Kafka, one record may be larger than its partition's limit. It need not
-// come first, unless it is also larger than what is left of the reply.
+// come first, unless it is also larger than what is left of the reply. So may one record of
+// each partition that has the default limit: Kafka would send them compressed, and within it.
 func share(wants []Want, maxBytes int) (total int) {
 	fits := true
 	for i := range wants {
@@ -37,7 +41,11 @@ func share(wants []Want, maxBytes int) (total int) {
 			open = append(open, i)
 		}
 	}
-	excepted := false // a record has been let past a limit
+	if len(open) > 2 {
+		rest := open[1:]
+		rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	}
+	excepted := false // a record has been let past a limit that somebody chose
 	bytes := make([]int, len(wants))
 	for round := 0; len(open) > 0; round++ {
 		open = slices.DeleteFunc(open, func(i int) bool {
@@ -50,10 +58,11 @@ func share(wants []Want, maxBytes int) (total int) {
 				}
 				*batch = clip(*batch, w.Offset, room)
 				if len(batch.Built) > room {
-					if total > 0 && (excepted || len(batch.Built) > maxBytes-total) {
+					chosen := w.MaxBytes != DefaultPartitionBytes
+					if total > 0 && (chosen && excepted || len(batch.Built) > maxBytes-total) {
 						return true
 					}
-					excepted = true
+					excepted = excepted || chosen
 				}
 				w.Batches = w.Batches[:1]
 			}

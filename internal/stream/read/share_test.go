@@ -44,3 +44,28 @@ func TestRecordThatIsLargerThanTheReplyTakesTurnsWithTheOthers(t *testing.T) {
 		t.Fatalf("it was in %d of %d replies, and is half of the bytes", sent, fetches)
 	}
 }
+
+func TestLargeRecordDoesNotStarveBehindItsNeighbours(t *testing.T) {
+	const fetches = 1000
+	sent := 0
+	for range fetches {
+		wants, _ := besideBusyPartitions(1<<20, wantOf(2000, 1000), wantOf(2000, 1000))
+		sent += len(wants[1].Batches)
+	}
+	if sent < fetches/3 || sent > fetches*2/3 {
+		t.Fatalf("the second of two was in %d of %d replies", sent, fetches)
+	}
+}
+
+func TestEachPartitionWithTheDefaultLimitGetsALargeRecordWhileTheReplyHasRoom(t *testing.T) {
+	const large, partitions = DefaultPartitionBytes + 1000, 10
+	for _, room := range []int{partitions, 3} {
+		var wants []Want
+		for range partitions {
+			wants = append(wants, wantOf(large, DefaultPartitionBytes))
+		}
+		if _, total := besideBusyPartitions(room*large+large/2, wants...); total/large != room {
+			t.Errorf("a reply with room for %d has %d bytes", room, total)
+		}
+	}
+}
