@@ -11,3 +11,13 @@ Runs of idle producers are no longer merged beyond 100,000, which bounds what a 
 **Tests.** `TestMadeUpProducersAreSlowedAndTheirLanesOtherTopicIsNot`, `TestRunsOfIdleProducersAreNotMergedWithoutEnd`.
 
 **Cost.** A new producer of a flooded partition competes with the flood. A commit to a rationed lane counts its producers. A flood that lasts a day leaves hundreds of runs in the store.
+
+## Many lanes
+
+Spread over a topic of 50,000 partitions, the same flood took a broker of 512 MiB past 768 within a minute. Each of 2,500 lanes had its own 2,048 producers and its own ration. And a lane was
+counted only before a commit, so one that was flooded once was never counted.
+
+Lanes are now counted after each write too. Once producers take a quarter of a broker's memory, a lane may have 64, and all fuller lanes share one rate, of about 1,800 a second with the default memory.
+Played again for 100 s, 585,000 of 15 million were let in, and the peak was 507 MiB. `TestMadeUpProducersAreBoundedHoweverManyLanesTheyWrite` shows both.
+
+**Cost.** During such a flood, a new producer of any lane that has 64 competes with it, whatever its topic.

@@ -13,7 +13,7 @@ func (s *State) Producers() int { return len(s.hot) }
 // can make up ids, or ask for new ones, without end. It holds until the next call, for the slots
 // that have more than their share, so the lane's other topics take new producers as before.
 func (s *State) Ration(most int) {
-	s.rationed = 0
+	s.rationed, s.ration = 0, ration
 	if len(s.hot) <= most {
 		return
 	}
@@ -28,4 +28,10 @@ func (s *State) Ration(most int) {
 			s.rationed |= 1 << slot
 		}
 	}
+}
+
+// RationAll is Ration for a broker that has no memory to spare: each call of Sequence
+// brings at most count producers into memory, whatever their slots.
+func (s *State) RationAll(count int) {
+	s.rationed, s.ration = 1<<Slots-1, count
 }

@@ -242,7 +242,7 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 		return v, outcome
 	}
 	if rationed {
-		if d.rationsTaken == ration {
+		if d.rationsTaken >= d.state.ration {
 			return refuse, refused(ErrCrowded)
 		}
 		d.rationsTaken++

@@ -47,6 +47,7 @@ type State struct {
 	hold Hold
 
 	rationed SlotSet // see Ration
+	ration   int     // how many producers those slots take in one call of Sequence
 
 	// partial makes Apply pass over the batches of producers that are not in hot.
 	partial bool

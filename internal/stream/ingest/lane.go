@@ -61,6 +61,7 @@ func (l *laneWriter) run(ctx context.Context) {
 			}
 			<-front.upload.done
 			l.write(ctx, l.take())
+			l.recountProducers()
 			idle.Reset(idleLaneLife)
 		} else if ctx.Err() != nil && l.retire() {
 			return

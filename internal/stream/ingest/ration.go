@@ -1,21 +1,64 @@
 package ingest
 
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
 const (
 	// maxLaneProducers keeps a lane's checkpoint, for which its commits wait, to some tens of milliseconds.
 	maxLaneProducers = 100_000
-	// assuredLaneProducers is what a lane may have however many the others do.
+	// assuredLaneProducers is what a lane may have once all together have filled their memory,
+	// and leastLaneProducers what it may have however many the others do.
 	assuredLaneProducers = 2048
+	leastLaneProducers   = 64
 	// producerBytes is the memory of a producer that writes one partition, with its part of a checkpoint.
 	producerBytes = 256
+	// trickleSize is how many producers a full lane takes when it has its turn.
+	trickleSize = 16
 )
+
+// newTrickle paces the turns of all full lanes, so that half of a broker's memory for
+// producers fills in the time after which idle ones leave it.
+func newTrickle(memoryBytes int) *rate.Limiter {
+	turns := float64(memoryBytes) / producerBytes / 2 / trickleSize
+	perSecond := turns / (2 * lane.IdleAfter).Seconds()
+	return rate.NewLimiter(rate.Limit(perSecond), 1+int(perSecond))
+}
 
 // rationProducers is for a lane that is about to be sequenced.
 func (l *laneWriter) rationProducers() {
 	all := l.countProducers(l.state.Producers())
-	if all*producerBytes > int64(l.w.cfg.ProducerBytes) {
-		l.state.Ration(assuredLaneProducers)
-	} else {
+	room := int64(l.w.cfg.ProducerBytes / producerBytes)
+	switch {
+	case all <= room:
 		l.state.Ration(maxLaneProducers)
+	case all <= 2*room:
+		l.state.Ration(assuredLaneProducers)
+	default:
+		// A ration for each lane and commit is no bound where there are thousands of lanes.
+		l.state.RationAll(l.lastRation())
+	}
+}
+
+// lastRation returns how many more producers the lane may take, when they have twice their memory.
+func (l *laneWriter) lastRation() int {
+	if left := leastLaneProducers - l.producers; left > 0 {
+		return left
+	}
+	if l.w.trickle.AllowN(time.Now(), 1) {
+		return trickleSize
+	}
+	return 0
+}
+
+// recountProducers is for a lane that has been written, and may never be sequenced again.
+func (l *laneWriter) recountProducers() {
+	if l.state != nil {
+		l.countProducers(l.state.Producers())
 	}
 }
 

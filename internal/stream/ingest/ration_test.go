@@ -4,8 +4,10 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
@@ -51,4 +53,46 @@ func TestMadeUpProducersAreSlowedAndTheirLanesOtherTopicIsNot(t *testing.T) {
 			t.Errorf("a producer that was under way got %v", got.Err)
 		}
 	})
+}
+
+func TestMadeUpProducersAreBoundedHoweverManyLanesTheyWrite(t *testing.T) {
+	const lanes, rounds, perRound, room = 50, 50, 1000, 4096
+	for name, laneOf := range map[string]func(round, i int) int{
+		"all at once":    func(_, i int) int { return i % lanes },
+		"each only once": func(round, _ int) int { return round },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = room * 256 })
+				flooded, bystander := b.create("flooded", lanes*lane.Slots), b.create("bystander", 1)
+				var next record.ProducerID
+				accepted := 0
+				for round := range rounds {
+					batches := make([]ingest.Batch, perRound)
+					for i := range batches {
+						next++
+						batches[i] = event(flooded, int32(laneOf(round, i)*lane.Slots), next, 0)
+					}
+					for _, got := range b.submit(batches...)() {
+						if got.Err == nil {
+							accepted++
+						}
+					}
+				}
+				if accepted > 3*room {
+					t.Errorf("%d producers were let in, with room for %d", accepted, room)
+				}
+				if got := b.produce(event(bystander, 0, next+1, 0)); got.Err != nil {
+					t.Errorf("a new producer of another lane got %v", got.Err)
+				}
+				if got := b.produce(event(flooded, 0, 1, 1)); got.Err != nil {
+					t.Errorf("a producer that was under way got %v", got.Err)
+				}
+				time.Sleep(20 * time.Second)
+				if got := b.produce(event(flooded, 0, next+2, 0)); got.Err != nil {
+					t.Errorf("after the flood, a new producer got %v", got.Err)
+				}
+			})
+		})
+	}
 }

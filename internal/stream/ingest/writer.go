@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
@@ -149,6 +150,7 @@ type Writer struct {
 	warned    atomic.Int64  // when the last warning was logged
 	kick      chan struct{} // the gathered bytes went above zero, or above a segment
 	holding   chan struct{} // a request is held
+	trickle   *rate.Limiter // of new producers, once they have far outgrown their memory
 
 	mu       sync.Mutex
 	lanes    map[lane.ID]*laneWriter
@@ -189,6 +191,7 @@ func New(cfg Config) *Writer {
 		pace:     newPace(&cfg),
 		window:   objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
 		lanes:    map[lane.ID]*laneWriter{},
+		trickle:  newTrickle(cfg.ProducerBytes),
 	}
 	w.committer = newCommitter(w)
 	w.reportQueues()
