@@ -11,3 +11,11 @@ A beat that says everything again may follow a lost reply, so it confirms a revo
 **Tests.** `TestPartitionThatAMemberMayYetTakeGoesToNobodyElse`; `TestNoPartitionEverHasTwoOwnersAndAllEndWithOne` has lost the rule.
 
 **Cost.** One more heartbeat, of half a second, before such a partition moves. No format changes.
+
+## A beat that was held back
+
+A member's first join, or a beat from before it took its partitions, can arrive late over a connection that it has given up. Both say that it holds nothing, and its partitions went to the next owner at once.
+Now a member that has been heard over one connection gets `NOT_COORDINATOR` over older ones, which are closed. `TestBeatThatWasHeldBackGivesAwayNoPartition` shows both.
+
+A coordinator knows only its own connections. If the member has meanwhile spoken only to another, the old beat is still taken, and two members can read a partition until the first one's next beat.
+That is the moved group of [groups.md](../docs/groups.md#promises), where only commits are fenced.

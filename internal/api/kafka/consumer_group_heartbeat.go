@@ -9,6 +9,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
 func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *kmsg.ConsumerGroupHeartbeatRequest) *kmsg.ConsumerGroupHeartbeatResponse {
@@ -46,7 +48,10 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 		}
 		beat.Owned = roster.NewPartitions(owned)
 	}
-	pulse, err := s.cfg.Groups.Beat(ctx, req.Group, beat)
+	pulse, err := s.cfg.Groups.Beat(ctx, req.Group, who.groups.mark, beat)
+	if errors.Is(err, group.ErrOldConnection) {
+		who.groups.old = true
+	}
 	if err != nil {
 		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: groupCode(err), ErrorMessage: new(err.Error())}
 	}

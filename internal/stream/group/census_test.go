@@ -121,7 +121,7 @@ func TestAssignmentsOfIncrementalGroupsAreLimited(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.limited()
 		beat := func(name string, epoch int32) (roster.Pulse, error) {
-			return b.Beat(w.as("eve"), name, roster.Beat{
+			return b.Beat(w.as("eve"), name, b.Mark(), roster.Beat{
 				Caller: roster.Caller{MemberID: "m", Generation: epoch}, RebalanceTimeout: time.Minute,
 				Topics: []string{"wide"}, Owned: roster.Partitions{},
 			})

@@ -80,7 +80,10 @@ func (c *Coordinator) Heartbeat(ctx context.Context, name string, mark Mark, who
 }
 
 // Beat is the one request of a member of an incremental group. It sets beat.FreshID and beat.Level.
-func (c *Coordinator) Beat(ctx context.Context, name string, beat roster.Beat) (roster.Pulse, error) {
+//
+// A beat that was held back can say that the member holds nothing, when it has taken partitions
+// since. So once a member has been heard over one connection, it is not heard over older ones.
+func (c *Coordinator) Beat(ctx context.Context, name string, mark Mark, beat roster.Beat) (roster.Pulse, error) {
 	if name == "" {
 		return roster.Pulse{}, kerr.InvalidRequest
 	}
@@ -91,10 +94,17 @@ func (c *Coordinator) Beat(ctx context.Context, name string, beat roster.Beat) (
 		k.stale = always // its topics may be brand new
 	}
 	return ask(ctx, c, name, k, func(g *group, now time.Time) (roster.Pulse, error) {
+		if beat.MemberID != "" && mark.connection < c.order.last(beatsOf(name, beat.MemberID)) {
+			return roster.Pulse{}, ErrOldConnection
+		}
 		if err := g.makeRoomForMembers(limit.ClientOf(ctx), g.Roster.BeatGrowth(beat)); err != nil {
 			return roster.Pulse{}, errors.Join(kerr.GroupMaxSizeReached, err)
 		}
-		return g.Roster.Beat(now, g.topics, beat)
+		pulse, err := g.Roster.Beat(now, g.topics, beat)
+		if err == nil {
+			c.order.note(beatsOf(name, pulse.MemberID), mark.connection)
+		}
+		return pulse, err
 	})
 }
 

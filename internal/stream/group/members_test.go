@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -134,4 +135,39 @@ func TestOnlyAGroupWithoutMembersCanBeDeleted(t *testing.T) {
 		}
 		w.expect(b, -1)
 	})
+}
+
+func TestBeatThatWasHeldBackGivesAwayNoPartition(t *testing.T) {
+	joining := func(id string) roster.Beat {
+		return roster.Beat{Caller: roster.Caller{MemberID: id}, Topics: []string{"t"}, RebalanceTimeout: time.Minute}
+	}
+	for name, heldBack := range map[string]func(epoch int32) roster.Beat{
+		"its first join": func(int32) roster.Beat { return joining("a") },
+		"one from before it took its partitions": func(epoch int32) roster.Beat {
+			return roster.Beat{Caller: roster.Caller{MemberID: "a", Generation: epoch}, RebalanceTimeout: -1, Owned: roster.Partitions{}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				b := w.start(sighted)
+				old, fresh := b.Mark(), b.Mark()
+				beatOn := func(last roster.Pulse, owned roster.Partitions) roster.Pulse {
+					time.Sleep(2 * time.Second)
+					who := roster.Caller{MemberID: last.MemberID, Generation: last.Epoch}
+					return must(b.Beat(w.Context(), "g", fresh, roster.Beat{Caller: who, RebalanceTimeout: -1, Owned: owned, Retell: true}))
+				}
+				first := beatOn(must(b.Beat(w.Context(), "g", fresh, joining("a"))), nil)
+				all := first.Assigned
+				second := beatOn(must(b.Beat(w.Context(), "g", fresh, joining("b"))), nil)
+				if kept := beatOn(first, all).Assigned; len(all) == 0 || reflect.DeepEqual(kept, all) {
+					w.Fatalf("a had %v, and is to keep %v", all, kept)
+				}
+
+				_, _ = b.Beat(w.Context(), "g", old, heldBack(first.Epoch))
+				if given := beatOn(second, nil).Assigned; len(given) > 0 {
+					w.Errorf("b was given %v, which a has not let go of", given)
+				}
+			})
+		})
+	}
 }

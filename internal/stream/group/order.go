@@ -37,6 +37,7 @@ type subjectKind int
 const (
 	ofMember    subjectKind = iota
 	ofAnyMember             // its connection is the first that is younger than any member's commit
+	ofBeats                 // of a member of an incremental group
 	ofPartition             // changed from outside
 	ofAnyOffset             // some partition was changed from outside
 	ofDeletion              // the whole group was deleted
@@ -104,6 +105,10 @@ type change struct {
 func changeByMember(group, member string) change {
 	own := []subject{{group: group, kind: ofMember, member: member}}
 	return change{follows: own, changes: own}
+}
+
+func beatsOf(group, member string) []subject {
+	return []subject{{group: group, kind: ofBeats, member: member}}
 }
 
 func anyMemberOf(group string) []subject { return []subject{{group: group, kind: ofAnyMember}} }
