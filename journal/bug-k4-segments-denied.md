@@ -10,3 +10,6 @@ A broker settles another's doubt only if it can write one too, so nobody leaves 
 **Test.** `TestClientsLeaveABrokerThatAloneCannotWriteItsSegments`.
 
 **Cost.** One more small PUT with each probe, which a healthy cluster does not make. Compactors still probe only `cluster/`.
+
+The probe was at first one empty block, of under 100 bytes. A broker that was refused only segments of over 1,200 bytes passed it, and a producer again waited for two minutes.
+It is now 16 KiB of empty blocks, as large as the other probe. `TestClientsLeaveABrokerThatAloneCanWriteOnlyTinySegments` shows it.

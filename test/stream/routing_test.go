@@ -3,6 +3,7 @@ package stream
 import (
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -73,9 +74,17 @@ func TestClientsLeaveABrokerThatAloneCannotWrite(t *testing.T) {
 }
 
 func TestClientsLeaveABrokerThatAloneCannotWriteItsSegments(t *testing.T) {
+	leaveBroker0WhileDeniedSegments(t, math.MinInt64)
+}
+
+func TestClientsLeaveABrokerThatAloneCanWriteOnlyTinySegments(t *testing.T) {
+	leaveBroker0WhileDeniedSegments(t, 1200)
+}
+
+func leaveBroker0WhileDeniedSegments(t *testing.T, leastBytes int64) {
 	tier.Slow(t)
 	leaveBroker0While(t, func(w http.ResponseWriter, r *http.Request) bool {
-		denied := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/"+segment.Folder)
+		denied := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/"+segment.Folder) && r.ContentLength >= leastBytes
 		if denied {
 			_, _ = io.Copy(io.Discard, r.Body)
 			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)

@@ -150,7 +150,12 @@ func (w *Writer) upload(ctx context.Context, u *upload) {
 // EmptySegment makes one without events, with which a broker can learn whether it may
 // write segments. Nothing names it, so it is swept like that of a commit which failed.
 func EmptySegment(c *cluster.Cluster) (name string, data []byte) {
-	return segment.Folder + c.NewName(), segment.Append(nil, &segment.Block{Ends: make([]int, lane.Slots)}, segment.Plain)
+	// It fills many packets, since a path may lose the large ones alone.
+	const probeBytes = 16 << 10
+	for len(data) < probeBytes {
+		data = segment.Append(data, &segment.Block{Ends: make([]int, lane.Slots)}, segment.Plain)
+	}
+	return segment.Folder + c.NewName(), data
 }
 
 // put sends a segment to the store, and gives its place in the window to held requests.
