@@ -9,3 +9,8 @@ Each was seen in a whole run of the tests. [R1](bug-r1-nearly-full-for-ever.md) 
 | `TestANearlyFullCatalogTakesWritesAgainThoughNobodyWrites`, once, with the race detector on full cores | The test's own. It deleted 10,000 keys in one commit, which has two seconds | It sets its scene inside the server, a hundred keys at a time |
 | `TestNoFlippedBitChangesADatabaseUnnoticed`, once | [Tarn's](bug-catalog-lost-position.md) | |
 | `TestADrainedBrokerGetsNoWorkUntilItIsUndrained`, once | Tarn's: a broker that was back in the routing dismissed its new clients | `TestClientsAreDismissedOnlyWhileTheBrokerIsOutOfTheRouting` |
+
+## Creating a test's topics
+
+Twice, on a machine with several times more work than cores, a test failed as it set its scene: `CreateTopics` said `REQUEST_TIMED_OUT`. A broker gives each topic 8 s for a read and a commit
+of the catalog, and that answer means that the topic may be there or not. `harness.CreateTopic` and `tarn load` took it for a refusal. They now ask again, and only then accept that the topic exists.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/lab/login"
@@ -52,8 +53,21 @@ func (c *Cluster) CreateTopic(topic string, partitions int32, settings ...string
 	}
 	client := c.Client()
 	defer client.Close()
-	_, err := kadm.NewClient(client).CreateTopic(c.context(), partitions, -1, configs, topic)
-	c.must(err)
+	// A broker gives the catalog 8 s, which a busy machine can take. The topic may then be there or not.
+	mayExist := false
+	Eventually(c.t, func() error {
+		_, err := kadm.NewClient(client).CreateTopic(c.context(), partitions, -1, configs, topic)
+		switch {
+		case errors.Is(err, kerr.RequestTimedOut):
+			c.t.Logf("creating topic %s: %v", topic, err)
+			mayExist = true
+			return err
+		case mayExist && errors.Is(err, kerr.TopicAlreadyExists):
+			return nil
+		}
+		c.must(err)
+		return nil
+	})
 }
 
 // Command prepares a tarn command that works with this cluster.

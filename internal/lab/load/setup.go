@@ -102,19 +102,32 @@ func createTopics(ctx context.Context, c Config, admin *kadm.Client, topics []la
 	}
 	for partitions, all := range bySize {
 		for names := range slices.Chunk(all, topicsAtOnce) {
-			replies, err := admin.CreateTopics(ctx, int32(partitions), int16(c.Replicas), settings, names...)
-			if err != nil {
-				return fmt.Errorf("creating topics: %w", err)
-			}
-			for _, r := range replies {
-				// The names were free, so "exists" answers the client's own retry.
-				if r.Err != nil && !errors.Is(r.Err, kerr.TopicAlreadyExists) {
-					return fmt.Errorf("creating topic %s: %w %s", r.Topic, r.Err, r.ErrMessage)
+			for len(names) > 0 {
+				replies, err := admin.CreateTopics(ctx, int32(partitions), int16(c.Replicas), settings, names...)
+				if err != nil {
+					return fmt.Errorf("creating topics: %w", err)
+				}
+				if names, err = timedOut(replies); err != nil {
+					return err
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// timedOut returns the topics that may or may not have been created, or the error of one that was refused.
+func timedOut(replies kadm.CreateTopicResponses) (names []string, _ error) {
+	for _, r := range replies {
+		switch {
+		case errors.Is(r.Err, kerr.RequestTimedOut):
+			names = append(names, r.Topic)
+		case errors.Is(r.Err, kerr.TopicAlreadyExists): // the names were free, so this answers a retry
+		case r.Err != nil:
+			return nil, fmt.Errorf("creating topic %s: %w %s", r.Topic, r.Err, r.ErrMessage)
+		}
+	}
+	return names, nil
 }
 
 var schemaTypes = map[larkfield.Format]sr.SchemaType{
