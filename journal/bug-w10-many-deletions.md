@@ -9,3 +9,9 @@
 **Tests.** `TestOneUserMovesTheGuardOnlySoOften` in `internal/state/topic`, and `TestChangingTopicsWithoutRestHoldsUpNoOtherWriter` in `test/bystander`.
 
 **Cost.** A cluster deletes at most 50 topics a second. Those 2,000 took 61 s.
+
+## A catalog that is far away
+
+20 ms is time enough only next to the catalog. With 30 ms added to each round trip and deletions through three brokers, another topic's worst acknowledgement took 13.5 s.
+The gap is now five round trips if that is longer, up to half a second, and a writer that has lost makes its three reads side by side. With the first of these alone, the worst was 1.8 s.
+`TestDeletionsLeaveAWriterTimeThoughTheCatalogIsFarAway` shows the gap. At that distance, deleting 450 topics took 126 s and not 67.

@@ -2,7 +2,9 @@ package topic
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +47,71 @@ func TestOneUserMovesTheGuardOnlySoOften(t *testing.T) {
 		user, super := churn("eve"), churn("admin")
 		if user < 1900*time.Millisecond || super < 39*guardGap || super > 41*guardGap {
 			t.Errorf("40 changes took a user %v, and a super user %v", user, super)
+		}
+	})
+}
+
+func TestDeletionsLeaveAWriterTimeThoughTheCatalogIsFarAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodes, each, latency = 3, 40, 30 * time.Millisecond
+		cat, store, log := catalog.NewMemory(), objstore.NewMemory(), slog.New(slog.DiscardHandler)
+		open := func(seed uint64) (*Registry, *cluster.Cluster) {
+			link := catalog.NewFaulty(cat, seed, catalog.Faults{Latency: latency})
+			t.Cleanup(func() { link.Close() })
+			member, err := cluster.Join(t.Context(), link, store)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r, err := Open(t.Context(), link, member, log)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return r, member
+		}
+		writer, member := open(0)
+		doomed := map[*Registry][]ID{}
+		for node := range uint64(nodes) {
+			r, _ := open(1 + node)
+			for i := range each {
+				topic, err := r.Create(t.Context(), Spec{Name: fmt.Sprint("t", node, "x", i), Partitions: 1})
+				if err != nil {
+					t.Fatal(err)
+				}
+				doomed[r] = append(doomed[r], topic.ID)
+			}
+		}
+		var deleting sync.WaitGroup
+		defer deleting.Wait()
+		for r, ids := range doomed {
+			deleting.Go(func() {
+				for _, id := range ids {
+					if err := r.Delete(t.Context(), id); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+
+		// A writer that has lost reads the topics, then its lane, and commits again.
+		write := func() error {
+			if err := writer.Sync(t.Context()); err != nil {
+				return err
+			}
+			guard := writer.Current().Guard()
+			_, _ = member.Catalog().Read(t.Context(), catalog.Latest, catalog.Key("lane"))
+			_, err := member.Commit(t.Context(), cluster.NoObjects, catalog.Txn{If: []catalog.Cond{guard}, Then: []catalog.Op{catalog.Put("lane", nil)}})
+			return err
+		}
+		writes, conflicts := 0, 0
+		for more := true; more; more = len(writer.Current().All()) > nodes {
+			if write() == nil {
+				writes++
+			} else {
+				conflicts++
+			}
+		}
+		if writes < conflicts*3/2 {
+			t.Errorf("%d writes got through, and %d failed", writes, conflicts)
 		}
 	})
 }

@@ -27,6 +27,9 @@ const (
 	// through whichever node. Each fails the writes that all nodes have under way, and
 	// those need time to be made again.
 	guardGap = 20 * time.Millisecond
+	// Where the catalog is far away, that takes longer: some round trips, up to maxGuardGap.
+	guardGapRoundTrips = 5
+	maxGuardGap        = 500 * time.Millisecond
 )
 
 // A Registry keeps a node's copy of the topics, and changes them.
@@ -43,6 +46,8 @@ type Registry struct {
 	turn    chan struct{} // this node's changes queue, and do not collide
 
 	guardMoved atomic.Pointer[time.Time] // when this node last saw it move, if ever
+	// roundTrips are how long the last changes took to read the catalog. The turn guards them.
+	roundTrips []time.Duration
 }
 
 // Open reads the topics, and waits for the catalog if it must.
@@ -262,7 +267,17 @@ func (r *Registry) awaitGuardGap(ops []catalog.Op) {
 	moved := r.guardMoved.Load()
 	movesGuard := catalog.Txn{Then: ops}.Writes(catalog.Key(deletedKey))
 	if moved != nil && movesGuard {
-		time.Sleep(guardGap - time.Since(*moved))
+		median := slices.Sorted(slices.Values(r.roundTrips))[len(r.roundTrips)/2]
+		gap := min(max(guardGap, guardGapRoundTrips*median), maxGuardGap)
+		time.Sleep(gap - time.Since(*moved))
+	}
+}
+
+func (r *Registry) noteRoundTrip(took time.Duration) {
+	const kept = 16
+	r.roundTrips = append(r.roundTrips, took)
+	if len(r.roundTrips) > kept {
+		r.roundTrips = r.roundTrips[1:]
 	}
 }
 
@@ -275,9 +290,11 @@ func (r *Registry) change(ctx context.Context, plan func(s *Set, free *Cell) ([]
 		return ctx.Err()
 	}
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxBackoff) {
+		began := time.Now()
 		if err := r.Sync(ctx); err != nil {
 			return err
 		}
+		r.noteRoundTrip(time.Since(began))
 		s := r.Current()
 		if err := s.unreadable[freeKey]; err != nil {
 			return err

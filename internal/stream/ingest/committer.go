@@ -155,10 +155,13 @@ func (c *committer) commit(ctx context.Context, steps []*step) {
 	var fence cluster.Fence
 	if errors.Is(err, catalog.ErrConflict) {
 		// A topic was deleted or the horizon rose. If these reads fail, the
-		// next commit conflicts too and repeats them.
-		_ = cfg.Topics.Sync(ctx)
-		_ = cfg.Cluster.Sync(ctx)
+		// next commit conflicts too and repeats them. They go side by side,
+		// since the next deletion waits only a few round trips.
+		var reads sync.WaitGroup
+		reads.Go(func() { _ = cfg.Topics.Sync(ctx) })
+		reads.Go(func() { _ = cfg.Cluster.Sync(ctx) })
 		fence, _ = cfg.Cluster.Fence(ctx)
+		reads.Wait()
 	}
 	for i, s := range steps {
 		switch s.err = err; {
