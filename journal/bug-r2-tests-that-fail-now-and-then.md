@@ -14,3 +14,9 @@ Each was seen in a whole run of the tests. [R1](bug-r1-nearly-full-for-ever.md) 
 
 Twice, on a machine with several times more work than cores, a test failed as it set its scene: `CreateTopics` said `REQUEST_TIMED_OUT`. A broker gives each topic 8 s for a read and a commit
 of the catalog, and that answer means that the topic may be there or not. `harness.CreateTopic` and `tarn load` took it for a refusal. They now ask again, and only then accept that the topic exists.
+
+## KafkaJS's long waits
+
+`TestClientsCarryOnThroughAKilledBroker/kafkajs` takes a minute and a half, and nothing hangs in it. Its producer has one `send` for each of 60 partitions, and KafkaJS sends them one at a time to
+[its one leader](bug-k1-false-retries.md). Each waits for a flush and the store, so a wait for the producer is about 100 acknowledgements in a row: 35 to 37 s of the 120 allowed.
+The consumer retries its dead coordinator on its own timers, for 50 to 57 s. Both are timers and not work: the test took 92 to 95 s in three runs on a machine that was well overloaded. It is unchanged.

@@ -13,5 +13,5 @@
 ## A catalog that is far away
 
 20 ms is time enough only next to the catalog. With 30 ms added to each round trip and deletions through three brokers, another topic's worst acknowledgement took 13.5 s.
-The gap is now five round trips if that is longer, up to half a second, and a writer that has lost makes its three reads side by side. With the first of these alone, the worst was 1.8 s.
-`TestDeletionsLeaveAWriterTimeThoughTheCatalogIsFarAway` shows the gap. At that distance, deleting 450 topics took 126 s and not 67.
+The gap is now five round trips if that is longer, up to half a second, and a writer that has lost makes its three reads side by side. The worst was then 1.3 s, and the median 0.9 s.
+`TestDeletionsLeaveAWriterTimeThoughTheCatalogIsFarAway` shows the gap. At that distance, deleting 450 topics took 134 s and not 67.
