@@ -17,7 +17,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -172,9 +171,7 @@ func TestACompactorKeepsToItsMemoryWhileItBacksUp880MBOfGroups(t *testing.T) {
 	})
 	peak := peakMiB(t, c, "compactor-0")
 	t.Logf("the compactor stored %.0f MiB, and held at most %d", c.Sum(up.Compactor, "tarn_backup_bytes_total")/(1<<20), peak)
-	var verdict error
 	if peak > compactorMiB {
-		verdict = fmt.Errorf("that is past its bound of %d", compactorMiB)
+		t.Errorf("that is past its bound of %d", compactorMiB)
 	}
-	knownbug.Shows(t, verdict)
 }
