@@ -10,5 +10,24 @@
 
 **Cost.** Those requests take about as much longer as [an acknowledgement](bug-a5-lost-catalog-loses-events.md).
 
-**Still open.** After 3 s they are confirmed anyway. The transcript stands still while the store or the catalog is full, and a deletion is the way out of that. A restore undoes such a change
-if the catalog is lost before the transcript moves again: `TestNoDeletionIsConfirmedWhileTheTranscriptStandsStill`.
+**After 3 s they were confirmed anyway,** since the transcript stands still while the store or the catalog is full, and a deletion is the way out of that. But the way out needs only the change, not its confirmation.
+The change is still made at once, and the client is now told of a timeout (`TestNoDeletionIsConfirmedWhileTheTranscriptStandsStill`, `TestAConfirmedChangeToATopicIsInTheBucket`). That needed more:
+
+- A client that tries again takes "no such topic" for a success. Such answers wait too, and for all that their broker has read, not only for its own commits
+  (`TestAChangeTakesEffectButNoTryOfItIsConfirmedUntilTheTranscriptMoves`).
+- A nearly full catalog refused the transcript's cursor, so no deletion would have been confirmed there. The cursor is now let through like a deletion (`TestDeletingGoesOnInAFullCatalog`).
+- New topics and partitions, quotas, deletions of groups and offsets, and all changes to the registry did not wait at all (`TestNoChangeIsConfirmedWhileTheTranscriptStandsStill`).
+  Nor did `tarn user rescue` and `tarn limits`, which now write an image themselves.
+- At format level 1 nothing waited. A recovery root has topics, schemas, users and ACLs, so those changes now wait for one (`TestAChangeIsAwaitedAtEveryLevelThoughAnotherNodeMadeIt`).
+
+**Cost.** Each of those requests takes an image longer: about a third of a second, and up to a second at level 1. Without a store they time out although they take effect.
+A producer that registers a known schema waits only if the registry has just changed.
+
+**Still open: offset commits.** Making them wait was tried, in the simulation, with a consumer that commits after each poll. Three runs each, in ms:
+
+| | Commit: p50 | From producer to consumer: p50 | p99 |
+|---|---|---|---|
+| Not waiting | 4 | 206 to 210 | 537 to 553 |
+| Waiting | 326 to 356 | 693 to 742 | **1,187 to 1,238** |
+
+That breaks the second even in a nearly idle cluster (`TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond`), and a lost commit loses no event. So they do not wait: `TestAConfirmedOffsetCommitIsInTheBucket`.

@@ -57,7 +57,7 @@ type visitFlags struct {
 	durableFlags
 }
 
-func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, command *kong.Context, do func(*cluster.Cluster) error) error {
+func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, command *kong.Context, do func(*cluster.Cluster, objstore.Store) error) error {
 	if err := f.find(command, f.Cluster); err != nil {
 		return err
 	}
@@ -66,14 +66,14 @@ func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, command *kong.
 		if err != nil {
 			return err
 		}
-		return do(member)
+		return do(member, store)
 	})
 }
 
 type limitsShowCmd struct{ visitFlags }
 
 func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
-	return c.visit(ctx, log, command, func(member *cluster.Cluster) error {
+	return c.visit(ctx, log, command, func(member *cluster.Cluster, _ objstore.Store) error {
 		users, err := usage.Read(ctx, member, log)
 		if err != nil {
 			return err
@@ -98,14 +98,19 @@ type freeSchemasCmd struct {
 }
 
 func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
-	return c.visit(ctx, log, command, func(member *cluster.Cluster) error {
+	return c.visit(ctx, log, command, func(member *cluster.Cluster, store objstore.Store) error {
 		schemas, purge, err := usage.PlanSchemas(ctx, member, c.Owner, c.Subjects, log)
 		if err != nil {
 			return err
 		}
 		printSome("subject", purge.Subjects)
 		what := fmt.Sprintf("%d subjects and %d schemas, of %d KiB", len(purge.Subjects), len(purge.Schemas), purge.Bytes>>10)
-		return confirmed(c.Yes, what, func() error { return schemas.Purge(ctx, purge) })
+		return confirmed(c.Yes, what, func() error {
+			if err := schemas.Purge(ctx, purge); err != nil {
+				return err
+			}
+			return backup.Keep(ctx, member, store, log)
+		})
 	})
 }
 
@@ -120,13 +125,18 @@ func (c *freeGroupsCmd) Run(ctx context.Context, log *slog.Logger, command *kong
 	if c.Owner == "" && c.Groups == "" {
 		return errors.New("say which groups, with --owner or --groups")
 	}
-	return c.visit(ctx, log, command, func(member *cluster.Cluster) error {
+	return c.visit(ctx, log, command, func(member *cluster.Cluster, store objstore.Store) error {
 		names, err := usage.PlanGroups(ctx, member, c.Owner, c.Groups)
 		if err != nil {
 			return err
 		}
 		printSome("group", names)
-		return confirmed(c.Yes, fmt.Sprintf("%d groups", len(names)), func() error { return usage.DeleteGroups(ctx, member, names) })
+		return confirmed(c.Yes, fmt.Sprintf("%d groups", len(names)), func() error {
+			if err := usage.DeleteGroups(ctx, member, names); err != nil {
+				return err
+			}
+			return backup.Keep(ctx, member, store, log)
+		})
 	})
 }
 

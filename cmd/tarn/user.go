@@ -91,6 +91,9 @@ func (c *userRescueCmd) Run(ctx context.Context, log *slog.Logger, command *kong
 		if err := users.SetPassword(ctx, c.Name, password); err != nil {
 			return err
 		}
+		if err := backup.Keep(ctx, member, store, log); err != nil {
+			return err
+		}
 		fmt.Println("set the password of", c.Name)
 		return nil
 	})

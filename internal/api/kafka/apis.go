@@ -27,16 +27,16 @@ func served() []*api {
 		decoded(0, 5, (*Server).leaveGroup),
 		decoded(0, 9, (*Server).offsetCommit),
 		decoded(0, 9, (*Server).offsetFetch),
-		decoded(0, 0, (*Server).offsetDelete),
+		decoded(0, 0, lasting((*Server).offsetDelete)),
 		decoded(0, 6, (*Server).describeGroups),
 		decoded(0, 5, (*Server).listGroups),
-		decoded(0, 2, (*Server).deleteGroups),
+		decoded(0, 2, lasting((*Server).deleteGroups)),
 		decoded(0, 1, (*Server).consumerGroupHeartbeat),
 		decoded(0, 1, (*Server).consumerGroupDescribe),
 
-		decoded(0, 7, (*Server).createTopics),
+		decoded(0, 7, lasting((*Server).createTopics)),
 		decoded(0, 6, lasting((*Server).deleteTopics)),
-		decoded(0, 3, (*Server).createPartitions),
+		decoded(0, 3, lasting((*Server).createPartitions)),
 		decoded(0, 2, lasting((*Server).deleteRecords)),
 		decoded(0, 4, (*Server).describeConfigs),
 		decoded(0, 2, lasting((*Server).alterConfigs)),
@@ -51,7 +51,7 @@ func served() []*api {
 		decoded(0, 0, (*Server).describeUsers),
 		decoded(0, 0, lasting((*Server).alterUsers)),
 		decoded(0, 1, (*Server).describeClientQuotas),
-		decoded(0, 1, (*Server).alterClientQuotas),
+		decoded(0, 1, lasting((*Server).alterClientQuotas)),
 	}
 }
 

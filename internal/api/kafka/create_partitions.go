@@ -2,7 +2,7 @@ package kafka
 
 // CreatePartitions, versions 0 to 3.
 //
-//   - Assignments and the request's timeout are ignored.
+//   - Assignments are ignored. The request's timeout bears only on the wait for the transcript.
 
 import (
 	"context"

@@ -2,25 +2,168 @@ package kafka
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// lastingPatience bounds the wait for the transcript. With a full store or catalog that
-// stands still, and only a deletion can make room.
-const lastingPatience = 3 * time.Second
+const (
+	// The wait for the transcript lasts as long as the request says, within these bounds. Many requests
+	// say nothing, and franz-go gives those 10 s. No client should give up before it hears why.
+	minLastingWait = 8 * time.Second
+	maxLastingWait = 20 * time.Second
+	// lastingGrace is how long the wait goes on in a broker that drains.
+	lastingGrace = 3 * time.Second
+)
 
-// lasting makes a handler answer only once its change would outlive the loss of the catalog.
-// It is for changes whose undoing would do harm that nobody notices: deleted events that are
-// served again, a withdrawn right that holds again, a longer retention that is forgotten.
+var errNotLasting = refusal{kerr.RequestTimedOut, "any change is in effect, but the bucket has no copy of it yet, " +
+	"so losing the whole catalog would undo it; send it again to find out when it is safe"}
+
+// lasting makes a handler confirm a change only once that would outlive the loss of the catalog.
+//
+// The change itself does not wait. So a right can be withdrawn, and a topic deleted to
+// make room, while the store is full or away. The client is then told of a timeout.
 func lasting[Req, Resp any](handle func(*Server, context.Context, *caller, Req) Resp) func(*Server, context.Context, *caller, Req) Resp {
 	return func(s *Server, ctx context.Context, who *caller, req Req) Resp {
 		resp := handle(s, ctx, who, req)
-		if s.cfg.AwaitTranscript != nil {
-			// Even a broker that drains waits.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastingPatience)
-			defer cancel()
-			_ = s.cfg.AwaitTranscript(ctx) // the change is made either way
+		confirmed := confirmationsIn(resp)
+		if len(confirmed) == 0 || onlyValidates(req) || s.awaitTranscript(ctx, lastingWait(req)) == nil {
+			return resp
+		}
+		for _, c := range confirmed {
+			c.withdraw()
 		}
 		return resp
 	}
+}
+
+func lastingWait(req any) time.Duration {
+	if timed, ok := req.(kmsg.TimeoutRequest); ok {
+		return min(max(millis(timed.Timeout()), minLastingWait), maxLastingWait)
+	}
+	return minLastingWait
+}
+
+func (s *Server) awaitTranscript(request context.Context, wait time.Duration) error {
+	if s.cfg.AwaitTranscript == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request), wait)
+	defer cancel()
+	stop := context.AfterFunc(request, func() { time.AfterFunc(lastingGrace, cancel) })
+	defer stop()
+	return s.cfg.AwaitTranscript(ctx)
+}
+
+// A confirmation is the part of a reply that tells a client that one change has been made.
+type confirmation struct {
+	code    *int16
+	message **string // nil if the reply has none
+	offset  *int64   // likewise
+}
+
+func (c confirmation) withdraw() {
+	code, message := explained(errNotLasting)
+	*c.code = code
+	if c.message != nil {
+		*c.message = message
+	}
+	if c.offset != nil {
+		*c.offset = noOffset
+	}
+}
+
+// confirmationsIn finds the successes, and also the errors that say "that is so already".
+// A client that tries again after a timeout takes those for the success of its first try.
+func confirmationsIn(resp any) (found []confirmation) {
+	add := func(c confirmation, already ...*kerr.Error) {
+		if *c.code == 0 || slices.ContainsFunc(already, func(e *kerr.Error) bool { return e.Code == *c.code }) {
+			found = append(found, c)
+		}
+	}
+	switch resp := resp.(type) {
+	case *kmsg.CreateTopicsResponse:
+		for i := range resp.Topics {
+			t := &resp.Topics[i]
+			add(confirmation{code: &t.ErrorCode, message: &t.ErrorMessage}, kerr.TopicAlreadyExists)
+		}
+	case *kmsg.CreatePartitionsResponse:
+		for i := range resp.Topics {
+			t := &resp.Topics[i]
+			add(confirmation{code: &t.ErrorCode, message: &t.ErrorMessage}, kerr.InvalidPartitions)
+		}
+	case *kmsg.DeleteTopicsResponse:
+		for i := range resp.Topics {
+			t := &resp.Topics[i]
+			add(confirmation{code: &t.ErrorCode, message: &t.ErrorMessage}, kerr.UnknownTopicOrPartition, kerr.UnknownTopicID)
+		}
+	case *kmsg.DeleteRecordsResponse:
+		for _, t := range resp.Topics {
+			for i := range t.Partitions {
+				p := &t.Partitions[i]
+				add(confirmation{code: &p.ErrorCode, offset: &p.LowWatermark})
+			}
+		}
+	case *kmsg.AlterConfigsResponse:
+		for i := range resp.Resources {
+			r := &resp.Resources[i]
+			add(confirmation{code: &r.ErrorCode, message: &r.ErrorMessage})
+		}
+	case *kmsg.IncrementalAlterConfigsResponse:
+		for i := range resp.Resources {
+			r := &resp.Resources[i]
+			add(confirmation{code: &r.ErrorCode, message: &r.ErrorMessage})
+		}
+	case *kmsg.CreateACLsResponse:
+		for i := range resp.Results {
+			r := &resp.Results[i]
+			add(confirmation{code: &r.ErrorCode, message: &r.ErrorMessage})
+		}
+	case *kmsg.DeleteACLsResponse:
+		for i := range resp.Results {
+			r := &resp.Results[i]
+			add(confirmation{code: &r.ErrorCode, message: &r.ErrorMessage})
+		}
+	case *kmsg.AlterUserSCRAMCredentialsResponse:
+		for i := range resp.Results {
+			r := &resp.Results[i]
+			add(confirmation{code: &r.ErrorCode, message: &r.ErrorMessage}, kerr.ResourceNotFound)
+		}
+	case *kmsg.AlterClientQuotasResponse:
+		for i := range resp.Entries {
+			e := &resp.Entries[i]
+			add(confirmation{code: &e.ErrorCode, message: &e.ErrorMessage})
+		}
+	case *kmsg.DeleteGroupsResponse:
+		for i := range resp.Groups {
+			add(confirmation{code: &resp.Groups[i].ErrorCode}, kerr.GroupIDNotFound)
+		}
+	case *kmsg.OffsetDeleteResponse:
+		for _, t := range resp.Topics {
+			for i := range t.Partitions {
+				add(confirmation{code: &t.Partitions[i].ErrorCode})
+			}
+		}
+	default:
+		panic("a lasting request's reply is not known to confirmationsIn")
+	}
+	return found
+}
+
+func onlyValidates(req any) bool {
+	switch req := req.(type) {
+	case *kmsg.CreateTopicsRequest:
+		return req.ValidateOnly
+	case *kmsg.CreatePartitionsRequest:
+		return req.ValidateOnly
+	case *kmsg.AlterConfigsRequest:
+		return req.ValidateOnly
+	case *kmsg.IncrementalAlterConfigsRequest:
+		return req.ValidateOnly
+	case *kmsg.AlterClientQuotasRequest:
+		return req.ValidateOnly
+	}
+	return false
 }

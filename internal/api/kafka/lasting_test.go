@@ -6,9 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func deleteTopicT(f *fixture) (errorCode int16) {
@@ -36,9 +35,44 @@ func TestNoDeletionIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
 	f := newFixture(t, func(cfg *Config) {
 		cfg.AwaitTranscript = func(context.Context) error { return context.DeadlineExceeded }
 	})
-	var verdict error
 	if deleteTopicT(f) == 0 {
-		verdict = errors.New("it was confirmed")
+		t.Error("it was confirmed")
 	}
-	knownbug.Shows(t, verdict)
+}
+
+func TestAChangeTakesEffectButNoTryOfItIsConfirmedUntilTheTranscriptMoves(t *testing.T) {
+	t.Parallel()
+	var moving atomic.Bool
+	f := newFixture(t, func(cfg *Config) {
+		cfg.AwaitTranscript = func(context.Context) error {
+			if !moving.Load() {
+				return context.DeadlineExceeded
+			}
+			return nil
+		}
+	})
+	create := func(validateOnly bool) int16 {
+		request := &kmsg.CreateTopicsRequest{Version: 5, ValidateOnly: validateOnly, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "new", NumPartitions: 1, ReplicationFactor: 1}}}
+		return ask[*kmsg.CreateTopicsResponse](f.dial(), request).Topics[0].ErrorCode
+	}
+	grow := func() int16 {
+		request := &kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "new", Count: 2}}}
+		return ask[*kmsg.CreatePartitionsResponse](f.dial(), request).Topics[0].ErrorCode
+	}
+	want := func(what string, got int16, want error) {
+		t.Helper()
+		if err := kerr.ErrorForCode(got); !errors.Is(err, want) {
+			t.Errorf("%s: %v, want %v", what, err, want)
+		}
+	}
+	want("validating", create(true), nil)
+	for range 2 {
+		want("creating", create(false), kerr.RequestTimedOut)
+		want("growing", grow(), kerr.RequestTimedOut)
+		want("deleting", deleteTopicT(f), kerr.RequestTimedOut)
+	}
+	moving.Store(true)
+	want("creating at last", create(false), kerr.TopicAlreadyExists)
+	want("growing at last", grow(), kerr.InvalidPartitions)
+	want("deleting at last", deleteTopicT(f), kerr.UnknownTopicOrPartition)
 }

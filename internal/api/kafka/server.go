@@ -42,7 +42,7 @@ import (
 
 // Config is what a Server needs.
 type Config struct {
-	// AwaitTranscript, if set, returns once the bucket has what this broker has committed.
+	// AwaitTranscript, if set, returns once the bucket has what this broker has read or committed.
 	AwaitTranscript func(context.Context) error
 
 	// Guard bounds how many producers a user starts.

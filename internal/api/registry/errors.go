@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -86,6 +87,12 @@ func (h *handler) explain(r *http.Request, err error) *failure {
 	}
 	h.Logger.Warn("cannot answer a request to the schema registry", "method", r.Method, "path", r.URL.Path, "error", err)
 	return fail(codeStore, "%v", err)
+}
+
+// saysDeleted reports whether err is one that a deletion gets when it is sent a second time.
+func saysDeleted(err error) bool {
+	deleted := []error{schema.ErrNoSubject, schema.ErrNoVersion, schema.ErrSubjectDeleted, schema.ErrVersionDeleted}
+	return slices.ContainsFunc(deleted, func(target error) bool { return errors.Is(err, target) })
 }
 
 func unknownRoute(r *http.Request) error {

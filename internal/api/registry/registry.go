@@ -18,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -36,7 +37,10 @@ var prefixes = []string{
 
 // Config is what the handler needs.
 type Config struct {
-	Schemas    *schema.Registry
+	Schemas *schema.Registry
+	// AwaitTranscript, if set, returns once the bucket has the catalog as of a revision.
+	AwaitTranscript func(context.Context, catalog.Revision) error
+
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -67,7 +71,8 @@ func Mount(routes *gate.Router, cfg Config) {
 	routes = routes.Refusing(func(w http.ResponseWriter, status int, message string) {
 		h.reply(w, status, &failure{status*100 + 1, message})
 	})
-	route := func(pattern string, rule gate.Rule, op operation) { routes.Handle(pattern, rule, h.serve(op)) }
+	route := func(pattern string, rule gate.Rule, op operation) { routes.Handle(pattern, rule, h.serve(op, false)) }
+	change := func(pattern string, rule gate.Rule, op operation) { routes.Handle(pattern, rule, h.serve(op, true)) }
 
 	// These look through all subjects, and see only those of readable.
 	route("GET /subjects", gate.User, h.latest(listSubjects))
@@ -85,16 +90,16 @@ func Mount(routes *gate.Router, cfg Config) {
 	route("GET /subjects/{subject}/versions/{version}/referencedby", readRule, h.latest(referencedBy))
 	route("POST /compatibility/subjects/{subject}/versions", readRule, h.check)
 	route("POST /compatibility/subjects/{subject}/versions/{version}", readRule, h.check)
-	route("POST /subjects/{subject}/versions", registerRule, h.register)
-	route("DELETE /subjects/{subject}", alterRule, h.deleteSubject)
-	route("DELETE /subjects/{subject}/versions/{version}", alterRule, h.deleteVersion)
+	change("POST /subjects/{subject}/versions", registerRule, h.register)
+	change("DELETE /subjects/{subject}", alterRule, h.deleteSubject)
+	change("DELETE /subjects/{subject}/versions/{version}", alterRule, h.deleteVersion)
 	for _, scope := range []string{"", "/{$}", "/{subject}"} {
 		route("GET /config"+scope, readSettingRule, h.latest(getLevel))
-		route("PUT /config"+scope, alterRule, h.setLevel)
-		route("DELETE /config"+scope, alterRule, h.resetLevel)
+		change("PUT /config"+scope, alterRule, h.setLevel)
+		change("DELETE /config"+scope, alterRule, h.resetLevel)
 		route("GET /mode"+scope, readSettingRule, h.latest(getMode))
-		route("PUT /mode"+scope, alterRule, h.setMode)
-		route("DELETE /mode"+scope, alterRule, h.resetMode)
+		change("PUT /mode"+scope, alterRule, h.setMode)
+		change("DELETE /mode"+scope, alterRule, h.resetMode)
 	}
 
 	route("GET /schemas/types", gate.User, constant([]string{"JSON", "PROTOBUF", "AVRO"}))
@@ -104,13 +109,17 @@ func Mount(routes *gate.Router, cfg Config) {
 	}
 }
 
-func (h *handler) serve(op operation) http.HandlerFunc {
+// serve confirms an operation that changes something only once that would outlive the loss of the catalog.
+func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
 		r = r.WithContext(limit.For(ctx, limit.Client{User: gate.CallerOf(r).Session.User()}))
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
 		body, err := h.inTurn(op, r)
+		if changes && (err == nil || saysDeleted(err)) {
+			err = cmp.Or(h.awaitTranscript(ctx), err)
+		}
 		status := http.StatusOK
 		if err != nil {
 			f := h.explain(r, err)
@@ -118,6 +127,23 @@ func (h *handler) serve(op operation) http.HandlerFunc {
 		}
 		h.reply(w, status, body)
 	}
+}
+
+// awaitTranscript also covers a change that was found to be made already, perhaps through
+// another broker. Producers that register an old schema again have nothing to wait for.
+func (h *handler) awaitTranscript(ctx context.Context) error {
+	if h.AwaitTranscript == nil {
+		return nil
+	}
+	s, err := h.Schemas.Latest(ctx)
+	if err == nil {
+		err = h.AwaitTranscript(ctx, s.Revision())
+	}
+	if err != nil {
+		return fail(codeTimeout, "any change is in effect, but the bucket has no copy of it yet, so losing the whole catalog would undo it; "+
+			"send it again to find out when it is safe (%v)", err)
+	}
+	return nil
 }
 
 func (h *handler) reply(w http.ResponseWriter, status int, body any) {

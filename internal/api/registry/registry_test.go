@@ -58,6 +58,44 @@ func play(t *testing.T, script string, handlers ...http.Handler) {
 	}
 }
 
+func TestNoChangeIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
+	log, cat := slog.New(slog.DiscardHandler), catalog.NewMemory()
+	member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	topics, err := topic.Open(t.Context(), cat, member, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var recorded catalog.Revision
+	await := func(_ context.Context, revision catalog.Revision) error {
+		if revision > recorded {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}
+	var handlers []http.Handler
+	for range 2 {
+		routes := gate.New(gate.Config{})
+		Mount(routes, Config{Schemas: schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Logger: log}), AwaitTranscript: await, Logger: log})
+		handlers = append(handlers, routes)
+	}
+
+	play(t, `
+		POST /subjects/s/versions {"schema":"\"int\""} -> 500 {"error_code":50002,...
+		POST /subjects/s/versions {"schema":"\"int\""} -> 500 {"error_code":50002,...
+		GET /subjects -> 200 ["s"]`, handlers...)
+	recorded = member.Seen()
+	play(t, `
+		POST /subjects/s/versions {"schema":"\"int\""} -> 200 {..."id":1,"version":1}
+		PUT /config/s {"compatibility":"FULL"} -> 500 {"error_code":50002,...
+		DELETE /subjects/s -> 500 {"error_code":50002,...
+		DELETE /subjects/s -> 500 {"error_code":50002,...`, handlers...)
+	recorded = member.Seen()
+	play(t, `DELETE /subjects/s -> 404 {"error_code":40404,...`, handlers...)
+}
+
 func TestEveryBrokerGivesTheAnswersAndCodesThatClientsExpect(t *testing.T) {
 	handlers := newHandlers(t, catalog.NewMemory())
 	play(t, `

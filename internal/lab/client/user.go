@@ -48,7 +48,9 @@ func (b Brokers) DeleteUser(ctx context.Context, user string) error {
 		}
 		return altered(admin.AlterUserSCRAMs(ctx, drop, nil))
 	})
-	if err != nil {
+	if errors.Is(err, kerr.RequestTimedOut) {
+		return fmt.Errorf("%w; the user's ACLs remain, so also run `tarn acl delete %s`", err, user)
+	} else if err != nil {
 		return err
 	}
 	if err := b.DeleteACLs(ctx, io.Discard, Grant{User: user}); err != nil {
@@ -93,6 +95,8 @@ func refused(err error, message string) error {
 		return fmt.Errorf("%w: this cluster has no users or ACLs; start it with `tarn up --secure`, or see docs/security.md", errRefused)
 	case errors.Is(err, kerr.ClusterAuthorizationFailed):
 		return fmt.Errorf("%w: that takes a super user, or rights on the cluster", errRefused)
+	case errors.Is(err, kerr.RequestTimedOut) && message != "":
+		return fmt.Errorf("%s (%w)", message, err)
 	case err != nil && message != "" && !kerr.IsRetriable(err):
 		return fmt.Errorf("%w: %s", errRefused, message)
 	}

@@ -177,7 +177,7 @@ func (p *parts) addKafka() {
 	server := kafka.Config{
 		ClusterID: p.member.Identity().ID, Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
 		Router: p.router, Relay: p.relay, Turns: p.writer, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
-		AwaitTranscript:      p.recorder.AwaitOwn,
+		AwaitTranscript:      p.recorder.AwaitSeen,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,
 		Deleter: expire.NewQueue(expire.Deleter{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)}),
 		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(2)},
@@ -241,7 +241,7 @@ func (p *parts) addHTTP() {
 	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket))
 	rest.Mount(p.routes, rest.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
 	rest.MountParts(p.routes, tables.Help)
-	registry.Mount(p.routes, registry.Config{Schemas: schemas, Logger: cfg.Logger, Registerer: cfg.Registerer})
+	registry.Mount(p.routes, registry.Config{Schemas: schemas, AwaitTranscript: p.recorder.AwaitChange, Logger: cfg.Logger, Registerer: cfg.Registerer})
 	nodes.Mount(p.routes, nodes.Config{Cluster: p.member, Running: p.runningNodes})
 	p.console = console.Mount(p.routes, console.Config{
 		Broker: cfg.identity().Name, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Schemas: schemas, Reader: p.reader,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -50,10 +51,23 @@ func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision)
 	return r.await(ctx, func(*cursor) bool { return r.Reached(revision) })
 }
 
-// AwaitOwn returns once the transcript has what this node has committed so far.
-func (r *Recorder) AwaitOwn(ctx context.Context) error {
-	wanted, _ := r.turn.lag()
-	return r.AwaitRevision(ctx, wanted)
+// AwaitChange returns once a restore would bring back the catalog as of a revision. Unlike
+// AwaitRevision it also waits for a recovery root, which has all but entries and groups.
+func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) error {
+	if r.cfg.Cluster.ReadOnly() {
+		// Until it is accepted, a restored catalog holds nothing that the next restore would not bring back.
+		if account, _ := r.cfg.Cluster.Account(ctx); account != "" && account != cluster.SealLost {
+			return nil
+		}
+	}
+	r.turn.want(revision)
+	return r.await(ctx, func(c *cursor) bool { return c.through >= revision })
+}
+
+// AwaitSeen is AwaitChange for all that this node has read or committed so far. Its own commits
+// would not do: it may have found that another node has just made the change that it was asked for.
+func (r *Recorder) AwaitSeen(ctx context.Context) error {
+	return r.AwaitChange(ctx, r.cfg.Cluster.Seen())
 }
 
 // Reached reports whether AwaitRevision would seem to have nothing to wait for. It

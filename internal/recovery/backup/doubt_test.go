@@ -12,6 +12,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
@@ -286,4 +287,23 @@ func TestAtLevelOneACatalogThatWasPutBackIsRefused(t *testing.T) {
 		}
 		knownbug.Shows(t, verdict)
 	})
+}
+
+func TestAChangeIsAwaitedAtEveryLevelThoughAnotherNodeMadeIt(t *testing.T) {
+	for _, l := range []level.Level{level.Oldest, level.Newest} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, l)
+			n := s.node(false)
+			defer s.run(n)()
+			time.Sleep(time.Minute)
+			must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "new", Partitions: 1}))
+			must(topic.Open(s.ctx, n.member.Catalog(), n.member, quiet))
+
+			must(0, n.AwaitSeen(s.ctx))
+			topics, _, err := must(Find(s.ctx, s.store, s.member.Identity().ID)).Root.Tables()
+			if must(topics, err).ByName("new") == nil {
+				t.Errorf("level %d: a restore would lose the topic", l)
+			}
+		})
+	}
 }

@@ -377,6 +377,8 @@ func (r *Recorder) publish(ctx context.Context, replaces catalog.Revision, next 
 	_, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(cursorKey, replaces)},
 		Then: []catalog.Op{catalog.Put(cursorKey, next.encode()), catalog.Put(throughKey, throughFormat.Marshal(next.through))},
+
+		Replaces: true,
 	})
 	if errors.Is(err, catalog.ErrConflict) {
 		return nil

@@ -196,6 +196,8 @@ func (t *turn) take(ctx context.Context, preferred bool) error {
 	_, err := t.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(holderKey, h.holderRevision)},
 		Then: []catalog.Op{catalog.Put(holderKey, holderFormat.Marshal(holder{Node: t.node, Through: h.through, Stalls: h.stalls()}))},
+
+		Replaces: true,
 	})
 	if err != nil && !errors.Is(err, catalog.ErrConflict) {
 		return err

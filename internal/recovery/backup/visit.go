@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -16,6 +18,14 @@ func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*clu
 	}
 	verifyAfterAbsences(c, store)
 	return c, VerifyCatalog(ctx, c, store)
+}
+
+// Keep returns once the bucket has what a tool has changed. No node may be running to see to that.
+func Keep(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *slog.Logger) error {
+	if err := NewRecorder(Config{Catalog: c.Catalog(), Store: store, Cluster: c, Logger: log}).Record(ctx); err != nil {
+		return fmt.Errorf("the change is in effect, but the bucket has no copy of it yet, so losing the whole catalog would undo it: %w", err)
+	}
+	return nil
 }
 
 // verifyAfterAbsences comes before a node's or a tool's first VerifyCatalog, since

@@ -94,6 +94,9 @@ func (c *Cluster) send(ctx context.Context, txn catalog.Txn) (catalog.Result, er
 	return result, nil
 }
 
+// Seen returns the highest revision that the catalog has answered this node with.
+func (c *Cluster) Seen() catalog.Revision { return catalog.Revision(c.seen.Load()) }
+
 // saw notes the revision of an answer. least is the highest that any answer had
 // before the request was sent.
 func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) error {

@@ -47,6 +47,9 @@ type Set struct {
 	damage   []error
 }
 
+// Revision returns that of the last change which s has.
+func (s *Set) Revision() catalog.Revision { return s.revision }
+
 // next decodes items. What has not been written since s is shared with it.
 //
 // It leaves out what it cannot read, and the subjects that name such a schema.

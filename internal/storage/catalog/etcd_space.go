@@ -87,7 +87,7 @@ func (e *Etcd) checkRoom(txn Txn) error {
 		bytes += op.keys.bytes() + len(op.value)
 		deletes = deletes || op.delete
 	}
-	if isOver(e.stopPercent, used, quota) && !deletes && bytes > tinyBytes {
+	if isOver(e.stopPercent, used, quota) && !deletes && !txn.Replaces && bytes > tinyBytes {
 		// Callers know how to wait this out, as it is what a full etcd gives them.
 		return fmt.Errorf("%w: the catalog uses %d MiB of %d, and takes only deletions; see docs/limits.md", ErrUnknown, used>>20, quota>>20)
 	}

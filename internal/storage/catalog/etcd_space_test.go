@@ -67,6 +67,7 @@ func TestUpkeepGoesOnAfterOtherWritesHaveStopped(t *testing.T) {
 	}{
 		{84, false, addition, true},
 		{86, false, addition, false},
+		{95, false, Txn{Then: addition.Then, Replaces: true}, true},
 		{86, true, addition, true},
 		{89, true, addition, false}, // up to 90%, a member that is full makes room by itself
 		{91, false, deletion, true},

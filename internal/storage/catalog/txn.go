@@ -12,6 +12,10 @@ type Txn struct {
 	If    []Cond
 	Then  []Op
 	Parts []Part
+
+	// Replaces says that it only rewrites a few keys, without which no deletion can be
+	// confirmed. Like a deletion, it is still sent to a catalog that is nearly full.
+	Replaces bool
 }
 
 // A Part travels with a Txn but succeeds or fails by itself. Its conditions

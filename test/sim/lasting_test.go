@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func (w *world) kafkaClient(options ...kgo.Opt) *kgo.Client {
+	return must(kgo.NewClient(append(options, kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(w.dial))...))
+}
+
+// restorable returns the catalog as a restore would find it now.
+func (w *world) restorable(ctx context.Context) *backup.Image {
+	return must(backup.Find(ctx, w.store, must(cluster.ReadClaim(ctx, w.store)).ID)).Root
+}
+
+func (w *world) restorableTopic(ctx context.Context, name string) bool {
+	topics, _, err := w.restorable(ctx).Tables()
+	return must(topics, err).ByName(name) != nil
+}
+
+func (w *world) setStoreFaults(faults objstore.Faults) {
+	for _, n := range w.nodes {
+		n.process().store.SetFaults(faults)
+	}
+}
+
+func TestAConfirmedChangeToATopicIsInTheBucket(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		ctx, client := t.Context(), w.kafkaClient()
+		defer client.Close()
+		admin := kadm.NewClient(client)
+		must(admin.CreateTopic(ctx, 1, -1, nil, "t"))
+		if !w.restorableTopic(ctx, "t") {
+			t.Error("a restore would lose the new topic")
+		}
+
+		w.setStoreFaults(objstore.Faults{FailBefore: 1})
+		if _, err := admin.DeleteTopic(ctx, "t"); !errors.Is(err, kerr.RequestTimedOut) {
+			t.Errorf("deleting without a store: %v", err)
+		}
+		if must(admin.ListTopics(ctx)).Has("t") {
+			t.Error("the deletion has not taken effect")
+		}
+
+		w.setStoreFaults(calmStore)
+		if _, err := admin.DeleteTopic(ctx, "t"); !errors.Is(err, kerr.UnknownTopicOrPartition) {
+			t.Errorf("deleting again: %v", err)
+		}
+		if w.restorableTopic(ctx, "t") {
+			t.Error("a restore would bring the topic back")
+		}
+	})
+}
+
+// Commits do not wait for the transcript, since that breaks the next test.
+func TestAConfirmedOffsetCommitIsInTheBucket(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		ctx, client := t.Context(), w.kafkaClient()
+		defer client.Close()
+		var offsets kadm.Offsets
+		offsets.AddOffset("t", 0, 7, -1)
+		must(0, kadm.NewClient(client).CommitAllOffsets(ctx, "g", offsets))
+
+		var verdict error
+		if len(w.restorable(ctx).In(ledger.Keys)) == 0 {
+			verdict = errors.New("a restore would not know of the commit")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		w := newWorld(&scenario{Brokers: 3, Compactors: 1, Grace: time.Minute})
+		w.restartAll(w.nodes)
+		defer w.end()
+		time.Sleep(5 * time.Second)
+		w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
+		consumer := w.kafkaClient(kgo.ConsumeTopics("t"), kgo.ConsumerGroup("g"), kgo.DisableAutoCommit())
+		defer consumer.Close()
+		time.Sleep(10 * time.Second) // for the group to form
+
+		ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+		defer stop()
+		c := &crowd{T: t, w: w, writes: map[int32]time.Time{}}
+		c.gap.Store(int64(20 * time.Millisecond))
+		for range 4 {
+			c.join(ctx)
+		}
+		var waits, commits []time.Duration
+		for ctx.Err() == nil {
+			consumer.PollFetches(ctx).EachRecord(func(r *kgo.Record) {
+				waits = append(waits, time.Since(time.UnixMilli(must(strconv.ParseInt(string(r.Value), 10, 64)))))
+			})
+			began := time.Now()
+			must(0, consumer.CommitUncommittedOffsets(t.Context()))
+			commits = append(commits, time.Since(began))
+		}
+		c.running.Wait()
+
+		t.Logf("to the consumer: %s; commits: %s", spread(waits), spread(commits))
+		if p99 := waits[len(waits)*99/100]; p99 > time.Second { // in simulated time
+			t.Errorf("the p99 from producer to consumer is %v", p99)
+		}
+	})
+}
+
+// spread sorts times, and describes them.
+func spread(times []time.Duration) string {
+	slices.Sort(times)
+	var parts []string
+	for _, percent := range []int{50, 99} {
+		parts = append(parts, fmt.Sprintf("p%d %v", percent, times[len(times)*percent/100].Round(time.Millisecond)))
+	}
+	return strings.Join(parts, ", ")
+}
