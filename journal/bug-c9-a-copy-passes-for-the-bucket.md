@@ -24,4 +24,8 @@ It now falls back on the other marks (`TestTheNewestMarkIsWrittenAgainThoughEver
 **A lost image and a lost segment kept a node from starting** (seed 1187), although others were running on that bucket. Their fresh mark now settles it (`TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment`).
 With no node running, such a bucket is still taken for a copy.
 
+**Commands took a fresh copy for the bucket.** `tarn repair --accept-loss` then made a hole, in the live catalog, of each event that the copy lacked. A command that changes the catalog now asks the running
+nodes for a mark, as a starting node does, and without an answer looks for the last image and its segments (`TestARepairGivesUpNoEventThatOnlyACopyOfTheBucketLacks`). That costs the time of a mark, or 2 s if no node runs.
+`tarn backup` only asks the nodes, so it stays the way to vouch for a bucket that has really lost both (`TestABackupVouchesForABucketThatHasLostItsLastImageAndSegment`).
+
 **Still open.** A sound bucket that has lost all copies of the mark, or its last image and a segment, is refused too: `TestANodeStartsOnABucketThatHasLostItsNewestMarkOrImage`.

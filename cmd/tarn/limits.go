@@ -70,6 +70,17 @@ func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, command *kong.
 	})
 }
 
+// lastingly makes a change to the catalog, and returns once that would outlive the catalog's loss.
+func lastingly(ctx context.Context, member *cluster.Cluster, store objstore.Store, log *slog.Logger, change func() error) error {
+	if err := backup.VerifyNoCopy(ctx, member, store); err != nil {
+		return err
+	}
+	if err := change(); err != nil {
+		return err
+	}
+	return backup.Keep(ctx, member, store, log)
+}
+
 type limitsShowCmd struct{ visitFlags }
 
 func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
@@ -106,10 +117,7 @@ func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, command *kon
 		printSome("subject", purge.Subjects)
 		what := fmt.Sprintf("%d subjects and %d schemas, of %d KiB", len(purge.Subjects), len(purge.Schemas), purge.Bytes>>10)
 		return confirmed(c.Yes, what, func() error {
-			if err := schemas.Purge(ctx, purge); err != nil {
-				return err
-			}
-			return backup.Keep(ctx, member, store, log)
+			return lastingly(ctx, member, store, log, func() error { return schemas.Purge(ctx, purge) })
 		})
 	})
 }
@@ -132,10 +140,7 @@ func (c *freeGroupsCmd) Run(ctx context.Context, log *slog.Logger, command *kong
 		}
 		printSome("group", names)
 		return confirmed(c.Yes, fmt.Sprintf("%d groups", len(names)), func() error {
-			if err := usage.DeleteGroups(ctx, member, names); err != nil {
-				return err
-			}
-			return backup.Keep(ctx, member, store, log)
+			return lastingly(ctx, member, store, log, func() error { return usage.DeleteGroups(ctx, member, names) })
 		})
 	})
 }

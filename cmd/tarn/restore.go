@@ -80,6 +80,10 @@ func (c *backupCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Con
 		if err != nil {
 			return err
 		}
+		// Not VerifyNoCopy: with no node running, a backup is how an operator vouches for a damaged bucket.
+		if _, err := member.AskNodes(ctx); err != nil {
+			return err
+		}
 		image, object, err := backup.Save(ctx, member, store)
 		if err != nil {
 			return err

@@ -88,10 +88,7 @@ func (c *userRescueCmd) Run(ctx context.Context, log *slog.Logger, command *kong
 		if err != nil {
 			return err
 		}
-		if err := users.SetPassword(ctx, c.Name, password); err != nil {
-			return err
-		}
-		if err := backup.Keep(ctx, member, store, log); err != nil {
+		if err := lastingly(ctx, member, store, log, func() error { return users.SetPassword(ctx, c.Name, password) }); err != nil {
 			return err
 		}
 		fmt.Println("set the password of", c.Name)

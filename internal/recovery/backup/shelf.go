@@ -221,7 +221,7 @@ func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 			if again, err := list(ctx, store); err != nil || len(again) > 0 && again[0].revision >= item.Revision {
 				return err
 			}
-			return fmt.Errorf("%s is missing, and so is the image that tells of it: %w", e.Block.Segment, cluster.ErrOldBucket)
+			return fmt.Errorf("%s is missing, and so is the image that tells of it (if this is the right bucket, run `tarn backup` and then `tarn repair`): %w", e.Block.Segment, cluster.ErrOldBucket)
 		} else if err != nil {
 			return err
 		}

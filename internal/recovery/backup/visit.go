@@ -20,7 +20,17 @@ func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*clu
 	return c, VerifyCatalog(ctx, c, store)
 }
 
+// VerifyNoCopy is for a tool that is about to change the catalog by what the bucket holds or
+// takes. Visit is not enough for that, since a fresh copy of the bucket has the newest mark.
+func VerifyNoCopy(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
+	if answered, err := c.AskNodes(ctx); answered {
+		return err
+	}
+	return verifyBucket(ctx, c, store)
+}
+
 // Keep returns once the bucket has what a tool has changed. No node may be running to see to that.
+// VerifyNoCopy must have passed, or the nodes could take an Image for stored that their bucket lacks.
 func Keep(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *slog.Logger) error {
 	if err := NewRecorder(Config{Catalog: c.Catalog(), Store: store, Cluster: c, Logger: log}).Record(ctx); err != nil {
 		return fmt.Errorf("the change is in effect, but the bucket has no copy of it yet, so losing the whole catalog would undo it: %w", err)

@@ -100,3 +100,59 @@ func (s *scene) loseNewestMark() {
 		must(0, s.Store.Delete(s.ctx, lost.Name))
 	}
 }
+
+// copyBucket returns the config of a repair that is given a copy of the bucket as it is now.
+func (s *scene) copyBucket() repair.Config {
+	cfg := s.config()
+	cfg.Store, cfg.AcceptLoss = objstore.NewMemory(), true
+	for _, object := range s.Store.Objects("") {
+		must(0, cfg.Store.Put(s.ctx, object.Name, s.get(object.Name)))
+	}
+	return cfg
+}
+
+func TestARepairGivesUpNoEventThatOnlyACopyOfTheBucketLacks(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			s.grow(1)
+			must(0, s.Cluster.Mark(s.ctx))
+			recorder := backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
+			must(0, recorder.Record(s.ctx))
+			copied := s.copyBucket()
+			s.produce(1)
+			if running {
+				// No image tells of the event yet, so only the node can give the copy away.
+				go func() { _ = must(cluster.Join(s.ctx, s.Catalog, s.Store)).Run(s.ctx) }()
+			} else {
+				must(0, recorder.Record(s.ctx))
+			}
+
+			if report, err := repair.Run(s.ctx, copied); !errors.Is(err, cluster.ErrOldBucket) {
+				t.Errorf("a node runs: %v: %v\n%s", running, err, report.Summary())
+			}
+			s.repair()
+			s.expectWhole(nil)
+		})
+	}
+}
+
+func TestABackupVouchesForABucketThatHasLostItsLastImageAndSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		recorder := backup.NewRecorder(backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger})
+		s.grow(1)
+		must(0, recorder.Record(s.ctx))
+		segment := s.produce(1)
+		must(0, recorder.Record(s.ctx))
+		images := s.Store.Objects(backup.Folder)
+		s.remove(segment, images[len(images)-1].Name)
+		if _, err := repair.Run(s.ctx, s.config()); !errors.Is(err, cluster.ErrOldBucket) {
+			t.Fatal(err)
+		}
+
+		s.backUp()
+		s.repair(acceptLoss)
+		s.expectWhole(everywhere(1, 2, "orders", "neighbour"))
+	})
+}

@@ -173,6 +173,12 @@ func (r *run) run(ctx context.Context) error {
 	if err := r.join(ctx); err != nil {
 		return err
 	}
+	// Whatever a copy lacks would pass for lost, and whatever is written to it would be.
+	if !r.DryRun {
+		if err := backup.VerifyNoCopy(ctx, r.cluster, r.Store); err != nil {
+			return err
+		}
+	}
 	if err := r.mendSharedKeys(ctx); err != nil {
 		return err
 	}

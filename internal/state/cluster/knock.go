@@ -45,10 +45,19 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 	return c.Verify(ctx)
 }
 
-// Vouched reports whether a running node answers with a mark that this bucket has. Unlike
-// Introduce, it never makes this bucket the cluster's own.
+// AskNodes has a running node make a mark, and is Verify against that. Unlike Introduce,
+// it never makes this bucket the cluster's own. Without an answer it proves nothing.
+func (c *Cluster) AskNodes(ctx context.Context) (answered bool, _ error) {
+	if c.Level() < level.Stamps || c.ReadOnly() || !c.knock(ctx) {
+		return false, nil
+	}
+	return true, c.Verify(ctx)
+}
+
+// Vouched reports whether a running node answers with a mark that this bucket has.
 func (c *Cluster) Vouched(ctx context.Context) bool {
-	return c.Level() >= level.Stamps && c.knock(ctx) && c.Verify(ctx) == nil
+	answered, err := c.AskNodes(ctx)
+	return answered && err == nil
 }
 
 // knock reports whether a running node has answered with a mark.
