@@ -68,6 +68,7 @@ type Cluster struct {
 	mirror   *catalog.Mirror
 	stopped  chan error    // why the node must stop
 	knocked  chan struct{} // another node may be waiting for a mark
+	thinned  chan struct{} // the bucket may have lost some copies of the newest mark
 
 	visitor bool        // a tool, whose bucket no running node has vouched for
 	joined  atomic.Bool // this bucket has been seen to match this catalog
@@ -93,7 +94,10 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 
 // JoinAt is Join with the format level that the cluster gets if it is new.
 func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, first level.Level) (*Cluster, error) {
-	c := &Cluster{catalog: cat, store: store, writer: randomHex(8), stopped: make(chan error, 1), knocked: make(chan struct{}, 1)}
+	c := &Cluster{
+		catalog: cat, store: store, writer: randomHex(8),
+		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
+	}
 	if err := checkLevel(first); err != nil {
 		return nil, err
 	}
@@ -157,6 +161,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	defer cancel()
 	wg.Go(func() { c.mirror.Run(ctx) })
 	wg.Go(func() { c.answerKnocks(ctx) })
+	wg.Go(func() { c.replaceLostCopies(ctx) })
 	wg.Go(func() {
 		for pause := (catalog.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
 			// Without a limit, a catalog that is down would keep the next listing from being made.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -100,6 +101,44 @@ func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err err
 		}
 	}
 	return marks, nil
+}
+
+// lostCopies returns the copies of the mark that the catalog names which the listing
+// lacked, if it had any other.
+func (e evidence) lostCopies(epoch uint16) (lost []mark) {
+	named := decodeMarked(e.marked)
+	i := slices.IndexFunc(e.marks, func(m mark) bool { return m.epoch == epoch && m.revision == named })
+	if named == 0 || i < 0 {
+		return nil
+	}
+	for spare := range markCopies {
+		m := e.marks[i]
+		m.spare = spare
+		if !slices.Contains(e.marks, m) {
+			lost = append(lost, m)
+		}
+	}
+	return lost
+}
+
+// replaceLostCopies runs until ctx ends, so that losses do not add up. It changes no
+// verdict: a bucket with one copy passes as well as one with all.
+func (c *Cluster) replaceLostCopies(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.thinned:
+		}
+		// The first listing may only have been made while the copies were being stored.
+		try, cancel := context.WithTimeout(ctx, markPatience)
+		if e, err := c.verify(try); err == nil {
+			for _, m := range e.lostCopies(c.identity.Epoch) {
+				_ = c.store.Put(try, m.name(), nil) // or after the next Verify
+			}
+		}
+		cancel()
+	}
 }
 
 // keptMarks is how many old marks outlive a new one, so that a listing that

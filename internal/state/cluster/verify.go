@@ -39,7 +39,13 @@ func (e evidence) newest() mark { return e.marks[len(e.marks)-1] }
 // than the other knows it to have been, and that no restore has begun. If it succeeds,
 // any restore will find what the bucket held before the call.
 func (c *Cluster) Verify(ctx context.Context) error {
-	_, err := c.verify(ctx)
+	e, err := c.verify(ctx)
+	if err == nil && len(e.lostCopies(c.identity.Epoch)) > 0 {
+		select {
+		case c.thinned <- struct{}{}:
+		default:
+		}
+	}
 	return err
 }
 

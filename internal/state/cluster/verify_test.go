@@ -178,3 +178,21 @@ func TestAnyFiveMarksMayBeLost(t *testing.T) {
 		}
 	}
 }
+
+func TestARunningNodeReplacesTheCopiesOfAMarkThatAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		_, stopped, err := start(t, cat, store)
+		must(0, err)
+		marks := store.Objects(Folder)
+		for _, lost := range marks[len(marks)-markCopies:] {
+			must(0, store.Delete(t.Context(), lost.Name))
+			select {
+			case err := <-stopped:
+				t.Fatalf("without %s: %v", lost.Name, err)
+			case <-time.After(verifyEvery + time.Second):
+			}
+		}
+		must(Join(t.Context(), cat, store))
+	})
+}
