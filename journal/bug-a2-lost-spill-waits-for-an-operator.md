@@ -10,5 +10,10 @@ begin where the tables or the spill before them end. Otherwise it changes nothin
 
 **Tests.** `TestALostSpillIsWrittenAgainWithoutAnOperator`, `TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown`.
 
-**Cost.** No format changes. While a spill cannot be mended, its compactor reads the transcript again every half minute. A spill that is lost after the transcript
-has forgotten its entries is still a loss.
+**Cost.** No format changes. While a spill cannot be mended, its compactor reads the transcript again every half minute.
+
+**A spill that was lost after the transcript had forgotten it** was still a loss: its events were in their segments, but nothing knew their offsets. That takes a table that is ten minutes behind while compactors run.
+From format level 3, a node copies the spills that tables lack into `spills/` before it deletes old images, and compactors and `tarn repair` read those copies
+(`TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent`). A spill that is damaged before it is copied keeps the old images for an hour. Keeping the transcript instead would have cost hours of every lane's entries for one stuck table.
+
+That costs a listing for each backup, and a GET and a PUT for each spill that a backup finds unfolded. A restore does not read the copies.

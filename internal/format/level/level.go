@@ -85,4 +85,6 @@ const (
 	Fills Level = 3
 	// StartsInRoot keeps a copy of a table's log start offsets in its root, in the catalog.
 	StartsInRoot = Third
+	// SpillCopies keeps copies of the spills that tables lack, which an older node would never delete.
+	SpillCopies Level = 3
 )

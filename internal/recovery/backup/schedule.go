@@ -150,6 +150,10 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	copies, err := r.listCopies(ctx)
+	if err != nil {
+		return err
+	}
 	im, at, err := takeBackup(ctx, r.cfg.Catalog, lean, w.stored)
 	if err != nil {
 		return err
@@ -159,6 +163,9 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 		return err
 	}
 	if err := r.store(ctx, im); err != nil {
+		return err
+	}
+	if err := r.copySpills(ctx, im, copies); err != nil {
 		return err
 	}
 	all, err := list(ctx, r.cfg.Store)

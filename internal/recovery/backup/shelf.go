@@ -304,13 +304,16 @@ func fetch(ctx context.Context, store objstore.Store, sources []source) iter.Seq
 	}
 }
 
+func isLost(err error) bool {
+	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
+}
+
 // Insist repeats a read that finds an object damaged or missing. The object itself may be
 // sound, and a restore gives up whatever it cannot read.
 func Insist(ctx context.Context, read func() error) error {
 	for try := 1; ; try++ {
 		err := read()
-		lost := errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
-		if !lost || try == readTries {
+		if !isLost(err) || try == readTries {
 			return err
 		}
 		if err := catalog.Sleep(ctx, readPause); err != nil {

@@ -34,7 +34,7 @@ func (s envelopes) Get(ctx context.Context, name string, r objstore.Range) ([]by
 	return data, err
 }
 
-// pastEntries returns those of a lane that may have been in its lost spills.
+// pastEntries returns those of a lane that may have been in its lost spills, in no order.
 //
 // A search reads minutes of the transcript, so all lanes that ask at once share
 // one, and each asks again only when it has lost another spill.
@@ -54,10 +54,33 @@ func (t *tableLook) pastEntries(ctx context.Context, id lane.ID, lost []lane.Spi
 	if err != nil {
 		return nil, err
 	}
+	copies, err := t.readCopies(ctx, lost)
+	if err != nil {
+		return nil, err
+	}
+	for _, copied := range copies {
+		entries = append(entries, copied...)
+	}
 	t.memory.mu.Lock()
 	defer t.memory.mu.Unlock()
 	t.memory.recovered[key] = entries
 	return entries, nil
+}
+
+// readCopies returns the entries of those spills that have a sound copy.
+func (r *run) readCopies(ctx context.Context, spills []lane.Spill) (map[lane.Spill][]*lane.Entry, error) {
+	var copies []lane.Spill
+	for _, spill := range spills {
+		copies = append(copies, backup.CopyOf(spill))
+	}
+	sound, err := r.readSpills(ctx, copies)
+	found := map[lane.Spill][]*lane.Entry{}
+	for i, spill := range spills {
+		if entries, ok := sound[copies[i].Extent]; ok {
+			found[spill] = entries
+		}
+	}
+	return found, err
 }
 
 // pastBlocks returns the blocks of a band's entries that have left the catalog, as

@@ -11,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// Spills writes some lanes' damaged spills again from the transcript, for a compactor that
+// Spills writes some lanes' damaged spills again from their copies or the transcript, for a compactor that
 // cannot read them. It cannot wait for an operator, since the transcript soon forgets them.
 // It gives nothing up, and leaves alone a spill that it cannot prove to have whole.
 func Spills(ctx context.Context, cfg Config, lanes []lane.ID) (*Report, error) {
@@ -68,9 +68,17 @@ func (l *laneLook) lookAtSpills(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	copies, err := l.readCopies(ctx, lost)
+	if err != nil {
+		return err
+	}
 	l.mend = lane.NewMend(l.id, l.checkpoint, l.entries)
 	for _, spill := range lost {
-		if l.mend.Respill(spill, past, &folded, ends) {
+		if entries, copied := copies[spill]; copied {
+			l.mend.ReplaceSpill(spill, entries)
+			l.mended(spill.Object, "wrote a spill again, from its copy")
+			l.commit = l.install
+		} else if l.mend.Respill(spill, past, &folded, ends) {
 			l.mended(spill.Object, "wrote a spill again, from the transcript")
 			l.commit = l.install
 		} else {

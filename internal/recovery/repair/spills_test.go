@@ -1,8 +1,10 @@
 package repair_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
@@ -52,4 +54,49 @@ func TestASpillIsWrittenAgainOnlyIfAllOfItsEntriesAreKnown(t *testing.T) {
 func (s *scene) backUp() {
 	_, _, err := backup.Save(s.ctx, s.Cluster, s.Store)
 	s.Must(err)
+}
+
+// record runs a node that only keeps the transcript and the backups.
+func (s *scene) record(d time.Duration) {
+	ctx, cancel := context.WithTimeout(s.ctx, d)
+	defer cancel()
+	cfg := backup.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Preferred: func() bool { return true }, Logger: s.Logger}
+	s.Must(backup.NewRecorder(cfg).Run(ctx))
+}
+
+func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing.T) {
+	for name, mend := range map[string]func(*scene) *repair.Report{
+		"a compactor": func(s *scene) *repair.Report { return must(repair.Spills(s.ctx, s.config(), []lane.ID{0})) },
+		"an operator": func(s *scene) *repair.Report { return s.repair(acceptLoss) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				s.grow(1)
+				s.produce(3)
+				s.Checkpoint(0)
+				s.produce(1)
+				spills := s.Checkpoint(0).Spills
+				s.Pass(100)
+				s.record(10 * time.Minute)
+				if left := s.objects(".transcript"); len(left) > 0 {
+					t.Fatalf("the transcript is still there: %v", left)
+				}
+				s.flip(spills[len(spills)-1].Object, -9)
+
+				if report := mend(s); report.Violations > 0 || len(report.Lost) > 0 {
+					t.Fatal(report.Summary())
+				}
+				s.fold()
+				s.Must(s.sweep())
+				s.expectWhole(nil)
+
+				s.Pass(100)
+				s.record(10 * time.Minute)
+				if left := s.Store.Objects(backup.SpillFolder); len(left) > 0 {
+					t.Errorf("copies are left: %v", left)
+				}
+			})
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -155,6 +156,19 @@ func CheckpointPositions(items []catalog.Item) func(ID) Position {
 		}
 	}
 	return func(id ID) Position { return positions[id.checkpointKey()] }
+}
+
+// SpillsIn returns the spills of a lane's checkpoint among items, which are in key order.
+func SpillsIn(items []catalog.Item, id ID) ([]Spill, error) {
+	i, found := slices.BinarySearchFunc(items, id.checkpointKey(), func(item catalog.Item, key string) int { return strings.Compare(item.Key, key) })
+	if !found {
+		return nil, nil
+	}
+	c, err := decodeCheckpoint(items[i])
+	if err != nil {
+		return nil, err
+	}
+	return c.Spills, nil
 }
 
 // Adopt lets go of the producers that c holds as cold. It does nothing if c is

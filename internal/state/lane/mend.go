@@ -158,11 +158,16 @@ func (m *Mend) Respill(lost Spill, past []*Entry, folded *Folded, ends [Slots]re
 			return false
 		}
 	}
+	m.ReplaceSpill(lost, slices.DeleteFunc(slices.Clone(past[first:last+1]), func(e *Entry) bool { return !folded.Lacks(e) }))
+	return true
+}
+
+// ReplaceSpill has a lost spill written again with entries that are known to be all that it needs.
+func (m *Mend) ReplaceSpill(lost Spill, entries []*Entry) {
 	if m.respilled == nil {
 		m.respilled = map[Spill][]*Entry{}
 	}
-	m.respilled[lost] = slices.DeleteFunc(slices.Clone(past[first:last+1]), func(e *Entry) bool { return !folded.Lacks(e) })
-	return true
+	m.respilled[lost] = entries
 }
 
 // Stage uploads what is new under a name from Cluster.NewName, and returns the
