@@ -13,8 +13,8 @@
 | ListOffsets for the largest timestamp, below version 7 | `UNSUPPORTED_VERSION` |
 | Create `__cluster_metadata` | `INVALID_REQUEST` |
 
-**Not changed: the cluster's id** is still 16 hex digits. The protocol takes any string. An id of 22 letters was tried for new clusters, and they did not start:
-the bucket's marks hold 16, and older releases read those too. Showing clients another id than the stored one would change it under those of every existing cluster.
-`TestClusterIDIsAUUIDAsKafkasIs` shows it, as a known bug.
+**The cluster's id** was 16 hex digits. An id of 22 letters was tried, and clusters did not start: the bucket's marks hold 16. A cluster that is founded at format level 3 now stores 16 letters
+that begin with `K`, and shows clients a UUID that is derived from them (`TestClusterIDIsAUUIDAsKafkasIs`). Older clusters keep what they have shown, since clients compare it, across a rolling upgrade too
+(`TestTheIDThatClientsSeeOutlastsAnUpgradeAndARestore`). For those it stays a known bug: `TestTheIDOfAClusterThatWasFoundedAtLevelTwoIsAUUID`.
 
 **Tests.** `TestAnswersAreKafkas` and `TestGroupAnswersAreKafkas` ask each of Kafka 4.4.0 and of Tarn. **Cost.** None.

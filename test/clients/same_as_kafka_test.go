@@ -266,7 +266,7 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "alter to no value", ask: setAll("t", "retention.ms", nil)},
 		{name: "settings of an unknown topic", ask: settings("u")},
 		{name: "settings of a bad name", ask: settings("a b")},
-		{name: "the cluster's id", ask: clusterIDBytes, differs: "12 <nil>"},
+		{name: "the cluster's id", ask: clusterIDBytes},
 		{name: "delete", ask: remove("t")},
 		{name: "delete again", ask: remove("t")},
 	})

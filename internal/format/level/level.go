@@ -87,4 +87,6 @@ const (
 	StartsInRoot = Third
 	// SpillCopies keeps copies of the spills that tables lack, which an older node would never delete.
 	SpillCopies Level = 3
+	// KafkaID gives a cluster that is founded at this level an id of Kafka's form. An older broker would show another.
+	KafkaID Level = 3
 )

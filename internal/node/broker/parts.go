@@ -175,7 +175,7 @@ func (p *parts) openStream(ctx context.Context) error {
 func (p *parts) addKafka() {
 	cfg := &p.cfg
 	server := kafka.Config{
-		ClusterID: p.member.Identity().ID, Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
+		ClusterID: p.member.Identity().KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
 		Router: p.router, Relay: p.relay, Turns: p.writer, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
 		AwaitTranscript:      p.recorder.AwaitSeen,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,

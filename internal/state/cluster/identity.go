@@ -2,8 +2,12 @@ package cluster
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -30,6 +34,29 @@ type Identity struct {
 	Restore string `json:"Restore,omitempty"`
 }
 
+// idLength is what a mark's name has room for.
+const idLength = 16
+
+// newID draws the ID of a cluster that is founded at a level. Its alphabet is what tells
+// KafkaID, for the whole life of the cluster and through restores, which form to show.
+func newID(l level.Level) string {
+	if l < level.KafkaID {
+		return randomHex(idLength / 2)
+	}
+	return "K" + rand.Text()[:idLength-1]
+}
+
+// KafkaID returns the id that clients are shown. It never changes, since they take another
+// for another cluster's. So only clusters that were founded at level.KafkaID have Kafka's form.
+func (id Identity) KafkaID() string {
+	if !strings.HasPrefix(id.ID, "K") {
+		return id.ID
+	}
+	sum := sha256.Sum256([]byte(id.ID))
+	sum[0] &= 0x7f // Kafka's never begin with a dash, which a command would take for a flag
+	return base64.RawURLEncoding.EncodeToString(sum[:16])
+}
+
 // bind takes three steps, any of which any node may repeat: name the cluster
 // in the catalog, mark the bucket, and record that it is marked.
 func (c *Cluster) bind(ctx context.Context, first level.Level) error {
@@ -49,7 +76,7 @@ func (c *Cluster) bind(ctx context.Context, first level.Level) error {
 				return fmt.Errorf("the bucket belongs to cluster %s, but this catalog is empty: %w", marks[0].cluster, ErrMismatch)
 			}
 			txn.Then = []catalog.Op{
-				catalog.Put(IdentityKey, encodeIdentity(Identity{ID: randomHex(8)}, first)),
+				catalog.Put(IdentityKey, encodeIdentity(Identity{ID: newID(first)}, first)),
 				catalog.Put(generationKey, Generation(1).encode()),
 				catalog.Put(horizonKey, Generation(0).encode()),
 				catalog.Delete(catalog.Key(SealKey)), // there was nothing to lose
