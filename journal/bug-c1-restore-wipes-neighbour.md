@@ -9,4 +9,8 @@ has used it deletes nothing, and it refuses one that has keys where its own woul
 
 **Tests.** `TestARestoreTouchesNoKeyOfANeighbour`, `TestARestoreRefusesACatalogWithOthersKeysInItsPlace`.
 
-**Cost.** A new family of keys must be added to that list. A prefix inside one of another cluster's families, such as `/tarn/topics/`, is still taken for that cluster's own.
+**Cost.** A new family of keys must be added to that list.
+
+**A prefix inside one of another cluster's families,** such as `/tarn/topics/`, was still taken for that cluster's own. Nodes now refuse to found a cluster there, or around one that is there
+(`TestNoClusterIsFoundedAmongTheKeysOfAnother`), and a restore refuses to clear keys among which a cluster lives (`TestARestoreDeletesNoClusterThatLivesAmongItsKeys`). That costs a read at each start.
+A node that etcd lets read only its own prefix cannot see the outer cluster, but the restore's check holds then too.

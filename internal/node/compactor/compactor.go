@@ -106,7 +106,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	cfg := c.cfg
 	activity := checkup.NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, FirstLevel: cfg.FirstLevel, Check: index.CheckReadable,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, FirstLevel: cfg.FirstLevel, CheckPlace: backup.CheckPlace, Check: index.CheckReadable,
 		TimeCall: activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {

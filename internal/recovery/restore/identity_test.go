@@ -62,6 +62,23 @@ func TestARestoreRefusesACatalogWithOthersKeysInItsPlace(t *testing.T) {
 	w.Must(w.Cluster.Verify(w.ctx))
 }
 
+func TestARestoreDeletesNoClusterThatLivesAmongItsKeys(t *testing.T) {
+	w := newWorld(t)
+	cat := catalogtest.Copy(t, w.Catalog)
+	w.Produce(w.a)
+	w.record()
+	const key = "health/" + cluster.IdentityKey
+	inner := must(catalog.Get(w.ctx, newWorld(t).Catalog, cluster.IdentityKey))
+	must(cat.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(key, inner.Value)}}))
+
+	if _, err := Run(w.ctx, w.config(cat)); !errors.Is(err, backup.ErrOverlap) {
+		t.Error(err)
+	}
+	if must(catalog.Get(w.ctx, cat, key)).Revision == 0 {
+		t.Error("the other cluster is gone")
+	}
+}
+
 func (w *world) copyBucket() *objstore.Memory {
 	copied := objstore.NewMemory()
 	for _, object := range w.Store.Objects("") {

@@ -15,6 +15,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,6 +83,10 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	}
 	before, err := cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cluster.IdentityKey), catalog.Key(claimKey))
 	if err != nil {
+		return "", err
+	}
+	// Nodes found no cluster inside another, but those of earlier releases did.
+	if err := cmp.Or(backup.CheckPlace(ctx, cfg.Catalog), backup.CheckInside(ctx, cfg.Catalog)); err != nil {
 		return "", err
 	}
 	if before.First(0).Revision == 0 && before.First(1).Revision == 0 {

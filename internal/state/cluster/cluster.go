@@ -118,6 +118,8 @@ type StartConfig struct {
 	Store   objstore.Store
 	// FirstLevel is the format level that the cluster gets if it is new. Zero means level.Newest.
 	FirstLevel level.Level
+	// CheckPlace, if set, looks at the catalog before a cluster can be founded in it.
+	CheckPlace func(context.Context, catalog.Reader) error
 	// Check looks at the cluster before the node uses it.
 	Check func(context.Context, *Cluster) error
 	// TimeCall, if set, is called before each read and commit, and its result afterwards.
@@ -128,22 +130,32 @@ type StartConfig struct {
 // Await is Join for a node that is starting. It keeps trying while the catalog
 // or the store cannot be reached, and says so.
 func Await(ctx context.Context, cfg StartConfig) (*Cluster, error) {
-	if cfg.TimeCall != nil {
-		cfg.Catalog = timedCatalog{cfg.Catalog, cfg.TimeCall}
-	}
 	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	for {
 		try, cancel := context.WithTimeout(ctx, joinTimeout)
-		c, err := JoinAt(try, cfg.Catalog, cfg.Store, cmp.Or(cfg.FirstLevel, level.Newest))
-		if err == nil {
-			err = cfg.Check(try, c)
-		}
+		c, err := cfg.join(try)
 		cancel()
 		if err == nil || isFinal(err) || backoff.Wait(ctx) != nil {
 			return c, err
 		}
 		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
 	}
+}
+
+func (cfg StartConfig) join(ctx context.Context) (*Cluster, error) {
+	if cfg.CheckPlace != nil {
+		if err := cfg.CheckPlace(ctx, cfg.Catalog); err != nil {
+			return nil, err
+		}
+	}
+	if cfg.TimeCall != nil {
+		cfg.Catalog = timedCatalog{cfg.Catalog, cfg.TimeCall}
+	}
+	c, err := JoinAt(ctx, cfg.Catalog, cfg.Store, cmp.Or(cfg.FirstLevel, level.Newest))
+	if err != nil {
+		return c, err
+	}
+	return c, cfg.Check(ctx, c)
 }
 
 // isFinal reports whether err means that this node must not go on, however long it waits.

@@ -113,6 +113,14 @@ func Dial(cfg EtcdConfig) (*Etcd, error) {
 	return e, nil
 }
 
+// Prefix returns what is put before every key.
+func (e *Etcd) Prefix() string { return string(e.prefix) }
+
+// Under returns the same etcd as it looks under another prefix. It lasts until e is closed.
+func (e *Etcd) Under(prefix string) Reader {
+	return &Etcd{prefix: keyPrefix(prefix), router: e.router, metrics: e.metrics}
+}
+
 // Close ends all calls and connections.
 func (e *Etcd) Close() { e.stop() }
 
