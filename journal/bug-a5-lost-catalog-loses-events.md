@@ -37,7 +37,15 @@ So the wait for the transcript now lasts up to 20 s in place of 8: `TestEventsAr
 In those runs the second holds at the 99th percentile. Under a heavy load it does not: see below. A producer whose rate is bound by its requests in flight sends about a third as much.
 Producing now needs the transcript to work, and stops for about half a second when its writer dies. A cluster at format level 1 has no transcript until `tarn upgrade`.
 
-**Still open at format level 1,** where nodes may write only what the previous release can restore from: `TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog`.
+**Still open at format level 1,** where nodes may write only what the previous release can restore from: `TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog`, `TestAtLevelOneACatalogThatWasPutBackIsRefused`.
+Both need something in the bucket between an event's commit and its acknowledgement. These ways were weighed, and none was built:
+
+- A broker of `0abc5be` puts nothing there, and no other node can hold its acknowledgement back. While one runs, there is no fix.
+- Of level 1's formats only a backup has entries. One before each acknowledgement is the whole catalog, several times a second.
+- A mark before each acknowledgement would give most rollbacks away, but not in a shared etcd, and the restore that follows would still lose the events.
+- A transcript in a folder of its own would help only once every broker is of this release, which is when `tarn upgrade` can be run. After a way back, the old release would neither read it nor ever delete it.
+
+What level 1's formats can do is done: [changes to topics, schemas, users and ACLs](bug-a5-restore-undoes-deletions.md) wait for a recovery root.
 
 ## Under load
 
