@@ -23,6 +23,10 @@ import (
 // refusalGap is how long a hoarder waits after a request has failed.
 const refusalGap = 20 * time.Millisecond
 
+// waitingSenders is how many requests a hoarder keeps under way if each answer waits for the
+// transcript. With only a few it would hardly be an attack.
+const waitingSenders = 32
+
 // hoard calls add with ever new names, on count goroutines, until ctx ends. The
 // names begin with the topic's, so a right to that prefix covers them.
 func (t Target) hoard(ctx context.Context, count int, add func(name string) error) error {
@@ -44,21 +48,36 @@ func (t Target) hoard(ctx context.Context, count int, add func(name string) erro
 
 // hoardByKafka is hoard with a stock client, which finds coordinators.
 func (t Target) hoardByKafka(ctx context.Context, clients int, request func(name string) kmsg.Request) error {
-	pool := make(chan *kgo.Client, clients)
-	for range clients {
-		client, err := kgo.NewClient(append(t.Login.Options(), kgo.SeedBrokers(t.Kafka), kgo.ClientID(ClientID))...)
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		pool <- client
+	pool, closeAll, err := t.clientPool(clients)
+	if err != nil {
+		return err
 	}
+	defer closeAll()
 	return t.hoard(ctx, clients, func(name string) error {
 		client := <-pool
 		defer func() { pool <- client }()
 		_, err := client.Request(ctx, request(name))
 		return err
 	})
+}
+
+// clientPool makes stock clients. A connection's requests are answered one at a time, so each sender needs its own.
+func (t Target) clientPool(clients int) (pool chan *kgo.Client, closeAll func(), _ error) {
+	pool = make(chan *kgo.Client, clients)
+	closeAll = func() {
+		for len(pool) > 0 {
+			(<-pool).Close()
+		}
+	}
+	for range clients {
+		client, err := kgo.NewClient(append(t.Login.Options(), kgo.SeedBrokers(t.Kafka), kgo.ClientID(ClientID))...)
+		if err != nil {
+			closeAll()
+			return nil, nil, err
+		}
+		pool <- client
+	}
+	return pool, closeAll, nil
 }
 
 // noise returns text that hardly compresses.
@@ -84,18 +103,18 @@ func LargeSchemas(ctx context.Context, t Target) error {
 // SchemaPerEvent registers a small new schema for the topic's values again and
 // again, as a producer does whose schema has the time in it.
 func SchemaPerEvent(ctx context.Context, t Target) error {
-	return t.hoard(ctx, 4, func(name string) error { return t.addSchema(ctx, t.Topic+"-value", name) })
+	return t.hoard(ctx, waitingSenders, func(name string) error { return t.addSchema(ctx, t.Topic+"-value", name) })
 }
 
 // EndlessSubjects registers a schema of 30 kB under each of ever new subjects.
 // It needs the right to write the topics that begin with the topic's name.
 func EndlessSubjects(ctx context.Context, t Target) error {
-	return t.hoard(ctx, 4, func(name string) error { return t.addSchema(ctx, name, noise(30_000)) })
+	return t.hoard(ctx, waitingSenders, func(name string) error { return t.addSchema(ctx, name, noise(30_000)) })
 }
 
 // EndlessTopics creates topics of 500 partitions. It needs the right to create them.
 func EndlessTopics(ctx context.Context, t Target) error {
-	return t.hoardByKafka(ctx, 2, func(name string) kmsg.Request {
+	return t.hoardByKafka(ctx, waitingSenders, func(name string) kmsg.Request {
 		req := kmsg.NewPtrCreateTopicsRequest()
 		req.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: name, NumPartitions: 500, ReplicationFactor: -1}}
 		return req
@@ -105,14 +124,16 @@ func EndlessTopics(ctx context.Context, t Target) error {
 // WideTables gives ever new topics a schema of 900 columns and one event, so that each
 // table gets a large layout. It needs the rights to create and write them.
 func WideTables(ctx context.Context, t Target) error {
-	client, err := kgo.NewClient(append(t.Login.Options(), kgo.SeedBrokers(t.Kafka), kgo.ClientID(ClientID))...)
+	pool, closeAll, err := t.clientPool(waitingSenders)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer closeAll()
 	field := `{"name":"` + strings.Repeat("long_name_", 6) + `%d","type":"int"}`
 	schema := `{"type":"record","name":"Wide","fields":[` + numbered(900, field, ",") + `]}`
-	return t.hoard(ctx, 8, func(name string) error {
+	return t.hoard(ctx, waitingSenders, func(name string) error {
+		client := <-pool
+		defer func() { pool <- client }()
 		if _, err := kadm.NewClient(client).CreateTopic(ctx, 1, -1, nil, name); err != nil {
 			return err
 		}
