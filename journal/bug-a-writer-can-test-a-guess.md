@@ -18,4 +18,4 @@ Only a whole event can be confirmed, and only in a topic that the user may write
 
 A whole fix needs each batch's producer and fingerprint to be kept for a day, beside its events.
 
-**Test.** `TestARetryTellsNothingOfAnotherProducersEvents`, expected to fail.
+**Tests.** `TestAWriterCannotCheckAGuessOfAnotherProducersEvent` and `TestARetryTellsNothingOfAnotherProducersEvents`, one for each way, are expected to fail.

@@ -225,7 +225,7 @@ func TestAnswersAreKafkas(t *testing.T) {
 		{name: "a gap", ask: sequenced(1, 0, 8)},
 		{name: "an overlap", ask: sequenced(1, 0, 5)},
 		{name: "a retry of the fifth last", ask: sequenced(1, 0, 6, 8, 10, 2)},
-		{name: "a retry of the sixth last", ask: sequenced(1, 0, 0)},
+		{name: "a retry of the sixth last", ask: sequenced(1, 0, 0), differs: "OK 0"},
 		{name: "a new epoch that starts late", ask: sequenced(1, 1, 12)},
 		{name: "a new epoch", ask: sequenced(1, 1, 0)},
 		{name: "an old epoch", ask: sequenced(1, 0, 12)},
