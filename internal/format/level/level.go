@@ -84,7 +84,7 @@ const (
 	// Fills puts a field into the columns that other versions of its schema have for it, and defaults into older rows.
 	Fills Level = 3
 	// StartsInRoot keeps a copy of a table's log start offsets in its root, in the catalog.
-	StartsInRoot = Third
+	StartsInRoot Level = 3
 	// SpillCopies keeps copies of the spills that tables lack, which an older node would never delete.
 	SpillCopies Level = 3
 	// KafkaID gives a cluster that is founded at this level an id of Kafka's form. An older broker would show another.
