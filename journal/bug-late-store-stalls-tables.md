@@ -22,7 +22,13 @@ On real processes, with 1,500 events/s to 54 topics and every request 3.3 s late
 
 **Cost.** One node cannot be sure of telling delay from a queue that others keep steady. In virtual time, segments got the same share of an overloaded store
 as before with 12 to 120 brokers, 85% instead of 91% with 200, and 89% instead of 92% with 300. On real processes, a store cut to 40 requests a second gave a median acknowledgement of 29 s before and 30 s after.
-Tables still stand for the first two minutes of such a delay.
+Tables still stand for the first two minutes of such a delay. Opening the window faster was tried in virtual time, and not kept, since it shortens the wait little and takes from the stream under overload:
+
+| Places added by each answer | Until 256 callers all have room | Segments' share of an overloaded store, 200 brokers |
+|---|---|---|
+| 0.25, as it is | 120 to 175 s | 84% |
+| 0.5 | 92 to 117 s | 83% |
+| 1 | 74 to 90 s | 81% |
 
 ## Uploads of half a minute
 

@@ -7,4 +7,13 @@
 **Why it is open.** The catalog takes `cache-enabled` from Spark's own settings, and not from what a server's `/v1/config` overrides. Tarn could only make the second
 query fail, by deleting files that it has promised to keep for the grace period, and a count reads no data file. Set `cache-enabled` to false, as [the snippet](../docs/tables.md#spark) does.
 
+**What was tried.** From Iceberg 1.11 a server can make the client ask it for every scan's plan (`scan-planning-mode` in a table's config), and a cached table does so too. A proxy set that for `live`, and
+planned the present whatever snapshot was named. Spark 4.1 with its cache then did see new events. But it gave two new wrong answers:
+
+- One statement that counted the same rows twice got 7 and 8, because an event came between its two plans. That is with the cache **off**, where Spark now reads one snapshot.
+- After the topic was made again, the cached schema read another column's values. A snapshot id that stands for the schema could turn this one into an error.
+
+The first has no cure. A plan does not say which statement it is for, so one statement's second plan and the next statement's first are the same request. And no request says whether the cache is on, or that
+the client is Spark. So it would take right answers from everybody who follows the snippet, and still not help `tables`, older clients, or a table too large to plan. It was not kept.
+
 **Test.** `TestSparkWithItsDefaultCacheSeesNewEventsInLive`, expected to fail.

@@ -1,7 +1,7 @@
 package scanplan
 
 // Everything here errs on one side: what is not understood may match. The engine
-// applies the whole filter again, so a needless file costs only time.
+// applies the whole filter again, so a needless file costs only time. But see hours.go.
 
 import (
 	"bytes"

@@ -91,10 +91,11 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 	if err != nil {
 		return nil, err
 	}
-	return p.search(ctx, manifests, r.Filter.bind(schema.Columns, r.IgnoreCase), r.MaxFiles)
+	inHour := func(hour int32) bool { return r.Filter.mayPassIn(hour, schema.Columns, r.IgnoreCase) }
+	return p.search(ctx, manifests, r.Filter.bind(schema.Columns, r.IgnoreCase), inHour, r.MaxFiles)
 }
 
-func (p *Planner) search(ctx context.Context, manifests []iceberg.Manifest, mayMatch test, maxFiles int) ([]iceberg.DataFile, error) {
+func (p *Planner) search(ctx context.Context, manifests []iceberg.Manifest, mayMatch test, inHour func(int32) bool, maxFiles int) ([]iceberg.DataFile, error) {
 	files := make([][]iceberg.DataFile, len(manifests))
 	var found atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -108,6 +109,7 @@ func (p *Planner) search(ctx context.Context, manifests []iceberg.Manifest, mayM
 				return groupCtx.Err()
 			}
 			files[i], err = p.reader.Select(groupCtx, m, mayMatch)
+			files[i] = slices.DeleteFunc(files[i], func(f iceberg.DataFile) bool { return !inHour(f.Hour) })
 			if found.Add(int64(len(files[i]))) > int64(maxFiles) {
 				return ErrTooLarge
 			}

@@ -137,6 +137,43 @@ func TestAPlanHasEveryFileThatMayMatch(t *testing.T) {
 	}
 }
 
+// Spark does not apply such a filter again, so a file too many is a wrong answer.
+func TestAPlanForWholeHoursHasExactlyTheirFiles(t *testing.T) {
+	planner, metadata, _ := fourHours(t)
+	two := midnight.Add(2 * time.Hour)
+	at := func(operator string, micros int64) string {
+		return compare("_kafka_commit_time", operator, fmt.Sprint(two.UnixMicro()+micros))
+	}
+	hour := func(operator, constants string) string {
+		return fmt.Sprintf(`{"type": %q, "term": {"type": "transform", "transform": "hour", "term": "_kafka_commit_time"}, %s}`, operator, constants)
+	}
+	not := func(filter string) string { return `{"type": "not", "child": ` + filter + `}` }
+	h := iceberg.HourOf(two.UnixMilli())
+	for filter, want := range map[string]string{
+		at("gt-eq", 0): "cd", at("gt", -1): "cd", at("lt", 0): "ab", at("lt-eq", -1): "ab",
+		not(at("lt", 0)): "cd", not(both("or", at("gt", -1), "false")): "ab",
+
+		hour("eq", fmt.Sprint(`"value": `, h)):                      "c",
+		hour("not-eq", fmt.Sprint(`"value": `, h)):                  "abd",
+		hour("gt", fmt.Sprint(`"value": `, h)):                      "d",
+		hour("not-in", fmt.Sprintf(`"values": [%d, %d]`, h, h-2)):   "bd",
+		`{"type": "is-null", "term": "_kafka_commit_time"}`:         "",
+		both("and", at("gt-eq", 0), compare("at.n", "not-eq", "9")): "cd",
+
+		// These cut through an hour, or ask about something else.
+		at("gt", 5): "cd", at("lt", 5): "abc", at("not-eq", 5): "abcd", not(at("gt", 5)): "abc",
+		not(both("and", at("gt-eq", 0), compare("at.n", "eq", "1"))): "abcd",
+	} {
+		request := scanplan.Request{MaxFiles: 4}
+		if err := json.Unmarshal([]byte(filter), &request.Filter); err != nil {
+			t.Fatal(filter, err)
+		}
+		if files, err := planner.Plan(t.Context(), metadata, request); err != nil || names(files) != want {
+			t.Errorf("%s gives %q (%v), want %q", filter, names(files), err, want)
+		}
+	}
+}
+
 func TestOnlyManifestsWithEventsOfTheHourAreRead(t *testing.T) {
 	planner, metadata, store := fourHours(t)
 	request := scanplan.Request{MaxFiles: 4, IgnoreCase: true}
