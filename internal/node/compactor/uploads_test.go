@@ -12,19 +12,21 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
+func slowUploads(ctx context.Context, c objstore.Call, do func() error) error {
+	if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, snapshot.Root) {
+		if err := catalog.Sleep(ctx, 29*time.Second); err != nil {
+			return err
+		}
+	}
+	return do()
+}
+
 // Each upload is within a call's deadline, but a file's and its commit's together outlast the sweep's horizon.
 func TestTablesAdvanceWhileEveryUploadTakesHalfAMinute(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
 		n := s.start("x")
-		n.store.SetHook(func(ctx context.Context, c objstore.Call, do func() error) error {
-			if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, snapshot.Root) {
-				if err := catalog.Sleep(ctx, 29*time.Second); err != nil {
-					return err
-				}
-			}
-			return do()
-		})
+		n.store.SetHook(slowUploads)
 		s.flow(time.Minute) // until there is a horizon
 		s.send(orders)
 		s.flow(5 * time.Minute)
@@ -44,14 +46,7 @@ func TestABusyWideTableAdvancesInEveryBandWhileUploadsAreSlow(t *testing.T) {
 		const bands = 40
 		wide := s.create("wide", bands*320, nil)
 		n := s.start("x")
-		n.store.SetHook(func(ctx context.Context, c objstore.Call, do func() error) error {
-			if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, snapshot.Root) {
-				if err := catalog.Sleep(ctx, 29*time.Second); err != nil {
-					return err
-				}
-			}
-			return do()
-		})
+		n.store.SetHook(slowUploads)
 		time.Sleep(time.Minute) // until there is a horizon
 		for range 12 {
 			for range bands {
