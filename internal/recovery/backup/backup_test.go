@@ -200,7 +200,7 @@ func (s *scene) tick(trail cluster.Generation) {
 
 // Some of the Recorders stall between reading the catalog and storing what they read.
 func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
-	for _, l := range []level.Level{level.Oldest, level.Newest} {
+	for l, steps := range map[level.Level]int{level.Oldest: 1000, level.Newest: 400} {
 		s, random := newScene(t, l), rand.New(rand.NewPCG(1, 2))
 		nodes := []*node{s.node(false), s.node(false), s.node(false), s.node(false)}
 		watched := catalog.Prefix("schemas/")
@@ -208,7 +208,7 @@ func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
 			watched = catalog.Prefix("quotas/unheard-of/") // a new kind of key in a known family needs no mention
 		}
 		var stalled []func()
-		for step := range 400 {
+		for step := range steps {
 			key := fmt.Sprint(watched.Start, random.IntN(30))
 			s.write(s.member, []catalog.Op{catalog.Put(key, value(step)), catalog.Delete(catalog.Key(key))}[random.IntN(2)])
 			id := lane.ID(random.IntN(3))
