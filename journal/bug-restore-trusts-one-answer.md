@@ -13,13 +13,13 @@
 ## An object that was missing for seconds, and a listing that lacked images
 
 **How it showed.** One listing that lacked the two newest images made a hole of 8 acknowledged events, and took a group's commits back. The account showed no damage.
-Images that were denied for 15 s did the same. A segment that was unlisted or denied for that long had its offsets given out again.
+Images that were denied or read wrong for 15 s did the same. A segment that was unlisted or denied for that long had its offsets given out again.
 
 **Cause.** Nothing names the newest images, or the segments after them, so one listing decided which there were. And the three reads were 20 ms apart.
 
-**Fix.** A restore lists both folders when it begins and again after its waits, and asks by name for what a later listing lacks. If any object was denied, it waits
-`--quiet-for` and asks again. If one is back, it builds everything anew. Objects that are away from its first listing to its last, 32 s, still cannot be known of.
+**Fix.** A restore lists the images, segments and checkpoints when it begins and again after its waits, and asks by name for what a later listing lacks. If any object was denied or damaged, it waits
+`--quiet-for` and builds everything anew, until a build gives up nothing that the one before did not, or four times. Objects that are away from its first listing to its last, 32 s, still cannot be known of.
 
-**Tests.** `TestOneShortListingCostsARestoreNothing` and `TestObjectsThatAreBrieflyMissingCostARestoreNothing` fail without it.
+**Tests.** `TestOneShortListingCostsARestoreNothing`, `TestObjectsThatAreBrieflyMissingCostARestoreNothing` and `TestImagesThatAreBrieflyReadWrongCostARestoreNothing` fail without it.
 
-**Cost.** Two more listings of `backups/` and of the segments, and 20 s more for a restore that finds an object missing.
+**Cost.** Two more listings of those folders. A restore that finds damage takes 20 s more, and a second build.

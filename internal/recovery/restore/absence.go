@@ -8,32 +8,32 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// tailFolders hold the objects that nothing else names. A listing that lacks one leaves no
-// trace: an image's events would become a hole, and a segment's offsets be given out again.
-var tailFolders = []string{backup.Folder, segment.Folder}
+// tailFolders hold the objects that a restore knows from a listing alone. Without an image its events
+// would become a hole, a segment's offsets would be given out again, and a checkpoint's producers forgotten.
+var tailFolders = []string{backup.Folder, segment.Folder, lane.Folder}
 
 // A rememberingStore keeps a restore from giving up an object that is only briefly missing.
-// Its listings have all that an earlier one had of tailFolders, and it can ask again for
-// every object that was denied.
+// Its listings have all that an earlier one had of tailFolders, and it notes which
+// objects were denied.
 type rememberingStore struct {
 	objstore.Store
 
 	mu     sync.Mutex
-	listed map[string]int64          // sizes
-	denied map[string]objstore.Range // what was last asked of each
+	listed map[string]int64 // sizes
+	denied []string
 }
 
 func newRememberingStore(store objstore.Store) *rememberingStore {
-	return &rememberingStore{Store: store, listed: map[string]int64{}, denied: map[string]objstore.Range{}}
+	return &rememberingStore{Store: store, listed: map[string]int64{}}
 }
 
 func isDenial(err error) bool {
@@ -50,7 +50,7 @@ func (s *rememberingStore) Get(ctx context.Context, name string, r objstore.Rang
 	if isDenial(err) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.denied[name] = r
+		s.denied = append(s.denied, name)
 	}
 	return data, err
 }
@@ -118,33 +118,11 @@ func (s *rememberingStore) look(ctx context.Context) error {
 	return nil
 }
 
-// takeDenied returns the reads that were denied since the last call.
-func (s *rememberingStore) takeDenied() map[string]objstore.Range {
+// takeDenied returns the objects that were denied since the last call.
+func (s *rememberingStore) takeDenied() []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	denied := s.denied
-	s.denied = map[string]objstore.Range{}
+	s.denied = nil
 	return denied
-}
-
-// anyIsBack repeats reads that were denied, and reports whether one succeeds.
-func (s *rememberingStore) anyIsBack(ctx context.Context, denied map[string]objstore.Range) (bool, error) {
-	var back atomic.Bool
-	var reads errgroup.Group
-	reads.SetLimit(maxParallel)
-	for name, r := range denied {
-		reads.Go(func() error {
-			err := backup.Insist(ctx, func() error {
-				_, err := s.Store.Get(ctx, name, r)
-				return err
-			})
-			if isDenial(err) {
-				return nil
-			}
-			back.Store(true)
-			return err
-		})
-	}
-	err := reads.Wait()
-	return back.Load(), err
 }

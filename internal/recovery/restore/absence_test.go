@@ -17,8 +17,10 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// usualQuiet is the command's default.
-const usualQuiet = 20 * time.Second
+const (
+	usualQuiet = 20 * time.Second // the command's default
+	briefly    = 15 * time.Second
+)
 
 // forgetful is a store that denies having some objects, and leaves some out of its listings.
 type forgetful struct {
@@ -91,7 +93,6 @@ func TestOneShortListingCostsARestoreNothing(t *testing.T) {
 }
 
 func TestObjectsThatAreBrieflyMissingCostARestoreNothing(t *testing.T) {
-	const briefly = 15 * time.Second
 	for name, choose := range map[string]func(*world) (from, to string){
 		"the newest images": func(w *world) (string, string) { return w.images()[len(w.images())-2], backup.Folder + "~" },
 		"the segments":      func(*world) (string, string) { return segment.Folder, segment.Folder + "~" },
@@ -113,4 +114,24 @@ func TestObjectsThatAreBrieflyMissingCostARestoreNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// garbling is a store whose answers have a flipped bit for a while.
+type garbling struct {
+	objstore.Store
+	until time.Time
+}
+
+func (g garbling) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, err := g.Store.Get(ctx, name, r)
+	if left := time.Until(g.until); 0 < left && left < briefly && strings.HasSuffix(name, ".transcript") {
+		data = flip(data)
+	}
+	return data, err
+}
+
+func TestImagesThatAreBrieflyReadWrongCostARestoreNothing(t *testing.T) {
+	wantWholeRestore(t, func(w *world) objstore.Store {
+		return garbling{w.Store, time.Now().Add(usualQuiet + fenceWait + time.Second)}
+	})
 }

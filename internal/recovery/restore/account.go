@@ -84,8 +84,8 @@ func (b *builder) sayEnds(p *page) {
 	}
 }
 
-func (b *builder) sayDamage(p *page) {
-	var damage []string
+// damage returns a line for each thing that the restore has fallen back past.
+func (b *builder) damage() (damage []string) {
 	for _, stored := range b.topics.All() {
 		if t := b.tables[stored.ID]; len(t.missing) > 0 {
 			damage = append(damage, fmt.Sprintf("%s names %d objects that are not in the bucket, such as %s", t.Name, len(t.missing), t.missing[0]))
@@ -94,7 +94,11 @@ func (b *builder) sayDamage(p *page) {
 	if err := errors.Join(slices.Concat(b.Damaged, b.trouble)...); err != nil {
 		damage = append(damage, strings.Split(err.Error(), "\n")...)
 	}
-	if len(damage) > 0 {
+	return damage
+}
+
+func (b *builder) sayDamage(p *page) {
+	if damage := b.damage(); len(damage) > 0 {
 		p.say("\nDAMAGE in the bucket, which the restore has fallen back past:\n  %s", strings.Join(damage, "\n  "))
 	}
 	if len(b.Undone) > 0 {

@@ -45,7 +45,7 @@ const (
 	fenceWait = 12 * time.Second
 	// lateImages is how many PUTs of a catalog's last moments may land after it is gone.
 	lateImages = 2
-	// maxBuilds bounds how often step 2 is done again because a missing object came back.
+	// maxBuilds bounds how often step 2 is done.
 	maxBuilds = 4
 )
 
@@ -64,7 +64,7 @@ type Config struct {
 	// Backups are used besides those in the bucket.
 	Backups []*backup.Image
 	// Quiet is how long the bucket must show no sign of a working catalog, and how long
-	// an object must be missing before the restore does without it.
+	// an object must be missing or damaged before the restore does without it.
 	Quiet time.Duration
 	// Upgrade restores at the newest format level. Only from level.Holes can a restore
 	// skip the offsets of lost events.
@@ -146,32 +146,39 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	return account, err
 }
 
-// buildPatiently is step 2. It does without an object only if that is still missing after cfg.Quiet.
+// buildPatiently is step 2. It does without an object only if the build before, cfg.Quiet
+// earlier, found that missing or damaged too.
 func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, claim cluster.Claim, epoch cluster.Epoch) (*builder, error) {
 	if err := store.look(ctx); err != nil {
 		return nil, err
 	}
-	for range maxBuilds {
-		store.takeDenied()
+	store.takeDenied()
+	known := map[string]bool{}
+	isNews := func(loss string) bool { return !known[loss] }
+	for builds := 1; ; builds++ {
 		found, recorded, err := find(ctx, store, claim, cfg.Backups)
 		if err != nil {
 			return nil, err
 		}
 		epoch.AtLeast(recorded)
 		b, err := build(ctx, store, epoch, found)
-		denied := store.takeDenied()
-		if err != nil || len(denied) == 0 {
-			return b, err
+		if err != nil {
+			return nil, err
 		}
-		cfg.Logger.Info("some objects are missing; will ask again before doing without them", "objects", len(denied), "after", cfg.Quiet)
+		losses := append(store.takeDenied(), b.damage()...)
+		// A store that never settles must not prevent a restore. The account tells of its damage.
+		if !slices.ContainsFunc(losses, isNews) || builds == maxBuilds {
+			return b, nil
+		}
+		clear(known)
+		for _, loss := range losses {
+			known[loss] = true
+		}
+		cfg.Logger.Info("some objects are missing or damaged; will look again before doing without them", "after", cfg.Quiet)
 		if err := catalog.Sleep(ctx, cfg.Quiet); err != nil {
 			return nil, err
 		}
-		if back, err := store.anyIsBack(ctx, denied); err != nil || !back {
-			return b, err
-		}
 	}
-	return nil, errors.New("the store keeps denying objects that it has; run the restore again when it is well")
 }
 
 // find returns what there is to restore from, and the highest format level that it shows.
