@@ -1,13 +1,20 @@
-# Open: a Protobuf message that is never produced can keep a column's name
+# A Protobuf message that is never produced could keep a column's name
 
-**How it shows.** A file has `Batch { string id; repeated Order orders }`, and only `Order`s are produced. A later version gives `Order` an `int64 id`. Its values are in `id_long`,
-and `id` is null, with no error. The same happens if both fields were there from the start, and the table got the schema at format level 1. No value is lost or hidden.
+**How it showed.** A file has `Batch { string id; repeated Order orders }`, and only `Order`s are produced. A later version gives `Order` an `int64 id`. Its values were in `id_long`,
+and `id` was null, with no error.
 
-**Cause.** `Batch` got its columns at once, when no other message wanted the name, or when a value could not yet add a plan. A layout only grows.
+**Cause.** `Batch` got its columns at once, as a guess, when no other message wanted the name. A layout only grows. Messages that clash within one version
+already waited for a value ([Q3](bug-q3-protobuf-messages.md)), but that cannot foresee a later version.
 
-**What was tried.** From level 2, messages that clash within one version all wait for a value ([Q3](bug-q3-protobuf-messages.md)). That cannot foresee a later version.
+**Fix.** From format level 2 a table makes no guesses: in a file with several messages, each gets its columns with its first value. Nothing new is stored.
 
-**Why the rest stays.** Only giving no message of such a file any columns before its first value would prevent it. Then a query that names a field of a rare event type would fail until one came,
-in every topic with several types, and that works today. Taking the name back would change a column's type under running queries, and needs proof that no file has a value in it.
+**Test.** `TestAMessageThatIsNeverProducedTakesNoColumn` in `internal/state/schema`.
 
-**Test.** `TestAMessageThatIsNeverProducedTakesNoColumn` in `internal/state/schema`, expected to fail.
+**Cost.** A query of such a message's fields is an error until its first event, as for plain JSON. That goes for an empty topic, and for a rare type of event.
+The console shows those first events undecoded until they are folded, or read in `live`.
+
+## Still open
+
+A message that has got its columns keeps them: at level 1, where no value can add a plan and an `Order` of `Item`s looks just like a `Batch` of `Order`s; from `ea5e78b`; or while it was alone in its file.
+Taking a name back would need proof that no file has a value under it, and would change a column's type under running queries. That was not built.
+`TestAMessageThatIsNeverProducedTakesNoColumnAtLevelOne` is expected to fail.

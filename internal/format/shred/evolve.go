@@ -38,6 +38,9 @@ type Schema struct {
 	// Messages are the indexes by which Protobuf values have named theirs. Each gets a plan, even
 	// if the layout has the schema already. They need Layout.Extra.
 	Messages [][]int
+	// NoGuesses has each message of a file with several wait until a value names it, unless
+	// an earlier version of it has a plan. It needs Layout.Extra.
+	NoGuesses bool
 	// TooDear, if set, is asked before an Avro schema that the layout has is parsed again.
 	// A release without bounds may have planned one that would take all of a node's memory.
 	TooDear func() bool

@@ -16,6 +16,9 @@ import (
 // shown which one is produced. That goes for a message and its own parts too: an Order
 // of Items looks just like a Batch of Orders. But once the table has the first message,
 // which most files are written for, its later versions do not wait for a part.
+//
+// That cannot foresee a clash with a later version, and a column never gives up its name. So a
+// topic's table asks for Schema.NoGuesses, where a value can add a plan.
 
 // A choice has what it takes to pick the messages of one schema that get plans.
 type choice struct {
@@ -88,6 +91,10 @@ func (c choice) settle(plans, all []Plan) []Plan {
 	amongLikely, amongAll := contestedMessages(plans), contestedMessages(all)
 	var now, last []Plan
 	for _, p := range plans {
+		isGuess := len(all) > 1 && !c.isNamed(p.Message) && !c.wasPlanned(p.Name, p.Message)
+		if isGuess && c.schema.NoGuesses && c.layout.Extra {
+			continue // it waits to be named
+		}
 		established := slices.Equal(p.Message, []int{0}) && c.wasPlanned(p.Name, p.Message)
 		contested := amongLikely[p.Name] || amongAll[p.Name] && !established
 		switch {

@@ -95,7 +95,7 @@ func tell(t *testing.T, seed uint64, language shred.Type, renaming bool) {
 
 func (s *story) version(m *model) version {
 	id := len(s.versions) + 1
-	v := version{model: m, schema: shred.Schema{ID: id, Type: s.language}, frame: binary.BigEndian.AppendUint32([]byte{0}, uint32(id))}
+	v := version{model: m, schema: shred.Schema{ID: id, Type: s.language, NoGuesses: s.renaming}, frame: binary.BigEndian.AppendUint32([]byte{0}, uint32(id))}
 	switch s.language {
 	case shred.JSON:
 		v.schema.Text = m.jsonSchema(s.closed)

@@ -86,32 +86,35 @@ func TestALaterVersionOfTheFirstMessageDoesNotWaitForItsParts(t *testing.T) {
 	}
 }
 
-// Only Orders are produced, and a Batch has got the column id before the table could know that they want it.
-func TestAMessageThatIsNeverProducedTakesNoColumn(t *testing.T) {
+// producesOnlyOrders reports where Order{id: 7} goes, if that is not id. The table has had an earlier version of Order, beside a Batch with an id.
+func producesOnlyOrders(t *testing.T, earlier string, extra bool) error {
 	const file = `syntax = "proto3"; message Batch { string id = 1; repeated Order orders = 2; } message Order { %s }`
-	for name, c := range map[string]struct {
-		earlier string
-		extra   bool
-	}{"the field is added later": {"", true}, "the schema came at format level 1": {"int64 id = 1;", false}} {
-		t.Run(name, func(t *testing.T) {
-			r := registryWithOrders()
-			order := func(fields string) []byte {
-				id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: fmt.Sprintf(file, fields)})).ID
-				return []byte{0, 0, 0, 0, byte(id), 2, 2, 8, 7}
-			}
-			layout, _ := foldOrders(r, shred.Layout{Extra: c.extra}, order(c.earlier))
-			layout.Extra = true
-			_, filled := foldOrders(r, layout, order("int64 id = 1;"))
-			if len(filled) != 1 {
-				t.Fatalf("Order{id: 7} is in %v", filled)
-			}
-			var verdict error
-			if filled[0] != "id" {
-				verdict = fmt.Errorf("Order{id: 7} is in %s, and id is null", filled[0])
-			}
-			knownbug.Shows(t, verdict)
-		})
+	r := registryWithOrders()
+	order := func(fields string) []byte {
+		id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: fmt.Sprintf(file, fields)})).ID
+		return []byte{0, 0, 0, 0, byte(id), 2, 2, 8, 7}
 	}
+	layout, _ := foldOrders(r, shred.Layout{Extra: extra}, order(earlier))
+	layout.Extra = true
+	_, filled := foldOrders(r, layout, order("int64 id = 1;"))
+	if len(filled) != 1 {
+		t.Fatalf("Order{id: 7} is in %v", filled)
+	}
+	if filled[0] != "id" {
+		return fmt.Errorf("Order{id: 7} is in %s, and id is null", filled[0])
+	}
+	return nil
+}
+
+func TestAMessageThatIsNeverProducedTakesNoColumn(t *testing.T) {
+	if err := producesOnlyOrders(t, "", true); err != nil {
+		t.Error(err)
+	}
+}
+
+// At format level 1 no value can add a plan, so the Batch has got the column id.
+func TestAMessageThatIsNeverProducedTakesNoColumnAtLevelOne(t *testing.T) {
+	knownbug.Shows(t, producesOnlyOrders(t, "int64 id = 1;", false))
 }
 
 func TestAVersionThatWasRolledBackTakesNoColumn(t *testing.T) {

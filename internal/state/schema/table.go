@@ -243,7 +243,7 @@ func (s *Set) otherPlanned(l shred.Layout, listed []shred.Schema) (schemas []shr
 }
 
 func (s *Set) forTable(id ID, schema *Schema) shred.Schema {
-	given := shred.Schema{ID: int(id), Type: schema.Type, Text: schema.Text, References: s.needs(schema)}
+	given := shred.Schema{ID: int(id), Type: schema.Type, Text: schema.Text, References: s.needs(schema), NoGuesses: true}
 	given.TooDear = func() bool { return s.checkStored(given) != nil }
 	return given
 }
