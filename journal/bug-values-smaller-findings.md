@@ -12,3 +12,16 @@
 | `tarn sql --format json` printed a `DECIMAL(16,16)` as the string `".5000000000000000"`, and a struct that held one as a string | DuckDB leaves out the zero before the point, which is no JSON. It is put back | `TestValuesArePrintedAsTheirTypesAsk` |
 
 **Cost.** An Avro sentinel such as the largest long is now a null with a `_kafka_error`; rows that already hold one keep it.
+
+## Three rarer ways in which a value moved
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| `live` showed 9007199254740993 rounded under `number`. The schema turned `integer`, and the fold left the column null | Plain JSON followed the latest schema's rule for rounding. It now rounds in any column where some version does; `_kafka_extra` has the exact integer as before | `TestWhatAColumnRoundsOrLacksIsInExtra` |
+| `table.columns=none` emptied the unfolded rows that `live` had shown | The setting applied to whatever was folded after it. From format level 3, events that were committed up to a minute after the layout changed get their cells as well as their `_kafka_value` | `TestACellThatLiveMayHaveShownStaysThoughColumnsAreSwitchedOff` |
+| In a layout that a repair had derived, JSON text went into the text column of a deleted version | Files do not tell the two apart, and live versions chose first. If that does not explain the columns, the versions are now tried oldest first too, and the better order is taken | `TestALayoutWithoutPlansTellsTextFromJSONText` |
+
+**Cost.** `none` no longer spares a compactor the shredding of a backlog, and stores those rows twice. A broker's clock that is over a minute ahead can still lose such a cell.
+
+**Still open.** The third needs the earlier schema, and one from outside the topic's subject is not known until an event names it again. Only the files' shapes could tell then, which was not tried.
+`TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema` is expected to fail.

@@ -82,6 +82,7 @@ const (
 	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried.
 	Fingerprints Level = 3
 	// Fills puts a field into the columns that other versions of its schema have for it, and defaults into older rows.
+	// It also keeps the cells of unfolded rows when table.columns becomes none.
 	Fills Level = 3
 	// StartsInRoot keeps a copy of a table's log start offsets in its root, in the catalog.
 	StartsInRoot Level = 3

@@ -34,6 +34,8 @@ type jsonMembers struct {
 	names map[int][]string
 	// columns has a Field for each column of a member, the newest first.
 	columns map[jsonMember][]*Field
+	// rounding tells, by id, whether some plan lets a column round an integer. Plain JSON may have been shown so.
+	rounding map[int]bool
 }
 
 type jsonMember struct {
@@ -51,7 +53,7 @@ func newJSONMembers(l Layout) *jsonMembers {
 	if l.Inferred != nil {
 		roots = append(roots, l.Inferred)
 	}
-	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}}
+	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}, rounding: map[int]bool{}}
 	all.merge(roots)
 	return all
 }
@@ -85,6 +87,8 @@ func (all *jsonMembers) merge(versions []*Field) *Field {
 	merged.Required = false
 	merged.Nullable = true
 	merged.borrowed = true
+	all.rounding[merged.Column] = slices.ContainsFunc(versions, func(f *Field) bool { return !f.Exact })
+	merged.Exact = !all.rounding[merged.Column]
 	merged.Fields = nil
 	listed := map[[2]int]bool{} // by the ids of a struct and a column
 	for _, version := range versions {
@@ -112,6 +116,7 @@ func (all *jsonMembers) widen(f *Field) *Field {
 	wide := *f
 	wide.Fields = nil
 	names, ids := map[string]bool{}, map[int]bool{}
+	wide.Exact = f.Exact && !all.rounding[f.Column]
 	for _, child := range f.Fields {
 		wide.Fields = append(wide.Fields, all.widen(child))
 		names[child.Name] = true

@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -77,6 +78,47 @@ var reservedNames = []string{"_partition", "_file", "_pos", "_deleted", "_spec_i
 // old has should be given too: they tell more of what its columns mean than its plans do.
 // The Version rises by one if anything changed. old is left as it was.
 func Evolve(old Layout, schemas []Schema) (Layout, error) {
+	l, err := evolve(old, schemas)
+	derived := len(old.Plans) == 0 && old.Inferred == nil && len(old.Typed) > 0
+	if err != nil || !derived || l.oddities(old) == 0 {
+		return l, err
+	}
+	// A repair has derived old from table files, which do not tell whether city is text and city_json is
+	// JSON, or the other way round. The order in which the columns were made is one that explains them all.
+	oldestFirst := slices.SortedStableFunc(slices.Values(schemas), func(a, b Schema) int { return cmp.Compare(a.ID, b.ID) })
+	if replayed, err := evolve(old, oldestFirst); err == nil && replayed.oddities(old) < l.oddities(old) {
+		replayed.PlainJSON = l.PlainJSON
+		return replayed, nil
+	}
+	return l, nil
+}
+
+// oddities counts the signs that l's plans are not those that made old's columns: further
+// columns, and JSON text under a name that is made up for plain text.
+func (l Layout) oddities(old Layout) int {
+	count := column.LastID(l.Typed) - column.LastID(old.Typed)
+	var visit func(fields []*Field, columns []column.Column)
+	visit = func(fields []*Field, columns []column.Column) {
+		for _, f := range fields {
+			i := slices.IndexFunc(columns, func(c column.Column) bool { return c.ID == f.Column })
+			if i < 0 {
+				continue
+			}
+			if f.Wire == wireText && columns[i].Name == f.Name+"_string" {
+				count++
+			}
+			visit(f.Fields, columns[i].Children)
+		}
+	}
+	for _, p := range l.Plans {
+		if p.Type == JSON {
+			visit(p.Root.Fields, l.Typed)
+		}
+	}
+	return count
+}
+
+func evolve(old Layout, schemas []Schema) (Layout, error) {
 	l := old
 	l.Typed = column.Clone(old.Typed)
 	l.Enums = slices.Clip(old.Enums)

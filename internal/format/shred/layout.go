@@ -34,6 +34,9 @@ type Layout struct {
 	Inferred *Field `json:"inferred,omitempty"`
 	// Whole keeps new values whole, and leaves the typed columns null.
 	Whole bool `json:"whole,omitempty"`
+	// FilledUntil is the commit time, in milliseconds, before which a Whole layout's rows
+	// get their cells all the same, since `live` may have shown them. It needs level.Fills.
+	FilledUntil int64 `json:"filled_until,omitempty"`
 
 	// These need level.Fills, and only grow. Related counts the Plans that Relate has seen.
 	Related int      `json:"related,omitempty"`

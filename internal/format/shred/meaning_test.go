@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // stored returns the layout that schemas give when each comes in a later fold than the last.
@@ -216,7 +218,8 @@ func TestWhatAColumnRoundsOrLacksIsInExtra(t *testing.T) {
 	for _, e := range []example{
 		{"a number", `{"a":` + big + `,"l":[1,` + big + `,2]}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": `{"a":` + big + `,"l":[null,` + big + `]}`}},
 		{"one that it keeps", `{"a":9007199254740992}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": nil}},
-		{"an integer in a double", `{"was":` + big + `}`, "typed", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
+		{"an integer in a double", string(frame(2)) + `{"was":` + big + `}`, "typed", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
+		{"plain JSON, which the first version may have shown", `{"was":` + big + `}`, "typed", row{"was": float64(1 << 53), "_kafka_extra": `{"was":` + big + `}`}},
 		{"an echo that rounds", `{"text":` + big + `}`, "typed", row{"_kafka_extra": `{"text":` + big + `}`}},
 		{"under then", `{"b":1}`, "typed", row{"_kafka_extra": `{"b":1}`}},
 		{"a time before the year 1", `{"at":"0001-01-01T00:00:00+01:00"}`, "typed", row{"at": nil, "_kafka_extra": `{"at":"0001-01-01T00:00:00+01:00"}`}},
@@ -314,4 +317,42 @@ func TestAFieldTakesNoColumnThatOnlyLooksMadeUpInALayoutWithoutPlans(t *testing.
 			}
 		}
 	}
+}
+
+// cityAfterARepair reports if a version fills another column than it did before its table's plans were lost.
+func cityAfterARepair(t *testing.T, made, known []Schema) error {
+	lost := stored(t, Layout{Extra: true}, made...)
+	again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, known)
+	check(t, err)
+	for _, p := range again.Plans {
+		was := lost.Plans[slices.IndexFunc(lost.Plans, func(old Plan) bool { return old.SchemaID == p.SchemaID })]
+		if got, want := p.Root.Fields[0].Column, was.Root.Fields[0].Column; got != want {
+			return fmt.Errorf("version %d fills column %d, and filled %d", p.SchemaID, got, want)
+		}
+	}
+	if again.PlainJSON != known[0].ID {
+		t.Errorf("plain JSON follows schema %d", again.PlainJSON)
+	}
+	return nil
+}
+
+const cityAsText, cityAsJSON = `"city":{"type":"string"}`, `"city":{"type":["string","integer"]}`
+
+func TestALayoutWithoutPlansTellsTextFromJSONText(t *testing.T) {
+	for _, cities := range [][2]string{{cityAsText, cityAsJSON}, {cityAsJSON, cityAsText}} {
+		deleted, kept := object(1, cities[0]), object(2, cities[1])
+		deleted.NamedOnly = true
+		// The deleted version came first, unless it was gone before the first fold.
+		for _, made := range [][]Schema{{deleted, kept}, {kept, deleted}} {
+			if err := cityAfterARepair(t, made, []Schema{kept, deleted}); err != nil {
+				t.Errorf("%s, then %s: %v", cities[0], cities[1], err)
+			}
+		}
+	}
+}
+
+// A schema from outside the topic's subject is not known again until an event names it.
+func TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema(t *testing.T) {
+	kept := object(2, cityAsJSON)
+	knownbug.Shows(t, cityAfterARepair(t, []Schema{object(1, cityAsText), kept}, []Schema{kept}))
 }

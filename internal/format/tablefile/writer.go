@@ -28,8 +28,11 @@ type Writer struct {
 	file     *file
 	shredder *shred.Shredder
 	rewriter *Rewriter // if set, it shreds the values
-	rows     int64
-	last     Run // its End is zero while the file is empty
+	// earlier takes shredder's place for commit times before filledUntil: see shred.Layout.
+	earlier     *shred.Shredder
+	filledUntil int64
+	rows        int64
+	last        Run // its End is zero while the file is empty
 
 	summed    []int // how many values of each vector are in file.cells
 	badShapes int64
@@ -59,7 +62,16 @@ func NewWriter(layout Layout) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
 	}
-	return &Writer{file: f, shredder: shredder, summed: make([]int, len(f.vectors))}, nil
+	w := &Writer{file: f, shredder: shredder, summed: make([]int, len(f.vectors))}
+	if layout.Whole && layout.FilledUntil > 0 {
+		layout.Whole = false
+		if w.earlier, err = shred.NewShredder(layout, f.tree, f.vectors); err != nil {
+			return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
+		}
+		w.earlier.SkipAudit = true // its shapes are not used
+		w.filledUntil = layout.FilledUntil
+	}
+	return w, nil
 }
 
 // Add appends an event. Partitions must ascend, and each offset in one must come
@@ -83,7 +95,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	w.addTimestamp(r.Timestamp)
 	addNullable(&v[keyLeaf], 0, r.Key)
 	w.addHeaders(r.Headers)
-	w.addValue(r.Value, SchemaHeader(r.Headers))
+	w.addValue(r.Value, SchemaHeader(r.Headers), commitMillis)
 
 	w.file.addRun(run)
 	if w.file.groupBytes >= maxGroupBytes || w.file.groupEntries >= maxGroupEntries && w.columnsAreFull() {
@@ -164,12 +176,16 @@ func SchemaHeader(headers record.Headers) (last []byte) {
 	return last
 }
 
-func (w *Writer) addValue(value, schemaHeader []byte) {
+func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {
 	v := w.file.vectors
 	var row shred.Row
-	if w.rewriter != nil {
+	switch {
+	case w.rewriter != nil:
 		row = w.rewriter.shredAgain(value, schemaHeader)
-	} else {
+	case w.earlier != nil && commitMillis < w.filledUntil:
+		row = w.earlier.ShredNamed(value, schemaHeader)
+		row.Shape = nil // the value is kept whole too, as the setting asks
+	default:
 		row = w.shredder.ShredNamed(value, schemaHeader)
 	}
 	if row.Shape != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -194,6 +195,31 @@ func TestANodeThatMissedANewSettingDoesNotUndoIt(t *testing.T) {
 	if after := g.stored().Layout; info.Counts != (tablefile.Counts{Raw: 1}) || !after.Whole || after.Version != before {
 		t.Errorf("the file has %+v, and the table %+v", info.Counts, after)
 	}
+}
+
+func TestACellThatLiveMayHaveShownStaysThoughColumnsAreSwitchedOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGrowth(t, level.Newest)
+		n := g.node()
+		shown := g.job(n, `{"tip":5}`)
+		info, err := g.fold(shown)
+		g.must(err)
+		g.expectTyped(info, "tip")
+
+		g.must(n.Topics.Configure(t.Context(), g.topic.ID, func(c topic.Config) error {
+			c[topic.TableColumns] = topic.ColumnsNone
+			return nil
+		}))
+		shown.Grower = g.job(n, "").Grower
+		time.Sleep(time.Hour)
+		for cells, job := range []Job{g.job(n, `{"tip":5}`), shown} {
+			info, err := g.fold(job)
+			g.must(err)
+			if got := column.Filled(info.Stats, column.FirstTypedID); got != int64(cells) || info.Counts != (tablefile.Counts{Raw: 1}) {
+				t.Errorf("the file has %+v and %d tips, want %d", info.Counts, got, cells)
+			}
+		}
+	})
 }
 
 func TestFoldingGoesOnWhenLayoutsHaveNoRoom(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -21,6 +22,10 @@ import (
 // maxLayoutTries covers losing races to writers that each found other columns.
 // Those that found the same need only one winner.
 const maxLayoutTries = 8
+
+// wholeSlack is how long after table.columns=none events still get their cells. It covers
+// brokers' clocks that are ahead of this node's, and the time that storing the layout takes.
+const wholeSlack = time.Minute
 
 // Schemas is the schema registry, as folding sees it.
 type Schemas interface {
@@ -76,6 +81,12 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	if old.Extra || l.Cluster.Level() >= level.Extra {
 		next.Extra = true
 		next.Whole = columns == topic.ColumnsNone
+	}
+	switch {
+	case !next.Whole:
+		next.FilledUntil = 0
+	case !old.Whole && len(old.Typed) > 0 && l.Cluster.Level() >= level.Fills:
+		next.FilledUntil = time.Now().Add(wholeSlack).UnixMilli()
 	}
 	changed := next.Extra != old.Extra || next.Whole != old.Whole
 
