@@ -329,31 +329,43 @@ func (r *relater) identities(o occurrence) []string {
 	return []string{o.stored.Name}
 }
 
-// addDefaults gives each parent that lacks a field the first default that a later version has for it.
-// A field that has been dropped stays null in newer rows. It returns the field as those parents now have it.
+// addDefaults gives each parent that lacks a field the first default that a later version has for it, and
+// a later one in a column that cannot copy that. A field that has been dropped stays null in newer rows.
+// It returns the field as those parents now have it.
 func (r *relater) addDefaults(field, parents []occurrence) (added []occurrence) {
 	has := map[int]bool{}
+	lent := map[int][]occurrence{} // by parent, which may be a default itself
 	var declaring []occurrence
 	for _, o := range field {
+		hasColumn := typedNode(r.tree, o.stored.Column) != nil
+		if o.lent && hasColumn {
+			lent[o.within] = append(lent[o.within], o)
+			continue
+		}
 		has[o.within] = true
-		if !o.lent && o.parsed != nil && o.parsed.declared.hasDefault() && o.stored.Column != 0 {
+		if hasColumn && o.parsed != nil && o.parsed.declared.hasDefault() {
 			declaring = append(declaring, o)
 		}
 	}
 	fills := make([]Fill, len(declaring))
 	for i, parent := range parents {
-		later := slices.IndexFunc(declaring, func(o occurrence) bool { return o.rank > parent.rank })
-		if has[i] || later < 0 {
-			continue
+		known, record := r.origins[parent.plan], cmp.Or(r.tree.Node(parent.stored.Column), r.tree.Root)
+		for j, o := range declaring {
+			to := r.tree.Node(o.stored.Column)
+			isCopy := func(from occurrence) bool {
+				return from.stored.Column == to.ID || from.unit() == o.unit() && converts(to.Column, r.tree.Node(from.stored.Column).Column)
+			}
+			if has[i] || o.rank <= parent.rank || slices.ContainsFunc(lent[i], isCopy) {
+				continue
+			}
+			if known.lacks(to, record) && r.encodeDefault(o.parsed.declared) && known.admitDefault(to, record, o.stored) {
+				fills[j] = Fill{Column: to.ID, Plans: append(fills[j].Plans, parent.plan), Default: o.parsed.declared.value, DefaultOf: o.plan}
+			}
+			o.plan, o.within = parent.plan, i
+			o.lent = true
+			lent[i] = append(lent[i], o)
+			added = append(added, o)
 		}
-		o, known := declaring[later], r.origins[parent.plan]
-		to, record := r.tree.Node(o.stored.Column), cmp.Or(r.tree.Node(parent.stored.Column), r.tree.Root)
-		if to != nil && known.lacks(to, record) && r.encodeDefault(o.parsed.declared) && known.admitDefault(to, record, o.stored) {
-			fills[later] = Fill{Column: to.ID, Plans: append(fills[later].Plans, parent.plan), Default: o.parsed.declared.value, DefaultOf: o.plan}
-		}
-		o.plan, o.within = parent.plan, i
-		o.lent = true
-		added = append(added, o)
 	}
 	r.added = append(r.added, slices.DeleteFunc(fills, func(f Fill) bool { return f.Plans == nil })...)
 	return added

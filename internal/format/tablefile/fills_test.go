@@ -124,6 +124,22 @@ func TestOnlyARowThatIsOlderThanItsFieldGetsTheFirstDefault(t *testing.T) {
 	wantCells(t, versions, "\x05\x0e", "price=7")     // the field has been dropped
 }
 
+func TestAColumnThatCannotHoldTheFirstDefaultGetsItsOwn(t *testing.T) {
+	versions := []shred.Schema{
+		avroVersion(intPrice),
+		avroVersion(intPrice + `,{"name":"tip","type":"int","default":1}`),
+		avroVersion(intPrice + `,{"name":"thanks","aliases":["tip"],"type":"string","default":"none"}`),
+	}
+	wantCells(t, versions, "\x01\x0e", "price=7 tip=1 thanks=none")
+
+	within := func(field string) shred.Schema {
+		return avroVersion(intPrice + `,{"name":"x","type":{"type":"record","name":"X","fields":[` + field + `]},"default":{}}`)
+	}
+	versions[1] = within(`{"name":"tip","type":"int","default":1}`)
+	versions[2] = within(`{"name":"thanks","aliases":["tip"],"type":"string","default":"none"}`)
+	wantCells(t, versions, "\x01\x0e", "price=7 x.tip=1 x.thanks=none")
+}
+
 func TestDefaultsCannotMakeAValueTooMuchWork(t *testing.T) {
 	items := func(fields string) shred.Schema {
 		return avroVersion(`{"name":"items","type":{"type":"array","items":{"type":"record","name":"I","fields":[{"name":"a","type":"int"}` + fields + `]}}}`)

@@ -91,6 +91,25 @@ func tell(t *testing.T, seed uint64, language shred.Type, renaming bool) {
 	}
 	s.fold()
 	s.upkeep(true)
+	if renaming {
+		s.damage()
+	}
+}
+
+// damage checks that values which are cut short or changed keep their bytes, and leave the columns in step.
+func (s *story) damage() {
+	var values []string
+	for _, e := range s.events {
+		changed := slices.Clone(e.Value)
+		changed[s.IntN(len(changed))] = byte(s.IntN(6))
+		values = append(values, string(changed), string(e.Value[:s.IntN(len(e.Value))]), string(slices.Concat(e.Value, e.Value[len(e.writer.frame):])))
+	}
+	events := eventsOf(values...)
+	data, info := write(s.t, s.layout, events, 1)
+	wantEvents(s.t, data, nil, events)
+	if rows := readRows(s.t, data); len(rows) != len(values) || info.BadShapes > 0 {
+		s.t.Fatalf("%d values gave %d rows, and %d shapes failed their audit", len(values), len(rows), info.BadShapes)
+	}
 }
 
 func (s *story) version(m *model) version {
@@ -274,11 +293,9 @@ func (s *story) compareWithReader(e *storyEvent, reader version) {
 	if _, ok := s.resolvers[ids]; !ok {
 		s.resolvers[ids] = resolverFor(s.t, e.writer, reader)
 	}
-	i := slices.IndexFunc(s.layout.Plans, func(p shred.Plan) bool {
-		isProduced := s.language == shred.Avro || slices.Equal(p.Message, []int{int(reader.frame[len(reader.frame)-1] / 2)})
-		return p.SchemaID == reader.schema.ID && isProduced
-	})
-	if s.resolvers[ids] == nil || i < 0 {
+	i := s.planOf(reader)
+	// A message gets its plan from the survey of a tail, and a story's backfill makes none.
+	if s.resolvers[ids] == nil || i < 0 || s.planOf(e.writer) < 0 {
 		return
 	}
 	got, want := map[int]int{}, map[int]int{}
@@ -303,6 +320,14 @@ func (s *story) compareWithReader(e *storyEvent, reader version) {
 	if !maps.Equal(got, want) {
 		s.t.Fatalf("in an event of version %d, a reader of version %d finds %v, and its columns have %v\ncells %v", ids[0], ids[1], want, got, e.seen)
 	}
+}
+
+// planOf returns the index of the plan for a version's values, or -1.
+func (s *story) planOf(v version) int {
+	return slices.IndexFunc(s.layout.Plans, func(p shred.Plan) bool {
+		isProduced := s.language == shred.Avro || slices.Equal(p.Message, []int{int(v.frame[len(v.frame)-1] / 2)})
+		return p.SchemaID == v.schema.ID && isProduced
+	})
 }
 
 func fillsColumn(f *shred.Field, id int) bool {
