@@ -8,3 +8,6 @@
 backlog only if the table has no answer, stops at the first match, and reads up to 32 spills at once. Pages are kept for a minute, so a search that timed out gets further the next time.
 
 **Test.** `TestAConsumerFindsItsPlaceInALongBacklogWithoutReadingItAll`. **Cost.** Pages stay in their cache, of 64 MiB, for longer.
+
+With 60,000 commits in 20 partitions of very different rates, a new broker found a random offset of each in 8 s at 0.5 s a request, and in 15 s at 1 s. At 1.5 s it took up to three minutes,
+and eight with a tenth of the requests failing too. Every search ended, at the right offset.

@@ -14,3 +14,4 @@ younger than all on the first, so it needs no challenge. That holds once: a seco
 
 **What stays open.** A seek before the first heartbeat to a restarted coordinator, or after two reconnects without a heartbeat between them. It is the same bytes as a commit that was held back
 from before the last one, and taking it would undo that. KafkaJS sends a heartbeat about every 3 s while it fetches. `TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken` shows it.
+Keeping the refused commit, and applying it once the member has joined again over that connection, would break the rule that a refused request has no effect. It was not built.

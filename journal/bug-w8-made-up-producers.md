@@ -21,3 +21,7 @@ Lanes are now counted after each write too. Once producers take a quarter of a b
 Played again for 100 s, 585,000 of 15 million were let in, and the peak was 507 MiB. `TestMadeUpProducersAreBoundedHoweverManyLanesTheyWrite` shows both.
 
 **Cost.** During such a flood, a new producer of any lane that has 64 competes with it, whatever its topic.
+
+**What stays open.** A lane that has been quiet for two minutes leaves memory, which makes room for flooding the next. Its producers are not idle by its own clock, so they all come back when it is written again.
+A client that floods lanes in turn, and then writes them all, gains a quarter of the broker's memory every two minutes. `TestLanesThatWereFloodedInTurnFitInMemoryTogether` shows it.
+Dropping a lane's state after each write would not help when they are written at once; loads would have to claim their memory first. Neither was built.

@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestMadeUpProducersAreSlowedAndTheirLanesOtherTopicIsNot(t *testing.T) {
@@ -95,4 +97,35 @@ func TestMadeUpProducersAreBoundedHoweverManyLanesTheyWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A lane that leaves memory makes room for the next flood, and brings its producers back with it.
+// See journal/bug-w8-made-up-producers.md.
+func TestLanesThatWereFloodedInTurnFitInMemoryTogether(t *testing.T) {
+	var verdict error
+	synctest.Test(t, func(t *testing.T) {
+		const lanes, perLane, room = 10, 4000, 4096
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = room * 256 })
+		flooded := b.create("flooded", lanes*lane.Slots)
+		var next record.ProducerID
+		madeUp := func(inLane int) ingest.Batch {
+			next++
+			return event(flooded, int32(inLane*lane.Slots), next, 0)
+		}
+		for inLane := range lanes {
+			batches := make([]ingest.Batch, perLane)
+			for i := range batches {
+				batches[i] = madeUp(inLane)
+			}
+			b.submit(batches...)()
+			time.Sleep(5 * time.Minute)
+		}
+		for inLane := range lanes {
+			b.produce(madeUp(inLane))
+		}
+		if held := b.writer.ProducersInMemory(); held > 4*room {
+			verdict = fmt.Errorf("%d producers are in memory, with room for %d", held, room)
+		}
+	})
+	knownbug.Shows(t, verdict)
 }
