@@ -21,7 +21,7 @@ The change is still made at once, and the client is now told of a timeout (`Test
 - At format level 1 nothing waited. A recovery root has topics, schemas, users and ACLs, so those changes now wait for one (`TestAChangeIsAwaitedAtEveryLevelThoughAnotherNodeMadeIt`).
 
 **Cost.** Each of those requests takes an image longer: about a third of a second, and up to a second at level 1. Without a store they time out although they take effect.
-A producer that registers a known schema waits only if the registry has just changed.
+A producer that registers a known schema waits only if the registry has just changed. The attacks that hoard topics and schemas were slowed so much by the wait that they now keep 32 requests under way, in place of 2 to 8.
 
 **Still open: offset commits.** Making them wait was tried, in the simulation, with a consumer that commits after each poll. Three runs each, in ms:
 
