@@ -1,13 +1,16 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -28,11 +31,11 @@ func TestADatabaseWhosePositionHasFallenBelowItsLastWriteIsDamaged(t *testing.T)
 	t.Parallel()
 	c := startCluster(t, 1)
 	p := c.members[0]
-	c.put("k", nil)
+	c.putPrecious()
 	c.stop(p)
-	// The write is the last entry, unless etcd has added some of its own.
 	own := p.disk().examine()
-	p.movePosition(int(own.database.settled(own.log).Index) - int(own.database.applied.Index) - 1)
+	write := slices.IndexFunc(own.log.entries, func(e *raftpb.Entry) bool { return bytes.Contains(e.GetData(), []byte(preciousValue)) })
+	p.movePosition(int(own.log.entries[write].GetIndex()) - int(own.database.applied.Index) - 1)
 	if p.disk().examine().fault == nil {
 		t.Error("it passes, and the write would be applied twice")
 	}
@@ -43,6 +46,7 @@ func TestADatabaseWhosePositionHasRisenSkipsNoWrite(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	p := c.members[0]
+	c.await("etcd's own first entries", func() bool { return p.holds("clusterVersion" + version.V3_7.String()) })
 	c.putPrecious()
 	// A copy is one transaction of the database, whatever etcd is writing.
 	var lagging []byte
