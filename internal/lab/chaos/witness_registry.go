@@ -20,10 +20,13 @@ const (
 	versionsChecked = 3
 )
 
+// noEvent is the default of a numbered schema's own field. No event holds it, so it cannot pass for one's value.
+const noEvent = -1
+
 // numberedSchema is compatible with all others, and its one optional field tells it from them.
 func numberedSchema(number int) sr.Schema {
 	return sr.Schema{Type: sr.TypeAvro, Schema: fmt.Sprintf(
-		`{"type":"record","name":"E","fields":[{"name":"n","type":"long"},{"name":"c%d","type":"long","default":0}]}`, number)}
+		`{"type":"record","name":"E","fields":[{"name":"n","type":"long"},{"name":"c%d","type":"long","default":%d}]}`, number, noEvent)}
 }
 
 // numberOf returns 0 for a schema that is not numbered.

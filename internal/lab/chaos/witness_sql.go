@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -118,6 +120,11 @@ func checkRows(output []byte, acked map[int64]int64, refused []int64) error {
 		if !known {
 			event = got["n"]
 		}
+		// A later schema's column is null in this row until the backfill gives it the default.
+		maps.DeleteFunc(got, func(column string, value int64) bool {
+			schema, err := strconv.Atoi(strings.TrimPrefix(column, "c"))
+			return err == nil && schema > schemaOf(event) && value == noEvent
+		})
 		want := map[string]int64{"_kafka_offset": int64(offset), "n": event, fmt.Sprint("c", schemaOf(event)): event}
 		if !maps.Equal(got, want) {
 			return fmt.Errorf("row %d is %v, and should be %v", offset, got, want)

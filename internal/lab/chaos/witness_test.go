@@ -60,6 +60,10 @@ func TestAWrongSQLAnswerIsCaught(t *testing.T) {
 		`[` + first + `]`: false,
 		`[` + first + `,{"_kafka_offset":2,"n":3,"c2":3}]`:                                  false,
 		`[` + first + `,{"_kafka_offset":1,"n":3,"c1":3}]`:                                  false,
+		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":3,"c3":-1}]`:                          true,
+		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":3,"c3":0}]`:                           false,
+		`[` + first + `,{"_kafka_offset":1,"n":3,"c1":-1,"c2":3}]`:                          false,
+		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":-1}]`:                                 false,
 		`[` + first + `,{"_kafka_offset":1,"n":null,"c2":null}]`:                            false,
 		`[` + first + `,{"_kafka_offset":1,"n":3,"c2":3},{"_kafka_offset":2,"n":3,"c2":3}]`: false,
 	} {
