@@ -159,6 +159,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [simulation](simulation.md) | The real nodes and the real checker run in virtual time, with traps at chosen calls |
 | [outside-servers](outside-servers.md) | The tests also run on a stock etcd, moto and gofakes3 |
 | [test-tiers](test-tiers.md) | `make test` is `go test -short` on clusters that share the machine, and `make test-all` is the rest |
+| [checks-that-no-longer-fit](checks-that-no-longer-fit.md) | Bugs whose first scripts no longer set their scenes are played at full size by `make test-long`, outside CI |
 | [bugs-found](bugs-found.md) | No decision: each bug, what found it, and the test that now guards against it |
 
 ## Measuring
