@@ -81,7 +81,7 @@ func TestTheSimulationCatchesEveryPlantedBug(t *testing.T) {
 
 func copyTree(t *testing.T) string {
 	dir := t.TempDir()
-	for _, folder := range []string{"internal", "test/sim", "test/tier"} {
+	for _, folder := range []string{"internal", "test/knownbug", "test/sim", "test/tier"} {
 		if err := os.CopyFS(filepath.Join(dir, folder), os.DirFS(filepath.Join(root, folder))); err != nil {
 			t.Fatal(err)
 		}
