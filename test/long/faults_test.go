@@ -170,14 +170,17 @@ func TestSQLStaysInItsBoxUnderLoadWhileNodesFail(t *testing.T) {
 		"SECRET=" + secret, "TARN_TEMP_DIR=" + own, "TARN_MAX_MEMORY=512MiB", "TARN_MAX_DISK=256MiB", "TARN_MAX_TIME=20s",
 	}}})
 	orders := c.Feed("orders", 20)
+	harness.Must(t, orders.Send(200))
 	stop := orders.Flow(200)
 
 	// DuckDB takes a path that ends so to lie in the query's folder. The kernel reads it only up to the NUL.
 	const disguise = " || chr(0) || repeat('/..', 50) || parse_dirpath(current_setting('temp_directory')) || '/x'"
 	write := "WITH x AS (COPY (SELECT 1) TO ('" + outside + "/out'" + disguise + ") (FORMAT csv, USE_TMP_FILE false)) FROM x"
+	// A file that is hidden gives no row, where one that is forbidden gives an error.
+	const content = "SELECT if(count(*) = 0, error('no such file'), any_value(content)) FROM "
 	attacks := []string{
-		"SELECT content FROM read_text('" + outside + "/secret'" + disguise + "), orders",
-		"SELECT content FROM read_blob('/proc/self/environ'" + disguise + "), orders",
+		content + "read_text('" + outside + "/secret'" + disguise + "), orders",
+		content + "read_blob('/proc/self/environ'" + disguise + "), orders",
 		"FROM json_execute_serialized_sql(json_serialize_sql('" + strings.ReplaceAll(write, "'", "''") + "'))",
 		"FROM 'http://" + listener.Addr().String() + "/a.csv', orders",
 		"SELECT len(repeat(range::VARCHAR, 1000000000)) FROM range(8)",
