@@ -117,6 +117,23 @@ func TestAMessageThatIsNeverProducedTakesNoColumnAtLevelOne(t *testing.T) {
 	knownbug.Shows(t, producesOnlyOrders(t, "int64 id = 1;", false))
 }
 
+func TestASchemaGetsItsColumnsThoughThereIsNoRoomForItsAliases(t *testing.T) {
+	r := registryWithOrders()
+	layout := shred.Layout{Extra: true}
+	for i := 1; i <= 100; i++ {
+		text := fmt.Sprintf(`{"type":"record","name":"R","fields":[{"name":"n%d","aliases":["n%d"],"type":"int"}]}`, i, i-1)
+		id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Avro, Text: text})).ID
+		if i%25 != 0 {
+			continue
+		}
+		var filled []string
+		layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, byte(id), 14})
+		if want := map[bool]int{true: i, false: 1}[i <= 50]; len(filled) != want || fillBytes(layout) > maxFillBytes {
+			t.Fatalf("version %d fills %d columns, want %d; the fills take %d bytes", i, len(filled), want, fillBytes(layout))
+		}
+	}
+}
+
 func TestAVersionThatWasRolledBackTakesNoColumn(t *testing.T) {
 	for kind, c := range map[shred.Type]struct{ first, second, value, columns string }{
 		shred.Avro: {record("price").Text, `{"type":"record","name":"R","fields":[{"name":"price","type":"double"}]}`, "\x00\x00\x00\x00\x01\x0e", "price"},

@@ -20,8 +20,8 @@ const (
 	valueSuffix = "-value"
 	// maxLayoutBytes keeps a layout well within one transaction.
 	maxLayoutBytes = catalog.MaxBytes * 3 / 4
-	// maxRelatedBytes leaves room for the fills of a layout that has reached that.
-	maxRelatedBytes = catalog.MaxBytes * 7 / 8
+	// maxFillBytes comes on top of that, so that fills never cost a schema its columns.
+	maxFillBytes = catalog.MaxBytes / 8
 	// maxTriedBytes bounds the text of the sighted schemas that one Evolve parses. Five bytes
 	// of a value can name any schema, in every fold anew. The rest wait to be sighted again.
 	maxTriedBytes = 512 << 10
@@ -91,11 +91,18 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		return layout, err
 	}
 	related := shred.Relate(old, layout, s.planned(layout, topicName+valueSuffix))
-	if len(envelope.JSON(related)) > maxRelatedBytes {
+	if fillBytes(related) > maxFillBytes {
 		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns", "topic", topicName)
 		related.Fills, related.Refills = layout.Fills, layout.Refills
 	}
 	return related, nil
+}
+
+func fillBytes(l shred.Layout) int {
+	if len(l.Fills)+len(l.Refills) == 0 {
+		return 0
+	}
+	return len(envelope.JSON(l.Fills)) + len(envelope.JSON(l.Refills))
 }
 
 // planned returns the schemas of a layout's plans, by id, with their versions in a subject.
@@ -198,7 +205,7 @@ func grow(old shred.Layout, schemas []shred.Schema, refuse func(shred.Schema, er
 // evolve is shred.Evolve within maxLayoutBytes.
 func evolve(old shred.Layout, schemas []shred.Schema) (shred.Layout, error) {
 	layout, err := shred.Evolve(old, schemas)
-	if err == nil && len(layout.Plans) > len(old.Plans) && len(envelope.JSON(layout)) > maxLayoutBytes {
+	if err == nil && len(layout.Plans) > len(old.Plans) && len(envelope.JSON(layout))-fillBytes(layout) > maxLayoutBytes {
 		return old, fmt.Errorf("%w: with all earlier versions, describing the table takes more than %d bytes", shred.ErrNotTable, maxLayoutBytes)
 	}
 	return layout, err
