@@ -17,3 +17,5 @@ From format level 3, a node copies the spills that tables lack into `spills/` be
 (`TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent`). A spill that is damaged before it is copied keeps the old images for an hour. Keeping the transcript instead would have cost hours of every lane's entries for one stuck table.
 
 That costs a listing for each backup, and a GET and a PUT for each spill that a backup finds unfolded. A restore does not read the copies.
+
+**Still open below level 3,** whose nodes would never delete the copies: `TestAtLevelTwoASpillThatIsLostAfterTheTranscriptLosesNoEvent`.

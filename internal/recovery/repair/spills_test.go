@@ -2,14 +2,17 @@ package repair_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A spill that lacked an entry would pass for sound, and nobody would look for that entry again.
@@ -64,6 +67,33 @@ func (s *scene) record(d time.Duration) {
 	s.Must(backup.NewRecorder(cfg).Run(ctx))
 }
 
+// loseAForgottenSpill damages a spill that tables lack, after the transcript of its entries was deleted.
+func (s *scene) loseAForgottenSpill() {
+	s.grow(1)
+	s.produce(3)
+	s.Checkpoint(0)
+	s.produce(1)
+	spills := s.Checkpoint(0).Spills
+	s.Pass(100)
+	s.record(10 * time.Minute)
+	if left := s.objects(".transcript"); len(left) > 0 {
+		s.t.Fatalf("the transcript is still there: %v", left)
+	}
+	s.flip(spills[len(spills)-1].Object, -9)
+}
+
+func TestAtLevelTwoASpillThatIsLostAfterTheTranscriptLosesNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSceneAt(t, level.SpillCopies-1)
+		s.loseAForgottenSpill()
+		var verdict error
+		if report := s.repair(acceptLoss); len(report.Lost) > 0 {
+			verdict = errors.New("its events became a hole")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
 func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing.T) {
 	for name, mend := range map[string]func(*scene) *repair.Report{
 		"a compactor": func(s *scene) *repair.Report { return must(repair.Spills(s.ctx, s.config(), []lane.ID{0})) },
@@ -72,17 +102,7 @@ func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newScene(t)
-				s.grow(1)
-				s.produce(3)
-				s.Checkpoint(0)
-				s.produce(1)
-				spills := s.Checkpoint(0).Spills
-				s.Pass(100)
-				s.record(10 * time.Minute)
-				if left := s.objects(".transcript"); len(left) > 0 {
-					t.Fatalf("the transcript is still there: %v", left)
-				}
-				s.flip(spills[len(spills)-1].Object, -9)
+				s.loseAForgottenSpill()
 
 				if report := mend(s); report.Violations > 0 || len(report.Lost) > 0 {
 					t.Fatal(report.Summary())
