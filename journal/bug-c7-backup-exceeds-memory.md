@@ -10,10 +10,12 @@
 the catalog keeps a revision for ten seconds, so a slow store would have stopped all backups. Instead the parts come first, and the backup itself has the values that have changed since.
 The node holds the keys, a few parts, those values, and the other families.
 
+The upgrade to level 3 would itself have started the transcript afresh, with every value in one image. It now carries on (`TestAnUpgradeDoesNotMakeTheTranscriptCopyTheWholeCatalog`).
+
 **Tests.** `TestABackupNeedsLessMemoryThanTheCatalogHasBytes`, `TestEncodingABackupCopiesItOnlyTwice`, and those of `parts_test.go`: a catalog that changes meanwhile, a lost part, leftovers, and a paused writer.
 On real processes, `TestACompactorKeepsToItsMemoryWhileItBacksUp880MBOfGroups` saw a peak of 309 MiB, where `ea5e78b` had 3,112. That is one run each.
 
 **Cost.** A new format. One PUT for each 8 MiB, and a request to the catalog for each 32 keys of those families. A small catalog's are read twice.
 
 **Still open.** Below level 3 a backup must be one object, and needs about three times its size: `TestBeforeLevelThreeABackupNeedsLessMemoryThanTheCatalogHasBytes`. So does the transcript's first image after
-an upgrade or a damaged cursor, which has every value. `tarn backup` and `tarn restore` hold a whole catalog too, in their own process.
+an upgrade from level 1, a restore or a damaged cursor, which has every value: `TestATranscriptThatStartsAfreshNeedsLessMemoryThanTheCatalogHasBytes`. Giving that parts was not tried. `tarn backup` and `tarn restore` hold a whole catalog too, in their own process.

@@ -16,8 +16,9 @@ ask, which names or secrets the answer gives away, and whether the bytes receive
 
 ## Read, with no finding
 
-- Kafka: both quota requests; reading a frame, its outline, budgets and tenants; decompression; setbacks, moves and warnings; aliases and Metadata; steering to spares; the changes to the group and config requests; patterns; the limits and their census.
+- Kafka: both quota requests; reading a frame, its outline, budgets and tenants; decompression; setbacks, moves and warnings; aliases and Metadata; steering to spares; pacing, and the changes to Fetch, to parsing batches and to the relay; the changes to the group and config requests; patterns; the limits and their census.
 - HTTP: `/nodes`, scan planning and its filter, parts of union reads, the gate's rule for nodes, the bounded server's memory, the registry's turns and drafts, and the console's changes, apart from its scripts' rendering, which was only skimmed.
+- The relay of the SQL box. In values: the survey for inferred columns, how events name schemas, and the count of a fold's work.
 - A catalog member's ports: the probe, snapshots, and the refusal of browsers.
 
 ## Seen, and left without a test
@@ -29,5 +30,5 @@ ask, which names or secrets the answer gives away, and whether the bytes receive
 
 ## Not read
 
-The parsers and shredders of values and schemas (`format/shred`, `format/idl`, `format/record`) beyond their bounds; the core of Fetch and of `stream/read`; `stream/relay`'s replies;
-`table/query`'s relay; repair, restore and `tarn upgrade`, which take an operator's keys; the stand-in store; `deploy/`.
+The rest of the parsers and shredders of values and schemas (`format/shred`, `format/idl`); `stream/read`; the group coordinator's own changes; the rest of `table/query`;
+repair, restore and `tarn upgrade`, which take an operator's keys; the stand-in store; `deploy/`.

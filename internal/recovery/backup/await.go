@@ -33,9 +33,13 @@ func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
 	if err != nil && !errors.Is(err, envelope.ErrCorrupt) {
 		return nil, fmt.Errorf("catalog key %s: %w", cursorKey, err)
 	}
-	if l := r.cfg.Cluster.Level(); err != nil || stored.level < l {
+	// Recovery roots lack some keys, so a transcript cannot follow them. It can follow
+	// itself through an upgrade, and starting afresh would take the whole catalog into memory.
+	l := r.cfg.Cluster.Level()
+	if err != nil || stored.level < min(l, level.Transcript) {
 		stored.cursor = firstCursor(l)
 	}
+	stored.level = max(stored.level, l)
 	return stored, nil
 }
 

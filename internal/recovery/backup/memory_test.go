@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -50,8 +51,42 @@ func TestBeforeLevelThreeABackupNeedsLessMemoryThanTheCatalogHasBytes(t *testing
 	knownbug.Shows(t, backUpInPieces(largeSceneAt(t, level.BackupsInParts-1)))
 }
 
-func backUpInPieces(s *scene) (verdict error) {
+func TestAnUpgradeDoesNotMakeTheTranscriptCopyTheWholeCatalog(t *testing.T) {
+	s := largeSceneAt(t, level.Transcript)
+	n := s.node(false)
+	for i := range 3 {
+		s.append(s.member, 0)
+		s.write(s.member, catalog.Put("schemas/small", value(i)))
+		must(0, n.Record(s.ctx))
+	}
+	before := s.store.Objects(Folder)
+
+	s.append(s.member, 0)
+	must(0, s.member.RaiseLevel(s.ctx, level.Newest))
+	must(0, n.member.Sync(s.ctx))
+	must(0, n.Record(s.ctx))
+	for _, object := range s.store.Objects(Folder) {
+		if object.Size >= largeCatalogBytes && !slices.Contains(before, object) {
+			t.Errorf("%s has all %d MiB", object.Name, object.Size>>20)
+		}
+	}
+	if found := s.find(); found.Level != level.Newest || len(found.Damaged) > 0 || s.recorded(0) != 4 {
+		t.Errorf("a restore finds level %d and %d entries: %v", found.Level, s.recorded(0), found.Damaged)
+	}
+}
+
+func TestATranscriptThatStartsAfreshNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
+	s := largeScene(t)
+	must(0, s.node(false).Record(s.ctx))
+	knownbug.Shows(t, s.findWholeCatalog())
+}
+
+func backUpInPieces(s *scene) error {
 	must(0, s.node(false).backUp(s.ctx, false))
+	return s.findWholeCatalog()
+}
+
+func (s *scene) findWholeCatalog() (verdict error) {
 	for _, object := range s.store.Objects(Folder) {
 		if object.Size >= largeCatalogBytes {
 			verdict = fmt.Errorf("%s has all %d MiB", object.Name, object.Size>>20)
