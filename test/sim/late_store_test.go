@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -57,4 +60,27 @@ func TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow(t *testing.T
 			})
 		})
 	}
+}
+
+// A stock producer has five requests in flight, and holds events back while none is answered.
+func TestAFullWindowHoldsNoEventBackForLong(t *testing.T) {
+	slow := func(p *process) {
+		p.store.SetFaults(objstore.Faults{MinDelay: 200 * time.Millisecond, MaxDelay: 250 * time.Millisecond})
+	}
+	script(t, slow, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
+		ctx, stop := context.WithCancel(t.Context())
+		c := &crowd{T: t, w: w, options: []kgo.Opt{kgo.ProducerLinger(50 * time.Millisecond)}, writes: map[int32]time.Time{}}
+		c.gap.Store(int64(5 * time.Millisecond))
+		c.join(ctx)
+		// Its first request to a broker goes alone.
+		waits := c.consume(ctx, time.Now().Add(10*time.Second))
+		time.Sleep(40 * time.Second)
+		stop()
+		c.running.Wait()
+
+		if p99 := waits.p99(); p99 > time.Second { // in simulated time
+			t.Errorf("the p99 from producer to consumer is %v", p99)
+		}
+	})
 }

@@ -77,6 +77,28 @@ func (c *crowd) join(ctx context.Context) {
 	})
 }
 
+// delays are the times that events took from producer to consumer.
+type delays []time.Duration
+
+func (d delays) p99() time.Duration { return slices.Sorted(slices.Values(d))[len(d)*99/100] }
+
+// consume starts a consumer. It returns the delays of the events sent after a time, which may be read once the crowd has stopped.
+func (c *crowd) consume(ctx context.Context, after time.Time) *delays {
+	waits := new(delays)
+	c.running.Go(func() {
+		consumer := must(kgo.NewClient(kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(c.w.dial), kgo.ConsumeTopics("t")))
+		defer consumer.Close()
+		for ctx.Err() == nil {
+			consumer.PollFetches(ctx).EachRecord(func(r *kgo.Record) {
+				if sent := time.UnixMilli(must(strconv.ParseInt(string(r.Value), 10, 64))); sent.After(after) {
+					*waits = append(*waits, time.Since(sent))
+				}
+			})
+		}
+	})
+	return waits
+}
+
 // writersListed counts the brokers that Metadata names as leaders.
 func (w *world) writersListed(t *testing.T) int {
 	client := must(kgo.NewClient(kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(w.dial)))
@@ -162,16 +184,7 @@ func surgeToAConsumer(t *testing.T, options []kgo.Opt) {
 
 	ctx, stop := context.WithCancel(t.Context())
 	c := &crowd{T: t, w: w, options: options, writes: map[int32]time.Time{}}
-	var waits []time.Duration
-	c.running.Go(func() {
-		consumer := must(kgo.NewClient(kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(w.dial), kgo.ConsumeTopics("t")))
-		defer consumer.Close()
-		for ctx.Err() == nil {
-			consumer.PollFetches(ctx).EachRecord(func(r *kgo.Record) {
-				waits = append(waits, time.Since(time.UnixMilli(must(strconv.ParseInt(string(r.Value), 10, 64)))))
-			})
-		}
-	})
+	waits := c.consume(ctx, time.Time{})
 	c.gap.Store(int64(20 * time.Millisecond))
 	for range 7 {
 		c.join(ctx)
@@ -186,8 +199,7 @@ func surgeToAConsumer(t *testing.T, options []kgo.Opt) {
 	stop()
 	c.running.Wait()
 
-	slices.Sort(waits)
-	if p99 := waits[len(waits)*99/100]; p99 > time.Second { // in simulated time
+	if p99 := waits.p99(); p99 > time.Second { // in simulated time
 		t.Errorf("the p99 from producer to consumer is %v", p99)
 	}
 	for _, v := range w.violations {

@@ -99,6 +99,7 @@ type conn struct {
 
 	// Only the writing goroutine uses these.
 	out         *encoder // replies that are not written yet, or nil
+	spacing     spacing
 	session     fetchSession
 	bookmarks   bookmarks
 	catchUp     catchUp

@@ -14,11 +14,13 @@ package kafka
 //   - A batch behind one that failed is told to try again (produce_setback.go).
 //   - So is an unknown producer, which may then start anywhere. It is never
 //     UNKNOWN_PRODUCER_ID, except to a relay.
+//   - A producer with a full window gets its replies evenly spaced (produce_spacing.go).
 //   - The log start offset of a reply is not looked up, and says 0.
 //   - Transactions are refused.
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -57,6 +59,7 @@ type produceCall struct {
 	nameBytes     int // of topics
 	sender        *relay.Sender
 	done          chan struct{}
+	finished      time.Time // when done was signalled
 
 	// See produce_inflate.go.
 	inflated    claim
@@ -191,6 +194,7 @@ func (r *request) produced() {
 	p.deflate()
 	r.memory.resize(p.cost())
 	p.sender.Finished()
+	p.finished = time.Now()
 	p.done <- struct{}{}
 }
 
