@@ -224,7 +224,10 @@ func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
 			case 1:
 				stored := must(n.readCursor(s.ctx))
 				if d := must(n.read(s.ctx, stored.cursor)); d.news {
-					stalled = append(stalled, func() { must(0, errors.Join(n.storeDraft(s.ctx, d), n.publish(s.ctx, stored.revision, &d.next))) })
+					stalled = append(stalled, func() {
+						must(0, n.storeDraft(s.ctx, d))
+						must(n.confirm(s.ctx, advance{next: d.next, replaces: stored.revision, stored: true}))
+					})
 				}
 				continue
 			case 2:

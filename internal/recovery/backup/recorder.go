@@ -58,6 +58,8 @@ type Recorder struct {
 	cursors *catalog.Fresh[*storedCursor]
 	known   atomic.Pointer[storedCursor] // the last that cursors has read
 
+	confirming *confirmation // only transcribe uses it
+
 	stepping chan struct{} // guards the next four
 	idleAt   catalog.Revision
 	behind   bool      // the last attempt outlasted the catalog's history
@@ -167,14 +169,16 @@ func (r *Recorder) transcribe(ctx context.Context) error {
 			return nil
 		}
 	}
+	defer func() { _, _ = r.awaitConfirmation() }() // the node is stopping, or has failed already
 	var patience catalog.Patience
 	var lastThrough catalog.Revision
 	for ctx.Err() == nil {
 		held, _ := r.turn.held()
 		err := r.takeTurn(ctx)
 		through := r.turn.current().through
-		// A node whose step times out loses the turn. To wait for it, or to get it back, is no success.
-		if err == nil && !held && through == lastThrough {
+		// A node whose step times out loses the turn. To wait for it, or to get it back, is no success,
+		// and nor is a step that has yet to be confirmed.
+		if err == nil && (!held || r.confirming != nil) && through == lastThrough {
 			continue
 		}
 		lastThrough = through
@@ -189,6 +193,10 @@ func (r *Recorder) transcribe(ctx context.Context) error {
 func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	began, pause := time.Now(), period(r.cfg.Cluster.Level())
 	held, _ := r.turn.held()
+	if !held && r.confirming != nil {
+		_, err := r.awaitConfirmation()
+		return err
+	}
 	preferred := r.cfg.Preferred()
 	if _, due := r.turn.dueIn(preferred); due && !held {
 		// Done with the turn in hand, this would make the others lose patience.
@@ -199,11 +207,12 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	}
 	dueIn, due := r.turn.dueIn(preferred)
 	switch {
-	case held:
-		_, err = r.step(ctx)
-		if err == nil && r.cfg.Cluster.Level() >= level.Transcript {
+	case held && r.cfg.Cluster.Level() >= level.Transcript:
+		if err = r.stepAhead(ctx); err == nil {
 			pause = minImageGap
 		}
+	case held:
+		_, err = r.step(ctx)
 	case due && dueIn <= 0:
 		claim, cancel := context.WithTimeout(ctx, claimTimeout)
 		defer cancel()
@@ -280,27 +289,51 @@ func (r *Recorder) Record(ctx context.Context) error {
 
 // step writes an Image if anything has changed, and returns how far the bucket is then.
 func (r *Recorder) step(ctx context.Context) (cursor, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	a, err := r.write(ctx, nil)
+	if err == nil && a.due {
+		_, err = r.confirm(ctx, a)
+	}
+	return a.next, err
+}
+
+// An advance is a cursor whose Images are in the bucket, but which is not in the catalog yet.
+type advance struct {
+	next     cursor
+	replaces catalog.Revision // of the stored cursor that it follows
+	// overlaps says that it follows the advance which was being confirmed meanwhile, and not a stored cursor.
+	overlaps bool
+	stored   bool // it has a new Image
+	due      bool // it is worth confirming
+}
+
+// write is the first half of a step. It goes on from the stored cursor, or from
+// unconfirmed if that is not nil and is further.
+func (r *Recorder) write(ctx context.Context, unconfirmed *cursor) (advance, error) {
 	select {
 	case r.stepping <- struct{}{}:
 		defer func() { <-r.stepping }()
 	case <-ctx.Done():
-		return cursor{}, ctx.Err()
+		return advance{}, ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-
 	wanted, _ := r.turn.lag()
 	stored, err := r.readCursor(ctx)
 	if err != nil {
-		return cursor{}, err
+		return advance{}, err
 	}
 	awaited := wanted != 0
 	if stored.readAt == r.idleAt && !awaited && len(stored.owed) == 0 {
-		return stored.cursor, nil
+		return advance{next: stored.cursor}, nil
 	}
-	d, err := r.read(ctx, stored.cursor)
+	after := stored.cursor
+	overlaps := unconfirmed != nil && unconfirmed.level == after.level && unconfirmed.through > after.through
+	if overlaps {
+		after = *unconfirmed
+	}
+	d, err := r.read(ctx, after)
 	if err != nil {
-		return cursor{}, err
+		return advance{}, err
 	}
 	if len(d.damaged) > 0 {
 		r.reportDamage(errors.Join(d.damaged...))
@@ -308,15 +341,43 @@ func (r *Recorder) step(ctx context.Context) (cursor, error) {
 	switch {
 	case d.news:
 		if err := r.storeDraft(ctx, d); err != nil {
-			return cursor{}, err
+			return advance{}, err
 		}
+	case overlaps:
+		// A cursor without news can wait until the one before it is stored.
+		return advance{next: d.next}, nil
 	case !awaited:
 		if len(d.damaged) == 0 {
 			r.idleAt = d.next.through
 		}
-		return d.next, nil
+		return advance{next: d.next}, nil
 	}
-	return d.next, r.publish(ctx, stored.revision, &d.next)
+	return advance{next: d.next, replaces: stored.revision, overlaps: overlaps, stored: d.news, due: true}, nil
+}
+
+// confirm is the second half of a step. It returns the revision at which it has replaced the stored
+// cursor. That is zero if another node has been first, whose cursor is as true as this one.
+func (r *Recorder) confirm(ctx context.Context, a advance) (catalog.Revision, error) {
+	// A restore marks the bucket and then looks for Images. This node has stored an Image
+	// and now looks for that mark. One of them must see the other, so the cursor never
+	// vouches for an Image that a restore has missed, however long anybody was paused.
+	if a.stored && a.next.level >= level.Transcript {
+		if err := r.cfg.Cluster.Verify(objstore.Urgent(ctx)); err != nil {
+			return 0, err
+		}
+	}
+	result, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
+		If:   []catalog.Cond{catalog.Unchanged(cursorKey, a.replaces)},
+		Then: []catalog.Op{catalog.Put(cursorKey, a.next.encode()), catalog.Put(throughKey, throughFormat.Marshal(a.next.through))},
+
+		Replaces: true,
+	})
+	if errors.Is(err, catalog.ErrConflict) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return result.Revision, nil
 }
 
 // read drafts the Image that follows a cursor.
@@ -349,13 +410,7 @@ func (r *Recorder) storeDraft(ctx context.Context, d *draft) error {
 		return err
 	}
 	r.last.revision, r.last.entries = d.image.Revision, d.entries
-	if d.image.isRoot() {
-		return nil
-	}
-	// A restore marks the bucket and then looks for Images. This node has stored an Image
-	// and now looks for that mark. One of them must see the other, so the cursor never
-	// vouches for an Image that a restore has missed, however long anybody was paused.
-	return r.cfg.Cluster.Verify(objstore.Urgent(ctx))
+	return nil
 }
 
 func (r *Recorder) store(ctx context.Context, im *Image) error {
@@ -369,19 +424,4 @@ func (r *Recorder) store(ctx context.Context, im *Image) error {
 	r.images.WithLabelValues(im.kind()).Inc()
 	r.bytes.WithLabelValues(im.kind()).Add(float64(size))
 	return nil
-}
-
-// publish replaces the cursor that was written at the given revision. If another node
-// has been first, its cursor is as true as this one, and the next Image follows that.
-func (r *Recorder) publish(ctx context.Context, replaces catalog.Revision, next *cursor) error {
-	_, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
-		If:   []catalog.Cond{catalog.Unchanged(cursorKey, replaces)},
-		Then: []catalog.Op{catalog.Put(cursorKey, next.encode()), catalog.Put(throughKey, throughFormat.Marshal(next.through))},
-
-		Replaces: true,
-	})
-	if errors.Is(err, catalog.ErrConflict) {
-		return nil
-	}
-	return err
 }
