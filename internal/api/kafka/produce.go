@@ -183,9 +183,9 @@ func (p *produceCall) place(finder *topicFinder) {
 	}
 }
 
-// produced is the Writer's Done. It frees the request's bytes at once, without
-// waiting for earlier replies or for a client that does not read.
-func (r *request) produced() {
+// written is the Writer's Written. It frees the request's bytes at once, without waiting for
+// the transcript, for earlier replies or for a client that does not read.
+func (r *request) written() {
 	p := r.produce
 	for i := range p.Batches {
 		p.Batches[i].Records = nil
@@ -193,6 +193,12 @@ func (r *request) produced() {
 	r.dropFrame()
 	p.deflate()
 	r.memory.resize(p.cost())
+}
+
+// produced is the Writer's Done.
+func (r *request) produced() {
+	r.written() // again, or for the first time if a part of it was relayed
+	p := r.produce
 	p.sender.Finished()
 	p.finished = time.Now()
 	p.done <- struct{}{}

@@ -75,7 +75,10 @@ func (d *delayedAcks) finishOrAdd(b *Batch, offset record.Offset, err error) {
 		d.forTopic = append(d.forTopic, b)
 	default:
 		b.finish(offset, err)
+		return
 	}
+	// If its bytes were held meanwhile, a broker could take no more than its memory for requests in each wait.
+	b.request.noteWritten()
 }
 
 // ackLater answers d's batches. head is the lane's position after their commit, so it
@@ -107,7 +110,7 @@ func (w *Writer) ackAfterEntry(ctx context.Context, batches []*Batch, id lane.ID
 		if err != nil {
 			b.Offset = -1
 		}
-		b.finish(b.Offset, err)
+		b.answer(b.Offset, err)
 	}
 }
 
@@ -116,6 +119,6 @@ func (w *Writer) ackAfterTopic(ctx context.Context, batches []*Batch, revision c
 	defer cancel()
 	_ = w.cfg.Transcript.AwaitRevision(ctx, revision) // the events are saved either way
 	for _, b := range batches {
-		b.finish(b.Offset, nil)
+		b.answer(b.Offset, nil)
 	}
 }

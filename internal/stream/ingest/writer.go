@@ -95,10 +95,14 @@ type Tail interface {
 type Request struct {
 	Batches []Batch
 	// Done is called once, when every batch has its result. It must not block.
-	// Until then the Writer owns the batches and their bytes.
+	// Until then the Writer owns the batches, and their bytes unless Written has been called.
 	Done func()
+	// Written, if set, may be called once before Done, when no batch's Records are needed any more.
+	// Their results can take much longer, if they wait for the Transcript. It must not block.
+	Written func()
 
-	waiting atomic.Int32
+	// These count batches, and Submit itself.
+	unwritten, waiting atomic.Int32
 }
 
 // A Batch is one partition's share of a Request.
@@ -127,11 +131,29 @@ type Batch struct {
 }
 
 func (b *Batch) finish(offset record.Offset, err error) {
-	b.Offset, b.Err = offset, err
-	b.request.release()
+	b.request.noteWritten()
+	b.answer(offset, err)
 }
 
+// answer is finish for a batch that has been noted as written.
+func (b *Batch) answer(offset record.Offset, err error) {
+	b.Offset, b.Err = offset, err
+	b.request.noteAnswered()
+}
+
+// release ends the hold that Submit has on r.
 func (r *Request) release() {
+	r.noteWritten()
+	r.noteAnswered()
+}
+
+func (r *Request) noteWritten() {
+	if r.unwritten.Add(-1) == 0 && r.Written != nil {
+		r.Written()
+	}
+}
+
+func (r *Request) noteAnswered() {
 	if r.waiting.Add(-1) == 0 {
 		r.Done()
 	}
@@ -201,6 +223,7 @@ func New(cfg Config) *Writer {
 // Submit queues r behind all that was submitted before. It never blocks: the
 // caller bounds the bytes that wait for an answer.
 func (w *Writer) Submit(r *Request) {
+	r.unwritten.Store(int32(len(r.Batches)) + 1)
 	r.waiting.Store(int32(len(r.Batches)) + 1)
 
 	w.mu.Lock()
