@@ -8,7 +8,7 @@ were not enough: they are smaller, or run in one process, where memory cannot be
 
 ## The bugs
 
-The figures are of single runs on four shared cores. To run the tests on `0abc5be`, the one setting that it lacks was left out.
+The figures are of single runs on four shared cores. To run the tests on `0abc5be`, `ack.after.transcript`, which it lacks, was left out.
 
 | Bug | Why its script no longer fits | Test, and how it differs | `0abc5be` | `ea5e78b` |
 |---|---|---|---|---|
@@ -19,7 +19,9 @@ The figures are of single runs on four shared cores. To run the tests on `0abc5b
 | [T8](bug-t8-millions-of-headers.md) | Every one of its events is refused, so nothing is folded | `TestACompactorKeepsToItsMemoryWhileItFolds900MillionHeaders` has `0abc5be` store them. It also sends as many headers in events that are taken, and wants all to be folded | Fails: 1,490 MiB | 1,002 and 967 MiB of 1,024 |
 | [C7](bug-c7-backup-exceeds-memory.md) | The limits refuse most of its groups, and a broker has taken the backup before the compactor starts | `TestACompactorKeepsToItsMemoryWhileItBacksUp880MBOfGroups` raises the limit, and waits for the compactor's own backup | Not run | **Fails: 3,112 MiB of 2,816** |
 
-**Is that slowness a bug?** It breaks no promise, and is the [cost of waiting for the transcript](bug-a5-lost-catalog-loses-events.md). But it is larger on a fast store than on a slow one.
+At `bff7437`, on twenty cores, the backup's test passes with 367 MiB. But the headers in events that are taken cost **1,082 MiB of 1,024** there, so that test fails. The others pass.
+
+**Is the slowness of T6, G6 and W6 a bug?** It breaks no promise, and is the [cost of waiting for the transcript](bug-a5-lost-catalog-loses-events.md). But it is larger on a fast store than on a slow one.
 A node writes at most ten images a second, so a client that waits for each answer gets about nine produces a second even from a store without latency.
 On the `standard` store it deletes about three topics a second, where `0abc5be` deleted 120.
 
