@@ -11,3 +11,6 @@ With the refusal switched off, the first case then peaked at 1,005 MiB of 1,024,
 **Tests.** `TestBadBatchesAreRefusedWithTheirReason`, `TestAnEventWithTooManyHeadersIsFoldedButCountsAsCostly`.
 
 **Cost.** Kafka has no such bound.
+
+**Still open.** The peak grows with the cores. With as many headers as are taken, it was 967 MiB of 1,024 on four and 1,082 on twenty, in one run each. No fix was tried.
+`TestACompactorWithManyCoresKeepsToItsMemoryWhileItFoldsHeaders` may show it.

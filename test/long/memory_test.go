@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -137,6 +138,27 @@ func TestACompactorKeepsToItsMemoryWhileItFolds900MillionHeaders(t *testing.T) {
 		c := harness.Start(t, options)
 		expectFolded(t, c, events)
 	})
+}
+
+func TestACompactorWithManyCoresKeepsToItsMemoryWhileItFoldsHeaders(t *testing.T) {
+	tier.Long(t)
+	const boundMiB = 1024
+	c := harness.Start(t, harness.Options{
+		Brokers: 1, Compactors: 1, StoreProfile: "none",
+		Flags: map[up.Role][]string{up.Compactor: {fmt.Sprint("--memory-mib=", boundMiB)}},
+		Env:   map[up.Role][]string{up.Compactor: {"GOMAXPROCS=20"}},
+	})
+	events := sendHeaders(t, c.Info().Kafka, record.MaxHeaders)
+	peak, folded := 0, int64(0)
+	for began := time.Now(); folded < events && peak <= boundMiB && time.Since(began) < 2*harness.Patience; time.Sleep(100 * time.Millisecond) {
+		folded, _ = rows(t, c, "tables.mine") // a load that fails is repeated
+		peak = peakMiB(t, c, "compactor-0")
+	}
+	var verdict error
+	if peak > boundMiB {
+		verdict = fmt.Errorf("it held %d MiB of %d", peak, boundMiB)
+	}
+	knownbug.MayShow(t, verdict)
 }
 
 // The limits are raised, since by default groups get only 256 MiB. An earlier release had none.
