@@ -27,3 +27,18 @@ A search that could not see every place answers `REQUEST_TIMED_OUT`. Only one th
 **Cost.** No format changes. A producer whose numbers somebody else has used for six batches or more, all expired since, is told to try again until it gives up, where it was refused.
 
 **Still open.** Behind a twin the offset is not given (`TestAnOldRetryBehindATwinLearnsItsOffset`). Stored events do not say whose they are, so it would be a guess.
+A twin that lies over 64 MiB before the retry's own events is taken for them.
+
+## Three wrong answers of the search
+
+| How it showed | Cause | Fix, and test |
+|---|---|---|
+| A batch that was not stored was acknowledged. It had a number from within a larger batch, as after KafkaJS has taken that one's back, and a twin further back | The search had no lower bound | A number within a remembered batch has a known offset, and only that is read (`lane.Outcome.Earliest`). `TestNumbersWithinARememberedBatchAreNotConfirmedByEarlierTwins` |
+| A true retry got the offset of its twin | The search ended 1 MiB after the first match, but an application can give equal timestamps to events that are far apart | It goes on to its upper bound. `TestAnOldRetryIsNotGivenTheOffsetOfADistantTwin` |
+| A batch that had been stored and deleted was refused as out of order | An older timestamp among the events that were left counted as proof that it had not gone | Any event that is gone leaves doubt. `TestAnOldRetryThatWasDeletedIsNotRefusedBecauseLateEventsAreLeft` |
+
+**Cost.** A retry from far back can read the whole 64 MiB although it is found. If that read fails, it is acknowledged without an offset.
+A producer whose numbers somebody else has used for six batches or more is told to try again, and not refused, in any partition that has lost events to retention.
+
+**Stock clients and `DUPLICATE_SEQUENCE_NUMBER`.** A proxy put it in the place of two acknowledgements. Java, franz-go, librdkafka 2.16 and 2.6, and kafka-python went on, and reported no offset.
+Sarama went on, and reported offset 0. By its source, KafkaJS would fail the `send`. Those two have one batch of a partition in flight, so they send no old retries and do not get this answer.

@@ -72,9 +72,13 @@ func (p *pair) judge(b *Batch) (verdict, Outcome) {
 			return repeat, Outcome{Offset: p.offsets[i], Repeats: true, Fingerprint: p.fingerprints[i]}
 		}
 		// Each number from b's to the end of this batch has taken an offset of its own.
-		if behind := (end - b.Sequence) & math.MaxInt32; count > 0 && behind >= b.Count && behind < math.MaxInt32/2 {
-			outcome.Err = ErrUsed
-			outcome.Latest = p.offsets[i] + record.Offset(count) - record.Offset(behind)
+		behind := (end - b.Sequence) & math.MaxInt32
+		latest := p.offsets[i] + record.Offset(count) - record.Offset(behind)
+		if count > 0 && behind >= b.Count && behind < math.MaxInt32/2 {
+			outcome.Err, outcome.Latest = ErrUsed, latest
+		}
+		if outcome.Err == ErrUsed && behind > 0 && behind <= count {
+			outcome.Earliest, outcome.Latest = latest, latest
 		}
 		end = first
 	}

@@ -56,8 +56,9 @@ type Outcome struct {
 	Repeats bool
 	// Fingerprint is that of the batch which it Repeats, if the lane was given one.
 	Fingerprint record.Fingerprint
-	// Latest comes with ErrUsed. The batch's first sequence number got no later offset.
-	Latest record.Offset
+	// Earliest and Latest come with ErrUsed, and bound the offset that the batch's first
+	// sequence number got. They are equal if it is within a remembered batch.
+	Earliest, Latest record.Offset
 }
 
 func refused(err error) Outcome { return Outcome{Offset: -1, Err: err} }

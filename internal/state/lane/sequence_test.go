@@ -138,6 +138,11 @@ func (m *model) write(b Batch) Outcome {
 				}
 			}
 			for _, old := range past[max(0, n-5):] {
+				within := b.Sequence >= old.Sequence && b.Sequence < old.Sequence+old.Count
+				if within && b.Sequence+b.Count <= past[n-1].Sequence+past[n-1].Count {
+					at := old.offset + record.Offset(b.Sequence-old.Sequence)
+					return Outcome{Offset: -1, Err: ErrUsed, Earliest: at, Latest: at}
+				}
 				if b.Sequence+b.Count <= old.Sequence+old.Count {
 					return Outcome{Offset: -1, Err: ErrUsed, Latest: old.offset + record.Offset(b.Sequence-old.Sequence)}
 				}

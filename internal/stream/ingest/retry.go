@@ -33,9 +33,6 @@ const (
 	maxWaitingSearches = 4096
 	// searchBytes is how much of a partition is searched for an old retry.
 	searchBytes = 64 << 20
-	// twinBytes is how far a search goes on, to see whether what it found is there twice.
-	// Equal events have equal timestamps, so they were sent together.
-	twinBytes = 1 << 20
 )
 
 var readBackLimits = read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: 100 * time.Millisecond}
@@ -175,6 +172,7 @@ func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 	if err != nil {
 		return -1, err
 	}
+	first = max(first, r.known.Earliest)
 	end := r.known.Latest + record.Offset(r.Count)
 
 	s, err := w.searchBetween(ctx, r, first, end)
@@ -187,15 +185,15 @@ func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 			err = errTooFar
 		}
 	}
-	// No event is left from before its time, so its own may have been among those that went.
-	expired := start > 0 && (first == start || end <= start)
+	// Older events that are left prove nothing, since timestamps need not rise with offsets.
+	expired := start > r.known.Earliest
 	switch {
+	case len(s.found) == 1 && err == nil:
+		return s.found[0], nil
+	case len(s.found) > 0:
+		return -1, nil // a twin was seen, or the search for one failed
 	case err != nil:
 		return -1, err
-	case len(s.found) == 1:
-		return s.found[0], nil
-	case len(s.found) > 1:
-		return -1, nil
 	case expired || s.holes:
 		return -1, ErrGone
 	}
@@ -222,7 +220,6 @@ func (w *Writer) searchBetween(ctx context.Context, r retry, first, end record.O
 		s.reached = offset + 1
 		if window.Add(stored) == r.Digest {
 			s.found = append(s.found, s.reached-record.Offset(r.Count))
-			budget = len(r.Records) + twinBytes
 		}
 		budget -= eventOverhead + len(stored.Key) + len(stored.Value) + len(stored.Headers.Wire)
 		if budget < 0 || len(s.found) > 1 {

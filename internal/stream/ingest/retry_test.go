@@ -332,3 +332,68 @@ func TestARetryTellsNothingOfAnotherProducersEvents(t *testing.T) {
 		knownbug.Shows(t, verdict)
 	})
 }
+
+// KafkaJS takes back the numbers of a batch that was stored, and gives the first to a smaller one.
+func TestNumbersWithinARememberedBatchAreNotConfirmedByEarlierTwins(t *testing.T) {
+	for twins := range int32(3) {
+		synctest.Test(t, func(t *testing.T) {
+			b := newRig(t).start(1, nil)
+			pings := b.create("pings", 1)
+			for sequence := range twins {
+				expect(t, b.produce(batchOf(pings, sequence, said("ping", 1))), record.Offset(sequence), nil)
+			}
+			expect(t, b.produce(batchOf(pings, twins, said("a", 1), said("b", 1))), record.Offset(twins), nil)
+
+			expect(t, b.produce(restamping(batchOf(pings, twins, said("ping", 1)))), -1, lane.ErrOutOfOrder)
+			expect(t, b.produce(batchOf(pings, twins+1, said("a", 1))), -1, lane.ErrOutOfOrder)
+			expect(t, b.produce(batchOf(pings, twins+1, said("b", 1))), record.Offset(twins+1), nil)
+		})
+	}
+}
+
+// Where the application sets the timestamps, equal events need not have been sent together.
+func TestAnOldRetryIsNotGivenTheOffsetOfADistantTwin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, nil)
+		replay := b.create("replay", 1)
+		const twin, retried = 0, 4
+		for sequence := range int32(retried + 6) {
+			sent := said(strings.Repeat("x", 1<<19), 1)
+			if sequence == twin || sequence == retried {
+				sent = said("ping", 1)
+			}
+			expect(t, b.produce(batchOf(replay, sequence, sent)), record.Offset(sequence), nil)
+		}
+		expect(t, b.produce(batchOf(replay, retried, said("ping", 1))), -1, nil)
+	})
+}
+
+// cutBeforeLateEvents is a Stream whose first offset is gone. The next two have timestamps before the one sought.
+type cutBeforeLateEvents struct{ ingest.Stream }
+
+func (cutBeforeLateEvents) ListOffsets(_ context.Context, seeks []read.Seek) {
+	for i := range seeks {
+		seeks[i].Offset = 3
+		if seeks[i].Timestamp == read.Earliest {
+			seeks[i].Offset = 1
+		}
+	}
+}
+
+func TestAnOldRetryThatWasDeletedIsNotRefusedBecauseLateEventsAreLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := &cutBeforeLateEvents{}
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		stream.Stream = b.reader
+		orders := b.create("orders", 1)
+		deleted := batchOf(orders, 0, said("deleted", 2))
+		expect(t, b.produce(deleted), 0, nil)
+		for sequence := range int32(6) {
+			expect(t, b.produce(event(orders, 0, 2, sequence)), record.Offset(1+sequence), nil)
+		}
+		for sequence := int32(1); sequence < 7; sequence++ {
+			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(6+sequence), nil)
+		}
+		expect(t, b.produce(deleted), -1, ingest.ErrUnknown)
+	})
+}
