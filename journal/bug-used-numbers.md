@@ -9,7 +9,7 @@
 | Client | When an event without a timestamp gets one | Leader epoch in its batches |
 |---|---|---|
 | KafkaJS 2.2.4 | Each time that a request is encoded (`produce/v3/request.js`) | 0 |
-| Sarama 1.62 | Each time that it is put in a batch (`produce_set.go`), which some retries do anew | 0 |
+| Sarama | Each time that it is put in a batch (`produce_set.go`). With idempotence, 1.62 sends the same batch again; earlier releases are allowed to make it anew | 0 |
 | Java, franz-go | Once | -1 |
 | librdkafka, kafka-python | Once | 0, but they name themselves |
 
@@ -18,11 +18,19 @@ The first two rows were read in the clients' source for this. The others are as 
 **Fix.** Timestamps are compared, unless a batch has leader epoch 0 and comes from Sarama or from a client without a name (`conn.noticeRestamps`). A relay says so in a tag.
 An older relay does not, so it gets no verdict on such a batch, and decides itself.
 
-**Still open,** for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
+**Narrowed for KafkaJS.** With its defaults, two overlapping sends of two equal readings each, and one lost reply, both sends resolved, but one's readings were stored twice and the other's never.
+KafkaJS reads its clock once for a batch, so a true retry changes timestamps from one value to one other. Any other change is now refused (`timestampChanges`), and in that scene one `send` rejects.
+The rule needs no clock of ours. It would refuse a Sarama that stamps each event anew, so it holds only for a client that also has KafkaJS's default timeout and fills in the batch's greatest timestamp.
+Tests: `TestKafkaJSsUsedNumbersDoNotPassForARetryIfNoClockExplainsTheTimestamps` and `TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself`.
+Cost: a relay writes such a retry of Sarama's itself. A Sarama that sends no ApiVersions, fills in that field (since 2025) and has a timeout of 30 s can have a true retry refused.
+
+**Still open** where one timestamp has become one other, as in any batch of one event, or the events are gone, or `send` has another timeout. That is for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
 each acknowledgement still has an event of its own with its key, value and headers. If it sets them, the event has the failed `send`'s timestamp.
 A batch does not say who stamped it, so that request and a true retry can be the same bytes, after the same history. Refusing both would stop every KafkaJS producer at its first lost reply, and storing both would double it.
 Asking for the batch once more, to see whether its timestamps move, was thought through and not built. Numbers are reused when sends overlap or retries are used up: in the first case the next batch
 is another `send`'s, and in the second the question itself would use up a true retry's last attempt.
+No number of questions would do: the attempts of one `send`, and that many sends without retries which the application stamps with `Date.now()`, are the same bytes at the same times.
+The first must be stored once, and the second refused or stored each time. Comparing with a broker's clock would tell only old timestamps apart, and would refuse the true retries of a client whose clock is wrong.
 
 ## Events that are gone
 

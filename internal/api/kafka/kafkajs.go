@@ -24,6 +24,9 @@ const (
 	kafkaJSProduce     = 7
 )
 
+// kafkaJSTimeoutMillis is the default timeout of its Produce. Sarama's is 10 s.
+const kafkaJSTimeoutMillis = 30_000
+
 func (c *conn) mayBeKafkaJS(r *request, itsVersion int16) bool {
 	return r.version == itsVersion && !c.notKafkaJS.Load()
 }
@@ -47,6 +50,8 @@ func chooseSoleLeader(who *caller, topics []described, routes *route.Table) sole
 type kafkaJSProducer struct {
 	seen bool
 	id   record.ProducerID // KafkaJS gives each producer its own connections
+	// certain rules out an idempotent Sarama, for decisions that would do it harm.
+	certain bool
 }
 
 // noticeKafkaJS is for a Produce whose batches have not been parsed yet.
@@ -58,7 +63,9 @@ func (c *conn) noticeKafkaJS(r *request) {
 	// Java had the same versions once, but leaves the leader epoch at -1. Sarama and kafka-python
 	// can have them too, and without idempotence they leave the producer's epoch at -1.
 	if origin, ok := record.OriginOf(batches[0].Records); ok && origin.LeaderEpoch == 0 && origin.Epoch == 0 {
-		c.kafkaJS = kafkaJSProducer{seen: true, id: origin.Producer}
+		// Until 2025, Sarama left a batch's greatest timestamp at -1.
+		certain := origin.MaxTimestamp >= 0 && r.produce.timeoutMillis == kafkaJSTimeoutMillis
+		c.kafkaJS = kafkaJSProducer{seen: true, id: origin.Producer, certain: certain}
 		c.software.Store(int32(unnamed))
 	}
 }

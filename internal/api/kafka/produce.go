@@ -45,7 +45,7 @@ var (
 	errAcks      = refusal{kerr.InvalidRequiredAcks, "acks must be 0, 1 or -1"}
 	errInternal  = refusal{kerr.InvalidTopicException, "only brokers write to this topic"}
 	errInflation = refusal{kerr.NotLeaderForPartition, "the request decompresses to too much; send this batch again"}
-	// errUndecided has a relay write the batch itself. An older one does not say whether the producer Restamps.
+	// errUndecided has a relay write the batch itself. Only it knows how the producer stamps a retry.
 	errUndecided = refusal{kerr.RequestTimedOut, "only its timestamps differ from the stored events'"}
 )
 
@@ -54,6 +54,7 @@ type produceCall struct {
 	ingest.Request // Batches has one element for each partition, in the request's order
 
 	acks          int16
+	timeoutMillis int32 // only tells clients apart
 	transactional bool
 	topics        []produceTopic
 	nameBytes     int // of topics
@@ -108,11 +109,12 @@ func (c *conn) startProduce(r *request) error {
 		return err
 	}
 	c.charge(r, len(r.body)+grownBytes)
-	// A relay does not say whose batches it has. It writes them itself after an ingest.ErrGone.
-	if r.who.relay() || c.clientSoftware() == unnamed {
-		for i := range p.Batches {
-			p.Batches[i].MayReuse = true
-		}
+	// A relay does not say whose batches it has, so they are judged as KafkaJS's.
+	// It writes them itself after an ingest.ErrGone or errUndecided.
+	for i := range p.Batches {
+		b := &p.Batches[i]
+		b.MayReuse = r.who.relay() || c.clientSoftware() == unnamed
+		b.StampsTogether = r.who.relay() || c.kafkaJS.certain
 	}
 	if p.sender = c.sender; r.who.relay() {
 		c.sender.SubmitHere(&p.Request)

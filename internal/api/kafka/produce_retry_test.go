@@ -56,3 +56,33 @@ func TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict(t *testing.T)
 		expect(t, fmt.Sprint("the error when tagged is ", tagged), got.ErrorCode, want)
 	}
 }
+
+func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing.T) {
+	f := newFixture(t)
+	f.log.judge = func(b *ingest.Batch) error {
+		if b.StampsTogether {
+			return ingest.ErrOtherTimestamps
+		}
+		return nil
+	}
+	for _, c := range []struct {
+		software      string
+		conn          *client
+		timeoutMillis int32
+		maxTimestamp  int64
+		want          int16
+	}{
+		{"KafkaJS", f.dial(), 30_000, 1, kerr.OutOfOrderSequenceNumber.Code},
+		{"Sarama with its defaults", f.dial(), 10_000, 1, 0},
+		{"an older Sarama with KafkaJS's timeout", f.dial(), 30_000, -1, 0},
+		{"a later Sarama with KafkaJS's timeout", f.dialWith("sarama", "1.62.0"), 30_000, 1, 0},
+		{"a relay, which decides itself", f.dialAs(relay.ClientID), 0, 1, kerr.RequestTimedOut.Code},
+	} {
+		req := f.produce(edited(batchOf("x"), func(b *kmsg.RecordBatch) {
+			b.ProducerID, b.ProducerEpoch, b.FirstSequence, b.PartitionLeaderEpoch = 1, 0, 0, 0
+			b.MaxTimestamp = c.maxTimestamp
+		}))
+		req.Version, req.TimeoutMillis = kafkaJSProduce, c.timeoutMillis
+		expect(t, "the error of "+c.software, produced(ask[*kmsg.ProduceResponse](c.conn, req))[0].ErrorCode, c.want)
+	}
+}

@@ -22,7 +22,7 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 	room := min(2*len(in.Src)/record.HeaderBytes+spareProduceEntries, maxListed)
 	p.transactional = version >= 3 && len(in.string()) > 0
 	p.acks = in.Int16()
-	in.Int32() // timeout
+	p.timeoutMillis = in.Int32()
 	for range in.count(3) {
 		named := produceTopic{in.topicRef(version >= 13, known), in.count(6)}
 		if room -= 1 + named.count; room < 0 {

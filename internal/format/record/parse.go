@@ -97,9 +97,10 @@ func Compressed(wire []byte) bool {
 
 // An Origin is those fields of a batch's header, unchecked, that tell who made it.
 type Origin struct {
-	Producer    ProducerID
-	Epoch       int16
-	LeaderEpoch int32
+	Producer     ProducerID
+	Epoch        int16
+	LeaderEpoch  int32
+	MaxTimestamp int64
 }
 
 // OriginOf fails if wire is too short for a header.
@@ -108,9 +109,10 @@ func OriginOf(wire []byte) (_ Origin, ok bool) {
 		return Origin{}, false
 	}
 	return Origin{
-		Producer:    ProducerID(be.Uint64(wire[atProducer:])),
-		Epoch:       int16(be.Uint16(wire[atEpoch:])),
-		LeaderEpoch: int32(be.Uint32(wire[atLeaderEpoch:])),
+		Producer:     ProducerID(be.Uint64(wire[atProducer:])),
+		Epoch:        int16(be.Uint16(wire[atEpoch:])),
+		LeaderEpoch:  int32(be.Uint32(wire[atLeaderEpoch:])),
+		MaxTimestamp: int64(be.Uint64(wire[atMaxTimestamp:])),
 	}, true
 }
 

@@ -40,7 +40,7 @@ var readBackLimits = read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: 100 * 
 var (
 	errOtherEvents = fmt.Errorf("%w: other events have been stored with this sequence number", lane.ErrOutOfOrder)
 
-	// ErrOtherTimestamps refuses a batch that would be a retry if its producer Restamps.
+	// ErrOtherTimestamps refuses a batch that has the stored events, but for timestamps that no retry of its producer would have.
 	ErrOtherTimestamps = fmt.Errorf("%w: events with other timestamps have been stored with this sequence number", lane.ErrOutOfOrder)
 
 	// ErrGone refuses a batch that MayReuse, if nothing is left to compare it with.
@@ -121,7 +121,7 @@ func (w *Writer) originalOffset(ctx context.Context, r retry) (offset record.Off
 // compare returns nil if r's events are the ones at the offset that its lane remembers.
 func (w *Writer) compare(ctx context.Context, r retry) error {
 	sent, next, compared := r.Events(), r.known.Offset, int32(0)
-	restamped := false
+	var changes timestampChanges
 	err := w.scan(ctx, r, next, next+record.Offset(r.Count), func(offset record.Offset, stored *record.Record) error {
 		for ; next < offset; next++ {
 			sent.Next() // it is in a hole
@@ -130,7 +130,7 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 		if !event.SameContent(stored) {
 			return errOtherEvents
 		}
-		restamped = restamped || event.Timestamp != stored.Timestamp
+		changes.add(stored.Timestamp, event.Timestamp)
 		next++
 		compared++
 		return nil
@@ -139,7 +139,7 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 	switch {
 	case err != nil && !gone:
 		return err
-	case restamped && !r.Restamps:
+	case changes.any && !r.Restamps, changes.various && r.StampsTogether:
 		return ErrOtherTimestamps
 	case !gone:
 		return nil
@@ -153,6 +153,24 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 		return errOtherEvents
 	}
 	return nil
+}
+
+// timestampChanges sums up how a batch's timestamps differ from those of the stored events.
+// One reading of the clock for each attempt changes them all from one value to one other.
+// Anything else is then the application's doing, so the events are new.
+type timestampChanges struct {
+	any, various bool
+	from, to     int64 // of the first
+}
+
+func (c *timestampChanges) add(from, to int64) {
+	switch {
+	case from == to:
+	case !c.any:
+		c.any, c.from, c.to = true, from, to
+	case from != c.from || to != c.to:
+		c.various = true
+	}
 }
 
 // search finds a retry that is older than the batches which its lane remembers. Java sends

@@ -37,7 +37,7 @@ func said(value string, timestamp int64) record.Record {
 
 // restamping makes b one of KafkaJS's.
 func restamping(b ingest.Batch) ingest.Batch {
-	b.Restamps, b.MayReuse = true, true
+	b.Restamps, b.StampsTogether, b.MayReuse = true, true, true
 	return b
 }
 
@@ -210,6 +210,37 @@ func TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer(t *testing.T)
 		expect(t, b.produce(restamping(batchOf(pings, 0, said("ping", 1)))), 0, nil)
 		knownbug.Shows(t, acknowledged(b.produce(restamping(batchOf(pings, 0, said("ping", 2))))))
 	})
+}
+
+func TestKafkaJSsUsedNumbersDoNotPassForARetryIfNoClockExplainsTheTimestamps(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		stored, sent [3]int64
+		together     bool
+		want         error
+	}{
+		{"a retry", [3]int64{1, 1, 1}, [3]int64{5, 5, 5}, true, nil},
+		{"a retry after the clock was set back", [3]int64{5, 5, 5}, [3]int64{1, 1, 1}, true, nil},
+		{"a retry of which the application stamped one", [3]int64{4, 2, 4}, [3]int64{5, 2, 5}, true, nil},
+		{"Sarama's retry", [3]int64{1, 2, 3}, [3]int64{5, 5, 6}, false, nil},
+		{"later readings", [3]int64{1, 2, 3}, [3]int64{4, 5, 6}, true, ingest.ErrOtherTimestamps},
+		{"various after equal", [3]int64{1, 1, 1}, [3]int64{5, 5, 6}, true, ingest.ErrOtherTimestamps},
+		{"equal after various", [3]int64{1, 1, 2}, [3]int64{5, 5, 5}, true, ingest.ErrOtherTimestamps},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newRig(t).start(1, nil)
+			pings := b.create("pings", 1)
+			send := func(at [3]int64) error {
+				batch := restamping(batchOf(pings, 0, said("ping", at[0]), said("ping", at[1]), said("ping", at[2])))
+				batch.StampsTogether = c.together
+				return b.produce(batch).Err
+			}
+			must(0, send(c.stored))
+			if err := send(c.sent); err != c.want {
+				t.Errorf("%s: got %v, want %v", c.name, err, c.want)
+			}
+		})
+	}
 }
 
 func reuseNumbersOfExpiredEvents(r *rig) (verdict error) {

@@ -119,6 +119,8 @@ type Batch struct {
 	MayReuse bool
 	// Restamps says that the producer is of a kind that may give a retry new timestamps.
 	Restamps bool
+	// StampsTogether says that, if so, it reads its clock once for the whole batch.
+	StampsTogether bool
 
 	// Offset is that of the first record, or -1 if Err is set. A batch that is
 	// submitted with Err set is left out. An old retry can have -1 without an
