@@ -18,6 +18,20 @@ of every version: in the tail, after backfill and after merges.
 **Cost.** Layouts, index pages and proposals have a version 3. A field is stored once for each name and type that it has had. Each such change, and each new field with a default other than null,
 has the whole table read and rewritten at `--backfill-mib-s`; so has the upgrade, for a table that has had one. Neither was measured. Fills have bounds, which `docs/schemas.md` gives.
 
+## Names and numbers that pass between fields
+
+The fix at first brought four bugs of its own. Each test failed before its mending.
+
+| How it showed | Cause | Now | Test |
+|---|---|---|---|
+| After two Avro fields had traded names, one's values were in the other's column | All that ever shared a name or an alias counted as one field | `untangle` follows them a version at a time, and a column belongs to the field that last had it | `TestFieldsThatHaveHadEachOthersNamesKeepTheirOwnValues` |
+| `retries` was dropped, `cents` took its Protobuf number later, and each column had both | The number alone told the field | A gap or another encoding makes it another field | `TestAReusedProtobufNumberIsAnotherField` |
+| Once a name had gone to another number, old rows gained no more columns | Backfill lent them that number's field, which displaced a fill | A filled column is not lent | `TestOldRowsStillGainAfterANameHasGoneToAnotherNumber` |
+| A file that was trimmed under `table.columns=none` missed its refill for good | It was recorded as refilled | It is not | `TestAFileThatIsTrimmedWhileColumnsAreOffStillAwaitsItsRefill` |
+
+A cluster of `ea5e78b` with such Avro, Protobuf and JSON topics was rolled forward, back and forward again under load, and then upgraded, with a compactor killed afterwards.
+Its old nodes read all that the new ones had stored at level 2, backfill ended with every column complete, and consumers got the same bytes from the rewritten files.
+
 ## Still open: the old column of a retyped field
 
 `price_double` now has every number, and `price` every whole one. 5.5 is not in `price`, which is a long: Iceberg v2 cannot turn that into a double. The name could only move to the other column.

@@ -33,13 +33,24 @@ func (l Layout) ForOldRows() Layout {
 		case p.Type == JSON:
 			plans[i].Root = lenient(p.Root)
 		case p.Type == Protobuf && hasRoom:
-			plans[i].Root = widenMessage(p.Root, versionsOf(p, l.Plans))
+			plans[i].Root = widenMessage(p.Root, versionsOf(p, l.Plans), l.filledIn(i))
 		default: // an Avro value has no more than its schema says
 		}
 		borrowed += plans[i].Root.size() - p.Root.size()
 	}
 	l.Plans = plans
 	return l
+}
+
+// filledIn returns the columns that a plan has Fills for.
+func (l Layout) filledIn(plan int) map[int]bool {
+	filled := map[int]bool{}
+	for _, f := range l.Fills {
+		if slices.Contains(f.Plans, plan) {
+			filled[f.Column] = true
+		}
+	}
+	return filled
 }
 
 // size counts f and all under it.
@@ -98,8 +109,9 @@ func numberedAlike(a, b *Field) (alike bool) {
 }
 
 // widenMessage returns a copy of f with the fields of others that it lacks, at any depth.
-// Of two fields that a value could not tell apart, the earlier wins.
-func widenMessage(f *Field, others []*Field) *Field {
+// Of two fields that a value could not tell apart, the earlier wins. One whose column is
+// filled from another stays out: it would displace that cell, and the row could never gain again.
+func widenMessage(f *Field, others []*Field, filled map[int]bool) *Field {
 	wide := *f
 	others = slices.DeleteFunc(slices.Clone(others), func(other *Field) bool {
 		return other.Column != f.Column || other.Kind != f.Kind || other.Wire != f.Wire
@@ -116,7 +128,7 @@ func widenMessage(f *Field, others []*Field) *Field {
 		clashes := func(have *Field) bool {
 			return have.Column == field.Column || have.Name == field.Name || have.Number == field.Number
 		}
-		if f.Kind == column.Struct && !slices.ContainsFunc(fields, clashes) {
+		if f.Kind == column.Struct && !filled[field.Column] && !slices.ContainsFunc(fields, clashes) {
 			// The value's own schema lacks this field, so its absence is not a zero.
 			borrowed := *withoutSpares(field)
 			borrowed.Implicit, borrowed.Oneof = false, 0
@@ -125,7 +137,7 @@ func widenMessage(f *Field, others []*Field) *Field {
 	}
 	wide.Fields = nil
 	for _, field := range fields {
-		wide.Fields = append(wide.Fields, widenMessage(field, theirs))
+		wide.Fields = append(wide.Fields, widenMessage(field, theirs, filled))
 	}
 	return &wide
 }

@@ -301,11 +301,12 @@ func (r *relater) relate(parents []occurrence) {
 			siblings.ranks[f.Column] = append(siblings.ranks[f.Column], parent.rank)
 		}
 	}
-	for _, field := range groupBy(members, r.identities) {
-		field = append(field, r.addDefaults(field, parents)...)
+	for _, field := range r.fieldsOf(members, parents) {
+		owns := siblings.ownedBy(field)
+		field = append(field, r.addDefaults(field, parents, owns)...)
 		slices.SortStableFunc(field, func(a, b occurrence) int { return cmp.Compare(a.rank, b.rank) })
 		field = slices.DeleteFunc(field, func(o occurrence) bool { return typedNode(r.tree, o.stored.Column) == nil })
-		r.addCopies(field, siblings)
+		r.addCopies(field, siblings, owns)
 
 		nested := slices.DeleteFunc(field, func(o occurrence) bool { return len(o.stored.value().Fields) == 0 })
 		for _, alike := range groupBy(nested, func(o occurrence) []string {
@@ -316,23 +317,10 @@ func (r *relater) relate(parents []occurrence) {
 	}
 }
 
-// identities returns what a member is known by in other versions: in Protobuf its number, and in Avro its names.
-func (r *relater) identities(o occurrence) []string {
-	switch {
-	case r.layout.Plans[o.plan].Type == Protobuf:
-		return []string{fmt.Sprint(o.stored.Number)}
-	case o.parsed != nil && o.parsed.fullName != "": // a branch, whose short name others may share
-		return []string{"type " + o.parsed.fullName, fmt.Sprint("column ", o.stored.Column)}
-	case o.parsed != nil && o.parsed.declared != nil && o.parsed.declared.field != nil:
-		return o.parsed.declared.names
-	}
-	return []string{o.stored.Name}
-}
-
 // addDefaults gives each parent that lacks a field the first default that a later version has for it, and
 // a later one in a column that cannot copy that. A field that has been dropped stays null in newer rows.
 // It returns the field as those parents now have it.
-func (r *relater) addDefaults(field, parents []occurrence) (added []occurrence) {
+func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (added []occurrence) {
 	has := map[int]bool{}
 	lent := map[int][]occurrence{} // by parent, which may be a default itself
 	var declaring []occurrence
@@ -356,6 +344,9 @@ func (r *relater) addDefaults(field, parents []occurrence) (added []occurrence) 
 				return from.stored.Column == to.ID || from.unit() == o.unit() && converts(to.Column, r.tree.Node(from.stored.Column).Column)
 			}
 			if has[i] || o.rank <= parent.rank || slices.ContainsFunc(lent[i], isCopy) {
+				continue
+			}
+			if !owns(to.ID, parent.rank) { // what is in it there is no default of this field
 				continue
 			}
 			if known.lacks(to, record) && r.encodeDefault(o.parsed.declared) && known.admitDefault(to, record, o.stored) {
@@ -393,14 +384,12 @@ func (r *relater) encodeDefault(d *declaration) bool {
 }
 
 // addCopies gives each version of a field all the columns of the others.
-func (r *relater) addCopies(field []occurrence, siblings *siblings) {
+func (r *relater) addCopies(field []occurrence, siblings *siblings, owns ownership) {
 	units := map[int][]string{} // of each column
-	counts := map[int]int{}     // by parent: an alias may be another field's name
 	for _, o := range field {
 		if id := o.stored.Column; !slices.Contains(units[id], o.unit()) {
 			units[id] = append(units[id], o.unit())
 		}
-		counts[o.within]++
 	}
 	for _, id := range slices.Sorted(maps.Keys(units)) {
 		plans := map[int][]int{} // by the column that they copy
@@ -408,7 +397,7 @@ func (r *relater) addCopies(field []occurrence, siblings *siblings) {
 			from := o.stored.Column
 			// A name that was given up may have gone to another field since.
 			since, met := siblings.since(id, from)
-			apart := met && (since <= o.rank || counts[o.within] > 1)
+			apart := met && since <= o.rank || !owns(id, o.rank)
 			if !apart && slices.Contains(units[id], o.unit()) && r.origins[o.plan].admitCopy(r.tree.Node(id), r.tree.Node(from)) {
 				plans[from] = append(plans[from], o.plan)
 			}
@@ -423,6 +412,21 @@ func (r *relater) addCopies(field []occurrence, siblings *siblings) {
 type siblings struct {
 	ranks map[int][]int // of the versions that have each column, in order
 	met   map[[2]int]int
+}
+
+// An ownership reports whether one of a field's columns is that field's in the rows of a version.
+type ownership func(id, rank int) bool
+
+// ownedBy gives a column to the field that had it last up to a version, or else to the one that had it first.
+func (s *siblings) ownedBy(field []occurrence) ownership {
+	has := map[[2]int]bool{} // by a column and a rank
+	for _, o := range field {
+		has[[2]int{o.stored.Column, o.rank}] = true
+	}
+	return func(id, rank int) bool {
+		later, _ := slices.BinarySearch(s.ranks[id], rank+1)
+		return has[[2]int{id, s.ranks[id][max(later-1, 0)]}]
+	}
 }
 
 // since returns the rank of the first version that has both columns.

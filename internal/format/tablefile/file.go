@@ -63,11 +63,15 @@ func newFile(layout Layout) (*file, error) {
 	for _, leaf := range tree.Leaves {
 		paths = append(paths, pathOf(leaf))
 	}
+	refilled := layout.Refilled()
+	if layout.Whole {
+		refilled = 0 // its rows get no fills, and need them if the columns come back
+	}
 	return &file{
 		paths:    paths,
 		spans:    make([][]span, len(tree.Leaves)),
 		version:  layout.Version,
-		refilled: layout.Refilled(),
+		refilled: refilled,
 		tree:     tree,
 		schema:   string(encodeSchema(layout)),
 		vectors:  column.NewVectors(tree),

@@ -95,6 +95,79 @@ func TestANameThatHasGoneToAnotherFieldGetsNoCopy(t *testing.T) {
 	wantCells(t, versions, "\x03\x00\x08\x07", "b=7")
 }
 
+// avroInts returns versions whose fields are ints. "b<a=5" is b, with the alias a and the default 5.
+func avroInts(versions ...string) (schemas []shred.Schema) {
+	for _, version := range versions {
+		var fields []string
+		for _, spelled := range strings.Fields(version) {
+			names, fallback, hasDefault := strings.Cut(spelled, "=")
+			name, alias, hasAlias := strings.Cut(names, "<")
+			field := fmt.Sprintf(`{"name":%q,"type":"int"`, name)
+			if hasAlias {
+				field += fmt.Sprintf(`,"aliases":[%q]`, alias)
+			}
+			if hasDefault {
+				field += `,"default":` + fallback
+			}
+			fields = append(fields, field+"}")
+		}
+		schemas = append(schemas, avroVersion(strings.Join(fields, ",")))
+	}
+	return schemas
+}
+
+func TestFieldsThatHaveHadEachOthersNamesKeepTheirOwnValues(t *testing.T) {
+	const oneAndTwo = "\x02\x04"
+	swapped := avroInts("a b", "c<a d<b", "b<c a<d")
+	wantCells(t, swapped, "\x01"+oneAndTwo, "a=1 b=2 c=1 d=2")
+	wantCells(t, swapped, "\x02"+oneAndTwo, "a=1 b=2 c=1 d=2")
+	wantCells(t, swapped, "\x03"+oneAndTwo, "a=2 b=1 c=1 d=2")
+
+	reused := avroInts("a", "b<a", "b a=5", "d<b c<a=5")
+	wantCells(t, reused, "\x02\x02", "a=1 b=1 d=1 c=5")
+	wantCells(t, reused, "\x03"+oneAndTwo, "a=2 b=1 d=1 c=2")
+	wantCells(t, reused, "\x04"+oneAndTwo, "a=2 b=1 d=1 c=2")
+
+	wantCells(t, avroInts("x", "x a=5", "x b<a=5", "x b a=6", "x b c<a=6"), "\x01\x02", "x=1 a=5 b=5 c=6")
+
+	// The third version knows the field only by its first name.
+	wantCells(t, avroInts("a", "b<a", "c<a=5", "c a"), "\x01\x02", "a=1 b=1 c=1")
+
+	protobuf := []shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1; int32 a = 2;"), protobufVersion("int32 d = 1; int32 c = 2;")}
+	wantCells(t, protobuf, "\x03\x00\x08\x01\x10\x02", "a=2 b=1 d=1 c=2")
+}
+
+func TestOldRowsStillGainAfterANameHasGoneToAnotherNumber(t *testing.T) {
+	versions := []shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1;"), protobufVersion("int32 c = 1; int32 b = 2;")}
+	wantCells(t, versions, "\x01\x00\x08\x07", "a=7 b=7 c=7")
+}
+
+func TestAReusedProtobufNumberIsAnotherField(t *testing.T) {
+	dropped := []shred.Schema{protobufVersion("int32 id = 1; int32 retries = 2;"), protobufVersion("int32 id = 1;"), protobufVersion("int32 id = 1; int32 cents = 2;")}
+	wantCells(t, dropped, "\x01\x00\x08\x01\x10\x03", "id=1 retries=3")
+	wantCells(t, dropped, "\x03\x00\x08\x01\x10\x03", "id=1 cents=3")
+
+	// No decoder would take these bytes for a double.
+	wantCells(t, []shred.Schema{protobufVersion("int32 retries = 2;"), protobufVersion("double price = 2;")}, "\x01\x00\x10\x03", "retries=3")
+	wantCells(t, []shred.Schema{protobufVersion("int32 price = 2;"), protobufVersion("double price = 2;")}, "\x01\x00\x10\x03", "price=3 price_double=3")
+}
+
+func TestAFileThatIsTrimmedWhileColumnsAreOffStillAwaitsItsRefill(t *testing.T) {
+	versions := avroInts("a", "b<a")
+	first := related(Layout{Extra: true}, versions[0])
+	const value = "\x00\x00\x00\x00\x01\x02"
+	data, _ := write(t, first, eventsOf(value), 1)
+
+	layout := related(first, versions...)
+	off := layout
+	off.Whole = true
+	data, info, _ := rewrite(t, off, data, RewriteOptions{Refill: true})
+	data, _, _ = rewrite(t, layout, data, RewriteOptions{Refill: info.Refilled < layout.Refilled()})
+	if got := cellsOf(t, data, value); got != "a=1 b=1" {
+		t.Errorf("after backfill the row has %s", got)
+	}
+}
+
 func TestAnAvroDefaultIsInTheRowsOfEarlierVersions(t *testing.T) {
 	for tip, want := range map[string]string{
 		`"int","default":7`:                                                               "tip=7",

@@ -1,0 +1,146 @@
+package shred
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// Relate must tell which members of a record's or message's versions are one field. Avro goes by
+// names and Protobuf by numbers, but either may pass from one field to another over the years.
+// A wrong guess puts a value into another field's column for good.
+
+// fieldsOf returns the versions of each field. members are those of parents, in their order.
+func (r *relater) fieldsOf(members, parents []occurrence) (fields [][]occurrence) {
+	if r.layout.Plans[parents[0].plan].Type == Protobuf {
+		return r.protobufFields(members, parents)
+	}
+	for _, namesakes := range groupBy(members, avroNames) {
+		if sharesParent(namesakes) {
+			fields = append(fields, untangle(namesakes)...)
+		} else {
+			fields = append(fields, namesakes)
+		}
+	}
+	return fields
+}
+
+// protobufFields takes a number under a new name for the same field, unless a version
+// between the two has dropped it, or it is encoded in another way. Then it has been reused.
+func (r *relater) protobufFields(members, parents []occurrence) [][]occurrence {
+	// Ids keep the order of registration even among deleted versions, which ranks do not.
+	inOrder := slices.SortedStableFunc(slices.Values(parents), func(a, b occurrence) int {
+		return cmp.Compare(r.layout.Plans[a.plan].SchemaID, r.layout.Plans[b.plan].SchemaID)
+	})
+	usedSince := map[*Field]int{} // the place in that order from which its number has been in every version
+	var previous map[int32]int
+	for i, parent := range inOrder {
+		current := map[int32]int{}
+		for _, f := range parent.stored.value().Fields {
+			since, kept := previous[f.Number]
+			if !kept {
+				since = i
+			}
+			current[f.Number] = since
+			usedSince[f] = since
+		}
+		previous = current
+	}
+	return groupBy(members, func(o occurrence) []string {
+		f := o.stored
+		return []string{fmt.Sprint(f.Number, " named ", f.Name), fmt.Sprint(f.Number, " since ", usedSince[f], " as ", encodingOf(f))}
+	})
+}
+
+// encodingOf is the same for Protobuf fields that can read each other's values.
+func encodingOf(f *Field) string {
+	switch {
+	case f.Kind == column.List:
+		return encodingOf(f.Fields[0])
+	case f.Kind == column.Map:
+		return "map of " + encodingOf(f.Fields[1])
+	case isFloating(f.Kind):
+		return fmt.Sprint("floating ", f.Wire)
+	case f.Wire == wireUint32, f.Wire == wireEnum:
+		return fmt.Sprint(wireVarint)
+	case f.Wire == wireEmpty:
+		return fmt.Sprint(wireNatural)
+	}
+	return fmt.Sprint(f.Wire)
+}
+
+// avroNames returns what a member is known by in other versions, its own name first.
+func avroNames(o occurrence) []string {
+	switch {
+	case o.parsed != nil && o.parsed.fullName != "": // a branch, whose short name others may share
+		return []string{"type " + o.parsed.fullName, fmt.Sprint("column ", o.stored.Column)}
+	case o.parsed != nil && o.parsed.declared != nil && o.parsed.declared.field != nil:
+		return o.parsed.declared.names
+	}
+	return []string{o.stored.Name}
+}
+
+// sharesParent reports whether any two members are of one version, and so are different fields.
+func sharesParent(members []occurrence) bool {
+	for i := 1; i < len(members); i++ {
+		if members[i].within == members[i-1].within {
+			return true
+		}
+	}
+	return false
+}
+
+// untangle follows fields that have had each other's names, one version at a time.
+func untangle(members []occurrence) [][]occurrence {
+	l := lineages{bearers: map[string]int{}}
+	for _, version := range groupBy(members, func(o occurrence) []string { return []string{fmt.Sprint(o.within)} }) {
+		// A name that a field has given up leads to it only if its latest one is not claimed.
+		var rest []occurrence
+		for _, o := range version {
+			if field, found := l.continuedBy(o, false); found {
+				l.add(field, o)
+			} else {
+				rest = append(rest, o)
+			}
+		}
+		for _, o := range rest {
+			field, found := l.continuedBy(o, true)
+			if !found {
+				field = len(l.fields)
+				l.fields = append(l.fields, nil)
+			}
+			l.add(field, o)
+		}
+	}
+	return l.fields
+}
+
+// lineages are the fields that untangle has found so far.
+type lineages struct {
+	fields  [][]occurrence
+	bearers map[string]int // the field that last had each name as its own
+}
+
+func (l *lineages) add(field int, o occurrence) {
+	l.fields[field] = append(l.fields[field], o)
+	l.bearers[avroNames(o)[0]] = field
+}
+
+// continuedBy returns the most recent field that goes by one of o's names, and that o's version does not have yet.
+func (l *lineages) continuedBy(o occurrence, byFormerName bool) (field int, found bool) {
+	newest := -1
+	for _, name := range avroNames(o) {
+		bearer, known := l.bearers[name]
+		if !known {
+			continue
+		}
+		last := l.fields[bearer][len(l.fields[bearer])-1]
+		if newest < last.within && last.within < o.within && (byFormerName || avroNames(last)[0] == name) {
+			field = bearer
+			newest = last.within
+		}
+	}
+	return field, newest >= 0
+}
