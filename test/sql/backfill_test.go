@@ -73,9 +73,15 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 		`4|13|60|[NULL, '{"note":"late"}', NULL, '{"total":12.5}']`)
 
 	c.Kill("compactor-0")
-	register(`"total":{"type":"number"},"tip":{"type":"integer"},"note":{"type":"string"}`)
+	register(`"total":{"type":"integer"},"tip":{"type":"integer"},"note":{"type":"string"}`)
 	want := "in drift, column note is incomplete until the backfill of 2 older rows is done"
 	if got := s.warnings("SELECT count(note), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
+		t.Errorf("got the warnings %q", got)
+	}
+	// Rows without leftovers gain from a change of type too.
+	register(`"total":{"type":"number"},"tip":{"type":"integer"},"note":{"type":"string"}`)
+	want = "in drift, column total_double is incomplete until the backfill of 4 older rows is done"
+	if got := s.warnings("SELECT sum(total_double), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
 		t.Errorf("got the warnings %q", got)
 	}
 	if got := s.warnings("SELECT sum(tip) FROM drift"); got != nil {
@@ -83,7 +89,7 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 	}
 	c.Restart("compactor-0")
 	for _, table := range []string{"tables.drift", "live.drift"} {
-		caughtUp("SELECT count(*), sum(tip), sum(coalesce(total, total_double)), max(note), count(_kafka_extra) FROM "+table, "4|13|72.5|late|0")
+		caughtUp("SELECT count(*), sum(tip), sum(coalesce(total, total_double)), sum(total_double), max(note), count(_kafka_extra) FROM "+table, "4|13|72.5|72.5|late|0")
 	}
 
 	s.want(places, before)
