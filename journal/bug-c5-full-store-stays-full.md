@@ -10,6 +10,9 @@ Another store with a quota refuses all PUTs alike. There the sweep now carries o
 That needs no write: their root and mark were left when they were made, and the sweep only verifies the catalog again. While no compactor is working, each does it, and measures the rest of the grace period
 itself, since nobody advances the generations. The room brings the compactors back.
 
+That fix at first remembered when a list was due from its first read, even if the store had wrongly denied it. If that pass then failed, the next deleted the files at once, under running queries.
+`TestOneWrongAnswerCutsNoGracePeriodShort` shows it. The list's own generation now decides again.
+
 **What is left.** A store that refuses every PUT while nothing is waiting stays full. No safe rule can delete more. Take a file that nothing names now. In one history it was named a moment ago, by a state of the catalog
 that the bucket's last mark and image still accept. In another it never was. Bucket and catalog look the same in both, and in the first a restore or a rollback would bring back a table with a missing file, unnoticed.
 Only a write to the bucket rules that out. A ballast object would make room for it, if producers were held off meanwhile and the store counted at once. That was not built.

@@ -116,7 +116,8 @@ func (s *Sweeper) execute(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if _, known := s.sentences[name]; !known {
+		// Its time runs from when it was first read, and a read that went wrong does not count.
+		if p, known := s.sentences[name]; !known || p.due != x.Due {
 			s.sentences[name] = x.pending(fence.Generation)
 		}
 		if !isDue(s.sentences[name]) {

@@ -1,11 +1,14 @@
 package sweep
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/golden"
 )
@@ -35,6 +38,33 @@ func TestSentenceFromBeforeARestoreIsNotCarriedOut(t *testing.T) {
 		if got != want {
 			t.Errorf("%d epochs old: deleted is %v", epochs, got)
 		}
+	}
+}
+
+func TestOneWrongAnswerCutsNoGracePeriodShort(t *testing.T) {
+	w := tabletest.New(t, time.Second)
+	w.Must(w.Store.Put(t.Context(), sample.Objects[0], nil))
+	w.Must(w.Store.Put(t.Context(), Folder+w.Cluster.NewName(), sentenceFormat.Marshal(sentence{w.Cluster.Identity(), sample.Due, sample.Objects})))
+	store := objstore.NewFaulty(w.Store, 1)
+	s := New(Config{Catalog: w.Catalog, Store: store, Cluster: w.Cluster, Logger: w.Logger})
+
+	// The sweep takes the sentence for gone, and its pass ends before it has forgotten that.
+	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		switch call.Op {
+		case objstore.OpGet:
+			return objstore.ErrNotFound
+		case objstore.OpDelete:
+			return errors.New("503")
+		}
+		return do()
+	})
+	if s.execute(t.Context()) == nil {
+		t.Fatal("the pass did not fail")
+	}
+	store.SetHook(nil)
+	w.Must(s.execute(t.Context()))
+	if len(w.Store.Objects(sample.Objects[0])) == 0 {
+		t.Error("it deleted what a query may still be reading")
 	}
 }
 
