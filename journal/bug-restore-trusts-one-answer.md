@@ -18,8 +18,23 @@ Images that were denied or read wrong for 15 s did the same. A segment that was 
 **Cause.** Nothing names the newest images, or the segments after them, so one listing decided which there were. And the three reads were 20 ms apart.
 
 **Fix.** A restore lists the images, segments and checkpoints when it begins and again after its waits, and asks by name for what a later listing lacks. If any object was denied or damaged, it waits
-`--quiet-for` and builds everything anew, until a build gives up nothing that the one before did not, or four times. Objects that are away from its first listing to its last, 32 s, still cannot be known of.
+`--quiet-for` and builds everything anew, until a build gives up nothing that the one before did not.
 
 **Tests.** `TestOneShortListingCostsARestoreNothing`, `TestObjectsThatAreBrieflyMissingCostARestoreNothing` and `TestImagesThatAreBrieflyReadWrongCostARestoreNothing` fail without it.
 
 **Cost.** Two more listings of those folders. A restore that finds damage takes 20 s more, and a second build.
+
+## A store that failed other objects in each build
+
+**How it showed.** A store denied or garbled two old images in one build and the two newest in the next. The fourth build was taken whatever it lacked, so 8 acknowledged events became a hole, though two builds had read them.
+
+**Fix.** A restore notes a checksum of each answer. If the fourth build still gives up something new, and the store has contradicted itself since the third, the restore stops and can be run again.
+
+**Test.** `TestAStoreThatFailsOtherObjectsInEachBuildCostsARestoreNothing` fails without it.
+
+**Cost.** No restore completes while the store behaves so.
+
+## Still open: objects that are hidden throughout
+
+Images that no listing shows, from the restore's first to its last, cannot be known of: `TestImagesThatAreHiddenThroughoutARestoreCostItNothing`. Whatever is stored last, nothing in the bucket names it,
+so a bucket that hides it answers every request like one that never got it. Marks do not tell, since an idle cluster leaves them without images. Waiting longer only moves the limit, and `--quiet-for` does that.

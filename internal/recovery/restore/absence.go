@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"iter"
 	"maps"
 	"slices"
@@ -22,18 +23,50 @@ import (
 var tailFolders = []string{backup.Folder, segment.Folder, lane.Folder}
 
 // A rememberingStore keeps a restore from giving up an object that is only briefly missing.
-// Its listings have all that an earlier one had of tailFolders, and it notes which
-// objects were denied.
+// Its listings have all that an earlier one had of tailFolders, and it notes how
+// each read was answered.
 type rememberingStore struct {
 	objstore.Store
 
-	mu     sync.Mutex
-	listed map[string]int64 // sizes
-	denied []string
+	mu      sync.Mutex
+	listed  map[string]int64 // sizes
+	answers answers
+}
+
+// answers has the last one to each request.
+type answers map[request]answer
+
+type request struct {
+	object string
+	part   objstore.Range
+}
+
+type answer struct {
+	denied   bool
+	checksum uint32
+}
+
+func (a answers) denied() (objects []string) {
+	for request, answer := range a {
+		if answer.denied {
+			objects = append(objects, request.object)
+		}
+	}
+	return objects
+}
+
+// contradiction returns an object for which an earlier answer was another. Objects never change.
+func (a answers) contradiction(earlier answers) (object string, found bool) {
+	for request, answer := range a {
+		if before, asked := earlier[request]; asked && before != answer {
+			return request.object, true
+		}
+	}
+	return "", false
 }
 
 func newRememberingStore(store objstore.Store) *rememberingStore {
-	return &rememberingStore{Store: store, listed: map[string]int64{}}
+	return &rememberingStore{Store: store, listed: map[string]int64{}, answers: answers{}}
 }
 
 func isDenial(err error) bool {
@@ -47,10 +80,11 @@ func (s *rememberingStore) Get(ctx context.Context, name string, r objstore.Rang
 	if isDenial(err) {
 		data, err = s.Store.Get(ctx, name, r)
 	}
-	if isDenial(err) {
+	if err == nil || isDenial(err) {
+		got := answer{denied: err != nil, checksum: crc32.ChecksumIEEE(data)}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.denied = append(s.denied, name)
+		s.answers[request{name, r}] = got
 	}
 	return data, err
 }
@@ -118,11 +152,11 @@ func (s *rememberingStore) look(ctx context.Context) error {
 	return nil
 }
 
-// takeDenied returns the objects that were denied since the last call.
-func (s *rememberingStore) takeDenied() []string {
+// takeAnswers returns those since the last call.
+func (s *rememberingStore) takeAnswers() answers {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	denied := s.denied
-	s.denied = nil
-	return denied
+	taken := s.answers
+	s.answers = answers{}
+	return taken
 }

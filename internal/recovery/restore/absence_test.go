@@ -2,8 +2,10 @@ package restore
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const (
@@ -51,6 +54,12 @@ func (f forgetful) List(ctx context.Context, prefix string) iter.Seq2[objstore.O
 // wantWholeRestore restores through a store that newStore makes. All that the transcript
 // has must be back, and no offset that it lacks may be free again.
 func wantWholeRestore(t *testing.T, newStore func(*world) objstore.Store) {
+	if err := restoreThrough(t, newStore); err != nil {
+		t.Error(err)
+	}
+}
+
+func restoreThrough(t *testing.T, newStore func(*world) objstore.Store) (verdict error) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.history()
@@ -71,9 +80,10 @@ func wantWholeRestore(t *testing.T, newStore func(*world) objstore.Store) {
 		after := w.consume()
 		after.wantSalvaged(t, served.events, after.lost(t, served.events))
 		if !reflect.DeepEqual(after.events, recorded.events) || w.offsetOf("g") != 7 {
-			t.Errorf("%v are lost, and the group is at %d", after.lost(t, recorded.events), w.offsetOf("g"))
+			verdict = fmt.Errorf("%v are lost, and the group is at %d", after.lost(t, recorded.events), w.offsetOf("g"))
 		}
 	})
+	return verdict
 }
 
 func TestOneShortListingCostsARestoreNothing(t *testing.T) {
@@ -134,4 +144,48 @@ func TestImagesThatAreBrieflyReadWrongCostARestoreNothing(t *testing.T) {
 	wantWholeRestore(t, func(w *world) objstore.Store {
 		return garbling{w.Store, time.Now().Add(usualQuiet + fenceWait + time.Second)}
 	})
+}
+
+// spoiling is a store that answers wrongly for some objects.
+type spoiling struct {
+	objstore.Store
+	spoils func(name string) bool
+	how    func([]byte) ([]byte, error)
+}
+
+func (s spoiling) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, name, r)
+	if err == nil && s.spoils(name) {
+		return s.how(data)
+	}
+	return data, err
+}
+
+func TestAStoreThatFailsOtherObjectsInEachBuildCostsARestoreNothing(t *testing.T) {
+	for name, how := range map[string]func([]byte) ([]byte, error){
+		"denied":  func([]byte) ([]byte, error) { return nil, objstore.ErrNotFound },
+		"garbled": func(data []byte) ([]byte, error) { return flip(data), nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			wantWholeRestore(t, func(w *world) objstore.Store {
+				images := w.images()
+				inTurn := [][]string{images[1:3], images[len(images)-2:]}
+				firstBuild := time.Now().Add(usualQuiet + fenceWait)
+				return spoiling{Store: w.Store, how: how, spoils: func(name string) bool {
+					since := time.Since(firstBuild)
+					build := int(since / usualQuiet)
+					return since >= 0 && build < maxBuilds && slices.Contains(inTurn[build%2], name)
+				}}
+			})
+		})
+	}
+}
+
+// Nothing names the newest images, so the bucket looks like one that never got them.
+func TestImagesThatAreHiddenThroughoutARestoreCostItNothing(t *testing.T) {
+	knownbug.Shows(t, restoreThrough(t, func(w *world) objstore.Store {
+		images := w.images()
+		hidden := func(name string) bool { return slices.Contains(images[len(images)-2:], name) }
+		return forgetful{Store: w.Store, denies: hidden, unlists: func() func(string) bool { return hidden }}
+	}))
 }

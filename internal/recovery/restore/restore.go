@@ -152,7 +152,7 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 	if err := store.look(ctx); err != nil {
 		return nil, err
 	}
-	store.takeDenied()
+	earlier := store.takeAnswers()
 	known := map[string]bool{}
 	isNews := func(loss string) bool { return !known[loss] }
 	for builds := 1; ; builds++ {
@@ -165,11 +165,19 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 		if err != nil {
 			return nil, err
 		}
-		losses := append(store.takeDenied(), b.damage()...)
-		// A store that never settles must not prevent a restore. The account tells of its damage.
-		if !slices.ContainsFunc(losses, isNews) || builds == maxBuilds {
+		answers := store.takeAnswers()
+		losses := append(answers.denied(), b.damage()...)
+		if !slices.ContainsFunc(losses, isNews) {
 			return b, nil
 		}
+		if builds == maxBuilds {
+			if object, found := answers.contradiction(earlier); found {
+				return nil, fmt.Errorf("the store keeps changing its answers, as for %s; run the restore again when it is well", object)
+			}
+			// The same damage in other words must not prevent a restore.
+			return b, nil
+		}
+		earlier = answers
 		clear(known)
 		for _, loss := range losses {
 			known[loss] = true
