@@ -12,5 +12,10 @@ The entries after that have changed no record, or were never applied, so applyin
 
 **Cost.** A few entries more to apply at such a start, and a fifth private field of etcd's. The digest's format is the same.
 
-**What is left.** A number that has risen past an entry which looks like the newest record's own, such as a second put of the same value, is believed up to that entry.
-The members' comparison of hashes is then the only guard. So it is for a number that falls by one in a database that an earlier release wrote last.
+**Still open.** A number that has risen past an entry which looks like the newest record's own, such as a second put of the same value, is believed up to that entry, and so it is past an alarm or a member's start:
+`TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite`. So is a number that has fallen by one in a database that an earlier release wrote last: `TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged`.
+The members' comparison of hashes is then the only guard.
+
+Both have one cause. An earlier release's digest names some entry before its last write, and nothing says which release wrote a digest. So going back to the digest's entry, which would close the first,
+could apply writes twice on a sound disk, and calling the difference damage would refuse one. A digest that says so needs a new version, which `ea5e78b` takes for damage in every copy that it is given.
+Members have no format level to wait for. It takes one release that reads the new version, and a later one that writes it. These were reasoned, and not built.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -11,65 +12,134 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	store "github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
-// movePosition changes the number of the last applied entry in a stopped member's database.
-func (p *process) movePosition(by int) {
+// setPosition changes the number of the last applied entry in a stopped member's database.
+func (p *process) setPosition(change func(index uint64) uint64) {
 	check(withDatabase(p.disk().member(), func(db database) error {
 		at := db.applied()
-		at.Index = uint64(int(at.Index) + by)
+		at.Index = change(at.Index)
 		db.setApplied(at)
 		return nil
 	}))
 }
 
-func TestADatabaseWhosePositionHasFallenBelowItsLastWriteIsDamaged(t *testing.T) {
-	t.Parallel()
+// entriesWith returns the numbers of the entries in a stopped member's log that contain text.
+func (p *process) entriesWith(text string) (indexes []uint64) {
+	for _, entry := range must(readLog(p.disk().member())).entries {
+		if bytes.Contains(entry.GetData(), []byte(text)) {
+			indexes = append(indexes, entry.GetIndex())
+		}
+	}
+	return indexes
+}
+
+// fallBelowLastWrite returns a stopped member whose position is just before its last write.
+func fallBelowLastWrite(t *testing.T) *process {
 	c := startCluster(t, 1)
 	p := c.members[0]
 	c.putPrecious()
 	c.stop(p)
-	own := p.disk().examine()
-	write := slices.IndexFunc(own.log.entries, func(e *raftpb.Entry) bool { return bytes.Contains(e.GetData(), []byte(preciousValue)) })
-	p.movePosition(int(own.log.entries[write].GetIndex()) - int(own.database.applied.Index) - 1)
-	if p.disk().examine().fault == nil {
+	p.setPosition(func(uint64) uint64 { return p.entriesWith(preciousValue)[0] - 1 })
+	return p
+}
+
+func TestADatabaseWhosePositionHasFallenBelowItsLastWriteIsDamaged(t *testing.T) {
+	t.Parallel()
+	if fallBelowLastWrite(t).disk().examine().fault == nil {
 		t.Error("it passes, and the write would be applied twice")
 	}
 }
 
-// A kill leaves the last entries in the log alone, and a flipped bit can say that they were applied.
-func TestADatabaseWhosePositionHasRisenSkipsNoWrite(t *testing.T) {
+func TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	p := c.members[0]
-	c.await("etcd's own first entries", func() bool { return p.holds("clusterVersion" + version.V3_7.String()) })
-	c.putPrecious()
+	p := fallBelowLastWrite(t)
+	check(withDatabase(p.disk().member(), func(db database) error {
+		beforeWrite := db.applied().Index
+		tx := db.BatchTx()
+		tx.LockOutsideApply()
+		defer tx.Unlock()
+		_, stored := tx.UnsafeRange(schema.Meta, []byte(digestKey), nil, 0)
+		d := must(decodeDigest(stored[0]))
+		d.applied = beforeWrite // as those releases have it
+		tx.UnsafePut(schema.Meta, []byte(digestKey), d.encode())
+		return nil
+	}))
+	var verdict error
+	if p.disk().examine().fault == nil {
+		verdict = errors.New("it passes, and the write would be applied twice")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+// killWithLaggingDatabase leaves what write does in the log alone, as a kill can.
+func (c *cluster) killWithLaggingDatabase(p *process, write func()) {
 	// A copy is one transaction of the database, whatever etcd is writing.
 	var lagging []byte
 	p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
-		stream := must(m.Snapshot(t.Context(), &pb.SnapshotRequest{}))
+		stream := must(m.Snapshot(c.Context(), &pb.SnapshotRequest{}))
 		for part, err := stream.Recv(); err == nil; part, err = stream.Recv() {
 			lagging = append(lagging, part.Blob...)
 		}
 	})
-	written := map[string]store.Revision{}
-	for i := range 4 {
-		key := fmt.Sprint("late/", i)
-		written[key] = c.put(key, nil)
-	}
+	write()
 	c.kill(p)
 	check(os.WriteFile(p.database(), lagging[:len(lagging)-sha256.Size], 0o600))
-	p.movePosition(2)
+}
+
+// startSettled returns a single member that will write no more entries of etcd's own.
+func startSettled(t *testing.T) (*cluster, *process) {
+	c := startCluster(t, 1)
+	p := c.members[0]
+	c.await("etcd's own first entries", func() bool { return p.holds("clusterVersion" + version.V3_7.String()) })
+	return c, p
+}
+
+// A flipped bit can say that the last entries were applied.
+func TestADatabaseWhosePositionHasRisenSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	c, p := startSettled(t)
+	c.putPrecious()
+	written := map[string]store.Revision{}
+	c.killWithLaggingDatabase(p, func() {
+		for i := range 4 {
+			key := fmt.Sprint("late/", i)
+			written[key] = c.put(key, nil)
+		}
+	})
+	p.setPosition(func(index uint64) uint64 { return index + 2 })
 
 	c.start(p)
 	c.awaitReady(p)
 	for key, revision := range written {
 		c.wantKept(key, revision)
 	}
+}
+
+func TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	c, p := startSettled(t)
+	c.put("twin-key", nil)
+	var written store.Revision
+	c.killWithLaggingDatabase(p, func() {
+		written = c.put("between", nil)
+		c.put("twin-key", nil)
+	})
+	p.setPosition(func(uint64) uint64 { return slices.Max(p.entriesWith("twin-key")) })
+
+	c.start(p)
+	c.awaitReady(p)
+	var verdict error
+	if got := c.get("between").Revision; got != written {
+		verdict = fmt.Errorf("a key that was acknowledged at revision %d now has revision %d", written, got)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestOnlyEntriesAfterTheNewestRecordAreAppliedAgain(t *testing.T) {
