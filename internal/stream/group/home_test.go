@@ -108,3 +108,13 @@ func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
 	})
 	knownbug.Shows(t, verdict)
 }
+
+// Promise 4 of docs/groups.md. The new generation is what saves its later seeks. See journal/bug-kafkajs-drops-a-seek.md.
+func TestKafkaJSCarriesOnInItsGenerationAtItsNextCoordinator(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b, member := w.afterARestart()
+		verdict = b.Heartbeat(w.Context(), "g", b.kafkaJS(), member)
+	})
+	knownbug.Shows(t, verdict)
+}

@@ -54,7 +54,7 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 			}
 			return nil, kerr.GroupIDNotFound
 		}
-		commit := g.commitBy(who, offsets)
+		commit := g.commitBy(who, mark, offsets)
 		if err := g.admitCommit(now, mark, who, offsets, commit); err != nil {
 			return nil, err
 		}
@@ -97,22 +97,32 @@ func (g *group) admitCommit(now time.Time, mark Mark, who roster.Caller, offsets
 	return cmp.Or(senderErr, ageErr)
 }
 
-func (g *group) commitBy(who roster.Caller, offsets []Offset) change {
-	var known []Partition
-	stepsBack := false
+func (g *group) commitBy(who roster.Caller, mark Mark, offsets []Offset) change {
+	var known, raised, lowered []Partition
 	for _, o := range offsets {
-		if p, ok := o.resolve(g.topics); ok {
-			known = append(known, o.Partition)
-			stored, has := g.Offsets.Get(p)
-			stepsBack = stepsBack || has && o.At < stored.At
+		p, ok := o.resolve(g.topics)
+		if !ok {
+			continue
+		}
+		known = append(known, o.Partition)
+		switch stored, has := g.Offsets.Get(p); {
+		case !has || o.At > stored.At:
+			raised = append(raised, o.Partition)
+		case o.At < stored.At:
+			lowered = append(lowered, o.Partition)
 		}
 	}
 	commit := changeByMember(g.name, who.MemberID)
 	if who.Generation < 0 {
 		commit = changeFromOutside(g.name, known)
 	}
-	commit.stepsBack = stepsBack
+	commit.stepsBack = len(lowered) > 0
 	commit.homeGrown = who.Generation > g.inherited
+	if commit.fromOutside && mark.proof != proven {
+		// A connection may lower what it has raised itself: if it is old, the later commit is undone already.
+		commit.stepsBack = !g.c.order.allChangedOver(mark.connection, raisesOf(g.name, lowered))
+		commit.changes = append(commit.changes, raisesOf(g.name, raised)...)
+	}
 	return commit
 }
 

@@ -371,6 +371,35 @@ func TestOutsiderNeedsAConnectionThatIsYoungerThanTheMembersLastCommit(t *testin
 	})
 }
 
+// A consumer that assigns itself partitions commits from outside, and may seek back.
+func TestPlainOutsiderMayLowerOnlyWhatItsConnectionHasRaised(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		w.commit(b, outside, 101)
+		plain := b.Mark().Repeated()
+		w.expectOutcome(w.tryOver(b, plain, outside, 101), nil)
+		w.expectOutcome(w.tryOver(b, plain, outside, 5), ErrCannotGoBack)
+		w.expectOutcome(w.tryOver(b, plain, outside, 102), nil)
+		w.expectOutcome(w.tryOver(b, b.Mark().Repeated(), outside, 5), ErrCannotGoBack)
+		w.expectOutcome(w.tryOver(b, plain, outside, 5), nil)
+
+		w.commit(b, outside, 7)
+		w.expectOutcome(w.tryOver(b, plain, outside, 2), ErrOldConnection)
+		w.expect(b, 7)
+	})
+}
+
+// It is the same as an old commit that was sent twice. See journal/bug-k2-old-request-after-a-refusal.md.
+func TestPlainOutsiderMayLowerAnotherConnectionsOffset(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		w.commit(b, outside, 101)
+		verdict = w.tryOver(b, b.Mark().Repeated(), outside, 5)
+	})
+	knownbug.Shows(t, verdict)
+}
+
 // Each old request here is, to a broker, the same as a new one that a stock client needs
 // to have taken. See journal/bug-k2-old-request-after-a-refusal.md.
 func TestNoRequestThatWasHeldBackUndoesALaterCommit(t *testing.T) {

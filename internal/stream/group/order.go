@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"hash/maphash"
 	"sync"
 )
@@ -39,6 +40,7 @@ const (
 	ofAnyMember             // its connection is the first that is younger than any member's commit
 	ofBeats                 // of a member of an incremental group
 	ofPartition             // changed from outside
+	ofRaise                 // of a partition, from outside and without proof
 	ofAnyOffset             // some partition was changed from outside
 	ofDeletion              // the whole group was deleted
 )
@@ -55,6 +57,19 @@ func (o *commitOrder) last(subjects []subject) (connection uint64) {
 		connection = max(connection, o.find(maphash.Comparable(o.seed, s)))
 	}
 	return connection
+}
+
+// allChangedOver reports whether each of the subjects is remembered as last changed over the connection.
+func (o *commitOrder) allChangedOver(connection uint64, subjects []subject) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range subjects {
+		key := maphash.Comparable(o.seed, s)
+		if cmp.Or(o.recent[key], o.older[key]) != connection {
+			return false
+		}
+	}
+	return true
 }
 
 func (o *commitOrder) find(key uint64) (connection uint64) {
@@ -125,6 +140,13 @@ func changeFromOutside(group string, partitions []Partition) change {
 		c.changes = append(c.changes, s)
 	}
 	return c
+}
+
+func raisesOf(group string, partitions []Partition) (raises []subject) {
+	for _, p := range partitions {
+		raises = append(raises, subject{group: group, kind: ofRaise, partition: p})
+	}
+	return raises
 }
 
 func deletionOf(group string) change {
