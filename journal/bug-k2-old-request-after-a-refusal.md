@@ -44,7 +44,7 @@ A connection may now lower an offset that it has itself raised. That lets nothin
 `TestPlainOutsiderMayLowerOnlyWhatItsConnectionHasRaised` shows it. A plain tool that connects only to rewind is still refused (`TestPlainOutsiderMayLowerAnotherConnectionsOffset`).
 We keep that, since it is an error that a setting ends, where the old bug lost a confirmed commit.
 
-Java, librdkafka, kafka-python, Sarama, kafka-go, KafkaJS and franz-go were run on their defaults through resets, with a restart of the coordinator, and the first five through commits without membership too.
+Java, librdkafka, kafka-python, Sarama, kafka-go, KafkaJS and franz-go were run on their defaults through resets, with a restart of the coordinator and with cut connections, and the first five through commits without membership too.
 None was refused anything that `ea5e78b` took.
 
 ## What stays open, and why

@@ -14,8 +14,8 @@ type homes struct {
 
 type home struct {
 	connection uint64
-	heartbeats bool // the member sends them over it; some clients keep a connection only for joining
-	left       bool // a commit has been taken over another
+	heartbeats uint64 // the connection of the first, or zero; some clients keep another only for joining
+	left       bool   // a commit has been taken over another
 }
 
 // enter notes a member's SyncGroup. Only its first in a generation counts.
@@ -50,16 +50,15 @@ func (h *homes) noteCommit(who roster.Caller, m Mark) {
 	}
 }
 
-// noteHeartbeat reports whether the member may have reconnected since it entered its generation.
+// noteHeartbeat reports whether the member may have reconnected since its first heartbeat in its generation.
 func (h *homes) noteHeartbeat(who roster.Caller, m Mark) (away bool) {
 	found, known := h.find(who)
 	if !known {
 		return true
 	}
-	if m.connection != found.connection {
-		return found.heartbeats
+	if found.heartbeats == 0 {
+		found.heartbeats = m.connection
+		h.byMember[who.MemberID] = found
 	}
-	found.heartbeats = true
-	h.byMember[who.MemberID] = found
-	return false
+	return m.connection != found.heartbeats
 }

@@ -56,6 +56,21 @@ func TestBrittleMemberMayGoBackAtOnceAfterEveryReconnect(t *testing.T) {
 	})
 }
 
+func TestBrittleMemberThatReconnectedBeforeItsFirstHeartbeatIsNoticedTheNextTime(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		member := w.enter(b, b.kafkaJS(), "")
+		second := b.kafkaJS()
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", second, member), nil)
+		w.expectOutcome(w.tryOver(b, second, member, 9), nil)
+
+		third := b.kafkaJS()
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", third, member), kerr.RebalanceInProgress)
+		member = w.enter(b, third, member.MemberID)
+		w.expectOutcome(w.tryOver(b, third, member, 5), nil)
+	})
+}
+
 func TestOtherMembersReconnectWithoutARebalance(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
