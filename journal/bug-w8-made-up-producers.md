@@ -22,6 +22,22 @@ Played again for 100 s, 585,000 of 15 million were let in, and the peak was 507 
 
 **Cost.** During such a flood, a new producer of any lane that has 64 competes with it, whatever its topic.
 
-**What stays open.** A lane that has been quiet for two minutes leaves memory, which makes room for flooding the next. Its producers are not idle by its own clock, so they all come back when it is written again.
-A client that floods lanes in turn, and then writes them all, gains a quarter of the broker's memory every two minutes. `TestLanesThatWereFloodedInTurnFitInMemoryTogether` shows it.
-Dropping a lane's state after each write would not help when they are written at once; loads would have to claim their memory first. Neither was built.
+Every commit of a full lane used up a turn of that rate, so after a flood the producers that were under way kept new ones out.
+Now only a commit with a newcomer does (`TestProducersThatAreUnderWayLeaveTheTrickleToNewOnes`).
+
+## Lanes that were flooded in turn
+
+A lane that leaves memory, or a restart, makes room for flooding the next. Its producers are not idle by its own clock, so they all come back when it is written again.
+With 3.6 million in 600 lanes, one write to each took a broker of 512 MiB to 667.
+
+A lane now estimates its producers before it loads them. Once they would take over a quarter of the broker's memory, one that has more than 128 is only a *visitor* (`stream/ingest/visit.go`).
+Visitors share a thirty-second of the memory, and drop their state after one write, or after a checkpoint if that is due. With the same lanes the peak was 448 MiB, and every write was taken.
+
+**Tests.** `TestLanesThatWereFloodedInTurnFitInMemoryTogether`, `TestLanesThatDoNotFitTogetherAreAllWrittenAndKnowTheirProducers`.
+
+**Cost.** A visitor reads its state again for each commit. Writing all 600 lanes once more took 0.9 to 1.3 s, where it had taken 0.7 to 0.8. No format changes.
+
+## What stays open
+
+A producer counts as 256 bytes, but takes about 1,600 if it writes all 20 partitions of its lane. `TestMadeUpProducersThatWriteEveryPartitionFitInMemory` shows it.
+A fix must count partitions, and refuse a known producer another one. Real producers write many partitions too, so that needs a run of the reference load first. It was not built.

@@ -1,6 +1,11 @@
 package lane
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+)
 
 // ration is how many producers one call of Sequence brings into memory through the slots that
 // are rationed. It is not zero, because only a lane that commits lets its idle producers go.
@@ -34,4 +39,31 @@ func (s *State) Ration(most int) {
 // brings at most count producers into memory, whatever their slots.
 func (s *State) RationAll(count int) {
 	s.rationed, s.ration = 1<<Slots-1, count
+}
+
+// HasNewcomer reports whether the offers have a producer that is not in memory.
+func (s *State) HasNewcomer(offers []Offer) bool {
+	for _, offer := range offers {
+		for i := range offer.Batches {
+			if id := offer.Batches[i].Producer; id != record.NoProducer && s.hot[id] == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// leastProducerBytes is what a producer with one batch takes in a checkpoint.
+// One that takes more needs more memory too, and counts as several.
+const leastProducerBytes = 20
+
+// ProducersAfter estimates how many producers Log.Restore would bring into memory.
+func (c *Checkpoint) ProducersAfter(entries []*Entry) int64 {
+	count := c.Hot.Range.Length / leastProducerBytes
+	for _, e := range entries {
+		if e.Position > c.Position {
+			count += int64(envelope.NewReader(e.progress).Count()) // those that are new, or return
+		}
+	}
+	return count
 }

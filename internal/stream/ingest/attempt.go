@@ -55,7 +55,7 @@ func (l *laneWriter) sequence(ctx context.Context, offers []*offer) (*attempt, [
 	if err != nil {
 		return nil, nil, err
 	}
-	l.rationProducers()
+	l.rationProducers(blocks)
 	var outcomes []lane.Outcome
 	a.head = l.state.Head
 	a.entries, outcomes = l.state.Sequence(blocks, l.recalled, nowMs)

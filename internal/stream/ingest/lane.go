@@ -40,6 +40,7 @@ type laneWriter struct {
 	state       *lane.State   // nil if it must be loaded
 	recalled    lane.Recalled // for the offers in hand; no checkpoint is adopted meanwhile
 	producers   int           // its part of Writer.producers
+	visit       int64         // its part of Writer.visitors
 	uncontested uncontested
 	checkpointer
 
@@ -67,6 +68,7 @@ func (l *laneWriter) run(ctx context.Context) {
 			return
 		}
 		l.maintain(ctx)
+		l.endVisit()
 		select {
 		case chore := <-l.chores:
 			chore()
@@ -136,8 +138,7 @@ func (l *laneWriter) retire() bool {
 		return false
 	}
 	l.running = false
-	l.state = nil
-	l.countProducers(0)
+	l.unload()
 	l.behind = 0
 	if len(l.gathered) == 0 && l.w.cfg.Topics.Current().Dead(l.id) {
 		delete(l.w.lanes, l.id)
@@ -212,6 +213,7 @@ func (l *laneWriter) preload(ctx context.Context, u *upload) {
 }
 
 func (l *laneWriter) load(ctx context.Context) error {
+	l.unload() // those who have the turns to load may be waiting for its room
 	select {
 	case l.w.loads <- struct{}{}:
 		defer func() { <-l.w.loads }()
@@ -223,7 +225,14 @@ func (l *laneWriter) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.state, err = l.w.log.Restore(ctx, l.id, checkpoint, entries); err != nil {
+	loaded, err := l.awaitRoom(ctx, checkpoint.ProducersAfter(entries))
+	if err != nil {
+		return err
+	}
+	l.state, err = l.w.log.Restore(ctx, l.id, checkpoint, entries)
+	loaded()
+	if err != nil {
+		l.unload()
 		return err
 	}
 	l.recalled = nil
@@ -231,6 +240,13 @@ func (l *laneWriter) load(ctx context.Context) error {
 	l.noteCheckpoint(checkpoint)
 	l.w.metrics.loads.Inc()
 	return nil
+}
+
+// unload drops the state, and gives up its room.
+func (l *laneWriter) unload() {
+	l.state = nil
+	l.countProducers(0)
+	l.leaveVisitors()
 }
 
 // prepare gets all that Sequence needs into memory.

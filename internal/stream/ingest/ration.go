@@ -21,6 +21,9 @@ const (
 	trickleSize = 16
 )
 
+// producerRoom is how many producers fit in ProducerBytes.
+func (c *Config) producerRoom() int64 { return int64(c.ProducerBytes / producerBytes) }
+
 // newTrickle paces the turns of all full lanes, so that half of a broker's memory for
 // producers fills in the time after which idle ones leave it.
 func newTrickle(memoryBytes int) *rate.Limiter {
@@ -30,9 +33,9 @@ func newTrickle(memoryBytes int) *rate.Limiter {
 }
 
 // rationProducers is for a lane that is about to be sequenced.
-func (l *laneWriter) rationProducers() {
+func (l *laneWriter) rationProducers(offers []lane.Offer) {
 	all := l.countProducers(l.state.Producers())
-	room := int64(l.w.cfg.ProducerBytes / producerBytes)
+	room := l.w.cfg.producerRoom()
 	switch {
 	case all <= room:
 		l.state.Ration(maxLaneProducers)
@@ -40,16 +43,17 @@ func (l *laneWriter) rationProducers() {
 		l.state.Ration(assuredLaneProducers)
 	default:
 		// A ration for each lane and commit is no bound where there are thousands of lanes.
-		l.state.RationAll(l.lastRation())
+		l.state.RationAll(l.lastRation(offers))
 	}
 }
 
 // lastRation returns how many more producers the lane may take, when they have twice their memory.
-func (l *laneWriter) lastRation() int {
+func (l *laneWriter) lastRation(offers []lane.Offer) int {
 	if left := leastLaneProducers - l.producers; left > 0 {
 		return left
 	}
-	if l.w.trickle.AllowN(time.Now(), 1) {
+	// Most commits have no newcomer, and would use up the turns of those that do.
+	if l.state.HasNewcomer(offers) && l.w.trickle.AllowN(time.Now(), 1) {
 		return trickleSize
 	}
 	return 0

@@ -127,5 +127,111 @@ func TestLanesThatWereFloodedInTurnFitInMemoryTogether(t *testing.T) {
 			verdict = fmt.Errorf("%d producers are in memory, with room for %d", held, room)
 		}
 	})
+	if verdict != nil {
+		t.Error(verdict)
+	}
+}
+
+func TestLanesThatDoNotFitTogetherAreAllWrittenAndKnowTheirProducers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lanes, perLane, room, rounds = 40, 1000, 4096, 12
+		r := newRig(t)
+		large := r.start(1, nil)
+		flooded := large.create("flooded", lanes*lane.Slots)
+		for inLane := range lanes {
+			batches := make([]ingest.Batch, perLane)
+			for i := range batches {
+				batches[i] = event(flooded, int32(inLane*lane.Slots), record.ProducerID(1+i), 0)
+			}
+			large.submit(batches...)()
+		}
+		large.stop()
+
+		b := r.start(2, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes, c.CheckpointEntries = room*256, 4 })
+		for sequence := range int32(rounds) { // the first round repeats what is stored
+			batches := make([]ingest.Batch, lanes)
+			for inLane := range batches {
+				batches[inLane] = event(flooded, int32(inLane*lane.Slots), 1, sequence)
+			}
+			want := record.Offset(0)
+			if sequence > 0 {
+				want = record.Offset(perLane + sequence - 1)
+			}
+			for _, got := range b.submit(batches...)() {
+				if got.Err != nil || got.Offset != want {
+					t.Fatalf("batch %d of partition %d got offset %d, %v", sequence, got.Partition, got.Offset, got.Err)
+				}
+			}
+			time.Sleep(time.Second)
+			if held := b.writer.ProducersInMemory(); held > 3*room {
+				t.Fatalf("%d producers are in memory, with room for %d", held, room)
+			}
+		}
+		log := lane.Log{Catalog: r.catalog, Store: r.store}
+		for inLane := range int32(lanes) {
+			id, _ := flooded.Place(inLane * lane.Slots)
+			if must(log.ReadCheckpoint(t.Context(), id)).Position == 0 {
+				t.Errorf("lane %d has no checkpoint", inLane)
+			}
+		}
+	})
+}
+
+func TestProducersThatAreUnderWayLeaveTheTrickleToNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 4096
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = room * 256 })
+		flooded := b.create("flooded", 1)
+		var next record.ProducerID
+		flood := func(count int) {
+			batches := make([]ingest.Batch, count)
+			for i := range batches {
+				next++
+				batches[i] = event(flooded, 0, next, 0)
+			}
+			b.submit(batches...)()
+		}
+		flood(room)
+		flood(room + 100)
+		synctest.Wait()
+		if held := b.writer.ProducersInMemory(); held <= 2*room {
+			t.Fatalf("the flood has left only %d producers", held)
+		}
+		for sequence := range int32(5) {
+			time.Sleep(5 * time.Second)
+			b.produce(event(flooded, 0, 1, 1+sequence))
+			next++
+			if got := b.produce(event(flooded, 0, next, 0)); got.Err != nil {
+				t.Errorf("after the flood, a new producer got %v", got.Err)
+			}
+		}
+	})
+}
+
+// A producer counts as one, however many of a lane's partitions it writes. See journal/bug-w8-made-up-producers.md.
+func TestMadeUpProducersThatWriteEveryPartitionFitInMemory(t *testing.T) {
+	var verdict error
+	synctest.Test(t, func(t *testing.T) {
+		const lanes, room = 4, 512
+		const brokerBytes = 8 * room * 256
+		const partitionBytes = 64 // at least, for a producer's last five batches in one
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = room * 256 })
+		flooded := b.create("flooded", lanes*lane.Slots)
+		held := 0
+		for producer := range record.ProducerID(room) {
+			batches := make([]ingest.Batch, flooded.Partitions)
+			for partition := range flooded.Partitions {
+				batches[partition] = event(flooded, partition, 1+producer, 0)
+			}
+			for _, got := range b.submit(batches...)() {
+				if got.Err == nil {
+					held += partitionBytes
+				}
+			}
+		}
+		if held > brokerBytes {
+			verdict = fmt.Errorf("producers take %d bytes, of a broker with %d", held, brokerBytes)
+		}
+	})
 	knownbug.Shows(t, verdict)
 }

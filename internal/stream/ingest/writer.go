@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -170,11 +171,13 @@ type Writer struct {
 	loads     chan struct{} // bounds the lanes that load or checkpoint at once
 	searches  *fair.Slots   // bounds the old retries that are looked for at once
 	tasks     sync.WaitGroup
-	producers atomic.Int64  // in the memory of all lanes
-	warned    atomic.Int64  // when the last warning was logged
-	kick      chan struct{} // the gathered bytes went above zero, or above a segment
-	holding   chan struct{} // a request is held
-	trickle   *rate.Limiter // of new producers, once they have far outgrown their memory
+	producers atomic.Int64        // in the memory of all lanes
+	arriving  atomic.Int64        // the producers of lanes that are being loaded, by estimate
+	warned    atomic.Int64        // when the last warning was logged
+	kick      chan struct{}       // the gathered bytes went above zero, or above a segment
+	holding   chan struct{}       // a request is held
+	trickle   *rate.Limiter       // of new producers, once they have far outgrown their memory
+	visitors  *semaphore.Weighted // the producers of lanes that were loaded after that
 
 	mu       sync.Mutex
 	lanes    map[lane.ID]*laneWriter
@@ -216,6 +219,7 @@ func New(cfg Config) *Writer {
 		window:   objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
 		lanes:    map[lane.ID]*laneWriter{},
 		trickle:  newTrickle(cfg.ProducerBytes),
+		visitors: semaphore.NewWeighted(cfg.visitorRoom()),
 	}
 	w.committer = newCommitter(w)
 	w.reportQueues()
