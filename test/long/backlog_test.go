@@ -40,6 +40,10 @@ func TestLiveAnswersOnATailOf32000Segments(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	const lanes, eventsEach, maxLoads = 2, 16_000, 5
+	// The end of an hour would cut the tail into two lighter pieces of work.
+	if left := time.Until(time.Now().Truncate(time.Hour).Add(time.Hour)); left < 10*time.Minute {
+		time.Sleep(left)
+	}
 	c := startHurried(t, lanes, lanes*lane.Slots)
 	// One sender at a time, or two events could share a segment.
 	senders := []func() error{sendOne(t.Context(), c, 0), sendOne(t.Context(), c, lane.Slots)}

@@ -191,8 +191,11 @@ func TestACompactorKeepsToItsMemoryWhileItBacksUp880MBOfGroups(t *testing.T) {
 		}
 		return nil
 	})
-	peak := peakMiB(t, c, "compactor-0")
-	t.Logf("the compactor stored %.0f MiB, and held at most %d", c.Sum(up.Compactor, "tarn_backup_bytes_total")/(1<<20), peak)
+	peak, stored := peakMiB(t, c, "compactor-0"), c.Sum(up.Compactor, "tarn_backup_bytes_total")
+	t.Logf("the compactor stored %.0f MiB, and held at most %d", stored/(1<<20), peak)
+	if noiseBytes := groups * partitions * metadataBytes / 4 * 3; stored < float64(noiseBytes) {
+		t.Errorf("that cannot hold the groups' %d MiB of noise", noiseBytes>>20)
+	}
 	if peak > compactorMiB {
 		t.Errorf("that is past its bound of %d", compactorMiB)
 	}
