@@ -70,13 +70,11 @@ const (
 	Trimming Level = 2
 	// PageGroups gives table files large row groups of many pages, and bloom filters.
 	PageGroups Level = 2
+
 	// GrantOwners notes whose each grant of connections is, so that one user cannot take all.
 	GrantOwners Level = 3
 	// BackupsInParts stores a large backup as several objects.
 	BackupsInParts Level = 3
-
-	// Third is the first level that ea5e78b cannot read.
-	Third Level = 3
 	// ConfirmedStamps has a stamp count only once a second write has named it, which an older node would not send.
 	ConfirmedStamps Level = 3
 	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried.
