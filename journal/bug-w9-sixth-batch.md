@@ -27,7 +27,8 @@ A search that could not see every place answers `REQUEST_TIMED_OUT`. Only one th
 **Cost.** No format changes. A producer whose numbers somebody else has used for six batches or more, all expired since, is told to try again until it gives up, where it was refused.
 
 **Still open.** Behind a twin the offset is not given (`TestAnOldRetryBehindATwinLearnsItsOffset`). Stored events do not say whose they are, so it would be a guess.
-A twin that lies over 64 MiB before the retry's own events is taken for them.
+If the retry's own events have expired or were deleted, a twin that is left is taken for them (`TestAnOldRetryThatWasDeletedIsNotGivenTheOffsetOfItsTwin`).
+Any partition that has lost an event could be in that state, so the cure would take the offset from every old retry in a topic whose retention has run. The offset does hold equal events.
 
 ## Three wrong answers of the search
 
@@ -42,3 +43,15 @@ A producer whose numbers somebody else has used for six batches or more is told 
 
 **Stock clients and `DUPLICATE_SEQUENCE_NUMBER`.** A proxy put it in the place of two acknowledgements. Java, franz-go, librdkafka 2.16 and 2.6, and kafka-python went on, and reported no offset.
 Sarama went on, and reported offset 0. By its source, KafkaJS would fail the `send`. Those two have one batch of a partition in flight, so they send no old retries and do not get this answer.
+
+## A twin that one pass cannot span
+
+**How it showed.** A retry got the offset of equal events that lay over 64 MiB before its own.
+
+**Cause.** One match counted as the only one, although the search had stopped before its upper bound.
+
+**Fix.** The second pass is made after one match too, and the matches of both count. An offset is given only if together they have read every place, and met no hole. Otherwise the batch is acknowledged without one.
+
+**Tests.** `TestAnOldRetryIsNotGivenTheOffsetOfATwinThatOnePassCannotSpan` and `TestAnOldRetryGetsNoOffsetFromASearchThatSkippedEvents`.
+
+**Cost.** An old retry without any twin also goes without its offset if over about 96 MiB, or a hole, lie between its first timestamp and its producer's remembered batches.

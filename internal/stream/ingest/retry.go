@@ -176,7 +176,7 @@ func (c *timestampChanges) add(from, to int64) {
 // search finds a retry that is older than the batches which its lane remembers. Java sends
 // those, since it has five in flight to each broker, and not to each partition. Without an
 // offset to go by, the timestamps must match too. Stored events do not say whose they
-// are, so if they match in several places the offset is -1.
+// are, so if they match in several places, or not every place was read, the offset is -1.
 func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 	if r.known.Latest < 0 {
 		return -1, lane.ErrUsed
@@ -194,22 +194,16 @@ func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 	end := r.known.Latest + record.Offset(r.Count)
 
 	s, err := w.searchBetween(ctx, r, first, end)
-	if err == nil && len(s.found) == 0 && s.reached < end {
-		// The timestamps may say nothing of when the events came, as in a replay of old data.
-		// A retry is recent, so it is then likely to be near the producer's later batches.
-		searched := s.reached - first
-		s, err = w.searchBetween(ctx, r, max(first, end-searched/2-record.Offset(r.Count)), end)
-		if err == nil && len(s.found) == 0 {
-			err = errTooFar
-		}
+	if err == nil && len(s.found) < 2 && s.reached < end {
+		s, err = w.searchNearEnd(ctx, r, s, first, end)
 	}
 	// Older events that are left prove nothing, since timestamps need not rise with offsets.
 	expired := start > r.known.Earliest
 	switch {
-	case len(s.found) == 1 && err == nil:
+	case len(s.found) == 1 && err == nil && !s.skipped && !s.holes:
 		return s.found[0], nil
 	case len(s.found) > 0:
-		return -1, nil // a twin was seen, or the search for one failed
+		return -1, nil // a twin was seen, or may be where the search could not look
 	case err != nil:
 		return -1, err
 	case expired || s.holes:
@@ -218,11 +212,30 @@ func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 	return -1, lane.ErrUsed
 }
 
-// A sighting is the result of one pass of a search.
+// searchNearEnd adds a second pass to one that began at first, and has not come to end.
+//
+// The timestamps may say nothing of when the events came, as in a replay of old data.
+// A retry is recent, so it is then likely to be near the producer's later batches.
+func (w *Writer) searchNearEnd(ctx context.Context, r retry, before sighting, first, end record.Offset) (sighting, error) {
+	count := record.Offset(r.Count)
+	untried := max(first, before.reached-count+1)
+	from := max(untried, end-(before.reached-first)/2-count)
+	s, err := w.searchBetween(ctx, r, from, end)
+	s.found = append(s.found, before.found...)
+	s.holes = s.holes || before.holes
+	s.skipped = from > untried || s.reached < end
+	if err == nil && len(s.found) == 0 {
+		err = errTooFar
+	}
+	return s, err
+}
+
+// A sighting is the result of a search so far.
 type sighting struct {
-	found   []record.Offset // two at most
+	found   []record.Offset // a pass stops at its second
 	reached record.Offset
 	holes   bool
+	skipped bool // some events were too far from both ends to be read
 }
 
 // searchBetween looks for r's events from one offset up to another, or for searchBytes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -426,5 +427,55 @@ func TestAnOldRetryThatWasDeletedIsNotRefusedBecauseLateEventsAreLeft(t *testing
 			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(6+sequence), nil)
 		}
 		expect(t, b.produce(deleted), -1, ingest.ErrUnknown)
+	})
+}
+
+// retryAmongBallast sends a small batch at each of some sequence numbers and one of a MiB at
+// the others. Six batches after the last small one, it returns the answer to that one's retry.
+func retryAmongBallast(t *testing.T, small ...int32) ingest.Batch {
+	b := newRig(t).start(1, nil)
+	replay := b.create("replay", 1)
+	ballast, retried := said(strings.Repeat("x", 1<<20-100), 5), slices.Max(small)
+	for sequence := range retried + 7 {
+		sent := ballast
+		if slices.Contains(small, sequence) {
+			sent = said("ping", 1)
+		}
+		expect(t, b.produce(batchOf(replay, sequence, sent)), record.Offset(sequence), nil)
+	}
+	return b.produce(batchOf(replay, retried, said("ping", 1)))
+}
+
+func TestAnOldRetryIsNotGivenTheOffsetOfATwinThatOnePassCannotSpan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expect(t, retryAmongBallast(t, 0, 70), -1, nil)
+	})
+}
+
+// Its own events could lie between the two passes.
+func TestAnOldRetryGetsNoOffsetFromASearchThatSkippedEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expect(t, retryAmongBallast(t, 110), -1, nil)
+	})
+}
+
+func TestAnOldRetryThatWasDeletedIsNotGivenTheOffsetOfItsTwin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := &cut{start: 1}
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		stream.Stream = b.reader
+		pings := b.create("pings", 1)
+		deleted, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))
+		anothers.Producer = 2
+		expect(t, b.produce(deleted), 0, nil)
+		expect(t, b.produce(anothers), 1, nil)
+		for sequence := int32(1); sequence < 7; sequence++ {
+			expect(t, b.produce(event(pings, 0, 1, sequence)), record.Offset(1+sequence), nil)
+		}
+		var verdict error
+		if got := b.produce(deleted); got.Offset > 0 {
+			verdict = fmt.Errorf("it was stored at offset 0, and is told %d", got.Offset)
+		}
+		knownbug.Shows(t, verdict)
 	})
 }
