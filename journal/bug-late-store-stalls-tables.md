@@ -1,6 +1,6 @@
 # Tables fell behind for as long as the store was very slow
 
-Both cases are fixed. Neither lost anything.
+The second case is fixed, and the first but for its first two minutes. Neither lost anything.
 
 ## Every request is over 3 s late
 
@@ -22,7 +22,9 @@ On real processes, with 1,500 events/s to 54 topics and every request 3.3 s late
 
 **Cost.** One node cannot be sure of telling delay from a queue that others keep steady. In virtual time, segments got the same share of an overloaded store
 as before with 12 to 120 brokers, 85% instead of 91% with 200, and 89% instead of 92% with 300. On real processes, a store cut to 40 requests a second gave a median acknowledgement of 29 s before and 30 s after.
-Tables still stand for the first two minutes of such a delay. Opening the window faster was tried in virtual time, and not kept, since it shortens the wait little and takes from the stream under overload:
+
+**Still open.** Tables stand for the first two minutes of such a delay. `TestTablesKeepMovingWhenEveryRequestBecomesSecondsLate` is expected to fail: of 256 callers that each
+make a table's four calls in a row, one stands for 106 s. Opening the window faster was tried in virtual time, and not kept, since it shortens the wait little and takes from the stream under overload:
 
 | Places added by each answer | Until 256 callers all have room | Segments' share of an overloaded store, 200 brokers |
 |---|---|---|

@@ -2,12 +2,16 @@ package objstore
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // This store has no queue, so holding calls back gains nothing. A compactor that is held to a few calls at once never catches up.
@@ -37,6 +41,45 @@ func TestAStoreThatIsOnlyLateIsStillUsedInParallel(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A table moves after some calls in a row: a block is read, and then a file, a manifest and its metadata
+// are written. The store would serve those in 13 s, but until it trusts the delay the node holds them back.
+func TestTablesKeepMovingWhenEveryRequestBecomesSecondsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tables, delay, maxStandstill = 256, 3300 * ms, 30 * time.Second
+		lateFrom := time.Now().Add(10 * time.Second)
+		end := lateFrom.Add(5 * time.Minute)
+		store := func(ctx context.Context, _ attempt) (any, error) {
+			if time.Now().Before(lateFrom) {
+				return nil, sleep(ctx, 100*ms)
+			}
+			return nil, sleep(ctx, delay)
+		}
+		h := newHedger(defaultPolicy, newMetrics(nil))
+		standstills := make([]time.Duration, tables)
+		var wg sync.WaitGroup
+		for table := range tables {
+			wg.Go(func() {
+				for moved := time.Now(); moved.Before(end); moved = time.Now() {
+					for _, op := range []Op{OpGet, OpPut, OpPut, OpPut} {
+						if _, err := race(t.Context(), h, op, 0, store); err != nil {
+							t.Errorf("a call failed: %v", err)
+							return
+						}
+					}
+					standstills[table] = max(standstills[table], time.Since(moved))
+				}
+			})
+		}
+		wg.Wait()
+
+		var verdict error
+		if longest := slices.Max(standstills); longest > maxStandstill {
+			verdict = fmt.Errorf("a table stood for %v", longest)
+		}
+		knownbug.Shows(t, verdict)
+	})
 }
 
 // Brokers, each behind the window for its segments, would fill this store alone. Their
