@@ -9,6 +9,15 @@ accepts no loss, and commits only an index with exactly the snapshot's files. It
 
 **Tests.** `TestATableGoesOnAfterItsIndexIsLost`, `TestTheIndexOfAnIdleTableIsRebuiltToo`. The other side: `TestAnIndexThatIsAwayOrSlowForAMomentIsNotRebuilt`, `TestNoIndexIsRebuiltWithoutOneOfItsFiles`.
 
+**Three faults in that fix.**
+
+- A lost head was rebuilt from the stream's starts on. So holes before those, which have no file, were dropped or cut: a compactor refused the index or committed one that disagreed with the snapshot,
+  and `tarn repair` called the rest of such a hole lost events. The chain now begins where the snapshot's ranges do. Test: `TestALostHeadKeepsTheHolesBeforeTheStarts`.
+- Tables waited their 20 s one after another, so a hundred took over half an hour. Up to 64 now wait together. Test: `TestManyIndexesWaitForTheirSecondLookTogether`.
+- One failed read of a lane ended a look, so a wide table was never mended while the catalog failed one read in fifty. A lane now gets three tries. Test: `TestAWideIndexIsMendedThoughSomeReadsOfTheCatalogFail`.
+
+On real processes under load, all index objects were deleted three times, with DeleteRecords in between and compactors killed and paused. No event was lost, and no start fell.
+
 **Cost.** The audit makes up to two more GETs for a table, within the same rate. While it rebuilds, a compactor holds that table's index and list of files, which `--memory-mib` does not count.
 A damaged page that no commit reads waits for scrubbing, by default up to half an hour.
 

@@ -140,6 +140,8 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 	var candidates []*index.Node
 	var allDescribed bool
 	var headless []index.Band
+	var ranges iceberg.Ranges // nil if the snapshot has no holes, or rangesDamage is set
+	var rangesDamage error
 	for _, band := range t.table.Root.Bands() {
 		var filled []stretch
 		for _, s := range t.chains[band] {
@@ -150,6 +152,9 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 			var err error
 			if len(rebuilt) == 0 {
 				if candidates, allDescribed, err = t.describeCandidates(ctx); err != nil {
+					return nil, err
+				}
+				if ranges, rangesDamage, err = t.readRanges(ctx); err != nil {
 					return nil, err
 				}
 			}
@@ -170,6 +175,9 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 				}
 				// Without the starts, only a whole snapshot can tell expired from lost.
 				space.frontExpired = startsLost && allDescribed
+				if allDescribed && ranges != nil {
+					space.beginAt(ranges)
+				}
 			}
 			vouched := func(n *index.Node) bool { return t.listed[n.Object] != nil }
 			var found []stretch
@@ -197,7 +205,17 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 	for _, chain := range t.chains {
 		dateGaps(chain, t.table.Root.Iceberg.NewestMs)
 	}
-	return rebuilt, t.recallHoles(ctx)
+	t.recallHoles(ranges, rangesDamage == nil)
+	return rebuilt, nil
+}
+
+// readRanges returns the current snapshot's, which it has only if it has holes.
+func (t *tableLook) readRanges(ctx context.Context) (ranges iceberg.Ranges, damage, err error) {
+	damage, err = confirm(ctx, func(ctx context.Context) (err error) {
+		ranges, err = t.snapshots.CurrentRanges(ctx, t.table.Root.Iceberg)
+		return err
+	})
+	return ranges, damage, err
 }
 
 // coverFronts puts a gap before the chains that have lost their head, if the table
@@ -261,21 +279,16 @@ func dateGaps(chain []stretch, newestMs int64) {
 }
 
 // recallHoles marks the gaps in the filled index that the snapshot has as holes.
-func (t *tableLook) recallHoles(ctx context.Context) error {
+func (t *tableLook) recallHoles(ranges iceberg.Ranges, rangesSound bool) {
 	state := t.table.Root.Iceberg
 	all := slices.Concat(slices.Collect(maps.Values(t.chains))...)
-	var ranges iceberg.Ranges
-	damage, err := confirm(ctx, func(ctx context.Context) (err error) {
-		ranges, err = t.snapshots.CurrentRanges(ctx, state)
-		return err
-	})
 	holes := map[int32]hole.Counts{}
 	for _, r := range ranges {
 		holes[r.Partition] = r.Holes
 	}
 	markHoles(all, holes)
-	if damage == nil {
-		return err
+	if rangesSound {
+		return
 	}
 
 	// The root still counts the rows and the holes. If the files have all the rows, the
@@ -288,7 +301,7 @@ func (t *tableLook) recallHoles(ctx context.Context) error {
 		}
 	}
 	if rows != state.Rows || offsets-rows != state.Holes {
-		return nil
+		return
 	}
 	for _, s := range all {
 		for i, run := range s.node.Runs {
@@ -297,7 +310,6 @@ func (t *tableLook) recallHoles(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
 }
 
 func holesOf(runs []index.Run) map[int32]hole.Counts {
@@ -397,6 +409,17 @@ type space struct {
 	closed bool
 	// frontExpired says that what comes before the first file is not to be covered.
 	frontExpired bool
+}
+
+// beginAt makes s begin where a snapshot does. That may be with holes that lie before
+// the stream's starts, which no footer tells of.
+func (s *space) beginAt(ranges iceberg.Ranges) {
+	s.frontExpired = false
+	for _, r := range ranges {
+		if _, ours := s.ends[r.Partition]; ours {
+			s.firsts[r.Partition] = r.First
+		}
+	}
 }
 
 // tile returns a chain that covers s. It takes candidates, which are newest first,

@@ -2,12 +2,12 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // Indexes rebuilds the damaged indexes of cfg.Topics, for a compactor that cannot read them.
@@ -18,6 +18,7 @@ import (
 func Indexes(ctx context.Context, cfg Config, cacheBytes int) (*Report, error) {
 	r := newRun(cfg)
 	r.onlyIndexes = true
+	r.turn = make(chan struct{}, 1)
 	r.index = index.NewReader(r.store, cacheBytes)
 	err := r.mendIndexes(ctx)
 	r.report.finish(false)
@@ -31,13 +32,12 @@ func (r *run) mendIndexes(ctx context.Context) (err error) {
 	if r.allTopics, err = r.readTopics(ctx); err != nil {
 		return err
 	}
-	// One table at a time, so that only one's index is in memory.
-	for _, t := range r.allTopics.All() {
-		if slices.Contains(r.Topics, t.Name) {
-			err = errors.Join(err, r.mendTable(ctx, t, nil))
-		}
-	}
-	return err
+	unnamed := func(t *topic.Topic) bool { return !slices.Contains(r.Topics, t.Name) }
+	return each(slices.DeleteFunc(slices.Clone(r.allTopics.All()), unnamed), maxParallelSubjects, func(t *topic.Topic) error {
+		r.turn <- struct{}{}
+		defer func() { <-r.turn }()
+		return r.mendTable(ctx, t, nil)
+	})
 }
 
 // planIndex is planTable for Indexes.

@@ -107,6 +107,10 @@ type run struct {
 	rewriting   *semaphore.Weighted // bytes of the sources of the files that are being made
 	onlyIndexes bool                // see Indexes
 
+	// turn, unless nil, is held by the one table whose index is in memory. That
+	// passes it on while it waits for a second look, so that all wait together.
+	turn chan struct{}
+
 	mu     sync.Mutex
 	report Report
 	// neededSpills are the damaged ones that a table lacked, with their lanes.
@@ -414,6 +418,10 @@ func (r *run) awaitSecondLook(ctx context.Context, s subject) error {
 	r.Logger.Info("will look again before giving anything up", "in", s.name, "after", secondLookAfter)
 	if s.forget != nil {
 		s.forget()
+	}
+	if r.turn != nil {
+		<-r.turn
+		defer func() { r.turn <- struct{}{} }()
 	}
 	return catalog.Sleep(ctx, secondLookAfter)
 }

@@ -21,6 +21,10 @@ import (
 // maxStepBytes of events go into one file, as when compactors fold.
 const maxStepBytes = 64 << 20
 
+// maxLaneReads bounds the tries at one lane. A wide topic has hundreds, so if each failure
+// ended a look, a catalog that fails one read in fifty would let none finish.
+const maxLaneReads = 3
+
 // A tail is what can be known of one lane's entries, for one of its topics.
 type tail struct {
 	checkpoint *lane.Checkpoint
@@ -44,7 +48,12 @@ func (t *tableLook) readLanes(ctx context.Context) error {
 	}
 	return each(t.topic.Shares(), maxParallelReads, func(share topic.Share) (err error) {
 		tail := t.tails[share]
-		tail.checkpoint, tail.entries, err = t.log.Read(ctx, share.Lane)
+		for range maxLaneReads {
+			tail.checkpoint, tail.entries, err = t.log.Read(ctx, share.Lane)
+			if !inspect.Unreachable(err) || errors.Is(err, context.DeadlineExceeded) {
+				break
+			}
+		}
 		return err
 	})
 }
