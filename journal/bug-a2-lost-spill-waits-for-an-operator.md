@@ -16,6 +16,8 @@ begin where the tables or the spill before them end. Otherwise it changes nothin
 From format level 3, a node copies the spills that tables lack into `spills/` before it deletes old images, and compactors and `tarn repair` read those copies
 (`TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent`). A spill that is damaged before it is copied keeps the old images for an hour. Keeping the transcript instead would have cost hours of every lane's entries for one stuck table.
 
-That costs a listing for each backup, and a GET and a PUT for each spill that a backup finds unfolded. A restore does not read the copies.
+That costs a listing for each backup, and a GET and a PUT for each spill that a backup finds unfolded.
+
+A restore did not read the copies at first, so a spill that was lost together with the catalog became a hole beside its sound copy. It does now (`TestASpillThatIsLostWithTheCatalogIsReadFromItsCopy`).
 
 **Still open below level 3,** whose nodes would never delete the copies: `TestAtLevelTwoASpillThatIsLostAfterTheTranscriptLosesNoEvent`.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -91,7 +92,7 @@ func (b *builder) addEntry(e *lane.Entry) {
 }
 
 func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
-	log, checkpoint := lane.Log{Store: b.store}, l.producers.checkpoint
+	checkpoint := l.producers.checkpoint
 	b.mu.Lock()
 	for slot, end := range checkpoint.Ends {
 		l.given[slot] = max(l.given[slot], end)
@@ -101,11 +102,7 @@ func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
 		if !l.Folded.LacksSpill(spill) {
 			continue
 		}
-		var entries []*lane.Entry
-		err := backup.Insist(ctx, func() (err error) {
-			entries, err = log.ReadSpill(ctx, spill)
-			return err
-		})
+		entries, err := b.readSpill(ctx, spill)
 		if isDamage(err) {
 			b.report(fmt.Errorf("some entries of lane %d cannot be read from their spill: %w", l.Lane, err))
 		} else if err != nil {
@@ -116,6 +113,23 @@ func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
 		}
 	}
 	return nil
+}
+
+// readSpill falls back on a spill's copy. If that is no better, the error is the spill's own.
+func (b *builder) readSpill(ctx context.Context, spill lane.Spill) (entries []*lane.Entry, _ error) {
+	read := func(from lane.Spill) error {
+		return backup.Insist(ctx, func() (err error) {
+			entries, err = lane.Log{Store: b.store}.ReadSpill(ctx, from)
+			return err
+		})
+	}
+	err := read(spill)
+	if isDamage(err) && b.Level >= level.SpillCopies {
+		if ofCopy := read(backup.CopyOf(spill)); !isDamage(ofCopy) {
+			err = ofCopy
+		}
+	}
+	return entries, err
 }
 
 // inferEnds finds where a table ends whose index has lost its head. Every entry has a run

@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -466,4 +467,27 @@ func (m *mistaken) List(ctx context.Context, prefix string) iter.Seq2[objstore.O
 			}
 		}
 	}
+}
+
+func TestASpillThatIsLostWithTheCatalogIsReadFromItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		var spills []lane.Spill
+		for range 3 {
+			w.Produce(w.a, w.b)
+			spills = w.Checkpoint(0).Spills
+		}
+		w.Pass(100)
+		idle, cancel := context.WithTimeout(w.ctx, 10*time.Minute)
+		defer cancel()
+		w.Must(backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Preferred: func() bool { return true }, Logger: quiet}).Run(idle))
+		if slices.ContainsFunc(w.images(), func(name string) bool { return strings.HasSuffix(name, ".transcript") }) {
+			t.Fatalf("the transcript is still there: %v", w.images())
+		}
+		w.Must(w.Store.Delete(w.ctx, spills[len(spills)-1].Object))
+
+		w.restore()
+		w.wantEvents(w.a, 4)
+		w.wantEvents(w.b, 4)
+	})
 }
