@@ -23,6 +23,12 @@ The change is still made at once, and the client is now told of a timeout (`Test
 **Cost.** Each of those requests takes an image longer: about a third of a second, and up to a second at level 1. Without a store they time out although they take effect.
 A producer that registers a known schema waits only if the registry has just changed. The attacks that hoard topics and schemas were slowed so much by the wait that they now keep 32 requests under way, in place of 2 to 8.
 
+**A damaged value undid them too.** If a topic, schema or user is damaged before any image has it, a restore goes back to before that, yet later changes were confirmed.
+They now take effect, and are answered with a timeout until the value is mended or deleted (`TestNoDeletionIsConfirmedThatADamagedValueWouldUndo`).
+
+**Still open: new topics and schemas beside such a value** (`TestATopicThatIsCreatedBesideADamagedValueIsInTheBucket`). Refusing those would let one value stop every producer that starts,
+which `TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe` forbids for topics. By default no event of such a topic is acknowledged, and a restore's account names what it undoes.
+
 **Still open: offset commits.** Making them wait was tried, in the simulation, with a consumer that commits after each poll. Three runs each, in ms:
 
 | | Commit: p50 | From producer to consumer: p50 | p99 |

@@ -18,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -132,4 +133,52 @@ func spread(times []time.Duration) string {
 		parts = append(parts, fmt.Sprintf("p%d %v", percent, times[len(times)*percent/100].Round(time.Millisecond)))
 	}
 	return strings.Join(parts, ", ")
+}
+
+// spoilASubject stores a value that no image can have, so a restore goes back to before it.
+func (w *world) spoilASubject(ctx context.Context) (remove func()) {
+	const key = "schemas/subject/spoilt"
+	write := func(op catalog.Op) { must(w.catalog.Commit(ctx, catalog.Txn{Then: []catalog.Op{op}})) }
+	write(catalog.Put(key, []byte("?")))
+	return func() { write(catalog.Delete(catalog.Key(key))) }
+}
+
+func TestNoDeletionIsConfirmedThatADamagedValueWouldUndo(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		ctx, client := t.Context(), w.kafkaClient()
+		defer client.Close()
+		admin := kadm.NewClient(client)
+		must(admin.CreateTopic(ctx, 1, -1, nil, "t"))
+
+		remove := w.spoilASubject(ctx)
+		if _, err := admin.DeleteTopic(ctx, "t"); !errors.Is(err, kerr.RequestTimedOut) && w.restorableTopic(ctx, "t") {
+			t.Errorf("a restore would bring the topic back, but the answer is: %v", err)
+		}
+		if must(admin.ListTopics(ctx)).Has("t") {
+			t.Error("the deletion has not taken effect")
+		}
+
+		remove()
+		if _, err := admin.DeleteTopic(ctx, "t"); !errors.Is(err, kerr.UnknownTopicOrPartition) || w.restorableTopic(ctx, "t") {
+			t.Errorf("deleting again: %v", err)
+		}
+	})
+}
+
+// It is confirmed all the same, since one damaged value must stop only what it describes.
+func TestATopicThatIsCreatedBesideADamagedValueIsInTheBucket(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		ctx, client := t.Context(), w.kafkaClient()
+		defer client.Close()
+		admin := kadm.NewClient(client)
+		must(admin.CreateTopic(ctx, 1, -1, nil, "before"))
+		defer w.spoilASubject(ctx)()
+		must(admin.CreateTopic(ctx, 1, -1, nil, "t"))
+
+		var verdict error
+		if !w.restorableTopic(ctx, "t") {
+			verdict = errors.New("a restore would lose the new topic")
+		}
+		knownbug.Shows(t, verdict)
+	})
 }

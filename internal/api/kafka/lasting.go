@@ -2,11 +2,14 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
 const (
@@ -29,7 +32,13 @@ func lasting[Req, Resp any](handle func(*Server, context.Context, *caller, Req) 
 	return func(s *Server, ctx context.Context, who *caller, req Req) Resp {
 		resp := handle(s, ctx, who, req)
 		confirmed := confirmationsIn(resp)
-		if len(confirmed) == 0 || onlyValidates(req) || s.awaitTranscript(ctx, lastingWait(req)) == nil {
+		if len(confirmed) == 0 || onlyValidates(req) {
+			return resp
+		}
+		err := s.awaitTranscript(ctx, lastingWait(req))
+		// One damaged value must not stop all new topics. Their events wait for as long as it would undo them.
+		_, creates := any(req).(*kmsg.CreateTopicsRequest)
+		if err == nil || creates && errors.Is(err, cluster.ErrBehindDamage) {
 			return resp
 		}
 		for _, c := range confirmed {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -118,7 +120,7 @@ func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
 		body, err := h.inTurn(op, r)
 		if changes && (err == nil || saysDeleted(err)) {
-			err = cmp.Or(h.awaitTranscript(ctx), err)
+			err = cmp.Or(h.awaitTranscript(r), err)
 		}
 		status := http.StatusOK
 		if err != nil {
@@ -131,13 +133,18 @@ func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 
 // awaitTranscript also covers a change that was found to be made already, perhaps through
 // another broker. Producers that register an old schema again have nothing to wait for.
-func (h *handler) awaitTranscript(ctx context.Context) error {
+func (h *handler) awaitTranscript(r *http.Request) error {
 	if h.AwaitTranscript == nil {
 		return nil
 	}
+	ctx := r.Context()
 	s, err := h.Schemas.Latest(ctx)
 	if err == nil {
 		err = h.AwaitTranscript(ctx, s.Revision())
+	}
+	// Producers register their schemas as they start, and one damaged value must not stop them all.
+	if r.Method == http.MethodPost && errors.Is(err, cluster.ErrBehindDamage) {
+		return nil
 	}
 	if err != nil {
 		return fail(codeTimeout, "any change is in effect, but the bucket has no copy of it yet, so losing the whole catalog would undo it; "+

@@ -69,9 +69,10 @@ func TestNoChangeIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
 		t.Fatal(err)
 	}
 	var recorded catalog.Revision
+	var failure error = context.DeadlineExceeded
 	await := func(_ context.Context, revision catalog.Revision) error {
 		if revision > recorded {
-			return context.DeadlineExceeded
+			return failure
 		}
 		return nil
 	}
@@ -94,6 +95,11 @@ func TestNoChangeIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
 		DELETE /subjects/s -> 500 {"error_code":50002,...`, handlers...)
 	recorded = member.Seen()
 	play(t, `DELETE /subjects/s -> 404 {"error_code":40404,...`, handlers...)
+
+	failure = cluster.ErrBehindDamage
+	play(t, `
+		POST /subjects/other/versions {"schema":"\"int\""} -> 200 {..."id":1,"version":1}
+		DELETE /subjects/other -> 500 {"error_code":50002,...`, handlers...)
 }
 
 func TestEveryBrokerGivesTheAnswersAndCodesThatClientsExpect(t *testing.T) {

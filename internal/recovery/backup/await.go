@@ -57,6 +57,7 @@ func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision)
 
 // AwaitChange returns once a restore would bring back the catalog as of a revision. Unlike
 // AwaitRevision it also waits for a recovery root, which has all but entries and groups.
+// It returns cluster.ErrBehindDamage in place of waiting for an operator.
 func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) error {
 	if r.cfg.Cluster.ReadOnly() {
 		// Until it is accepted, a restored catalog holds nothing that the next restore would not bring back.
@@ -65,7 +66,21 @@ func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) e
 		}
 	}
 	r.turn.want(revision)
-	return r.await(ctx, func(c *cursor) bool { return c.through >= revision })
+	if r.known.Load().undoes(revision) {
+		// The damage may be gone by now.
+		if _, err := r.cursors.Get(ctx); err != nil {
+			return err
+		}
+	}
+	var undone bool
+	err := r.await(ctx, func(c *cursor) bool {
+		undone = c.undoes(revision)
+		return c.through >= revision
+	})
+	if err == nil && undone {
+		return cluster.ErrBehindDamage
+	}
+	return err
 }
 
 // AwaitSeen is AwaitChange for all that this node has read or committed so far. Its own commits

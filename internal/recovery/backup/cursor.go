@@ -52,6 +52,11 @@ func (c *cursor) has(id lane.ID, position lane.Position, topicChanged catalog.Re
 	return c.lanes[id] >= position && topicChanged <= c.sound
 }
 
+// undoes reports whether a restore, for want of a value, would take topics, schemas and users from before a revision.
+func (c *cursor) undoes(revision catalog.Revision) bool {
+	return revision > c.sound && slices.ContainsFunc(c.owed, func(key string) bool { return !standsAlone(key) })
+}
+
 func (c *cursor) encode() []byte {
 	b := cursorFormat.Begin(nil)
 	for _, n := range []int64{int64(c.level), int64(c.through), int64(c.newest), int64(c.previous), int64(c.listed), int64(len(c.lanes))} {
