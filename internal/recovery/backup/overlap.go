@@ -17,7 +17,7 @@ import (
 
 // A confirmation is a call of confirm that runs by itself.
 type confirmation struct {
-	next cursor
+	of   advance
 	done chan struct{} // closed once the next two are set
 
 	revision catalog.Revision
@@ -35,9 +35,9 @@ func (c *confirmation) ended() bool {
 
 // stepAhead is step, but leaves the second half running. Its error comes with the next call.
 func (r *Recorder) stepAhead(ctx context.Context) error {
-	var unconfirmed *cursor
+	var unconfirmed *advance
 	if c := r.confirming; c != nil && !c.ended() {
-		unconfirmed = &c.next
+		unconfirmed = &c.of
 	} else if _, err := r.awaitConfirmation(); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (r *Recorder) stepAhead(ctx context.Context) error {
 	if a.overlaps {
 		a.replaces = confirmed
 	}
-	c := &confirmation{next: a.next, done: make(chan struct{})}
+	c := &confirmation{of: a, done: make(chan struct{})}
 	r.confirming = c
 	go func() {
 		defer close(c.done)

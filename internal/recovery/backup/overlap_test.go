@@ -94,3 +94,20 @@ func TestAHolderThatIsSteadilySlowKeepsTheTurn(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise a new holder would get nowhere for so long that it lost the turn again.
+func TestNoImageIsBuiltOnOneWhoseConfirmationHasLost(t *testing.T) {
+	s := newScene(t, level.Newest)
+	former, n := s.node(false), s.node(true)
+	s.append(former.member, 0)
+	last := must(former.write(s.ctx, nil))
+	s.append(former.member, 0)
+	doomed := must(n.write(s.ctx, nil))
+	must(former.confirm(s.ctx, last))
+
+	s.append(former.member, 0)
+	next := must(n.write(s.ctx, &doomed))
+	if next.overlaps || must(n.confirm(s.ctx, next)) == 0 {
+		t.Error("the second image is wasted too")
+	}
+}

@@ -309,8 +309,8 @@ type advance struct {
 }
 
 // write is the first half of a step. It goes on from the stored cursor, or from
-// unconfirmed if that is not nil and is further.
-func (r *Recorder) write(ctx context.Context, unconfirmed *cursor) (advance, error) {
+// unconfirmed if that is not nil and can still replace it.
+func (r *Recorder) write(ctx context.Context, unconfirmed *advance) (advance, error) {
 	select {
 	case r.stepping <- struct{}{}:
 		defer func() { <-r.stepping }()
@@ -327,9 +327,10 @@ func (r *Recorder) write(ctx context.Context, unconfirmed *cursor) (advance, err
 		return advance{next: stored.cursor}, nil
 	}
 	after := stored.cursor
-	overlaps := unconfirmed != nil && unconfirmed.level == after.level && unconfirmed.through > after.through
+	// A new holder's first advance often loses to the last of the holder before. To build on it would waste a second one.
+	overlaps := unconfirmed != nil && unconfirmed.replaces == stored.revision && unconfirmed.next.level == after.level
 	if overlaps {
-		after = *unconfirmed
+		after = unconfirmed.next
 	}
 	d, err := r.read(ctx, after)
 	if err != nil {
