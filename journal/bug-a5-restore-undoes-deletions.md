@@ -23,6 +23,9 @@ The change is still made at once, and the client is now told of a timeout (`Test
 **Cost.** Each of those requests takes an image longer: about a third of a second, and up to a second at level 1. Without a store they time out although they take effect.
 A producer that registers a known schema waits only if the registry has just changed. The attacks that hoard topics and schemas were slowed so much by the wait that they now keep 32 requests under way, in place of 2 to 8.
 
+**A group that came and went between two images** left the catalog as the cursor had seen it, so its deletion was confirmed without a new image. If a backup or an unconfirmed image
+had caught the group, a restore of an otherwise idle cluster brought it back. A new grave now counts as news (`TestTheDeletionOfAGroupThatOnlyABackupHasSeenIsRecorded`). That costs a step without other news one more read.
+
 **A damaged value undid them too.** If a topic, schema or user is damaged before any image has it, a restore goes back to before that, yet later changes were confirmed.
 They now take effect, and are answered with a timeout until the value is mended or deleted (`TestNoDeletionIsConfirmedThatADamagedValueWouldUndo`).
 

@@ -291,6 +291,9 @@ func (d *draft) take(ctx context.Context) error {
 	if err := d.readEntries(ctx, view.Revision); err != nil {
 		return err
 	}
+	if err := d.readGraves(ctx); err != nil {
+		return err
+	}
 	defer d.noteSound()
 	if err := d.readOwed(ctx); err != nil || !d.news {
 		return err
@@ -302,6 +305,20 @@ func (d *draft) take(ctx context.Context) error {
 		return err
 	}
 	return d.finish()
+}
+
+// readGraves takes the deletion of a group for news. One that has come and gone since the cursor
+// leaves no other trace, but a backup or an Image that was never confirmed may have it.
+func (d *draft) readGraves(ctx context.Context) error {
+	if d.news || d.after.level < level.Transcript {
+		return nil
+	}
+	view, err := d.catalog.Read(ctx, d.image.Revision, keysOnly([]catalog.Range{ledger.GraveKeys})...)
+	if err != nil {
+		return err
+	}
+	d.news = slices.ContainsFunc(view.Ranges[0], func(grave catalog.Item) bool { return grave.Revision > d.after.through })
+	return nil
 }
 
 func (d *draft) noteSound() {
