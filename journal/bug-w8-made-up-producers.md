@@ -39,5 +39,5 @@ Visitors share a thirty-second of the memory, and drop their state after one wri
 
 ## What stays open
 
-A producer counts as 256 bytes, but takes about 1,600 if it writes all 20 partitions of its lane. `TestMadeUpProducersThatWriteEveryPartitionFitInMemory` shows it.
+A producer counts as 256 bytes, but takes about 1,600 if it writes all 20 partitions of its lane. Such a flood over 50 lanes took a broker of 512 MiB to 848 in a minute. `TestMadeUpProducersThatWriteEveryPartitionFitInMemory` shows it.
 A fix must count partitions, and refuse a known producer another one. Real producers write many partitions too, so that needs a run of the reference load first. It was not built.
