@@ -59,14 +59,14 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 
 	schemas := slices.DeleteFunc(s.tableSchemas(topicName+valueSuffix, owner), isRefused)
 	triedBytes := 0
-	for _, seen := range sighted {
+	for i, found := range r.usable(s, sighted, topicName) {
 		if triedBytes > maxTriedBytes {
 			break
 		}
-		found := cmp.Or(s.byID[ID(seen.Name.ID)], s.byGUID[seen.Name.GUID])
-		if found == nil || r.isAnotherTopics(s, found.ID, topicName) {
+		if found == nil {
 			continue
 		}
+		seen := sighted[i]
 		named := s.forTable(found.ID, found)
 		named.NamedOnly = true
 		named.GUID = seen.Name.GUID
@@ -131,37 +131,69 @@ func (s *Set) checkStored(schema shred.Schema) error {
 	return idl.CheckCost(schema)
 }
 
-// isAnotherTopics reports whether typing a topic's rows by a schema would show fields to
-// users who may not read them. A subject that is named after no topic is shared, but
-// what it refers to need not be.
-func (r *Registry) isAnotherTopics(s *Set, id ID, topicName string) (is bool) {
+// usable returns the schemas that were sighted, in their order. One is nil if it does not
+// exist, or if typing the topic's rows by it would show fields to users who may not read them.
+// A subject that is named after no topic is shared, but what it refers to need not be.
+func (r *Registry) usable(s *Set, sighted []*shred.Sighted, topicName string) []*Schema {
+	schemas := make([]*Schema, len(sighted))
+	for i, seen := range sighted {
+		schemas[i] = cmp.Or(s.byID[ID(seen.Name.ID)], s.byGUID[seen.Name.GUID])
+	}
 	if !r.cfg.Secured {
-		return false
+		return schemas
 	}
-	own, shared := r.standing(s, id, topicName)
-	if own || !shared {
-		return !own
-	}
-	s.eachNeeded(s.byID[id], func(needed Reference, _ *Schema) {
-		if !is {
-			own, shared := r.standing(s, needed.ID, topicName)
-			is = !own && !shared
+	standings := r.standings(s, schemas, topicName)
+	for i, schema := range schemas {
+		if schema == nil || standings[schema.ID] == own {
+			continue
 		}
-	})
-	return is
+		least := standings[schema.ID]
+		s.eachNeeded(schema, func(needed Reference, _ *Schema) { least = min(least, standings[needed.ID]) })
+		if least == hidden {
+			schemas[i] = nil
+		}
+	}
+	return schemas
 }
 
-// standing reports whether a schema is in a subject of a topic's own, and in one of no topic.
-func (r *Registry) standing(s *Set, id ID, topicName string) (own, shared bool) {
-	topics := r.cfg.Topics.Current()
-	for _, subject := range s.subjects {
-		if slices.ContainsFunc(subject.Versions, func(v Version) bool { return v.ID == id }) {
-			named, ofATopic := topicOf(subject.Name, topics)
-			own = own || ofATopic && named == topicName
-			shared = shared || !ofATopic
+// A standing is what a schema is to one topic, by the best of the subjects that have it.
+type standing int
+
+const (
+	hidden standing = iota // in other topics' subjects, or in none
+	shared                 // in a subject of no topic
+	own
+)
+
+// standings returns those of some schemas and of all that they need. It goes through
+// the subjects only once, since a few events can name schemas that need thousands.
+func (r *Registry) standings(s *Set, schemas []*Schema, topicName string) map[ID]standing {
+	standings := map[ID]standing{}
+	for _, schema := range schemas {
+		if schema != nil {
+			standings[schema.ID] = hidden
+			s.eachNeeded(schema, func(needed Reference, _ *Schema) { standings[needed.ID] = hidden })
 		}
 	}
-	return own, shared
+	if len(standings) == 0 {
+		return nil
+	}
+	topics := r.cfg.Topics.Current()
+	for _, subject := range s.subjects {
+		for _, v := range subject.Versions {
+			best, wanted := standings[v.ID]
+			if !wanted {
+				continue
+			}
+			switch named, ofATopic := topicOf(subject.Name, topics); {
+			case !ofATopic:
+				standings[v.ID] = max(best, shared)
+			case named == topicName:
+				standings[v.ID] = own
+			}
+		}
+	}
+	return standings
 }
 
 // topicOf returns the topic that a subject is named after, if any.
