@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -109,6 +110,26 @@ func TestTinyEventsInAWideTableMakeFewRowGroups(t *testing.T) {
 	if groups := must(Open(data)).Groups; len(groups) != 1 {
 		t.Errorf("%d page groups", len(groups))
 	}
+}
+
+// A fold reserves four times maxGroupBytes for a page group: its columns, their encoding and their reading back.
+func TestEmptyHeadersMakeNoLargerColumnsThanOtherEvents(t *testing.T) {
+	var headers record.Headers
+	for range record.MaxHeaders {
+		headers.Add([]byte{}, []byte{})
+	}
+	events := eventsOf(slices.Repeat([]string{"x"}, 40)...)
+	w := must(NewWriter(Layout{}))
+	for i := range events {
+		e := &events[i]
+		e.Headers = headers
+		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
+	}
+	if held := w.Memory(); held > 2*maxGroupBytes {
+		t.Errorf("the writer holds %d MiB", held>>20)
+	}
+	data, _ := finish(t, w, level.Newest)
+	wantEvents(t, data, nil, events)
 }
 
 // longListThatGainsColumns returns a small file, and a layout in which it has a thousand million entries.

@@ -34,6 +34,7 @@ type file struct {
 	groupRows    int
 	groupBytes   int64
 	groupEntries int // of the typed columns
+	groupHeaders int // that a Writer has added
 
 	open   openRowGroup
 	shared []byte // the shared stretches of the row groups that have ended
@@ -113,6 +114,7 @@ func (f *file) resetGroup() {
 	f.groupRows = 0
 	f.groupBytes = 0
 	f.groupEntries = 0
+	f.groupHeaders = 0
 }
 
 // addRun accounts for rows that were just added to the vectors, and their holes.

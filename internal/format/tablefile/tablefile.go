@@ -154,6 +154,9 @@ const (
 	maxGroupEntries = 4 << 20
 	// valueBytes of text count as one such entry.
 	valueBytes = 8
+	// maxGroupHeaders take about maxGroupBytes in columns even if they are empty, which
+	// is eight times their size in events. A fold reserves memory by the latter.
+	maxGroupHeaders = maxGroupBytes / 16
 )
 
 // WriteBytes is the most that writing a file holds of it, beside what it has given out.

@@ -98,12 +98,17 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	w.addValue(r.Value, SchemaHeader(r.Headers), commitMillis)
 
 	w.file.addRun(run)
-	if w.file.groupBytes >= maxGroupBytes || w.file.groupEntries >= maxGroupEntries && w.columnsAreFull() {
+	if w.groupIsFull() {
 		w.endGroup()
 	} else if w.rows%sumEveryRows == 0 {
 		w.sumNewCells()
 	}
 	return nil
+}
+
+func (w *Writer) groupIsFull() bool {
+	f := w.file
+	return f.groupBytes >= maxGroupBytes || f.groupHeaders >= maxGroupHeaders || f.groupEntries >= maxGroupEntries && w.columnsAreFull()
 }
 
 // columnsAreFull measures a page group that has many entries. A null takes an eighth
@@ -233,6 +238,7 @@ func (w *Writer) addHeaders(headers record.Headers) {
 		rep = 1
 	}
 	w.file.groupEntries += headerEntries * headers.Count
+	w.file.groupHeaders += headers.Count
 	if rep == 0 {
 		const emptyList = 1
 		for leaf := headerKeyLeaf; leaf <= headerRawKeyLeaf; leaf++ {
