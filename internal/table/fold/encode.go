@@ -113,7 +113,7 @@ func (e *Encoder) encodeBlocks(ctx context.Context, b batch, fetched map[segment
 		lastLane[p.job] = p.share.Lane
 	}
 	for _, inLane := range b.lanes() {
-		blocks.begin(inLane)
+		blocks.begin(inLane, &e.headroom)
 		for _, pieces := range inLane.shares() {
 			job := pieces[0].job
 			if open[job] == nil {
@@ -233,6 +233,9 @@ func (e *Encoder) count(rows tablefile.Counts) {
 	e.extraRows.Add(float64(rows.Extra))
 }
 
+// arenaSlack is the fraction by which an arena is larger than asked, so that the next lane is likely to fit.
+const arenaSlack = 8
+
 // slotBatches is one piece's records.
 type slotBatches [lane.Slots][]byte
 
@@ -246,9 +249,14 @@ type laneBlocks struct {
 	careful bool // check each batch before it is used
 }
 
-func (l *laneBlocks) begin(inLane batch) {
+func (l *laneBlocks) begin(inLane batch, room *headroom) {
 	_, plain := inLane.sizes()
-	*l.arena = slices.Grow((*l.arena)[:0], int(plain))
+	if int64(cap(*l.arena)) < plain {
+		l.free, l.decoded, *l.arena = nil, nil, nil // so that the old one can be collected first
+		done := room.expect(plain)
+		*l.arena = make([]byte, plain+plain/arenaSlack)
+		done()
+	}
 	l.free, l.decoded = (*l.arena)[:plain], map[segment.Ref]*segment.Block{}
 }
 

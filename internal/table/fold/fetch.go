@@ -53,6 +53,8 @@ func planGets(b batch) (gets []get) {
 
 // fetch reads b's blocks. Each succeeds or fails with its own request.
 func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
+	stored, _ := b.sizes()
+	defer e.headroom.expect(stored)()
 	gets := planGets(b)
 	results := make([]fetched, len(gets))
 	turns := make(chan struct{}, maxBatchGets)
