@@ -13,9 +13,10 @@ itself, since nobody advances the generations. The room brings the compactors ba
 That fix at first remembered when a list was due from its first read, even if the store had wrongly denied it. If that pass then failed, the next deleted the files at once, under running queries.
 `TestOneWrongAnswerCutsNoGracePeriodShort` shows it. The list's own generation now decides again.
 
-**What is left.** A store that refuses every PUT while nothing is waiting stays full. No safe rule can delete more. Take a file that nothing names now. In one history it was named a moment ago, by a state of the catalog
+**What is left.** A store that refuses every PUT while nothing is waiting stays full. No safe rule can delete a file that lost its name, or was made, after the bucket's last mark. Take one that nothing names now. In one history it was named a moment ago, by a state of the catalog
 that the bucket's last mark and image still accept. In another it never was. Bucket and catalog look the same in both, and in the first a restore or a rollback would bring back a table with a missing file, unnoticed.
-Only a write to the bucket rules that out. A ballast object would make room for it, if producers were held off meanwhile and the store counted at once. That was not built.
+Only a change to the bucket rules that out. A ballast object would make room for a write, if producers were held off meanwhile and the store counted at once. That was not built.
+The argument does not cover a file that was already unnamed, and below the horizon, at the last mark and image, but that no pass had listed yet. A rule for those could be safe, and was not tried.
 
 **Tests.** `TestProducersLeaveRoomForWhatFreesTheStore`, `TestAStoreAtItsQuotaIsFreedByWhatWasAlreadyJudged`. The second has no producers that compete for the room. `TestAStoreThatRefusesEveryPutIsSwept` shows what is left, as a known bug.
 

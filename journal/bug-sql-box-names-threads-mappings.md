@@ -9,6 +9,7 @@ process could start any number of threads, keep a removed file on the disk by ma
 and only threads that share descriptors. The server counts threads, and asks one that runs for the memory and the descriptors.
 
 **Tests.** `TestAPathThatFoolsDuckDBReachesNoFileAndNoKey` (it fails on the old program), `TestTheKernelKeepsAConfinedProcessInItsFolder`, `TestAProcessThatMisbehavesIsStopped`.
+The cases of threads and mappings fail if their rules are taken out. The page's tests also pass as `nobody`, and with neither `chroot` nor user namespaces.
 A hidden file gives no row where a forbidden one gave an error, so the first test's queries now turn no row into an error.
 
 **Still open.** Where neither `chroot` nor a user namespace is allowed, as in many containers, names leak as before: `TestAQueryWithoutARootOfItsOwnLearnsOfNoOtherFile`. The page stays on there, with a warning.
