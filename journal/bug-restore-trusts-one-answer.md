@@ -34,6 +34,9 @@ Images that were denied or read wrong for 15 s did the same. A segment that was 
 
 **Cost.** No restore completes while the store behaves so.
 
+That fix at first kept only the last answer to each request. A build lists the images twice, so if the store denied two of them at the first listing and had them at the second, the denial was forgotten.
+The build was taken without them, and 8 acknowledged events became a hole. A denial now stands until the build ends. `TestImagesThatAreDeniedForOneListingCostARestoreNothing` fails without that.
+
 ## Still open: objects that are hidden throughout
 
 Images that no listing shows, from the restore's first to its last, cannot be known of: `TestImagesThatAreHiddenThroughoutARestoreCostItNothing`. Whatever is stored last, nothing in the bucket names it,

@@ -33,7 +33,7 @@ type rememberingStore struct {
 	answers answers
 }
 
-// answers has the last one to each request.
+// answers has the last one to each request, or any denial: the build may have acted on that.
 type answers map[request]answer
 
 type request struct {
@@ -84,7 +84,9 @@ func (s *rememberingStore) Get(ctx context.Context, name string, r objstore.Rang
 		got := answer{denied: err != nil, checksum: crc32.ChecksumIEEE(data)}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.answers[request{name, r}] = got
+		if asked := (request{name, r}); !s.answers[asked].denied {
+			s.answers[asked] = got
+		}
 	}
 	return data, err
 }

@@ -102,6 +102,23 @@ func TestOneShortListingCostsARestoreNothing(t *testing.T) {
 	}
 }
 
+// A build lists the images twice, and only the first listing decides which it restores from.
+func TestImagesThatAreDeniedForOneListingCostARestoreNothing(t *testing.T) {
+	for which, reached := int64(2), true; reached && !t.Failed(); which++ {
+		var listings atomic.Int64
+		wantWholeRestore(t, func(w *world) objstore.Store {
+			images := w.images()
+			newest := func(name string) bool { return slices.Contains(images[len(images)-2:], name) }
+			denies := func(name string) bool { return listings.Load() == which && newest(name) }
+			return forgetful{Store: w.Store, denies: denies, unlists: func() func(string) bool {
+				since := listings.Add(1) - which
+				return func(name string) bool { return (since == 0 || since == 1) && newest(name) }
+			}}
+		})
+		reached = listings.Load() >= which
+	}
+}
+
 func TestObjectsThatAreBrieflyMissingCostARestoreNothing(t *testing.T) {
 	for name, choose := range map[string]func(*world) (from, to string){
 		"the newest images": func(w *world) (string, string) { return w.images()[len(w.images())-2], backup.Folder + "~" },
