@@ -40,8 +40,9 @@ Each of the other cases was weighed again too.
 
 Sarama with `ApiVersionsRequest` off could no longer go back from outside after a restart of its coordinator, and by default it does not report that. The same holds for any plain consumer that assigns itself partitions and seeks back.
 
-A connection may now lower an offset that it has itself raised. That lets nothing new through: if the connection is old, the raise has undone the later commit already.
-`TestPlainOutsiderMayLowerOnlyWhatItsConnectionHasRaised` shows it. A plain tool that connects only to rewind is still refused (`TestPlainOutsiderMayLowerAnotherConnectionsOffset`).
+A connection may now lower an offset that it has itself raised. If the connection is old, the raise has undone the later commit already.
+That is not so for a member's commit after the raise, which this at first let it undo. So no member may have committed since the connection opened (`TestPlainOutsiderMayNotLowerWhatAMemberHasCommittedSinceItsRaise`).
+`TestPlainOutsiderMayLowerOnlyWhatItsConnectionHasRaised` shows the rest. A plain tool that connects only to rewind is still refused (`TestPlainOutsiderMayLowerAnotherConnectionsOffset`).
 We keep that, since it is an error that a setting ends, where the old bug lost a confirmed commit.
 
 Java, librdkafka, kafka-python, Sarama, kafka-go, KafkaJS and franz-go were run on their defaults through resets, with a restart of the coordinator and with cut connections, and the first five through commits without membership too.

@@ -120,7 +120,10 @@ func (g *group) commitBy(who roster.Caller, mark Mark, offsets []Offset) change 
 	commit.homeGrown = who.Generation > g.inherited
 	if commit.fromOutside && mark.proof != proven {
 		// A connection may lower what it has raised itself: if it is old, the later commit is undone already.
-		commit.stepsBack = !g.c.order.allChangedOver(mark.connection, raisesOf(g.name, lowered))
+		// That does not hold for what a member has committed since.
+		if mark.connection >= g.c.order.last(anyMemberOf(g.name)) {
+			commit.stepsBack = !g.c.order.allChangedOver(mark.connection, raisesOf(g.name, lowered))
+		}
 		commit.changes = append(commit.changes, raisesOf(g.name, raised)...)
 	}
 	return commit

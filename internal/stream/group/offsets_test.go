@@ -389,6 +389,20 @@ func TestPlainOutsiderMayLowerOnlyWhatItsConnectionHasRaised(t *testing.T) {
 	})
 }
 
+func TestPlainOutsiderMayNotLowerWhatAMemberHasCommittedSinceItsRaise(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		plain := b.Mark().Brittle().Repeated()
+		w.expectOutcome(w.tryOver(b, plain, outside, 102), nil)
+		member := w.form(b, "g", 1)[0]
+		w.commit(b, member, 200)
+		must(b.Leave(w.Context(), "g", []roster.Caller{member}))
+
+		w.expectOutcome(w.tryOver(b, plain, outside, 5), ErrCannotGoBack)
+		w.expect(b, 200)
+	})
+}
+
 // It is the same as an old commit that was sent twice. See journal/bug-k2-old-request-after-a-refusal.md.
 func TestPlainOutsiderMayLowerAnotherConnectionsOffset(t *testing.T) {
 	var verdict error
