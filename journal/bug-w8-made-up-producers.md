@@ -37,6 +37,9 @@ Visitors share a thirty-second of the memory, and drop their state after one wri
 
 **Cost.** A visitor reads its state again for each commit. Writing all 600 lanes once more took 0.9 to 1.3 s, where it had taken 0.7 to 0.8. No format changes.
 
+An ordinary producer that writes all 20 partitions of a lane is estimated as 20. So when a broker takes over many crowded lanes at once, some wait their turn though all fit, and then stay.
+In virtual time, 128 lanes of 50 such producers got their first answers in 107 ms with room for 131,000, in 230 ms with room for 43,000, and in 788 ms with room for 20,000. None was refused.
+
 ## What stays open
 
 A producer counts as 256 bytes, but takes about 1,600 if it writes all 20 partitions of its lane. Such a flood over 50 lanes took a broker of 512 MiB to 848 in a minute. `TestMadeUpProducersThatWriteEveryPartitionFitInMemory` shows it.
