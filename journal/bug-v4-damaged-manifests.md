@@ -20,3 +20,14 @@ A lost manifest, list or `metadata.json` stopped the table for good.
 **Fix.** A file that is missing is waited for, 20 s, by commits and by the audit. Wrong bytes are not, since they can mislead an engine meanwhile.
 
 **Test.** `TestIcebergMetadataThatIsBrieflyMissingIsNotRebuilt`. **Cost.** A table whose metadata is really lost stands, and may fail to load, for 20 s longer.
+
+## The wait came on top of the time to notice
+
+**How it showed.** A manifest was deleted while the compactors were down. DuckDB still got a 404 for it over 30 s after they were back.
+
+**Cause.** The 20 s began only when a commit or the first audit met the loss. In that run the first commit came after 13 s, and the rebuild after 35 s. An idle table took 40 s.
+
+**Fix.** A compactor looks for missing files as soon as a table becomes its own, so the rebuild comes about 21 s after a takeover.
+A file that is lost under a running compactor can still take a round of audits and the wait, 40 s, during which queries fail with an error.
+
+**Test.** `TestIcebergMetadataThatWasLostBeforeATakeoverIsWaitedForOnlyOnce`. **Cost.** One more reading of a table's current metadata at each takeover, within the audits' budget.

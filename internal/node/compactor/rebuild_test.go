@@ -151,3 +151,26 @@ func TestIcebergMetadataThatIsBrieflyMissingIsNotRebuilt(t *testing.T) {
 		})
 	}
 }
+
+// Queries fail until the rebuild, so the wait for a missing file must not come on top of that for a first audit.
+func TestIcebergMetadataThatWasLostBeforeATakeoverIsWaitedForOnlyOnce(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		s.grace = 10 * time.Minute
+		orders := s.create("orders", 3, nil)
+		first := s.start("x")
+		s.flow(20*time.Second, orders)
+		s.caughtUp(20*time.Second, orders)
+		first.stop()
+		manifest := s.metadataFile(orders, "manifest")
+		s.spoil(manifest, "lost")
+
+		s.start("y")
+		// The sweep's complaint shows that the compactor is at work.
+		for begin := time.Now(); !strings.Contains(s.log.String(), manifest); time.Sleep(time.Second) {
+			if time.Since(begin) > 15*time.Second {
+				s.t.Fatal("the loss was not noticed")
+			}
+		}
+		s.awaitSoundMetadata(25*time.Second, orders)
+	})
+}

@@ -138,7 +138,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 		}
 		return nil
 	}
-	check := func(t *topic.Topic) error {
+	check := func(t *topic.Topic, withIndex bool) error {
 		// For metadata.json and the list.
 		if err := pace(2 * auditRequestBytes); err != nil {
 			return err
@@ -147,14 +147,16 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 		if err != nil {
 			return err
 		}
-		if err := c.auditIndex(ctx, t, roots[0], pace); err != nil {
-			return err
+		if withIndex {
+			if err := c.auditIndex(ctx, t, roots[0], pace); err != nil {
+				return err
+			}
 		}
 		return reader.Check(ctx, roots[0].Iceberg, pace)
 	}
 	// The second check reads the root anew: what an old root named may rightly be gone.
 	confirm := func(t *topic.Topic) {
-		if err := check(t); errors.Is(err, snapshot.ErrDamaged) {
+		if err := check(t, true); errors.Is(err, snapshot.ErrDamaged) {
 			select {
 			case findings <- finding{t.ID, err}:
 			case <-ctx.Done():
@@ -164,22 +166,52 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
+	confirmLater := func(t *topic.Topic) {
+		waiting.Go(func() {
+			if catalog.Sleep(ctx, missingFor) == nil {
+				confirm(t)
+			}
+		})
+	}
+	// Nobody may have watched a table before its takeover. Queries fail while a file is
+	// missing, so the wait for it begins at once, and not only with the next round.
+	waiting.Go(func() {
+		c.forEachTakeover(ctx, func(t *topic.Topic) {
+			if err := check(t, false); errors.Is(err, snapshot.ErrDamaged) && errors.Is(err, objstore.ErrNotFound) {
+				confirmLater(t)
+			}
+		})
+	})
 	for catalog.Sleep(ctx, auditEvery) == nil {
 		for _, t := range c.Topics.Current().All() {
 			if !c.Owns(t) {
 				continue
 			}
 			// Any other error is an outage, which commits report.
-			switch err := check(t); {
+			switch err := check(t, true); {
 			case !errors.Is(err, snapshot.ErrDamaged):
 			case errors.Is(err, objstore.ErrNotFound):
-				waiting.Go(func() {
-					if catalog.Sleep(ctx, missingFor) == nil {
-						confirm(t)
-					}
-				})
+				confirmLater(t)
 			default:
 				confirm(t)
+			}
+		}
+	}
+}
+
+// forEachTakeover calls visit whenever a table has become the Committer's, until ctx ends.
+func (c *Committer) forEachTakeover(ctx context.Context, visit func(*topic.Topic)) {
+	var owned map[topic.ID]bool
+	for catalog.Sleep(ctx, pollEvery) == nil {
+		before := owned
+		owned = make(map[topic.ID]bool, len(before))
+		for _, t := range c.Topics.Current().All() {
+			if !c.Owns(t) {
+				continue
+			}
+			owned[t.ID] = true
+			if !before[t.ID] {
+				visit(t)
 			}
 		}
 	}
