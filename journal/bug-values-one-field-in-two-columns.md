@@ -20,12 +20,13 @@ has the whole table read and rewritten at `--backfill-mib-s`; so has the upgrade
 
 ## Names and numbers that pass between fields
 
-The fix at first brought four bugs of its own. Each test failed before its mending.
+The fix at first brought five bugs of its own. Each test failed before its mending.
 
 | How it showed | Cause | Now | Test |
 |---|---|---|---|
 | After two Avro fields had traded names, one's values were in the other's column | All that ever shared a name or an alias counted as one field | `untangle` follows them a version at a time, and a column belongs to the field that last had it | `TestFieldsThatHaveHadEachOthersNamesKeepTheirOwnValues` |
 | `retries` was dropped, `cents` took its Protobuf number later, and each column had both | The number alone told the field | A gap or another encoding makes it another field | `TestAReusedProtobufNumberIsAnotherField` |
+| With schema ids out of the subject's order, a Protobuf rename was null, and a reused number passed for a rename | Gaps were judged in the order of ids | In the subject's order. Ids only place the deleted versions, and can still misplace those | `TestProtobufNumbersAreFollowedInTheOrderOfTheSubject` |
 | Once a name had gone to another number, old rows gained no more columns | Backfill lent them that number's field, which displaced a fill | A filled column is not lent | `TestOldRowsStillGainAfterANameHasGoneToAnotherNumber` |
 | A file that was trimmed under `table.columns=none` missed its refill for good | It was recorded as refilled | It is not | `TestAFileThatIsTrimmedWhileColumnsAreOffStillAwaitsItsRefill` |
 
@@ -40,3 +41,18 @@ Its old nodes read all that the new ones had stored at level 2, backfill ended w
 - Moving it after the backfill leaves `price` short until then, and changes what it has shown: an integer beyond 2⁵³ is rounded, and the type changes under running queries, against promise 90.
 
 Neither was built. **Test:** `TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger` in `internal/format/tablefile`, expected to fail.
+
+## Still open: three rare histories
+
+Each has a test in `internal/format/tablefile` that is expected to fail. No fix was built for any of them. Consumers get the right bytes in all three.
+
+**A name that passes between fields.** Field 1 gives up `a`, and field 2 is later renamed from `b` to `a`. Columns go by name, so `a` has field 1 in the oldest rows, and is null in those between.
+Field 2 is whole in neither column. Filling the rows between would still leave `a` mixed. A right answer needs a column for each field, and the name to move, which changes what `a` has shown, as above.
+**Test:** `TestAFieldThatTakesAnothersNameIsInThatColumnInOlderRows`.
+
+**A reused Protobuf number, without the version between.** If the version that dropped `retries = 2` was never registered, or was gone before the table saw it, `cents = 2` is the same text as a rename.
+Both columns then have both fields. A gap in the subject's version numbers is no proof: taking it for one would make true renames null. **Test:** `TestAProtobufNumberThatAnUnseenVersionDroppedIsAnotherField`.
+
+**A default in a nested Avro record that was empty.** Iceberg has no empty struct, so the record is a boolean `x`, and with its first field it gains `x_struct`. A fill copies a column or adds a default to a struct
+that the row has. None makes a struct from a boolean, so `x_struct` is null in the older rows. That needs a new kind of fill. An empty record at the top does get its defaults.
+**Test:** `TestADefaultIsInTheRowsInWhichItsRecordWasEmpty`.

@@ -30,13 +30,9 @@ func (r *relater) fieldsOf(members, parents []occurrence) (fields [][]occurrence
 // protobufFields takes a number under a new name for the same field, unless a version
 // between the two has dropped it, or it is encoded in another way. Then it has been reused.
 func (r *relater) protobufFields(members, parents []occurrence) [][]occurrence {
-	// Ids keep the order of registration even among deleted versions, which ranks do not.
-	inOrder := slices.SortedStableFunc(slices.Values(parents), func(a, b occurrence) int {
-		return cmp.Compare(r.layout.Plans[a.plan].SchemaID, r.layout.Plans[b.plan].SchemaID)
-	})
-	usedSince := map[*Field]int{} // the place in that order from which its number has been in every version
+	usedSince := map[*Field]int{} // the place in the order of registration from which its number has been in every version
 	var previous map[int32]int
-	for i, parent := range inOrder {
+	for i, parent := range r.asRegistered(parents) {
 		current := map[int32]int{}
 		for _, f := range parent.stored.value().Fields {
 			since, kept := previous[f.Number]
@@ -52,6 +48,21 @@ func (r *relater) protobufFields(members, parents []occurrence) [][]occurrence {
 		f := o.stored
 		return []string{fmt.Sprint(f.Number, " named ", f.Name), fmt.Sprint(f.Number, " since ", usedSince[f], " as ", encodingOf(f))}
 	})
+}
+
+// asRegistered orders versions, which are given by rank. Only its id tells where a deleted one belongs.
+// The others keep the subject's order, since a schema that another subject had first has a lower id.
+func (r *relater) asRegistered(versions []occurrence) []occurrence {
+	idOf := func(o occurrence) int { return r.layout.Plans[o.plan].SchemaID }
+	isGone := func(o occurrence) bool { return r.schemas[idOf(o)].Version == 0 }
+	inSubject := slices.DeleteFunc(slices.Clone(versions), isGone)
+	ordered := slices.SortedStableFunc(slices.Values(versions), func(a, b occurrence) int { return cmp.Compare(idOf(a), idOf(b)) })
+	for i, o := range ordered {
+		if !isGone(o) {
+			ordered[i], inSubject = inSubject[0], inSubject[1:]
+		}
+	}
+	return ordered
 }
 
 // encodingOf is the same for Protobuf fields that can read each other's values.

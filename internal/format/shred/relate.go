@@ -68,8 +68,8 @@ func Relate(old, l Layout, schemas map[int]Schema) Layout {
 	if err != nil || !l.Unrelated() {
 		return l
 	}
-	r := newRelater(l, tree)
-	for _, family := range r.families(schemas) {
+	r := newRelater(l, tree, schemas)
+	for _, family := range r.families() {
 		r.relate(family)
 	}
 
@@ -134,13 +134,14 @@ type occurrence struct {
 type relater struct {
 	layout    Layout
 	tree      *column.Tree
-	origins   []origins // by plan
-	added     []Fill    // each after those that it depends on
+	schemas   map[int]Schema // by id
+	origins   []origins      // by plan
+	added     []Fill         // each after those that it depends on
 	bytesLeft int
 }
 
-func newRelater(l Layout, tree *column.Tree) *relater {
-	r := &relater{layout: l, tree: tree, bytesLeft: maxRelatedBytes}
+func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
+	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes}
 	for _, p := range l.Plans {
 		r.origins = append(r.origins, originsOf(p.Root))
 	}
@@ -172,11 +173,11 @@ func fieldOf(parent *Field, id int) *Field {
 
 // families returns the roots of each record's or message's versions, the oldest first.
 // The types of a topic share columns by name, but one's aliases and defaults say nothing of another.
-func (r *relater) families(schemas map[int]Schema) [][]occurrence {
+func (r *relater) families() [][]occurrence {
 	var roots []occurrence
 	names := map[int][]string{} // by plan
 	for i, p := range slices.Backward(r.layout.Plans) {
-		root, s := occurrence{stored: p.Root, plan: i}, schemas[p.SchemaID]
+		root, s := occurrence{stored: p.Root, plan: i}, r.schemas[p.SchemaID]
 		switch {
 		case p.Type == Avro:
 			root.parsed = r.parseAvro(s)
@@ -189,7 +190,7 @@ func (r *relater) families(schemas map[int]Schema) [][]occurrence {
 		}
 	}
 	slices.SortFunc(roots, func(a, b occurrence) int {
-		x, y := schemas[r.layout.Plans[a.plan].SchemaID], schemas[r.layout.Plans[b.plan].SchemaID]
+		x, y := r.schemas[r.layout.Plans[a.plan].SchemaID], r.schemas[r.layout.Plans[b.plan].SchemaID]
 		return cmp.Or(cmp.Compare(x.Version, y.Version), cmp.Compare(x.ID, y.ID), cmp.Compare(a.plan, b.plan))
 	})
 	for i := range roots {

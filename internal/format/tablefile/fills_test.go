@@ -266,3 +266,79 @@ func TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 	}
 	knownbug.Shows(t, verdict)
 }
+
+// cellsUnder returns the cells of a value, which begins with its schema's id, in a table that has
+// the given schemas. Unlike related, it leaves their ids and versions to the caller.
+func cellsUnder(t *testing.T, value string, schemas ...shred.Schema) string {
+	t.Helper()
+	byID := map[int]shred.Schema{}
+	for _, s := range schemas {
+		byID[s.ID] = s
+	}
+	empty := Layout{Extra: true}
+	value = "\x00\x00\x00\x00" + value
+	data, _ := write(t, shred.Relate(empty, must(shred.Evolve(empty, schemas)), byID), eventsOf(value), 1)
+	return cellsOf(t, data, value)
+}
+
+func registered(id, version int, s shred.Schema) shred.Schema {
+	s.ID, s.Version = id, version
+	return s
+}
+
+// A schema that another subject had first keeps its lower id.
+func TestProtobufNumbersAreFollowedInTheOrderOfTheSubject(t *testing.T) {
+	first := registered(1, 1, protobufVersion("int32 id = 1; int32 price = 2;"))
+	without, cost := protobufVersion("int32 id = 1;"), protobufVersion("int32 id = 1; int32 cost = 2;")
+	for name, c := range map[string]struct {
+		without, cost shred.Schema
+		want          string
+	}{
+		"renamed, then dropped":                 {registered(2, 3, without), registered(3, 2, cost), "id=1 price=3 cost=3"},
+		"dropped, then reused":                  {registered(3, 2, without), registered(2, 3, cost), "id=1 price=3"},
+		"dropped by a version that is now gone": {registered(2, 0, without), registered(3, 3, cost), "id=1 price=3"},
+	} {
+		if got := cellsUnder(t, "\x01\x00\x08\x01\x10\x03", first, c.without, c.cost); got != c.want {
+			t.Errorf("%s: the row has %s; want %s", name, got, c.want)
+		}
+	}
+}
+
+// unlessCells is the verdict on a row that should have exactly the wanted cells.
+func unlessCells(got, want string) error {
+	if got == want {
+		return nil
+	}
+	return fmt.Errorf("the row has %s; want %s", got, want)
+}
+
+// Field 2 is renamed from b to a, which field 1 has given up. A reader with the last version gets a=7.
+func TestAFieldThatTakesAnothersNameIsInThatColumnInOlderRows(t *testing.T) {
+	got := cellsUnder(t, "\x02\x00\x10\x07",
+		registered(1, 1, protobufVersion("int32 a = 1; int32 b = 2;")),
+		registered(2, 2, protobufVersion("int32 b = 2;")),
+		registered(3, 3, protobufVersion("int32 a = 2;")))
+	knownbug.Shows(t, unlessCells(got, "a=7 b=7"))
+}
+
+// The second version, which dropped retries, was deleted for good before the table saw it.
+func TestAProtobufNumberThatAnUnseenVersionDroppedIsAnotherField(t *testing.T) {
+	got := cellsUnder(t, "\x01\x00\x08\x01\x10\x03",
+		registered(1, 1, protobufVersion("int32 id = 1; int32 retries = 2;")),
+		registered(3, 3, protobufVersion("int32 id = 1; int32 cents = 2;")))
+	knownbug.Shows(t, unlessCells(got, "id=1 retries=3"))
+}
+
+func TestADefaultIsInTheRowsInWhichItsRecordWasEmpty(t *testing.T) {
+	const tip = `{"name":"tip","type":"int","default":7}`
+	wantCells(t, []shred.Schema{avroVersion(""), avroVersion(tip)}, "\x01", "tip=7")
+
+	within := func(fields string) shred.Schema {
+		return avroVersion(`{"name":"x","type":{"type":"record","name":"X","fields":[` + fields + `]}}`)
+	}
+	versions := []shred.Schema{registered(1, 1, within("")), registered(2, 2, within(tip))}
+	if got := cellsUnder(t, "\x02\x0e", versions...); got != "x_struct.tip=7" {
+		t.Fatalf("a row of the second version has %s", got)
+	}
+	knownbug.Shows(t, unlessCells(cellsUnder(t, "\x01", versions...), "x=1 x_struct.tip=7"))
+}
