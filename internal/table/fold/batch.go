@@ -165,12 +165,13 @@ func (b batch) sizes() (stored, plain int64) {
 // memory estimates the most that folding b holds at once: the blocks as stored,
 // one lane decompressed, a page group in columns, and the files.
 func (b batch) memory() int64 {
-	const maxGroupBytes = 24 << 20
+	// A page group of text is there as columns, as pages, compressed, and again as each is read back.
+	const maxGroupBytes = 48 << 20
 	stored, plain := b.sizes()
 	var widest int64
 	for _, inLane := range b.lanes() {
 		_, size := inLane.sizes()
 		widest = max(widest, size)
 	}
-	return 2*stored + widest + min(2*plain, maxGroupBytes)
+	return 2*stored + widest + widest/arenaSlack + min(4*plain, maxGroupBytes)
 }

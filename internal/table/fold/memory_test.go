@@ -1,0 +1,60 @@
+package fold
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// liveBytes counts what is in pools too, unless it has been there through a collection.
+func liveBytes() int64 {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// The buffers that a batch leaves for the next are no more than it held at once.
+func TestABatchOfLongTextsReservesWhatItsBuffersTake(t *testing.T) {
+	const events = 160
+	b := record.NewBuilder(nil, 0)
+	for i := range events {
+		b.Add(&record.Record{Value: fmt.Appendf([]byte{0, 0, 0, 0, 1}, `{"text":"%d%s"}`, i, strings.Repeat("x", 100_000))})
+	}
+	block := segment.Block{Data: b.Finish()}
+	block.Ends = []int{len(block.Data)}
+	data, store := segment.Append(nil, &block, segment.MinLZPieces), objstore.NewMemory()
+	if err := store.Put(t.Context(), "segment", data); err != nil {
+		t.Fatal(err)
+	}
+	entry := &lane.Entry{Position: 1, Block: segment.Ref{Segment: "segment", Length: int64(len(data))}, BlockBytes: len(block.Data)}
+	entry.Runs[0].End = events
+	layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"type":"object","properties":{"text":{"type":"string"}}}`}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	encoder := NewEncoder(EncoderConfig{Store: store, MemoryBytes: 1 << 30})
+	batch := encoder.cut([]*Job{{Layout: layout, Level: level.Newest, Sources: []Source{{Share: topic.Share{Count: 1}, Entries: []*lane.Entry{entry}}}}})[0]
+
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // a pool keeps spares for each core
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	liveBytes()
+	before := liveBytes()
+	if f, err := encoder.file(t.Context(), batch); err != nil || f.Info.Counts.Typed != events {
+		t.Fatalf("%+v, %v", f.Info.Counts, err)
+	}
+	if held := liveBytes() - before; held > batch.memory() {
+		t.Errorf("it held %d MiB, and reserved %d", held>>20, batch.memory()>>20)
+	}
+	runtime.KeepAlive(encoder)
+}

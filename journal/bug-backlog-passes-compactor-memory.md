@@ -1,0 +1,14 @@
+# A backlog of large events took a compactor past its memory
+
+**How it showed.** Events of 100 kB were offered at 60 MB a second while the store hung for 15 s. Catching up, a compactor with `--memory-mib 1024` held 1,083 MiB, once, on a busy machine.
+
+**Cause.** A batch reserved 24 MiB for its page group. A heap profile showed about 45 for long texts, which are also there as pages, compressed, and again as they are read back.
+So too many batches ran at once, and left the collector little room.
+
+**Fix.** A batch reserves 48 MiB for that. With twenty threads on four cores, the most that outlived a collection fell from about 760 MiB to 649, in one run.
+
+**Test.** `TestABatchOfLongTextsReservesWhatItsBuffersTake`.
+
+**Cost.** Fewer batches run at once when memory is what bounds them. What that does to catching up was not measured.
+
+**Not shown.** The peak itself did not pass the bound again, even without the fix: 957 to 1,009 MiB in five runs, and 956 with it. The collector's limit is soft, so a starved one can still overshoot.
