@@ -27,7 +27,7 @@ A lost manifest, list or `metadata.json` stopped the table for good.
 
 **Cause.** The 20 s began only when a commit or the first audit met the loss. In that run the first commit came after 13 s, and the rebuild after 35 s. An idle table took 40 s.
 
-**Fix.** A compactor looks for missing files as soon as a table becomes its own, so the rebuild comes about 21 s after a takeover.
+**Fix.** A compactor looks for missing files as soon as a table becomes its own, so the wait begins with the takeover. In three runs on real nodes the rebuild came 23 to 25 s after their start.
 A file that is lost under a running compactor can still take a round of audits and the wait, 40 s, during which queries fail with an error.
 
 **Test.** `TestIcebergMetadataThatWasLostBeforeATakeoverIsWaitedForOnlyOnce`. **Cost.** One more reading of a table's current metadata at each takeover, within the audits' budget.
