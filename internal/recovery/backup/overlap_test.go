@@ -77,24 +77,6 @@ func TestNoEntryIsVouchedForWhileNoImageCanBeConfirmed(t *testing.T) {
 	})
 }
 
-// Every node would be as slow, so to pass the turn on only has each Image written twice.
-func TestAHolderThatIsSteadilySlowKeepsTheTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
-		compactor, writer := s.node(true), s.node(false)
-		for _, n := range []*node{compactor, writer} {
-			n.store.SetFaults(objstore.Faults{MinDelay: 550 * time.Millisecond, MaxDelay: 650 * time.Millisecond})
-			s.run(n)
-		}
-		s.keepAppending(writer, 30*time.Second)
-		taken := writer.turn.current().holderRevision
-		s.keepAppending(writer, 30*time.Second)
-		if writer.turn.current().holderRevision != taken {
-			t.Error("the turn has changed hands")
-		}
-	})
-}
-
 // Otherwise a new holder would get nowhere for so long that it lost the turn again.
 func TestNoImageIsBuiltOnOneWhoseConfirmationHasLost(t *testing.T) {
 	s := newScene(t, level.Newest)

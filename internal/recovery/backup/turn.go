@@ -17,7 +17,7 @@ import (
 //
 // A compactor takes the turn when it is told to. Any node takes it when one of its
 // own commits has waited too long for an Image. So nobody sends heartbeats, and a
-// recorder that is dead, paused or cut off is replaced within a second, or two under a heavy load.
+// recorder that is dead, paused or cut off is replaced within a second.
 const (
 	hintPrefix = ownPrefix + "hint/"
 	holderKey  = hintPrefix + "holder"
@@ -31,10 +31,6 @@ const (
 
 	// patience is how many periods a node waits for a sign of progress.
 	patience = 2
-	// Under a heavy load every step takes longer. To replace a holder for that would only have the same
-	// work done twice. So a node also waits for usualWaits times as long as it usually does, up to maxUsualWait.
-	usualWaits   = 3
-	maxUsualWait = 1500 * time.Millisecond
 	// Patience doubles with each holder in a row that gets nowhere, this many times.
 	// Otherwise a slow catalog would be given more and more to do.
 	maxDoublings = 4
@@ -96,8 +92,6 @@ type turn struct {
 	// beyond hints.through ever since wantedSince.
 	wanted      catalog.Revision
 	wantedSince time.Time
-	// usual is a moving average of how long this node has waited for a step.
-	usual time.Duration
 }
 
 func newTurn(cat catalog.Reader, c *cluster.Cluster) *turn {
@@ -127,9 +121,6 @@ func (t *turn) observe(items []catalog.Item) {
 	}
 	if next.through != old.through {
 		next.advanced = time.Now()
-		if t.wanted > old.through {
-			t.usual += (min(t.waited(), maxUsualWait) - t.usual) / 4
-		}
 	}
 	t.hints = next
 	close(old.outdated)
@@ -170,19 +161,7 @@ func (t *turn) lag() (catalog.Revision, time.Duration) {
 	if t.wanted <= t.hints.through {
 		return 0, 0
 	}
-	return t.wanted, t.waited()
-}
-
-// waited needs mu.
-func (t *turn) waited() time.Duration {
-	return min(time.Since(t.wantedSince), time.Since(t.hints.advanced))
-}
-
-// usualWait returns how long a holder may take for a step, going by the last ones.
-func (t *turn) usualWait() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return min(usualWaits*t.usual, maxUsualWait)
+	return t.wanted, min(time.Since(t.wantedSince), time.Since(t.hints.advanced))
 }
 
 // dueIn returns how long this node should wait before it takes the turn, or false
@@ -198,7 +177,6 @@ func (t *turn) dueIn(preferred bool) (time.Duration, bool) {
 		return 0, true
 	}
 	allowed := patience * period(t.cluster.Level()) << min(max(h.stalls()-1, 0), maxDoublings)
-	allowed = max(allowed, t.usualWait())
 	overdueIn := allowed - min(lag, time.Since(h.taken))
 	if preferred {
 		return min(wait, overdueIn), true
