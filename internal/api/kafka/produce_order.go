@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -83,4 +85,16 @@ func (g *orderGuard) review(b *ingest.Batch, arrived time.Time) {
 		g.refused = map[lane.ID]refusals{}
 	}
 	g.refused[id] = r
+}
+
+// countRetry keeps librdkafka to its limit on retries, if b was refused because its lane has left.
+//
+// After NOT_LEADER_OR_FOLLOWER it sends a batch again even with retries=0, behind later
+// ones, and reports no error. After KAFKA_STORAGE_ERROR it asks for metadata just
+// the same, but counts the retry.
+func countRetry(b *ingest.Batch, client software) {
+	moved := errors.Is(b.Err, ingest.ErrOvertaken) || b.Err == errMoved
+	if moved && client == librdkafka && b.Producer == record.NoProducer {
+		b.Err = refusal{kerr.KafkaStorageError, b.Err.Error()}
+	}
 }

@@ -1,14 +1,12 @@
 package kafka
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // overtakenCode returns what a client is told of a batch that a later one has overtaken.
@@ -24,14 +22,5 @@ func overtakenCode(t *testing.T, software, version string) int16 {
 func TestLibrdkafkaWithoutRetriesIsNotMadeToSendAnOvertakenBatchAgain(t *testing.T) {
 	t.Parallel()
 	expect(t, "Java's refusal", overtakenCode(t, "apache-kafka-java", "4.1.0"), kerr.NotLeaderForPartition.Code)
-
-	var verdict error
-	switch code := overtakenCode(t, "librdkafka", "2.16.0"); code {
-	case kerr.KafkaStorageError.Code: // it asks for metadata, and retries only if it may
-	case kerr.NotLeaderForPartition.Code:
-		verdict = errors.New("librdkafka will send the batch again, behind later ones, and report no error")
-	default:
-		t.Fatalf("librdkafka's refusal has the code %d", code)
-	}
-	knownbug.Shows(t, verdict)
+	expect(t, "librdkafka's refusal", overtakenCode(t, "librdkafka", "2.16.0"), kerr.KafkaStorageError.Code)
 }
