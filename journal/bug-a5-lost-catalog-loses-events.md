@@ -63,7 +63,6 @@ STORE_IN=/dev/shm bench/run --no-sql --brokers 8 --compactors 4 --grace 10s -- -
 | `f9f87f1`, 45 s, `--scale 0.3` | 450,000 | 639 / 1,139 | 298 / 719 | 8.0 | | kept |
 
 No run lost, changed or refused an event. The wait is the likely cause of the lateness: [the code just before](../docs/benchmarks.md#one-machine-against-0abc5be) did as many events a core-second, and kept the second at that rate.
-The present code was not run there with the wait turned off, nor on separate machines.
+It has not been run on separate machines.
 
-Waiting stays the default, because an event that was confirmed counts for more than time. **The lateness is still open:** `TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow` shows how it comes about.
-An acknowledgement waits for the image that is under way and then for its own, each a PUT and a LIST. Images that overlap would halve that. It has not been tried.
+Waiting stays the default, because an event that was confirmed counts for more than time. [The lateness is less now, but still open](bug-transcript-delays-consumers.md).

@@ -1,0 +1,40 @@
+# Waiting for the transcript made events late for their consumers
+
+**How it showed.** Once [acknowledgements waited for the transcript](bug-a5-lost-catalog-loses-events.md#under-load), 900,000 events/s on one machine took 1.8 s to reach consumers (p99).
+With the wait turned off, two runs of three took 539 and 614 ms, so the wait is the cause. The third, the first on its machine, took 2.0 s.
+
+**Causes, and what was done.**
+
+1. *A producer held its events back for a whole round trip.* Its five requests were answered together, spent within five lingers, and answered together again.
+   A broker now spaces the replies to a full window by a fifth of the round trip. In the simulation, with a store of 200 to 250 ms, the p99 fell from 1.35 to 0.81 s: `TestAFullWindowHoldsNoEventBackForLong`.
+2. *Each image waited for the one before to be confirmed,* and the longer it waited the more it held. It now begins as soon as that one is stored:
+   `TestAnImageIsWrittenWhileTheOneBeforeIsConfirmed`. `TestNoEntryIsVouchedForWhileNoImageCanBeConfirmed` and `TestNoImageIsBuiltOnOneWhoseConfirmationHasLost` guard what that could break.
+3. *A request kept its bytes while it waited,* so a broker could take no more than 320 MiB in each wait. They are now given back at the commit:
+   `TestARequestThatWaitsForTheTranscriptHasGivenBackItsBytes`, `TestAProduceThatIsWrittenButNotAnsweredHoldsLittleMemory`. That this limit was reached in a run is arithmetic, and was not observed.
+
+**Tried and undone.** Under load the turn to record passed between up to ten nodes in ten seconds. Waiting for a slow holder three times as long as usual ended that, but the p99 was 833 to 976 ms
+with it, and 736 and 799 without. To replace a slow holder is worth the images that are written twice.
+
+**Measured** on 32-core machines whose hosts had other work, with the generator and the store beside the cluster. Pairs of commits were run alternately, three times each.
+The first run on a fresh machine was the worst nearly every time, and is marked \*.
+
+```
+STORE_IN=/dev/shm bench/run --no-sql --brokers 8 --compactors 4 --grace 10s -- --scale 0.5 --duration 60s --retention 30s
+```
+
+| Code | Events/s | At the consumer, p99 in ms | Acknowledged, p99 in ms | Events a core-second |
+|---|---|---|---|---|
+| `ea5e78b` | 750,000 | **3,697**\*, 968, 838 | 4,755\*, 1,511, 1,330 | 34,100\*, 39,400, 39,500 |
+| `9753efb` without the longer wait, as now | 750,000 | **2,499**\*, 736, 799 | 4,019\*, 1,609, 1,766 | 32,200\*, 34,900, 35,000 |
+| `0abc5be` | 900,000 | **5,839**\*, **1,122**, **1,004** | 6,219\*, 1,076, 1,064 | 41,900\*, 44,600, 43,100 |
+| `467741c` | 900,000 | **never caught up**, **5,847**, **3,459** | 42,335, 8,383, 5,999 | 24,500, 35,500, 35,000 |
+
+The last two rows are from one machine, whose host took away up to a seventh of its time. There even `0abc5be` missed the second, and the newer code's tables lagged by 24 s or more.
+In its worst run consumers were 77 s behind when the run ended, and 1.4% of the events had not been acknowledged.
+
+**Cost.** Up to twice as many images, each a PUT and a LIST with their twins. An acknowledgement to a full window comes up to 1.2 s later. The later code does about a tenth fewer events
+a core-second than `ea5e78b`. It also has the other fixes of format level 3, and we did not measure their shares.
+
+**Still open.** At 900,000 events/s that machine's cores are full, and the second is missed by more than it was at `ea5e78b`, whose p99 was 1.6 to 2.2 s on a quieter host. And a producer with one request in flight
+still holds its events for a whole round trip, which is three requests to the store in a row: `TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow`.
+The third, the LIST, could go only if a restore trusted clocks in place of it, and a paused node could then acknowledge what the restore had missed.
