@@ -31,3 +31,8 @@ A lost manifest, list or `metadata.json` stopped the table for good.
 A file that is lost under a running compactor can still take a round of audits and the wait, 40 s, during which queries fail with an error.
 
 **Test.** `TestIcebergMetadataThatWasLostBeforeATakeoverIsWaitedForOnlyOnce`. **Cost.** One more reading of a table's current metadata at each takeover, within the audits' budget.
+
+## Still open: queries fail until the rebuild
+
+Engines read the metadata from the bucket themselves, so nothing can stand in for a lost file. A rebuild without the wait would bring back the bug above, in which a brief denial costs the older snapshots for good.
+One that keeps those snapshots would need no wait, but was not tried. **Test:** `TestATableCanBeReadSoonAfterItsManifestIsLost`, expected to fail.

@@ -52,7 +52,12 @@ Field 2 is whole in neither column. Filling the rows between would still leave `
 
 **A reused Protobuf number, without the version between.** If the version that dropped `retries = 2` was never registered, or was gone before the table saw it, `cents = 2` is the same text as a rename.
 Both columns then have both fields. A gap in the subject's version numbers is no proof: taking it for one would make true renames null. **Test:** `TestAProtobufNumberThatAnUnseenVersionDroppedIsAnotherField`.
+The same happens if that version was seen, but was deleted and has an id out of the subject's order, since only its id places it. **Test:** `TestAProtobufNumberThatADeletedVersionWithAnOlderIDDroppedIsAnotherField`.
 
 **A default in a nested Avro record that was empty.** Iceberg has no empty struct, so the record is a boolean `x`, and with its first field it gains `x_struct`. A fill copies a column or adds a default to a struct
 that the row has. None makes a struct from a boolean, so `x_struct` is null in the older rows. That needs a new kind of fill. An empty record at the top does get its defaults.
 **Test:** `TestADefaultIsInTheRowsInWhichItsRecordWasEmpty`.
+
+## Dismissed: a default that its column cannot hold
+
+An empty decimal, or a timestamp beyond the year 9999, is not filled in as a default. An event that has the same value has a null in that column too, so there is no right cell to give.

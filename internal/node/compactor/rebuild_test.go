@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const rebuilt = "rebuilt a table's damaged Iceberg metadata"
@@ -173,4 +174,23 @@ func TestIcebergMetadataThatWasLostBeforeATakeoverIsWaitedForOnlyOnce(t *testing
 		}
 		s.awaitSoundMetadata(25*time.Second, orders)
 	})
+}
+
+// Queries fail meanwhile. The bound is the lag that a table is allowed. See journal/bug-v4-damaged-manifests.md.
+func TestATableCanBeReadSoonAfterItsManifestIsLost(t *testing.T) {
+	var verdict error
+	play(t, 1, func(s *scene) {
+		s.grace = 10 * time.Minute
+		orders := s.create("orders", 3, nil)
+		s.start("x")
+		s.flow(20*time.Second, orders)
+		s.caughtUp(20*time.Second, orders)
+		s.flow(5 * time.Minute) // until all is merged
+		s.spoil(s.metadataFile(orders, "manifest"), "lost")
+
+		s.flow(15 * time.Second)
+		verdict = snapshot.NewReader(s.store, "tarn").CheckAll(s.t.Context(), s.table(orders).Root.Iceberg)
+		s.awaitSoundMetadata(time.Minute, orders)
+	})
+	knownbug.Shows(t, verdict)
 }
