@@ -22,7 +22,8 @@ const insistFor = 5 * time.Second
 // An orderGuard asks the Writer to keep the order of a connection's batches that
 // have no sequence number, when their lane moves. See ingest.ErrOvertaken.
 type orderGuard struct {
-	unsequenced atomic.Bool // there has been such a batch
+	unsequenced   atomic.Bool // there has been such a batch
+	storageErrors atomic.Bool // see countRetry
 
 	mu      sync.Mutex
 	refused map[lane.ID]refusals
@@ -87,14 +88,13 @@ func (g *orderGuard) review(b *ingest.Batch, arrived time.Time) {
 	g.refused[id] = r
 }
 
-// countRetry keeps librdkafka to its limit on retries, if b was refused because its lane has left.
+// countRetry keeps librdkafka to its limit on retries, if b was refused and has no sequence number.
 //
 // After NOT_LEADER_OR_FOLLOWER it sends a batch again even with retries=0, behind later
 // ones, and reports no error. After KAFKA_STORAGE_ERROR it asks for metadata just
 // the same, but counts the retry.
-func countRetry(b *ingest.Batch, client software) {
-	moved := errors.Is(b.Err, ingest.ErrOvertaken) || b.Err == errMoved
-	if moved && client == librdkafka && b.Producer == record.NoProducer {
+func (g *orderGuard) countRetry(b *ingest.Batch) {
+	if g.storageErrors.Load() && b.Producer == record.NoProducer && errorKind(b.Err) == kerr.NotLeaderForPartition {
 		b.Err = refusal{kerr.KafkaStorageError, b.Err.Error()}
 	}
 }

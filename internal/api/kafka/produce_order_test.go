@@ -1,18 +1,25 @@
 package kafka
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // overtakenCode returns what a client is told of a batch that a later one has overtaken.
 func overtakenCode(t *testing.T, software, version string) int16 {
+	return failureCode(t, software, version, ingest.ErrOvertaken)
+}
+
+// failureCode returns what a client is told of a batch that has no sequence number, and fails with err.
+func failureCode(t *testing.T, software, version string, err error) int16 {
 	f := newFixture(t)
-	f.log.judge = func(*ingest.Batch) error { return ingest.ErrOvertaken }
+	f.log.judge = func(*ingest.Batch) error { return err }
 	c := f.dial()
 	ask[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: version})
 	return produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode
@@ -23,4 +30,25 @@ func TestLibrdkafkaWithoutRetriesIsNotMadeToSendAnOvertakenBatchAgain(t *testing
 	t.Parallel()
 	expect(t, "Java's refusal", overtakenCode(t, "apache-kafka-java", "4.1.0"), kerr.NotLeaderForPartition.Code)
 	expect(t, "librdkafka's refusal", overtakenCode(t, "librdkafka", "2.16.0"), kerr.KafkaStorageError.Code)
+}
+
+func TestLibrdkafkaCountsItsRetryAfterAnyRefusal(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{"1.6.0", "2.0.2", "2.16.0"} {
+		expect(t, version+" at a move", overtakenCode(t, "librdkafka", version), kerr.KafkaStorageError.Code)
+		expect(t, version+" under overload", failureCode(t, "librdkafka", version, ingest.ErrRefused), kerr.KafkaStorageError.Code)
+		// It would take a storage error to mean that nothing was written.
+		expect(t, version+" in doubt", failureCode(t, "librdkafka", version, ingest.ErrUnknown), kerr.RequestTimedOut.Code)
+	}
+}
+
+func TestALibrdkafkaThatIsVeryOldOrRenamedIsNotMadeToSendAnOvertakenBatchAgain(t *testing.T) {
+	t.Parallel()
+	var verdict error
+	for software, version := range map[string]string{"librdkafka": "1.5.0", "renamed": "2.16.0"} {
+		if overtakenCode(t, software, version) == kerr.NotLeaderForPartition.Code {
+			verdict = errors.New("librdkafka will send the batch again, behind later ones, and report no error")
+		}
+	}
+	knownbug.Shows(t, verdict)
 }

@@ -27,8 +27,7 @@ const (
 	unnamed
 )
 
-// softwareOf recognises a client. A binding of librdkafka gives its own version,
-// librdkafka's, or "OWN-rdkafka-VERSION".
+// softwareOf recognises a client.
 func softwareOf(name, version string) software {
 	switch name {
 	case "":
@@ -38,18 +37,27 @@ func softwareOf(name, version string) software {
 	case "sarama":
 		return sarama
 	}
+	switch {
+	case librdkafkaSince(name, version, 2, 10):
+		return librdkafka
+	case librdkafkaSince(name, version, 0, 0):
+		return oldLibrdkafka
+	}
+	return otherSoftware
+}
+
+// librdkafkaSince reports whether a client is that release of librdkafka, or a later one.
+// A binding gives its own version, librdkafka's, or "OWN-rdkafka-VERSION".
+func librdkafkaSince(name, version string, major, minor uint) bool {
 	if !strings.Contains(name, "rdkafka") && !strings.HasPrefix(name, "confluent-kafka") {
-		return otherSoftware
+		return false
 	}
 	if _, inner, ok := strings.Cut(version, "rdkafka-"); ok {
 		version = inner
 	}
-	var major, minor int
-	fmt.Sscanf(version, "%d.%d", &major, &minor) // one that cannot be read counts as old
-	if major < 2 || major == 2 && minor < 10 {
-		return oldLibrdkafka
-	}
-	return librdkafka
+	var itsMajor, itsMinor uint
+	fmt.Sscanf(version, "%d.%d", &itsMajor, &itsMinor) // one that cannot be read counts as old
+	return itsMajor > major || itsMajor == major && itsMinor >= minor
 }
 
 // hangsUpOnUnlisted reports whether the client closes its connection to a broker that Metadata
