@@ -38,7 +38,7 @@ var everyKind = strings.Fields(`
 
 	^s3:log/ ^s3:checkpoints/.*CP ^s3:checkpoints/.*SP ^s3:checkpoints/.*CI
 	/data/.*\.parquet /metadata/.*\.metadata\.json -list\.avro -m0\.avro /live/.*\.parquet
-	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.root ^s3:restores/
+	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|transcript) ^s3:restores/
 `)
 
 // TestRecord makes the test data of a release, in about nine minutes:
