@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -160,17 +162,27 @@ func (b *band) asidesBehind() bool {
 	return false
 }
 
+// A reservation is the memory of one batch.
+type reservation struct {
+	from  *semaphore.Weighted
+	bytes int64
+}
+
+// keep gives back all but some bytes.
+func (r *reservation) keep(bytes int64) {
+	bytes = min(bytes, r.bytes)
+	r.from.Release(r.bytes - bytes)
+	r.bytes = bytes
+}
+
 // reserve waits for the memory of one batch.
-func (b *band) reserve(ctx context.Context, batch batch) (release func(), err error) {
-	if !b.isCostly() {
-		return b.encoder.Reserve(ctx, min(batch.memory(), b.MemoryBytes-Lendable(b.MemoryBytes)))
+func (b *band) reserve(ctx context.Context, batch batch) (*reservation, error) {
+	r := &reservation{from: b.encoder.memory, bytes: min(batch.memory(), b.MemoryBytes-Lendable(b.MemoryBytes))}
+	if b.isCostly() {
+		// Each takes so much that no more than half of the cores are busy with them.
+		all := b.MemoryBytes / costlyShare
+		cores := int64(max(1, runtime.GOMAXPROCS(0)/2))
+		r = &reservation{from: b.costlyMemory, bytes: min(max(batch.memory()+costlyColumnBytes, all/cores), all)}
 	}
-	// Each takes so much that no more than half of the cores are busy with them.
-	all := b.MemoryBytes / costlyShare
-	cores := int64(max(1, runtime.GOMAXPROCS(0)/2))
-	bytes := min(max(batch.memory()+costlyColumnBytes, all/cores), all)
-	if err := b.costlyMemory.Acquire(ctx, bytes); err != nil {
-		return nil, err
-	}
-	return func() { b.costlyMemory.Release(bytes) }, nil
+	return r, r.from.Acquire(ctx, r.bytes)
 }

@@ -165,13 +165,19 @@ func (b batch) sizes() (stored, plain int64) {
 // memory estimates the most that folding b holds at once: the blocks as stored,
 // one lane decompressed, a page group in columns, and the files.
 func (b batch) memory() int64 {
-	// A page group of text is there as columns, as pages, compressed, and again as each is read back.
-	const maxGroupBytes = 48 << 20
-	stored, plain := b.sizes()
+	stored, _ := b.sizes()
 	var widest int64
 	for _, inLane := range b.lanes() {
 		_, size := inLane.sizes()
 		widest = max(widest, size)
 	}
-	return 2*stored + widest + widest/arenaSlack + min(4*plain, maxGroupBytes)
+	return 2*stored + widest + widest/arenaSlack + b.groupMemory()
+}
+
+// groupMemory is the part of memory that is needed only until the files are encoded.
+func (b batch) groupMemory() int64 {
+	// A page group of text is there as columns, as pages, compressed, and again as each is read back.
+	const maxGroupBytes = 48 << 20
+	_, plain := b.sizes()
+	return min(4*plain, maxGroupBytes)
 }

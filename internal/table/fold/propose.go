@@ -73,15 +73,15 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 				turns <- struct{}{}
 				continue
 			}
-			release, err := b.reserve(ctx, batch)
+			reserved, err := b.reserve(ctx, batch)
 			if err != nil {
 				outcomes[i] <- outcome{err: err}
 				return
 			}
 			wg.Go(func() {
-				defer release()
+				defer reserved.keep(0)
 				started := time.Now()
-				o := b.upload(ctx, batch)
+				o := b.upload(ctx, batch, reserved)
 				if !b.isCostly() { // whose batches are small already, and wait for their turns
 					b.stride.note(int(o.bytes), whole, o.encoding)
 				}
@@ -143,13 +143,17 @@ func (b *band) cut(jobs []*Job) (batches []batch, more bool) {
 	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
 }
 
-func (b *band) upload(ctx context.Context, batch batch) (o outcome) {
+func (b *band) upload(ctx context.Context, batch batch, reserved *reservation) (o outcome) {
 	_, o.bytes = batch.sizes()
 	fetched := b.encoder.fetch(ctx, batch)
 	began := time.Now()
 	var files []*file
 	files, o.faults, o.err = b.encodeTimed(ctx, batch, fetched)
 	o.encoding = time.Since(began)
+	if !b.isCostly() { // whose reservations also limit how many run at once
+		// An upload can take seconds, and other tables' batches may be waiting for the memory.
+		reserved.keep(batch.memory() - batch.groupMemory())
+	}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, f := range files {
