@@ -10,5 +10,7 @@ So too many batches ran at once, and left the collector little room.
 **Test.** `TestABatchOfLongTextsReservesWhatItsBuffersTake`.
 
 **Cost.** Fewer batches run at once when memory is what bounds them. What that does to catching up was not measured.
+At first that broke `TestALargeTableHoldsUpNoOther` in every run: a large table's batches kept the memory through slow uploads, and others lagged by 15.75 s.
+So the page group's part is now given back once the files are encoded, and they lag by under 12 s again.
 
 **Not shown.** The peak itself did not pass the bound again, even without the fix: 957 to 1,009 MiB in five runs, and 956 with it. The collector's limit is soft, so a starved one can still overshoot.
