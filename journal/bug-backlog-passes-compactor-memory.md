@@ -14,3 +14,6 @@ At first that broke `TestALargeTableHoldsUpNoOther` in every run: a large table'
 So the page group's part is now given back once the files are encoded, and they lag by under 12 s again.
 
 **Not shown.** The peak itself did not pass the bound again, even without the fix: 957 to 1,009 MiB in five runs, and 956 with it. The collector's limit is soft, so a starved one can still overshoot.
+
+**A bug of that second fix.** It took a file to be no larger than its stored blocks. But text that is repeated in several fields compresses in a block, and not across columns: 2 MiB became a file of 16.
+With stalled uploads, a contrived round held 1,431 MiB where 614 were allowed. Twice the files' size now stays reserved, and it holds 345. `TestFilesThatWaitForTheStoreStayWithinMemory` shows it.

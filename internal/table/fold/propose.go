@@ -152,7 +152,11 @@ func (b *band) upload(ctx context.Context, batch batch, reserved *reservation) (
 	o.encoding = time.Since(began)
 	if !b.isCostly() { // whose reservations also limit how many run at once
 		// An upload can take seconds, and other tables' batches may be waiting for the memory.
-		reserved.keep(batch.memory() - batch.groupMemory())
+		var held int64
+		for _, f := range files {
+			held += 2 * int64(cap(f.data)) // it is read back, and can be larger than its blocks
+		}
+		reserved.keep(max(batch.memory()-batch.groupMemory(), held))
 	}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
