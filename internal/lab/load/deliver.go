@@ -80,7 +80,7 @@ func (f *fetcher) noteLatencies() {
 	for _, sentMs := range f.sentMs {
 		f.sink.latency.add(nowMs-sentMs, 1)
 		if nowMs-sentMs > maxLatencyP99.Milliseconds() {
-			f.run.late.add(time.Duration(sentMs-f.run.timestampMs(0)) * time.Millisecond)
+			f.run.late.add(sentMs)
 		}
 	}
 	for _, sentMs := range f.stockSentMs {

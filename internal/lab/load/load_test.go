@@ -103,3 +103,18 @@ func TestQuantilesAreExactOrSlightlyHigh(t *testing.T) {
 		t.Errorf("p98 %d, p99 %d", c.quantile(0.98), c.quantile(0.99))
 	}
 }
+
+// A process that gets no core for a while can read what the others have sent before it has noted the run's start.
+func TestAnEventThatIsReadBeforeThisProcessHasStartedCountsAsLate(t *testing.T) {
+	r := &run{team: new(team), checker: verify.New(verify.Config{}), replay: new(group), timeline: []Second{{At: time.Second}, {At: 2 * time.Second}}}
+	start := time.Now().Add(-time.Minute)
+	f := &fetcher{run: r, sink: &sink{latency: new(histogram)}, sentMs: []int64{start.Add(1500 * time.Millisecond).UnixMilli()}}
+	f.noteLatencies()
+	r.startedByTeam = start
+
+	var counted tally
+	r.count(&counted)
+	if first, second := counted.Timeline[0].Late, counted.Timeline[1].Late; first != 0 || second != 1 {
+		t.Errorf("%d events are late in the first second and %d in the next, want 0 and 1", first, second)
+	}
+}

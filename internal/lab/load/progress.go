@@ -30,26 +30,32 @@ func (r *Report) LatePercent(s Second) float64 {
 	return 100 * float64(s.Late) / (groups * r.OfferedPerS)
 }
 
-// lateness counts late deliveries by the second in which their events were sent.
+// lateness counts late deliveries by when their events were sent. It needs the run's start
+// only at the end, because readers can get other processes' events before this one has started.
 type lateness struct {
 	mu       sync.Mutex
-	bySecond map[time.Duration]int64 // as Second.At, which is when it ends
+	bySentMs map[int64]int64
 }
 
-func (l *lateness) add(sent time.Duration) {
+func (l *lateness) add(sentMs int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bySecond == nil {
-		l.bySecond = map[time.Duration]int64{}
+	if l.bySentMs == nil {
+		l.bySentMs = map[int64]int64{}
 	}
-	l.bySecond[sent.Truncate(time.Second)+time.Second]++
+	l.bySentMs[sentMs]++
 }
 
-func (l *lateness) fill(timeline []Second) {
+func (l *lateness) fill(timeline []Second, startMs int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	bySecond := map[time.Duration]int64{} // as Second.At, which is when it ends
+	for sentMs, count := range l.bySentMs {
+		sent := time.Duration(sentMs-startMs) * time.Millisecond
+		bySecond[sent.Truncate(time.Second)+time.Second] += count
+	}
 	for i := range timeline {
-		timeline[i].Late = l.bySecond[timeline[i].At]
+		timeline[i].Late = bySecond[timeline[i].At]
 	}
 }
 

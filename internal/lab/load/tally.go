@@ -35,7 +35,7 @@ type tally struct {
 // count fills in what the clients have counted.
 func (r *run) count(t *tally) {
 	t.Verdict, t.Troubles, t.Timeline = r.checker.Verdict(), r.allTroubles(), r.timeline
-	r.late.fill(t.Timeline)
+	r.late.fill(t.Timeline, r.timestampMs(0))
 	t.Acked, t.StockAcked, t.Batches = r.acked.Load(), r.stockAcked.Load(), r.batches.Load()
 	t.Lost, t.Restarts, t.ReplayedPerS = r.lost.Load(), r.restarts.Load(), r.replayedPerS.Load()
 	t.Consumed, t.StockProduced, t.StockConsumed = r.consumed.counts(), r.stockProduced.counts(), r.stockConsumed.counts()
