@@ -20,4 +20,13 @@ A producer with a low `retries` now uses them up under overload or while the sto
 
 **Open.** Up to 1.5.0 librdkafka never retries a storage error, so it would fail events on its defaults. One with another `client.software.name` is not recognised.
 `TestALibrdkafkaThatIsVeryOldOrRenamedIsNotMadeToSendAnOvertakenBatchAgain` shows both, and is expected to fail.
-Read, not reproduced: a batch that is refused before it is parsed, as when the broker cannot look its topic up, is still retried without being counted.
+
+## A batch that is refused before it is parsed
+
+**How it showed.** By reading, and then in a test: librdkafka was still told NOT_LEADER_OR_FOLLOWER for the part of a request that decompressed to too much, and LEADER_NOT_AVAILABLE when the broker could not look its topic up. It counts neither retry.
+
+**Cause.** Only parsing said that a batch had no sequence number, and only the first of the two errors was replaced.
+
+**Fix.** A refused batch's header is read for its producer (`noteUnsequenced`), and both errors are replaced. `TestLibrdkafkaCountsItsRetryOfABatchThatWasNotParsed` looks at the codes, and does not run the client.
+
+**Cost.** These refusals use up a low `retries` too.

@@ -188,6 +188,9 @@ func (p *produceCall) check(maxBytes int) (inflatedBytes, grownBytes int, _ erro
 		default:
 			inflatedBytes += b.Swell
 		}
+		if b.Err != nil {
+			noteUnsequenced(b, wire)
+		}
 	}
 	return inflatedBytes, grownBytes, nil
 }

@@ -90,11 +90,21 @@ func (g *orderGuard) review(b *ingest.Batch, arrived time.Time) {
 
 // countRetry keeps librdkafka to its limit on retries, if b was refused and has no sequence number.
 //
-// After NOT_LEADER_OR_FOLLOWER it sends a batch again even with retries=0, behind later
-// ones, and reports no error. After KAFKA_STORAGE_ERROR it asks for metadata just
-// the same, but counts the retry.
+// After NOT_LEADER_OR_FOLLOWER or LEADER_NOT_AVAILABLE it sends a batch again even with
+// retries=0, behind later ones, and reports no error. After KAFKA_STORAGE_ERROR it asks
+// for metadata just the same, but counts the retry.
 func (g *orderGuard) countRetry(b *ingest.Batch) {
-	if g.storageErrors.Load() && b.Producer == record.NoProducer && errorKind(b.Err) == kerr.NotLeaderForPartition {
+	if !g.storageErrors.Load() || b.Producer != record.NoProducer {
+		return
+	}
+	if kind := errorKind(b.Err); kind == kerr.NotLeaderForPartition || kind == kerr.LeaderNotAvailable {
 		b.Err = refusal{kerr.KafkaStorageError, b.Err.Error()}
+	}
+}
+
+// noteUnsequenced tells countRetry of a batch that was refused, perhaps before it was parsed.
+func noteUnsequenced(b *ingest.Batch, wire []byte) {
+	if origin, ok := record.OriginOf(wire); ok && origin.Producer < 0 {
+		b.Producer = record.NoProducer
 	}
 }

@@ -2,11 +2,13 @@ package kafka
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -51,4 +53,20 @@ func TestALibrdkafkaThatIsVeryOldOrRenamedIsNotMadeToSendAnOvertakenBatchAgain(t
 		}
 	}
 	knownbug.Shows(t, verdict)
+}
+
+func TestLibrdkafkaCountsItsRetryOfABatchThatWasNotParsed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.dialWith("librdkafka", "2.16.0")
+	large := zstdOf(batchOf(strings.Repeat("x", maxInflatedBytes*2/3)))
+	got := produced(ask[*kmsg.ProduceResponse](c, f.produce(large, large)))
+	expect(t, "a batch that is not decompressed", got[1].ErrorCode, kerr.KafkaStorageError.Code)
+
+	f.topic = must(f.others.Create(t.Context(), topic.Spec{Name: "new", Partitions: 1}))
+	f.catalog.CutOff(true)
+	got = produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))
+	expect(t, "a batch whose topic cannot be looked up", got[0].ErrorCode, kerr.KafkaStorageError.Code)
+	got = produced(ask[*kmsg.ProduceResponse](c, f.sequenced(0, 0)))
+	expect(t, "the same with idempotence", got[0].ErrorCode, kerr.LeaderNotAvailable.Code)
 }
