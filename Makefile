@@ -95,8 +95,8 @@ test-bounds: nodes
 # The end-to-end tests again, on servers that others wrote. docs/testing.md says why some are left out.
 outside = $(call e2e,test) -timeout 2h -skip '^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|DuckDBWithItsDefaults|TrinoAndFlink|TheDemoSays)'
 test-outside: tools nodes
-	TARN_TEST_OUTSIDE=gofakes3,etcd $(outside) ./test/clients ./test/upkeep & gofakes3=$$!; \
-	TARN_TEST_OUTSIDE=moto,etcd $(outside) ./test $(addprefix ./test/,folding groups interop protocol restore schemas sql stream); \
+	TARN_TEST_OUTSIDE=gofakes3,etcd $(outside) ./test/clients ./test/schemas ./test/upkeep & gofakes3=$$!; \
+	TARN_TEST_OUTSIDE=moto,etcd $(outside) ./test $(addprefix ./test/,folding groups interop protocol restore sql stream); \
 	moto=$$?; wait $$gofakes3 && exit $$moto
 
 # The long runs. docs/testing.md says what each one shows.

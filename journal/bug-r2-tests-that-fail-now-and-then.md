@@ -15,8 +15,21 @@ Each was seen in a whole run of the tests. [R1](bug-r1-nearly-full-for-ever.md) 
 Twice, on a machine with several times more work than cores, a test failed as it set its scene: `CreateTopics` said `REQUEST_TIMED_OUT`. A broker gives each topic 8 s for a read and a commit
 of the catalog, and that answer means that the topic may be there or not. `harness.CreateTopic` and `tarn load` took it for a refusal. They now ask again, and only then accept that the topic exists.
 
+## A registration on moto
+
+`TestASchemaEvolvesAndIsDeletedWhileTrafficFlows` once passed the 5 s that franz-go gives a registry. With 16 busy loops on its two cores it did so in four runs of six, on that day's code and on later code.
+
+The cause is moto's speed. The test sends it 30 to 140 requests a second, each of which costs it 6 ms, in one thread. With a ninth of a core they queue, and each PUT or LIST took 1 to 2.6 s, where
+the catalog took milliseconds. A registration waits for the transcript: for the step that is under way, and then for a PUT and a LIST of its own. Nodes that lose patience with the holder of the turn
+add to the queue, and one's image can lose to another's older one, which costs a further step. Nothing was stuck.
+
+`make test-outside` now runs `test/schemas` on gofakes3, like the other packages that outran moto. The test and its limits are unchanged. Beside the same 16 loops it passed five times of five, and no change
+to the registry took more than half a second.
+
 ## KafkaJS's long waits
 
 `TestClientsCarryOnThroughAKilledBroker/kafkajs` takes a minute and a half, and nothing hangs in it. Its producer has one `send` for each of 60 partitions, and KafkaJS sends them one at a time to
 [its one leader](bug-k1-false-retries.md). Each waits for a flush and the store, so a wait for the producer is about 100 acknowledgements in a row: 35 to 37 s of the 120 allowed.
 The consumer retries its dead coordinator on its own timers, for 50 to 57 s. Both are timers and not work: the test took 92 to 95 s in three runs on a machine that was well overloaded. It is unchanged.
+
+The 120 s are for each wait, not for the whole test. Since [orphaned groups are loaded](bug-orphaned-group-waits-a-session.md), the longest wait was 50 s, with the race detector on an overloaded machine.
