@@ -23,7 +23,8 @@ type Fill struct {
 	Plans  []int `json:"plans"` // indexes into the Layout's
 
 	// From is the column to copy. Of a struct, a list or a map it gives only the
-	// instances and the keys: the columns under those have Fills of their own.
+	// instances and the keys: the columns under those have Fills of their own. A
+	// boolean and a struct give each other their instances: a record without fields is a boolean.
 	From int `json:"from,omitempty"`
 
 	// Without From, Default is a value in Avro's encoding, of the type that Column has in plan DefaultOf.
@@ -78,9 +79,10 @@ func (o origins) admitDefault(to, parent *column.Node, declared *Field) bool {
 // converts reports whether values of one type can be told in another. Some, like 5.5 in an integer, may still not fit.
 func converts(to, from *column.Column) bool {
 	isText := func(k column.Kind) bool { return k == column.String || k == column.Binary }
+	isRecord := func(k column.Kind) bool { return k == column.Struct || k == column.Boolean }
 	switch {
 	case to.Kind != from.Kind:
-		return isNumber(to.Kind) && isNumber(from.Kind) || isText(to.Kind) && isText(from.Kind)
+		return isNumber(to.Kind) && isNumber(from.Kind) || isText(to.Kind) && isText(from.Kind) || isRecord(to.Kind) && isRecord(from.Kind)
 	case to.Kind == column.List:
 		return converts(&to.Children[0], &from.Children[0])
 	case to.Kind == column.Map:
@@ -199,6 +201,8 @@ func (s *Shredder) complete(c completion) {
 			s.fillDefault(f)
 		case f.to.Nested():
 			s.copyInstances(f.to, f.from)
+		case f.from.Nested():
+			s.markInstances(&s.vectors[f.to.Lo], f.from)
 		default:
 			s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo])
 		}
@@ -246,7 +250,7 @@ func (s *Shredder) instances(n *column.Node, limit levels) []levels {
 // copyInstances gives a nested column the instances, elements and keys of another, and nulls in them.
 func (s *Shredder) copyInstances(to, from *column.Node) {
 	limit := levels{from.Rep, from.Def}
-	if from.Kind != column.Struct {
+	if from.Kind == column.List || from.Kind == column.Map {
 		limit = levels{from.Rep + 1, from.Def + 1}
 	}
 	instances := s.instances(from, limit)
@@ -262,6 +266,20 @@ func (s *Shredder) copyInstances(to, from *column.Node) {
 		}
 	}
 	s.charge(nil, len(instances)*(to.Hi-to.Lo))
+}
+
+// markInstances makes the boolean of a record without fields true for each instance of a struct.
+func (s *Shredder) markInstances(to *column.Vector, from *column.Node) {
+	instances := s.instances(from, levels{from.Rep, from.Def})
+	to.Undo(0)
+	for _, l := range instances {
+		if l.def == from.Def {
+			to.AddNumber(l.rep, 1)
+		} else {
+			to.AddLevels(l.rep, l.def)
+		}
+	}
+	s.charge(nil, len(instances))
 }
 
 // copyCells gives a leaf the row's cells of another. One that it cannot hold is null.

@@ -309,13 +309,22 @@ func (r *relater) relate(parents []occurrence) {
 		field = slices.DeleteFunc(field, func(o occurrence) bool { return typedNode(r.tree, o.stored.Column) == nil })
 		r.addCopies(field, siblings, owns)
 
-		nested := slices.DeleteFunc(field, func(o occurrence) bool { return len(o.stored.value().Fields) == 0 })
-		for _, alike := range groupBy(nested, func(o occurrence) []string {
-			return []string{fmt.Sprint(o.stored.value().Kind, o.stored.value().Wire)}
-		}) {
+		nested := slices.DeleteFunc(field, func(o occurrence) bool { return nestingOf(o.stored) == "" })
+		for _, alike := range groupBy(nested, func(o occurrence) []string { return []string{nestingOf(o.stored)} }) {
 			r.relate(alike)
 		}
 	}
+}
+
+// nestingOf is the same for fields whose members can be related, and empty for one that can have none.
+func nestingOf(f *Field) string {
+	switch f = f.value(); {
+	case f.Wire == wireEmpty:
+		return fmt.Sprint(column.Struct, wireNatural)
+	case len(f.Fields) == 0:
+		return ""
+	}
+	return fmt.Sprint(f.Kind, f.Wire)
 }
 
 // addDefaults gives each parent that lacks a field the first default that a later version has for it, and
@@ -446,8 +455,18 @@ func (s *siblings) since(a, b int) (rank int, met bool) {
 	return rank, rank >= 0
 }
 
+// unit tells apart versions that are no copies of each other, though their columns convert.
 func (o occurrence) unit() string {
-	if o.parsed == nil {
+	f := o.stored.value()
+	for f.Kind == column.List || f.Kind == column.Map {
+		f = f.Fields[len(f.Fields)-1].value()
+	}
+	switch {
+	case f.Kind == column.Boolean && f.Wire != wireEmpty:
+		return "truth"
+	case f.Wire == wireUnion:
+		return "choice"
+	case o.parsed == nil:
 		return ""
 	}
 	return o.parsed.value().unit

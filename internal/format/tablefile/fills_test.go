@@ -346,8 +346,37 @@ func TestADefaultIsInTheRowsInWhichItsRecordWasEmpty(t *testing.T) {
 		return avroVersion(`{"name":"x","type":{"type":"record","name":"X","fields":[` + fields + `]}}`)
 	}
 	versions := []shred.Schema{registered(1, 1, within("")), registered(2, 2, within(tip))}
-	if got := cellsUnder(t, "\x02\x0e", versions...); got != "x_struct.tip=7" {
-		t.Fatalf("a row of the second version has %s", got)
+	if got := cellsUnder(t, "\x02\x0e", versions...); got != "x=1 x_struct.tip=7" {
+		t.Errorf("a row of the second version has %s", got)
 	}
-	knownbug.Shows(t, unlessCells(cellsUnder(t, "\x01", versions...), "x=1 x_struct.tip=7"))
+	wantCells(t, versions, "\x01", "x=1 x_struct.tip=7")
+}
+
+func TestARecordIsInBothItsColumnsWhetherItHasFieldsOrNot(t *testing.T) {
+	const tip = `{"name":"tip","type":"int","default":7}`
+	record := func(fields string) string { return `{"type":"record","name":"X","fields":[` + fields + `]}` }
+	x := func(format string, types ...string) (versions []shred.Schema) {
+		for _, typ := range types {
+			versions = append(versions, avroVersion(intPrice+`,{"name":"x","type":`+fmt.Sprintf(format, typ)+`}`))
+		}
+		return versions
+	}
+	list := x(`{"type":"array","items":["null",%s]}`, record(""), record(tip))
+	wantCells(t, list, "\x01\x02\x06\x02\x00\x02\x00", "price=1 x.element0=1 x.element2=1 x_list.element0.tip=7 x_list.element2.tip=7")
+	wantCells(t, list, "\x02\x02\x04\x00\x02\x08\x00", "price=1 x.element1=1 x_list.element1.tip=4")
+	wantCells(t, x(`["int",%s]`, record(""), record(tip)), "\x01\x02\x02", "price=1 x.X=1 x.X_struct.tip=7")
+	wantCells(t, x(`["int",%s]`, record(""), record(tip)), "\x01\x02\x00\x04", "price=1 x.int=2")
+	wantCells(t, x(`%s`, record(tip), record("")), "\x01\x02\x08", "price=1 x.tip=4 x_boolean=1")
+
+	// The record is a default itself.
+	lent := append([]shred.Schema{avroVersion(intPrice)}, x(`%s,"default":{}`, record(""), record(tip))...)
+	wantCells(t, lent, "\x01\x02", "price=1 x=1 x_struct.tip=7")
+
+	protobuf := []shred.Schema{protobufVersion("message X {} X x = 1;"), protobufVersion("message X { int32 tip = 1; } X x = 1;")}
+	wantCells(t, protobuf, "\x02\x00\x0a\x02\x08\x04", "x=1 x_struct.tip=4")
+
+	// A true boolean is no record, and a union is none.
+	wantCells(t, x(`%s`, `"boolean"`, record(tip)), "\x01\x02\x01", "price=1 x=1")
+	wantCells(t, x(`%s`, `"boolean"`, record(tip)), "\x02\x02\x08", "price=1 x_struct.tip=4")
+	wantCells(t, x(`%s`, record(""), `["int","string"]`), "\x02\x02\x00\x08", "price=1 x_struct.int=4")
 }
