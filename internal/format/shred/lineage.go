@@ -155,3 +155,45 @@ func (l *lineages) continuedBy(o occurrence, byFormerName bool) (field int, foun
 	}
 	return field, newest >= 0
 }
+
+// owners tells whose a column is, among the fields of one parent. Columns go by name, so several may have had it.
+type owners struct {
+	tenures map[int][]tenure // of each column, in order
+	has     map[tenure]bool  // whether a field is in a version
+	// defaultedUntil is, for each field, the rank of the last version that gives it a default.
+	defaultedUntil []int
+}
+
+// A tenure is a field, by its index, in the version of some rank.
+type tenure struct{ field, rank int }
+
+func newOwners(fields [][]occurrence) owners {
+	all := owners{tenures: map[int][]tenure{}, has: map[tenure]bool{}, defaultedUntil: make([]int, len(fields))}
+	for i, field := range fields {
+		for _, o := range field {
+			all.tenures[o.stored.Column] = append(all.tenures[o.stored.Column], tenure{i, o.rank})
+			all.has[tenure{i, o.rank}] = true
+			if o.parsed != nil && o.parsed.declared.hasDefault() {
+				all.defaultedUntil[i] = max(all.defaultedUntil[i], o.rank)
+			}
+		}
+	}
+	for id, tenures := range all.tenures {
+		slices.SortStableFunc(tenures, func(a, b tenure) int { return cmp.Compare(a.rank, b.rank) })
+		all.tenures[id] = slices.CompactFunc(tenures, func(a, b tenure) bool { return a.field == b.field })
+	}
+	return all
+}
+
+// of returns the field whose values a column has in the rows of a version, or -1. That is the one that had it
+// last, since queries may have seen those. If the rows have no value of that one, it is the next to take it.
+func (all owners) of(id, rank int) (field int) {
+	tenures := all.tenures[id]
+	later, _ := slices.BinarySearchFunc(tenures, rank+1, func(t tenure, rank int) int { return cmp.Compare(t.rank, rank) })
+	for _, t := range tenures[max(later-1, 0):] {
+		if all.has[tenure{t.field, rank}] || rank < all.defaultedUntil[t.field] {
+			return t.field
+		}
+	}
+	return -1
+}

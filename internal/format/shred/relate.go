@@ -290,7 +290,6 @@ func groupBy[T any](items []T, keysOf func(T) []string) (groups [][]T) {
 // relate adds the Fills under the versions of one struct, union, list or map, the oldest first.
 func (r *relater) relate(parents []occurrence) {
 	var members []occurrence
-	siblings := &siblings{ranks: map[int][]int{}, met: map[[2]int]int{}}
 	for i, parent := range parents {
 		stored := parent.stored.value().Fields
 		for j, f := range stored {
@@ -299,15 +298,16 @@ func (r *relater) relate(parents []occurrence) {
 				member.parsed = parent.parsed.value().Fields[j]
 			}
 			members = append(members, member)
-			siblings.ranks[f.Column] = append(siblings.ranks[f.Column], parent.rank)
 		}
 	}
-	for _, field := range r.fieldsOf(members, parents) {
-		owns := siblings.ownedBy(field)
+	fields := r.fieldsOf(members, parents)
+	owners := newOwners(fields)
+	for i, field := range fields {
+		owns := func(id, parent int) bool { return owners.of(id, parents[parent].rank) == i }
 		field = append(field, r.addDefaults(field, parents, owns)...)
 		slices.SortStableFunc(field, func(a, b occurrence) int { return cmp.Compare(a.rank, b.rank) })
 		field = slices.DeleteFunc(field, func(o occurrence) bool { return typedNode(r.tree, o.stored.Column) == nil })
-		r.addCopies(field, siblings, owns)
+		r.addCopies(field, owns)
 
 		nested := slices.DeleteFunc(field, func(o occurrence) bool { return nestingOf(o.stored) == "" })
 		for _, alike := range groupBy(nested, func(o occurrence) []string { return []string{nestingOf(o.stored)} }) {
@@ -356,7 +356,7 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 			if has[i] || o.rank <= parent.rank || slices.ContainsFunc(lent[i], isCopy) {
 				continue
 			}
-			if !owns(to.ID, parent.rank) { // what is in it there is no default of this field
+			if !owns(to.ID, i) { // what is in it there is no default of this field
 				continue
 			}
 			if known.lacks(to, record) && r.encodeDefault(o.parsed.declared) && known.admitDefault(to, record, o.stored) {
@@ -394,7 +394,7 @@ func (r *relater) encodeDefault(d *declaration) bool {
 }
 
 // addCopies gives each version of a field all the columns of the others.
-func (r *relater) addCopies(field []occurrence, siblings *siblings, owns ownership) {
+func (r *relater) addCopies(field []occurrence, owns ownership) {
 	units := map[int][]string{} // of each column
 	for _, o := range field {
 		if id := o.stored.Column; !slices.Contains(units[id], o.unit()) {
@@ -406,9 +406,7 @@ func (r *relater) addCopies(field []occurrence, siblings *siblings, owns ownersh
 		for _, o := range field {
 			from := o.stored.Column
 			// A name that was given up may have gone to another field since.
-			since, met := siblings.since(id, from)
-			apart := met && since <= o.rank || !owns(id, o.rank)
-			if !apart && slices.Contains(units[id], o.unit()) && r.origins[o.plan].admitCopy(r.tree.Node(id), r.tree.Node(from)) {
+			if owns(id, o.within) && slices.Contains(units[id], o.unit()) && r.origins[o.plan].admitCopy(r.tree.Node(id), r.tree.Node(from)) {
 				plans[from] = append(plans[from], o.plan)
 			}
 		}
@@ -418,42 +416,8 @@ func (r *relater) addCopies(field []occurrence, siblings *siblings, owns ownersh
 	}
 }
 
-// siblings tells which columns under one parent have been different fields of one version.
-type siblings struct {
-	ranks map[int][]int // of the versions that have each column, in order
-	met   map[[2]int]int
-}
-
-// An ownership reports whether one of a field's columns is that field's in the rows of a version.
-type ownership func(id, rank int) bool
-
-// ownedBy gives a column to the field that had it last up to a version, or else to the one that had it first.
-func (s *siblings) ownedBy(field []occurrence) ownership {
-	has := map[[2]int]bool{} // by a column and a rank
-	for _, o := range field {
-		has[[2]int{o.stored.Column, o.rank}] = true
-	}
-	return func(id, rank int) bool {
-		later, _ := slices.BinarySearch(s.ranks[id], rank+1)
-		return has[[2]int{id, s.ranks[id][max(later-1, 0)]}]
-	}
-}
-
-// since returns the rank of the first version that has both columns.
-func (s *siblings) since(a, b int) (rank int, met bool) {
-	rank, known := s.met[[2]int{a, b}]
-	if !known {
-		rank = -1
-		for _, candidate := range s.ranks[a] {
-			if _, met := slices.BinarySearch(s.ranks[b], candidate); met {
-				rank = candidate
-				break
-			}
-		}
-		s.met[[2]int{a, b}] = rank
-	}
-	return rank, rank >= 0
-}
+// An ownership reports whether one of a field's columns is that field's in the rows of a parent, which is given by its index.
+type ownership func(id, parent int) bool
 
 // unit tells apart versions that are no copies of each other, though their columns convert.
 func (o occurrence) unit() string {

@@ -3,6 +3,7 @@ package tablefile
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -314,11 +315,79 @@ func unlessCells(got, want string) error {
 
 // Field 2 is renamed from b to a, which field 1 has given up. A reader with the last version gets a=7.
 func TestAFieldThatTakesAnothersNameIsInThatColumnInOlderRows(t *testing.T) {
-	got := cellsUnder(t, "\x02\x00\x10\x07",
+	protobuf := []shred.Schema{protobufVersion("int32 a = 1; int32 b = 2;"), protobufVersion("int32 b = 2;"), protobufVersion("int32 a = 2;")}
+	wantCells(t, protobuf, "\x02\x00\x10\x07", "a=7 b=7")
+	wantCells(t, protobuf, "\x03\x00\x10\x07", "a=7 b=7")
+
+	avro := avroInts("b", "a b", "b", "a<b")
+	for _, id := range []string{"\x01", "\x03", "\x04"} {
+		wantCells(t, avro, id+"\x0e", "b=7 a=7")
+	}
+	wantCells(t, avro, "\x02\x02\x0e", "b=7 a=1")
+
+	// The first field's default may have been shown already.
+	wantCells(t, avroInts("b", "a=5 b", "b", "a<b"), "\x01\x0e", "b=7 a=5")
+}
+
+// A reader with the last version gets a=7 from the first version's event, for which SQL has shown a=1.
+func TestAColumnWhoseNameHasPassedToAnotherFieldHasOnlyThatField(t *testing.T) {
+	got := cellsUnder(t, "\x01\x00\x08\x01\x10\x07",
 		registered(1, 1, protobufVersion("int32 a = 1; int32 b = 2;")),
-		registered(2, 2, protobufVersion("int32 b = 2;")),
-		registered(3, 3, protobufVersion("int32 a = 2;")))
+		registered(2, 2, protobufVersion("int32 a = 2;")))
 	knownbug.Shows(t, unlessCells(got, "a=7 b=7"))
+}
+
+// Four fields come and go, and take each other's names. Each has its own number as its value.
+func TestNoNameOfAFieldIsNullInOlderRowsThoughNamesPassBetweenFields(t *testing.T) {
+	for seed := range uint64(100) {
+		g := newGenerator(seed)
+		var versions []shred.Schema
+		var numbers []map[string]int // of each version, by name
+		hasHad := map[string]bool{}
+		present, next := []int{1, 2, 3}, 4
+		for range 5 {
+			if g.oneIn(2) {
+				i := g.IntN(len(present))
+				present[i] = next
+				next++
+			}
+			names, fields, byName := []string{"a", "b", "c", "d", "e"}, "", map[string]int{}
+			g.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+			for i, number := range present {
+				fields += fmt.Sprintf("int32 %s = %d;", names[i], number)
+				byName[names[i]] = number
+				hasHad[fmt.Sprint(names[i], "=", number)] = true
+			}
+			versions, numbers = append(versions, protobufVersion(fields)), append(numbers, byName)
+		}
+
+		for w, written := range numbers {
+			value := []byte{0, 0, 0, 0, byte(w + 1), 0}
+			has := slices.Sorted(maps.Values(written))
+			for _, number := range has {
+				value = append(value, varintField(number, uint64(number))...)
+			}
+			layout := Layout{Extra: true}
+			var cells []string
+			for n := w + 1; n <= len(versions); n++ {
+				layout = related(layout, versions[:n]...)
+				data, _ := write(t, layout, eventsOf(string(value)), 1)
+				shown := cells
+				cells = strings.Fields(cellsOf(t, data, string(value)))
+				isWrong := slices.ContainsFunc(cells, func(c string) bool { return !hasHad[c] })
+				hasLost := slices.ContainsFunc(shown, func(c string) bool { return !slices.Contains(cells, c) })
+				if isWrong || hasLost {
+					t.Fatalf("seed %d, %v: a row of version %d had %v, and has %v", seed, numbers[:n], w+1, shown, cells)
+				}
+				for name, number := range numbers[n-1] {
+					isFilled := slices.ContainsFunc(cells, func(c string) bool { return strings.HasPrefix(c, name+"=") })
+					if slices.Contains(has, number) && !isFilled {
+						t.Fatalf("seed %d, %v: a row of version %d has %v, and lacks %s", seed, numbers[:n], w+1, cells, name)
+					}
+				}
+			}
+		}
+	}
 }
 
 // The second version, which dropped retries, was deleted for good before the table saw it.
