@@ -30,7 +30,8 @@ type Schema struct {
 	Text       string
 	References []Reference // all that Text needs, directly or not, in any order
 
-	// Version is its number in the topic's subject, or 0 if it is deleted or from elsewhere. Only Relate needs it.
+	// Version orders the versions of the topic's subject. It is 0 for a schema from elsewhere, and
+	// may be for a deleted one. Only Relate needs it.
 	Version int
 	// NamedOnly is for a schema from outside the topic's subject. It describes only the values that name it.
 	NamedOnly bool

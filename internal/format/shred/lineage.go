@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -31,16 +34,23 @@ func (r *relater) fieldsOf(members, parents []occurrence) (fields [][]occurrence
 // between the two has dropped it, or it is encoded in another way. Then it has been reused.
 func (r *relater) protobufFields(members, parents []occurrence) [][]occurrence {
 	usedSince := map[*Field]int{} // the place in the order of registration from which its number has been in every version
-	var previous map[int32]int
-	for i, parent := range r.asRegistered(parents) {
-		current := map[int32]int{}
+	var previous map[int32]*Field
+	ordered := r.asRegistered(parents)
+	for i, parent := range ordered {
+		// Few versions rename anything, and only those need the others' texts.
+		between := sync.OnceValue(func() []protoreflect.FieldDescriptors { return r.unplannedBetween(ordered[i-1], parent) })
+		current := map[int32]*Field{}
 		for _, f := range parent.stored.value().Fields {
-			since, kept := previous[f.Number]
-			if !kept {
-				since = i
+			lacksNumber := func(fields protoreflect.FieldDescriptors) bool {
+				return fields.ByNumber(protoreflect.FieldNumber(f.Number)) == nil
 			}
-			current[f.Number] = since
-			usedSince[f] = since
+			before := previous[f.Number]
+			if before == nil || before.Name != f.Name && slices.ContainsFunc(between(), lacksNumber) {
+				usedSince[f] = i
+			} else {
+				usedSince[f] = usedSince[before]
+			}
+			current[f.Number] = f
 		}
 		previous = current
 	}
@@ -50,7 +60,53 @@ func (r *relater) protobufFields(members, parents []occurrence) [][]occurrence {
 	})
 }
 
-// asRegistered orders versions, which are given by rank. Only its id tells where a deleted one belongs.
+// compileCostBytes is what compiling a schema counts for beside its text, among maxRelatedBytes.
+const compileCostBytes = 16 << 10
+
+// unplannedBetween returns the fields that one message has in each version between two that follow each
+// other in the table. Those were deleted before the topic was made, or no value has named the message under them.
+func (r *relater) unplannedBetween(older, newer occurrence) (versions []protoreflect.FieldDescriptors) {
+	after, before := r.schemas[r.layout.Plans[older.plan].SchemaID], r.schemas[r.layout.Plans[newer.plan].SchemaID]
+	if (after.Version == 0) != (before.Version == 0) { // they are of different subjects
+		return nil
+	}
+	first, _ := slices.BinarySearchFunc(r.protobufSchemas, after, byVersion)
+	end, _ := slices.BinarySearchFunc(r.protobufSchemas, before, byVersion)
+	for i := first + 1; i < end && r.bytesLeft >= 0; i++ {
+		r.bytesLeft -= compileCostBytes
+		if !r.mayParse(r.protobufSchemas[i]) {
+			continue
+		}
+		if m := findMessage(r.protobufSchemas[i], newer.message, newer.path); m != nil {
+			versions = append(versions, m.Fields())
+		}
+	}
+	return versions
+}
+
+func byVersion(a, b Schema) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.ID, b.ID))
+}
+
+// findMessage returns the type to which a path of field numbers leads from a message of s, or nil.
+func findMessage(s Schema, name string, path []int32) protoreflect.MessageDescriptor {
+	messages, _ := compileMessages(s) // one that does not compile tells nothing
+	i := slices.IndexFunc(messages, func(m indexedMessage) bool { return string(m.FullName()) == name })
+	if i < 0 {
+		return nil
+	}
+	m := messages[i].MessageDescriptor
+	for _, number := range path {
+		f := m.Fields().ByNumber(protoreflect.FieldNumber(number))
+		if f == nil || f.Message() == nil {
+			return nil
+		}
+		m = f.Message()
+	}
+	return m
+}
+
+// asRegistered orders versions, which are given by rank. Only its id tells where one without a Version belongs.
 // The others keep the subject's order, since a schema that another subject had first has a lower id.
 func (r *relater) asRegistered(versions []occurrence) []occurrence {
 	idOf := func(o occurrence) int { return r.layout.Plans[o.plan].SchemaID }

@@ -15,18 +15,10 @@ const mainFile = "<schema>"
 
 // parseProtobuf plans for those messages that a choice picks.
 func parseProtobuf(l *Layout, s Schema) ([]Plan, error) {
-	files := map[string]string{}
-	for _, r := range s.References {
-		files[r.Name] = r.Text
-	}
-	files[mainFile] = s.Text
-	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: WithBuiltInImports(
-		&protocompile.SourceResolver{Accessor: protocompile.SourceAccessorFromMap(files)})}
-	compiled, err := compiler.Compile(context.Background(), mainFile)
+	listed, err := compileMessages(s)
 	if err != nil {
-		return nil, invalid(err)
+		return nil, err
 	}
-	listed := listMessages(compiled[0].Messages(), nil)
 	choice := newChoice(l, s, listed)
 	messages := slices.DeleteFunc(slices.Clone(listed), func(m indexedMessage) bool { return besideAMap(m.MessageDescriptor) })
 	plans := choice.settle(planMessages(choice.candidates(messages)), planMessages(messages))
@@ -38,6 +30,22 @@ func parseProtobuf(l *Layout, s Schema) ([]Plan, error) {
 		}
 	}
 	return plans, nil
+}
+
+// compileMessages returns all the messages of a schema's own file.
+func compileMessages(s Schema) ([]indexedMessage, error) {
+	files := map[string]string{}
+	for _, r := range s.References {
+		files[r.Name] = r.Text
+	}
+	files[mainFile] = s.Text
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: WithBuiltInImports(
+		&protocompile.SourceResolver{Accessor: protocompile.SourceAccessorFromMap(files)})}
+	compiled, err := compiler.Compile(context.Background(), mainFile)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return listMessages(compiled[0].Messages(), nil), nil
 }
 
 func planMessages(messages []indexedMessage) (plans []Plan) {

@@ -62,7 +62,8 @@ func (l Layout) Unrelated() bool {
 }
 
 // Relate returns l with the Fills that its plans call for. l is old, the table's stored layout, or
-// has been evolved from it. schemas are those of its plans, by id. It needs level.Fills.
+// has been evolved from it. schemas are, by id, those of its plans, and the other versions of
+// the Protobuf ones: one without a plan may tell that a number was dropped. It needs level.Fills.
 func Relate(old, l Layout, schemas map[int]Schema) Layout {
 	tree, err := column.NewTree(l.Columns())
 	if err != nil || !l.Unrelated() {
@@ -128,6 +129,9 @@ type occurrence struct {
 	rank           int    // its schema's place among the versions, the oldest first
 	// within is the index of its parent among that one's versions.
 	within int
+	// message is the name of a Protobuf plan's, and path has the field numbers that lead here from it.
+	message string
+	path    []int32
 }
 
 // A relater holds the state of one Relate.
@@ -138,10 +142,13 @@ type relater struct {
 	origins   []origins      // by plan
 	added     []Fill         // each after those that it depends on
 	bytesLeft int
+	// protobufSchemas are those of schemas, ordered byVersion.
+	protobufSchemas []Schema
 }
 
 func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes}
+	r.protobufSchemas = slices.DeleteFunc(slices.SortedFunc(maps.Values(schemas), byVersion), func(s Schema) bool { return s.Type != Protobuf })
 	for _, p := range l.Plans {
 		r.origins = append(r.origins, originsOf(p.Root))
 	}
@@ -183,7 +190,10 @@ func (r *relater) families() [][]occurrence {
 			root.parsed = r.parseAvro(s)
 			names[i] = recordNames(root.parsed, s)
 		case p.Type == Protobuf && p.Message != nil:
-			names[i] = r.messageNames(p, s)
+			root.message = r.messageName(p, s)
+			if root.message != "" {
+				names[i] = []string{"message " + root.message}
+			}
 		}
 		if len(names[i]) > 0 {
 			roots = append(roots, root)
@@ -191,7 +201,7 @@ func (r *relater) families() [][]occurrence {
 	}
 	slices.SortFunc(roots, func(a, b occurrence) int {
 		x, y := r.schemas[r.layout.Plans[a.plan].SchemaID], r.schemas[r.layout.Plans[b.plan].SchemaID]
-		return cmp.Or(cmp.Compare(x.Version, y.Version), cmp.Compare(x.ID, y.ID), cmp.Compare(a.plan, b.plan))
+		return cmp.Or(byVersion(x, y), cmp.Compare(a.plan, b.plan))
 	})
 	for i := range roots {
 		roots[i].rank = i
@@ -237,7 +247,8 @@ func recordNames(root *Field, s Schema) (names []string) {
 	return names
 }
 
-func (r *relater) messageNames(p Plan, s Schema) []string {
+// messageName returns "" if it cannot be told.
+func (r *relater) messageName(p Plan, s Schema) string {
 	if p.Name == "" && r.mayParse(s) { // it was planned at format level 1
 		s.Messages = [][]int{p.Message}
 		plans, _ := parseProtobuf(&Layout{Extra: true}, s) // without plans it stays unnamed
@@ -247,10 +258,7 @@ func (r *relater) messageNames(p Plan, s Schema) []string {
 			}
 		}
 	}
-	if p.Name == "" {
-		return nil
-	}
-	return []string{"message " + p.Name}
+	return p.Name
 }
 
 // groupBy joins the items that share a key, directly or through others. It keeps their order.
@@ -296,6 +304,11 @@ func (r *relater) relate(parents []occurrence) {
 			member := occurrence{stored: f, plan: parent.plan, lent: parent.lent, rank: parent.rank, within: i}
 			if parent.parsed != nil && len(parent.parsed.value().Fields) == len(stored) {
 				member.parsed = parent.parsed.value().Fields[j]
+			}
+			member.message = parent.message
+			member.path = parent.path
+			if f.Number != 0 { // a list's element has none
+				member.path = append(slices.Clip(parent.path), f.Number)
 			}
 			members = append(members, member)
 		}

@@ -390,23 +390,6 @@ func TestNoNameOfAFieldIsNullInOlderRowsThoughNamesPassBetweenFields(t *testing.
 	}
 }
 
-// The second version, which dropped retries, was deleted for good before the table saw it.
-func TestAProtobufNumberThatAnUnseenVersionDroppedIsAnotherField(t *testing.T) {
-	got := cellsUnder(t, "\x01\x00\x08\x01\x10\x03",
-		registered(1, 1, protobufVersion("int32 id = 1; int32 retries = 2;")),
-		registered(3, 3, protobufVersion("int32 id = 1; int32 cents = 2;")))
-	knownbug.Shows(t, unlessCells(got, "id=1 retries=3"))
-}
-
-// The second version, which dropped retries, has the lowest id, since another subject had it first. It has been deleted since.
-func TestAProtobufNumberThatADeletedVersionWithAnOlderIDDroppedIsAnotherField(t *testing.T) {
-	got := cellsUnder(t, "\x02\x00\x08\x01\x10\x03",
-		registered(2, 1, protobufVersion("int32 id = 1; int32 retries = 2;")),
-		registered(1, 0, protobufVersion("int32 id = 1;")),
-		registered(3, 3, protobufVersion("int32 id = 1; int32 cents = 2;")))
-	knownbug.Shows(t, unlessCells(got, "id=1 retries=3"))
-}
-
 func TestADefaultIsInTheRowsInWhichItsRecordWasEmpty(t *testing.T) {
 	const tip = `{"name":"tip","type":"int","default":7}`
 	wantCells(t, []shred.Schema{avroVersion(""), avroVersion(tip)}, "\x01", "tip=7")

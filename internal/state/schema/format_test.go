@@ -37,10 +37,15 @@ func TestStoredFormatsDoNotChange(t *testing.T) {
 	schema := *must(r.Register(ctx, "tagged", tagged)).Schema
 	pin(t, "metadata.bin", schemaFormat, schema)
 	golden.Equal(t, "metadata.bin", schema.encode())
-	pin(t, "subject.bin", subjectFormat, Subject{
+	subject := Subject{
 		Name: "orders-value", Versions: []Version{{1, 7, Purged}, {2, 8, Deleted}, {3, 9, Live}},
 		Level: Full, Mode: ReadOnly, Retired: []ID{7, 8}, Topic: topic.ID{1},
-	})
+	}
+	pin(t, "subject.bin", subjectFormat.At(1), subject)
+	golden.Equal(t, "subject.bin", subject.encode())
+	subject.Erased = []Version{{1, 6, Purged}}
+	pin(t, "erased.bin", subjectFormat, subject)
+	golden.Equal(t, "erased.bin", subject.encode())
 	pin(t, "head.bin", headFormat, head{Changes: 2, Recent: []uint64{1 << 63, 5}})
 }
 

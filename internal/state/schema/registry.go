@@ -186,7 +186,9 @@ func (r *Registry) DeleteSubject(ctx context.Context, subject string, permanent 
 		if err != nil {
 			return nil, edit{}, err
 		}
-		return s.deleteSubject(subject, permanent, owner)
+		numbers, e, err := s.deleteSubject(subject, permanent, owner)
+		r.noteErased(s, e)
+		return numbers, e, err
 	})
 }
 
@@ -197,7 +199,9 @@ func (r *Registry) DeleteVersion(ctx context.Context, subject string, number int
 		if err != nil {
 			return 0, edit{}, err
 		}
-		return s.deleteVersion(subject, number, permanent, owner)
+		deleted, e, err := s.deleteVersion(subject, number, permanent, owner)
+		r.noteErased(s, e)
+		return deleted, e, err
 	})
 }
 

@@ -42,9 +42,9 @@ func (r *Registry) charge(ctx context.Context, s *Set, e edit) error {
 		}
 	}
 
-	more := cost(subjectFormat.Marshal(e.subject))
+	more := cost(e.subject.encode())
 	if old != nil {
-		more -= cost(subjectFormat.Marshal(old))
+		more -= cost(old.encode())
 	}
 	var requests []limit.Request
 	if old != nil && len(e.subject.Versions) > len(old.Versions) {

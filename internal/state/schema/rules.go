@@ -29,7 +29,7 @@ func (e edit) ops() (ops []catalog.Op) {
 		return ops
 	}
 	key := subjectPrefix + e.subject.Name
-	ops = []catalog.Op{catalog.Put(key, subjectFormat.Marshal(e.subject))}
+	ops = []catalog.Op{catalog.Put(key, e.subject.encode())}
 	if e.subject.empty() {
 		ops[0] = catalog.Delete(catalog.Key(key))
 	}
@@ -44,6 +44,13 @@ func (s *Schema) encode() []byte {
 		return schemaFormat.At(1).Marshal(s)
 	}
 	return schemaFormat.Marshal(s)
+}
+
+func (s *Subject) encode() []byte {
+	if len(s.Erased) == 0 {
+		return subjectFormat.At(1).Marshal(s)
+	}
+	return subjectFormat.Marshal(s)
 }
 
 // copyOf returns a subject that may be changed.

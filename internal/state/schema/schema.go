@@ -90,6 +90,10 @@ type Subject struct {
 	// existed. Its events may use them, so its table still gets their columns.
 	Retired []ID     `json:"retired,omitempty"`
 	Topic   topic.ID `json:"topic,omitzero"`
+
+	// Erased are the Protobuf versions that were deleted permanently, in their order. Each came
+	// before the Versions that have its Number or a higher one. It needs level.Fills.
+	Erased []Version `json:"erased,omitempty"`
 }
 
 // empty reports whether there is nothing of s to store.

@@ -26,7 +26,7 @@ const (
 
 var (
 	schemaFormat  = envelope.Format{Tag: "SC", Version: 2, Oldest: 1} // version 2 has metadata
-	subjectFormat = envelope.Format{Tag: "SU", Version: 1}
+	subjectFormat = envelope.Format{Tag: "SU", Version: 2, Oldest: 1} // version 2 has erased versions
 	headFormat    = envelope.Format{Tag: "SH", Version: 1}
 )
 

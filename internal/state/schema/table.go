@@ -90,7 +90,7 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	if err != nil || !layout.Unrelated() || old.Related == 0 && r.cfg.Cluster.Level() < level.Fills {
 		return layout, err
 	}
-	related := shred.Relate(old, layout, s.planned(layout, topicName+valueSuffix))
+	related := shred.Relate(old, layout, s.relatable(layout, topicName+valueSuffix))
 	if fillBytes(related) > maxFillBytes {
 		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns", "topic", topicName)
 		related.Fills, related.Refills = layout.Fills, layout.Refills
@@ -105,18 +105,35 @@ func fillBytes(l shred.Layout) int {
 	return len(envelope.JSON(l.Fills)) + len(envelope.JSON(l.Refills))
 }
 
-// planned returns the schemas of a layout's plans, by id, with their versions in a subject.
-func (s *Set) planned(l shred.Layout, subject string) map[int]shred.Schema {
-	versions := map[ID]int{}
-	for _, v := range s.Subject(subject).Upto(Live) {
-		versions[v.ID] = v.Number
-	}
+// relatable returns the schemas that shred.Relate needs, by id, with their order in a subject.
+func (s *Set) relatable(l shred.Layout, name string) map[int]shred.Schema {
 	schemas := map[int]shred.Schema{}
+	add := func(id ID, version int) {
+		if schema := s.byID[id]; schema != nil {
+			given := s.forTable(id, schema)
+			given.Version = version
+			schemas[given.ID] = given
+		}
+	}
 	for _, p := range l.Plans {
-		if schema := s.byID[ID(p.SchemaID)]; schema != nil {
-			given := s.forTable(schema.ID, schema)
-			given.Version = versions[schema.ID]
-			schemas[p.SchemaID] = given
+		add(ID(p.SchemaID), 0)
+	}
+	for i, v := range s.Subject(name).history() {
+		// A deleted Avro version gets no place, or a default that was rolled back would go into older rows.
+		if _, isPlanned := schemas[int(v.ID)]; isPlanned && v.State == Live || s.isProtobuf(v.ID) {
+			add(v.ID, i+1)
+		}
+	}
+
+	foreign := map[ID]bool{}
+	for id, schema := range schemas {
+		if schema.Version == 0 && schema.Type == shred.Protobuf {
+			foreign[ID(id)] = true
+		}
+	}
+	for _, id := range s.protobufBeside(foreign) {
+		if _, given := schemas[int(id)]; !given {
+			add(id, 0)
 		}
 	}
 	return schemas

@@ -1,0 +1,79 @@
+package schema
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/shred"
+)
+
+// A Protobuf number under a new name is a renamed field, unless a version between the two has
+// dropped it. A table must tell which, even if that version is long gone. So a subject
+// keeps the place of each such version. Ids cannot stand in for that: a schema
+// that another subject had first keeps its lower one.
+
+// history returns all the versions that s is known to have had, the oldest first.
+func (s *Subject) history() []Version {
+	return slices.SortedStableFunc(slices.Values(slices.Concat(s.Erased, s.Versions)), byNumber)
+}
+
+func byNumber(a, b Version) int { return cmp.Compare(a.Number, b.Number) }
+
+func (s *Set) isProtobuf(id ID) bool { return s.byID[id] != nil && s.byID[id].Type == shred.Protobuf }
+
+// protobufBeside returns the Protobuf schemas of each subject that has had two or more of some.
+func (s *Set) protobufBeside(some map[ID]bool) (ids []ID) {
+	if len(some) < 2 {
+		return nil
+	}
+	for _, subject := range s.subjects {
+		var all []ID
+		shared := 0
+		for _, v := range subject.history() {
+			if s.isProtobuf(v.ID) {
+				all = append(all, v.ID)
+			}
+			if some[v.ID] {
+				shared++
+			}
+		}
+		if shared >= 2 {
+			ids = append(ids, all...)
+		}
+	}
+	return ids
+}
+
+// noteErased has e's subject keep the places of the versions that e takes out of it.
+func (r *Registry) noteErased(s *Set, e edit) {
+	subject := e.subject
+	if subject == nil {
+		return
+	}
+	// The subject may know of a higher level before this node does.
+	if len(subject.Erased) == 0 && r.cfg.Cluster.Level() < level.Fills {
+		return
+	}
+	subject.Erased = nil
+	if len(subject.Versions)+len(subject.Retired) == 0 {
+		return // it starts afresh
+	}
+
+	remains := map[[2]int]bool{} // by a number and an id
+	nextNumber := 1
+	for _, v := range subject.Versions {
+		remains[[2]int{v.Number, int(v.ID)}] = true
+		nextNumber = v.Number + 1
+	}
+	// A schema keeps only its last place, so the registry's limits bound the list.
+	placed := map[ID]bool{}
+	for _, v := range slices.Backward(s.Subject(subject.Name).history()) {
+		if s.isProtobuf(v.ID) && !placed[v.ID] && !remains[[2]int{v.Number, int(v.ID)}] {
+			// The numbers from nextNumber on will be given out again, to later versions.
+			subject.Erased = append(subject.Erased, Version{Number: min(v.Number, nextNumber), ID: v.ID, State: Purged})
+		}
+		placed[v.ID] = true
+	}
+	slices.Reverse(subject.Erased)
+}

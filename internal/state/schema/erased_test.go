@@ -1,0 +1,158 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// orderVersions are the fields of a message, by a short name.
+var orderVersions = map[string]string{
+	"retries": "int32 id = 1; int32 retries = 2;",
+	"noted":   "int32 id = 1; int32 retries = 2; optional int32 note = 3;",
+	"without": "int32 id = 1;",
+	"cents":   "int32 id = 1; int32 cents = 2;",
+}
+
+// columnsAfter plays steps on a cluster of some level, and returns the columns that an event of
+// the version "retries" then fills. file is a schema, with a place for a version's fields.
+func columnsAfter(first level.Level, file, body, steps string) string {
+	cat, store := catalog.NewMemory(), objstore.NewMemory()
+	must(cluster.JoinAt(ctx, cat, store, first))
+	r := New(join(cat, store))
+	layout := shred.Layout{Extra: true}
+	subject, registered := "orders-value", map[string]Registered{}
+	fold := func(version string) (filled []string) {
+		value := append([]byte{0, 0, 0, 0, byte(registered[version].ID), 0}, body...)
+		layout, filled = foldOrders(r, layout, value)
+		return filled
+	}
+	for step := range strings.SplitSeq(steps, ", ") {
+		verb, version, _ := strings.Cut(step, " ")
+		draft := Draft{Type: shred.Protobuf, Text: `syntax = "proto3";` + fmt.Sprintf(file, orderVersions[version])}
+		switch verb {
+		case "topic":
+			must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
+		case "upgrade":
+			must(0, r.cfg.Cluster.RaiseLevel(ctx, level.Newest))
+		case "under":
+			subject = version
+		case "elsewhere":
+			must(r.Register(ctx, "other", draft))
+		case "register":
+			registered[version] = must(r.Register(ctx, subject, draft))
+		case "fold":
+			fold(version)
+		case "delete", "erase":
+			must(r.DeleteVersion(ctx, subject, registered[version].Version, false))
+			if verb == "erase" {
+				must(r.DeleteVersion(ctx, subject, registered[version].Version, true))
+			}
+		}
+	}
+	return strings.Join(fold("retries"), " ")
+}
+
+const (
+	loneOrder = `message Order { %s }`
+	orderBody = "\x08\x01\x10\x03"
+)
+
+// wantColumnsAfter plays each story with a soft deletion for "DELETE", and with a permanent one.
+func wantColumnsAfter(t *testing.T, want string, stories ...string) {
+	t.Helper()
+	for _, story := range stories {
+		for _, deletion := range []string{"delete", "erase"} {
+			steps := strings.ReplaceAll(story, "DELETE", deletion)
+			if got := columnsAfter(level.Newest, loneOrder, orderBody, steps); got != want {
+				t.Errorf("%s: the event fills %s; want %s", steps, got, want)
+			}
+			nested := `message Order { map<string, Line> lines = 1; } message Line { repeated Part parts = 1; } message Part { %s }`
+			if got := columnsAfter(level.Newest, nested, "\x0a\x0b\x0a\x01k\x12\x06\x0a\x04"+orderBody, steps); got != "key "+want {
+				t.Errorf("%s: the nested event fills %s; want %s", steps, got, want)
+			}
+		}
+	}
+}
+
+// The version that dropped retries was deleted before the topic was made, so the table has no plan for it.
+func TestAProtobufNumberThatAnUnseenVersionDroppedIsAnotherField(t *testing.T) {
+	wantColumnsAfter(t, "id retries",
+		"register retries, register without, register cents, DELETE without, topic, fold cents",
+		"register retries, register without, DELETE without, topic, fold retries, register cents",
+		"register retries, register noted, register without, DELETE without, DELETE noted, register cents, topic, fold cents")
+}
+
+// A table has plans for only those versions of another subject that its events have named.
+func TestAProtobufNumberThatWasDroppedUnderAnotherSubjectIsAnotherField(t *testing.T) {
+	wantColumnsAfter(t, "id retries",
+		"topic, under Order, register retries, register without, register cents, fold cents",
+		"topic, under Order, register retries, fold retries, register without, DELETE without, register cents, fold cents")
+	wantColumnsAfter(t, "id retries cents", "topic, under Order, register retries, elsewhere without, register cents, fold retries, fold cents")
+}
+
+// No value has named the message under the version that dropped retries.
+func TestAProtobufNumberThatWasDroppedWhileItsMessageWaitedIsAnotherField(t *testing.T) {
+	const steps = "topic, register retries, register without, register cents, fold cents"
+	if got := columnsAfter(level.Newest, loneOrder+` message Refund { int32 amount = 1; }`, orderBody, steps); got != "id retries" {
+		t.Errorf("the event fills %s", got)
+	}
+}
+
+// The version that dropped retries has the lowest id, since another subject had it first.
+func TestAProtobufNumberThatADeletedVersionWithAnOlderIDDroppedIsAnotherField(t *testing.T) {
+	wantColumnsAfter(t, "id retries",
+		"topic, elsewhere without, register retries, register without, fold retries, DELETE without, register cents",
+		"topic, elsewhere without, register retries, register without, register cents, DELETE without, fold cents")
+}
+
+func TestADeletedVersionHidesNoRenameThatItWasNotBetween(t *testing.T) {
+	wantColumnsAfter(t, "id retries cents",
+		"register retries, register noted, register cents, DELETE noted, topic, fold retries, fold cents",
+		"register without, register retries, register cents, DELETE without, topic, fold retries, fold cents",
+		"register retries, register cents, register without, DELETE without, topic, fold retries, fold cents",
+		"topic, elsewhere retries, register without, DELETE without, register retries, fold retries, register cents")
+}
+
+// Below format level 3 such a deletion leaves nothing that tells this history from a rename.
+func TestAtLevelTwoAnErasedVersionTellsThatAProtobufNumberWasDropped(t *testing.T) {
+	const steps = "register retries, register without, register cents, erase without, upgrade, topic, fold cents"
+	var verdict error
+	if got := columnsAfter(level.Fills-1, loneOrder, orderBody, steps); got != "id retries" {
+		verdict = fmt.Errorf("the event fills %s", got)
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestASubjectKeepsOnePlaceForEachErasedSchemaUntilItStartsAfresh(t *testing.T) {
+	r := New(newConfig())
+	register := func(version string) Registered {
+		return must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: `syntax = "proto3";` + fmt.Sprintf(loneOrder, orderVersions[version])}))
+	}
+	register("retries")
+	for _, version := range []string{"without", "noted", "without", "without"} {
+		number := register(version).Version
+		must(r.DeleteVersion(ctx, "orders-value", number, false))
+		must(r.DeleteVersion(ctx, "orders-value", number, true))
+	}
+	register("cents")
+	want := []Version{{1, 1, Live}, {2, 3, Purged}, {2, 2, Purged}, {2, 4, Live}}
+	if got := must(r.Latest(ctx)).Subject("orders-value").history(); !slices.Equal(got, want) {
+		t.Errorf("the subject has had %v; want %v", got, want)
+	}
+
+	must(r.DeleteSubject(ctx, "orders-value", false))
+	must(r.DeleteSubject(ctx, "orders-value", true))
+	if left := must(r.Latest(ctx)).Subjects(); len(left) > 0 {
+		t.Errorf("%+v is left", left[0])
+	}
+}
