@@ -345,7 +345,7 @@ func (s *Shredder) walkDefault(f *fill, rep uint8) int {
 
 	s.in, s.at, s.shaped = f.Default, 0, 0
 	s.extra, s.records = extras{}, f.records
-	s.entries, s.maxEntries = 0, maxDefaultEntries
+	s.entries, s.maxEntries = 0, entriesPerDefaultByte*max(len(f.Default), smallDefaultBytes)
 	s.avroValue(f.declared, rep)
 	cost := 1 + s.entries + len(f.Default)/echoBytesPerEntry
 

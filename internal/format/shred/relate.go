@@ -22,10 +22,12 @@ import (
 // every query of the old name, and shapes render a JSON member by its column's name.
 
 const (
-	// A default is added to every row, so it must be small beside a page of them.
-	maxDefaultBytes   = 4 << 10
-	maxDefaultEntries = 4 * maxDefaultBytes
-	// maxRelatedBytes bounds the text that one Relate parses: earlier schemas, and the types of defaults.
+	// A default is added to every row, so it must be small beside a page of them. Those of a table
+	// that are over smallDefaultBytes share largeDefaultBytes, and so leave room for its other Fills.
+	smallDefaultBytes     = 4 << 10
+	largeDefaultBytes     = 32 << 10
+	entriesPerDefaultByte = 4
+	// maxRelatedBytes bounds the text that one Relate parses of earlier schemas, and again of the types of defaults.
 	maxRelatedBytes = 16 << 20
 )
 
@@ -86,9 +88,45 @@ func Relate(old, l Layout, schemas map[int]Schema) Layout {
 	if len(gaining) > 0 {
 		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: slices.Min(gaining) - 1})
 	}
-	l.Fills = slices.Concat(l.Fills, r.added)
+	l.Fills = joinFills(l.Fills, r.added)
 	l.Related = len(l.Plans)
 	return l
+}
+
+// joinFills returns old with added. A plan joins a Fill that is there already, unless that would put it before
+// one which the plan has. Otherwise each version would describe all the earlier renames again, and soon leave no room.
+func joinFills(old, added []Fill) []Fill {
+	type effect struct {
+		column, from, defaultOf int
+		value                   string
+	}
+	effectOf := func(f Fill) effect { return effect{f.Column, f.From, f.DefaultOf, string(f.Default)} }
+	var fills []Fill
+	latest := map[effect]int{} // the index of the last Fill that has it
+	next := map[int]int{}      // by plan, the index that follows its last Fill
+	add := func(f Fill) {
+		latest[effectOf(f)] = len(fills)
+		f.Plans = slices.Clone(f.Plans)
+		fills = append(fills, f)
+		for _, p := range f.Plans {
+			next[p] = len(fills)
+		}
+	}
+	for _, f := range old {
+		add(f)
+	}
+	for _, f := range added {
+		i, known := latest[effectOf(f)]
+		if !known || slices.ContainsFunc(f.Plans, func(p int) bool { return next[p] > i }) {
+			add(f)
+			continue
+		}
+		fills[i].Plans = append(fills[i].Plans, f.Plans...)
+		for _, p := range f.Plans {
+			next[p] = i + 1
+		}
+	}
+	return fills
 }
 
 // newEchoes returns the columns that are not yet known to share a JSON member with
@@ -136,23 +174,31 @@ type occurrence struct {
 
 // A relater holds the state of one Relate.
 type relater struct {
-	layout    Layout
-	tree      *column.Tree
-	schemas   map[int]Schema // by id
-	origins   []origins      // by plan
-	added     []Fill         // each after those that it depends on
-	bytesLeft int
+	layout  Layout
+	tree    *column.Tree
+	schemas map[int]Schema // by id
+	origins []origins      // by plan
+	added   []Fill         // each after those that it depends on
+
+	// What is left of each bound.
+	bytesLeft int // of schemas
+	typesLeft int // of the types of defaults
+	largeLeft int // of large defaults
+
 	// protobufSchemas are those of schemas, ordered byVersion.
 	protobufSchemas []Schema
 }
 
 func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
-	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes}
+	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
 	r.protobufSchemas = slices.DeleteFunc(slices.SortedFunc(maps.Values(schemas), byVersion), func(s Schema) bool { return s.Type != Protobuf })
 	for _, p := range l.Plans {
 		r.origins = append(r.origins, originsOf(p.Root))
 	}
 	for _, f := range l.Fills {
+		if len(f.Default) > smallDefaultBytes {
+			r.largeLeft -= len(f.Default)
+		}
 		declared := origins{}
 		if f.From == 0 {
 			declared.addOwn(fieldOf(l.Plans[f.DefaultOf].Root, f.Column))
@@ -389,7 +435,7 @@ func (d *declaration) hasDefault() bool { return d != nil && d.field != nil && d
 
 // encodeDefault sets d.value, and reports whether there is one.
 func (r *relater) encodeDefault(d *declaration) bool {
-	if d.encoded || r.bytesLeft < 0 {
+	if d.encoded || r.typesLeft < 0 {
 		return d.value != nil
 	}
 	d.encoded = true
@@ -399,11 +445,16 @@ func (r *relater) encodeDefault(d *declaration) bool {
 	if err != nil {
 		return false
 	}
-	r.bytesLeft -= len(schema.String())
-	if value, err := schema.AppendEncode([]byte{}, map[string]any{}); err == nil && len(value) <= maxDefaultBytes {
-		d.value = value
+	r.typesLeft -= len(schema.String())
+	value, err := schema.AppendEncode([]byte{}, map[string]any{})
+	if err != nil || len(value) > max(smallDefaultBytes, r.largeLeft) {
+		return false
 	}
-	return d.value != nil
+	if len(value) > smallDefaultBytes {
+		r.largeLeft -= len(value)
+	}
+	d.value = value
+	return true
 }
 
 // addCopies gives each version of a field all the columns of the others.

@@ -2,6 +2,7 @@ package tablefile
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -184,6 +185,61 @@ func TestAnAvroDefaultIsInTheRowsOfEarlierVersions(t *testing.T) {
 	} {
 		wantCells(t, []shred.Schema{avroVersion(intPrice), avroVersion(intPrice + `,{"name":"tip","type":` + tip + `}`)}, "\x01\x0e", "price=7 "+want)
 	}
+}
+
+// termsAfter returns the sizes of the cells in a row of a first version. Each later one adds a text with a default of a given size.
+func termsAfter(t *testing.T, sizes ...int) (got []int) {
+	t.Helper()
+	fields, versions := intPrice, []shred.Schema{avroVersion(intPrice)}
+	layout := related(Layout{Extra: true}, versions...)
+	for i, size := range sizes {
+		fields += fmt.Sprintf(`,{"name":"terms%d","type":"string","default":%q}`, i, strings.Repeat("x", size))
+		versions = append(versions, avroVersion(fields))
+		layout = related(layout, versions...)
+	}
+	const value = "\x00\x00\x00\x00\x01\x0e"
+	data, _ := write(t, layout, eventsOf(value), 1)
+	for _, c := range strings.Fields(cellsOf(t, data, value))[1:] {
+		_, text, _ := strings.Cut(c, "=")
+		got = append(got, len(text))
+	}
+	return got
+}
+
+func TestALargeDefaultIsInOlderRowsToo(t *testing.T) {
+	for _, sizes := range [][]int{{30_000, 4000}, {10_000, 10_000, 10_000}} {
+		if got := termsAfter(t, sizes...); !slices.Equal(got, sizes) {
+			t.Errorf("defaults of %v bytes give cells of %v", sizes, got)
+		}
+	}
+}
+
+func TestADefaultOfAnySizeIsInOlderRows(t *testing.T) {
+	var verdict error
+	if got := termsAfter(t, 40_000); len(got) == 0 {
+		verdict = errors.New("the column is null")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+// afterALongHistory returns the cells of a row of one of 70 versions, which have 17 MB of text. A last one adds a default.
+func afterALongHistory(t *testing.T, version byte) string {
+	t.Helper()
+	wordy := avroVersion(`{"name":"price","type":"int","doc":"` + strings.Repeat("x", 250_000) + `"}`)
+	versions := append(slices.Repeat([]shred.Schema{wordy}, 70), avroVersion(intPrice+`,{"name":"tip","type":"int","default":1}`))
+	value := string([]byte{0, 0, 0, 0, version, 14})
+	data, _ := write(t, related(Layout{Extra: true}, versions...), eventsOf(value), 1)
+	return cellsOf(t, data, value)
+}
+
+func TestADefaultIsInTheRowsOfRecentVersionsAfterALongHistory(t *testing.T) {
+	if got := afterALongHistory(t, 10); got != "price=7 tip=1" {
+		t.Errorf("the row has %s", got)
+	}
+}
+
+func TestADefaultIsInTheRowsOfTheOldestVersionAfterALongHistory(t *testing.T) {
+	knownbug.Shows(t, unlessCells(afterALongHistory(t, 1), "price=7 tip=1"))
 }
 
 func TestOnlyARowThatIsOlderThanItsFieldGetsTheFirstDefault(t *testing.T) {

@@ -134,6 +134,41 @@ func TestASchemaGetsItsColumnsThoughThereIsNoRoomForItsAliases(t *testing.T) {
 	}
 }
 
+// Each of 60 fields has been renamed once. Later versions change nothing but a comment.
+func TestRenamedFieldsStayInBothColumnsThroughManyVersions(t *testing.T) {
+	const fields, versions = 60, 80
+	r := registryWithOrders()
+	layout := shred.Layout{Extra: true}
+	for v := range versions {
+		var declared []string
+		for i := range fields {
+			declared = append(declared, fmt.Sprintf(`{"name":"f%d_%d","aliases":["f%[1]d_%[3]d"],"type":"int"}`, i, min(v, 1)+1, min(v, 1)))
+		}
+		text := fmt.Sprintf(`{"type":"record","name":"R","doc":"%d","fields":[%s]}`, v, strings.Join(declared, ","))
+		id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Avro, Text: text})).ID
+		var filled []string
+		layout, filled = foldOrders(r, layout, append([]byte{0, 0, 0, 0, byte(id)}, strings.Repeat("\x0e", fields)...))
+		if want := fields * min(v+1, 2); len(filled) != want || len(layout.Plans) != v+1 {
+			t.Fatalf("version %d fills %d columns, want %d; there are %d plans", v+1, len(filled), want, len(layout.Plans))
+		}
+	}
+}
+
+// The fills of one field grow with the square of its names, and a layout has only so much room.
+func TestAFieldIsInTheColumnsOfAllItsHundredNames(t *testing.T) {
+	const names = 100
+	r := registryWithOrders()
+	for i := 1; i <= names; i++ {
+		text := fmt.Sprintf(`{"type":"record","name":"R","fields":[{"name":"n%d","aliases":["n%d"],"type":"int"}]}`, i, i-1)
+		must(r.Register(ctx, "orders-value", Draft{Type: shred.Avro, Text: text}))
+	}
+	var verdict error
+	if _, filled := foldOrders(r, shred.Layout{Extra: true}, []byte{0, 0, 0, 0, 1, 14}); len(filled) != names {
+		verdict = fmt.Errorf("the first version fills only %v", filled)
+	}
+	knownbug.Shows(t, verdict)
+}
+
 func TestAVersionThatWasRolledBackTakesNoColumn(t *testing.T) {
 	for kind, c := range map[shred.Type]struct{ first, second, value, columns string }{
 		shred.Avro: {record("price").Text, `{"type":"record","name":"R","fields":[{"name":"price","type":"double"}]}`, "\x00\x00\x00\x00\x01\x0e", "price"},
