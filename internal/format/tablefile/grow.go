@@ -107,6 +107,13 @@ func (b *batch) checkFits(tree *column.Tree, enums []shred.Enum) error {
 	return checkGrown(b.tree.Root, tree)
 }
 
+// HasGrown reports whether layout has all the columns and enums of old.
+func HasGrown(layout, old Layout) bool {
+	tree, err := column.NewTree(layout.Columns())
+	oldTree, oldErr := column.NewTree(old.Columns())
+	return err == nil && oldErr == nil && (&batch{tree: oldTree, enums: old.Enums}).checkFits(tree, layout.Enums) == nil
+}
+
 func checkGrown(parent *column.Node, tree *column.Tree) error {
 	for _, old := range parent.Children {
 		n := tree.Node(old.ID)

@@ -84,10 +84,30 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 	if err != nil {
 		return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
 	}
+	action := "took the columns from the newest table files; compactors tie the schemas to them again"
+	if past, found := t.pastLayoutFor(layout, values); found {
+		layout = past
+		action = "put back an earlier layout from a backup; no table file is newer than that"
+	}
+	// The lost layout may have been newer than every file, and a compactor may
+	// still have it. Its version must not be given to other columns.
+	layout.Version = max(layout.Version, t.table.Root.Iceberg.LayoutVersion()) + skippedVersions
 	txn.If = append(txn.If, catalog.Unchanged(index.RootKey(t.topic.ID), t.table.Root.Revision))
 	txn.Then = t.table.SetLayout(layout).Then
-	t.mended(item.Key, "took the columns from the newest table files; compactors tie the schemas to them again")
+	t.mended(item.Key, "%s", action)
 	return nil
+}
+
+// pastLayoutFor returns one of values that is at least as new as derived, the layout of the newest files.
+// It knows what the files do not tell: which field each column is, and whether a string is text or JSON.
+func (t *tableLook) pastLayoutFor(derived tablefile.Layout, values []catalog.Item) (_ tablefile.Layout, found bool) {
+	for _, value := range values {
+		past, err := index.DecodeTable(t.topic.ID, [][]catalog.Item{{value}})
+		if err == nil && past.Layout.Version >= derived.Version && tablefile.HasGrown(past.Layout, derived) {
+			return past.Layout, true
+		}
+	}
+	return tablefile.Layout{}, false
 }
 
 // deriveLayout returns a layout with the columns of the newest files. Layouts only
@@ -131,9 +151,6 @@ func (t *tableLook) deriveLayout(ctx context.Context) (tablefile.Layout, error) 
 		}
 		newest = slices.MaxFunc([]tablefile.Layout{newest, layout}, func(a, b tablefile.Layout) int { return cmp.Compare(a.Version, b.Version) })
 	}
-	// The lost layout may have been newer than every file, and a compactor may
-	// still have it. Its version must not be given to other columns.
-	newest.Version = max(newest.Version, t.table.Root.Iceberg.LayoutVersion()) + skippedVersions
 	return newest, nil
 }
 

@@ -27,3 +27,47 @@ func TestADerivedLayoutHasTheColumnsOfAnOldFileThatWasWrittenLast(t *testing.T) 
 		}
 	})
 }
+
+// Files do not tell whether city is text and city_json is JSON, or both are fields of their own.
+func TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer(t *testing.T) {
+	city := func(id int, types string) shred.Schema {
+		return shred.Schema{ID: id, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + types + `}}}`}
+	}
+	text, either, number := city(1, `"string"`), city(2, `["string","integer"]`), city(3, `"number"`)
+	for _, fileIsNewer := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			s.grow(3)
+			register := func(schemas ...shred.Schema) {
+				table := s.Table(s.orders)
+				s.write(table.SetLayout(must(shred.Evolve(table.Layout, schemas))).Then...)
+			}
+			register(text, either)
+			s.merge(0, 2)
+			s.backUp()
+			register(number)
+			if fileIsNewer {
+				s.merge(0, 2)
+			}
+			lost := s.Table(s.orders).Layout
+
+			s.write(catalog.Put(index.LayoutKey(s.orders.ID), []byte("?")))
+			s.repair()
+			mended := s.Table(s.orders).Layout
+			if mended.Version <= lost.Version {
+				t.Errorf("the layout has version %d, after %d", mended.Version, lost.Version)
+			}
+			if fileIsNewer {
+				if len(mended.Typed) != 3 {
+					t.Errorf("the columns are %+v", mended.Typed)
+				}
+				return
+			}
+			// The first schema is from another subject, so compactors do not bring it up again.
+			again := must(shred.Evolve(mended, []shred.Schema{either}))
+			if got, want := again.Plans[len(again.Plans)-1].Root.Fields[0].Column, lost.Typed[1].ID; got != want {
+				t.Errorf("JSON text goes into column %d, and went into %d", got, want)
+			}
+		})
+	}
+}
