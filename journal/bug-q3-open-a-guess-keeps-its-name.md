@@ -16,5 +16,6 @@ The console shows those first events undecoded until they are folded, or read in
 ## Still open
 
 A message that has got its columns keeps them: at level 1, where no value can add a plan and an `Order` of `Item`s looks just like a `Batch` of `Order`s; from `ea5e78b`; or while it was alone in its file.
-Taking a name back would need proof that no file has a value under it, and would change a column's type under running queries. That was not built.
+No fix keeps the other promises. `id` is a string by then, and cannot hold the later message's longs. To take the name back is to change a column's name or type, against promise 90,
+even with proof that no file has a value under it; and the first message may still be produced at any time. Refusing the later schema breaks promise 93. A stock engine finds every value, in `id_long`.
 `TestAMessageThatIsNeverProducedTakesNoColumnAtLevelOne` is expected to fail.

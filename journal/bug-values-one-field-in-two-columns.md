@@ -26,7 +26,7 @@ The fix at first brought five bugs of its own. Each test failed before its mendi
 |---|---|---|---|
 | After two Avro fields had traded names, one's values were in the other's column | All that ever shared a name or an alias counted as one field | `untangle` follows them a version at a time, and a column belongs to the field that last had it | `TestFieldsThatHaveHadEachOthersNamesKeepTheirOwnValues` |
 | `retries` was dropped, `cents` took its Protobuf number later, and each column had both | The number alone told the field | A gap or another encoding makes it another field | `TestAReusedProtobufNumberIsAnotherField` |
-| With schema ids out of the subject's order, a Protobuf rename was null, and a reused number passed for a rename | Gaps were judged in the order of ids | In the subject's order. Ids only place the deleted versions, and can still misplace those | `TestProtobufNumbersAreFollowedInTheOrderOfTheSubject` |
+| With schema ids out of the subject's order, a Protobuf rename was null, and a reused number passed for a rename | Gaps were judged in the order of ids | In the subject's order. Ids only place the versions of other subjects | `TestProtobufNumbersAreFollowedInTheOrderOfTheSubject` |
 | Once a name had gone to another number, old rows gained no more columns | Backfill lent them that number's field, which displaced a fill | A filled column is not lent | `TestOldRowsStillGainAfterANameHasGoneToAnotherNumber` |
 | A file that was trimmed under `table.columns=none` missed its refill for good | It was recorded as refilled | It is not | `TestAFileThatIsTrimmedWhileColumnsAreOffStillAwaitsItsRefill` |
 
@@ -37,26 +37,20 @@ Its old nodes read all that the new ones had stored at level 2, backfill ended w
 
 `price_double` now has every number, and `price` every whole one. 5.5 is not in `price`, which is a long: Iceberg v2 cannot turn that into a double. The name could only move to the other column.
 
-- Moving it at once empties `price` in all older rows until every file is rewritten.
+- Moving it at once empties `price` in all older rows until every file is rewritten, against promise 93.
 - Moving it after the backfill leaves `price` short until then, and changes what it has shown: an integer beyond 2⁵³ is rounded, and the type changes under running queries, against promise 90.
 
-Neither was built. **Test:** `TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger` in `internal/format/tablefile`, expected to fail.
+No other way is left. An engine reads a name as one field id, whose type may only widen. Until the backfill ends, the old id cannot hold 5.5 and the new one lacks the old files' values,
+so no choice of id is right. Holding the new rows back until then breaks the 15 s of freshness, for hours. Making every integer a double from the start rounds large ones, against promise 92,
+and helps no existing table. Taking the name away, for an honest error, or refusing the schema, which Confluent accepts, each breaks promise 93. A stock engine does find every value, in `price_double`.
 
-## Still open: three rare histories
+None was built. **Test:** `TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger` in `internal/format/tablefile`, expected to fail.
 
-Each has a test in `internal/format/tablefile` that is expected to fail. No fix was built for any of them. Consumers get the right bytes in all three.
+Rarer histories have files of their own: [a name that passes on](bug-a-name-passes-to-another-field.md), [a reused number](bug-a-reused-number-passes-for-a-rename.md),
+[an empty record](bug-default-in-an-empty-record.md), and [the bounds of fills](bug-fills-run-out-of-room.md).
 
-**A name that passes between fields.** Field 1 gives up `a`, and field 2 is later renamed from `b` to `a`. Columns go by name, so `a` has field 1 in the oldest rows, and is null in those between.
-Field 2 is whole in neither column. Filling the rows between would still leave `a` mixed. A right answer needs a column for each field, and the name to move, which changes what `a` has shown, as above.
-**Test:** `TestAFieldThatTakesAnothersNameIsInThatColumnInOlderRows`.
-
-**A reused Protobuf number, without the version between.** If the version that dropped `retries = 2` was never registered, or was gone before the table saw it, `cents = 2` is the same text as a rename.
-Both columns then have both fields. A gap in the subject's version numbers is no proof: taking it for one would make true renames null. **Test:** `TestAProtobufNumberThatAnUnseenVersionDroppedIsAnotherField`.
-The same happens if that version was seen, but was deleted and has an id out of the subject's order, since only its id places it. **Test:** `TestAProtobufNumberThatADeletedVersionWithAnOlderIDDroppedIsAnotherField`.
-
-**A default in a nested Avro record that was empty.** Iceberg has no empty struct, so the record is a boolean `x`, and with its first field it gains `x_struct`. A fill copies a column or adds a default to a struct
-that the row has. None makes a struct from a boolean, so `x_struct` is null in the older rows. That needs a new kind of fill. An empty record at the top does get its defaults.
-**Test:** `TestADefaultIsInTheRowsInWhichItsRecordWasEmpty`.
+**Engines.** In one run outside CI, DuckDB, PyIceberg and Spark all read the same right rows from `tables` and `live`, with filters too: a renamed field, filled defaults
+(a number, a string, lists, a map, and one in a record that was empty), and an added field with neither a null branch nor a default, which is null in older rows.
 
 ## Dismissed: a default that its column cannot hold
 

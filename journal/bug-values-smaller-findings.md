@@ -23,5 +23,9 @@
 
 **Cost.** `none` no longer spares a compactor the shredding of a backlog, and stores those rows twice. A broker's clock that is over a minute ahead can still lose such a cell.
 
-**Still open.** The third needs the earlier schema, and one from outside the topic's subject is not known until an event names it again. Only the files' shapes could tell then, which was not tried.
+**A layout from a backup.** The third needs the earlier schema, and one from outside the topic's subject is not known until an event names it again. A repair now takes the whole layout, with its plans,
+from any backup that has one as new as the table's files. Before, only the very revision would do (`TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer`).
+
+**Still open** where no backup has such a layout. Names cannot settle it: `city` and `city_json` are also what a JSON `city` beside a real field `city_json` leaves, and preferring the second
+column would mix those instead. The files' shapes could tell, but a layout has no place for the finding; that was not built.
 `TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema` is expected to fail.

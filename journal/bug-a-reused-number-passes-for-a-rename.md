@@ -1,0 +1,21 @@
+# A reused Protobuf number passed for a rename
+
+**How it showed.** One version drops `retries = 2`, and the next adds `cents = 2`. Both columns had both fields if the table had no plan for the version between, or if that was deleted and had a lower id
+than the first. A plan is missing for a version that was deleted before the topic was made, that is under another subject and never produced, or whose message was still waiting for its first event.
+
+**Cause.** `shred.Relate` looked only at plans, and placed deleted versions by their ids.
+
+**Fix.** The registry gives it all the Protobuf versions of the subject in their order, deleted ones too, and those of any other subject from which the table has two. Where a number changes its name,
+the versions between are compiled and asked whether they have it. From format level 3 a subject keeps the place of each version that is deleted permanently (`schema/erased.go`).
+
+**Tests**, against a real registry: `TestAProtobufNumberThatAnUnseenVersionDroppedIsAnotherField`, `TestAProtobufNumberThatADeletedVersionWithAnOlderIDDroppedIsAnotherField`, their neighbours,
+and `TestADeletedVersionHidesNoRenameThatItWasNotBetween`.
+
+**Cost.** A subject with erased Protobuf versions is stored as version 2. One `Relate` compiles at most a thousand further schemas; beyond that, a new name counts as a rename.
+
+## Still open: a version that left no trace
+
+It was never registered here, or was deleted permanently below level 3 while the topic did not exist, or `tarn limits free-schemas` has removed it. No fix is possible: the registry then holds just
+what it would after a true rename and the deletion of an unrelated version, and that rename must be copied. Every Protobuf decoder takes it for a rename too. Level 2 has no room for the note.
+One that was erased below level 3 while the topic existed does get a plan, but only its id places it. So do ids for the versions of other subjects.
+**Test:** `TestAtLevelTwoAnErasedVersionTellsThatAProtobufNumberWasDropped`, expected to fail.
