@@ -13,7 +13,20 @@ The cases of threads and mappings fail if their rules are taken out. The page's 
 A hidden file gives no row where a forbidden one gave an error, so the first test's queries now turn no row into an error.
 
 **Still open.** Where neither `chroot` nor a user namespace is allowed, as in many containers, names leak as before: `TestAQueryWithoutARootOfItsOwnLearnsOfNoOtherFile`. The page stays on there, with a warning.
-The process also keeps a descriptor of its folder's parent, to remove the folder if the server is killed. SQL cannot use that, and native code could look up paths from it.
+Refusing the `stat` family would not help there, since `open` also tells a forbidden file from a missing one.
 Having the server judge each path through seccomp's notifications would need no privilege. It was not tried.
 
 **Cost.** Not measured: a few more system calls for each query.
+
+## Native code could look up paths from outside its root
+
+**How it showed.** A stand-in for such code, inside a real query's process, found a file of the machine with `fstatat` on descriptor 6 and a path of `../`.
+
+**Cause.** The process kept a descriptor of its folder's parent, to remove the folder if the server was killed. A root binds no path that starts outside it.
+
+**Fix.** A second process, which runs no SQL, removes the folder once the server and the query are both gone (`sqlbox/janitor.go`). The query keeps no such descriptor,
+and has also lost its right to remove empty folders beside its own.
+
+**Test.** `TestNativeCodeInAQueryFindsNoFileFromAnyDescriptor` fails without it.
+
+**Cost.** Each query starts one more process, which waits while it runs.

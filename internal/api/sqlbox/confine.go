@@ -36,7 +36,7 @@ func Start(ctx context.Context, child *exec.Cmd, cfg query.Config) (wait func() 
 		return nil, fmt.Errorf("connecting to the query's process: %w", err)
 	}
 	defer theirs.Close()
-	child.ExtraFiles = []*os.File{theirs}
+	child.ExtraFiles = append([]*os.File{theirs}, child.ExtraFiles...)
 	child.SysProcAttr = processAttributes()
 	if child.Env == nil {
 		child.Env = []string{} // nil would mean all of ours

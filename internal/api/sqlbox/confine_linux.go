@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/landlock-lsm/go-landlock/landlock"
@@ -54,12 +53,7 @@ func confine(dir string, maxFileBytes int64, hide func() error) error {
 	const use = landlocksys.AccessFSReadFile | landlocksys.AccessFSReadDir |
 		landlocksys.AccessFSWriteFile | landlocksys.AccessFSTruncate | landlocksys.AccessFSRefer |
 		landlocksys.AccessFSMakeReg | landlocksys.AccessFSMakeDir | landlocksys.AccessFSRemoveFile | landlocksys.AccessFSRemoveDir
-	err := landlock.V3.RestrictPaths(
-		landlock.PathAccess(use, dir),
-		// Only empty ones, so that a process whose parent was killed can remove dir in the end.
-		landlock.PathAccess(landlocksys.AccessFSRemoveDir, filepath.Dir(dir)),
-	)
-	if err != nil {
+	if err := landlock.V3.RestrictPaths(landlock.PathAccess(use, dir)); err != nil {
 		return fmt.Errorf("confining the query's files: %w", err)
 	}
 	if err := hide(); err != nil {

@@ -19,5 +19,3 @@ func CheckHiding() error { return Check() }
 func confineAndHide(string, int64) error { return Check() }
 
 func processAttributes() *syscall.SysProcAttr { return nil }
-
-func remover(string) func() { return func() {} }

@@ -4,7 +4,6 @@ package sqlbox
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,7 +14,8 @@ import (
 
 // Landlock judges what a process opens, but not what it looks up: stat answers for any
 // path, and open tells a forbidden file from a missing one. So a query's folder also
-// becomes its root, where the machine allows that.
+// becomes its root, where the machine allows that. The process must then keep no descriptor
+// of a folder outside it, since a path can start from any.
 
 var errNoOwnRoot = errors.New("a query can learn which files this machine has, and their sizes: hiding them needs user namespaces, or CAP_SYS_CHROOT")
 
@@ -76,21 +76,4 @@ func changeRoot(dir string) error {
 		}
 	}
 	return os.Chdir(dir)
-}
-
-// remover returns what removes dir with all in it, also after it has become the root.
-// Whatever that fails to remove, a later server does.
-func remover(dir string) func() {
-	parent, _ := unix.Open(filepath.Dir(dir), unix.O_PATH|unix.O_CLOEXEC, 0)
-	own, err := os.OpenRoot(dir)
-	if err != nil {
-		return func() {}
-	}
-	return func() {
-		entries, _ := fs.ReadDir(own.FS(), ".")
-		for _, entry := range entries {
-			_ = own.RemoveAll(entry.Name())
-		}
-		_ = unix.Unlinkat(parent, filepath.Base(dir), unix.AT_REMOVEDIR)
-	}
 }

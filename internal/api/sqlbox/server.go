@@ -175,6 +175,11 @@ func (s *server) run(ctx context.Context, j job, authorization string) (_ []byte
 	if j.Dir, err = os.MkdirTemp(s.Dir, folderPattern); err != nil {
 		return nil, err
 	}
+	janitor, err := startJanitor(s.Worker, j.Dir)
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(j.Dir))
+	}
+	defer janitor.dismiss()
 	defer os.RemoveAll(j.Dir)
 	ctx, cancel := context.WithTimeoutCause(ctx, s.Limits.Time, fmt.Errorf("the query was stopped after %s", s.Limits.Time))
 	defer cancel()
@@ -186,6 +191,7 @@ func (s *server) run(ctx context.Context, j job, authorization string) (_ []byte
 	var answer, complaint output
 	worker := exec.CommandContext(ctx, s.Worker[0], s.Worker[1:]...)
 	worker.Dir, worker.Stdout, worker.Stderr = j.Dir, &answer, &complaint
+	worker.ExtraFiles = []*os.File{janitor.lifeline}
 	stdin, err := worker.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -26,8 +26,9 @@ const (
 )
 
 type job struct {
-	SQL, Dir string
-	Limits   Limits
+	SQL, Dir  string
+	Limits    Limits
+	IsJanitor bool // it has only a Dir
 }
 
 type answer struct {
@@ -39,16 +40,17 @@ type answer struct {
 	Warnings  []string    `json:"warnings,omitempty"`
 }
 
-// Work is the whole life of a query's process. It does not return.
+// Work is the whole life of a query's process, or of its janitor. It does not return.
 func Work() {
 	var j job
 	if err := json.NewDecoder(os.Stdin).Decode(&j); err != nil {
 		refuse(err)
 	}
-	removeFolder := remover(j.Dir)
+	if j.IsJanitor {
+		tidyUp(j.Dir)
+	}
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // ends when the server dies
-		removeFolder()
 		os.Exit(1)
 	}()
 	out, err := j.run(context.Background())
