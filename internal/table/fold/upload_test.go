@@ -3,6 +3,7 @@ package fold
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -22,66 +23,157 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// stalledUploads counts the PUTs, none of which ever ends.
+// stalledUploads is a store whose PUTs wait until they are given up, or until fail is closed.
 type stalledUploads struct {
 	objstore.Store
-	n, bytes *atomic.Int64
+	fail         chan struct{}
+	files, bytes atomic.Int64 // of all PUTs
 }
 
-func (s stalledUploads) Put(ctx context.Context, _ string, data []byte) error {
-	s.n.Add(1)
+var errUploadFailed = errors.New("the upload failed")
+
+func (s *stalledUploads) Put(ctx context.Context, _ string, data []byte) error {
+	s.files.Add(1)
 	s.bytes.Add(int64(len(data)))
-	<-ctx.Done()
-	return ctx.Err()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.fail:
+		return errUploadFailed
+	}
 }
 
-// A text that is repeated in several fields compresses in a block, and not across columns.
+// An uploadScene is a Folder whose bands all have the same events to fold. Each event has one
+// text in eight fields, which compresses in a block but not across columns. So files are far larger than their blocks.
+type uploadScene struct {
+	t      *testing.T
+	store  *stalledUploads
+	folder *Folder
+	job    Job
+	bands  sync.WaitGroup
+}
+
+const repeatedFields = "abcdefgh"
+
+func newUploadScene(t *testing.T, memoryBytes int64, eventBytes int) *uploadScene {
+	const lanes = 16
+	cat, store, log := catalog.NewMemory(), objstore.NewMemory(), slog.New(slog.DiscardHandler)
+	member, err := cluster.Join(t.Context(), cat, store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	topics, err := topic.Open(t.Context(), cat, member, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	s := &uploadScene{t: t, store: &stalledUploads{Store: store, fail: make(chan struct{})}}
+	s.folder = New(Config{
+		Catalog: cat, Store: s.store, Cluster: member, Topics: topics, Logger: log,
+		MemoryBytes: memoryBytes, Proposed: func(topic.ID) {},
+	})
+	s.job = Job{Layout: s.layout(), Level: level.Newest}
+	for id := range lane.ID(lanes) {
+		s.job.Sources = append(s.job.Sources, s.storeBlock(id, eventBytes/lanes))
+	}
+	return s
+}
+
+func (s *uploadScene) layout() shred.Layout {
+	text := `{"type":"object","properties":` + inEveryField(`{"type":"string"}`) + `}`
+	layout, err := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: text}})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return layout
+}
+
+// inEveryField returns a JSON object.
+func inEveryField(value string) string {
+	var members []string
+	for _, name := range repeatedFields {
+		members = append(members, fmt.Sprintf(`"%c":%s`, name, value))
+	}
+	return "{" + strings.Join(members, ",") + "}"
+}
+
+// storeBlock gives a lane one entry, with about eventBytes.
+func (s *uploadScene) storeBlock(id lane.ID, eventBytes int) Source {
+	const schemaOne = "\x00\x00\x00\x00\x01" // in the registry's framing
+	builder := record.NewBuilder(nil, 0)
+	var events record.Offset
+	for size := 0; size < eventBytes; events++ {
+		noise := make([]byte, 2000)
+		rand.Read(noise)
+		value := schemaOne + inEveryField(fmt.Sprintf(`"%x"`, noise))
+		builder.Add(&record.Record{Value: []byte(value)})
+		size += len(value)
+	}
+
+	block := segment.Block{Lane: uint32(id), Data: builder.Finish()}
+	block.Ends = []int{len(block.Data)}
+	name, data := fmt.Sprint("segment-", id), segment.Append(nil, &block, segment.MinLZPieces)
+	if err := s.store.Store.Put(s.t.Context(), name, data); err != nil {
+		s.t.Fatal(err)
+	}
+	entry := &lane.Entry{Lane: id, Position: 1, Block: segment.Ref{Segment: name, Length: int64(len(data))}, BlockBytes: len(block.Data)}
+	entry.Runs[0].End = events
+	return Source{Share: topic.Share{Lane: id, Count: 1, FirstPartition: int32(id)}, Entries: []*lane.Entry{entry}}
+}
+
+// fold starts a round in some bands, and returns once each waits for the store or for memory.
+func (s *uploadScene) fold(ctx context.Context, bands int, want error) {
+	for range bands {
+		b := s.folder.newBand(0, nil, new(Progress))
+		b.begun = true // so that its batches are whole
+		job := s.job
+		s.bands.Go(func() {
+			if _, err := b.fold(ctx, []*Job{&job}); !errors.Is(err, want) {
+				s.t.Errorf("a round ended with %v, want %v", err, want)
+			}
+		})
+	}
+	synctest.Wait()
+}
+
+// awaitAllMemory waits for the rounds to end.
+func (s *uploadScene) awaitAllMemory() {
+	s.bands.Wait()
+	if !s.folder.encoder.memory.TryAcquire(s.folder.MemoryBytes) {
+		s.t.Error("some memory was never given back")
+	}
+}
+
 func TestFilesThatWaitForTheStoreStayWithinMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const budget = 128 << 20
-		cat, store, log := catalog.NewMemory(), objstore.NewMemory(), slog.New(slog.DiscardHandler)
-		member, _ := cluster.Join(t.Context(), cat, store)
-		topics, _ := topic.Open(t.Context(), cat, member, log)
-		var sources []Source
-		for l := range 16 {
-			b, n := record.NewBuilder(nil, 0), 0
-			for size := 0; size < 12<<20/16; n++ {
-				r := make([]byte, 2000)
-				rand.Read(r)
-				v := fmt.Appendf([]byte{0, 0, 0, 0, 1}, `{"a":"%x","b":"%[1]x","c":"%[1]x","d":"%[1]x","e":"%[1]x","f":"%[1]x","g":"%[1]x","h":"%[1]x"}`, r)
-				size += len(v)
-				b.Add(&record.Record{Value: v})
-			}
-			block := segment.Block{Lane: uint32(l), Data: b.Finish()}
-			block.Ends = []int{len(block.Data)}
-			data, seg := segment.Append(nil, &block, segment.MinLZPieces), fmt.Sprint("s", l)
-			store.Put(t.Context(), seg, data)
-			e := &lane.Entry{Lane: lane.ID(l), Position: 1, Block: segment.Ref{Segment: seg, Length: int64(len(data))}, BlockBytes: len(block.Data)}
-			e.Runs[0].End = record.Offset(n)
-			sources = append(sources, Source{Share: topic.Share{Lane: lane.ID(l), Count: 1, FirstPartition: int32(l)}, Entries: []*lane.Entry{e}})
-		}
-		var props []string
-		for _, c := range "abcdefgh" {
-			props = append(props, fmt.Sprintf(`"%c":{"type":"string"}`, c))
-		}
-		layout, _ := shred.Evolve(shred.Layout{}, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"type":"object","properties":{` + strings.Join(props, ",") + `}}`}})
-		stall := stalledUploads{store, new(atomic.Int64), new(atomic.Int64)}
-		folder := New(Config{Catalog: cat, Store: stall, Cluster: member, Topics: topics, Logger: log, MemoryBytes: budget, Proposed: func(topic.ID) {}})
+		const memoryBytes = 128 << 20
+		s := newUploadScene(t, memoryBytes, 12<<20)
 		ctx, cancel := context.WithCancel(t.Context())
-		var wg sync.WaitGroup
-		for range 48 {
-			b := folder.newBand(0, nil, new(Progress))
-			b.begun = true
-			wg.Go(func() { b.fold(ctx, []*Job{{Layout: layout, Level: level.Newest, Sources: sources}}) })
-		}
-		synctest.Wait()
-		if held := stall.bytes.Load(); held > budget {
-			t.Errorf("%d files of %d MiB in all wait for the store, in %d MiB of memory", stall.n.Load(), held>>20, budget>>20)
+		s.fold(ctx, 48, context.Canceled)
+		if held := s.store.bytes.Load(); held > memoryBytes {
+			t.Errorf("%d files of %d MiB in all wait for the store, in %d MiB of memory", s.store.files.Load(), held>>20, memoryBytes>>20)
 		}
 		cancel()
-		wg.Wait()
-		if !folder.encoder.memory.TryAcquire(budget) {
-			t.Error("some memory was never given back")
+		s.awaitAllMemory()
+	})
+}
+
+// Each batch is one block, which alone needs more than all the memory.
+func TestFailedUploadsOfBatchesBeyondTheMemoryGiveItAllBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memoryBytes = 64 << 10
+		s := newUploadScene(t, memoryBytes, 1<<20)
+		release, err := s.folder.Reserve(t.Context(), Lendable(memoryBytes))
+		if err != nil {
+			t.Fatal(err)
 		}
+		s.fold(t.Context(), 3, errUploadFailed)
+		if files := s.store.files.Load(); files != 1 {
+			t.Errorf("%d files wait for the store while a merge has all that it may borrow, want 1", files)
+		}
+		close(s.store.fail)
+		s.bands.Wait()
+		release()
+		s.awaitAllMemory()
 	})
 }
