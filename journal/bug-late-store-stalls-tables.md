@@ -1,6 +1,6 @@
 # Tables fell behind for as long as the store was very slow
 
-The second case is fixed, and the first but for its first two minutes. Neither lost anything.
+The second case is fixed, and the first unless the delay is very uneven or rises again. Neither lost anything.
 
 ## Every request is over 3 s late
 
@@ -23,14 +23,29 @@ On real processes, with 1,500 events/s to 54 topics and every request 3.3 s late
 **Cost.** One node cannot be sure of telling delay from a queue that others keep steady. In virtual time, segments got the same share of an overloaded store
 as before with 12 to 120 brokers, 85% instead of 91% with 200, and 89% instead of 92% with 300. On real processes, a store cut to 40 requests a second gave a median acknowledgement of 29 s before and 30 s after.
 
-**Still open.** Tables stand for the first two minutes of such a delay. `TestTablesKeepMovingWhenEveryRequestBecomesSecondsLate` is expected to fail: of 256 callers that each
-make a table's four calls in a row, one stands for 106 s. Opening the window faster was tried in virtual time, and not kept, since it shortens the wait little and takes from the stream under overload:
+### The first two minutes
+
+**How it showed.** Tables still stood at first. Of 256 callers that each make a table's four calls in a row, one stood for 106 s.
+
+**Cause.** The window shrank to four, waited half a minute there, and opened slowly. Opening the window faster was tried in virtual time, and not kept, since it shortens the wait little and takes from the stream under overload:
 
 | Places added by each answer | Until 256 callers all have room | Segments' share of an overloaded store, 200 brokers |
 |---|---|---|
 | 0.25, as it is | 120 to 175 s | 84% |
 | 0.5 | 92 to 117 s | 83% |
 | 1 | 74 to 90 s | 81% |
+
+**Fix.** The window's first cut halves the calls, which shortens a queue. If the calls before it took about equally long, and so does the first after it, the node
+takes that for the delay and undoes the cut (`objstore/firstcut.go`). A first version did not ask for equal calls, and took a queue that had doubled and been halved for a delay.
+
+**Tests.** `TestTablesKeepMovingWhenEveryRequestBecomesSecondsLate` fails without it: the longest standstill is now 17 s. `TestTheFirstCutTakesNoQueueForADelay` holds the other side.
+On real processes, with 1,600 events/s to 54 topics and every request 3.3 s late, one run each: before, no table committed for over 90 s, and the first commits lagged by 102 to 106 s.
+After, commits began again within 20 s, and their mean lag in any ten seconds was 21 to 31 s. Before, it also settled at about 30 s.
+
+**Cost.** None was found. In virtual time, with 2 to 200 brokers and four compactors of 16 to 128 callers, the segments' share of a store that becomes overloaded was within about a point of what it was.
+
+**Still open.** The cut is judged once in a slow spell, since repeating that could take an ever longer queue for the delay. A delay that rises again, or whose calls differ by much more than half,
+is found in the slow way. `TestTablesKeepMovingWhenALateStoreBecomesLaterStill` is expected to fail: from 3.3 s to 5 s, a table stands for 145 s.
 
 ## Uploads of half a minute
 

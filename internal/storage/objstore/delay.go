@@ -15,7 +15,7 @@ const (
 // A delayGauge tells a store that is late from one that has a queue. Holding calls
 // back does nothing for the first, and would stop tables for as long as it lasts.
 //
-// The delay rises only while the node sends next to nothing, so a queue of its own making
+// But for a firstCut, the delay rises only while the node sends next to nothing, so a queue of its own making
 // never counts. One that brokers fill can count for a while. But their windows soon halve
 // it, and the first answer that shows this lowers the delay.
 type delayGauge struct {
@@ -42,4 +42,10 @@ func (g *delayGauge) observe(took time.Duration, inFlight int) time.Duration {
 		g.since = time.Time{}
 	}
 	return g.delay
+}
+
+// believe takes a delay that was found in another way.
+func (g *delayGauge) believe(delay time.Duration) {
+	g.delay = delay
+	g.since = time.Time{} // or a period that began before the delay would undo it
 }

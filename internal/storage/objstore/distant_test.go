@@ -43,43 +43,90 @@ func TestAStoreThatIsOnlyLateIsStillUsedInParallel(t *testing.T) {
 	}
 }
 
-// A table moves after some calls in a row: a block is read, and then a file, a manifest and its metadata
-// are written. The store would serve those in 13 s, but until it trusts the delay the node holds them back.
+// longestStandstill runs tables for five minutes after the store has become late, by what delay says for the
+// time since. A table moves after some calls in a row: a block is read, and then a file, a manifest and its metadata are written.
+func longestStandstill(t *testing.T, delay func(since time.Duration) time.Duration) time.Duration {
+	const tables = 256
+	lateFrom := time.Now().Add(10 * time.Second)
+	end := lateFrom.Add(5 * time.Minute)
+	store := func(ctx context.Context, _ attempt) (any, error) {
+		if time.Now().Before(lateFrom) {
+			return nil, sleep(ctx, 100*ms)
+		}
+		return nil, sleep(ctx, delay(time.Since(lateFrom)))
+	}
+	h := newHedger(defaultPolicy, newMetrics(nil))
+	standstills := make([]time.Duration, tables)
+	var wg sync.WaitGroup
+	for table := range tables {
+		wg.Go(func() {
+			for moved := time.Now(); moved.Before(end); moved = time.Now() {
+				for _, op := range []Op{OpGet, OpPut, OpPut, OpPut} {
+					if _, err := race(t.Context(), h, op, 0, store); err != nil {
+						t.Errorf("a call failed: %v", err)
+						return
+					}
+				}
+				standstills[table] = max(standstills[table], time.Since(moved))
+			}
+		})
+	}
+	wg.Wait()
+	return slices.Max(standstills)
+}
+
+// The store serves a table's calls in 13 s, unless the node takes the delay for a queue, and holds them back.
 func TestTablesKeepMovingWhenEveryRequestBecomesSecondsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const tables, delay, maxStandstill = 256, 3300 * ms, 30 * time.Second
-		lateFrom := time.Now().Add(10 * time.Second)
-		end := lateFrom.Add(5 * time.Minute)
-		store := func(ctx context.Context, _ attempt) (any, error) {
-			if time.Now().Before(lateFrom) {
-				return nil, sleep(ctx, 100*ms)
-			}
-			return nil, sleep(ctx, delay)
+		const maxStandstill = 30 * time.Second
+		if longest := longestStandstill(t, func(time.Duration) time.Duration { return 3300 * ms }); longest > maxStandstill {
+			t.Errorf("a table stood for %v", longest)
 		}
-		h := newHedger(defaultPolicy, newMetrics(nil))
-		standstills := make([]time.Duration, tables)
-		var wg sync.WaitGroup
-		for table := range tables {
-			wg.Go(func() {
-				for moved := time.Now(); moved.Before(end); moved = time.Now() {
-					for _, op := range []Op{OpGet, OpPut, OpPut, OpPut} {
-						if _, err := race(t.Context(), h, op, 0, store); err != nil {
-							t.Errorf("a call failed: %v", err)
-							return
-						}
-					}
-					standstills[table] = max(standstills[table], time.Since(moved))
-				}
-			})
-		}
-		wg.Wait()
+	})
+}
 
+// The store serves a table's calls in 20 s at last.
+func TestTablesKeepMovingWhenALateStoreBecomesLaterStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxStandstill = 45 * time.Second
+		longest := longestStandstill(t, func(since time.Duration) time.Duration {
+			if since < time.Minute {
+				return 3300 * ms
+			}
+			return 5 * time.Second
+		})
 		var verdict error
-		if longest := slices.Max(standstills); longest > maxStandstill {
+		if longest > maxStandstill {
 			verdict = fmt.Errorf("a table stood for %v", longest)
 		}
 		knownbug.Shows(t, verdict)
 	})
+}
+
+// The first cut halves these queues. The longer has grown twice as long by then as at the first slow
+// answer, so it is as slow after the cut as it was at that answer.
+func TestTheFirstCutTakesNoQueueForADelay(t *testing.T) {
+	const service = 12 * ms
+	for _, callers := range []int{300, 650} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			store := &busyStore{service: service}
+			h := newHedger(policy{}, newMetrics(nil))
+			var wg sync.WaitGroup
+			for range callers {
+				wg.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = race(ctx, h, OpGet, 0, store.serve)
+					}
+				})
+			}
+			wg.Wait()
+			if !h.queue.cut.judged || h.queue.window.delay > 0 {
+				t.Errorf("with %d callers, the delay is %v after %+v", callers, h.queue.window.delay, h.queue.cut)
+			}
+		})
+	}
 }
 
 // Brokers, each behind the window for its segments, would fill this store alone. Their

@@ -25,6 +25,7 @@ type queue struct {
 	mu     sync.Mutex
 	window *Window
 	delay  delayGauge
+	cut    firstCut
 	// Reads go last: most of them begin work, whereas a write completes work that is paid for.
 	reads, others list.List // of chan struct{}, closed when the call may begin
 	answers       uint64
@@ -88,9 +89,18 @@ func (q *queue) leave(began time.Time, answered bool) {
 	defer q.mu.Unlock()
 	if answered {
 		q.answers++
-		q.window.delay = q.delay.observe(time.Since(began), q.window.InFlight())
+		took := time.Since(began)
+		if q.cut.showsDelay(began, took) {
+			q.delay.believe(q.cut.before.quickest)
+			q.window.limit = q.cut.limit // it gained nothing
+		}
+		q.window.delay = q.delay.observe(took, q.window.InFlight())
 	}
+	limit := q.window.limit
 	q.window.End(began, answered)
+	if q.window.limit < limit {
+		q.cut.note(limit)
+	}
 	for _, line := range []*list.List{&q.others, &q.reads} {
 		for line.Len() > 0 && q.window.Room() > 0 {
 			q.window.Begin()
