@@ -26,4 +26,16 @@ With twenty threads on four cores, in one run each, the first took the most that
 
 **Cost.** Near the limit, a batch waits for one collection. Events with a header for every 16 bytes get smaller page groups.
 
-**Not yet shown to be enough.** Only twenty real cores ever passed the bound, and that has not been run again. So `TestACompactorWithManyCoresKeepsToItsMemoryWhileItFoldsHeaders` stays a known bug's.
+## Too little slack
+
+**How it showed.** Runs after those two fixes still peaked at 908 to 1,018 MiB of 1,024. A broker with the same bound reached 995.
+
+**Cause.** The collector's limit lay a tenth below the bound, which is 102 MiB here. Garbage fills the heap up to that limit, and the program's code and the collector's
+overshoot come on top: 161 MiB in the worst run. Neither shrinks with the bound.
+
+**Fix.** Brokers and compactors leave 384 MiB, but at most a quarter and at least a tenth (`heap.slack`). With twenty threads on four cores, in alternate runs, the peak was
+951 and 924 MiB before, and 799 and 765 after. Folding took as long as before, within the noise of a busy machine. Twenty real cores were not tried again.
+
+**Tests.** `TestTheCollectorLeavesRoomForItsOvershoot` fails without it. `TestACompactorWithManyCoresKeepsToItsMemoryWhileItFoldsHeaders` is now an ordinary test, though on four cores it passed before too.
+
+**Cost.** A node that is near its bound collects more often. At the defaults the collector's limit is 128 MiB lower in a broker, and 102 in a compactor. The shares of folds and merges are unchanged.

@@ -17,7 +17,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -154,11 +153,10 @@ func TestACompactorWithManyCoresKeepsToItsMemoryWhileItFoldsHeaders(t *testing.T
 		folded, _ = rows(t, c, "tables.mine") // a load that fails is repeated
 		peak = peakMiB(t, c, "compactor-0")
 	}
-	var verdict error
+	t.Logf("the compactor folded %d of %d events, and held at most %d MiB", folded, events, peak)
 	if peak > boundMiB {
-		verdict = fmt.Errorf("it held %d MiB of %d", peak, boundMiB)
+		t.Errorf("that is past its bound of %d", boundMiB)
 	}
-	knownbug.MayShow(t, verdict)
 }
 
 // The limits are raised, since by default groups get only 256 MiB. An earlier release had none.

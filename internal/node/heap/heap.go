@@ -15,7 +15,7 @@ const growthPercent = 200
 // Bound keeps the process within limitBytes, and puts its heap on huge pages, which
 // it gives back when the process is idle, until stop is called.
 func Bound(limitBytes int64) (stop func()) {
-	soft := limitBytes / 10 * 9 // the collector's limit is not exact
+	soft := limitBytes - slack(limitBytes)
 	UseHugePages(soft)
 	debug.SetMemoryLimit(soft)
 	if os.Getenv("GOGC") == "" {
@@ -25,4 +25,12 @@ func Bound(limitBytes int64) (stop func()) {
 	var running sync.WaitGroup
 	running.Go(func() { trim(ctx) })
 	return func() { cancel(); running.Wait() }
+}
+
+// slack is how far below the process's limit the collector's lies. That one does not count the
+// program's code, and the heap passes it by whatever is allocated while a collection runs.
+// Neither shrinks with the limit, so a small process needs a larger part than a tenth.
+func slack(limitBytes int64) int64 {
+	const ampleBytes = 384 << 20
+	return max(limitBytes/10, min(limitBytes/4, ampleBytes))
 }
