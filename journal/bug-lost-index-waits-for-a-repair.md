@@ -22,4 +22,4 @@ On real processes under load, all index objects were deleted three times, with D
 A damaged page that no commit reads waits for scrubbing, by default up to half an hour.
 
 **Still open** if the snapshot is lost at the same time. Nothing then says which of the folder's files are the table's, and the sweep may have listed any other, so a repair copies every file.
-That is not started unattended. Test: `TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether`.
+That is not started unattended: it would choose among rival files by one listing, and rewrite the only copy of the whole table outside `--memory-mib`. Test: `TestATableGoesOnAfterItsIndexAndItsSnapshotAreLostTogether`.
