@@ -32,11 +32,4 @@ They now take effect, and are answered with a timeout until the value is mended 
 **Still open: new topics and schemas beside such a value** (`TestATopicThatIsCreatedBesideADamagedValueIsInTheBucket`). Refusing those would let one value stop every producer that starts,
 which `TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe` forbids for topics. By default no event of such a topic is acknowledged, and a restore's account names what it undoes.
 
-**Still open: offset commits.** Making them wait was tried, in the simulation, with a consumer that commits after each poll. Three runs each, in ms:
-
-| | Commit: p50 | From producer to consumer: p50 | p99 |
-|---|---|---|---|
-| Not waiting | 4 | 206 to 210 | 537 to 553 |
-| Waiting | 326 to 356 | 693 to 742 | **1,187 to 1,238** |
-
-That breaks the second even in a nearly idle cluster (`TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond`), and a lost commit loses no event. So they do not wait: `TestAConfirmedOffsetCommitIsInTheBucket`.
+Offset commits have [an entry of their own](bug-commits-lost-with-the-catalog.md).

@@ -71,7 +71,6 @@ func TestAConfirmedChangeToATopicIsInTheBucket(t *testing.T) {
 	})
 }
 
-// Commits do not wait for the transcript, since that breaks the next test.
 func TestAConfirmedOffsetCommitIsInTheBucket(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.create(topic.Spec{Name: "t", Partitions: 1})
@@ -81,9 +80,52 @@ func TestAConfirmedOffsetCommitIsInTheBucket(t *testing.T) {
 		offsets.AddOffset("t", 0, 7, -1)
 		must(0, kadm.NewClient(client).CommitAllOffsets(ctx, "g", offsets))
 
-		var verdict error
 		if len(w.restorable(ctx).In(ledger.Keys)) == 0 {
-			verdict = errors.New("a restore would not know of the commit")
+			t.Error("a restore would not know of the commit")
+		}
+	})
+}
+
+// commitAndLook commits an offset for group "g", and returns the one that a restore would give it.
+func (w *world) commitAndLook(ctx context.Context, client *kgo.Client, at int64) (restorable int64) {
+	var offsets kadm.Offsets
+	offsets.AddOffset("t", 0, at, -1)
+	must(0, kadm.NewClient(client).CommitAllOffsets(ctx, "g", offsets))
+
+	restored := catalog.NewMemory()
+	for _, item := range w.restorable(ctx).In(ledger.Keys) {
+		must(restored.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
+	}
+	for _, offset := range must(ledger.Read(ctx, restored, "g")).Offsets.All() {
+		return offset.At
+	}
+	return -1
+}
+
+func TestAConfirmedResetIsInTheBucket(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		for _, at := range []int64{7, 3, 9} {
+			admin := w.kafkaClient()
+			if restorable := w.commitAndLook(t.Context(), admin, at); restorable != at {
+				t.Errorf("after a reset to %d, a restore would give the group %d", at, restorable)
+			}
+			admin.Close()
+		}
+	})
+}
+
+// Such commits do not wait for the transcript, since that breaks the next test.
+func TestAConsumersConfirmedStepForwardIsInTheBucket(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		consumer := w.kafkaClient()
+		defer consumer.Close()
+		w.commitAndLook(t.Context(), consumer, 7)
+
+		var verdict error
+		if w.commitAndLook(t.Context(), consumer, 8) != 8 {
+			verdict = errors.New("after a restore the group would read an event again")
 		}
 		knownbug.Shows(t, verdict)
 	})

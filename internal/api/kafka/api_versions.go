@@ -27,6 +27,7 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	c.software.Store(int32(softwareOf(name, version)))
 	c.order.storageErrors.Store(librdkafkaSince(name, version, 1, 6)) // up to 1.5.0 it never retries one
 	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
+	r.who.groups.notKafkaJS = c.notKafkaJS.Load()
 	r.who.groups.java = name == "apache-kafka-java"
 	r.who.groups.asksAgain = r.who.groups.java || name == "kgo"
 	c.steering.knownClient = outlivesReplicas(name, version)

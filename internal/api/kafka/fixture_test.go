@@ -34,6 +34,7 @@ const patience = 60 * time.Second
 // four partitions. Its registry does not follow the catalog unless asked to.
 type fixture struct {
 	testing.TB
+	transcript fakeTranscript // of the groups
 	*Server
 	log     *fakeLog
 	catalog *catalog.Faulty
@@ -66,7 +67,7 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 	}
 	self := route.Broker{ID: 7, Host: "127.0.0.1", Port: int32(listener.Addr().(*net.TCPAddr).Port), Zone: "a"}
 	router := route.New(route.Config{Catalog: cat, Cluster: member, Topics: topics, Self: self, Logger: quiet})
-	groups := group.New(group.Config{Catalog: cat, Cluster: member, Topics: topics, Router: router, Logger: quiet})
+	groups := group.New(group.Config{Catalog: cat, Cluster: member, Topics: topics, Router: router, Transcript: &f.transcript, Logger: quiet})
 	var coordinating sync.WaitGroup
 	coordinating.Go(func() { groups.Run(t.Context()) })
 	t.Cleanup(coordinating.Wait)

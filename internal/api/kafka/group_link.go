@@ -38,7 +38,8 @@ type groupLink struct {
 	toldUnder *access.Rights
 	java      bool // the client is Kafka's own
 	// asksAgain says that the client is known to hide a refusal from its user, also as an admin client.
-	asksAgain bool
+	asksAgain  bool
+	notKafkaJS bool // by its ApiVersions
 
 	current    *request
 	negotiated bool // the first request was ApiVersions
@@ -94,6 +95,11 @@ func (l *groupLink) heartbeatMark(version int16) group.Mark {
 	return l.mark.Unproven().Brittle()
 }
 
+// dropsFailedSeeks reports whether the current request is a commit by a client that may be KafkaJS.
+func (l *groupLink) dropsFailedSeeks() bool {
+	return l.current.version == kafkaJSOffsetCommit && !l.notKafkaJS
+}
+
 // changeOffsets calls change with the connection's mark, and how sure it is that the request is younger.
 // If that is not sure enough, it returns group.ErrUnproven and leaves the connection open.
 func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
@@ -101,7 +107,7 @@ func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
 	if follows && maphash.Bytes(requestSeed, l.current.body) == l.challenge.request {
 		l.repeated = true
 	}
-	mark := l.mark
+	mark := l.mark.ArrivedAt(l.current.arrived)
 	if !l.asksAgain {
 		mark = mark.Brittle()
 	}

@@ -18,10 +18,11 @@ import (
 
 // The newest versions that KafkaJS knows.
 const (
-	kafkaJSAPIVersions = 2
-	kafkaJSHeartbeat   = 3
-	kafkaJSMetadata    = 6
-	kafkaJSProduce     = 7
+	kafkaJSAPIVersions  = 2
+	kafkaJSHeartbeat    = 3
+	kafkaJSMetadata     = 6
+	kafkaJSOffsetCommit = 5
+	kafkaJSProduce      = 7
 )
 
 // kafkaJSTimeoutMillis is the default timeout of its Produce. Sarama's is 10 s.

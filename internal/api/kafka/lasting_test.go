@@ -8,6 +8,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 func deleteTopicT(f *fixture) (errorCode int16) {
@@ -75,4 +77,36 @@ func TestAChangeTakesEffectButNoTryOfItIsConfirmedUntilTheTranscriptMoves(t *tes
 	want("creating at last", create(false), kerr.TopicAlreadyExists)
 	want("growing at last", grow(), kerr.InvalidPartitions)
 	want("deleting at last", deleteTopicT(f), kerr.UnknownTopicOrPartition)
+}
+
+// A fakeTranscript has everything, or while it is stalled nothing.
+type fakeTranscript struct{ stalled atomic.Bool }
+
+func (f *fakeTranscript) Reached(catalog.Revision) bool { return !f.stalled.Load() }
+
+func (f *fakeTranscript) AwaitRevision(context.Context, catalog.Revision) error {
+	return context.DeadlineExceeded
+}
+
+// It drops a seek whose commit fails, and would otherwise undo that with its next commit.
+func TestOnlyKafkaJSMustJoinAgainAfterACommitThatCannotBeConfirmed(t *testing.T) {
+	t.Parallel()
+	for version, want := range map[int16]int16{kafkaJSOffsetCommit: kerr.UnknownMemberID.Code, 8: 0} {
+		f := newFixture(t)
+		c := f.dial()
+		id := ask[*kmsg.JoinGroupResponse](c, &kmsg.JoinGroupRequest{
+			Version: 3, Group: "g", SessionTimeoutMillis: 600_000, RebalanceTimeoutMillis: 600_000,
+			ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p"}},
+		}).MemberID
+		ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: "g", Generation: 1, MemberID: id})
+		commit := func() int16 {
+			return ask[*kmsg.OffsetCommitResponse](c, commitOf("g", version, 1, id, 0)).Topics[0].Partitions[0].ErrorCode
+		}
+
+		f.transcript.stalled.Store(true)
+		expect(t, "without the bucket", commit(), kerr.CoordinatorNotAvailable.Code)
+		expect(t, "offsets", fetchOffsets(c, "g", 7), "0=42note 1=-1 2=-1 ")
+		f.transcript.stalled.Store(false)
+		expect(t, "with the bucket", commit(), want)
+	}
 }

@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -17,7 +18,7 @@ import (
 // The timestamps and retention times of old versions are ignored. A commit over
 // a connection that is older than the group's last move, or than that of its
 // client's last commit, is refused, and the connection closed:
-// see group.Mark and groupLink.
+// see group.Mark and groupLink. Some commits wait for the bucket: see group.ErrNotLasting.
 
 func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
 	var offsets []group.Offset
@@ -41,6 +42,11 @@ func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.Offset
 			each, err = s.cfg.Groups.Commit(ctx, req.Group, mark, member, offsets)
 			return err
 		})
+	}
+
+	if errors.Is(err, group.ErrNotLasting) && member.Generation >= 0 && who.groups.dropsFailedSeeks() {
+		// It would read on from where it was, and commit that. Once it has joined again, it goes by what is stored.
+		_, _ = s.cfg.Groups.Leave(ctx, req.Group, []roster.Caller{member})
 	}
 
 	resp, i := new(kmsg.OffsetCommitResponse), 0

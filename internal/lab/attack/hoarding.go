@@ -152,7 +152,9 @@ func WideTables(ctx context.Context, t Target) error {
 // EndlessGroups commits an offset with 4 kB of metadata for each of ever new groups.
 // It needs the right to read them.
 func EndlessGroups(ctx context.Context, t Target) error {
-	return t.hoardByKafka(ctx, 50, func(name string) kmsg.Request {
+	// A group's first commit waits for the transcript, and it takes over ten thousand to reach a limit.
+	const senders = 400
+	return t.hoardByKafka(ctx, senders, func(name string) kmsg.Request {
 		req := kmsg.NewPtrOffsetCommitRequest()
 		req.Group = name
 		req.Topics = []kmsg.OffsetCommitRequestTopic{{

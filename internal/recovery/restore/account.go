@@ -34,7 +34,8 @@ func (b *builder) account() string {
     unless it is imported again.
   - Later changes to users and ACLs. Withdraw again any right that was just withdrawn.
   - Later commits of groups (%d are back), and their members. They will read some
-    events again.
+    events again. Repeat any reset or deletion of offsets that was made after the time
+    above, or the group may skip events.
   - The sequence numbers of the producers that are said above to be forgotten. A batch
     that one of them was retrying may be stored twice.
 

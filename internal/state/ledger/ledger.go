@@ -191,6 +191,9 @@ func (l *Ledger) count(w weight) {
 // Exists reports whether the catalog holds the group.
 func (l *Ledger) Exists() bool { return l.revision != 0 }
 
+// Revision returns that of the group's last write.
+func (l *Ledger) Revision() catalog.Revision { return l.revision }
+
 // Claim makes owner the author of all further writes.
 func (l *Ledger) Claim(owner Owner) {
 	if l.Head.Owner == owner {

@@ -60,6 +60,8 @@ type Config struct {
 	Limits  *limit.Guard
 	// Writer, if any, writes the OffsetsTopic.
 	Writer interface{ Submit(*ingest.Request) }
+	// Transcript, if any, is what some commits wait for. See lasting.go.
+	Transcript Transcript
 	// AwaitAccepted, if any, returns nil once every connection that was opened
 	// before the call has taken its Mark.
 	AwaitAccepted func(context.Context) error

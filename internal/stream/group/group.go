@@ -43,6 +43,8 @@ type call struct {
 	ctx   context.Context
 	done  chan error
 	reply roster.Reply
+	// milestone is the group's, once the call has been stored.
+	milestone catalog.Revision
 }
 
 var errLater = errors.New("the reply waits for other members")
@@ -67,6 +69,11 @@ type group struct {
 
 	homes         homes
 	lastCommitter uint64 // the connection of the last commit by a member; what follows on it is in order
+
+	// These are for lasting.go.
+	milestone      catalog.Revision // no earlier than the last commit that was not routine
+	newMilestone   bool             // the current batch has such a commit
+	ledFromOutside bool             // the last commit was from outside, and the group has been in memory since
 
 	user       string       // whom the group is charged to
 	allowed    int64        // its last weight, and the growth that has been admitted since
@@ -139,7 +146,12 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 		g.forget(answered, err)
 		return rest
 	}
+	if g.newMilestone {
+		g.milestone = g.Revision()
+		g.newMilestone = false
+	}
 	for i, k := range answered {
+		k.milestone = g.milestone
 		k.done <- answers[i]
 	}
 	for _, reply := range replies {
@@ -202,6 +214,9 @@ func (g *group) load(ctx context.Context) error {
 	g.Ledger, g.confirmed = l, began
 	g.inherited = l.Roster.Generation
 	g.homes = homes{}
+	g.milestone = l.Revision() // any write so far may have been one
+	g.newMilestone = false
+	g.ledFromOutside = false
 	g.allowed = l.Bytes()
 	g.user = cmp.Or(l.Head.Charge.User, g.c.census.userOf(g.name))
 	return g.c.cfg.Router.Sync(ctx)

@@ -46,6 +46,7 @@ type Mark struct {
 	connection uint64
 	proof      proof
 	brittle    bool
+	arrived    time.Time // of the request, if known
 }
 
 // A proof is how sure it is that a request was sent after its connection was accepted.
@@ -85,6 +86,12 @@ func (m Mark) Repeated() Mark {
 // Brittle returns m for a client that may not ask again when it is refused.
 func (m Mark) Brittle() Mark {
 	m.brittle = true
+	return m
+}
+
+// ArrivedAt returns m for a request that was read at that time.
+func (m Mark) ArrivedAt(t time.Time) Mark {
+	m.arrived = t
 	return m
 }
 

@@ -47,23 +47,27 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 			return !ok
 		})
 	}
-	errs, err := ask(ctx, c, name, call{stale: unknown}, func(g *group, now time.Time) ([]error, error) {
+	errs := make([]error, len(offsets))
+	k := &call{stale: unknown, run: func(g *group, now time.Time) error {
 		if !g.Exists() && who.Generation >= 0 {
 			if who.KnowsNoEpochs {
-				return nil, kerr.IllegalGeneration
+				return kerr.IllegalGeneration
 			}
-			return nil, kerr.GroupIDNotFound
+			return kerr.GroupIDNotFound
 		}
 		commit := g.commitBy(who, mark, offsets)
 		if err := g.admitCommit(now, mark, who, offsets, commit); err != nil {
-			return nil, err
+			return err
 		}
 		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), offsets); err != nil {
-			return nil, errors.Join(kerr.InvalidCommitOffsetSize, err)
+			return errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
+		if g.isMilestone(mark, commit, offsets) {
+			g.newMilestone = true
+		}
+		g.ledFromOutside = commit.fromOutside
 		g.noteChange(mark, commit)
 		g.homes.noteCommit(who, mark)
-		errs := make([]error, len(offsets))
 		for i, o := range offsets {
 			if p, ok := o.resolve(g.topics); !ok {
 				errs[i] = kerr.UnknownTopicOrPartition
@@ -72,12 +76,16 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 			}
 		}
 		c.metrics.offsets.Add(float64(len(offsets)))
-		return errs, nil
-	})
-	if err == nil {
-		c.publish(name, offsets, errs)
+		return nil
+	}}
+	if err := c.do(ctx, name, k); err != nil {
+		return nil, err
 	}
-	return errs, err
+	c.publish(name, offsets, errs)
+	if err := c.awaitMilestone(ctx, k.milestone, mark, who); err != nil {
+		return nil, err
+	}
+	return errs, nil
 }
 
 // admitCommit checks a commit's age, and then its sender.

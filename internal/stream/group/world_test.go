@@ -33,6 +33,8 @@ type world struct {
 	brokers []*broker
 	clock   func() time.Time
 	limits  *limit.Guard // of the next broker
+
+	transcript Transcript // likewise
 }
 
 type broker struct {
@@ -85,6 +87,7 @@ func (w *world) start(sight sight) *broker {
 	routing := route.Config{Catalog: link, Cluster: c, Topics: topics, Self: route.Broker{ID: int32(id)}, Logger: log}
 	router := route.New(routing)
 	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
+	cfg.Transcript = w.transcript
 
 	var running sync.WaitGroup
 	if sight != blind {

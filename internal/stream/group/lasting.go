@@ -1,0 +1,81 @@
+package group
+
+// Which commits wait for the bucket.
+//
+// Many consumers read nothing while they commit, and some commit each event. If all their commits
+// waited for the transcript, events would be late (journal/bug-commits-lost-with-the-catalog.md).
+// So a routine commit is confirmed once the catalog has it. All others are milestones, and no commit
+// is confirmed before the bucket has its group's last milestone.
+//
+// Invariant: a restore gives a partition an offset that is no higher than the last confirmed one,
+// and no older than the last confirmed milestone. The group may repeat events, but skips none.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// memberPatience is short, since a member's heartbeats may be queued behind its commit. It is Kafka's, too.
+	memberPatience = 5 * time.Second
+	// outsiderPatience is that of other admin requests.
+	outsiderPatience = 8 * time.Second
+)
+
+// ErrNotLasting answers a commit that has taken effect, but cannot be confirmed. Clients send it again.
+var ErrNotLasting = fmt.Errorf("the bucket has no copy of the commit yet: %w", kerr.CoordinatorNotAvailable)
+
+// A Transcript is the copy of the catalog in the bucket, from which a lost one is restored.
+type Transcript interface {
+	// Reached never blocks.
+	Reached(catalog.Revision) bool
+	AwaitRevision(context.Context, catalog.Revision) error
+}
+
+// isMilestone reports whether the loss of a commit could do more than make a consumer repeat its last
+// events. Call it before noteChange.
+func (g *group) isMilestone(mark Mark, commit change, offsets []Offset) bool {
+	var raised []subject
+	for _, o := range offsets {
+		p, ok := o.resolve(g.topics)
+		if !ok {
+			continue
+		}
+		switch stored, has := g.Offsets.Get(p); {
+		case !has, stored.At < 0 && o.At >= 0:
+			return true // without it, the group may start at the partition's end
+		case o.At < stored.At:
+			return true
+		case o.At > stored.At && commit.fromOutside:
+			raised = append(raised, subject{group: g.name, kind: ofPartition, partition: o.Partition})
+		}
+	}
+	// From outside, it is a reset, unless it is the next step of a consumer that assigns itself partitions.
+	nextStep := g.ledFromOutside && g.c.order.allChangedOver(mark.connection, raised)
+	return len(raised) > 0 && !nextStep
+}
+
+// awaitMilestone waits until the bucket has a revision. Its patience runs from the request's
+// arrival, so that the waits of commits that are queued on one connection do not add up.
+func (c *Coordinator) awaitMilestone(ctx context.Context, milestone catalog.Revision, mark Mark, who roster.Caller) error {
+	if c.cfg.Transcript == nil || c.cfg.Transcript.Reached(milestone) {
+		return nil
+	}
+	patience := memberPatience
+	if who.Generation < 0 {
+		patience = outsiderPatience
+	}
+	ctx, cancel := context.WithDeadline(ctx, cmp.Or(mark.arrived, time.Now()).Add(patience))
+	defer cancel()
+	if c.cfg.Transcript.AwaitRevision(ctx, milestone) != nil {
+		return ErrNotLasting
+	}
+	return nil
+}

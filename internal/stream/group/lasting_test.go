@@ -1,0 +1,123 @@
+package group
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A fakeTranscript has the catalog up to a revision.
+type fakeTranscript struct{ through atomic.Int64 }
+
+func (f *fakeTranscript) Reached(revision catalog.Revision) bool {
+	return int64(revision) <= f.through.Load()
+}
+
+func (f *fakeTranscript) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
+	for !f.Reached(revision) {
+		if err := catalog.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// record gives the next brokers a transcript, which keeps up until it is told to stall.
+func (w *world) record() (stall, resume func()) {
+	transcript := new(fakeTranscript)
+	w.transcript = transcript
+	stall = func() {
+		transcript.through.Store(int64(must(w.catalog.Read(w.Context(), catalog.Latest, catalog.Key("any"))).Revision))
+	}
+	resume = func() { transcript.through.Store(math.MaxInt64) }
+	resume()
+	return stall, resume
+}
+
+func TestOnlyAMembersStepForwardIsConfirmedWithoutTheBucket(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, resume := w.record()
+		b := w.start(sighted)
+		member := w.form(b, "g", 1)[0]
+		stall()
+		w.expectOutcome(w.try(b, member, 5), ErrNotLasting)
+		w.expect(b, 5)
+		resume()
+		w.expectOutcome(w.try(b, member, 5), nil)
+
+		stall()
+		w.expectOutcome(w.try(b, member, 100), nil)
+		w.expectOutcome(w.try(b, member, 100), nil)
+		w.expectOutcome(w.try(b, member, 20), ErrNotLasting)
+		// The bucket may have 100, so neither a retry nor a step from there is safe.
+		w.expectOutcome(w.try(b, member, 20), ErrNotLasting)
+		w.expectOutcome(w.try(b, member, 21), ErrNotLasting)
+
+		time.AfterFunc(time.Second, resume)
+		w.expectOutcome(w.try(b, member, 22), nil)
+	})
+}
+
+func TestTheNextCoordinatorConfirmsNothingBeforeTheBucketHasARewind(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		a := w.start(sighted)
+		member := w.form(a, "g", 1)[0]
+		w.commit(a, member, 100)
+		stall()
+		w.expectOutcome(w.try(a, member, 20), ErrNotLasting)
+		a.kill()
+		b := w.start(sighted)
+		w.expect(b, 20)
+		time.Sleep(time.Second) // for its mark to move
+		w.expectOutcome(w.try(b, member, 21), ErrNotLasting)
+
+		stall() // having caught up
+		w.expectOutcome(w.try(b, member, 22), nil)
+	})
+}
+
+func TestAResetForwardWaitsForTheBucketButAConsumerOutsideTheGroupDoesNot(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		b := w.start(sighted)
+		consumer := b.Mark()
+		w.expectOutcome(w.tryOver(b, consumer, outside, 5), nil)
+		stall()
+		w.expectOutcome(w.tryOver(b, consumer, outside, 6), nil)
+
+		admin := b.Mark().Brittle()
+		w.expectOutcome(w.tryOver(b, admin, outside, 50), ErrNotLasting)
+		stall()
+		// A retry, over a new connection, need only wait for the first try.
+		admin = b.Mark().Brittle()
+		w.expectOutcome(w.tryOver(b, admin, outside, 50), nil)
+
+		member := w.form(b, "g", 1)[0]
+		w.commit(b, member, 60)
+		must(b.Leave(w.Context(), "g", []roster.Caller{member}))
+		w.expectOutcome(w.tryOver(b, admin, outside, 90), ErrNotLasting)
+	})
+}
+
+// Heartbeats may be queued behind them.
+func TestTheWaitsOfQueuedCommitsDoNotAddUp(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		b := w.start(sighted)
+		member := w.form(b, "g", 1)[0]
+		stall()
+		arrived := time.Now()
+		for at := range int64(10) {
+			w.expectOutcome(w.tryOver(b, b.Mark().ArrivedAt(arrived), member, at), ErrNotLasting)
+		}
+		if took := time.Since(arrived); took > memberPatience+time.Second {
+			w.Errorf("they took %v", took)
+		}
+	})
+}

@@ -1,0 +1,38 @@
+# Confirmed offset commits were lost with the whole catalog (narrowed)
+
+**How it showed.** In the simulation, a restore just after a confirmed commit did not know of it. A group that had gone back went forward again, and one
+that had only begun had no offset, so with `auto.offset.reset=latest` it started at the end. Both skip events.
+
+**Cause.** A commit was confirmed when only the catalog had it.
+
+**Making every commit wait was built, twice.** These are from the simulation: franz-go, a new group, 160 partitions, 30 s, two runs each.
+They are the p99 from producer to consumer.
+
+| The consumer commits | No commit waits | All wait | As now |
+|---|---|---|---|
+| In the background | 461 to 482 ms | 469 to 499 ms | 482 to 497 ms |
+| After each poll, at 200 events/s | 478 to 498 ms | 967 to 970 ms | 795 to 824 ms |
+| After each event, at 20 events/s | 317 to 336 ms | **25 s**: it reads four a second, for ever | **22 s**: it reads four a second until each partition has an offset |
+
+With all waiting, `TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond` measured 935 and 1,016 ms, and about 1,200 before images overlapped.
+
+No request is held up behind a commit here. The application itself stops until it has the answer. That is Java's `commitSync` in a loop, KafkaJS after each batch, and
+kafka-go's `ReadMessage` after each event, the last two by default. The consumers that would not mind the wait are those that never show their user the confirmation.
+To be in the bucket when it is confirmed, a commit needs at least one PUT of 100 ms. So no design gives the last row both promises, unless it has a third, quick place to store things.
+
+**Fix.** The commits wait whose loss could do more than repeat events (`stream/group/lasting.go`): one that goes back, a partition's first, and a reset from outside.
+A retry or a step forward from such a commit looks routine, so every commit of the group waits for the last of them. A coordinator that has just read the group
+takes its last write for one. Deletions of offsets and groups [waited already](bug-a5-restore-undoes-deletions.md). A restore's account now says to repeat a later reset.
+
+KafkaJS drops a `seek` whose commit fails, and would commit its old position next. So if the wait runs out, it is taken out of the group, and reads the stored offset when it has joined again.
+That is from its source: the test plays its requests, and does not run it.
+
+**Tests.** `TestAConfirmedOffsetCommitIsInTheBucket` and `TestAConfirmedResetIsInTheBucket`, which fail without the fix; those of `stream/group/lasting_test.go`;
+`TestOnlyKafkaJSMustJoinAgainAfterACommitThatCannotBeConfirmed`.
+
+**Cost.** The table's last column, once in a group's life: about 18 commits of 590 waited in its second row. That test's p99 was 704 to 898 ms in 150 runs, against 448 to 532 in 50 before.
+The last row is a real loss of speed, which we take because the other choice can skip events. Without the bucket, such commits take effect but fail, as do all of a group that moves meanwhile.
+The attack that hoards groups now has 400 senders in place of 50, since each waits. No format changes.
+
+**Still open.** The last second's steps forward are lost, so events are read again, as after any consumer's crash: `TestAConsumersConfirmedStepForwardIsInTheBucket`.
+A second reset forward over one connection, with no member's commit in between, passes for such a step. At format level 1 the bucket has groups only in backups, so nothing waits.
