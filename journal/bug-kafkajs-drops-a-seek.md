@@ -17,6 +17,22 @@ At first a member that reconnected before its first heartbeat was never seen to 
 That breaks promise 4 of [groups.md](../docs/groups.md) for KafkaJS, which with `ea5e78b` carried on in its generation after its coordinator's restart. `TestKafkaJSCarriesOnInItsGenerationAtItsNextCoordinator` shows it.
 A rebalance costs time, and a dropped seek is a wrong answer, so the fix stays.
 
-**What stays open.** A seek before the first heartbeat to a restarted coordinator, or after two reconnects without a heartbeat both before and after the first. It is the same bytes as a commit that was held back
-from before the last one, and taking it would undo that. KafkaJS sends a heartbeat about every 3 s while it fetches. `TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken` shows it.
+## After a restart of the coordinator
+
+A seek before the first heartbeat to the next coordinator was still dropped. We had argued that it is the same bytes as a commit that was held back from before the last one.
+It is, but the coordinator can know more than the bytes. If all of a member's commits came over its first connection, a commit over any other is younger, wherever it arrives.
+Only the old coordinator knew that. From format level 3 the group's head now says so (`Homebound`), and the first commit over another connection clears that in the same write.
+
+**Tests.** `TestAMemberThatNeverReconnectedMayGoBackAtOnceAtItsNextCoordinator`, which plays KafkaJS's requests, and `TestAnInheritedHomeSparesNoBrittleMemberItsNewGeneration`.
+
+**Cost.** One field in a group's head. Like the first fix, it trusts that a client does not return to a connection after it has sent a commit over another.
+
+## What stays open
+
+- A seek after two reconnects without a heartbeat both before and after the first. A restart counts as one, and for the whole group if any member had reconnected. Two later connections can
+  arrive in either order, so this is the same as a commit that was held back, and taking it could undo the last one. KafkaJS sends a heartbeat about every 3 s while it fetches, and that starts
+  a new generation. `TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken` shows it.
+- By reading: a seek over a connection that was open before the group came to that broker, or in the next 0.4 s. The fence of a connection's age refuses it, also with TLS. `Homebound` could lift that fence too,
+  but for every client it would then rest on a habit, where it now rests on the catalog's order.
+
 Keeping the refused commit, and applying it once the member has joined again over that connection, would break the rule that a refused request has no effect. It was not built.

@@ -86,6 +86,8 @@ const (
 	StartsInRoot Level = 3
 	// SpillCopies keeps copies of the spills that tables lack, which an older node would never delete.
 	SpillCopies Level = 3
+	// Homebound notes in a group's head that no member has reconnected, so that the next coordinator can date their commits.
+	Homebound Level = 3
 	// KafkaID gives a cluster that is founded at this level an id of Kafka's form. An older broker would show another.
 	KafkaID Level = 3
 )

@@ -57,6 +57,9 @@ type Head struct {
 	Summary  roster.Summary `json:"Summary"`
 	ActiveMs int64          `json:"ActiveMs"`        // when it was last written
 	Charge   Charge         `json:"Charge,omitzero"` // from level.Owners
+	// Homebound is a generation in which every member has committed only over the connection
+	// by which it entered, or zero. From level.Homebound.
+	Homebound int32 `json:"Homebound,omitzero"`
 }
 
 func headKey(name string) string { return headPrefix + url.PathEscape(name) }

@@ -203,8 +203,10 @@ func sampleRecord() record {
 }
 
 func TestGoldenFilesStillRead(t *testing.T) {
-	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, roster.Summary{Phase: roster.Stable, ProtocolType: "consumer"}, 1_700_000_000_000, Charge{}}
+	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, roster.Summary{Phase: roster.Stable, ProtocolType: "consumer"}, 1_700_000_000_000, Charge{}, 0}
 	golden.Equal(t, "head.v1", headFormat.Marshal(head))
+	head.Homebound = 7
+	golden.Equal(t, "head-homebound.v1", headFormat.Marshal(head))
 	golden.Equal(t, "grave.v1", graveFormat.Marshal(grave{Name: "g", Owner: head.Owner, Since: head.Since}))
 	// Compressed bytes may differ between versions of the library, so compare the meaning.
 	packed, last, err := openChunk(golden.File(t, "chunk.v1", sealChunk(sampleRecord().pack(), true)))

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/roster"
@@ -213,7 +214,7 @@ func (g *group) load(ctx context.Context) error {
 	l.Roster.Resume(time.Now())
 	g.Ledger, g.confirmed = l, began
 	g.inherited = l.Roster.Generation
-	g.homes = homes{}
+	g.homes = inheritHomes(l)
 	g.milestone = l.Revision() // any write so far may have been one
 	g.newMilestone = false
 	g.ledFromOutside = false
@@ -232,6 +233,10 @@ func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
 	}
 	if err := g.weigh(); err != nil {
 		return false, err
+	}
+	// What has been read must be kept true, even if this broker has yet to hear of the level.
+	if g.c.cfg.Cluster.Level() >= level.Homebound || g.Head.Homebound != 0 {
+		g.Head.Homebound = g.homes.homebound()
 	}
 	if wrote, err = g.Save(g.topics, g.c.nowMs(), send); !wrote && check {
 		err = g.Check(send)

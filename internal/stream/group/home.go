@@ -1,27 +1,60 @@
 package group
 
-import "github.com/tarnhq/tarn/internal/state/roster"
+import (
+	"cmp"
+	"math"
+
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/roster"
+)
 
 // homes knows over which connection each member entered a generation that began at this coordinator.
 //
 // A client can name a generation only after it has entered it, so a commit in it over any other
 // connection was sent after the client had left that one. Such a commit needs no challenge, for as
 // long as no third connection is in play: two later ones may arrive in either order.
+//
+// The same holds at the next coordinator, if no member had left home by then. The head says so.
 type homes struct {
 	generation int32
 	byMember   map[string]home
+	strayed    int32 // the last generation in which a commit may have come over another connection than a home
 }
 
 type home struct {
 	connection uint64
 	heartbeats uint64 // the connection of the first, or zero; some clients keep another only for joining
-	left       bool   // a commit has been taken over another
+	next       uint64 // the first other connection over which a commit was taken, or zero
+}
+
+// elsewhere stands for a connection from before the group was read. It equals no other.
+const elsewhere = math.MaxUint64
+
+// inheritHomes returns what is known of a group that has just been read.
+func inheritHomes(l *ledger.Ledger) homes {
+	if l.Head.Homebound == 0 || l.Head.Homebound != l.Roster.Generation || l.Roster.Incremental {
+		return homes{}
+	}
+	h := homes{generation: l.Head.Homebound, byMember: map[string]home{}}
+	for _, member := range l.Roster.Members() {
+		h.byMember[member.ID] = home{connection: elsewhere, heartbeats: elsewhere}
+	}
+	return h
+}
+
+// homebound returns the value for ledger.Head.Homebound.
+func (h *homes) homebound() int32 {
+	if h.strayed >= h.generation {
+		return 0
+	}
+	return h.generation
 }
 
 // enter notes a member's SyncGroup. Only its first in a generation counts.
 func (h *homes) enter(who roster.Caller, m Mark) {
 	if h.generation != who.Generation {
-		*h = homes{generation: who.Generation, byMember: map[string]home{}}
+		h.generation = who.Generation
+		h.byMember = map[string]home{}
 	}
 	// Each restart of a static member brings a new id to the same generation.
 	if _, known := h.byMember[who.MemberID]; !known && len(h.byMember) < maxHomes {
@@ -37,15 +70,21 @@ func (h *homes) find(who roster.Caller) (home, bool) {
 	return found, known && who.Generation == h.generation
 }
 
-// neverLeft reports whether all of the member's commits in this generation came over its first connection.
-func (h *homes) neverLeft(who roster.Caller) bool {
+// dates reports whether the member's commit is known to be younger than those it has made so far: they all
+// came over its first connection, or this is the one that it went on to from there.
+func (h *homes) dates(who roster.Caller, m Mark) bool {
 	found, known := h.find(who)
-	return known && !found.left
+	return known && (found.next == 0 || found.next == m.connection)
 }
 
 func (h *homes) noteCommit(who roster.Caller, m Mark) {
-	if found, known := h.find(who); known && m.connection != found.connection {
-		found.left = true
+	found, known := h.find(who)
+	if known && m.connection == found.connection {
+		return
+	}
+	h.strayed = max(h.strayed, who.Generation)
+	if known {
+		found.next = cmp.Or(found.next, m.connection)
 		h.byMember[who.MemberID] = found
 	}
 }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -114,7 +115,44 @@ func TestBrittleMemberIsGivenANewGenerationByItsNextCoordinator(t *testing.T) {
 	})
 }
 
-// KafkaJS drops a seek whose commit is refused. See journal/bug-kafkajs-drops-a-seek.md.
+func TestAMemberThatNeverReconnectedMayGoBackAtOnceAtItsNextCoordinator(t *testing.T) {
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		home := a.kafkaJS()
+		member := w.enter(a, home, "")
+		w.expectOutcome(w.tryOver(a, home, member, 9), nil)
+		a.kill()
+		b := w.start(sighted)
+		w.expect(b, 9)
+		time.Sleep(time.Second) // for its mark to move
+
+		// It sends a commit for each partition that it seeks in.
+		connection := b.kafkaJS()
+		w.expectOutcome(w.tryOver(b, connection, member, 5), nil)
+		w.expectOutcome(w.tryOver(b, connection, member, 4), nil)
+
+		// Any further connection may have been held back from before those.
+		w.expectOutcome(w.tryOver(b, b.kafkaJS(), member, 2), ErrUnproven)
+		b.kill()
+		c := w.start(sighted)
+		w.expect(c, 4)
+		time.Sleep(time.Second)
+		w.expectOutcome(w.tryOver(c, c.kafkaJS(), member, 2), ErrUnproven)
+	})
+}
+
+func TestAnInheritedHomeSparesNoBrittleMemberItsNewGeneration(t *testing.T) {
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		member := w.enter(a, a.kafkaJS(), "")
+		a.kill()
+		b := w.start(sighted)
+		w.expect(b, -1)
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", b.kafkaJS(), member), kerr.RebalanceInProgress)
+	})
+}
+
+// This member had reconnected once already. KafkaJS drops a seek whose commit is refused. See journal/bug-kafkajs-drops-a-seek.md.
 func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
 	var verdict error
 	simulate(t, func(w *world) {

@@ -90,7 +90,7 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 
 // admitCommit checks a commit's age, and then its sender.
 func (g *group) admitCommit(now time.Time, mark Mark, who roster.Caller, offsets []Offset, commit change) error {
-	if g.homes.neverLeft(who) {
+	if g.homes.dates(who, mark) {
 		mark.proof = proven
 	}
 	ageErr := g.admit(mark, commit)
