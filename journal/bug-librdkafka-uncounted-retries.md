@@ -18,9 +18,6 @@ A producer with a low `retries` now uses them up under overload or while the sto
 
 **Test.** `TestLibrdkafkaWithoutRetriesIsNotMadeToSendAnOvertakenBatchAgain` and `TestLibrdkafkaCountsItsRetryAfterAnyRefusal`. They look at the error's code, and do not run the client.
 
-**Open.** Up to 1.5.0 librdkafka never retries a storage error, so it would fail events on its defaults. One with another `client.software.name` is not recognised.
-`TestALibrdkafkaThatIsVeryOldOrRenamedIsNotMadeToSendAnOvertakenBatchAgain` shows both, and is expected to fail.
-
 ## A batch that is refused before it is parsed
 
 **How it showed.** By reading, and then in a test: librdkafka was still told NOT_LEADER_OR_FOLLOWER for the part of a request that decompressed to too much, and LEADER_NOT_AVAILABLE when the broker could not look its topic up. It counts neither retry.
@@ -30,3 +27,26 @@ A producer with a low `retries` now uses them up under overload or while the sto
 **Fix.** A refused batch's header is read for its producer (`noteUnsequenced`), and both errors are replaced. `TestLibrdkafkaCountsItsRetryOfABatchThatWasNotParsed` looks at the codes, and does not run the client.
 
 **Cost.** These refusals use up a low `retries` too.
+
+## Under another name
+
+An application can give librdkafka any `client.software.name`, and it was then not recognised. Now every named client gets the storage error, unless the name is another library's that we know.
+From version 4 of Produce the protocol obliges a client to understand it.
+
+**Test.** `TestARenamedLibrdkafkaIsNotMadeToSendAnOvertakenBatchAgain`. It too looks only at the code.
+
+**Cost.** A client that we do not know, without idempotence, that does not retry a storage error now fails events at a move. A renamed librdkafka 1.4 or 1.5.0 is one.
+
+## Open: before 1.6
+
+We read `rd_kafka_handle_Produce_error` of 1.5.0 for an answer that would do. Each falls into one of four kinds:
+
+| Answer | What it does | On its defaults |
+|---|---|---|
+| NOT_LEADER_OR_FOLLOWER, and all others after which it looks for the leader | Retries, uncounted | Works. With `retries=0` it is this bug |
+| NOT_ENOUGH_REPLICAS | Counts, but does not look for the leader | Spends its two retries at the old broker, and fails the events |
+| KAFKA_STORAGE_ERROR | Gives up. 1.5.2 and 1.5.3 retry, uncounted | Fails the events |
+| Closing the connection | Counts, and looks for the leader | Sends all that was in flight again, so events are stored twice |
+
+A request does not say what `retries` is. So each cure for `retries=0` would make every such producer on its defaults fail or repeat events at a move. Kafka gives it the first answer too.
+`TestALibrdkafkaThatIsVeryOldIsNotMadeToSendAnOvertakenBatchAgain` is expected to fail.

@@ -25,7 +25,7 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	name := string(in.string())
 	version := string(in.string())
 	c.software.Store(int32(softwareOf(name, version)))
-	c.order.storageErrors.Store(librdkafkaSince(name, version, 1, 6)) // up to 1.5.0 it never retries one
+	c.order.storageErrors.Store(needsStorageErrors(name, version))
 	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
 	r.who.groups.notKafkaJS = c.notKafkaJS.Load()
 	r.who.groups.java = name == "apache-kafka-java"

@@ -219,7 +219,7 @@ func (c *conn) answerProduce(r *request, out *encoder) error {
 			}
 			if b.Err != nil {
 				c.order.review(b, r.arrived)
-				c.order.countRetry(b)
+				c.order.countRetry(b, r.version)
 				c.server.metrics.failed(r, b.Err)
 				if p.acks == 0 {
 					return fmt.Errorf("%w: %v", dropUnheard, b.Err)

@@ -88,13 +88,16 @@ func (g *orderGuard) review(b *ingest.Batch, arrived time.Time) {
 	g.refused[id] = r
 }
 
+// firstWithStorageErrors is the version of Produce by which a client says that it knows KAFKA_STORAGE_ERROR (KIP-112).
+const firstWithStorageErrors = 4
+
 // countRetry keeps librdkafka to its limit on retries, if b was refused and has no sequence number.
 //
 // After NOT_LEADER_OR_FOLLOWER or LEADER_NOT_AVAILABLE it sends a batch again even with
 // retries=0, behind later ones, and reports no error. After KAFKA_STORAGE_ERROR it asks
 // for metadata just the same, but counts the retry.
-func (g *orderGuard) countRetry(b *ingest.Batch) {
-	if !g.storageErrors.Load() || b.Producer != record.NoProducer {
+func (g *orderGuard) countRetry(b *ingest.Batch, produceVersion int16) {
+	if !g.storageErrors.Load() || produceVersion < firstWithStorageErrors || b.Producer != record.NoProducer {
 		return
 	}
 	if kind := errorKind(b.Err); kind == kerr.NotLeaderForPartition || kind == kerr.LeaderNotAvailable {

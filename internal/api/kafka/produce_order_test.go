@@ -44,13 +44,21 @@ func TestLibrdkafkaCountsItsRetryAfterAnyRefusal(t *testing.T) {
 	}
 }
 
-func TestALibrdkafkaThatIsVeryOldOrRenamedIsNotMadeToSendAnOvertakenBatchAgain(t *testing.T) {
+func TestARenamedLibrdkafkaIsNotMadeToSendAnOvertakenBatchAgain(t *testing.T) {
+	t.Parallel()
+	for software, version := range map[string]string{"renamed": "2.16.0", "an-application": "unknown", "a-binding-of-rdkafka": "0.15.0"} {
+		expect(t, software, overtakenCode(t, software, version), kerr.KafkaStorageError.Code)
+	}
+	for _, software := range []string{"kgo", "sarama", "kafka-python"} {
+		expect(t, software, overtakenCode(t, software, "2.16.0"), kerr.NotLeaderForPartition.Code)
+	}
+}
+
+func TestALibrdkafkaThatIsVeryOldIsNotMadeToSendAnOvertakenBatchAgain(t *testing.T) {
 	t.Parallel()
 	var verdict error
-	for software, version := range map[string]string{"librdkafka": "1.5.0", "renamed": "2.16.0"} {
-		if overtakenCode(t, software, version) == kerr.NotLeaderForPartition.Code {
-			verdict = errors.New("librdkafka will send the batch again, behind later ones, and report no error")
-		}
+	if overtakenCode(t, "librdkafka", "1.5.0") == kerr.NotLeaderForPartition.Code {
+		verdict = errors.New("librdkafka will send the batch again, behind later ones, and report no error")
 	}
 	knownbug.Shows(t, verdict)
 }

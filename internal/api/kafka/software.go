@@ -60,6 +60,18 @@ func librdkafkaSince(name, version string, major, minor uint) bool {
 	return itsMajor > major || itsMajor == major && itsMinor >= minor
 }
 
+// needsStorageErrors reports whether a client may be a librdkafka that counts its retry after one. See countRetry.
+// Applications can give it any name, so only the names of other libraries rule that out.
+func needsStorageErrors(name, version string) bool {
+	switch name {
+	case "", "apache-kafka-java", "kgo", "sarama", "kafka-python", "tarn-wire":
+		return false
+	}
+	// Up to 1.5.0 it never retries one. Before 1.4 it gave no name, so a lower version is its binding's.
+	tooOld := librdkafkaSince(name, version, 1, 4) && !librdkafkaSince(name, version, 1, 6)
+	return !tooOld
+}
+
 // hangsUpOnUnlisted reports whether the client closes its connection to a broker that Metadata
 // leaves out. It then sends again, or reports as failed, what that broker is about to acknowledge.
 func (c *conn) hangsUpOnUnlisted() bool {
