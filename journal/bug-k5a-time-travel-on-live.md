@@ -23,4 +23,19 @@ with a schema id that does not exist, dated in the year 1, and such a snapshot b
 **Cost.** A broker decodes and encodes the metadata for each of DuckDB's loads. `AT (VERSION => ...)` on `live` is an error too. The fix rests on DuckDB's code, not on Iceberg's specification:
 its development branch picks schemas in the same way, but each new release must pass that test.
 
-**Still open** before 1.5.5. Given the same answer, 1.5.2 fails every plain query with an internal error. Test: `TestAnOlderDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot`.
+## Older releases
+
+We ran nine releases by hand against a cluster, with a proxy that tried other dates and schema ids. Each made plain queries of `live` and `tables`, and travelled four minutes and a day back.
+
+| Release | What it does | What it now gets |
+|---|---|---|
+| 1.3.2, 1.4.0, 1.4.4 | A plain query takes the current snapshot whatever its date | The snapshot of `live` is dated in the year 9999 |
+| 1.5.0, 1.5.1 | Refuses a plain query of a snapshot that is dated ahead, and its process dies on a schema id that does not exist | No change |
+| 1.5.2, 1.5.3 | Failed on the answer for 1.5.5, since it takes the year 1 and the id −1 for very large | The same with 1970, and an unused id below the current one |
+| 1.5.4, 1.5.5 | As above | The answer for 1.5.5 |
+
+With the fix all nine gave the right rows to plain queries, and all but 1.5.0 and 1.5.1 an error to those times. That of 1.5.2 calls itself internal, but the session goes on.
+`TestAnOlderDuckDBIsKeptFromTimeTravelOnLive` checks the answers, and runs no DuckDB.
+
+**Still open** for 1.5.0 and 1.5.1, in the last five minutes of `live`: neither of the two things that tell time travel from a plain query works there, so we could only refuse them `live` altogether.
+And by reading, for 1.5.2 and 1.5.3 at format level 1, where every lower schema id may be in use. Test: `TestAnOlderDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot`.

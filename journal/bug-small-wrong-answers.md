@@ -16,5 +16,7 @@
 **The cluster's id** was 16 hex digits. An id of 22 letters was tried, and clusters did not start: the bucket's marks hold 16. A cluster that is founded at format level 3 now stores 16 letters
 that begin with `K`, and shows clients a UUID that is derived from them (`TestClusterIDIsAUUIDAsKafkasIs`). Older clusters keep what they have shown, since clients compare it, across a rolling upgrade too
 (`TestTheIDThatClientsSeeOutlastsAnUpgradeAndARestore`). For those it stays a known bug: `TestTheIDOfAClusterThatWasFoundedAtLevelTwoIsAUUID`.
+No answer serves both: a UUID takes 22 letters, so it cannot equal the 16 that clients have seen, and a request does not say whether its sender will compare the id or parse it.
+To parse it fails with an error, while a new id would silently make the cluster another one to whatever has stored the old.
 
 **Tests.** `TestAnswersAreKafkas` and `TestGroupAnswersAreKafkas` ask each of Kafka 4.4.0 and of Tarn. **Cost.** None.

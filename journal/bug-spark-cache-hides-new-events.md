@@ -16,4 +16,8 @@ planned the present whatever snapshot was named. Spark 4.1 with its cache then d
 The first has no cure. A plan does not say which statement it is for, so one statement's second plan and the next statement's first are the same request. And no request says whether the cache is on, or that
 the client is Spark. So it would take right answers from everybody who follows the snippet, and still not help `tables`, older clients, or a table too large to plan. It was not kept.
 
+**No table property helps, and no honest error is to be had.** We read the bytecode of Iceberg 1.12. `SparkCatalog.initialize` reads `cache-enabled` before it builds the client that asks for `/v1/config`,
+and `CachingCatalog.loadTable` keeps whatever table it gets, without looking at it. A first load is the same request with the cache on and off, and with it on there is no second.
+So Tarn could only refuse every client of Iceberg's Java library until it sends some header of ours, Trino and Flink on their defaults included.
+
 **Test.** `TestSparkWithItsDefaultCacheSeesNewEventsInLive`, expected to fail.

@@ -50,3 +50,29 @@ func TestEachDuckDBGetsOnlyWhatItCanRead(t *testing.T) {
 		t.Errorf("a client without a name is taken for %v", version)
 	}
 }
+
+// The journal says what the real releases make of these answers.
+func TestAnOlderDuckDBIsKeptFromTimeTravelOnLive(t *testing.T) {
+	stored := iceberg.Metadata{
+		UUID: "u", Location: "s3://b/t", SchemaID: 3, Schemas: []json.RawMessage{[]byte(`{"schema-id":0}`), []byte(`{"schema-id":3}`)},
+		Snapshots: []iceberg.Snapshot{{ID: 7, TimeMs: 1000, SchemaID: 3}}, NoHistory: true,
+	}
+	for _, c := range []struct {
+		version  duckDB
+		dateMs   int64
+		schemaID int
+	}{
+		{duckDB{1, 4, 4}, duskMs, 3},
+		{duckDB{1, 5, 1}, 1000, 3},
+		{duckDB{1, 5, 2}, 1, 1},
+		{duckDB{1, 5, 3}, 1, 1},
+		{duckDB{1, 5, 4}, dawnMs, noSuchSchema},
+	} {
+		m := stored
+		m.Snapshots = slices.Clone(stored.Snapshots)
+		c.version.limitTimeTravel(&m)
+		if got := m.Current(); got.TimeMs != c.dateMs || got.SchemaID != c.schemaID {
+			t.Errorf("%+v gets %+v", c, got)
+		}
+	}
+}

@@ -45,7 +45,7 @@ func TestTimeTravelOnLiveFindsNoSnapshot(t *testing.T) {
 	}
 }
 
-// From 1.5.5 on, DuckDB gets other dates than these: see package rest.
+// DuckDB 1.5.0 and 1.5.1 get these dates. Other releases do not: see package rest.
 func TestAnOlderDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot(t *testing.T) {
 	now := time.Now()
 	var verdict error
