@@ -5,6 +5,11 @@ It admitted 7, 2 and 65 of them, which left 22 MiB. On a secured cluster, a user
 
 **Cause.** A broker's census begins empty. It counts the groups in the catalog only after it has let groups grow, or has refused one, and admits what arrives meanwhile.
 
-**Still open.** No fix was tried yet. Nothing is lost, and no answer is wrong.
+A broker that had made no group for a while was as blind to what the others had admitted since.
 
-**Test.** `TestABrokerThatHasJustStartedAdmitsNoGroupBeyondTheLimit` shows it, as a known bug.
+**Fix.** Before a broker serves a group that does not exist, it counts, unless it has just done so: within a second, or ten times as long as a count takes.
+If that count fails, the older one is used. Without an older one it tries again for ten seconds, and clients are told to retry.
+
+**Tests.** `TestABrokerThatHasJustStartedAdmitsNoGroupBeyondTheLimit` and `TestABrokerThatHasBeenIdleAdmitsNoGroupBeyondTheLimit` fail without it.
+
+**Cost.** A request about a group that does not exist can wait for one more read of the catalog, of all groups' heads. Groups that exist wait for nothing.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// A broker counts again once it has let groups grow by one part in recountParts
-	// of the limit, or has refused one. Counting reads every head.
+	// of the limit, has refused one, or may be about to make one. Counting reads every head.
 	recountParts  = 256
 	minRecountGap = time.Second
 	// recountRest is how many times as long as a count took the next must wait.
@@ -40,6 +40,10 @@ type census struct {
 	tally  limit.Tally
 	grown  int64  // since the last count
 	counts uint64 // begun so far
+
+	// Until freshUntil no other count would begin, so nobody waits for one.
+	freshUntil time.Time
+	refreshed  chan struct{} // is closed and replaced when that is set
 }
 
 type counted struct {
@@ -49,7 +53,7 @@ type counted struct {
 }
 
 func newCensus() *census {
-	return &census{due: make(chan struct{}, 1), groups: map[string]counted{}}
+	return &census{due: make(chan struct{}, 1), groups: map[string]counted{}, refreshed: make(chan struct{})}
 }
 
 // put replaces a group's entry. One of no bytes removes it. The caller holds the mutex.
@@ -108,12 +112,42 @@ func (c *census) grow(guard *limit.Guard, name string, has ledger.Charge, stored
 		c.grown += more
 	}
 	if err != nil || c.grown > guard.Most(limit.GroupBytes)/recountParts {
-		select {
-		case c.due <- struct{}{}:
-		default:
-		}
+		c.askForCount()
 	}
 	return err
+}
+
+func (c *census) askForCount() {
+	select {
+	case c.due <- struct{}{}:
+	default:
+	}
+}
+
+// awaitFresh comes before a group may be made. A broker that has just started, or has made
+// none for a while, does not know what others have admitted, and would let in a whole crowd.
+func (c *census) awaitFresh(ctx context.Context) error {
+	c.mu.Lock()
+	isFresh, refreshed := time.Now().Before(c.freshUntil), c.refreshed
+	c.mu.Unlock()
+	if isFresh {
+		return nil
+	}
+	c.askForCount()
+	select {
+	case <-refreshed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *census) declareFresh(until time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.freshUntil = until
+	close(c.refreshed)
+	c.refreshed = make(chan struct{})
 }
 
 // recount reads the size of every group from its head.
@@ -154,6 +188,7 @@ func (c *census) recount(ctx context.Context, cat catalog.Reader) error {
 // keepCensus counts whenever that is due, until ctx ends.
 func (c *Coordinator) keepCensus(ctx context.Context) {
 	var patience catalog.Patience
+	hasCounted := false
 	for {
 		select {
 		case <-c.census.due:
@@ -161,10 +196,21 @@ func (c *Coordinator) keepCensus(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		if err := c.census.recount(ctx, c.cfg.Catalog); patience.Exhausted(err) && ctx.Err() == nil {
+		err := c.census.recount(ctx, c.cfg.Catalog)
+		hasCounted = hasCounted || err == nil
+		givesUp := patience.Exhausted(err)
+		if givesUp && ctx.Err() == nil {
 			c.cfg.Logger.Warn("cannot count the groups; their limits go by an older count", "error", err)
 		}
-		_ = catalog.Sleep(ctx, max(minRecountGap, recountRest*time.Since(began)))
+		// Only the first count is worth another wait. One that never works must not stop all new groups.
+		rest := minRecountGap
+		if hasCounted || givesUp {
+			rest = max(rest, recountRest*time.Since(began))
+			c.census.declareFresh(time.Now().Add(rest))
+		} else {
+			c.census.askForCount()
+		}
+		_ = catalog.Sleep(ctx, rest)
 	}
 }
 

@@ -210,6 +210,11 @@ func (g *group) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !l.Exists() && g.c.cfg.Limits != nil {
+		if err := g.c.census.awaitFresh(ctx); err != nil {
+			return err
+		}
+	}
 	g.c.metrics.loads.Inc()
 	l.Roster.Resume(time.Now())
 	g.Ledger, g.confirmed = l, began
