@@ -1,28 +1,35 @@
-# Open: a user who may only write can test a guess at a stored event
+# A user who may only write could test a guess at a stored event (narrowed)
 
-**How it shows.** A retry is [compared with what is stored](bug-k1-false-retries.md), so its answer says whether the events are the same. There are two ways to ask:
+**How it showed.** A retry is [compared with what is stored](bug-k1-false-retries.md), so its answer says whether the events are the same. There were two ways to ask:
 
-- With another's producer id and one of its last five sequence numbers. Key, value and headers must be right.
-- With an [old retry](bug-w9-sixth-batch.md) of one's own, which is looked for among everybody's events. The timestamp must be right too, but ListOffsets tells timestamps to whoever may write.
+- With another's producer id and one of its sequence numbers.
+- With an [old retry](bug-w9-sixth-batch.md) of one's own, which was looked for among everybody's events.
 
-Only a whole event can be confirmed, and only in a topic that the user may write.
+**Cause.** Nothing that was kept said which user had sent a batch, nor, beyond the last five, which producer.
 
-**Why it is open.** Stored events do not say whose they are. No fix was built.
+**Fix.** From level 3, both are known.
+
+- A batch's [fingerprint](bug-used-numbers.md) has its user mixed in. A user without Read is refused, as for other events, unless the stored events have that fingerprint under its own name. A relay passes the user on in a tag.
+- Entries say which producer sent each batch, so an old retry is found by counting back through them (`state/lane/trace.go`). Each checkpoint stores the entries that it trims, and the sweep leaves them for ten minutes.
+  A user without Read gets no search.
 
 | Option | Why not |
 |---|---|
-| Mix the user into a batch's [fingerprint](bug-used-numbers.md), and compare only if that matches | Closes the first way, but not the second, since older batches have none |
-| Do not search for a user without Read | Most producers have none. Java would again be told that a stored event had timed out, which is the worse bug |
-| Give both outcomes the same answer | A refusal stops true retries, an acknowledgement loses events, and storing only the wrong guess shows in the partition's end |
-| Limit a user's wrong guesses | Slows a search but hides no single answer, and one faulty KafkaJS producer would hold up the retries of all that share its user |
+| The user in the producer id | Ids must be dense and in time order, for entries, cold runs and holds. And it leaves the second way open |
+| A user for each producer in each partition | More memory than the fingerprint, and it too leaves the second way open |
+| No search for a user without Read, and nothing in its place | Most producers have none. Java would again be told that a stored event had timed out |
+| Give both outcomes the same answer | A refusal stops true retries, and an acknowledgement loses events |
+| Trimmed entries in the checkpoint's own object | A quiet lane would keep them for a day, and their loss would count as damage |
 
-The second way reaches nearly all that the first does, so closing the first alone gains next to nothing. And no rule can close the second with what is stored:
+**Tests.** `TestAWriterCannotCheckAGuessOfAnotherProducersEvent`, `TestARetryTellsNothingOfAnotherProducersEvents`, `TestAWriterCannotCheckAGuessAtAPartOfABatch`, `TestAWriterCannotCheckAGuessByForgingAFingerprint`,
+`TestABatchSaysWhoseItIsAndWhetherThatUserMayRead`, `TestEveryRetryOfAUserWhoMayOnlyWriteGetsItsOffset` and `TestEveryOldSequenceNumberIsTracedToItsBatch`.
 
-1. Two producers send one event each, "yes" and "no", with one timestamp, and then six more batches each. The entries are folded and trimmed.
-2. What is left is the same whichever of them said "yes".
-3. One now sends "yes" with its first number. If it was its own, that is a true retry, and must be acknowledged. So it is acknowledged if it was the other's.
-4. Had both said "no", it would not be stored, and must not be acknowledged. So the answer tells what the other said.
+**Cost.** One more PUT for each checkpoint, as large as the entries that it trims, and ten minutes of checkpoints' objects in the bucket. Tracing reads the lane's entries from the catalog, once for all old retries of a commit.
+A user without Read is told to try again, until it gives up, if its retry is from before its last five batches and their entries are gone: after ten minutes, 64 checkpoints, or a hole.
+Its retry is refused if it has been cut into other batches, as in Kafka, or if the producer has logged in as another user since.
 
-The only way out is to leave all such retries in doubt, which is the second option above. A whole fix is possible for new events, with a new stored form: each batch's producer, kept for a day beside its events. It is not built.
+**Still open.**
 
-**Tests.** `TestAWriterCannotCheckAGuessOfAnotherProducersEvent` and `TestARetryTellsNothingOfAnotherProducersEvents`, one for each way, are expected to fail.
+- Batches from before level 3 have no fingerprint, and nothing else says whose they are (`TestBelowLevelThreeAWriterCannotCheckAGuess`). Leaving all their retries in doubt would stop sound producers.
+- Once events are gone, the fingerprint alone decides. A writer can try timestamps until its own batch has the fingerprint that its guess would have under the victim's name: 2³² hashes
+  (`TestAWriterCannotCheckAGuessAtADeletedEventByForgingAFingerprint`). A secret in the fingerprint would end that. The cluster's only one, which signs tokens, is replaced by a restore, after which true retries would be refused.

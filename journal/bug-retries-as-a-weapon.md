@@ -10,6 +10,4 @@ Both were found by [reading the new code](security-review-of-new-code.md).
 
 **Test.** `TestAFloodOfOldRetriesHoldsUpNoOtherTopics`. **Cost.** One topic's old retries are looked for two at a time, and not four.
 
-**Still open.** Any writer can use any producer id, and a retry is confirmed only if it equals the stored events. So Write is enough to check an exact guess of an event:
-`TestAWriterCannotCheckAGuessOfAnotherProducersEvent`. Answering both alike would bring back [false retries](bug-k1-false-retries.md). The cure is to tie each producer id to its user, and to search only that producer's events.
-Neither is stored today, and it was not tried.
+Write was also enough to [check an exact guess of an event](bug-a-writer-can-test-a-guess.md).

@@ -20,11 +20,14 @@ An older relay does not, so it gets no verdict on such a batch, and decides itse
 
 **Narrowed for KafkaJS.** With its defaults, two overlapping sends of two equal readings each, and one lost reply, both sends resolved, but one's readings were stored twice and the other's never.
 KafkaJS reads its clock once for a batch, so a true retry changes timestamps from one value to one other. Any other change is now refused (`timestampChanges`), and in that scene one `send` rejects.
-The rule needs no clock of ours. It would refuse a Sarama that stamps each event anew, so it holds only for a client that also has KafkaJS's default timeout and fills in the batch's greatest timestamp.
+The rule needs no clock of ours. It would refuse a Sarama that stamps each event anew, so it holds only for a client that does not have Sarama's default timeout, and fills in the batch's greatest timestamp.
 Tests: `TestKafkaJSsUsedNumbersDoNotPassForARetryIfNoClockExplainsTheTimestamps` and `TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself`.
-Cost: a relay writes such a retry of Sarama's itself. A Sarama that sends no ApiVersions, fills in that field (since 2025) and has a timeout of 30 s can have a true retry refused.
+Cost: a relay writes such a retry of Sarama's itself. A Sarama that sends no ApiVersions, fills in that field (since 2025) and has another timeout than 10 s can have a true retry refused.
 
-**Still open** where one timestamp has become one other, as in any batch of one event, or the events are gone, or `send` has another timeout. That is for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
+At first the rule held only with KafkaJS's default timeout, and only while the events could be read. Now a batch of KafkaJS's with several timestamps keeps them in its fingerprint
+(`TestKafkaJSsOwnTimestampsAreToldApartWhenTheirEventsAreGone`). The cost: if the application stamped only some of a batch's events, and they are gone, a true retry is refused.
+
+**Still open** where one timestamp has become one other, as in any batch of one event, or `send` has a timeout of 10 s. That is for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
 each acknowledgement still has an event of its own with its key, value and headers. If it sets them, the event has the failed `send`'s timestamp.
 A batch does not say who stamped it, so that request and a true retry can be the same bytes, after the same history. Refusing both would stop every KafkaJS producer at its first lost reply, and storing both would double it.
 Asking for the batch once more, to see whether its timestamps move, was thought through and not built. Numbers are reused when sends overlap or retries are used up: in the first case the next batch
@@ -36,19 +39,20 @@ The first must be stored once, and the second refused or stored each time. Compa
 
 **Cause.** Nothing was left to compare with.
 
-**Fix.** From level 3, an entry has a 16-bit fingerprint of each idempotent batch, and a producer's state keeps those of its last five. It decides only if the events cannot be read any more.
+**Fix.** From level 3, an entry has a 32-bit fingerprint of each idempotent batch, and a producer's state keeps those of its last five. It decides only if the events cannot be read any more.
 KafkaJS's true retries, which were refused then, now get their offsets too.
 
 | Option | Why not |
 |---|---|
 | Refuse, or store again | Stops or doubles a sound producer |
 | Fingerprints only in the writer's memory and its checkpoints | Free for the catalog, but lost with the writer, which is when retries come |
-| 32 bits | A batch is often one event. Four bytes for each of 1.5 million a second would take the catalog from 5.6 MB/s past its 10 |
+| 16 bits, as at first | One in 32,768 other batches passed, and was lost |
+| 64 bits | A batch is often one event, so the catalog would be written three times as much as without fingerprints. 32 are as many as Kafka's own checksum has |
 
-**Still open.** Batches from before level 3 have none (`TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone`). And other events match by chance about once in 32,768, since a fingerprint is tried with and without timestamps.
+**Still open.** Batches from before level 3 have none (`TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone`). And other events match by chance about once in two billion, since a fingerprint is tried with and without timestamps.
 
-**Tests.** `TestUsedNumbersDoNotPassForARetryIfOnlyTheTimestampsDiffer`, `TestUsedNumbersDoNotPassForARetryIfTheirEventsAreGone`, `TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker`,
+**Tests.** `TestUsedNumbersDoNotPassForARetryIfOnlyTheTimestampsDiffer`, `TestUsedNumbersDoNotPassForARetryIfTheirEventsAreGone`, `TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker`, `TestNoneOfManyOtherBatchesPassesForARetryOfEventsThatAreGone`,
 `TestOnlyKafkaJSAndSaramaMayGiveARetryNewTimestamps`, `TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict`, and `TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker`.
 
-**Cost.** Entries of version 3 and producers of version 2. Two more bytes for each idempotent batch in the catalog and the transcript: at most 3 MB/s at Larkfield's peak, by arithmetic.
-Eight more bytes of memory for each producer in each partition. A client that is unknown to us, names itself, and takes new timestamps for a retry, is refused as out of order.
+**Cost.** Entries of version 3 and producers of version 2. Four more bytes for each idempotent batch in the catalog and the transcript. By arithmetic that is 5.7 MB/s more at Larkfield's peak,
+so 11.3 in all, which is over the benchmark's target of 10. Nothing enforces that target. Sixteen more bytes of memory for each producer in each partition. A client that is unknown to us, names itself, and takes new timestamps for a retry, is refused as out of order.

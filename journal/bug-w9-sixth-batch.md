@@ -26,10 +26,6 @@ A search that could not see every place answers `REQUEST_TIMED_OUT`. Only one th
 
 **Cost.** No format changes. A producer whose numbers somebody else has used for six batches or more, all expired since, is told to try again until it gives up, where it was refused.
 
-**Still open.** Behind a twin the offset is not given (`TestAnOldRetryBehindATwinLearnsItsOffset`). Stored events do not say whose they are, so it would be a guess.
-If the retry's own events have expired or were deleted, a twin that is left is taken for them (`TestAnOldRetryThatWasDeletedIsNotGivenTheOffsetOfItsTwin`).
-Any partition that has lost an event could be in that state, so the cure would take the offset from every old retry in a topic whose retention has run. The offset does hold equal events.
-
 ## Three wrong answers of the search
 
 | How it showed | Cause | Fix, and test |
@@ -55,3 +51,19 @@ Sarama went on, and reported offset 0. By its source, KafkaJS would fail the `se
 **Tests.** `TestAnOldRetryIsNotGivenTheOffsetOfATwinThatOnePassCannotSpan` and `TestAnOldRetryGetsNoOffsetFromASearchThatSkippedEvents`.
 
 **Cost.** An old retry without any twin also goes without its offset if over about 96 MiB, or a hole, lie between its first timestamp and its producer's remembered batches.
+
+## The offset of a twin, for events that are gone
+
+**How it showed.** A retry whose own events had been deleted, or lay in a hole, got the offset of equal events that were left. And behind a twin, a retry got no offset.
+
+**Cause.** The search guessed whose events were by what they held. It also began at the retry's first timestamp, and so never met an earlier hole.
+
+**Fix.** From level 3 an old retry is [traced through its lane's entries](bug-a-writer-can-test-a-guess.md), which gives its own offset whatever else is stored.
+The search is left for the rest. It now gives no offset if events before its start have gone, or the partition has a hole there (`read.Unbroken`).
+
+**Tests.** `TestAnOldRetryThatWasDeletedIsNotGivenTheOffsetOfItsTwin`, `TestAnOldRetryThatLiesInAHoleIsNotGivenTheOffsetOfItsTwin` and `TestAnOldRetryBehindATwinLearnsItsOffset`.
+The tests of the search now run at level 2, where nothing is traced.
+
+**Cost.** A retry that is not traced is acknowledged without an offset in any partition that has lost an event to retention.
+
+**Still open.** Nor does such a retry get one behind a twin (`TestAnOldRetryThatIsNotTracedLearnsItsOffsetBehindATwin`). Nothing that is left says whose the events are, so it would be a guess.

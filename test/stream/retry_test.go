@@ -102,7 +102,7 @@ func TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T)
 		must(p.sendBatch(0, ping(sequence, 1, franzGo), 1))
 	}
 	for broker := range 2 {
-		if got, err := p.sendBatch(broker, ping(1, 1, franzGo), 1); !errors.Is(err, kerr.DuplicateSequenceNumber) {
+		if got, err := p.sendBatch(broker, ping(1, 1, franzGo), 1); err != nil || got[0] != 1 {
 			t.Errorf("an old retry behind a twin got %v and %v through broker %d", got, err, broker)
 		}
 		if got, err := p.sendBatch(broker, ping(6, 2, kafkaJS), 1); err != nil || got[0] != 6 {

@@ -94,6 +94,7 @@ type conn struct {
 	kafkaJS      kafkaJSProducer
 	sender       *relay.Sender
 	writable     permit
+	mayCompare   permit            // to read what it writes: see noticeAuthor
 	metered      [quota.Kinds]bool // see muteNewcomer
 	readerKeeps  int               // of held
 

@@ -111,7 +111,7 @@ func (c *conn) keep(counted *int, bytes int) {
 }
 
 func (c *conn) keepReaderState() {
-	c.keep(&c.readerKeeps, len(c.who.clientID)+c.writable.cost())
+	c.keep(&c.readerKeeps, len(c.who.clientID)+c.writable.cost()+c.mayCompare.cost())
 }
 
 func (c *conn) keepWriterState() {

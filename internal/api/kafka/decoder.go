@@ -95,16 +95,13 @@ func (d *decoder) skipTags() (skipped int) {
 	return skipped
 }
 
-// hasTags is skipTags, and reports whether each of two tags was among them.
-func (d *decoder) hasTags(a, b uint32) (hasA, hasB bool) {
+// readTags is skipTags, and visits each.
+func (d *decoder) readTags(visit func(tag uint32, value []byte)) {
 	if !d.flexible {
-		return false, false
+		return
 	}
 	for n := d.Uvarint(); n > 0 && d.Ok(); n-- {
 		tag := d.Uvarint()
-		hasA = hasA || tag == a
-		hasB = hasB || tag == b
-		d.take(int(d.Uvarint()))
+		visit(tag, d.take(int(d.Uvarint())))
 	}
-	return hasA, hasB
 }

@@ -103,18 +103,18 @@ func (c *conn) startProduce(r *request) error {
 	c.noticeKafkaJS(r)
 	if !r.who.relay() {
 		c.noticeRestamps(p)
+		c.noticeAuthor(r)
 	}
 	grownBytes, err := c.checkBatches(r)
 	if err != nil {
 		return err
 	}
 	c.charge(r, len(r.body)+grownBytes)
-	// A relay does not say whose batches it has, so they are judged as KafkaJS's.
+	// A relay does not say which client's batches it has, so they are judged as KafkaJS's.
 	// It writes them itself after an ingest.ErrGone or errUndecided.
 	for i := range p.Batches {
 		b := &p.Batches[i]
 		b.MayReuse = r.who.relay() || c.clientSoftware() == unnamed
-		b.StampsTogether = r.who.relay() || c.kafkaJS.certain
 	}
 	if p.sender = c.sender; r.who.relay() {
 		c.sender.SubmitHere(&p.Request)
@@ -131,6 +131,20 @@ func (c *conn) startProduce(r *request) error {
 		c.sender.Submit(&p.Request)
 	}
 	return nil
+}
+
+// noticeAuthor says whose a client's batches are, and whether that user may read their topics.
+func (c *conn) noticeAuthor(r *request) {
+	var author record.Author
+	if r.who.isUser {
+		author = record.AuthorOf(c.login.User())
+	}
+	readable := c.mayCompare.renew(r.who, access.Read)
+	for i := range r.produce.Batches {
+		b := &r.produce.Batches[i]
+		b.Author = author
+		b.WriteOnly = b.Err == nil && readable.check(b.Topic.Name) != nil
+	}
 }
 
 // checkBatches returns by how much decompressing made the request grow.

@@ -7,6 +7,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/relay"
 )
@@ -73,6 +75,7 @@ func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing
 		want          int16
 	}{
 		{"KafkaJS", f.dial(), 30_000, 1, kerr.OutOfOrderSequenceNumber.Code},
+		{"KafkaJS whose send was given a timeout", f.dial(), 5_000, 1, kerr.OutOfOrderSequenceNumber.Code},
 		{"Sarama with its defaults", f.dial(), 10_000, 1, 0},
 		{"an older Sarama with KafkaJS's timeout", f.dial(), 30_000, -1, 0},
 		{"a later Sarama with KafkaJS's timeout", f.dialWith("sarama", "1.62.0"), 30_000, 1, 0},
@@ -85,4 +88,26 @@ func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing
 		req.Version, req.TimeoutMillis = kafkaJSProduce, c.timeoutMillis
 		expect(t, "the error of "+c.software, produced(ask[*kmsg.ProduceResponse](c.conn, req))[0].ErrorCode, c.want)
 	}
+}
+
+func TestABatchSaysWhoseItIsAndWhetherThatUserMayRead(t *testing.T) {
+	s := newSecured(t)
+	seen := make(chan ingest.Batch, 1)
+	s.log.judge = func(b *ingest.Batch) error {
+		seen <- *b
+		return nil
+	}
+	bob := s.bob()
+	send := func() ingest.Batch {
+		req := s.sequenced(0, -1)
+		// Only a relay may say so.
+		req.Topics[0].Partitions[0].UnknownTags.Set(relay.AuthorTag, be.AppendUint32(nil, uint32(record.AuthorOf("ann"))))
+		expect(t, "producing", produced(ask[*kmsg.ProduceResponse](bob, req))[0].ErrorCode, 0)
+		return <-seen
+	}
+	first := send()
+	expect(t, "the author", first.Author, record.AuthorOf("bob"))
+	expect(t, "whether bob may only write", first.WriteOnly, false)
+	s.add(bobs(access.Deny, access.Read, access.Topic("t")))
+	s.await("bob may only write", func() bool { return send().WriteOnly })
 }

@@ -32,7 +32,9 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 		p.nameBytes += len(named.ref.name)
 		for range named.count {
 			b := ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.bytes()}}
-			b.Resumes, b.Restamps = in.hasTags(relay.ResumesTag, relay.RestampsTag)
+			// Only a relay's tags count. Unless it says otherwise, its batches are judged as KafkaJS's.
+			b.StampsTogether = true
+			in.readTags(func(tag uint32, value []byte) { relay.ReadTag(&b, tag, value) })
 			p.Batches = append(p.Batches, b)
 		}
 		in.skipTags()

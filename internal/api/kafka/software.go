@@ -90,6 +90,7 @@ func (c *conn) noticeRestamps(p *produceCall) {
 	for i := range p.Batches {
 		origin, _ := record.OriginOf(p.Batches[i].Records)
 		p.Batches[i].Restamps = possible && origin.LeaderEpoch == 0 && origin.Producer >= 0
+		p.Batches[i].StampsTogether = c.kafkaJS.certain
 	}
 }
 

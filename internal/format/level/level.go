@@ -77,7 +77,8 @@ const (
 	BackupsInParts Level = 3
 	// ConfirmedStamps has a stamp count only once a second write has named it, which an older node would not send.
 	ConfirmedStamps Level = 3
-	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried.
+	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried,
+	// and has checkpoints store the entries that they trim.
 	Fingerprints Level = 3
 	// Fills puts a field into the columns that other versions of its schema have for it, and defaults into older rows.
 	// It also keeps the cells of unfolded rows when table.columns becomes none.

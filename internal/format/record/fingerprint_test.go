@@ -11,8 +11,8 @@ func TestFingerprintsHaveNotChanged(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got := [3]Fingerprint{b.Digest.Fingerprint(), b.ContentDigest().Fingerprint(), Digest(0).Fingerprint()}
-	if want := [3]Fingerprint{49594, 6252, 1}; got != want {
+	got := [4]Fingerprint{b.Digest.Fingerprint(0), b.ContentDigest().Fingerprint(0), Digest(0).Fingerprint(0), b.Digest.Fingerprint(AuthorOf("bob"))}
+	if want := [4]Fingerprint{3250251943, 409743075, 1, 3472052290}; got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

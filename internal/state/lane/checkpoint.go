@@ -41,6 +41,9 @@ type Checkpoint struct {
 	HotBelowID record.ProducerID `json:"hot_below_id,omitzero"`
 	// Hold is written only from level.HeldProducers.
 	Hold Hold `json:"Hold,omitzero"`
+	// Trimmed is the object with the entries that left the catalog last, from level.Fingerprints.
+	// It is not among Objects, and is swept after a while. See Log.Trace.
+	Trimmed string `json:"trimmed,omitzero"`
 
 	revision catalog.Revision
 }
@@ -188,7 +191,8 @@ type Image struct {
 	next      Checkpoint
 	hot, idle []byte
 
-	hotBelowID record.ProducerID
+	hotBelowID   record.ProducerID
+	keepsTrimmed bool
 }
 
 // Image freezes s, which has adopted base, as base's successor. Idle producers
@@ -223,6 +227,9 @@ func (s *State) Image(base *Checkpoint) *Image {
 // BoundIDs gives the checkpoint its HotBelowID. That is for level.HeldProducers and later.
 func (im *Image) BoundIDs() { im.next.HotBelowID = im.hotBelowID }
 
+// KeepTrimmed has Stage store the entries that it trims. That is for level.Fingerprints and later.
+func (im *Image) KeepTrimmed() { im.keepsTrimmed = true }
+
 // idAbove returns an id above all of some that are in order, and never zero.
 func idAbove(ids []record.ProducerID) record.ProducerID {
 	if len(ids) == 0 {
@@ -241,12 +248,13 @@ func idAbove(ids []record.ProducerID) record.ProducerID {
 func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Folded, newName func() string) (*Checkpoint, catalog.Txn, error) {
 	next := im.next
 	var trim Position
-	var spilled []*Entry
+	var trimmed, spilled []*Entry
 	for _, e := range entries {
 		lacked := folded.Lacks(e)
 		if e.Position >= next.Position || lacked && e.Position > im.base.Position {
 			break
 		}
+		trimmed = append(trimmed, e)
 		if trim = e.Position; lacked {
 			spilled = append(spilled, e)
 		}
@@ -265,6 +273,12 @@ func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Fol
 	next.Cold = slices.DeleteFunc(slices.Clone(im.base.Cold), func(r ColdRun) bool { return forgettable(r.NewestMs, next.TimeMs) })
 	if err == nil && im.idle != nil {
 		next.Cold, err = l.addCold(ctx, next.Cold, im.idle, Folder+newName(), next.TimeMs)
+	}
+
+	next.Trimmed = im.base.Trimmed
+	if err == nil && im.keepsTrimmed && len(trimmed) > 0 {
+		next.Trimmed = Folder + newName()
+		err = l.Store.Put(ctx, next.Trimmed, encodeTrimmed(im.base.Trimmed, trimmed))
 	}
 
 	key := im.lane.checkpointKey()
@@ -298,8 +312,12 @@ func decodeSpill(data []byte) ([]*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := envelope.NewReader(payload)
-	entries := make([]*Entry, r.Count())
+	return readEntries(envelope.NewReader(payload))
+}
+
+// readEntries reads a count, and that many entries, which are all that is left of r.
+func readEntries(r *envelope.Reader) (entries []*Entry, err error) {
+	entries = make([]*Entry, r.Count())
 	for i := range entries {
 		if entries[i], err = DecodeEntry(r.Bytes()); err != nil {
 			return nil, err

@@ -52,7 +52,7 @@ func fingerprintedEntry() *Entry {
 	offer := sampleOffer
 	offer.Batches = slices.Clone(offer.Batches)
 	for i := range offer.Batches {
-		offer.Batches[i].Fingerprint = record.Fingerprint(0xa000 + i)
+		offer.Batches[i].Fingerprint = record.Fingerprint(0xa0b0c000 + uint32(i))
 	}
 	entries, _ := NewState(rigLane).Sequence([]Offer{offer}, nil, 1_700_000_000_000)
 	return entries[0]
@@ -67,6 +67,7 @@ func TestStoredFingerprintsHaveNotChanged(t *testing.T) {
 	s := NewState(rigLane)
 	must(0, s.Apply(e))
 	golden.Equal(t, "hot-fingerprints.golden", s.encodeHot())
+	golden.Equal(t, "trimmed.golden", encodeTrimmed("checkpoints/earlier", []*Entry{e}))
 }
 
 func TestRefusedAndRepeatedRecordsAreLeftOutOfABlock(t *testing.T) {
@@ -116,9 +117,13 @@ func FuzzCheckpointObjects(f *testing.F) {
 	f.Add(must(producersFormat.Open(cold[:run.Index.Offset])))
 	f.Add(must(coldIndexFormat.Open(cold[run.Index.Offset:])))
 	f.Add(must(spillFormat.Open(spill)))
+	f.Add(must(trimmedFormat.Open(encodeTrimmed("earlier", []*Entry{fingerprintedEntry()}))))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_ = decodeProducers(producersFormat.Seal(payload), producers{})
 		_, _ = decodeSpill(spillFormat.Seal(payload))
+		if _, entries, err := decodeTrimmed(trimmedFormat.Seal(payload)); err == nil {
+			(&tracer{next: 1}).goBack(entries)
+		}
 		pages, _ := decodeColdIndex(coldIndexFormat.Seal(payload), 1000)
 		for _, page := range pages {
 			if page.bytes.Offset+page.bytes.Length > 1000 {

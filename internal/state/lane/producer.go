@@ -80,6 +80,10 @@ func (p *pair) judge(b *Batch) (verdict, Outcome) {
 		if outcome.Err == ErrUsed && behind > 0 && behind <= count {
 			outcome.Earliest, outcome.Latest = latest, latest
 		}
+		oldest := count > 0 && (i == remembered-1 || p.counts[i+1] == 0)
+		if oldest && outcome.Err == ErrUsed && behind > count && behind < math.MaxInt32/2 {
+			outcome.Oldest, outcome.Behind = p.offsets[i], behind-count
+		}
 		end = first
 	}
 	return refuse, outcome
@@ -151,17 +155,17 @@ func (p *Producer) hasFingerprints() bool {
 }
 
 func appendFingerprint(b []byte, f record.Fingerprint) []byte {
-	return binary.BigEndian.AppendUint16(b, uint16(f))
+	return binary.BigEndian.AppendUint32(b, uint32(f))
 }
 
-const fingerprintBytes = 2
+const fingerprintBytes = 4
 
 func readFingerprint(r *envelope.Reader) record.Fingerprint {
 	b := r.Take(fingerprintBytes)
 	if len(b) < fingerprintBytes {
 		return 0
 	}
-	return record.Fingerprint(binary.BigEndian.Uint16(b))
+	return record.Fingerprint(binary.BigEndian.Uint32(b))
 }
 
 // appendTo encodes p. A nil p is a producer with no history.

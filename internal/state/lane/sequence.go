@@ -59,6 +59,10 @@ type Outcome struct {
 	// Earliest and Latest come with ErrUsed, and bound the offset that the batch's first
 	// sequence number got. They are equal if it is within a remembered batch.
 	Earliest, Latest record.Offset
+	// Behind comes with ErrUsed if the batch begins before all that are remembered. It is
+	// by how many sequence numbers, and Oldest is where those begin. See Log.Trace.
+	Oldest record.Offset
+	Behind int32
 }
 
 func refused(err error) Outcome { return Outcome{Offset: -1, Err: err} }

@@ -34,7 +34,7 @@ type rig struct {
 	names   int
 	folded  Folded
 
-	boundsIDs bool // in its checkpoints
+	boundsIDs, keepsTrimmed bool // in its checkpoints
 }
 
 const rigLane = 3
@@ -92,6 +92,9 @@ func (r *rig) checkpoint(s *State) *Checkpoint {
 	if r.boundsIDs {
 		image.BoundIDs()
 	}
+	if r.keepsTrimmed {
+		image.KeepTrimmed()
+	}
 	next, txn, err := r.Stage(ctx, image, entries, &r.folded, r.name)
 	must(r.catalog.Commit(ctx, must(txn, err)))
 	s.Adopt(next)
@@ -144,7 +147,11 @@ func (m *model) write(b Batch) Outcome {
 					return Outcome{Offset: -1, Err: ErrUsed, Earliest: at, Latest: at}
 				}
 				if b.Sequence+b.Count <= old.Sequence+old.Count {
-					return Outcome{Offset: -1, Err: ErrUsed, Latest: old.offset + record.Offset(b.Sequence-old.Sequence)}
+					oldest := past[max(0, n-5)]
+					return Outcome{
+						Offset: -1, Err: ErrUsed, Latest: old.offset + record.Offset(b.Sequence-old.Sequence),
+						Oldest: oldest.offset, Behind: oldest.Sequence - b.Sequence,
+					}
 				}
 			}
 			return refused(ErrOutOfOrder)
@@ -161,7 +168,7 @@ func (m *model) draw(t *rapid.T, slot Slot) Batch {
 		Producer: rapid.SampledFrom([]record.ProducerID{record.NoProducer, 1, 2, 900, 1 << 50}).Draw(t, "producer"),
 		Count:    rapid.Int32Range(1, 3).Draw(t, "count"), Slot: slot,
 		// A broker that has not heard of an upgrade gives none.
-		Fingerprint: rapid.SampledFrom([]record.Fingerprint{0, 1, 0xabcd}).Draw(t, "fingerprint"),
+		Fingerprint: rapid.SampledFrom([]record.Fingerprint{0, 1, 0xabcdef01}).Draw(t, "fingerprint"),
 	}
 	past := m.history[[2]int64{int64(b.Producer), int64(slot)}]
 	if len(past) > 0 {

@@ -147,6 +147,9 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 	if l.w.cfg.Cluster.Level() >= level.HeldProducers {
 		image.BoundIDs()
 	}
+	if l.w.cfg.Cluster.Level() >= level.Fingerprints {
+		image.KeepTrimmed()
+	}
 
 	topics := cfg.Topics.Current()
 	if topics.Dead(l.id) {

@@ -6,7 +6,11 @@ package ingest
 // an earlier offset only once its events have been read there.
 //
 // They may be gone by then: expired, deleted, or in a hole. For that case the lane keeps a
-// fingerprint of each batch. It does not replace the read, since it has only 16 bits.
+// fingerprint of each batch. It does not replace the read, since it has only 32 bits.
+//
+// The answer to a retry says whether it equals what is stored, so it could confirm a guess.
+// A user who may not read the topic is therefore compared only with batches whose
+// fingerprints are its own, and its events are never searched for among everybody's.
 
 import (
 	"context"
@@ -17,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -59,28 +64,46 @@ type Stream interface {
 type retry struct {
 	*Batch
 	known lane.Outcome
+	// traced is what the lane's entries tell of a batch that is older than those which it remembers.
+	traced lane.StoredBatch
 }
 
 // takeFingerprints is for an offer that has been built.
 func (o *offer) takeFingerprints() {
 	for i, b := range o.batches {
 		digest := b.Digest
-		if b.Restamps {
+		if b.Restamps && !b.stampedByApplication() {
 			digest = b.ContentDigest()
 		}
-		o.Batches[i].Fingerprint = digest.Fingerprint()
+		o.Batches[i].Fingerprint = digest.Fingerprint(b.Author)
 	}
+}
+
+// stampedByApplication reports whether b has timestamps that its producer's clock cannot have given it.
+func (b *Batch) stampedByApplication() bool {
+	if !b.Restamps || !b.StampsTogether {
+		return false
+	}
+	events := b.Events()
+	first := events.Next().Timestamp
+	for range b.Count - 1 {
+		if events.Next().Timestamp != first {
+			return true
+		}
+	}
+	return false
 }
 
 // has does not go by Restamps, since the original may have come on a connection that told less of its client.
 func (b *Batch) has(f record.Fingerprint) bool {
-	return f == b.Digest.Fingerprint() || f == b.ContentDigest().Fingerprint()
+	return f == b.Digest.Fingerprint(b.Author) || !b.stampedByApplication() && f == b.ContentDigest().Fingerprint(b.Author)
 }
 
 // answerRetries answers those of one commit. The lane goes on meanwhile.
 func (w *Writer) answerRetries(running context.Context, retries []retry, id lane.ID, head lane.Position) {
 	ctx, cancel := context.WithTimeout(running, w.cfg.Timeout)
 	defer cancel()
+	w.trace(ctx, retries, id)
 	var comparisons errgroup.Group
 	comparisons.SetLimit(maxComparisons)
 	for _, r := range retries {
@@ -98,13 +121,45 @@ func (w *Writer) answerRetries(running context.Context, retries []retry, id lane
 	w.ackLater(running, delayed, id, head)
 }
 
+// trace looks in the lane's entries for those retries that are older than the batches which it remembers.
+// One that is not found there, for whatever reason, is searched for or left in doubt.
+func (w *Writer) trace(ctx context.Context, retries []retry, id lane.ID) {
+	var old []*retry
+	var traces []*lane.Trace
+	for i := range retries {
+		if r := &retries[i]; r.known.Behind > 0 {
+			old = append(old, r)
+			traces = append(traces, &lane.Trace{Producer: r.Producer, Slot: r.slot, Oldest: r.known.Oldest, Behind: r.known.Behind})
+		}
+	}
+	if len(old) == 0 || !w.traces() || w.searches.Enter(ctx, old[0].Topic.Name) != nil {
+		return
+	}
+	defer w.searches.Leave(old[0].Topic.Name)
+	_ = w.log.Trace(ctx, id, traces)
+	for i, r := range old {
+		r.traced = traces[i].Found
+	}
+}
+
+// traces reports whether lanes keep their entries for long enough to find an old retry by them.
+func (w *Writer) traces() bool { return w.cfg.Cluster.Level() >= level.Fingerprints }
+
 // originalOffset returns where r's events are stored. It refuses r only if they are
 // known not to be, or if its producer would never stop asking. Any doubt is ErrUnknown.
 func (w *Writer) originalOffset(ctx context.Context, r retry) (offset record.Offset, err error) {
-	if r.known.Repeats {
+	if r.traced.Count == r.Count && r.traced.Within == 0 {
+		r.known = lane.Outcome{Repeats: true, Offset: r.traced.Offset, Fingerprint: r.traced.Fingerprint}
+	}
+	switch {
+	case r.known.Repeats:
 		offset, err = r.known.Offset, w.compare(ctx, r)
-	} else {
+	case !r.WriteOnly || !w.traces():
 		offset, err = w.search(ctx, r)
+	case r.known.Behind > 0 && r.traced.Count == 0:
+		err = ErrGone // or rather their entries are
+	default:
+		err = lane.ErrUsed // no batch had just these numbers
 	}
 	switch {
 	case err == nil:
@@ -122,6 +177,7 @@ func (w *Writer) originalOffset(ctx context.Context, r retry) (offset record.Off
 func (w *Writer) compare(ctx context.Context, r retry) error {
 	sent, next, compared := r.Events(), r.known.Offset, int32(0)
 	var changes timestampChanges
+	var whole, content record.Digest // of the stored events
 	err := w.scan(ctx, r, next, next+record.Offset(r.Count), func(offset record.Offset, stored *record.Record) error {
 		for ; next < offset; next++ {
 			sent.Next() // it is in a hole
@@ -131,27 +187,32 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 			return errOtherEvents
 		}
 		changes.add(stored.Timestamp, event.Timestamp)
+		if r.WriteOnly {
+			whole.Add(stored)
+			content.AddContent(stored)
+		}
 		next++
 		compared++
 		return nil
 	})
 	gone := errors.Is(err, read.ErrOutOfRange) || err == nil && compared < r.Count
+	original := r.known.Fingerprint
+	// The stored events decide this, since a writer could choose its timestamps to fit any fingerprint.
+	own := original == 0 || original == whole.Fingerprint(r.Author) || original == content.Fingerprint(r.Author)
+	// The clients that take new timestamps have one batch in flight, so they send no old retries.
+	old := r.traced.Count > 0
 	switch {
 	case err != nil && !gone:
 		return err
-	case changes.any && !r.Restamps, changes.various && r.StampsTogether:
-		return ErrOtherTimestamps
-	case !gone:
-		return nil
-	case r.known.Fingerprint == 0 && r.MayReuse:
-		return ErrGone
-	case r.known.Fingerprint == 0:
-		// The original is from before level.Fingerprints, so the numbers are all that is
-		// left. A refusal would stop the client, or bring deleted events back.
-		return nil
-	case !r.has(r.known.Fingerprint):
+	case !gone && r.WriteOnly && !own, gone && original != 0 && !r.has(original):
 		return errOtherEvents
+	case changes.any && (old || !r.Restamps), changes.various && r.StampsTogether:
+		return ErrOtherTimestamps
+	case gone && original == 0 && (old || r.MayReuse), gone && old && r.Restamps:
+		return ErrGone
 	}
+	// If the events are gone and from before level.Fingerprints, the numbers are all that
+	// is left. A refusal would stop the client, or bring deleted events back.
 	return nil
 }
 
@@ -173,10 +234,10 @@ func (c *timestampChanges) add(from, to int64) {
 	}
 }
 
-// search finds a retry that is older than the batches which its lane remembers. Java sends
-// those, since it has five in flight to each broker, and not to each partition. Without an
+// search finds a retry that is older than the batches which its lane remembers, and was not traced.
+// Java sends those, since it has five in flight to each broker, and not to each partition. Without an
 // offset to go by, the timestamps must match too. Stored events do not say whose they
-// are, so if they match in several places, or not every place was read, the offset is -1.
+// are, so if they match in several places, or not every place could be read, the offset is -1.
 func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 	if r.known.Latest < 0 {
 		return -1, lane.ErrUsed
@@ -186,27 +247,25 @@ func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
 		return -1, err
 	}
 	defer w.searches.Leave(r.Topic.Name)
-	start, first, err := w.searchStart(ctx, r)
+	first, gone, err := w.searchStart(ctx, r)
 	if err != nil {
 		return -1, err
 	}
-	first = max(first, r.known.Earliest)
 	end := r.known.Latest + record.Offset(r.Count)
 
 	s, err := w.searchBetween(ctx, r, first, end)
 	if err == nil && len(s.found) < 2 && s.reached < end {
 		s, err = w.searchNearEnd(ctx, r, s, first, end)
 	}
-	// Older events that are left prove nothing, since timestamps need not rise with offsets.
-	expired := start > r.known.Earliest
+	gone = gone || s.holes
 	switch {
-	case len(s.found) == 1 && err == nil && !s.skipped && !s.holes:
+	case len(s.found) == 1 && err == nil && !s.skipped && !gone:
 		return s.found[0], nil
 	case len(s.found) > 0:
 		return -1, nil // a twin was seen, or may be where the search could not look
 	case err != nil:
 		return -1, err
-	case expired || s.holes:
+	case gone:
 		return -1, ErrGone
 	}
 	return -1, lane.ErrUsed
@@ -272,8 +331,10 @@ const eventOverhead = 16
 
 var errSearched = errors.New("the search is over")
 
-// searchStart returns where r's partition starts, and the first offset that is not older than r's events.
-func (w *Writer) searchStart(ctx context.Context, r retry) (start, first record.Offset, _ error) {
+// searchStart returns the first offset at which r's events can be read, and whether they may
+// have lain before it: among events that have expired, were deleted, or became a hole. Older
+// events that are left do not rule that out, since timestamps need not rise with offsets.
+func (w *Writer) searchStart(ctx context.Context, r retry) (first record.Offset, mayBeGone bool, _ error) {
 	since := r.Events().Next().Timestamp
 	if since < 0 {
 		since = read.Earliest
@@ -282,15 +343,20 @@ func (w *Writer) searchStart(ctx context.Context, r retry) (start, first record.
 		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Earliest},
 		{Topic: r.Topic, Partition: r.Partition, Timestamp: since},
 		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Latest},
+		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Unbroken},
 	}
 	w.cfg.Stream.ListOffsets(ctx, seeks)
 	if i := slices.IndexFunc(seeks, func(s read.Seek) bool { return s.Err != nil }); i >= 0 {
-		return 0, 0, seeks[i].Err
+		return 0, false, seeks[i].Err
 	}
-	if seeks[1].Offset < 0 {
-		return seeks[0].Offset, seeks[2].Offset, nil // all are older
+	start, first, end, unbroken := seeks[0].Offset, seeks[1].Offset, seeks[2].Offset, seeks[3].Offset
+	if first < 0 {
+		first = end // all are older
 	}
-	return seeks[0].Offset, seeks[1].Offset, nil
+	if first <= r.known.Earliest {
+		return r.known.Earliest, false, nil
+	}
+	return first, start > r.known.Earliest || unbroken >= 0 && unbroken < first, nil
 }
 
 // scan visits the events of r's partition from one offset up to another, which must exist.

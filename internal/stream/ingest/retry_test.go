@@ -8,13 +8,16 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -97,7 +100,7 @@ func TestARetryIsNotConfirmedWhileItsOriginalCannotBeRead(t *testing.T) {
 
 func TestARetryOlderThanFiveBatchesIsFoundByItsEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
+		r := newSearchingRig(t)
 		first := r.start(1, nil)
 		orders := first.create("orders", 1)
 		late := batchOf(orders, 2, said("a", 7), said("b", 3), said("c", 9))
@@ -140,6 +143,9 @@ func newRigAt(t *testing.T, l level.Level) *rig {
 	must(cluster.JoinAt(t.Context(), r.catalog, r.store, l))
 	return r
 }
+
+// newSearchingRig is for a cluster that does not trace old retries, so that each is searched for.
+func newSearchingRig(t *testing.T) *rig { return newRigAt(t, level.Fingerprints-1) }
 
 func TestARetryOfExpiredEventsIsTrustedUnlessItsClientReusesNumbers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -266,8 +272,8 @@ func TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone(t *testing.
 }
 
 // retryAmongTwins sends equal batches, and then one of them again, which the lane has forgotten.
-func retryAmongTwins(t *testing.T, batches, retried int32) ingest.Batch {
-	b := newRig(t).start(1, nil)
+func retryAmongTwins(r *rig, batches, retried int32) ingest.Batch {
+	t, b := r.t, r.start(1, nil)
 	pings := b.create("pings", 1)
 	for sequence := range batches {
 		expect(t, b.produce(batchOf(pings, sequence, said("ping", 1))), record.Offset(sequence), nil)
@@ -277,14 +283,21 @@ func retryAmongTwins(t *testing.T, batches, retried int32) ingest.Batch {
 
 func TestAnOldRetryWithATwinIsAcknowledged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		expect(t, retryAmongTwins(t, 6, 0), 0, nil)
+		expect(t, retryAmongTwins(newRig(t), 6, 0), 0, nil)
+		expect(t, retryAmongTwins(newSearchingRig(t), 6, 0), 0, nil)
 	})
 }
 
 func TestAnOldRetryBehindATwinLearnsItsOffset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		expect(t, retryAmongTwins(newRig(t), 7, 1), 1, nil)
+	})
+}
+
+func TestAnOldRetryThatIsNotTracedLearnsItsOffsetBehindATwin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var verdict error
-		if got := retryAmongTwins(t, 7, 1); got.Offset != 1 {
+		if got := retryAmongTwins(newSearchingRig(t), 7, 1); got.Offset != 1 {
 			expect(t, got, -1, nil)
 			verdict = errors.New("it was acknowledged without its offset")
 		}
@@ -295,7 +308,7 @@ func TestAnOldRetryBehindATwinLearnsItsOffset(t *testing.T) {
 // In a replay of old data, the timestamps do not say where a batch is.
 func TestAnOldRetryFarFromItsTimestampIsFoundOrLeftInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, nil)
+		b := newSearchingRig(t).start(1, nil)
 		replay := b.create("replay", 1)
 		ballast := said(strings.Repeat("x", 1<<20-100), 5)
 		sent := func(sequence int32) ingest.Batch {
@@ -330,38 +343,16 @@ func (c *cut) ListOffsets(ctx context.Context, seeks []read.Seek) {
 func TestAnOldRetryWhoseEventsAreGoneIsLeftInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stream := &cut{start: 2}
-		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		b := newSearchingRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
 		stream.Stream = b.reader
 		orders := b.create("orders", 1)
 		for sequence := range int32(9) {
 			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(sequence), nil)
 		}
 		expect(t, b.produce(event(orders, 0, 1, 1)), -1, ingest.ErrUnknown)
-		expect(t, b.produce(event(orders, 0, 1, 2)), 2, nil)
+		expect(t, b.produce(event(orders, 0, 1, 2)), -1, nil) // a twin may have gone
 		// KafkaJS would ask for ever.
 		expect(t, b.produce(restamping(event(orders, 0, 1, 1))), -1, ingest.ErrGone)
-	})
-}
-
-// Nothing here asks whether the second producer's user may read the topic.
-func TestARetryTellsNothingOfAnotherProducersEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, nil)
-		votes := b.create("votes", 1)
-		expect(t, b.produce(batchOf(votes, 0, said("yes", 1))), 0, nil)
-		for sequence := range int32(6) {
-			expect(t, b.produce(event(votes, 0, 2, sequence)), record.Offset(1+sequence), nil)
-		}
-		guess := func(value string) error {
-			batch := batchOf(votes, 0, said(value, 1))
-			batch.Producer = 2
-			return b.produce(batch).Err
-		}
-		var verdict error
-		if right, wrong := guess("yes"), guess("no"); right != wrong {
-			verdict = fmt.Errorf("the right guess got %v, and the wrong one %v", right, wrong)
-		}
-		knownbug.Shows(t, verdict)
 	})
 }
 
@@ -386,7 +377,7 @@ func TestNumbersWithinARememberedBatchAreNotConfirmedByEarlierTwins(t *testing.T
 // Where the application sets the timestamps, equal events need not have been sent together.
 func TestAnOldRetryIsNotGivenTheOffsetOfADistantTwin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, nil)
+		b := newSearchingRig(t).start(1, nil)
 		replay := b.create("replay", 1)
 		const twin, retried = 0, 4
 		for sequence := range int32(retried + 6) {
@@ -415,7 +406,7 @@ func (cutBeforeLateEvents) ListOffsets(_ context.Context, seeks []read.Seek) {
 func TestAnOldRetryThatWasDeletedIsNotRefusedBecauseLateEventsAreLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stream := &cutBeforeLateEvents{}
-		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		b := newSearchingRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
 		stream.Stream = b.reader
 		orders := b.create("orders", 1)
 		deleted := batchOf(orders, 0, said("deleted", 2))
@@ -433,7 +424,7 @@ func TestAnOldRetryThatWasDeletedIsNotRefusedBecauseLateEventsAreLeft(t *testing
 // retryAmongBallast sends a small batch at each of some sequence numbers and one of a MiB at
 // the others. Six batches after the last small one, it returns the answer to that one's retry.
 func retryAmongBallast(t *testing.T, small ...int32) ingest.Batch {
-	b := newRig(t).start(1, nil)
+	b := newSearchingRig(t).start(1, nil)
 	replay := b.create("replay", 1)
 	ballast, retried := said(strings.Repeat("x", 1<<20-100), 5), slices.Max(small)
 	for sequence := range retried + 7 {
@@ -460,22 +451,99 @@ func TestAnOldRetryGetsNoOffsetFromASearchThatSkippedEvents(t *testing.T) {
 }
 
 func TestAnOldRetryThatWasDeletedIsNotGivenTheOffsetOfItsTwin(t *testing.T) {
+	for _, newRig := range []func(*testing.T) *rig{newRig, newSearchingRig} {
+		synctest.Test(t, func(t *testing.T) {
+			stream := &cut{start: 1}
+			b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+			stream.Stream = b.reader
+			pings := b.create("pings", 1)
+			deleted, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))
+			anothers.Producer = 2
+			expect(t, b.produce(deleted), 0, nil)
+			expect(t, b.produce(anothers), 1, nil)
+			for sequence := int32(1); sequence < 7; sequence++ {
+				expect(t, b.produce(event(pings, 0, 1, sequence)), record.Offset(1+sequence), nil)
+			}
+			if got := b.produce(deleted); got.Offset > 0 || got.Err != nil {
+				t.Errorf("it was stored at offset 0, and is told %d and %v", got.Offset, got.Err)
+			}
+		})
+	}
+}
+
+// A restore has left a hole for the producer's first batch, and the producer has resumed.
+func TestAnOldRetryThatLiesInAHoleIsNotGivenTheOffsetOfItsTwin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stream := &cut{start: 1}
-		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
-		stream.Stream = b.reader
+		r := newRig(t)
+		b := r.start(1, nil)
 		pings := b.create("pings", 1)
-		deleted, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))
+		id, slot := pings.Place(0)
+		var lost [lane.Slots]record.Offset
+		lost[slot] = 1
+		skip := lane.NewState(id).Skip(lost, hole.Last, time.Now().UnixMilli())
+		must(r.catalog.Commit(t.Context(), catalog.Txn{Parts: []catalog.Part{id.Append(0, [][]byte{skip.Encode()})}}))
+
+		anothers := batchOf(pings, 0, said("ping", 1))
 		anothers.Producer = 2
-		expect(t, b.produce(deleted), 0, nil)
 		expect(t, b.produce(anothers), 1, nil)
 		for sequence := int32(1); sequence < 7; sequence++ {
-			expect(t, b.produce(event(pings, 0, 1, sequence)), record.Offset(1+sequence), nil)
+			resuming := event(pings, 0, 1, sequence)
+			resuming.Resumes = true
+			expect(t, b.produce(resuming), record.Offset(1+sequence), nil)
 		}
-		var verdict error
-		if got := b.produce(deleted); got.Offset > 0 {
-			verdict = fmt.Errorf("it was stored at offset 0, and is told %d", got.Offset)
-		}
-		knownbug.Shows(t, verdict)
+		expect(t, b.produce(batchOf(pings, 0, said("ping", 1))), -1, nil)
+		expect(t, b.produce(batchOf(pings, 0, said("no twin", 1))), -1, ingest.ErrUnknown)
 	})
+}
+
+func digestOf(r record.Record) (d record.Digest) {
+	d.Add(&r)
+	return d
+}
+
+func TestNoneOfManyOtherBatchesPassesForARetryOfEventsThatAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, withoutEvents)
+		orders := b.create("orders", 1)
+		first := said("first", 1)
+		expect(t, b.produce(batchOf(orders, 0, first)), 0, nil)
+		// Only those are sent whose fingerprints end in the same 16 bits as the original's.
+		original := uint64(digestOf(first).Fingerprint(0))
+		for i := range 200_000 {
+			other := said(fmt.Sprint(i), 1)
+			if differs := original ^ uint64(digestOf(other).Fingerprint(0)); differs&0xffff == 0 {
+				expect(t, b.produce(batchOf(orders, 0, other)), -1, lane.ErrOutOfOrder)
+			}
+		}
+	})
+}
+
+func TestKafkaJSsOwnTimestampsAreToldApartWhenTheirEventsAreGone(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		stored, sent [2]int64
+		together     bool
+		want         error
+	}{
+		{"a retry", [2]int64{1, 1}, [2]int64{5, 5}, true, nil},
+		{"a retry of readings", [2]int64{1, 2}, [2]int64{1, 2}, true, nil},
+		{"Sarama's retry", [2]int64{1, 2}, [2]int64{5, 6}, false, nil},
+		{"later readings", [2]int64{1, 2}, [2]int64{3, 4}, true, lane.ErrOutOfOrder},
+		{"various after equal", [2]int64{1, 1}, [2]int64{5, 6}, true, lane.ErrOutOfOrder},
+		{"equal after various", [2]int64{1, 2}, [2]int64{5, 5}, true, lane.ErrOutOfOrder},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newRig(t).start(1, withoutEvents)
+			pings := b.create("pings", 1)
+			send := func(at [2]int64) error {
+				batch := restamping(batchOf(pings, 0, said("ping", at[0]), said("ping", at[1])))
+				batch.StampsTogether = c.together
+				return b.produce(batch).Err
+			}
+			must(0, send(c.stored))
+			if err := send(c.sent); !errors.Is(err, c.want) {
+				t.Errorf("%s: got %v, want %v", c.name, err, c.want)
+			}
+		})
+	}
 }

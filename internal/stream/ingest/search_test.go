@@ -2,7 +2,6 @@ package ingest_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // slowTopic is a Stream in which one topic takes long to read, as a search of many MiB does.
@@ -37,7 +35,7 @@ func forgetFirstBatch(t *testing.T, b *broker, of *topic.Topic) {
 
 func TestAFloodOfOldRetriesHoldsUpNoOtherTopics(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
+		r := newSearchingRig(t)
 		first := r.start(1, nil)
 		flooded, orders := first.create("flooded", 20), first.create("orders", 20)
 		forgetFirstBatch(t, first, flooded)
@@ -55,20 +53,5 @@ func TestAFloodOfOldRetriesHoldsUpNoOtherTopics(t *testing.T) {
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("another topic's retry took %v", took)
 		}
-	})
-}
-
-// Any writer may use any producer id, and is told whether what it sends equals what is stored.
-func TestAWriterCannotCheckAGuessOfAnotherProducersEvent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, nil)
-		votes := b.create("votes", 1)
-		expect(t, b.produce(batchOf(votes, 0, said("yes", 1))), 0, nil)
-		var verdict error
-		right, wrong := b.produce(batchOf(votes, 0, said("yes", 1))), b.produce(batchOf(votes, 0, said("no", 1)))
-		if (right.Err == nil) != (wrong.Err == nil) {
-			verdict = fmt.Errorf("the right guess got %v, and the wrong one: %v", right.Err, wrong.Err)
-		}
-		knownbug.Shows(t, verdict)
 	})
 }

@@ -122,6 +122,9 @@ type Batch struct {
 	Restamps bool
 	// StampsTogether says that, if so, it reads its clock once for the whole batch.
 	StampsTogether bool
+	// WriteOnly says that the Author may not read the topic, so no answer may depend on others' events.
+	WriteOnly bool
+	Author    record.Author
 
 	// Offset is that of the first record, or -1 if Err is set. A batch that is
 	// submitted with Err set is left out. An old retry can have -1 without an

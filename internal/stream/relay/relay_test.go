@@ -6,12 +6,14 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -231,4 +233,19 @@ func TestALaneChangesPathOnlyWithNothingInFlight(t *testing.T) {
 			r.Errorf("batch 3 got offset %d and %v, want it relayed again", b.Offset, b.Err)
 		}
 	})
+}
+
+func TestTheOtherBrokerLearnsAllThatARetryIsJudgedBy(t *testing.T) {
+	for _, sent := range []ingest.Batch{
+		{Resumes: true, StampsTogether: true},
+		{Restamps: true},
+		{Restamps: true, StampsTogether: true, WriteOnly: true, Author: record.AuthorOf("ann")},
+	} {
+		got := ingest.Batch{StampsTogether: true}
+		tags := kmsg.ReadTags(&kbin.Reader{Src: appendPartitionTags(nil, &sent)})
+		tags.Each(func(tag uint32, value []byte) { ReadTag(&got, tag, value) })
+		if !reflect.DeepEqual(got, sent) {
+			t.Errorf("got %+v, want %+v", got, sent)
+		}
+	}
 }

@@ -27,13 +27,19 @@ const (
 	maxReplyBytes  = 64 << 20
 )
 
-// These are empty tagged fields on the partition of a batch. Kafka numbers its own from zero.
+// These are tagged fields on the partition of a batch, and empty but for the last. Kafka numbers its own from zero.
 const (
 	// ResumesTag is for a batch that Resumes. A broker that does not know it skips it and
 	// refuses the batch, which is then written here.
 	ResumesTag = 10_000
 	// RestampsTag is for a batch that Restamps. A broker that does not know it takes any batch for one.
 	RestampsTag = 10_001
+	// StampsApartTag is for a batch that Restamps, unless it StampsTogether.
+	StampsApartTag = 10_002
+	// WriteOnlyTag is for a batch that is WriteOnly.
+	WriteOnlyTag = 10_003
+	// AuthorTag holds a batch's Author, in four bytes, unless that is zero.
+	AuthorTag = 10_004
 )
 
 var errStrayReply = errors.New("it sent a reply that fits no request")
@@ -75,19 +81,50 @@ func (f *flight) appendRequest(dst []byte, batches int) []byte {
 }
 
 func appendPartitionTags(dst []byte, b *ingest.Batch) []byte {
-	tags := make([]uint32, 0, 2)
+	tags := make([]uint32, 0, 5)
 	if b.Resumes {
 		tags = append(tags, ResumesTag)
 	}
 	if b.Restamps {
 		tags = append(tags, RestampsTag)
 	}
+	if b.Restamps && !b.StampsTogether {
+		tags = append(tags, StampsApartTag)
+	}
+	if b.WriteOnly {
+		tags = append(tags, WriteOnlyTag)
+	}
+	if b.Author != 0 {
+		tags = append(tags, AuthorTag)
+	}
 	dst = append(dst, byte(len(tags)))
 	for _, tag := range tags {
-		const size = 0
-		dst = append(kbin.AppendUvarint(dst, tag), size)
+		dst = kbin.AppendUvarint(dst, tag)
+		if tag == AuthorTag {
+			dst = binary.BigEndian.AppendUint32(append(dst, authorBytes), uint32(b.Author))
+		} else {
+			dst = append(dst, 0) // its size
+		}
 	}
 	return dst
+}
+
+const authorBytes = 4
+
+// ReadTag sets in b what one of its partition's tagged fields says.
+func ReadTag(b *ingest.Batch, tag uint32, value []byte) {
+	switch {
+	case tag == ResumesTag:
+		b.Resumes = true
+	case tag == RestampsTag:
+		b.Restamps = true
+	case tag == StampsApartTag:
+		b.StampsTogether = false
+	case tag == WriteOnlyTag:
+		b.WriteOnly = true
+	case tag == AuthorTag && len(value) == authorBytes:
+		b.Author = record.Author(binary.BigEndian.Uint32(value))
+	}
 }
 
 func readReply(in io.Reader, buf []byte) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,10 @@ const (
 	// compactors leave tens of millions in all.
 	lanesAtOnce  = 64
 	spillsAtOnce = 64
+
+	// Checkpoints' objects linger beyond the horizon for a sixth of the grace period, and this
+	// at most. Old retries are found by the trimmed entries among them: see lane.Log.Trace.
+	maxCheckpointLinger = 10 * time.Minute
 )
 
 // SweepLog makes one pass over segments and checkpoints.
@@ -46,7 +51,8 @@ func (s *Sweeper) SweepLog(ctx context.Context) error {
 	if err := s.sweepFolder(ctx, "segments", segment.Folder, kept, fence.Horizon, needed); err != nil {
 		return err
 	}
-	return s.sweepFolder(ctx, "checkpoints", lane.Folder, 0, fence.Horizon, needed)
+	linger := cluster.Generation(min(s.cfg.Grace/6, maxCheckpointLinger) / cluster.Tick)
+	return s.sweepFolder(ctx, "checkpoints", lane.Folder, 0, max(fence.Horizon, linger)-linger, needed)
 }
 
 // neededByLanes returns the checkpoints' objects, and the segments with records

@@ -1,0 +1,170 @@
+package lane
+
+// A lane remembers five batches of a producer, and stored events do not say whose they
+// are. Entries do, so an older batch is found by counting its producer's batches backwards.
+//
+// Entries leave the catalog within a minute, which is sooner than a client may retry. So
+// each checkpoint stores those that it trims in an object, which names the one before.
+// Nothing keeps these objects from the sweep, and no event depends on them.
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// maxTraceReads bounds the objects that one call of Trace reads.
+const maxTraceReads = 64
+
+var trimmedFormat = envelope.Format{Tag: "TE", Version: 1}
+
+// A Trace asks which stored batch has a producer's sequence number.
+type Trace struct {
+	Producer record.ProducerID
+	Slot     Slot
+	// Oldest and Behind are those of the Outcome that refused the number.
+	Oldest record.Offset
+	Behind int32
+
+	// Found is the answer. Its Count is zero if the entries do not tell.
+	Found StoredBatch
+}
+
+// A StoredBatch is what an entry knows of a batch that it accepted.
+type StoredBatch struct {
+	Offset      record.Offset
+	Count       int32
+	Fingerprint record.Fingerprint
+	// Within is how many of its sequence numbers come before the one that was asked for.
+	Within int32
+}
+
+// Trace answers traces as far as the lane's entries are left. After an error some may have their answers.
+func (l Log) Trace(ctx context.Context, id ID, traces []*Trace) error {
+	c, entries, err := l.Read(ctx, id)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	t := tracer{open: map[record.ProducerID][]*openTrace{}, next: entries[len(entries)-1].Position}
+	for _, trace := range traces {
+		t.open[trace.Producer] = append(t.open[trace.Producer], &openTrace{trace, trace.Behind})
+	}
+	object := c.Trimmed
+	for reads := 0; t.goBack(entries) && object != "" && reads < maxTraceReads; reads++ {
+		data, err := l.Store.Get(ctx, object, objstore.Whole)
+		if err != nil {
+			return err
+		}
+		name := object
+		if object, entries, err = decodeTrimmed(data); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// A tracer goes through a lane's entries from the newest back, and leaves none out.
+type tracer struct {
+	open    map[record.ProducerID][]*openTrace
+	next    Position
+	batches []Batch
+}
+
+type openTrace struct {
+	*Trace
+	left int32 // of Behind
+}
+
+// goBack passes entries, which are oldest first, and reports whether earlier ones could answer more.
+func (t *tracer) goBack(entries []*Entry) bool {
+	for _, e := range slices.Backward(entries) {
+		if e.Position != t.next || !e.CanBeApplied() || !t.pass(e) || len(t.open) == 0 {
+			return false
+		}
+		t.next--
+	}
+	return true
+}
+
+// pass reports whether e could be read.
+func (t *tracer) pass(e *Entry) bool {
+	if e.IsHole() {
+		// Nobody knows whose numbers its offsets took.
+		for id := range t.open {
+			t.close(id, func(o *openTrace) bool { return e.Filled().Has(o.Slot) && e.Runs[o.Slot].First < o.Oldest })
+		}
+		return true
+	}
+	r := envelope.NewReader(e.progress)
+	returned := producers{}
+	for range r.Count() {
+		id := record.ProducerID(r.Varint())
+		returned[id] = readProducer(r)
+	}
+	t.batches = readItems(t.batches[:0], r, e)
+	if r.Close() != nil || e.giveFingerprints(t.batches) != nil {
+		return false
+	}
+
+	ends := e.ends()
+	for _, b := range slices.Backward(t.batches) {
+		ends[b.Slot] -= record.Offset(b.Count)
+		t.close(b.Producer, func(o *openTrace) bool { return o.pass(&b, ends[b.Slot]) })
+	}
+	// If the lane did not know a producer, its numbers need not follow on from earlier ones.
+	for id, before := range returned {
+		t.close(id, func(o *openTrace) bool { return e.Runs[o.Slot].First <= o.Oldest && !before.find(o.Slot).known() })
+	}
+	return true
+}
+
+// close drops those of a producer's traces that are over.
+func (t *tracer) close(id record.ProducerID, over func(*openTrace) bool) {
+	open, some := t.open[id]
+	if !some {
+		return
+	}
+	if t.open[id] = slices.DeleteFunc(open, over); len(t.open[id]) == 0 {
+		delete(t.open, id)
+	}
+}
+
+// pass counts a batch of o's producer, and reports whether o is over.
+func (o *openTrace) pass(b *Batch, offset record.Offset) (over bool) {
+	if b.Slot != o.Slot || offset > o.Oldest {
+		return false
+	}
+	if offset < o.Oldest {
+		o.left -= b.Count
+	}
+	if o.left <= 0 {
+		o.Found = StoredBatch{Offset: offset, Count: b.Count, Fingerprint: b.Fingerprint, Within: -o.left}
+		return true
+	}
+	return b.Sequence == 0 // the batches before it are of another epoch
+}
+
+func encodeTrimmed(previous string, entries []*Entry) []byte {
+	data := envelope.AppendBytes(trimmedFormat.Begin(nil), previous)
+	data = binary.AppendUvarint(data, uint64(len(entries)))
+	for _, e := range entries {
+		data = envelope.AppendBytes(data, e.Encode())
+	}
+	return trimmedFormat.End(data, 0)
+}
+
+func decodeTrimmed(data []byte) (previous string, _ []*Entry, _ error) {
+	payload, err := trimmedFormat.Open(data)
+	if err != nil {
+		return "", nil, err
+	}
+	r := envelope.NewReader(payload)
+	previous = string(r.Bytes())
+	entries, err := readEntries(r)
+	return previous, entries, err
+}
