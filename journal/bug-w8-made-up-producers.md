@@ -40,7 +40,16 @@ Visitors share a thirty-second of the memory, and drop their state after one wri
 An ordinary producer that writes all 20 partitions of a lane is estimated as 20. So when a broker takes over many crowded lanes at once, some wait their turn though all fit, and then stay.
 In virtual time, 128 lanes of 50 such producers got their first answers in 107 ms with room for 131,000, in 230 ms with room for 43,000, and in 788 ms with room for 20,000. None was refused.
 
-## What stays open
+## Producers that write every partition
 
-A producer counts as 256 bytes, but takes about 1,600 if it writes all 20 partitions of its lane. Such a flood over 50 lanes took a broker of 512 MiB to 848 in a minute. `TestMadeUpProducersThatWriteEveryPartitionFitInMemory` shows it.
-A fix must count partitions, and refuse a known producer another one. Real producers write many partitions too, so that needs a run of the reference load first. It was not built.
+**How it showed.** Such a flood over 50 lanes took a broker of 512 MiB to 848 in a minute.
+
+**Cause.** A producer counted as 256 bytes, but takes about 2,000 if it writes all 20 partitions of its lane. And once it was let in, nothing rationed it.
+
+**Fix.** Each further partition counts as half a producer. Once producers take a quarter of the broker's memory, a start in another partition is rationed like a new producer.
+Runs of idle producers are not merged beyond 4 MiB.
+
+**Tests.** `TestMadeUpProducersThatWriteEveryPartitionFitInMemory`, `TestMadeUpProducersCannotGrowOnceTheyAreLetIn` and `TestRealProducersThatWriteEveryPartitionAreNotSlowed`.
+
+**Cost.** Real producers are slowed too, beyond about five million pairs of a producer and a partition on a broker with the default memory. If each of Larkfield's 600 wrote all 20,000 partitions,
+that would need three such writers, or more memory. No format changes.

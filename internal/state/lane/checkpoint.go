@@ -180,6 +180,7 @@ func (s *State) Adopt(c *Checkpoint) {
 	if c.Position <= s.Head {
 		s.cold, s.hold = c.Cold, c.Hold
 		maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.last.BusyMs < c.ColdMs })
+		s.countPairs()
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	// maxMergedRun bounds the producers of a run that is made from others, since
 	// making or searching one can take all of them into memory.
 	maxMergedRun = 100_000
+	// maxMergedBytes does the same for producers that write many slots.
+	maxMergedBytes = 4 << 20
 )
 
 var (
@@ -237,7 +239,11 @@ func (l Log) addCold(ctx context.Context, runs []ColdRun, idle []byte, object st
 	if err := decodeProducers(idle, all); err != nil {
 		return nil, err
 	}
+	size := int64(len(idle))
 	for len(runs) > 0 && runs[len(runs)-1].Count <= min(len(all), maxMergedRun-len(all)) {
+		if size += runs[len(runs)-1].Index.Offset; size > maxMergedBytes {
+			break
+		}
 		older := producers{}
 		if err := l.readCold(ctx, runs[len(runs)-1], older); err != nil {
 			return nil, err

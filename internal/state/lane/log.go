@@ -203,6 +203,7 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 	if err := l.readHot(ctx, c, s.hot); err != nil {
 		return nil, err
 	}
+	s.countPairs()
 	for _, e := range entries {
 		if e.Position > c.Position {
 			if err := s.Apply(e); err != nil {

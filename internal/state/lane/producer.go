@@ -108,6 +108,14 @@ type Producer struct {
 
 func (p *Producer) rank(slot Slot) int { return bits.OnesCount32(uint32(p.slots) & (1<<slot - 1)) }
 
+// width returns how many slots p has written. A nil p has none.
+func (p *Producer) width() int {
+	if p == nil {
+		return 0
+	}
+	return len(p.pairs)
+}
+
 // find returns nil if p is nil or has never written to slot.
 func (p *Producer) find(slot Slot) *pair {
 	if p == nil || !p.slots.Has(slot) {

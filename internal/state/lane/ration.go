@@ -11,14 +11,22 @@ import (
 // are rationed. It is not zero, because only a lane that commits lets its idle producers go.
 const ration = 16
 
-// Producers returns how many are in memory.
-func (s *State) Producers() int { return len(s.hot) }
+// Producers returns how many are in memory. One that writes several slots counts as more,
+// since each further slot takes half as much memory as the producer did with its first.
+func (s *State) Producers() int { return (len(s.hot) + s.pairs) / 2 }
+
+func (s *State) countPairs() {
+	s.pairs = 0
+	for _, p := range s.hot {
+		s.pairs += p.width()
+	}
+}
 
 // Ration slows the growth of a lane that has more than most producers in memory. Clients
 // can make up ids, or ask for new ones, without end. It holds until the next call, for the slots
 // that have more than their share, so the lane's other topics take new producers as before.
 func (s *State) Ration(most int) {
-	s.rationed, s.ration = 0, ration
+	s.rationed, s.ration, s.rationsPairs = 0, ration, false
 	if len(s.hot) <= most {
 		return
 	}
@@ -36,16 +44,17 @@ func (s *State) Ration(most int) {
 }
 
 // RationAll is Ration for a broker that has no memory to spare: each call of Sequence
-// brings at most count producers into memory, whatever their slots.
+// brings at most count producers into memory, whatever their slots. One that is there
+// already counts too if it starts in another slot, and one that returns as all that it brings.
 func (s *State) RationAll(count int) {
-	s.rationed, s.ration = 1<<Slots-1, count
+	s.rationed, s.ration, s.rationsPairs = 1<<Slots-1, count, true
 }
 
-// HasNewcomer reports whether the offers have a producer that is not in memory.
+// HasNewcomer reports whether the offers have a producer that is not in memory, or new to its slot.
 func (s *State) HasNewcomer(offers []Offer) bool {
 	for _, offer := range offers {
 		for i := range offer.Batches {
-			if id := offer.Batches[i].Producer; id != record.NoProducer && s.hot[id] == nil {
+			if b := &offer.Batches[i]; b.Producer != record.NoProducer && !s.hot[b.Producer].find(b.Slot).known() {
 				return true
 			}
 		}
@@ -62,8 +71,24 @@ func (c *Checkpoint) ProducersAfter(entries []*Entry) int64 {
 	count := c.Hot.Range.Length / leastProducerBytes
 	for _, e := range entries {
 		if e.Position > c.Position {
-			count += int64(envelope.NewReader(e.progress).Count()) // those that are new, or return
+			count += e.newcomers()
 		}
 	}
 	return count
+}
+
+// newcomers estimates by how much e raises State.Producers.
+func (e *Entry) newcomers() int64 {
+	r := envelope.NewReader(e.progress)
+	halves := 0
+	for range r.Count() {
+		r.Varint()
+		halves += 1 + readProducer(r).width()
+	}
+	for _, b := range readItems(nil, r, e) {
+		if b.Sequence == 0 {
+			halves++
+		}
+	}
+	return int64(halves+1) / 2
 }

@@ -246,11 +246,14 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	if v == refuse || v == repeat {
 		return v, outcome
 	}
-	if rationed {
+	if rationed || d.state.rationsPairs && !p.known() {
 		if d.rationsTaken >= d.state.ration {
 			return refuse, refused(ErrCrowded)
 		}
 		d.rationsTaken++
+		if d.state.rationsPairs && returning {
+			d.rationsTaken += producer.width() / 2
+		}
 	}
 	if v == restart {
 		*p = pair{epoch: b.Epoch}

@@ -210,6 +210,10 @@ func TestAnyBrokersGiveKafkasAnswersAcrossCheckpointsAndIdleness(t *testing.T) {
 			if *s, got = r.write(*s, offers...); !slices.Equal(got, want) {
 				t.Fatalf("got %v, want %v", got, want)
 			}
+			counted := (*s).pairs
+			if (*s).countPairs(); (*s).pairs != counted {
+				t.Fatalf("it has %d pairs, and had counted %d", (*s).pairs, counted)
+			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"write": write, "write again": write,

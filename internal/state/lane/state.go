@@ -42,12 +42,14 @@ type State struct {
 	Clock
 	Ends [Slots]record.Offset
 
-	hot  map[record.ProducerID]*Producer
-	cold []ColdRun
-	hold Hold
+	hot   map[record.ProducerID]*Producer
+	pairs int // of all in hot
+	cold  []ColdRun
+	hold  Hold
 
-	rationed SlotSet // see Ration
-	ration   int     // how many producers those slots take in one call of Sequence
+	rationed     SlotSet // see Ration
+	ration       int     // how many producers those slots take in one call of Sequence
+	rationsPairs bool    // a producer's start in one more slot counts as one
 
 	// partial makes Apply pass over the batches of producers that are not in hot.
 	partial bool
@@ -129,7 +131,9 @@ func (s *State) Apply(e *Entry) error {
 func (s *State) applyProgress(r *envelope.Reader, e *Entry) {
 	for range r.Count() {
 		id := record.ProducerID(r.Varint())
-		s.hot[id] = readProducer(r)
+		returning := readProducer(r)
+		s.pairs += returning.width() - s.hot[id].width()
+		s.hot[id] = returning
 	}
 	d := drafts.Get().(*draft) // for its buffers
 	defer d.release()
@@ -195,6 +199,9 @@ func (s *State) accept(b *Batch, producer *Producer) bool {
 	}
 	pair := producer.find(b.Slot)
 	if producer != nil && b.Sequence == 0 {
+		if pair == nil {
+			s.pairs++
+		}
 		pair = producer.reset(b.Slot)
 		pair.epoch = b.Epoch
 	}

@@ -16,6 +16,7 @@ const (
 	assuredLaneProducers = 2048
 	leastLaneProducers   = 64
 	// producerBytes is the memory of a producer that writes one partition, with its part of a checkpoint.
+	// One that writes more counts as several: see lane.State.Producers.
 	producerBytes = 256
 	// trickleSize is how many producers a full lane takes when it has its turn.
 	trickleSize = 16

@@ -11,7 +11,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestMadeUpProducersAreSlowedAndTheirLanesOtherTopicIsNot(t *testing.T) {
@@ -208,7 +207,7 @@ func TestProducersThatAreUnderWayLeaveTheTrickleToNewOnes(t *testing.T) {
 	})
 }
 
-// A producer counts as one, however many of a lane's partitions it writes. See journal/bug-w8-made-up-producers.md.
+// See journal/bug-w8-made-up-producers.md.
 func TestMadeUpProducersThatWriteEveryPartitionFitInMemory(t *testing.T) {
 	var verdict error
 	synctest.Test(t, func(t *testing.T) {
@@ -233,5 +232,55 @@ func TestMadeUpProducersThatWriteEveryPartitionFitInMemory(t *testing.T) {
 			verdict = fmt.Errorf("producers take %d bytes, of a broker with %d", held, brokerBytes)
 		}
 	})
-	knownbug.Shows(t, verdict)
+	if verdict != nil {
+		t.Error(verdict)
+	}
+}
+
+// Larkfield has 600 producers and 20,000 partitions. This broker has the default memory and
+// writes a quarter of them, all scaled down to a fiftieth.
+func TestRealProducersThatWriteEveryPartitionAreNotSlowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const producers, partitions, producerBytes = 600, 20_000 / 4 / 50, 320 << 20 / 50
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = producerBytes })
+		orders := b.create("orders", partitions)
+		for partition := range orders.Partitions {
+			batches := make([]ingest.Batch, producers)
+			for i := range batches {
+				batches[i] = event(orders, partition, record.ProducerID(1+i), 0)
+			}
+			for _, got := range b.submit(batches...)() {
+				if got.Err != nil {
+					t.Fatalf("partition %d: %v", partition, got.Err)
+				}
+			}
+		}
+	})
+}
+
+// They are all in memory before the first of them widens.
+func TestMadeUpProducersCannotGrowOnceTheyAreLetIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 512
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = room * 256 })
+		flooded := b.create("flooded", lane.Slots)
+		accepted := 0
+		for partition := range flooded.Partitions {
+			batches := make([]ingest.Batch, room)
+			for i := range batches {
+				batches[i] = event(flooded, partition, record.ProducerID(1+i), 0)
+			}
+			for _, got := range b.submit(batches...)() {
+				if got.Err == nil {
+					accepted++
+				}
+			}
+		}
+		if accepted > 5*room {
+			t.Errorf("they have started %d times, with room for %d", accepted, room)
+		}
+		if got := b.produce(event(flooded, 0, 1, 1)); got.Err != nil {
+			t.Errorf("a producer that was under way got %v", got.Err)
+		}
+	})
 }
