@@ -509,10 +509,11 @@ func TestNoneOfManyOtherBatchesPassesForARetryOfEventsThatAreGone(t *testing.T) 
 		expect(t, b.produce(batchOf(orders, 0, first)), 0, nil)
 		// Only those are sent whose fingerprints end in the same 16 bits as the original's.
 		original := uint64(digestOf(first).Fingerprint(0))
-		for i := range 200_000 {
+		for i, sent := 0, 0; sent < 3; i++ {
 			other := said(fmt.Sprint(i), 1)
 			if differs := original ^ uint64(digestOf(other).Fingerprint(0)); differs&0xffff == 0 {
 				expect(t, b.produce(batchOf(orders, 0, other)), -1, lane.ErrOutOfOrder)
+				sent++
 			}
 		}
 	})
