@@ -25,13 +25,13 @@ A retry or a step forward from such a commit looks routine, so every commit of t
 takes its last write for one. Deletions of offsets and groups [waited already](bug-a5-restore-undoes-deletions.md). A restore's account now says to repeat a later reset.
 
 KafkaJS drops a `seek` whose commit fails, and would commit its old position next. So if the wait runs out, it is taken out of the group, and reads the stored offset when it has joined again.
-That is from its source: the test plays its requests, and does not run it.
+The test plays its requests. By hand, the stock client kept a seek that it made while the store was paused for 12 s, and joined twice.
 
 **Tests.** `TestAConfirmedOffsetCommitIsInTheBucket` and `TestAConfirmedResetIsInTheBucket`, which fail without the fix; those of `stream/group/lasting_test.go`;
 `TestOnlyKafkaJSMustJoinAgainAfterACommitThatCannotBeConfirmed`.
 
 **Cost.** The table's last column, once in a group's life: about 18 commits of 590 waited in its second row. That test's p99 was 704 to 898 ms in 150 runs, against 448 to 532 in 50 before.
-The last row is a real loss of speed, which we take because the other choice can skip events. Without the bucket, such commits take effect but fail, as do all of a group that moves meanwhile.
+KafkaJS commits each partition by itself, so it starts as slowly as the last row. That is a real loss of speed, which we take because the other choice can skip events. Without the bucket, such commits take effect but fail, as do all of a group that moves meanwhile.
 The attack that hoards groups now has 400 senders in place of 50, since each waits. No format changes.
 
 **Still open.** The last second's steps forward are lost, so events are read again, as after any consumer's crash: `TestAConsumersConfirmedStepForwardIsInTheBucket`.

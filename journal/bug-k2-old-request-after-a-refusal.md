@@ -59,3 +59,16 @@ so any rule answers both alike. They would differ only if a request held somethi
 | A plain `DeleteGroups`, twice, or after 15 minutes | KafkaJS could not delete a group. It opens a connection with that request, and does not ask again |
 | A change from outside after a member's commit, by librdkafka or kafka-python | Their admin clients would report an error whenever they were connected before the consumers stopped, which is the usual order. Sarama, kafka-go and unknown clients are let through with them |
 | A proxy passes a request on over a newer connection | No client could rewind from outside. A member would need a new generation for each rewind, and one that seeks whenever it is assigned partitions would never settle |
+
+## A second look at those four
+
+**A member's higher commits could be fixed, and for KafkaJS now are.** Demanding a new generation was built for all plain members. It works, but it makes every such member rebalance its group
+at a second reconnect, which `TestCommitOnAConnectionThatWasHeldBackCannotUndoALaterOne` rightly forbids. The case needs a client that sends a commit before the last is answered. KafkaJS can,
+and its group rebalances after a reconnect anyway. So its asking again now starts a new generation even for a higher offset (`TestAHastyMembersOldHigherCommitsUndoNoLaterOne`).
+That costs it the one commit, so it may read a batch again.
+
+**The rest stands.** Take two histories. In one the client gave a request up, and a later commit was acknowledged. In the other, the same request is its user's newest wish.
+From outside a group a request holds nothing that the broker has said, so what reaches the broker can be the same in both, and it must refuse both or take both.
+For a `DeleteGroups` from KafkaJS, a reset by librdkafka's admin client, or anything behind a proxy that speaks Kafka, refusing both ends the ordinary use.
+
+A client that gives up usually closes its connection, so a broker could wait a moment for that end before it acts. We did not build it: whatever held the request back can hold the end back too.

@@ -24,6 +24,7 @@ It is, but the coordinator can know more than the bytes. If all of a member's co
 Only the old coordinator knew that. From format level 3 the group's head now says so (`Homebound`), and the first commit over another connection clears that in the same write.
 
 **Tests.** `TestAMemberThatNeverReconnectedMayGoBackAtOnceAtItsNextCoordinator`, which plays KafkaJS's requests, and `TestAnInheritedHomeSparesNoBrittleMemberItsNewGeneration`.
+By hand, with two brokers, the stock client dropped such a seek in both runs before the fix, and kept it in both after.
 
 **Cost.** One field in a group's head. Like the first fix, it trusts that a client does not return to a connection after it has sent a commit over another.
 

@@ -95,9 +95,9 @@ func (l *groupLink) heartbeatMark(version int16) group.Mark {
 	return l.mark.Unproven().Brittle()
 }
 
-// dropsFailedSeeks reports whether the current request is a commit by a client that may be KafkaJS.
-func (l *groupLink) dropsFailedSeeks() bool {
-	return l.current.version == kafkaJSOffsetCommit && !l.notKafkaJS
+// mayBeKafkaJSCommit reports whether the current request may be a commit by KafkaJS.
+func (l *groupLink) mayBeKafkaJSCommit() bool {
+	return l.current.api.key == kmsg.OffsetCommit && l.current.version == kafkaJSOffsetCommit && !l.notKafkaJS
 }
 
 // changeOffsets calls change with the connection's mark, and how sure it is that the request is younger.
@@ -110,6 +110,9 @@ func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
 	mark := l.mark.ArrivedAt(l.current.arrived)
 	if !l.asksAgain {
 		mark = mark.Brittle()
+	}
+	if l.mayBeKafkaJSCommit() {
+		mark = mark.Hasty()
 	}
 	switch {
 	case l.present:

@@ -44,8 +44,9 @@ func (s *Server) offsetCommit(ctx context.Context, who *caller, req *kmsg.Offset
 		})
 	}
 
-	if errors.Is(err, group.ErrNotLasting) && member.Generation >= 0 && who.groups.dropsFailedSeeks() {
-		// It would read on from where it was, and commit that. Once it has joined again, it goes by what is stored.
+	if errors.Is(err, group.ErrNotLasting) && member.Generation >= 0 && who.groups.mayBeKafkaJSCommit() {
+		// It drops a seek whose commit fails, and would undo that with its next commit.
+		// Once it has joined again, it goes by what is stored.
 		_, _ = s.cfg.Groups.Leave(ctx, req.Group, []roster.Caller{member})
 	}
 

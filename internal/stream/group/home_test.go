@@ -41,6 +41,26 @@ func TestMemberThatOnlyAsksAgainGoesBackInANewGeneration(t *testing.T) {
 	})
 }
 
+// The member sent 9 twice, gave up on that connection, went back, and committed 5 over the next.
+func TestAHastyMembersOldHigherCommitsUndoNoLaterOne(t *testing.T) {
+	for name, proved := range map[string]func(Mark) Mark{"the same twice": Mark.Repeated, "four in a row": Mark.Likely} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				b := w.start(sighted)
+				member := w.enter(b, b.kafkaJS(), "")
+				w.expectOutcome(w.tryOver(b, b.kafkaJS(), member, 5), nil)
+				old := proved(b.Mark().Hasty())
+				w.expectOutcome(w.tryOver(b, old, member, 9), kerr.RebalanceInProgress)
+				w.expect(b, 5)
+
+				// If it was not old after all, it goes on in the new generation.
+				member = w.enter(b, old, member.MemberID)
+				w.expectOutcome(w.tryOver(b, old, member, 9), nil)
+			})
+		})
+	}
+}
+
 func TestBrittleMemberMayGoBackAtOnceAfterEveryReconnect(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)

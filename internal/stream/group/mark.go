@@ -46,6 +46,7 @@ type Mark struct {
 	connection uint64
 	proof      proof
 	brittle    bool
+	hasty      bool
 	arrived    time.Time // of the request, if known
 }
 
@@ -86,6 +87,13 @@ func (m Mark) Repeated() Mark {
 // Brittle returns m for a client that may not ask again when it is refused.
 func (m Mark) Brittle() Mark {
 	m.brittle = true
+	return m
+}
+
+// Hasty returns m for a client that sends a commit before its last one is answered.
+// That it seems to have asked again then shows nothing.
+func (m Mark) Hasty() Mark {
+	m.hasty = true
 	return m
 }
 

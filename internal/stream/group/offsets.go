@@ -93,6 +93,11 @@ func (g *group) admitCommit(now time.Time, mark Mark, who roster.Caller, offsets
 	if g.homes.dates(who, mark) {
 		mark.proof = proven
 	}
+	// Even a higher offset may be the older one, so it too needs a new generation.
+	if mark.hasty && !commit.fromOutside && (mark.proof == repeated || mark.proof == likely) {
+		mark.proof = repeated
+		commit.stepsBack = true
+	}
 	ageErr := g.admit(mark, commit)
 	senderErr := g.mayCommit(now, who, offsets)
 	if ageErr != ErrCannotGoBack {
