@@ -56,3 +56,6 @@ KafkaJS's true retries, which were refused then, now get their offsets too.
 
 **Cost.** Entries of version 3 and producers of version 2. Four more bytes for each idempotent batch in the catalog and the transcript. By arithmetic that is 5.7 MB/s more at Larkfield's peak,
 so 11.3 in all, which is over the benchmark's target of 10. Nothing enforces that target. Sixteen more bytes of memory for each producer in each partition. A client that is unknown to us, names itself, and takes new timestamps for a retry, is refused as out of order.
+
+Measured with 600 producers over 240 partitions, at 15,000 events/s and 1.03 to a batch, one run each: going from 16 bits to 32 took the catalog from 6.1 to 8.2 bytes for each batch, and nothing was refused.
+A producer takes 94 bytes of heap in each partition (`TestAProducerCostsUnder100BytesInEachPartition`). The full load was not run.

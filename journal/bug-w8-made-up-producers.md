@@ -47,7 +47,7 @@ In virtual time, 128 lanes of 50 such producers got their first answers in 107 m
 **Cause.** A producer counted as 256 bytes, but takes about 2,000 if it writes all 20 partitions of its lane. And once it was let in, nothing rationed it.
 
 **Fix.** Each further partition counts as half a producer. Once producers take a quarter of the broker's memory, a start in another partition is rationed like a new producer.
-Runs of idle producers are not merged beyond 4 MiB.
+Runs of idle producers are not merged beyond 4 MiB. Played again for 76 s, the flood took the broker to 427 MiB.
 
 **Tests.** `TestMadeUpProducersThatWriteEveryPartitionFitInMemory`, `TestMadeUpProducersCannotGrowOnceTheyAreLetIn` and `TestRealProducersThatWriteEveryPartitionAreNotSlowed`.
 
