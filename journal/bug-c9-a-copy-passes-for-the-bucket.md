@@ -28,7 +28,7 @@ With no node running, such a bucket is still taken for a copy.
 nodes for a mark, as a starting node does, and without an answer looks for the last image and its segments (`TestARepairGivesUpNoEventThatOnlyACopyOfTheBucketLacks`). That costs the time of a mark, or 2 s if no node runs.
 `tarn backup` only asks the nodes, so it stays the way to vouch for a bucket that has really lost both (`TestABackupVouchesForABucketThatHasLostItsLastImageAndSegment`).
 
-**Losses of marks added up.** A running node now writes a lost copy again when it next lists the marks: up to ten times a second under load, and every 10 s when idle
+**Losses of marks added up.** A running node now makes a new mark when it finds a copy lost. It lists the marks up to ten times a second under load, and every 10 s when idle
 (`TestARunningNodeReplacesTheCopiesOfAMarkThatAreLost`). So all six must be lost between two looks, or while no node runs.
 
 **Still open.** A sound bucket that has lost all copies of the mark, or its last image and a segment, is refused too: `TestANodeStartsOnABucketThatHasLostItsNewestMarkOrImage`.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -103,26 +102,19 @@ func readMarks(ctx context.Context, store objstore.Store) (marks []mark, err err
 	return marks, nil
 }
 
-// lostCopies returns the copies of the mark that the catalog names which the listing
-// lacked, if it had any other.
-func (e evidence) lostCopies(epoch uint16) (lost []mark) {
-	named := decodeMarked(e.marked)
-	i := slices.IndexFunc(e.marks, func(m mark) bool { return m.epoch == epoch && m.revision == named })
-	if named == 0 || i < 0 {
-		return nil
-	}
-	for spare := range markCopies {
-		m := e.marks[i]
-		m.spare = spare
-		if !slices.Contains(e.marks, m) {
-			lost = append(lost, m)
+// lacksCopies reports whether the listing had some copies of the mark that the catalog names, but not all.
+func (e evidence) lacksCopies(epoch uint16) bool {
+	named, copies := decodeMarked(e.marked), 0
+	for _, m := range e.marks {
+		if m.epoch == epoch && m.revision == named {
+			copies++
 		}
 	}
-	return lost
+	return named != 0 && 0 < copies && copies < markCopies
 }
 
-// replaceLostCopies runs until ctx ends, so that losses do not add up. It changes no
-// verdict: a bucket with one copy passes as well as one with all.
+// replaceLostCopies runs until ctx ends, so that losses do not add up. It makes a new mark:
+// a copy of the named one could land in a bucket that was put back meanwhile, and vouch for it.
 func (c *Cluster) replaceLostCopies(ctx context.Context) {
 	for {
 		select {
@@ -132,10 +124,8 @@ func (c *Cluster) replaceLostCopies(ctx context.Context) {
 		}
 		// The first listing may only have been made while the copies were being stored.
 		try, cancel := context.WithTimeout(ctx, markPatience)
-		if e, err := c.verify(try); err == nil {
-			for _, m := range e.lostCopies(c.identity.Epoch) {
-				_ = c.store.Put(try, m.name(), nil) // or after the next Verify
-			}
+		if e, err := c.verify(try); err == nil && e.lacksCopies(c.identity.Epoch) {
+			_ = c.Mark(try) // or after the next Verify
 		}
 		cancel()
 	}
@@ -196,6 +186,10 @@ func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
 		puts.Go(func() error { return c.store.Put(ctx, m.name(), nil) })
 	}
 	if err := puts.Wait(); err != nil || c.visitor {
+		return err
+	}
+	// The PUTs may have waited for so long that they landed in a bucket which was put back meanwhile.
+	if _, err := c.verify(ctx); err != nil {
 		return err
 	}
 	_, err = c.Commit(ctx, NoObjects, catalog.Txn{

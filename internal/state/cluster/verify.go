@@ -40,7 +40,7 @@ func (e evidence) newest() mark { return e.marks[len(e.marks)-1] }
 // any restore will find what the bucket held before the call.
 func (c *Cluster) Verify(ctx context.Context) error {
 	e, err := c.verify(ctx)
-	if err == nil && len(e.lostCopies(c.identity.Epoch)) > 0 {
+	if err == nil && e.lacksCopies(c.identity.Epoch) {
 		select {
 		case c.thinned <- struct{}{}:
 		default:

@@ -196,3 +196,53 @@ func TestARunningNodeReplacesTheCopiesOfAMarkThatAreLost(t *testing.T) {
 		must(Join(t.Context(), cat, store))
 	})
 }
+
+// A movedStore is a bucket's address. The next PUT finds another bucket there, if one is waiting.
+type movedStore struct {
+	objstore.Store
+	mu      sync.Mutex
+	waiting objstore.Store
+}
+
+func (s *movedStore) Put(ctx context.Context, name string, data []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting != nil {
+		s.Store, s.waiting = s.waiting, nil
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+// The node is paused, or the store is down, between its look at the bucket and its PUTs.
+func TestAMarkThatIsUnderWayDoesNotCoverUpABucketThatWasPutBack(t *testing.T) {
+	for name, mark := range map[string]func(context.Context, *Cluster, *objstore.Memory){
+		"a new mark": func(ctx context.Context, c *Cluster, _ *objstore.Memory) { _ = c.Mark(ctx) },
+		"for a lost copy": func(ctx context.Context, c *Cluster, store *objstore.Memory) {
+			marks := store.Objects(Folder)
+			must(0, store.Delete(ctx, marks[len(marks)-1].Name))
+			ctx, cancel := context.WithTimeout(ctx, verifyEvery+time.Second)
+			defer cancel()
+			_ = c.Run(ctx)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+				address := &movedStore{Store: store}
+				running := must(Join(ctx, cat, address))
+				must(0, running.Mark(ctx))
+				old := copyBucket(ctx, store)
+				must(0, running.Mark(ctx))
+
+				address.waiting = old
+				mark(ctx, running, store)
+				if err := running.Verify(ctx); !errors.Is(err, ErrOldBucket) {
+					t.Errorf("the old bucket passes: %v", err)
+				}
+				if _, err := Join(ctx, cat, store); err != nil {
+					t.Errorf("the right bucket is refused: %v", err)
+				}
+			})
+		})
+	}
+}

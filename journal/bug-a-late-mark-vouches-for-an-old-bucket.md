@@ -1,0 +1,14 @@
+# A mark that was under way made an old bucket pass, and the right one fail
+
+**How it showed.** In virtual time, a bucket was put back between a node's listing of the marks and its PUTs, as when the node is paused or the store fails over to a replica that lags.
+The old bucket then passed for the cluster's own, without the events that had been acknowledged since, and the right one was refused as a copy.
+
+**Cause.** The catalog named the new mark on the strength of a listing from before the PUTs. Writing a lost copy of the named mark again had the same effect.
+
+**Fix.** The marks are listed again after the PUTs, and the new one is named only if the one before is still there. A later change of bucket lacks the new mark.
+Lost copies are made up for with a new mark, by the same rule. See [C9](bug-c9-a-copy-passes-for-the-bucket.md).
+
+**Test.** `TestAMarkThatIsUnderWayDoesNotCoverUpABucketThatWasPutBack`. It was not played on real processes.
+
+**Cost.** One more listing and catalog read for each mark, so every 2 s under load and at a node's start. Acknowledgements do not wait for marks.
+Making up for a lost copy now needs a catalog that takes writes.
