@@ -94,6 +94,35 @@ func TestOneShortListingStopsNoNode(t *testing.T) {
 	})
 }
 
+func TestOneShortListingDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
+	for which := range int64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, level.Newest)
+			awake := s.node(false)
+			must(0, awake.Record(s.ctx))
+			address, store := &swappable{s.catalog}, &shortOnce{Store: s.store, after: 1}
+			member := must(cluster.Join(s.ctx, address, store))
+			away := NewRecorder(Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet})
+
+			old := catalogtest.Copy(t, s.catalog)
+			s.append(s.member, 0)
+			must(0, awake.Record(s.ctx)) // and so the event is acknowledged
+			time.Sleep(3 * time.Second)
+			catalogtest.BusyNeighbour(t, old)
+			address.Catalog = old
+
+			store.which = store.listings.Load() + 1 + which
+			s.append(member, 1)
+			if err := away.Record(s.ctx); !errors.Is(err, cluster.ErrMismatch) {
+				t.Errorf("after a short listing %d the node carries on: %v", which, err)
+			}
+			if _, err := Visit(s.ctx, old, s.store); !errors.Is(err, cluster.ErrMismatch) {
+				t.Errorf("after a short listing %d the catalog passes for the newest: %v", which, err)
+			}
+		})
+	}
+}
+
 func startAndRecord(s *scene, store objstore.Store) error {
 	member, err := cluster.Join(s.ctx, s.catalog, store)
 	if err != nil {

@@ -93,7 +93,10 @@ func pauseAtEveryStep(t *testing.T, l level.Level) (coverUps error) {
 					var old *catalog.Memory
 					var steps int
 					address := &stepped{swappable: swappable{s.catalog}}
+					stepping := make(chan struct{}, 1) // a pause holds calls that are made at once, too
 					address.step = func() {
+						stepping <- struct{}{}
+						defer func() { <-stepping }()
 						if steps == pauseAt-copiedBefore {
 							old = catalogtest.Copy(t, s.catalog)
 						}

@@ -156,16 +156,30 @@ func ReadClaim(ctx context.Context, store objstore.Store) (cluster.Claim, error)
 // of it. Marks are far rarer than Images. A running node notices a catalog that goes
 // back, and whatever starts calls this before it writes.
 func VerifyCatalog(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
-	all, err := list(ctx, store)
-	if err != nil {
+	// There are two listings, since the next stamp would cover up for good what a short one has missed.
+	var newest [2]catalog.Revision
+	var errs [2]error
+	var listings sync.WaitGroup
+	for i := range newest {
+		listings.Go(func() { newest[i], errs[i] = newestOf(ctx, store, c.Identity().Epoch) })
+	}
+	listings.Wait()
+	known := max(newest[0], newest[1])
+	if err := cmp.Or(errs[0], errs[1]); err != nil || known == 0 {
 		return err
 	}
+	return c.VerifyReached(ctx, known)
+}
+
+// newestOf returns the revision of an epoch's newest Image, or zero.
+func newestOf(ctx context.Context, store objstore.Store, epoch uint16) (catalog.Revision, error) {
+	all, err := list(ctx, store)
 	for _, s := range all {
-		if s.epoch == c.Identity().Epoch {
-			return c.VerifyReached(ctx, s.revision)
+		if s.epoch == epoch {
+			return s.revision, nil
 		}
 	}
-	return nil
+	return 0, err
 }
 
 // IsUpToDate reports whether a bucket has one of the catalog's last two Images, or a
