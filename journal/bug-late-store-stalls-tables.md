@@ -57,6 +57,7 @@ is found in the slow way. `TestTablesKeepMovingWhenALateStoreBecomesLaterStill` 
 If a further one is below the horizon too, the rest waits for the next commit, and is not dropped.
 
 **Tests.** `TestTablesAdvanceWhileEveryUploadTakesHalfAMinute`, and `TestABusyWideTableAdvancesInEveryBandWhileUploadsAreSlow` for a table with more files than pins.
+`TestACommitFailsIfThePinnedProposalIsGone` guards what makes a pin safe.
 
 **Cost.** One more condition in a commit for each of up to 32 files. An upload that takes longer than a call's deadline still fails.
 

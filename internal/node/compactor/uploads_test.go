@@ -3,9 +3,12 @@ package compactor
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -36,6 +39,32 @@ func TestTablesAdvanceWhileEveryUploadTakesHalfAMinute(t *testing.T) {
 
 		n.store.SetHook(nil)
 		s.caughtUp(time.Minute, orders)
+	})
+}
+
+// The fence does not cover a pinned file, so only its proposal keeps the sweep from it.
+func TestACommitFailsIfThePinnedProposalIsGone(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 3, nil)
+		s.send(orders)
+		proposals := catalog.Prefix(index.ProposalPrefix)
+		var dropped atomic.Bool
+		s.start("x").catalog.SetHook(func(ctx context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+			if !txn.Writes(catalog.Prefix(index.RootPrefix)) || !txn.Writes(proposals) || dropped.Swap(true) {
+				return send()
+			}
+			before := s.table(orders).Root.Revision
+			_, dropErr := s.member.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Delete(proposals)}})
+			result, err := send()
+			if dropErr != nil || s.table(orders).Root.Revision != before {
+				s.t.Errorf("the table names a file that the sweep was free to delete (%v)", dropErr)
+			}
+			return result, err
+		})
+		s.caughtUp(2*time.Minute, orders)
+		if !dropped.Load() {
+			s.t.Error("no commit took a proposal")
+		}
 	})
 }
 
