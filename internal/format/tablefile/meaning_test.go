@@ -62,6 +62,11 @@ type storyEvent struct {
 }
 
 func tell(t *testing.T, seed uint64, language shred.Type, renaming bool) {
+	tellUpTo(t, level.Newest, seed, language, renaming)
+}
+
+// tellUpTo tells a story whose cluster is upgraded to the level last.
+func tellUpTo(t *testing.T, last level.Level, seed uint64, language shred.Type, renaming bool) {
 	s := &story{
 		modeler: modeler{generator: newGenerator(seed), language: language, renaming: renaming},
 		t:       t, level: level.Oldest, meanings: map[string]string{}, resolvers: map[[2]int]func([]byte) any{},
@@ -69,8 +74,8 @@ func tell(t *testing.T, seed uint64, language shred.Type, renaming bool) {
 	s.closed = s.oneIn(2)
 	s.versions = []version{s.version(s.structModel(3))}
 	for step := range 6 {
-		if s.level < level.Newest && (s.oneIn(2) || step == 5) {
-			s.level, s.layout = level.Newest, withExtra(s.layout)
+		if s.level < last && (s.oneIn(2) || step == 5) {
+			s.level, s.layout = last, withExtra(s.layout)
 			if renaming && step < 5 && s.oneIn(3) {
 				s.level = level.Extra
 			}
@@ -421,6 +426,7 @@ func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
 	for _, language := range []shred.Type{shred.JSON, shred.Avro, shred.Protobuf} {
 		for seed := range uint64(40) {
 			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language, false) })
+			t.Run(fmt.Sprint(language, "/", seed, " at level 2"), func(t *testing.T) { tellUpTo(t, level.Extra, seed, language, false) })
 		}
 	}
 }
