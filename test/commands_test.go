@@ -3,12 +3,16 @@ package test
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/test/harness"
 )
@@ -138,6 +142,40 @@ func TestAnInterruptedCommandFails(t *testing.T) {
 		harness.Must(t, cmd.Process.Signal(syscall.SIGTERM))
 		if err := cmd.Wait(); err == nil || !cmd.ProcessState.Exited() {
 			t.Errorf("tarn %s ended with %v, want an error of its own", cmd.Args[1], cmd.ProcessState)
+		}
+	}
+}
+
+func TestConsumeExitsThoughItsLastEventsGoToAnotherMemberOrAreDeleted(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	for _, name := range []string{"committed", "deleted"} {
+		c.CreateTopic(name, 1)
+		c.Run("produce", name, "x")
+		holder := c.Client(kgo.ConsumerGroup(name), kgo.ConsumeTopics(name), kgo.DisableAutoCommit())
+		admin := kadm.NewClient(holder)
+		harness.Must(t, holder.PollFetches(t.Context()).Err())
+
+		consume := c.Command("consume", name, "--group", name, "--exit")
+		harness.Must(t, consume.Start())
+		// It has found the topic's end before it joins.
+		harness.Eventually(t, func() error {
+			groups, err := admin.DescribeGroups(t.Context(), name)
+			if members := len(groups[name].Members); err != nil || members != 2 {
+				return fmt.Errorf("%d members: %v", members, err)
+			}
+			return nil
+		})
+
+		harness.Eventually(t, func() error {
+			if name == "committed" {
+				return holder.CommitRecords(t.Context(), &kgo.Record{Topic: name, LeaderEpoch: -1})
+			}
+			deleted, err := admin.DeleteRecords(t.Context(), kadm.Offsets{name: {0: {Topic: name, At: 1}}})
+			return errors.Join(err, deleted.Error())
+		})
+		if err := consume.Wait(); err != nil {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -69,6 +69,7 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 		}
 		if errors.Is(fetches.Err0(), context.DeadlineExceeded) {
 			if c.StopAtEnd {
+				c.passOthers(ctx, kadm.NewClient(client), positions)
 				PassHoles(ctx, client, c.Topic, positions)
 			}
 			continue
@@ -94,6 +95,27 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	return errors.Join(unfinished, client.CommitMarkedOffsets(ctx))
+}
+
+// passOthers moves positions past the events that this consumer will never get: those that have
+// expired or were deleted, and those that another member of its group has committed.
+// After an error they stay as they are, until the next call.
+func (c Consumption) passOthers(ctx context.Context, admin *kadm.Client, positions map[int32]int64) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	starts, _ := admin.ListStartOffsets(ctx, c.Topic)
+	var committed kadm.OffsetResponses
+	if c.Group != "" {
+		committed, _ = admin.FetchOffsets(ctx, c.Group)
+	}
+	for partition := range positions {
+		if start, ok := starts.Lookup(c.Topic, partition); ok && start.Err == nil {
+			positions[partition] = max(positions[partition], start.Offset)
+		}
+		if o, ok := committed.Lookup(c.Topic, partition); ok && o.Err == nil {
+			positions[partition] = max(positions[partition], o.At)
+		}
+	}
 }
 
 func (c Consumption) options(spans map[int32]span) []kgo.Opt {
