@@ -35,6 +35,8 @@ At 2.5 and 3.3 s, five of six requests timed out although their events were stor
 So the wait for the transcript now lasts up to 20 s in place of 8: `TestEventsAreAcknowledgedWhileEveryRequestToTheStoreIsLate`, at 3.3 s. A store that is later than about 5 s still makes requests time out.
 
 In those runs the second holds at the 99th percentile. Under a heavy load it does not: see below. A producer whose rate is bound by its requests in flight sends about a third as much.
+Two tests turn the wait off for that reason. With it on, `TestASurgeRecruitsSparesAndNoProducerNotices` failed in 7 of 8 plays: its slowest acknowledgement took 1.0 to 2.4 s, where it allows 1.2,
+and a producer with one request in flight can load the brokers too little to recruit a fourth. In `TestClientsAreThrottled`, Java's five batches of 16 kB reached 160 kB/s of a quota of 200.
 Producing now needs the transcript to work, and stops for about half a second when its writer dies. A cluster at format level 1 has no transcript until `tarn upgrade`.
 
 **Still open at format level 1,** where nodes may write only what the previous release can restore from: `TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog`, `TestAtLevelOneACatalogThatWasPutBackIsRefused`.

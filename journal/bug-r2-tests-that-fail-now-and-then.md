@@ -10,6 +10,8 @@ Each was seen in a whole run of the tests. [R1](bug-r1-nearly-full-for-ever.md) 
 | `TestNoFlippedBitChangesADatabaseUnnoticed`, once | [Tarn's](bug-catalog-lost-position.md) | |
 | `TestADrainedBrokerGetsNoWorkUntilItIsUndrained`, once | Tarn's: a broker that was back in the routing dismissed its new clients | `TestClientsAreDismissedOnlyWhileTheBrokerIsOutOfTheRouting` |
 
+**Cost.** None: Tarn's own two have their pages, and the rest changed only tests.
+
 ## Creating a test's topics
 
 Twice, on a machine with several times more work than cores, a test failed as it set its scene: `CreateTopics` said `REQUEST_TIMED_OUT`. A broker gives each topic 8 s for a read and a commit

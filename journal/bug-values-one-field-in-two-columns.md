@@ -13,7 +13,7 @@ Renaming the Iceberg column by its field id would have needed no copy. It would 
 
 **Tests.** `TestARenamedFieldIsInTheColumnsOfAllItsNames`, `TestAnAvroDefaultIsInTheRowsOfEarlierVersions`, `TestARetypedFieldIsInEveryColumnThatCanHoldIt`, and
 `TestOldRowsGainRenamedFieldsAndDefaultsWhileCompactorsFail`, which begins at level 2. `TestEachVersionsColumnsHaveWhatItsReadersGet` holds random histories against stock Avro and Protobuf readers
-of every version: in the tail, after backfill and after merges.
+of every version: in the tail, after backfill and after merges. It found that a column which could not copy an earlier one got no default: `TestAColumnThatCannotHoldTheFirstDefaultGetsItsOwn`.
 
 **Cost.** Layouts, index pages and proposals have a version 3. A field is stored once for each name and type that it has had. Each such change, and each new field with a default other than null,
 has the whole table read and rewritten at `--backfill-mib-s`; so has the upgrade, for a table that has had one. Neither was measured. Fills have bounds, which `docs/schemas.md` gives.

@@ -14,6 +14,6 @@ A child process with limits was the other choice. It would also bound loops that
 every comparison and every table's planning would have had to move there.
 
 **Tests.** `TestPathsOfPublicImportsAreCountedBeforeTheyAreWalked`, `TestSchemasThatMultiplyInTheParserAreRefused`, `TestAComparisonCountsWhatItsStepsLookAt`,
-`TestAStoredSchemaThatIsTooDearHoldsUpNoTable`.
+`TestAStoredSchemaThatIsTooDearHoldsUpNoTable`, `TestAnEarlierSchemaIsParsedAgainOnlyIfNeedBeAndIfItIsNotTooDear`.
 
 **Cost.** Protobuf source goes through the parser twice. A schema beyond the bounds is refused with a 422.
