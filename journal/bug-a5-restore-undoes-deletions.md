@@ -29,7 +29,6 @@ had caught the group, a restore of an otherwise idle cluster brought it back. A 
 **A damaged value undid them too.** If a topic, schema or user is damaged before any image has it, a restore goes back to before that, yet later changes were confirmed.
 They now take effect, and are answered with a timeout until the value is mended or deleted (`TestNoDeletionIsConfirmedThatADamagedValueWouldUndo`).
 
-**Still open: new topics and schemas beside such a value** (`TestATopicThatIsCreatedBesideADamagedValueIsInTheBucket`). Refusing those would let one value stop every producer that starts,
-which `TestKeysThatCannotBeReadStopOnlyWhatTheyDescribe` forbids for topics. By default no event of such a topic is acknowledged, and a restore's account names what it undoes.
+New topics and schemas beside such a value [are confirmed, and survive](bug-new-topics-beside-a-damaged-value.md).
 
 Offset commits have [an entry of their own](bug-commits-lost-with-the-catalog.md).

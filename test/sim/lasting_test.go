@@ -217,10 +217,8 @@ func TestATopicThatIsCreatedBesideADamagedValueIsInTheBucket(t *testing.T) {
 		defer w.spoilASubject(ctx)()
 		must(admin.CreateTopic(ctx, 1, -1, nil, "t"))
 
-		var verdict error
 		if !w.restorableTopic(ctx, "t") {
-			verdict = errors.New("a restore would lose the new topic")
+			t.Error("a restore would lose the new topic")
 		}
-		knownbug.Shows(t, verdict)
 	})
 }

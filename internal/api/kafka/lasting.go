@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 const (
@@ -36,13 +36,16 @@ func lasting[Req, Resp any](handle func(*Server, context.Context, *caller, Req) 
 			return resp
 		}
 		err := s.awaitTranscript(ctx, lastingWait(req))
-		// One damaged value must not stop all new topics. Their events wait for as long as it would undo them.
-		_, creates := any(req).(*kmsg.CreateTopicsRequest)
-		if err == nil || creates && errors.Is(err, cluster.ErrBehindDamage) {
+		if err == nil {
 			return resp
 		}
+		damaged, isBehindDamage := cluster.DamagedKeys(err)
 		for _, c := range confirmed {
-			c.withdraw()
+			// A restore that goes back to before a damaged value keeps all other new topics.
+			isKept := isBehindDamage && c.newTopic != "" && !slices.ContainsFunc(damaged, topic.Key(c.newTopic).Contains)
+			if !isKept {
+				c.withdraw()
+			}
 		}
 		return resp
 	}
@@ -71,6 +74,8 @@ type confirmation struct {
 	code    *int16
 	message **string // nil if the reply has none
 	offset  *int64   // likewise
+
+	newTopic string // empty unless the change is a topic's creation
 }
 
 func (c confirmation) withdraw() {
@@ -96,7 +101,7 @@ func confirmationsIn(resp any) (found []confirmation) {
 	case *kmsg.CreateTopicsResponse:
 		for i := range resp.Topics {
 			t := &resp.Topics[i]
-			add(confirmation{code: &t.ErrorCode, message: &t.ErrorMessage}, kerr.TopicAlreadyExists)
+			add(confirmation{code: &t.ErrorCode, message: &t.ErrorMessage, newTopic: t.Topic}, kerr.TopicAlreadyExists)
 		}
 	case *kmsg.CreatePartitionsResponse:
 		for i := range resp.Topics {

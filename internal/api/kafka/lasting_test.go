@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -108,5 +109,20 @@ func TestOnlyKafkaJSMustJoinAgainAfterACommitThatCannotBeConfirmed(t *testing.T)
 		expect(t, "offsets", fetchOffsets(c, "g", 7), "0=42note 1=-1 2=-1 ")
 		f.transcript.stalled.Store(false)
 		expect(t, "with the bucket", commit(), want)
+	}
+}
+
+func TestANewTopicIsConfirmedBesideAnyDamagedValueButItsOwn(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(cfg *Config) {
+		cfg.AwaitTranscript = func(context.Context) error { return cluster.BehindDamage{"topics/name/spoilt"} }
+	})
+	request := &kmsg.CreateTopicsRequest{Version: 5, Topics: []kmsg.CreateTopicsRequestTopic{
+		{Topic: "spoilt", NumPartitions: 1, ReplicationFactor: 1},
+		{Topic: "sound", NumPartitions: 1, ReplicationFactor: 1},
+	}}
+	got := ask[*kmsg.CreateTopicsResponse](f.dial(), request).Topics
+	if got[0].ErrorCode != kerr.RequestTimedOut.Code || got[1].ErrorCode != 0 {
+		t.Errorf("%+v", got)
 	}
 }

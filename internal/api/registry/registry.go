@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -143,7 +142,9 @@ func (h *handler) awaitTranscript(r *http.Request) error {
 		err = h.AwaitTranscript(ctx, s.Revision())
 	}
 	// Producers register their schemas as they start, and one damaged value must not stop them all.
-	if r.Method == http.MethodPost && errors.Is(err, cluster.ErrBehindDamage) {
+	// A restore that goes back to before it keeps every version that does not depend on it.
+	damaged, isBehindDamage := cluster.DamagedKeys(err)
+	if r.Method == http.MethodPost && isBehindDamage && !s.DependsOn(subjectOf(r), damaged) {
 		return nil
 	}
 	if err != nil {

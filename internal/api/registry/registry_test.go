@@ -100,6 +100,11 @@ func TestNoChangeIsConfirmedWhileTheTranscriptStandsStill(t *testing.T) {
 	play(t, `
 		POST /subjects/other/versions {"schema":"\"int\""} -> 200 {..."id":1,"version":1}
 		DELETE /subjects/other -> 500 {"error_code":50002,...`, handlers...)
+
+	failure = cluster.BehindDamage{"schemas/subject/spoilt"}
+	play(t, `
+		POST /subjects/spoilt/versions {"schema":"\"int\""} -> 500 {"error_code":50002,...
+		POST /subjects/sound/versions {"schema":"\"int\""} -> 200 {..."id":1,"version":1}`, handlers...)
 }
 
 func TestEveryBrokerGivesTheAnswersAndCodesThatClientsExpect(t *testing.T) {

@@ -57,7 +57,7 @@ func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision)
 
 // AwaitChange returns once a restore would bring back the catalog as of a revision. Unlike
 // AwaitRevision it also waits for a recovery root, which has all but entries and groups.
-// It returns cluster.ErrBehindDamage in place of waiting for an operator.
+// It returns a cluster.BehindDamage in place of waiting for an operator.
 func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) error {
 	if r.cfg.Cluster.ReadOnly() {
 		// Until it is accepted, a restored catalog holds nothing that the next restore would not bring back.
@@ -72,13 +72,13 @@ func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) e
 			return err
 		}
 	}
-	var undone bool
+	var reached *cursor
 	err := r.await(ctx, func(c *cursor) bool {
-		undone = c.undoes(revision)
+		reached = c
 		return c.through >= revision
 	})
-	if err == nil && undone {
-		return cluster.ErrBehindDamage
+	if err == nil && reached.undoes(revision) {
+		return cluster.BehindDamage(reached.owed)
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -26,11 +27,11 @@ const horizonWitnesses = 8
 
 // Found is the most that can be known of a lost catalog.
 type Found struct {
-	// Root is the newest Image that could be completed. It has every recorded key
-	// but the entries, each with a value that has passed its check.
+	// Root is the newest Image that could be completed, with any later topics and schemas.
+	// It has every recorded key but the entries, each with a value that has passed its check.
 	Root *Image
-	// Tail is the Image that Root's groups and checkpoints are from: Root's own,
-	// unless that is a recovery root. It is nil if no Image has them.
+	// Tail is the Image that Root's checkpoints are from, and its groups unless those were
+	// carried over: Root's own, unless that is a recovery root. It is nil if no Image has them.
 	Tail *Image
 	// Backup is the newest backup that can be read and is no newer than Root, or nil.
 	Backup *Image
@@ -42,8 +43,11 @@ type Found struct {
 	// Damaged says what was passed over, and what took its place.
 	Damaged []error
 	// Undone are the keys of topics, schemas and the like that the newest readable Image
-	// has at a later revision than Root.
+	// has at a later revision than Root has them.
 	Undone []string
+	// Settled is nil unless Root has fallen back, and then has its topics without those that were
+	// carried over. A slot that was free in it, and has no topic in Root, may be of one that is lost.
+	Settled *topic.Set
 
 	store   objstore.Store
 	sources []source // of Root's epoch
@@ -56,6 +60,7 @@ type Found struct {
 // It falls back past what is damaged or missing. A table, a checkpoint or a group
 // goes back by itself, since nothing else depends on it. Other keys do depend on
 // each other, so for want of one value all go back to before it was written.
+// Topics and schemas that were created since are then carried over.
 func Find(ctx context.Context, store objstore.Store, clusterID string, given ...*Image) (Found, error) {
 	all, err := list(ctx, store)
 	if err != nil {
@@ -74,7 +79,7 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 	epoch := all[0].epoch
 	found := Found{store: store, sources: slices.DeleteFunc(all, func(s source) bool { return s.epoch != epoch })}
 
-	var newest *Image
+	var newest *assembly
 	for candidates := found.sources; len(candidates) > 0; {
 		a := &assembly{found: &found, lacking: map[string]*want{}, items: map[string]catalog.Item{}, revisions: map[catalog.Revision]bool{}}
 		if err := a.gather(ctx, candidates); err != nil {
@@ -83,19 +88,17 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 		if a.first == nil {
 			break
 		}
-		newest = cmp.Or(newest, a.first)
+		newest = cmp.Or(newest, a)
 		unmet := a.unmet()
 		if len(unmet) == 0 {
 			a.finish()
-			for _, item := range newest.Items {
-				if item.Revision > found.Root.Revision && within(listedRanges, item.Key) && !standsAlone(item.Key) {
-					found.Undone = append(found.Undone, item.Key)
-				}
+			if a != newest {
+				found.carryOver(newest)
 			}
 			return found, nil
 		}
 		oldest := unmet[0]
-		found.note(fmt.Errorf("no image has a sound value of %s (revision %d), or of %d other keys; topics, schemas, users and tables go back to before it",
+		found.note(fmt.Errorf("no image has a sound value of %s (revision %d), or of %d other keys; topics, schemas, users and tables go back to before it, except for new topics and schemas",
 			oldest.Key, oldest.Revision, len(unmet)-1))
 		if candidates, err = found.passOver(ctx, candidates[1:], unmet); err != nil {
 			return Found{}, err

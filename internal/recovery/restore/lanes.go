@@ -53,7 +53,7 @@ func (b *builder) readEntries(ctx context.Context) error {
 }
 
 func (b *builder) newLaneTail(id lane.ID) *laneTail {
-	l := &laneTail{Rebuild: lane.Rebuild{Lane: id, Folded: lane.FoldedTo(0, 0)}, entries: map[lane.Position]*lane.Entry{}, known: b.topics.Vacated(id)}
+	l := &laneTail{Rebuild: lane.Rebuild{Lane: id, Folded: lane.FoldedTo(0, 0)}, entries: map[lane.Position]*lane.Entry{}, known: b.vacated(id)}
 	for _, tenant := range b.topics.Tenants(id) {
 		t := b.tables[tenant.Topic.ID]
 		l.known |= tenant.Slots()
@@ -65,6 +65,9 @@ func (b *builder) newLaneTail(id lane.ID) *laneTail {
 	}
 	return l
 }
+
+// vacated returns the slots of a lane whose topics are known to have been deleted.
+func (b *builder) vacated(id lane.ID) lane.SlotSet { return cmp.Or(b.Settled, b.topics).Vacated(id) }
 
 func (b *builder) addEntry(e *lane.Entry) {
 	b.mu.Lock()

@@ -183,7 +183,7 @@ func (b *builder) takeStrays(ctx context.Context, s *straySegment) error {
 		id := lane.ID(block.Lane)
 		for slot := range lane.Slot(lane.Slots) {
 			batches := block.Slot(int(slot))
-			if len(batches) == 0 || b.topics.Vacated(id).Has(slot) {
+			if len(batches) == 0 || b.vacated(id).Has(slot) {
 				continue
 			}
 			count, err := b.salvageRecords(ctx, id, slot, batches)

@@ -29,6 +29,19 @@ var (
 	errLost = fmt.Errorf("the catalog has lost writes, and needs `tarn restore`: %w", ErrMismatch)
 )
 
+// BehindDamage is ErrBehindDamage with the keys of those values. A restore still brings
+// back the new topics and schemas that need none of them.
+type BehindDamage []string
+
+func (BehindDamage) Error() string { return ErrBehindDamage.Error() }
+func (BehindDamage) Unwrap() error { return ErrBehindDamage }
+
+// DamagedKeys returns those that an error names, and whether it is ErrBehindDamage.
+func DamagedKeys(err error) (keys []string, isBehindDamage bool) {
+	damage, _ := errors.AsType[BehindDamage](err)
+	return damage, errors.Is(err, ErrBehindDamage)
+}
+
 // ReadOnly reports whether the catalog was sealed when last seen.
 func (c *Cluster) ReadOnly() bool { return c.readOnly.Load() }
 

@@ -1,7 +1,11 @@
 package schema
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -26,4 +30,61 @@ func SkipIDs(items []catalog.Item) (op catalog.Op, first, last ID, err error) {
 	h := s.head
 	h.Skipped = ID(min(int64(s.lastID)+restoreGap, math.MaxInt32-1))
 	return catalog.Put(headKey, headFormat.Marshal(h)), s.lastID + 1, h.Skipped, nil
+}
+
+// Merge is for a restore that has all items of Keys from one time, and only some from a later one.
+// It returns the first with as much of the second as fits, in key order. A subject does without
+// the versions whose schemas are lost, or need one that is.
+func Merge(earlier, later []catalog.Item) []catalog.Item {
+	merged := map[string]catalog.Item{}
+	for _, item := range earlier {
+		merged[item.Key] = item
+	}
+	known := new(Set).next(earlier).byID
+	isLost := func(id ID) bool { return known[id] == nil }
+
+	// A schema is written after all that it refers to.
+	byAge := func(a, b catalog.Item) int { return cmp.Compare(a.Revision, b.Revision) }
+	for _, item := range slices.SortedFunc(slices.Values(later), byAge) {
+		schema := new(Schema)
+		if schemaFormat.Unmarshal(item.Value, schema) != nil || item.Key != idKey(schema.ID) {
+			continue
+		}
+		switch old := known[schema.ID]; {
+		case old != nil && old.GUID != schema.GUID:
+			delete(known, schema.ID) // it was purged and imported anew, and an earlier subject may name the old one
+		case old == nil && !slices.ContainsFunc(schema.References, func(r Reference) bool { return isLost(r.ID) }):
+			known[schema.ID] = schema
+			merged[item.Key] = item
+		}
+	}
+	for _, item := range later {
+		var subject Subject
+		name, isSubject := strings.CutPrefix(item.Key, subjectPrefix)
+		if !isSubject || subjectFormat.Unmarshal(item.Value, &subject) != nil || subject.Name != name {
+			continue
+		}
+		kept := slices.DeleteFunc(slices.Clone(subject.Versions), func(v Version) bool { return isLost(v.ID) })
+		if len(kept) < len(subject.Versions) {
+			subject.Versions = kept
+			item.Value = subjectFormat.Marshal(&subject)
+		}
+		merged[item.Key] = item
+	}
+	return slices.SortedFunc(maps.Values(merged), func(a, b catalog.Item) int { return cmp.Compare(a.Key, b.Key) })
+}
+
+// DependsOn reports whether Merge might lose a version of a subject for want of some keys' values.
+func (s *Set) DependsOn(subject string, keys []string) bool {
+	versions := s.Subject(subject).Versions
+	if len(versions) == 0 {
+		// It may be left out of s because of those very keys.
+		return slices.ContainsFunc(keys, Keys.Contains)
+	}
+	needs := slices.Contains(keys, subjectPrefix+subject)
+	for _, v := range versions {
+		needs = needs || slices.Contains(keys, idKey(v.ID))
+		s.eachNeeded(s.byID[v.ID], func(r Reference, _ *Schema) { needs = needs || slices.Contains(keys, idKey(r.ID)) })
+	}
+	return needs
 }

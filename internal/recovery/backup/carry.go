@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// carryOver adds to a Root that has fallen back the topics and schemas that were created
+// since, as far as the newest Image could be completed. Those are confirmed even beside a
+// damaged value, since one such value must not stop every producer that starts. So are
+// offset commits, and nothing depends on a group, so the groups are the newest too.
+//
+// Taking each key from the newest Image that has it would be simpler. But keys depend on each
+// other, and one that seems to be deleted may only have a damaged name.
+func (f *Found) carryOver(newest *assembly) {
+	items := map[string]catalog.Item{}
+	put := func(more []catalog.Item) {
+		for _, item := range more {
+			items[item.Key] = item
+		}
+	}
+	put(f.Root.Items)
+
+	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool { return schema.Keys.Contains(key) || ledger.Keys.Contains(key) })
+	put(newest.registryAfter(f.Root))
+	put(newest.sound(ledger.Keys, 0))
+
+	// Whoever uses a Root whose topics cannot be read finds that out.
+	if topics, err := topic.NewSet(f.Root.In(topic.Keys)); err == nil {
+		f.Settled = topics
+		newcomers, theirItems := topics.Newcomers(newest.sound(topic.Keys, f.Root.Revision))
+		put(theirItems)
+		for _, t := range newcomers {
+			put(newest.tableOf(t))
+		}
+	}
+	f.Root.Items = slices.SortedFunc(maps.Values(items), byKey)
+
+	for _, item := range newest.first.Items {
+		isLater := item.Revision > f.Root.Revision && item.Revision != items[item.Key].Revision
+		if isLater && within(listedRanges, item.Key) && !standsAlone(item.Key) {
+			f.Undone = append(f.Undone, item.Key)
+		}
+	}
+}
+
+// sound returns the newest sound value of each key in a range, in key order. In place of
+// a lacking one it takes only one from after a revision, by which an earlier one may have been deleted.
+func (a *assembly) sound(keys catalog.Range, after catalog.Revision) (items []catalog.Item) {
+	for key, item := range a.items {
+		if keys.Contains(key) {
+			items = append(items, item)
+		}
+	}
+	for key, w := range a.lacking {
+		if keys.Contains(key) && w.older.Revision > after {
+			items = append(items, w.older)
+		}
+	}
+	slices.SortFunc(items, byKey)
+	return items
+}
+
+// registryAfter returns the schema registry that takes the place of root's.
+func (a *assembly) registryAfter(root *Image) []catalog.Item {
+	later := a.sound(schema.Keys, root.Revision)
+	isWhole := !slices.ContainsFunc(a.unmet(), func(item catalog.Item) bool { return schema.Keys.Contains(item.Key) })
+	if isWhole && schema.Verify(later) == nil {
+		return later
+	}
+	return schema.Merge(root.In(schema.Keys), later)
+}
+
+// tableOf returns a topic's layout and root. A root may name columns and partitions that only the
+// newest layout and topic have. Without it the table begins anew, with the entries that Images have.
+func (a *assembly) tableOf(t *topic.Topic) (items []catalog.Item) {
+	layoutKey := index.LayoutKey(t.ID)
+	if a.lacking[topic.Key(t.Name).Start] != nil || a.lacking[layoutKey] != nil {
+		return nil
+	}
+	for _, key := range []string{layoutKey, index.RootKey(t.ID)} {
+		if item, found := a.items[key]; found {
+			items = append(items, item)
+		}
+	}
+	return items
+}

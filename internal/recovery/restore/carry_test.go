@@ -1,0 +1,145 @@
+package restore
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// recordWithout writes an image while the values of some keys are damaged. They are sound afterwards.
+func (w *world) recordWithout(keys ...string) {
+	var spoil, mend []catalog.Op
+	for _, key := range keys {
+		spoil = append(spoil, catalog.Put(key, []byte("?")))
+		if item := must(catalog.Get(w.ctx, w.Catalog, key)); item.Revision != 0 {
+			mend = append(mend, catalog.Put(key, item.Value))
+		} else {
+			mend = append(mend, catalog.Delete(catalog.Key(key)))
+		}
+	}
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: spoil}))
+	if err := w.recorder.Record(w.ctx); !errors.Is(err, envelope.ErrCorrupt) {
+		w.t.Fatal(err)
+	}
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: mend}))
+}
+
+const strayDamage = "access/user/spoilt"
+
+func TestTopicsThatAreCreatedBesideADamagedValueComeBackWithTheirEvents(t *testing.T) {
+	for name, damaged := range map[string]func(small *topic.Topic) string{
+		"a user":         func(*topic.Topic) string { return strayDamage },
+		"an older topic": func(*topic.Topic) string { return topic.Key("a").Start },
+		"the free cell":  func(*topic.Topic) string { return topic.SentinelKey },
+		"its own layout": func(small *topic.Topic) string { return index.LayoutKey(small.ID) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			small, large := w.Create("small", 2), w.Create("large", lane.Slots+1)
+			w.Produce(w.b, small, large)
+			w.fold(small, large)
+			w.Produce(w.b, small, large)
+			w.commitOffset("g", 1)
+			w.recordWithout(damaged(small))
+			before := w.consume()
+
+			account := w.restoreDespiteDamage()
+			if after := w.consume(); len(after.lost(t, before.events)) > 0 || strings.Contains(account, "topics/name/small") {
+				t.Fatalf("%v are lost: %s", after.lost(t, before.events), account)
+			}
+			if w.offsetOf("g") != 1 {
+				t.Error("the group has gone back")
+			}
+			w.wantEvents(w.b, 3)
+			w.wantEvents(large, 2)
+			// The next topic gets cells of its own.
+			w.wantEvents(w.Create("next", 2), 0)
+		})
+	}
+}
+
+func TestTheEventsOfANewTopicThatIsLostAreSalvagedThoughALaterOneComesBack(t *testing.T) {
+	w := newWorld(t)
+	lost := w.Create("lost", 1)
+	kept := w.Create("kept", 1)
+	value := w.Produce(lost)
+	w.Produce(kept)
+	w.recordWithout(topic.Key("lost").Start)
+	before := w.consume()
+
+	account := w.restoreDespiteDamage()
+	after := w.consume()
+	if gone := after.lost(t, before.events); !slices.Equal(gone, []place{{"lost", 0, 0}}) || !after.salvaged[value] || !strings.Contains(account, "topics/name/lost") {
+		t.Errorf("%v are lost, and %v are salvaged: %s", gone, after.salvaged, account)
+	}
+}
+
+func TestANewTopicComesBackAsItWasBeforeItsValueWasDamaged(t *testing.T) {
+	w := newWorld(t)
+	w.Must(w.Topics.Delete(w.ctx, w.a.ID))
+	again := w.Create("a", 1)
+	w.Produce(again)
+	w.recordWithout(strayDamage)
+	w.Must(w.Topics.Grow(w.ctx, again.ID, 2))
+	w.recordWithout(strayDamage, topic.Key("a").Start)
+
+	w.restoreDespiteDamage()
+	if got := w.Topics.Current().ByName("a"); !reflect.DeepEqual(got, again) {
+		t.Fatalf("it is %+v, and was %+v", got, again)
+	}
+	w.wantEvents(again, 1)
+}
+
+func (w *world) schemas() *schema.Registry {
+	return schema.New(schema.Config{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Logger: quiet})
+}
+
+func TestSchemasThatAreRegisteredBesideADamagedValueComeBackUnlessTheyNeedIt(t *testing.T) {
+	const ofPart = "schemas/id/0000000002"
+	for damaged, wantLost := range map[string][]string{
+		strayDamage:            nil,
+		"schemas/head":         nil,
+		"schemas/subject/part": {"part"},
+		ofPart:                 {"part", "whole"},
+	} {
+		t.Run(damaged, func(t *testing.T) {
+			w := newWorld(t)
+			newest := map[string]schema.Registered{}
+			register := func(subject, text string, references ...schema.Reference) {
+				newest[subject] = must(w.schemas().Register(w.ctx, subject, schema.Draft{Text: text, References: references}))
+			}
+			register("old", `"int"`)
+			w.record()
+			register("part", `{"type":"record","name":"Part","fields":[]}`)
+			register("whole", `{"type":"array","items":"Part"}`, schema.Reference{Name: "Part", Subject: "part", Version: 1})
+			register("old", `"long"`)
+			register("new", `"string"`)
+			before := must(w.schemas().Latest(w.ctx))
+			w.recordWithout(damaged)
+
+			w.restoreDespiteDamage()
+			after := must(w.schemas().Latest(w.ctx))
+			w.Must(after.Damage())
+			for subject, want := range newest {
+				got, err := after.Version(subject, want.Version, schema.Live)
+				isBack := err == nil && got.ID == want.ID && after.ByID(got.ID).Text == want.Text
+				// A registration is confirmed unless it depends on the value.
+				if lost := slices.Contains(wantLost, subject); isBack == lost || before.DependsOn(subject, []string{damaged}) != lost {
+					t.Errorf("subject %s: %+v, %v", subject, got, err)
+				}
+			}
+			if register("next", `"bytes"`); newest["next"].ID <= newest["new"].ID {
+				t.Errorf("id %d is given out again", newest["next"].ID)
+			}
+		})
+	}
+}
