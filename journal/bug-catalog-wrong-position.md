@@ -12,10 +12,26 @@ The entries after that have changed no record, or were never applied, so applyin
 
 **Cost.** A few entries more to apply at such a start, and a fifth private field of etcd's. The digest's format is the same.
 
-**Still open.** A number that has risen past an entry which looks like the newest record's own, such as a second put of the same value, is believed up to that entry, and so it is past an alarm or a member's start:
-`TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite`. So is a number that has fallen by one in a database that an earlier release wrote last: `TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged`.
-The members' comparison of hashes is then the only guard.
+## Past a twin or an alarm
 
-Both have one cause. An earlier release's digest names some entry before its last write, and nothing says which release wrote a digest. So going back to the digest's entry, which would close the first,
-could apply writes twice on a sound disk, and calling the difference damage would refuse one. A digest that says so needs a new version, which `ea5e78b` takes for damage in every copy that it is given.
-Members have no format level to wait for. It takes one release that reads the new version, and a later one that writes it. These were reasoned, and not built.
+**How it showed.** A number that had risen past an entry which looks like the newest record's own, such as a second put of the same value, was believed up to that entry. So it was past an alarm or a member's start.
+
+**Cause.** The digest of an earlier release names some entry before its last write, and nothing says which release wrote a digest. A new version of it would be damage to `ea5e78b`, and members have no format level to wait for.
+
+**Fix.** Each transaction of the database ends with a [bookmark](../docs/formats/member.md#the-bookmark): the position again, with a checksum, in a bucket where earlier releases accept any key. Those leave it behind as they go on, so it also
+sums up the state at that position. While that is unchanged, going on from the bookmark is right whoever wrote last.
+
+Without a bookmark, a number that has fallen is now damage if the log shows it: an applied entry may have written the record before the newest, none the newest, and a later one may.
+
+**Tests.** `TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite`, `TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite` and `TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged` fail without it.
+`TestABookmarkThatWasLeftBehindAppliesNoWriteTwice`, `TestAPositionHasFallenOnlyIfTheLogShowsThatItsNewestRecordCameLater`.
+
+**Cost.** A new key at every format level, which no earlier release reads. One more small put in each transaction, and a sixth private field of etcd's. A sound disk without a bookmark counts as lost
+if nothing was written since etcd's last snapshot, a twin of the write before the last was refused since, and a twin of the last is in the log but not yet applied.
+
+## Still open: a disk without a bookmark
+
+That is one which an earlier release wrote last, or this one in the moment between opening it and guarding it: `TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite`. The members' comparison of hashes is then the only guard.
+
+No rule can be right for all such disks. Let the log's only entry put a value, the newest record have that value, and the position say that the entry was applied. Either it was, or an entry from before the log wrote the record and
+the position has risen by one. `0abc5be` leaves the same bytes in both cases, and the first must not apply the entry, while the second must. Swapping the two gives the same for a position that has fallen.

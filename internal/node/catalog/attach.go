@@ -50,7 +50,11 @@ func (m *Member) ensureGuard(ctx context.Context, etcd *server) error {
 	store, err := fieldsOf(etcd.KV())
 	// Unlike AppliedIndex, this includes the entry that is being applied.
 	var index *cindex.ConsistentIndexer
-	if err = errors.Join(err, findField(reflect.ValueOf(etcd.EtcdServer).Elem(), "consistIndex", &index)); err != nil {
+	var hooks *backend.Hooks
+	err = errors.Join(err,
+		findField(reflect.ValueOf(etcd.EtcdServer).Elem(), "consistIndex", &index),
+		findField(reflect.ValueOf(database).Elem(), "hooks", &hooks))
+	if err != nil {
 		return fmt.Errorf("this build cannot guard etcd's database: %w", err)
 	}
 
@@ -74,6 +78,7 @@ func (m *Member) ensureGuard(ctx context.Context, etcd *server) error {
 		return nil
 	}
 	g := newGuard(database, m.post.verified, list(m.names), (*index).ConsistentIndex, m.halt)
+	g.keepBookmark(hooks)
 	m.post.guard, m.post.verified = g, nil
 	store.revMu.Lock()
 	defer store.revMu.Unlock()

@@ -28,6 +28,17 @@ func (l raftLog) last() position {
 	return l.base
 }
 
+// at returns the position of an entry from base to last.
+func (l raftLog) at(index uint64) (_ position, found bool) {
+	switch {
+	case index < l.base.Index || index > l.last().Index:
+		return position{}, false
+	case index == l.base.Index:
+		return l.base, true
+	}
+	return position{Term: l.entries[index-l.base.Index-1].GetTerm(), Index: index}, true
+}
+
 // begun reports whether the entries that name the first members were stored.
 func (l raftLog) begun() bool { return l.state.GetCommit() > 0 }
 

@@ -11,11 +11,15 @@ import (
 
 // settled returns the position from which a member goes on with its own database and log.
 //
-// The position that etcd stores has no checksum. One that has risen would skip writes, and
+// The position that etcd stores has no checksum, so it is the bookmark's. A database that was last
+// written without a guard has none that fits. A position that has risen would then skip writes, and
 // the digest only bounds it from below. But the entries after the one that wrote the newest
 // record have changed no record. If they were applied, they find the same records again, and
 // change none again. So they are applied once more, whatever the position says.
 func (c *contents) settled(log raftLog) position {
+	if at, fits := c.bookmarked(log); fits {
+		return at
+	}
 	if c.totals.records == 0 {
 		return c.applied
 	}
@@ -29,24 +33,46 @@ func (c *contents) settled(log raftLog) position {
 	return log.base
 }
 
+// hasFallen reports whether a database without a bookmark has applied more than its position says:
+// only entries after that can have written its newest record.
+func (c *contents) hasFallen(log raftLog) bool {
+	if _, fits := c.bookmarked(log); fits || c.totals.records == 0 {
+		return false
+	}
+	count := c.applied.Index - log.base.Index
+	applied, later := log.entries[:count], log.entries[count:]
+	// Otherwise the record may be from before the log, and the later entry only its twin.
+	isFromThisLog := log.base.Index == 0 || slices.ContainsFunc(applied, c.previous.mayBeFromEntry)
+	return isFromThisLog && !slices.ContainsFunc(applied, c.newest.mayBeFromEntry) && slices.ContainsFunc(later, c.newest.mayBeFromEntry)
+}
+
 // mayRepeat reports whether an entry cannot have written the newest record, and leaves
 // all else that decides a write as it was. An alarm does not.
 func mayRepeat(entry *raftpb.Entry, newest record) bool {
-	var request pb.InternalRaftRequest
-	if entry.GetType() != raftpb.EntryNormal || proto.Unmarshal(entry.GetData(), &request) != nil {
+	request, isRequest := requestOf(entry)
+	if !isRequest {
 		return false
 	}
-	switch {
-	case request.Txn != nil:
-		return !newest.mayBeFromTxn(request.Txn)
-	case request.Put != nil:
-		return !newest.mayBeFromPut(request.Put)
-	case request.DeleteRange != nil:
-		return !newest.mayBeFromDelete(request.DeleteRange)
-	case request.LeaseRevoke != nil:
-		return !newest.deleted
+	writes := request.Txn != nil || request.Put != nil || request.DeleteRange != nil || request.LeaseRevoke != nil
+	if writes {
+		return !newest.mayBeFrom(request)
 	}
 	return len(entry.GetData()) == 0 || request.LeaseGrant != nil || request.Compaction != nil
+}
+
+func requestOf(entry *raftpb.Entry) (_ *pb.InternalRaftRequest, isRequest bool) {
+	request := new(pb.InternalRaftRequest)
+	return request, entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.GetData(), request) == nil
+}
+
+func (r record) mayBeFromEntry(entry *raftpb.Entry) bool {
+	request, isRequest := requestOf(entry)
+	return isRequest && len(r.key) > 0 && r.mayBeFrom(request)
+}
+
+func (r record) mayBeFrom(request *pb.InternalRaftRequest) bool {
+	endsLease := r.deleted && request.LeaseRevoke != nil
+	return endsLease || r.mayBeFromTxn(request.Txn) || r.mayBeFromPut(request.Put) || r.mayBeFromDelete(request.DeleteRange)
 }
 
 func (r record) mayBeFromTxn(txn *pb.TxnRequest) bool {

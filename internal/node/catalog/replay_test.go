@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -42,8 +41,7 @@ func (p *process) entriesWith(text string) (indexes []uint64) {
 
 // fallBelowLastWrite returns a stopped member whose position is just before its last write.
 func fallBelowLastWrite(t *testing.T) *process {
-	c := startCluster(t, 1)
-	p := c.members[0]
+	c, p := startSettled(t)
 	c.putPrecious()
 	c.stop(p)
 	p.setPosition(func(uint64) uint64 { return p.entriesWith(preciousValue)[0] - 1 })
@@ -57,9 +55,21 @@ func TestADatabaseWhosePositionHasFallenBelowItsLastWriteIsDamaged(t *testing.T)
 	}
 }
 
+// dropBookmark makes a stopped member's database one that an earlier release wrote.
+func (p *process) dropBookmark() {
+	check(withDatabase(p.disk().member(), func(db database) error {
+		tx := db.BatchTx()
+		tx.LockOutsideApply()
+		defer tx.Unlock()
+		tx.UnsafeDelete(schema.Auth, []byte(bookmarkKey))
+		return nil
+	}))
+}
+
 func TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged(t *testing.T) {
 	t.Parallel()
 	p := fallBelowLastWrite(t)
+	p.dropBookmark()
 	check(withDatabase(p.disk().member(), func(db database) error {
 		beforeWrite := db.applied().Index
 		tx := db.BatchTx()
@@ -71,11 +81,33 @@ func TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged(t *testin
 		tx.UnsafePut(schema.Meta, []byte(digestKey), d.encode())
 		return nil
 	}))
-	var verdict error
 	if p.disk().examine().fault == nil {
-		verdict = errors.New("it passes, and the write would be applied twice")
+		t.Error("it passes, and the write would be applied twice")
 	}
-	knownbug.Shows(t, verdict)
+}
+
+func TestAPositionHasFallenOnlyIfTheLogShowsThatItsNewestRecordCameLater(t *testing.T) {
+	for _, scene := range []struct {
+		applied, later []string // the keys that entries put
+		fallen         bool
+	}{
+		{[]string{"previous"}, []string{"newest"}, true},
+		{[]string{"previous", "other"}, []string{"other", "newest"}, true},
+		{[]string{"previous", "newest"}, []string{"newest"}, false},
+		{[]string{"previous"}, []string{"other"}, false},
+		{[]string{"other"}, []string{"newest"}, false},
+		{nil, []string{"previous", "newest"}, false},
+	} {
+		log := raftLog{base: position{Term: 2, Index: 100}}
+		for _, key := range slices.Concat(scene.applied, scene.later) {
+			log.entries = append(log.entries, &raftpb.Entry{Data: must(proto.Marshal(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(key)}}))})
+		}
+		c := contents{totals: totals{records: 2}, previous: record{key: []byte("previous")}, newest: record{key: []byte("newest")}}
+		c.applied.Index = log.base.Index + uint64(len(scene.applied))
+		if c.hasFallen(log) != scene.fallen {
+			t.Errorf("%+v", scene)
+		}
+	}
 }
 
 // killWithLaggingDatabase leaves what write does in the log alone, as a kill can.
@@ -104,42 +136,96 @@ func startSettled(t *testing.T) (*cluster, *process) {
 // A flipped bit can say that the last entries were applied.
 func TestADatabaseWhosePositionHasRisenSkipsNoWrite(t *testing.T) {
 	t.Parallel()
-	c, p := startSettled(t)
-	c.putPrecious()
-	written := map[string]store.Revision{}
-	c.killWithLaggingDatabase(p, func() {
-		for i := range 4 {
-			key := fmt.Sprint("late/", i)
-			written[key] = c.put(key, nil)
+	for _, hasBookmark := range []bool{true, false} {
+		c, p := startSettled(t)
+		c.putPrecious()
+		written := map[string]store.Revision{}
+		c.killWithLaggingDatabase(p, func() {
+			for i := range 4 {
+				key := fmt.Sprint("late/", i)
+				written[key] = c.put(key, nil)
+			}
+		})
+		p.setPosition(func(index uint64) uint64 { return index + 2 })
+		if !hasBookmark {
+			p.dropBookmark()
 		}
-	})
-	p.setPosition(func(index uint64) uint64 { return index + 2 })
 
-	c.start(p)
-	c.awaitReady(p)
-	for key, revision := range written {
-		c.wantKept(key, revision)
+		c.start(p)
+		c.awaitReady(p)
+		for key, revision := range written {
+			c.wantKept(key, revision)
+		}
 	}
 }
 
-func TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite(t *testing.T) {
-	t.Parallel()
+// risePast raises a member's position past a write, and past what follows that. It
+// returns an error if the write is skipped once the member has been restarted.
+func risePast(t *testing.T, follow func(*cluster, *process), beforeRestart func(*process)) error {
 	c, p := startSettled(t)
 	c.put("twin-key", nil)
 	var written store.Revision
 	c.killWithLaggingDatabase(p, func() {
 		written = c.put("between", nil)
-		c.put("twin-key", nil)
+		follow(c, p)
 	})
-	p.setPosition(func(uint64) uint64 { return slices.Max(p.entriesWith("twin-key")) })
+	p.setPosition(func(uint64) uint64 { return must(readLog(p.disk().member())).last().Index })
+	beforeRestart(p)
 
 	c.start(p)
 	c.awaitReady(p)
-	var verdict error
 	if got := c.get("between").Revision; got != written {
-		verdict = fmt.Errorf("a key that was acknowledged at revision %d now has revision %d", written, got)
+		return fmt.Errorf("a key that was acknowledged at revision %d now has revision %d", written, got)
 	}
-	knownbug.Shows(t, verdict)
+	return nil
+}
+
+func putTwin(c *cluster, _ *process) { c.put("twin-key", nil) }
+
+func TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	if err := risePast(t, putTwin, func(*process) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	liftAlarm := func(c *cluster, p *process) {
+		p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
+			must(m.Alarm(c.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+		})
+	}
+	if err := risePast(t, liftAlarm, func(*process) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, risePast(t, putTwin, (*process).dropBookmark))
+}
+
+// As after a way back to an earlier release, which keeps the key and ignores it.
+func TestABookmarkThatWasLeftBehindAppliesNoWriteTwice(t *testing.T) {
+	t.Parallel()
+	c, p := startSettled(t)
+	c.putPrecious()
+	c.stop(p)
+	if own := p.disk().examine(); own.database.bookmark.at != own.database.applied || own.database.bookmark.state != own.database.state {
+		t.Fatalf("the database is at %v with %v, and its bookmark is %v", own.database.applied, own.database.state, own.database.bookmark)
+	}
+	p.Unguarded = true
+	c.start(p)
+	c.awaitReady(p)
+	written := c.put("unguarded", []byte("only once"))
+	c.await("the key to reach the disk", func() bool { return p.holds("only once") })
+	c.kill(p)
+
+	p.Unguarded = false
+	c.start(p)
+	c.awaitReady(p)
+	c.wantKept("unguarded", written)
 }
 
 func TestOnlyEntriesAfterTheNewestRecordAreAppliedAgain(t *testing.T) {

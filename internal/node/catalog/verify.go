@@ -33,11 +33,14 @@ type contents struct {
 	records checksums         // if they were asked for
 
 	digest     *digest
+	bookmark   *bookmark
+	state      state
 	voters     []uint64
 	leases     map[int64]bool
 	leased     map[string]int64 // the lease of each key that has one
 	last       mvcc.Revision
 	newest     record // the one at last, in bytes of its own
+	previous   record // likewise, the newest value of an earlier revision
 	denseAbove int64  // no record is missing after this revision
 }
 
@@ -89,10 +92,13 @@ func verify(file boltFile, records checksums) (*contents, error) {
 // take checks one key. The digest covers only the records. etcd writes its few
 // other keys by itself, so they are checked for what they must look like.
 func (c *contents) take(bucket string, key, value []byte) error {
+	if bucket == "key" {
+		return c.takeRecord(key, value)
+	}
+	c.state.add(bucket, key, value)
+
 	var err error
 	switch bucket {
-	case "key":
-		return c.takeRecord(key, value)
 	case "meta":
 		err = c.takeMeta(string(key), value)
 	case "members":
@@ -120,6 +126,9 @@ func (c *contents) take(bucket string, key, value []byte) error {
 	case "auth":
 		if string(key) == "authRevision" && len(value) != 8 {
 			err = errors.New("it is not a number")
+		} else if string(key) == bookmarkKey {
+			c.bookmark = new(bookmark)
+			*c.bookmark, err = decodeBookmark(value)
 		}
 	}
 	if err != nil {
@@ -143,7 +152,11 @@ func (c *contents) takeRecord(id, stored []byte) error {
 	case !sameWrite && !nextWrite:
 		c.denseAbove = r.Main - 1
 	}
+	if r.Main > c.last.Main && !c.newest.deleted {
+		c.previous, c.newest = c.newest, c.previous
+	}
 	c.last = r.Revision
+	c.state.revision = r.Main
 	c.newest = record{deleted: r.deleted, key: append(c.newest.key[:0], r.key...), value: append(c.newest.value[:0], r.value...)}
 
 	checksum := recordChecksum(id, stored)
@@ -266,18 +279,16 @@ func (c *contents) checkMembers() error {
 // checkAgainst says whether etcd can go on from this database with that log.
 func (c *contents) checkAgainst(log raftLog) error {
 	commit, last := log.state.GetCommit(), log.last().Index
-	switch index := c.applied.Index; {
+	logged, isLogged := log.at(c.applied.Index)
+	switch {
 	case commit < log.base.Index || commit > last:
 		return fmt.Errorf("its log goes from entry %d to %d, but is committed up to %d", log.base.Index, last, commit)
-	case index < log.base.Index || index > last:
-		return fmt.Errorf("its log goes from entry %d to %d, but its database is at %d", log.base.Index, last, index)
-	}
-	term := log.base.Term
-	if n := c.applied.Index - log.base.Index; n > 0 {
-		term = log.entries[n-1].GetTerm()
-	}
-	if term != c.applied.Term {
-		return fmt.Errorf("entry %d is of term %d in its log, and of term %d in its database", c.applied.Index, term, c.applied.Term)
+	case !isLogged:
+		return fmt.Errorf("its log goes from entry %d to %d, but its database is at %d", log.base.Index, last, c.applied.Index)
+	case logged != c.applied:
+		return fmt.Errorf("entry %d is of term %d in its log, and of term %d in its database", logged.Index, logged.Term, c.applied.Term)
+	case c.hasFallen(log):
+		return fmt.Errorf("its newest record is from after entry %d, which it says it has applied last", c.applied.Index)
 	}
 	return nil
 }

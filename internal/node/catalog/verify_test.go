@@ -146,10 +146,19 @@ func TestDigestFormat(t *testing.T) {
 	}
 }
 
+func TestBookmarkFormat(t *testing.T) {
+	want := bookmark{at: position{Term: 3, Index: 120}, state: state{revision: 90, others: 1 << 33}}
+	golden.Equal(t, "bookmark.v1", want.encode())
+	if got, err := decodeBookmark(golden.File(t, "bookmark.v1", want.encode())); err != nil || got != want {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func FuzzStoredBytes(f *testing.F) {
 	f.Add(digest{members: "a"}.encode())
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		_, _ = decodeDigest(digestFormat.Seal(data))
+		_, _ = decodeBookmark(bookmarkFormat.Seal(data))
 		_ = new(record).parseFields(data)
 		walk := treeWalk{visit: func(_, _ []byte) error { return nil }}
 		_ = walk.page(data, 0, nil)
