@@ -78,6 +78,7 @@ func (m *Member) ensureGuard(ctx context.Context, etcd *server) error {
 		return nil
 	}
 	g := newGuard(database, m.post.verified, list(m.names), (*index).ConsistentIndex, m.halt)
+	g.wrote = etcd.snapshotIfDue
 	g.keepBookmark(hooks)
 	m.post.guard, m.post.verified = g, nil
 	store.revMu.Lock()

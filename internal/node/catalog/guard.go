@@ -22,6 +22,7 @@ type guard struct {
 	members string
 	applied func() uint64
 	halt    func(damage error) // never returns
+	wrote   func()             // is called after each record, by the goroutine that applies entries
 
 	batch guardedBatch
 
@@ -138,6 +139,7 @@ func (b *guardedBatch) UnsafeRange(bucket backend.Bucket, start, end []byte, lim
 // UnsafeSeqPut is how the store adds a record.
 func (b *guardedBatch) UnsafeSeqPut(bucket backend.Bucket, id, stored []byte) {
 	b.BatchTx.UnsafeSeqPut(bucket, id, stored)
+	b.guard.wrote()
 	rev, checksum := mvcc.BytesToRev(id), recordChecksum(id, stored)
 	b.guard.mu.Lock()
 	defer b.guard.mu.Unlock()

@@ -41,6 +41,7 @@ func (m *Member) maintain(ctx context.Context, etcd *server) error {
 			return errors.New("etcd has stopped")
 		case <-tick.C:
 		}
+		etcd.onDisk.count(etcd.recent, m.cfg.CatchUpBytes)
 		etcd.recent.trim(m.cfg.CatchUpBytes)
 		if err := m.ensureGuard(ctx, etcd); err != nil {
 			return err

@@ -49,7 +49,7 @@ type Config struct {
 	PeerListen string            // host:port for other members; Members[Name] if empty
 	Members    map[string]string // the peer address of every member, this one included
 	QuotaBytes int64             // DefaultQuotaBytes if zero
-	// CatchUpBytes is how much of the log is held for slow followers; defaultCatchUpBytes if zero.
+	// CatchUpBytes is how much of the log is held for slow followers, and read at a start; defaultCatchUpBytes if zero.
 	CatchUpBytes int64
 	// TLS, if set, admits only nodes to both ports. All members have it or none.
 	TLS *certs.Source

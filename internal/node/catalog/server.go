@@ -36,6 +36,7 @@ type server struct {
 	peers     http.Handler
 	embedded  *embed.Etcd
 	recent    recentLog
+	onDisk    diskLog
 	stopping  atomic.Bool
 	closePort func() // nil until the client port is open
 }

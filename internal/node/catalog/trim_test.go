@@ -5,8 +5,12 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func serveLiveBytes(w http.ResponseWriter, _ *http.Request) {
@@ -54,4 +58,42 @@ func TestAKeyThatIsRewrittenDoesNotFillTheMembersMemory(t *testing.T) {
 	}
 	c.signal(syscall.SIGCONT, followers[0])
 	c.wantSameData()
+}
+
+// A follower that is paused never finishes taking it.
+func TestALeaderThatSendsItsDatabaseHoldsMoreEntriesButNotAll(t *testing.T) {
+	const entryBytes, entries, usuallyKept = 10, 100, 5
+	l := recentLog{storage: raft.NewMemoryStorage(), sending: new(atomic.Int64)}
+	for index := range uint64(entries) {
+		check(l.storage.Append([]*raftpb.Entry{{Index: new(index + 1), Data: make([]byte, entryBytes)}}))
+	}
+	must(l.storage.CreateSnapshot(entries, &raftpb.ConfState{}, nil))
+
+	l.sending.Store(1)
+	if l.trim(usuallyKept * entryBytes); len(l.coveredAfter(0)) != usuallyKept*sendingSlack {
+		t.Errorf("%d entries are kept", len(l.coveredAfter(0)))
+	}
+}
+
+func TestAMemberThatStartsDoesNotReadEveryLargeEntry(t *testing.T) {
+	t.Parallel()
+	const valueBytes, writes = 16 << 10, 300
+	c := newCluster(t, 1)
+	p := c.members[0]
+	p.Config.CatchUpBytes = valueBytes
+	c.start(p)
+	c.awaitReady(p)
+	for range writes {
+		c.put("checkpoint", make([]byte, valueBytes))
+	}
+	c.await("a snapshot that covers most of them", func() bool {
+		c.put("pulse", nil)
+		log, err := readLog(p.disk().member())
+		return err == nil && log.base.Index > writes/2
+	})
+	written := c.put("last", nil)
+	c.kill(p)
+	c.start(p)
+	c.awaitReady(p)
+	c.wantKept("last", written)
 }
