@@ -33,4 +33,6 @@ commits and listings in turn, also those of the check. `TestNodesThatStampAtOnce
 
 **Cost.** One more small commit before each image and mark, and so in each acknowledgement's wait. One more key, at level 3.
 
-**Still open at level 2,** whose nodes confirm nothing, so that a stamp must count by itself: `TestAtLevelTwoNoPauseCoversUpACatalogThatWasPutBack`. `tarn upgrade` ends it.
+**Still open at level 2:** `TestAtLevelTwoNoPauseCoversUpACatalogThatWasPutBack`. A node of `ea5e78b` may run there. It confirms nothing, so its stamp must count by itself, or every sound catalog that it writes to would be refused.
+Its late stamp leaves a catalog that was put back with the same keys as a sound one, and no other node can stop that write, since the copy may hold just what it compares. Confirming only this release's stamps would not help either:
+the old node goes by the stamp, and carries on. So there is no fix while such a node may run, and `tarn upgrade` is what says that none does.

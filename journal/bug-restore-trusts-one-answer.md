@@ -39,5 +39,18 @@ The build was taken without them, and 8 acknowledged events became a hole. A den
 
 ## Still open: objects that are hidden throughout
 
-Images that no listing shows, from the restore's first to its last, cannot be known of: `TestImagesThatAreHiddenThroughoutARestoreCostItNothing`. Whatever is stored last, nothing in the bucket names it,
-so a bucket that hides it answers every request like one that never got it. Marks do not tell, since an idle cluster leaves them without images. Waiting longer only moves the limit, and `--quiet-for` does that.
+Images that no request shows, from the restore's first to its last, cannot be known of: `TestImagesThatAreHiddenThroughoutARestoreCostItNothing`. With their segments hidden too, offsets are given out again:
+`TestOffsetsWhoseImagesAndSegmentsAreHiddenThroughoutARestoreAreNotGivenOutAgain`.
+
+**No format can mend that.** Take a catalog that is lost just before some objects would be stored, and one that is lost just after, in a store that hides those objects. The restore has only the bucket,
+and gets the same answer to every request in both. It must finish in the first case, so it finishes in the second, with the same result. Waiting longer only moves the limit, and `--quiet-for` does that.
+
+A store might hide them from listings only, which [Tarn's requirements](../docs/s3.md) rule out as well. These ways to find them by name were weighed, and not built:
+
+| Way | Why it falls short |
+|---|---|
+| Each image's name follows from the one before | Several nodes may write the successor of one image, and Tarn needs no conditional PUT. The one that loses the turn, or a late twin of its PUT, could replace the image that acknowledgements rest on |
+| One object with a fixed name, rewritten to name the newest image | Likewise a late PUT takes it back. And acknowledgements would wait for one more PUT |
+| Marks name the newest image | They are found by a listing too, and come every 2 s. The images after the last mark are those that matter. Their revisions alone do not tell, since an idle cluster leaves marks without images |
+
+Nor would any of them find a segment that no image names, so offsets could still be given out again.

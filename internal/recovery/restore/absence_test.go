@@ -206,3 +206,24 @@ func TestImagesThatAreHiddenThroughoutARestoreCostItNothing(t *testing.T) {
 		return forgetful{Store: w.Store, denies: hidden, unlists: func() func(string) bool { return hidden }}
 	}))
 }
+
+// The bucket then looks like that of a catalog which was lost a moment earlier.
+func TestOffsetsWhoseImagesAndSegmentsAreHiddenThroughoutARestoreAreNotGivenOutAgain(t *testing.T) {
+	w := newWorld(t)
+	earlier := w.images()
+	last := w.Produce(w.a)
+	w.record()
+	later := slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })
+	hidden := func(name string) bool { return name == last || slices.Contains(later, name) }
+	before := w.consume()
+
+	cat := catalog.NewMemory()
+	cfg := w.config(cat)
+	cfg.Store = forgetful{Store: w.Store, denies: hidden, unlists: func() func(string) bool { return hidden }}
+	w.adopt(cat, must(Run(w.ctx, cfg)))
+	var verdict error
+	if after := w.consume(); after.ends[place{topic: "a"}] < before.ends[place{topic: "a"}] {
+		verdict = fmt.Errorf("the partitions ended at %v, and now end at %v", before.ends, after.ends)
+	}
+	knownbug.Shows(t, verdict)
+}
