@@ -26,6 +26,9 @@ Without a bookmark, a number that has fallen is now damage if the log shows it: 
 **Tests.** `TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite`, `TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite` and `TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged` fail without it.
 `TestABookmarkThatWasLeftBehindAppliesNoWriteTwice`, `TestAPositionHasFallenOnlyIfTheLogShowsThatItsNewestRecordCameLater`.
 
+At first a bookmark that was left behind could take the position back past a later digest of `ea5e78b`, so that one more kill made a sound disk look damaged. That showed when members were killed again and again,
+and started on any of the three releases. Such a bookmark is ignored: `TestABookmarkThatWasLeftBehindTakesNoPositionBackPastTheDigest`.
+
 **Cost.** A new key at every format level, which no earlier release reads. One more small put in each transaction, and a sixth private field of etcd's. A sound disk without a bookmark counts as lost
 if nothing was written since etcd's last snapshot, a twin of the write before the last was refused since, and a twin of the last is in the log but not yet applied.
 

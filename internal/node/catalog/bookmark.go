@@ -92,6 +92,10 @@ func (c *contents) bookmarked(log raftLog) (position, bool) {
 	if b == nil || b.state != c.state {
 		return position{}, false
 	}
+	// An earlier release may have written a digest since, and a position before that counts as damage.
+	if c.digest != nil && c.digest.applied > b.at.Index {
+		return position{}, false
+	}
 	logged, found := log.at(b.at.Index)
 	return b.at, found && logged == b.at
 }

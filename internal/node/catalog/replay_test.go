@@ -228,6 +228,18 @@ func TestABookmarkThatWasLeftBehindAppliesNoWriteTwice(t *testing.T) {
 	c.wantKept("unguarded", written)
 }
 
+// A member that was killed before it had caught up again would take its disk for damaged.
+func TestABookmarkThatWasLeftBehindTakesNoPositionBackPastTheDigest(t *testing.T) {
+	log := raftLog{base: position{Term: 2, Index: 10}}
+	for index := range uint64(3) {
+		log.entries = append(log.entries, &raftpb.Entry{Term: &log.base.Term, Index: new(log.base.Index + 1 + index)})
+	}
+	c := contents{totals: totals{records: 1}, applied: log.last(), digest: &digest{applied: 12}, bookmark: &bookmark{at: log.base}}
+	if got := c.settled(log); got.Index != c.digest.applied {
+		t.Error(got)
+	}
+}
+
 func TestOnlyEntriesAfterTheNewestRecordAreAppliedAgain(t *testing.T) {
 	put := func(key, value string) *pb.RequestOp {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}}
