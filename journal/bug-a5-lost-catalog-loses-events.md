@@ -6,7 +6,7 @@ With [the transcript](transcript.md) no offset was reused, but the last moment's
 **Cause.** An event was acknowledged when only the catalog knew its offset.
 
 **Fix.** `ack.after.transcript` is now on unless a topic turns it off. Since everybody waits for them, images may follow each other after 100 ms in place of 250.
-One damaged value used to stop every waiting topic, which would now be all of them. It holds up only topics that were created or changed after it, which are those that a restore would undo.
+One damaged value used to stop every waiting topic, which would now be all of them. It holds up only [the topics that a restore would undo](bug-p70-new-topic-beside-a-damaged-value.md).
 
 **Tests.** `TestTheCatalogIsLostUnderLoadAndFaults` and `TestTheCatalogIsLostUnderLoad`, whose lossless topic now has no setting; `TestANewValueThatIsDamagedIsOwedUntilItCanBeRead`;
 `TestWaitingForTheTranscriptLeavesEventsWithinASecondOfTheirConsumers`.

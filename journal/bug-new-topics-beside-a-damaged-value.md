@@ -7,7 +7,7 @@ since one value must not stop every producer that starts. That held even if the 
 
 **Fix.** The restore still goes back, and then carries over what the newest image has besides (`recovery/backup/carry.go`):
 
-- Each topic with a new id, with its table and layout. If its newest value is lost too, an earlier one serves. The events of a new topic that has none are salvaged, as before.
+- Each topic, with its table and layout, and the lanes' checkpoints. If a topic's newest value is lost too, an earlier one serves, without the newest table. The events of a new topic that has none are salvaged, as before.
 - The whole registry, if none of its values is lacking. Otherwise each schema whose references are there, and each subject without the versions whose schemas are lost.
 - The groups, whose offset commits went back as far.
 
@@ -18,5 +18,7 @@ Taking every key from the newest image that has it would be simpler. But a key w
 **Tests.** These fail without it: `TestATopicThatIsCreatedBesideADamagedValueIsInTheBucket`, `TestTopicsThatAreCreatedBesideADamagedValueComeBackWithTheirEvents`, `TestANewTopicComesBackAsItWasBeforeItsValueWasDamaged`,
 `TestTheEventsOfANewTopicThatIsLostAreSalvagedThoughALaterOneComesBack`, `TestSchemasThatAreRegisteredBesideADamagedValueComeBackUnlessTheyNeedIt`, and `TestANewTopicIsConfirmedBesideAnyDamagedValueButItsOwn`.
 
+Going back also made a hole of entries that had been trimmed while the transcript stood still, since only the newest tables and checkpoints tell of those: `TestEntriesThatWereTrimmedBeforeAnyImageHadThemOutliveADamagedValue`.
+
 **Cost.** No format changes. Registering under a subject that needs a damaged value now fails even at a broker that has read the value whole. The `tarn restore` of an earlier release carries nothing over,
-so producers of the new topics still wait until the value is mended.
+so below level 3 [producers of the new topics still wait](bug-p70-new-topic-beside-a-damaged-value.md) until the value is mended.

@@ -5,6 +5,10 @@ Older topics went on. Once the value was put back, so did the new one, and nothi
 
 **Cause.** A restore goes back to before such a value, so it would lose the new topic ([A5](bug-a5-restore-undoes-deletions.md)). Its acknowledgements therefore wait for the transcript.
 
-**Still open.** No fix was tried yet. To acknowledge all the same would lose those events with the whole catalog, so a fix has to get the new topic into the bucket.
+**Fix.** A restore now [carries such topics over](bug-new-topics-beside-a-damaged-value.md), so their events wait only for their own topic's value.
 
-**Test.** `TestATopicThatIsCreatedBesideADamagedValueTakesEvents` shows it, as a known bug.
+**Tests.** `TestATopicThatIsCreatedBesideADamagedValueTakesEvents`, `TestEventsAreAcknowledgedBesideADamagedValueOnlyIfARestoreWouldKeepTheirTopic`.
+
+**Cost.** None.
+
+**Still open below level 3,** where the `tarn restore` of `ea5e78b` may be used, and would lose those events: `TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue`.

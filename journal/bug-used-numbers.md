@@ -49,7 +49,7 @@ KafkaJS's true retries, which were refused then, now get their offsets too.
 | 16 bits, as at first | One in 32,768 other batches passed, and was lost |
 | 64 bits | A batch is often one event, so the catalog would be written three times as much as without fingerprints. 32 are as many as Kafka's own checksum has |
 
-**Still open.** Batches from before level 3 have none (`TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone`). And other events match by chance about once in two billion, since a fingerprint is tried with and without timestamps.
+**Still open.** Batches from before level 3 have none (`TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone`). Nothing of such a batch is stored any more, so a true retry and other events meet the same state, and an older node can store no fingerprint. And other events match by chance about once in two billion, since a fingerprint is tried with and without timestamps.
 
 **Tests.** `TestUsedNumbersDoNotPassForARetryIfOnlyTheTimestampsDiffer`, `TestUsedNumbersDoNotPassForARetryIfTheirEventsAreGone`, `TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker`, `TestNoneOfManyOtherBatchesPassesForARetryOfEventsThatAreGone`,
 `TestOnlyKafkaJSAndSaramaMayGiveARetryNewTimestamps`, `TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict`, and `TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker`.

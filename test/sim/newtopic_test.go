@@ -8,8 +8,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestATopicThatIsCreatedBesideADamagedValueTakesEvents(t *testing.T) {
@@ -32,6 +30,8 @@ func TestATopicThatIsCreatedBesideADamagedValueTakesEvents(t *testing.T) {
 		must(admin.CreateTopic(ctx, 1, -1, nil, "after"))
 
 		must(0, produce("before"))
-		knownbug.Shows(t, produce("after"))
+		if err := produce("after"); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -89,6 +89,8 @@ const (
 	SpillCopies Level = 3
 	// Homebound notes in a group's head that no member has reconnected, so that the next coordinator can date their commits.
 	Homebound Level = 3
+	// CarryOver acknowledges the events of a topic that is newer than a damaged value, which an older restore would lose.
+	CarryOver Level = 3
 	// KafkaID gives a cluster that is founded at this level an id of Kafka's form. An older broker would show another.
 	KafkaID Level = 3
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -44,9 +45,9 @@ func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
 }
 
 // AwaitEntry returns once the transcript has a lane's entries up to a position, and
-// with them a topic that was last changed at the given revision. The Recorder must be running.
-func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Position, topicChanged catalog.Revision) error {
-	return r.await(ctx, func(c *cursor) bool { return c.has(id, position, topicChanged) })
+// with them a topic as of the given change. The Recorder must be running.
+func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Position, change topic.Change) error {
+	return r.await(ctx, func(c *cursor) bool { return c.has(id, position, change) })
 }
 
 // AwaitRevision returns once the transcript has reached a revision. Below

@@ -30,6 +30,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/golden"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -351,7 +352,7 @@ func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 		await := func(id lane.ID) error {
 			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 			defer cancel()
-			return n.AwaitEntry(ctx, id, s.heads[id], 0)
+			return n.AwaitEntry(ctx, id, s.heads[id], topic.Change{})
 		}
 		s.append(n.member, 0)
 		must(0, await(0))
@@ -384,20 +385,59 @@ func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 			t.Error(found.Undone, found.Damaged)
 		}
 		s.wantAllSound()
-		// It would keep the entries of older topics, so only newer ones are held up.
+		// It would keep the entries of all topics whose own values it has.
 		s.append(n.member, 0)
 		must(0, await(0))
-		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
-		defer cancel()
-		if n.AwaitEntry(ctx, 0, s.heads[0], must(catalog.Get(s.ctx, s.catalog, "schemas/k")).Revision+1) == nil {
-			t.Error("a topic that a restore would undo is acknowledged")
-		}
 		s.rot("schemas/k", false)
 		must(0, n.Record(s.ctx))
 		if found := s.find(); len(found.Root.In(catalog.Key("schemas/k"))) != 1 || len(found.Damaged) > 0 {
 			t.Error(found.Root.Items, found.Damaged)
 		}
 	})
+}
+
+// acknowledgedBesideDamage returns the topics whose events would be, of one that is older than
+// a damaged value, the one whose value that is, and one that is newer.
+func acknowledgedBesideDamage(t *testing.T, l level.Level) (acknowledged []string) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, l)
+		n := s.node(true)
+		s.run(n)
+		must(0, n.Record(s.ctx))
+		s.rot(topic.Key("spoilt").Start, true)
+		topics := must(topic.Open(s.ctx, s.catalog, s.member, quiet))
+		for _, name := range []string{"spoilt", "later"} {
+			must(topics.Create(s.ctx, topic.Spec{Name: name, Partitions: 1}))
+		}
+		s.append(n.member, 0)
+
+		for _, name := range []string{"t", "spoilt", "later"} {
+			change := topic.Change{Name: name, Revision: topics.Current().Revision(topics.Current().ByName(name))}
+			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+			if n.AwaitEntry(ctx, 0, s.heads[0], change) == nil {
+				acknowledged = append(acknowledged, name)
+			}
+			cancel()
+		}
+	})
+	return acknowledged
+}
+
+func TestEventsAreAcknowledgedBesideADamagedValueOnlyIfARestoreWouldKeepTheirTopic(t *testing.T) {
+	for l, want := range map[level.Level][]string{level.Transcript: {"t"}, level.CarryOver: {"t", "later"}} {
+		if got := acknowledgedBesideDamage(t, l); !slices.Equal(got, want) {
+			t.Errorf("level %d: %v", l, got)
+		}
+	}
+}
+
+// The restore of that level's release would lose them.
+func TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue(t *testing.T) {
+	var verdict error
+	if !slices.Contains(acknowledgedBesideDamage(t, level.Transcript), "later") {
+		verdict = errors.New("they wait until the value is mended")
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestAnIdleClusterWritesNothingAndKeepsOnlyItsBackups(t *testing.T) {
@@ -487,7 +527,7 @@ func TestTheTranscriptIsNeverASecondBehindWhateverBecomesOfTheHolder(t *testing.
 		for range 100 {
 			s.append(writer.member, 0)
 			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-			must(0, writer.AwaitEntry(ctx, 0, s.heads[0], 0))
+			must(0, writer.AwaitEntry(ctx, 0, s.heads[0], topic.Change{}))
 			cancel()
 		}
 	})

@@ -11,10 +11,9 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// carryOver adds to a Root that has fallen back the topics and schemas that were created
-// since, as far as the newest Image could be completed. Those are confirmed even beside a
-// damaged value, since one such value must not stop every producer that starts. So are
-// offset commits, and nothing depends on a group, so the groups are the newest too.
+// carryOver brings a Root that has fallen back forward again, as far as the newest Image could be
+// completed: its topics with their tables, its schemas, checkpoints and groups. Events, offset commits,
+// new topics and new schemas are confirmed even beside a damaged value, which must not stop them all.
 //
 // Taking each key from the newest Image that has it would be simpler. But keys depend on each
 // other, and one that seems to be deleted may only have a damaged name.
@@ -31,12 +30,15 @@ func (f *Found) carryOver(newest *assembly) {
 	put(newest.registryAfter(f.Root))
 	put(newest.sound(ledger.Keys, 0))
 
+	f.EarlierCheckpoints = f.Root.In(checkpointKeys)
+	put(newest.sound(checkpointKeys, f.Root.Revision))
+
 	// Whoever uses a Root whose topics cannot be read finds that out.
 	if topics, err := topic.NewSet(f.Root.In(topic.Keys)); err == nil {
 		f.Settled = topics
-		newcomers, theirItems := topics.Newcomers(newest.sound(topic.Keys, f.Root.Revision))
+		carried, theirItems := topics.CarryOver(newest.sound(topic.Keys, f.Root.Revision))
 		put(theirItems)
-		for _, t := range newcomers {
+		for _, t := range carried {
 			put(newest.tableOf(t))
 		}
 	}
@@ -77,8 +79,8 @@ func (a *assembly) registryAfter(root *Image) []catalog.Item {
 	return schema.Merge(root.In(schema.Keys), later)
 }
 
-// tableOf returns a topic's layout and root. A root may name columns and partitions that only the
-// newest layout and topic have. Without it the table begins anew, with the entries that Images have.
+// tableOf returns a topic's layout and root. A root may name columns and partitions that only the newest layout
+// and topic have. Without those the table stays as it was, or begins anew, and goes on with the entries that Images have.
 func (a *assembly) tableOf(t *topic.Topic) (items []catalog.Item) {
 	layoutKey := index.LayoutKey(t.ID)
 	if a.lacking[topic.Key(t.Name).Start] != nil || a.lacking[layoutKey] != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -45,11 +46,13 @@ func firstCursor(l level.Level) cursor {
 // as a key is owed.
 func holdsBackRestore(key string) bool { return !ledger.Keys.Contains(key) }
 
-// has reports whether a restore would bring back a lane's entries up to a position, for
-// a topic that was last changed at the given revision. For want of a value, a restore
-// takes the topics from before that. It still takes every entry of those topics.
-func (c *cursor) has(id lane.ID, position lane.Position, topicChanged catalog.Revision) bool {
-	return c.lanes[id] >= position && topicChanged <= c.sound
+// has reports whether a restore would bring back a lane's entries up to a position, for a topic
+// as of a change. For want of a value, a restore takes the topics from before that, and carries
+// over the later ones whose own values it has. It still takes every entry of all those.
+func (c *cursor) has(id lane.ID, position lane.Position, change topic.Change) bool {
+	isOwed := slices.ContainsFunc(c.owed, topic.Key(change.Name).Contains)
+	isCarriedOver := c.level >= level.CarryOver && change.Revision <= c.through && !isOwed
+	return c.lanes[id] >= position && (change.Revision <= c.sound || isCarriedOver)
 }
 
 // undoes reports whether a restore, for want of a value, would take topics, schemas and users from before a revision.

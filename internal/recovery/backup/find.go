@@ -27,10 +27,10 @@ const horizonWitnesses = 8
 
 // Found is the most that can be known of a lost catalog.
 type Found struct {
-	// Root is the newest Image that could be completed, with any later topics and schemas.
+	// Root is the newest Image that could be completed, with what could be carried over.
 	// It has every recorded key but the entries, each with a value that has passed its check.
 	Root *Image
-	// Tail is the Image that Root's checkpoints are from, and its groups unless those were
+	// Tail is the Image that Root's groups and checkpoints are from, if they were not
 	// carried over: Root's own, unless that is a recovery root. It is nil if no Image has them.
 	Tail *Image
 	// Backup is the newest backup that can be read and is no newer than Root, or nil.
@@ -48,6 +48,8 @@ type Found struct {
 	// Settled is nil unless Root has fallen back, and then has its topics without those that were
 	// carried over. A slot that was free in it, and has no topic in Root, may be of one that is lost.
 	Settled *topic.Set
+	// EarlierCheckpoints are from the same time. A table that was not carried over may need their spills.
+	EarlierCheckpoints []catalog.Item
 
 	store   objstore.Store
 	sources []source // of Root's epoch
@@ -60,7 +62,7 @@ type Found struct {
 // It falls back past what is damaged or missing. A table, a checkpoint or a group
 // goes back by itself, since nothing else depends on it. Other keys do depend on
 // each other, so for want of one value all go back to before it was written.
-// Topics and schemas that were created since are then carried over.
+// What is sound of later topics, tables and schemas is then carried over.
 func Find(ctx context.Context, store objstore.Store, clusterID string, given ...*Image) (Found, error) {
 	all, err := list(ctx, store)
 	if err != nil {
@@ -98,7 +100,7 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 			return found, nil
 		}
 		oldest := unmet[0]
-		found.note(fmt.Errorf("no image has a sound value of %s (revision %d), or of %d other keys; topics, schemas, users and tables go back to before it, except for new topics and schemas",
+		found.note(fmt.Errorf("no image has a sound value of %s (revision %d), or of %d other keys; users, quotas and deletions go back to before it, and so does whatever needs it",
 			oldest.Key, oldest.Revision, len(unmet)-1))
 		if candidates, err = found.passOver(ctx, candidates[1:], unmet); err != nil {
 			return Found{}, err

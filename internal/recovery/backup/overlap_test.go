@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -70,7 +71,7 @@ func TestNoEntryIsVouchedForWhileNoImageCanBeConfirmed(t *testing.T) {
 		blind.Store(false)
 		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 		defer cancel()
-		must(0, n.AwaitEntry(ctx, 0, s.heads[0], 0))
+		must(0, n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{}))
 		if got := s.recorded(0); got != s.heads[0] {
 			t.Errorf("the bucket has %d entries of %d", got, s.heads[0])
 		}

@@ -67,6 +67,26 @@ func TestTopicsThatAreCreatedBesideADamagedValueComeBackWithTheirEvents(t *testi
 	}
 }
 
+func TestATopicThatHasGrownBesideADamagedValueComesBackWithAllItsEvents(t *testing.T) {
+	w := newWorld(t)
+	w.Must(w.Topics.Grow(w.ctx, w.a.ID, lane.Slots+3))
+	grown := w.Topics.Current().ByID(w.a.ID)
+	w.Produce(grown)
+	w.fold(grown)
+	w.Produce(grown, w.b)
+	w.recordWithout(strayDamage)
+	before := w.consume()
+
+	w.restoreDespiteDamage()
+	if after := w.consume(); !reflect.DeepEqual(before, after) {
+		t.Errorf("there was %v, and there is %v", before, after)
+	}
+	w.fold(grown)
+	if after := w.consume(); !reflect.DeepEqual(before, after) {
+		t.Errorf("there was %v, and after a fold there is %v", before, after)
+	}
+}
+
 func TestTheEventsOfANewTopicThatIsLostAreSalvagedThoughALaterOneComesBack(t *testing.T) {
 	w := newWorld(t)
 	lost := w.Create("lost", 1)
@@ -141,5 +161,25 @@ func TestSchemasThatAreRegisteredBesideADamagedValueComeBackUnlessTheyNeedIt(t *
 				t.Errorf("id %d is given out again", newest["next"].ID)
 			}
 		})
+	}
+}
+
+// After a pause of the transcript, only the newest tables and checkpoints tell of some entries.
+func TestEntriesThatWereTrimmedBeforeAnyImageHadThemOutliveADamagedValue(t *testing.T) {
+	for _, damaged := range []string{strayDamage, topic.Key("b").Start} {
+		w := newWorld(t)
+		for range 3 {
+			w.Produce(w.a, w.b)
+			w.fold(w.a)
+			w.Produce(w.a, w.b)
+			w.Checkpoint(0)
+		}
+		w.recordWithout(damaged)
+		before := w.consume()
+
+		w.restoreDespiteDamage()
+		if after := w.consume(); len(after.lost(t, before.events)) > 0 {
+			t.Errorf("without %s, %v are lost", damaged, after.lost(t, before.events))
+		}
 	}
 }

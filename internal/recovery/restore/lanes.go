@@ -101,7 +101,14 @@ func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
 		l.given[slot] = max(l.given[slot], end)
 	}
 	b.mu.Unlock()
-	for _, spill := range checkpoint.Spills {
+	earlier, err := lane.SpillsIn(b.EarlierCheckpoints, l.Lane)
+	if err != nil {
+		return err
+	}
+	isKept := func(spill lane.Spill) bool {
+		return slices.ContainsFunc(checkpoint.Spills, func(kept lane.Spill) bool { return kept.Object == spill.Object && kept.Range == spill.Range })
+	}
+	for _, spill := range append(slices.DeleteFunc(earlier, isKept), checkpoint.Spills...) {
 		if !l.Folded.LacksSpill(spill) {
 			continue
 		}

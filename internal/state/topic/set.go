@@ -270,6 +270,12 @@ func (s *Set) Unchanged(t *Topic) catalog.Cond {
 // Revision returns the one that last changed t, which is of s.
 func (s *Set) Revision(t *Topic) catalog.Revision { return s.revisions[t.Name] }
 
+// A Change is one write of a topic's key.
+type Change struct {
+	Name     string
+	Revision catalog.Revision
+}
+
 // Plan returns a new topic, in a lane of its own, and the writes that add it to s.
 // It is for a restore, whose catalog nobody else writes to.
 func (s *Set) Plan(spec Spec, nowMs int64) (*Topic, []catalog.Op, error) {

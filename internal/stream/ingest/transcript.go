@@ -17,9 +17,9 @@ const maxNewTopicWait = time.Second
 
 // A Transcript is the copy of the catalog in the bucket, from which a lost one is restored.
 type Transcript interface {
-	// AwaitEntry returns once it has a lane's entries up to a position, and their
-	// topics as of a revision.
-	AwaitEntry(context.Context, lane.ID, lane.Position, catalog.Revision) error
+	// AwaitEntry returns once it has a lane's entries up to a position, and a
+	// topic as of a change.
+	AwaitEntry(context.Context, lane.ID, lane.Position, topic.Change) error
 	// AwaitRevision returns once it has Reached a revision.
 	AwaitRevision(context.Context, catalog.Revision) error
 	Reached(catalog.Revision) bool
@@ -31,8 +31,8 @@ type Transcript interface {
 type delayedAcks struct {
 	// Topics wait for the entries, unless topic.AckAfterTranscript is off.
 	entrySlots lane.SlotSet
-	forEntry   map[catalog.Revision][]*Batch // by when their topics were last changed
-	changed    [lane.Slots]catalog.Revision
+	forEntry   map[topic.Change][]*Batch // by their topics' last changes
+	changed    [lane.Slots]topic.Change
 
 	// Any other that has just been created or changed waits only until that is recorded.
 	// A restore cannot skip the offsets of partitions that it does not know.
@@ -51,7 +51,7 @@ func (w *Writer) delayAcks(topics *topic.Set, id lane.ID) (d delayedAcks) {
 		case tenant.Topic.Config.AcksAfterTranscript():
 			d.entrySlots |= tenant.Slots()
 			for _, slot := range tenant.Partitions() {
-				d.changed[slot] = revision
+				d.changed[slot] = topic.Change{Name: tenant.Topic.Name, Revision: revision}
 			}
 		case !w.cfg.Transcript.Reached(revision):
 			d.topicSlots |= tenant.Slots()
@@ -67,7 +67,7 @@ func (d *delayedAcks) finishOrAdd(b *Batch, offset record.Offset, err error) {
 	switch {
 	case err == nil && d.entrySlots.Has(b.slot):
 		if d.forEntry == nil {
-			d.forEntry = map[catalog.Revision][]*Batch{}
+			d.forEntry = map[topic.Change][]*Batch{}
 		}
 		changed := d.changed[b.slot]
 		d.forEntry[changed] = append(d.forEntry[changed], b)
@@ -92,7 +92,7 @@ func (w *Writer) ackLater(ctx context.Context, d delayedAcks, id lane.ID, head l
 	}
 }
 
-func (w *Writer) ackAfterEntry(ctx context.Context, batches []*Batch, id lane.ID, head lane.Position, topicChanged catalog.Revision) {
+func (w *Writer) ackAfterEntry(ctx context.Context, batches []*Batch, id lane.ID, head lane.Position, topicChanged topic.Change) {
 	// The wait has a limit of its own, since a slow store has used up some of the first. It spans the
 	// Image that is under way and the next, which is four requests to the store in a row. With the
 	// usual Timeout, both limits together stay below the 30 s for which clients wait.

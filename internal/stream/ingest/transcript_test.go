@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -14,8 +15,8 @@ import (
 // A gatedTranscript tells of each wait, and has nothing until it is opened.
 type gatedTranscript struct{ awaited, opened chan struct{} }
 
-func (g gatedTranscript) AwaitEntry(ctx context.Context, _ lane.ID, _ lane.Position, changed catalog.Revision) error {
-	return g.AwaitRevision(ctx, changed)
+func (g gatedTranscript) AwaitEntry(ctx context.Context, _ lane.ID, _ lane.Position, changed topic.Change) error {
+	return g.AwaitRevision(ctx, changed.Revision)
 }
 
 func (g gatedTranscript) AwaitRevision(context.Context, catalog.Revision) error {
