@@ -195,8 +195,10 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 		compared++
 		return nil
 	})
-	gone := errors.Is(err, read.ErrOutOfRange) || err == nil && compared < r.Count
 	original := r.known.Fingerprint
+	// Until an operator has come, they are as good as gone. A producer must not wait for that.
+	withheld := errors.Is(err, read.ErrDamagedStarts) && original != 0
+	gone := withheld || errors.Is(err, read.ErrOutOfRange) || err == nil && compared < r.Count
 	// The stored events decide this, since a writer could choose its timestamps to fit any fingerprint.
 	own := original == 0 || original == whole.Fingerprint(r.Author) || original == content.Fingerprint(r.Author)
 	// The clients that take new timestamps have one batch in flight, so they send no old retries.

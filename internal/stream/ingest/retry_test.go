@@ -15,6 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -547,4 +548,33 @@ func TestKafkaJSsOwnTimestampsAreToldApartWhenTheirEventsAreGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARetryIsJudgedByItsFingerprintWhileItsTablesRootIsDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		first := r.start(1, nil)
+		orders := first.create("orders", 1)
+		for sequence := range int32(7) {
+			expect(t, first.produce(event(orders, 0, 1, sequence)), record.Offset(sequence), nil)
+		}
+		must(r.catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(index.RootKey(orders.ID), []byte("damaged"))}}))
+
+		b := r.start(2, nil)
+		for _, sequence := range []int32{0, 6} {
+			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(sequence), nil)
+			expect(t, b.produce(batchOf(orders, sequence, said("other", 1))), -1, lane.ErrOutOfOrder)
+		}
+	})
+}
+
+func TestBelowLevelThreeARetryIsAnsweredWhileItsTablesRootIsDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigAt(t, level.Fingerprints-1)
+		first := r.start(1, nil)
+		orders := first.create("orders", 1)
+		expect(t, first.produce(event(orders, 0, 1, 0)), 0, nil)
+		must(r.catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(index.RootKey(orders.ID), []byte("damaged"))}}))
+		knownbug.Shows(t, r.start(2, nil).produce(event(orders, 0, 1, 0)).Err)
+	})
 }

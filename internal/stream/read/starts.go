@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 // errStaleStarts sends a consumer to look for another broker.
 var errStaleStarts = errors.New("cannot tell which events have been deleted: the catalog or the store cannot be read")
 
+// ErrDamagedStarts is for a topic that is not served until it is repaired. No other broker would serve it.
+var ErrDamagedStarts = fmt.Errorf("%w, since the table's root or starts are damaged", errStaleStarts)
+
 // A table is what a broker remembers of one topic's table.
 type table struct {
 	root *catalog.Fresh[*index.Root]
@@ -40,6 +44,7 @@ type table struct {
 	revision  catalog.Revision // of the Root that starts came from
 	asked     time.Time
 	confirmed time.Time     // when the last refresh began that succeeded
+	damaged   bool          // as the last refresh found
 	refreshed chan struct{} // closed when the last refresh has ended
 }
 
@@ -115,7 +120,9 @@ func (a *archive) fillStarts(ctx context.Context, wants []Want) {
 			last, starts, err = w.Topic, tables[w.Topic].starts, nil
 			if topics.Gone(w.Topic.ID) {
 				err = topic.ErrNotFound
-			} else if tables[w.Topic].stale(began) {
+			} else if t := tables[w.Topic]; t.stale(began) && t.damaged {
+				err = ErrDamagedStarts
+			} else if t.stale(began) {
 				err = errStaleStarts
 			}
 		}
@@ -194,6 +201,7 @@ func (a *archive) confirmStarts(ctx context.Context, ids []topic.ID, tables []*t
 			}
 			a.mu.Lock()
 			defer a.mu.Unlock()
+			t.damaged = isDamage(err)
 			if err == nil && began.After(t.confirmed) {
 				t.confirmed = began
 			}
