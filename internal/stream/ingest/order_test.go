@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A lateRouting learns of a move only when it is read.
@@ -50,6 +51,21 @@ func TestABatchWithoutASequenceIsRefusedRatherThanOvertaken(t *testing.T) {
 		expect(t, got[1], 2, nil)
 		expect(t, a.produce(unsequenced(orders, 2, routing)), -1, ingest.ErrOvertaken) // it was still in the network
 		a.expectLog(t, orders, "-1/0", "-1/3", "7/0")
+	})
+}
+
+// The lane leaves a paused broker and is back before that reads the batch, so its routing shows no move.
+func TestABatchThatWaitedThroughAPauseIsNotWrittenBehindItsSuccessor(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
+		routing := new(lateRouting)
+		expect(t, a.produce(unsequenced(orders, 0, routing)), 0, nil)
+		expect(t, b.produce(unsequenced(orders, 2, nil)), 1, nil)
+
+		var verdict error
+		if late := a.produce(unsequenced(orders, 1, routing)); late.Err == nil {
+			verdict = errors.New("it is acknowledged behind its successor")
+		}
+		knownbug.Shows(t, verdict)
 	})
 }
 
