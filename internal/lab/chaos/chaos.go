@@ -171,7 +171,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	} else if err := report.audit(ctx, info, depth); err != nil {
 		return nil, err
 	}
-	if err := report.judgeLogs(info, n.rotten); err != nil {
+	if err := report.judgeLogs(info, n.excused); err != nil {
 		return nil, err
 	}
 	return report, nil

@@ -30,8 +30,8 @@ type nemesis struct {
 
 	mu   sync.Mutex
 	done map[Kind]int
-	// rotten has, by member, what it logged while it ran on a disk that was damaged under it.
-	rotten map[string][]up.LogSpan
+	// excused has, by member, the parts of its log in which a crash is no violation.
+	excused map[string][]up.LogSpan
 }
 
 // running is a fault on one node, if it has targets.
@@ -52,11 +52,17 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+func (n *nemesis) excuse(node up.Node, span up.LogSpan) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.excused[node.Name] = append(n.excused[node.Name], span)
+}
+
 func newNemesis(cluster *up.Cluster, switchboard *switchboard, config Config) *nemesis {
 	n := &nemesis{
 		cluster: cluster, config: config, network: newNetwork(), switchboard: switchboard,
 		turns: map[string]chan struct{}{}, disk: make(chan struct{}, 1), clock: make(chan struct{}, 1), done: map[Kind]int{},
-		rotten: map[string][]up.LogSpan{},
+		excused: map[string][]up.LogSpan{},
 	}
 	for _, node := range cluster.Info().Nodes {
 		n.turns[node.Name] = make(chan struct{}, 1)

@@ -49,16 +49,15 @@ func newReport(result *load.Report, done map[Kind]int, duration time.Duration) *
 	return report
 }
 
-// judgeLogs excuses a member that crashes on damage under it, since bbolt reads
-// mapped memory. Its next start must not crash.
-func (r *Report) judgeLogs(info up.Info, rotten map[string][]up.LogSpan) error {
+// judgeLogs gives a crash with its stack, because the log is often gone by the time that anybody looks.
+func (r *Report) judgeLogs(info up.Info, excused map[string][]up.LogSpan) error {
 	for _, node := range info.Nodes {
-		crash, err := node.Crash(rotten[node.Name]...)
+		crash, err := node.Crash(excused[node.Name]...)
 		if err != nil {
 			return err
 		}
-		if line, _, _ := strings.Cut(crash, "\n"); line != "" {
-			r.Add(NoCrash, fmt.Sprintf("%s: %s", node.Log, line))
+		if crash != "" {
+			r.Add(NoCrash, fmt.Sprintf("%s: %s", node.Log, crash))
 		}
 	}
 	return nil

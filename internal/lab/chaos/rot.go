@@ -26,9 +26,8 @@ func (n *nemesis) rotDisk(f running) error {
 		err := spoilDisk(f)
 		f.wait()
 		return errors.Join(err, n.whileDown(f, func() error {
-			n.mu.Lock()
-			defer n.mu.Unlock()
-			n.rotten[f.node.Name] = append(n.rotten[f.node.Name], up.LogSpan{From: from, To: f.node.LogSize()})
+			// It may crash on the damage, since bbolt reads mapped memory. Its next start must not.
+			n.excuse(f.node, up.LogSpan{From: from, To: f.node.LogSize()})
 			return nil
 		}))
 	})

@@ -107,7 +107,8 @@ func (u *upgrader) roll(ctx context.Context, nodes []up.Node, upgraded bool) err
 	cluster := u.nemesis.cluster
 	for _, node := range nodes {
 		release := u.nemesis.spare(node.Name)
-		err := cluster.Drain(node.Name)
+		from := node.LogSize()
+		err := errors.Join(cluster.Drain(node.Name), u.excuseOldStop(node, from))
 		u.mu.Lock()
 		u.upgraded[node.Name] = upgraded
 		u.mu.Unlock()
@@ -119,6 +120,19 @@ func (u *upgrader) roll(ctx context.Context, nodes []up.Node, upgraded bool) err
 		}
 	}
 	return nil
+}
+
+// excuseOldStop lets one crash pass, in a member of the old release that was asked to stop when its log had this size.
+// Release 0abc5be closes its database without waiting for calls, and a Status that is under way then reads it.
+func (u *upgrader) excuseOldStop(node up.Node, from int) error {
+	if u.program(node.Name) == u.new {
+		return nil
+	}
+	crash, err := node.Crash(up.LogSpan{To: from})
+	if strings.HasPrefix(crash, "panic: ") && strings.Contains(crash, "(*maintenanceServer).Status(") {
+		u.nemesis.excuse(node, up.LogSpan{From: from, To: node.LogSize()})
+	}
+	return err
 }
 
 func (u *upgrader) awaitReady(ctx context.Context, names ...string) error {
