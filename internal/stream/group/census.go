@@ -22,6 +22,8 @@ const (
 	minRecountGap = time.Second
 	// recountRest is how many times as long as a count took the next must wait.
 	recountRest = 10
+	// maxGrowthWait is how long a group that exists waits for a count before it grows by an older one.
+	maxGrowthWait = time.Second
 
 	// An existing group may use the reserve for members and offsets of these sizes.
 	modestMemberBytes   = 64 << 10
@@ -117,6 +119,13 @@ func (c *census) grow(guard *limit.Guard, name string, has ledger.Charge, stored
 	return err
 }
 
+// isMuch reports whether more bytes would make a count due.
+func (c *census) isMuch(guard *limit.Guard, more int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.grown+more > guard.Most(limit.GroupBytes)/recountParts
+}
+
 func (c *census) askForCount() {
 	select {
 	case c.due <- struct{}{}:
@@ -124,8 +133,8 @@ func (c *census) askForCount() {
 	}
 }
 
-// awaitFresh comes before a group may be made. A broker that has just started, or has made
-// none for a while, does not know what others have admitted, and would let in a whole crowd.
+// awaitFresh comes before a group may be made, or grows much. A broker that has just started, or has
+// been idle, does not know what others have admitted, and would let in a whole crowd.
 func (c *census) awaitFresh(ctx context.Context) error {
 	c.mu.Lock()
 	isFresh, refreshed := time.Now().Before(c.freshUntil), c.refreshed
@@ -205,7 +214,8 @@ func (c *Coordinator) keepCensus(ctx context.Context) {
 		// Only the first count is worth another wait. One that never works must not stop all new groups.
 		rest := minRecountGap
 		if hasCounted || givesUp {
-			rest = max(rest, recountRest*time.Since(began))
+			took := min(time.Since(began), catalogTimeout) // any more was a pause of this process
+			rest = max(rest, recountRest*took)
 			c.census.declareFresh(time.Now().Add(rest))
 		} else {
 			c.census.askForCount()
@@ -222,6 +232,12 @@ func (g *group) makeRoom(client limit.Client, more int, small bool) error {
 	modest := small && g.Exists()
 	if guard == nil || modest && more <= 0 {
 		return nil
+	}
+	// A group that does not exist has waited as it was loaded.
+	if g.Exists() && more > 0 && (!modest || g.c.census.isMuch(guard, int64(more))) {
+		ctx, cancel := context.WithTimeout(g.c.life, maxGrowthWait)
+		_ = g.c.census.awaitFresh(ctx) // its members must not fail for a slow count
+		cancel()
 	}
 	g.user = cmp.Or(g.user, client.User)
 	if err := g.c.census.grow(guard, g.name, ledger.Charge{User: g.user, Bytes: g.allowed}, g.Exists(), int64(more), modest); err != nil {

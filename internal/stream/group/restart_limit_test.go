@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/limit"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 func TestABrokerThatHasJustStartedAdmitsNoGroupBeyondTheLimit(t *testing.T) {
@@ -53,6 +54,59 @@ func TestABrokerThatHasBeenIdleAdmitsNoGroupBeyondTheLimit(t *testing.T) {
 
 		if err := makeGroupAt(idle); !errors.Is(err, limit.ErrExceeded) {
 			t.Errorf("a user at the limit asked for another group, and got %v", err)
+		}
+	})
+}
+
+func TestABrokerThatHasJustStartedLetsNoGroupGrowBeyondTheLimit(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.limited()
+		w.fill("eve", "a")
+		next := w.restartLimited()
+
+		var offsets []Offset
+		for partition := range int32(4) {
+			offsets = append(offsets, Offset{Partition{"t", partition}, ledger.Offset{At: 1, Metadata: strings.Repeat("m", 4096)}})
+		}
+		if _, err := next.Commit(w.as("eve"), "a0", next.Mark(), outside, offsets); !errors.Is(err, limit.ErrExceeded) {
+			t.Errorf("a user at the limit made a group four times as large, and got %v", err)
+		}
+	})
+}
+
+// restartLimited replaces the only broker.
+func (w *world) restartLimited() *broker {
+	w.brokers[0].kill()
+	w.brokers = nil
+	next := w.limited()
+	time.Sleep(time.Minute) // for the first broker's groups to move
+	return next
+}
+
+// Each offset is of an ordinary size, so the group may use the reserve, but no more.
+func TestABrokerThatHasJustStartedLetsNoGroupGrowBeyondTheReserve(t *testing.T) {
+	simulate(t, func(w *world) {
+		const partitions = 200
+		must(w.topics.Create(w.Context(), topic.Spec{Name: "wide", Partitions: partitions}))
+		var offsets []Offset
+		for partition := range int32(partitions) {
+			offsets = append(offsets, Offset{Partition{"wide", partition}, ledger.Offset{At: 1, Metadata: strings.Repeat("m", modestMetadataBytes)}})
+		}
+		widen := func(b *broker, name string) error {
+			_, err := b.Commit(w.as("eve"), name, b.Mark(), outside, offsets)
+			return err
+		}
+		first := w.limited()
+		made := w.fill("eve", "a")
+		widened := 0
+		for ; widen(first, fmt.Sprint("a", widened)) == nil; widened++ {
+			if widened == made-1 {
+				t.Fatal("no growth was refused")
+			}
+		}
+
+		if err := widen(w.restartLimited(), fmt.Sprint("a", widened)); !errors.Is(err, limit.ErrExceeded) {
+			t.Errorf("what was refused before the restart got %v after it", err)
 		}
 	})
 }
