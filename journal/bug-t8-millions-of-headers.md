@@ -34,7 +34,7 @@ With twenty threads on four cores, in one run each, the first took the most that
 overshoot come on top: 161 MiB in the worst run. Neither shrinks with the bound.
 
 **Fix.** Brokers and compactors leave 384 MiB, but at most a quarter and at least a tenth (`heap.slack`). With twenty threads on four cores, in alternate runs, the peak was
-951 and 924 MiB before, and 799 and 765 after. Folding took as long as before, within the noise of a busy machine. With twenty cores to run on, one run peaked at 776. Other work shared those cores.
+951 and 924 MiB before, and 799 and 765 after. Folding took as long as before, within the noise of a busy machine. With twenty cores to run on, which other work shared, two runs peaked at 776 and 790.
 
 **Tests.** `TestTheCollectorLeavesRoomForItsOvershoot` fails without it. `TestACompactorWithManyCoresKeepsToItsMemoryWhileItFoldsHeaders` is now an ordinary test, though on four cores it passed before too.
 
