@@ -13,3 +13,8 @@ between being asked to stop and its end, and its stack is that of `Status`. Any 
 **Tests.** `TestThePortIsNotClosedUntilItsCallsHaveEnded`, `TestOnlyTheOldReleasesKnownCrashAtItsStopIsExcused`.
 
 **Cost.** None that was measured.
+
+## /version
+
+The client port's `/version` reads the same key, and closing the port waited only for gRPC's handlers. That was found by reading. The panic would be logged, and end only its request.
+It is now refused once the member closes its database. Test: `TestARequestThatOutlivesTheDatabaseIsRefused`, which panics in the same place without the fix.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,9 @@ type server struct {
 	onDisk    diskLog
 	stopping  atomic.Bool
 	closePort func() // nil until the client port is open
+	// closing is locked for good before the database closes. An HTTP handler that reads
+	// the database holds it for reading, since closing a port does not wait for handlers.
+	closing sync.RWMutex
 }
 
 func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
@@ -90,6 +94,18 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 func (s *server) led() bool   { return s.Lead() != 0 }
 func (s *server) leads() bool { return s.Leader() == s.MemberID() }
 
+// serveVersion is etcd's own handler, which reads the database and panics if that is closed.
+func (s *server) serveVersion(w http.ResponseWriter, r *http.Request) {
+	if !s.closing.TryRLock() {
+		http.Error(w, "stopping", http.StatusServiceUnavailable)
+		return
+	}
+	defer s.closing.RUnlock()
+	etcd := http.NewServeMux()
+	etcdhttp.HandleVersion(etcd, s.EtcdServer)
+	etcd.ServeHTTP(w, r)
+}
+
 // stop hands over the leadership and cuts off clients. Left to itself, etcd
 // waits for several seconds for each.
 func (s *server) stop() {
@@ -108,6 +124,7 @@ func (s *server) stop() {
 	if s.closePort != nil {
 		s.closePort()
 	}
+	s.closing.Lock()
 	s.HardStop()
 	s.embedded.Close()
 	<-handedOver

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
@@ -38,5 +40,24 @@ func TestThePortIsNotClosedUntilItsCallsHaveEnded(t *testing.T) {
 	s.closePort = nil
 	if !released.Load() {
 		t.Error("the port was closed while a call was under way")
+	}
+}
+
+// On a busy machine, a request that was accepted before the port closed can run after the database has.
+func TestARequestThatOutlivesTheDatabaseIsRefused(t *testing.T) {
+	cfg := Config{Name: "a", Dir: t.TempDir(), Listen: freeAddress(), Members: map[string]string{"a": freeAddress()}}
+	etcd := must(startServer(cfg, "cluster", slog.New(slog.DiscardHandler)))
+	<-etcd.ReadyNotify()
+	ask := func() int {
+		reply := httptest.NewRecorder()
+		etcd.serveVersion(reply, httptest.NewRequest(http.MethodGet, "/version", nil))
+		return reply.Code
+	}
+	if got := ask(); got != http.StatusOK {
+		t.Errorf("a running member answered %d", got)
+	}
+	etcd.stop()
+	if got := ask(); got != http.StatusServiceUnavailable {
+		t.Errorf("a stopped member answered %d", got)
 	}
 }

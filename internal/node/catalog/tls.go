@@ -95,7 +95,7 @@ func (s *server) serveNodes(cfg Config) (stop func(), _ error) {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 		grpc.StaticStreamWindowSize(catalog.WindowBytes), grpc.StaticConnWindowSize(catalog.WindowBytes))
 	routes := http.NewServeMux()
-	etcdhttp.HandleVersion(routes, s.EtcdServer) // whose replies tell nodes the time
+	routes.HandleFunc("/version", s.serveVersion) // whose replies tell nodes the time
 	etcdhttp.HandleMetrics(routes)
 
 	ctx, cancel := context.WithCancel(context.Background())
