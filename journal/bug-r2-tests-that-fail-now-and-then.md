@@ -16,6 +16,19 @@ Each was seen in a whole run of the tests. [R1](bug-r1-nearly-full-for-ever.md) 
 
 Twice, on a machine with several times more work than cores, a test failed as it set its scene: `CreateTopics` said `REQUEST_TIMED_OUT`. A broker gives each topic 8 s for a read and a commit
 of the catalog, and that answer means that the topic may be there or not. `harness.CreateTopic` and `tarn load` took it for a refusal. They now ask again, and only then accept that the topic exists.
+`TestALargeClustersPagesStaySmall` makes 120 in one request, and once got `TOPIC_ALREADY_EXISTS` on such a machine, as a client does that sends a request again. It now accepts that too.
+
+## The turn of the hour
+
+Files of different hours are never merged. To find the tests that forget this, the packages that fold were run on a build whose "hour" turns every three seconds in a cluster's first half minute. Three tests failed.
+
+| Test | Fails at a real turn | Fix |
+|---|---|---|
+| `TestEnginesReadTypedValuesAcrossASchemaChangeAndAMerge` | Between its two versions, which must end up in one file | `harness.StayInOneHour` |
+| `TestAtLevelOneABackupFromBeforeAMergeAndASweepIsRolledForward` | After its first file, which must be merged away | The same |
+| `TestQueriesAndStreamsDoNotNoticeMerges` | No: one turn leaves two of its three files together | |
+
+The second was also started twice just before a real turn: it failed both times without the fix, and passed both times with it. Two such starts of the first missed its few seconds.
 
 ## A registration on moto
 
@@ -35,3 +48,5 @@ to the registry took more than half a second.
 The consumer retries its dead coordinator on its own timers, for 50 to 57 s. Both are timers and not work: the test took 92 to 95 s in three runs on a machine that was well overloaded. It is unchanged.
 
 The 120 s are for each wait, not for the whole test. Since [orphaned groups are loaded](bug-orphaned-group-waits-a-session.md), the longest wait was 50 s, with the race detector on an overloaded machine.
+The nearer limit is KafkaJS's own: a `send` waits at most 65 s for its turn, here behind 59 others. So the test fails if acknowledgements take 1.1 s on average, three times the usual.
+That happened in one run of three with the race detector and thirteen runnable threads to a core.

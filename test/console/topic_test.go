@@ -1,12 +1,15 @@
 package console
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sr"
 
@@ -171,9 +174,13 @@ func TestALargeClustersPagesStaySmall(t *testing.T) {
 	for i := range 120 {
 		names = append(names, fmt.Sprintf("small-%03d", i))
 	}
-	created, err := kadm.NewClient(c.Client()).CreateTopics(t.Context(), 1, -1, nil, names...)
-	harness.Must(t, err)
-	harness.Must(t, created.Error())
+	// On a busy machine so many outlast the request, and a second one finds that some exist.
+	admin := kadm.NewClient(c.Client())
+	harness.Eventually(t, func() error {
+		created, err := admin.CreateTopics(t.Context(), 1, -1, nil, names...)
+		maps.DeleteFunc(created, func(_ string, r kadm.CreateTopicResponse) bool { return errors.Is(r.Err, kerr.TopicAlreadyExists) })
+		return errors.Join(err, created.Error())
+	})
 	id := register(t, c, "orders", orderSchema)
 	produce(t, c, orders(id, 3, 2, "Oslo")...)
 	produce(t, c, orders(id, 17_345, 9, "Lima")...)

@@ -90,6 +90,7 @@ func TestEnginesReadTypedValuesAcrossASchemaChangeAndAMerge(t *testing.T) {
 		c.CreateTopic(f.topic, 1)
 		topics = append(topics, &trips{format: f})
 	}
+	harness.StayInOneHour()
 	for version := range 2 {
 		for _, ts := range topics {
 			ts.send(t, c, version)

@@ -133,6 +133,7 @@ func TestAtLevelOneABackupFromBeforeAMergeAndASweepIsRolledForward(t *testing.T)
 	c := harness.Start(t, harness.Options{Level: level.Oldest, Compactors: 1, Grace: 2 * time.Second, Flags: map[up.Role][]string{up.Compactor: {"--backup-every", "1h"}}})
 	ctx, admin := t.Context(), kadm.NewClient(c.Client())
 	orders := c.Feed("orders", 30)
+	harness.StayInOneHour()
 	harness.Must(t, orders.Send(300))
 	early := awaitTable(t, c, "tables.orders", acked(orders))
 	var offsets kadm.Offsets
