@@ -7,7 +7,7 @@ only the panic's first line. With 4,000 callers of `Status` on four cores, `0abc
 
 **Fix.** The client port waits for its calls. It has since `ea5e78b`, with no test.
 
-`TestARollingUpgradeWithARollbackAndKillsFailsNoProduce` stops the old program too, which cannot be mended, so that test could fail now and then. `tarn chaos` now excuses a panic if the old program logged it
+`TestARollingUpgradeWithARollbackAndKillsFailsNoProduce` stops the old program too, which cannot be mended, so that test could fail now and then. `tarn chaos` now excuses a nil-pointer panic if the old program logged it
 between being asked to stop and its end, and its stack is that of `Status`. Any other crash is a violation as before, and is now reported with its stack.
 
 **Tests.** `TestThePortIsNotClosedUntilItsCallsHaveEnded`, `TestOnlyTheOldReleasesKnownCrashAtItsStopIsExcused`.

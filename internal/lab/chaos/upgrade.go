@@ -122,6 +122,8 @@ func (u *upgrader) roll(ctx context.Context, nodes []up.Node, upgraded bool) err
 	return nil
 }
 
+const nilPointerPanic = "panic: runtime error: invalid memory address or nil pointer dereference"
+
 // excuseOldStop lets one crash pass, in a member of the old release that was asked to stop when its log had this size.
 // Release 0abc5be closes its database without waiting for calls, and a Status that is under way then reads it.
 func (u *upgrader) excuseOldStop(node up.Node, from int) error {
@@ -129,7 +131,7 @@ func (u *upgrader) excuseOldStop(node up.Node, from int) error {
 		return nil
 	}
 	crash, err := node.Crash(up.LogSpan{To: from})
-	if strings.HasPrefix(crash, "panic: ") && strings.Contains(crash, "(*maintenanceServer).Status(") {
+	if strings.HasPrefix(crash, nilPointerPanic) && strings.Contains(crash, "(*maintenanceServer).Status(") {
 		u.nemesis.excuse(node, up.LogSpan{From: from, To: node.LogSize()})
 	}
 	return err

@@ -13,8 +13,9 @@ import (
 
 func TestOnlyTheOldReleasesKnownCrashAtItsStopIsExcused(t *testing.T) {
 	const (
-		known = "panic: runtime error\nv3rpc.(*maintenanceServer).Status(0x1)\n"
-		other = "panic: runtime error\ncatalog.(*Member).Run(0x1)\n"
+		status = "\nv3rpc.(*maintenanceServer).Status(0x1)\n"
+		known  = nilPointerPanic + status
+		other  = nilPointerPanic + "\ncatalog.(*Member).Run(0x1)\n"
 	)
 	for name, c := range map[string]struct {
 		upgraded              bool
@@ -24,6 +25,7 @@ func TestOnlyTheOldReleasesKnownCrashAtItsStopIsExcused(t *testing.T) {
 		"the known crash":         {during: known},
 		"in the new release":      {upgraded: true, during: known, want: known},
 		"another crash":           {during: other, want: other},
+		"another in Status":       {during: "panic: bad page" + status, want: "panic: bad page" + status},
 		"before it was asked":     {before: known, want: known},
 		"after it was restarted":  {after: known, want: known},
 		"another after the known": {during: known, after: other, want: other},
