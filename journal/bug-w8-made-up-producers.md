@@ -49,7 +49,9 @@ In virtual time, 128 lanes of 50 such producers got their first answers in 107 m
 **Fix.** Each further partition counts as half a producer. Once producers take a quarter of the broker's memory, a start in another partition is rationed like a new producer.
 Runs of idle producers are not merged beyond 4 MiB. Played again for 76 s, the flood took the broker to 427 MiB.
 
-**Tests.** `TestMadeUpProducersThatWriteEveryPartitionFitInMemory`, `TestMadeUpProducersCannotGrowOnceTheyAreLetIn` and `TestRealProducersThatWriteEveryPartitionAreNotSlowed`.
+A producer could still grow tenfold by resuming in its other partitions, since the place for each was made before the ration was asked. Those places are now rationed too.
+
+**Tests.** `TestMadeUpProducersThatWriteEveryPartitionFitInMemory`, `TestMadeUpProducersCannotGrowByResuming`, `TestMadeUpProducersCannotGrowOnceTheyAreLetIn` and `TestRealProducersThatWriteEveryPartitionAreNotSlowed`.
 
 **Cost.** Real producers are slowed too, beyond about five million pairs of a producer and a partition on a broker with the default memory. If each of Larkfield's 600 wrote all 20,000 partitions,
 that would need three such writers, or more memory. No format changes.

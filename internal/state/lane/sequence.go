@@ -54,7 +54,7 @@ type Outcome struct {
 	// Repeats says that the batch added nothing, because it has the numbers of the one at
 	// Offset. The lane does not know whether it has that one's events.
 	Repeats bool
-	// Fingerprint is that of the batch which it Repeats, if the lane was given one.
+	// Fingerprint is that of the batch which it Repeats, or of the one at Oldest, if the lane was given one.
 	Fingerprint record.Fingerprint
 	// Earliest and Latest come with ErrUsed, and bound the offset that the batch's first
 	// sequence number got. They are equal if it is within a remembered batch.
@@ -120,6 +120,7 @@ type draft struct {
 	returned      map[record.ProducerID]bool // their state is in an entry already
 	returnedBytes int
 	rationsTaken  int
+	expected      int       // how many pairs expectResumers has made
 	resuming      producers // stand in for what the state and the store have
 
 	// These are of the entry in the making.
@@ -136,7 +137,7 @@ func (d *draft) release() {
 	clear(d.returned)
 	clear(d.resuming)
 	d.returnedBytes = 0
-	d.rationsTaken = 0
+	d.rationsTaken, d.expected = 0, 0
 	clear(d.owners[:cap(d.owners)])
 	d.state, d.recalled = nil, nil
 	drafts.Put(d)
@@ -153,13 +154,16 @@ func (d *draft) expectResumers(batches []Batch) {
 		}
 		producer := cmp.Or(d.resuming[b.Producer], d.state.hot[b.Producer], d.recalled[b.Producer])
 		held := producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs)
-		if held || producer.find(b.Slot).known() {
+		// The pair takes memory even if its batch is then refused, so it needs a ration of its own.
+		crowded := d.state.rationsPairs && d.expected >= d.state.ration
+		if held || crowded || producer.find(b.Slot).known() {
 			continue
 		}
 		expecting, taken := d.changed.at(b.Producer, b.Slot)
 		if taken {
 			continue // by an earlier batch
 		}
+		d.expected++
 		*expecting = pair{epoch: b.Epoch, next: b.Sequence}
 		producer = producer.clone()
 		*producer.reset(b.Slot) = *expecting
@@ -242,6 +246,9 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	// A producer without a history takes a few bytes, which the bound on batches allows for.
 	if returning && producer != nil && v != repeat && d.returnedBytes > maxReturnBytes {
 		return refuse, refused(ErrCrowded)
+	}
+	if b.Resumes && outcome.Err == ErrUnknownProducer && d.state.rationsPairs {
+		return refuse, refused(ErrCrowded) // see expectResumers
 	}
 	if v == refuse || v == repeat {
 		return v, outcome

@@ -284,3 +284,33 @@ func TestMadeUpProducersCannotGrowOnceTheyAreLetIn(t *testing.T) {
 		}
 	})
 }
+
+// A producer that resumes has its state repeated, with a place for each partition in which it asked to.
+func TestMadeUpProducersCannotGrowByResuming(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 512
+		r := newRig(t)
+		b := r.start(1, func(c *ingest.Config, _ *read.Config) { c.ProducerBytes = room * 256 })
+		flooded := b.create("flooded", lane.Slots)
+		for id := record.ProducerID(1); id <= room; id++ {
+			must(0, b.produce(event(flooded, 0, id, 0)).Err)
+		}
+		for id := record.ProducerID(1); id <= room; id++ {
+			batches := make([]ingest.Batch, flooded.Partitions)
+			for partition := range flooded.Partitions {
+				batches[partition] = event(flooded, partition, id, 1)
+				batches[partition].Resumes = true
+			}
+			if got := b.submit(batches...)()[0]; got.Err != nil {
+				t.Fatalf("a producer that was under way got %v", got.Err)
+			}
+		}
+		id, _ := flooded.Place(0)
+		log := lane.Log{Catalog: r.catalog, Store: r.store}
+		checkpoint, entries, err := log.Read(t.Context(), id)
+		must(0, err)
+		if held := must(log.Restore(t.Context(), id, checkpoint, entries)).Producers(); held > 4*room {
+			t.Errorf("they take the memory of %d, with room for %d", held, room)
+		}
+	})
+}
