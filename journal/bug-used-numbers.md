@@ -20,14 +20,15 @@ An older relay does not, so it gets no verdict on such a batch, and decides itse
 
 **Narrowed for KafkaJS.** With its defaults, two overlapping sends of two equal readings each, and one lost reply, both sends resolved, but one's readings were stored twice and the other's never.
 KafkaJS reads its clock once for a batch, so a true retry changes timestamps from one value to one other. Any other change is now refused (`timestampChanges`), and in that scene one `send` rejects.
-The rule needs no clock of ours. It would refuse a Sarama that stamps each event anew, so it holds only for a client that does not have Sarama's default timeout, and fills in the batch's greatest timestamp.
+The rule needs no clock of ours. It would refuse a Sarama that stamps each event anew, so it holds only for a client that has neither Sarama's default timeout nor its default client id, and fills in the batch's greatest timestamp.
 Tests: `TestKafkaJSsUsedNumbersDoNotPassForARetryIfNoClockExplainsTheTimestamps` and `TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself`.
-Cost: a relay writes such a retry of Sarama's itself. A Sarama that sends no ApiVersions, fills in that field (since 2025) and has another timeout than 10 s can have a true retry refused.
+Cost: a relay writes such a retry of Sarama's itself. A Sarama that sends no ApiVersions, fills in that field (since 2025) and has changed both defaults can have a true retry refused
+(`TestASaramaWithItsOwnClientIDAndTimeoutMayStampEachEventOfARetryByItself`, expected to fail). Acknowledging it would lose the events of a KafkaJS that looks the same.
 
 At first the rule held only with KafkaJS's default timeout, and only while the events could be read. Now a batch of KafkaJS's with several timestamps keeps them in its fingerprint
 (`TestKafkaJSsOwnTimestampsAreToldApartWhenTheirEventsAreGone`). The cost: if the application stamped only some of a batch's events, and they are gone, a true retry is refused.
 
-**Still open** where one timestamp has become one other, as in any batch of one event, or `send` has a timeout of 10 s. That is for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
+**Still open** where one timestamp has become one other, as in any batch of one event, or KafkaJS has one of Sarama's defaults. That is for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
 each acknowledgement still has an event of its own with its key, value and headers. If it sets them, the event has the failed `send`'s timestamp.
 A batch does not say who stamped it, so that request and a true retry can be the same bytes, after the same history. Refusing both would stop every KafkaJS producer at its first lost reply, and storing both would double it.
 Asking for the batch once more, to see whether its timestamps move, was thought through and not built. Numbers are reused when sends overlap or retries are used up: in the first case the next batch

@@ -25,8 +25,11 @@ const (
 	kafkaJSProduce      = 7
 )
 
-// saramaTimeoutMillis is the default timeout of Sarama's Produce. KafkaJS's is 30 s.
-const saramaTimeoutMillis = 10_000
+// Sarama's defaults. KafkaJS's Produce has a timeout of 30 s.
+const (
+	saramaTimeoutMillis = 10_000
+	saramaClientID      = "sarama"
+)
 
 func (c *conn) mayBeKafkaJS(r *request, itsVersion int16) bool {
 	return r.version == itsVersion && !c.notKafkaJS.Load()
@@ -65,7 +68,7 @@ func (c *conn) noticeKafkaJS(r *request) {
 	// can have them too, and without idempotence they leave the producer's epoch at -1.
 	if origin, ok := record.OriginOf(batches[0].Records); ok && origin.LeaderEpoch == 0 && origin.Epoch == 0 {
 		// Until 2025, Sarama left a batch's greatest timestamp at -1.
-		certain := origin.MaxTimestamp >= 0 && r.produce.timeoutMillis != saramaTimeoutMillis
+		certain := origin.MaxTimestamp >= 0 && r.produce.timeoutMillis != saramaTimeoutMillis && r.who.clientID != saramaClientID
 		c.kafkaJS = kafkaJSProducer{seen: true, id: origin.Producer, certain: certain}
 		c.software.Store(int32(unnamed))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/relay"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // storedWithOtherTimestamps makes the log take each batch for a retry with new timestamps.
@@ -59,14 +60,29 @@ func TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict(t *testing.T)
 	}
 }
 
-func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing.T) {
-	f := newFixture(t)
+// storedWithVariousTimestamps makes the log take each batch for a retry whose events were each stamped anew.
+func (f *fixture) storedWithVariousTimestamps() {
 	f.log.judge = func(b *ingest.Batch) error {
 		if b.StampsTogether {
 			return ingest.ErrOtherTimestamps
 		}
 		return nil
 	}
+}
+
+// retryStampedApart sends a batch as both Sarama and KafkaJS can, and returns its error code.
+func (f *fixture) retryStampedApart(conn *client, timeoutMillis int32, maxTimestamp int64) int16 {
+	req := f.produce(edited(batchOf("x"), func(b *kmsg.RecordBatch) {
+		b.ProducerID, b.ProducerEpoch, b.FirstSequence, b.PartitionLeaderEpoch = 1, 0, 0, 0
+		b.MaxTimestamp = maxTimestamp
+	}))
+	req.Version, req.TimeoutMillis = kafkaJSProduce, timeoutMillis
+	return produced(ask[*kmsg.ProduceResponse](conn, req))[0].ErrorCode
+}
+
+func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing.T) {
+	f := newFixture(t)
+	f.storedWithVariousTimestamps()
 	for _, c := range []struct {
 		software      string
 		conn          *client
@@ -78,16 +94,23 @@ func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing
 		{"KafkaJS whose send was given a timeout", f.dial(), 5_000, 1, kerr.OutOfOrderSequenceNumber.Code},
 		{"Sarama with its defaults", f.dial(), 10_000, 1, 0},
 		{"an older Sarama with KafkaJS's timeout", f.dial(), 30_000, -1, 0},
+		{"Sarama with another timeout and its default client id", f.dialAs("sarama"), 5_000, 1, 0},
 		{"a later Sarama with KafkaJS's timeout", f.dialWith("sarama", "1.62.0"), 30_000, 1, 0},
 		{"a relay, which decides itself", f.dialAs(relay.ClientID), 0, 1, kerr.RequestTimedOut.Code},
 	} {
-		req := f.produce(edited(batchOf("x"), func(b *kmsg.RecordBatch) {
-			b.ProducerID, b.ProducerEpoch, b.FirstSequence, b.PartitionLeaderEpoch = 1, 0, 0, 0
-			b.MaxTimestamp = c.maxTimestamp
-		}))
-		req.Version, req.TimeoutMillis = kafkaJSProduce, c.timeoutMillis
-		expect(t, "the error of "+c.software, produced(ask[*kmsg.ProduceResponse](c.conn, req))[0].ErrorCode, c.want)
+		expect(t, "the error of "+c.software, f.retryStampedApart(c.conn, c.timeoutMillis, c.maxTimestamp), c.want)
 	}
+}
+
+func TestASaramaWithItsOwnClientIDAndTimeoutMayStampEachEventOfARetryByItself(t *testing.T) {
+	f := newFixture(t)
+	f.storedWithVariousTimestamps()
+	var verdict error
+	if code := f.retryStampedApart(f.dialAs("billing"), 5_000, 1); code != 0 {
+		expect(t, "the error", code, kerr.OutOfOrderSequenceNumber.Code)
+		verdict = kerr.ErrorForCode(code)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestABatchSaysWhoseItIsAndWhetherThatUserMayRead(t *testing.T) {
