@@ -28,6 +28,13 @@
 A user without Read is told to try again, until it gives up, if its retry is from before its last five batches and their entries are gone: after ten minutes, 64 checkpoints, or a hole.
 Its retry is refused if it has been cut into other batches, as in Kafka, or if the producer has logged in as another user since.
 
+**Two true retries that the fix had broken,** both of a user without Read, and older than its last five batches.
+
+| How it showed | Cause | Fix, and test |
+|---|---|---|
+| A client without a name, such as Java before 2.4, was refused as out of order while the store failed | Entries that could not be read were taken for gone | Only missing or damaged ones are. `TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead` |
+| One that spanned `tarn upgrade` timed out for good | Its entry had been trimmed before any were kept, and it no longer got a search | It gets one if all its numbers precede a remembered batch without a fingerprint. That reaches only events which can be guessed at anyway. `TestAnOldRetryOfAUserWhoMayOnlyWriteGetsItsOffsetAcrossTheUpgrade`, `TestAWriterCannotCheckAGuessThatReachesAcrossTheUpgrade` |
+
 **Still open.**
 
 - Batches from before level 3 have no fingerprint, and nothing else says whose they are (`TestBelowLevelThreeAWriterCannotCheckAGuess`). Leaving all their retries in doubt would stop sound producers.

@@ -82,7 +82,7 @@ func (p *pair) judge(b *Batch) (verdict, Outcome) {
 		}
 		oldest := count > 0 && (i == remembered-1 || p.counts[i+1] == 0)
 		if oldest && outcome.Err == ErrUsed && behind > count && behind < math.MaxInt32/2 {
-			outcome.Oldest, outcome.Behind = p.offsets[i], behind-count
+			outcome.Oldest, outcome.Behind, outcome.Fingerprint = p.offsets[i], behind-count, p.fingerprints[i]
 		}
 		end = first
 	}

@@ -150,7 +150,7 @@ func (m *model) write(b Batch) Outcome {
 					oldest := past[max(0, n-5)]
 					return Outcome{
 						Offset: -1, Err: ErrUsed, Latest: old.offset + record.Offset(b.Sequence-old.Sequence),
-						Oldest: oldest.offset, Behind: oldest.Sequence - b.Sequence,
+						Oldest: oldest.offset, Behind: oldest.Sequence - b.Sequence, Fingerprint: oldest.Fingerprint,
 					}
 				}
 			}

@@ -10,9 +10,11 @@ package ingest
 //
 // The answer to a retry says whether it equals what is stored, so it could confirm a guess.
 // A user who may not read the topic is therefore compared only with batches whose
-// fingerprints are its own, and its events are never searched for among everybody's.
+// fingerprints are its own, and its events are searched for only among those
+// from before there were fingerprints.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +68,14 @@ type retry struct {
 	known lane.Outcome
 	// traced is what the lane's entries tell of a batch that is older than those which it remembers.
 	traced lane.StoredBatch
+	// traceErr says why the entries could not be read this time, if they may be the next.
+	traceErr error
+}
+
+// precedesFingerprints reports whether all of r's numbers come before a batch that has none.
+// Their entries may have been trimmed before any were kept, and nothing says whose their events are.
+func (r retry) precedesFingerprints() bool {
+	return r.known.Behind >= r.Count && r.known.Fingerprint == 0
 }
 
 // takeFingerprints is for an offer that has been built.
@@ -132,13 +142,19 @@ func (w *Writer) trace(ctx context.Context, retries []retry, id lane.ID) {
 			traces = append(traces, &lane.Trace{Producer: r.Producer, Slot: r.slot, Oldest: r.known.Oldest, Behind: r.known.Behind})
 		}
 	}
-	if len(old) == 0 || !w.traces() || w.searches.Enter(ctx, old[0].Topic.Name) != nil {
+	if len(old) == 0 || !w.traces() {
 		return
 	}
-	defer w.searches.Leave(old[0].Topic.Name)
-	_ = w.log.Trace(ctx, id, traces)
+	err := w.searches.Enter(ctx, old[0].Topic.Name)
+	if err == nil {
+		err = w.log.Trace(ctx, id, traces)
+		w.searches.Leave(old[0].Topic.Name)
+	}
 	for i, r := range old {
 		r.traced = traces[i].Found
+		if !isDamage(err) {
+			r.traceErr = err
+		}
 	}
 }
 
@@ -154,10 +170,10 @@ func (w *Writer) originalOffset(ctx context.Context, r retry) (offset record.Off
 	switch {
 	case r.known.Repeats:
 		offset, err = r.known.Offset, w.compare(ctx, r)
-	case !r.WriteOnly || !w.traces():
+	case !r.WriteOnly || !w.traces() || r.precedesFingerprints():
 		offset, err = w.search(ctx, r)
 	case r.known.Behind > 0 && r.traced.Count == 0:
-		err = ErrGone // or rather their entries are
+		err = cmp.Or(r.traceErr, ErrGone) // or rather their entries are
 	default:
 		err = lane.ErrUsed // no batch had just these numbers
 	}

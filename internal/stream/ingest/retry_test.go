@@ -100,8 +100,16 @@ func TestARetryIsNotConfirmedWhileItsOriginalCannotBeRead(t *testing.T) {
 }
 
 func TestARetryOlderThanFiveBatchesIsFoundByItsEvents(t *testing.T) {
+	retryOlderThanFiveBatches(t, newSearchingRig, -1)
+}
+
+func TestARetryOlderThanFiveBatchesIsFoundByItsEntry(t *testing.T) {
+	retryOlderThanFiveBatches(t, newRig, 1)
+}
+
+func retryOlderThanFiveBatches(t *testing.T, newRig func(*testing.T) *rig, secondTwin record.Offset) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newSearchingRig(t)
+		r := newRig(t)
 		first := r.start(1, nil)
 		orders := first.create("orders", 1)
 		late := batchOf(orders, 2, said("a", 7), said("b", 3), said("c", 9))
@@ -115,7 +123,7 @@ func TestARetryOlderThanFiveBatchesIsFoundByItsEvents(t *testing.T) {
 		b := r.start(2, nil)
 		expect(t, b.produce(late), 2, nil)
 		expect(t, b.produce(batchOf(orders, 0, said("twin", 7))), 0, nil)
-		expect(t, b.produce(batchOf(orders, 1, said("twin", 7))), -1, nil)
+		expect(t, b.produce(batchOf(orders, 1, said("twin", 7))), secondTwin, nil)
 		for name, batch := range map[string]ingest.Batch{
 			"other events":          batchOf(orders, 2, said("a", 7), said("b", 3), said("d", 9)),
 			"other timestamps":      batchOf(orders, 2, said("a", 7), said("b", 3), said("c", 10)),

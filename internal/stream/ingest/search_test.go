@@ -34,8 +34,13 @@ func forgetFirstBatch(t *testing.T, b *broker, of *topic.Topic) {
 }
 
 func TestAFloodOfOldRetriesHoldsUpNoOtherTopics(t *testing.T) {
+	floodOneTopic(t, newSearchingRig)
+	floodOneTopic(t, newRig)
+}
+
+func floodOneTopic(t *testing.T, newRig func(*testing.T) *rig) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newSearchingRig(t)
+		r := newRig(t)
 		first := r.start(1, nil)
 		flooded, orders := first.create("flooded", 20), first.create("orders", 20)
 		forgetFirstBatch(t, first, flooded)

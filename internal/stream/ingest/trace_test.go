@@ -1,0 +1,125 @@
+package ingest_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
+)
+
+// sentByAnn is how many batches trimAnnsFirstBatches sends.
+const sentByAnn = 20
+
+func anns(orders *topic.Topic, sequence int32) ingest.Batch {
+	return from("ann", event(orders, 0, 1, sequence))
+}
+
+// trimAnnsFirstBatches sends so many that the entries of the first have left the catalog.
+func trimAnnsFirstBatches(r *rig) (*topic.Topic, *lane.Checkpoint) {
+	b := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 })
+	orders := b.create("orders", 1)
+	for sequence := range int32(sentByAnn) {
+		expect(r.t, b.produce(anns(orders, sequence)), record.Offset(sequence), nil)
+	}
+	b.stop()
+	id, _ := orders.Place(0)
+	checkpoint, entries, err := lane.Log{Catalog: r.catalog}.Read(r.t.Context(), id)
+	if err != nil || entries[0].Position <= 2 {
+		r.t.Fatalf("too little was trimmed: %v", err)
+	}
+	return orders, checkpoint
+}
+
+// A client without a name is refused once the entries are gone. Java had none until 2.4.
+func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		orders, checkpoint := trimAnnsFirstBatches(r)
+		retry := anns(orders, 0)
+		retry.MayReuse = true
+
+		b := r.start(2, nil)
+		b.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
+			if c.Name == checkpoint.Trimmed {
+				return objstore.ErrInjected
+			}
+			return do()
+		})
+		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
+		b.store.SetHook(nil)
+		expect(t, b.produce(retry), 0, nil)
+	})
+}
+
+func TestAnOldRetryWhoseEntriesAreLostIsSearchedForIfItsUserMayRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		orders, checkpoint := trimAnnsFirstBatches(r)
+		must(0, r.store.Delete(t.Context(), checkpoint.Trimmed))
+
+		b, retry := r.start(2, nil), anns(orders, 1)
+		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
+		retry.MayReuse = true
+		expect(t, b.produce(retry), -1, ingest.ErrGone)
+		retry.WriteOnly = false
+		expect(t, b.produce(retry), 1, nil)
+	})
+}
+
+func TestAnOldRetryOfAUserWhoMayOnlyWriteGetsItsOffsetAcrossTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSearchingRig(t)
+		orders, _ := trimAnnsFirstBatches(r)
+		b := r.start(2, nil)
+		must(0, b.cluster.RaiseLevel(t.Context(), level.Fingerprints))
+		expect(t, b.produce(anns(orders, sentByAnn)), sentByAnn, nil)
+		for sequence := range int32(sentByAnn + 1) {
+			expect(t, b.produce(anns(orders, sequence)), record.Offset(sequence), nil)
+		}
+	})
+}
+
+// The guess begins among events from before the upgrade, which can be searched for.
+func TestAWriterCannotCheckAGuessThatReachesAcrossTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSearchingRig(t)
+		orders, _ := trimAnnsFirstBatches(r)
+		b := r.start(2, nil)
+		must(0, b.cluster.RaiseLevel(t.Context(), level.Fingerprints))
+		expect(t, b.produce(from("ann", batchOf(orders, sentByAnn, said("yes", sentByAnn)))), sentByAnn, nil)
+
+		var known []record.Record
+		for sequence := range int32(sentByAnn) {
+			known = append(known, said(value(1, sequence), int64(sequence)))
+		}
+		guess := func(vote string) ingest.Batch {
+			return b.produce(from("eve", batchOf(orders, 0, append(known, said(vote, sentByAnn))...)))
+		}
+		if err := toldApart(guess("yes"), guess("no")); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestARetryGetsItsOffsetThoughItsUsersRightsHaveChanged(t *testing.T) {
+	for _, edit := range []func(*ingest.Config, *read.Config){nil, withoutEvents} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newRig(t).start(1, edit)
+			orders := b.create("orders", 1)
+			for attempt := range int32(2) {
+				for sequence := range int32(9) {
+					batch := anns(orders, sequence)
+					batch.WriteOnly = sequence%2 == attempt
+					expect(t, b.produce(batch), record.Offset(sequence), nil)
+				}
+			}
+		})
+	}
+}
