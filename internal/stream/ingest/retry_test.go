@@ -586,3 +586,22 @@ func TestBelowLevelThreeARetryIsAnsweredWhileItsTablesRootIsDamaged(t *testing.T
 		knownbug.Shows(t, r.start(2, nil).produce(event(orders, 0, 1, 0)).Err)
 	})
 }
+
+// The application has stamped the first event, and KafkaJS stamps the second anew for each attempt.
+func TestKafkaJSsRetryOfAPartlyStampedBatchIsConfirmedWhenItsEventsAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, withoutEvents)
+		pings := b.create("pings", 1)
+		send := func(now int64) ingest.Batch {
+			batch := restamping(batchOf(pings, 0, said("ping", 1), said("ping", now)))
+			batch.StampsTogether = true
+			return b.produce(batch)
+		}
+		expect(t, send(5), 0, nil)
+		retried := send(9)
+		if retried.Err != nil {
+			expect(t, retried, -1, lane.ErrOutOfOrder)
+		}
+		knownbug.Shows(t, retried.Err)
+	})
+}
