@@ -28,12 +28,16 @@ By hand, with two brokers, the stock client dropped such a seek in both runs bef
 
 **Cost.** One field in a group's head. Like the first fix, it trusts that a client does not return to a connection after it has sent a commit over another.
 
+At first this held for every client, which opened a hole in the fence. One that is wrongly sent to another broker may give up on a commit there, and go on over its first connection.
+If that commit was held back until the group had moved, it undid the later ones (`TestAnInheritedHomeLetsNoOtherClientsHeldBackCommitUndoALaterOne`). So now it holds only for KafkaJS,
+which keeps to one coordinator until it joins again. The others ask again, as before.
+
 ## What stays open
 
 - A seek after two reconnects without a heartbeat both before and after the first. A restart counts as one, and for the whole group if any member had reconnected. Two later connections can
   arrive in either order, so this is the same as a commit that was held back, and taking it could undo the last one. KafkaJS sends a heartbeat about every 3 s while it fetches, and that starts
   a new generation. `TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken` shows it.
-- By reading: a seek over a connection that was open before the group came to that broker, or in the next 0.4 s. The fence of a connection's age refuses it, also with TLS. `Homebound` could lift that fence too,
-  but for every client it would then rest on a habit, where it now rests on the catalog's order.
+- A seek over a connection that was open before the group came to that broker, or in the next 0.4 s. The fence of a connection's age refuses it, also with TLS. `Homebound` could lift that fence too,
+  but for every client it would then rest on a habit, where it now rests on the catalog's order. `TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken` shows it.
 
 Keeping the refused commit, and applying it once the member has joined again over that connection, would break the rule that a refused request has no effect. It was not built.

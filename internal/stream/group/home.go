@@ -14,7 +14,7 @@ import (
 // connection was sent after the client had left that one. Such a commit needs no challenge, for as
 // long as no third connection is in play: two later ones may arrive in either order.
 //
-// The same holds at the next coordinator, if no member had left home by then. The head says so.
+// For KafkaJS the same holds at the next coordinator, if no member had left home by then. The head says so.
 type homes struct {
 	generation int32
 	byMember   map[string]home
@@ -74,6 +74,10 @@ func (h *homes) find(who roster.Caller) (home, bool) {
 // came over its first connection, or this is the one that it went on to from there.
 func (h *homes) dates(who roster.Caller, m Mark) bool {
 	found, known := h.find(who)
+	// Other clients may try another broker within a generation, and then go home again. They ask again when refused.
+	if found.connection == elsewhere && !m.hasty {
+		return false
+	}
 	return known && (found.next == 0 || found.next == m.connection)
 }
 

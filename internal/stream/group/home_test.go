@@ -147,17 +147,34 @@ func TestAMemberThatNeverReconnectedMayGoBackAtOnceAtItsNextCoordinator(t *testi
 		time.Sleep(time.Second) // for its mark to move
 
 		// It sends a commit for each partition that it seeks in.
-		connection := b.kafkaJS()
+		connection := b.kafkaJS().Hasty()
 		w.expectOutcome(w.tryOver(b, connection, member, 5), nil)
 		w.expectOutcome(w.tryOver(b, connection, member, 4), nil)
 
 		// Any further connection may have been held back from before those.
-		w.expectOutcome(w.tryOver(b, b.kafkaJS(), member, 2), ErrUnproven)
+		w.expectOutcome(w.tryOver(b, b.kafkaJS().Hasty(), member, 2), ErrUnproven)
 		b.kill()
 		c := w.start(sighted)
 		w.expect(c, 4)
 		time.Sleep(time.Second)
-		w.expectOutcome(w.tryOver(c, c.kafkaJS(), member, 2), ErrUnproven)
+		w.expectOutcome(w.tryOver(c, c.kafkaJS().Hasty(), member, 2), ErrUnproven)
+	})
+}
+
+// The member was wrongly sent to another broker, gave up on its commit of 5 there, and went back to its first connection.
+func TestAnInheritedHomeLetsNoOtherClientsHeldBackCommitUndoALaterOne(t *testing.T) {
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		home := a.Mark()
+		member := w.enter(a, home, "")
+		w.expectOutcome(w.tryOver(a, home, member, 9), nil)
+		a.kill()
+		b := w.start(sighted)
+		w.expect(b, 9)
+		time.Sleep(time.Second) // for its mark to move
+
+		w.expectOutcome(w.tryOver(b, b.Mark().Unproven().Brittle(), member, 5), ErrUnproven)
+		w.expect(b, 9)
 	})
 }
 
@@ -177,7 +194,28 @@ func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
 	var verdict error
 	simulate(t, func(w *world) {
 		b, member := w.afterARestart()
-		verdict = w.tryOver(b, b.kafkaJS(), member, 5)
+		verdict = w.tryOver(b, b.kafkaJS().Hasty(), member, 5)
+	})
+	knownbug.Shows(t, verdict)
+}
+
+// No proof helps here, so TLS does not. It looks like the commit that a paused broker reads late: see Mark.
+func TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		home := a.Mark().Brittle().Hasty()
+		member := w.enter(a, home, "")
+		b := w.start(sighted)
+		old := b.Mark().Brittle().Hasty()
+		w.expectOutcome(w.tryOver(a, home, member, 9), nil)
+		a.kill()
+		w.expect(b, 9)
+		time.Sleep(time.Second) // for its mark to move
+
+		if verdict = w.tryOver(b, old, member, 5); verdict != nil {
+			w.expectOutcome(verdict, ErrOldConnection)
+		}
 	})
 	knownbug.Shows(t, verdict)
 }
