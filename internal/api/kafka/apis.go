@@ -25,7 +25,7 @@ func served() []*api {
 		decoded(0, 5, (*Server).syncGroup),
 		decoded(0, 4, (*Server).heartbeat),
 		decoded(0, 5, (*Server).leaveGroup),
-		decoded(0, 9, (*Server).offsetCommit),
+		newAPI(kmsg.OffsetCommit, 0, 9, (*conn).answerOffsetCommit),
 		decoded(0, 9, (*Server).offsetFetch),
 		decoded(0, 0, lasting((*Server).offsetDelete)),
 		decoded(0, 6, (*Server).describeGroups),
@@ -93,17 +93,21 @@ func decoded[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle 
 		if err != nil {
 			return err
 		}
-		resp := handle(c.server, c.charging(r.who), r.who, req.(Req))
-		resp.SetVersion(r.version)
-		c.charge(r, 0)
-		if throttled, ok := any(resp).(kmsg.SetThrottleResponse); ok {
-			throttled.SetThrottle(r.throttleMillis)
-		}
-		if err := c.claimReply(r, resp, out); err != nil {
-			return err
-		}
-		return out.message(resp)
+		return c.respond(r, handle(c.server, c.charging(r.who), r.who, req.(Req)), out)
 	})
+}
+
+// respond charges for a request, and encodes its reply.
+func (c *conn) respond(r *request, resp kmsg.Response, out *encoder) error {
+	resp.SetVersion(r.version)
+	c.charge(r, 0)
+	if throttled, ok := resp.(kmsg.SetThrottleResponse); ok {
+		throttled.SetThrottle(r.throttleMillis)
+	}
+	if err := c.claimReply(r, resp, out); err != nil {
+		return err
+	}
+	return out.message(resp)
 }
 
 // An apiTable finds an api by its key.

@@ -99,7 +99,8 @@ type conn struct {
 	readerKeeps  int               // of held
 
 	// Only the writing goroutine uses these.
-	out         *encoder // replies that are not written yet, or nil
+	out         *encoder   // replies that are not written yet, or nil
+	ahead       []*request // taken from the queue, and to be answered before it: see lookAhead
 	spacing     spacing
 	session     fetchSession
 	bookmarks   bookmarks

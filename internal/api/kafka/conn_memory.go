@@ -75,7 +75,7 @@ func (c *conn) decode(r *request) (kmsg.Request, error) {
 		return nil, err
 	}
 	wants := r.api.appetite
-	cost := len(r.body)*frameGrowth + things*(thingCost+wants.each) + wants.once
+	cost := r.workCost(things)
 	if cost <= smallWorkBytes {
 		c.hold(r, cost)
 	} else if r.working, err = c.claim(c.writing, c.server.working, cost); err != nil {
@@ -94,6 +94,17 @@ func (c *conn) decode(r *request) (kmsg.Request, error) {
 		r.working.release()
 	}
 	return req, err
+}
+
+// workCost is what answering a request takes, if it lists so many things.
+func (r *request) workCost(things int) int {
+	return len(r.body)*frameGrowth + things*(thingCost+r.api.appetite.each) + r.api.appetite.once
+}
+
+// isSmallWork reports whether decode would wait for no budget.
+func (r *request) isSmallWork() bool {
+	things, err := r.countThings()
+	return err == nil && r.workCost(things) <= smallWorkBytes
 }
 
 // hold counts bytes as the connection's until the request is finished with.

@@ -16,7 +16,7 @@ func (c *conn) writeReplies() {
 	defer c.flush()
 	var lastTurn *ingest.Turn
 	for {
-		r, ok := receive(c, c.queue)
+		r, ok := c.nextRequest()
 		if !ok {
 			return
 		}
@@ -52,6 +52,15 @@ func (c *conn) writeReplies() {
 	}
 }
 
+func (c *conn) nextRequest() (*request, bool) {
+	if len(c.ahead) == 0 {
+		return receive(c, c.queue)
+	}
+	r := c.ahead[0]
+	c.ahead = c.ahead[1:]
+	return r, true
+}
+
 // receive writes out the replies so far if it has to wait.
 func receive[T any](c *conn, from <-chan T) (value T, ok bool) {
 	select {
@@ -70,12 +79,9 @@ func (c *conn) reply(r *request) {
 	out := c.out
 	start := out.beginFrame(r)
 	err := c.guarded(func() (err error) {
-		// A request may have waited behind others for longer than its rights lasted.
-		if r.who, err = c.authorised(r.who); err != nil {
+		if err := c.begin(r); err != nil {
 			return err
 		}
-		r.who = c.withQuotas(r.who)
-		r.who.groups.begin(r)
 		return r.api.answer(c, r, out)
 	})
 	c.unanswered.Add(-1)
@@ -93,6 +99,16 @@ func (c *conn) reply(r *request) {
 		c.report(err)
 		c.abort()
 	}
+}
+
+// begin comes before a request is carried out. It may have waited behind others for longer than its rights lasted.
+func (c *conn) begin(r *request) (err error) {
+	if r.who, err = c.authorised(r.who); err != nil {
+		return err
+	}
+	r.who = c.withQuotas(r.who)
+	r.who.groups.begin(r)
+	return nil
 }
 
 func (c *conn) flush() {

@@ -36,6 +36,7 @@ type request struct {
 
 	produce *produceCall
 	turn    *ingest.Turn // in which a Produce was read, if any
+	commit  *commitCall  // of an OffsetCommit that has been begun
 }
 
 var requests = sync.Pool{New: func() any {

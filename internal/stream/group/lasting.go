@@ -62,19 +62,36 @@ func (g *group) isMilestone(mark Mark, commit change, offsets []Offset) bool {
 	return len(raised) > 0 && !nextStep
 }
 
-// awaitMilestone waits until the bucket has a revision. Its patience runs from the request's
-// arrival, so that the waits of commits that are queued on one connection do not add up.
-func (c *Coordinator) awaitMilestone(ctx context.Context, milestone catalog.Revision, mark Mark, who roster.Caller) error {
-	if c.cfg.Transcript == nil || c.cfg.Transcript.Reached(milestone) {
-		return nil
-	}
+// A Receipt says what a commit that has taken effect must wait for. The zero one waits for nothing.
+type Receipt struct {
+	milestone catalog.Revision
+	deadline  time.Time
+}
+
+// newReceipt counts from the request's arrival, so that the waits of commits that are queued on one connection do not add up.
+func newReceipt(milestone catalog.Revision, mark Mark, who roster.Caller) Receipt {
 	patience := memberPatience
 	if who.Generation < 0 {
 		patience = outsiderPatience
 	}
-	ctx, cancel := context.WithDeadline(ctx, cmp.Or(mark.arrived, time.Now()).Add(patience))
+	return Receipt{milestone, cmp.Or(mark.arrived, time.Now()).Add(patience)}
+}
+
+func (c *Coordinator) lasts(r Receipt) bool {
+	return r.milestone == 0 || c.cfg.Transcript == nil || c.cfg.Transcript.Reached(r.milestone)
+}
+
+// MustWait reports whether Confirm would block.
+func (c *Coordinator) MustWait(r Receipt) bool { return !c.lasts(r) && time.Now().Before(r.deadline) }
+
+// Confirm waits until a commit may be confirmed, or returns ErrNotLasting.
+func (c *Coordinator) Confirm(ctx context.Context, r Receipt) error {
+	if c.lasts(r) {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.deadline)
 	defer cancel()
-	if c.cfg.Transcript.AwaitRevision(ctx, milestone) != nil {
+	if c.cfg.Transcript.AwaitRevision(ctx, r.milestone) != nil {
 		return ErrNotLasting
 	}
 	return nil

@@ -39,8 +39,8 @@ type Offset struct {
 // always is the call.stale of a request whose answer hangs on which topics exist.
 func always(*topic.Set) bool { return true }
 
-// Commit stores offsets, and returns an outcome for each.
-func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who roster.Caller, offsets []Offset) ([]error, error) {
+// BeginCommit stores offsets, and returns an outcome for each. Tell the client of no success before Confirm has returned.
+func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, who roster.Caller, offsets []Offset) ([]error, Receipt, error) {
 	unknown := func(topics *topic.Set) bool {
 		return slices.ContainsFunc(offsets, func(o Offset) bool {
 			_, ok := o.resolve(topics)
@@ -79,13 +79,10 @@ func (c *Coordinator) Commit(ctx context.Context, name string, mark Mark, who ro
 		return nil
 	}}
 	if err := c.do(ctx, name, k); err != nil {
-		return nil, err
+		return nil, Receipt{}, err
 	}
 	c.publish(name, offsets, errs)
-	if err := c.awaitMilestone(ctx, k.milestone, mark, who); err != nil {
-		return nil, err
-	}
-	return errs, nil
+	return errs, newReceipt(k.milestone, mark, who), nil
 }
 
 // admitCommit checks a commit's age, and then its sender.

@@ -128,6 +128,15 @@ func (w *world) tryOver(b *broker, mark Mark, who roster.Caller, at int64) error
 	return each[0]
 }
 
+// Commit does all that a connection does for a commit.
+func (b *broker) Commit(ctx context.Context, name string, mark Mark, who roster.Caller, offsets []Offset) ([]error, error) {
+	each, receipt, err := b.BeginCommit(ctx, name, mark, who, offsets)
+	if err != nil {
+		return nil, err
+	}
+	return each, b.Confirm(ctx, receipt)
+}
+
 // persist calls try until it succeeds, as a client would.
 func (w *world) persist(try func() error) {
 	w.Helper()
