@@ -34,5 +34,8 @@ The test plays its requests. By hand, the stock client kept a seek that it made 
 KafkaJS commits each partition by itself, so it starts as slowly as the last row. That is a real loss of speed, which we take because the other choice can skip events. Without the bucket, such commits take effect but fail, as do all of a group that moves meanwhile.
 The attack that hoards groups now has 400 senders in place of 50, since each waits. No format changes.
 
+`TestEventsReachANewGroupThatCommitsEachEventWithinASecond` shows that slow start, and is expected to fail. In 806 more runs the p99 of the test that commits after each poll lay around 810 ms, but reached 961.
+There it is one burst of sixty events, so the test now takes the p99 of four such runs together, with the same load and limit.
+
 **Still open.** The last second's steps forward are lost, so events are read again, as after any consumer's crash: `TestAConsumersConfirmedStepForwardIsInTheBucket`.
 A second reset forward over one connection, with no member's commit in between, passes for such a step. At format level 1 the bucket has groups only in backups, so nothing waits.

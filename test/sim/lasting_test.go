@@ -13,7 +13,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/lab/wire"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/ledger"
@@ -91,15 +93,22 @@ func (w *world) commitAndLook(ctx context.Context, client *kgo.Client, at int64)
 	var offsets kadm.Offsets
 	offsets.AddOffset("t", 0, at, -1)
 	must(0, kadm.NewClient(client).CommitAllOffsets(ctx, "g", offsets))
+	if restored := w.restorableOffsets(ctx); len(restored) > 0 {
+		return restored[0]
+	}
+	return -1
+}
 
+// restorableOffsets returns those that a restore would give group "g".
+func (w *world) restorableOffsets(ctx context.Context) (offsets []int64) {
 	restored := catalog.NewMemory()
 	for _, item := range w.restorable(ctx).In(ledger.Keys) {
 		must(restored.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
 	}
 	for _, offset := range must(ledger.Read(ctx, restored, "g")).Offsets.All() {
-		return offset.At
+		offsets = append(offsets, offset.At)
 	}
-	return -1
+	return offsets
 }
 
 func TestAConfirmedResetIsInTheBucket(t *testing.T) {
@@ -115,7 +124,7 @@ func TestAConfirmedResetIsInTheBucket(t *testing.T) {
 	})
 }
 
-// Such commits do not wait for the transcript, since that breaks the next test.
+// Such commits do not wait for the transcript, since a consumer that commits each event would fall behind for ever.
 func TestAConsumersConfirmedStepForwardIsInTheBucket(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		w.create(topic.Spec{Name: "t", Partitions: 1})
@@ -131,7 +140,58 @@ func TestAConsumersConfirmedStepForwardIsInTheBucket(t *testing.T) {
 	})
 }
 
-func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T) {
+// Each is its partition's first. Waiting for the bucket in turn, all but the first few would time out.
+func TestCommitsThatAreSentTogetherShareTheirWaitForTheBucket(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
+		client := w.kafkaClient()
+		defer client.Close()
+		w.commitAndLook(t.Context(), client, 1)
+		coordinator := kadm.NewClient(client).FindGroupCoordinators(t.Context(), "g")["g"]
+		conn := must(wire.Dial(t.Context(), w.dial, wire.Address(coordinator.Host, coordinator.Port), "test", time.Minute))
+		defer conn.Close()
+
+		var requests []kmsg.Request
+		for p := range int32(surgePartitions) {
+			partitions := []kmsg.OffsetCommitRequestTopicPartition{{Partition: p, Offset: 7}}
+			requests = append(requests, &kmsg.OffsetCommitRequest{
+				Version: 7, Group: "g", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: partitions}},
+			})
+			if p%50 == 49 {
+				requests = append(requests, &kmsg.OffsetFetchRequest{Version: 5, Group: "g"})
+			}
+		}
+		var frames []byte
+		for i, request := range requests {
+			frames = append(frames, kmsg.NewRequestFormatter().AppendRequest(nil, request, int32(i))...)
+		}
+		must(conn.Write(frames))
+
+		confirmed := 0
+		for i, request := range requests {
+			reply := request.ResponseKind()
+			must(0, reply.ReadFrom(must(conn.ReadReply(int32(i), false))))
+			switch reply := reply.(type) {
+			case *kmsg.OffsetCommitResponse:
+				if err := kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode); err != nil {
+					t.Fatalf("after %d commits: %v", confirmed, err)
+				}
+				confirmed++
+			case *kmsg.OffsetFetchResponse:
+				if got := len(reply.Topics[0].Partitions); got != confirmed {
+					t.Errorf("a request that follows %d commits sees %d", confirmed, got)
+				}
+			}
+		}
+		if got := len(w.restorableOffsets(t.Context())); got != confirmed {
+			t.Errorf("a restore would know of %d commits, of %d", got, confirmed)
+		}
+	})
+}
+
+// consumeInANewGroup runs a world of its own, in which each of four producers sends an event after each gap.
+// Its consumer polls for at most so many events, or for all if that is zero, and then commits.
+func consumeInANewGroup(t *testing.T, gap time.Duration, most int) (waits, commits []time.Duration) {
 	inBubble(t, func(t *testing.T) {
 		w := newWorld(&scenario{Brokers: 3, Compactors: 1, Grace: time.Minute})
 		w.restartAll(w.nodes)
@@ -145,13 +205,12 @@ func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T)
 		ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
 		defer stop()
 		c := &crowd{T: t, w: w, writes: map[int32]time.Time{}}
-		c.gap.Store(int64(20 * time.Millisecond))
+		c.gap.Store(int64(gap))
 		for range 4 {
 			c.join(ctx)
 		}
-		var waits, commits []time.Duration
 		for ctx.Err() == nil {
-			consumer.PollFetches(ctx).EachRecord(func(r *kgo.Record) {
+			consumer.PollRecords(ctx, most).EachRecord(func(r *kgo.Record) {
 				waits = append(waits, time.Since(time.UnixMilli(must(strconv.ParseInt(string(r.Value), 10, 64)))))
 			})
 			began := time.Now()
@@ -159,12 +218,33 @@ func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T)
 			commits = append(commits, time.Since(began))
 		}
 		c.running.Wait()
-
-		t.Logf("to the consumer: %s; commits: %s", spread(waits), spread(commits))
-		if p99 := waits[len(waits)*99/100]; p99 > time.Second { // in simulated time
-			t.Errorf("the p99 from producer to consumer is %v", p99)
-		}
 	})
+	return waits, commits
+}
+
+// One run's slowest hundredth is a single burst of sixty events, too few to tell the p99 from chance.
+func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T) {
+	const runs, all = 4, 0
+	var waits, commits []time.Duration
+	for range runs {
+		moreWaits, moreCommits := consumeInANewGroup(t, 20*time.Millisecond, all)
+		waits = append(waits, moreWaits...)
+		commits = append(commits, moreCommits...)
+	}
+	t.Logf("to the consumer: %s; commits: %s", spread(waits), spread(commits))
+	if p99 := delays(waits).p99(); p99 > time.Second { // in simulated time
+		t.Errorf("the p99 from producer to consumer is %v", p99)
+	}
+}
+
+// It stops for each partition's first commit, which waits for the bucket.
+func TestEventsReachANewGroupThatCommitsEachEventWithinASecond(t *testing.T) {
+	waits, _ := consumeInANewGroup(t, 200*time.Millisecond, 1)
+	var verdict error
+	if p99 := delays(waits).p99(); p99 > time.Second {
+		verdict = fmt.Errorf("the p99 from producer to consumer is %v", p99)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 // spread sorts times, and describes them.
