@@ -67,7 +67,7 @@ func Merge(earlier, later []catalog.Item) []catalog.Item {
 		kept := slices.DeleteFunc(slices.Clone(subject.Versions), func(v Version) bool { return isLost(v.ID) })
 		if len(kept) < len(subject.Versions) {
 			subject.Versions = kept
-			item.Value = subjectFormat.Marshal(&subject)
+			item.Value = subject.encode()
 		}
 		merged[item.Key] = item
 	}
