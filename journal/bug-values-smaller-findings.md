@@ -26,6 +26,10 @@
 **A layout from a backup.** The third needs the earlier schema, and one from outside the topic's subject is not known until an event names it again. A repair now takes the whole layout, with its plans,
 from any backup that has one as new as the table's files. Before, only the very revision would do (`TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer`).
 
-**Still open** where no backup has such a layout. Names cannot settle it: `city` and `city_json` are also what a JSON `city` beside a real field `city_json` leaves, and preferring the second
-column would mix those instead. The files' shapes could tell, but a layout has no place for the finding; that was not built.
-`TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema` is expected to fail.
+**Without such a backup.** Names cannot settle it: `city` and `city_json` are also what a JSON `city` beside a real field `city_json` leaves. Rows can: a shape quotes a text, and takes JSON text as it is.
+From format level 3 a repair reads the first page group of the 32 newest and the 32 oldest files of each band, and stores what it finds in the layout (`is_json`). A column that shapes only skip is text if a cell of it is no JSON.
+In 1,500 random histories, none of 7,223 findings was wrong. **Test:** `TestADerivedLayoutTellsTextFromJSONTextByItsRows`. **Cost:** those reads, in such a repair only, and a field in version 3 of the layout.
+
+**Still open** where the rows that are read tell nothing: a column of JSON text whose own version has no rows among them has only cells that a text could have too
+(`TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft`). Level 2 has no place for the finding (`TestAtLevelTwoADerivedLayoutTellsTextFromJSONTextByItsRows`).
+These are expected to fail, and so is `TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema`, which has no rows at all.

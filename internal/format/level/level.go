@@ -81,7 +81,8 @@ const (
 	// and has checkpoints store the entries that they trim.
 	Fingerprints Level = 3
 	// Fills puts a field into the columns that other versions of its schema have for it, and defaults into older rows.
-	// It also keeps the cells of unfolded rows when table.columns becomes none.
+	// It also keeps the cells of unfolded rows when table.columns becomes none, and which columns
+	// of a layout that a repair has derived hold JSON text.
 	Fills Level = 3
 	// StartsInRoot keeps a copy of a table's log start offsets in its root, in the catalog.
 	StartsInRoot Level = 3

@@ -62,6 +62,12 @@ type history struct {
 
 func newHistory(l Layout, schemas []Schema) *history {
 	h := &history{meanings: map[int]meaning{}, unrecalled: l.Plans, schemas: schemas}
+	for id, isJSON := range l.IsJSON {
+		h.meanings[id] = meaning{text: plainText}
+		if isJSON {
+			h.meanings[id] = meaning{text: textOfJSON}
+		}
+	}
 	if l.Inferred != nil {
 		h.note(l.Inferred)
 	}

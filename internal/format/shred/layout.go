@@ -38,6 +38,10 @@ type Layout struct {
 	// get their cells all the same, since `live` may have shown them. It needs level.Fills.
 	FilledUntil int64 `json:"filled_until,omitempty"`
 
+	// IsJSON tells of some string columns, by id, whether they hold JSON text. Plans tell that too, so
+	// only a layout that a repair has derived from table files has it. It needs level.Fills.
+	IsJSON map[int]bool `json:"is_json,omitempty"`
+
 	// These need level.Fills, and only grow. Related counts the Plans that Relate has seen.
 	Related int      `json:"related,omitempty"`
 	Fills   []Fill   `json:"fills,omitempty"`

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 // FooterIn parses the Footer in tail, which is at least the last FootersLength
@@ -35,6 +36,18 @@ func (f *Footer) Columns() (Layout, error) {
 		return Layout{}, corrupt("the footer's schema: %v", err)
 	}
 	return Layout{Version: f.Layout, Typed: s.Typed, Enums: s.Enums, Extra: s.Extra}, nil
+}
+
+// SurveyTexts shows a page group to v. data is as for Decode.
+func (f *Footer) SurveyTexts(group int, data []byte, v *shred.TextSurvey) error {
+	d := decoders.Get().(*decoder)
+	defer d.release()
+	b, err := d.decode(f, group, data)
+	if err != nil {
+		return err
+	}
+	v.Add(b.vectors, &b.vectors[shapeLeaf])
+	return nil
 }
 
 // A Leaf is what is known of one of a file's primitive columns.

@@ -9,11 +9,14 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // maxLayoutFiles is how many of a chain's newest files are asked for their columns.
@@ -80,7 +83,7 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 		return fmt.Errorf("catalog key %s is damaged, and no backup has its value; see docs/recovery.md", item.Key)
 	}
 
-	layout, err := t.deriveLayout(ctx)
+	layout, samples, err := t.deriveLayout(ctx)
 	if err != nil {
 		return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
 	}
@@ -88,6 +91,10 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 	if past, found := t.pastLayoutFor(layout, values); found {
 		layout = past
 		action = "put back an earlier layout from a backup; no table file is newer than that"
+	} else if layout.Extra && t.cluster.Level() >= level.Fills {
+		if layout.IsJSON, err = t.surveyTexts(ctx, layout, samples); err != nil {
+			return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
+		}
 	}
 	// The lost layout may have been newer than every file, and a compactor may
 	// still have it. Its version must not be given to other columns.
@@ -111,25 +118,30 @@ func (t *tableLook) pastLayoutFor(derived tablefile.Layout, values []catalog.Ite
 }
 
 // deriveLayout returns a layout with the columns of the newest files. Layouts only
-// grow, so those are all that any file has.
-func (t *tableLook) deriveLayout(ctx context.Context) (tablefile.Layout, error) {
-	var files []*index.Node
+// grow, so those are all that any file has. samples are those files, and then the oldest ones.
+func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, samples []*index.Node, _ error) {
+	var files, oldest []*index.Node
 	for _, p := range t.table.Proposals {
 		files = append(files, index.FileNode(p.Object, p.Info))
 	}
 	for _, band := range t.table.Root.Bands() {
 		chain, err := t.readChain(ctx, band)
 		if err != nil {
-			return tablefile.Layout{}, err
+			return tablefile.Layout{}, nil, err
 		}
 		if slices.ContainsFunc(chain, func(s stretch) bool { return s.lost != "" }) {
-			return tablefile.Layout{}, errors.New("the index is damaged too")
+			return tablefile.Layout{}, nil, errors.New("the index is damaged too")
 		}
 		chain = slices.DeleteFunc(chain, func(s stretch) bool { return !s.node.HasObject() })
 		// Names sort by age. A file of the oldest rows may be the one that was written last.
 		slices.SortStableFunc(chain, func(a, b stretch) int { return cmp.Compare(a.node.Object, b.node.Object) })
-		for _, s := range chain[max(0, len(chain)-maxLayoutFiles):] {
-			files = append(files, s.node)
+		for i, s := range chain {
+			switch {
+			case i >= len(chain)-maxLayoutFiles:
+				files = append(files, s.node)
+			case i < maxLayoutFiles:
+				oldest = append(oldest, s.node)
+			}
 		}
 	}
 
@@ -147,11 +159,37 @@ func (t *tableLook) deriveLayout(ctx context.Context) (tablefile.Layout, error) 
 			return err
 		})
 		if err != nil {
-			return tablefile.Layout{}, err
+			return tablefile.Layout{}, nil, err
 		}
 		newest = slices.MaxFunc([]tablefile.Layout{newest, layout}, func(a, b tablefile.Layout) int { return cmp.Compare(a.Version, b.Version) })
 	}
-	return newest, nil
+	return newest, append(files, oldest...), nil
+}
+
+// surveyTexts finds out which of a derived layout's columns hold JSON text, from the first page group of
+// each file. It passes over damage: the rest of the repair mends that, and needs a layout first.
+func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, files []*index.Node) (map[int]bool, error) {
+	var survey shred.TextSurvey
+	for _, file := range files {
+		if !file.HasObject() || len(layout.Typed) == 0 {
+			continue
+		}
+		err := inspect.Confirm(ctx, func(ctx context.Context) error {
+			footer, err := t.readFooter(ctx, file.Object, file.Footer)
+			if err != nil || len(footer.Groups) == 0 {
+				return err
+			}
+			data, err := objstore.GetAll(ctx, t.store, file.Object, footer.Groups[0].Ranges())
+			if err != nil {
+				return err
+			}
+			return footer.SurveyTexts(0, data, &survey)
+		})
+		if err != nil && !inspect.Damage(err) {
+			return nil, err
+		}
+	}
+	return survey.IsJSON(), nil
 }
 
 // skippedVersions is more than a layout grows between two files.

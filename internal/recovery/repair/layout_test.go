@@ -1,12 +1,15 @@
 package repair_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // Backfill and merging can give a table's oldest rows its newest columns.
@@ -70,4 +73,55 @@ func TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer(t *testing.T) 
 			}
 		})
 	}
+}
+
+// cityAfterARepair loses the layout of a table whose city has had two types, each for some files.
+// It reports if the second type, which alone is in the topic's subject, then fills another column.
+func cityAfterARepair(t *testing.T, at level.Level, types [2]string, files [2]int) (verdict error) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSceneAt(t, at)
+		s.Value = `{"city":"Oslo"}`
+		var schema shred.Schema
+		for i := range types {
+			schema = shred.Schema{ID: i + 1, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + types[i] + `}}}`}
+			table := s.Table(s.orders)
+			next := table.Layout
+			next.Extra = true
+			s.write(table.SetLayout(must(shred.Evolve(next, []shred.Schema{schema}))).Then...)
+			s.grow(files[i])
+		}
+		want := s.Table(s.orders).Layout.Typed[1].ID
+
+		s.write(catalog.Put(index.LayoutKey(s.orders.ID), []byte("?")))
+		s.repair()
+		again := must(shred.Evolve(s.Table(s.orders).Layout, []shred.Schema{schema}))
+		if got := again.Plans[0].Root.Fields[0].Column; got != want {
+			verdict = fmt.Errorf("%s goes into column %d, and went into %d", types[1], got, want)
+		}
+	})
+	return verdict
+}
+
+const textType, mixedType = `"string"`, `["string","integer"]`
+
+func TestADerivedLayoutTellsTextFromJSONTextByItsRows(t *testing.T) {
+	for name, verdict := range map[string]error{
+		"text first":                  cityAfterARepair(t, level.Newest, [2]string{textType, mixedType}, [2]int{1, 1}),
+		"text first, with no rows":    cityAfterARepair(t, level.Newest, [2]string{textType, mixedType}, [2]int{0, 1}),
+		"JSON text first":             cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{1, 1}),
+		"JSON text first, long since": cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{1, 33}),
+	} {
+		if verdict != nil {
+			t.Errorf("%s: %v", name, verdict)
+		}
+	}
+}
+
+// The first column has only "Oslo" with its quotes, which a text may be too.
+func TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft(t *testing.T) {
+	knownbug.Shows(t, cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{0, 1}))
+}
+
+func TestAtLevelTwoADerivedLayoutTellsTextFromJSONTextByItsRows(t *testing.T) {
+	knownbug.Shows(t, cityAfterARepair(t, level.Fills-1, [2]string{textType, mixedType}, [2]int{1, 1}))
 }

@@ -159,7 +159,7 @@ func (t *Table) SetLayout(next tablefile.Layout) catalog.Txn {
 	switch {
 	case !next.Extra:
 		format = format.At(1)
-	case next.Related == 0 && next.FilledUntil == 0:
+	case next.Related == 0 && next.FilledUntil == 0 && len(next.IsJSON) == 0:
 		format = format.At(2)
 	}
 	return catalog.Txn{

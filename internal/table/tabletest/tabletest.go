@@ -41,6 +41,8 @@ type World struct {
 	Logger  *slog.Logger
 	// Padding is how many zeros follow the name of its segment in an event's value.
 	Padding int
+	// Value, if set, takes the place of that name.
+	Value string
 	// Headers are those of every event.
 	Headers record.Headers
 	// FileLevel, if set, makes Propose write files as they were at that level.
@@ -133,7 +135,7 @@ func (w *World) Upload(topics ...*topic.Topic) (name string, commit func() error
 		for slot := range lane.Slot(lane.Slots) {
 			if filled.Has(slot) {
 				b := record.NewBuilder(block.Data, 0)
-				b.Add(&record.Record{Timestamp: 1, Value: append([]byte(name), make([]byte, w.Padding)...), Headers: w.Headers})
+				b.Add(&record.Record{Timestamp: 1, Value: append([]byte(cmp.Or(w.Value, name)), make([]byte, w.Padding)...), Headers: w.Headers})
 				block.Data = b.Finish()
 				offer.Batches = append(offer.Batches, lane.Batch{Producer: record.NoProducer, MaxTimestamp: 1, Count: 1, Slot: slot})
 			}
