@@ -13,9 +13,19 @@ and `TestADeletedVersionHidesNoRenameThatItWasNotBetween`.
 
 **Cost.** A subject with erased Protobuf versions is stored as version 2. One `Relate` compiles at most a thousand further schemas; beyond that, a new name counts as a rename.
 
+## Mended later
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After a rollback to the version that dropped the number, the next new version made the reuse a rename | A schema that was registered again had only its last place | It keeps its former ones. A subject keeps at most 1,000 erased places, since nothing else held its value below a transaction's size | `TestAProtobufNumberStaysDroppedThoughThatVersionIsRegisteredAgain`, `TestASubjectKeepsOnlyItsNewestErasedPlaces` |
+| A restore or backup that carried a subject over a damaged schema wrote it as version 2 at any level, which `ea5e78b` cannot read | `Merge` used the newest format | It uses the oldest that will do | `TestASubjectThatLosesAVersionInARestoreKeepsItsFormat` |
+
 ## Still open: a version that left no trace
 
-It was never registered here, or was deleted permanently below level 3 while the topic did not exist, or `tarn limits free-schemas` has removed it. No fix is possible: the registry then holds just
+It was never registered here, or was deleted permanently below level 3 while the topic did not exist, or `tarn limits free-schemas` has removed it, or a thousand others were erased after it. No fix is possible: the registry then holds just
 what it would after a true rename and the deletion of an unrelated version, and that rename must be copied. Every Protobuf decoder takes it for a rename too. Level 2 has no room for the note.
 One that was erased below level 3 while the topic existed does get a plan, but only its id places it. So do ids for the versions of other subjects.
 **Test:** `TestAtLevelTwoAnErasedVersionTellsThatAProtobufNumberWasDropped`, expected to fail.
+
+**Checked a second time: the argument holds for an exact fix.** An erasure below level 3 does leave the schema's text, under its id and in no subject, so one could guess from its id and its message's name.
+But the same is left by an erasure from any other subject, also another user's, and a wrong guess makes a true rename null. That was not built.

@@ -84,6 +84,22 @@ func (r *relater) unplannedBetween(older, newer occurrence) (versions []protoref
 	return versions
 }
 
+// protobufHistory returns the Protobuf schemas byVersion, each once for every place that it has had.
+func protobufHistory(schemas map[int]Schema) (history []Schema) {
+	for _, s := range schemas {
+		if s.Type != Protobuf {
+			continue
+		}
+		history = append(history, s)
+		for _, former := range s.FormerVersions {
+			s.Version = former
+			history = append(history, s)
+		}
+	}
+	slices.SortFunc(history, byVersion)
+	return history
+}
+
 func byVersion(a, b Schema) int {
 	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.ID, b.ID))
 }

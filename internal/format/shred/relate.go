@@ -185,20 +185,17 @@ type relater struct {
 	typesLeft int // of the types of defaults
 	largeLeft int // of large defaults
 
-	// protobufSchemas are those of schemas, ordered byVersion.
-	protobufSchemas []Schema
+	protobufSchemas []Schema // see protobufHistory
 }
 
 func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
-	r.protobufSchemas = slices.DeleteFunc(slices.SortedFunc(maps.Values(schemas), byVersion), func(s Schema) bool { return s.Type != Protobuf })
+	r.protobufSchemas = protobufHistory(schemas)
 	for _, p := range l.Plans {
 		r.origins = append(r.origins, originsOf(p.Root))
 	}
 	for _, f := range l.Fills {
-		if len(f.Default) > smallDefaultBytes {
-			r.largeLeft -= len(f.Default)
-		}
+		r.chargeDefault(f.Default)
 		declared := origins{}
 		if f.From == 0 {
 			declared.addOwn(fieldOf(l.Plans[f.DefaultOf].Root, f.Column))
@@ -418,8 +415,13 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 			if !owns(to.ID, i) { // what is in it there is no default of this field
 				continue
 			}
-			if known.lacks(to, record) && r.encodeDefault(o.parsed.declared) && known.admitDefault(to, record, o.stored) {
-				fills[j] = Fill{Column: to.ID, Plans: append(fills[j].Plans, parent.plan), Default: o.parsed.declared.value, DefaultOf: o.plan}
+			// All uses of a record share a declaration, but each has a Fill, which holds the default again.
+			d, isNew := o.parsed.declared, fills[j].Plans == nil
+			if known.lacks(to, record) && r.encodeDefault(d) && (!isNew || r.hasRoomFor(d.value)) && known.admitDefault(to, record, o.stored) {
+				if isNew {
+					r.chargeDefault(d.value)
+				}
+				fills[j] = Fill{Column: to.ID, Plans: append(fills[j].Plans, parent.plan), Default: d.value, DefaultOf: o.plan}
 			}
 			o.plan, o.within = parent.plan, i
 			o.lent = true
@@ -447,14 +449,20 @@ func (r *relater) encodeDefault(d *declaration) bool {
 	}
 	r.typesLeft -= len(schema.String())
 	value, err := schema.AppendEncode([]byte{}, map[string]any{})
-	if err != nil || len(value) > max(smallDefaultBytes, r.largeLeft) {
-		return false
+	if err == nil && r.hasRoomFor(value) {
+		d.value = value
 	}
+	return d.value != nil
+}
+
+func (r *relater) hasRoomFor(value []byte) bool {
+	return len(value) <= max(smallDefaultBytes, r.largeLeft)
+}
+
+func (r *relater) chargeDefault(value []byte) {
 	if len(value) > smallDefaultBytes {
 		r.largeLeft -= len(value)
 	}
-	d.value = value
-	return true
 }
 
 // addCopies gives each version of a field all the columns of the others.

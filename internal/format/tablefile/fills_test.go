@@ -214,6 +214,17 @@ func TestALargeDefaultIsInOlderRowsToo(t *testing.T) {
 	}
 }
 
+// Each use of a record has columns and fills of its own. Too many would leave no room for a table's other fills.
+func TestALargeDefaultCountsForEachUseOfItsRecord(t *testing.T) {
+	addresses := func(more string) shred.Schema {
+		return avroVersion(`{"name":"from","type":{"type":"record","name":"A","fields":[` + intPrice + more + `]}},{"name":"to","type":"A"},{"name":"via","type":"A"}`)
+	}
+	layout := related(Layout{Extra: true}, addresses(""), addresses(`,{"name":"terms","type":"string","default":"`+strings.Repeat("x", 15_000)+`"}`))
+	if len(layout.Fills) != 2 {
+		t.Errorf("the layout holds the default %d times, and has room for it twice", len(layout.Fills))
+	}
+}
+
 func TestADefaultOfAnySizeIsInOlderRows(t *testing.T) {
 	var verdict error
 	if got := termsAfter(t, 40_000); len(got) == 0 {
@@ -306,6 +317,15 @@ func TestAStoredLayoutKeepsItsFills(t *testing.T) {
 	data, info := write(t, layout, eventsOf(value), 1)
 	if got := cellsOf(t, data, value); got != "price=7 cost=7 tip=1" || info.Refilled != 2 || layout.Unrelated() {
 		t.Errorf("got %s from %+v", got, layout)
+	}
+}
+
+func TestAStoredLayoutKeepsWhatARepairFoundOfItsTexts(t *testing.T) {
+	made := Layout{Extra: true, IsJSON: map[int]bool{32: false, 33: true}}
+	var layout Layout
+	check(t, json.Unmarshal(pinned.File(t, "texts-v3.layout", must(json.Marshal(made))), &layout))
+	if !maps.Equal(layout.IsJSON, made.IsJSON) {
+		t.Errorf("got %+v", layout)
 	}
 }
 

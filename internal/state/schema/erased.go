@@ -13,6 +13,9 @@ import (
 // keeps the place of each such version. Ids cannot stand in for that: a schema
 // that another subject had first keeps its lower one.
 
+// maxErased bounds the places that a subject keeps, since each of its changes writes them all. The oldest go first.
+const maxErased = 1000
+
 // history returns all the versions that s is known to have had, the oldest first.
 func (s *Subject) history() []Version {
 	return slices.SortedStableFunc(slices.Values(slices.Concat(s.Erased, s.Versions)), byNumber)
@@ -66,10 +69,13 @@ func (r *Registry) noteErased(s *Set, e edit) {
 		remains[[2]int{v.Number, int(v.ID)}] = true
 		nextNumber = v.Number + 1
 	}
-	// A schema keeps only its last place, so the registry's limits bound the list.
+	// Between two versions that remain, a schema keeps only its last place.
 	placed := map[ID]bool{}
 	for _, v := range slices.Backward(s.Subject(subject.Name).history()) {
-		if s.isProtobuf(v.ID) && !placed[v.ID] && !remains[[2]int{v.Number, int(v.ID)}] {
+		switch {
+		case remains[[2]int{v.Number, int(v.ID)}]:
+			clear(placed)
+		case s.isProtobuf(v.ID) && !placed[v.ID] && len(subject.Erased) < maxErased:
 			// The numbers from nextNumber on will be given out again, to later versions.
 			subject.Erased = append(subject.Erased, Version{Number: min(v.Number, nextNumber), ID: v.ID, State: Purged})
 		}

@@ -21,6 +21,7 @@ var orderVersions = map[string]string{
 	"noted":   "int32 id = 1; int32 retries = 2; optional int32 note = 3;",
 	"without": "int32 id = 1;",
 	"cents":   "int32 id = 1; int32 cents = 2;",
+	"other":   "int32 id = 1; optional int32 other = 4;",
 }
 
 // columnsAfter plays steps on a cluster of some level, and returns the columns that an event of
@@ -115,6 +116,14 @@ func TestAProtobufNumberThatADeletedVersionWithAnOlderIDDroppedIsAnotherField(t 
 		"topic, elsewhere without, register retries, register without, register cents, DELETE without, fold cents")
 }
 
+// The subject is rolled back to the version that dropped retries, which is then its newest too.
+func TestAProtobufNumberStaysDroppedThoughThatVersionIsRegisteredAgain(t *testing.T) {
+	wantColumnsAfter(t, "id retries",
+		"register retries, register without, register cents, DELETE without, register without, topic, fold cents",
+		"topic, register retries, register without, register cents, fold cents, DELETE without, register without, register other",
+		"register retries, register without, register cents, DELETE without, register without, DELETE without, topic, fold cents")
+}
+
 func TestADeletedVersionHidesNoRenameThatItWasNotBetween(t *testing.T) {
 	wantColumnsAfter(t, "id retries cents",
 		"register retries, register noted, register cents, DELETE noted, topic, fold retries, fold cents",
@@ -154,5 +163,19 @@ func TestASubjectKeepsOnePlaceForEachErasedSchemaUntilItStartsAfresh(t *testing.
 	must(r.DeleteSubject(ctx, "orders-value", true))
 	if left := must(r.Latest(ctx)).Subjects(); len(left) > 0 {
 		t.Errorf("%+v is left", left[0])
+	}
+}
+
+func TestASubjectKeepsOnlyItsNewestErasedPlaces(t *testing.T) {
+	subject := &Subject{Name: "orders-value", Versions: []Version{{1, 1, Live}}}
+	s := &Set{byID: map[ID]*Schema{}, subjects: map[string]*Subject{subject.Name: subject}}
+	for id := range ID(2 * maxErased) {
+		s.byID[id+2] = &Schema{Type: shred.Protobuf}
+		subject.Erased = append(subject.Erased, Version{2, id + 2, Purged})
+	}
+	e := edit{subject: s.copyOf(subject.Name)}
+	New(newConfig()).noteErased(s, e)
+	if kept := e.subject.Erased; !slices.Equal(kept, subject.Erased[maxErased:]) {
+		t.Errorf("it keeps %d places, from %v", len(kept), kept[0])
 	}
 }
