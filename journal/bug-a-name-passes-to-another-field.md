@@ -16,3 +16,6 @@ That rule alone decides, so the second is gone. Only nulls are filled.
 In the oldest rows `a` has field 1, and a reader with the latest schema gets field 2. No fix is possible. SQL showed field 1 as `a` while that was the only schema, a value that has been shown
 must not change (promise 93), and one cell cannot hold both. Giving field 2 another column would leave `a` null in every new row, and refusing the schema breaks the same promise.
 **Test:** `TestAColumnWhoseNameHasPassedToAnotherFieldHasOnlyThatField`, expected to fail.
+
+**Checked a second time: the argument holds,** and needs one more step for rows that are written once both versions exist, as in that test. Nothing has been shown of those. But their consumers decode them
+by the schema that they name, and get field 1 as `a`. Putting field 2 there would be as wrong for them, and leave field 1 in no column, against promise 39.

@@ -19,3 +19,5 @@ A message that has got its columns keeps them: at level 1, where no value can ad
 No fix keeps the other promises. `id` is a string by then, and cannot hold the later message's longs. To take the name back is to change a column's name or type, against promise 90,
 even with proof that no file has a value under it; and the first message may still be produced at any time. Refusing the later schema breaks promise 93. A stock engine finds every value, in `id_long`.
 `TestAMessageThatIsNeverProducedTakesNoColumnAtLevelOne` is expected to fail.
+
+**Checked a second time: the argument holds.** The column is in the table's schema as a string before anything tells that its message will never come, and nothing ever can tell that.

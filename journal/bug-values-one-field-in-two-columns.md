@@ -46,6 +46,10 @@ and helps no existing table. Taking the name away, for an honest error, or refus
 
 None was built. **Test:** `TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger` in `internal/format/tablefile`, expected to fail.
 
+**Checked a second time: the argument holds for a table that has its column,** since no version of Iceberg promotes an integer to a floating type. It does not cover a table whose first columns are made when both
+versions already exist. That one could give `price` to the double from the start. It was not built: a field's type would have to be chosen across all versions before any is bound, and only from level 3,
+since below it the integer version's rows would be null there.
+
 Rarer histories have files of their own: [a name that passes on](bug-a-name-passes-to-another-field.md), [a reused number](bug-a-reused-number-passes-for-a-rename.md),
 [an empty record](bug-default-in-an-empty-record.md), and [the bounds of fills](bug-fills-run-out-of-room.md).
 
