@@ -12,3 +12,10 @@ Lost copies are made up for with a new mark, by the same rule. See [C9](bug-c9-a
 
 **Cost.** One more listing and catalog read for each mark, so every 2 s under load and at a node's start. Acknowledgements do not wait for marks.
 Making up for a lost copy now needs a catalog that takes writes.
+
+**The second listing did not look for the new mark.** If the PUTs went to a replica and the listing to the right bucket again, the catalog named a mark that this lacked, and the bucket was refused.
+A mark that is not listed now fails, and stops nobody: `TestAMarkThatHasLandedElsewhereDoesNotGetTheBucketRefused`.
+
+**The second listing made marks too late on a slow store.** At 2 s a request, they no longer fitted into their 5 s. A starting node then got no answer, and its copy took the bucket's place
+(`TestANodeOnASlowStoreKeepsACopyFromTakingTheBucketsPlace`). And lost copies added up (`TestANodeOnASlowStoreMakesUpForTheLostCopiesOfAMark`). Both tests pass on the code from before the fix.
+An answer now has 8 s, and a mark for lost copies a minute. So a node starts 3 s later if the one that has taken its knock cannot mark. [Beyond that it is open](bug-a-copy-beside-a-node-that-cannot-mark.md).

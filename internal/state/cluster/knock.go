@@ -17,10 +17,13 @@ const knockKey = prefix + "knock"
 
 const (
 	// knockPatience is how long a node waits for its knock to be taken, and
-	// markPatience for a mark to be made.
+	// markPatience for a mark of its own.
 	knockPatience = 2 * time.Second
 	markPatience  = 5 * time.Second
-	knockPoll     = 25 * time.Millisecond
+	// answerPatience is for the running node's mark, which takes three requests to the store
+	// in a row. If that comes too late, a copy can take the bucket's place.
+	answerPatience = 8 * time.Second
+	knockPoll      = 25 * time.Millisecond
 	// answerSpread keeps all running nodes from reaching for a knock at once.
 	answerSpread = 50 * time.Millisecond
 )
@@ -62,7 +65,7 @@ func (c *Cluster) Vouched(ctx context.Context) bool {
 
 // knock reports whether a running node has answered with a mark.
 func (c *Cluster) knock(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, knockPatience+markPatience)
+	ctx, cancel := context.WithTimeout(ctx, knockPatience+answerPatience)
 	defer cancel()
 	var knocked catalog.Revision
 	for began := time.Now(); ; {
@@ -103,7 +106,7 @@ func (c *Cluster) answerKnocks(ctx context.Context) {
 }
 
 func (c *Cluster) answerKnock(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, markPatience)
+	ctx, cancel := context.WithTimeout(ctx, answerPatience)
 	defer cancel()
 	knock, err := catalog.Get(ctx, c.catalog, knockKey)
 	if err != nil || knock.Revision == 0 {

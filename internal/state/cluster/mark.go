@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -113,6 +115,9 @@ func (e evidence) lacksCopies(epoch uint16) bool {
 	return named != 0 && 0 < copies && copies < markCopies
 }
 
+// replacePatience is ample for four slow requests to the store in a row. Nobody waits for them.
+const replacePatience = time.Minute
+
 // replaceLostCopies runs until ctx ends, so that losses do not add up. It makes a new mark:
 // a copy of the named one could land in a bucket that was put back meanwhile, and vouch for it.
 func (c *Cluster) replaceLostCopies(ctx context.Context) {
@@ -123,7 +128,7 @@ func (c *Cluster) replaceLostCopies(ctx context.Context) {
 		case <-c.thinned:
 		}
 		// The first listing may only have been made while the copies were being stored.
-		try, cancel := context.WithTimeout(ctx, markPatience)
+		try, cancel := context.WithTimeout(ctx, replacePatience)
 		if e, err := c.verify(try); err == nil && e.lacksCopies(c.identity.Epoch) {
 			_ = c.Mark(try) // or after the next Verify
 		}
@@ -189,8 +194,15 @@ func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
 		return err
 	}
 	// The PUTs may have waited for so long that they landed in a bucket which was put back meanwhile.
-	if _, err := c.verify(ctx); err != nil {
+	after, err := c.verify(ctx)
+	switch {
+	case err != nil:
 		return err
+	case after.marked.Revision != seen.marked.Revision:
+		return nil // another node was first, and may have deleted this mark already
+	case !slices.ContainsFunc(after.marks, func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == stamp }):
+		// They went to some other bucket, and to name their mark would get this one refused.
+		return errors.New("the store took a new mark, but does not list it")
 	}
 	_, err = c.Commit(ctx, NoObjects, catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(markedKey, seen.marked.Revision)},

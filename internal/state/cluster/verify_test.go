@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/golden"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func copyBucket(ctx context.Context, from *objstore.Memory) *objstore.Memory {
@@ -245,4 +246,71 @@ func TestAMarkThatIsUnderWayDoesNotCoverUpABucketThatWasPutBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The store fails over to a replica that lags, and back.
+func TestAMarkThatHasLandedElsewhereDoesNotGetTheBucketRefused(t *testing.T) {
+	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+	address := objstore.NewFaulty(store, 1)
+	running := must(Join(ctx, cat, address))
+	must(0, running.Mark(ctx))
+
+	address.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if call.Op == objstore.OpPut {
+			return nil
+		}
+		return do()
+	})
+	if err := running.Mark(ctx); err == nil || isFinal(err) {
+		t.Errorf("the mark should fail, and stop nobody: %v", err)
+	}
+	if err := running.Verify(ctx); err != nil {
+		t.Errorf("the right bucket is refused: %v", err)
+	}
+}
+
+// startOnASlowStore starts a node, whose every request to the store then takes the given time.
+func startOnASlowStore(t *testing.T, cat catalog.Catalog, store objstore.Store, delay time.Duration) {
+	slow := objstore.NewFaulty(store, 1)
+	_, _, err := start(t, cat, slow)
+	must(0, err)
+	slow.SetFaults(objstore.Faults{MinDelay: delay, MaxDelay: delay})
+}
+
+func TestANodeOnASlowStoreKeepsACopyFromTakingTheBucketsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		startOnASlowStore(t, cat, store, 2*time.Second)
+		if _, _, err := start(t, cat, copyBucket(t.Context(), store)); !errors.Is(err, ErrOldBucket) {
+			t.Errorf("the copy passes: %v", err)
+		}
+		if _, err := Join(t.Context(), cat, store); err != nil {
+			t.Errorf("the right bucket is refused: %v", err)
+		}
+	})
+}
+
+func TestANodeThatCannotMarkInTimeKeepsACopyFromTakingTheBucketsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		startOnASlowStore(t, cat, store, answerPatience)
+		_, _, _ = start(t, cat, copyBucket(t.Context(), store))
+		_, refusal := Join(t.Context(), cat, store)
+		knownbug.Shows(t, refusal)
+	})
+}
+
+func TestANodeOnASlowStoreMakesUpForTheLostCopiesOfAMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		startOnASlowStore(t, cat, store, 2*time.Second)
+		marks := store.Objects(Folder)
+		for _, lost := range marks[len(marks)-markCopies:] {
+			must(0, store.Delete(t.Context(), lost.Name))
+			time.Sleep(time.Minute)
+		}
+		if _, err := Join(t.Context(), cat, store); err != nil {
+			t.Errorf("the losses have added up: %v", err)
+		}
+	})
 }
