@@ -16,7 +16,7 @@ Only the third was built. The others were ruled out by reasoning, not by measure
 | Ask the catalog before each request | Never | A round trip in every produce and fetch, and no reads during an election |
 | A lease | 30 s at most | One small read every 10 s for each broker; a clock reading for each request |
 
-The lease counts from before the read that renews it, on the monotonic clock, so a paused broker wakes up with none. It is long
+The lease counts from before the read that renews it, on the monotonic clock, so a paused broker wakes up with none ([and on the time of day](bug-lease-outlasts-a-suspend.md), for a suspend). It is long
 enough for several elections. Writes have stopped long before it ends.
 
 ## Neither yes nor no

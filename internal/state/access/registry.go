@@ -51,6 +51,8 @@ const (
 	// A lease is renewed at this age, so an outage of Lease - renewAfter goes unnoticed.
 	renewAfter = 10 * time.Second
 	renewRetry = 500 * time.Millisecond
+	// No timer counts the time for which a machine is suspended, so the lease's age is looked at this often.
+	lookEvery = time.Second
 	// Admin is the user that a new cluster starts with.
 	Admin = "admin"
 )
@@ -64,6 +66,8 @@ type Config struct {
 	SuperUsers []string
 	// AdminPassword, if set, is given to Admin in a cluster that never had users or ACLs.
 	AdminPassword string
+	// TimeOfDay is the machine's own clock. Nil means time.Now.
+	TimeOfDay func() time.Time
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -76,14 +80,18 @@ type Registry struct {
 	cfg       Config
 	mirror    *catalog.Mirror
 	current   atomic.Pointer[Set]
-	broken    atomic.Pointer[error] // why the newest keys could not be decoded
-	opened    time.Time
-	confirmed atomic.Int64 // when the last good read began, in ns since opened
+	broken    atomic.Pointer[error]  // why the newest keys could not be decoded
+	confirmed atomic.Pointer[moment] // when the last good read began
 	passwords passwords
 	logins    *prometheus.CounterVec
 
 	failureLogs      *rate.Limiter
 	unloggedFailures atomic.Int64 // since the last that was logged
+}
+
+// A moment is one reading of two clocks.
+type moment struct {
+	monotonic, timeOfDay time.Time
 }
 
 // A flood of wrong passwords must not fill the log.
@@ -92,9 +100,13 @@ const failureLogsPerSecond, failureLogsAtOnce = 1, 20
 // Open reads the users and ACLs, and waits for the catalog if it must.
 func Open(ctx context.Context, cfg Config) (*Registry, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	r := &Registry{cfg: cfg, opened: time.Now(), passwords: newPasswords(), failureLogs: rate.NewLimiter(failureLogsPerSecond, failureLogsAtOnce)}
+	if cfg.TimeOfDay == nil {
+		cfg.TimeOfDay = time.Now
+	}
+	r := &Registry{cfg: cfg, passwords: newPasswords(), failureLogs: rate.NewLimiter(failureLogsPerSecond, failureLogsAtOnce)}
 	r.current.Store(&Set{replaced: make(chan struct{})})
 	r.broken.Store(new(error))
+	r.confirmed.Store(new(r.now()))
 	r.mirror = catalog.NewMirror(cfg.Catalog, catalog.MirrorConfig{Range: Keys, Sentinel: headKey, OnChange: r.take})
 	metrics := promauto.With(cfg.Registerer)
 	r.logins = metrics.NewCounterVec(prometheus.CounterOpts{
@@ -149,10 +161,15 @@ func (r *Registry) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.mirror.Run(ctx) })
-	for catalog.Sleep(ctx, max(renewAfter-r.age(), renewRetry)) == nil {
-		read, cancel := context.WithTimeout(ctx, Lease/3)
-		_ = r.Sync(read) // the lease runs out if this goes on failing
-		cancel()
+	for ctx.Err() == nil {
+		pause := min(renewAfter-r.age(), lookEvery)
+		if pause <= 0 {
+			read, cancel := context.WithTimeout(ctx, Lease/3)
+			_ = r.Sync(read) // the lease runs out if this goes on failing
+			cancel()
+			pause = renewRetry
+		}
+		_ = catalog.Sleep(ctx, pause)
 	}
 }
 
@@ -163,21 +180,28 @@ func (r *Registry) Current() *Set { return r.current.Load() }
 // shared with other callers.
 func (r *Registry) Sync(ctx context.Context) error {
 	// The lease counts from before the read, so a pause cannot stretch it.
-	began := int64(time.Since(r.opened))
+	began := r.now()
 	if err := r.mirror.Sync(ctx); err != nil {
 		return err
 	}
 	if err := *r.broken.Load(); err != nil {
 		return err
 	}
-	for last := r.confirmed.Load(); last < began && !r.confirmed.CompareAndSwap(last, began); {
+	for last := r.confirmed.Load(); !began.monotonic.Before(last.monotonic) && !r.confirmed.CompareAndSwap(last, &began); {
 		last = r.confirmed.Load()
 	}
 	return nil
 }
 
+func (r *Registry) now() moment {
+	return moment{monotonic: time.Now(), timeOfDay: r.cfg.TimeOfDay().Round(0)}
+}
+
+// age goes by the clock that has moved further: the monotonic one stands still while
+// the machine is suspended, and the time of day can be set back.
 func (r *Registry) age() time.Duration {
-	return time.Since(r.opened) - time.Duration(r.confirmed.Load())
+	confirmed, now := r.confirmed.Load(), r.now()
+	return max(now.monotonic.Sub(confirmed.monotonic), now.timeOfDay.Sub(confirmed.timeOfDay))
 }
 
 // Ready returns ErrStale once the lease has run out.

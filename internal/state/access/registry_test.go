@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -135,6 +136,46 @@ func TestCutOffNodeKeepsItsRightsForTheLeaseAndNoLonger(t *testing.T) {
 		if must(session.Rights()).Allows(Read, Topic("t")) {
 			t.Error("the right came back with the catalog")
 		}
+	})
+}
+
+// setClock gives a node that does not run yet a time of day that a test can shift.
+func setClock(r *Registry) (shift func(time.Duration)) {
+	var ahead atomic.Int64
+	r.cfg.TimeOfDay = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	return func(by time.Duration) { ahead.Add(int64(by)) }
+}
+
+// To a process, a suspend is a jump of the time of day that the monotonic clock does not make.
+func TestTheLeaseRunsOutWhileAMachineIsSuspended(t *testing.T) {
+	twoNodes(t, func(t *testing.T, p pair) {
+		shift := setClock(p.b)
+		p.run(p.b)
+		session := must(p.b.Login(p.ctx, "bob", "pencil", from))
+		synctest.Wait()
+		p.link.CutOff(true)
+		wantErr(t, "the change", p.a.SetPassword(p.ctx, "bob", "pen"), nil)
+
+		shift(time.Hour)
+		wantErr(t, "the session", failure(session.Rights()), ErrStale)
+		wantErr(t, "the old password", failure(p.b.Login(p.ctx, "bob", "pencil", from)), ErrStale)
+	})
+}
+
+func TestAClockThatIsSetStretchesNoLeaseAndStopsANodeForASecondAtMost(t *testing.T) {
+	twoNodes(t, func(t *testing.T, p pair) {
+		shift := setClock(p.b)
+		p.run(p.b)
+		synctest.Wait()
+		shift(time.Hour)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		wantErr(t, "a second after a step forward", p.b.Ready(), nil)
+
+		p.link.CutOff(true)
+		shift(-2 * time.Hour)
+		time.Sleep(Lease)
+		wantErr(t, "a lease after a step back", p.b.Ready(), ErrStale)
 	})
 }
 
