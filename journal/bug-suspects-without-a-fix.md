@@ -9,5 +9,3 @@ None of these was reproduced, and each verdict is from reading the code.
 | A panic on a group's goroutine would end the broker | True, but no such panic is known |
 | Returning producers make a lane decode a whole run of idle ones | True. A merged run now has at most 100,000 |
 | A batch that claims `LogAppendTime` keeps its records' own timestamps | True, and harmless |
-| Registering a text that a hidden subject has returns its id, which confirms a guess of the whole text | True. One text has one id, and clients rely on that |
-| The [lease on rights](stale-rights.md) stands still while a machine is suspended | True. A broker that wakes cut off from the catalog uses its old rights for the rest of the 30 s |

@@ -1,12 +1,16 @@
 package registry
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/api/gate/gatetest"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestATopicsACLsGuardItsSchemas(t *testing.T) {
@@ -93,4 +97,28 @@ func TestDamageToAHiddenSubjectDoesNotGiveAwayItsName(t *testing.T) {
 		GET /schemas/ids/9 -> `+told+`
 		POST /subjects/mine-value/versions {"schema":"\"long\""} -> `+told, as("eve", "mine"))
 	play(t, `GET /subjects/mine-value/versions -> 500 ...merger-value...`, as(access.Admin, "any"))
+}
+
+func TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
+	answerToAGuess := func(hidden string) string {
+		users := gatetest.New(t)
+		routes := newSecuredHandlers(t, catalog.NewMemory(), users.Registry)[0]
+		register := func(user, topic, text string) string {
+			request := httptest.NewRequest(http.MethodPost, "/subjects/"+topic+"-value/versions", strings.NewReader(text))
+			request.Header.Set("Authorization", users.Add(user, access.Write, topic))
+			response := httptest.NewRecorder()
+			routes.ServeHTTP(response, request)
+			if response.Code != http.StatusOK {
+				t.Fatalf("%s registers %s: %s", user, text, response.Body)
+			}
+			return response.Body.String()
+		}
+		register("alice", "secret", hidden)
+		return register("eve", "mine", `{"schema":"\"int\""}`)
+	}
+	var verdict error
+	if answerToAGuess(`{"schema":"\"int\""}`) != answerToAGuess(`{"schema":"\"long\""}`) {
+		verdict = errors.New("a right guess gets another answer than a wrong one")
+	}
+	knownbug.Shows(t, verdict)
 }

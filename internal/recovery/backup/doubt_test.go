@@ -123,6 +123,47 @@ func TestOneShortListingDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 	}
 }
 
+// hiding ends every listing of the images before the given one.
+type hiding struct {
+	objstore.Store
+	from string
+}
+
+func (h hiding) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		for object, err := range h.Store.List(ctx, prefix) {
+			if prefix == Folder && object.Name >= h.from || !yield(object, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestImagesThatAreHiddenAtAStartDoNotCoverUpACatalogThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		old := catalogtest.Copy(t, s.catalog)
+		s.append(s.member, 0)
+		must(0, n.Record(s.ctx)) // and so the event is acknowledged
+		catalogtest.BusyNeighbour(t, old)
+		if _, err := Visit(s.ctx, catalogtest.Copy(t, old), s.store); !errors.Is(err, cluster.ErrMismatch) {
+			t.Fatalf("with nothing hidden: %v", err)
+		}
+
+		store := hiding{Store: s.store, from: must(list(s.ctx, s.store))[0].object}
+		member := must(cluster.Join(s.ctx, old, store))
+		_, _ = Open(s.ctx, Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet})
+
+		var verdict error
+		if _, err := Visit(s.ctx, old, s.store); err == nil {
+			verdict = errors.New("the images are back, and a catalog without the acknowledged event passes for the newest")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
 func startAndRecord(s *scene, store objstore.Store) error {
 	member, err := cluster.Join(s.ctx, s.catalog, store)
 	if err != nil {
