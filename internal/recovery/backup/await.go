@@ -14,6 +14,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
+var errNoWholeImage = errors.New("a value has been damaged since the transcript began, so a restore may have nothing to go back to (see docs/recovery.md)")
+
 // A storedCursor is the cursor as the catalog held it at some revision.
 type storedCursor struct {
 	cursor
@@ -78,10 +80,13 @@ func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) e
 		reached = c
 		return c.through >= revision
 	})
-	if err == nil && reached.undoes(revision) {
-		return cluster.BehindDamage(reached.owed)
+	switch {
+	case err != nil || !reached.undoes(revision):
+		return err
+	case !reached.canGoBack():
+		return errNoWholeImage
 	}
-	return err
+	return cluster.BehindDamage(reached.owed)
 }
 
 // AwaitSeen is AwaitChange for all that this node has read or committed so far. Its own commits

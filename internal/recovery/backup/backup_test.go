@@ -431,6 +431,33 @@ func TestEventsAreAcknowledgedBesideADamagedValueOnlyIfARestoreWouldKeepTheirTop
 	}
 }
 
+// A restore can carry topics over only if it has a whole image to go back to.
+func TestNothingIsConfirmedWhileEveryImageLacksAValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.CarryOver)
+		s.write(s.member, catalog.Put("access/user/u", value(1)))
+		s.rot("access/user/u", true)
+		n := s.node(true)
+		s.run(n)
+		s.append(n.member, 0)
+		await := func() error {
+			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+			defer cancel()
+			return n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
+		}
+		if err := await(); err == nil {
+			_, err = Find(s.ctx, s.store, s.member.Identity().ID)
+			t.Errorf("it is acknowledged, and a restore says: %v", err)
+		}
+		if err := n.AwaitSeen(s.ctx); !errors.Is(err, errNoWholeImage) {
+			t.Errorf("a new topic or schema would be confirmed: %v", err)
+		}
+		s.rot("access/user/u", false)
+		must(0, n.Record(s.ctx))
+		must(0, await())
+	})
+}
+
 // The restore of that level's release would lose them.
 func TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue(t *testing.T) {
 	var verdict error

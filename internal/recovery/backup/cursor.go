@@ -51,9 +51,12 @@ func holdsBackRestore(key string) bool { return !ledger.Keys.Contains(key) }
 // over the later ones whose own values it has. It still takes every entry of all those.
 func (c *cursor) has(id lane.ID, position lane.Position, change topic.Change) bool {
 	isOwed := slices.ContainsFunc(c.owed, topic.Key(change.Name).Contains)
-	isCarriedOver := c.level >= level.CarryOver && change.Revision <= c.through && !isOwed
+	isCarriedOver := c.level >= level.CarryOver && c.canGoBack() && change.Revision <= c.through && !isOwed
 	return c.lanes[id] >= position && (change.Revision <= c.sound || isCarriedOver)
 }
+
+// canGoBack reports whether a restore is sure to find an Image for which no value is lacking.
+func (c *cursor) canGoBack() bool { return c.sound > 0 }
 
 // undoes reports whether a restore, for want of a value, would take topics, schemas and users from before a revision.
 func (c *cursor) undoes(revision catalog.Revision) bool {
