@@ -19,6 +19,7 @@ Taking every key from the newest image that has it would be simpler. But a key w
 `TestTheEventsOfANewTopicThatIsLostAreSalvagedThoughALaterOneComesBack`, `TestSchemasThatAreRegisteredBesideADamagedValueComeBackUnlessTheyNeedIt`, and `TestANewTopicIsConfirmedBesideAnyDamagedValueButItsOwn`.
 
 Going back also made a hole of entries that had been trimmed while the transcript stood still, since only the newest tables and checkpoints tell of those: `TestEntriesThatWereTrimmedBeforeAnyImageHadThemOutliveADamagedValue`.
+For a table that cannot be carried over, see [its own page](bug-a-table-that-goes-back-loses-trimmed-entries.md).
 
 **Cost.** No format changes. Registering under a subject that needs a damaged value now fails even at a broker that has read the value whole. The `tarn restore` of an earlier release carries nothing over,
 so below level 3 [producers of the new topics still wait](bug-p70-new-topic-beside-a-damaged-value.md) until the value is mended.

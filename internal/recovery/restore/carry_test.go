@@ -2,17 +2,21 @@ package restore
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // recordWithout writes an image while the values of some keys are damaged. They are sound afterwards.
@@ -181,5 +185,75 @@ func TestEntriesThatWereTrimmedBeforeAnyImageHadThemOutliveADamagedValue(t *test
 		if after := w.consume(); len(after.lost(t, before.events)) > 0 {
 			t.Errorf("without %s, %v are lost", damaged, after.lost(t, before.events))
 		}
+	}
+}
+
+// trim writes a lane's checkpoint as a broker does, so the entries that its tables have leave the catalog.
+func (w *world) trim(id lane.ID) {
+	log := lane.Log{Catalog: w.Catalog, Store: w.Store}
+	base, entries, err := log.Read(w.ctx, id)
+	w.Must(err)
+	image := must(log.Restore(w.ctx, id, base, entries)).Image(base)
+	if w.Cluster.Level() >= level.Fingerprints {
+		image.KeepTrimmed()
+	}
+	folded := must(index.ReadFolded(w.ctx, w.Catalog, w.Topics.Current(), id))
+	_, txn, err := log.Stage(w.ctx, image, entries, &folded, w.Cluster.NewName)
+	w.Must(err)
+	must(w.Catalog.Commit(w.ctx, txn))
+}
+
+// changesOfA each write a key that topic a's table depends on, and return it.
+var changesOfA = map[string]func(*world) string{
+	"partitions": func(w *world) string {
+		w.Must(w.Topics.Grow(w.ctx, w.a.ID, 3))
+		return topic.Key("a").Start
+	},
+	"columns": func(w *world) string {
+		table := w.Table(w.a)
+		layout := must(shred.Evolve(table.Layout, []shred.Schema{{ID: 1, Type: shred.JSON, Text: `{"properties":{"tip":{"type":"integer"}}}`}}))
+		must(w.Catalog.Commit(w.ctx, table.SetLayout(layout)))
+		return index.LayoutKey(w.a.ID)
+	},
+	"root": func(w *world) string { return index.RootKey(w.a.ID) },
+}
+
+// loseChangeAfterAPause restores without a value that was written while the transcript stood still.
+// It returns an error if that costs events of the partitions which there were before.
+func loseChangeAfterAPause(w *world, change func(*world) string) error {
+	key := change(w)
+	a := w.Topics.Current().ByID(w.a.ID)
+	for range 3 {
+		w.Produce(a, w.b)
+		w.Produce(a)
+		w.fold(a, w.b)
+		w.trim(0)
+	}
+	w.recordWithout(key)
+	before := w.consume()
+
+	w.restoreDespiteDamage()
+	after := w.consume()
+	lost := slices.DeleteFunc(after.lost(w.t, before.events), func(at place) bool { return !w.a.Has(at.partition) })
+	if len(lost) > 0 {
+		after.wantSalvaged(w.t, before.events, lost)
+		return fmt.Errorf("%v are lost", lost)
+	}
+	w.wantEvents(w.a, 7)
+	return nil
+}
+
+func TestATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
+	for name, change := range changesOfA {
+		if err := loseChangeAfterAPause(newWorld(t), change); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// That level stores no trimmed entries.
+func TestAtLevelTwoATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
+	for _, change := range changesOfA {
+		knownbug.Shows(t, loseChangeAfterAPause(newWorldAt(t, level.Transcript), change))
 	}
 }

@@ -47,7 +47,12 @@ func (b *builder) readEntries(ctx context.Context) error {
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(maxParallel)
 	for _, l := range b.lanes {
-		work.Go(func() error { return b.readSpills(ctx, l) })
+		work.Go(func() error {
+			if err := b.readSpills(ctx, l); err != nil {
+				return err
+			}
+			return b.readTrimmed(ctx, l)
+		})
 	}
 	return work.Wait()
 }
@@ -140,6 +145,56 @@ func (b *builder) readSpill(ctx context.Context, spill lane.Spill) (entries []*l
 		}
 	}
 	return entries, err
+}
+
+// readTrimmed fills a lane's gaps from the entries that its checkpoints have trimmed. No image has those
+// that came and went while the transcript stood still, and a table that has to go back needs them again.
+func (b *builder) readTrimmed(ctx context.Context, l *laneTail) error {
+	checkpoint, complete := l.producers.checkpoint, l.completeTo()
+	if complete >= checkpoint.Position {
+		return nil
+	}
+	for object := checkpoint.Trimmed; object != ""; {
+		var previous string
+		var entries []*lane.Entry
+		err := backup.Insist(ctx, func() (err error) {
+			previous, entries, err = lane.Log{Store: b.store}.ReadTrimmed(ctx, object)
+			return err
+		})
+		if isDamage(err) {
+			return nil // the sweep has had the older ones, and the account tells of the hole
+		} else if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			b.addEntry(e)
+		}
+		if len(entries) == 0 || entries[0].Position <= complete+1 {
+			break
+		}
+		object = previous
+	}
+	return nil
+}
+
+// completeTo returns a position up to which no entry is missing that a table
+// needs. It is lane.AllFolded if none is missing at all.
+func (l *laneTail) completeTo() lane.Position {
+	ends, reached := l.Ends, l.Folded
+	for _, position := range slices.Sorted(maps.Keys(l.entries)) {
+		for slot, run := range l.entries[position].Runs {
+			if position > reached[slot] && run.First == ends[slot] {
+				ends[slot], reached[slot] = run.End, position
+			}
+		}
+	}
+	complete := lane.AllFolded
+	for slot, end := range ends {
+		if end < l.given[slot] {
+			complete = min(complete, reached[slot])
+		}
+	}
+	return complete
 }
 
 // inferEnds finds where a table ends whose index has lost its head. Every entry has a run

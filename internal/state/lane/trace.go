@@ -5,7 +5,7 @@ package lane
 //
 // Entries leave the catalog within a minute, which is sooner than a client may retry. So
 // each checkpoint stores those that it trims in an object, which names the one before.
-// Nothing keeps these objects from the sweep, and no event depends on them.
+// Nothing keeps these objects from the sweep. A restore turns to them only for entries that it lacks.
 
 import (
 	"context"
@@ -56,16 +56,24 @@ func (l Log) Trace(ctx context.Context, id ID, traces []*Trace) error {
 	}
 	object := c.Trimmed
 	for reads := 0; t.goBack(entries) && object != "" && reads < maxTraceReads; reads++ {
-		data, err := l.Store.Get(ctx, object, objstore.Whole)
-		if err != nil {
+		if object, entries, err = l.ReadTrimmed(ctx, object); err != nil {
 			return err
-		}
-		name := object
-		if object, entries, err = decodeTrimmed(data); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+// ReadTrimmed returns the entries of an object that a checkpoint names as Trimmed,
+// oldest first, and the object before it, if there is one.
+func (l Log) ReadTrimmed(ctx context.Context, object string) (previous string, entries []*Entry, _ error) {
+	data, err := l.Store.Get(ctx, object, objstore.Whole)
+	if err != nil {
+		return "", nil, err
+	}
+	if previous, entries, err = decodeTrimmed(data); err != nil {
+		return "", nil, fmt.Errorf("%s: %w", object, err)
+	}
+	return previous, entries, nil
 }
 
 // A tracer goes through a lane's entries from the newest back, and leaves none out.
