@@ -94,18 +94,6 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 func (s *server) led() bool   { return s.Lead() != 0 }
 func (s *server) leads() bool { return s.Leader() == s.MemberID() }
 
-// serveVersion is etcd's own handler, which reads the database and panics if that is closed.
-func (s *server) serveVersion(w http.ResponseWriter, r *http.Request) {
-	if !s.closing.TryRLock() {
-		http.Error(w, "stopping", http.StatusServiceUnavailable)
-		return
-	}
-	defer s.closing.RUnlock()
-	etcd := http.NewServeMux()
-	etcdhttp.HandleVersion(etcd, s.EtcdServer)
-	etcd.ServeHTTP(w, r)
-}
-
 // stop hands over the leadership and cuts off clients. Left to itself, etcd
 // waits for several seconds for each.
 func (s *server) stop() {

@@ -80,6 +80,18 @@ func (cfg Config) refuseBrowsers(next http.Handler) http.Handler {
 	})
 }
 
+// serveVersion is etcd's own handler, which reads the database and panics if that is closed.
+func (s *server) serveVersion(w http.ResponseWriter, r *http.Request) {
+	if !s.closing.TryRLock() {
+		http.Error(w, "stopping", http.StatusServiceUnavailable)
+		return
+	}
+	defer s.closing.RUnlock()
+	etcd := http.NewServeMux()
+	etcdhttp.HandleVersion(etcd, s.EtcdServer)
+	etcd.ServeHTTP(w, r)
+}
+
 // serveNodes is the client port. etcd's own would answer browsers and never
 // reload the CA, and under TLS it serves gRPC through net/http.
 func (s *server) serveNodes(cfg Config) (stop func(), _ error) {
