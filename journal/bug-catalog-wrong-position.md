@@ -36,5 +36,8 @@ if nothing was written since etcd's last snapshot, a twin of the write before th
 
 That is one which an earlier release wrote last, or this one in the moment between opening it and guarding it: `TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite`. The members' comparison of hashes is then the only guard.
 
-No rule can be right for all such disks. Let the log's only entry put a value, the newest record have that value, and the position say that the entry was applied. Either it was, or an entry from before the log wrote the record and
+No rule that looks at one disk can be right for all of them. Let the log's only entry put a value, the newest record have that value, and the position say that the entry was applied. Either it was, or an entry from before the log wrote the record and
 the position has risen by one. `0abc5be` leaves the same bytes in both cases, and the first must not apply the entry, while the second must. Swapping the two gives the same for a position that has fallen.
+
+Several disks could tell: each member could apply its own log up to a common entry, and compare revisions with the others before any serves. That was not built. It is a new step in every start of all members,
+which earlier releases would not take part in, and with only two disks it cannot say which is wrong.

@@ -42,8 +42,11 @@ The build was taken without them, and 8 acknowledged events became a hole. A den
 Images that no request shows, from the restore's first to its last, cannot be known of: `TestImagesThatAreHiddenThroughoutARestoreCostItNothing`. With their segments hidden too, offsets are given out again:
 `TestOffsetsWhoseImagesAndSegmentsAreHiddenThroughoutARestoreAreNotGivenOutAgain`.
 
-**No format can mend that.** Take a catalog that is lost just before some objects would be stored, and one that is lost just after, in a store that hides those objects. The restore has only the bucket,
+**No format can bring those events back.** Take a catalog that is lost just before some objects would be stored, and one that is lost just after, in a store that hides those objects. The restore has only the bucket,
 and gets the same answer to every request in both. It must finish in the first case, so it finishes in the second, with the same result. Waiting longer only moves the limit, and `--quiet-for` does that.
+
+That result need not give the offsets out again. Every restore could skip more of them, in every partition, than can ever have been given out. That was not built: a restore that has lost nothing would
+leave such a hole too, where [it promises](../docs/promises.md) a stream and a table without gaps.
 
 A store might hide them from listings only, which [Tarn's requirements](../docs/s3.md) rule out as well. These ways to find them by name were weighed, and not built:
 
