@@ -87,6 +87,7 @@ type conn struct {
 	// Only the reading goroutine uses these.
 	in           *bufio.Reader
 	paced        *pacedSocket // under in
+	backlog      backlog
 	who          *caller
 	asked        bool          // a request has been queued
 	parked       chan struct{} // see awaitParked
@@ -141,6 +142,7 @@ func newConn(s *Server, socket net.Conn, mark group.Mark) *conn {
 		c.produceMoves.told = c.opened
 		c.fetchMoves.told = c.opened
 	}
+	c.backlog = backlog{cleared: c.opened, clearing: c.opened}
 	c.paced = newPacedSocket(c)
 	c.in = bufio.NewReaderSize(c.paced, readBufferBytes)
 	if s.cfg.TLS != nil {

@@ -41,8 +41,10 @@ func (c *conn) readRequests() error {
 func (c *conn) awaitRequest() (*request, int, error) {
 	paused := c.asked && c.in.Buffered() == 0
 	c.paced.betweenFrames = c.in.Buffered() == 0
+	began := time.Now()
 	head, err := c.peek(sizeBytes)
 	c.paced.betweenFrames = false
+	c.backlog.noteWait(began, time.Now())
 	if err != nil {
 		return nil, 0, err
 	}

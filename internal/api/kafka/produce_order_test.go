@@ -10,6 +10,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -77,4 +78,22 @@ func TestLibrdkafkaCountsItsRetryOfABatchThatWasNotParsed(t *testing.T) {
 	expect(t, "a batch whose topic cannot be looked up", got[0].ErrorCode, kerr.KafkaStorageError.Code)
 	got = produced(ask[*kmsg.ProduceResponse](c, f.sequenced(0, 0)))
 	expect(t, "the same with idempotence", got[0].ErrorCode, kerr.LeaderNotAvailable.Code)
+}
+
+// From 2.10 on, librdkafka hangs up on a broker that Metadata leaves out, and sends what that
+// has not answered to another, even with retries=0. Some of it may have been written.
+func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	loseLease := f.announce(route.Broker{ID: 8})
+	loseLease()
+	f.announce(f.cfg.Router.Self())
+
+	c := f.dialWith("librdkafka", "2.16.0")
+	expect(t, "a write with no sequence number", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
+	var verdict error
+	if len(ask[*kmsg.MetadataResponse](c, metadataFor(12, "t")).Brokers) == 1 {
+		verdict = errors.New("librdkafka will hang up on the silent broker, send its batches again, and report no error")
+	}
+	knownbug.Shows(t, verdict)
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -52,6 +53,9 @@ func (c *Cluster) NewName() string { return c.nameIn(c.Generation()) }
 // time. It has a generation of the future, so the sweep leaves it for at least d,
 // also if it is never committed.
 func (c *Cluster) NewLastingName(d time.Duration) string { return c.nameIn(c.Generation().After(d)) }
+
+// HasNamed reports whether a path holds a name that c gave out.
+func (c *Cluster) HasNamed(path string) bool { return strings.Contains(path, "-"+c.writer+"-") }
 
 func (c *Cluster) nameIn(g Generation) string {
 	return fmt.Sprintf("g%08x-%s-%x", uint32(g), c.writer, c.names.Add(1))

@@ -75,7 +75,7 @@ func (l *laneWriter) applyOthers() {
 	}
 	entries := l.w.cfg.Tail.EntriesAfter(l.id, l.state.Head)
 	l.apply(entries)
-	l.uncontested.noteOthers(entries)
+	l.noteOthers(entries)
 }
 
 // now waits for the time of day, since a wrong one could never be taken back.
@@ -142,7 +142,7 @@ func (l *laneWriter) catchUp(a *attempt, items []catalog.Item, inDoubt bool) err
 		return errLost
 	}
 	l.apply(found)
-	l.uncontested.noteOthers(found)
+	l.noteOthers(found)
 	if inDoubt && bytes.Equal(items[0].Value, a.encoded[0]) {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -42,6 +43,8 @@ type laneWriter struct {
 	producers   int           // its part of Writer.producers
 	visit       int64         // its part of Writer.visitors
 	uncontested uncontested
+	othersFound [lane.Slots]time.Time     // when another broker's write was last found
+	knownEnds   [lane.Slots]record.Offset // of the last state, kept when that is dropped
 	checkpointer
 
 	holdReviewed time.Time
@@ -236,7 +239,7 @@ func (l *laneWriter) load(ctx context.Context) error {
 		return err
 	}
 	l.recalled = nil
-	l.uncontested = uncontested{} // anybody may have written
+	l.noteLoaded()
 	l.noteCheckpoint(checkpoint)
 	l.w.metrics.loads.Inc()
 	return nil
@@ -290,4 +293,5 @@ func (l *laneWriter) apply(entries []*lane.Entry) {
 			return
 		}
 	}
+	l.knownEnds = l.state.Ends
 }

@@ -16,6 +16,10 @@ import (
 // No clock is involved. If the later batch is committed first, this broker loses the
 // lane's compare-and-swap and sees it. The routing that it reads after that is at
 // least as new as the one that sent the producer there.
+//
+// A broker that was paused or cut off can have its lanes back before it reads what was
+// sent meanwhile. So a batch is also refused if, since it may have been sent, this broker
+// has been out of the routing and has found another's write to its partition.
 
 // ErrOvertaken refuses a batch because a later one of its producer may have been written.
 var ErrOvertaken = fmt.Errorf("%w: the partition has moved to another broker; ask for metadata", ErrRefused)
@@ -27,6 +31,8 @@ type Routing interface {
 	// Left reports whether a lane has gone from this broker to another, even if it has
 	// come back since the moment given.
 	Left(id lane.ID, since time.Time) bool
+	// Lapsed reports whether a lane is here, but this broker has been out of the routing since the moment given.
+	Lapsed(id lane.ID, since time.Time) bool
 }
 
 // uncontested are the slots of a lane that no other broker has written since a
@@ -37,10 +43,44 @@ type uncontested struct {
 }
 
 // noteOthers takes in entries that other brokers may have written.
-func (u *uncontested) noteOthers(entries []*lane.Entry) {
+func (l *laneWriter) noteOthers(entries []*lane.Entry) {
+	var filled lane.SlotSet
 	for _, e := range entries {
-		u.slots &^= e.Filled()
+		l.uncontested.slots &^= e.Filled()
+		// A catalog that stalls ends leases and leaves this broker's commits in doubt, though no producer has moved.
+		if !l.w.cfg.Cluster.HasNamed(e.Block.Segment) {
+			filled |= e.Filled()
+		}
 	}
+	l.noteOthersIn(filled)
+}
+
+// noteLoaded takes in a state that has just been loaded.
+func (l *laneWriter) noteLoaded() {
+	l.uncontested = uncontested{} // anybody may have written
+	var grown lane.SlotSet
+	for slot, end := range l.state.Ends {
+		if end != l.knownEnds[slot] {
+			grown |= 1 << slot
+		}
+	}
+	l.noteOthersIn(grown)
+	l.knownEnds = l.state.Ends
+}
+
+func (l *laneWriter) noteOthersIn(slots lane.SlotSet) {
+	for slot := range lane.Slot(lane.Slots) {
+		if slots.Has(slot) {
+			l.othersFound[slot] = time.Now()
+		}
+	}
+}
+
+// outlasted reports whether b may have waited unread while its producer wrote elsewhere.
+// The routing must have been read since others' writes to its slot were found.
+func (l *laneWriter) outlasted(b *Batch) bool {
+	sent := b.request.SentAfter
+	return !sent.IsZero() && l.othersFound[b.slot].After(sent) && b.Follows.Lapsed(l.id, sent)
 }
 
 // withdrawOvertaken marks the batches that could land behind their successors.
@@ -49,7 +89,14 @@ func (l *laneWriter) withdrawOvertaken(ctx context.Context, offers []*offer) err
 	synced := false
 	for _, o := range offers {
 		for i, b := range o.batches {
-			if b.Follows == nil || b.Follows == l.uncontested.routing && l.uncontested.slots.Has(b.slot) {
+			if b.Follows == nil {
+				continue
+			}
+			if b.Follows == l.uncontested.routing && l.uncontested.slots.Has(b.slot) {
+				// A fresh batch of another producer may have cleared the slot.
+				if l.outlasted(b) {
+					o.Batches[i].Withdrawn = true
+				}
 				continue
 			}
 			if !synced {
@@ -58,7 +105,7 @@ func (l *laneWriter) withdrawOvertaken(ctx context.Context, offers []*offer) err
 				}
 				synced = true
 			}
-			if b.Follows.Left(l.id, o.upload.submitted) {
+			if b.Follows.Left(l.id, o.upload.submitted) || l.outlasted(b) {
 				o.Batches[i].Withdrawn = true
 			} else {
 				l.uncontested = uncontested{b.Follows, 1<<lane.Slots - 1}

@@ -11,12 +11,13 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A lateRouting learns of a move only when it is read.
 type lateRouting struct {
 	moved, known bool
+	relisted     bool // until the next read, which sets lapsed
+	lapsed       time.Time
 	reads        int
 	err          error
 }
@@ -24,10 +25,15 @@ type lateRouting struct {
 func (r *lateRouting) Sync(context.Context) error {
 	r.reads++
 	r.known = r.moved
+	if r.relisted {
+		r.relisted, r.lapsed = false, time.Now()
+	}
 	return r.err
 }
 
 func (r *lateRouting) Left(lane.ID, time.Time) bool { return r.known }
+
+func (r *lateRouting) Lapsed(_ lane.ID, since time.Time) bool { return r.lapsed.After(since) }
 
 func unsequenced(of *topic.Topic, number int32, follows ingest.Routing) ingest.Batch {
 	b := event(of, 0, record.NoProducer, number)
@@ -54,18 +60,70 @@ func TestABatchWithoutASequenceIsRefusedRatherThanOvertaken(t *testing.T) {
 	})
 }
 
+// produceSentAfter is produce for a batch that may have been on its way since a moment.
+func (b *broker) produceSentAfter(sent time.Time, batch ingest.Batch) ingest.Batch {
+	done := make(chan struct{})
+	request := &ingest.Request{Batches: []ingest.Batch{batch}, SentAfter: sent, Done: func() { close(done) }}
+	b.writer.Submit(request)
+	<-done
+	return request.Batches[0]
+}
+
 // The lane leaves a paused broker and is back before that reads the batch, so its routing shows no move.
 func TestABatchThatWaitedThroughAPauseIsNotWrittenBehindItsSuccessor(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"short": 0, "so long that the lane is loaded again": 10 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
+				routing := new(lateRouting)
+				expect(t, a.produce(unsequenced(orders, 0, routing)), 0, nil)
+				sent := time.Now()
+				expect(t, b.produce(unsequenced(orders, 3, nil)), 1, nil)
+				time.Sleep(pause)
+				routing.relisted = true
+				expect(t, a.produceSentAfter(sent, unsequenced(orders, 1, routing)), -1, ingest.ErrOvertaken)
+
+				// A batch that is sent now is written, and does not let the next old one in.
+				expect(t, a.produceSentAfter(time.Now(), unsequenced(orders, 4, routing)), 2, nil)
+				expect(t, a.produceSentAfter(sent, unsequenced(orders, 2, routing)), -1, ingest.ErrOvertaken)
+				a.expectLog(t, orders, "-1/0", "-1/3", "-1/4")
+			})
+		})
+	}
+}
+
+func TestALateBatchIsRefusedOnlyAfterBothALapseAndAnothersWrite(t *testing.T) {
 	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
 		routing := new(lateRouting)
-		expect(t, a.produce(unsequenced(orders, 0, routing)), 0, nil)
-		expect(t, b.produce(unsequenced(orders, 2, nil)), 1, nil)
+		sent := time.Now()
+		expect(t, b.produce(unsequenced(orders, 0, nil)), 0, nil)
+		expect(t, a.produceSentAfter(sent, unsequenced(orders, 1, routing)), 1, nil)
 
-		var verdict error
-		if late := a.produce(unsequenced(orders, 1, routing)); late.Err == nil {
-			verdict = errors.New("it is acknowledged behind its successor")
+		// Busy cores can cost a broker its lease, and an idle lane is loaded again.
+		sent = time.Now()
+		routing.relisted = true
+		time.Sleep(10 * time.Minute)
+		expect(t, a.produceSentAfter(sent, unsequenced(orders, 2, routing)), 2, nil)
+		if routing.lapsed.IsZero() {
+			t.Error("the lapse was never found")
 		}
-		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestABrokersOwnCommitThatWasInDoubtIsNotTakenForAnothersWrite(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, _ *rig, a, _ *broker, orders *topic.Topic) {
+		routing := new(lateRouting)
+		expect(t, a.produce(unsequenced(orders, 0, routing)), 0, nil)
+		sent := time.Now()
+		a.onFirstAppend(func(do send) (catalog.Result, error) {
+			routing.relisted = true
+			_, err := do()
+			return catalog.Result{}, errors.Join(err, catalog.ErrUnknown)
+		})
+		expect(t, a.produceSentAfter(sent, unsequenced(orders, 1, routing)), 1, nil)
+		expect(t, a.produceSentAfter(sent, unsequenced(orders, 2, routing)), 2, nil)
+		if routing.lapsed.IsZero() {
+			t.Error("the lapse was never found")
+		}
 	})
 }
 

@@ -101,6 +101,8 @@ type Request struct {
 	// Written, if set, may be called once before Done, when no batch's Records are needed any more.
 	// Their results can take much longer, if they wait for the Transcript. It must not block.
 	Written func()
+	// SentAfter, if set, is how early the producer may have sent it. See order.go.
+	SentAfter time.Time
 
 	// These count batches, and Submit itself.
 	unwritten, waiting atomic.Int32

@@ -101,6 +101,7 @@ func (s *Sender) split(req *ingest.Request) {
 			copies = append(copies, req.Batches[i])
 		}
 		p.Batches, p.Done = copies[len(copies)-len(p.origins):], p.finish
+		p.SentAfter = req.SentAfter
 		if p.link == nil {
 			s.r.cfg.Writer.Submit(&p.Request)
 		} else {

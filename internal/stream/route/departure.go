@@ -39,6 +39,23 @@ func (v Viewpoint) Left(id lane.ID, since time.Time) bool {
 	return known && time.Since(past.had) < staleFor
 }
 
+// Lapsed reports whether a lane is routed here, but this broker has been out of the routing since
+// a moment. Unlike Left, it does not need the broker to have seen that, which a paused one may not.
+func (v Viewpoint) Lapsed(id lane.ID, since time.Time) bool {
+	r := v.router
+	return r.news.Load().lapsed.After(since) && r.Current().InZone(v.zone).Lane(id).ID == r.cfg.Self.ID
+}
+
+// noteLapse compares n with the news before it. An announcement is written again only
+// if it was gone, so a new revision tells of an absence that no news showed.
+func (n *news) noteLapse(before *news, self Broker) {
+	n.lapsed = before.lapsed
+	n.wasListed = before.wasListed || n.announced[self] != 0
+	if before.wasListed && n.announced[self] != before.announced[self] {
+		n.lapsed = time.Now()
+	}
+}
+
 // Departures returns when each lane that was lately routed to this broker left it.
 func (v Viewpoint) Departures() Departures {
 	t := v.router.Current()

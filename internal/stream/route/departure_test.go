@@ -2,29 +2,34 @@ package route
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
+
+func startRouter(t *testing.T, cfg Config, id int32) (_ *Router, stop func()) {
+	cfg.Self = Broker{ID: id}
+	r := New(cfg)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { r.Run(ctx) })
+	time.Sleep(time.Second)
+	return r, func() { cancel(); running.Wait() }
+}
 
 func TestABrokerKnowsWhichLanesHaveLeftIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cfg := bigTopics(t)
-		start := func(id int32) (_ *Router, stop func()) {
-			cfg.Self = Broker{ID: id}
-			r := New(cfg)
-			ctx, cancel := context.WithCancel(t.Context())
-			var running sync.WaitGroup
-			running.Go(func() { r.Run(ctx) })
-			time.Sleep(time.Second)
-			return r, func() { cancel(); running.Wait() }
-		}
 		// Nobody asks the first for its routing until the second has come.
-		first, stop := start(0)
+		first, stop := startRouter(t, cfg, 0)
 		defer stop()
 		sent := time.Now()
-		second, stopSecond := start(1)
+		second, stopSecond := startRouter(t, cfg, 1)
 		kept, moved := second.Current().LanesOf(0)[0], second.Current().LanesOf(1)[0]
 		expect := func(what string, got, want bool) {
 			t.Helper()
@@ -43,5 +48,56 @@ func TestABrokerKnowsWhichLanesHaveLeftIt(t *testing.T) {
 		time.Sleep(2 * brokerTTL)
 		expect("a lane that was away since the batch was sent", first.From(anyZone).Left(moved, sent), true)
 		expect("a lane that was back before that", first.From(anyZone).Left(moved, time.Now()), false)
+	})
+}
+
+// The router is not run, so like a paused one it sees only what it reads.
+func TestABrokerFindsThatItWasOutOfTheRoutingWithoutHavingSeenIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := bigTopics(t)
+		r, from := New(cfg), time.Now()
+		announce := func(b Broker) {
+			t.Helper()
+			time.Sleep(time.Second)
+			put := catalog.Put(brokerKey(b.ID), brokerFormat.Marshal(announcement{Broker: b}))
+			if err := errors.Join(r.commit(t.Context(), nil, put), r.Sync(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expect := func(what string, owner int32, since time.Time, want bool) {
+			t.Helper()
+			if got := r.From(anyZone).Lapsed(r.Current().LanesOf(owner)[0], since); got != want {
+				t.Errorf("%s has lapsed: %v", what, got)
+			}
+		}
+		other := Broker{ID: cfg.Self.ID + 1}
+		announce(cfg.Self)
+		announce(other)
+		announce(other)
+		expect("a broker that was announced once", cfg.Self.ID, from, false)
+
+		announce(cfg.Self)
+		expect("one that was announced again", cfg.Self.ID, from, true)
+		expect("the same, for a later batch", cfg.Self.ID, time.Now(), false)
+		expect("the same, for another's lane", other.ID, from, false)
+	})
+}
+
+// A producer with metadata from the broker's last life sends here, and then at once to the lane's new broker.
+func TestARestartedBrokerKnowsThatItsLanesHaveLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := bigTopics(t)
+		_, stop := startRouter(t, cfg, 0) // alone, it has every lane
+		stop()
+		other, stopOther := startRouter(t, cfg, 1)
+		defer stopOther()
+		restarted, stop := startRouter(t, cfg, 0)
+		defer stop()
+
+		var verdict error
+		if !restarted.From(anyZone).Left(other.Current().LanesOf(1)[0], time.Now()) {
+			verdict = errors.New("it would write a batch without a sequence number behind its successors")
+		}
+		knownbug.Shows(t, verdict)
 	})
 }

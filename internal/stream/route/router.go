@@ -128,6 +128,8 @@ type news struct {
 	announced map[Broker]catalog.Revision
 	leaving   []Broker
 	doubt     catalog.Revision // zero if there is none
+	lapsed    time.Time        // when this broker's announcement was last found gone, or back
+	wasListed bool             // the catalog has had this broker's announcement
 	old       chan struct{}    // closed when there is newer
 }
 
@@ -228,6 +230,7 @@ func (r *Router) observe(items []catalog.Item) {
 			r.cfg.Logger.Warn("ignoring a part of the routing", "key", item.Key, "error", err)
 		}
 	}
+	latest.noteLapse(r.news.Load(), r.cfg.Self)
 	next.applyShares(r.shareOf)
 	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	if next.planned = old.planned; next.planRevision != old.planRevision {
