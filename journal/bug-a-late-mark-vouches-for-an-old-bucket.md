@@ -15,6 +15,8 @@ Making up for a lost copy now needs a catalog that takes writes.
 
 **The second listing did not look for the new mark.** If the PUTs went to a replica and the listing to the right bucket again, the catalog named a mark that this lacked, and the bucket was refused.
 A mark that is not listed now fails, and stops nobody: `TestAMarkThatHasLandedElsewhereDoesNotGetTheBucketRefused`.
+At first that also failed marks on a sound bucket, if other nodes marked during every listing and had deleted this one: 14 of 300 at about 2 s a request, in virtual time.
+The sweep, a backup or `tarn upgrade` would have had to try again. Such a mark now counts as overtaken (`TestAMarkDoesNotFailBecauseOthersHaveOvertakenAndDeletedIt`).
 
 **The second listing made marks too late on a slow store.** At 2 s a request, they no longer fitted into their 5 s. A starting node then got no answer, and its copy took the bucket's place
 (`TestANodeOnASlowStoreKeepsACopyFromTakingTheBucketsPlace`). And lost copies added up (`TestANodeOnASlowStoreMakesUpForTheLostCopiesOfAMark`). Both tests pass on the code from before the fix.

@@ -198,7 +198,7 @@ func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
 	switch {
 	case err != nil:
 		return err
-	case after.marked.Revision != seen.marked.Revision:
+	case after.overtaken, after.marked.Revision != seen.marked.Revision:
 		return nil // another node was first, and may have deleted this mark already
 	case !slices.ContainsFunc(after.marks, func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == stamp }):
 		// They went to some other bucket, and to name their mark would get this one refused.

@@ -31,6 +31,9 @@ type evidence struct {
 	stamp             catalog.Revision
 	identity, seal    catalog.Item
 	confirmed, marked catalog.Item
+
+	// overtaken says that another mark was named during each listing. Then marked is left empty.
+	overtaken bool
 }
 
 func (e evidence) newest() mark { return e.marks[len(e.marks)-1] }
@@ -77,7 +80,7 @@ func (c *Cluster) verifyOnce(ctx context.Context) (evidence, error) {
 			return e, nil
 		case lacking != 0 && slices.ContainsFunc(e.marks, func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == lacking }):
 			// Nodes mark faster than this one can list. The bucket was right a moment ago.
-			e.marked = catalog.Item{}
+			e.marked, e.overtaken = catalog.Item{}, true
 			return e, nil
 		case named == lacking:
 			return evidence{}, ErrOldBucket

@@ -269,6 +269,24 @@ func TestAMarkThatHasLandedElsewhereDoesNotGetTheBucketRefused(t *testing.T) {
 	}
 }
 
+func TestAMarkDoesNotFailBecauseOthersHaveOvertakenAndDeletedIt(t *testing.T) {
+	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
+	link := objstore.NewFaulty(store, 1)
+	fast, slow := must(Join(ctx, cat, store)), must(Join(ctx, cat, link))
+	link.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		err := do()
+		if call.Op == objstore.OpList {
+			for range keptMarks/markCopies + 1 {
+				must(0, fast.Mark(ctx))
+			}
+		}
+		return err
+	})
+	if err := errors.Join(slow.Mark(ctx), fast.Verify(ctx)); err != nil {
+		t.Error(err)
+	}
+}
+
 // startOnASlowStore starts a node, whose every request to the store then takes the given time.
 func startOnASlowStore(t *testing.T, cat catalog.Catalog, store objstore.Store, delay time.Duration) {
 	slow := objstore.NewFaulty(store, 1)
