@@ -8,5 +8,6 @@
 A virtual machine whose clocks both stand still has no way to know, until its time of day is set.
 
 **Tests.** `TestTheLeaseRunsOutWhileAMachineIsSuspended`, `TestAClockThatIsSetStretchesNoLeaseAndStopsANodeForASecondAtMost`. They shift the time of day; no real machine was suspended.
+Two runs of `tarn chaos --secure --wrong-clocks` (seeds 5 and 6: 35 wrong clocks and 12 pauses) broke no promise.
 
 **Cost.** One more clock reading for each request on a secured cluster. If a broker's clock is set forward by over 20 s, it can close its users' connections for a second, and they reconnect.
