@@ -41,6 +41,11 @@ add to the queue, and one's image can lose to another's older one, which costs a
 `make test-outside` now runs `test/schemas` on gofakes3, like the other packages that outran moto. The test and its limits are unchanged. Beside the same 16 loops it passed five times of five, and no change
 to the registry took more than half a second.
 
+## The witness of `fresh-topic`
+
+It is the first thing in `test/promises` to fail on a starved machine: in four runs of its tests, with the race detector and many times more work than cores. Each request of its round waits for the transcript,
+it gives up on one after 3 s, and four whole rounds must succeed once the faults have ended. On two shared cores those requests took 0.2 to 2.2 s, and the test passed. No stall was found. It is unchanged.
+
 ## KafkaJS's long waits
 
 `TestClientsCarryOnThroughAKilledBroker/kafkajs` takes a minute and a half, and nothing hangs in it. Its producer has one `send` for each of 60 partitions, and KafkaJS sends them one at a time to
