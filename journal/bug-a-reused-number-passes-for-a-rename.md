@@ -18,6 +18,7 @@ and `TestADeletedVersionHidesNoRenameThatItWasNotBetween`.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | After a rollback to the version that dropped the number, the next new version made the reuse a rename | A schema that was registered again had only its last place | It keeps its former ones. A subject keeps at most 1,000 erased places, since nothing else held its value below a transaction's size | `TestAProtobufNumberStaysDroppedThoughThatVersionIsRegisteredAgain`, `TestASubjectKeepsOnlyItsNewestErasedPlaces` |
+| The same once the version that reused the number was erased too, though its events were still to be folded | Only a version that remained kept a schema's places apart. And an erased place passed for a later version with its number and id | Every schema's last place keeps them apart, and a version stands for one place. In over 2,000 random histories, erasing then gave the same columns as soft deletion; before, 138 differed | `TestAProtobufNumberStaysDroppedThoughTheVersionThatReusedItIsDeletedToo` |
 | A restore or backup that carried a subject over a damaged schema wrote it as version 2 at any level, which `ea5e78b` cannot read | `Merge` used the newest format | It uses the oldest that will do | `TestASubjectThatLosesAVersionInARestoreKeepsItsFormat` |
 
 ## Still open: a version that left no trace

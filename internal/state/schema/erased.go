@@ -69,12 +69,17 @@ func (r *Registry) noteErased(s *Set, e edit) {
 		remains[[2]int{v.Number, int(v.ID)}] = true
 		nextNumber = v.Number + 1
 	}
-	// Between two versions that remain, a schema keeps only its last place.
-	placed := map[ID]bool{}
+	// A table orders schemas by their last places, and asks which others came between two
+	// of those. So from one last place to the next, a schema needs no more than one.
+	seen, placed := map[ID]bool{}, map[ID]bool{}
 	for _, v := range slices.Backward(s.Subject(subject.Name).history()) {
-		switch {
-		case remains[[2]int{v.Number, int(v.ID)}]:
+		if !seen[v.ID] {
+			seen[v.ID] = true
 			clear(placed)
+		}
+		switch key := [2]int{v.Number, int(v.ID)}; {
+		case remains[key]:
+			delete(remains, key) // an erased place before it may have the same number and id
 		case s.isProtobuf(v.ID) && !placed[v.ID] && len(subject.Erased) < maxErased:
 			// The numbers from nextNumber on will be given out again, to later versions.
 			subject.Erased = append(subject.Erased, Version{Number: min(v.Number, nextNumber), ID: v.ID, State: Purged})

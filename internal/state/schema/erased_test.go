@@ -124,6 +124,14 @@ func TestAProtobufNumberStaysDroppedThoughThatVersionIsRegisteredAgain(t *testin
 		"register retries, register without, register cents, DELETE without, register without, DELETE without, topic, fold cents")
 }
 
+// Events of the version that reused the number outlast it. In the last story, a version gets the number of its erased place.
+func TestAProtobufNumberStaysDroppedThoughTheVersionThatReusedItIsDeletedToo(t *testing.T) {
+	wantColumnsAfter(t, "id retries",
+		"topic, register retries, register without, register cents, DELETE without, register without, DELETE cents, fold cents",
+		"register retries, register without, DELETE without, register cents, register without, DELETE cents, topic, fold cents",
+		"topic, register retries, register without, DELETE without, register cents, DELETE cents, register without, DELETE without, fold cents")
+}
+
 func TestADeletedVersionHidesNoRenameThatItWasNotBetween(t *testing.T) {
 	wantColumnsAfter(t, "id retries cents",
 		"register retries, register noted, register cents, DELETE noted, topic, fold retries, fold cents",
@@ -142,19 +150,19 @@ func TestAtLevelTwoAnErasedVersionTellsThatAProtobufNumberWasDropped(t *testing.
 	knownbug.Shows(t, verdict)
 }
 
-func TestASubjectKeepsOnePlaceForEachErasedSchemaUntilItStartsAfresh(t *testing.T) {
+func TestASubjectKeepsNoNeedlessPlaceOfAnErasedSchemaAndNoneOnceItStartsAfresh(t *testing.T) {
 	r := New(newConfig())
 	register := func(version string) Registered {
 		return must(r.Register(ctx, "orders-value", Draft{Type: shred.Protobuf, Text: `syntax = "proto3";` + fmt.Sprintf(loneOrder, orderVersions[version])}))
 	}
 	register("retries")
-	for _, version := range []string{"without", "noted", "without", "without"} {
+	for _, version := range []string{"noted", "without", "noted", "without", "noted", "without", "without"} {
 		number := register(version).Version
 		must(r.DeleteVersion(ctx, "orders-value", number, false))
 		must(r.DeleteVersion(ctx, "orders-value", number, true))
 	}
 	register("cents")
-	want := []Version{{1, 1, Live}, {2, 3, Purged}, {2, 2, Purged}, {2, 4, Live}}
+	want := []Version{{1, 1, Live}, {2, 3, Purged}, {2, 2, Purged}, {2, 3, Purged}, {2, 4, Live}}
 	if got := must(r.Latest(ctx)).Subject("orders-value").history(); !slices.Equal(got, want) {
 		t.Errorf("the subject has had %v; want %v", got, want)
 	}
