@@ -32,3 +32,7 @@ They now take effect, and are answered with a timeout until the value is mended 
 New topics and schemas beside such a value [are confirmed, and survive](bug-new-topics-beside-a-damaged-value.md).
 
 Offset commits have [an entry of their own](bug-commits-lost-with-the-catalog.md).
+
+**A damaged root undid DeleteRecords.** A table's root holds up no other change, since it goes back by itself. But it has the starts. If it was damaged before any image had it, DeleteRecords was confirmed,
+and a restore served the deleted events again. That request is now answered with a timeout while the bucket lacks its topic's root (`TestDeleteRecordsIsNotConfirmedWhileTheBucketLacksItsTablesRoot`,
+`TestADamagedRootIsOwedThoughItHoldsUpNoChange`). It costs nothing without such damage.

@@ -13,6 +13,6 @@ Older topics went on. Once the value was put back, so did the new one, and nothi
 
 **A bug of that fix.** Carrying over needs an earlier image that lacks nothing. If the value was damaged before a cluster's first image, events were acknowledged though a restore found "no backup".
 Until the transcript has once been whole, no event, new topic or schema is confirmed: `TestNothingIsConfirmedWhileEveryImageLacksAValue`. That is stricter than needed where the transcript
-starts afresh beside older images, as after a damaged cursor.
+starts afresh beside older images, as after a damaged cursor or an upgrade from level 1. A value that was only misread holds nothing up for long: `TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell`.
 
 **Still open below level 3,** where the `tarn restore` of `ea5e78b` may be used, and would lose those events: `TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue`.

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -37,6 +38,7 @@ func lasting[Req, Resp any](handle func(*Server, context.Context, *caller, Req) 
 		}
 		err := s.awaitTranscript(ctx, lastingWait(req))
 		if err == nil {
+			s.withdrawOwedStarts(ctx, confirmed)
 			return resp
 		}
 		damaged, isBehindDamage := cluster.DamagedKeys(err)
@@ -48,6 +50,21 @@ func lasting[Req, Resp any](handle func(*Server, context.Context, *caller, Req) 
 			}
 		}
 		return resp
+	}
+}
+
+// withdrawOwedStarts is for DeleteRecords. A table's damaged root holds up no other change,
+// but a restore would take an older one, and with it the older starts.
+func (s *Server) withdrawOwedStarts(ctx context.Context, confirmed []confirmation) {
+	if s.cfg.TranscriptOwes == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, minLastingWait)
+	defer cancel()
+	for _, c := range confirmed {
+		if t := s.cfg.Topics.Current().ByName(c.startsOf); t != nil && s.cfg.TranscriptOwes(ctx, index.RootKey(t.ID)) {
+			c.withdraw()
+		}
 	}
 }
 
@@ -76,6 +93,7 @@ type confirmation struct {
 	offset  *int64   // likewise
 
 	newTopic string // empty unless the change is a topic's creation
+	startsOf string // empty unless it is a DeleteRecords, and then its topic
 }
 
 func (c confirmation) withdraw() {
@@ -117,7 +135,7 @@ func confirmationsIn(resp any) (found []confirmation) {
 		for _, t := range resp.Topics {
 			for i := range t.Partitions {
 				p := &t.Partitions[i]
-				add(confirmation{code: &p.ErrorCode, offset: &p.LowWatermark})
+				add(confirmation{code: &p.ErrorCode, offset: &p.LowWatermark, startsOf: t.Topic})
 			}
 		}
 	case *kmsg.AlterConfigsResponse:

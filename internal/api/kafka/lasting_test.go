@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -125,4 +126,27 @@ func TestANewTopicIsConfirmedBesideAnyDamagedValueButItsOwn(t *testing.T) {
 	if got[0].ErrorCode != kerr.RequestTimedOut.Code || got[1].ErrorCode != 0 {
 		t.Errorf("%+v", got)
 	}
+}
+
+// A restore would take an older root, and bring the events back.
+func TestDeleteRecordsIsNotConfirmedWhileTheBucketLacksItsTablesRoot(t *testing.T) {
+	t.Parallel()
+	var damaged atomic.Bool
+	f := newFixture(t, func(cfg *Config) {
+		cfg.TranscriptOwes = func(_ context.Context, key string) bool {
+			return damaged.Load() && key == index.RootKey(cfg.Topics.Current().ByName("t").ID)
+		}
+	})
+	succeed := func(*Server, context.Context, *caller, *kmsg.DeleteRecordsRequest) *kmsg.DeleteRecordsResponse {
+		return &kmsg.DeleteRecordsResponse{Topics: []kmsg.DeleteRecordsResponseTopic{
+			{Topic: "t", Partitions: make([]kmsg.DeleteRecordsResponseTopicPartition, 1)},
+		}}
+	}
+	deleteRecords := func() int16 {
+		return lasting(succeed)(f.Server, t.Context(), nil, new(kmsg.DeleteRecordsRequest)).Topics[0].Partitions[0].ErrorCode
+	}
+	damaged.Store(true)
+	expect(t, "with a damaged root", deleteRecords(), kerr.RequestTimedOut.Code)
+	damaged.Store(false)
+	expect(t, "with a sound one", deleteRecords(), 0)
 }

@@ -44,6 +44,8 @@ import (
 type Config struct {
 	// AwaitTranscript, if set, returns once the bucket has what this broker has read or committed.
 	AwaitTranscript func(context.Context) error
+	// TranscriptOwes, if set, reports whether the bucket lacks a catalog key's value all the same, because it is damaged.
+	TranscriptOwes func(ctx context.Context, key string) bool
 
 	// Guard bounds how many producers a user starts.
 	Guard *limit.Guard

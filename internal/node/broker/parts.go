@@ -178,6 +178,7 @@ func (p *parts) addKafka() {
 		ClusterID: p.member.Identity().KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
 		Router: p.router, Relay: p.relay, Turns: p.writer, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
 		AwaitTranscript:      p.recorder.AwaitSeen,
+		TranscriptOwes:       p.recorder.Owes,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,
 		Deleter: expire.NewQueue(expire.Deleter{Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Index: index.NewReader(cfg.Store, deleterCacheBytes)}),
 		Limits:  kafka.Limits{RequestBytes: cfg.share(4), ResponseBytes: cfg.share(1), ConnectionBytes: cfg.share(2)},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -93,6 +94,17 @@ func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) e
 // would not do: it may have found that another node has just made the change that it was asked for.
 func (r *Recorder) AwaitSeen(ctx context.Context) error {
 	return r.AwaitChange(ctx, r.cfg.Cluster.Seen())
+}
+
+// Owes reports whether the bucket may lack a key's newest value, because that is damaged. It is for use
+// after AwaitChange, which passes over the keys that a restore takes back by themselves.
+func (r *Recorder) Owes(ctx context.Context, key string) bool {
+	if !slices.Contains(r.known.Load().owed, key) {
+		return false
+	}
+	// The damage may be gone by now.
+	stored, err := r.cursors.Get(ctx)
+	return err != nil || slices.Contains(stored.owed, key)
 }
 
 // Reached reports whether AwaitRevision would seem to have nothing to wait for. It

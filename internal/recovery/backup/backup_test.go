@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -455,6 +456,44 @@ func TestNothingIsConfirmedWhileEveryImageLacksAValue(t *testing.T) {
 		s.rot("access/user/u", false)
 		must(0, n.Record(s.ctx))
 		must(0, await())
+	})
+}
+
+func TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.CarryOver)
+		s.write(s.member, catalog.Put("access/user/u", value(1)))
+		s.rot("access/user/u", true)
+		n := s.node(true)
+		s.run(n)
+		s.append(n.member, 0)
+		time.Sleep(time.Minute)
+
+		s.rot("access/user/u", false)
+		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+		defer cancel()
+		must(0, n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision}))
+	})
+}
+
+func TestADamagedRootIsOwedThoughItHoldsUpNoChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		n := s.node(true)
+		s.run(n)
+		must(0, n.Record(s.ctx))
+		root := index.RootKey(topic.ID{1})
+		s.rot(root, true)
+		s.write(n.member, catalog.Put(root, value(1)))
+		must(0, n.AwaitSeen(s.ctx))
+		if !n.Owes(s.ctx, root) || n.Owes(s.ctx, index.RootKey(topic.ID{2})) {
+			t.Errorf("%v are owed", n.known.Load().owed)
+		}
+		s.rot(root, false)
+		time.Sleep(time.Minute)
+		if n.Owes(s.ctx, root) {
+			t.Error("it is still owed once it is sound")
+		}
 	})
 }
 
