@@ -476,6 +476,27 @@ func TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell(t *test
 	})
 }
 
+func TestAValueThatOlderImagesHaveStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testing.T) {
+	var verdict error
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Oldest)
+		s.write(s.member, catalog.Put("access/user/u", value(1)))
+		n := s.node(true)
+		must(0, n.Record(s.ctx))
+		s.rot("access/user/u", true)
+		must(0, s.member.RaiseLevel(s.ctx, level.Newest))
+		must(0, n.member.Sync(s.ctx))
+		s.run(n)
+		s.append(n.member, 0)
+
+		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+		defer cancel()
+		verdict = n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
+		s.find()
+	})
+	knownbug.Shows(t, verdict)
+}
+
 func TestADamagedRootIsOwedThoughItHoldsUpNoChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t, level.Newest)

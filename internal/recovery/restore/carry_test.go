@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -256,4 +257,26 @@ func TestAtLevelTwoATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) 
 	for _, change := range changesOfA {
 		knownbug.Shows(t, loseChangeAfterAPause(newWorldAt(t, level.Transcript), change))
 	}
+}
+
+func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testing.T) {
+	w := newWorld(t)
+	w.commitOffset("g", 1)
+	w.record()
+	w.commitOffset("g", 0)
+	view := must(w.Catalog.Read(w.ctx, catalog.Latest, ledger.Keys))
+	head := slices.IndexFunc(view.Ranges[0], func(item catalog.Item) bool {
+		_, isHead := ledger.LogOf(item.Key)
+		return isHead
+	})
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(view.Ranges[0][head].Key, []byte("?"))}}))
+	w.record()
+	w.Must(w.recorder.AwaitRevision(w.ctx, view.Revision)) // all that a coordinator waits for
+
+	w.restoreDespiteDamage()
+	var verdict error
+	if at := w.offsetOf("g"); at != 0 {
+		verdict = fmt.Errorf("the group is at %d again", at)
+	}
+	knownbug.Shows(t, verdict)
 }
