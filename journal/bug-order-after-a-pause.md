@@ -18,13 +18,16 @@ How early that was is estimated for each connection (`api/kafka/conn_backlog.go`
 **What the fix broke.** At first a broker's own unanswered commits passed for another's. A paused catalog leaves those and ends all leases, and one run of the first scenario refused some 14,000 of a producer's events, where one without the fix refused 3,600.
 The segment's name now tells whose an entry is, and the next run refused 3,800.
 
+It also made Sarama fail events with its default settings, since its three retries were over before the connection counted as clear. Over four pauses of a broker and one of the catalog, 49 sends failed, against none before the fix.
+Sarama leaves a broker only after an error, so it is now exempt, and none failed (one run each; `TestSaramaIsNotRefusedForHavingWaited`). One that gives neither its name nor its default client id is not recognised, and can still fail so.
+
 **Played again** twice, once without that mend and once with it: no inversion at acknowledged offsets for `retries=0`, with 2.6 or 2.16.
 
 **Tests.** `TestABatchThatWaitedThroughAPauseIsNotWrittenBehindItsSuccessor` fails without the rule. With it go `TestALateBatchIsRefusedOnlyAfterBothALapseAndAnothersWrite`, `TestABrokersOwnCommitThatWasInDoubtIsNotTakenForAnothersWrite`,
 `TestABrokerFindsThatItWasOutOfTheRoutingWithoutHavingSeenIt` and `TestRequestsBehindASilenceCountAsOldUntilTheConnectionIsClear`.
 
 **Cost.** Nothing is stored. After a broker has lost its lease, fresh batches on its older connections can be refused with the stale ones for about a second, if another broker wrote their partition.
-A lane that it loads for the first time counts as so written. Idempotent producers and KafkaJS are never refused by this.
+A lane that it loads for the first time counts as so written. Idempotent producers, KafkaJS and a recognised Sarama are never refused by this.
 
 **Limits,** by reading. It rests on a clock: a batch can still land late if it comes over 30 s after the broker is back, or after its connection has twice been silent for half a second.
 So can one that waits unread while a rebalance takes its lane away and brings it back. [A restarted broker](bug-order-after-a-restart.md) is another case.

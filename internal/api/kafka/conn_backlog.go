@@ -35,3 +35,14 @@ func (b *backlog) sentAfter(arrived time.Time) time.Time {
 	}
 	return b.cleared
 }
+
+// sentAfter returns how early a Produce may have been sent, or the zero time if that does not matter.
+//
+// Sarama keeps a partition at one broker until it hears of an error there, so it cannot overtake
+// a batch that waits. And its three retries, 100 ms apart, would be spent before a backlog clears.
+func (c *conn) sentAfter(r *request) time.Time {
+	if c.clientSoftware() == sarama || r.who.clientID == saramaClientID {
+		return time.Time{}
+	}
+	return c.backlog.sentAfter(r.arrived)
+}

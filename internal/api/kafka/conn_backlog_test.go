@@ -41,3 +41,18 @@ func TestTheWriterIsToldHowEarlyAProduceMayHaveBeenSent(t *testing.T) {
 	f.log.resume()
 	expect(t, "the moment is given, and precedes the sending", !told.IsZero() && !told.After(sent), true)
 }
+
+func TestSaramaIsNotRefusedForHavingWaited(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for name, c := range map[string]*client{"its name": f.dialWith("sarama", "1.62.0"), "its client id": f.dialAs(saramaClientID)} {
+		f.log.pause()
+		c.send(f.produce(batchOf("x")))
+		f.await("it is submitted", func() bool { return f.log.holding() == 1 })
+		f.log.mu.Lock()
+		told := f.log.held[0].SentAfter
+		f.log.mu.Unlock()
+		f.log.resume()
+		expect(t, "a Sarama that is known by "+name+" is spared", told.IsZero(), true)
+	}
+}

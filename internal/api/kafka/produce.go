@@ -100,7 +100,7 @@ func (c *conn) startProduce(r *request) error {
 	}
 	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
 	p.place(&finder)
-	p.SentAfter = c.backlog.sentAfter(r.arrived)
+	p.SentAfter = c.sentAfter(r)
 	c.noticeKafkaJS(r)
 	if !r.who.relay() {
 		c.noticeRestamps(p)
