@@ -62,7 +62,7 @@ func (g *orderGuard) insists(id lane.ID, routing route.Viewpoint) bool {
 	if !refused {
 		return false
 	}
-	if !routing.Left(id, r.first) {
+	if !routing.Left(id, time.Now()) { // it is back, and its next move is a new matter
 		delete(g.refused, id)
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -96,4 +97,26 @@ func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *test
 		verdict = errors.New("librdkafka will hang up on the silent broker, send its batches again, and report no error")
 	}
 	knownbug.Shows(t, verdict)
+}
+
+func TestARefusalAtOneMoveDoesNotEndTheProtectionAtTheNext(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var guard orderGuard
+	routing := f.cfg.Router.From("")
+	id, _ := f.topic.Place(0)
+	stop := f.announce(f.cfg.Router.Self())
+	for range 2 {
+		stop()
+		stop = f.announce(route.Broker{ID: 8})
+		guard.review(&ingest.Batch{Topic: f.topic, Err: ingest.ErrOvertaken}, time.Now())
+		expect(t, "the client insists after one refusal", guard.insists(id, routing), false)
+
+		hourAgo := time.Now().Add(-time.Hour)
+		guard.refused[id] = refusals{first: hourAgo, latest: hourAgo}
+
+		stop()
+		stop = f.announce(f.cfg.Router.Self())
+		expect(t, "it insists once the lane is back", guard.insists(id, routing), false)
+	}
 }
