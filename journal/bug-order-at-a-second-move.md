@@ -5,8 +5,8 @@
 **Cause.** A client that goes on sending through five seconds of [refusals](order-without-idempotence.md) is served again. The first refusal was remembered even after the lane had come back,
 so one refusal at a later move passed for five seconds of them. From then on, the connection's batches for that lane could be written behind their successors.
 
-**Fix.** Refusals are forgotten when a batch arrives while the lane is back. They are still remembered if the connection sent none to the lane between the two moves.
+**Fix.** Refusals are forgotten when a batch arrives while the lane is back, or after it has left again.
 
-**Test.** `TestARefusalAtOneMoveDoesNotEndTheProtectionAtTheNext`.
+**Tests.** `TestARefusalAtOneMoveDoesNotEndTheProtectionAtTheNext` and `TestRefusalsAreForgottenThoughNothingWasSentBetweenTwoMoves`.
 
 **Cost.** A client without idempotence behind a load balancer can be refused for five seconds at each move of a lane, and not only at the first.

@@ -62,7 +62,8 @@ func (g *orderGuard) insists(id lane.ID, routing route.Viewpoint) bool {
 	if !refused {
 		return false
 	}
-	if !routing.Left(id, time.Now()) { // it is back, and its next move is a new matter
+	// Once the lane has been back, its next move is a new matter.
+	if !routing.Left(id, time.Now()) || routing.Departures().Of(id).After(r.first) {
 		delete(g.refused, id)
 		return false
 	}

@@ -120,3 +120,26 @@ func TestARefusalAtOneMoveDoesNotEndTheProtectionAtTheNext(t *testing.T) {
 		expect(t, "it insists once the lane is back", guard.insists(id, routing), false)
 	}
 }
+
+func TestRefusalsAreForgottenThoughNothingWasSentBetweenTwoMoves(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var guard orderGuard
+	routing := f.cfg.Router.From("")
+	id, _ := f.topic.Place(0)
+	stop := f.announce(f.cfg.Router.Self())
+	moveTo := func(b route.Broker) {
+		stop()
+		stop = f.announce(b)
+	}
+
+	moveTo(route.Broker{ID: 8})
+	guard.review(&ingest.Batch{Topic: f.topic, Err: ingest.ErrOvertaken}, time.Now().Add(time.Hour))
+	expect(t, "the client insists after an hour of refusals", guard.insists(id, routing), true)
+	moveTo(route.Broker{ID: 9})
+	expect(t, "it still does when the lane moves on to a third broker", guard.insists(id, routing), true)
+
+	moveTo(f.cfg.Router.Self())
+	moveTo(route.Broker{ID: 8})
+	expect(t, "it insists at the next move", guard.insists(id, routing), false)
+}
