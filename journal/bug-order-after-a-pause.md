@@ -19,7 +19,8 @@ How early that was is estimated for each connection (`api/kafka/conn_backlog.go`
 The segment's name now tells whose an entry is, and the next run refused 3,800.
 
 It also made Sarama fail events with its default settings, since its three retries were over before the connection counted as clear. Over four pauses of a broker and one of the catalog, 49 sends failed, against none before the fix.
-Sarama leaves a broker only after an error, so it is now exempt, and none failed (one run each; `TestSaramaIsNotRefusedForHavingWaited`). One that gives neither its name nor its default client id is not recognised, and can still fail so.
+Sarama leaves a broker only after an error, so it is now exempt, and none failed (one run each; `TestSaramaIsNotRefusedForHavingWaited`). One that gives neither its name nor its default client id is not recognised, and can still fail so (`TestASaramaWithItsOwnClientIDIsNotRefusedForHavingWaited`, expected to fail).
+Sparing every client that gives no name would give up the order of the others.
 
 **Played again** twice, once without that mend and once with it: no inversion at acknowledged offsets for `retries=0`, with 2.6 or 2.16.
 

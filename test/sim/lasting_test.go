@@ -143,50 +143,70 @@ func TestAConsumersConfirmedStepForwardIsInTheBucket(t *testing.T) {
 // Each is its partition's first. Waiting for the bucket in turn, all but the first few would time out.
 func TestCommitsThatAreSentTogetherShareTheirWaitForTheBucket(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
-		w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
-		client := w.kafkaClient()
-		defer client.Close()
-		w.commitAndLook(t.Context(), client, 1)
-		coordinator := kadm.NewClient(client).FindGroupCoordinators(t.Context(), "g")["g"]
-		conn := must(wire.Dial(t.Context(), w.dial, wire.Address(coordinator.Host, coordinator.Port), "test", time.Minute))
-		defer conn.Close()
-
-		var requests []kmsg.Request
-		for p := range int32(surgePartitions) {
-			partitions := []kmsg.OffsetCommitRequestTopicPartition{{Partition: p, Offset: 7}}
-			requests = append(requests, &kmsg.OffsetCommitRequest{
-				Version: 7, Group: "g", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: partitions}},
-			})
-			if p%50 == 49 {
-				requests = append(requests, &kmsg.OffsetFetchRequest{Version: 5, Group: "g"})
-			}
-		}
-		var frames []byte
-		for i, request := range requests {
-			frames = append(frames, kmsg.NewRequestFormatter().AppendRequest(nil, request, int32(i))...)
-		}
-		must(conn.Write(frames))
-
-		confirmed := 0
-		for i, request := range requests {
-			reply := request.ResponseKind()
-			must(0, reply.ReadFrom(must(conn.ReadReply(int32(i), false))))
-			switch reply := reply.(type) {
-			case *kmsg.OffsetCommitResponse:
-				if err := kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode); err != nil {
-					t.Fatalf("after %d commits: %v", confirmed, err)
-				}
-				confirmed++
-			case *kmsg.OffsetFetchResponse:
-				if got := len(reply.Topics[0].Partitions); got != confirmed {
-					t.Errorf("a request that follows %d commits sees %d", confirmed, got)
-				}
-			}
-		}
-		if got := len(w.restorableOffsets(t.Context())); got != confirmed {
-			t.Errorf("a restore would know of %d commits, of %d", got, confirmed)
+		if err := commitTogether(t, w, 50); err != nil {
+			t.Fatal(err)
 		}
 	})
+}
+
+// Another kind of request ends the sharing, since it must see no later commit.
+func TestQueuedCommitsWithOtherRequestsBetweenThemAreConfirmed(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		refusal := commitTogether(t, w, 1)
+		if refusal != nil && !errors.Is(refusal, kerr.CoordinatorNotAvailable) {
+			t.Fatal(refusal)
+		}
+		knownbug.Shows(t, refusal)
+	})
+}
+
+// commitTogether sends a commit for each partition without waiting for replies, and an
+// OffsetFetch after every so many. It returns the first refusal.
+func commitTogether(t *testing.T, w *world, fetchEvery int32) error {
+	w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
+	client := w.kafkaClient()
+	defer client.Close()
+	w.commitAndLook(t.Context(), client, 1)
+	coordinator := kadm.NewClient(client).FindGroupCoordinators(t.Context(), "g")["g"]
+	conn := must(wire.Dial(t.Context(), w.dial, wire.Address(coordinator.Host, coordinator.Port), "test", time.Minute))
+	defer conn.Close()
+
+	var requests []kmsg.Request
+	for p := range int32(surgePartitions) {
+		partitions := []kmsg.OffsetCommitRequestTopicPartition{{Partition: p, Offset: 7}}
+		requests = append(requests, &kmsg.OffsetCommitRequest{
+			Version: 7, Group: "g", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: partitions}},
+		})
+		if (p+1)%fetchEvery == 0 {
+			requests = append(requests, &kmsg.OffsetFetchRequest{Version: 5, Group: "g"})
+		}
+	}
+	var frames []byte
+	for i, request := range requests {
+		frames = append(frames, kmsg.NewRequestFormatter().AppendRequest(nil, request, int32(i))...)
+	}
+	must(conn.Write(frames))
+
+	confirmed := 0
+	for i, request := range requests {
+		reply := request.ResponseKind()
+		must(0, reply.ReadFrom(must(conn.ReadReply(int32(i), false))))
+		switch reply := reply.(type) {
+		case *kmsg.OffsetCommitResponse:
+			if err := kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode); err != nil {
+				return fmt.Errorf("after %d commits: %w", confirmed, err)
+			}
+			confirmed++
+		case *kmsg.OffsetFetchResponse:
+			if got := len(reply.Topics[0].Partitions); got != confirmed {
+				t.Errorf("a request that follows %d commits sees %d", confirmed, got)
+			}
+		}
+	}
+	if got := len(w.restorableOffsets(t.Context())); got != confirmed {
+		t.Errorf("a restore would know of %d commits, of %d", got, confirmed)
+	}
+	return nil
 }
 
 // consumeInANewGroup runs a world of its own, in which each of four producers sends an event after each gap.

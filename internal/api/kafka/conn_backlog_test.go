@@ -1,10 +1,13 @@
 package kafka
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestRequestsBehindASilenceCountAsOldUntilTheConnectionIsClear(t *testing.T) {
@@ -55,4 +58,25 @@ func TestSaramaIsNotRefusedForHavingWaited(t *testing.T) {
 		f.log.resume()
 		expect(t, "a Sarama that is known by "+name+" is spared", told.IsZero(), true)
 	}
+}
+
+// It looks like other clients that give no name, and those may overtake a batch that waits.
+func TestASaramaWithItsOwnClientIDIsNotRefusedForHavingWaited(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.log.pause()
+	request := f.produce(batchOf("x"))
+	request.TimeoutMillis = saramaTimeoutMillis
+	f.dialAs("an-application").send(request)
+	f.await("it is submitted", func() bool { return f.log.holding() == 1 })
+	f.log.mu.Lock()
+	told := f.log.held[0].SentAfter
+	f.log.mu.Unlock()
+	f.log.resume()
+
+	var verdict error
+	if !told.IsZero() {
+		verdict = errors.New("after a broker's absence, Sarama can be refused for longer than its retries last")
+	}
+	knownbug.Shows(t, verdict)
 }
