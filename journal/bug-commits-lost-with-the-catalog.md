@@ -40,5 +40,7 @@ There it is one burst of sixty events, so the test now takes the p99 of four suc
 **Still open.** The last second's steps forward are lost, so events are read again, as after any consumer's crash: `TestAConsumersConfirmedStepForwardIsInTheBucket`.
 A second reset forward over one connection, with no member's commit in between, passes for such a step. At format level 1 the bucket has groups only in backups, so nothing waits.
 
-**Also open:** a commit waits for an image, but not for one that has its group's value. If that is damaged first, the commit is confirmed and a restore takes the older value:
-`TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog`. No fix was tried. The coordinator could ask `Recorder.Owes` for its group's keys, as DeleteRecords does for a root, but it goes by hints, which do not say what is owed.
+**A bug of that fix.** A commit waited for an image, but not for one that had its group's values. If one was damaged first, a reset was confirmed, and a restore took the older value.
+The coordinator went by hints, which do not say what is owed. It now goes by the cursor (`Recorder.Holds`): `TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog`,
+`TestNoRewindIsConfirmedWhileTheBucketLacksAValueOfItsGroup` and `TestAWaitForSomeKeysEndsOnceTheyAreSoundEvenIfItIsLate`.
+That adds one read of the cursor to a commit that waits, or to the first after a group is loaded, and none to other commits. While a broker knows a group's value to be owed, it confirms none of that group's commits.

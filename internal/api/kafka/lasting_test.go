@@ -84,9 +84,9 @@ func TestAChangeTakesEffectButNoTryOfItIsConfirmedUntilTheTranscriptMoves(t *tes
 // A fakeTranscript has everything, or while it is stalled nothing.
 type fakeTranscript struct{ stalled atomic.Bool }
 
-func (f *fakeTranscript) Reached(catalog.Revision) bool { return !f.stalled.Load() }
+func (f *fakeTranscript) Holds(catalog.Revision, func(string) bool) bool { return !f.stalled.Load() }
 
-func (f *fakeTranscript) AwaitRevision(context.Context, catalog.Revision) error {
+func (f *fakeTranscript) AwaitKeys(context.Context, catalog.Revision, func(string) bool) error {
 	return context.DeadlineExceeded
 }
 

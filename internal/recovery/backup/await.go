@@ -15,6 +15,9 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
+// lookTimeout bounds a read of the cursor for a caller whose own time may be up.
+const lookTimeout = time.Second
+
 var errNoWholeImage = errors.New("a value has been damaged since the transcript began, so a restore may have nothing to go back to (see docs/recovery.md)")
 
 // A storedCursor is the cursor as the catalog held it at some revision.
@@ -105,6 +108,24 @@ func (r *Recorder) Owes(ctx context.Context, key string) bool {
 	// The damage may be gone by now.
 	stored, err := r.cursors.Get(ctx)
 	return err != nil || slices.Contains(stored.owed, key)
+}
+
+// Holds reports whether the bucket is known to have some keys' values as of a revision, or later.
+// Unlike Reached it is false while one of them is owed. It never blocks.
+func (r *Recorder) Holds(revision catalog.Revision, keys func(string) bool) bool {
+	known := r.known.Load()
+	return r.cfg.Cluster.Level() < level.Transcript || known.through >= revision && !slices.ContainsFunc(known.owed, keys)
+}
+
+// AwaitKeys returns once the bucket Holds some keys.
+func (r *Recorder) AwaitKeys(ctx context.Context, revision catalog.Revision, keys func(string) bool) error {
+	if known := r.known.Load(); known.through < revision && r.turn.current().through >= revision {
+		// A caller that is late must not fail only because this node has not looked yet.
+		look, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookTimeout)
+		defer cancel()
+		_, _ = r.cursors.Get(look) // await tries again
+	}
+	return r.await(ctx, func(*cursor) bool { return r.Holds(revision, keys) })
 }
 
 // Reached reports whether AwaitRevision would seem to have nothing to wait for. It

@@ -518,6 +518,32 @@ func TestADamagedRootIsOwedThoughItHoldsUpNoChange(t *testing.T) {
 	})
 }
 
+func TestAWaitForSomeKeysEndsOnceTheyAreSoundEvenIfItIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		n, idle := s.node(true), s.node(false)
+		s.run(n)
+		s.run(idle)
+		must(0, n.Record(s.ctx))
+		root := index.RootKey(topic.ID{1})
+		s.rot(root, true)
+		s.write(n.member, catalog.Put(root, value(1)))
+		written := n.member.Seen()
+		time.Sleep(time.Minute)
+
+		late, cancel := context.WithCancel(s.ctx)
+		cancel()
+		must(0, idle.AwaitKeys(late, written, topic.Keys.Contains))
+		if idle.AwaitKeys(late, written, tableKeys.Contains) == nil {
+			t.Error("the bucket is said to hold a damaged value")
+		}
+		s.rot(root, false)
+		soon, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+		defer cancel()
+		must(0, idle.AwaitKeys(soon, written, tableKeys.Contains))
+	})
+}
+
 // The restore of that level's release would lose them.
 func TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue(t *testing.T) {
 	var verdict error

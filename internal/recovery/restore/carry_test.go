@@ -260,23 +260,28 @@ func TestAtLevelTwoATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) 
 }
 
 func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testing.T) {
-	w := newWorld(t)
-	w.commitOffset("g", 1)
-	w.record()
-	w.commitOffset("g", 0)
-	view := must(w.Catalog.Read(w.ctx, catalog.Latest, ledger.Keys))
-	head := slices.IndexFunc(view.Ranges[0], func(item catalog.Item) bool {
-		_, isHead := ledger.LogOf(item.Key)
-		return isHead
-	})
-	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(view.Ranges[0][head].Key, []byte("?"))}}))
-	w.record()
-	w.Must(w.recorder.AwaitRevision(w.ctx, view.Revision)) // all that a coordinator waits for
+	for _, mended := range []bool{false, true} {
+		w := newWorld(t)
+		w.commitOffset("g", 1)
+		w.record()
+		w.commitOffset("g", 0)
+		view := must(w.Catalog.Read(w.ctx, catalog.Latest, ledger.Keys))
+		head := view.Ranges[0][slices.IndexFunc(view.Ranges[0], func(item catalog.Item) bool {
+			_, isHead := ledger.LogOf(item.Key)
+			return isHead
+		})]
+		must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(head.Key, []byte("?"))}}))
+		w.record()
+		if mended {
+			must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(head.Key, head.Value)}}))
+			w.record()
+		}
+		w.Must(w.recorder.AwaitRevision(w.ctx, view.Revision))
+		confirmed := w.recorder.Holds(view.Revision, ledger.KeysOf("g")) // what a coordinator waits for
 
-	w.restoreDespiteDamage()
-	var verdict error
-	if at := w.offsetOf("g"); at != 0 {
-		verdict = fmt.Errorf("the group is at %d again", at)
+		w.restoreDespiteDamage()
+		if at := w.offsetOf("g"); confirmed != mended || confirmed && at != 0 {
+			t.Errorf("mended: %v, confirmed: %v, and the group is at %d", mended, confirmed, at)
+		}
 	}
-	knownbug.Shows(t, verdict)
 }

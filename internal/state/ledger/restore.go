@@ -24,6 +24,11 @@ func LogOf(key string) (catalog.Range, bool) {
 	return catalog.Prefix(logPrefix + escaped + "/"), isHead
 }
 
+// KeysOf returns a test for the keys that hold a group.
+func KeysOf(name string) func(key string) bool {
+	return func(key string) bool { return key == headKey(name) || logKeys(name).Contains(key) }
+}
+
 // Carry copies a group's offsets from a backup into a catalog that is being
 // restored, which nobody else writes to. It returns how many lay beyond their
 // partition's end and were lowered to it. end reports false for a partition that

@@ -18,6 +18,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -34,9 +35,10 @@ var ErrNotLasting = fmt.Errorf("the bucket has no copy of the commit yet: %w", k
 
 // A Transcript is the copy of the catalog in the bucket, from which a lost one is restored.
 type Transcript interface {
-	// Reached never blocks.
-	Reached(catalog.Revision) bool
-	AwaitRevision(context.Context, catalog.Revision) error
+	// Holds reports whether it has sound values of some keys, as of a revision or later. It never blocks.
+	Holds(revision catalog.Revision, keys func(string) bool) bool
+	// AwaitKeys returns once it Holds them.
+	AwaitKeys(ctx context.Context, revision catalog.Revision, keys func(string) bool) error
 }
 
 // isMilestone reports whether the loss of a commit could do more than make a consumer repeat its last
@@ -64,21 +66,22 @@ func (g *group) isMilestone(mark Mark, commit change, offsets []Offset) bool {
 
 // A Receipt says what a commit that has taken effect must wait for. The zero one waits for nothing.
 type Receipt struct {
+	group     string
 	milestone catalog.Revision
 	deadline  time.Time
 }
 
 // newReceipt counts from the request's arrival, so that the waits of commits that are queued on one connection do not add up.
-func newReceipt(milestone catalog.Revision, mark Mark, who roster.Caller) Receipt {
+func newReceipt(group string, milestone catalog.Revision, mark Mark, who roster.Caller) Receipt {
 	patience := memberPatience
 	if who.Generation < 0 {
 		patience = outsiderPatience
 	}
-	return Receipt{milestone, cmp.Or(mark.arrived, time.Now()).Add(patience)}
+	return Receipt{group, milestone, cmp.Or(mark.arrived, time.Now()).Add(patience)}
 }
 
 func (c *Coordinator) lasts(r Receipt) bool {
-	return r.milestone == 0 || c.cfg.Transcript == nil || c.cfg.Transcript.Reached(r.milestone)
+	return r.milestone == 0 || c.cfg.Transcript == nil || c.cfg.Transcript.Holds(r.milestone, ledger.KeysOf(r.group))
 }
 
 // MustWait reports whether Confirm would block.
@@ -91,7 +94,7 @@ func (c *Coordinator) Confirm(ctx context.Context, r Receipt) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, r.deadline)
 	defer cancel()
-	if c.cfg.Transcript.AwaitRevision(ctx, r.milestone) != nil {
+	if c.cfg.Transcript.AwaitKeys(ctx, r.milestone, ledger.KeysOf(r.group)) != nil {
 		return ErrNotLasting
 	}
 	return nil

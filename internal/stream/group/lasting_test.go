@@ -7,19 +7,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// A fakeTranscript has the catalog up to a revision.
-type fakeTranscript struct{ through atomic.Int64 }
-
-func (f *fakeTranscript) Reached(revision catalog.Revision) bool {
-	return int64(revision) <= f.through.Load()
+// A fakeTranscript has the catalog up to a revision, but for one key.
+type fakeTranscript struct {
+	through atomic.Int64
+	owed    atomic.Pointer[string]
 }
 
-func (f *fakeTranscript) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
-	for !f.Reached(revision) {
+func (f *fakeTranscript) Holds(revision catalog.Revision, keys func(string) bool) bool {
+	owed := f.owed.Load()
+	return int64(revision) <= f.through.Load() && (owed == nil || !keys(*owed))
+}
+
+func (f *fakeTranscript) AwaitKeys(ctx context.Context, revision catalog.Revision, keys func(string) bool) error {
+	for !f.Holds(revision, keys) {
 		if err := catalog.Sleep(ctx, 100*time.Millisecond); err != nil {
 			return err
 		}
@@ -102,6 +107,23 @@ func TestAResetForwardWaitsForTheBucketButAConsumerOutsideTheGroupDoesNot(t *tes
 		w.commit(b, member, 60)
 		must(b.Leave(w.Context(), "g", []roster.Caller{member}))
 		w.expectOutcome(w.tryOver(b, admin, outside, 90), ErrNotLasting)
+	})
+}
+
+func TestNoRewindIsConfirmedWhileTheBucketLacksAValueOfItsGroup(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.record()
+		owed := &w.transcript.(*fakeTranscript).owed
+		b := w.start(sighted)
+		member := w.form(b, "g", 1)[0]
+		w.commit(b, member, 100)
+		for _, item := range must(w.catalog.Read(w.Context(), catalog.Latest, ledger.Keys)).Ranges[0] {
+			owed.Store(&item.Key)
+			w.expectOutcome(w.try(b, member, 20), ErrNotLasting)
+		}
+		neighbours := ledger.LogKeys.Start + "g2/0"
+		owed.Store(&neighbours)
+		w.expectOutcome(w.try(b, member, 10), nil)
 	})
 }
 

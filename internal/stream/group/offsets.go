@@ -82,7 +82,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, w
 		return nil, Receipt{}, err
 	}
 	c.publish(name, offsets, errs)
-	return errs, newReceipt(k.milestone, mark, who), nil
+	return errs, newReceipt(name, k.milestone, mark, who), nil
 }
 
 // admitCommit checks a commit's age, and then its sender.
