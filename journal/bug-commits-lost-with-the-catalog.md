@@ -44,3 +44,4 @@ A second reset forward over one connection, with no member's commit in between, 
 The coordinator went by hints, which do not say what is owed. It now goes by the cursor (`Recorder.Holds`): `TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog`,
 `TestNoRewindIsConfirmedWhileTheBucketLacksAValueOfItsGroup` and `TestAWaitForSomeKeysEndsOnceTheyAreSoundEvenIfItIsLate`.
 That adds one read of the cursor to a commit that waits, or to the first after a group is loaded, and none to other commits. While a broker knows a group's value to be owed, it confirms none of that group's commits.
+OffsetDelete had the same gap: `TestOffsetDeleteIsNotConfirmedWhileTheBucketLacksItsGroup`. The coordinator and the transcript are tested apart here, with no damage under real processes.

@@ -39,6 +39,7 @@ func lasting[Req, Resp any](handle func(*Server, context.Context, *caller, Req) 
 		err := s.awaitTranscript(ctx, lastingWait(req))
 		if err == nil {
 			s.withdrawOwedStarts(ctx, confirmed)
+			s.withdrawOwedOffsets(req, confirmed)
 			return resp
 		}
 		damaged, isBehindDamage := cluster.DamagedKeys(err)
@@ -63,6 +64,15 @@ func (s *Server) withdrawOwedStarts(ctx context.Context, confirmed []confirmatio
 	defer cancel()
 	for _, c := range confirmed {
 		if t := s.cfg.Topics.Current().ByName(c.startsOf); t != nil && s.cfg.TranscriptOwes(ctx, index.RootKey(t.ID)) {
+			c.withdraw()
+		}
+	}
+}
+
+// withdrawOwedOffsets is the same for OffsetDelete and its group's values.
+func (s *Server) withdrawOwedOffsets(req any, confirmed []confirmation) {
+	if deletion, ok := req.(*kmsg.OffsetDeleteRequest); ok && s.cfg.Groups.Owed(deletion.Group) {
+		for _, c := range confirmed {
 			c.withdraw()
 		}
 	}

@@ -150,3 +150,21 @@ func TestDeleteRecordsIsNotConfirmedWhileTheBucketLacksItsTablesRoot(t *testing.
 	damaged.Store(false)
 	expect(t, "with a sound one", deleteRecords(), 0)
 }
+
+// A restore would take the group's older values, and bring the offset back.
+func TestOffsetDeleteIsNotConfirmedWhileTheBucketLacksItsGroup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	succeed := func(*Server, context.Context, *caller, *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {
+		return &kmsg.OffsetDeleteResponse{Topics: []kmsg.OffsetDeleteResponseTopic{
+			{Topic: "t", Partitions: make([]kmsg.OffsetDeleteResponseTopicPartition, 1)},
+		}}
+	}
+	deleteOffset := func() int16 {
+		return lasting(succeed)(f.Server, t.Context(), nil, &kmsg.OffsetDeleteRequest{Group: "g"}).Topics[0].Partitions[0].ErrorCode
+	}
+	f.transcript.stalled.Store(true)
+	expect(t, "without the group", deleteOffset(), kerr.RequestTimedOut.Code)
+	f.transcript.stalled.Store(false)
+	expect(t, "with it", deleteOffset(), 0)
+}

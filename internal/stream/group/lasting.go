@@ -99,3 +99,9 @@ func (c *Coordinator) Confirm(ctx context.Context, r Receipt) error {
 	}
 	return nil
 }
+
+// Owed reports whether the bucket lacks one of a group's values, because that is damaged.
+// It is for use right after a wait for the transcript, and never blocks.
+func (c *Coordinator) Owed(name string) bool {
+	return c.cfg.Transcript != nil && !c.cfg.Transcript.Holds(0, ledger.KeysOf(name))
+}
