@@ -41,7 +41,8 @@ There it is one burst of sixty events, so the test now takes the p99 of four suc
 A second reset forward over one connection, with no member's commit in between, passes for such a step. At format level 1 the bucket has groups only in backups, so nothing waits.
 
 **A bug of that fix.** A commit waited for an image, but not for one that had its group's values. If one was damaged first, a reset was confirmed, and a restore took the older value.
-The coordinator went by hints, which do not say what is owed. It now goes by the cursor (`Recorder.Holds`): `TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog`,
+The coordinator went by hints, which did not say what is owed. It now goes by the cursor, unless a hint of level 3 says that nothing is (`Recorder.Holds`): `TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog`,
 `TestNoRewindIsConfirmedWhileTheBucketLacksAValueOfItsGroup` and `TestAWaitForSomeKeysEndsOnceTheyAreSoundEvenIfItIsLate`.
-That adds one read of the cursor to a commit that waits, or to the first after a group is loaded, and none to other commits. While a broker knows a group's value to be owed, it confirms none of that group's commits.
+At level 2 that adds a read of the cursor to a commit that waits. Tried at level 3, this read raised the p99 of the test that commits after each poll from about 810 to 880 ms.
+So level 3 has one more hint, `transcript/hint/owing`, which is written only while a value is owed. While a broker knows a group's value to be owed, it confirms none of that group's commits.
 OffsetDelete had the same gap: `TestOffsetDeleteIsNotConfirmedWhileTheBucketLacksItsGroup`. The coordinator and the transcript are tested apart here, with no damage under real processes.

@@ -92,6 +92,8 @@ const (
 	Homebound Level = 3
 	// CarryOver acknowledges the events of a topic that is newer than a damaged value, which an older restore would lose.
 	CarryOver Level = 3
+	// OwingHint has the transcript's hints say whether a value is owed.
+	OwingHint Level = 3
 	// KafkaID gives a cluster that is founded at this level an id of Kafka's form. An older broker would show another.
 	KafkaID Level = 3
 )

@@ -113,8 +113,15 @@ func (r *Recorder) Owes(ctx context.Context, key string) bool {
 // Holds reports whether the bucket is known to have some keys' values as of a revision, or later.
 // Unlike Reached it is false while one of them is owed. It never blocks.
 func (r *Recorder) Holds(revision catalog.Revision, keys func(string) bool) bool {
-	known := r.known.Load()
-	return r.cfg.Cluster.Level() < level.Transcript || known.through >= revision && !slices.ContainsFunc(known.owed, keys)
+	hinted, known := r.turn.current(), r.known.Load()
+	switch l := r.cfg.Cluster.Level(); {
+	case l < level.Transcript:
+		return true
+	case l >= level.OwingHint && hinted.through > known.through && !hinted.owing:
+		// To read the cursor first would make a consumer's next commit miss an Image.
+		return hinted.through >= revision
+	}
+	return known.through >= revision && !slices.ContainsFunc(known.owed, keys)
 }
 
 // AwaitKeys returns once the bucket Holds some keys.

@@ -519,8 +519,13 @@ func TestADamagedRootIsOwedThoughItHoldsUpNoChange(t *testing.T) {
 }
 
 func TestAWaitForSomeKeysEndsOnceTheyAreSoundEvenIfItIsLate(t *testing.T) {
+	waitForSomeKeys(t, level.Transcript) // whose hints do not say what is owed
+	waitForSomeKeys(t, level.Newest)
+}
+
+func waitForSomeKeys(t *testing.T, l level.Level) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t, l)
 		n, idle := s.node(true), s.node(false)
 		s.run(n)
 		s.run(idle)

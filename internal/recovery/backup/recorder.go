@@ -367,9 +367,14 @@ func (r *Recorder) confirm(ctx context.Context, a advance) (catalog.Revision, er
 			return 0, err
 		}
 	}
+	through := throughFormat.Marshal(a.next.through)
+	puts := []catalog.Op{catalog.Put(cursorKey, a.next.encode()), catalog.Put(throughKey, through)}
+	if len(a.next.owed) > 0 && a.next.level >= level.OwingHint {
+		puts = slices.Insert(puts, 0, catalog.Put(owingKey, through)) // so that no watcher sees it later
+	}
 	result, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(cursorKey, a.replaces)},
-		Then: []catalog.Op{catalog.Put(cursorKey, a.next.encode()), catalog.Put(throughKey, throughFormat.Marshal(a.next.through))},
+		Then: puts,
 
 		Replaces: true,
 	})

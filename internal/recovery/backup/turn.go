@@ -23,6 +23,8 @@ const (
 	holderKey  = hintPrefix + "holder"
 	// throughKey repeats the cursor's through, which is all that most nodes follow.
 	throughKey = hintPrefix + "through"
+	// owingKey is written together with throughKey whenever the cursor owes a value, from level.OwingHint on.
+	owingKey = hintPrefix + "owing"
 
 	// transcriptEvery leaves time for a slow PUT within a second.
 	transcriptEvery = 250 * time.Millisecond
@@ -65,6 +67,7 @@ type hints struct {
 	holder         holder
 	holderRevision catalog.Revision
 	through        catalog.Revision
+	owing          bool // the cursor with that through owes a value
 
 	// When this node saw them change. They are zero while the key is absent.
 	taken, advanced time.Time
@@ -103,6 +106,7 @@ func newTurn(cat catalog.Reader, c *cluster.Cluster) *turn {
 // observe takes a damaged hint for an empty one, which the next write replaces.
 func (t *turn) observe(items []catalog.Item) {
 	next := hints{outdated: make(chan struct{})}
+	var throughRevision, owingRevision catalog.Revision
 	for _, item := range items {
 		switch item.Key {
 		case holderKey:
@@ -110,8 +114,12 @@ func (t *turn) observe(items []catalog.Item) {
 			_ = holderFormat.Unmarshal(item.Value, &next.holder)
 		case throughKey:
 			_ = throughFormat.Unmarshal(item.Value, &next.through)
+			throughRevision = item.Revision
+		case owingKey:
+			owingRevision = item.Revision
 		}
 	}
+	next.owing = owingRevision >= throughRevision
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	old := t.hints
