@@ -533,9 +533,12 @@ func waitForSomeKeys(t *testing.T, l level.Level) {
 		root := index.RootKey(topic.ID{1})
 		s.rot(root, true)
 		s.write(n.member, catalog.Put(root, value(1)))
-		written := n.member.Seen()
+		written := must(catalog.Get(s.ctx, s.catalog, root)).Revision
 		time.Sleep(time.Minute)
 
+		if idle.Holds(written, tableKeys.Contains) {
+			t.Error("the hints vouch for a damaged value")
+		}
 		late, cancel := context.WithCancel(s.ctx)
 		cancel()
 		must(0, idle.AwaitKeys(late, written, topic.Keys.Contains))
