@@ -552,6 +552,31 @@ func waitForSomeKeys(t *testing.T, l level.Level) {
 	})
 }
 
+// A cursor of level 2 comes with no hint that it owes anything.
+func TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket(t *testing.T) {
+	var verdict error
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Transcript)
+		n, idle := s.node(true), s.node(false)
+		must(0, n.Record(s.ctx))
+		root := index.RootKey(topic.ID{1})
+		s.rot(root, true)
+		s.write(n.member, catalog.Put(root, value(1)))
+		written := must(catalog.Get(s.ctx, s.catalog, root)).Revision
+		if stored := must(n.step(s.ctx)); !slices.Contains(stored.owed, root) {
+			t.Fatalf("%v are owed", stored.owed)
+		}
+		must(0, s.member.RaiseLevel(s.ctx, level.OwingHint))
+		must(0, idle.member.Sync(s.ctx))
+		must(0, idle.turn.mirror.Sync(s.ctx))
+
+		if idle.Holds(written, tableKeys.Contains) {
+			verdict = errors.New("until the next cursor is stored, the hints vouch for a damaged value")
+		}
+	})
+	knownbug.Shows(t, verdict)
+}
+
 // The restore of that level's release would lose them.
 func TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue(t *testing.T) {
 	var verdict error
