@@ -47,6 +47,5 @@ At level 2 that adds a read of the cursor to a commit that waits. Tried at level
 So level 3 has one more hint, `transcript/hint/owing`, which is written only while a value is owed. While a broker knows a group's value to be owed, it confirms none of that group's commits.
 OffsetDelete had the same gap: `TestOffsetDeleteIsNotConfirmedWhileTheBucketLacksItsGroup`. The coordinator and the transcript are tested apart here, with no damage under real processes.
 
-**Open: the moment of an upgrade.** A cursor of level 2 comes with no such hint. A broker that has seen level 3, and has not read that cursor, takes the hint's absence to mean that nothing is owed.
-That lasts until the next cursor is stored, which the upgrade itself calls for. `TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket` shows it at the transcript, and is expected to fail.
-Left to try: believe the hints only once this broker has read a cursor that was stored at level 3, since none of level 2 can follow it.
+**The moment of an upgrade.** A cursor of level 2 comes with no such hint. A broker that had seen level 3, and had not read that cursor, took the hint's absence to mean that nothing was owed.
+It now believes the hints only once it has read a cursor that was stored at level 3, since none of level 2 can follow that. This costs a new broker one read. Test: `TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket`.

@@ -25,6 +25,8 @@ type storedCursor struct {
 	cursor
 	revision catalog.Revision // of its key, or zero
 	readAt   catalog.Revision
+	// hintsOwing is set if it was stored at level.OwingHint or later, as all that follow it then are.
+	hintsOwing bool
 }
 
 // readCursor takes a cursor that is absent, damaged or of an earlier level for the
@@ -40,6 +42,7 @@ func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
 	if err != nil && !errors.Is(err, envelope.ErrCorrupt) {
 		return nil, fmt.Errorf("catalog key %s: %w", cursorKey, err)
 	}
+	stored.hintsOwing = err == nil && stored.level >= level.OwingHint
 	// Recovery roots lack some keys, so a transcript cannot follow them. It can follow
 	// itself through an upgrade, and starting afresh would take the whole catalog into memory.
 	l := r.cfg.Cluster.Level()
@@ -114,10 +117,10 @@ func (r *Recorder) Owes(ctx context.Context, key string) bool {
 // Unlike Reached it is false while one of them is owed. It never blocks.
 func (r *Recorder) Holds(revision catalog.Revision, keys func(string) bool) bool {
 	hinted, known := r.turn.current(), r.known.Load()
-	switch l := r.cfg.Cluster.Level(); {
-	case l < level.Transcript:
+	switch {
+	case r.cfg.Cluster.Level() < level.Transcript:
 		return true
-	case l >= level.OwingHint && hinted.through > known.through && !hinted.owing:
+	case known.hintsOwing && hinted.through > known.through && !hinted.owing:
 		// To read the cursor first would make a consumer's next commit miss an Image.
 		return hinted.through >= revision
 	}

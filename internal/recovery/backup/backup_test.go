@@ -554,7 +554,6 @@ func waitForSomeKeys(t *testing.T, l level.Level) {
 
 // A cursor of level 2 comes with no hint that it owes anything.
 func TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket(t *testing.T) {
-	var verdict error
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t, level.Transcript)
 		n, idle := s.node(true), s.node(false)
@@ -571,10 +570,9 @@ func TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket(t *testing.T) {
 		must(0, idle.turn.mirror.Sync(s.ctx))
 
 		if idle.Holds(written, tableKeys.Contains) {
-			verdict = errors.New("until the next cursor is stored, the hints vouch for a damaged value")
+			t.Error("until the next cursor is stored, the hints vouch for a damaged value")
 		}
 	})
-	knownbug.Shows(t, verdict)
 }
 
 // The restore of that level's release would lose them.
