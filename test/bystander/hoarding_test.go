@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/lab/attack"
@@ -184,9 +185,16 @@ func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
 	case <-time.After(3 * time.Second):
 	}
 
+	offsets, err := admin.FetchOffsets(t.Context(), "doomed")
+	if err != nil || len(offsets) == 0 {
+		t.Fatalf("the group that is to be deleted has %v: %v", offsets, err)
+	}
 	harness.Eventually(t, func() error {
 		deleted, err := admin.DeleteGroup(t.Context(), "doomed")
-		return errors.Join(err, deleted.Err)
+		if err = errors.Join(err, deleted.Err); errors.Is(err, kerr.GroupIDNotFound) {
+			return nil // an attempt that timed out has taken effect
+		}
+		return err
 	})
 	s.Run("topic", "delete", "mine")
 

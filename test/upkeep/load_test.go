@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/lab/check"
 	"github.com/tarnhq/tarn/internal/lab/load"
@@ -47,7 +48,20 @@ func TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAr
 	topics, err := admin.ListTopics(patiently(t))
 	harness.Must(t, err)
 	deleted, err := admin.DeleteTopics(patiently(t), topics.Names()...)
-	harness.Must(t, errors.Join(err, deleted.Error()))
+	harness.Must(t, err)
+	for _, topic := range deleted {
+		// The client repeats a request that times out, and that may have taken effect.
+		if !errors.Is(topic.Err, kerr.UnknownTopicOrPartition) {
+			harness.Must(t, topic.Err)
+		}
+	}
+	harness.Eventually(t, func() error {
+		left, err := admin.ListTopics(patiently(t))
+		if len(left) > 0 {
+			return fmt.Errorf("%v are still there", left.Names())
+		}
+		return err
+	})
 	awaitBucket(t, c, func(r check.Report) bool {
 		return len(list(t, c.Store(), snapshot.Root))+len(list(t, c.Store(), lane.Folder)) == 0
 	})
