@@ -49,3 +49,6 @@ OffsetDelete had the same gap: `TestOffsetDeleteIsNotConfirmedWhileTheBucketLack
 
 **The moment of an upgrade.** A cursor of level 2 comes with no such hint. A broker that had seen level 3, and had not read that cursor, took the hint's absence to mean that nothing was owed.
 It now believes the hints only once it has read a cursor that was stored at level 3, since none of level 2 can follow that. This costs a new broker one read. Test: `TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket`.
+
+**A lost cursor.** A broker that needs the cursor for a revision which the hints had passed could wait in vain if that key was lost or damaged, since nobody had a reason to store another until the next write.
+It now asks for one. This was seen only at the transcript, in virtual time. Test: `TestAWaitBehindTheHintsEndsThoughTheCursorIsLostAndNothingIsWritten`.

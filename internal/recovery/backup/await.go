@@ -172,6 +172,10 @@ func (r *Recorder) await(ctx context.Context, done func(*cursor) bool) error {
 			// Whoever made the commit may be dead, and the holder of the turn too.
 			r.turn.want(stored.readAt)
 		case err != nil || stored.through < hinted.through:
+			if err == nil {
+				// The cursor is lost or damaged, and the hints give nobody a reason to store another.
+				r.turn.want(stored.readAt)
+			}
 			if catalog.Sleep(ctx, transcriptEvery/10) != nil {
 				return errors.Join(ctx.Err(), err)
 			}

@@ -552,6 +552,29 @@ func waitForSomeKeys(t *testing.T, l level.Level) {
 	})
 }
 
+func TestAWaitBehindTheHintsEndsThoughTheCursorIsLostAndNothingIsWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Transcript)
+		waiter, holder := s.node(false), s.node(true)
+		s.run(waiter)
+		time.Sleep(time.Second)
+		stop := s.run(holder)
+		time.Sleep(20 * time.Second)
+		root := index.RootKey(topic.ID{1})
+		s.write(holder.member, catalog.Put(root, value(1)))
+		written := must(catalog.Get(s.ctx, s.catalog, root)).Revision
+		time.Sleep(20 * time.Second)
+		stop()
+		s.write(s.member, catalog.Delete(catalog.Key(cursorKey)))
+
+		soon, cancel := context.WithTimeout(s.ctx, 30*time.Second)
+		defer cancel()
+		if err := waiter.AwaitKeys(soon, written, tableKeys.Contains); err != nil {
+			t.Errorf("nobody stored another cursor: %v", err)
+		}
+	})
+}
+
 // A cursor of level 2 comes with no hint that it owes anything.
 func TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
