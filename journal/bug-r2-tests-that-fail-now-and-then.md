@@ -19,7 +19,7 @@ of the catalog, and that answer means that the topic may be there or not. `harne
 `TestALargeClustersPagesStaySmall` makes 120 in one request, and once got `TOPIC_ALREADY_EXISTS` on such a machine, as a client does that sends a request again. It now accepts that too.
 
 Two tests met the same with deletions, on a machine with over ten times more work than cores. Each was told that what it deleted was not there, as a repeat is once an attempt that timed out has taken effect.
-`TestDeletingGoesOnInAFullCatalog` now sees that its group is there, and then takes that answer. The long test of `test/upkeep` that deletes all topics takes it too, and then sees that none is left.
+`TestDeletingGoesOnInAFullCatalog` now sees that its group is there, and then takes that answer if its offsets are gone. The long test of `test/upkeep` that deletes all topics takes it too, and then sees that none is left.
 
 ## The turn of the hour
 

@@ -185,14 +185,25 @@ func TestDeletingGoesOnInAFullCatalog(t *testing.T) {
 	case <-time.After(3 * time.Second):
 	}
 
-	offsets, err := admin.FetchOffsets(t.Context(), "doomed")
-	if err != nil || len(offsets) == 0 {
-		t.Fatalf("the group that is to be deleted has %v: %v", offsets, err)
-	}
+	harness.Eventually(t, func() error {
+		offsets, err := admin.FetchOffsets(t.Context(), "doomed")
+		if len(offsets) == 0 {
+			return errors.Join(errors.New("the group that is to be deleted has no offsets"), err)
+		}
+		return nil
+	})
 	harness.Eventually(t, func() error {
 		deleted, err := admin.DeleteGroup(t.Context(), "doomed")
-		if err = errors.Join(err, deleted.Err); errors.Is(err, kerr.GroupIDNotFound) {
-			return nil // an attempt that timed out has taken effect
+		if err = errors.Join(err, deleted.Err); !errors.Is(err, kerr.GroupIDNotFound) {
+			return err
+		}
+		// An attempt that timed out may have taken effect.
+		left, err := admin.FetchOffsets(t.Context(), "doomed")
+		if len(left) > 0 {
+			return fmt.Errorf("the group is said not to exist, and still has %v", left)
+		}
+		if errors.Is(err, kerr.GroupIDNotFound) {
+			return nil
 		}
 		return err
 	})
