@@ -17,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // newTopics makes topics t0, t1, ... of the given sizes.
@@ -186,6 +187,52 @@ func TestPartitionThatAMemberMayYetTakeGoesToNobodyElse(t *testing.T) {
 	if settle(t, s, topics, a, b); a.owned.count() != 2 || b.owned.count() != 2 {
 		t.Fatalf("a has %v and b has %v", a.owned, b.owned)
 	}
+}
+
+// franz-go says what it holds only in a full beat, which it sends when that has changed or a beat has failed.
+func TestMemberThatHasLetGoIsNotPutOutAfterAFailover(t *testing.T) {
+	s, topics := newStage(), newTopics(t, 4).Current()
+	a, b := &consumer{id: "a", pattern: "t0"}, &consumer{id: "b", pattern: "t0"}
+	settle(t, s, topics, a)
+	beatTersely := func() error {
+		if a.unsure || !a.owned.equal(a.told) {
+			a.owned, a.unsure = a.told, true
+			return a.beat(s, topics, false)
+		}
+		pulse, err := s.Beat(s.now, topics, Beat{Caller: Caller{MemberID: a.id, Generation: a.epoch}, RebalanceTimeout: -1, Level: level.Newest})
+		s.store()
+		if a.unsure = err != nil; err == nil {
+			a.epoch = pulse.Epoch
+		}
+		if pulse.Assigned != nil {
+			a.told = pulse.Assigned
+		}
+		return err
+	}
+	var verdict error
+	round := func() {
+		s.wait(time.Second)
+		if err := b.beat(s, topics, false); err != nil {
+			t.Fatalf("b got %v", err)
+		}
+		if err := beatTersely(); err != nil && !kerr.IsRetriable(err) {
+			verdict = fmt.Errorf("a got %w", err)
+		}
+	}
+
+	for a.owned.count() == 4 {
+		if round(); verdict != nil {
+			t.Fatal(verdict)
+		}
+	}
+	s.failover()
+	for i := 0; i < 40 && verdict == nil; i++ { // longer than a has for letting go
+		round()
+	}
+	if verdict == nil && (a.told.count() != 2 || b.told.count() != 2) {
+		verdict = fmt.Errorf("a has %v and b has %v", a.told, b.told)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestMemberThatWillNotLetGoIsPutOut(t *testing.T) {
