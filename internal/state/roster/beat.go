@@ -107,6 +107,12 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b Beat) (Pulse, error) {
 		s.Epoch, s.Revoking, s.Granted = epochAway, nil, nil
 		return Pulse{MemberID: s.ID, Epoch: epochAway}, nil
 	}
+	// That a revoking member has let go may have been said to an earlier coordinator, and
+	// is not stored. A client says it again only after a failure, so it is given one.
+	if inherited := !s.told && !s.asked; inherited && len(s.Revoking) > 0 && b.Owned == nil {
+		s.asked = true
+		return Pulse{}, kerr.CoordinatorLoadInProgress
+	}
 
 	if s.subscribe(b) {
 		s.vetted, s.barredBeyond = vetting{}, false

@@ -17,7 +17,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // newTopics makes topics t0, t1, ... of the given sizes.
@@ -232,7 +231,9 @@ func TestMemberThatHasLetGoIsNotPutOutAfterAFailover(t *testing.T) {
 	if verdict == nil && (a.told.count() != 2 || b.told.count() != 2) {
 		verdict = fmt.Errorf("a has %v and b has %v", a.told, b.told)
 	}
-	knownbug.Shows(t, verdict)
+	if verdict != nil {
+		t.Fatal(verdict)
+	}
 }
 
 func TestMemberThatWillNotLetGoIsPutOut(t *testing.T) {

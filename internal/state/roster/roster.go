@@ -76,6 +76,7 @@ type seat struct {
 	joining, syncing Ticket    // its request that waits for the others, or zero
 	revokeBy         time.Time // when it is put out if it is still Revoking
 	told             bool      // this coordinator has sent it its Assigned
+	asked            bool      // this coordinator has refused a beat, to learn what it holds
 	vetted           vetting
 	barredBeyond     bool // Barred is cut short, so only vetted.rights know all
 
