@@ -21,6 +21,8 @@ parser.add_argument("brokers")
 parser.add_argument("topic", help="or several, with commas between")
 parser.add_argument("--connections", type=int, help="to each broker; by default the brokers decide")
 parser.add_argument("--warm-up", type=int, default=15, help="seconds that are not counted")
+# Shows when the latency settles; there is no measured gain. Off because it prints a line a second. Turn it on to
+# look at a client's first seconds. See journal/librdkafka-connections.md.
 parser.add_argument("--timeline", action="store_true", help="print each second's latency too")
 parser.add_argument("-X", action="append", default=[], metavar="KEY=VALUE", help="a setting of the client's")
 parser.add_argument("--rate", type=int, default=2500)

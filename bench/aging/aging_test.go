@@ -31,10 +31,16 @@ import (
 )
 
 var (
-	days       = flag.Float64("days", 0, "days to simulate")
+	// -days ages a table in simulated time; there is no measured gain. Off because it is a benchmark. Turn it on after
+	// a change to merging or metadata. See journal/file-index.md.
+	days = flag.Float64("days", 0, "days to simulate")
+	// -always-peak gives the worst case; there is no measured gain. Off because Larkfield's load falls at night. Turn
+	// it on to size a cluster whose load does not. No journal entry covers it.
 	alwaysPeak = flag.Bool("always-peak", false, "keep the peak rate around the clock")
 	memoryMiB  = flag.Int64("memory-mib", 2816, "a compactor's, which bounds the size of merged files")
-	dump       = flag.String("dump", "", "folder for the largest table's final metadata, for -plan")
+	// -dump keeps the metadata for -plan; there is no measured gain. Off because it leaves files behind. Turn it on to
+	// time the engines' planning. See journal/planning-by-event-time.md.
+	dump = flag.String("dump", "", "folder for the largest table's final metadata, for -plan")
 )
 
 const (

@@ -29,6 +29,8 @@ import (
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
+// -plan times the engines' planning; there is no measured gain. Off because it needs them, and a dump. Turn it on
+// after a change to manifests. See journal/planning-by-event-time.md.
 var plan = flag.String("plan", "", "a folder that -dump wrote, on which to time the engines' planning")
 
 // TestPlanning serves a dumped table through the real REST catalog and the standard store, and runs plan.py.

@@ -12,6 +12,8 @@ import (
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
+// -small-tables measures what a commit costs whatever its size; there is no measured gain. Off because it is a
+// benchmark. Turn it on after a change to commits. See journal/small-tables.md.
 var smallTables = flag.Int("small-tables", 0, "how many of the 2,000 tables of many-tables to simulate")
 
 // TestSmallTables measures the commits of small, busy tables once they have a

@@ -57,8 +57,12 @@ def parse_options():
     parser.add_argument("--recent-seconds", type=int, default=60, help="how much longer the load runs, for \"recent\"")
     parser.add_argument("--topic-config", action="append", default=[], metavar="TOPIC:KEY=VALUE", help="set as soon as the topic exists")
     parser.add_argument("--dir", type=Path, help="keep the cluster here")
+    # Lets one load serve several rounds of queries; there is no measured gain. Off because it measures nothing by
+    # itself. Turn it on with --dir, while you work on a query. No journal entry covers it.
     parser.add_argument("--only-load", action="store_true", help="stop after the load; a later run with the same --dir goes on")
     parser.add_argument("--port-base", default="14000")
+    # Lets several runs share one CSV file; there is no measured gain. Off because a single run needs its header. Turn
+    # it on from the second run on. No journal entry covers it.
     parser.add_argument("--no-header", action="store_true")
     return parser.parse_args()
 

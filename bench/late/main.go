@@ -28,7 +28,9 @@ var (
 	roundTrip = flag.Duration("round-trip", 60*time.Millisecond, "between consumer and broker")
 	fill      = flag.Duration("fill", 15*time.Second, "how long to produce 50,000 events/s")
 	limit     = flag.Duration("limit", 10*time.Second, "the longest that each consumer reads")
-	busy      = flag.Bool("busy", false, "go on producing, to another topic, while they read")
+	// -busy measures a replay that the broker paces; there is no measured gain. Off because the plain run measures the
+	// read path alone. Turn it on after a change to pacing. See journal/late-consumers.md.
+	busy = flag.Bool("busy", false, "go on producing, to another topic, while they read")
 )
 
 const topic = "app_events"

@@ -28,14 +28,18 @@ import (
 type cli struct {
 	Query *string `arg:"" optional:"" help:"Statements to run. Without any: a prompt, or else the statements on stdin."`
 
-	Format    string `default:"table" enum:"table,csv,json" help:"How to print results: table, csv or json."`
+	Format string `default:"table" enum:"table,csv,json" help:"How to print results: table, csv or json."`
+	// Shows how many files a filter skipped; there is no measured gain. Off to keep scripts' stderr quiet. Turn it on
+	// to tune a query. See journal/skipping-in-sql.md.
 	Verbose   bool   `help:"After each result, say on stderr how many files it needed. The prompt always does."`
 	Cluster   string `placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
 	Iceberg   string `placeholder:"URL" help:"The REST catalog to ask, in place of --cluster."`
 	TempDir   string `placeholder:"DIR" help:"Where to keep fetched data until the command ends. Default: the system's temporary folder."`
 	MaxDisk   size   `default:"8GiB" help:"The most to keep there."`
 	MaxMemory size   `placeholder:"SIZE" help:"DuckDB's memory limit. Default: most of the machine's. With --serve, all that one query's process may hold; default: 2GiB."`
-	Sandbox   bool   `help:"Allow only queries, with no access to this machine's files."`
+	// Keeps a query from this machine's files; that gain is not a figure, and was not measured. Off because one's own
+	// queries may import and export. Turn it on for SQL that somebody else wrote. See journal/sql-in-a-box.md.
+	Sandbox bool `help:"Allow only queries, with no access to this machine's files."`
 
 	login.Flags
 	serveFlags

@@ -27,13 +27,19 @@ const workerArgument = "--worker"
 const defaultQueryMemory = 2 << 30
 
 type serveFlags struct {
+	// Gives the console its SQL page; that gain was not measured, and SELECT 1 takes 0.2 s. Off because the command is
+	// otherwise a prompt. Set it, with the brokers' --sql, for people who have no engine of their own. See
+	// journal/console-sql.md.
 	Serve      string        `group:"Serving the console" placeholder:"HOST:PORT" help:"Answer the console's SQL page, until stopped. Queries run in the sandbox, as the user who sent them. Give brokers the URL in --sql."`
 	MaxTime    time.Duration `group:"Serving the console" default:"1m" help:"How long a query may run."`
 	MaxRows    uint16        `group:"Serving the console" default:"1000" help:"The most rows in an answer."`
 	MaxQueries uint16        `group:"Serving the console" default:"4" help:"How many run at once, each with --max-memory and --max-disk. One user of a secured cluster gets half."`
 	TLSCert    string        `group:"Serving the console" name:"tls-cert" env:"TARN_TLS_CERT" type:"path" placeholder:"FILE" help:"A certificate that the brokers trust. Not the nodes' own, which opens the catalog."`
 	TLSKey     string        `group:"Serving the console" name:"tls-key" env:"TARN_TLS_KEY" type:"path" placeholder:"FILE" help:"The certificate's key."`
-	Insecure   bool          `group:"Serving the console" help:"Listen beyond loopback without TLS, or for a cluster without logins."`
+	// Saves making a certificate; that gain was not measured. Off because queries and tokens would cross the network
+	// in clear, or anybody could run one. Turn it on only in a network that nobody else is in. See
+	// journal/console-sql.md.
+	Insecure bool `group:"Serving the console" help:"Listen beyond loopback without TLS, or for a cluster without logins."`
 }
 
 func (c *cli) serve(ca string) error {

@@ -29,30 +29,49 @@ type brokerCmd struct {
 	Advertise string `placeholder:"HOST:PORT" help:"Address that clients are told to use, if not the one in --listen."`
 	Machine   string `placeholder:"NAME" help:"The machine that this broker runs on, if the host in --advertise does not tell. Writers are spread over machines."`
 	HTTP      string `default:"127.0.0.1:8181" help:"Address for the Iceberg catalog, the schema registry and the console."`
-	SQL       string `placeholder:"URL" help:"Where 'tarn-sql --serve' listens, for the console's SQL page."`
-	Admin     string `default:"127.0.0.1:9641" help:"Address for metrics, health checks and profiles."`
+	// Gives the console its SQL page; that gain was not measured, and SELECT 1 takes 0.2 s. Off because it needs a
+	// tarn-sql beside the brokers, on a kernel with Landlock. Set it for people who have no engine of their own. See
+	// journal/console-sql.md.
+	SQL   string `placeholder:"URL" help:"Where 'tarn-sql --serve' listens, for the console's SQL page."`
+	Admin string `default:"127.0.0.1:9641" help:"Address for metrics, health checks and profiles."`
 
-	Writers              string        `default:"auto" enum:"auto,all" help:"Which brokers are sent writes: auto is as many as the load needs, and the rest stand ready; all is every one, which costs more PUTs and CPU. If any broker says all, all write."`
-	MemoryMib            int           `default:"2560" help:"MiB of memory that the process stays within."`
-	GroupRetention       time.Duration `default:"168h" help:"How long a consumer group with no members and no commits keeps its offsets."`
-	AutoCreatePartitions int32         `placeholder:"N" help:"Create a topic with this many partitions when a client asks for one that does not exist. Default: never."`
-	FetchCodec           string        `default:"uncompressed" enum:"uncompressed,gzip,snappy,lz4,zstd" help:"How to compress what consumers fetch from topics with no compression.type: uncompressed, gzip, snappy, lz4 or zstd."`
+	// "all" spreads writes over every broker, so a dead one takes fewer lanes along; that gain was not measured. Off
+	// because it gave 29,600 to 34,000 events a core-second where auto gave 32,500 to 37,500, and made 160 to 174 PUTs
+	// a second for 114 to 122. Turn it on if the load rises faster than auto recruits writers. See
+	// journal/few-writers.md.
+	Writers        string        `default:"auto" enum:"auto,all" help:"Which brokers are sent writes: auto is as many as the load needs, and the rest stand ready; all is every one, which costs more PUTs and CPU. If any broker says all, all write."`
+	MemoryMib      int           `default:"2560" help:"MiB of memory that the process stays within."`
+	GroupRetention time.Duration `default:"168h" help:"How long a consumer group with no members and no commits keeps its offsets."`
+	// Lets clients that expect it create topics by asking for them; that gain was not measured. Off because a mistyped
+	// name would become a topic and a table. Turn it on in development, or for a client that cannot create topics. No
+	// journal entry covers it.
+	AutoCreatePartitions int32 `placeholder:"N" help:"Create a topic with this many partitions when a client asks for one that does not exist. Default: never."`
+	// A codec saves consumers' bandwidth: three to four times by estimate, not measured. Off because it costs CPU for
+	// each reader, and KafkaJS and kafka-python lack codecs. Set it where bandwidth is dear and all clients have the
+	// codec. See journal/late-consumers.md.
+	FetchCodec string `default:"uncompressed" enum:"uncompressed,gzip,snappy,lz4,zstd" help:"How to compress what consumers fetch from topics with no compression.type: uncompressed, gzip, snappy, lz4 or zstd."`
 
-	WriterEvents      int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts. Default: 32000 for each core, up to 64000."`
-	FlushAfter        time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
-	MinFlushAfter     time.Duration `group:"Tuning" default:"50ms" help:"Shortest time between segments, for a fast store or an idle broker. Shorter costs more commits."`
-	PutsPerGib        int           `group:"Tuning" default:"512" help:"PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
-	SegmentCodec      string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
-	ReplayMib         int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit, unless it shares its machine with a writer."`
-	Relay             bool          `group:"Tuning" default:"true" negatable:"" help:"Hand batches for other brokers' partitions on to them, within the zone. Without it, brokers race for the partitions that they share."`
-	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
-	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
-	DelegateMib       int64         `group:"Tuning" placeholder:"N" help:"A union read delegates its tail to idle brokers in parts of about this many MiB, or more if the tail is long. Smaller parts are quicker, and cost more requests. Default: 12."`
+	WriterEvents  int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts. Default: 32000 for each core, up to 64000."`
+	FlushAfter    time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
+	MinFlushAfter time.Duration `group:"Tuning" default:"50ms" help:"Shortest time between segments, for a fast store or an idle broker. Shorter costs more commits."`
+	PutsPerGib    int           `group:"Tuning" default:"512" help:"PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
+	SegmentCodec  string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
+	ReplayMib     int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit, unless it shares its machine with a writer."`
+	// --no-relay saves a hop between brokers; that gain was not measured. Off because brokers then race for lanes:
+	// with clients that ignore the routing, p99 was 6.4 s at 375,000 events/s. Turn it on only to test that path, or
+	// if brokers cannot reach each other. See journal/contended-lanes.md.
+	Relay             bool  `group:"Tuning" default:"true" negatable:"" help:"Hand batches for other brokers' partitions on to them, within the zone. Without it, brokers race for the partitions that they share."`
+	CheckpointEntries int   `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
+	MaxBacklog        int   `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
+	DelegateMib       int64 `group:"Tuning" placeholder:"N" help:"A union read delegates its tail to idle brokers in parts of about this many MiB, or more if the tail is long. Smaller parts are quicker, and cost more requests. Default: 12."`
 
-	EngineEndpoint string        `group:"Query engines" placeholder:"URL" help:"The store's address for query engines, if not the first --s3-endpoint."`
-	EngineRole     string        `group:"Query engines" placeholder:"ARN" help:"A role that can read the bucket. Engines get its keys, narrowed to one table. Without it they bring their own to a secured cluster, and an open one hands out TARN_ENGINE_ACCESS_KEY and TARN_ENGINE_SECRET_KEY, or else the broker's."`
-	EngineKeyLife  time.Duration `group:"Query engines" default:"15m" help:"How long the keys of --engine-role last, and so how long a reader can outlast their rights. Amazon's least is 15m."`
-	STSEndpoint    string        `name:"sts-endpoint" env:"TARN_STS_ENDPOINT" group:"Query engines" placeholder:"URL" help:"Where to ask for those keys. Default: at --s3-endpoint, or else Amazon's STS."`
+	EngineEndpoint string `group:"Query engines" placeholder:"URL" help:"The store's address for query engines, if not the first --s3-endpoint."`
+	// Makes ACLs bind query engines; that gain is not a figure, and was not measured. Off because it needs STS and a
+	// role that only the operator can make. Set it on every secured cluster, as deploy/ does. See
+	// journal/store-access.md.
+	EngineRole    string        `group:"Query engines" placeholder:"ARN" help:"A role that can read the bucket. Engines get its keys, narrowed to one table. Without it they bring their own to a secured cluster, and an open one hands out TARN_ENGINE_ACCESS_KEY and TARN_ENGINE_SECRET_KEY, or else the broker's."`
+	EngineKeyLife time.Duration `group:"Query engines" default:"15m" help:"How long the keys of --engine-role last, and so how long a reader can outlast their rights. Amazon's least is 15m."`
+	STSEndpoint   string        `name:"sts-endpoint" env:"TARN_STS_ENDPOINT" group:"Query engines" placeholder:"URL" help:"Where to ask for those keys. Default: at --s3-endpoint, or else Amazon's STS."`
 
 	AdminPasswordFile string `group:"Security" type:"path" placeholder:"FILE" help:"A password for the user admin, who is made if the cluster never had users. Or set TARN_ADMIN_PASSWORD."`
 

@@ -17,8 +17,10 @@ type consumeCmd struct {
 	Partition []int32 `short:"p" placeholder:"N" help:"Partitions to read. Default: all."`
 	Group     string  `short:"g" placeholder:"NAME" help:"Join this consumer group, resume from its offsets, and commit what was printed."`
 	Count     int     `short:"n" placeholder:"N" help:"Stop after this many events."`
-	Exit      bool    `short:"e" help:"Stop at the present end of the topic, in place of waiting for more."`
-	Format    string  `short:"f" default:"auto" enum:"auto,value,text,json" help:"value, text or json. auto is text on a terminal, and value elsewhere."`
+	// Gives the command an end; there is no measured gain. Off because a consumer follows its topic. Turn it on in
+	// scripts. See journal/bug-consume-never-exits.md.
+	Exit   bool   `short:"e" help:"Stop at the present end of the topic, in place of waiting for more."`
+	Format string `short:"f" default:"auto" enum:"auto,value,text,json" help:"value, text or json. auto is text on a terminal, and value elsewhere."`
 }
 
 func (c *consumeCmd) Run(ctx context.Context) error {

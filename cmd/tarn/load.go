@@ -36,18 +36,28 @@ type loadCmd struct {
 	LiveTables  []string `group:"Analysts" placeholder:"TOPIC" help:"The tables that they pick from. Default: all."`
 	SmallTopics int      `group:"Analysts" placeholder:"N" help:"How many topics share the traffic of larkfield's 50 small ones."`
 
+	// Exercises inferred columns; there is no measured gain. Off because Larkfield registers its schemas. Turn it on
+	// to load or measure inference. See journal/inferred-columns.md.
 	NoSchemas bool `group:"Checks" help:"Register no schemas, so that JSON gets inferred columns and the rest stays binary."`
-	NoTables  bool `group:"Checks" help:"Check and measure the stream only."`
-	Untimed   bool `group:"Checks" help:"Do not count a p99 over 1 s, or table lag over 15 s, as a violation."`
+	// Spares the generator the tables' checks; that gain was not measured. Off because half the promises would go
+	// unchecked. Turn it on against a broker that has no tables. No journal entry covers it.
+	NoTables bool `group:"Checks" help:"Check and measure the stream only."`
+	// Keeps a slow machine from failing a run; there is no measured gain. Off because the times are promises. Turn it
+	// on where cores are shared, or when measuring something else, as in journal/merge-policy.md.
+	Untimed bool `group:"Checks" help:"Do not count a p99 over 1 s, or table lag over 15 s, as a violation."`
 
+	// Checks `live` throughout the run; what more that finds was not measured. Off because brokers then fold, which is
+	// not part of the reference load. Turn it on to check or measure union reads. See journal/union-reads.md.
 	UnionReads     bool          `group:"Checks" help:"Also check a union read twice a second, through each broker in turn."`
 	Grace          time.Duration `group:"Checks" env:"-" help:"The cluster's --grace. A replaced file that vanishes sooner is a violation."`
 	RequestTimeout time.Duration `default:"30s" help:"How long a client waits for a broker before it tries another."`
 	FetchMiB       int32         `name:"fetch-mib" placeholder:"N" help:"The consumers' limit for a reply, and for each partition in it. Default: Java's 50 and 1."`
 
-	Peers    []string `group:"Several processes" env:"-" placeholder:"HOST:PORT" help:"An address for each process of the run, in the same order everywhere. Each listens on its port, and prints the whole run's verdict."`
-	Process  int      `group:"Several processes" placeholder:"N" help:"This process's place among the peers, from 0."`
-	Insecure bool     `group:"Several processes" help:"Allow a port beyond loopback. It has no authentication."`
+	Peers   []string `group:"Several processes" env:"-" placeholder:"HOST:PORT" help:"An address for each process of the run, in the same order everywhere. Each listens on its port, and prints the whole run's verdict."`
+	Process int      `group:"Several processes" placeholder:"N" help:"This process's place among the peers, from 0."`
+	// Lets generators on several machines meet; there is no measured gain. Off because anybody could reach the port.
+	// Turn it on in a closed network. No journal entry covers it; docs/benchmarks-fleet.md uses it.
+	Insecure bool `group:"Several processes" help:"Allow a port beyond loopback. It has no authentication."`
 
 	Kafka    []string `group:"Another system" placeholder:"HOST:PORT" help:"Drive the Kafka cluster at these addresses instead, with no tables."`
 	Registry string   `group:"Another system" placeholder:"URL" help:"Its schema registry."`

@@ -38,6 +38,9 @@ func (*quotaListCmd) Run(ctx context.Context, brokers client.Brokers) error {
 
 type quotaSetCmd struct {
 	whomFlags
+	// A quota caps one client, for the others' sake; that gain was not measured. None is set at first, since brokers
+	// share fairly without, and no one rate suits all. Set one to hold a client below its fair share. See
+	// journal/fair-sharing.md.
 	Produce        byteRate `env:"-" placeholder:"BYTES" help:"Bytes a second that it may produce, once decompressed, such as 500kB or 10MiB."`
 	Fetch          byteRate `env:"-" placeholder:"BYTES" help:"Bytes a second that it may fetch, before compression."`
 	RequestPercent float64  `env:"-" placeholder:"N" help:"Percent of one core that its requests may take."`
@@ -50,6 +53,8 @@ func (c *quotaSetCmd) Run(ctx context.Context, brokers client.Brokers) error {
 
 type quotaDeleteCmd struct {
 	whomFlags
+	// These three choose what to delete, and have no gain to measure. With all off, all of the client's quotas go;
+	// turn one on to keep the others. No journal entry covers them; docs/quotas.md does.
 	Produce        bool `env:"-" help:"The quota on producing."`
 	Fetch          bool `env:"-" help:"The quota on fetching."`
 	RequestPercent bool `env:"-" help:"The quota on request time."`

@@ -19,7 +19,12 @@ import (
 )
 
 type repairCmd struct {
-	DryRun     bool        `help:"Change nothing, and say what would be done."`
+	// Shows the damage and the plan without a write; there is no measured gain. Off because a repair is safe, and is
+	// run to mend. Turn it on to look first. See journal/repair.md.
+	DryRun bool `help:"Change nothing, and say what would be done."`
+	// Lets a table and its consumers go on past events that are gone; that gain was not measured. Off because a hole
+	// is for good, and an object may yet be put back. Turn it on once a plain repair has named the offsets and no copy
+	// is left. See journal/repair.md.
 	AcceptLoss bool        `env:"-" help:"Give up what cannot be derived: lost offsets become a hole, and producers whose sequence numbers are lost go on."`
 	Depth      check.Depth `default:"files" enum:"names,files" help:"How much to read. names: all but the table files. files: those too."`
 	Topic      []string    `placeholder:"NAME" help:"Look only at these topics, and their lanes."`

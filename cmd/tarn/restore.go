@@ -102,11 +102,16 @@ func (c *backupCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Con
 }
 
 type restoreCmd struct {
-	From            string        `xor:"step" type:"existingfile" placeholder:"FILE" help:"A backup to use besides those in the bucket."`
-	Accept          string        `xor:"step" env:"-" placeholder:"TOKEN" help:"Accept the account that a restore printed, and let the cluster take writes."`
-	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
-	Upgrade         bool          `env:"-" help:"Restore at the newest format level, as after tarn upgrade. A cluster at level 1 cannot skip the offsets of lost events."`
-	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over, and how long an object must be missing before it is given up."`
+	From   string `xor:"step" type:"existingfile" placeholder:"FILE" help:"A backup to use besides those in the bucket."`
+	Accept string `xor:"step" env:"-" placeholder:"TOKEN" help:"Accept the account that a restore printed, and let the cluster take writes."`
+	// Frees the room of the segments from before a restore; that gain was not measured. Off because they may be the
+	// only copy of lost events. Turn it on when you have all that you want from them. See journal/catalog-restore.md.
+	ReleaseSegments bool `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
+	// Keeps a restore of a level 1 cluster from giving offsets out twice: in one trial the next offset was 450 with
+	// it, and 95 again without. Off because the previous release can then no longer join. Turn it on unless you must
+	// go back to that. See journal/transcript.md.
+	Upgrade  bool          `env:"-" help:"Restore at the newest format level, as after tarn upgrade. A cluster at level 1 cannot skip the offsets of lost events."`
+	QuietFor time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over, and how long an object must be missing before it is given up."`
 	durableFlags
 }
 

@@ -13,11 +13,17 @@ import (
 
 // secureFlags are the flags that secure a node of any role.
 type secureFlags struct {
+	// Turns on TLS, logins and ACLs, which cost about 15% of the events a core-second (33,800 for 39,900). The gain is
+	// not a figure. Off because it needs the operator's certificates. Set it for any cluster beyond loopback. See
+	// journal/tls.md.
 	TLSCert     string `name:"tls-cert" env:"TARN_TLS_CERT" group:"Security" type:"path" placeholder:"FILE" help:"This node's certificate, in PEM. With one, every port speaks TLS and demands credentials. The files are read again when they change."`
 	TLSKey      string `name:"tls-key" env:"TARN_TLS_KEY" group:"Security" type:"path" placeholder:"FILE" help:"The certificate's key."`
 	TLSCA       string `name:"tls-ca" env:"TARN_TLS_CA" group:"Security" type:"path" placeholder:"FILE" help:"The authorities that sign the nodes' certificates."`
 	TLSNodeName string `name:"tls-node-name" env:"TARN_TLS_NODE_NAME" group:"Security" default:"tarn-node" help:"The common name of the nodes' certificates. No other opens the catalog."`
-	Insecure    bool   `group:"Security" help:"Let ports beyond loopback go without TLS and credentials. Whoever can reach them can then read and destroy everything."`
+	// Lets a cluster span machines without certificates, and saves what TLS costs: 39,900 events a core-second for
+	// 33,800. Off because whoever reaches a port can destroy everything. Turn it on only in a network that nobody else
+	// is in, as for a benchmark. See journal/tls.md.
+	Insecure bool `group:"Security" help:"Let ports beyond loopback go without TLS and credentials. Whoever can reach them can then read and destroy everything."`
 }
 
 // secure comes before a node listens anywhere. It refuses ports that would be

@@ -17,14 +17,19 @@ type storeCmd struct {
 	StoreID string   `name:"store-id" required:"" placeholder:"NAME" help:"A name that this store's nodes share, and no other store has."`
 	Peers   []string `placeholder:"URL" help:"URLs of all the store's nodes, this one too, in the same order everywhere."`
 	Node    int      `placeholder:"N" help:"This node's place among the peers, from 0."`
-	Format  bool     `env:"-" help:"Prepare the folder for a new store, and exit."`
+	// Makes an empty folder a store's; there is no measured gain. Off so that a lost or unmounted disk is refused, and
+	// not served as an empty bucket. Turn it on once for each new node. No journal entry covers it;
+	// docs/object-store.md does.
+	Format bool `env:"-" help:"Prepare the folder for a new store, and exit."`
 
-	Listen   string `default:"127.0.0.1:9000" help:"Address for S3 requests."`
-	Admin    string `default:"127.0.0.1:9640" help:"Address for metrics, health checks and changes of profile."`
-	Bucket   string `default:"tarn" help:"Name of the store's one bucket."`
-	Profile  string `default:"standard" enum:"none,standard,storm,spells,fast" help:"Latency and errors: none, standard, storm, spells or fast."`
-	Seed     uint64 `default:"1" help:"Seed for latency and errors."`
-	Capacity int64  `placeholder:"BYTES" help:"Treat the disk as full at this many bytes."`
+	Listen  string `default:"127.0.0.1:9000" help:"Address for S3 requests."`
+	Admin   string `default:"127.0.0.1:9640" help:"Address for metrics, health checks and changes of profile."`
+	Bucket  string `default:"tarn" help:"Name of the store's one bucket."`
+	Profile string `default:"standard" enum:"none,standard,storm,spells,fast" help:"Latency and errors: none, standard, storm, spells or fast."`
+	Seed    uint64 `default:"1" help:"Seed for latency and errors."`
+	// Makes the store full before its disk is; there is no measured gain. Off because the disk's own size serves. Set
+	// it on a shared disk, or to rehearse a full store. See journal/bug-c5-full-store-stays-full.md.
+	Capacity int64 `placeholder:"BYTES" help:"Treat the disk as full at this many bytes."`
 
 	secureFlags
 }

@@ -13,9 +13,13 @@ import (
 )
 
 type upCmd struct {
-	Dir          string        `placeholder:"DIR" help:"Folder for data, logs and cluster.json. A cluster that is there already resumes. Default: .tarn, which becomes the default cluster."`
-	Brokers      int           `default:"2" help:"Number of brokers."`
-	Zones        []string      `placeholder:"ZONE" help:"Availability zones, given in turn to the brokers, the compactors and the catalog's members."`
+	Dir     string `placeholder:"DIR" help:"Folder for data, logs and cluster.json. A cluster that is there already resumes. Default: .tarn, which becomes the default cluster."`
+	Brokers int    `default:"2" help:"Number of brokers."`
+	// Runs the nodes as if in zones, which kept all but 1% of the bytes within one. Off because one machine has no
+	// zones, and they cost latency. Set it to try or to measure them. See journal/zones.md.
+	Zones []string `placeholder:"ZONE" help:"Availability zones, given in turn to the brokers, the compactors and the catalog's members."`
+	// Passed on to the brokers. brokerCmd.Writers says what "all" gains, why it is off and when to use it. See
+	// journal/few-writers.md.
 	Writers      string        `placeholder:"auto" enum:",auto,all" default:"" help:"Which brokers are sent writes: auto is as many as the load needs, and all is every one."`
 	Compactors   int           `default:"1" help:"Number of compactors."`
 	Catalogs     int           `placeholder:"1" help:"Catalog members: 1, 3 or 5. Fixed when the folder is first used."`
@@ -24,9 +28,14 @@ type upCmd struct {
 	StoreSeed    uint64        `default:"1" help:"Seed for the store's latency and errors."`
 	PortBase     int           `placeholder:"PORT" help:"Count all ports up from this one. Default: Kafka from 9092, Iceberg on 8181, the registry on 8081, the console on 8080."`
 	Grace        time.Duration `default:"1h" help:"How long old snapshots and replaced files are kept for running queries."`
-	Secure       bool          `help:"Make a local CA and the user admin, and demand TLS and credentials on every port. The folder stays secured."`
-	NoSQL        bool          `name:"no-sql" help:"Do not start tarn-sql for the console's SQL page, even if it is beside tarn or on the PATH."`
-	Servers      string        `env:"-" placeholder:"PROGRAM" help:"Run brokers, compactors and the catalog with another release's tarn. The stand-in store stays this one's, so that releases can be compared."`
+	// Adds TLS, logins and ACLs, for about 15% of the events a core-second (33,800 for 39,900). The gain is not a
+	// figure. Off so that a first client connects with no settings. Turn it on if others use the machine, or to try a
+	// client's security. See journal/tls.md.
+	Secure bool `help:"Make a local CA and the user admin, and demand TLS and credentials on every port. The folder stays secured."`
+	// Saves a process and a port; that gain was not measured. Off because the console would lack its SQL page. Turn it
+	// on for benchmarks, or if nobody should run SQL here. See journal/console-sql.md.
+	NoSQL   bool   `name:"no-sql" help:"Do not start tarn-sql for the console's SQL page, even if it is beside tarn or on the PATH."`
+	Servers string `env:"-" placeholder:"PROGRAM" help:"Run brokers, compactors and the catalog with another release's tarn. The stand-in store stays this one's, so that releases can be compared."`
 	levelFlag
 
 	// No variable sets these: one that is meant for a real cluster must not draw a trial into it.

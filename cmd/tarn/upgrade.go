@@ -20,10 +20,15 @@ import (
 
 // levelFlag is for the commands that may found a cluster.
 type levelFlag struct {
+	// A lower level lets an earlier release run in a new cluster; that gain was not measured. Off because lower levels
+	// lack fixes for lost data. Set it only to rehearse an upgrade, or while you may have to go back. See
+	// journal/format-levels.md.
 	FirstLevel level.Level `name:"format-level" placeholder:"N" help:"The format level of a cluster that is new, so that an earlier release can run in it. Default: the highest. An existing cluster keeps its own."`
 }
 
 type upgradeCmd struct {
+	// Shows whether an upgrade could go ahead; there is no measured gain. Off because the command's job is to upgrade.
+	// Turn it on first, since an upgrade cannot be undone. See journal/format-levels.md.
 	Status bool   `env:"-" help:"Change nothing: show the cluster's format level, and the highest that each running node can read."`
 	Format string `default:"table" enum:"table,json" env:"-" help:"How to print the status: table or json."`
 	clusterFile

@@ -20,7 +20,12 @@ import (
 
 // workerFlags are for the nodes that have no disk: brokers and compactors.
 type workerFlags struct {
-	Zone         string   `placeholder:"NAME" help:"This node's availability zone. Clients with zone=NAME in their client id are sent to brokers of that zone."`
+	// Keeps clients' traffic in their zone: under 1% of all bytes then crossed one. Off because a node cannot know its
+	// zone, and each zone adds a writer to every lane: in one early run p99 rose from 584 to 748 ms. Set it where
+	// traffic between zones is paid for. See journal/zones.md.
+	Zone string `placeholder:"NAME" help:"This node's availability zone. Clients with zone=NAME in their client id are sent to brokers of that zone."`
+	// Keeps the catalog's reads and watches in the zone; that gain was not measured by itself. Off because only the
+	// operator knows where the members are. Set it together with --zone. See journal/zones.md.
 	CatalogZones []string `group:"Catalog" placeholder:"ZONE" help:"The zone of each member in --catalog, in the same order. A node then reads from the member in its own --zone."`
 
 	catalogFlags

@@ -156,6 +156,8 @@ func (p *page) ask(sql string) {
 
 func (p *page) picture(name string) {
 	p.t.Helper()
+	// TARN_TEST_SCREENSHOTS shows the pages as a person sees them; there is no measured gain. Off because no test
+	// judges the pictures. Set it after a change to the console's looks. No journal entry covers it.
 	if folder := os.Getenv("TARN_TEST_SCREENSHOTS"); folder != "" {
 		png, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
 		harness.Must(p.t, err)

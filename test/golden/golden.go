@@ -13,6 +13,8 @@ import (
 func File(t testing.TB, name string, got []byte) []byte {
 	t.Helper()
 	path := filepath.Join("testdata", name)
+	// TARN_UPDATE_GOLDEN writes the file; there is no measured gain. Off because it would hide a change of a stored
+	// format. Turn it on only for a new version. See journal/format-levels.md.
 	if os.Getenv("TARN_UPDATE_GOLDEN") == "1" {
 		if err := os.MkdirAll("testdata", 0o755); err != nil {
 			t.Fatal(err)

@@ -107,6 +107,9 @@ func Start(t testing.TB, o Options) *Cluster {
 		c.cfg.SQL = binary + "-sql"
 	}
 	c.cfg.Outside = up.Outside{S3: o.Bucket, Catalog: o.Catalog}
+	// TARN_TEST_OUTSIDE catches a misreading that Tarn's client and server share; that gain was not measured. Off
+	// because it needs `make tools`, and moto takes a core for 185 requests a second. Set it after a change to either
+	// client, as `make test-all` does. See journal/outside-servers.md.
 	asked := os.Getenv("TARN_TEST_OUTSIDE")
 	if o.WrongClocks && asked != "" {
 		t.Skip("the clocks of outside servers cannot be set")
@@ -142,6 +145,8 @@ func (c *Cluster) finish() {
 		for _, path := range logs {
 			c.t.Logf("the end of %s:\n%s", filepath.Base(path), up.Node{Log: path}.LogTail(25))
 		}
+		// TARN_TEST_KEEP leaves whole logs and data to look at; there is no measured gain. Off because they fill the disk.
+		// Turn it on to debug a failure. No journal entry covers it.
 		if os.Getenv("TARN_TEST_KEEP") == "1" {
 			c.t.Logf("kept %s", c.Dir)
 			return

@@ -57,6 +57,9 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", errNoMain
 	}
 	path := filepath.Join(buildDir, "tarn")
+	// TARN_TEST_RACE finds data races in the nodes; that gain was not measured. Off because `make test` took 99
+	// minutes on two cores with it and the slow tests. Turn it on after a change to concurrent code, as `make
+	// test-all` does. See journal/test-tiers.md.
 	race := fmt.Sprintf("-race=%t", os.Getenv("TARN_TEST_RACE") == "1")
 	if out, err := exec.Command("go", "build", race, "-buildvcs=false", "-o", path, "github.com/tarnhq/tarn/cmd/tarn").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building tarn: %w\n%s", err, out)

@@ -17,6 +17,9 @@ import (
 
 const root = "../.."
 
+// -seeds shows that the simulation catches each planted bug; there is no measured gain. Off because that builds
+// and simulates once for each. Turn it on after a change to the simulation, as `make planted` does. See
+// journal/bugs-found.md.
 var seeds = flag.String("seeds", "", "simulate up to this many seeds with each bug")
 
 var (

@@ -22,6 +22,9 @@ func Slow(t testing.TB) {
 // Long leaves a test to `make test-long`, because it takes minutes or gigabytes. `make test-all` does without it.
 func Long(t testing.TB) {
 	t.Helper()
+	// TARN_TEST_LONG plays bugs at their first size; what more that finds was not measured. Off because it takes
+	// minutes and gigabytes. Turn it on, on a quiet machine, before a release. See
+	// journal/checks-that-no-longer-fit.md.
 	if os.Getenv("TARN_TEST_LONG") != "1" {
 		t.Skip("long: run `make test-long`")
 	}

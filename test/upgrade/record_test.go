@@ -26,6 +26,8 @@ import (
 	"github.com/tarnhq/tarn/test/harness"
 )
 
+// -record saves a cluster that later releases must serve; there is no measured gain. Off because it writes
+// testdata. Turn it on once for each release that has a new format level. See journal/format-levels.md.
 var recordAs = flag.String("record", "", "write testdata for the release of this name, which TARN_TEST_BINARY must be")
 
 // everyKind matches at least one key or object of each kind that a cluster stores.

@@ -18,6 +18,8 @@ import (
 
 // A golden file stands for those in users' buckets, so this flag only writes
 // the ones that are missing.
+// -create writes a new version's golden files; there is no measured gain. Off because a missing one must fail the
+// test. Turn it on when you add a version. No journal entry covers it.
 var create = flag.Bool("create", false, "write missing golden files")
 
 func goldenSchemas(t failer) map[string]shred.Schema {

@@ -53,6 +53,9 @@ const unlimited = "9223372036854775807"
 var commonSettings = []Setting{
 	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a third of a second more, and needs format level 2.", isBool},
 	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
+	// A codec saves this topic's consumers bandwidth: three to four times by estimate, not measured. Off because it
+	// costs CPU for each reader, and some clients lack codecs. Set it where bandwidth is dear. See
+	// journal/late-consumers.md.
 	{CompressionType, "producer", "How batches are compressed for consumers. Producers' codecs are not kept, so producer means the broker's --fetch-codec.", isCodec},
 	{"delete.retention.ms", "86400000", noEffect, isNumber},
 	{"file.delete.delay.ms", "60000", noEffect, isNumber},
@@ -65,9 +68,15 @@ var commonSettings = []Setting{
 	{RetentionMs, "604800000", "How long consumers can read an event; -1 is for ever.", between(-1, math.MaxInt64)},
 	{"segment.bytes", "1073741824", noEffect, isNumber},
 	{"segment.ms", "604800000", noEffect, isNumber},
+	// Lets a lookup skip the merged files that lack a value; that gain was not measured by itself. Off because a
+	// filter takes up to 1.4 MB of a file, and 8 MiB of a merge. Set it for an id that is looked up and is not the
+	// key. See journal/bug-q10-sql-trusts-footers.md for what a lookup then reads.
 	{TableBloomColumns, "", "The columns that get bloom filters in merged files, parted by commas. A dot parts a struct from its field.", isBloomColumns},
 	{TableColumns, ColumnsAuto, "Where typed columns come from. auto: the registry's schema, or else the JSON itself; schema: only the registry; none: values are kept whole.", isColumns},
 	{TableLagMs, "15000", "How far the table may lag. Longer makes fewer, larger files.", between(15_000, 900_000)},
+	// Keeps rows for SQL after consumers are done with them; there is no measured gain. Off because it takes room, and
+	// DeleteRecords then deletes no rows. Set it if analysts need more history than consumers. No journal entry covers
+	// the choice; docs/retention.md does.
 	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, or longer. If it is set, DeleteRecords does not reach the table.", between(-1, math.MaxInt64)},
 	{"unclean.leader.election.enable", "false", noEffect, isFlag},
 }

@@ -81,6 +81,8 @@ func simulate(t *testing.T, p policy, w writer, profileName string, segments int
 	return o
 }
 
+// -compare-policies measures the ways to hedge; there is no measured gain. Off because its tables are for reading,
+// and not for passing. Turn it on before you change the policy. See journal/hedging.md.
 var comparePolicies = flag.Bool("compare-policies", false, "with -v, print the table in journal/hedging.md")
 
 func TestDefaultPolicyCutsTheTailCheaply(t *testing.T) {

@@ -18,6 +18,9 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
+// -contention measures brokers that race for lanes; there is no measured gain. Off because its figures are for
+// reading, and not for passing. Turn it on before you change how a lost commit is retried. See
+// journal/contended-lanes.md.
 var contention = flag.Bool("contention", false, "run the model of eight brokers that write every lane")
 
 // A model, in virtual time, for comparing ways to retry. The catalog applies one
