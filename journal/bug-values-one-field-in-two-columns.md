@@ -46,9 +46,23 @@ and helps no existing table. Taking the name away, for an honest error, or refus
 
 None was built. **Test:** `TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger` in `internal/format/tablefile`, expected to fail.
 
-**Checked a second time: the argument holds for a table that has its column,** since no version of Iceberg promotes an integer to a floating type. It does not cover a table whose first columns are made when both
-versions already exist. That one could give `price` to the double from the start. It was not built: a field's type would have to be chosen across all versions before any is bound, and only from level 3,
-since below it the integer version's rows would be null there.
+**Checked a second time: the argument holds for a table that has its column,** since no version of Iceberg promotes an integer to a floating type.
+
+## Fixed: a table that meets both versions at once
+
+**How it showed.** A topic is made after its subject has both versions, as when one moves in from another cluster. `price` still went to the integer, and lacked the fractions.
+Found by a developer who checked the argument above.
+
+**Fix**, from format level 3. Until a layout is stored no query has seen its new columns, so `shred.NameDoubles` has the two trade names and places: `price` is the double, and the integer is
+`price_int` or `price_long`. It looks at the fills that were made, and trades only if every row with the integer gets the double too. So nothing changes if the two belong to different records, or
+the double's version was deleted. A float takes no name: it could later be widened, which would change the integers that it has rounded. Other pairs of types have no column that holds both.
+
+**Cost.** In such a table `price` rounds an integer beyond 2⁵³, as a reader with the latest schema does; `price_long` has it exactly. No format changed.
+
+**Tests.** `TestANewTableHasEveryNumberInTheColumnOfItsFieldsName`, `TestADoubleTakesNoNameThatWouldLoseAValue`, `TestANewTablesColumnOfAFieldsNameHasAFractionThoughItWasAnInteger`.
+The test that is expected to fail now gives its table the first version before the second.
+
+## Other cases
 
 Rarer histories have files of their own: [a name that passes on](bug-a-name-passes-to-another-field.md), [a reused number](bug-a-reused-number-passes-for-a-rename.md),
 [an empty record](bug-default-in-an-empty-record.md), and [the bounds of fills](bug-fills-run-out-of-room.md).

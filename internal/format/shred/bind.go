@@ -127,8 +127,13 @@ func (b *binder) columnFor(f *Field, columns []column.Column, taken map[string]u
 	if f.value().Wire == wireText {
 		second = f.Name + "_json"
 	}
+	index = -1
 	for i := range columns {
 		c := &columns[i]
+		// Of several that fit, the oldest counts. That is the first, unless NameDoubles has moved it.
+		if index >= 0 && c.ID > columns[index].ID {
+			continue
+		}
 		madeUp := strings.HasPrefix(c.Name, retyped) || strings.HasPrefix(c.Name, second)
 		if taken[c.Name] == asColumn || c.Name != f.Name && !madeUp && f.fullName == "" {
 			continue
@@ -138,8 +143,11 @@ func (b *binder) columnFor(f *Field, columns []column.Column, taken map[string]u
 		// A name is made up only once the field's own is in use. That matters where no plan tells whose a column is.
 		lookalike := madeUp && len(b.history.meanings[c.ID].fields) == 0 && !hasColumn(columns[:i], f.Name)
 		if !neighbours && !lookalike && b.history.isOf(f, c) && b.history.fits(f, c) {
-			return c.Name, i
+			index = i
 		}
+	}
+	if index >= 0 {
+		return columns[index].Name, index
 	}
 
 	if !hasColumn(columns, f.Name) {

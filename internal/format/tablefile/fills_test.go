@@ -330,9 +330,12 @@ func TestAStoredLayoutKeepsWhatARepairFoundOfItsTexts(t *testing.T) {
 }
 
 // An Avro reader with the second schema gets 5.5 for the event, and a query of the same field does not.
+// The table has had its column of integers before that schema.
 func TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 	const value = "\x00\x00\x00\x00\x02\x00\x00\x00\x00\x00\x00\x16\x40"
-	data, _ := write(t, related(Layout{Extra: true}, avroVersion(intPrice), avroVersion(doublePrice)), eventsOf(value), 1)
+	first := related(Layout{Extra: true}, avroVersion(intPrice))
+	second := shred.NameDoubles(first, related(first, avroVersion(intPrice), avroVersion(doublePrice)), func(int) bool { return false })
+	data, _ := write(t, second, eventsOf(value), 1)
 	cells := cellsOf(t, data, value)
 	if !strings.Contains(cells, "=5.5") {
 		t.Fatalf("the event's value is in no column: %v", cells)
@@ -342,6 +345,34 @@ func TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 		verdict = fmt.Errorf("price is null, and the row has only %v", cells)
 	}
 	knownbug.Shows(t, verdict)
+}
+
+// The double then comes before a column with a lower id.
+func TestANewTablesColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
+	price := func(kind string) shred.Schema {
+		return shred.Schema{Type: shred.JSON, Text: `{"properties":{"price":{"type":"` + kind + `"},"tip":{"type":"integer"}}}`}
+	}
+	avro, json := []shred.Schema{avroVersion(intPrice), avroVersion(doublePrice)}, []shred.Schema{price("integer"), price("number")}
+	for _, c := range []struct {
+		versions    []shred.Schema
+		value, want string
+	}{
+		{avro, "\x01\x0e", "price=7 price_int=7"},
+		{avro, "\x02\x00\x00\x00\x00\x00\x00\x16\x40", "price=5.5"},
+		{json, "\x01" + `{"price":7,"tip":1}`, "price=7 tip=1 price_long=7"},
+		{json, "\x02" + `{"price":5.5,"tip":1}`, "price=5.5 tip=1"},
+	} {
+		empty, value := Layout{Extra: true}, "\x00\x00\x00\x00"+c.value
+		layout := shred.NameDoubles(empty, related(empty, c.versions...), func(int) bool { return false })
+		folded, _ := write(t, layout, eventsOf(value), 1)
+		whole, _ := write(t, empty, eventsOf(value), 1)
+		backfilled, _, _ := rewrite(t, layout, whole, RewriteOptions{Refill: true})
+		for _, data := range [][]byte{folded, backfilled} {
+			if got := cellsOf(t, data, value); got != c.want {
+				t.Errorf("%q has %s; want %s", c.value, got, c.want)
+			}
+		}
+	}
 }
 
 // cellsUnder returns the cells of a value, which begins with its schema's id, in a table that has

@@ -95,7 +95,14 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns", "topic", topicName)
 		related.Fills, related.Refills = layout.Fills, layout.Refills
 	}
-	return related, nil
+	return shred.NameDoubles(old, related, s.Subject(topicName+valueSuffix).hasDeleted), nil
+}
+
+// hasDeleted reports whether a schema has been a version of s, and is none now.
+func (s *Subject) hasDeleted(schemaID int) bool {
+	id := ID(schemaID)
+	isLive := slices.ContainsFunc(s.Versions, func(v Version) bool { return v.ID == id && v.State == Live })
+	return !isLive && slices.Contains(s.Retired, id)
 }
 
 func fillBytes(l shred.Layout) int {
