@@ -1,30 +1,32 @@
-# Open: a fresh copy takes the bucket's place if no running node can mark in time
+# A fresh copy took the bucket's place if no running node could mark in time
 
-**How it shows.** In virtual time, a node starts on a fresh copy of the bucket while the running node's store is very slow. The copy passes, and from then on the right bucket is refused.
-Events that the running node stores before it notices are not in the copy.
+**How it showed.** In virtual time, a node started on a fresh copy of the bucket while the running node's store was very slow. The copy passed, and from then on the right bucket was refused.
+Events that the running node stored before it noticed were not in the copy. Found while [another fix of the marks](bug-a-late-mark-vouches-for-an-old-bucket.md) was being checked.
 
-**Cause.** A starting node [asks the running ones for a mark](bug-c9-a-copy-passes-for-the-bucket.md). After 10 s without one it makes its own, even if its knock was taken.
+**Cause.** A starting node [asks the running ones for a mark](bug-c9-a-copy-passes-for-the-bucket.md). After 10 s without one it made its own, even if its knock was taken.
+It had looked for the last image before that wait, and the other nodes went on committing after it.
 
-**What was done.** The answer's time was raised from 5 s to 8 s, which is enough for requests of 2 s.
+**Built, and not kept: waiting alone.** A starting node waited for as long as its knocks were taken. Beside a node that was cut off from the store it did not start within ten minutes, and nodes whose keys had expired
+would have kept their replacements out. Beside a paused node, or on a full store, the copy still took over.
 
-**Built, and not kept.** A starting node knocked again for as long as its knocks were taken, and a late answer to its first one counted. A running node took knocks while it marked, and had a minute for the mark.
-If the starting node's own PUT failed too, it started as before, so a full store still served reads. The test below passed, and so did the short tests of `test/sim` and `internal/recovery`. No real processes ran it.
-In virtual time, with one running node:
+No wait can be right by itself. While no running node reaches its bucket, a copy that lacks nothing yet and the bucket look the same, byte for byte and beside the same catalog.
 
-| The running node | A start on the right bucket | A start on a copy |
-|---|---|---|
-| Needs 8 s or 15 s a request | after 24 s or 45 s | refused |
-| Needs 25 s a request, or is cut off from the store | **not within ten minutes** | the same |
-| Is sound, but its check of the images after an absence takes 90 s | **not within ten minutes** | the same |
-| Finds the store full, as the starting node does | after 10 s | **starts, and takes over with its first mark** |
-| Is cut off from the catalog, as when it is paused | after 2 s | **takes over** |
+**Fix.** The wait has an end, and what follows it loses nothing that was acknowledged (`takeover.go`).
 
-So it closes only part of the bug, and adds ways to stall. Nodes whose keys to the store have expired would keep their replacements from starting.
-And a long listing of images would keep out the compactor that shortens it.
+- A node knocks again each second, and waits up to a minute while its knocks are taken. A running node takes them while it marks, but not for 4 s after a mark has failed.
+- A mark that no running node has vouched for is a *takeover*. The bucket must have the transcript's last image or its segments, and the commit compares that the cursor has not moved since that look.
+- A node that starts without a mark, as on a full store, serves reads. It commits no object and stores no image until its bucket has another node's new mark, or it has taken over.
+- From format level 3 a takeover writes a key that every commit compares, and that is read with the cursor. A node that finds it changed verifies its bucket first. With the same bucket it goes on, and its caller notices nothing.
 
-**Why some stall is unavoidable.** While no running node reaches its bucket, a copy that lacks nothing yet and the bucket look the same to a starting node, byte for byte and beside the same catalog. A rule that holds back the one holds back the other.
+**Tests.** These fail without it: `TestANodeThatCannotMarkInTimeKeepsACopyFromTakingTheBucketsPlace`, `TestACopyThatLacksAnEventWhichIsAcknowledgedDuringAStartDoesNotTakeOver`,
+`TestANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges` and `TestANodeThatStartsOnAFullStoreTakesOverOnlyIfItsBucketLacksNothing`.
+`TestANodeThatCannotMarkKeepsNoOtherFromStarting` and `TestANodeGoesOnAfterATakeoverOfItsOwnBucket` bound the cost. All run in virtual time.
 
-**Left to try.** The same wait, with three changes. The check after an absence needs no deadline. A node that starts unconfirmed should serve reads, but neither acknowledge nor mark, which would cover the full store.
-And an operator needs a way to end the wait, besides stopping the running nodes. Waiting for nodes that are registered but take no knock would cover a pause only until their registration runs out.
+**Cost.** If the store leaves every running node without an answer, another takes a minute to start, and no longer 10 s. Each commit has one more condition, and one that conflicts is followed by a read, as it already was below level 3.
+After a takeover, a node commits nothing until it has listed the marks once.
 
-**Test.** `TestANodeThatCannotMarkInTimeKeepsACopyFromTakingTheBucketsPlace`, expected to fail.
+**Still open.**
+
+- Below level 3 there is no such key, since an older node would not compare it: `TestAtLevelTwoANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges`.
+- A copy can lack objects that were committed and that no acknowledgement rests on, as it can when all nodes were killed: `TestACopyThatLacksAnEventWhichIsCommittedButNotAcknowledgedDoesNotTakeOver`.
+  It is then, byte for byte, a bucket that has lost one segment, and that must not keep a cluster from starting. A missing object is an error, and is never skipped.

@@ -77,6 +77,8 @@ const (
 	BackupsInParts Level = 3
 	// ConfirmedStamps has a stamp count only once a second write has named it, which an older node would not send.
 	ConfirmedStamps Level = 3
+	// Takeovers has every commit compare whether a starting node has made its own bucket the cluster's.
+	Takeovers Level = 3
 	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried,
 	// and has checkpoints store the entries that they trim.
 	Fingerprints Level = 3

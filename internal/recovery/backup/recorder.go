@@ -105,12 +105,14 @@ func NewRecorder(cfg Config) *Recorder {
 // and bucket are each other's newest, and keeps trying while either cannot be reached.
 func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	verifyAfterAbsences(cfg.Cluster, cfg.Store)
+	bucket := &bucketCheck{cluster: cfg.Cluster, store: cfg.Store}
+	cfg.Cluster.CheckBeforeTakeover(bucket.verify)
 	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	for {
 		// No deadline: the listing is long after compactors have been away for hours.
 		err := VerifyCatalog(ctx, cfg.Cluster, cfg.Store)
 		if err == nil {
-			err = verifyBucket(ctx, cfg.Cluster, cfg.Store)
+			_, err = bucket.verify(ctx)
 		}
 		if errors.Is(err, cluster.ErrOldBucket) && cfg.Cluster.Vouched(ctx) {
 			err = nil // it is no copy, but has lost those objects

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -195,6 +196,27 @@ func IsUpToDate(ctx context.Context, cat catalog.Reader, store objstore.Store) (
 	}
 	all, err := list(ctx, store)
 	return len(all) > 0 && all[0].revision >= stored.previous, err
+}
+
+// A bucketCheck is verifyBucket for a starting node. Its listing can be long, and
+// is not made again while the cursor stands still.
+type bucketCheck struct {
+	cluster *cluster.Cluster
+	store   objstore.Store
+	passed  atomic.Int64 // the revision of the cursor
+}
+
+// verify returns a condition that holds for as long as the bucket is known to have every acknowledged event.
+func (b *bucketCheck) verify(ctx context.Context) (catalog.Cond, error) {
+	item, err := catalog.Get(ctx, b.cluster.Catalog(), cursorKey)
+	if err == nil && int64(item.Revision) != b.passed.Load() {
+		err = verifyBucket(ctx, b.cluster, b.store)
+	}
+	if err != nil {
+		return catalog.Cond{}, err
+	}
+	b.passed.Store(int64(item.Revision))
+	return catalog.Unchanged(cursorKey, item.Revision), nil
 }
 
 // verifyBucket returns cluster.ErrOldBucket for a copy that has the newest mark, but not the

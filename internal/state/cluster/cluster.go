@@ -1,11 +1,12 @@
 // Package cluster ties one catalog to one bucket, and holds the fence that
 // every catalog write passes.
 //
-// The fence has three parts. The identity, with its epoch and format level,
+// The fence has four parts. The identity, with its epoch and format level,
 // stops a node from writing to a catalog other than the one that it joined, or
 // to one that it cannot read. The seal stops all writing to a catalog that has
 // lost something. The horizon stops a stalled writer from naming an object that
-// the sweep has since deleted.
+// the sweep has since deleted. The last takeover stops a node whose bucket is no
+// longer the cluster's.
 //
 // Other packages hold only a catalog.Reader, and write through Cluster.Commit,
 // which adds the fence. So it cannot be left out.
@@ -45,7 +46,7 @@ var Keys = catalog.Prefix(prefix)
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
-var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey}
+var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey, TakeoverKey}
 
 const (
 	joinTimeout = 15 * time.Second
@@ -73,12 +74,13 @@ type Cluster struct {
 	visitor bool        // a tool, whose bucket no running node has vouched for
 	joined  atomic.Bool // this bucket has been seen to match this catalog
 
-	seen     atomic.Int64 // the highest revision that the catalog has answered with
-	stamped  atomic.Int64 // the newest revision that stampKey is known to have had
-	void     atomic.Bool  // the catalog has gone back
-	readOnly atomic.Bool
-	absences absences
-	onCommit atomic.Pointer[func(catalog.Txn, catalog.Result)]
+	seen      atomic.Int64 // the highest revision that the catalog has answered with
+	stamped   atomic.Int64 // the newest revision that stampKey is known to have had
+	void      atomic.Bool  // the catalog has gone back
+	readOnly  atomic.Bool
+	absences  absences
+	takeovers takeovers
+	onCommit  atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
 	generation atomic.Uint32
 	writer     string // makes this process's names unique
@@ -97,6 +99,7 @@ func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, firs
 	c := &Cluster{
 		catalog: cat, store: store, writer: randomHex(8),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
+		takeovers: takeovers{busy: make(chan struct{}, 1)},
 	}
 	if err := checkLevel(first); err != nil {
 		return nil, err

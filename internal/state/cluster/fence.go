@@ -75,8 +75,8 @@ func GenerationOf(object string) (Generation, bool) {
 }
 
 // guard returns the conditions that Commit adds.
-func (c *Cluster) guard(identity *storedIdentity, oldest Generation) []catalog.Cond {
-	conds := append(make([]catalog.Cond, 0, 7),
+func (c *Cluster) guard(identity *storedIdentity, takeover catalog.Revision, oldest Generation) []catalog.Cond {
+	conds := append(make([]catalog.Cond, 0, 8),
 		identity.holds(),
 		catalog.Empty(catalog.Key(SealKey)),
 		// Generations never fall, so this fails in an earlier copy of the catalog.
@@ -86,6 +86,9 @@ func (c *Cluster) guard(identity *storedIdentity, oldest Generation) []catalog.C
 	)
 	if oldest != NoObjects {
 		conds = append(conds, catalog.Below(horizonKey, (oldest+1).encode()))
+	}
+	if identity.Level >= level.Takeovers {
+		conds = append(conds, catalog.Unchanged(TakeoverKey, takeover))
 	}
 	return conds
 }
@@ -152,21 +155,36 @@ func decodeGeneration(b []byte) Generation {
 // The format level may rise at any time, also after txn was made. So a writer
 // asks Level only before it starts to use a feature, and keeps whatever it has read.
 func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
+	if oldest != NoObjects {
+		if err := c.awaitVouched(ctx); err != nil {
+			return catalog.Result{}, err
+		}
+	}
 	own := txn.If
 	for {
-		identity := c.stored.Load()
-		txn.If = append(c.guard(identity, oldest), own...)
+		identity, takeover := c.stored.Load(), catalog.Revision(c.takeovers.verified.Load())
+		txn.If = append(c.guard(identity, takeover, oldest), own...)
 		result, err := c.send(ctx, txn)
 		if observe := c.onCommit.Load(); observe != nil && err == nil {
 			(*observe)(txn, result)
 		}
-		if !errors.Is(err, catalog.ErrConflict) || identity.Level == level.Newest {
+		if !errors.Is(err, catalog.ErrConflict) {
 			return result, err
 		}
-		// An upgrade changes the identity, but must not fail the writes of a node
-		// that can follow it. Nothing was applied, so sending again is safe.
-		if c.Sync(ctx) != nil || c.Level() == identity.Level {
+		// An upgrade or a takeover changes the fence, but must not fail the writes of a
+		// node that can follow it. Nothing was applied, so sending again is safe.
+		if identity.Level < level.Newest && c.Sync(ctx) == nil && c.Level() != identity.Level {
+			continue
+		}
+		if identity.Level < level.Takeovers {
 			return result, err
+		}
+		latest, unread := catalog.Get(ctx, c.catalog, TakeoverKey)
+		if unread != nil || latest.Revision <= takeover {
+			return result, err
+		}
+		if err := c.VerifyAfterTakeover(ctx, latest); err != nil {
+			return catalog.Result{}, err
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -20,16 +22,20 @@ const (
 	// markPatience for a mark of its own.
 	knockPatience = 2 * time.Second
 	markPatience  = 5 * time.Second
-	// answerPatience is for the running node's mark, which takes three requests to the store
-	// in a row. If that comes too late, a copy can take the bucket's place.
-	answerPatience = 8 * time.Second
-	knockPoll      = 25 * time.Millisecond
+	// knockEvery is how often a node knocks again, for as long as its knocks are taken.
+	knockEvery = time.Second
+	// answerPatience is for the running node's mark, which takes several requests to the store in
+	// a row. It has an end, or nodes that cannot reach the store would keep all others from starting.
+	answerPatience = time.Minute
+	// answerRest is how long a node takes no knock after its mark has failed, so that nobody waits for it.
+	answerRest = knockEvery + knockPatience + time.Second
+	knockPoll  = 25 * time.Millisecond
 	// answerSpread keeps all running nodes from reaching for a knock at once.
 	answerSpread = 50 * time.Millisecond
 )
 
 // Introduce is Verify against a mark that is newer than the call. If no running node
-// makes one, this node does, and from then on any other copy of the bucket is refused.
+// makes one, this node takes over, and from then on any other copy of the bucket is refused.
 //
 // A node calls it before it serves, and after every VerifyReached, whose evidence a
 // new stamp would cover up.
@@ -37,6 +43,7 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 	if c.Level() < level.Stamps || c.ReadOnly() {
 		return nil
 	}
+	c.takeovers.unvouchedAt.Store(int64(c.Seen()))
 	if !c.knock(ctx) {
 		marking, cancel := context.WithTimeout(ctx, markPatience)
 		defer cancel()
@@ -67,62 +74,84 @@ func (c *Cluster) Vouched(ctx context.Context) bool {
 func (c *Cluster) knock(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, knockPatience+answerPatience)
 	defer cancel()
-	var knocked catalog.Revision
-	for began := time.Now(); ; {
+	var first catalog.Revision
+	for knockedAt := time.Now(); ; {
 		view, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(markedKey), catalog.Key(knockKey))
-		taken := err == nil && knocked != 0 && view.First(1).Revision == 0
+		taken := err == nil && first != 0 && view.First(1).Revision == 0
 		switch {
 		case err == nil && view.First(0).Revision == 0:
 			return false // no node has ever introduced itself
-		case err == nil && knocked != 0 && decodeMarked(view.First(0)) > knocked:
+		case err == nil && first != 0 && decodeMarked(view.First(0)) > first:
 			return true
-		case !taken && time.Since(began) > knockPatience:
-			return false
-		case knocked == 0:
-			result, _ := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(knockKey, nil)}})
-			knocked = result.Revision
+		case first == 0, taken && time.Since(knockedAt) > knockEvery:
+			// The node that took the last one may have died since, and another may be faster.
+			if result, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(knockKey, nil)}}); err == nil {
+				first, knockedAt = cmp.Or(first, result.Revision), time.Now()
+			}
 		}
-		if catalog.Sleep(ctx, knockPoll) != nil {
+		if time.Since(knockedAt) > knockPatience || catalog.Sleep(ctx, knockPoll) != nil {
 			return false
 		}
 	}
 }
 
-// answerKnocks runs until ctx ends. If it fails to answer, the other node marks by itself.
+// answerKnocks runs until ctx ends. It takes knocks while it marks too, which tells the other
+// node to keep waiting. If it fails to answer, that node marks by itself.
 func (c *Cluster) answerKnocks(ctx context.Context) {
+	var marks sync.WaitGroup
+	defer marks.Wait()
+	marked := make(chan error, 1)
+	var marking bool
+	var unanswered catalog.Revision // the last knock that was taken since the mark began
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.knocked:
+			unanswered = max(unanswered, c.takeKnock(ctx))
+		case err := <-marked:
+			marking = false
+			if c.stopIfFinal(err) != nil {
+				unanswered = 0
+				_ = catalog.Sleep(ctx, answerRest)
+			}
 		}
-		if catalog.Sleep(ctx, rand.N(answerSpread)) != nil {
-			return
-		}
-		if err := c.answerKnock(ctx); isFinal(err) {
-			c.stop(err)
+		if knock := unanswered; knock != 0 && !marking {
+			unanswered, marking = 0, true
+			marks.Go(func() { marked <- c.markAfter(ctx, knock) })
 		}
 	}
 }
 
-func (c *Cluster) answerKnock(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+// takeKnock returns the revision of the knock that this node is to answer, or zero.
+func (c *Cluster) takeKnock(ctx context.Context) catalog.Revision {
+	if catalog.Sleep(ctx, rand.N(answerSpread)) != nil {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, markPatience)
 	defer cancel()
 	knock, err := catalog.Get(ctx, c.catalog, knockKey)
 	if err != nil || knock.Revision == 0 {
-		return err
+		return 0
 	}
 	_, err = c.Commit(ctx, NoObjects, catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(knockKey, knock.Revision)},
 		Then: []catalog.Op{catalog.Delete(catalog.Key(knockKey))},
 	})
 	if errors.Is(err, catalog.ErrConflict) {
-		return nil
+		return 0
 	}
+	return knock.Revision
+}
+
+// markAfter returns nil once the catalog names a mark that is newer than a knock.
+func (c *Cluster) markAfter(ctx context.Context, knock catalog.Revision) error {
+	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
 	// A mark that was begun before the knock can be named in place of this node's.
 	for {
 		marked, err := catalog.Get(ctx, c.catalog, markedKey)
-		if err != nil || decodeMarked(marked) > knock.Revision {
+		if err != nil || decodeMarked(marked) > knock {
 			return err
 		}
 		if err := c.Mark(ctx); err != nil {

@@ -204,10 +204,15 @@ func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
 		// They went to some other bucket, and to name their mark would get this one refused.
 		return errors.New("the store took a new mark, but does not list it")
 	}
-	_, err = c.Commit(ctx, NoObjects, catalog.Txn{
+	naming := catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(markedKey, seen.marked.Revision)},
 		Then: []catalog.Op{catalog.Put(markedKey, markedFormat.Marshal(stamp))},
-	})
+	}
+	if c.takeovers.isUnvouched() {
+		err = c.takeOver(ctx, naming)
+	} else {
+		_, err = c.Commit(ctx, NoObjects, naming)
+	}
 	if errors.Is(err, catalog.ErrConflict) {
 		return nil // another node was first, and the next Verify looks for its mark
 	}

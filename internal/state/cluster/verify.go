@@ -28,7 +28,7 @@ type evidence struct {
 	marks []mark // listed before the rest was read
 
 	revision          catalog.Revision
-	stamp             catalog.Revision
+	stamp, takeover   catalog.Revision
 	identity, seal    catalog.Item
 	confirmed, marked catalog.Item
 
@@ -67,25 +67,27 @@ func (c *Cluster) verify(ctx context.Context) (evidence, error) {
 func (c *Cluster) verifyOnce(ctx context.Context) (evidence, error) {
 	// A mark can be newer than a listing, and be named by the time that the catalog is
 	// read. It is missing only if a listing lacks it that began after it was named.
-	var lacking catalog.Revision
+	var before evidence
 	for {
 		e, err := c.verifyCatalog(ctx)
 		if err != nil {
 			return evidence{}, err
 		}
-		named := decodeMarked(e.marked)
+		named, lacking := decodeMarked(e.marked), decodeMarked(before.marked)
 		isNamed := func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == named }
 		switch {
 		case named == 0, slices.ContainsFunc(e.marks, isNamed):
+			c.takeovers.passed(e)
 			return e, nil
 		case lacking != 0 && slices.ContainsFunc(e.marks, func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == lacking }):
 			// Nodes mark faster than this one can list. The bucket was right a moment ago.
+			c.takeovers.passed(before)
 			e.marked, e.overtaken = catalog.Item{}, true
 			return e, nil
 		case named == lacking:
 			return evidence{}, ErrOldBucket
 		}
-		lacking = named
+		before = e
 	}
 }
 
@@ -135,13 +137,13 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 
 func (c *Cluster) readEvidence(ctx context.Context) (evidence, error) {
 	view, err := c.catalog.Read(ctx, catalog.Latest,
-		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey))
+		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey), catalog.Key(TakeoverKey))
 	if err != nil {
 		return evidence{}, err
 	}
 	return evidence{
 		revision: view.Revision, identity: view.First(0), seal: view.First(1),
-		stamp: view.First(2).Revision, confirmed: view.First(3), marked: view.First(4),
+		stamp: view.First(2).Revision, confirmed: view.First(3), marked: view.First(4), takeover: view.First(5).Revision,
 	}, nil
 }
 

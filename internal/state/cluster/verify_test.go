@@ -13,7 +13,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/golden"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func copyBucket(ctx context.Context, from *objstore.Memory) *objstore.Memory {
@@ -311,11 +310,43 @@ func TestANodeOnASlowStoreKeepsACopyFromTakingTheBucketsPlace(t *testing.T) {
 func TestANodeThatCannotMarkInTimeKeepsACopyFromTakingTheBucketsPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cat, store := catalog.NewMemory(), objstore.NewMemory()
-		startOnASlowStore(t, cat, store, answerPatience)
+		startOnASlowStore(t, cat, store, 8*time.Second)
 		_, _, _ = start(t, cat, copyBucket(t.Context(), store))
-		_, refusal := Join(t.Context(), cat, store)
-		knownbug.Shows(t, refusal)
+		if _, err := Join(t.Context(), cat, store); err != nil {
+			t.Errorf("the right bucket is refused: %v", err)
+		}
 	})
+}
+
+func TestANodeThatCannotMarkKeepsNoOtherFromStarting(t *testing.T) {
+	refuse := func(context.Context, objstore.Call, func() error) error { return errors.New("the keys have expired") }
+	hang := func(ctx context.Context, _ objstore.Call, _ func() error) error { <-ctx.Done(); return ctx.Err() }
+	for name, scene := range map[string]struct {
+		store     objstore.Hook
+		diesAfter time.Duration
+		within    time.Duration
+	}{
+		"the store refuses it":         {refuse, time.Hour, 2 * knockPatience},
+		"it is cut off from the store": {hang, time.Hour, answerPatience + 2*knockPatience},
+		"it dies as it marks":          {hang, 5 * time.Second, 5*time.Second + 2*knockPatience},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cat, store := catalog.NewMemory(), objstore.NewMemory()
+			link := objstore.NewFaulty(store, 1)
+			running := must(Join(t.Context(), cat, link))
+			must(0, running.Introduce(t.Context()))
+			link.SetHook(scene.store)
+			life, cancel := context.WithTimeout(t.Context(), scene.diesAfter)
+			defer cancel()
+			go func() { _ = running.Run(life) }()
+
+			began := time.Now()
+			c, _, err := start(t, cat, store)
+			if err != nil || time.Since(began) > scene.within || c.takeovers.isUnvouched() {
+				t.Errorf("%s: %v after %v", name, err, time.Since(began))
+			}
+		})
+	}
 }
 
 func TestANodeOnASlowStoreMakesUpForTheLostCopiesOfAMark(t *testing.T) {

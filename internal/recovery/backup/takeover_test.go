@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// In these tests the first node takes no knock, as when it is paused. No event's segment is in a copy.
+
+// besideACopy returns a node that has recorded an image, and a fresh copy of its bucket.
+func (s *scene) besideACopy() (*node, *objstore.Memory) {
+	first := s.node(false)
+	must(0, first.Record(s.ctx))
+	copied := objstore.NewMemory()
+	for _, object := range s.store.Objects("") {
+		must(0, copied.Put(s.ctx, object.Name, must(s.store.Get(s.ctx, object.Name, objstore.Whole))))
+	}
+	return first, copied
+}
+
+func (s *scene) startOn(cat catalog.Catalog, store objstore.Store) (*Recorder, error) {
+	member := must(cluster.Join(s.ctx, cat, store))
+	return Open(s.ctx, Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet})
+}
+
+// commitObject is a commit that names a new object.
+func (s *scene) commitObject(through *cluster.Cluster) error {
+	_, err := through.Commit(s.ctx, through.Generation(), catalog.Txn{Then: []catalog.Op{catalog.Put("object", nil)}})
+	return err
+}
+
+// interrupting calls before once, ahead of the first commit that writes a key.
+type interrupting struct {
+	catalog.Catalog
+	key    string
+	before func()
+}
+
+func (i *interrupting) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+	if before := i.before; before != nil && txn.Writes(catalog.Key(i.key)) {
+		i.before = nil
+		before()
+	}
+	return i.Catalog.Commit(ctx, txn)
+}
+
+func TestACopyThatLacksAnEventWhichIsAcknowledgedDuringAStartDoesNotTakeOver(t *testing.T) {
+	for _, l := range []level.Level{level.Stamps, level.Newest} {
+		for _, key := range []string{"cluster/knock", "cluster/marked"} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t, l)
+				first, copied := s.besideACopy()
+				second, err := s.startOn(&interrupting{s.catalog, key, func() {
+					s.append(first.member, 0)
+					must(0, first.Record(s.ctx))
+				}}, copied)
+				if err == nil {
+					err = s.commitObject(second.cfg.Cluster)
+				}
+				if !errors.Is(err, cluster.ErrOldBucket) {
+					t.Errorf("level %d, before %s: the copy passes: %v", l, key, err)
+				}
+				if err := first.member.Verify(s.ctx); err != nil {
+					t.Errorf("level %d, before %s: the right bucket is refused: %v", l, key, err)
+				}
+			})
+		}
+	}
+}
+
+// goOnAfterATakeover returns an error if a node commits or acknowledges after a copy has taken its bucket's place.
+func goOnAfterATakeover(t *testing.T, l level.Level) (verdict error) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, l)
+		first, copied := s.besideACopy()
+		writer := must(cluster.Join(s.ctx, s.catalog, s.store))
+		s.append(first.member, 0)
+		must(0, must(s.startOn(s.catalog, copied)).Record(s.ctx))
+
+		if first.AwaitEntry(timeout(t, time.Minute), 0, 1, topic.Change{}) == nil {
+			verdict = errors.New("an event is acknowledged, and its segment is not in the copy")
+		}
+		if err := s.commitObject(writer); !errors.Is(err, cluster.ErrOldBucket) {
+			verdict = errors.Join(verdict, fmt.Errorf("a commit of an object that is not in the copy: %v", err))
+		}
+	})
+	return verdict
+}
+
+func timeout(t *testing.T, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges(t *testing.T) {
+	if err := goOnAfterATakeover(t, level.Newest); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAtLevelTwoANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges(t *testing.T) {
+	knownbug.Shows(t, goOnAfterATakeover(t, level.Stamps))
+}
+
+// Such a copy is, byte for byte, a bucket that has lost one segment, and that must not keep a cluster from starting.
+func TestACopyThatLacksAnEventWhichIsCommittedButNotAcknowledgedDoesNotTakeOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		first, copied := s.besideACopy()
+		s.append(first.member, 0)
+		_, _ = s.startOn(s.catalog, copied)
+		knownbug.Shows(t, first.member.Verify(s.ctx))
+	})
+}
+
+func TestANodeGoesOnAfterATakeoverOfItsOwnBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		first := s.node(false)
+		second := s.node(false)
+		s.append(first.member, 0)
+		must(0, second.Record(s.ctx))
+		must(0, first.AwaitEntry(timeout(t, time.Minute), 0, 1, topic.Change{}))
+	})
+}
+
+func TestANodeThatStartsOnAFullStoreTakesOverOnlyIfItsBucketLacksNothing(t *testing.T) {
+	for name, write := range map[string]func(*scene, *Recorder) error{
+		"an object": func(s *scene, r *Recorder) error { return s.commitObject(r.cfg.Cluster) },
+		"an image":  func(s *scene, r *Recorder) error { return r.Record(s.ctx) },
+		"a mark":    func(s *scene, r *Recorder) error { return r.cfg.Cluster.Mark(s.ctx) },
+	} {
+		for _, isCopy := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t, level.Newest)
+				first, bucket := s.besideACopy()
+				if !isCopy {
+					bucket = s.store
+				}
+				full := objstore.NewFaulty(bucket, 1)
+				full.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+					if call.Op == objstore.OpPut {
+						return errors.New("the store is full")
+					}
+					return do()
+				})
+				second := must(s.startOn(s.catalog, full))
+				full.SetHook(nil)
+				s.append(first.member, 0)
+				must(0, first.Record(s.ctx))
+				s.append(first.member, 1)
+
+				if err := write(s, second); isCopy && !errors.Is(err, cluster.ErrOldBucket) || !isCopy && err != nil {
+					t.Errorf("%s, with a copy %v: %v", name, isCopy, err)
+				}
+				if err := first.member.Verify(s.ctx); err != nil {
+					t.Errorf("%s: the right bucket is refused: %v", name, err)
+				}
+			})
+		}
+	}
+}
