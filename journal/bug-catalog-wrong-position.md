@@ -32,12 +32,27 @@ and started on any of the three releases. Such a bookmark is ignored: `TestABook
 **Cost.** A new key at every format level, which no earlier release reads. One more small put in each transaction, and a sixth private field of etcd's. A sound disk without a bookmark counts as lost
 if nothing was written since etcd's last snapshot, a twin of the write before the last was refused since, and a twin of the last is in the log but not yet applied.
 
+## Past a twin, without a bookmark
+
+**How it showed.** A disk that an earlier release wrote last has no bookmark, so there a number that had risen past a twin was still believed up to that twin. The twins that Tarn writes most are stamps.
+
+**Fix.** The database still has its keys as they were before the newest write. A start judges the conditions of the earlier twins against those, as etcd would (`twin.go`).
+The first since the write before that passes has written the record, and the member goes on from there. On a sound disk that is the entry which did write it, or a later one that changed nothing.
+
+**Tests.** `TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite` fails without it. So does `TestAStartFindsTheTwinThatWasApplied`, which holds each kind of condition against a real etcd's verdict.
+
+**Cost.** One more pass over the records, at a start of all members, on a disk without a bookmark whose log has a twin.
+
 ## Still open: a disk without a bookmark
 
-That is one which an earlier release wrote last, or this one in the moment between opening it and guarding it: `TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite`. The members' comparison of hashes is then the only guard.
+That is one which an earlier release wrote last, or this one in the moment between opening it and guarding it. The members' comparison of hashes is still the only guard if the number has risen past:
+
+- an alarm or a member's start, which leave no record: `TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmSkipsNoWrite`;
+- a twin of the newest write, and before that a twin of the write before;
+- a twin, if the true write has a lease or is from before the log, an alarm stands, or the catalog is compacted up to its last two writes.
 
 No rule that looks at one disk can be right for all of them. Let the log's only entry put a value, the newest record have that value, and the position say that the entry was applied. Either it was, or an entry from before the log wrote the record and
 the position has risen by one. `0abc5be` leaves the same bytes in both cases, and the first must not apply the entry, while the second must. Swapping the two gives the same for a position that has fallen.
 
 Several disks could tell: each member could apply its own log up to a common entry, and compare revisions with the others before any serves. That was not built. It is a new step in every start of all members,
-which earlier releases would not take part in, and with only two disks it cannot say which is wrong.
+which earlier releases would not take part in, and with only two disks it cannot say which is wrong. Nor would it help a single member.

@@ -218,10 +218,14 @@ func (d disk) keep(own *ownDisk, term uint64, peerURLs map[string]string) error 
 	return withDatabase(d.member(), func(db database) error {
 		db.readdress(peerURLs)
 		// It is another if a leader's snapshot is still to take its place.
-		if db.applied() == own.database.applied {
-			db.setApplied(own.database.settled(own.log))
+		if db.applied() != own.database.applied {
+			return nil
 		}
-		return nil
+		at, err := own.database.beforeTwins(own.database.settled(own.log), own.log, db)
+		if err == nil {
+			db.setApplied(at)
+		}
+		return err
 	})
 }
 

@@ -67,10 +67,13 @@ func requestOf(entry *raftpb.Entry) (_ *pb.InternalRaftRequest, isRequest bool) 
 
 func (r record) mayBeFromEntry(entry *raftpb.Entry) bool {
 	request, isRequest := requestOf(entry)
-	return isRequest && len(r.key) > 0 && r.mayBeFrom(request)
+	return isRequest && r.mayBeFrom(request)
 }
 
 func (r record) mayBeFrom(request *pb.InternalRaftRequest) bool {
+	if len(r.key) == 0 {
+		return false // there is no such record
+	}
 	endsLease := r.deleted && request.LeaseRevoke != nil
 	return endsLease || r.mayBeFromTxn(request.Txn) || r.mayBeFromPut(request.Put) || r.mayBeFromDelete(request.DeleteRange)
 }
@@ -87,10 +90,14 @@ func (r record) mayBeFromPut(put *pb.PutRequest) bool {
 }
 
 func (r record) mayBeFromDelete(del *pb.DeleteRangeRequest) bool {
-	start, end := del.GetKey(), del.GetRangeEnd()
+	return r.deleted && inRange(r.key, del.GetKey(), del.GetRangeEnd())
+}
+
+// inRange reads start and end as etcd does.
+func inRange(key, start, end []byte) bool {
 	if len(end) == 0 {
-		return r.deleted && bytes.Equal(start, r.key)
+		return bytes.Equal(start, key)
 	}
 	endless := bytes.Equal(end, []byte{0})
-	return r.deleted && bytes.Compare(start, r.key) <= 0 && (endless || bytes.Compare(r.key, end) < 0)
+	return bytes.Compare(start, key) <= 0 && (endless || bytes.Compare(key, end) < 0)
 }

@@ -189,13 +189,14 @@ func TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite(t *testing.T) 
 	}
 }
 
+func liftAlarm(c *cluster, p *process) {
+	p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
+		must(m.Alarm(c.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+	})
+}
+
 func TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
 	t.Parallel()
-	liftAlarm := func(c *cluster, p *process) {
-		p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
-			must(m.Alarm(c.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
-		})
-	}
 	if err := risePast(t, liftAlarm, func(*process) {}); err != nil {
 		t.Error(err)
 	}
@@ -203,7 +204,14 @@ func TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
 
 func TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, risePast(t, putTwin, (*process).dropBookmark))
+	if err := risePast(t, putTwin, (*process).dropBookmark); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, risePast(t, liftAlarm, (*process).dropBookmark))
 }
 
 // As after a way back to an earlier release, which keeps the key and ignores it.
