@@ -56,4 +56,6 @@ A store might hide them from listings only, which [Tarn's requirements](../docs/
 | One object with a fixed name, rewritten to name the newest image | Likewise a late PUT takes it back. And acknowledgements would wait for one more PUT |
 | Marks name the newest image | They are found by a listing too, and come every 2 s. The images after the last mark are those that matter. Their revisions alone do not tell, since an idle cluster leaves marks without images |
 
+A fourth way was [built, and not kept](bug-a-short-listing-hides-an-old-catalog.md): a link beside each image, named after the one before. It brought back images that were only unlisted, but a late link replaces the right one.
+
 Nor would any of them find a segment that no image names, so offsets could still be given out again.
