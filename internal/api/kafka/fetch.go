@@ -108,7 +108,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	}
 	if late != nil {
 		began := r.startWork()
-		late.Join(defaultPartitionBytes)
+		c.catchUp.join(late)
 		r.endWork(began, 0)
 	}
 	c.bookmarks.note(f)

@@ -65,6 +65,13 @@ func (c *catchUp) widen(f *fetchCall) *read.Want {
 	return &f.wants[i]
 }
 
+// join makes one batch of what a widened want has got.
+func (c *catchUp) join(w *read.Want) {
+	if crowded := w.Join(defaultPartitionBytes); crowded {
+		c.earned = batchBytes(w.Batches) // more would be read only to be dropped
+	}
+}
+
 // note remembers the partition that the reply leaves furthest behind.
 func (c *catchUp) note(f *fetchCall) {
 	var latest *read.Want

@@ -11,6 +11,10 @@ import (
 // and KafkaJS ask of a partition unless they are told otherwise.
 const DefaultPartitionBytes = 1 << 20
 
+// maxJoinedRecords bounds a batch that Join makes. KafkaJS passes a batch's records as the
+// arguments of one call, which fails from about 125,000, and an older Sarama takes 131,070.
+const maxJoinedRecords = 50_000
+
 // share cuts the wants' batches down to their own limits and to maxBytes in
 // all, and returns what they then come to.
 //
@@ -127,8 +131,8 @@ func clip(batch Shifted, offset record.Offset, maxBytes int) Shifted {
 
 // Join makes w's answer obey a smaller limit than it was read with, and keeps as much
 // of it as Kafka's rule allows: one batch may pass the limit, if it is the only one.
-// The answer does not grow.
-func (w *Want) Join(limit int) {
+// The answer does not grow. Join reports whether it had more records than one batch may.
+func (w *Want) Join(limit int) (crowded bool) {
 	size, fitting := 0, 0
 	for _, b := range w.Batches {
 		size += len(b.Built)
@@ -137,27 +141,30 @@ func (w *Want) Join(limit int) {
 		}
 	}
 	if fitting == len(w.Batches) || len(w.Batches) == 1 {
-		return
+		return false
 	}
+	crowded = w.Next()-w.Offset > maxJoinedRecords
 	joined, err := join(w.Batches, size)
 	if err != nil || len(joined.Built) <= limit {
 		w.Batches = w.Batches[:max(fitting, 1)]
-		return
+		return crowded
 	}
 	w.Batches = append(w.Batches[:0], joined)
+	return crowded
 }
 
-// join returns one batch of at most maxBytes, with the first records of batches.
+// join returns one batch of at most maxBytes and maxJoinedRecords, with the first records of batches.
 func join(batches []Shifted, maxBytes int) (Shifted, error) {
 	builder := record.NewBuilder(make([]byte, 0, maxBytes), 0)
 	builder.AnySize()
-	full := false
+	full, records := false, 0
 	for i := 0; i < len(batches) && !full; i++ {
 		err := record.Scan(batches[i].Built, func(offset record.Offset, r *record.Record) error {
-			full = builder.Len() > 0 && builder.Len()+mostBytes(r) > maxBytes
+			full = records == maxJoinedRecords || records > 0 && builder.Len()+mostBytes(r) > maxBytes
 			if full {
 				return record.Stop
 			}
+			records++
 			builder.SkipTo(offset + batches[i].Shift)
 			builder.Add(r)
 			return nil

@@ -69,3 +69,40 @@ func TestEachPartitionWithTheDefaultLimitGetsALargeRecordWhileTheReplyHasRoom(t 
 		}
 	}
 }
+
+// KafkaJS passes a batch's records as the arguments of one call, and dies of 125,000.
+func TestAJoinedBatchHasNoMoreRecordsThanClientsCanTake(t *testing.T) {
+	for _, valueBytes := range []int{1, 30} {
+		builder := record.NewBuilder(nil, 0)
+		for range 200_000 {
+			builder.Add(&record.Record{Value: make([]byte, valueBytes)})
+		}
+		var w Want
+		for rest := builder.Finish(); len(rest) > 0; {
+			built, after, err := record.Cut(rest)
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.Batches, rest = append(w.Batches, Shifted{Built: built}), after
+		}
+
+		w.Join(DefaultPartitionBytes)
+		var next record.Offset
+		for _, b := range w.Batches {
+			first := next
+			err := record.Scan(b.Built, func(offset record.Offset, _ *record.Record) error {
+				if offset+b.Shift != next {
+					t.Fatalf("offset %d comes in the place of %d", offset+b.Shift, next)
+				}
+				next++
+				return nil
+			})
+			if err != nil || next-first > 65_536 {
+				t.Errorf("values of %d bytes: a batch has %d records, and the error %v", valueBytes, next-first, err)
+			}
+		}
+		if next == 0 || w.Next() != next {
+			t.Errorf("values of %d bytes: the answer has %d records, and leads on to %d", valueBytes, next, w.Next())
+		}
+	}
+}
