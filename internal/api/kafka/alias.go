@@ -73,9 +73,9 @@ func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics []descr
 	if who.connections > 1 {
 		return aliases{asked: who.connections}
 	}
-	// A consumer or an admin client may have the producer's host and id. Only a producer would have topics created.
-	producer := c.starvation.produced.Load() || req.AllowAutoTopicCreation && len(req.Topics) > 0
-	if software != librdkafka || !producer {
+	// Other clients may have the producer's host and id, and only an idempotent one may see aliases.
+	// When a reply lacks an id, librdkafka sends again what was in flight to it, whatever its retries.
+	if software != librdkafka || !c.starvation.produced.Load() {
 		return aliases{}
 	}
 

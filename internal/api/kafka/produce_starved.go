@@ -43,7 +43,7 @@ type starvation struct {
 	produced atomic.Bool // it has carried an idempotent batch of librdkafka's
 
 	// The rest is the reading goroutine's.
-	reminders int // of the client's present grant
+	reminders int // of the client's present grant, since it was last fed
 
 	// These are about the requests since began.
 	began     time.Time
@@ -77,6 +77,9 @@ func (c *conn) feedStarved(r *request) {
 	}
 	s.produced.Store(true)
 	if r.arrived.Sub(s.began) >= starvedFor {
+		if !s.starved() {
+			s.reminders = 0 // it will need more if it asks for Metadata where it has not produced
+		}
 		s.prompting = s.starved() && c.widen(r.who)
 		s.began = time.Now()
 		s.grant = c.server.cfg.Fanout.Of(c.fanoutClient(r.who))

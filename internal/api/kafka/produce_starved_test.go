@@ -58,7 +58,14 @@ func TestAStarvedProducerIsShownMoreBrokers(t *testing.T) {
 	}
 	// Eight aliases, beside the real id.
 	expect(t, "the starved connection", shown(starving, "wide", false), [2]int{9, 8})
-	expect(t, "a new connection of the producer's", shown(f.dialWith("librdkafka", "2.16.1"), "wide", true), [2]int{9, 8})
+	another := f.dialWith("librdkafka", "2.16.1")
+	ask[*kmsg.ProduceResponse](another, f.produce(numbered))
+	expect(t, "another connection of the producer's", shown(another, "wide", true), [2]int{9, 8})
+	// It would store its events twice whenever a later reply lacked one of them.
+	plain := f.dialWith("librdkafka", "2.16.1")
+	expect(t, "a producer beside it that has yet to send", shown(plain, "wide", true), [2]int{1, 1})
+	ask[*kmsg.ProduceResponse](plain, f.produce(batchOf("x")))
+	expect(t, "a producer without idempotence beside it", shown(plain, "wide", true), [2]int{1, 1})
 	expect(t, "a consumer beside it", shown(f.dialWith("librdkafka", "2.16.1"), "wide", false), [2]int{1, 1})
 	expect(t, "an old librdkafka beside it", shown(f.dialWith("librdkafka", "2.6.0"), "wide", true), [2]int{1, 1})
 	expect(t, "another library beside it", shown(f.dialWith("apache-kafka-java", "4.4.0"), "wide", true), [2]int{1, 1})
