@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/lab/login"
+	"github.com/tarnhq/tarn/internal/lab/s3"
 	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -88,5 +89,19 @@ func TestOtherUsersOfTheMachineCannotReadTheStoresFiles(t *testing.T) {
 	}
 	if mode := must(os.Stat(filepath.Join(c.Dir, "store-0", "objects"))).Mode(); mode.Perm()&0o077 != 0 {
 		t.Errorf("the folder has mode %v", mode)
+	}
+}
+
+// The change ends the connection that its reply would use, so the command has to find out in another way.
+func TestOnesOwnPasswordIsNotConfirmedBeforeTheBucketHasIt(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Secure: true})
+	c.SetStoreMode(s3.ModeFail)
+	defer c.SetStoreMode(s3.ModeServe)
+	cmd := c.Command("user", "set", "admin")
+	cmd.Stdin = strings.NewReader(c.Info().Security.Password)
+	if out, err := cmd.CombinedOutput(); err == nil {
+		t.Errorf("with the store away, it succeeded: %s", out)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -22,14 +23,24 @@ func (b Brokers) SetUser(ctx context.Context, user, password string) error {
 	err := b.administer(ctx, func(ctx context.Context, admin *kadm.Client) error {
 		return altered(admin.AlterUserSCRAMs(ctx, nil, set))
 	})
-	if err != nil && user == b.Login.User {
-		// Changing one's own password ends the connection that the reply would use.
-		b.Login.Password = password
-		if b.administer(ctx, func(context.Context, *kadm.Client) error { return nil }) == nil && !errors.Is(err, errRefused) {
-			return nil
-		}
+	if err == nil || user != b.Login.User || errors.Is(err, errRefused) {
+		return err
 	}
-	return err
+	// Changing one's own password ends the connection that the reply would use.
+	b.Login.Password = password
+	if b.administer(ctx, func(context.Context, *kadm.Client) error { return nil }) != nil {
+		return err
+	}
+	if err := b.awaitLasting(ctx); err != nil {
+		return fmt.Errorf("the new password is in effect, but is not known to be safe: %w", err)
+	}
+	return nil
+}
+
+// awaitLasting returns once all changes so far would outlive the loss of the catalog. Brokers
+// confirm no request for a change before that, so it sends one that changes nothing.
+func (b Brokers) awaitLasting(ctx context.Context) error {
+	return b.DeleteACLs(ctx, io.Discard, Grant{User: "nobody-" + rand.Text()})
 }
 
 // DeleteUser deletes a user, and the ACLs that would pass to the next of that name.
