@@ -289,11 +289,12 @@ func (b *builder) carryGroups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	nowMs := b.epoch.Clock().UnixMilli()
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
-		lowered, err := ledger.Carry(ctx, b.old, b.keys, b.topics, name, end)
+		lowered, err := ledger.Carry(ctx, b.old, b.keys, b.topics, name, nowMs, end)
 		if errors.Is(err, envelope.ErrCorrupt) {
 			b.report(fmt.Errorf("%w; its offsets are as of the backup, if that has it", err))
-			lowered, err = ledger.Carry(ctx, backedUp, b.keys, b.topics, name, end)
+			lowered, err = ledger.Carry(ctx, backedUp, b.keys, b.topics, name, nowMs, end)
 		}
 		if errors.Is(err, envelope.ErrCorrupt) {
 			b.report(fmt.Errorf("%w; it is left out", err))

@@ -491,3 +491,15 @@ func TestASpillThatIsLostWithTheCatalogIsReadFromItsCopy(t *testing.T) {
 		w.wantEvents(w.b, 4)
 	})
 }
+
+// Heartbeats write nothing, so a group whose members had nothing to commit was last written long ago.
+func TestARestoredGroupHasAllItsRetentionBeforeIt(t *testing.T) {
+	w := newWorld(t)
+	w.commitOffset("g", 0)
+	w.record()
+	w.restore()
+	now := must(cluster.Join(w.ctx, w.Catalog, w.Store)).Clock().UnixMilli()
+	if active := must(ledger.Read(w.ctx, w.Catalog, "g")).Head.ActiveMs; active != now {
+		t.Errorf("the group has been idle for %d ms", now-active)
+	}
+}

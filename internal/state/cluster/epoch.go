@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -144,6 +145,9 @@ func (e Epoch) Identity() Identity { return e.c.identity }
 
 // StartAt sets the first generation. It must be above that of every object.
 func (e Epoch) StartAt(g Generation) { e.c.generation.Store(uint32(g)) }
+
+// Clock is Cluster.Clock. Call StartAt first.
+func (e Epoch) Clock() time.Time { return e.c.Clock() }
 
 // NewName is Cluster.NewName. Call StartAt first.
 func (e Epoch) NewName() string { return e.c.NewName() }

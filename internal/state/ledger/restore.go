@@ -35,8 +35,9 @@ func KeysOf(name string) func(key string) bool {
 // does not exist.
 //
 // The members are left behind. They know positions that may be gone, so each
-// must join again before it can commit.
-func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics *topic.Set, name string, end func(Partition) (int64, bool)) (lowered int, _ error) {
+// must join again before it can commit. They may have been there to the last, however
+// long ago the group was written, so its retention begins anew at nowMs.
+func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics *topic.Set, name string, nowMs int64, end func(Partition) (int64, bool)) (lowered int, _ error) {
 	old, err := Read(ctx, from, name)
 	if err != nil {
 		return 0, err
@@ -58,7 +59,7 @@ func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics 
 		}
 	}
 	l.Head.Charge = old.Head.Charge
-	_, err = l.Save(topics, old.Head.ActiveMs, func(w Write) (catalog.Revision, error) {
+	_, err = l.Save(topics, nowMs, func(w Write) (catalog.Revision, error) {
 		result, err := to.Commit(ctx, catalog.Txn{Then: w.Then})
 		return result.Revision, err
 	})
