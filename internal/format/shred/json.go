@@ -123,13 +123,15 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 		return ok
 	case column.Double:
 		v, code, decimals, ok := n.double()
-		if !ok || f.Exact && n.roundsTo(v, code) {
+		rounded := ok && n.roundsTo(v)
+		if !ok || f.Exact && rounded && !n.mayBeDouble(code) {
 			return false
 		}
 		f.vector.AddNumber(rep, int64(math.Float64bits(v)))
 		switch {
-		case s.extra.column != nil && n.roundsTo(v, code):
-			// The schema asks for a double, so the column has one. But it does not have everything.
+		case s.extra.column != nil && rounded:
+			// The schema asks for a double, or the producer may have meant one, so the column has one.
+			// But it does not have everything.
 			s.emitJSON(opExtra, f, start, s.at)
 			s.keep(s.placeOf(f), formValue, s.in[start:s.at])
 			s.shape = append(append(s.shape, byte(opSkip)), f.id...)

@@ -120,15 +120,23 @@ func (n *number) double() (f float64, code op, decimals int, ok bool) {
 	return f, opSkip, 0, err == nil
 }
 
-// roundsTo reports whether n is an integer that its double, which code spells, does not keep.
-func (n *number) roundsTo(f float64, code op) bool {
+// roundsTo reports whether n is an integer that f, its double, does not keep.
+func (n *number) roundsTo(f float64) bool {
 	if n.decimals > 0 || n.exponent || n.digits <= exactDigits {
 		return false
 	}
 	if v, _, fits := n.integer(); fits {
 		return f >= math.MaxInt64 || int64(f) != v
 	}
-	return code == opSkip // beyond 64 bits, a serializer's doubles look like integers
+	var buf [2 * maxDecimals]byte
+	return !bytes.Equal(strconv.AppendFloat(buf[:0], f, 'f', 0, 64), n.text)
+}
+
+// mayBeDouble reports whether an integer is what a serializer writes for its double, which code spells.
+// Beyond 64 bits that is the double's shortest digits, padded with zeros.
+func (n *number) mayBeDouble(code op) bool {
+	_, _, fits := n.integer()
+	return !fits && code != opSkip
 }
 
 // integer returns n's value if it is whole and fits, and how much of n's text
