@@ -52,3 +52,4 @@ It now believes the hints only once it has read a cursor that was stored at leve
 
 **A lost cursor.** A broker that needs the cursor for a revision which the hints had passed could wait in vain if that key was lost or damaged, since nobody had a reason to store another until the next write.
 It now asks for one. This was seen only at the transcript, in virtual time. Test: `TestAWaitBehindTheHintsEndsThoughTheCursorIsLostAndNothingIsWritten`.
+The cost: while every read of the cursor is damaged, a waiter makes the holder write up to ten whole images a second.
