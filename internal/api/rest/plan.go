@@ -51,6 +51,9 @@ func (h *handler) planScan(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, badRequest(err)
 	}
+	if scan.SnapshotID == 0 && holdsAnother(r, t) { // another table's snapshot is not found
+		return nil, errMadeAgain
+	}
 	scan.User = h.gate.Account(r)
 	table, err := load(live.ForUser(r.Context(), scan.User), t.ID)
 	if err != nil {

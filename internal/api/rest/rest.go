@@ -97,6 +97,10 @@ func (h *handler) serve(op operation) http.HandlerFunc {
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
 		body, err := op(r.WithContext(ctx))
+		if first, ok := body.(firstLoad); ok && err == nil {
+			http.SetCookie(w, first.cookie)
+			body = first.body
+		}
 		if err != nil {
 			f := h.explain(r, err)
 			if f.Code == http.StatusTooManyRequests || f.Code == http.StatusServiceUnavailable {
@@ -241,7 +245,7 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 	if version := duckDBOf(r); version != nil {
 		err = version.amend(answer, table.Metadata, settings, r.PathValue("namespace") != "live")
 	}
-	return answer, err
+	return noteIncarnation(r, t, answer), err
 }
 
 // A failure is an error in the protocol's form. Java picks its exception by Type.
