@@ -22,6 +22,7 @@ func (l Layout) Backfills() bool { return l.Extra && !l.Whole }
 // plan here has the fields of its other versions too, and requires none. Beyond
 // maxBorrowedFields the oldest plans do without, and their rows keep such fields in _kafka_extra.
 func (l Layout) ForOldRows() Layout {
+	l, _ = l.unpacked() // if they are malformed, NewShredder says so
 	members := newJSONMembers(l)
 	plans := slices.Clone(l.Plans)
 	borrowed := 0

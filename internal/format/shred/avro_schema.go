@@ -158,7 +158,9 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 			child.Name = n.Fields[i].Name
 		}
 		if t.Record != 0 && w.declares {
-			child.declared = &declaration{names: append([]string{child.Name}, n.Fields[i].Aliases...), field: &n.Fields[i]}
+			field := &n.Fields[i]
+			child.declared = &declaration{names: append([]string{child.Name}, field.Aliases...), defaulted: field.Default != nil}
+			child.declared.field = func() *avro.SchemaField { return field }
 		}
 		parent.Fields = append(parent.Fields, child)
 	}

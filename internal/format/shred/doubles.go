@@ -11,7 +11,7 @@ import (
 // have seen that, and Iceberg can turn neither column into the other. Until then they can trade names.
 
 // NameDoubles returns l with such a field's name on its double, and the integer as price_int or price_long,
-// if old has neither column. l has been evolved from old, and related. A schema that isDeleted may have
+// if old has neither column. l is as Relate has returned it. A schema that isDeleted may have
 // been a mistake, so its double takes no name.
 func NameDoubles(old, l Layout, isDeleted func(schemaID int) bool) Layout {
 	lastOld := column.LastID(old.Typed)

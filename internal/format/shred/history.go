@@ -116,10 +116,7 @@ func (h *history) recall() {
 		if p.Type != Avro || i < 0 {
 			continue
 		}
-		parsedBytes += len(h.schemas[i].Text)
-		for _, r := range h.schemas[i].References {
-			parsedBytes += len(r.Text)
-		}
+		parsedBytes += h.schemas[i].textBytes()
 		if parsedBytes > maxRecalledBytes {
 			break
 		}

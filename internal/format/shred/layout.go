@@ -46,6 +46,10 @@ type Layout struct {
 	Related int      `json:"related,omitempty"`
 	Fills   []Fill   `json:"fills,omitempty"`
 	Refills []Refill `json:"refills,omitempty"`
+	// PackedFills takes the place of Fills once those are too many: see pack.go.
+	PackedFills []byte `json:"packed_fills,omitempty"`
+	// Outlines spare Relate the parsing of a long history: see outline.go.
+	Outlines []byte `json:"outlines,omitempty"`
 }
 
 // An Enum gives the number that stands for each symbol on the wire.

@@ -159,7 +159,7 @@ func avroNames(o occurrence) []string {
 	switch {
 	case o.parsed != nil && o.parsed.fullName != "": // a branch, whose short name others may share
 		return []string{"type " + o.parsed.fullName, fmt.Sprint("column ", o.stored.Column)}
-	case o.parsed != nil && o.parsed.declared != nil && o.parsed.declared.field != nil:
+	case o.parsed != nil && o.parsed.declared.isField():
 		return o.parsed.declared.names
 	}
 	return []string{o.stored.Name}

@@ -66,9 +66,13 @@ func (l Layout) Unrelated() bool {
 // Relate returns l with the Fills that its plans call for. l is old, the table's stored layout, or
 // has been evolved from it. schemas are, by id, those of its plans, and the other versions of
 // the Protobuf ones: one without a plan may tell that a number was dropped. It needs level.Fills.
+// The Fills are not packed, even if l's were.
 func Relate(old, l Layout, schemas map[int]Schema) Layout {
 	tree, err := column.NewTree(l.Columns())
 	if err != nil || !l.Unrelated() {
+		return l
+	}
+	if l, err = l.unpacked(); err != nil {
 		return l
 	}
 	r := newRelater(l, tree, schemas)
@@ -89,6 +93,7 @@ func Relate(old, l Layout, schemas map[int]Schema) Layout {
 		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: slices.Min(gaining) - 1})
 	}
 	l.Fills = joinFills(l.Fills, r.added)
+	l.Outlines = r.packedOutlines()
 	l.Related = len(l.Plans)
 	return l
 }
@@ -152,8 +157,10 @@ func newEchoes(old, l Layout) (ids []int) {
 
 // A declaration is what an Avro schema says of a field or a record for the sake of other versions.
 type declaration struct {
-	names []string          // its own, and its aliases
-	field *avro.SchemaField // nil for a record
+	names     []string // its own, and its aliases
+	defaulted bool
+	// field is nil for a record. For an outline it parses the schema, and gives nil if it may not.
+	field func() *avro.SchemaField
 
 	encoded bool
 	value   []byte // of the default, once it is encoded; nil if it gives no cell
@@ -186,11 +193,18 @@ type relater struct {
 	largeLeft int // of large defaults
 
 	protobufSchemas []Schema // see protobufHistory
+
+	outlines     map[int]outline // by plan
+	outlineBytes int             // of those that are new
+	avroBytes    int             // the text of the plans that have been looked at
 }
 
 func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
 	r.protobufSchemas = protobufHistory(schemas)
+	if len(l.Outlines) == 0 || unpack(l.Outlines, &r.outlines) != nil || r.outlines == nil {
+		r.outlines = map[int]outline{} // the schemas tell the same
+	}
 	for _, p := range l.Plans {
 		r.origins = append(r.origins, originsOf(p.Root))
 	}
@@ -230,7 +244,7 @@ func (r *relater) families() [][]occurrence {
 		root, s := occurrence{stored: p.Root, plan: i}, r.schemas[p.SchemaID]
 		switch {
 		case p.Type == Avro:
-			root.parsed = r.parseAvro(s)
+			root.parsed = r.declarationsOf(i, s)
 			names[i] = recordNames(root.parsed, s)
 		case p.Type == Protobuf && p.Message != nil:
 			root.message = r.messageName(p, s)
@@ -254,23 +268,19 @@ func (r *relater) families() [][]occurrence {
 
 // mayParse takes a schema out of the budget.
 func (r *relater) mayParse(s Schema) bool {
-	r.bytesLeft -= len(s.Text)
-	for _, reference := range s.References {
-		r.bytesLeft -= len(reference.Text)
-	}
-	return s.ID != 0 && r.bytesLeft >= 0 && (s.TooDear == nil || !s.TooDear())
+	r.bytesLeft -= s.textBytes()
+	return r.bytesLeft >= 0 && s.isParsable()
 }
 
-// parseAvro returns the root of s with its declarations, or nil.
-func (r *relater) parseAvro(s Schema) *Field {
-	if !r.mayParse(s) {
-		return nil
+func (s Schema) isParsable() bool { return s.ID != 0 && (s.TooDear == nil || !s.TooDear()) }
+
+// textBytes counts s with its references.
+func (s Schema) textBytes() int {
+	size := len(s.Text)
+	for _, reference := range s.References {
+		size += len(reference.Text)
 	}
-	plans, err := (&avroWalk{declares: true}).parse(s)
-	if err != nil {
-		return nil
-	}
-	return plans[0].Root
+	return size
 }
 
 func recordNames(root *Field, s Schema) (names []string) {
@@ -433,7 +443,9 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 	return added
 }
 
-func (d *declaration) hasDefault() bool { return d != nil && d.field != nil && d.field.Default != nil }
+func (d *declaration) isField() bool { return d != nil && d.field != nil }
+
+func (d *declaration) hasDefault() bool { return d != nil && d.defaulted }
 
 // encodeDefault sets d.value, and reports whether there is one.
 func (r *relater) encodeDefault(d *declaration) bool {
@@ -441,8 +453,12 @@ func (r *relater) encodeDefault(d *declaration) bool {
 		return d.value != nil
 	}
 	d.encoded = true
+	field := d.field()
+	if field == nil {
+		return false
+	}
 	// The library writes a field's default where a record lacks the field.
-	alone := avro.SchemaNode{Type: "record", Name: "_TarnDefault", Fields: []avro.SchemaField{*d.field}}
+	alone := avro.SchemaNode{Type: "record", Name: "_TarnDefault", Fields: []avro.SchemaField{*field}}
 	schema, err := alone.Schema()
 	if err != nil {
 		return false

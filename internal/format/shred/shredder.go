@@ -111,6 +111,10 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	if layout.Whole {
 		return s, nil
 	}
+	layout, err := layout.unpacked()
+	if err != nil {
+		return nil, err
+	}
 	s.members = newJSONMembers(layout)
 	s.echoes = map[int]*field{}
 	var roots []*field

@@ -250,7 +250,77 @@ func TestADefaultIsInTheRowsOfRecentVersionsAfterALongHistory(t *testing.T) {
 }
 
 func TestADefaultIsInTheRowsOfTheOldestVersionAfterALongHistory(t *testing.T) {
-	knownbug.Shows(t, unlessCells(afterALongHistory(t, 1), "price=7 tip=1"))
+	if got := afterALongHistory(t, 1); got != "price=7 tip=1" {
+		t.Errorf("the row has %s", got)
+	}
+}
+
+// lengthened gives a version an eighth of the text that one Relate parses again, in references that it does not use.
+func lengthened(s shred.Schema) shred.Schema {
+	s.References = []shred.Reference{{Name: "Unused", Text: `{"type":"fixed","name":"Unused","size":1}` + strings.Repeat(" ", 2<<20)}}
+	return s
+}
+
+func TestAliasesAndDefaultsOfVersionsFarBackStillCount(t *testing.T) {
+	versions := avroInts("a", "b<a x=5")
+	versions = append(versions, slices.Repeat([]shred.Schema{lengthened(avroInts("b x=6")[0])}, 9)...)
+	versions = append(versions, avroInts("c<b y<x=7 z=8")...)
+	const value, want = "\x00\x00\x00\x00\x01\x02", "a=1 b=1 x=5 c=1 y=5 z=8"
+	for _, steps := range [][]int{{12}, {1, 12}, {2, 7, 11, 12}} {
+		layout := Layout{Extra: true}
+		for _, n := range steps {
+			layout = related(layout, versions[:n]...)
+		}
+		data, _ := write(t, layout, eventsOf(value), 1)
+		if got := cellsOf(t, data, value); got != want {
+			t.Errorf("with layouts for %v versions, the row has %s; want %s", steps, got, want)
+		}
+	}
+}
+
+// The table meets all these versions at once, and each has a default that the first one needs.
+func TestTheDefaultsOfAVastHistoryAreAllInItsOldestRows(t *testing.T) {
+	fields, want := "a", "a=1"
+	versions := avroInts(fields)
+	for i := range 16 {
+		fields += fmt.Sprintf(" d%d=%[1]d", i)
+		want += fmt.Sprintf(" d%d=%[1]d", i)
+		versions = append(versions, lengthened(avroInts(fields)[0]))
+	}
+	const value = "\x00\x00\x00\x00\x01\x02"
+	data, _ := write(t, related(Layout{Extra: true}, versions...), eventsOf(value), 1)
+	knownbug.Shows(t, unlessCells(cellsOf(t, data, value), want))
+}
+
+func TestAStoredLayoutKeepsItsPackedFillsAndOutlines(t *testing.T) {
+	versions := avroInts("a", "b<a x=5")
+	versions = append(versions, slices.Repeat([]shred.Schema{lengthened(versions[1])}, 4)...)
+	made, _ := related(Layout{Extra: true}, versions...).Packed()
+	var layout Layout
+	check(t, json.Unmarshal(pinned.File(t, "packed-v3.layout", must(json.Marshal(made))), &layout))
+	if len(layout.Fills) > 0 || len(layout.Outlines) == 0 {
+		t.Fatalf("got %+v", layout)
+	}
+	const value = "\x00\x00\x00\x00\x01\x02"
+	data, _ := write(t, layout, eventsOf(value), 1)
+	if got := cellsOf(t, data, value); got != "a=1 b=1 x=5" {
+		t.Errorf("the row has %s", got)
+	}
+
+	// Only the outlines can tell of the earlier versions now.
+	for i := range versions {
+		versions[i].TooDear = func() bool { return true }
+	}
+	next, _ := related(layout, append(versions, avroInts("c<b y<x=6")...)...).Packed()
+	data, _, _ = rewrite(t, next, data, RewriteOptions{Refill: true})
+	if got := cellsOf(t, data, value); got != "a=1 b=1 x=5 c=1 y=5" {
+		t.Errorf("after another version the row has %s", got)
+	}
+
+	layout.PackedFills = layout.PackedFills[:len(layout.PackedFills)/2]
+	if _, err := NewWriter(layout); err == nil {
+		t.Error("a layout whose fills are cut short is taken")
+	}
 }
 
 func TestOnlyARowThatIsOlderThanItsFieldGetsTheFirstDefault(t *testing.T) {

@@ -117,20 +117,27 @@ func TestAMessageThatIsNeverProducedTakesNoColumnAtLevelOne(t *testing.T) {
 	knownbug.Shows(t, producesOnlyOrders(t, "int64 id = 1;", false))
 }
 
+// renamed returns a version whose only field has its nth name.
+func renamed(n int) Draft {
+	return Draft{Text: fmt.Sprintf(`{"type":"record","name":"R","fields":[{"name":"n%d","aliases":["n%d"],"type":"int"}]}`, n, n-1)}
+}
+
 func TestASchemaGetsItsColumnsThoughThereIsNoRoomForItsAliases(t *testing.T) {
 	r := registryWithOrders()
 	layout := shred.Layout{Extra: true}
-	for i := 1; i <= 100; i++ {
-		text := fmt.Sprintf(`{"type":"record","name":"R","fields":[{"name":"n%d","aliases":["n%d"],"type":"int"}]}`, i, i-1)
-		id := must(r.Register(ctx, "orders-value", Draft{Type: shred.Avro, Text: text})).ID
+	for i := 1; i <= 200; i++ {
+		id := must(r.Register(ctx, "orders-value", renamed(i))).ID
 		if i%25 != 0 {
 			continue
 		}
 		var filled []string
 		layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, byte(id), 14})
-		if want := map[bool]int{true: i, false: 1}[i <= 50]; len(filled) != want || fillBytes(layout) > maxFillBytes {
+		if want := map[bool]int{true: i, false: 1}[i <= 150]; len(filled) != want || fillBytes(layout) > maxFillBytes {
 			t.Fatalf("version %d fills %d columns, want %d; the fills take %d bytes", i, len(filled), want, fillBytes(layout))
 		}
+	}
+	if _, filled := foldOrders(r, layout, []byte{0, 0, 0, 0, 1, 14}); len(filled) != 150 {
+		t.Errorf("the first version filled 150 columns, and now fills %d", len(filled))
 	}
 }
 
@@ -155,18 +162,53 @@ func TestRenamedFieldsStayInBothColumnsThroughManyVersions(t *testing.T) {
 }
 
 // The fills of one field grow with the square of its names, and a layout has only so much room.
-func TestAFieldIsInTheColumnsOfAllItsHundredNames(t *testing.T) {
-	const names = 100
+// filledByFirstName renames a field until it has had so many names, with a fold after
+// every few, and counts the columns that a value of the first version then fills.
+func filledByFirstName(names, foldEvery int) int {
 	r := registryWithOrders()
+	layout := shred.Layout{Extra: true}
+	var filled []string
 	for i := 1; i <= names; i++ {
-		text := fmt.Sprintf(`{"type":"record","name":"R","fields":[{"name":"n%d","aliases":["n%d"],"type":"int"}]}`, i, i-1)
-		must(r.Register(ctx, "orders-value", Draft{Type: shred.Avro, Text: text}))
+		must(r.Register(ctx, "orders-value", renamed(i)))
+		if i%foldEvery == 0 {
+			layout, filled = foldOrders(r, layout, []byte{0, 0, 0, 0, 1, 14})
+		}
 	}
+	return len(filled)
+}
+
+func TestAFieldIsInTheColumnsOfAllItsHundredNames(t *testing.T) {
+	for _, foldEvery := range []int{100, 10} {
+		if got := filledByFirstName(100, foldEvery); got != 100 {
+			t.Errorf("with a fold after every %d names, the first version fills %d columns", foldEvery, got)
+		}
+	}
+}
+
+func TestAFieldIsInTheColumnsOfAllItsTwoHundredNames(t *testing.T) {
 	var verdict error
-	if _, filled := foldOrders(r, shred.Layout{Extra: true}, []byte{0, 0, 0, 0, 1, 14}); len(filled) != names {
-		verdict = fmt.Errorf("the first version fills only %v", filled)
+	if got := filledByFirstName(200, 200); got != 200 {
+		verdict = fmt.Errorf("the first version fills %d columns", got)
 	}
 	knownbug.Shows(t, verdict)
+}
+
+func TestEveryFieldOfAWideRecordCanBeRenamedTwice(t *testing.T) {
+	const fields = 900
+	r := registryWithOrders()
+	layout := shred.Layout{Extra: true}
+	for v := 1; v <= 3; v++ {
+		var declared []string
+		for i := range fields {
+			declared = append(declared, fmt.Sprintf(`{"name":"f%d_%d","aliases":["f%[1]d_%[3]d"],"type":"int"}`, i, v, v-1))
+		}
+		must(r.Register(ctx, "orders-value", Draft{Text: `{"type":"record","name":"R","fields":[` + strings.Join(declared, ",") + `]}`}))
+		var filled []string
+		layout, filled = foldOrders(r, layout, append([]byte{0, 0, 0, 0, 1}, strings.Repeat("\x0e", fields)...))
+		if len(filled) != v*fields {
+			t.Fatalf("after version %d, the first fills %d columns", v, len(filled))
+		}
+	}
 }
 
 func TestAVersionThatWasRolledBackTakesNoColumn(t *testing.T) {

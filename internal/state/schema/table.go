@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ const (
 	// maxLayoutBytes keeps a layout well within one transaction.
 	maxLayoutBytes = catalog.MaxBytes * 3 / 4
 	// maxFillBytes comes on top of that, so that fills never cost a schema its columns.
+	// So do up to 64 KiB of outlines.
 	maxFillBytes = catalog.MaxBytes / 8
 	// maxTriedBytes bounds the text of the sighted schemas that one Evolve parses. Five bytes
 	// of a value can name any schema, in every fold anew. The rest wait to be sighted again.
@@ -91,11 +93,18 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		return layout, err
 	}
 	related := shred.Relate(old, layout, s.relatable(layout, topicName+valueSuffix))
+	related = shred.NameDoubles(old, related, s.Subject(topicName+valueSuffix).hasDeleted)
+	if fillBytes(related) > maxFillBytes {
+		related, _ = related.Packed()
+	}
 	if fillBytes(related) > maxFillBytes {
 		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns", "topic", topicName)
-		related.Fills, related.Refills = layout.Fills, layout.Refills
+		layout.Version = related.Version
+		layout.Related = related.Related
+		layout.Outlines = related.Outlines
+		return layout, nil
 	}
-	return shred.NameDoubles(old, related, s.Subject(topicName+valueSuffix).hasDeleted), nil
+	return related, nil
 }
 
 // hasDeleted reports whether a schema has been a version of s, and is none now.
@@ -106,10 +115,19 @@ func (s *Subject) hasDeleted(schemaID int) bool {
 }
 
 func fillBytes(l shred.Layout) int {
-	if len(l.Fills)+len(l.Refills) == 0 {
+	if len(l.Fills)+len(l.PackedFills)+len(l.Refills) == 0 {
 		return 0
 	}
-	return len(envelope.JSON(l.Fills)) + len(envelope.JSON(l.Refills))
+	return len(envelope.JSON(l.Fills)) + base64.StdEncoding.EncodedLen(len(l.PackedFills)) + len(envelope.JSON(l.Refills))
+}
+
+// planBytes is the size of l without what Relate adds.
+func planBytes(l shred.Layout) int {
+	l.Fills = nil
+	l.PackedFills = nil
+	l.Refills = nil
+	l.Outlines = nil
+	return len(envelope.JSON(l))
 }
 
 // relatable returns the schemas that shred.Relate needs, by id, with their order in a subject.
@@ -264,7 +282,7 @@ func grow(old shred.Layout, schemas []shred.Schema, refuse func(shred.Schema, er
 // evolve is shred.Evolve within maxLayoutBytes.
 func evolve(old shred.Layout, schemas []shred.Schema) (shred.Layout, error) {
 	layout, err := shred.Evolve(old, schemas)
-	if err == nil && len(layout.Plans) > len(old.Plans) && len(envelope.JSON(layout))-fillBytes(layout) > maxLayoutBytes {
+	if err == nil && len(layout.Plans) > len(old.Plans) && planBytes(layout) > maxLayoutBytes {
 		return old, fmt.Errorf("%w: with all earlier versions, describing the table takes more than %d bytes", shred.ErrNotTable, maxLayoutBytes)
 	}
 	return layout, err

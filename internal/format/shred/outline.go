@@ -1,0 +1,151 @@
+package shred
+
+import (
+	"encoding/json"
+	"sync"
+
+	"github.com/twmb/avro"
+)
+
+// Relate must know each Avro version's aliases and defaults, which its plan lacks. Parsing all
+// versions again for each new one takes ever longer, and a fold waits for it. So once a table's
+// versions have much text, its layout keeps an outline of each, and they are not parsed again.
+
+const (
+	// outlinedFromBytes is that much. It is well below maxRelatedBytes, so that a version has its outline before it is out of reach.
+	outlinedFromBytes = maxRelatedBytes / 2
+	// maxOutlineBytes bounds a Layout's Outlines.
+	maxOutlineBytes = 48 << 10
+)
+
+// An outline is what Relate needs of an Avro schema beyond its plan, but for the values of its defaults.
+type outline struct {
+	Names   []string              `json:"names,omitempty"`   // of its record, with the aliases
+	Members map[int]memberOutline `json:"members,omitempty"` // by their place in membersOf, if there is anything to tell
+}
+
+type memberOutline struct {
+	Aliases    []string `json:"aliases,omitempty"`
+	HasDefault bool     `json:"has_default,omitempty"`
+	FullName   string   `json:"full_name,omitempty"`
+	Unit       string   `json:"unit,omitempty"`
+}
+
+// membersOf returns the counterpart under other, or nil, of each member under stored, depth first.
+func membersOf(stored, other *Field) (members []*Field) {
+	fields := stored.value().Fields
+	for i, f := range fields {
+		var counterpart *Field
+		if other != nil && len(other.value().Fields) == len(fields) {
+			counterpart = other.value().Fields[i]
+		}
+		members = append(members, counterpart)
+		members = append(members, membersOf(f, counterpart)...)
+	}
+	return members
+}
+
+func outlineOf(stored, parsed *Field) outline {
+	o := outline{Members: map[int]memberOutline{}}
+	if parsed.declared != nil {
+		o.Names = parsed.declared.names
+	}
+	for i, f := range membersOf(stored, parsed) {
+		if f == nil {
+			continue
+		}
+		m := memberOutline{HasDefault: f.declared.hasDefault(), FullName: f.fullName, Unit: f.value().unit}
+		if f.declared.isField() {
+			m.Aliases = f.declared.names[1:]
+		}
+		if len(m.Aliases) > 0 || m.HasDefault || m.FullName != "" || m.Unit != "" {
+			o.Members[i] = m
+		}
+	}
+	return o
+}
+
+// asParsed returns what stands for a plan's parsed root. It calls parse only when the value of a default is needed.
+func (o outline) asParsed(stored *Field, parse func() *Field) *Field {
+	root := skeleton(stored)
+	if len(o.Names) > 0 {
+		root.declared = &declaration{names: o.Names}
+	}
+	parsed := sync.OnceValue(func() []*Field { return membersOf(stored, parse()) })
+	for i, f := range membersOf(stored, root) {
+		m := o.Members[i]
+		f.fullName = m.FullName
+		f.value().unit = m.Unit
+		f.declared = &declaration{names: append([]string{f.Name}, m.Aliases...), defaulted: m.HasDefault}
+		f.declared.field = func() *avro.SchemaField {
+			if again := parsed()[i]; again != nil && again.declared.isField() {
+				return again.declared.field()
+			}
+			return nil
+		}
+	}
+	return root
+}
+
+// skeleton copies as much of f as tells its members.
+func skeleton(f *Field) *Field {
+	c := &Field{Name: f.Name, Wire: f.Wire}
+	for _, child := range f.Fields {
+		c.Fields = append(c.Fields, skeleton(child))
+	}
+	return c
+}
+
+// declarationsOf returns the root of an Avro plan with its declarations, or nil.
+func (r *relater) declarationsOf(plan int, s Schema) *Field {
+	stored := r.layout.Plans[plan].Root
+	parse := func() *Field {
+		if !r.mayParse(s) {
+			return nil
+		}
+		return parseDeclarations(s)
+	}
+	r.avroBytes += s.textBytes()
+	if o, known := r.outlines[plan]; known && s.ID != 0 {
+		return o.asParsed(stored, parse)
+	}
+
+	// The first look at a plan is free, since Evolve has done as much for it. So that
+	// memory stays bounded, only the outline is kept of one that lies far back.
+	var parsed *Field
+	isFarBack := r.avroBytes > maxRelatedBytes
+	if isFirstLook := plan >= r.layout.Related; !isFirstLook {
+		parsed = parse()
+	} else if s.isParsable() && (!isFarBack || r.outlineBytes <= maxUnpackedBytes) {
+		parsed = parseDeclarations(s)
+	}
+	if parsed == nil || r.outlineBytes > maxUnpackedBytes {
+		return parsed
+	}
+	o := outlineOf(stored, parsed)
+	text, _ := json.Marshal(o) // only its size matters
+	r.outlineBytes += len(text)
+	r.outlines[plan] = o
+	if isFarBack {
+		return o.asParsed(stored, parse)
+	}
+	return parsed
+}
+
+func parseDeclarations(s Schema) *Field {
+	plans, err := (&avroWalk{declares: true}).parse(s)
+	if err != nil {
+		return nil
+	}
+	return plans[0].Root
+}
+
+// packedOutlines returns the Outlines that the layout is to have. Without room it keeps those that it has.
+func (r *relater) packedOutlines() []byte {
+	if r.avroBytes > outlinedFromBytes {
+		if packed, ok := pack(r.outlines); ok && len(packed) <= maxOutlineBytes {
+			return packed
+		}
+	}
+	return r.layout.Outlines
+}
