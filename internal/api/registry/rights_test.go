@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/api/gate/gatetest"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -99,10 +101,11 @@ func TestDamageToAHiddenSubjectDoesNotGiveAwayItsName(t *testing.T) {
 	play(t, `GET /subjects/mine-value/versions -> 500 ...merger-value...`, as(access.Admin, "any"))
 }
 
-func TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
+// guessAt reports whether a user can tell a right guess at a hidden subject's schema from a wrong one.
+func guessAt(t *testing.T, at level.Level) error {
 	answerToAGuess := func(hidden string) string {
 		users := gatetest.New(t)
-		routes := newSecuredHandlers(t, catalog.NewMemory(), users.Registry)[0]
+		routes := newHandlersAt(t, catalog.NewMemory(), users.Registry, at)[0]
 		register := func(user, topic, text string) string {
 			request := httptest.NewRequest(http.MethodPost, "/subjects/"+topic+"-value/versions", strings.NewReader(text))
 			request.Header.Set("Authorization", users.Add(user, access.Write, topic))
@@ -116,9 +119,63 @@ func TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
 		register("alice", "secret", hidden)
 		return register("eve", "mine", `{"schema":"\"int\""}`)
 	}
-	var verdict error
 	if answerToAGuess(`{"schema":"\"int\""}`) != answerToAGuess(`{"schema":"\"long\""}`) {
-		verdict = errors.New("a right guess gets another answer than a wrong one")
+		return errors.New("a right guess gets another answer than a wrong one")
 	}
-	knownbug.Shows(t, verdict)
+	return nil
+}
+
+func TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
+	if err := guessAt(t, level.Newest); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAtLevelTwoAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
+	knownbug.Shows(t, guessAt(t, level.HiddenSchemas-1))
+}
+
+func TestASchemaHasOneIDForAllWhoMayKnowOfIt(t *testing.T) {
+	users := gatetest.New(t)
+	routes := newSecuredHandlers(t, catalog.NewMemory(), users.Registry)[0]
+	as := func(user string, op access.Operation, topic string) http.Handler {
+		authorization := users.Add(user, op, topic)
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Set("Authorization", authorization)
+			routes.ServeHTTP(w, r)
+		})
+	}
+	const text, respelled = `{"schema":"\"int\""}`, `{"schema":"{\"type\":\"int\"}"}`
+	admin, alice, eve := as(access.Admin, access.Read, "any"), as("alice", access.Write, "secret"), as("eve", access.Write, "mine")
+	play(t, `POST /subjects/secret-value/versions `+text+` -> 200 {..."id":1,...`, alice)
+	play(t, `
+		POST /subjects/mine-value/versions `+text+` -> 200 {..."id":2,...
+		POST /subjects/mine-value/versions `+respelled+` -> 200 {..."id":2,...
+		POST /subjects/mine-key/versions `+text+` -> 200 {..."id":2,...
+		GET /schemas/ids/1 -> 404 ...
+		GET /schemas/ids/2/subjects -> 200 ["mine-key","mine-value"]
+	`, eve)
+	play(t, `POST /subjects/third-value/versions `+text+` -> 200 {..."id":1,...`, as("all", access.Write, "*"))
+
+	// Each finds it by its GUID, under the id that they may read.
+	response := httptest.NewRecorder()
+	eve.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/schemas/ids/2", nil))
+	var found struct{ GUID string }
+	if err := json.Unmarshal(response.Body.Bytes(), &found); err != nil {
+		t.Fatal(err)
+	}
+	play(t, `GET /schemas/guids/`+found.GUID+` -> 200 {"id":1,...`, alice)
+	play(t, `GET /schemas/guids/`+found.GUID+` -> 200 {"id":2,...`, eve)
+	play(t, `GET /schemas/guids/`+found.GUID+` -> 404 ...`, as("other", access.Read, "other"))
+
+	// Stored events name the id that their subject had.
+	play(t, `
+		DELETE /subjects/mine-value -> 200 ...
+		POST /subjects/mine-value/versions `+text+` -> 200 {..."id":2,...
+		DELETE /subjects/mine-value -> 200 ...
+		DELETE /subjects/mine-value?permanent=true -> 200 ...
+		DELETE /subjects/mine-key -> 200 ...
+		DELETE /subjects/mine-key?permanent=true -> 200 ...
+	`, admin)
+	play(t, `POST /subjects/mine-value/versions `+text+` -> 200 {..."id":2,...`, eve)
 }

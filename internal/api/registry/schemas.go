@@ -72,16 +72,18 @@ func textOf(q query) query {
 }
 
 func schemaOf(s *schema.Set, r *http.Request) (*schema.Schema, error) {
-	var found *schema.Schema
+	var named []*schema.Schema
 	if id, err := strconv.ParseInt(r.PathValue("id"), 10, 32); err == nil {
-		found = s.ByID(schema.ID(id))
+		named = append(named, s.ByID(schema.ID(id)))
 	} else if guid, err := uuid.Parse(r.PathValue("guid")); err == nil {
-		found = s.ByGUID(guid)
+		named = s.ByGUID(guid)
 	}
-	if found == nil || !readableID(s, r, found.ID) {
-		return nil, fmt.Errorf("%w: %s", schema.ErrNoSchema, r.PathValue("id")+r.PathValue("guid"))
+	for _, found := range named {
+		if found != nil && readableID(s, r, found.ID) {
+			return found, nil
+		}
 	}
-	return found, nil
+	return nil, fmt.Errorf("%w: %s", schema.ErrNoSchema, r.PathValue("id")+r.PathValue("guid"))
 }
 
 func getSchema(s *schema.Set, r *http.Request) (any, error) {

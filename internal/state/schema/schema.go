@@ -101,6 +101,12 @@ func (s *Subject) empty() bool {
 	return len(s.Versions)+len(s.Retired) == 0 && s.Level == "" && s.Mode == ""
 }
 
+// hasHad reports whether a schema is a version of s, or is known to have been one.
+func (s *Subject) hasHad(id ID) bool {
+	has := func(v Version) bool { return v.ID == id }
+	return slices.ContainsFunc(s.Versions, has) || slices.ContainsFunc(s.Erased, has) || slices.Contains(s.Retired, id)
+}
+
 // A Version is one step in a Subject's history.
 type Version struct {
 	Number int   `json:"number"`
