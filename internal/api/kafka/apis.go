@@ -34,24 +34,24 @@ func served() []*api {
 		decoded(0, 1, (*Server).consumerGroupHeartbeat),
 		decoded(0, 1, (*Server).consumerGroupDescribe),
 
-		decoded(0, 7, lasting((*Server).createTopics)),
-		decoded(0, 6, lasting((*Server).deleteTopics)),
-		decoded(0, 3, lasting((*Server).createPartitions)),
-		decoded(0, 2, lasting((*Server).deleteRecords)),
+		changing(0, 7, (*Server).createTopics),
+		changing(0, 6, (*Server).deleteTopics),
+		changing(0, 3, (*Server).createPartitions),
+		changing(0, 2, (*Server).deleteRecords),
 		decoded(0, 4, (*Server).describeConfigs),
-		decoded(0, 2, lasting((*Server).alterConfigs)),
-		decoded(0, 1, lasting((*Server).incrementalAlterConfigs)),
+		changing(0, 2, (*Server).alterConfigs),
+		changing(0, 1, (*Server).incrementalAlterConfigs),
 		decoded(0, 1, (*Server).describeCluster),
 
 		decoded(0, 1, (*Server).lateHandshake), // conn_login.go answers those that come in time
 		decoded(0, 2, (*Server).lateAuthenticate),
 		decoded(1, 3, (*Server).describeACLs),
-		decoded(1, 3, lasting((*Server).createACLs)),
-		decoded(1, 3, lasting((*Server).deleteACLs)),
+		changing(1, 3, (*Server).createACLs),
+		changing(1, 3, (*Server).deleteACLs),
 		decoded(0, 0, (*Server).describeUsers),
-		decoded(0, 0, lasting((*Server).alterUsers)),
+		changing(0, 0, (*Server).alterUsers),
 		decoded(0, 1, (*Server).describeClientQuotas),
-		decoded(0, 1, lasting((*Server).alterClientQuotas)),
+		changing(0, 1, (*Server).alterClientQuotas),
 	}
 }
 

@@ -46,6 +46,7 @@ const (
 	dropShed        drop = "its client held the most of a full broker"
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than a change to its group's offsets"
+	dropHeldUp      drop = "a change that may have waited through this broker's absence"
 	dropPanic       drop = "panic"
 )
 

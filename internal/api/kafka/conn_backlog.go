@@ -44,5 +44,5 @@ func (c *conn) sentAfter(r *request) time.Time {
 	if c.clientSoftware() == sarama || r.who.clientID == saramaClientID {
 		return time.Time{}
 	}
-	return c.backlog.sentAfter(r.arrived)
+	return r.sentAfter
 }

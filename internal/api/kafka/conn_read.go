@@ -128,6 +128,7 @@ func (c *conn) take(r *request, size int) error {
 		r.who = c.withQuotas(r.who)
 	}
 	c.who, r.arrived = r.who, time.Now()
+	r.sentAfter = c.backlog.sentAfter(r.arrived)
 	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) && !r.who.relay() {
 		c.carriesEvents.Store(true)
 	}

@@ -21,6 +21,7 @@ type request struct {
 	correlation int32
 	who         *caller
 	arrived     time.Time
+	sentAfter   time.Time // see backlog
 
 	body    []byte
 	frame   *frame // holds body, unless a handler may keep parts of that

@@ -46,6 +46,9 @@ func (v Viewpoint) Lapsed(id lane.ID, since time.Time) bool {
 	return r.news.Load().lapsed.After(since) && r.Current().InZone(v.zone).Lane(id).ID == r.cfg.Self.ID
 }
 
+// AwaySince reports whether this broker has been out of the routing since a moment, by the latest news.
+func (v Viewpoint) AwaySince(moment time.Time) bool { return v.router.news.Load().lapsed.After(moment) }
+
 // noteLapse compares n with the news before it. An announcement is written again only
 // if it was gone, so a new revision tells of an absence that no news showed.
 func (n *news) noteLapse(before *news, self Broker) {

@@ -1,0 +1,88 @@
+package kafka
+
+// Not making a change that its client has given up on.
+//
+// A request can lie in the socket of a broker that is paused or cut off. Its client times out,
+// has another broker make the change, and goes on. Carried out then, the request would delete
+// a newer topic of that name, or put back a setting that has been replaced.
+// See journal/bug-late-change-destroys-newer-events.md.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/stream/route"
+)
+
+// shortestAbsence is less than a silent broker takes to drop out of the routing.
+const shortestAbsence = time.Second
+
+var errHeldUp = refusal{kerr.RequestTimedOut, "this broker has been away since the request was sent, so the change was not made; send it again"}
+
+// changing is decoded for a request that changes topics, users, ACLs or quotas.
+//
+// One that may have been held up closes its connection. A client that still wants
+// the change then sends it over a new one, which no error would make most of them do.
+func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
+	var none Req
+	handle = lasting(handle)
+	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
+		req, err := c.decode(r)
+		if err != nil {
+			return err
+		}
+		ctx, watch := c.charging(r.who), newAbsenceWatch(c.server.cfg.Router.From(r.who.zone), r.sentAfter)
+		checking, cancel := context.WithTimeout(ctx, changeLimit)
+		defer cancel()
+		if err := watch.check(checking); errors.Is(err, errHeldUp) {
+			return dropHeldUp
+		} else if err != nil {
+			cancel()
+			ctx = checking // so that each change fails as it does without a catalog
+		}
+		return c.respond(r, handle(c.server, withWatch(ctx, watch), r.who, req.(Req)), out)
+	})
+}
+
+// An absenceWatch finds out whether the broker has been away since one request was sent.
+type absenceWatch struct {
+	routing route.Viewpoint
+	sent    time.Time // at the earliest
+	checked time.Time // it had not been until then
+}
+
+func newAbsenceWatch(routing route.Viewpoint, sent time.Time) *absenceWatch {
+	return &absenceWatch{routing: routing, sent: sent, checked: sent}
+}
+
+// check returns errHeldUp if it has. A nil watch finds nothing.
+func (w *absenceWatch) check(ctx context.Context) error {
+	if w == nil || time.Since(w.checked) < shortestAbsence {
+		return nil
+	}
+	began := time.Now()
+	if err := w.routing.Sync(ctx); err != nil {
+		return err
+	}
+	if w.routing.AwaySince(w.sent) {
+		return errHeldUp
+	}
+	w.checked = began
+	return nil
+}
+
+type watchKey struct{}
+
+// withWatch lets a request that changes several topics look again before each.
+func withWatch(ctx context.Context, w *absenceWatch) context.Context {
+	return context.WithValue(ctx, watchKey{}, w)
+}
+
+func watchOf(ctx context.Context) *absenceWatch {
+	w, _ := ctx.Value(watchKey{}).(*absenceWatch)
+	return w
+}

@@ -1,0 +1,97 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/route"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// beListed lists the broker in the routing. After lapse it is gone from there, and has not seen that.
+func (f *fixture) beListed() (lapse func()) {
+	own := f.cfg.Router.(*route.Router)
+	twin := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: own.Self(), Logger: slog.New(slog.DiscardHandler)})
+	ctx, stop := context.WithCancel(f.Context())
+	var running sync.WaitGroup
+	running.Go(func() { twin.Run(ctx) })
+	f.Cleanup(running.Wait)
+	f.await("the broker is listed", func() bool { return own.Sync(ctx) == nil && own.Announced() })
+	return func() {
+		stop()
+		running.Wait()
+		f.await("the broker is not listed", func() bool { return twin.Sync(f.Context()) == nil && !twin.Announced() })
+		time.Sleep(shortestAbsence)
+	}
+}
+
+func (f *fixture) hasTopic(name string) bool {
+	expect(f, "the error in reading the topics", f.others.Sync(f.Context()), nil)
+	return f.others.Current().ByName(name) != nil
+}
+
+func TestAChangeThatMayHaveWaitedThroughAnAbsenceIsNotMade(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	lapse := f.beListed()
+	deletion := &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}}
+	changes := []kmsg.Request{
+		deletion,
+		&kmsg.DeleteRecordsRequest{}, &kmsg.AlterConfigsRequest{}, &kmsg.IncrementalAlterConfigsRequest{},
+		&kmsg.CreateTopicsRequest{}, &kmsg.CreatePartitionsRequest{}, &kmsg.CreateACLsRequest{Version: 1}, &kmsg.DeleteACLsRequest{Version: 1},
+		&kmsg.AlterUserSCRAMCredentialsRequest{}, &kmsg.AlterClientQuotasRequest{},
+	}
+	var older []*client
+	for range changes {
+		older = append(older, f.dialWith("librdkafka", "2.16.1"))
+	}
+
+	lapse()
+	for i, c := range older {
+		c.send(changes[i])
+		c.expectClosed()
+	}
+	expect(t, "the topic is there", f.hasTopic("t"), true)
+
+	expect(t, "the error over a new connection", ask[*kmsg.DeleteTopicsResponse](f.dial(), deletion).Topics[0].ErrorCode, 0)
+	expect(t, "the topic is there", f.hasTopic("t"), false)
+}
+
+func TestAChangeStopsBetweenTwoTopicsAfterAnAbsence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	lapse := f.beListed()
+	ctx := withWatch(t.Context(), newAbsenceWatch(f.cfg.Router.From(""), time.Now()))
+	lapse()
+	anyone := &caller{rights: must(access.OpenSession().Rights())}
+	resp := f.deleteTopics(ctx, anyone, &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}})
+	expect(t, "the error", resp.Topics[0].ErrorCode, kerr.RequestTimedOut.Code)
+	expect(t, "the topic is there", f.hasTopic("t"), true)
+}
+
+// The broker was never away, so the request looks like any that comes after a silence.
+func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	held := f.dialWith("librdkafka", "2.16.1")
+	deletion := func() kmsg.Request { return &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}} }
+	ask[*kmsg.DeleteTopicsResponse](f.dial(), deletion())
+	must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+
+	held.send(deletion())
+	_, _ = held.frame() // a reply or the end of the connection
+	var verdict error
+	if !f.hasTopic("t") {
+		verdict = errors.New("the new topic is deleted")
+	}
+	knownbug.Shows(t, verdict)
+}
