@@ -191,3 +191,40 @@ func TestProduceSendsEachHeaderAsItIsGiven(t *testing.T) {
 		t.Errorf("the headers are %s, want %s", got, want)
 	}
 }
+
+func TestAGroupThatBeganAtTheEndSkipsNothingBetweenTwoRuns(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	c.CreateTopic("orders", 2)
+	produce := func(partition, value string) {
+		cmd := c.Command("produce", "orders", "--partition", partition)
+		cmd.Stdin = strings.NewReader(value + "\n")
+		harness.Must(t, cmd.Run())
+	}
+	consume := func() string { return c.Run("consume", "orders", "--group", "billing", "--from", "end", "--exit") }
+
+	produce("1", "before")
+	first := consume()
+	produce("1", "between")
+	if second := consume(); first != "" || second != "between\n" {
+		t.Errorf("the first run printed %q, and the second %q", first, second)
+	}
+}
+
+// An unset shell variable must not turn a command about one thing into a command about all.
+func TestAnEmptyValueDoesNotWidenACommand(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	for _, args := range [][]string{
+		{"acl", "delete", "bob", "--denials", "--topic", ""},
+		{"acl", "delete", "bob", "--group", ""},
+		{"acl", "allow", "bob", "read", "--topic", "orders", "--host", ""},
+		{"limits", "free-groups", "--owner", "bob", "--groups", ""},
+		{"limits", "free-schemas", "--owner", "", "--subjects", "old"},
+		{"repair", "--accept-loss", "--topic", ""},
+	} {
+		if out, err := c.Command(args...).CombinedOutput(); err == nil || !strings.Contains(string(out), "is empty") {
+			t.Errorf("tarn %q: %v: %s", args, err, out)
+		}
+	}
+}

@@ -36,7 +36,10 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 	var spans map[int32]span
 	if err := b.administer(ctx, func(ctx context.Context, admin *kadm.Client) (err error) {
 		spans, err = c.plan(ctx, admin)
-		return err
+		if err != nil {
+			return err
+		}
+		return c.commitStarts(ctx, admin, spans)
 	}); err != nil {
 		return err
 	}
@@ -95,6 +98,32 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	return errors.Join(unfinished, client.CommitMarkedOffsets(ctx))
+}
+
+// commitStarts gives the group an offset for each partition that has none. Otherwise the next run
+// would apply From anew to a partition that had no event in this one, and skip what came between.
+func (c Consumption) commitStarts(ctx context.Context, admin *kadm.Client, spans map[int32]span) error {
+	if c.Group == "" || c.From == "start" {
+		return nil
+	}
+	committed, err := admin.FetchOffsets(ctx, c.Group)
+	if err != nil && !errors.Is(err, kerr.GroupIDNotFound) {
+		return fmt.Errorf("group %q: %w", c.Group, err)
+	}
+	var starts kadm.Offsets
+	for partition, s := range spans {
+		if o, ok := committed.Lookup(c.Topic, partition); !ok || o.At < 0 {
+			starts.AddOffset(c.Topic, partition, s.start, -1)
+		}
+	}
+	if len(starts) == 0 {
+		return nil
+	}
+	// A group that has members takes no commit from outside. The first of those has chosen its starts.
+	if err := admin.CommitAllOffsets(ctx, c.Group, starts); err != nil && !errors.Is(err, kerr.UnknownMemberID) {
+		return fmt.Errorf("saving where group %q begins: %w", c.Group, err)
+	}
+	return nil
 }
 
 // passOthers moves positions past the events that this consumer will never get: those that have
