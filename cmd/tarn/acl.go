@@ -23,12 +23,12 @@ func (c *aclCmd) ProvideBrokers() (client.Brokers, error) { return c.brokers() }
 
 // resourceFlags have no variables, since a stray one would change a grant.
 type resourceFlags struct {
-	Topic []string `env:"-" placeholder:"NAME" help:"A topic and its table. NAME* is a prefix, and * is all."`
-	Group []string `env:"-" placeholder:"NAME" help:"A consumer group, in the same form."`
+	Topic []string `narrows:"" env:"-" placeholder:"NAME" help:"A topic and its table. NAME* is a prefix, and * is all."`
+	Group []string `narrows:"" env:"-" placeholder:"NAME" help:"A consumer group, in the same form."`
 	// Makes the ACL one on the cluster; there is no measured gain. Off because that can make a user an administrator.
 	// Turn it on for operators. No journal entry covers it; docs/security.md does.
 	TheCluster bool   `env:"-" help:"The cluster itself. Whoever may alter it can change every user and ACL."`
-	Host       string `env:"-" placeholder:"IP" help:"Only for connections from this address."`
+	Host       string `narrows:"" env:"-" placeholder:"IP" help:"Only for connections from this address."`
 }
 
 func (f resourceFlags) grant(user string, operations []string, permission kmsg.ACLPermissionType) client.Grant {

@@ -102,8 +102,8 @@ func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, command *kong
 }
 
 type freeSchemasCmd struct {
-	Owner    string `env:"-" placeholder:"USER" help:"Only what this user registered."`
-	Subjects string `env:"-" placeholder:"PREFIX" help:"Remove the subjects whose names begin so, and only their schemas."`
+	Owner    string `narrows:"" env:"-" placeholder:"USER" help:"Only what this user registered."`
+	Subjects string `narrows:"" env:"-" placeholder:"PREFIX" help:"Remove the subjects whose names begin so, and only their schemas."`
 	// Frees the catalog's room; that gain was not measured. Off because removed schemas do not come back. Turn it on
 	// when you have read the list that it prints without. See journal/catalog-limits.md.
 	Yes bool `env:"-" help:"Do it. Otherwise only say what would go."`
@@ -125,8 +125,8 @@ func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, command *kon
 }
 
 type freeGroupsCmd struct {
-	Owner  string `env:"-" placeholder:"USER" help:"Only the groups that are charged to this user."`
-	Groups string `env:"-" placeholder:"PREFIX" help:"Only the groups whose names begin so."`
+	Owner  string `narrows:"" env:"-" placeholder:"USER" help:"Only the groups that are charged to this user."`
+	Groups string `narrows:"" env:"-" placeholder:"PREFIX" help:"Only the groups whose names begin so."`
 	// Frees the catalog's room; that gain was not measured. Off because removed groups do not come back. Turn it on
 	// when you have read the list that it prints without. See journal/catalog-limits.md.
 	Yes bool `env:"-" help:"Do it. Otherwise only say what would go."`

@@ -80,6 +80,7 @@ func main() {
 	}
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(refuseEmpty(command))
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop. A second one ends the process.
@@ -90,6 +91,17 @@ func main() {
 		fmt.Fprintf(os.Stderr, "tarn: %v\n", err)
 		os.Exit(1)
 	}
+}
+
+// refuseEmpty checks the flags that are tagged "narrows". An empty value, as from an
+// unset shell variable, would pass for none, and the command would act on everything.
+func refuseEmpty(command *kong.Context) error {
+	for _, given := range command.Path {
+		if flag := given.Flag; flag != nil && flag.Tag.Has("narrows") && flag.Target.Len() == 0 {
+			return fmt.Errorf("the value of --%s is empty", flag.Name)
+		}
+	}
+	return nil
 }
 
 func (c *cli) logger() *slog.Logger {

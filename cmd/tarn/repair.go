@@ -27,8 +27,8 @@ type repairCmd struct {
 	// is left. See journal/repair.md.
 	AcceptLoss bool        `env:"-" help:"Give up what cannot be derived: lost offsets become a hole, and producers whose sequence numbers are lost go on."`
 	Depth      check.Depth `default:"files" enum:"names,files" help:"How much to read. names: all but the table files. files: those too."`
-	Topic      []string    `placeholder:"NAME" help:"Look only at these topics, and their lanes."`
-	Object     []string    `placeholder:"NAME" help:"Of the table files, read only these."`
+	Topic      []string    `narrows:"" placeholder:"NAME" help:"Look only at these topics, and their lanes."`
+	Object     []string    `narrows:"" placeholder:"NAME" help:"Of the table files, read only these."`
 
 	clusterFile
 	durableFlags
