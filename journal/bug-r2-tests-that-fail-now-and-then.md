@@ -58,3 +58,6 @@ The consumer retries its dead coordinator on its own timers, for 50 to 57 s. Bot
 The 120 s are for each wait, not for the whole test. Since [orphaned groups are loaded](bug-orphaned-group-waits-a-session.md), the longest wait was 50 s, with the race detector on an overloaded machine.
 The nearer limit is KafkaJS's own: a `send` waits at most 65 s for its turn, here behind 59 others. So the test fails if acknowledgements take 1.1 s on average, three times the usual.
 That happened in one run of three with the race detector and thirteen runnable threads to a core.
+
+**An attack that never began.** `TestAQuotaHoldsAClientThatIgnoresItAndOutlivesARestart` failed once at a load of 200, with nobody throttled and a broker of 237 MiB. The attacker compressed its batch within the attack's 15 s,
+which takes 2.6 s of a core with the race detector. That is the likely cause; it was not made to happen again. The batch is now made before the clock starts, so the attack lasts its whole time.

@@ -68,6 +68,7 @@ func newScene(t testing.TB, extra ...nodeFlag) *scene {
 // endure runs an attack for attackTime beside the bystander.
 func (s *scene) endure(run attack.Attack) (seen figures) {
 	t := s.t
+	attack.Prepare()
 	b := newBystander(s)
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
 	defer stop()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -15,10 +16,16 @@ func CompressedBatches(ctx context.Context, t Target) error {
 	req := kmsg.NewPtrProduceRequest()
 	req.Version, req.Acks = 9, -1
 	req.Topics = []kmsg.ProduceRequestTopic{{
-		Topic: t.Topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: gzippedZeros(60, 500_000)}},
+		Topic: t.Topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: compressedBatch()}},
 	}}
 	return crowd(ctx, 100, t.dial, ignoringReplies(frame(req)))
 }
+
+var compressedBatch = sync.OnceValue(func() []byte { return gzippedZeros(60, 500_000) })
+
+// Prepare does ahead what would otherwise be the first part of an attack's time. With
+// the race detector on busy cores, compressing that batch can take longer than an attack lasts.
+func Prepare() { compressedBatch() }
 
 // gzippedZeros returns a batch of count records, whose values are all zeros.
 func gzippedZeros(count, valueBytes int) []byte {
