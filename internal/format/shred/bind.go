@@ -24,6 +24,8 @@ type binder struct {
 	awkward error
 	// planBytes is the least that the plans so far take when stored.
 	planBytes int
+	// isJSON says that the fields are members of JSON objects.
+	isJSON bool
 }
 
 func newBinder(l *Layout, h *history) *binder {
@@ -94,7 +96,9 @@ func (b *binder) makeSpare(f *Field, reason error) {
 // bindMember leaves the columns as they were if it fails. A field whose type has
 // changed in a way that Iceberg cannot follow gets a second column, such as price_double.
 func (b *binder) bindMember(f *Field, columns *[]column.Column, parent string, taken map[string]use) error {
-	name, i := b.columnFor(f, *columns, taken)
+	respelled := *f
+	respelled.Name = b.spellingOf(f, *columns, parent, taken)
+	name, i := b.columnFor(&respelled, *columns, taken)
 	c := column.Column{Name: name}
 	if i >= 0 {
 		c = column.Clone((*columns)[i : i+1])[0]
@@ -119,6 +123,30 @@ func (b *binder) bindMember(f *Field, columns *[]column.Column, parent string, t
 	}
 	return nil
 }
+
+// spellingOf returns f's name as the table spells it. SQL's names have no case, so a query of orderId reads the
+// column orderID, and a field that is renamed so must go on filling it. Fields that have been side by side stay apart.
+func (b *binder) spellingOf(f *Field, columns []column.Column, parent string, taken map[string]use) string {
+	// A JSON value may have both members, whatever its schema says.
+	if b.isJSON || f.namesake || !b.paths[join(parent, f.Name)] || hasColumn(columns, f.Name) {
+		return f.Name
+	}
+	i := slices.IndexFunc(columns, func(c column.Column) bool { return sameInSQL(c.Name, f.Name) })
+	if i < 0 || taken[columns[i].Name] != unused {
+		return f.Name
+	}
+	m := b.history.meanings[columns[i].ID]
+	contested := slices.Contains(m.rivals, f.Name)
+	for other := range taken {
+		contested = contested || other != f.Name && sameInSQL(other, f.Name)
+	}
+	if contested && !slices.Contains(m.fields, f.Name) {
+		return f.Name
+	}
+	return columns[i].Name
+}
+
+func sameInSQL(a, b string) bool { return a == b || foldCase(a) == foldCase(b) }
 
 // columnFor returns the name of f's column, and its index or -1 if it is to be new.
 func (b *binder) columnFor(f *Field, columns []column.Column, taken map[string]use) (name string, index int) {

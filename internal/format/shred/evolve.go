@@ -177,6 +177,7 @@ func (l *Layout) add(s Schema, h *history) error {
 	}
 	limitFields(plans)
 	b := newBinder(l, h)
+	b.isJSON = s.Type == JSON
 	for _, p := range plans {
 		if l.Inferred != nil && p.Type == JSON && p.Root.Wire != wireBare {
 			adopt(p.Root, l.Inferred)

@@ -21,6 +21,7 @@ const maxRecalledBytes = 4 << 20
 // mixed two in a column, the later one counts: that is what its queries expect by now.
 type meaning struct {
 	fields []string // their names
+	rivals []string // the names of spare fields that have been beside those, and differ only in case
 	text   textKind
 	whole  bool // it holds all of a JSON value, and not a member that is called "value"
 	nuance
@@ -79,11 +80,21 @@ func newHistory(l Layout, schemas []Schema) *history {
 
 // note adds the fields under parent, which have been bound.
 func (h *history) note(parent *Field) {
+	spares := map[string][]string{} // as foldCase gives them
+	for _, member := range parent.value().Fields {
+		if member.Wire == wireSpare {
+			name := foldCase(member.Name)
+			spares[name] = append(spares[name], member.Name)
+		}
+	}
 	for _, member := range parent.value().Fields {
 		if member.Column == 0 {
 			continue
 		}
 		m, f := h.meanings[member.Column], member.value()
+		if len(spares) > 0 {
+			m.rivals = append(m.rivals, spares[foldCase(member.Name)]...)
+		}
 		if !slices.Contains(m.fields, member.Name) {
 			m.fields = append(m.fields, member.Name)
 		}
@@ -168,7 +179,10 @@ func (h *history) isOf(member *Field, c *column.Column) bool {
 	if takesObjects := member.Wire == wireText || member.Kind == column.Map; takesObjects && member.whole != m.whole {
 		return false
 	}
-	return slices.Contains(m.fields, member.Name)
+	if member.fullName != "" { // a branch is offered every column, and not only those that are named after it
+		return slices.Contains(m.fields, member.Name)
+	}
+	return slices.ContainsFunc(m.fields, func(name string) bool { return sameInSQL(name, member.Name) })
 }
 
 // fits reports whether c can hold f, perhaps after widening, and would mean what it has meant.

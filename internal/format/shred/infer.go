@@ -72,7 +72,9 @@ func Infer(old Layout, v *Survey) Layout {
 	l.Version++
 	l.Inferred = root
 	l.Typed = column.Clone(old.Typed)
-	_ = newBinder(&l, newHistory(old, nil)).bindStruct(root, &l.Typed, "") // a root needs no column
+	b := newBinder(&l, newHistory(old, nil))
+	b.isJSON = true
+	_ = b.bindStruct(root, &l.Typed, "") // a root needs no column
 	return l
 }
 

@@ -90,6 +90,43 @@ func TestARenamedFieldIsInTheColumnsOfAllItsNames(t *testing.T) {
 	}
 }
 
+func TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn(t *testing.T) {
+	avro := avroInts("orderID", "orderId<orderID", "orderId tip=1", "order_id<orderId tip=1", "OrderId<order_id tip=1")
+	for _, value := range []string{"\x01\x0e", "\x02\x0e", "\x03\x0e\x02", "\x04\x0e\x02", "\x05\x0e\x02"} {
+		wantCells(t, avro, value, "orderID=7 tip=1 order_id=7")
+	}
+	protobuf := []shred.Schema{
+		protobufVersion("message X { int32 orderID = 1; } X x = 1;"),
+		protobufVersion("message X { int64 orderId = 1; } X x = 1;"),
+	}
+	wantCells(t, protobuf, "\x02\x00\x0a\x02\x08\x07", "x.orderID=7")
+
+	retyped := []shred.Schema{
+		avroVersion(intPrice),
+		avroVersion(`{"name":"Price","type":"double","aliases":["price"]}`),
+		avroVersion(`{"name":"PRICE","type":"double","aliases":["Price"]}`),
+	}
+	wantCells(t, retyped, "\x01\x0e", "price=7 price_double=7")
+	wantCells(t, retyped, "\x03\x00\x00\x00\x00\x00\x00\x1c\x40", "price=7 price_double=7")
+}
+
+func TestFieldsThatDifferInCaseAndHaveBeenSideBySideStayApart(t *testing.T) {
+	for _, c := range []struct {
+		versions     []string
+		value, extra string
+	}{
+		{[]string{"id", "ID id"}, "\x02\x04", `{"ID":1}`},
+		{[]string{"x id ID", "x ID"}, "\x02\x04", `{"ID":2}`},
+		{[]string{"id", "Id<id", "ID Id"}, "\x02\x04", `{"ID":1}`},
+	} {
+		value := "\x00\x00\x00\x00" + string(rune(len(c.versions))) + c.value
+		data, _ := write(t, related(Layout{Extra: true}, avroInts(c.versions...)...), eventsOf(value), 1)
+		if row := readRows(t, data)[0]; row.extra != c.extra || len(row.cells) != 1 {
+			t.Errorf("%q: got %+v", c.versions, row)
+		}
+	}
+}
+
 func TestANameThatHasGoneToAnotherFieldGetsNoCopy(t *testing.T) {
 	versions := []shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1; int32 a = 2;"), protobufVersion("int32 b = 1;")}
 	wantCells(t, versions, "\x01\x00\x08\x07", "a=7 b=7")

@@ -1,0 +1,11 @@
+# After a rename that changed only case, the column was null in every new row
+
+**How it showed.** Found by an independent tester of the tables. An Avro or Protobuf field went from `orderID` to `orderId`. SQL's names have no case, so a sum under either name succeeded, and left out every event since the rename. The values were in `_kafka_extra`.
+
+**Cause.** Fields were matched to columns by their exact names. The new name matched none, and could get no column of its own, since SQL could not tell the two apart.
+
+**Fix.** An Avro or Protobuf field takes the column whose name differs from its own only in case, at every format level. It does not if a version has had both names side by side, for then they are two fields. JSON is as before: a value can have both members, and no schema tells of a rename.
+
+**Cost.** None. Nothing new is stored.
+
+**Tests.** `TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn` and `TestFieldsThatDifferInCaseAndHaveBeenSideBySideStayApart`, in `internal/format/tablefile`.
