@@ -73,8 +73,13 @@ const (
 	bareName = "value"
 )
 
-// reservedNames are metadata columns that make Spark refuse or misread a table.
-var reservedNames = []string{"_partition", "_file", "_pos", "_deleted", "_spec_id", "_row_id", "_last_updated_sequence_number"}
+// reservedNames are engines' own metadata columns. A table with one of them is refused or misread.
+// They keep only new columns out: one that a table has already goes on being filled.
+var reservedNames = []string{
+	"_partition", "_file", "_pos", "_deleted", "_spec_id", "_row_id", "_last_updated_sequence_number", // Spark
+	"$partition", "$path", "$file_modified_time", "$row_id", "$last_updated_sequence_number", // Trino
+	"__filename", "__fragment_index", "__batch_index", "__last_in_fragment", // PyArrow, and so PyIceberg
+}
 
 // Evolve returns old with all the schemas that it lacks. The earlier ones have the first
 // choice of names, and values that are not framed follow the last JSON Schema. Those that

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func describe(columns []column.Column) string {
@@ -175,4 +176,24 @@ func checkNames(columns []column.Column, parent string, seen map[string]string) 
 		}
 	}
 	return nil
+}
+
+// withFilename returns a table to which an earlier release has given the column __filename.
+func withFilename(t *testing.T) Layout {
+	made, err := Evolve(Layout{Extra: true}, []Schema{record(1, `{"name":"file","type":"int"}`)})
+	check(t, err)
+	made.Typed[0].Name = "__filename"
+	made.Plans[0].Root.Fields[0].Name = "__filename"
+	return made
+}
+
+func TestAColumnWhoseNameHasBecomeReservedIsStillFilled(t *testing.T) {
+	tb := evolvedTable(t, withFilename(t), record(2, `{"name":"__filename","type":"long"}`))
+	example{"a later version", string(frame(2, 14)), "typed", row{"__filename": int64(7)}}.run(t, tb)
+}
+
+func TestAnOlderTableLosesTheColumnThatAnEngineRefuses(t *testing.T) {
+	layout, err := Evolve(withFilename(t), []Schema{record(2, `{"name":"id","type":"int"}`)})
+	check(t, err)
+	knownbug.Shows(t, checkNames(layout.Typed, "", map[string]string{}))
 }
