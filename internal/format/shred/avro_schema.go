@@ -53,7 +53,7 @@ type avroWalk struct {
 	expansion
 	named   map[string]*Field
 	records []*Field
-	// declares asks for the declarations of records and their fields.
+	// declares asks for the declarations of named types and of fields.
 	declares bool
 }
 
@@ -109,6 +109,12 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		t.fullName = name
 		w.named[name] = &t
 	}
+	if n.Name != "" && w.declares {
+		t.declared = &declaration{names: []string{t.fullName}}
+		for _, alias := range n.Aliases {
+			t.declared.names = append(t.declared.names, fullName(namespace, alias))
+		}
+	}
 
 	parent := &t
 	var parts []*avro.SchemaNode
@@ -138,12 +144,6 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		parent = &Field{Kind: column.Struct}
 		w.records = append(w.records, parent)
 		t.Record = len(w.records)
-		if w.declares {
-			t.declared = &declaration{names: []string{t.fullName}}
-			for _, alias := range n.Aliases {
-				t.declared.names = append(t.declared.names, fullName(namespace, alias))
-			}
-		}
 		for i := range n.Fields {
 			parts = append(parts, &n.Fields[i].Type)
 		}

@@ -27,7 +27,60 @@ func (r *relater) fieldsOf(members, parents []occurrence) (fields [][]occurrence
 			fields = append(fields, namesakes)
 		}
 	}
+	if parents[0].stored.value().Wire == wireUnion {
+		return joinBranches(fields)
+	}
 	return fields
+}
+
+// joinBranches takes a branch of a union for an earlier one that has been renamed or retyped. Two that
+// a version has side by side stay apart, since a reader with that version tells them apart.
+func joinBranches(branches [][]occurrence) (joined [][]occurrence) {
+	type place struct{ branch, within int }
+	isIn := map[place]bool{}
+	holders := map[string][]int{} // of each trait, as indexes into joined
+	for _, versions := range branches {
+		var traits []string
+		for _, o := range versions {
+			traits = append(traits, branchTraits(o)...)
+		}
+		slices.Sort(traits)
+		traits = slices.Compact(traits)
+
+		branch := len(joined)
+		for _, trait := range traits {
+			for _, earlier := range holders[trait] {
+				isBeside := func(o occurrence) bool { return isIn[place{earlier, o.within}] }
+				if earlier < branch && !slices.ContainsFunc(versions, isBeside) {
+					branch = earlier
+				}
+			}
+		}
+		if branch == len(joined) {
+			joined = append(joined, nil)
+		}
+		joined[branch] = append(joined[branch], versions...)
+		for _, o := range versions {
+			isIn[place{branch, o.within}] = true
+		}
+		for _, trait := range traits {
+			holders[trait] = append(holders[trait], branch)
+		}
+	}
+	return joined
+}
+
+// branchTraits returns what a branch has in common with those that a reader takes for it.
+func branchTraits(o occurrence) []string {
+	switch f := o.stored; {
+	case isNumber(f.Kind):
+		return []string{"number " + o.unit()}
+	case f.Wire == wireBytes && f.Kind != column.Decimal:
+		return []string{"string or bytes"}
+	case o.parsed != nil && o.parsed.fullName != "" && o.parsed.declared != nil:
+		return append([]string{o.parsed.fullName}, o.parsed.declared.names[1:]...)
+	}
+	return nil
 }
 
 // protobufFields takes a number under a new name for the same field, unless a version

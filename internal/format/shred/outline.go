@@ -55,7 +55,7 @@ func outlineOf(stored, parsed *Field) outline {
 			continue
 		}
 		m := memberOutline{HasDefault: f.declared.hasDefault(), FullName: f.fullName, Unit: f.value().unit}
-		if f.declared.isField() {
+		if f.declared.isField() || f.declared != nil && f.fullName != "" {
 			m.Aliases = f.declared.names[1:]
 		}
 		if len(m.Aliases) > 0 || m.HasDefault || m.FullName != "" || m.Unit != "" {

@@ -155,11 +155,11 @@ func newEchoes(old, l Layout) (ids []int) {
 	return ids
 }
 
-// A declaration is what an Avro schema says of a field or a record for the sake of other versions.
+// A declaration is what an Avro schema says of a field or a named type for the sake of other versions.
 type declaration struct {
 	names     []string // its own, and its aliases
 	defaulted bool
-	// field is nil for a record. For an outline it parses the schema, and gives nil if it may not.
+	// field is nil for a type. For an outline it parses the schema, and gives nil if it may not.
 	field func() *avro.SchemaField
 
 	encoded bool

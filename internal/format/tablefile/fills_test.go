@@ -415,6 +415,55 @@ func TestARetypedFieldIsInEveryColumnThatCanHoldIt(t *testing.T) {
 	wantCells(t, []shred.Schema{price("integer"), price("number")}, "\x01"+`{"price":7}`, "price=7 price_double=7")
 }
 
+// avroUnions returns versions whose field u has the given branches.
+func avroUnions(branches ...string) (versions []shred.Schema) {
+	for _, list := range branches {
+		versions = append(versions, avroVersion(`{"name":"u","type":[`+list+`]}`))
+	}
+	return versions
+}
+
+func TestARetypedBranchOfAUnionIsInBothItsColumns(t *testing.T) {
+	widened := avroUnions(`"null","int","string"`, `"null","long","bytes"`)
+	for _, id := range []string{"\x01", "\x02"} {
+		wantCells(t, widened, id+"\x02\x0e", "u.int=7 u.long=7")
+		wantCells(t, widened, id+"\x04\x02a", "u.string=a u.bytes=a")
+		wantCells(t, widened, id+"\x00", "")
+	}
+	wantCells(t, widened, "\x02\x02\x80\x80\x80\x80\x20", "u.long=4.294967296e+09")
+
+	beside := avroUnions(`"int","string"`, `"long","int","string"`)
+	wantCells(t, beside, "\x01\x00\x0e", "u.int=7")
+	wantCells(t, beside, "\x02\x00\x0e", "u.long=7")
+	wantCells(t, avroUnions(`"int","double"`, `"long","double"`), "\x01\x00\x0e", "u.int=7 u.long=7")
+}
+
+func TestARenamedBranchOfAUnionIsInBothItsColumns(t *testing.T) {
+	const (
+		old     = `{"type":"record","name":"Old","fields":[` + intPrice + `]}`
+		renamed = `{"type":"record","name":"New","aliases":["Old"],"fields":[` + intPrice + `,{"name":"tip","type":"int","default":1}]}`
+		other   = `{"type":"record","name":"Other","fields":[` + intPrice + `]}`
+	)
+	versions := avroUnions(`"string",`+old, `"string",`+other+","+renamed)
+	wantCells(t, versions, "\x01\x02\x0e", "u.Old.price=7 u.New.price=7 u.New.tip=1")
+	wantCells(t, versions, "\x01\x00\x02a", "u.string=a")
+	wantCells(t, versions, "\x02\x04\x0e\x04", "u.Old.price=7 u.New.price=7 u.New.tip=2")
+	wantCells(t, versions, "\x02\x02\x0e", "u.Other.price=7")
+
+	enums := avroUnions(`"int",{"type":"enum","name":"E","symbols":["A"]}`, `"int",{"type":"enum","name":"F","aliases":["E"],"symbols":["A"]}`)
+	wantCells(t, enums, "\x01\x02\x00", "u.E=A u.F=A")
+
+	// Only an outline tells of the first alias when the last version comes.
+	long := append(versions, slices.Repeat([]shred.Schema{lengthened(avroUnions(`"string",` + other)[0])}, 5)...)
+	layout := related(Layout{Extra: true}, long...)
+	layout = related(layout, append(long, avroUnions(`"string",{"type":"record","name":"Newest","aliases":["New"],"fields":[`+intPrice+`]}`)...)...)
+	const value = "\x00\x00\x00\x00\x01\x02\x0e"
+	data, _ := write(t, layout, eventsOf(value), 1)
+	if got := cellsOf(t, data, value); got != "u.Old.price=7 u.New.price=7 u.New.tip=1 u.Newest.price=7" {
+		t.Errorf("after a long history the row has %s", got)
+	}
+}
+
 func TestAStoredLayoutKeepsItsFills(t *testing.T) {
 	versions := []shred.Schema{avroVersion(intPrice), avroVersion(`{"name":"cost","type":"int","aliases":["price"]},{"name":"tip","type":"int","default":1}`)}
 	var layout Layout
