@@ -33,6 +33,8 @@ type Schema struct {
 	// Version orders the versions of the topic's subject. It is 0 for a schema from elsewhere, and
 	// may be for a deleted one. Only Relate needs it.
 	Version int
+	// Elsewhere says that it has never been in the topic's subject, so that its id must tell its place. Only Relate needs it.
+	Elsewhere bool
 	// FormerVersions are the places that it had before it was deleted and registered again.
 	FormerVersions []int
 	// NamedOnly is for a schema from outside the topic's subject. It describes only the values that name it.

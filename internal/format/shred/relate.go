@@ -260,6 +260,16 @@ func (r *relater) families() [][]occurrence {
 		x, y := r.schemas[r.layout.Plans[a.plan].SchemaID], r.schemas[r.layout.Plans[b.plan].SchemaID]
 		return cmp.Or(byVersion(x, y), cmp.Compare(a.plan, b.plan))
 	})
+	// A deleted version counts as the oldest, since it may have been a mistake. One from another subject may well be the newest.
+	var deleted, others []occurrence
+	for _, root := range roots {
+		if s := r.schemas[r.layout.Plans[root.plan].SchemaID]; s.Version == 0 && !s.Elsewhere {
+			deleted = append(deleted, root)
+		} else {
+			others = append(others, root)
+		}
+	}
+	roots = append(deleted, r.asRegistered(others)...)
 	for i := range roots {
 		roots[i].rank = i
 	}

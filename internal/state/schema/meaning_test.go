@@ -279,3 +279,20 @@ func TestAnotherSubjectsSpellingOfASchemaBecomesColumnsToo(t *testing.T) {
 func TestAFieldOfATopicsValuesCannotPassForOneOfTarnsColumns(t *testing.T) {
 	wantError[Registered](t, shred.ErrInvalid)(registryWithOrders().Register(ctx, "orders-value", record("_kafka_offset")))
 }
+
+// The second version drops fee and adds tip. Both have a default.
+func TestDefaultsGoToOlderRowsWhicheverSubjectsHaveTheVersions(t *testing.T) {
+	const own, other = "orders-value", "orders-R"
+	for _, subjects := range [][2]string{{own, other}, {other, own}, {other, other}, {own, own}} {
+		r := registryWithOrders()
+		older, newer := []byte("\x00\x00\x00\x00\x01\x02\x02"), []byte("\x00\x00\x00\x00\x02\x02\x02")
+		must(r.Register(ctx, subjects[0], record("id", "fee?")))
+		layout, _ := foldOrders(r, shred.Layout{Extra: true}, older)
+		must(r.Register(ctx, subjects[1], record("id", "tip?")))
+		layout, inNewer := foldOrders(r, layout, newer)
+		_, inOlder := foldOrders(r, layout, older)
+		if !slices.Equal(inOlder, []string{"id", "fee", "tip"}) || !slices.Equal(inNewer, []string{"id", "tip"}) {
+			t.Errorf("under %v, the older row fills %v, and the newer one %v", subjects, inOlder, inNewer)
+		}
+	}
+}

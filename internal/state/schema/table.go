@@ -137,6 +137,7 @@ func (s *Set) relatable(l shred.Layout, name string) map[int]shred.Schema {
 		if schema := s.byID[id]; schema != nil {
 			given := s.forTable(id, schema)
 			given.Version = version
+			given.Elsewhere = version == 0 && !s.Subject(name).hasHad(id)
 			if former := schemas[given.ID]; former.Version > 0 {
 				given.FormerVersions = append(former.FormerVersions, former.Version)
 			}
