@@ -31,4 +31,4 @@ Sparing every client that gives no name would give up the order of the others.
 A lane that it loads for the first time counts as so written. Idempotent producers, KafkaJS and a recognised Sarama are never refused by this.
 
 **Limits,** by reading. It rests on a clock: a batch can still land late if it comes over 30 s after the broker is back, or after its connection has twice been silent for half a second.
-So can one that waits unread while a rebalance takes its lane away and brings it back. [A restarted broker](bug-order-after-a-restart.md) is another case.
+So can one that waits unread while a rebalance takes its lane away and brings it back. [A restarted broker](bug-order-after-a-restart.md) was another case.

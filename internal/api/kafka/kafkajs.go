@@ -25,6 +25,9 @@ const (
 	kafkaJSProduce      = 7
 )
 
+// soleLeaderProduce came with kafkaJSMetadata, in Kafka 2.0. So a client that sends it is shown one leader too.
+const soleLeaderProduce = 6
+
 // Sarama's defaults. KafkaJS's Produce has a timeout of 30 s.
 const (
 	saramaTimeoutMillis = 10_000

@@ -127,7 +127,7 @@ func (c *conn) startProduce(r *request) error {
 		c.feedStarved(r)
 		// KafkaJS stays with its broker when a lane leaves, and would send a whole request again.
 		if !c.kafkaJS.seen {
-			c.order.protect(p, c.server.cfg.Router.From(r.who.zone))
+			c.order.protect(p, c.viewpoint(r))
 		}
 		c.sender.Submit(&p.Request)
 	}

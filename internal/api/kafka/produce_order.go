@@ -24,6 +24,7 @@ const insistFor = 5 * time.Second
 type orderGuard struct {
 	unsequenced   atomic.Bool // there has been such a batch
 	storageErrors atomic.Bool // see countRetry
+	anyBroker     atomic.Bool // the client does not go by Metadata
 
 	mu      sync.Mutex
 	refused map[lane.ID]refusals
@@ -31,6 +32,16 @@ type orderGuard struct {
 
 // refusals are when the client was first refused, and when the latest batch to be refused arrived.
 type refusals struct{ first, latest time.Time }
+
+// viewpoint returns the routing that the sender of a Produce follows.
+func (c *conn) viewpoint(r *request) route.Viewpoint {
+	routing := c.server.cfg.Router.From(r.who.zone)
+	// Such a client would be refused for a lane that is elsewhere, and come straight back.
+	if c.order.anyBroker.Load() || c.mayBeKafkaJS(r, soleLeaderProduce) {
+		return routing.Astray()
+	}
+	return routing
+}
 
 // protect is for a request that is about to be submitted.
 func (g *orderGuard) protect(p *produceCall, routing route.Viewpoint) {

@@ -99,6 +99,28 @@ func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *test
 	knownbug.Shows(t, verdict)
 }
 
+// The fixture's broker has started after its topic was made, and is never given the lane.
+func TestARestartedBrokerRefusesOnlyClientsThatMetadataWillSendElsewhere(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.announce(route.Broker{ID: 8})
+	f.log.judge = func(b *ingest.Batch) error {
+		if id, _ := b.Topic.Place(b.Partition); b.Follows != nil && b.Follows.Left(id, time.Now()) {
+			return ingest.ErrOvertaken
+		}
+		return nil
+	}
+	write := func(c *client, version int16) int16 {
+		request := f.produce(batchOf("x"))
+		request.Version = version
+		return produced(ask[*kmsg.ProduceResponse](c, request))[0].ErrorCode
+	}
+	expect(t, "librdkafka", write(f.dialWith("librdkafka", "2.16.0"), 9), kerr.KafkaStorageError.Code)
+	expect(t, "Java", write(f.dialWith("apache-kafka-java", "4.1.0"), 9), kerr.NotLeaderForPartition.Code)
+	expect(t, "a client that is shown one leader", write(f.dial(), soleLeaderProduce), 0)
+	expect(t, "Tarn's own tools", write(f.dialWith(labSoftware, "1"), 9), 0)
+}
+
 func TestARefusalAtOneMoveDoesNotEndTheProtectionAtTheNext(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -27,6 +27,9 @@ const (
 	unnamed
 )
 
+// labSoftware is the name of Tarn's own tools, which may write through any broker on purpose.
+const labSoftware = "tarn-wire"
+
 // softwareOf recognises a client.
 func softwareOf(name, version string) software {
 	switch name {
@@ -64,7 +67,7 @@ func librdkafkaSince(name, version string, major, minor uint) bool {
 // Applications can give it any name, so only the names of other libraries rule that out.
 func needsStorageErrors(name, version string) bool {
 	switch name {
-	case "", "apache-kafka-java", "kgo", "sarama", "kafka-python", "tarn-wire":
+	case "", "apache-kafka-java", "kgo", "sarama", "kafka-python", labSoftware:
 		return false
 	}
 	// Up to 1.5.0 it never retries one. Before 1.4 it gave no name, so a lower version is its binding's.

@@ -171,16 +171,36 @@ func (l Log) ReadSpill(ctx context.Context, spill Spill) ([]*Entry, error) {
 
 // Read returns a lane's checkpoint and all of its entries in the catalog.
 func (l Log) Read(ctx context.Context, id ID) (*Checkpoint, []*Entry, error) {
+	c, entries, _, err := l.ReadUntouched(ctx, id, 0)
+	return c, entries, err
+}
+
+// ReadUntouched is Read, and also returns the slots that are known to have had no events since a revision.
+func (l Log) ReadUntouched(ctx context.Context, id ID, since catalog.Revision) (_ *Checkpoint, _ []*Entry, untouched SlotSet, _ error) {
 	view, err := l.Catalog.Read(ctx, catalog.Latest, catalog.Key(id.checkpointKey()), id.After(0))
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
 	c, err := decodeCheckpoint(view.First(0))
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
-	entries, err := DecodeEntries(view.Ranges[1])
-	return c, entries, err
+	items := view.Ranges[1]
+	entries, err := DecodeEntries(items)
+	if err != nil {
+		return c, nil, 0, err
+	}
+	untouched = 1<<Slots - 1
+	for i, e := range entries {
+		if items[i].Revision <= since {
+			continue
+		}
+		if i == 0 && e.Position > 1 {
+			return c, entries, 0, nil // those that were trimmed may be as new
+		}
+		untouched &^= e.Filled()
+	}
+	return c, entries, untouched, nil
 }
 
 // ReadCheckpoint returns a lane's checkpoint.

@@ -43,6 +43,7 @@ type laneWriter struct {
 	producers   int           // its part of Writer.producers
 	visit       int64         // its part of Writer.visitors
 	uncontested uncontested
+	untouched   lane.SlotSet              // no other broker has written them since the Writer began
 	othersFound [lane.Slots]time.Time     // when another broker's write was last found
 	knownEnds   [lane.Slots]record.Offset // of the last state, kept when that is dropped
 	checkpointer
@@ -224,7 +225,7 @@ func (l *laneWriter) load(ctx context.Context) error {
 		return ctx.Err()
 	}
 	ctx = objstore.Foreground(ctx)
-	checkpoint, entries, err := l.w.log.Read(ctx, l.id)
+	checkpoint, entries, untouched, err := l.w.log.ReadUntouched(ctx, l.id, l.w.began)
 	if err != nil {
 		return err
 	}
@@ -239,7 +240,7 @@ func (l *laneWriter) load(ctx context.Context) error {
 		return err
 	}
 	l.recalled = nil
-	l.noteLoaded()
+	l.noteLoaded(untouched)
 	l.noteCheckpoint(checkpoint)
 	l.w.metrics.loads.Inc()
 	return nil

@@ -20,6 +20,9 @@ import (
 // A broker that was paused or cut off can have its lanes back before it reads what was
 // sent meanwhile. So a batch is also refused if, since it may have been sent, this broker
 // has been out of the routing and has found another's write to its partition.
+//
+// A broker that has restarted takes every lane that is elsewhere to have left. But a client
+// greets a broker before it sends, so no write from before the start can be a batch's successor.
 
 // ErrOvertaken refuses a batch because a later one of its producer may have been written.
 var ErrOvertaken = fmt.Errorf("%w: the partition has moved to another broker; ask for metadata", ErrRefused)
@@ -47,6 +50,7 @@ func (l *laneWriter) noteOthers(entries []*lane.Entry) {
 	var filled lane.SlotSet
 	for _, e := range entries {
 		l.uncontested.slots &^= e.Filled()
+		l.untouched &^= e.Filled()
 		// A catalog that stalls ends leases and leaves this broker's commits in doubt, though no producer has moved.
 		if !l.w.cfg.Cluster.HasNamed(e.Block.Segment) {
 			filled |= e.Filled()
@@ -56,8 +60,9 @@ func (l *laneWriter) noteOthers(entries []*lane.Entry) {
 }
 
 // noteLoaded takes in a state that has just been loaded.
-func (l *laneWriter) noteLoaded() {
+func (l *laneWriter) noteLoaded(untouched lane.SlotSet) {
 	l.uncontested = uncontested{} // anybody may have written
+	l.untouched = untouched
 	var grown lane.SlotSet
 	for slot, end := range l.state.Ends {
 		if end != l.knownEnds[slot] {
@@ -89,7 +94,7 @@ func (l *laneWriter) withdrawOvertaken(ctx context.Context, offers []*offer) err
 	synced := false
 	for _, o := range offers {
 		for i, b := range o.batches {
-			if b.Follows == nil {
+			if b.Follows == nil || l.untouched.Has(b.slot) {
 				continue
 			}
 			if b.Follows == l.uncontested.routing && l.uncontested.slots.Has(b.slot) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -11,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 // A lateRouting learns of a move only when it is read.
@@ -57,6 +59,47 @@ func TestABatchWithoutASequenceIsRefusedRatherThanOvertaken(t *testing.T) {
 		expect(t, got[1], 2, nil)
 		expect(t, a.produce(unsequenced(orders, 2, routing)), -1, ingest.ErrOvertaken) // it was still in the network
 		a.expectLog(t, orders, "-1/0", "-1/3", "7/0")
+	})
+}
+
+// A refusal would itself reorder a producer that retries, so it is kept for batches that may have been overtaken.
+func TestARestartedBrokerRefusesABatchOnlyIfAnotherHasWrittenSinceItsStart(t *testing.T) {
+	twoBrokers(t, func(t *testing.T, r *rig, a, b *broker, orders *topic.Topic) {
+		elsewhere := &lateRouting{moved: true}
+		expect(t, a.produce(unsequenced(orders, 0, nil)), 0, nil)
+
+		restarted := r.start(3, nil)
+		expect(t, restarted.produce(unsequenced(orders, 1, elsewhere)), 1, nil)
+		expect(t, b.produce(unsequenced(orders, 3, nil)), 2, nil)
+		expect(t, restarted.produce(unsequenced(orders, 2, elsewhere)), -1, ingest.ErrOvertaken)
+
+		// This time the successor is written before the broker loads the lane.
+		restarted = r.start(4, nil)
+		expect(t, b.produce(unsequenced(orders, 5, nil)), 3, nil)
+		expect(t, restarted.produce(unsequenced(orders, 4, elsewhere)), -1, ingest.ErrOvertaken)
+	})
+}
+
+func TestARestartedBrokerRefusesABatchWhoseSuccessorsEntryIsTrimmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		other := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 2 })
+		orders := other.create("orders", 2)
+		restarted := r.start(2, nil)
+		expect(t, other.produce(unsequenced(orders, 1, nil)), 0, nil)
+
+		id, slot := orders.Place(0)
+		for sequence := int32(0); ; sequence++ {
+			expect(t, other.produce(event(orders, 1, 7, sequence)), record.Offset(sequence), nil)
+			time.Sleep(time.Second)
+			_, entries, err := lane.Log{Catalog: r.catalog}.Read(t.Context(), id)
+			if !must(entries, err)[0].Filled().Has(slot) {
+				break
+			} else if sequence > 1000 {
+				t.Fatal("no entry was trimmed")
+			}
+		}
+		expect(t, restarted.produce(unsequenced(orders, 0, &lateRouting{moved: true})), -1, ingest.ErrOvertaken)
 	})
 }
 

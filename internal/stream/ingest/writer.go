@@ -169,6 +169,8 @@ func (r *Request) noteAnswered() {
 
 // A Writer is one broker's write path.
 type Writer struct {
+	began catalog.Revision // one from before its first batch was sent
+
 	cfg       Config
 	log       lane.Log
 	metrics   *metrics
@@ -214,6 +216,7 @@ func New(cfg Config) *Writer {
 	cfg.ProducerBytes = cmp.Or(cfg.ProducerBytes, 320<<20)
 	w := &Writer{
 		cfg:      cfg,
+		began:    cfg.Cluster.Seen(),
 		log:      lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		metrics:  newMetrics(cfg.Registerer),
 		loads:    make(chan struct{}, maxParallelLoads),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // staleFor is how long after a lane has left a client may still come here because
@@ -17,10 +18,18 @@ const staleFor = 20 * time.Minute
 type Viewpoint struct {
 	router *Router
 	zone   string
+	astray bool // see Astray
 }
 
 // From returns the Viewpoint of a zone, which is empty for clients that name none.
-func (r *Router) From(zone string) Viewpoint { return Viewpoint{r, zone} }
+func (r *Router) From(zone string) Viewpoint { return Viewpoint{router: r, zone: zone} }
+
+// Astray returns v for a client that may come here for lanes which were never routed here.
+// For it, a lane has left only if this Router has seen it leave.
+func (v Viewpoint) Astray() Viewpoint {
+	v.astray = true
+	return v
+}
 
 // Sync reads the routing now.
 func (v Viewpoint) Sync(ctx context.Context) error { return v.router.Sync(ctx) }
@@ -33,6 +42,9 @@ func (v Viewpoint) Left(id lane.ID, since time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	past, known := r.past[id]
+	if past.presumed && v.astray {
+		return false
+	}
 	if here {
 		return past.returned.After(since)
 	}
@@ -120,6 +132,17 @@ func (d Departures) after(before, after []lane.ID, now time.Time) Departures {
 type lanePast struct {
 	had      time.Time // when a table that routed it here was last replaced
 	returned time.Time // when it last came back from another broker
+	presumed bool      // it has not been seen here. See presumedPast
+}
+
+// presumedPast is what a Router starts with. Nothing tells which lanes the broker had before
+// a restart, and clients may still be on their way here with them. So it counts as having had all.
+func presumedPast(topics *topic.Set) map[lane.ID]lanePast {
+	past, now := map[lane.ID]lanePast{}, time.Now()
+	for _, id := range topics.LanesInUse() {
+		past[id] = lanePast{had: now, presumed: true}
+	}
+	return past
 }
 
 // remember notes what the change from one table to the next does to this
@@ -140,7 +163,8 @@ func (r *Router) remember(old, next *Table) {
 		next.departures[zone] = old.departures[zone].after(had, has, now)
 		for _, id := range has {
 			if past, known := r.past[id]; known && before.Lane(id).ID != self.ID {
-				r.past[id] = lanePast{had: past.had, returned: now}
+				past.returned = now
+				r.past[id] = past
 			}
 		}
 		for _, id := range had {

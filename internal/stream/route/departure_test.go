@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func startRouter(t *testing.T, cfg Config, id int32) (_ *Router, stop func()) {
@@ -39,7 +39,8 @@ func TestABrokerKnowsWhichLanesHaveLeftIt(t *testing.T) {
 		}
 		expect("a lane that moved", first.From(anyZone).Left(moved, sent), true)
 		expect("a lane that stayed", first.From(anyZone).Left(kept, sent), false)
-		expect("a lane that was never there", second.From(anyZone).Left(kept, sent), false)
+		expect("a lane that was never there", second.From(anyZone).Astray().Left(kept, sent), false)
+		expect("a lane that moved, for a client that is astray", first.From(anyZone).Astray().Left(moved, sent), true)
 
 		time.Sleep(staleFor)
 		expect("a lane that moved long ago", first.From(anyZone).Left(moved, time.Now()), false)
@@ -94,10 +95,52 @@ func TestARestartedBrokerKnowsThatItsLanesHaveLeft(t *testing.T) {
 		restarted, stop := startRouter(t, cfg, 0)
 		defer stop()
 
-		var verdict error
-		if !restarted.From(anyZone).Left(other.Current().LanesOf(1)[0], time.Now()) {
-			verdict = errors.New("it would write a batch without a sequence number behind its successors")
+		from, elsewhere := restarted.From(anyZone), other.Current().LanesOf(1)[0]
+		if !from.Left(elsewhere, time.Now()) {
+			t.Error("it would write a batch without a sequence number behind its successors")
 		}
-		knownbug.Shows(t, verdict)
+		if from.Left(restarted.Current().LanesOf(0)[0], time.Now()) {
+			t.Error("it would refuse a lane of its own")
+		}
+		time.Sleep(staleFor)
+		if from.Left(elsewhere, time.Now()) {
+			t.Error("it still refuses when no client has metadata from its last life")
+		}
+	})
+}
+
+// A broker serves before it is announced. A batch that it takes then can be overtaken at the lane's other broker.
+func TestARestartedBrokerKnowsThatALaneWasAwayWhenABatchCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := bigTopics(t)
+		_, stopOther := startRouter(t, cfg, 1)
+		defer stopOther()
+		restarted := New(cfg)
+		must(0, restarted.Await(t.Context()))
+		submitted := time.Now()
+
+		time.Sleep(time.Second)
+		put := catalog.Put(brokerKey(cfg.Self.ID), brokerFormat.Marshal(announcement{Broker: cfg.Self}))
+		must(0, errors.Join(restarted.commit(t.Context(), nil, put), restarted.Sync(t.Context())))
+		if !restarted.From(anyZone).Left(restarted.Current().LanesOf(cfg.Self.ID)[0], submitted) {
+			t.Error("it would write the batch behind its successors")
+		}
+	})
+}
+
+func TestALaneThatIsNewerThanABrokerHasNotLeftIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := bigTopics(t)
+		_, stopOther := startRouter(t, cfg, 1)
+		defer stopOther()
+		r, stop := startRouter(t, cfg, 0)
+		defer stop()
+		created := must(cfg.Topics.Create(t.Context(), topic.Spec{Name: "new", Partitions: 400}))
+		must(0, cfg.Topics.Sync(t.Context()))
+		for _, share := range created.Shares() {
+			if r.From(anyZone).Left(share.Lane, time.Now()) {
+				t.Errorf("lane %d has left", share.Lane)
+			}
+		}
 	})
 }

@@ -135,7 +135,7 @@ type news struct {
 
 // New returns a Router.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, leaving: make(chan struct{}), past: map[lane.ID]lanePast{}}
+	r := &Router{cfg: cfg, leaving: make(chan struct{}), past: presumedPast(cfg.Topics.Current())}
 	r.leave = sync.OnceFunc(func() { close(r.leaving) })
 	r.view.Store(&view{since: time.Now()})
 	r.news.Store(&news{old: make(chan struct{})})
