@@ -1,12 +1,12 @@
-# Open: librdkafka repeats what a paused broker wrote, even with `retries=0`
+# librdkafka repeated what a paused broker wrote, even with `retries=0` (narrowed)
 
 **How it shows.** A broker is paused under librdkafka 2.16 without idempotence or retries. Its last fraction of a second of events is then in the log twice, with no error for them: 3 to 1,564 copies in a run.
-A consumer sees 1, 2, 3, 1, 2, 3, 4. The offsets that the producer is told are right and in order. Release 2.6 beside it had no copies.
+A consumer sees 1, 2, 3, 1, 2, 3, 4. The offsets that the producer is told are right and in order. Release 2.6 beside it had no copies. Found by the author, while tracing [another bug](bug-order-after-a-pause.md).
 
 **Cause,** from a trace of the brokers and the client's log. The broker commits, and is paused before it answers. Metadata then leaves it out. From 2.10 on, librdkafka hangs up on such a broker,
 takes its unanswered batches for not written (`_DESTROY_BROKER`, `MsgNotPersisted`), and sends them to the new one without counting a retry. Nothing tells them from new events.
 
-**The attempt.** Metadata went on listing a lost broker for 70 s, leading nothing, to a librdkafka producer without idempotence, as it does a stopping one. That cured it, and harmed the default settings,
+**An attempt that failed.** Metadata went on listing a lost broker for 70 s, leading nothing, to a librdkafka producer without idempotence, as it does a stopping one. That cured it, and harmed the default settings,
 which a broker cannot tell from `retries=0`. The held batches now waited for the pause to end, were refused, and were sent again behind later ones. One run each, with a pause of 22 s:
 
 | librdkafka 2.16 | As it is | With the broker listed |
@@ -18,4 +18,29 @@ which a broker cannot tell from `retries=0`. The held batches now waited for the
 
 So it was not kept. After copies, a key's last value is still its newest. After the fix it would not be, for far more producers.
 
-**Test.** `TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote`, expected to fail. It checks the Metadata, and runs no librdkafka.
+**Fix.** librdkafka also hangs up at once on a broker whose *address* changes. But that is a transport error, after which it counts the retry (`RD_KAFKA_OP_NODE_UPDATE`, `rd_kafka_handle_Produce_error`).
+So for 70 s a producer is shown the lost broker's id at the address of one that runs, leading nothing: a *stand-in* (`route.Table.WithStandIns`). With `retries=0` the unanswered events fail, as perhaps written. On the defaults they are sent again as soon as before.
+
+| librdkafka 2.16, one run each | `0046f38` | Now |
+|---|---|---|
+| Three pauses of 8 s, 14,400 events. `retries=0`: copies | 111 | 0 |
+| `retries=0`: failed events | 95 | 1,616 |
+| Defaults: inversions at acknowledged offsets | 92 | 30 |
+| Defaults: slowest acknowledgement | 8.8 s | 8.7 s |
+| Five pauses and five kills, three producers with `retries=0`, 67,500 events: copies | 8,335 | 0 |
+
+**Tests.** `TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote`, `TestOnlyLibrdkafkasProducersAreShownStandIns` and `TestABrokerThatHasGoneHasAStandInForAWhile`. They check the Metadata, and run no librdkafka.
+
+**Cost.** Nothing is stored. Events that were sent again unasked now fail. A producer that looks at its metadata sees a broker too many for a while, and so does an admin client from 2.15 that names a topic and would have it created.
+By its source, the deprecated `rd_kafka_list_groups` then lists the stand-in's groups twice.
+
+## Still open
+
+These are by reading. One reply without the stand-in is enough, if it is the first to leave the broker out.
+
+- **Releases 2.10 to 2.14** get stand-ins only on a connection that has written without idempotence, and may ask on another. Their admin clients ask in the same words, and up to 2.14.1 would list a stand-in's groups twice, which is a wrong answer for far more users.
+  `TestAnOlderLibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat` is expected to fail. It holds for a later producer too if it has set `allow.auto.create.topics=false`.
+- The broker that is asked started after the loss, and never saw the lost one.
+- The application itself asks for all topics just then, or its client id has `connections=`. The extra ids get no stand-ins.
+
+Apache Kafka was not run for this. It too leaves a fenced broker out of Metadata, so the same client should repeat what that had replicated and not answered, in a far shorter window.

@@ -1,7 +1,7 @@
 # A paused broker acknowledged a batch behind its successors
 
 **How it showed.** librdkafka 2.16 with `retries=0` wrote to 60 partitions while the catalog was paused, then a broker for 9 s, and then others were killed and drained.
-Events in the log were out of order in each of three runs, and we blamed the waking broker. A trace showed that those were [the client's own copies](bug-librdkafka-repeats-at-a-pause.md), which is still open.
+Events in the log were out of order in each of three runs, and we blamed the waking broker. A trace showed that those were [the client's own copies](bug-librdkafka-repeats-at-a-pause.md).
 
 But the fault that we had suspected is real. It took two brokers, one of them paused with its packets dropped, as a paused machine's are, and the other killed as it woke, so that its lanes came back.
 librdkafka 2.6 with `retries=0` then had events acknowledged behind their successors in 35 places.

@@ -9,6 +9,7 @@ package kafka
 //     A librdkafka producer that needs more is given them unasked (alias.go).
 //   - KafkaJS is shown one leader for all partitions (kafkajs.go).
 //   - A broker that is stopping leads nothing, but stays listed for some clients (software.go).
+//   - One that has just gone is listed at another's address for librdkafka's producers (produce_order.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that
@@ -64,6 +65,9 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	brokers := aliases.brokers(routes, s.cfg.Topics.Current())
 	if c.hangsUpOnUnlisted() && len(req.Topics) > 0 {
 		brokers = s.cfg.Router.WithLeaving(brokers)
+	}
+	if c.needsStandIns(req) {
+		brokers = routes.WithStandIns(brokers)
 	}
 	out.length(len(brokers))
 	for _, b := range brokers {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -25,6 +26,7 @@ type orderGuard struct {
 	unsequenced   atomic.Bool // there has been such a batch
 	storageErrors atomic.Bool // see countRetry
 	anyBroker     atomic.Bool // the client does not go by Metadata
+	mergesGroups  atomic.Bool // see needsStandIns
 
 	mu      sync.Mutex
 	refused map[lane.ID]refusals
@@ -115,6 +117,20 @@ func (g *orderGuard) countRetry(b *ingest.Batch, produceVersion int16) {
 	if kind := errorKind(b.Err); kind == kerr.NotLeaderForPartition || kind == kerr.LeaderNotAvailable {
 		b.Err = refusal{kerr.KafkaStorageError, b.Err.Error()}
 	}
+}
+
+// needsStandIns reports whether a reply to Metadata must go on listing the brokers that have
+// just gone, at another's address. That too keeps librdkafka to its limit on retries.
+//
+// It hangs up at once both on a broker that is left out and on one whose address changes. But
+// in the first case it takes what is unanswered for not written, and sends it again even with retries=0.
+func (c *conn) needsStandIns(req *kmsg.MetadataRequest) bool {
+	if c.clientSoftware() != librdkafka || len(req.Topics) == 0 {
+		return false
+	}
+	// A producer would have topics created, but so would some admin clients. Those
+	// ask every broker for its groups, and older ones would list a stand-in's twice.
+	return c.order.unsequenced.Load() || req.AllowAutoTopicCreation && c.order.mergesGroups.Load()
 }
 
 // noteUnsequenced tells countRetry of a batch that was refused, perhaps before it was parsed.

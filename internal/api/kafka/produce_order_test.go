@@ -81,22 +81,68 @@ func TestLibrdkafkaCountsItsRetryOfABatchThatWasNotParsed(t *testing.T) {
 	expect(t, "the same with idempotence", got[0].ErrorCode, kerr.LeaderNotAvailable.Code)
 }
 
-// From 2.10 on, librdkafka hangs up on a broker that Metadata leaves out, and sends what that
-// has not answered to another, even with retries=0. Some of it may have been written.
-func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *testing.T) {
-	t.Parallel()
+// afterALoss returns a fixture whose broker has seen broker 8 fall silent.
+func afterALoss(t *testing.T) *fixture {
 	f := newFixture(t)
 	loseLease := f.announce(route.Broker{ID: 8})
 	loseLease()
 	f.announce(f.cfg.Router.Self())
+	return f
+}
 
-	c := f.dialWith("librdkafka", "2.16.0")
-	expect(t, "a write with no sequence number", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
-	var verdict error
-	if len(ask[*kmsg.MetadataResponse](c, metadataFor(12, "t")).Brokers) == 1 {
-		verdict = errors.New("librdkafka will hang up on the silent broker, send its batches again, and report no error")
+// hangsUpUncounted is the verdict on what a librdkafka producer is shown of broker 8.
+//
+// From 2.10 on, it hangs up on a broker that Metadata leaves out, and sends what that
+// has not answered to another, even with retries=0. Some of it may have been written.
+func hangsUpUncounted(c *client) error {
+	request := metadataFor(12, "t")
+	request.AllowAutoTopicCreation = true
+	if len(ask[*kmsg.MetadataResponse](c, request).Brokers) == 1 {
+		return errors.New("librdkafka will hang up on the silent broker, send its batches again, and report no error")
 	}
-	knownbug.Shows(t, verdict)
+	return nil
+}
+
+func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *testing.T) {
+	t.Parallel()
+	f := afterALoss(t)
+	expect(t, "the verdict before it has written here", hangsUpUncounted(f.dialWith("librdkafka", "2.16.0")), nil)
+
+	for _, version := range []string{"2.10.0", "2.16.0"} {
+		c := f.dialWith("librdkafka", version)
+		expect(t, "a write with no sequence number", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
+		reply := ask[*kmsg.MetadataResponse](c, metadataFor(12, "t"))
+		if len(reply.Brokers) != 2 {
+			t.Fatalf("%s is shown %v", version, reply.Brokers)
+		}
+		// At its own address, the client would wait for it, and send those batches behind later ones.
+		expect(t, "the silent broker's id", reply.Brokers[1].NodeID, 8)
+		expect(t, "its port", reply.Brokers[1].Port, f.cfg.Router.Self().Port)
+		expect(t, "the leader", reply.Topics[0].Partitions[0].Leader, f.cfg.Router.Self().ID)
+	}
+}
+
+func TestOnlyLibrdkafkasProducersAreShownStandIns(t *testing.T) {
+	t.Parallel()
+	f := afterALoss(t)
+	for _, c := range []struct {
+		who, software, version string
+		creates                bool
+	}{
+		{"a consumer", "librdkafka", "2.16.0", false},
+		{"an admin client that would list groups twice", "librdkafka", "2.14.0", true},
+		{"one that tells brokers apart by their address", "librdkafka", "2.6.1", true},
+		{"Java", "apache-kafka-java", "4.1.0", true},
+	} {
+		request := metadataFor(12, "t")
+		request.AllowAutoTopicCreation = c.creates
+		expect(t, "the brokers of "+c.who, len(ask[*kmsg.MetadataResponse](f.dialWith(c.software, c.version), request).Brokers), 1)
+	}
+}
+
+func TestAnOlderLibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, hangsUpUncounted(afterALoss(t).dialWith("librdkafka", "2.14.0")))
 }
 
 // The fixture's broker has started after its topic was made, and is never given the lane.

@@ -113,6 +113,8 @@ type view struct {
 	plan         plan
 	planRevision catalog.Revision
 	planned      time.Time // when the plan last changed
+	// lastMember says until when each broker was a member of an earlier view, if that was lately.
+	lastMember map[int32]time.Time
 }
 
 // add takes in a member. If any would have all brokers write, as those of older releases do, then all do.
@@ -241,6 +243,7 @@ func (r *Router) observe(items []catalog.Item) {
 			return
 		}
 	}
+	next.noteAbsences(old)
 	r.Current() // tables are made on demand, and this one must be remembered even if nobody has asked
 	r.view.Store(next)
 	r.Current() // and lanes leave now, not when somebody next asks

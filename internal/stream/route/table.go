@@ -39,7 +39,7 @@ func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 	for _, b := range brokers {
 		if b.Zone != anyZone {
 			whole.zones[b.Zone] = sync.OnceValue(func() *Table {
-				return complete(&Table{Brokers: brokers, writing: whole.writing}, b.Zone)
+				return complete(&Table{Brokers: brokers, from: from, writing: whole.writing}, b.Zone)
 			})
 		}
 	}

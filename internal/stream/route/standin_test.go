@@ -1,0 +1,39 @@
+package route
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestABrokerThatHasGoneHasAStandInForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := bigTopics(t)
+		r, stop := startRouter(t, cfg, 0)
+		defer stop()
+		expect := func(when string, table *Table, want ...int32) {
+			t.Helper()
+			var got []int32
+			for _, b := range table.WithStandIns(table.Brokers) {
+				got = append(got, b.ID)
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("%s, %v are listed", when, got)
+			}
+		}
+		_, stopFirst := startRouter(t, cfg, 1)
+		_, stopSecond := startRouter(t, cfg, 2)
+		expect("while all run", r.Current(), 0, 1, 2)
+		expect("by a broker that leaves itself out", r.Current().Others(), 1, 2, 0)
+
+		stopFirst()
+		time.Sleep(absentFor / 2)
+		expect("after one has gone", r.Current(), 0, 2, 1)
+		stopSecond()
+		time.Sleep(2 * brokerTTL)
+		expect("after another has", r.Current(), 0, 1, 2)
+		time.Sleep(absentFor / 2)
+		expect("when the first has long been gone", r.Current(), 0, 2)
+	})
+}
