@@ -26,7 +26,7 @@ Cost: a relay writes such a retry of Sarama's itself. A Sarama that sends no Api
 (`TestASaramaWithItsOwnClientIDAndTimeoutMayStampEachEventOfARetryByItself`, expected to fail). Acknowledging it would lose the events of a KafkaJS that looks the same.
 
 At first the rule held only with KafkaJS's default timeout, and only while the events could be read. Now a batch of KafkaJS's with several timestamps keeps them in its fingerprint
-(`TestKafkaJSsOwnTimestampsAreToldApartWhenTheirEventsAreGone`). The cost: if the application stamped only some of a batch's events, and they are gone, a true retry is refused (`TestKafkaJSsRetryOfAPartlyStampedBatchIsConfirmedWhenItsEventsAreGone`, expected to fail).
+(`TestKafkaJSsOwnTimestampsAreToldApartWhenTheirEventsAreGone`). The cost: if the application stamped only some of a batch's events, and they are gone, a true retry [can be refused](bug-partly-stamped-retry.md).
 
 **Still open** where one timestamp has become one other, as in any batch of one event, or KafkaJS has one of Sarama's defaults. That is for those two clients, of which only KafkaJS takes numbers back (`TestKafkaJSsUsedNumbersPassForARetryIfOnlyTheTimestampsDiffer`). If the application leaves timestamps to KafkaJS, no harm is done:
 each acknowledgement still has an event of its own with its key, value and headers. If it sets them, the event has the failed `send`'s timestamp.

@@ -82,11 +82,47 @@ func (r retry) precedesFingerprints() bool {
 func (o *offer) takeFingerprints() {
 	for i, b := range o.batches {
 		digest := b.Digest
-		if b.Restamps && !b.stampedByApplication() {
-			digest = b.ContentDigest()
+		if b.Restamps {
+			digest = b.lastingDigest()
 		}
 		o.Batches[i].Fingerprint = digest.Fingerprint(b.Author)
 	}
+}
+
+// lastingDigest leaves out those of b's timestamps that its producer's clock may have given it.
+func (b *Batch) lastingDigest() (d record.Digest) {
+	if !b.stampedByApplication() {
+		return b.ContentDigest()
+	}
+	clock, known := b.clockReading()
+	if !known {
+		return b.Digest
+	}
+	events := b.Events()
+	for range b.Count {
+		d.AddExcept(events.Next(), clock)
+	}
+	return d
+}
+
+// clockReading returns the timestamp that KafkaJS gave to some of b's events, if the application stamped the others.
+//
+// KafkaJS takes a header's greatest timestamp from the application's alone. So one beyond
+// that is its clock's. It sorts them as text, so it must be beyond in that order too.
+func (b *Batch) clockReading() (clock int64, known bool) {
+	clock = b.MaxTimestamp
+	if !b.Restamps || !b.StampsTogether || clock <= b.ClaimedMax || fmt.Sprint(clock) <= fmt.Sprint(b.ClaimedMax) {
+		return 0, false
+	}
+	events := b.Events()
+	for range b.Count {
+		timestamp := events.Next().Timestamp
+		if timestamp > b.ClaimedMax && timestamp != clock {
+			return 0, false
+		}
+		known = known || timestamp == b.ClaimedMax
+	}
+	return clock, known
 }
 
 // stampedByApplication reports whether b has timestamps that its producer's clock cannot have given it.
@@ -106,7 +142,7 @@ func (b *Batch) stampedByApplication() bool {
 
 // has does not go by Restamps, since the original may have come on a connection that told less of its client.
 func (b *Batch) has(f record.Fingerprint) bool {
-	return f == b.Digest.Fingerprint(b.Author) || !b.stampedByApplication() && f == b.ContentDigest().Fingerprint(b.Author)
+	return f == b.Digest.Fingerprint(b.Author) || f == b.lastingDigest().Fingerprint(b.Author)
 }
 
 // answerRetries answers those of one commit. The lane goes on meanwhile.
@@ -193,7 +229,8 @@ func (w *Writer) originalOffset(ctx context.Context, r retry) (offset record.Off
 func (w *Writer) compare(ctx context.Context, r retry) error {
 	sent, next, compared := r.Events(), r.known.Offset, int32(0)
 	var changes timestampChanges
-	var whole, content record.Digest // of the stored events
+	var digests storedDigests
+	clock, partlyStamped := r.clockReading()
 	err := w.scan(ctx, r, next, next+record.Offset(r.Count), func(offset record.Offset, stored *record.Record) error {
 		for ; next < offset; next++ {
 			sent.Next() // it is in a hole
@@ -204,8 +241,7 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 		}
 		changes.add(stored.Timestamp, event.Timestamp)
 		if r.WriteOnly {
-			whole.Add(stored)
-			content.AddContent(stored)
+			digests.add(stored, partlyStamped && event.Timestamp == clock)
 		}
 		next++
 		compared++
@@ -216,7 +252,7 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 	withheld := errors.Is(err, read.ErrDamagedStarts) && original != 0
 	gone := withheld || errors.Is(err, read.ErrOutOfRange) || err == nil && compared < r.Count
 	// The stored events decide this, since a writer could choose its timestamps to fit any fingerprint.
-	own := original == 0 || original == whole.Fingerprint(r.Author) || original == content.Fingerprint(r.Author)
+	own := original == 0 || digests.have(original, r.Author)
 	// The clients that take new timestamps have one batch in flight, so they send no old retries.
 	old := r.traced.Count > 0
 	switch {
@@ -232,6 +268,29 @@ func (w *Writer) compare(ctx context.Context, r retry) error {
 	// If the events are gone and from before level.Fingerprints, the numbers are all that
 	// is left. A refusal would stop the client, or bring deleted events back.
 	return nil
+}
+
+// storedDigests are those that the fingerprint of some stored events can have been taken from.
+type storedDigests struct {
+	whole, content, lasting record.Digest
+
+	// A retry only says which stored timestamp was the clock's. If it could pick
+	// the events to leave out one by one, it could make lasting fit any fingerprint.
+	clock      int64
+	clockKnown bool
+}
+
+func (d *storedDigests) add(stored *record.Record, byClock bool) {
+	if byClock && !d.clockKnown {
+		d.clock, d.clockKnown = stored.Timestamp, true
+	}
+	d.whole.Add(stored)
+	d.content.AddContent(stored)
+	d.lasting.AddExcept(stored, d.clock) // until that is known it is zero, and leaves nothing out
+}
+
+func (d *storedDigests) have(f record.Fingerprint, by record.Author) bool {
+	return f == d.whole.Fingerprint(by) || f == d.content.Fingerprint(by) || f == d.lasting.Fingerprint(by)
 }
 
 // timestampChanges sums up how a batch's timestamps differ from those of the stored events.

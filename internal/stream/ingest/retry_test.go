@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -587,18 +588,78 @@ func TestBelowLevelThreeARetryIsAnsweredWhileItsTablesRootIsDamaged(t *testing.T
 	})
 }
 
+// byKafkaJS makes a batch as KafkaJS does at a moment. A stamp of zero is an event that the application gave none.
+func byKafkaJS(t *topic.Topic, now int64, stamps ...int64) ingest.Batch {
+	var events []record.Record
+	var given []int64
+	for _, stamp := range stamps {
+		events = append(events, said("ping", cmp.Or(stamp, now)))
+		if stamp != 0 {
+			given = append(given, stamp)
+		}
+	}
+	b := restamping(batchOf(t, 0, events...))
+	if len(given) > 0 {
+		b.ClaimedMax = slices.MaxFunc(given, func(a, b int64) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	}
+	b.Batch = must(record.Parse(b.AppendTo(nil), 1<<20)) // as through a relay
+	return b
+}
+
 // The application has stamped the first event, and KafkaJS stamps the second anew for each attempt.
 func TestKafkaJSsRetryOfAPartlyStampedBatchIsConfirmedWhenItsEventsAreGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newRig(t).start(1, withoutEvents)
 		pings := b.create("pings", 1)
-		send := func(now int64) ingest.Batch {
-			batch := restamping(batchOf(pings, 0, said("ping", 1), said("ping", now)))
-			batch.StampsTogether = true
-			return b.produce(batch)
+		expect(t, b.produce(byKafkaJS(pings, 5, 1, 0)), 0, nil)
+		expect(t, b.produce(byKafkaJS(pings, 9, 1, 0)), 0, nil)
+	})
+}
+
+func TestOnlyTheStampsOfKafkaJSsClockMayChangeWhenTheirEventsAreGone(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		stored, sent []int64
+	}{
+		{"another stamp of the application's", []int64{1, 0}, []int64{2, 0}},
+		{"another event is stamped", []int64{1, 0}, []int64{0, 1}},
+		{"all are stamped now", []int64{1, 0}, []int64{1, 9}},
+		{"none is stamped now", []int64{1, 0}, []int64{0, 0}},
+		{"all were stamped", []int64{1, 5}, []int64{1, 0}},
+		{"all were stamped, two alike", []int64{1, 2, 2}, []int64{1, 2, 0}},
+		{"none was stamped", []int64{0, 0}, []int64{1, 0}},
+		{"the greatest is not the last as text", []int64{40, 300}, []int64{40, 301}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newRig(t).start(1, withoutEvents)
+				pings := b.create("pings", 1)
+				expect(t, b.produce(byKafkaJS(pings, 5, c.stored...)), 0, nil)
+				expect(t, b.produce(byKafkaJS(pings, 9, c.sent...)), -1, lane.ErrOutOfOrder)
+			})
+		})
+	}
+}
+
+func TestAPartlyStampedRetryOfAUserWhoMayOnlyWriteIsConfirmedToThatUserAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, nil)
+		pings := b.create("pings", 1)
+		expect(t, b.produce(from("ann", byKafkaJS(pings, 5, 1, 0, 2, 0))), 0, nil)
+		for _, now := range []int64{5, 9} {
+			expect(t, b.produce(from("ann", byKafkaJS(pings, now, 1, 0, 2, 0))), 0, nil)
+			expect(t, b.produce(from("bob", byKafkaJS(pings, now, 1, 0, 2, 0))), -1, lane.ErrOutOfOrder)
 		}
-		expect(t, send(5), 0, nil)
-		retried := send(9)
+	})
+}
+
+// The first attempt is then the same bytes as a batch that the application stamped whole.
+func TestKafkaJSsRetryIsConfirmedThoughTheApplicationsStampsWereNotBehindItsClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newRig(t).start(1, withoutEvents)
+		pings := b.create("pings", 1)
+		expect(t, b.produce(byKafkaJS(pings, 5, 5, 0)), 0, nil)
+		retried := b.produce(byKafkaJS(pings, 9, 5, 0))
 		if retried.Err != nil {
 			expect(t, retried, -1, lane.ErrOutOfOrder)
 		}
