@@ -15,6 +15,6 @@ Older topics went on. Once the value was put back, so did the new one, and nothi
 Until the transcript has once been whole, no event, new topic or schema is confirmed: `TestNothingIsConfirmedWhileEveryImageLacksAValue`. That is stricter than needed where the transcript
 starts afresh beside older images, as after a damaged cursor or an upgrade from level 1. A value that was only misread holds nothing up for long: `TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell`.
 
-**That stall is still open:** `TestAValueThatOlderImagesHaveStopsNoTopicWhenTheTranscriptBeginsAfresh`. No fix was tried. The first image could look for the value in the older images of its epoch.
+That stall is [narrowed](bug-afresh-beside-a-damaged-value.md).
 
 **Still open below level 3,** where the `tarn restore` of `ea5e78b` may be used, and would lose those events: `TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue`.

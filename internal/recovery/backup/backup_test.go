@@ -476,22 +476,70 @@ func TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell(t *test
 	})
 }
 
+// upgradeBesideDamage raises a cluster from level 1 while a user's value is damaged, and returns
+// why an event is not acknowledged then. The first of values is recorded, and the last is the damaged one.
+func upgradeBesideDamage(s *scene, values ...int) error {
+	n := s.node(true)
+	for i, v := range values {
+		s.write(s.member, catalog.Put("access/user/u", value(v)))
+		if i == 0 {
+			must(0, n.Record(s.ctx))
+		}
+	}
+	s.rot("access/user/u", true)
+	must(0, s.member.RaiseLevel(s.ctx, level.Newest))
+	must(0, n.member.Sync(s.ctx))
+	s.run(n)
+	s.append(n.member, 0)
+
+	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+	defer cancel()
+	return n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
+}
+
 func TestAValueThatOlderImagesHaveStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Oldest)
+		if err := upgradeBesideDamage(s, 1); err != nil {
+			t.Fatal(err)
+		}
+		found := s.find()
+		if user := found.Root.In(catalog.Key("access/user/u")); len(user) != 1 || !slices.Equal(user[0].Value, value(1)) {
+			t.Errorf("a restore has %v", user)
+		}
+		if found.Settled != nil || found.Root.Level != level.Newest {
+			t.Errorf("a restore goes back: %v", found.Damaged)
+		}
+	})
+}
+
+func TestAValueThatABackupHasStopsNoTopicWhenTheCursorIsDamagedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		s.write(s.member, catalog.Put("access/user/u", value(1)))
+		n := s.node(true)
+		must(0, n.backUp(s.ctx, false))
+		s.rot("access/user/u", true)
+		s.write(s.member, catalog.Put(cursorKey, []byte("damaged")))
+		must(0, n.Record(s.ctx))
+	})
+}
+
+func TestAnEarlierValueDoesNotPassForADamagedOneWhenTheTranscriptBeginsAfresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Oldest)
+		_ = upgradeBesideDamage(s, 1, 2) // whether events wait is the next test's matter
+		if err := s.node(false).Record(s.ctx); !errors.Is(err, envelope.ErrCorrupt) {
+			t.Errorf("the value counts as backed up: %v", err)
+		}
+	})
+}
+
+func TestAValueThatNoImageHasStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testing.T) {
 	var verdict error
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t, level.Oldest)
-		s.write(s.member, catalog.Put("access/user/u", value(1)))
-		n := s.node(true)
-		must(0, n.Record(s.ctx))
-		s.rot("access/user/u", true)
-		must(0, s.member.RaiseLevel(s.ctx, level.Newest))
-		must(0, n.member.Sync(s.ctx))
-		s.run(n)
-		s.append(n.member, 0)
-
-		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
-		defer cancel()
-		verdict = n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
+		verdict = upgradeBesideDamage(s, 1, 2)
 		s.find()
 	})
 	knownbug.Shows(t, verdict)

@@ -402,6 +402,11 @@ func (r *Recorder) read(ctx context.Context, after cursor) (_ *draft, err error)
 	} else if err != nil {
 		return nil, err
 	}
+	if after.through == emptyCatalog {
+		if err := d.borrow(ctx, r.cfg.Store); err != nil {
+			return nil, err
+		}
+	}
 	if d.news && time.Since(r.forgotAt) > forgetEvery {
 		r.forgotAt = time.Now()
 		return d, d.forgetDropped(ctx)
