@@ -33,6 +33,8 @@ So for 70 s a producer is shown the lost broker's id at the address of one that 
 
 **Cost.** Nothing is stored. Events that were sent again unasked now fail. A producer that looks at its metadata sees a broker too many for a while, and so does an admin client from 2.15 that names a topic and would have it created.
 By its source, the deprecated `rd_kafka_list_groups` then lists the stand-in's groups twice.
+And if the first reply names only some of a producer's topics, a batch of the others can go to the stand-in in the few milliseconds until it has asked about all, as it does at once. The next could overtake that one.
+A stand-in is therefore a writer, which is the right broker if there is only one. This was not seen, and no run had a producer of several topics.
 
 ## Still open
 

@@ -40,9 +40,17 @@ func (t *Table) WithStandIns(brokers []Broker) []Broker {
 		delete(lately, b.ID)
 	}
 
+	if len(lately) == 0 {
+		return brokers
+	}
+	// A client may send a stand-in the topics that it has not asked about yet. Those have gone to a writer.
+	writers := slices.DeleteFunc(slices.Clone(t.candidates), func(b Broker) bool { return !t.Writes(b.ID) })
+	if len(writers) == 0 {
+		writers = t.Brokers
+	}
 	brokers = slices.Clip(brokers)
 	for _, id := range slices.Sorted(maps.Keys(lately)) {
-		standIn := Pick(t.Brokers, strconv.Itoa(int(id)))
+		standIn := Pick(writers, strconv.Itoa(int(id)))
 		standIn.ID = id
 		brokers = append(brokers, standIn)
 	}
