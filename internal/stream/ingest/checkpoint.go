@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -164,8 +166,11 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 	if err != nil {
 		return err
 	}
-	txn.If = append(txn.If, topics.Guard())
-	if _, err := cfg.Cluster.Commit(ctx, oldest, txn); err != nil {
+	keepsTenants := func(newer *topic.Set) bool {
+		gone := func(t topic.Tenant) bool { return newer.ByID(t.Topic.ID) == nil }
+		return !newer.Dead(l.id) && !slices.ContainsFunc(topics.Tenants(l.id), gone)
+	}
+	if err := cfg.Topics.CommitGuarded(ctx, topics, keepsTenants, oldest, txn); err != nil {
 		return err
 	}
 	l.w.metrics.checkpoints.Inc()

@@ -282,3 +282,29 @@ func TestABrokerThatIsCutOffDoesNotKeepAConsumerWaiting(t *testing.T) {
 		}
 	})
 }
+
+func TestALaneIsCheckpointedThoughOtherTopicsAreDeletedDuringEachUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		a, other := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 }), r.start(2, nil)
+		orders, turn := a.create("orders", lane.Slots), make(chan struct{}, 1)
+		a.store.SetHook(func(ctx context.Context, c objstore.Call, do func() error) error {
+			if c.Op == objstore.OpPut && strings.Contains(c.Name, "checkpoint") {
+				turn <- struct{}{}
+				if doomed, err := other.topics.Create(ctx, topic.Spec{Name: "doomed", Partitions: 1}); err == nil {
+					_ = other.topics.Delete(ctx, doomed.ID) // it fails only when the test ends
+				}
+				<-turn
+			}
+			return do()
+		})
+		for sequence := range int32(12) {
+			must(0, a.produce(event(orders, 0, 7, sequence)).Err)
+		}
+		time.Sleep(time.Minute)
+		id, _ := orders.Place(0)
+		if must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Position == 0 {
+			t.Error("the lane has no checkpoint")
+		}
+	})
+}

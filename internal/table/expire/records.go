@@ -93,9 +93,8 @@ func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record
 	if err != nil {
 		return nil, err
 	}
-	txn := root.Swap(id, next, nil)
-	txn.If = append(txn.If, set.Guard())
-	if _, err := d.Cluster.Commit(ctx, generation, txn); err != nil {
+	exists := func(newer *topic.Set) bool { return newer.ByID(id) != nil }
+	if err := d.Topics.CommitGuarded(ctx, set, exists, generation, root.Swap(id, next, nil)); err != nil {
 		return nil, err
 	}
 	return d.Index.Starts(ctx, next)
