@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/test/catalogtest"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -252,4 +255,51 @@ func TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog(t *testing.T) {
 		}
 		knownbug.Shows(t, verdict)
 	})
+}
+
+// Two topics share a lane, and the one that does not wait loses an acknowledged event.
+func TestARestoreForgetsOnlyTheProducersOfAPartitionThatLostEvents(t *testing.T) {
+	// After some busy minutes an idle producer's state has left memory for the store.
+	for _, busy := range []time.Duration{0, 3 * lane.IdleAfter} {
+		synctest.Test(t, func(t *testing.T) {
+			cat, store := catalog.NewMemory(), objstore.NewMemory()
+			b := startBroker(t, cat, store, 1)
+			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+			clicks := must(b.topics.Create(t.Context(), topic.Spec{Name: "clicks", Partitions: 1, Config: hasty}))
+			send := func(to *topic.Topic, producer record.ProducerID, sequence int32) ingest.Batch {
+				_, answer := b.produce(to, 0, producer, sequence)
+				return answer
+			}
+			must(0, send(clicks, 7, 0).Err)
+			must(0, send(orders, 7, 0).Err)
+			must(0, send(orders, 7, 1).Err)
+			for sequence, end := int32(0), time.Now().Add(busy); time.Now().Before(end); sequence++ {
+				must(0, send(orders, 9, sequence).Err)
+				time.Sleep(600 * time.Millisecond)
+			}
+			b.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
+				if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, backup.Folder) {
+					return errors.New("the transcript stands still")
+				}
+				return do()
+			})
+			must(0, send(clicks, 7, 1).Err)
+			b.stop()
+
+			cat = catalog.NewMemory()
+			account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Logger: quiet}))
+			must(0, Accept(t.Context(), cat, store, token(account)))
+			if n := strings.Count(account, "its producers are forgotten"); n != 1 {
+				t.Errorf("the producers of %d topics are forgotten:\n%s", n, account)
+			}
+			b = startBroker(t, cat, store, 2)
+			if retry := send(orders, 7, 1); retry.Err != nil || retry.Offset != 1 {
+				t.Errorf("a retry got offset %d, and %v", retry.Offset, retry.Err)
+			}
+			// A stale state would call this out of order for ever.
+			if next := send(clicks, 7, 2); next.Err != nil && !errors.Is(next.Err, lane.ErrUnknownProducer) {
+				t.Errorf("the batch after the lost one got %v", next.Err)
+			}
+		})
+	}
 }

@@ -282,7 +282,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		t := b.tables[tenant.Topic.ID]
 		for partition, slot := range tenant.Partitions() {
 			t.tail += events[slot]
-			t.forgetful = t.forgetful || !l.producers.kept
+			t.forgetful = t.forgetful || !l.producers.kept.Has(slot)
 			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]
 		}
 	}

@@ -15,7 +15,7 @@ import (
 type producerTrail struct {
 	checkpoint *lane.Checkpoint
 	entries    map[lane.Position]*lane.Entry // those after it
-	kept       bool
+	kept       lane.SlotSet
 }
 
 // add keeps the first entry of each position, or a later copy of it that says more.
@@ -31,9 +31,9 @@ func (p *producerTrail) add(e *lane.Entry) {
 	}
 }
 
-// keepProducers gives a lane its producers, if their state is exactly that of its last
-// restored event. A stale state is worse than none. lost counts the offsets that may have
-// been given out after that event.
+// keepProducers gives a lane its producers, in each slot where their state is exactly that of
+// the last restored event. A stale state is worse than none. lost counts the offsets that may
+// have been given out after that event.
 func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slots]record.Offset) error {
 	checkpoint := l.producers.checkpoint
 	// Log.Restore wants to see that the lane has reached its checkpoint.
@@ -57,10 +57,28 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 		return err
 	}
 
+	stale := b.staleSlots(l, state, lost)
+	var base *lane.Checkpoint
+	err = backup.Insist(ctx, func() (err error) {
+		base, err = lane.Log{Store: b.store}.ForgetSlots(ctx, state, checkpoint, stale, b.epoch.NewName)
+		return err
+	})
+	if isDamage(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	l.KeepProducers(state, base)
+	l.producers.kept = ^stale
+	return nil
+}
+
+// staleSlots returns those in which state is not exactly that of the last restored event.
+func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]record.Offset) (stale lane.SlotSet) {
 	for slot, end := range state.Ends {
 		// The slot of a topic that is lost will be given to another.
 		if end > 0 && !l.known.Has(lane.Slot(slot)) {
-			return nil
+			stale |= 1 << slot
 		}
 	}
 	for _, tenant := range b.topics.Tenants(l.Lane) {
@@ -69,11 +87,9 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 			// next one would be out of order for ever.
 			lostAcknowledged := lost[slot] > 0 && !tenant.Topic.Config.AcksAfterTranscript()
 			if state.Ends[slot] != l.Ends[slot] || l.given[slot] > l.Ends[slot] || lostAcknowledged {
-				return nil
+				stale |= 1 << slot
 			}
 		}
 	}
-	l.KeepProducers(state, checkpoint)
-	l.producers.kept = true
-	return nil
+	return stale
 }

@@ -33,6 +33,52 @@ func (r *Rebuild) KeepProducers(s *State, base *Checkpoint) {
 	r.TimeMs = max(r.TimeMs, s.TimeMs)
 }
 
+// ForgetSlots takes from s, which was restored from base, all that it knows of producers
+// in some slots. It returns the checkpoint to keep it with, whose runs lack that too.
+func (l Log) ForgetSlots(ctx context.Context, s *State, base *Checkpoint, slots SlotSet, newName func() string) (*Checkpoint, error) {
+	if slots == 0 {
+		return base, nil
+	}
+	s.pairs -= forgetSlots(s.hot, slots)
+	next := *base
+	next.Cold = slices.Clone(base.Cold)
+	for i, run := range base.Cold {
+		idle := producers{}
+		if err := l.readCold(ctx, run, idle); err != nil {
+			return nil, err
+		}
+		if forgetSlots(idle, slots) == 0 {
+			continue
+		}
+		var data []byte
+		next.Cold[i], data = encodeColdRun(Folder+newName(), idle)
+		if err := l.Store.Put(ctx, next.Cold[i].Object, data); err != nil {
+			return nil, err
+		}
+	}
+	s.cold = next.Cold
+	return &next, nil
+}
+
+// forgetSlots returns how many pairs went. A producer that has none left
+// stays, or an older state of it in another run would count again.
+func forgetSlots(all producers, slots SlotSet) (pairs int) {
+	for id, p := range all {
+		if p.slots&slots == 0 {
+			continue
+		}
+		left := &Producer{last: p.last, slots: p.slots &^ slots}
+		for slot := range Slot(Slots) {
+			if left.slots.Has(slot) {
+				left.pairs = append(left.pairs, *p.find(slot))
+			}
+		}
+		pairs += p.width() - left.width()
+		all[id] = left
+	}
+	return pairs
+}
+
 // Extend takes those runs of e that continue their partitions. e must come after
 // the entries given before, and its segment must exist unless it is a hole.
 func (r *Rebuild) Extend(e *Entry) {
