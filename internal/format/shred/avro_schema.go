@@ -214,6 +214,7 @@ func (w *avroWalk) expandBranches(union, t *Field) {
 	}
 	for _, branch := range t.Fields {
 		f := w.expand(branch)
+		f.branch = true
 		f.fullName = branch.fullName
 		f.namesake = uses[strings.ToLower(branch.Name)] > 1
 		// Types of different namespaces may share a name. One that grows too long gets no column anyway.

@@ -135,8 +135,8 @@ func (b *binder) spellingOf(f *Field, columns []column.Column, parent string, ta
 	if i < 0 || taken[columns[i].Name] != unused {
 		return f.Name
 	}
-	m := b.history.meanings[columns[i].ID]
-	contested := slices.Contains(m.rivals, f.Name)
+	m := b.history.meaningFor(f, &columns[i])
+	contested := m.namesake || slices.Contains(m.rivals, f.Name)
 	for other := range taken {
 		contested = contested || other != f.Name && sameInSQL(other, f.Name)
 	}

@@ -24,6 +24,7 @@ type meaning struct {
 	rivals []string // the names of spare fields that have been beside those, and differ only in case
 	text   textKind
 	whole  bool // it holds all of a JSON value, and not a member that is called "value"
+	branch bool // it holds a branch of a union, and not a member of a record that once had the same struct
 	nuance
 }
 
@@ -100,6 +101,7 @@ func (h *history) note(parent *Field) {
 		}
 		m.text = cmp.Or(f.textKind(), m.text)
 		m.whole = parent.Wire == wireBare
+		m.branch = parent.Wire == wireUnion
 		m.nuance = member.ownNuance().or(m.nuance)
 		h.meanings[member.Column] = m
 		h.note(member)
@@ -171,6 +173,9 @@ func (h *history) isOf(member *Field, c *column.Column) bool {
 	if len(m.fields) == 0 {
 		return c.Name == member.Name || member.fullName == ""
 	}
+	if member.branch != m.branch {
+		return false
+	}
 	// A branch goes by its short name, and may move to another namespace, until two share one.
 	if member.fullName != "" && m.fullName != "" && (member.namesake || m.namesake) {
 		return member.fullName == m.fullName
@@ -179,7 +184,7 @@ func (h *history) isOf(member *Field, c *column.Column) bool {
 	if takesObjects := member.Wire == wireText || member.Kind == column.Map; takesObjects && member.whole != m.whole {
 		return false
 	}
-	if member.fullName != "" { // a branch is offered every column, and not only those that are named after it
+	if member.namesake || m.namesake {
 		return slices.Contains(m.fields, member.Name)
 	}
 	return slices.ContainsFunc(m.fields, func(name string) bool { return sameInSQL(name, member.Name) })

@@ -125,6 +125,7 @@ type Field struct {
 	spare   *Field // what Spare is to be, should the field get no column
 	awkward error  // why it can have none
 	whole   bool   // it is the one field of a wireBare root
+	branch  bool   // it is one of a union's
 	nuance
 	// alternative says that a JSON Schema gives the Kind in a oneOf or anyOf, so other values may be valid too.
 	alternative bool

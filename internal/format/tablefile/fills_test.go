@@ -464,6 +464,26 @@ func TestARenamedBranchOfAUnionIsInBothItsColumns(t *testing.T) {
 	}
 }
 
+func TestABranchOfAUnionTakesNoColumnOfAMemberOfItsFormerRecord(t *testing.T) {
+	const place = `"null",{"type":"record","name":"Place","fields":[{"name":"long","type":"long"}]}`
+	places := avroUnions(place, place+`,"long"`, place+`,"long","string"`, place+" ")
+	wantCells(t, places, "\x01\x02\x0e", "u.long=7")
+	wantCells(t, places, "\x02\x04\x0e", "u.long_long=7")
+	wantCells(t, places, "\x03\x04\x0e", "u.long_long=7")
+	wantCells(t, places, "\x04\x02\x0e", "u.long=7")
+
+	const email = `"null",{"type":"record","name":"Email","fields":[{"name":"email","type":"string"}]}`
+	contacts := avroUnions(email, email+`,"int"`, email+`,"int","string"`)
+	wantCells(t, contacts, "\x02\x04\x0e", "u.int=7")
+	wantCells(t, contacts, "\x02\x02\x02a", "u.email_struct.email=a")
+	wantCells(t, contacts, "\x03\x02\x02a", "u.email_struct.email=a")
+}
+
+func TestABranchThatIsNamedLikeAPrimitiveKeepsItsColumn(t *testing.T) {
+	const enum = `{"type":"enum","name":"String","symbols":["A"]}`
+	wantCells(t, avroUnions(`"string",`+enum, `"int",`+enum), "\x02\x02\x00", "u.String_=A")
+}
+
 func TestAStoredLayoutKeepsItsFills(t *testing.T) {
 	versions := []shred.Schema{avroVersion(intPrice), avroVersion(`{"name":"cost","type":"int","aliases":["price"]},{"name":"tip","type":"int","default":1}`)}
 	var layout Layout
