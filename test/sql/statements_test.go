@@ -1,10 +1,14 @@
 package sql
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestEveryStatementThatHasRowsPrintsThem(t *testing.T) {
@@ -24,6 +28,38 @@ func TestEveryStatementThatHasRowsPrintsThem(t *testing.T) {
 			t.Errorf("%q printed %q, want %q", script, got, want)
 		}
 	}
+}
+
+func TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable(t *testing.T) {
+	t.Parallel()
+	harness.NeedSQL(t)
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	harness.Must(t, c.Feed("orders.json", 1).Send(3))
+	dir := t.TempDir()
+	for _, name := range []string{"orders.json", "other.json"} {
+		harness.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(`{"n":1}`), 0o600))
+	}
+
+	s := open(t, c, query.Config{})
+	s.ask("SET file_search_path = '" + dir + "'")
+	s.want(`SELECT count(*) FROM "orders.json"`, "3")
+	s.want(`SELECT (SELECT count(*) FROM live."orders.json"), (SELECT count(*) <= 3 FROM tables."orders.json")`, "3|true")
+	s.want(`SELECT count(*) FROM 'orders.json'`, "1")
+	s.want(`SELECT count(*) FROM "other.json"`, "1")
+
+	s.ask(`CREATE TABLE counts AS PIVOT orders_json ON _kafka_partition USING count(*) GROUP BY _kafka_error`)
+	s.want(`SELECT sum("0") FROM counts`, "3")
+}
+
+func TestAViewFindsATopicThatIsNamedLikeAFile(t *testing.T) {
+	t.Parallel()
+	harness.NeedSQL(t)
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	harness.Must(t, c.Feed("orders.json", 1).Send(3))
+	s := open(t, c, query.Config{})
+	s.ask(`CREATE VIEW v AS FROM "orders.json"`)
+	_, _, err := s.try("FROM v")
+	knownbug.Shows(t, err)
 }
 
 func TestValuesArePrintedAsTheirTypesAsk(t *testing.T) {

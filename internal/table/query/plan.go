@@ -20,6 +20,9 @@ var (
 	missingTable = regexp.MustCompile(`Table with name "?(.+?)"? does not exist`)
 	pivot        = regexp.MustCompile(`(?i)\bpivot(_wider)?\b`)
 	explain      = regexp.MustCompile(`(?i)^explain\s+(analy[sz]e\s+)?`)
+	createAs     = regexp.MustCompile(`(?i)^create\s+(or\s+replace\s+)?(temp(orary)?\s+)?table\s+(if\s+not\s+exists\s+)?\S+\s+as\b\s*`)
+	// fileLike matches a quoted name that DuckDB would take for a file, and the schema of committed tables before it.
+	fileLike = regexp.MustCompile(`(?i)(\b` + committed + `"?\s*\.\s*)?"([\w.-]*\.(?:csv|tsv|json|jsonl|ndjson|parquet|avro|xlsx|db|ddb|duckdb)(?:\.gz|\.zst)?)"`)
 )
 
 // A scan is one place where a plan reads a table.
@@ -64,7 +67,11 @@ type columnIndex struct {
 // plan loads the tables that a statement names, leaves a stand-in for each, and
 // returns them with their scans. DuckDB says which names it cannot find, so a
 // table is found in any kind of statement, and behind a view or a macro.
-func (e *Engine) plan(ctx context.Context, statement string) (tables []*table, _ error) {
+func (e *Engine) plan(ctx context.Context, statement string) ([]*table, error) {
+	tables, err := e.standInForFileLike(ctx, statement)
+	if err != nil {
+		return nil, err
+	}
 	for {
 		plan, failure, err := e.serialize(ctx, explain.ReplaceAllString(statement, ""))
 		if err != nil {
@@ -132,8 +139,9 @@ func (e *Engine) serialize(ctx context.Context, statement string) (_ *operator, 
 
 // check binds a statement without running it.
 func (e *Engine) check(ctx context.Context, statement string) error {
-	if subquery.MatchString(statement) && pivot.MatchString(statement) {
-		return e.exec(ctx, "DESCRIBE FROM ("+statement+"\n)") // preparing does not bind a pivot
+	query := createAs.ReplaceAllString(statement, "")
+	if subquery.MatchString(query) && pivot.MatchString(query) {
+		return e.exec(ctx, "DESCRIBE FROM ("+query+"\n)") // preparing does not bind a pivot
 	}
 	prepared, err := e.conn.PrepareContext(ctx, statement)
 	if err != nil {
@@ -172,6 +180,32 @@ func (e *Engine) standIn(ctx context.Context, tables []*table, name, statement s
 		return append(tables, t), e.exec(ctx, t.standIn())
 	}
 	return nil, fmt.Errorf("topic %q is only in the schemas %s and %s", name, live, committed)
+}
+
+// standInForFileLike adds the topics that a statement names as "orders.json".
+// DuckDB would not miss those: it would look for a file, and might find one.
+func (e *Engine) standInForFileLike(ctx context.Context, statement string) (tables []*table, _ error) {
+	for _, match := range fileLike.FindAllStringSubmatch(statement, -1) {
+		namespace, name := live, match[2]
+		if match[1] != "" {
+			namespace = committed
+		}
+		if find(tables, namespace, name) != nil {
+			continue
+		}
+		t, err := e.catalog.load(ctx, namespace, name)
+		if errors.Is(err, errNoTable) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if err := e.exec(ctx, t.standIn()); err != nil {
+			return nil, err
+		}
+		tables = append(tables, t)
+	}
+	return tables, nil
 }
 
 func find(tables []*table, namespace, name string) *table {
