@@ -6,6 +6,8 @@
 
 **Fix.** An Avro or Protobuf field takes the column whose name differs from its own only in case, at every format level. It does not if a version has had both names side by side, for then they are two fields. JSON is as before: a value can have both members, and no schema tells of a rename.
 
-**Cost.** None. Nothing new is stored.
+A plan that an earlier release has stored has the field spare. It is made again when the table reaches format level 3, if no other field's column changes by that, and its rows are refilled. Until `tarn upgrade` such a version's values stay in `_kafka_extra`.
 
-**Tests.** `TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn` and `TestFieldsThatDifferInCaseAndHaveBeenSideBySideStayApart`, in `internal/format/tablefile`.
+**Cost.** Such a table's files are read once. Nothing new is stored.
+
+**Tests.** `TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn`, `TestAFieldThatAnEarlierReleaseLeftOutOfItsColumnCatchesUp` and `TestFieldsThatDifferInCaseAndHaveBeenSideBySideStayApart`, in `internal/format/tablefile`.

@@ -68,8 +68,15 @@ func (l Layout) Unrelated() bool {
 // the Protobuf ones: one without a plan may tell that a number was dropped. It needs level.Fills.
 // The Fills are not packed, even if l's were.
 func Relate(old, l Layout, schemas map[int]Schema) Layout {
+	if !l.Unrelated() {
+		return l
+	}
+	var gaining []int
+	if l.Related == 0 {
+		l, gaining = replan(l, len(old.Plans), schemas)
+	}
 	tree, err := column.NewTree(l.Columns())
-	if err != nil || !l.Unrelated() {
+	if err != nil {
 		return l
 	}
 	if l, err = l.unpacked(); err != nil {
@@ -82,7 +89,7 @@ func Relate(old, l Layout, schemas map[int]Schema) Layout {
 
 	// Rows can have been written only under the plans that old has, or that a repair has lost.
 	lostPlans := len(old.Plans) == 0 && len(old.Typed) > 0
-	gaining := newEchoes(old, l)
+	gaining = append(gaining, newEchoes(old, l)...)
 	for _, f := range r.added {
 		if lostPlans || slices.Min(f.Plans) < len(old.Plans) {
 			gaining = append(gaining, f.Column)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -108,6 +109,39 @@ func TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn(t *testing.T) {
 	}
 	wantCells(t, retyped, "\x01\x0e", "price=7 price_double=7")
 	wantCells(t, retyped, "\x03\x00\x00\x00\x00\x00\x00\x1c\x40", "price=7 price_double=7")
+}
+
+// The layouts are as ea5e78b made them, with the second version's field spare.
+func TestAFieldThatAnEarlierReleaseLeftOutOfItsColumnCatchesUp(t *testing.T) {
+	const email = `"null",{"type":"record","name":"Email","fields":[{"name":"email","type":"string"}]}`
+	for name, c := range map[string]struct {
+		versions           []shred.Schema
+		value, want, extra string
+	}{
+		"respelled-avro": {[]shred.Schema{
+			avroVersion(`{"name":"orderID","type":"int"}`),
+			avroVersion(`{"name":"orderId","type":"long","aliases":["orderID"]},{"name":"_pos","type":"int"}`),
+		}, "\x0e\x02", "7", `{"_pos":1}`},
+		"respelled-protobuf": {[]shred.Schema{protobufVersion("int32 orderID = 1;"), protobufVersion("int32 orderId = 1;")}, "\x00\x08\x07", "7", ""},
+		"branched":           {avroUnions(email, email+`,"int"`), "\x02\x02a", "a", ""},
+	} {
+		var old Layout
+		check(t, json.Unmarshal(must(os.ReadFile("testdata/"+name+"-v2.layout")), &old))
+		value := "\x00\x00\x00\x00\x02" + c.value
+		before, info := write(t, old, eventsOf(value), 1)
+		layout := related(old, c.versions...)
+		if len(readRows(t, before)[0].cells) > 0 || info.Refilled >= layout.Refilled() {
+			t.Errorf("%s: the old row is typed already, or awaits no refill", name)
+		}
+		refilled, _, _ := rewrite(t, layout, before, RewriteOptions{Refill: true})
+		folded, _ := write(t, layout, eventsOf(value), 1)
+		for _, data := range [][]byte{refilled, folded} {
+			row := readRows(t, data)[0]
+			if len(row.cells) != 1 || fmt.Sprint(row.cells[0].value) != c.want || row.extra != c.extra || string(must(read(data, nil))[0].Value) != value {
+				t.Errorf("%s: got %+v", name, row)
+			}
+		}
+	}
 }
 
 func TestFieldsThatDifferInCaseAndHaveBeenSideBySideStayApart(t *testing.T) {
