@@ -34,7 +34,7 @@ func (l Layout) ForOldRows() Layout {
 		case p.Type == JSON:
 			plans[i].Root = lenient(p.Root)
 		case p.Type == Protobuf && hasRoom:
-			plans[i].Root = widenMessage(p.Root, versionsOf(p, l.Plans), l.filledIn(i))
+			plans[i].Root = widenMessage(p.Root, versionsOf(p, l.Plans), l.filledIn(i), false)
 		default: // an Avro value has no more than its schema says
 		}
 		borrowed += plans[i].Root.size() - p.Root.size()
@@ -112,7 +112,8 @@ func numberedAlike(a, b *Field) (alike bool) {
 // widenMessage returns a copy of f with the fields of others that it lacks, at any depth.
 // Of two fields that a value could not tell apart, the earlier wins. One whose column is
 // filled from another stays out: it would displace that cell, and the row could never gain again.
-func widenMessage(f *Field, others []*Field, filled map[int]bool) *Field {
+// inBorrowed says that f is a borrowed field, or a part of one.
+func widenMessage(f *Field, others []*Field, filled map[int]bool, inBorrowed bool) *Field {
 	wide := *f
 	others = slices.DeleteFunc(slices.Clone(others), func(other *Field) bool {
 		return other.Column != f.Column || other.Kind != f.Kind || other.Wire != f.Wire
@@ -130,15 +131,20 @@ func widenMessage(f *Field, others []*Field, filled map[int]bool) *Field {
 			return have.Column == field.Column || have.Name == field.Name || have.Number == field.Number
 		}
 		if f.Kind == column.Struct && !filled[field.Column] && !slices.ContainsFunc(fields, clashes) {
-			// The value's own schema lacks this field, so its absence is not a zero.
 			borrowed := *withoutSpares(field)
-			borrowed.Implicit, borrowed.Oneof = false, 0
+			borrowed.Oneof = 0
+			// The value's own schema lacks this field, so its absence is not a zero or an empty list. But
+			// a borrowed message has shown those for all its fields, and keeps them when one is dropped.
+			if !inBorrowed {
+				borrowed.Implicit = false
+				borrowed.borrowed = true
+			}
 			fields = append(fields, &borrowed)
 		}
 	}
 	wide.Fields = nil
 	for _, field := range fields {
-		wide.Fields = append(wide.Fields, widenMessage(field, theirs, filled))
+		wide.Fields = append(wide.Fields, widenMessage(field, theirs, filled, inBorrowed || field.borrowed))
 	}
 	return &wide
 }

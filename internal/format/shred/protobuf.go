@@ -176,7 +176,7 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 		}
 	case s.broken:
 		f.addNull(rep)
-	case f.repeated:
+	case f.repeated && (!f.borrowed || s.EmptyBorrowedLists):
 		f.addLevels(rep, f.node.Def)
 	case f.Implicit && f.Kind == column.Struct: // a map's value
 		s.message(f, rep)

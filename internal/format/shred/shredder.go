@@ -27,6 +27,10 @@ const (
 type Shredder struct {
 	// SkipAudit is for a caller that renders every row itself: see exact.go.
 	SkipAudit bool
+	// EmptyBorrowedLists makes a Protobuf list or map that is absent empty, even if the value's own
+	// version lacks it. It is only for a row that already shows one so, and must keep it. Any other
+	// has null there, as when it was folded. See journal/bug-empty-default-never-backfilled.md.
+	EmptyBorrowedLists bool
 
 	tree    *column.Tree
 	vectors []column.Vector

@@ -44,7 +44,7 @@ type Rewriter struct {
 	RewriteOptions
 	writer   *Writer
 	enums    []shred.Enum
-	before   []int // how many values each leaf had before the row
+	before   []column.Position // where the row begins in each leaf
 	gained   int64
 	pausedAt int64 // the work that was done by then
 
@@ -71,7 +71,7 @@ func NewRewriter(layout Layout, options RewriteOptions) (*Rewriter, error) {
 	}
 	f.setOptions(options.Options)
 	f.sink = options.Out
-	r := &Rewriter{RewriteOptions: options, enums: layout.Enums, before: make([]int, len(f.vectors))}
+	r := &Rewriter{RewriteOptions: options, enums: layout.Enums, before: make([]column.Position, len(f.vectors))}
 	shredder, err := shred.NewShredder(layout.ForOldRows(), f.tree, f.vectors)
 	if err != nil {
 		return nil, fmt.Errorf("tablefile: layout %d: %w", layout.Version, err)
@@ -242,10 +242,18 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 
 	vectors := r.writer.file.vectors
 	for i := ownLeaves; i < len(vectors); i++ {
-		r.before[i] = vectors[i].Values()
+		r.before[i] = column.Position{Entry: len(vectors[i].Def), Value: vectors[i].Values()}
 	}
-	row := r.writer.shredder.ShredNamed(value, schemaHeader)
+	shredder := r.writer.shredder
+	row := shredder.ShredNamed(value, schemaHeader)
 	filled, lost := r.compareCells()
+	if lost { // perhaps only an empty list that the release of format level 2 gave it
+		r.undo(row)
+		shredder.EmptyBorrowedLists = true
+		row = shredder.ShredNamed(value, schemaHeader)
+		shredder.EmptyBorrowedLists = false
+		filled, lost = r.compareCells()
+	}
 	better := filled || showsMore(row, old)
 	if !hasLeftovers { // its columns had everything, so it must stay typed
 		better = filled && row.Shape != nil
@@ -254,10 +262,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		r.gained++
 		return row
 	}
-	for i := ownLeaves; i < len(vectors); i++ {
-		vectors[i].Undo(0)
-	}
-	r.writer.work.Entries += int64(row.Entries)
+	r.undo(row)
 	// No plan has all the types of this row. If its shape may hide a field, only
 	// _kafka_value can show that.
 	if lost && r.Hidden && old.Shape != nil && old.Extra == nil {
@@ -268,19 +273,47 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 	return old
 }
 
-// compareCells reports whether the row that was just shredded has more values than
-// it had in any typed leaf, and whether any that it had is gone.
+// undo takes back the cells of the row that was just shredded. Its work is spent all the same.
+func (r *Rewriter) undo(row shred.Row) {
+	vectors := r.writer.file.vectors
+	for i := ownLeaves; i < len(vectors); i++ {
+		vectors[i].Undo(0)
+	}
+	r.writer.work.Entries += int64(row.Entries)
+}
+
+// compareCells reports whether the row that was just shredded shows more than
+// it did in any typed leaf, and whether anything that it showed is gone.
 func (r *Rewriter) compareCells() (filled, lost bool) {
 	vectors := r.writer.file.vectors
 	for i := ownLeaves; i < len(vectors); i++ {
 		if vectors[i].Leaf.ID == column.ExtraID {
 			continue
 		}
-		now, was := vectors[i].Values()-r.before[i], r.oldValues(i)
+		now, was := r.presence(i)
 		filled = filled || now > was
-		lost = lost || was > 0 && !r.keepsValues(i)
+		lost = lost || now < was || r.oldValues(i) > 0 && !r.keepsValues(i)
 	}
 	return filled, lost
+}
+
+// presence sums the row's definition levels in a leaf: those that it has now, and those that keepCells
+// would give it. Counting values would miss an empty list or map, and a struct of nulls.
+func (r *Rewriter) presence(leaf int) (now, was int) {
+	for _, def := range r.writer.file.vectors[leaf].Def[r.before[leaf].Entry:] {
+		now += int(def)
+	}
+	s := r.sources[leaf]
+	old := &r.old.vectors[s.leaf]
+	for e := r.from[s.leaf].Entry; e < r.to[s.leaf].Entry; e++ {
+		switch {
+		case s.parent == nil:
+			was += int(old.Def[e])
+		case old.Leaf.Rep == 0 || old.Rep[e] <= s.parent.Rep: // as in addNulls
+			was += int(min(old.Def[e], s.parent.Def))
+		}
+	}
+	return now, was
 }
 
 // keepsValues reports whether a leaf's old values are among the row's new ones, in order.
@@ -289,7 +322,7 @@ func (r *Rewriter) keepsValues(leaf int) bool {
 	source := r.sources[leaf].leaf
 	was, now := &r.old.vectors[source], &r.writer.file.vectors[leaf]
 	next, end := r.from[source].Value, r.to[source].Value
-	for i := r.before[leaf]; i < now.Values() && next < end; i++ {
+	for i := r.before[leaf].Value; i < now.Values() && next < end; i++ {
 		if now.Leaf.HoldsBytes && bytes.Equal(now.At(i), was.At(next)) || !now.Leaf.HoldsBytes && now.Numbers[i] == was.Numbers[next] {
 			next++
 		}
