@@ -6,7 +6,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// maxBorrowedFields bounds the fields that ForOldRows adds to all plans together. Each costs a
+// maxBorrowedFields bounds the fields and Fills that widened adds to all plans together. A field costs a
 // Shredder over a kilobyte, and a thousand versions may each lack thousands.
 const maxBorrowedFields = 50_000
 
@@ -15,32 +15,87 @@ const maxBorrowedFields = 50_000
 func (l Layout) Backfills() bool { return l.Extra && !l.Whole }
 
 // ForOldRows returns the layout under which to shred an old row again. It has l's
-// columns, and differs from l only in its plans.
+// columns, and differs from l only in its plans and their Fills.
 //
 // An old row may have a field that only a later schema describes, beside one that
 // only an earlier one did, and it was never meant to fit the later one. So each
-// plan here has the fields of its other versions too, and requires none. Beyond
-// maxBorrowedFields the oldest plans do without, and their rows keep such fields in _kafka_extra.
+// plan here has the fields of its other versions too, and requires none.
 func (l Layout) ForOldRows() Layout {
+	l = l.widened()
+	for i, p := range l.Plans {
+		if p.Type == JSON {
+			l.Plans[i].Root = lenient(p.Root)
+		}
+	}
+	return l
+}
+
+// widened returns l with plans of its own, each of which has borrowed the fields of its other versions.
+// Beyond maxBorrowedFields the oldest plans do without, and their rows keep such fields in _kafka_extra.
+func (l Layout) widened() Layout {
 	l, _ = l.unpacked() // if they are malformed, NewShredder says so
 	members := newJSONMembers(l)
 	plans := slices.Clone(l.Plans)
+	fills := slices.Clip(l.Fills)
 	borrowed := 0
 	for i, p := range slices.Backward(l.Plans) {
-		hasRoom := borrowed < maxBorrowedFields
 		switch {
-		case p.Type == JSON && hasRoom:
-			plans[i].Root = lenient(members.widen(p.Root))
+		case borrowed >= maxBorrowedFields:
 		case p.Type == JSON:
-			plans[i].Root = lenient(p.Root)
-		case p.Type == Protobuf && hasRoom:
-			plans[i].Root = widenMessage(p.Root, versionsOf(p, l.Plans), l.filledIn(i), false)
+			plans[i].Root = members.widen(p.Root)
+		case p.Type == Protobuf:
+			versions := versionsOf(p, l.Plans)
+			var roots []*Field
+			for _, v := range versions {
+				roots = append(roots, l.Plans[v].Root)
+			}
+			plans[i].Root = widenMessage(p.Root, roots, l.filledIn(i), false)
+			theirs := l.borrowedFills(i, plans[i].Root, versions)
+			fills = append(fills, theirs...)
+			borrowed += len(theirs)
 		default: // an Avro value has no more than its schema says
 		}
 		borrowed += plans[i].Root.size() - p.Root.size()
 	}
 	l.Plans = plans
+	l.Fills = fills
+	l.isWidened = true
 	return l
+}
+
+// borrowedFills returns, for a plan whose root has become wide, the Fills that each borrowed field has in the
+// version that lent it. Without them, a rename would take the field out of the column in which it was shown.
+func (l Layout) borrowedFills(plan int, wide *Field, versions []int) (fills []Fill) {
+	if len(l.Fills) == 0 {
+		return nil
+	}
+	numbers := map[int]int32{} // of the borrowed fields, by column
+	wide.each(func(f *Field) { numbers[f.Column] = f.Number })
+	l.Plans[plan].Root.each(func(f *Field) { delete(numbers, f.Column) })
+
+	lenders := map[int]int{} // by column
+	for _, v := range versions {
+		l.Plans[v].Root.each(func(f *Field) {
+			if number, ok := numbers[f.Column]; ok && number == f.Number {
+				lenders[f.Column] = v
+				delete(numbers, f.Column)
+			}
+		})
+	}
+	for _, f := range l.Fills {
+		if lender, ok := lenders[f.From]; ok && slices.Contains(f.Plans, lender) {
+			fills = append(fills, Fill{Column: f.Column, From: f.From, Plans: []int{plan}})
+		}
+	}
+	return fills
+}
+
+// each visits all the fields under f.
+func (f *Field) each(visit func(*Field)) {
+	for _, child := range f.Fields {
+		visit(child)
+		child.each(visit)
+	}
 }
 
 // filledIn returns the columns that a plan has Fills for.
@@ -75,10 +130,10 @@ func lenient(f *Field) *Field {
 	return &c
 }
 
-// versionsOf returns the roots of all versions of p's message, the newest first. A
+// versionsOf returns the indexes of all versions of p's message, the newest first. A
 // field's number means nothing in any other message, even one that has had p's index.
-func versionsOf(p Plan, plans []Plan) (roots []*Field) {
-	for _, other := range slices.Backward(plans) {
+func versionsOf(p Plan, plans []Plan) (versions []int) {
+	for i, other := range slices.Backward(plans) {
 		if other.Type != Protobuf {
 			continue
 		}
@@ -87,10 +142,10 @@ func versionsOf(p Plan, plans []Plan) (roots []*Field) {
 			same = slices.Equal(p.Message, other.Message) && numberedAlike(p.Root, other.Root)
 		}
 		if same {
-			roots = append(roots, other.Root)
+			versions = append(versions, i)
 		}
 	}
-	return roots
+	return versions
 }
 
 // numberedAlike reports whether two messages share a field, and give no number to different ones.

@@ -133,7 +133,7 @@ type completion struct {
 }
 
 // compileFills returns a completion for each of l's plans, given their roots. It leaves out a Fill
-// that does not suit its plan, as when ForOldRows has given that a field for the same column.
+// that does not suit its plan, as when that has borrowed a field for the same column.
 func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	completions := make([]completion, len(l.Plans))
 	known := make([]origins, len(l.Plans))

@@ -50,6 +50,9 @@ type Layout struct {
 	PackedFills []byte `json:"packed_fills,omitempty"`
 	// Outlines spare Relate the parsing of a long history: see outline.go.
 	Outlines []byte `json:"outlines,omitempty"`
+
+	// isWidened is set only on a Shredder's copy, whose plans have borrowed all that they can.
+	isWidened bool
 }
 
 // An Enum gives the number that stands for each symbol on the wire.

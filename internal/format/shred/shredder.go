@@ -43,6 +43,7 @@ type Shredder struct {
 	inferred    *field // for JSON objects, if plain is nil
 	members     *jsonMembers
 	echoes      map[int]*field // by column
+	borrower    *borrower      // nil if rows do not borrow: see borrow.go
 	canInfer    bool
 	survey      *Survey // of members
 	sighted     *Survey // of schemas
@@ -143,6 +144,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 			}
 		}
 	}
+	s.borrower = newBorrower(layout)
 	s.canInfer = layout.CanInfer()
 	if s.plain == nil && (layout.Inferred != nil || s.canInfer) {
 		var err error
@@ -185,8 +187,21 @@ func (s *Shredder) finishRoot(root *field) {
 func (s *Shredder) Shred(value []byte) Row { return s.ShredNamed(value, nil) }
 
 // ShredNamed is Shred for an event that may have a SchemaHeader, whose value is given.
-func (s *Shredder) ShredNamed(value, header []byte) (row Row) {
+func (s *Shredder) ShredNamed(value, header []byte) Row {
+	row, schemaID := s.shredOnce(value, header)
+	if row.Extra != nil && s.borrower != nil && schemaID != 0 {
+		return s.shredBorrowing(row, schemaID, value, header)
+	}
+	return row
+}
+
+// shredOnce follows s's own plans. It also returns the id of the schema that the value names, if s has that.
+func (s *Shredder) shredOnce(value, header []byte) (row Row, schemaID int) {
 	s.findPlans(value, header)
+	if s.named.plans != nil {
+		schemaID = s.named.plans[0].SchemaID
+	}
+	s.misfits = 0
 	s.in = value
 	s.at = 0
 	s.shaped = 0
@@ -213,7 +228,7 @@ func (s *Shredder) ShredNamed(value, header []byte) (row Row) {
 	}
 	s.in, s.named = nil, naming{}
 	s.extra.reset()
-	return row
+	return row, schemaID
 }
 
 // allow sets the bound on the entries of the value that is being walked.
