@@ -319,9 +319,23 @@ func TestOffsetsThatOnlyATableFileTellsOfAreSkipped(t *testing.T) {
 		t.Fatal(left)
 	}
 
-	w.restore()
+	if account := w.restore(); !strings.Contains(account, "its producers are forgotten") {
+		t.Errorf("acknowledged events are lost, but their producers are kept:\n%s", account)
+	}
 	if after := w.consume(); len(after.lost(t, before.events)) != 6 {
 		t.Error(after)
+	}
+}
+
+// Compactors do not wait for the transcript, so a file can have events that were never acknowledged.
+func TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState(t *testing.T) {
+	w := newWorld(t)
+	w.Produce(w.a)
+	w.record()
+	w.Produce(w.a)
+	w.Propose(w.a)
+	if account := w.restore(); strings.Contains(account, "its producers are forgotten") {
+		t.Error(account)
 	}
 }
 

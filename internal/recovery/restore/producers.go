@@ -86,7 +86,11 @@ func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]re
 			// A producer sends a lost batch again, unless it was acknowledged. Then its
 			// next one would be out of order for ever.
 			lostAcknowledged := lost[slot] > 0 && !tenant.Topic.Config.AcksAfterTranscript()
-			if state.Ends[slot] != l.Ends[slot] || l.given[slot] > l.Ends[slot] || lostAcknowledged {
+			// A compactor may fold what no Image has yet. But if the segments of
+			// those events are swept, or Images are damaged, one may have had them.
+			folded := l.given[slot] - l.Ends[slot]
+			lostImages := folded > l.stray[slot] || folded > 0 && len(b.Damaged) > 0
+			if state.Ends[slot] != l.Ends[slot] || lostAcknowledged || lostImages {
 				stale |= 1 << slot
 			}
 		}
