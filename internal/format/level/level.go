@@ -100,4 +100,6 @@ const (
 	KafkaID Level = 3
 	// HiddenSchemas gives a schema another id if its first is hidden from the user. An older node finds only the first by its GUID.
 	HiddenSchemas Level = 3
+	// DrainsInImages has backups and the transcript list the drained nodes, which an older node would leave out again.
+	DrainsInImages Level = 3
 )

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -12,7 +13,7 @@ import (
 )
 
 // carryOver brings a Root that has fallen back forward again, as far as the newest Image could be
-// completed: its topics with their tables, its schemas, checkpoints and groups. Events, offset commits,
+// completed: its topics with their tables, its schemas, checkpoints, groups and drains. Events, offset commits,
 // new topics and new schemas are confirmed even beside a damaged value, which must not stop them all.
 //
 // Taking each key from the newest Image that has it would be simpler. But keys depend on each
@@ -29,6 +30,11 @@ func (f *Found) carryOver(newest *assembly) {
 	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool { return schema.Keys.Contains(key) || ledger.Keys.Contains(key) })
 	put(newest.registryAfter(f.Root))
 	put(newest.sound(ledger.Keys, 0))
+
+	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool { return isDrain(key) })
+	for _, drains := range checkup.DrainKeys {
+		put(newest.sound(drains, 0))
+	}
 
 	f.EarlierCheckpoints = f.Root.In(checkpointKeys)
 	put(newest.sound(checkpointKeys, f.Root.Revision))

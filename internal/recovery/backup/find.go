@@ -216,6 +216,9 @@ func (a *assembly) list(im *Image) {
 		if !covered && within(listedRanges, item.Key) {
 			a.lacking[item.Key] = &want{Item: item}
 		}
+		if isFirst && isDrain(item.Key) {
+			a.items[item.Key] = catalog.Item{Key: item.Key, Revision: item.Revision}
+		}
 	}
 	a.first = cmp.Or(a.first, im)
 	if isTail {

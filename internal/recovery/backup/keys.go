@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -46,7 +47,7 @@ var (
 		catalog.Prefix(index.ProposalPrefix),
 		catalog.Prefix("compactors/"),
 		catalog.Prefix("fanout/"),
-		catalog.Prefix("health/"),
+		catalog.Prefix("health/"), // but see isDrain
 		catalog.Prefix("pause/"),
 		catalog.Prefix("pulse/"),
 		catalog.Prefix("remake/"),
@@ -87,12 +88,19 @@ var (
 	}, unrecorded)
 )
 
-// listedAt returns the keys that are listed between backups, in order.
+// isDrain reports whether a key says that a node is drained. It has no value, so an Image
+// that lists it needs no older one for it, even if the drain is older than level.DrainsInImages.
+func isDrain(key string) bool { return within(checkup.DrainKeys, key) }
+
+// listedAt returns the keys that are listed between backups.
 func listedAt(l level.Level) []catalog.Range {
-	if l < level.Transcript {
+	switch {
+	case l < level.Transcript:
 		return rootRanges
+	case l < level.DrainsInImages:
+		return listedRanges
 	}
-	return listedRanges
+	return slices.Concat(listedRanges, checkup.DrainKeys)
 }
 
 // newsAt returns the keys whose change calls for an Image. The fence moves every
@@ -134,7 +142,7 @@ func within(ranges []catalog.Range, key string) bool {
 func check(item catalog.Item) error {
 	var err error
 	switch {
-	case item.Key == topic.GuardKey:
+	case item.Key == topic.GuardKey, isDrain(item.Key):
 		// It has no value.
 	case slices.Contains(cluster.GenerationKeys, item.Key):
 		if len(item.Value) != 4 {

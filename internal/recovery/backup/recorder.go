@@ -88,7 +88,7 @@ func NewRecorder(cfg Config) *Recorder {
 
 	verifyAfterAbsences(cfg.Cluster, cfg.Store)
 
-	rootNews, transcriptNews := newsAt(level.Oldest), newsAt(level.Transcript)
+	rootNews, transcriptNews := newsAt(level.Oldest), newsAt(level.Newest)
 	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
 		news := transcriptNews
 		if cfg.Cluster.Level() < level.Transcript {

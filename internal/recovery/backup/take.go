@@ -44,7 +44,7 @@ func Take(ctx context.Context, cat catalog.Reader) (*Image, error) {
 
 // takeBackup also returns the revision that it read at. It leaves out the values that are stored already.
 func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored storedValues) (*Image, catalog.Revision, error) {
-	view, err := stored.readRest(ctx, cat, append(slices.Clone(listedRanges), ledger.LogKeys))
+	view, err := stored.readRest(ctx, cat, append(slices.Clone(listedAt(level.Newest)), ledger.LogKeys))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -64,6 +64,9 @@ func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored store
 	}
 	if im.Cluster, im.Level, err = decodeIdentity(identity[0]); err != nil {
 		return nil, 0, err
+	}
+	if im.Level < level.DrainsInImages {
+		im.Items = slices.DeleteFunc(im.Items, func(item catalog.Item) bool { return isDrain(item.Key) })
 	}
 	if err := im.addEntries(ctx, cat, view.Revision); err != nil {
 		return nil, 0, err

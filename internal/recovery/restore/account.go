@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -28,6 +29,9 @@ func (b *builder) account() string {
 	b.sayEnds(p)
 	b.sayDamage(p)
 	b.sayLostEvents(p)
+	if b.Root.Level >= level.Checkups && b.Root.Level < level.DrainsInImages {
+		p.say("  - Which nodes were drained. Drain them again after accepting.")
+	}
 	p.say(`  - Later changes to topics and schemas. Repeat any deletion of a topic or of records,
     and any change of a retention, that was made after the time above. Schema ids
     %d to %d will not be given out, so an event that carries one stays untyped

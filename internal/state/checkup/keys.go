@@ -32,6 +32,10 @@ func (k keys) doubts() string   { return k.followed() + "doubt/" }
 // reports are read by the judges alone.
 func (k keys) reports() string { return "health/reports/" + string(k) + "/" }
 
+// DrainKeys are the only keys here that are no hints: nothing could compute them again.
+// They are in order, and have no values.
+var DrainKeys = []catalog.Range{catalog.Prefix(keys("broker").drains()), catalog.Prefix(keys("compactor").drains())}
+
 // Standings say which of a role's nodes should have work. They never change.
 type Standings struct {
 	Verdicts health.Verdicts

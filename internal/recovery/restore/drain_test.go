@@ -1,0 +1,99 @@
+package restore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func (w *world) setDrained(role pulse.Role, name string, drained bool) {
+	w.Must(checkup.SetDrained(w.ctx, w.Cluster, string(role), name, drained))
+}
+
+func (w *world) checkDrained(want ...string) error {
+	var got []string
+	for _, role := range []pulse.Role{pulse.Broker, pulse.Compactor} {
+		standings := must(checkup.Read(w.ctx, w.Catalog, string(role)))
+		got = append(got, slices.Sorted(maps.Keys(standings.Drained))...)
+	}
+	if !slices.Equal(got, want) {
+		return fmt.Errorf("drained are %q, and should be %q", got, want)
+	}
+	return nil
+}
+
+func TestDrainsOutliveTheCatalog(t *testing.T) {
+	for name, store := range map[string]func(*world){
+		"in the transcript": (*world).record,
+		"in a backup":       (*world).backUp,
+		"many images later": func(w *world) {
+			for range 4 {
+				w.Produce(w.a)
+				w.record()
+			}
+		},
+		"beside a damaged value": func(w *world) {
+			w.Create("c", 1)
+			w.recordWithout(topic.Key("c").Start)
+		},
+		"through two restores": func(w *world) {
+			w.record()
+			w.restore()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.setDrained(pulse.Broker, "mended", true)
+			w.record()
+			w.setDrained(pulse.Broker, "mended", false)
+			w.setDrained(pulse.Broker, "broker-1", true)
+			w.setDrained(pulse.Compactor, "compactor-1", true)
+			store(w)
+			w.restoreDespiteDamage()
+			w.Must(w.checkDrained("broker-1", "compactor-1"))
+		})
+	}
+}
+
+func TestAnUndrainOutlivesTheCatalog(t *testing.T) {
+	w := newWorld(t)
+	w.setDrained(pulse.Broker, "broker-1", true)
+	w.record()
+	w.backUp()
+	w.setDrained(pulse.Broker, "broker-1", false)
+	w.record()
+	w.restore()
+	w.Must(w.checkDrained())
+}
+
+func TestADrainFromBeforeTheUpgradeOutlivesTheCatalog(t *testing.T) {
+	w := newWorldAt(t, level.Checkups)
+	w.setDrained(pulse.Broker, "broker-1", true)
+	for range 3 {
+		w.Produce(w.a)
+		w.record()
+	}
+	w.Must(w.Cluster.RaiseLevel(w.ctx, level.DrainsInImages))
+	w.record()
+	w.restore()
+	w.Must(w.checkDrained("broker-1"))
+}
+
+func TestAtLevelTwoDrainsOutliveTheCatalog(t *testing.T) {
+	w := newWorldAt(t, level.Checkups)
+	w.setDrained(pulse.Broker, "broker-1", true)
+	w.record()
+	w.backUp()
+	if account := w.restore(); !strings.Contains(account, "Drain them again") {
+		t.Errorf("the account does not speak of drains:\n%s", account)
+	}
+	knownbug.Shows(t, w.checkDrained("broker-1"))
+}
