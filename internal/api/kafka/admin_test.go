@@ -164,3 +164,39 @@ func TestSettingsAreDescribedAndAltered(t *testing.T) {
 	cluster := ask[*kmsg.DescribeClusterResponse](f.dial(), &kmsg.DescribeClusterRequest{})
 	expect(t, "the cluster", cluster.ClusterID+"/"+*cluster.Brokers[0].Rack, "test/a")
 }
+
+// AlterConfigs replaces all settings, so its clients describe them, change one, and write all back.
+func TestSettingsThatAreWrittenBackLeaveTheTableFollowingTheStream(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	admin := f.admin()
+	describedWith := func(name, value string) map[string]*string {
+		all := map[string]*string{}
+		for _, c := range must(admin.DescribeTopicConfigs(ctx, "t"))[0].Configs {
+			all[c.Key] = c.Value
+		}
+		all[name] = &value
+		return all
+	}
+	stored := func(name string) topic.Config {
+		if err := f.others.Sync(ctx); err != nil {
+			t.Fatal(err)
+		}
+		return f.others.Current().ByName(name).Config
+	}
+	change := func(name, value string) topic.Config {
+		var all []kadm.AlterConfig
+		for name, value := range describedWith(name, value) {
+			all = append(all, kadm.AlterConfig{Name: name, Value: value})
+		}
+		expectError(t, "setting "+name+" to "+value, must(admin.AlterTopicConfigsState(ctx, all, "t"))[0].Err, nil)
+		return stored("t")
+	}
+
+	must(admin.CreateTopic(ctx, 1, 1, describedWith(topic.RetentionMs, "60000"), "copy"))
+	expect(t, "a copy's table has its own retention", stored("copy").HasTableRetention(), false)
+	for _, ms := range []string{"1209600000", "60000", "-1", "5000"} {
+		expect(t, "the table has its own retention", change(topic.RetentionMs, ms).HasTableRetention(), false)
+	}
+	change(topic.TableRetentionMs, "-1")
+	expect(t, "a retention that was chosen", change(topic.RetentionMs, "9000").TableRetention(), topic.Forever)
+}

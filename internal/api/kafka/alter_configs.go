@@ -80,6 +80,6 @@ func setConfig(config topic.Config, name string, value *string) error {
 	if value == nil {
 		return refusal{kerr.InvalidConfig, name + " needs a value"}
 	}
-	config[name] = *value
+	config.Set(name, *value)
 	return nil
 }

@@ -77,7 +77,7 @@ var commonSettings = []Setting{
 	// Keeps rows for SQL after consumers are done with them; there is no measured gain. Off because it takes room, and
 	// DeleteRecords then deletes no rows. Set it if analysts need more history than consumers. No journal entry covers
 	// the choice; docs/retention.md does.
-	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, or longer. If it is set, DeleteRecords does not reach the table.", between(-1, math.MaxInt64)},
+	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, which empty stands for, or longer. If it is set, DeleteRecords does not reach the table.", between(-1, math.MaxInt64)},
 	{"unclean.leader.election.enable", "false", noEffect, isFlag},
 }
 
@@ -257,11 +257,18 @@ func (c Config) Value(name string) string {
 	if value, ok := c[name]; ok {
 		return value
 	}
-	if name == TableRetentionMs {
-		return c.Value(RetentionMs)
-	}
 	s, _ := setting(name)
 	return s.Default
+}
+
+// Set gives a setting a value. Clients write back all that they were told of a topic, so
+// setting what Value returns must change nothing: an empty TableRetentionMs stands for none.
+func (c Config) Set(name, value string) {
+	if name == TableRetentionMs && value == "" {
+		delete(c, name)
+		return
+	}
+	c[name] = value
 }
 
 func (c Config) number(name string) int64 {
@@ -283,7 +290,12 @@ func (c Config) AcksAfterTranscript() bool { return c[AckAfterTranscript] != "fa
 func (c Config) Retention() time.Duration { return c.duration(RetentionMs) }
 
 // TableRetention is how long the table keeps an event.
-func (c Config) TableRetention() time.Duration { return c.duration(TableRetentionMs) }
+func (c Config) TableRetention() time.Duration {
+	if !c.HasTableRetention() {
+		return c.Retention()
+	}
+	return c.duration(TableRetentionMs)
+}
 
 // TableColumns is where the table's typed columns come from.
 func (c Config) TableColumns() string { return c.Value(TableColumns) }

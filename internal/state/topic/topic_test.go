@@ -152,7 +152,7 @@ func TestADefinitionWithAllOfKafkasDefaultsIsAccepted(t *testing.T) {
 		kafkas[name] = value
 	}
 	for _, s := range allSettings {
-		own[s.Name] = Config{}.Value(s.Name)
+		own.Set(s.Name, Config{}.Value(s.Name))
 	}
 	_, nodes := twoRegistries()
 	for name, config := range map[string]Config{"kafkas": kafkas, "own": own} {
