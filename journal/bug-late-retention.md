@@ -7,7 +7,7 @@ six, which is the promised limit. And in a table of seven bands, a pass left exp
 A pass gave each band an equal share of its 2,048 files, and went on at once only if it had dropped half of that number.
 
 **Fix.** A table is folded at least once in a quarter of its retention, though no more often than with the default lag. What some bands leave of their shares goes to the others.
-A file that is folded after the compactors were down can still span more, up to an hour.
+A file that is folded after the compactors were down can still span more, up to an hour: see [what was done about that](bug-lowered-retention-is-late.md).
 
 **Tests.** `TestLongLagDoesNotMakeRetentionLate` and `TestOneBandOfManyMayDropMoreThanItsShare`. Both fail without the fix.
 

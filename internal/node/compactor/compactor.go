@@ -157,7 +157,7 @@ func (c *Compactor) run(ctx context.Context) error {
 		Schemas:           func() any { return schemas.Current() },
 		BackfillBytesPerS: cfg.BackfillBytesPerS, TrimBytesPerS: cfg.TrimBytesPerS,
 		Grace: cfg.Grace, MemoryBytes: cfg.MergeBytes(), Owns: crew.OwnsBand, Busy: bands.Behind,
-		Borrow: folder.Reserve, Proposed: committer.Nudge, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Borrow: folder.Reserve, Proposed: committer.Nudge, Now: cfg.Now, Past: cfg.Past, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	recorder, err := backup.Open(ctx, backup.Config{
 		Catalog: cat, Store: store, Cluster: member, BackupEvery: cfg.BackupEvery,

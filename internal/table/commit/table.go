@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// maxTidyEvery batches expiry, since each costs a snapshot and rewrites pages.
-	maxTidyEvery = time.Minute
+	// maxTidyEvery batches expiry, since each costs a snapshot and rewrites pages. Expiry is
+	// promised within a minute, of which the clock's slack and activeFor can take 10 s each.
+	maxTidyEvery = 30 * time.Second
 	// activeFor is longer than between two folds of a table with the default lag.
 	activeFor = 10 * time.Second
 	// maxLead keeps one slow upload from making the next commit miss much.

@@ -3,6 +3,7 @@
 // An event's age is that of its commit, whatever its timestamp says. A file
 // expires when its newest event has, and only together with all files before it
 // in its chain, so every partition loses a prefix and no event goes early.
+// Package merge moves the starts into a file that spans too long to wait for.
 package expire
 
 import (

@@ -23,7 +23,9 @@ const (
 	maxConflicts = 64
 )
 
-// A Deleter serves Kafka's DeleteRecords.
+var errRetentionRaised = errors.New("the topic's retention has been raised")
+
+// A Deleter raises starts outside of a table's commits, as Kafka's DeleteRecords does.
 type Deleter struct {
 	Catalog catalog.Reader
 	Cluster *cluster.Cluster
@@ -38,11 +40,26 @@ type Deleter struct {
 // The stream loses the events at once. Compactors then take them out of the table:
 // see FollowsStarts.
 func (d Deleter) DeleteRecords(ctx context.Context, id topic.ID, starts map[int32]record.Offset) (index.Offsets, error) {
+	return d.insist(ctx, id, starts, topic.Forever)
+}
+
+// Expire raises starts past events that have outlived a retention. It does
+// nothing, and reports false, if the topic has been given a longer one since.
+func (d Deleter) Expire(ctx context.Context, id topic.ID, starts map[int32]record.Offset, retention time.Duration) (bool, error) {
+	_, err := d.insist(ctx, id, starts, retention)
+	if errors.Is(err, errRetentionRaised) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// insist raises starts, provided that the topic's retention is at most maxRetention.
+func (d Deleter) insist(ctx context.Context, id topic.ID, starts map[int32]record.Offset, maxRetention time.Duration) (index.Offsets, error) {
 	backoff := catalog.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 	tries, conflicts := 0, 0
 	for {
 		// Raising a start twice does no harm, so an unknown outcome is just tried again.
-		now, err := d.raise(ctx, id, starts)
+		now, err := d.raise(ctx, id, starts, maxRetention)
 		switch {
 		case errors.Is(err, catalog.ErrConflict):
 			conflicts++
@@ -64,11 +81,14 @@ func (d Deleter) DeleteRecords(ctx context.Context, id topic.ID, starts map[int3
 	}
 }
 
-func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record.Offset) (index.Offsets, error) {
+func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record.Offset, maxRetention time.Duration) (index.Offsets, error) {
 	set := d.Topics.Current()
 	t := set.ByID(id)
 	if t == nil {
 		return nil, topic.ErrNotFound
+	}
+	if t.Config.Retention() > maxRetention {
+		return nil, errRetentionRaised
 	}
 	roots, _, err := index.ReadRoots(ctx, d.Catalog, catalog.Latest, id)
 	if err != nil {
@@ -93,8 +113,12 @@ func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record
 	if err != nil {
 		return nil, err
 	}
+	txn := root.Swap(id, next, nil)
+	if maxRetention != topic.Forever {
+		txn.If = append(txn.If, set.Unchanged(t))
+	}
 	exists := func(newer *topic.Set) bool { return newer.ByID(id) != nil }
-	if err := d.Topics.CommitGuarded(ctx, set, exists, generation, root.Swap(id, next, nil)); err != nil {
+	if err := d.Topics.CommitGuarded(ctx, set, exists, generation, txn); err != nil {
 		return nil, err
 	}
 	return d.Index.Starts(ctx, next)

@@ -226,6 +226,7 @@ func (s *scene) runMerger(what string, done func() bool) {
 		Owns: func(index.Band) bool { return true }, Busy: never, Proposed: func(topic.ID) {},
 		Borrow: func(context.Context, int64) (func(), error) { return func() {}, nil },
 		Now:    func() time.Time { return time.Now().Add(2 * time.Hour) }, // so that nothing is worth waiting for
+		Past:   time.Now,
 	})
 	running.Go(func() { merger.Run(ctx) })
 	s.await(what, done)

@@ -61,6 +61,7 @@ type Config struct {
 	Borrow   func(ctx context.Context, bytes int64) (release func(), err error) // the memory of one merge
 	Proposed func(topic.ID)                                                     // is told of each table that has a new proposal
 	Now      func() time.Time                                                   // for the Policy
+	Past     func() time.Time                                                   // the clock for retention: see expire.Apply
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -117,6 +118,7 @@ type chain struct {
 	busy atomic.Bool // the rest belongs to whoever set it
 
 	settled  index.Serial // no file before this needs merging
+	cutMs    int64        // the starts are past the events that were committed before
 	trim     trimRound
 	backfill backfillRound
 	idleAt   basis // on which there was nothing to wait for
@@ -254,13 +256,15 @@ func (m *Merger) tend(ctx context.Context, c *chain, b basis) error {
 	if err != nil || slices.ContainsFunc(table.Proposals, (*index.Proposal).IsMerge) {
 		return err
 	}
+	cutPending, cutErr := m.cut(ctx, t, c, table.Root)
 	grower, err := m.Layouts.Current(ctx, t, table)
 	if err != nil {
 		return err
 	}
 	layout := grower.Layout()
 	p, planErr := m.plan(ctx, t, c, table.Root, layout)
-	if planErr == nil && !p.pending {
+	planErr = errors.Join(planErr, cutErr)
+	if planErr == nil && !p.pending && !cutPending {
 		c.idleAt = b
 	}
 

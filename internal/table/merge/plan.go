@@ -64,9 +64,11 @@ func (p Policy) largeBytes() int64 { return p.TargetBytes * 3 / 10 }
 func NewPolicy(memoryBytes int64, grace, retention time.Duration) Policy {
 	return Policy{
 		TargetBytes: targetFor(memoryBytes), BehindBytes: targetFor(memoryBytes / 2),
-		Wait: waitFor(grace), MaxSpan: min(retention/4, time.Hour),
+		Wait: waitFor(grace), MaxSpan: spanFor(retention),
 	}
 }
+
+func spanFor(retention time.Duration) time.Duration { return min(retention/4, time.Hour) }
 
 func waitFor(grace time.Duration) time.Duration { return min(max(grace, minWait), maxWait) }
 
