@@ -1,21 +1,16 @@
-# A schema's id confirmed a guess at a hidden subject's schema
+# Open: a schema's id confirms a guess at a hidden subject's schema
 
-**How it showed.** A user who may write one topic registered a text under its subject. The id was an old one if any subject had that text, and a new one otherwise.
-It took the whole text, and told no subject's name. Each wrong guess is stored, and counts towards the user's [limits](../docs/limits.md).
+**How it shows.** A user who may write one topic registers a text under its subject. The id is an old one if any subject has that text, and a new one otherwise.
+It takes the whole text, and tells no subject's name. Each wrong guess is stored, and counts towards the user's [limits](../docs/limits.md).
 
-**Cause.** One text had one id in the whole registry.
+**Cause.** One text has one id in the whole registry.
 
-**Fix**, from format level 3. A user gets an old id only if the subject has had it, or the user may read a subject that has it, or has registered it first. Otherwise the schema is stored again
-under a new id, just as a wrong guess is. So a GUID can stand for several ids. A lookup by GUID gives the first that its user may read, and a table takes the one of its own topic, or else a shared one.
-Super users and open clusters still get the first id.
+**Tried, and undone.** From format level 3, a user who might read no subject with the text got a new id for it. That was built, and the test below passed.
+But two teams that share a schema then had two ids for it, and events name only one. When the second team's events were copied unchanged to another topic, and an operator
+registered the schema there, that subject got the first team's id. The copy's rows stayed untyped, and its consumers got 404 for every event. An independent tester of the
+columns found that on a secured cluster, with stock clients and no fault. It is worse than the leak, so the change was undone. `TestCopiedEventsKeepTheirSchemaThoughAnotherTeamHadItFirst` keeps it so.
 
-**Tests.** `TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema`, `TestASchemaHasOneIDForAllWhoMayKnowOfIt`, `TestAGUIDTypesATopicsRowsThoughItsFirstIDIsAnotherTopics`.
+**Why it was not mended**, argued and not run. A copy works only if an id can be read, and types a table's rows, wherever the topic's own subject has the same text. A guesser can then register
+its guess, and try the earlier ids, which are few, by a lookup or in events of its own. That is the same leak. Only making every copy name its source would close it, and no client does that.
 
-**Cost.** A schema that strangers share is stored, and charged, once for each. Say that two of them have registered it for their topics, and a third copies events from one topic to the other unchanged.
-Those then name an id that the second topic's subject lacks: its table keeps them whole, and its consumers need Read on the first topic to look the schema up.
-Ids still come from one series, so they tell how many schemas others have registered.
-
-## Still open: before `tarn upgrade`
-
-An older node finds only a GUID's first id. If that is hidden, it refuses the lookup, and keeps whole the events that name the GUID in a header. So no second id is given while such a node may run.
-That was argued, not run. **Test:** `TestAtLevelTwoAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema`, expected to fail.
+**Test.** `TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema`, expected to fail.

@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -25,13 +24,9 @@ func newHandlers(t *testing.T, cat catalog.Catalog) [2]http.Handler {
 	return newSecuredHandlers(t, cat, nil)
 }
 
-func newSecuredHandlers(t *testing.T, cat catalog.Catalog, users *access.Registry) [2]http.Handler {
-	return newHandlersAt(t, cat, users, level.Newest)
-}
-
-func newHandlersAt(t *testing.T, cat catalog.Catalog, users *access.Registry, at level.Level) (handlers [2]http.Handler) {
+func newSecuredHandlers(t *testing.T, cat catalog.Catalog, users *access.Registry) (handlers [2]http.Handler) {
 	log := slog.New(slog.DiscardHandler)
-	member, err := cluster.JoinAt(t.Context(), cat, objstore.NewMemory(), at)
+	member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -119,9 +119,6 @@ func draftOf(r *http.Request) (schema.Draft, error) {
 		}
 	}
 	draft := schema.Draft{Type: body.SchemaType, Text: body.Schema, References: body.References, ID: body.ID, Version: body.Version, MayUse: mayUse}
-	if rights := gate.CallerOf(r).Rights; !rights.Super() {
-		draft.MayRead = func(subject string) bool { return mayRead(rights, subject) }
-	}
 	if m := body.Metadata; len(m.Tags)+len(m.Properties)+len(m.Sensitive) > 0 {
 		draft.Metadata = &m
 	}

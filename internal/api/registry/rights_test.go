@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/api/gate/gatetest"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -101,11 +99,10 @@ func TestDamageToAHiddenSubjectDoesNotGiveAwayItsName(t *testing.T) {
 	play(t, `GET /subjects/mine-value/versions -> 500 ...merger-value...`, as(access.Admin, "any"))
 }
 
-// guessAt reports whether a user can tell a right guess at a hidden subject's schema from a wrong one.
-func guessAt(t *testing.T, at level.Level) error {
+func TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
 	answerToAGuess := func(hidden string) string {
 		users := gatetest.New(t)
-		routes := newHandlersAt(t, catalog.NewMemory(), users.Registry, at)[0]
+		routes := newSecuredHandlers(t, catalog.NewMemory(), users.Registry)[0]
 		register := func(user, topic, text string) string {
 			request := httptest.NewRequest(http.MethodPost, "/subjects/"+topic+"-value/versions", strings.NewReader(text))
 			request.Header.Set("Authorization", users.Add(user, access.Write, topic))
@@ -119,23 +116,14 @@ func guessAt(t *testing.T, at level.Level) error {
 		register("alice", "secret", hidden)
 		return register("eve", "mine", `{"schema":"\"int\""}`)
 	}
+	var verdict error
 	if answerToAGuess(`{"schema":"\"int\""}`) != answerToAGuess(`{"schema":"\"long\""}`) {
-		return errors.New("a right guess gets another answer than a wrong one")
+		verdict = errors.New("a right guess gets another answer than a wrong one")
 	}
-	return nil
+	knownbug.Shows(t, verdict)
 }
 
-func TestAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
-	if err := guessAt(t, level.Newest); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAtLevelTwoAnIDDoesNotConfirmAGuessAtAHiddenSubjectsSchema(t *testing.T) {
-	knownbug.Shows(t, guessAt(t, level.HiddenSchemas-1))
-}
-
-func TestASchemaHasOneIDForAllWhoMayKnowOfIt(t *testing.T) {
+func TestCopiedEventsKeepTheirSchemaThoughAnotherTeamHadItFirst(t *testing.T) {
 	users := gatetest.New(t)
 	routes := newSecuredHandlers(t, catalog.NewMemory(), users.Registry)[0]
 	as := func(user string, op access.Operation, topic string) http.Handler {
@@ -145,37 +133,9 @@ func TestASchemaHasOneIDForAllWhoMayKnowOfIt(t *testing.T) {
 			routes.ServeHTTP(w, r)
 		})
 	}
-	const text, respelled = `{"schema":"\"int\""}`, `{"schema":"{\"type\":\"int\"}"}`
-	admin, alice, eve := as(access.Admin, access.Read, "any"), as("alice", access.Write, "secret"), as("eve", access.Write, "mine")
-	play(t, `POST /subjects/secret-value/versions `+text+` -> 200 {..."id":1,...`, alice)
-	play(t, `
-		POST /subjects/mine-value/versions `+text+` -> 200 {..."id":2,...
-		POST /subjects/mine-value/versions `+respelled+` -> 200 {..."id":2,...
-		POST /subjects/mine-key/versions `+text+` -> 200 {..."id":2,...
-		GET /schemas/ids/1 -> 404 ...
-		GET /schemas/ids/2/subjects -> 200 ["mine-key","mine-value"]
-	`, eve)
-	play(t, `POST /subjects/third-value/versions `+text+` -> 200 {..."id":1,...`, as("all", access.Write, "*"))
-
-	// Each finds it by its GUID, under the id that they may read.
-	response := httptest.NewRecorder()
-	eve.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/schemas/ids/2", nil))
-	var found struct{ GUID string }
-	if err := json.Unmarshal(response.Body.Bytes(), &found); err != nil {
-		t.Fatal(err)
-	}
-	play(t, `GET /schemas/guids/`+found.GUID+` -> 200 {"id":1,...`, alice)
-	play(t, `GET /schemas/guids/`+found.GUID+` -> 200 {"id":2,...`, eve)
-	play(t, `GET /schemas/guids/`+found.GUID+` -> 404 ...`, as("other", access.Read, "other"))
-
-	// Stored events name the id that their subject had.
-	play(t, `
-		DELETE /subjects/mine-value -> 200 ...
-		POST /subjects/mine-value/versions `+text+` -> 200 {..."id":2,...
-		DELETE /subjects/mine-value -> 200 ...
-		DELETE /subjects/mine-value?permanent=true -> 200 ...
-		DELETE /subjects/mine-key -> 200 ...
-		DELETE /subjects/mine-key?permanent=true -> 200 ...
-	`, admin)
-	play(t, `POST /subjects/mine-value/versions `+text+` -> 200 {..."id":2,...`, eve)
+	const registers = `-value/versions {"schema":"\"int\""} -> 200 {..."id":1,...`
+	play(t, `POST /subjects/eu`+registers, as("alice", access.Write, "eu"))
+	play(t, `POST /subjects/us`+registers, as("bob", access.Write, "us"))
+	play(t, `POST /subjects/us_copy`+registers, as(access.Admin, access.Read, "any"))
+	play(t, `GET /schemas/ids/1 -> 200 ...`, as("reader", access.Read, "us_copy"))
 }

@@ -72,18 +72,16 @@ func textOf(q query) query {
 }
 
 func schemaOf(s *schema.Set, r *http.Request) (*schema.Schema, error) {
-	var named []*schema.Schema
+	var found *schema.Schema
 	if id, err := strconv.ParseInt(r.PathValue("id"), 10, 32); err == nil {
-		named = append(named, s.ByID(schema.ID(id)))
+		found = s.ByID(schema.ID(id))
 	} else if guid, err := uuid.Parse(r.PathValue("guid")); err == nil {
-		named = s.ByGUID(guid)
+		found = s.ByGUID(guid)
 	}
-	for _, found := range named {
-		if found != nil && readableID(s, r, found.ID) {
-			return found, nil
-		}
+	if found == nil || !readableID(s, r, found.ID) {
+		return nil, fmt.Errorf("%w: %s", schema.ErrNoSchema, r.PathValue("id")+r.PathValue("guid"))
 	}
-	return nil, fmt.Errorf("%w: %s", schema.ErrNoSchema, r.PathValue("id")+r.PathValue("guid"))
+	return found, nil
 }
 
 func getSchema(s *schema.Set, r *http.Request) (any, error) {

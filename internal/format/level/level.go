@@ -98,8 +98,6 @@ const (
 	OwingHint Level = 3
 	// KafkaID gives a cluster that is founded at this level an id of Kafka's form. An older broker would show another.
 	KafkaID Level = 3
-	// HiddenSchemas gives a schema another id if its first is hidden from the user. An older node finds only the first by its GUID.
-	HiddenSchemas Level = 3
 	// DrainsInImages has backups and the transcript list the drained nodes, which an older node would leave out again.
 	DrainsInImages Level = 3
 )

@@ -22,8 +22,6 @@ type Draft struct {
 	// MayUse, if set, is asked about each subject that the schema needs, directly or not.
 	// Messages about a draft quote those, and a table shows their fields.
 	MayUse func(subject string) error
-	// MayRead, if set, tells which subjects the sender may read. It gets no id that only the others have.
-	MayRead func(subject string) bool
 
 	// Only a subject in Import mode takes these.
 	ID      ID
@@ -36,8 +34,6 @@ type candidate struct {
 	parsed *idl.Schema
 	// bare is the GUID that it would have without its metadata.
 	bare uuid.UUID
-	// same is the stored schema whose id it is to get, or nil. Only Register sets it.
-	same *Schema
 	// compared remembers verdicts, which never change.
 	compared map[comparison][]string
 }
@@ -163,7 +159,7 @@ func (s *Set) checkNames(schema *Schema) (err error) {
 		other, repeated := first[r.Name]
 		if !repeated {
 			first[r.Name] = r
-		} else if earlier := s.byID[other.ID]; earlier.Text != target.Text && earlier.GUID != target.GUID {
+		} else if s.byID[other.ID].Text != target.Text {
 			err = fmt.Errorf("%w: it needs both version %d of %s and version %d of %s as %q; make all its references use the same",
 				shred.ErrInvalid, other.Version, other.Subject, r.Version, r.Subject, r.Name)
 		}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/google/uuid"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -105,7 +104,6 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		return Registered{}, cmp.Or(s.Damage(), err)
 	}
 	_, _ = s.incompatibilities(ctx, early, s.Subject(subject).Upto(Live), s.Level(subject))
-	early.same = r.knownAs(ctx, s, subject, d, early.GUID)
 	earlyValuesErr := s.checkValues(subject, early)
 
 	return change(ctx, r, func(s *Set) (Registered, edit, error) {
@@ -113,7 +111,6 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		if err != nil {
 			return Registered{}, edit{}, err
 		}
-		c.same = r.knownAs(ctx, s, subject, d, c.GUID)
 		valuesErr := earlyValuesErr
 		if c.parsed != early.parsed {
 			valuesErr = s.checkValues(subject, c)
@@ -130,39 +127,6 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		}
 		return Registered{s.byID[v.ID], v.Number}, e, err
 	})
-}
-
-// knownAs returns the stored schema whose id d is to get, or nil if it needs a new one. An id that
-// only hidden subjects have would tell d's sender that it has guessed what one of them holds.
-func (r *Registry) knownAs(ctx context.Context, s *Set, subject string, d Draft, guid uuid.UUID) *Schema {
-	all := s.byGUID[guid]
-	if len(all) == 0 {
-		return nil
-	}
-	// The subject's own id comes first, since its topic's events may name that.
-	for _, schema := range all {
-		if s.Subject(subject).hasHad(schema.ID) {
-			return schema
-		}
-	}
-	if d.MayRead == nil || r.cfg.Cluster.Level() < level.HiddenSchemas {
-		return all[0]
-	}
-	readable := map[ID]bool{}
-	for name, other := range s.subjects {
-		if d.MayRead(name) {
-			for _, v := range other.Versions {
-				readable[v.ID] = true
-			}
-		}
-	}
-	user := limit.ClientOf(ctx).User
-	for _, schema := range all {
-		if readable[schema.ID] || user != "" && schema.User == user {
-			return schema
-		}
-	}
-	return nil
 }
 
 // checkLevel refuses what a node of the cluster's format level would drop or fail to parse.

@@ -90,8 +90,8 @@ func (s *Set) register(ctx context.Context, name string, d Draft, c candidate) (
 	if n := len(subject.Versions); n > 0 {
 		v.Number = subject.Versions[n-1].Number + 1
 	}
-	if c.same != nil {
-		v.ID = c.same.ID
+	if same := s.byGUID[c.GUID]; same != nil {
+		v.ID = same.ID
 	}
 	var err error
 	if s.Mode(name) == Import {

@@ -202,30 +202,6 @@ func TestATableTakesTheSchemasThatItsEventsNameAndFit(t *testing.T) {
 	}
 }
 
-func TestAGUIDTypesATopicsRowsThoughItsFirstIDIsAnotherTopics(t *testing.T) {
-	cfg := newConfig()
-	cfg.Secured = true
-	r := New(cfg)
-	must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
-	draft := record("total")
-	draft.MayRead = func(string) bool { return false }
-	must(r.Register(ctx, "secret-value", draft))
-	must(r.Register(ctx, "shop.Order", draft))
-	own := must(r.Register(ctx, "orders-shop.Order", draft))
-
-	survey := new(shred.Survey)
-	writer := must(tablefile.NewWriter(shred.Layout{Extra: true}))
-	writer.Survey(survey)
-	var headers kafka.Headers
-	headers.Add([]byte(shred.SchemaHeader), append([]byte{1}, own.GUID[:]...))
-	must(0, writer.Add(0, 0, 0, &kafka.Record{Value: []byte{2}, Headers: headers}))
-	must(0, r.Sync(ctx))
-	layout := must(r.Evolve("orders", shred.Layout{Extra: true}, survey.Schemas()))
-	if own.ID != 3 || len(layout.Plans) != 1 || !layout.Knows(3) || layout.Lacks(shred.SchemaName{GUID: own.GUID}) {
-		t.Errorf("the topic's schema has the id %d, and its table the plans %+v", own.ID, layout.Plans)
-	}
-}
-
 func TestMetadataAndBuiltInImportsWaitForTheUpgrade(t *testing.T) {
 	cat, store := catalog.NewMemory(), objstore.NewMemory()
 	must(cluster.JoinAt(ctx, cat, store, level.Oldest))

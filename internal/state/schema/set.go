@@ -41,7 +41,7 @@ type Set struct {
 	revision catalog.Revision // of head
 	lastID   ID
 	byID     map[ID]*Schema
-	byGUID   map[uuid.UUID][]*Schema // by ascending id
+	byGUID   map[uuid.UUID]*Schema
 	subjects map[string]*Subject
 	usage    limit.Tally
 	damage   []error
@@ -54,7 +54,7 @@ func (s *Set) Revision() catalog.Revision { return s.revision }
 //
 // It leaves out what it cannot read, and the subjects that name such a schema.
 func (s *Set) next(items []catalog.Item) *Set {
-	next := &Set{byID: map[ID]*Schema{}, byGUID: map[uuid.UUID][]*Schema{}, subjects: map[string]*Subject{}}
+	next := &Set{byID: map[ID]*Schema{}, byGUID: map[uuid.UUID]*Schema{}, subjects: map[string]*Subject{}}
 	known := make(map[string]*Schema, len(s.byID))
 	for id, schema := range s.byID {
 		known[idKey(id)] = schema
@@ -116,7 +116,8 @@ func (s *Set) takeSchema(item catalog.Item, schema *Schema) error {
 	}
 	s.byID[schema.ID] = schema
 	s.usage.Add(schema.User, cost(item.Value))
-	s.byGUID[schema.GUID] = append(s.byGUID[schema.GUID], schema)
+	// An import can give one schema several ids. The lowest is its usual one.
+	s.byGUID[schema.GUID] = cmp.Or(s.byGUID[schema.GUID], schema)
 	s.lastID = max(s.lastID, schema.ID)
 	return nil
 }
@@ -139,9 +140,8 @@ func (s *Set) UnreadableKeys() int { return len(s.damage) }
 // ByID returns a schema, or nil.
 func (s *Set) ByID(id ID) *Schema { return s.byID[id] }
 
-// ByGUID returns a schema under each of its ids, the lowest first. It has several
-// after an import, or if users have registered it who may not read each other's subjects.
-func (s *Set) ByGUID(guid uuid.UUID) []*Schema { return s.byGUID[guid] }
+// ByGUID returns a schema, or nil.
+func (s *Set) ByGUID(guid uuid.UUID) *Schema { return s.byGUID[guid] }
 
 // Subject returns an empty Subject for a name that is not in use.
 func (s *Set) Subject(name string) *Subject {

@@ -181,33 +181,22 @@ func (s *Set) checkStored(schema shred.Schema) error {
 // exist, or if typing the topic's rows by it would show fields to users who may not read them.
 // A subject that is named after no topic is shared, but what it refers to need not be.
 func (r *Registry) usable(s *Set, sighted []*shred.Sighted, topicName string) []*Schema {
-	// A GUID can stand for several ids, of which this topic may use only some.
-	named := make([][]*Schema, len(sighted))
-	for i, seen := range sighted {
-		named[i] = s.byGUID[seen.Name.GUID]
-		if schema := s.byID[ID(seen.Name.ID)]; schema != nil {
-			named[i] = []*Schema{schema}
-		}
-	}
-	standingOf := func(*Schema) standing { return own }
-	if r.cfg.Secured {
-		standings := r.standings(s, slices.Concat(named...), topicName)
-		standingOf = func(schema *Schema) standing {
-			least := standings[schema.ID]
-			if least == shared {
-				s.eachNeeded(schema, func(needed Reference, _ *Schema) { least = min(least, standings[needed.ID]) })
-			}
-			return least
-		}
-	}
 	schemas := make([]*Schema, len(sighted))
-	for i, candidates := range named {
-		best := hidden
-		for _, schema := range candidates {
-			if its := standingOf(schema); its > best {
-				best = its
-				schemas[i] = schema
-			}
+	for i, seen := range sighted {
+		schemas[i] = cmp.Or(s.byID[ID(seen.Name.ID)], s.byGUID[seen.Name.GUID])
+	}
+	if !r.cfg.Secured {
+		return schemas
+	}
+	standings := r.standings(s, schemas, topicName)
+	for i, schema := range schemas {
+		if schema == nil || standings[schema.ID] == own {
+			continue
+		}
+		least := standings[schema.ID]
+		s.eachNeeded(schema, func(needed Reference, _ *Schema) { least = min(least, standings[needed.ID]) })
+		if least == hidden {
+			schemas[i] = nil
 		}
 	}
 	return schemas
@@ -227,8 +216,10 @@ const (
 func (r *Registry) standings(s *Set, schemas []*Schema, topicName string) map[ID]standing {
 	standings := map[ID]standing{}
 	for _, schema := range schemas {
-		standings[schema.ID] = hidden
-		s.eachNeeded(schema, func(needed Reference, _ *Schema) { standings[needed.ID] = hidden })
+		if schema != nil {
+			standings[schema.ID] = hidden
+			s.eachNeeded(schema, func(needed Reference, _ *Schema) { standings[needed.ID] = hidden })
+		}
 	}
 	if len(standings) == 0 {
 		return nil
@@ -364,5 +355,5 @@ func (s *Set) checkValues(subject string, c candidate) error {
 		return nil
 	}
 	// An id keeps the first spelling that was registered, and the table will be given that.
-	return shred.Check(s.forTable(1, cmp.Or(c.same, c.Schema)))
+	return shred.Check(s.forTable(1, cmp.Or(s.byGUID[c.GUID], c.Schema)))
 }
