@@ -8,15 +8,22 @@ When the first broker woke, it deleted the new topic. A late `retention.ms=1000`
 **Fix.** A broker already [knows when it has been out of the routing, and how early a request may have been sent](bug-order-after-a-pause.md). Before it changes topics, users, ACLs or quotas it now compares the two, on a fresh
 reading of the routing. If the request may be the older, it closes the connection, and a client that still wants the change sends it again over a new one. A request for several topics looks again before each, once a second has passed.
 
-**Cost.** One read of the catalog for most such requests. For up to 30 s after a broker has lost its lease, as all do when the catalog stalls, the first change over an older connection is dropped.
-Clients that retry on a new connection notice nothing. librdkafka's admin calls do not retry, and fail once.
+**What the first fix got wrong.** A second tester tried it with twelve admin clients.
 
-**Tests.** `TestAChangeThatMayHaveWaitedThroughAnAbsenceIsNotMade` and `TestAChangeStopsBetweenTwoTopicsAfterAnAbsence`, in `internal/api/kafka`.
+- KafkaJS opened its connection during the pause, so its request looked new. The kernel knows when it came, and on Linux the broker now asks (`TCP_INFO`).
+- After a stall of the catalog every broker has been away, and a fresh change over an idle connection was dropped: eight of the twelve failed the call. Now a request that the kernel got after the absence is dropped
+  only if another broker stayed in the routing throughout, so that the client had one to turn to.
+
+**Cost.** One read of the catalog for most such requests. For up to 30 s after a broker's own pause or cut-off, the first change over an older connection to it is dropped, even if it is fresh.
+Java, franz-go and Sarama 1.62 send it again. librdkafka, kafka-python, aiokafka, KafkaJS and kafka-go fail that call, and Sarama 1.45's admin client must be made anew, as after any lost connection.
+
+**Tests.** `TestAChangeThatMayHaveWaitedThroughAnAbsenceIsNotMade`, `TestAChangeIsNotDroppedAfterAllBrokersWereAway` and `TestAChangeStopsBetweenTwoTopicsAfterAnAbsence`, in `internal/api/kafka`,
+and `TestAChangeOverAConnectionThatWasOpenedDuringAPauseIsNotMade`, in `test/protocol`.
 
 ## Still open
 
-A request can be late without the broker's having been away: a proxy or the client's own network held it back, or the pause was shorter than the lease. It can also come over 30 s after the broker is back,
-or the pause can fall between the check and the commit. `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` shows the first, and is expected to fail.
+A request can be late without the broker's having been away: a proxy or the client's own network held it back, or the pause was shorter than the lease. After a cut-off it can also come over 30 s late, or find that no other broker has stayed,
+and a pause can fall between the check and the commit. `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` shows the first, and is expected to fail.
 
 Those bytes are what a client sends that wants the change now, over a connection that has been idle: these requests have no time, and name topics by name. The only defence is to drop every such request once,
 which would fail each of librdkafka's admin calls on a healthy cluster. Apache Kafka carries such a request out too. A client that closes its connection after a timeout is safe from most of this.

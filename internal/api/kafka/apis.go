@@ -62,6 +62,7 @@ type api struct {
 	newest        int16
 	firstFlexible int16 // the version from which lengths are varints, and tags exist
 	appetite      appetite
+	changes       bool       // see changing
 	outlines      []outlined // by version; Produce and Fetch are decoded by hand, and have none
 
 	// answer encodes the body of the reply. An error closes the connection.

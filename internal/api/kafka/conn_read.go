@@ -129,6 +129,9 @@ func (c *conn) take(r *request, size int) error {
 	}
 	c.who, r.arrived = r.who, time.Now()
 	r.sentAfter = c.backlog.sentAfter(r.arrived)
+	if r.api.changes {
+		r.received = c.lastReceived()
+	}
 	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) && !r.who.relay() {
 		c.carriesEvents.Store(true)
 	}

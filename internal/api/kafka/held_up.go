@@ -30,12 +30,12 @@ var errHeldUp = refusal{kerr.RequestTimedOut, "this broker has been away since t
 func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
 	var none Req
 	handle = lasting(handle)
-	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
+	a := newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
 		req, err := c.decode(r)
 		if err != nil {
 			return err
 		}
-		ctx, watch := c.charging(r.who), newAbsenceWatch(c.server.cfg.Router.From(r.who.zone), r.sentAfter)
+		ctx, watch := c.charging(r.who), newAbsenceWatch(c.server.cfg.Router.From(r.who.zone), r.sentAfter, r.received)
 		checking, cancel := context.WithTimeout(ctx, changeLimit)
 		defer cancel()
 		if err := watch.check(checking); errors.Is(err, errHeldUp) {
@@ -46,17 +46,34 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 		}
 		return c.respond(r, handle(c.server, withWatch(ctx, watch), r.who, req.(Req)), out)
 	})
+	a.changes = true
+	return a
+}
+
+// lastReceived returns when the kernel last got data. A paused broker's goes on
+// taking connections and requests, which then only look as if they had just come.
+func (c *conn) lastReceived() time.Time {
+	var path pathInfo
+	if c.tcp != nil {
+		path, _ = readPathInfo(c.tcp)
+	}
+	return time.Now().Add(-path.silent)
 }
 
 // An absenceWatch finds out whether the broker has been away since one request was sent.
 type absenceWatch struct {
-	routing route.Viewpoint
-	sent    time.Time // at the earliest
-	checked time.Time // it had not been until then
+	routing  route.Viewpoint
+	sent     time.Time // at the earliest, which is a guess
+	received time.Time // by this machine
+	checked  time.Time // it had not been until then
 }
 
-func newAbsenceWatch(routing route.Viewpoint, sent time.Time) *absenceWatch {
-	return &absenceWatch{routing: routing, sent: sent, checked: sent}
+func newAbsenceWatch(routing route.Viewpoint, sent, received time.Time) *absenceWatch {
+	w := &absenceWatch{routing: routing, sent: sent, received: received, checked: sent}
+	if received.Before(sent) {
+		w.checked = received
+	}
+	return w
 }
 
 // check returns errHeldUp if it has. A nil watch finds nothing.
@@ -68,7 +85,10 @@ func (w *absenceWatch) check(ctx context.Context) error {
 	if err := w.routing.Sync(ctx); err != nil {
 		return err
 	}
-	if w.routing.AwaySince(w.sent) {
+	lay := time.Since(w.received) >= shortestAbsence && w.routing.AwaySince(w.received)
+	// What the network held up in a cut-off comes afterwards, and looks like any request after a
+	// silence. So that guess counts only if the client may have had another broker to turn to.
+	if lay || w.routing.AwayAloneSince(w.sent) {
 		return errHeldUp
 	}
 	w.checked = began

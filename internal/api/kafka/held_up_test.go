@@ -42,6 +42,7 @@ func (f *fixture) hasTopic(name string) bool {
 func TestAChangeThatMayHaveWaitedThroughAnAbsenceIsNotMade(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
+	f.announce(route.Broker{ID: 8})
 	lapse := f.beListed()
 	deletion := &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}}
 	changes := []kmsg.Request{
@@ -66,11 +67,29 @@ func TestAChangeThatMayHaveWaitedThroughAnAbsenceIsNotMade(t *testing.T) {
 	expect(t, "the topic is there", f.hasTopic("t"), false)
 }
 
+// Most admin clients would fail the call, and one release of Sarama every later call too.
+func TestAChangeIsNotDroppedAfterAllBrokersWereAway(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	stopOther := f.announce(route.Broker{ID: 8})
+	lapse := f.beListed()
+	idle := f.dialWith("librdkafka", "2.16.1")
+	lapse()
+	stopOther()
+	f.await("no broker is listed", func() bool {
+		router := f.cfg.Router.(*route.Router)
+		return router.Sync(t.Context()) == nil && len(router.Running()) == 0
+	})
+
+	reply := ask[*kmsg.DeleteTopicsResponse](idle, &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}})
+	expect(t, "the error", reply.Topics[0].ErrorCode, 0)
+}
+
 func TestAChangeStopsBetweenTwoTopicsAfterAnAbsence(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	lapse := f.beListed()
-	ctx := withWatch(t.Context(), newAbsenceWatch(f.cfg.Router.From(""), time.Now()))
+	ctx := withWatch(t.Context(), newAbsenceWatch(f.cfg.Router.From(""), time.Now(), time.Now()))
 	lapse()
 	anyone := &caller{rights: must(access.OpenSession().Rights())}
 	resp := f.deleteTopics(ctx, anyone, &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}})

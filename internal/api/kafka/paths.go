@@ -39,6 +39,7 @@ type pathInfo struct {
 	sent, resent uint32        // packets so far
 	clientFull   time.Duration // for how long so far the client has had no room for more
 	unsent       uint32        // bytes
+	silent       time.Duration // since the kernel last got data from the client
 }
 
 // paths measures the network between this broker and its clients, which no other node can see.

@@ -22,6 +22,7 @@ type request struct {
 	who         *caller
 	arrived     time.Time
 	sentAfter   time.Time // see backlog
+	received    time.Time // by the kernel, at the latest; only if it is a change
 
 	body    []byte
 	frame   *frame // holds body, unless a handler may keep parts of that

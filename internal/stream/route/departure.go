@@ -61,13 +61,31 @@ func (v Viewpoint) Lapsed(id lane.ID, since time.Time) bool {
 // AwaySince reports whether this broker has been out of the routing since a moment, by the latest news.
 func (v Viewpoint) AwaySince(moment time.Time) bool { return v.router.news.Load().lapsed.After(moment) }
 
+// AwayAloneSince is AwaySince for an absence through which some other broker stayed. When
+// it is the catalog that stalls, all are away, and none can do anything behind another's back.
+func (v Viewpoint) AwayAloneSince(moment time.Time) bool {
+	latest := v.router.news.Load()
+	if !latest.lapsed.After(moment) {
+		return false
+	}
+	for b, revision := range latest.beforeLapse {
+		if latest.announced[b] == revision {
+			return true
+		}
+	}
+	return false
+}
+
 // noteLapse compares n with the news before it. An announcement is written again only
 // if it was gone, so a new revision tells of an absence that no news showed.
 func (n *news) noteLapse(before *news, self Broker) {
-	n.lapsed = before.lapsed
+	n.lapsed, n.beforeLapse = before.lapsed, before.beforeLapse
 	n.wasListed = before.wasListed || n.announced[self] != 0
 	if before.wasListed && n.announced[self] != before.announced[self] {
 		n.lapsed = time.Now()
+		if before.announced[self] != 0 {
+			n.beforeLapse = before.announced
+		}
 	}
 }
 

@@ -132,7 +132,9 @@ type news struct {
 	doubt     catalog.Revision // zero if there is none
 	lapsed    time.Time        // when this broker's announcement was last found gone, or back
 	wasListed bool             // the catalog has had this broker's announcement
-	old       chan struct{}    // closed when there is newer
+	// beforeLapse is announced as it was when this broker was last listed before lapsed.
+	beforeLapse map[Broker]catalog.Revision
+	old         chan struct{} // closed when there is newer
 }
 
 // New returns a Router.
