@@ -4,8 +4,9 @@
 
 **Cause.** Only what was printed was committed. Such a partition had no offset, so `--from` was applied to it again.
 
-**Fix.** Before it joins, the command commits its start for each partition that has no offset. A group that has members refuses that, and keeps the starts that its first member chose.
+**Fix.** When it is assigned a partition that has no offset, the command commits its start, and `--exit` waits for that.
+The first fix committed before joining, which a group refuses if it has members. A second tester showed that those may be reading another topic.
 
-**Cost.** Two more requests at the start, unless `--from` is `start`.
+**Cost.** Two more requests at each assignment, unless `--from` is `start`. The first commit waits for the bucket, so it fails while the store is away.
 
 **Test.** `TestAGroupThatBeganAtTheEndSkipsNothingBetweenTwoRuns`, in `test`.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -203,6 +204,12 @@ func TestAGroupThatBeganAtTheEndSkipsNothingBetweenTwoRuns(t *testing.T) {
 	}
 	consume := func() string { return c.Run("consume", "orders", "--group", "billing", "--from", "end", "--exit") }
 
+	// While the group has a member, it takes no commit from outside.
+	c.CreateTopic("refunds", 1)
+	c.Run("produce", "refunds", "x")
+	other := c.Client(kgo.ConsumerGroup("billing"), kgo.ConsumeTopics("refunds"), kgo.HeartbeatInterval(200*time.Millisecond))
+	harness.Must(t, other.PollFetches(t.Context()).Err())
+
 	produce("1", "before")
 	first := consume()
 	produce("1", "between")
@@ -222,6 +229,8 @@ func TestAnEmptyValueDoesNotWidenACommand(t *testing.T) {
 		{"limits", "free-groups", "--owner", "bob", "--groups", ""},
 		{"limits", "free-schemas", "--owner", "", "--subjects", "old"},
 		{"repair", "--accept-loss", "--topic", ""},
+		{"quota", "set", "bob", "--client-id", "", "--produce", "1kB"},
+		{"quota", "delete", "", "--client-id", "billing"},
 	} {
 		if out, err := c.Command(args...).CombinedOutput(); err == nil || !strings.Contains(string(out), "is empty") {
 			t.Errorf("tarn %q: %v: %s", args, err, out)

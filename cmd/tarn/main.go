@@ -93,12 +93,16 @@ func main() {
 	}
 }
 
-// refuseEmpty checks the flags that are tagged "narrows". An empty value, as from an
+// refuseEmpty checks the flags and arguments that are tagged "narrows". An empty value, as from an
 // unset shell variable, would pass for none, and the command would act on everything.
 func refuseEmpty(command *kong.Context) error {
 	for _, given := range command.Path {
-		if flag := given.Flag; flag != nil && flag.Tag.Has("narrows") && flag.Target.Len() == 0 {
-			return fmt.Errorf("the value of --%s is empty", flag.Name)
+		value := given.Positional
+		if given.Flag != nil {
+			value = given.Flag.Value
+		}
+		if value != nil && value.Tag.Has("narrows") && value.Target.Len() == 0 {
+			return fmt.Errorf("the value of %s is empty", value.ShortSummary())
 		}
 	}
 	return nil

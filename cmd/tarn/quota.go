@@ -24,8 +24,8 @@ func (c *quotaCmd) ProvideBrokers() (client.Brokers, error) { return c.brokers()
 
 // whomFlags have no variables, since a stray one would limit somebody else.
 type whomFlags struct {
-	Name     string `arg:"" optional:"" help:"Name of the user, or * for each that has no quota of their own."`
-	ClientID string `env:"-" placeholder:"ID" help:"A client id, or * for each that has no quota of its own."`
+	Name     string `narrows:"" arg:"" optional:"" help:"Name of the user, or * for each that has no quota of their own."`
+	ClientID string `narrows:"" env:"-" placeholder:"ID" help:"A client id, or * for each that has no quota of its own."`
 }
 
 func (f whomFlags) whom() client.Whom { return client.Whom{User: f.Name, ClientID: f.ClientID} }

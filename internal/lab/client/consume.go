@@ -36,14 +36,12 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 	var spans map[int32]span
 	if err := b.administer(ctx, func(ctx context.Context, admin *kadm.Client) (err error) {
 		spans, err = c.plan(ctx, admin)
-		if err != nil {
-			return err
-		}
-		return c.commitStarts(ctx, admin, spans)
+		return err
 	}); err != nil {
 		return err
 	}
-	client, err := b.connect(ctx, c.options(spans)...)
+	starts := newStartSaver(c, spans)
+	client, err := b.connect(ctx, append(c.options(spans), starts.options()...)...)
 	if err != nil {
 		return err
 	}
@@ -60,7 +58,7 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 	}
 	var unfinished error
 	buffered, printed := bufio.NewWriter(out), 0
-	for (c.Count == 0 || printed < c.Count) && (!c.StopAtEnd || !allRead()) {
+	for (c.Count == 0 || printed < c.Count) && (!c.StopAtEnd || !allRead() || starts.pending()) {
 		poll, cancel := context.WithTimeout(ctx, QuietAfter)
 		fetches := client.PollRecords(poll, max(c.Count-printed, 0))
 		cancel()
@@ -69,6 +67,9 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 				unfinished = fmt.Errorf("interrupted after %d events, before the end", printed)
 			}
 			break
+		}
+		if err := starts.failure(); err != nil {
+			return err
 		}
 		if errors.Is(fetches.Err0(), context.DeadlineExceeded) {
 			if c.StopAtEnd {
@@ -97,33 +98,7 @@ func (b Brokers) Consume(ctx context.Context, out io.Writer, c Consumption) erro
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
-	return errors.Join(unfinished, client.CommitMarkedOffsets(ctx))
-}
-
-// commitStarts gives the group an offset for each partition that has none. Otherwise the next run
-// would apply From anew to a partition that had no event in this one, and skip what came between.
-func (c Consumption) commitStarts(ctx context.Context, admin *kadm.Client, spans map[int32]span) error {
-	if c.Group == "" || c.From == "start" {
-		return nil
-	}
-	committed, err := admin.FetchOffsets(ctx, c.Group)
-	if err != nil && !errors.Is(err, kerr.GroupIDNotFound) {
-		return fmt.Errorf("group %q: %w", c.Group, err)
-	}
-	var starts kadm.Offsets
-	for partition, s := range spans {
-		if o, ok := committed.Lookup(c.Topic, partition); !ok || o.At < 0 {
-			starts.AddOffset(c.Topic, partition, s.start, -1)
-		}
-	}
-	if len(starts) == 0 {
-		return nil
-	}
-	// A group that has members takes no commit from outside. The first of those has chosen its starts.
-	if err := admin.CommitAllOffsets(ctx, c.Group, starts); err != nil && !errors.Is(err, kerr.UnknownMemberID) {
-		return fmt.Errorf("saving where group %q begins: %w", c.Group, err)
-	}
-	return nil
+	return errors.Join(unfinished, starts.failure(), client.CommitMarkedOffsets(ctx))
 }
 
 // passOthers moves positions past the events that this consumer will never get: those that have
