@@ -20,5 +20,4 @@ Leaving such files to backfill writes each of them twice, and the column is then
 **Cost.** A row that has a `_kafka_extra`, and names a version that lacks some field of another, is shredded twice, or three times if the borrowed fields do not fit. The first
 such row makes its writer compile all plans again, with at most about 50,000 borrowed fields. Other rows cost nothing. No format changes.
 
-**What is left**, from reading and not from a run. A Protobuf number is taken for the newest field that has had it. If a version gives a borrowed field's number or name to another field, or names its enum's
-unknown number, in the seconds between `live` and the fold, the row follows that version.
+**Since then.** Borrowed Protobuf cells could change between `live` and the fold: see [its own entry](bug-borrowed-cell-changes-at-the-fold.md).

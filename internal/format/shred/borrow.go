@@ -10,6 +10,9 @@ import "github.com/tarnhq/tarn/internal/format/column"
 // versions' fields. Using those for every row would be simpler. But every Shredder would then pay
 // for their memory, and a borrowed field that is malformed would cost a row its own fields.
 
+// maxDeclinedFields bounds the borrowed fields that one row may do without, since each costs it another walk.
+const maxDeclinedFields = 4
+
 // A borrower holds what a Shredder needs for that. It is built when a row first asks for it.
 type borrower struct {
 	layout   Layout
@@ -24,6 +27,16 @@ func newBorrower(l Layout) *borrower {
 		return nil
 	}
 	return &borrower{layout: l}
+}
+
+// mayBorrow reports whether a row that names p's schema may have borrowed cells.
+//
+// A Protobuf number is read as the newest version has it, so the next version may change or move a cell.
+// A Provisional row must not show one that its fold could take away. Letting the oldest version lend
+// would keep cells still, but cut an int64 down to the int32 that it once was, and name no new symbol of an enum.
+// A JSON member is in every column that can hold it, whatever comes later.
+func (s *Shredder) mayBorrow(p *Plan) bool {
+	return s.borrower != nil && !(s.Provisional && p.Type == Protobuf)
 }
 
 func (b *borrower) build(tree *column.Tree, vectors []column.Vector) {
@@ -54,7 +67,7 @@ func (s *Shredder) shredBorrowing(own Row, schemaID int, value, header []byte) R
 	}
 	s.undoRow()
 	b.shredder.SkipAudit = s.SkipAudit
-	row, _ := b.shredder.shredOnce(value, header)
+	row := b.shredder.shredDeclining(value, header)
 	row.Entries += own.Entries
 	if b.shredder.misfits <= s.misfits && !b.shredder.broken {
 		return row
@@ -67,6 +80,44 @@ func (s *Shredder) shredBorrowing(own Row, schemaID int, value, header []byte) R
 	s.survey = survey
 	own.Entries += row.Entries
 	return own
+}
+
+// shredDeclining is shredOnce, but takes a borrowed Protobuf field that does not fit for an unknown one.
+// So that field stays in _kafka_extra, and does not keep the others from their columns.
+func (s *Shredder) shredDeclining(value, header []byte) Row {
+	row, _ := s.shredOnce(value, header)
+	survey := s.survey
+	s.survey = nil // it has heard of this row
+	var declined []*field
+	for s.culprit != nil && !row.OverBound && len(declined) < maxDeclinedFields {
+		declined = append(declined, s.culprit)
+		s.culprit.parent.setNumbered(s.culprit.Number, nil)
+		s.undoRow()
+		spent := row.Entries
+		row, _ = s.shredOnce(value, header)
+		row.Entries += spent
+	}
+	for _, f := range declined {
+		f.parent.setNumbered(f.Number, f)
+	}
+	s.survey = survey
+	return row
+}
+
+// borrowedAncestor returns the borrowed Protobuf field that f is or lies in, or nil. f may be nil.
+func (f *field) borrowedAncestor() *field {
+	for f != nil && !(f.borrowed && f.Number != 0) {
+		f = f.parent
+	}
+	return f
+}
+
+// setNumbered changes what numbered finds for the number of one of f's children.
+func (f *field) setNumbered(number int32, child *field) {
+	f.byNumber[number] = child
+	if uint(number) < uint(len(f.byTag)) {
+		f.byTag[number] = child
+	}
 }
 
 // undoRow takes the last row out of the typed columns and _kafka_extra.

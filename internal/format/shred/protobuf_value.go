@@ -15,7 +15,8 @@ const (
 	maxTimestampSeconds = 253402300799
 )
 
-// protobufNumber cuts a varint down to its field's size, as parsers do.
+// protobufNumber cuts a varint down to its field's size, as parsers do. Not so for a
+// borrowed field, whose sender may have had a wider type for it.
 func (s *Shredder) protobufNumber(f *field, rep uint8) {
 	start, code := s.at, opVarint
 	n := s.uvarint(f)
@@ -23,6 +24,9 @@ func (s *Shredder) protobufNumber(f *field, rep uint8) {
 	switch {
 	case s.broken:
 		f.addNull(rep)
+		return
+	case s.declines && !f.holdsVarint(n) && f.borrowedAncestor() != nil:
+		s.reject(f, rep, "too large")
 		return
 	case f.Wire == wireEnum && s.addSymbol(f, rep, int32(n)):
 		s.emit(opVarintEnum, f, start, s.at)
@@ -50,6 +54,19 @@ func (s *Shredder) protobufNumber(f *field, rep uint8) {
 	if s.emit(code, f, start, s.at); n != raw || code != opVarint || f.node.HoldsBytes || !s.shortest(start) {
 		s.confirm(code, 0, f, start, s.at)
 	}
+}
+
+// holdsVarint reports whether f's type takes n without cutting it down.
+func (f *field) holdsVarint(n uint64) bool {
+	switch {
+	case f.Kind == column.Boolean:
+		return n <= 1
+	case f.Wire == wireUint32, f.Wire == wireZigzag && f.Kind == column.Int:
+		return n == uint64(uint32(n))
+	case f.Wire == wireEnum, f.Kind == column.Int:
+		return n == uint64(int32(n))
+	}
+	return true
 }
 
 func (s *Shredder) protobufBytes(f *field, rep uint8) {

@@ -31,6 +31,8 @@ type Shredder struct {
 	// version lacks it. It is only for a row that already shows one so, and must keep it. Any other
 	// has null there, as when it was folded. See journal/bug-empty-default-never-backfilled.md.
 	EmptyBorrowedLists bool
+	// Provisional is for rows that `live` shows, and a compactor will shred again: see mayBorrow.
+	Provisional bool
 
 	tree    *column.Tree
 	vectors []column.Vector
@@ -44,6 +46,7 @@ type Shredder struct {
 	members     *jsonMembers
 	echoes      map[int]*field // by column
 	borrower    *borrower      // nil if rows do not borrow: see borrow.go
+	declines    bool           // its plans have borrowed already, and what does not fit has a place to go
 	canInfer    bool
 	survey      *Survey // of members
 	sighted     *Survey // of schemas
@@ -60,9 +63,10 @@ type Shredder struct {
 	shaped     int // the shape accounts for in[:shaped]
 	shape      []byte
 	unfit      []byte
-	broken     bool // the walk ended early
-	inexact    bool // the shape would not render the value
-	misfits    int  // counts them all, where unfit has only the first
+	broken     bool   // the walk ended early
+	inexact    bool   // the shape would not render the value
+	misfits    int    // counts them all, where unfit has only the first
+	culprit    *field // the borrowed Protobuf field of the first misfit that lies in one
 	entries    int
 	maxEntries int
 	overBound  bool // entries passed maxEntries
@@ -145,6 +149,7 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 		}
 	}
 	s.borrower = newBorrower(layout)
+	s.declines = layout.isWidened && layout.Extra
 	s.canInfer = layout.CanInfer()
 	if s.plain == nil && (layout.Inferred != nil || s.canInfer) {
 		var err error
@@ -188,20 +193,24 @@ func (s *Shredder) Shred(value []byte) Row { return s.ShredNamed(value, nil) }
 
 // ShredNamed is Shred for an event that may have a SchemaHeader, whose value is given.
 func (s *Shredder) ShredNamed(value, header []byte) Row {
-	row, schemaID := s.shredOnce(value, header)
-	if row.Extra != nil && s.borrower != nil && schemaID != 0 {
-		return s.shredBorrowing(row, schemaID, value, header)
+	if s.declines {
+		return s.shredDeclining(value, header)
+	}
+	row, named := s.shredOnce(value, header)
+	if row.Extra != nil && named != nil && s.mayBorrow(named) {
+		return s.shredBorrowing(row, named.SchemaID, value, header)
 	}
 	return row
 }
 
-// shredOnce follows s's own plans. It also returns the id of the schema that the value names, if s has that.
-func (s *Shredder) shredOnce(value, header []byte) (row Row, schemaID int) {
+// shredOnce follows s's own plans. It also returns a plan of the schema that the value names, if s has that.
+func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	s.findPlans(value, header)
 	if s.named.plans != nil {
-		schemaID = s.named.plans[0].SchemaID
+		named = &s.named.plans[0].Plan
 	}
 	s.misfits = 0
+	s.culprit = nil
 	s.in = value
 	s.at = 0
 	s.shaped = 0
@@ -228,7 +237,7 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, schemaID int) {
 	}
 	s.in, s.named = nil, naming{}
 	s.extra.reset()
-	return row, schemaID
+	return row, named
 }
 
 // allow sets the bound on the entries of the value that is being walked.
@@ -363,6 +372,9 @@ func (s *Shredder) namedMessage() []int {
 // misfit notes the first reason why the value does not fit. f may be nil.
 func (s *Shredder) misfit(f *field, reason string) {
 	s.misfits++
+	if s.culprit == nil && s.declines {
+		s.culprit = f.borrowedAncestor()
+	}
 	if len(s.unfit) > 0 {
 		return
 	}

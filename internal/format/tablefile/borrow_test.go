@@ -73,3 +73,36 @@ func TestBorrowingDoesNotChangeWhetherAValueFits(t *testing.T) {
 		}
 	}
 }
+
+func TestABorrowedFieldThatDoesNotFitKeepsNoOtherFromItsColumn(t *testing.T) {
+	const id = "int32 id = 1;"
+	layout := related(Layout{Extra: true}, protobufVersion(id), protobufVersion(id+"int32 tip = 2; string note = 3; message P { int32 x = 1; } P at = 70;"))
+	const frame, badNote, badPlace = "\x00\x00\x00\x00\x01\x00\x08\x01", "\x1a\x01\xff", "\xb2\x04\x01\x08"
+	events := eventsOf(frame+badPlace+"\x10\x07"+badNote, frame+"\x10\x07\x1a\x01a\xb2\x04\x02\x08\x01")
+	data, info := write(t, layout, events, len(events))
+	wantEvents(t, data, nil, events)
+	rows := readRows(t, data)
+	if len(rows[0].cells) != 2 || rows[0].extra != `{"70":["\b"],"3":[{"base64":"/w=="}]}` || info.Counts.Typed != 2 {
+		t.Errorf("the row with two misfits is %+v, among %+v", rows[0], info.Counts)
+	}
+	if len(rows[1].cells) != 4 || rows[1].extra != "" {
+		t.Errorf("the row after it is %+v", rows[1])
+	}
+}
+
+func TestABorrowedNumberIsNotCutDown(t *testing.T) {
+	const id, value = "int32 id = 1;", "\x00\x00\x00\x00\x01\x00\x08\x01\x10\x80\x80\x80\x80\x80\x01\x18\x05"
+	first := related(Layout{Extra: true}, protobufVersion(id))
+	for _, narrow := range []string{"int32", "uint32", "sint32", "bool", "enum E { A = 0; } E"} {
+		second := related(first, protobufVersion(id), protobufVersion(id+narrow+" tip = 2; int32 n = 3;"))
+		folded, _ := write(t, second, eventsOf(value), 1)
+		old, _ := write(t, first, eventsOf(value), 1)
+		backfilled, _, _ := rewrite(t, second, old, RewriteOptions{})
+		for _, data := range [][]byte{folded, backfilled} {
+			wantEvents(t, data, nil, eventsOf(value))
+			if row := readRows(t, data)[0]; len(row.cells) != 2 || row.extra != `{"2":[34359738368]}` || row.whole {
+				t.Errorf("%s: got %+v", narrow, row)
+			}
+		}
+	}
+}

@@ -134,6 +134,15 @@ func (w *Writer) Work() Work { return w.work }
 // one value whole: the caller must be able to write the file again, with the audit.
 func (w *Writer) SkipAudit() { w.shredder.SkipAudit = true }
 
+// SetProvisional says whether a compactor will write the same events again, perhaps under a later layout.
+// Their rows then have only cells that no later layout can change.
+func (w *Writer) SetProvisional(provisional bool) {
+	w.shredder.Provisional = provisional
+	if w.earlier != nil {
+		w.earlier.Provisional = provisional
+	}
+}
+
 func (w *Writer) sumNewCells() {
 	for i := range w.file.vectors {
 		v := &w.file.vectors[i]
