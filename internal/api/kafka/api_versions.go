@@ -5,6 +5,7 @@ package kafka
 //   - A newer version is answered in version 0, with UNSUPPORTED_VERSION and the
 //     list, so that the client can try again (KIP-511).
 //   - No features are reported.
+//   - A broker that has just been drained is slow to answer librdkafka (dismiss.go).
 
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -33,6 +34,7 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	r.who.groups.java = name == "apache-kafka-java"
 	r.who.groups.asksAgain = r.who.groups.java || name == "kgo"
 	c.steering.knownClient = outlivesReplicas(name, version)
+	c.holdBackReturningClient()
 
 	for _, a := range c.server.apis {
 		if a != nil {

@@ -7,6 +7,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -15,6 +19,10 @@ const (
 	cutAfter = 400 * time.Millisecond
 	// cloggedBytes is so much unsent that a client should not have to wait for it.
 	cloggedBytes = 64 << 10
+	// closingTime is longer than a stopping or drained broker usually takes to close a connection.
+	closingTime = 1500 * time.Millisecond
+	// returnDelay is several times what a reply to Metadata takes when it waits behind acknowledgements.
+	returnDelay = 2 * time.Second
 )
 
 // openConns are a Server's connections.
@@ -67,6 +75,37 @@ func (s *Server) Dismiss(hurry bool) {
 		if !c.order.unsequenced.Load() {
 			c.cutShort()
 		}
+	}
+}
+
+// holdBackReturningClient delays the start of a librdkafka's connection, if this broker has just been drained.
+//
+// A dismissed producer asks where to go, but also connects again at once. Without idempotence, what it
+// sent here until it had the answer would be overtaken by what it then sends to the new broker.
+func (c *conn) holdBackReturningClient() {
+	if client := c.clientSoftware(); client != librdkafka && client != oldLibrdkafka {
+		return
+	}
+	router := c.server.cfg.Router
+	if slices.Contains(router.Current().WithDrained(nil, drainedListed), router.Self()) {
+		select {
+		case <-time.After(returnDelay):
+		case <-c.reading.Done():
+		}
+	}
+}
+
+// holdBackListing delays librdkafka's request for all topics while a broker is closing its connections.
+//
+// The reply would send a producer to the new broker while it has batches that the old one will never read. It sends
+// those again only after the close, behind later ones. A producer asks so early only if its application lists the topics.
+func (c *conn) holdBackListing(req *kmsg.MetadataRequest) {
+	if c.clientSoftware() != librdkafka || req.Topics != nil {
+		return
+	}
+	router := c.server.cfg.Router
+	if closing := router.WithLeaving(router.Current().WithDrained(nil, closingTime)); len(closing) > 0 {
+		_ = catalog.Sleep(c.working, closingTime) // or this connection is ending too
 	}
 }
 

@@ -8,7 +8,8 @@ package kafka
 //   - A client id can ask for a zone, or for more connections (caller.go).
 //     A librdkafka producer that needs more is given them unasked (alias.go).
 //   - KafkaJS is shown one leader for all partitions (kafkajs.go).
-//   - A broker that is stopping leads nothing, but stays listed for some clients (software.go).
+//   - A broker that is stopping or was just drained leads nothing, but stays listed for some clients (software.go).
+//     While it closes its connections, librdkafka waits for a list of all topics (dismiss.go).
 //   - One that has just gone is listed at another's address for librdkafka's producers (produce_order.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
@@ -19,6 +20,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -28,7 +30,15 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
-const maxCreatedPerRequest = 16
+const (
+	maxCreatedPerRequest = 16
+
+	// drainedListed is long enough for a client that was writing to a drained broker to have moved, and to have its replies.
+	drainedListed = 10 * time.Second
+	// drainedListedForFranzGo allows for one that was idle. It connects again without asking
+	// where to go, and is served until it next asks, which by default it does every five minutes.
+	drainedListedForFranzGo = 5*time.Minute + drainedListed
+)
 
 // A described is one topic of a reply.
 type described struct {
@@ -44,6 +54,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		return err
 	}
 	s, version, req := c.server, r.version, decoded.(*kmsg.MetadataRequest)
+	c.holdBackListing(req)
 	topics := c.describe(r.who, req)
 	isKafkaJS := c.mayBeKafkaJS(r, kafkaJSMetadata)
 	if isKafkaJS {
@@ -63,8 +74,8 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		out.int32(r.throttleMillis)
 	}
 	brokers := aliases.brokers(routes, s.cfg.Topics.Current())
-	if c.hangsUpOnUnlisted() && len(req.Topics) > 0 {
-		brokers = s.cfg.Router.WithLeaving(brokers)
+	if c.hangsUpOnUnlisted() {
+		brokers = c.withDeparting(brokers, routes, req)
 	}
 	if c.needsStandIns(req) {
 		brokers = routes.WithStandIns(brokers)
@@ -104,6 +115,20 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	out.noTags()
 	return nil
+}
+
+// withDeparting returns brokers, and after them those that lead nothing any more, but may still owe the
+// client a reply. One reply without them makes it hang up, even if its application asked for that one.
+func (c *conn) withDeparting(brokers []route.Broker, routes *route.Table, req *kmsg.MetadataRequest) []route.Broker {
+	// An admin client asks for the brokers alone, and then calls each. One that is stopping would refuse.
+	if asksForNoTopic(req) {
+		return routes.WithDrained(brokers, drainedListed)
+	}
+	brokers = c.server.cfg.Router.WithLeaving(brokers)
+	if c.clientSoftware() == franzGo && len(req.Topics) > 0 {
+		return routes.WithDrained(brokers, drainedListedForFranzGo)
+	}
+	return routes.WithDrained(brokers, drainedListed)
 }
 
 // confirmLeaders is for a client that would keep a dead leader for seconds. A dead broker's
@@ -152,16 +177,20 @@ func (c *conn) makeRoomForLayouts(out *encoder, topics []described) (err error) 
 
 func controller(routes *route.Table) int32 { return routes.Brokers[0].ID }
 
+// asksForNoTopic tells a request for the brokers alone from one for all topics, which names none either.
+func asksForNoTopic(req *kmsg.MetadataRequest) bool {
+	return req.Topics != nil && len(req.Topics) == 0 && req.Version > 0
+}
+
 // describe finds the topics that a request asks about, each once.
 func (c *conn) describe(who *caller, req *kmsg.MetadataRequest) (topics []described) {
-	all := req.Topics == nil || req.Version == 0 && len(req.Topics) == 0
-	if !all && len(req.Topics) == 0 {
+	if asksForNoTopic(req) {
 		return nil
 	}
 	finder := c.server.topicFinder(c.working, who.to(access.Describe))
 	finder.sync()
 	c.server.contact.note(finder.stale)
-	if all {
+	if len(req.Topics) == 0 {
 		for _, t := range finder.set.All() {
 			if finder.permit.check(t.Name) == nil {
 				topics = append(topics, described{topic: t})

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestAClientIsToldOnceThatItsLaneHasMoved(t *testing.T) {
@@ -163,13 +165,14 @@ func TestTrafficSurgesOnlyUntilItIsUsual(t *testing.T) {
 	expect(t, "a network that slows down", run(5, 30e6), false)
 }
 
-func TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
+// besideAStoppingBroker returns a fixture whose broker has seen broker 8 begin to stop.
+func besideAStoppingBroker(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.announce(f.cfg.Router.Self())
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(f.Context())
-	defer running.Wait()
-	defer stop()
+	t.Cleanup(running.Wait)
+	t.Cleanup(stop)
 	stopping := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: route.Broker{ID: 8}, Logger: slog.New(slog.DiscardHandler)})
 	running.Go(func() { stopping.Run(ctx) })
 	f.await("it has joined", stopping.Announced)
@@ -179,9 +182,26 @@ func TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
 		router := f.cfg.Router
 		return router.From("").Sync(ctx) == nil && len(router.Current().Brokers) == 1 && len(router.WithLeaving(nil)) == 1
 	})
+	return f
+}
+
+func TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
+	f := besideAStoppingBroker(t)
 	for software, want := range map[string]int{"kgo": 2, "librdkafka": 2, "apache-kafka-java": 1} {
 		reply := ask[*kmsg.MetadataResponse](f.dialWith(software, "4.4.0"), metadataFor(12, "t"))
 		expect(t, "the brokers that "+software+" is shown", len(reply.Brokers), want)
 		expect(t, "the leader", reply.Topics[0].Partitions[0].Leader, f.cfg.Router.Self().ID)
+		reply = ask[*kmsg.MetadataResponse](f.dialWith(software, "4.4.0"), &kmsg.MetadataRequest{Version: 12})
+		expect(t, "the brokers that it is shown with all topics", len(reply.Brokers), want)
 	}
+}
+
+// Its Ping is the very request with which an admin client learns which brokers to call.
+func TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker(t *testing.T) {
+	ping := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}}
+	var verdict error
+	if len(ask[*kmsg.MetadataResponse](besideAStoppingBroker(t).dialWith("kgo", "1.22.5"), ping).Brokers) == 1 {
+		verdict = errors.New("franz-go will hang up on the stopping broker, and send again what that is about to acknowledge")
+	}
+	knownbug.Shows(t, verdict)
 }

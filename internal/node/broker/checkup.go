@@ -34,7 +34,10 @@ func (p *parts) addCheckup(ctx context.Context) error {
 		Role: string(pulse.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,
 		Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		OnChange: func(standings *checkup.Standings) {
-			p.router.SetShares(func(id int32) int { return standings.Share(nameOf(id)) })
+			p.router.SetShares(
+				func(id int32) int { return standings.Share(nameOf(id)) },
+				func(id int32) bool { return standings.OnlyDrained(nameOf(id)) },
+			)
 		},
 	})
 	return p.checkup.Await(ctx)

@@ -53,6 +53,11 @@ func (s *Standings) Share(name string) int {
 	return s.Verdicts[name].Share()
 }
 
+// OnlyDrained reports whether a node would have work if an operator had not drained it.
+func (s *Standings) OnlyDrained(name string) bool {
+	return s.Drained[name] && s.Verdicts[name].Share() > 0
+}
+
 // Describe says why a node has less than a full share. It is empty if it has one.
 func (s *Standings) Describe(name string) string {
 	switch verdict := s.Verdicts[name]; {

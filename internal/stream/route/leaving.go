@@ -4,8 +4,12 @@ package route
 // close their connection to a broker as soon as Metadata leaves it out. Without idempotence
 // they would store twice, or report as failed, what it was about to acknowledge. So until it
 // has ended it is announced as leaving: it has no lanes, and may still be listed.
+//
+// A broker that an operator drains may stay listed for the same reason. One that is avoided for
+// being slow may not: its clients are better off if they hang up.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,9 +50,37 @@ func (r *Router) announceLeaving(ctx context.Context, running *sync.WaitGroup) {
 func (r *Router) WithLeaving(brokers []Broker) []Broker {
 	brokers = slices.Clip(brokers)
 	for _, leaving := range r.news.Load().leaving {
-		if !slices.ContainsFunc(brokers, func(b Broker) bool { return b.ID == leaving.ID }) {
-			brokers = append(brokers, leaving)
-		}
+		brokers = including(brokers, leaving)
 	}
 	return brokers
+}
+
+// noteDrains takes in which of the brokers that v avoids are drained.
+func (v *view) noteDrains(before *view, latest *news, drained func(broker int32) bool) {
+	v.drained = map[Broker]time.Time{}
+	for b := range latest.announced {
+		if v.avoids(b.ID) && drained(b.ID) {
+			v.drained[b] = cmp.Or(before.drained[b], time.Now())
+		}
+	}
+}
+
+// WithDrained returns brokers, and after them any others that were drained less than within ago.
+func (t *Table) WithDrained(brokers []Broker, within time.Duration) []Broker {
+	given := len(brokers)
+	brokers = slices.Clip(brokers)
+	for drained, since := range t.from.drained {
+		if time.Since(since) < within {
+			brokers = including(brokers, drained)
+		}
+	}
+	slices.SortFunc(brokers[given:], func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
+	return brokers
+}
+
+func including(brokers []Broker, extra Broker) []Broker {
+	if slices.ContainsFunc(brokers, func(b Broker) bool { return b.ID == extra.ID }) {
+		return brokers
+	}
+	return append(brokers, extra)
 }

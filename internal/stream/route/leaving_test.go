@@ -23,3 +23,36 @@ func TestAStoppingBrokerHasNoLanesButCanStillBeListed(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := bigTopics(t)
+		r, stop := startRouter(t, cfg, 0)
+		defer stop()
+		_, stopOther := startRouter(t, cfg, 1)
+		defer stopOther()
+		avoidOther := func(drained bool) {
+			r.SetShares(func(id int32) int { return 100 * int(1-id) }, func(int32) bool { return drained })
+		}
+		expect := func(when string, within time.Duration, want int) {
+			t.Helper()
+			table := r.Current()
+			if listed := table.WithDrained(table.Brokers, within); len(listed) != want || len(table.Brokers) != 1 {
+				t.Errorf("%s, %v are listed, and %v have work", when, listed, table.Brokers)
+			}
+		}
+		avoidOther(true)
+		expect("just after the drain", time.Second, 2)
+		time.Sleep(time.Minute)
+		avoidOther(true)
+		expect("a minute later", time.Second, 1)
+		expect("for a client that needs an hour", time.Hour, 2)
+
+		avoidOther(false)
+		expect("when it is slow", time.Hour, 1)
+		avoidOther(true)
+		stopOther()
+		time.Sleep(2 * brokerTTL)
+		expect("when it has gone", time.Hour, 1)
+	})
+}

@@ -97,7 +97,8 @@ type Router struct {
 
 	observing sync.Mutex // held for observe, and for what it is made from
 	items     []catalog.Item
-	shareOf   func(broker int32) int // nil if all have a full share
+	shareOf   func(broker int32) int  // nil if all have a full share
+	drained   func(broker int32) bool // see SetShares
 
 	mu    sync.Mutex // held to replace table, and for past
 	table atomic.Pointer[Table]
@@ -115,6 +116,8 @@ type view struct {
 	planned      time.Time // when the plan last changed
 	// lastMember says until when each broker was a member of an earlier view, if that was lately.
 	lastMember map[int32]time.Time
+	// drained says since when each broker that runs, and is not slow, has been left out by an operator.
+	drained map[Broker]time.Time
 }
 
 // add takes in a member. If any would have all brokers write, as those of older releases do, then all do.
@@ -236,12 +239,13 @@ func (r *Router) observe(items []catalog.Item) {
 	}
 	latest.noteLapse(r.news.Load(), r.cfg.Self)
 	next.applyShares(r.shareOf)
+	next.noteDrains(old, latest, r.drained)
 	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	if next.planned = old.planned; next.planRevision != old.planRevision {
 		next.planned = time.Now()
 	}
 	if slices.Equal(next.members, old.members) && maps.Equal(next.shares, old.shares) && next.capacity == old.capacity {
-		if next.since = old.since; next.planRevision == old.planRevision {
+		if next.since = old.since; next.planRevision == old.planRevision && maps.Equal(next.drained, old.drained) {
 			return
 		}
 	}

@@ -11,11 +11,13 @@ import (
 
 // SetShares says how much of a healthy broker's work each may have, in percent. One
 // that may have none is left out of the routing as if it had stopped, so that lanes,
-// groups and requests for Metadata all leave it.
-func (r *Router) SetShares(shareOf func(broker int32) int) {
+// groups and requests for Metadata all leave it. drained tells which of those
+// have none only because an operator said so, and can be expected to answer promptly.
+func (r *Router) SetShares(shareOf func(broker int32) int, drained func(broker int32) bool) {
 	r.observing.Lock()
 	defer r.observing.Unlock()
 	r.shareOf = shareOf
+	r.drained = drained
 	r.observe(r.items)
 }
 

@@ -1,0 +1,37 @@
+# `tarn node drain` made producers without idempotence store events twice and out of order (narrowed)
+
+**How it showed.** librdkafka 2.16 on its defaults sent 14,400 events through three drains. Up to 520 were stored twice, with no error, and up to 236 with `retries=0`. Found by an independent tester of the clients.
+[Stand-ins](bug-librdkafka-repeats-at-a-pause.md) hid that in the next run, but not if the application listed all topics meanwhile, nor from franz-go without idempotence. The tester also found that such a listing did the same at a SIGTERM.
+
+**Causes and fixes.** Each showed once the one before was mended.
+
+1. A drained broker left Metadata at once, and a [stopping one](bug-graceful-stop-copies.md) was left out of replies about all topics. Both clients then hang up, and send again what it is about to acknowledge.
+   Now a stopping broker is in those replies too, and a drained one is in all for 10 s, leading nothing (`withDeparting`). A franz-go that was idle at the drain goes on writing to that broker
+   until its next refresh, so a request that names topics is shown it for five minutes more. A broker that is avoided for being slow, drained or not, is left out at once as before.
+2. librdkafka asks where to go when the broker has closed its connection, and the answer waits behind acknowledgements. Meanwhile it connects to the drained broker again, and what it sends there is overtaken.
+   A stopping broker no longer listens. A drained one now takes 2 s over librdkafka's ApiVersions, for those 10 s (`holdBackReturningClient`).
+3. A listing could send librdkafka to the new broker in the half second between the old one's last read and its close. The unread batches then came behind later ones.
+   Its request for all topics now waits 1.5 s while a broker stops, or if one was drained less than that ago (`holdBackListing`).
+
+| 14,400 events and three drains or stops: copies / steps back | `4ab1aab`, one run | Now |
+|---|---|---|
+| librdkafka that lists all topics, drains | 348 / 46 | 0 / 0 |
+| The same, SIGTERM | 117 / 32 | 0 / 0 |
+| franz-go that lists them and pings, drains | 136 / 35 | 0 / 0 |
+| franz-go that was idle at the drain | 155 / 39 | 0 / 0 |
+
+With the first fix alone, a librdkafka that listed nothing had up to 22 steps back. With the first two, one that listed had up to 43.
+
+**Tests.** `TestADrainedBrokerStaysListedForClientsThatWouldHangUpOnIt`, `TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone`, `TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt`,
+`TestADrainedBrokerKeepsAReturningLibrdkafkaWaiting` and `TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp`. They check the replies, and run no librdkafka.
+
+**Cost.** Nothing is stored. The two waits also hold for librdkafka's consumers and admin clients, and replies behind a listing wait with it. Both clients may ask a drained broker for metadata while they are shown it.
+With no retries, what the broker had not read still fails.
+
+## Still open
+
+franz-go's `Ping` asks for the brokers alone, and a stopping broker is left out of that reply. Without idempotence, and with five pings a second, 186 events were stored twice over three stops.
+An admin client sends the very same request and then calls each broker, as for a list of groups. A stopping one would refuse the connection, so listing it would make those calls fail at each restart, on the default settings.
+That is by reading, and was not built. `TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker` is expected to fail. A ping or a listing can do the same to a franz-go that was idle at a drain, and writes there after the 10 s.
+
+The waits are bounded. If acknowledgements take seconds, a producer that retries without idempotence can still be reordered, as at any change of leader in Kafka.

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// drainByHand returns when every broker knows of the drain.
+func (w *world) drainByHand(t *testing.T, broker string) {
+	member := must(cluster.Join(t.Context(), w.catalog, w.store))
+	must(0, checkup.SetDrained(t.Context(), member, string(pulse.Broker), broker, true))
+	time.Sleep(time.Second / 2)
+}
+
+func (w *world) clientNamed(software, seed string) *kgo.Client {
+	return must(kgo.NewClient(kgo.SeedBrokers(seed+":"+kafkaPort), kgo.Dialer(w.dial), kgo.SoftwareNameAndVersion(software, "4.4.0")))
+}
+
+// franz-go and librdkafka hang up on a broker that Metadata leaves out, and send again what it is about to acknowledge.
+func TestADrainedBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		drained := w.brokers()[0].name
+		asked := map[string][]kmsg.MetadataRequestTopic{"one topic": {{Topic: new("t")}}, "all topics": nil, "no topic": {}}
+		expect := func(software, question string, want bool) {
+			t.Helper()
+			client := w.clientNamed(software, w.brokers()[1].name)
+			defer client.Close()
+			request := kmsg.MetadataRequest{Topics: asked[question], AllowAutoTopicCreation: true}
+			reply := must(request.RequestWith(t.Context(), client.SeedBrokers()[0]))
+			shown := slices.ContainsFunc(reply.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.Host == drained })
+			if shown != want {
+				t.Errorf("%s asks about %s, and is shown %v", software, question, reply.Brokers)
+			}
+		}
+
+		w.drainByHand(t, drained)
+		for question := range asked {
+			expect("librdkafka", question, true)
+			expect("kgo", question, true)
+			expect("apache-kafka-java", question, false)
+		}
+
+		time.Sleep(20 * time.Second)
+		expect("librdkafka", "one topic", false)
+		expect("kgo", "no topic", false)
+		expect("kgo", "all topics", false)
+
+		// One that was idle at the drain learns of it only now, and may be writing there.
+		time.Sleep(4*time.Minute + 38*time.Second)
+		expect("kgo", "one topic", true)
+		time.Sleep(20 * time.Second)
+		expect("kgo", "one topic", false)
+	})
+}
+
+// It connects again before it has heard where to go, and what it sent then would be overtaken.
+func TestADrainedBrokerKeepsAReturningLibrdkafkaWaiting(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		drained, other := w.brokers()[0].name, w.brokers()[1].name
+		expect := func(software, broker string, waits bool) {
+			t.Helper()
+			client := w.clientNamed(software, broker)
+			defer client.Close()
+			began := time.Now()
+			must(0, client.Ping(t.Context()))
+			if took := time.Since(began); (took > time.Second) != waits { // in simulated time
+				t.Errorf("%s waits %v for %s", software, took, broker)
+			}
+		}
+		w.drainByHand(t, drained)
+		expect("librdkafka", drained, true)
+		expect("librdkafka", other, false)
+		expect("apache-kafka-java", drained, false)
+		time.Sleep(10 * time.Second)
+		expect("librdkafka", drained, false)
+	})
+}
+
+// The list would send a producer away before it has learnt which of its batches the old broker never read.
+func TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		expect := func(software string, topics []kmsg.MetadataRequestTopic, waits bool) {
+			t.Helper()
+			client := w.clientNamed(software, w.brokers()[1].name)
+			defer client.Close()
+			began := time.Now()
+			request := kmsg.MetadataRequest{Topics: topics}
+			must(request.RequestWith(t.Context(), client.SeedBrokers()[0]))
+			if took := time.Since(began); (took > time.Second) != waits { // in simulated time
+				t.Errorf("%s waits %v for the topics %v", software, took, topics)
+			}
+		}
+		w.drainByHand(t, w.brokers()[0].name)
+		expect("librdkafka", []kmsg.MetadataRequestTopic{{Topic: new("t")}}, false)
+		expect("kgo", nil, false)
+		expect("librdkafka", nil, true)
+		expect("librdkafka", nil, false)
+	})
+}
