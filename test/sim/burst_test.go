@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// Java accepts events until its buffer is full, and fails those that it then cannot deliver in time.
+// A request has one batch of a partition, so what counts is how many are answered, however large.
+func TestAJavaProducerDeliversAFullBufferToOnePartitionInTime(t *testing.T) {
+	const (
+		bufferMemory    = 32 << 20
+		inFlight        = 5
+		deliveryTimeout = 2 * time.Minute
+		sampled         = 40 * inFlight
+	)
+	likeS3 := func(p *process) {
+		p.store.SetFaults(objstore.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 200 * time.Millisecond})
+	}
+	script(t, likeS3, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		conn := w.connect(t, 0)
+		wantOffset(t, send(conn, 0)(), 0)
+
+		began := time.Now()
+		var replies []func() wire.Item
+		for answered := range sampled {
+			for len(replies) < min(answered+inFlight, sampled) {
+				replies = append(replies, send(conn, int32(len(replies)+1)))
+			}
+			wantOffset(t, replies[answered](), int64(answered+1))
+		}
+		perBatch := time.Since(began) / sampled
+
+		verdict := func(batchSize int) error {
+			if takes := perBatch * time.Duration(bufferMemory/batchSize); takes > deliveryTimeout {
+				return fmt.Errorf("with batch.size=%d a full buffer takes %v", batchSize, takes)
+			}
+			return nil
+		}
+		const advised, byDefault = 256 << 10, 16 << 10
+		if err := verdict(advised); err != nil {
+			t.Error(err)
+		}
+		knownbug.Shows(t, verdict(byDefault))
+	})
+}
