@@ -91,8 +91,12 @@ func (c *conn) reply(r *request) {
 	} else {
 		out.endFrame(start)
 	}
-	if r.who.groups.old {
-		err = dropOld
+	if link := r.who.groups; link.old && !link.closing {
+		// Batches that were read behind this request are being stored. Unanswered, they would be sent again.
+		link.closing = true
+		c.report(dropOld)
+		c.reading.end()
+		c.drain()
 	}
 	if err != nil {
 		c.flush()

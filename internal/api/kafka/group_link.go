@@ -32,8 +32,9 @@ var requestSeed = maphash.MakeSeed()
 // Any other can only ask again when it is refused, which is the challenge. Two old requests
 // can look like that, so it is not enough for lowering an offset.
 type groupLink struct {
-	mark group.Mark
-	old  bool // the connection is to be closed after the current reply
+	mark    group.Mark
+	old     bool // a request has been refused for the connection's age
+	closing bool // so it answers only what it has read, and changes no more offsets
 	// toldUnder is the rights by which the last assignment was filtered.
 	toldUnder *access.Rights
 	java      bool // the client is Kafka's own
@@ -103,6 +104,9 @@ func (l *groupLink) mayBeKafkaJSCommit() bool {
 // changeOffsets calls change with the connection's mark, and how sure it is that the request is younger.
 // If that is not sure enough, it returns group.ErrUnproven and leaves the connection open.
 func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
+	if l.closing {
+		return group.ErrOldConnection // or it would overtake the retry of the one that was refused
+	}
 	follows := l.followsChallenge()
 	if follows && maphash.Bytes(requestSeed, l.current.body) == l.challenge.request {
 		l.repeated = true

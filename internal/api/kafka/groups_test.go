@@ -120,6 +120,31 @@ func TestOlderConnectionIsClosedWhenItCommitsAfterANewerOne(t *testing.T) {
 	old.expectClosed()
 }
 
+// Sarama can produce and commit over one connection, and sends again what is not answered.
+func TestOlderConnectionAnswersWhatItHasStoredBeforeItIsClosed(t *testing.T) {
+	f := newFixture(t)
+	old := f.dial()
+	expect(t, "the first commit", commitAt(old, 1), nil)
+	newer := f.dialWith("kgo", "1")
+	expect(t, "the later commit", commitAt(newer, 9), nil)
+
+	f.log.pause()
+	old.send(f.produce(batchOf("holds up the replies")))
+	old.send(commitOf("g", 2, -1, "", 0))
+	old.send(commitOf("another", 2, -1, "", 0))
+	old.send(f.produce(batchOf("x")))
+	f.await("all are read", func() bool { return f.log.holding() == 2 })
+	f.log.resume()
+
+	old.receive()
+	// If the second were taken, the retry of the first would come after it.
+	for _, commit := range []string{"the old commit", "the commit behind it"} {
+		expect(t, commit, old.receive().(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode, kerr.NotCoordinator.Code)
+	}
+	expect(t, "the write behind them", produced(old.receive().(*kmsg.ProduceResponse))[0].ErrorCode, 0)
+	old.expectClosed()
+}
+
 func TestNoNumberOfOldCommitsLowersAnOffset(t *testing.T) {
 	f := newFixture(t)
 	expect(t, "the later commit", commitAt(f.dial(), 101), nil)
