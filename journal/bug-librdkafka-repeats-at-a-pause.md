@@ -19,7 +19,7 @@ which a broker cannot tell from `retries=0`. The held batches now waited for the
 So it was not kept. After copies, a key's last value is still its newest. After the fix it would not be, for far more producers.
 
 **Fix.** librdkafka also hangs up at once on a broker whose *address* changes. But that is a transport error, after which it counts the retry (`RD_KAFKA_OP_NODE_UPDATE`, `rd_kafka_handle_Produce_error`).
-So for 70 s a producer is shown the lost broker's id at the address of one that runs, leading nothing: a *stand-in* (`route.Table.WithStandIns`). With `retries=0` the unanswered events fail, as perhaps written. On the defaults they are sent again as soon as before.
+So for 70 s a producer is shown the lost broker's id at an address that takes no connection, leading nothing: a *stand-in* (`route.Table.WithStandIns`). With `retries=0` the unanswered events fail, as perhaps written. On the defaults they are sent again as soon as before.
 
 | librdkafka 2.16, one run each | `0046f38` | Now |
 |---|---|---|
@@ -32,9 +32,9 @@ So for 70 s a producer is shown the lost broker's id at the address of one that 
 **Tests.** `TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote`, `TestOnlyLibrdkafkasProducersAreShownStandIns` and `TestABrokerThatHasGoneHasAStandInForAWhile`. They check the Metadata, and run no librdkafka.
 
 **Cost.** Nothing is stored. Events that were sent again unasked now fail. A producer that looks at its metadata sees a broker too many for a while, and so does an admin client from 2.15 that names a topic and would have it created.
-By its source, the deprecated `rd_kafka_list_groups` then lists the stand-in's groups twice.
-And if the first reply names only some of a producer's topics, a batch of the others can go to the stand-in in the few milliseconds until it has asked about all, as it does at once. The next could overtake that one.
-A stand-in is therefore a writer, which is the right broker if there is only one. This was not seen, and no run had a producer of several topics.
+
+**What the fix broke.** At first a stand-in had a running broker's address. An independent tester showed that this reordered a producer of six topics, in four of four: when a reply named only some of them,
+it sent the others to the stand-in for 590 ms, and then overtook those batches at their real leader. A stand-in now has port 0, which takes no connection. The table above is from before that change.
 
 ## Still open
 

@@ -27,3 +27,6 @@ The fourth was on librdkafka's defaults in the last runs, and had no failure, co
 
 **Cost.** Nothing is stored. Batches fail after a restart as they do at a move, and as in Kafka, also for another producer's write. A broker cannot tell a restart from its first start.
 So a client without idempotence that ignores Metadata, as behind a load balancer, can be refused for five seconds on each connection and lane in a broker's first twenty minutes.
+
+**What the fix broke.** An independent tester found that Sarama with `Version` 2.0 failed about one send in seven after a rolling restart. It is shown one leader, but sends an older Produce than the one that was spared.
+All of those are now spared. With its default client id it is never refused for a lane that has left, which had also hit it before, since Metadata sent it straight back: `TestASaramaThatIsShownOneLeaderIsNotHeldToTheRouting`.

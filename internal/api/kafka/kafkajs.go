@@ -38,6 +38,11 @@ func (c *conn) mayBeKafkaJS(r *request, itsVersion int16) bool {
 	return r.version == itsVersion && !c.notKafkaJS.Load()
 }
 
+// mayHaveSoleLeader is for a Produce that is not KafkaJS's. At the level of Kafka 2.0, Sarama sends an older one than it could.
+func (c *conn) mayHaveSoleLeader(r *request) bool {
+	return r.version <= soleLeaderProduce && !c.notKafkaJS.Load()
+}
+
 // A soleLeader, if it is chosen, is shown in place of every partition's own.
 type soleLeader struct {
 	id     int32

@@ -10,7 +10,7 @@ package kafka
 //   - KafkaJS is shown one leader for all partitions (kafkajs.go).
 //   - A broker that is stopping or was just drained leads nothing, but stays listed for some clients (software.go).
 //     While it closes its connections, librdkafka waits for a list of all topics (dismiss.go).
-//   - One that has just gone is listed at another's address for librdkafka's producers (produce_order.go).
+//   - One that has just gone is listed at a closed port for librdkafka's producers (produce_order.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that

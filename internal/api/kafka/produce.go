@@ -126,7 +126,8 @@ func (c *conn) startProduce(r *request) error {
 		c.redirectProduce(r)
 		c.feedStarved(r)
 		// KafkaJS stays with its broker when a lane leaves, and would send a whole request again.
-		if !c.kafkaJS.seen {
+		// Such a Sarama stays too, until its retries are spent.
+		if stays := c.kafkaJS.seen || c.mayHaveSoleLeader(r) && r.who.clientID == saramaClientID; !stays {
 			c.order.protect(p, c.viewpoint(r))
 		}
 		c.sender.Submit(&p.Request)

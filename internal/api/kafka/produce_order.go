@@ -39,7 +39,7 @@ type refusals struct{ first, latest time.Time }
 func (c *conn) viewpoint(r *request) route.Viewpoint {
 	routing := c.server.cfg.Router.From(r.who.zone)
 	// Such a client would be refused for a lane that is elsewhere, and come straight back.
-	if c.order.anyBroker.Load() || c.mayBeKafkaJS(r, soleLeaderProduce) {
+	if c.order.anyBroker.Load() || c.mayHaveSoleLeader(r) {
 		return routing.Astray()
 	}
 	return routing
@@ -120,7 +120,7 @@ func (g *orderGuard) countRetry(b *ingest.Batch, produceVersion int16) {
 }
 
 // needsStandIns reports whether a reply to Metadata must go on listing the brokers that have
-// just gone, at another's address. That too keeps librdkafka to its limit on retries.
+// just gone, at a closed port. That too keeps librdkafka to its limit on retries.
 //
 // It hangs up at once both on a broker that is left out and on one whose address changes. But
 // in the first case it takes what is unanswered for not written, and sends it again even with retries=0.

@@ -117,7 +117,8 @@ func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *test
 		}
 		// At its own address, the client would wait for it, and send those batches behind later ones.
 		expect(t, "the silent broker's id", reply.Brokers[1].NodeID, 8)
-		expect(t, "its port", reply.Brokers[1].Port, f.cfg.Router.Self().Port)
+		// At a running broker's, it would send there the topics that it has not asked about yet.
+		expect(t, "its port", reply.Brokers[1].Port, 0)
 		expect(t, "the leader", reply.Topics[0].Partitions[0].Leader, f.cfg.Router.Self().ID)
 	}
 }
@@ -164,6 +165,7 @@ func TestARestartedBrokerRefusesOnlyClientsThatMetadataWillSendElsewhere(t *test
 	expect(t, "librdkafka", write(f.dialWith("librdkafka", "2.16.0"), 9), kerr.KafkaStorageError.Code)
 	expect(t, "Java", write(f.dialWith("apache-kafka-java", "4.1.0"), 9), kerr.NotLeaderForPartition.Code)
 	expect(t, "a client that is shown one leader", write(f.dial(), soleLeaderProduce), 0)
+	expect(t, "Sarama at that level", write(f.dial(), 3), 0)
 	expect(t, "Tarn's own tools", write(f.dialWith(labSoftware, "1"), 9), 0)
 }
 
@@ -210,4 +212,19 @@ func TestRefusalsAreForgottenThoughNothingWasSentBetweenTwoMoves(t *testing.T) {
 	moveTo(f.cfg.Router.Self())
 	moveTo(route.Broker{ID: 8})
 	expect(t, "it insists at the next move", guard.insists(id, routing), false)
+}
+
+// Metadata would send it straight back, whether or not the lane has really been here.
+func TestASaramaThatIsShownOneLeaderIsNotHeldToTheRouting(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.log.judge = func(b *ingest.Batch) error {
+		if b.Follows != nil {
+			return ingest.ErrOvertaken
+		}
+		return nil
+	}
+	request := f.produce(batchOf("x"))
+	request.Version = 3
+	expect(t, "its error", produced(ask[*kmsg.ProduceResponse](f.dialAs(saramaClientID), request))[0].ErrorCode, 0)
 }

@@ -3,13 +3,15 @@ package route
 import (
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 )
 
 // absentFor is how long a client may still have requests waiting at a broker that
 // is out of the routing. librdkafka gives up on one after a minute.
 const absentFor = 70 * time.Second
+
+// closedPort is one on which nothing can listen.
+const closedPort = 0
 
 // noteAbsences takes in which members of the view before v are in it no more.
 func (v *view) noteAbsences(before *view) {
@@ -25,7 +27,8 @@ func (v *view) noteAbsences(before *view) {
 }
 
 // WithStandIns returns brokers, and after them any others that were lately in
-// the routing. Each of those has the address of one that is in it now.
+// the routing. Those have an address that takes no connection: a client would
+// send there the topics that it has not asked about yet, and then overtake itself.
 func (t *Table) WithStandIns(brokers []Broker) []Broker {
 	lately := map[int32]bool{}
 	for id, last := range t.from.lastMember {
@@ -40,19 +43,9 @@ func (t *Table) WithStandIns(brokers []Broker) []Broker {
 		delete(lately, b.ID)
 	}
 
-	if len(lately) == 0 {
-		return brokers
-	}
-	// A client may send a stand-in the topics that it has not asked about yet. Those have gone to a writer.
-	writers := slices.DeleteFunc(slices.Clone(t.candidates), func(b Broker) bool { return !t.Writes(b.ID) })
-	if len(writers) == 0 {
-		writers = t.Brokers
-	}
 	brokers = slices.Clip(brokers)
 	for _, id := range slices.Sorted(maps.Keys(lately)) {
-		standIn := Pick(writers, strconv.Itoa(int(id)))
-		standIn.ID = id
-		brokers = append(brokers, standIn)
+		brokers = append(brokers, Broker{ID: id, Host: t.Brokers[0].Host, Port: closedPort})
 	}
 	return brokers
 }
