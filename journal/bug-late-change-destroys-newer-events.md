@@ -13,17 +13,20 @@ reading of the routing. If the request may be the older, it closes the connectio
 - KafkaJS opened its connection during the pause, so its request looked new. The kernel knows when it came, and on Linux the broker now asks (`TCP_INFO`).
 - After a stall of the catalog every broker has been away, and a fresh change over an idle connection was dropped: eight of the twelve failed the call. Now a request that the kernel got after the absence is dropped
   only if another broker stayed in the routing throughout, so that the client had one to turn to.
+- After a cut-off of 56 s, TCP delivered the request 50 s after the broker was back, beyond the 30 s that were allowed for. For changes that is now 130 s, since TCP's tries are up to two minutes apart.
+- The schema registry had no such check, and a timed-out deletion took a newer subject in 12 of 12 runs, though its client had closed the socket. It now answers a `DELETE` or `PUT` over such a connection with 503, and closes it.
 
-**Cost.** One read of the catalog for most such requests. For up to 30 s after a broker's own pause or cut-off, the first change over an older connection to it is dropped, even if it is fresh.
+**Cost.** One read of the catalog for most such requests. For up to 130 s after a broker's own pause or cut-off, the first change over an older connection to it is dropped, even if it is fresh.
 Java, franz-go and Sarama 1.62 send it again. librdkafka, kafka-python, aiokafka, KafkaJS and kafka-go fail that call, and Sarama 1.45's admin client must be made anew, as after any lost connection.
 
 **Tests.** `TestAChangeThatMayHaveWaitedThroughAnAbsenceIsNotMade`, `TestAChangeIsNotDroppedAfterAllBrokersWereAway` and `TestAChangeStopsBetweenTwoTopicsAfterAnAbsence`, in `internal/api/kafka`,
-and `TestAChangeOverAConnectionThatWasOpenedDuringAPauseIsNotMade`, in `test/protocol`.
+`TestAChangeOverAConnectionThatWasOpenedDuringAPauseIsNotMade`, in `test/protocol`, `TestAnAbsenceCountsForAsLongAsTCPMayHoldARequestUp`, in `internal/stream/route`,
+and `TestAChangeThatMayHaveBeenHeldUpIsRefusedUnlessItRegisters`, in `internal/api/registry`.
 
 ## Still open
 
-A request can be late without the broker's having been away: a proxy or the client's own network held it back, or the pause was shorter than the lease. After a cut-off it can also come over 30 s late, or find that no other broker has stayed,
+A request can be late without the broker's having been away: a proxy or the client's own network held it back, or the pause was shorter than the lease. After a cut-off it can also find that no other broker has stayed. The registry does not ask the kernel, so it can miss a connection that was opened during a pause and kept,
 and a pause can fall between the check and the commit. `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` shows the first, and is expected to fail.
 
 Those bytes are what a client sends that wants the change now, over a connection that has been idle: these requests have no time, and name topics by name. The only defence is to drop every such request once,
-which would fail each of librdkafka's admin calls on a healthy cluster. Apache Kafka carries such a request out too. A client that closes its connection after a timeout is safe from most of this.
+which would fail each of librdkafka's admin calls on a healthy cluster. Apache Kafka carries such a request out too. A client that closes its connection after a timeout is safe from a pause, but not from the network.

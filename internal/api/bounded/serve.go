@@ -45,6 +45,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 	server := &http.Server{
 		Handler: paced(handler, crowd, patience, cmp.Or(limits.BodyBytes, 4<<20)),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			ctx = context.WithValue(ctx, openedKey{}, time.Now())
 			return withConn(memory.open(ctx, conn), conn)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
@@ -71,6 +72,14 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 	_ = server.Shutdown(ctx) // what is left is cut off
 	<-failed
 	return nil
+}
+
+type openedKey struct{}
+
+// Opened returns when Serve accepted a request's connection.
+func Opened(r *http.Request) time.Time {
+	opened, _ := r.Context().Value(openedKey{}).(time.Time)
+	return opened
 }
 
 // serverLog drops failed handshakes, with which a stranger could fill the log.

@@ -130,7 +130,8 @@ func (c *conn) take(r *request, size int) error {
 	c.who, r.arrived = r.who, time.Now()
 	r.sentAfter = c.backlog.sentAfter(r.arrived)
 	if r.api.changes {
-		r.received = c.lastReceived()
+		// Its client may have given up and left TCP to go on trying, so maxRequestDelay is no bound.
+		r.sentAfter, r.received = c.backlog.cleared, c.lastReceived()
 	}
 	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) && !r.who.relay() {
 		c.carriesEvents.Store(true)

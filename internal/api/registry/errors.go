@@ -22,6 +22,7 @@ const (
 	codeInvalidVersion = 42202
 	codeStore          = 50001
 	codeTimeout        = 50002
+	codeHeldUp         = 50301
 )
 
 var codes = []struct {

@@ -41,6 +41,8 @@ type Config struct {
 	Schemas *schema.Registry
 	// AwaitTranscript, if set, returns once the bucket has the catalog as of a revision.
 	AwaitTranscript func(context.Context, catalog.Revision) error
+	// HeldUp, if set, reports whether a request may have waited through a pause or a cut-off of this broker.
+	HeldUp func(*http.Request) (bool, error)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -117,7 +119,11 @@ func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 		defer cancel()
 		r = r.WithContext(limit.For(ctx, limit.Client{User: gate.CallerOf(r).Session.User()}))
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
-		body, err := h.inTurn(op, r)
+		var body any
+		err := h.refuseHeldUp(w, r)
+		if err == nil {
+			body, err = h.inTurn(op, r)
+		}
 		if changes && (err == nil || saysDeleted(err)) {
 			err = cmp.Or(h.awaitTranscript(r), err)
 		}
@@ -128,6 +134,20 @@ func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 		}
 		h.reply(w, status, body)
 	}
+}
+
+// refuseHeldUp keeps a deletion or a setting from undoing what its client has done elsewhere
+// since it gave up. A late registration undoes nothing, and producers must not be kept from those.
+func (h *handler) refuseHeldUp(w http.ResponseWriter, r *http.Request) error {
+	if h.HeldUp == nil || r.Method != http.MethodDelete && r.Method != http.MethodPut {
+		return nil
+	}
+	heldUp, err := h.HeldUp(r)
+	if err != nil || !heldUp {
+		return err
+	}
+	w.Header().Set("Connection", "close")
+	return fail(codeHeldUp, "this broker has been away since the connection was opened, so the change was not made; send it again")
 }
 
 // awaitTranscript also covers a change that was found to be made already, perhaps through

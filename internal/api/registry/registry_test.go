@@ -182,3 +182,26 @@ func TestWithoutTheCatalogOnlyKnownIdsAreAnswered(t *testing.T) {
 			POST /subjects/s/versions {"schema":"\"long\""} -> 500 ...`, h)
 	})
 }
+
+func TestAChangeThatMayHaveBeenHeldUpIsRefusedUnlessItRegisters(t *testing.T) {
+	cat, log := catalog.NewMemory(), slog.New(slog.DiscardHandler)
+	member, err := cluster.Join(t.Context(), cat, objstore.NewMemory())
+	if err != nil {
+		t.Fatal(err)
+	}
+	topics, err := topic.Open(t.Context(), cat, member, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	routes := gate.New(gate.Config{})
+	Mount(routes, Config{
+		Schemas: schema.New(schema.Config{Catalog: cat, Cluster: member, Topics: topics, Logger: log}), Logger: log,
+		HeldUp: func(*http.Request) (bool, error) { return true, nil },
+	})
+	play(t, `
+		POST /subjects/a/versions {"schema":"\"int\""} -> 200 ...
+		DELETE /subjects/a -> 503 ...send it again...
+		PUT /config {"compatibility":"NONE"} -> 503 ...
+		GET /subjects -> 200 ["a"]
+		GET /config -> 200 ...BACKWARD...`, routes)
+}

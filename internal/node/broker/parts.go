@@ -3,6 +3,7 @@ package broker
 import (
 	"context"
 	"net"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -242,10 +243,21 @@ func (p *parts) addHTTP() {
 	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket))
 	rest.Mount(p.routes, rest.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
 	rest.MountParts(p.routes, tables.Help)
-	registry.Mount(p.routes, registry.Config{Schemas: schemas, AwaitTranscript: p.recorder.AwaitChange, Logger: cfg.Logger, Registerer: cfg.Registerer})
+	registry.Mount(p.routes, registry.Config{
+		Schemas: schemas, AwaitTranscript: p.recorder.AwaitChange, HeldUp: p.heldUp, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
 	nodes.Mount(p.routes, nodes.Config{Cluster: p.member, Running: p.runningNodes})
 	p.console = console.Mount(p.routes, console.Config{
 		Broker: cfg.identity().Name, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Schemas: schemas, Reader: p.reader,
 		Members: cfg.Members, SQL: cfg.SQL, SQLTransport: cfg.SQLTransport,
 	})
+}
+
+// heldUp reports whether an HTTP request may have waited through an absence of this broker.
+func (p *parts) heldUp(r *http.Request) (bool, error) {
+	routing := p.router.From("")
+	if err := routing.Sync(r.Context()); err != nil {
+		return false, err
+	}
+	return routing.AwayAloneSince(bounded.Opened(r)), nil
 }

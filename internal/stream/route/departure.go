@@ -61,11 +61,15 @@ func (v Viewpoint) Lapsed(id lane.ID, since time.Time) bool {
 // AwaySince reports whether this broker has been out of the routing since a moment, by the latest news.
 func (v Viewpoint) AwaySince(moment time.Time) bool { return v.router.news.Load().lapsed.After(moment) }
 
+// longestHoldUp is how long after a cut-off TCP may deliver what was sent in it. Its tries are up to two minutes apart.
+const longestHoldUp = 130 * time.Second
+
 // AwayAloneSince is AwaySince for an absence through which some other broker stayed. When
 // it is the catalog that stalls, all are away, and none can do anything behind another's back.
+// An absence counts only for as long as a request that it held up may still come.
 func (v Viewpoint) AwayAloneSince(moment time.Time) bool {
 	latest := v.router.news.Load()
-	if !latest.lapsed.After(moment) {
+	if !latest.lapsed.After(moment) || time.Since(latest.lapsed) > longestHoldUp {
 		return false
 	}
 	for b, revision := range latest.beforeLapse {
