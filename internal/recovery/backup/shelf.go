@@ -107,8 +107,22 @@ func (im *Image) newestSegment() (newest cluster.Generation) {
 	return newest
 }
 
-// Save takes a backup of a cluster's catalog, and stores it.
+// Save takes a backup of a cluster's catalog, and stores it. It refuses while a restore
+// waits to be accepted: an Image of that epoch would hide all earlier ones from the next restore.
 func Save(ctx context.Context, c *cluster.Cluster, store objstore.Store) (im *Image, object string, err error) {
+	if c.ReadOnly() {
+		return nil, "", cluster.ErrReadOnly
+	}
+	return save(ctx, c, store)
+}
+
+// SaveAccepted stores the first backup of a restored epoch. No later restore goes back to the one before.
+func SaveAccepted(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
+	_, _, err := save(ctx, c, store)
+	return err
+}
+
+func save(ctx context.Context, c *cluster.Cluster, store objstore.Store) (im *Image, object string, err error) {
 	if im, err = Take(ctx, c.Catalog()); err != nil {
 		return nil, "", err
 	}

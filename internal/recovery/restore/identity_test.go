@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -301,5 +302,21 @@ func TestARestoreForgetsOnlyTheProducersOfAPartitionThatLostEvents(t *testing.T)
 				t.Errorf("the batch after the lost one got %v", next.Err)
 			}
 		})
+	}
+}
+
+// An image of the waiting epoch would hide those of the one before from every later restore.
+func TestABackupWhileARestoreWaitsHidesNothingFromTheNext(t *testing.T) {
+	w, cat := newWorld(t), catalog.NewMemory()
+	w.Create("only-in-the-file", 1)
+	cfg := w.config(cat)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	must(Run(w.ctx, cfg))
+	if _, _, err := backup.Save(w.ctx, must(backup.Visit(w.ctx, cat, w.Store)), w.Store); !errors.Is(err, cluster.ErrReadOnly) {
+		t.Errorf("a backup before the restore is accepted got %v", err)
+	}
+	cfg.Backups = []*backup.Image{file}
+	if account := must(Run(w.ctx, cfg)); !strings.Contains(account, "only-in-the-file") {
+		t.Error(account)
 	}
 }

@@ -382,7 +382,7 @@ func Accept(ctx context.Context, cat catalog.Catalog, store objstore.Store, toke
 		return nil
 	}
 	// Once this epoch gives out an offset, no later restore may go back to the one before.
-	if _, _, err := backup.Save(ctx, member, store); err != nil {
+	if err := backup.SaveAccepted(ctx, member, store); err != nil {
 		return err
 	}
 	return member.Unseal(ctx, accountName(id))
