@@ -96,3 +96,20 @@ func TestBrokerThatSleptThroughItsLeaseServesNothingOnItsOldRights(t *testing.T)
 		t.Errorf("the broker answered with %d bytes, or kept the connection: %v", len(reply), err)
 	}
 }
+
+func TestDeletingAUserAgainFinishesAnInterruptedDeletion(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Secure: true, Brokers: 1, StoreProfile: "none"})
+	// The ACLs without their user are what an interruption leaves.
+	c.Run("acl", "allow", "bob", "read", "--topic", "bobs")
+	c.Run("acl", "allow", "*", "read", "--topic", "everybodys")
+	c.Run("user", "delete", "bob")
+	for _, name := range []string{"bob", "*"} {
+		if out, err := c.Command("user", "delete", name).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("there is no user")) {
+			t.Errorf("deleting %s, who has nothing left: %v: %s", name, err, out)
+		}
+	}
+	if acls := c.Run("acl", "list"); strings.Contains(acls, "bobs") || !strings.Contains(acls, "everybodys") {
+		t.Errorf("the ACLs are:\n%s", acls)
+	}
+}

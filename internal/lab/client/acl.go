@@ -97,18 +97,26 @@ func (b Brokers) AddACLs(ctx context.Context, out io.Writer, g Grant) error {
 
 // DeleteACLs deletes the ACLs that a Grant selects, and prints them.
 func (b Brokers) DeleteACLs(ctx context.Context, out io.Writer, g Grant) error {
-	filters, err := g.filters()
+	acls, err := b.deleteACLs(ctx, g)
 	if err != nil {
 		return err
 	}
+	return printACLs(out, acls)
+}
+
+func (b Brokers) deleteACLs(ctx context.Context, g Grant) ([]aclFilter, error) {
+	filters, err := g.filters()
+	if err != nil {
+		return nil, err
+	}
 	resp, err := exchange[*kmsg.DeleteACLsResponse](ctx, b, &kmsg.DeleteACLsRequest{Filters: filters})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var acls []aclFilter
 	for _, result := range resp.Results {
 		if result.ErrorCode != 0 {
-			return aclError(result.ErrorCode, result.ErrorMessage)
+			return nil, aclError(result.ErrorCode, result.ErrorMessage)
 		}
 		for _, a := range result.MatchingACLs {
 			acls = append(acls, aclFilter{
@@ -117,7 +125,7 @@ func (b Brokers) DeleteACLs(ctx context.Context, out io.Writer, g Grant) error {
 			})
 		}
 	}
-	return printACLs(out, acls)
+	return acls, nil
 }
 
 // ListACLs prints the ACLs of a user, or with no name, all.

@@ -44,6 +44,9 @@ func (b Brokers) awaitLasting(ctx context.Context) error {
 }
 
 // DeleteUser deletes a user, and the ACLs that would pass to the next of that name.
+// If it is interrupted, calling it again finishes the job.
+//
+// The ACLs go last, since a user who still exists must keep their denials.
 func (b Brokers) DeleteUser(ctx context.Context, user string) error {
 	err := b.administer(ctx, func(ctx context.Context, admin *kadm.Client) error {
 		users, err := admin.DescribeUserSCRAMs(ctx, user)
@@ -55,17 +58,39 @@ func (b Brokers) DeleteUser(ctx context.Context, user string) error {
 			drop = append(drop, kadm.DeleteSCRAM{User: user, Mechanism: c.Mechanism})
 		}
 		if drop == nil {
-			return fmt.Errorf("there is no user %q; `tarn user list` shows the users", user)
+			return errNoUser
 		}
 		return altered(admin.AlterUserSCRAMs(ctx, drop, nil))
 	})
-	if errors.Is(err, kerr.RequestTimedOut) {
+	switch {
+	case errors.Is(err, errNoUser):
+		return b.finishDeleting(ctx, user)
+	case errors.Is(err, kerr.RequestTimedOut):
 		return fmt.Errorf("%w; the user's ACLs remain, so also run `tarn acl delete %s`", err, user)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	if err := b.DeleteACLs(ctx, io.Discard, Grant{User: user}); err != nil {
 		return fmt.Errorf("the user is deleted, but their ACLs may remain; run `tarn acl delete %s`: %w", user, err)
+	}
+	return nil
+}
+
+var errNoUser = errors.New("there is no user")
+
+// finishDeleting deletes the ACLs of a user who does not exist. It fails if there are none.
+func (b Brokers) finishDeleting(ctx context.Context, user string) error {
+	unknown := fmt.Errorf("%w %q; `tarn user list` shows the users", errNoUser, user)
+	// As a filter, these would select the ACLs that are for everybody, or all.
+	if user == access.Wildcard || user == "" {
+		return unknown
+	}
+	deleted, err := b.deleteACLs(ctx, Grant{User: user})
+	if err != nil {
+		return fmt.Errorf("%w %q, but ACLs may remain for that name: %w", errNoUser, user, err)
+	}
+	if len(deleted) == 0 {
+		return unknown
 	}
 	return nil
 }
