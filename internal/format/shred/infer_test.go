@@ -299,3 +299,21 @@ func FuzzInfer(f *testing.F) {
 		tb.shred(t, []byte(second))
 	})
 }
+
+func TestAWideEventKeepsNoFieldOfItsFoldFromAColumn(t *testing.T) {
+	object := func(prefix string, members int, value string) string {
+		return "{" + strings.Join(many(members, func(i int) string { return `"` + prefix + word(i) + `":` + value }), ",") + "}"
+	}
+	frequent := many(10, func(int) string { return `{"real":1,"place":{"stops":[2]}}` })
+	for name, wide := range map[string][]string{
+		"wide":    {object("k", 5000, "1")},
+		"twice":   {object("k", 5000, "1"), object("k", 5000, "1")},
+		"several": many(10, func(i int) string { return object(word(i)+"_", 5000, "1") }),
+		"bushy":   {object("k", 200, object("k", 200, "1"))},
+	} {
+		l := inferred(t, append(wide, frequent...))
+		if got := spell(l.Typed); !strings.HasSuffix(got, "real:double place:struct<stops:list<element:double>>") {
+			t.Errorf("%s: the last columns are %s", name, got[max(0, len(got)-80):])
+		}
+	}
+}

@@ -11,6 +11,11 @@ import (
 const (
 	maxSightings      = 16 << 10
 	maxSightedMembers = 2 << 10 // of one object
+
+	// One wide event can reach those bounds by itself, and must not hide the fields of
+	// the next. So each row may add a few sightings more, up to a second bound.
+	maxRowOverdraft       = 256
+	maxOverdrawnSightings = 2 * maxSightings
 )
 
 // A jsonType is what JSON itself tells about a value that is not null.
@@ -40,6 +45,7 @@ type Survey struct {
 	root      sighting
 	rows      int // that were shredded, with or without leftovers
 	sightings int
+	overdraft int // the sightings that the current row has added beyond the first bounds
 }
 
 // Empty reports whether no member was left over, and no schema sighted.
@@ -76,11 +82,22 @@ func (v *Survey) member(o *sighting, name []byte) *sighting {
 	if !v.hasRoomIn(o) {
 		v.drain(o)
 	}
-	if !v.hasRoomIn(o) || len(name) > maxNameBytes {
+	if len(name) > maxNameBytes || !v.admit(v.hasRoomIn(o)) {
 		return nil
 	}
-	v.sightings++
 	return o.addMember(string(name))
+}
+
+// admit counts a new sighting, and reports whether it may be made. Without room it is overdrawn.
+func (v *Survey) admit(hasRoom bool) bool {
+	if !hasRoom {
+		if v.overdraft == maxRowOverdraft || v.sightings >= maxOverdrawnSightings {
+			return false
+		}
+		v.overdraft++
+	}
+	v.sightings++
+	return true
 }
 
 func (v *Survey) hasRoomIn(o *sighting) bool {
@@ -136,8 +153,7 @@ func (v *Survey) element(a *sighting) *sighting {
 	if a == nil {
 		return nil
 	}
-	if a.element == nil && v.sightings < maxSightings {
-		v.sightings++
+	if a.element == nil && v.admit(v.sightings < maxSightings) {
 		a.element = new(sighting)
 	}
 	return a.element
@@ -167,6 +183,7 @@ func (s *Shredder) Survey(v *Survey) {
 // surveyLeftovers reads the row's unknown members again. They are known to be valid JSON.
 func (s *Shredder) surveyLeftovers() {
 	s.survey.rows++
+	s.survey.overdraft = 0
 	if s.broken {
 		return
 	}
