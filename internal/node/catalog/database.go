@@ -3,8 +3,10 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -19,13 +21,15 @@ func withDatabase(member string, fn func(database) error) (err error) {
 	if _, err := os.Stat(databasePath(member)); err != nil {
 		return err
 	}
-	// etcd's storage reports every failure by panicking.
+	// etcd's storage reports every failure by panicking, but for a failed commit.
+	// Then it exits, which must not happen without a word.
+	lastWords := zap.New(etcdLog{log: slog.Default(), stopping: new(atomic.Bool)}, zap.IncreaseLevel(zap.FatalLevel))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("database %s: %v", databasePath(member), cause)
 		}
 	}()
-	db := database{backend.NewDefaultBackend(zap.NewNop(), databasePath(member))}
+	db := database{backend.NewDefaultBackend(lastWords, databasePath(member))}
 	// A crash at the very first start leaves a database without them.
 	schema.CreateMetaBucket(db.BatchTx())
 	schema.NewMembershipBackend(zap.NewNop(), db).MustCreateBackendBuckets()

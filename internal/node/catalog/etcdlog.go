@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"go.uber.org/zap/zapcore"
 )
@@ -54,7 +56,23 @@ func (l etcdLog) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 		attrs = append(attrs, slog.Any(field.Key, values.Fields[field.Key]))
 	}
 	l.log.LogAttrs(context.Background(), level, "etcd: "+entry.Message, attrs...)
+	// After these levels etcd panics or exits. It cannot go on, but a full disk is no bug.
+	if entry.Level >= zapcore.PanicLevel && isOutOfSpace(entry, fields) {
+		l.log.Error("stopping", "reason", "this member's disk is full; make room, and start the member again")
+		os.Exit(1)
+	}
 	return nil
+}
+
+// isOutOfSpace goes by the text, since etcd and its database do not wrap every error.
+func isOutOfSpace(entry zapcore.Entry, fields []zapcore.Field) bool {
+	text := entry.Message
+	for _, field := range fields {
+		if err, ok := field.Interface.(error); ok {
+			text += err.Error()
+		}
+	}
+	return strings.Contains(text, syscall.ENOSPC.Error()) || strings.Contains(text, syscall.EDQUOT.Error())
 }
 
 // abandoned reports whether field is the error of a request whose client stopped waiting.
