@@ -329,6 +329,17 @@ func (f *Found) Entries(ctx context.Context, visit func(*lane.Entry)) error {
 	})
 }
 
+// Checkpoints visits the sound checkpoints of all Images of Root's epoch, some more than once.
+func (f *Found) Checkpoints(ctx context.Context, visit func(lane.ID, *lane.Checkpoint)) error {
+	return f.walk(ctx, checkpointKeys, func(item catalog.Item) error {
+		id, c, err := lane.CheckpointIn(item)
+		if err == nil {
+			visit(id, c)
+		}
+		return err
+	})
+}
+
 // walk visits the values in a range. It notes those that visit finds damaged.
 func (f *Found) walk(ctx context.Context, keys catalog.Range, visit func(catalog.Item) error) error {
 	sources := slices.Clone(f.sources)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -319,4 +320,52 @@ func TestABackupWhileARestoreWaitsHidesNothingFromTheNext(t *testing.T) {
 	if account := must(Run(w.ctx, cfg)); !strings.Contains(account, "only-in-the-file") {
 		t.Error(account)
 	}
+}
+
+// retryWithoutCheckpoints loses the catalog and the newest checkpoints of a lane, restores,
+// and sends a batch again. It returns an error unless that gets its original offset.
+func retryWithoutCheckpoints(t *testing.T, lost int) error {
+	const batches = 29 // with eight entries a lane has a checkpoint
+	cat, store := catalog.NewMemory(), objstore.NewMemory()
+	b := startBroker(t, cat, store, 1)
+	orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+	id, _ := orders.Place(0)
+	var checkpoints []string
+	for sequence := range int32(batches) {
+		_, answer := b.produce(orders, 0, 7, sequence)
+		must(0, answer.Err)
+		time.Sleep(time.Second)
+		checkpoints = append(checkpoints, must(lane.Log{Catalog: cat}.ReadCheckpoint(t.Context(), id)).Hot.Object)
+	}
+	b.stop()
+	checkpoints = slices.Compact(checkpoints)
+	for _, object := range checkpoints[len(checkpoints)-lost:] {
+		must(0, store.Delete(t.Context(), object))
+	}
+
+	cat = catalog.NewMemory()
+	account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Logger: quiet}))
+	must(0, Accept(t.Context(), cat, store, token(account)))
+	b = startBroker(t, cat, store, 2)
+	_, retry := b.produce(orders, 0, 7, batches-1)
+	kept := retry.Err == nil && retry.Offset == batches-1
+	if !strings.Contains(account, "cannot be read from its checkpoint") || strings.Contains(account, "its producers are forgotten") == kept {
+		t.Errorf("the account does not tell what has happened:\n%s", account)
+	}
+	if !kept {
+		return fmt.Errorf("the retry of batch %d got offset %d, and %v", batches-1, retry.Offset, retry.Err)
+	}
+	return nil
+}
+
+func TestARetryGetsItsOffsetThoughItsCheckpointIsLostWithTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := retryWithoutCheckpoints(t, 1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestARetryGetsItsOffsetThoughTwoCheckpointsAreLostWithTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { knownbug.Shows(t, retryWithoutCheckpoints(t, 2)) })
 }

@@ -39,7 +39,10 @@ func (b *builder) readEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		b.lanes[id].producers = producerTrail{checkpoint: checkpoint, entries: map[lane.Position]*lane.Entry{}}
+		b.lanes[id].producers = producerTrail{checkpoint: checkpoint, base: checkpoint, entries: map[lane.Position]*lane.Entry{}}
+	}
+	if err := b.chooseBases(ctx); err != nil {
+		return err
 	}
 	if err := b.Entries(ctx, b.addEntry); err != nil {
 		return err

@@ -2,8 +2,11 @@ package restore
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -14,7 +17,8 @@ import (
 // that was stored, and whose answer was lost with the catalog, is stored again by its retry.
 type producerTrail struct {
 	checkpoint *lane.Checkpoint
-	entries    map[lane.Position]*lane.Entry // those after it
+	base       *lane.Checkpoint              // checkpoint, or an earlier one if its producers are lost
+	entries    map[lane.Position]*lane.Entry // those after base
 	kept       lane.SlotSet
 }
 
@@ -22,7 +26,7 @@ type producerTrail struct {
 func (p *producerTrail) add(e *lane.Entry) {
 	first := p.entries[e.Position]
 	saysMore := first != nil && !first.CanBeApplied() && e.CanBeApplied() && e.Block == first.Block
-	if e.Position <= p.checkpoint.Position || first != nil && !saysMore {
+	if e.Position <= p.base.Position || first != nil && !saysMore {
 		return
 	}
 	// A copy, or each entry would keep its whole Image in memory.
@@ -31,11 +35,50 @@ func (p *producerTrail) add(e *lane.Entry) {
 	}
 }
 
+// chooseBases goes back by one checkpoint in each lane whose newest has lost its producers.
+// The entries since then lead to the same state, if the Images have them whole.
+func (b *builder) chooseBases(ctx context.Context) error {
+	earlier := map[lane.ID]*lane.Checkpoint{} // of the lanes that need one
+	work, working := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for id, l := range b.lanes {
+		work.Go(func() error {
+			err := backup.Insist(working, func() error { return lane.Log{Store: b.store}.VerifyHot(working, l.producers.checkpoint) })
+			if !isDamage(err) {
+				return err
+			}
+			if l.producers.checkpoint.HasHot() {
+				b.report(fmt.Errorf("the producers of lane %d cannot be read from its checkpoint: %w", id, err))
+			}
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			earlier[id] = new(lane.Checkpoint)
+			return nil
+		})
+	}
+	if err := work.Wait(); err != nil || len(earlier) == 0 {
+		return err
+	}
+
+	err := b.Checkpoints(ctx, func(id lane.ID, c *lane.Checkpoint) {
+		if best := earlier[id]; best != nil && best.Position < c.Position && c.Position < b.lanes[id].producers.checkpoint.Position {
+			earlier[id] = c
+		}
+	})
+	for id, c := range earlier {
+		// Entries tell neither of producers that have turned cold, nor of a hold.
+		if p := &b.lanes[id].producers; slices.Equal(c.Cold, p.checkpoint.Cold) && c.Hold == p.checkpoint.Hold {
+			p.base = c
+		}
+	}
+	return err
+}
+
 // keepProducers gives a lane its producers, in each slot where their state is exactly that of
 // the last restored event. A stale state is worse than none. lost counts the offsets that may
 // have been given out after that event.
 func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slots]record.Offset) error {
-	checkpoint := l.producers.checkpoint
+	checkpoint := l.producers.base
 	// Log.Restore wants to see that the lane has reached its checkpoint.
 	entries := []*lane.Entry{{Position: checkpoint.Position}}
 	for _, position := range slices.Sorted(maps.Keys(l.producers.entries)) {

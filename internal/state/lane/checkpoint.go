@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -46,6 +47,12 @@ type Checkpoint struct {
 	Trimmed string `json:"trimmed,omitzero"`
 
 	revision catalog.Revision
+}
+
+// HasHot reports whether there is any producer in Hot.
+func (c *Checkpoint) HasHot() bool {
+	none, _ := appendProducers(nil, nil, nil, 0)
+	return c.Hot.Range.Length > int64(len(none))
 }
 
 // An Extent is a part of an object.
@@ -159,6 +166,16 @@ func CheckpointPositions(items []catalog.Item) func(ID) Position {
 		}
 	}
 	return func(id ID) Position { return positions[id.checkpointKey()] }
+}
+
+// CheckpointIn returns the lane of a checkpoint's key, and its value.
+func CheckpointIn(item catalog.Item) (ID, *Checkpoint, error) {
+	id, err := strconv.ParseUint(strings.TrimPrefix(item.Key, CheckpointPrefix), 16, 32)
+	if err != nil {
+		return 0, nil, fmt.Errorf("%w: catalog key %q", envelope.ErrCorrupt, item.Key)
+	}
+	c, err := decodeCheckpoint(item)
+	return ID(id), c, err
 }
 
 // SpillsIn returns the spills of a lane's checkpoint among items, which are in key order.
