@@ -9,6 +9,6 @@ librdkafka closes the connections that a list lacks, and sends what was in fligh
 **Fix.** Aliases are shown only over a connection that has carried an idempotent batch, so a producer without idempotence never sees one.
 Making the list the same for all requests would not have been enough: it also changes when a grant grows, and when lanes move.
 
-**Cost.** An idempotent producer that restarts, or that asks for Metadata where it has not produced, is on the plain list until a broker has seen it starve, for 1.5 s or so.
+**Cost.** An idempotent producer that restarts, or that asks for Metadata where it has not produced, is on the plain list until a broker has seen it starve, which took up to 2.3 s.
 
 **Test.** `TestAStarvedProducerIsShownMoreBrokers`, in `internal/api/kafka`. It used to expect aliases on a connection that had sent nothing, which was this bug.

@@ -6,7 +6,8 @@ Found by the author, as a cost of [another fix](bug-used-numbers.md).
 **Cause.** A batch with several timestamps kept them all in its fingerprint, also the clock's.
 
 **Fix.** KafkaJS takes a header's greatest timestamp from the application's alone (`produce/v3/request.js`), so one that lies beyond it is the clock's. Only that one is left out of the fingerprint (`Batch.clockReading`).
-The application's timestamps still count, and so does which events have them. A relay now passes the header's value on as it came.
+The application's timestamps still count, and so does which events have them. An independent tester found two exceptions, which widen [the open bug](bug-used-numbers.md#timestamps) to events that are gone:
+a timestamp of zero passes for the clock's, and so can the latest of several `Date` objects, which KafkaJS sorts by their text. Keys, values and headers must still be the same. A relay now passes the header's value on as it came.
 
 **Tests.** `TestKafkaJSsRetryOfAPartlyStampedBatchIsConfirmedWhenItsEventsAreGone`, `TestOnlyTheStampsOfKafkaJSsClockMayChangeWhenTheirEventsAreGone` and `TestAPartlyStampedRetryOfAUserWhoMayOnlyWriteIsConfirmedToThatUserAlone`.
 They make their batches as KafkaJS's source does, and run no KafkaJS.
