@@ -6,6 +6,9 @@
 
 **Fix.** Each such name in double quotes is first looked up as a topic. The query of a `CREATE TABLE AS` is checked as a bare pivot is.
 
+An independent tester of the columns then found three gaps. `live.csv`, for a topic named `csv`, was still a file, and is now looked up too. A pivot under `INSERT`, `COPY` or a quoted
+table's name is now checked in the same way. And in a statement with both `"out.csv"` and `'out.csv'` the topic answered for both, since DuckDB does not tell the quotes apart. That is now an error, which says to write `'./out.csv'`.
+
 **Still open.** Only the statement's own text is searched, so behind a view or a macro the name is still a file's. The listed name, `orders_json`, works there.
 
 **Cost.** A local file that is named in double quotes costs a request to the catalog, and so needs the cluster to answer.

@@ -35,8 +35,9 @@ func TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable(t *testing.T
 	harness.NeedSQL(t)
 	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
 	harness.Must(t, c.Feed("orders.json", 1).Send(3))
+	harness.Must(t, c.Feed("json", 1).Send(2))
 	dir := t.TempDir()
-	for _, name := range []string{"orders.json", "other.json"} {
+	for _, name := range []string{"orders.json", "other.json", "live.json"} {
 		harness.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(`{"n":1}`), 0o600))
 	}
 
@@ -49,6 +50,19 @@ func TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable(t *testing.T
 
 	s.ask(`CREATE TABLE counts AS PIVOT orders_json ON _kafka_partition USING count(*) GROUP BY _kafka_error`)
 	s.want(`SELECT sum("0") FROM counts`, "3")
+
+	const pivot = `PIVOT orders_json ON _kafka_partition USING count(*) GROUP BY _kafka_error`
+	s.ask(`INSERT INTO counts ` + pivot)
+	s.ask(`CREATE TABLE "my counts" AS ` + pivot)
+	s.ask(`COPY (` + pivot + `) TO '` + filepath.Join(dir, "counts.csv") + `'`)
+	s.want(`SELECT (SELECT sum("0") FROM counts), (SELECT "0" FROM "my counts"), (SELECT "0" FROM 'counts.csv')`, "6|3|3")
+
+	s.want(`SELECT (SELECT count(*) FROM live.json), (SELECT count(*) FROM 'live.json'), (SELECT count(*) <= 2 FROM tables.json)`, "2|1|true")
+	s.want(`SELECT 'orders.json', count(*) FROM "orders.json"`, "orders.json|3")
+	s.want(`SELECT count(*) FROM "orders.json", './orders.json' file`, "3")
+	if _, _, err := s.try(`SELECT count(*) FROM "orders.json", 'orders.json' file`); err == nil || !strings.Contains(err.Error(), `'./orders.json'`) {
+		t.Errorf("a statement with both the topic and the file gave %v", err)
+	}
 }
 
 func TestAViewFindsATopicThatIsNamedLikeAFile(t *testing.T) {

@@ -20,9 +20,23 @@ var (
 	missingTable = regexp.MustCompile(`Table with name "?(.+?)"? does not exist`)
 	pivot        = regexp.MustCompile(`(?i)\bpivot(_wider)?\b`)
 	explain      = regexp.MustCompile(`(?i)^explain\s+(analy[sz]e\s+)?`)
-	createAs     = regexp.MustCompile(`(?i)^create\s+(or\s+replace\s+)?(temp(orary)?\s+)?table\s+(if\s+not\s+exists\s+)?\S+\s+as\b\s*`)
-	// fileLike matches a quoted name that DuckDB would take for a file, and the schema of committed tables before it.
-	fileLike = regexp.MustCompile(`(?i)(\b` + committed + `"?\s*\.\s*)?"([\w.-]*\.(?:csv|tsv|json|jsonl|ndjson|parquet|avro|xlsx|db|ddb|duckdb)(?:\.gz|\.zst)?)"`)
+	// storing matches the statements that put a query's rows somewhere, and has the query as its last group.
+	storing = []*regexp.Regexp{
+		regexp.MustCompile(`(?is)^create\s+(or\s+replace\s+)?(temp(orary)?\s+)?table\s+(if\s+not\s+exists\s+)?` + target + `\s+as\b\s*(.+)`),
+		regexp.MustCompile(`(?is)^insert\s+(or\s+\w+\s+)?into\s+` + target + `(\s+by\s+\w+)?\s*(\S.*)`),
+		regexp.MustCompile(`(?is)^copy\s*(\(.+\))\s*to\b`),
+	}
+	// fileLike matches a name that DuckDB would take for a file, after its schema, if any: "orders.json", or live.json.
+	fileLike = []*regexp.Regexp{
+		regexp.MustCompile(`(?i)(?:\b(` + committed + `)"?\s*\.\s*)?"([\w.-]*\.` + fileSuffix + `(?:\.gz|\.zst)?)"`),
+		regexp.MustCompile(`(?i)[\s,(]"?(` + live + `|` + committed + `)"?\s*\.\s*"?(` + fileSuffix + `)\b`),
+	}
+)
+
+const (
+	fileSuffix = `(?:csv|tsv|json|jsonl|ndjson|parquet|avro|xlsx|db|ddb|duckdb)`
+	// target is a table's name, perhaps with a list of columns.
+	target = `(?:"[^"]*"|[\w.])+(?:\s*\([^()]*\))?`
 )
 
 // A scan is one place where a plan reads a table.
@@ -79,7 +93,7 @@ func (e *Engine) plan(ctx context.Context, statement string) ([]*table, error) {
 		}
 		if plan != nil {
 			plan.findScans(tables, 0)
-			return tables, nil
+			return tables, e.checkFileNames(ctx, tables, statement)
 		}
 		if !missingTable.MatchString(failure) {
 			// This shows the place of a mistake, before anything is fetched.
@@ -139,7 +153,12 @@ func (e *Engine) serialize(ctx context.Context, statement string) (_ *operator, 
 
 // check binds a statement without running it.
 func (e *Engine) check(ctx context.Context, statement string) error {
-	query := createAs.ReplaceAllString(statement, "")
+	query := statement
+	for _, form := range storing {
+		if match := form.FindStringSubmatch(statement); match != nil {
+			query = match[len(match)-1]
+		}
+	}
 	if subquery.MatchString(query) && pivot.MatchString(query) {
 		return e.exec(ctx, "DESCRIBE FROM ("+query+"\n)") // preparing does not bind a pivot
 	}
@@ -185,9 +204,13 @@ func (e *Engine) standIn(ctx context.Context, tables []*table, name, statement s
 // standInForFileLike adds the topics that a statement names as "orders.json".
 // DuckDB would not miss those: it would look for a file, and might find one.
 func (e *Engine) standInForFileLike(ctx context.Context, statement string) (tables []*table, _ error) {
-	for _, match := range fileLike.FindAllStringSubmatch(statement, -1) {
+	var matches [][]string
+	for _, form := range fileLike {
+		matches = append(matches, form.FindAllStringSubmatch(statement, -1)...)
+	}
+	for _, match := range matches {
 		namespace, name := live, match[2]
-		if match[1] != "" {
+		if strings.EqualFold(match[1], committed) {
 			namespace = committed
 		}
 		if find(tables, namespace, name) != nil {
@@ -206,6 +229,28 @@ func (e *Engine) standInForFileLike(ctx context.Context, statement string) (tabl
 		tables = append(tables, t)
 	}
 	return tables, nil
+}
+
+// checkFileNames refuses a statement that reads both the topic "out.csv" and the file 'out.csv'. DuckDB
+// does not tell the quotes apart, so the topic would answer for both. The text may be a mere string,
+// which shows when it is replaced: DuckDB then misses no table.
+func (e *Engine) checkFileNames(ctx context.Context, tables []*table, statement string) error {
+	const probe = "no table has this name"
+	for _, t := range tables {
+		file := literal(t.name)
+		hasBoth := strings.Contains(statement, file) && strings.Contains(statement, `"`+t.name+`"`)
+		if t.namespace != live || !hasBoth {
+			continue
+		}
+		_, failure, err := e.serialize(ctx, strings.ReplaceAll(explain.ReplaceAllString(statement, ""), file, literal(probe)))
+		if err != nil {
+			return err
+		}
+		if missing := missingTable.FindStringSubmatch(failure); missing != nil && missing[1] == probe {
+			return fmt.Errorf("this statement names the topic %q, so write %s for the file", t.name, literal("./"+t.name))
+		}
+	}
+	return nil
 }
 
 func find(tables []*table, namespace, name string) *table {
