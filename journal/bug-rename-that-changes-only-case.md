@@ -8,6 +8,8 @@
 
 A plan that an earlier release has stored has the field spare. It is made again when the table reaches format level 3, if no other field's column changes by that, and its rows are refilled. Until `tarn upgrade` such a version's values stay in `_kafka_extra`.
 
+An independent tester of the columns found that this left out a version with a union whose branch had a member's column, since that would have changed. A field that has nothing to gain now stays as it was stored.
+
 **Cost.** Such a table's files are read once. Nothing new is stored.
 
 **Tests.** `TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn`, `TestAFieldThatAnEarlierReleaseLeftOutOfItsColumnCatchesUp` and `TestFieldsThatDifferInCaseAndHaveBeenSideBySideStayApart`, in `internal/format/tablefile`.

@@ -28,6 +28,7 @@ func replan(l Layout, count int, schemas map[int]Schema) (_ Layout, gaining []in
 		if !ok {
 			continue
 		}
+		keepBoundFields(stored.Root, trial.Plans[i].Root)
 		if gained, keeps := gainedColumns(stored.Root, trial.Plans[i].Root); keeps && len(gained) > 0 {
 			l = trial
 			gaining = append(gaining, gained...)
@@ -69,6 +70,25 @@ func withPlanAgain(l Layout, plan int, s Schema, h *history) (_ Layout, ok bool)
 	l.Plans[plan].Root = parsed[i].Root
 	l.Plans[plan].Records = b.keepRecords(parsed[i].Root, parsed[i].Records)
 	return l, b.planBytes <= maxPlanBytes
+}
+
+// keepBoundFields puts back into after those of before's fields that have the same column and nothing to gain.
+// This release may bind their parts otherwise, as for a union's branch that was given a member's column.
+func keepBoundFields(before, after *Field) {
+	if before.Wire != after.Wire || len(before.Fields) != len(after.Fields) {
+		return
+	}
+	for i, f := range before.Fields {
+		hasSpare := false
+		f.each(func(part *Field) { hasSpare = hasSpare || part.Wire == wireSpare })
+		switch {
+		case f.Column != after.Fields[i].Column:
+		case hasSpare:
+			keepBoundFields(f, after.Fields[i])
+		case f.Column != 0:
+			after.Fields[i] = f
+		}
+	}
 }
 
 // gainedColumns returns the columns of the fields that are spare in before and not in after, and whether all others keep theirs.

@@ -114,10 +114,15 @@ func TestAFieldWhoseNameChangesOnlyInCaseKeepsItsColumn(t *testing.T) {
 // The layouts are as ea5e78b made them, with the second version's field spare.
 func TestAFieldThatAnEarlierReleaseLeftOutOfItsColumnCatchesUp(t *testing.T) {
 	const email = `"null",{"type":"record","name":"Email","fields":[{"name":"email","type":"string"}]}`
+	placed := func(id, more string) shred.Schema {
+		return avroVersion(`{"name":"` + id + `","type":"int"},{"name":"at","type":["null",{"type":"record","name":"Place","fields":[{"name":"long","type":"long"}]}` + more + `]}`)
+	}
 	for name, c := range map[string]struct {
 		versions           []shred.Schema
 		value, want, extra string
 	}{
+		// Its branch "long" has the column of a member, and must keep it.
+		"respelled-mixed": {[]shred.Schema{placed("iD", ""), placed("id", `,"long"`), placed("id", "")}, "\x0e\x00", "7", ""},
 		"respelled-avro": {[]shred.Schema{
 			avroVersion(`{"name":"orderID","type":"int"}`),
 			avroVersion(`{"name":"orderId","type":"long","aliases":["orderID"]},{"name":"_pos","type":"int"}`),
