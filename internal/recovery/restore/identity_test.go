@@ -369,3 +369,31 @@ func TestARetryGetsItsOffsetThoughItsCheckpointIsLostWithTheCatalog(t *testing.T
 func TestARetryGetsItsOffsetThoughTwoCheckpointsAreLostWithTheCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { knownbug.Shows(t, retryWithoutCheckpoints(t, 2)) })
 }
+
+func TestANodeThatStartsOnACopyWhileARestoreWaitsCommitsNothingIntoIt(t *testing.T) {
+	for _, l := range []level.Level{level.Stamps, level.Newest} {
+		w, cat := newWorldAt(t, l), catalog.NewMemory()
+		account := must(Run(w.ctx, w.config(cat)))
+		start := func(store objstore.Store) *cluster.Cluster {
+			member := must(cluster.Join(w.ctx, cat, store))
+			must(backup.Open(w.ctx, backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}))
+			return member
+		}
+		commitObject := func(member *cluster.Cluster) error {
+			w.Must(member.Sync(w.ctx))
+			_, err := member.Commit(w.ctx, member.Generation(), catalog.Txn{Then: []catalog.Op{catalog.Put("object", nil)}})
+			return err
+		}
+		onOriginal := start(w.Store)
+		w.Must(onOriginal.Mark(w.ctx)) // as `tarn backup` does
+		onCopy := start(w.copyBucket())
+
+		w.Must(Accept(w.ctx, cat, w.Store, token(account)))
+		if err := commitObject(onCopy); !errors.Is(err, cluster.ErrOldBucket) {
+			t.Errorf("level %d: a commit into the copy: %v", l, err)
+		}
+		if err := commitObject(onOriginal); err != nil {
+			t.Errorf("level %d: the bucket of the acceptance is refused: %v", l, err)
+		}
+	}
+}

@@ -169,15 +169,30 @@ func (c *Cluster) Account(ctx context.Context) (string, error) {
 	return string(item.Value), err
 }
 
-// Unseal ends ReadOnly, if account is still the one that waits.
+// Unseal ends ReadOnly, if account is still the one that waits. From level.Stamps it makes
+// this bucket the cluster's own, so that a copy from the time of waiting is refused.
 func (c *Cluster) Unseal(ctx context.Context, account string) error {
 	if err := c.Mark(ctx); err != nil {
 		return err
 	}
-	_, err := c.catalog.Commit(ctx, catalog.Txn{
+	txn := catalog.Txn{
 		If:   []catalog.Cond{c.stored.Load().holds(), catalog.Equal(SealKey, []byte(account))},
 		Then: []catalog.Op{catalog.Delete(catalog.Key(SealKey))},
-	})
+	}
+	if c.Level() >= level.Stamps {
+		identity, err := catalog.Get(ctx, c.Catalog(), IdentityKey)
+		if err != nil {
+			return err
+		}
+		// A sealed catalog takes no stamp, so its marks all have the identity's revision, and a
+		// copy may have those. The one before is stamped as well, and is used only here.
+		accepted := identity.Revision - 1
+		if err := c.putMark(ctx, accepted); err != nil {
+			return err
+		}
+		txn.Then = append(txn.Then, catalog.Put(markedKey, markedFormat.Marshal(accepted)))
+	}
+	_, err := c.catalog.Commit(ctx, txn)
 	return err
 }
 

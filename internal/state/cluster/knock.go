@@ -40,7 +40,12 @@ const (
 // A node calls it before it serves, and after every VerifyReached, whose evidence a
 // new stamp would cover up.
 func (c *Cluster) Introduce(ctx context.Context) error {
-	if c.Level() < level.Stamps || c.ReadOnly() {
+	if c.Level() < level.Stamps {
+		return nil
+	}
+	if c.ReadOnly() {
+		// A restored catalog names no mark until Unseal does, which is after this call.
+		c.takeovers.unvouchedAt.Store(beforeAnyMark)
 		return nil
 	}
 	c.takeovers.unvouchedAt.Store(int64(c.Seen()))

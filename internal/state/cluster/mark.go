@@ -177,6 +177,17 @@ func (c *Cluster) Mark(ctx context.Context) error {
 	return c.store.Delete(ctx, stale...)
 }
 
+// putMark stores all copies of a mark that the catalog may come to name.
+func (c *Cluster) putMark(ctx context.Context, revision catalog.Revision) error {
+	var puts errgroup.Group
+	for spare := range markCopies {
+		m := c.identity.at(revision, c.Level())
+		m.spare = spare
+		puts.Go(func() error { return c.store.Put(ctx, m.name(), nil) })
+	}
+	return puts.Wait()
+}
+
 // markBothWays stamps the catalog, marks the bucket, and names that mark in the catalog.
 func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
 	stamp, err := c.stamp(ctx)
@@ -184,13 +195,7 @@ func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
 		return err
 	}
 	// No other mark has this revision, in any bucket.
-	var puts errgroup.Group
-	for spare := range markCopies {
-		m := c.identity.at(stamp, c.Level())
-		m.spare = spare
-		puts.Go(func() error { return c.store.Put(ctx, m.name(), nil) })
-	}
-	if err := puts.Wait(); err != nil || c.visitor {
+	if err := c.putMark(ctx, stamp); err != nil || c.visitor {
 		return err
 	}
 	// The PUTs may have waited for so long that they landed in a bucket which was put back meanwhile.

@@ -21,6 +21,9 @@ import (
 // from level.Takeovers on, and every commit compares its revision.
 const TakeoverKey = prefix + "takeover"
 
+// beforeAnyMark is the unvouchedAt of a node for whose bucket any named mark vouches.
+const beforeAnyMark = 1
+
 var errUnvouched = errors.New("no mark has shown yet that this bucket is the cluster's own")
 
 // takeovers is what a node knows of its own takeover and of others'.
