@@ -89,6 +89,7 @@ type conn struct {
 	in           *bufio.Reader
 	paced        *pacedSocket // under in
 	backlog      backlog
+	routingRead  time.Time // see awayAloneSince
 	who          *caller
 	asked        bool          // a request has been queued
 	parked       chan struct{} // see awaitParked

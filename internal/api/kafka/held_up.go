@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -93,6 +94,39 @@ func (w *absenceWatch) check(ctx context.Context) error {
 	}
 	w.checked = began
 	return nil
+}
+
+// firstProduceByID is the version of Produce from which no name can come to mean another topic.
+const firstProduceByID = 13
+
+var errOlderThanTopic = refusal{kerr.NotLeaderForPartition, "this broker has been away, and the batch may be older than its topic; send it again"}
+
+// refuseForOlderTopics refuses the batches without a sequence number that may have been sent
+// to an earlier topic of the same name. A producer that has not given up on one sends it again.
+func (c *conn) refuseForOlderTopics(r *request) {
+	p := r.produce
+	if p.acks == 0 || p.SentAfter.IsZero() || r.version >= firstProduceByID {
+		return
+	}
+	sentMs := p.SentAfter.UnixMilli()
+	for i := range p.Batches {
+		b := &p.Batches[i]
+		if b.Err == nil && b.Producer == record.NoProducer && b.Topic.CreatedMs >= sentMs && c.awayAloneSince(r, p.SentAfter) {
+			b.Err = errOlderThanTopic
+		}
+	}
+}
+
+// awayAloneSince is the routing's AwayAloneSince, by news that is too recent to have missed an absence.
+func (c *conn) awayAloneSince(r *request, moment time.Time) bool {
+	routing := c.server.cfg.Router.From(r.who.zone)
+	if time.Since(c.routingRead) >= shortestAbsence {
+		ctx, cancel := context.WithTimeout(c.working, shortestAbsence)
+		defer cancel()
+		_ = routing.Sync(ctx) // a catalog that stalls is no reason to refuse
+		c.routingRead = time.Now()
+	}
+	return routing.AwayAloneSince(moment)
 }
 
 type watchKey struct{}

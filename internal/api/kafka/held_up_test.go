@@ -85,6 +85,38 @@ func TestAChangeIsNotDroppedAfterAllBrokersWereAway(t *testing.T) {
 	expect(t, "the error", reply.Topics[0].ErrorCode, 0)
 }
 
+func TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		alone, madeAgain bool
+		want             int16
+	}{
+		"the broker was away":  {true, true, kerr.NotLeaderForPartition.Code},
+		"the topic is the old": {true, false, 0},
+		"all were away":        {false, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			if test.alone {
+				f.announce(route.Broker{ID: 8})
+			}
+			lapse := f.beListed()
+			created := f.cfg.Topics.Current().ByName("t").CreatedMs
+			f.await("the topic is older than a connection", func() bool { return time.Now().UnixMilli() > created })
+			held := f.dial()
+			ask[*kmsg.MetadataResponse](held, metadataFor(12, "t"))
+			lapse()
+			if test.madeAgain {
+				ask[*kmsg.DeleteTopicsResponse](f.dial(), &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}})
+				must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+			}
+			reply := ask[*kmsg.ProduceResponse](held, f.produce(batchOf("x")))
+			expect(t, "the error", reply.Topics[0].Partitions[0].ErrorCode, test.want)
+		})
+	}
+}
+
 func TestAChangeStopsBetweenTwoTopicsAfterAnAbsence(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -111,6 +143,22 @@ func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
 	var verdict error
 	if !f.hasTopic("t") {
 		verdict = errors.New("the new topic is deleted")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+// The same holds for a Produce that names its topic by name.
+func TestAProduceThatTheNetworkHeldBackStaysOutOfANewerTopic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	held := f.dial()
+	ask[*kmsg.MetadataResponse](held, metadataFor(12, "t"))
+	ask[*kmsg.DeleteTopicsResponse](f.dial(), &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}})
+	must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+
+	var verdict error
+	if ask[*kmsg.ProduceResponse](held, f.produce(batchOf("x"))).Topics[0].Partitions[0].ErrorCode == 0 {
+		verdict = errors.New("the new topic has the old one's event")
 	}
 	knownbug.Shows(t, verdict)
 }

@@ -128,6 +128,7 @@ func (c *conn) startProduce(r *request) error {
 		// KafkaJS stays with its broker when a lane leaves, and would send a whole request again.
 		// Such a Sarama stays too, until its retries are spent.
 		if stays := c.kafkaJS.seen || c.mayHaveSoleLeader(r) && r.who.clientID == saramaClientID; !stays {
+			c.refuseForOlderTopics(r)
 			c.order.protect(p, c.viewpoint(r))
 		}
 		c.sender.Submit(&p.Request)

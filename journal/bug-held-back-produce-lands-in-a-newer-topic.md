@@ -1,0 +1,19 @@
+# A Produce that a cut-off had held back was stored in a topic that was made again
+
+**How it showed.** An independent tester of admin clients found it. librdkafka without idempotence sent to a broker that was cut off for 12 s, and reported a timeout. The topic was deleted and made again.
+Then the request came, and its event got offset 0 in the new topic.
+
+**Cause.** Before version 13 a Produce names its topic by name. A batch that [may have waited](bug-order-after-a-pause.md) was refused only if another broker had written to its partition, and the new topic was empty.
+
+**Fix.** A batch without a sequence number is also refused if, since it may have been sent, its topic was created and this broker was out of the routing while another stayed. So nothing is refused on a healthy cluster,
+or after all were away in a stall of the catalog. A producer that still wants the batch sends it again.
+
+**Cost.** For up to 30 s after a topic's creation, an older connection that sends such batches to it reads the routing once a second. For as long after a broker's own absence, a fresh batch for a new topic can be refused
+on such a connection, usually for a second. With `retries=0` that fails its events.
+
+**Tests.** `TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic`, in `internal/api/kafka`, which also has the cases that must not be refused.
+
+## Still open
+
+A Produce can be late [without the broker's having been away](bug-late-change-destroys-newer-events.md#still-open), and then looks like any other: `TestAProduceThatTheNetworkHeldBackStaysOutOfANewerTopic` is expected to fail.
+Nor is a batch refused if it has `acks=0` or is KafkaJS's or Sarama's, for which a refusal does more harm, or if it is an idempotent producer's first. The topic's age goes by the clock of the broker that created it.
