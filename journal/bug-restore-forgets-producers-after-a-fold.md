@@ -9,5 +9,6 @@ But compactors do not wait for the transcript, and acknowledgements do. The stat
 **Fix.** Such a file counts against the state only if images were lost: some are damaged, or it has more events than the stray segments, which are swept only once an image has them.
 
 **Cost.** If the newest images vanish without a trace, a producer whose acknowledged events went with them is told that it is out of order, as by Kafka after a loss. That was so already if no compactor had folded them.
+The same happens [if the wait was switched off after the last image](bug-restore-keeps-producers-after-the-wait-is-switched-off.md).
 
 **Tests.** `TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState`, and for the other side `TestOffsetsThatOnlyATableFileTellsOfAreSkipped`, in `internal/recovery/restore`.

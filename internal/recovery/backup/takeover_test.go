@@ -125,6 +125,17 @@ func TestACopyThatLacksAnEventWhichIsCommittedButNotAcknowledgedDoesNotTakeOver(
 	})
 }
 
+// A copy in the order of names has the images and the marks before any segment.
+func TestAnUnfinishedCopyDoesNotTakeOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		s.append(s.node(false).member, 0)
+		first, copied := s.besideACopy()
+		_, _ = s.startOn(s.catalog, copied)
+		knownbug.Shows(t, first.member.Verify(s.ctx))
+	})
+}
+
 func TestANodeGoesOnAfterATakeoverOfItsOwnBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t, level.Newest)

@@ -29,6 +29,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A place is where an event is.
@@ -337,6 +338,24 @@ func TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState(t *testing.T) {
 	if account := w.restore(); strings.Contains(account, "its producers are forgotten") {
 		t.Error(account)
 	}
+}
+
+// The bucket is the same as in the test above, but these events were acknowledged.
+func TestProducersAreForgottenIfTheWaitWasSwitchedOffAfterTheLastImage(t *testing.T) {
+	w := newWorld(t)
+	w.Produce(w.a)
+	w.record()
+	w.Must(w.Topics.Configure(w.ctx, w.a.ID, func(c topic.Config) error {
+		c[topic.AckAfterTranscript] = "false"
+		return nil
+	}))
+	w.Produce(w.a)
+	w.Propose(w.a)
+	var verdict error
+	if !strings.Contains(w.restore(), "its producers are forgotten") {
+		verdict = errors.New("acknowledged events are lost, but their producers are kept, and will be out of order")
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestAStraySegmentThatCannotBeCountedLeavesALongHole(t *testing.T) {
