@@ -31,17 +31,18 @@ So for 70 s a producer is shown the lost broker's id at an address that takes no
 
 **Tests.** `TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote`, `TestOnlyLibrdkafkasProducersAreShownStandIns` and `TestABrokerThatHasGoneHasAStandInForAWhile`. They check the Metadata, and run no librdkafka.
 
-**Cost.** Nothing is stored. Events that were sent again unasked now fail. A producer that looks at its metadata sees a broker too many for a while, and so does an admin client from 2.15 that names a topic and would have it created.
+**Cost.** Nothing is stored. Events that were sent again unasked now fail. A producer that looks at its metadata sees a broker too many for a while.
 
 **What the fix broke.** At first a stand-in had a running broker's address. An independent tester showed that this reordered a producer of six topics, in four of four: when a reply named only some of them,
-it sent the others to the stand-in for 590 ms, and then overtook those batches at their real leader. A stand-in now has port 0, which takes no connection. The table above is from before that change.
+it sent the others to the stand-in for 590 ms, and then overtook those batches at their real leader. A stand-in now has port 0, which takes no connection. At that time any client from 2.15 was shown
+stand-ins if it asked like a producer, and another tester found that an admin client then could not list groups for a minute. Now only a connection that has produced is. The table above is from before both changes.
 
 ## Still open
 
 These are by reading. One reply without the stand-in is enough, if it is the first to leave the broker out.
 
-- **Releases 2.10 to 2.14** get stand-ins only on a connection that has written without idempotence, and may ask on another. Their admin clients ask in the same words, and up to 2.14.1 would list a stand-in's groups twice, which is a wrong answer for far more users.
-  `TestAnOlderLibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat` is expected to fail. It holds for a later producer too if it has set `allow.auto.create.topics=false`.
+- **A producer gets stand-ins only on a connection that has written without idempotence**, and may ask on another. Admin clients ask in the same words, and would wait for a stand-in in vain.
+  `TestALibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat` is expected to fail.
 - The broker that is asked started after the loss, and never saw the lost one.
 - The application itself asks for all topics just then, or its client id has `connections=`. The extra ids get no stand-ins.
 

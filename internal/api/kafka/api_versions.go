@@ -28,7 +28,6 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	c.software.Store(int32(softwareOf(name, version)))
 	c.order.storageErrors.Store(needsStorageErrors(name, version))
 	c.order.anyBroker.Store(name == labSoftware)
-	c.order.mergesGroups.Store(librdkafkaSince(name, version, 2, 15))
 	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
 	r.who.groups.notKafkaJS = c.notKafkaJS.Load()
 	r.who.groups.java = name == "apache-kafka-java"

@@ -26,7 +26,6 @@ type orderGuard struct {
 	unsequenced   atomic.Bool // there has been such a batch
 	storageErrors atomic.Bool // see countRetry
 	anyBroker     atomic.Bool // the client does not go by Metadata
-	mergesGroups  atomic.Bool // see needsStandIns
 
 	mu      sync.Mutex
 	refused map[lane.ID]refusals
@@ -125,12 +124,8 @@ func (g *orderGuard) countRetry(b *ingest.Batch, produceVersion int16) {
 // It hangs up at once both on a broker that is left out and on one whose address changes. But
 // in the first case it takes what is unanswered for not written, and sends it again even with retries=0.
 func (c *conn) needsStandIns(req *kmsg.MetadataRequest) bool {
-	if c.clientSoftware() != librdkafka || len(req.Topics) == 0 {
-		return false
-	}
-	// A producer would have topics created, but so would some admin clients. Those
-	// ask every broker for its groups, and older ones would list a stand-in's twice.
-	return c.order.unsequenced.Load() || req.AllowAutoTopicCreation && c.order.mergesGroups.Load()
+	// Until it has written, a producer looks like an admin client, which would wait for every listed broker.
+	return c.clientSoftware() == librdkafka && len(req.Topics) > 0 && c.order.unsequenced.Load()
 }
 
 // noteUnsequenced tells countRetry of a batch that was refused, perhaps before it was parsed.

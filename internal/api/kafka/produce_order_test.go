@@ -106,8 +106,6 @@ func hangsUpUncounted(c *client) error {
 func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *testing.T) {
 	t.Parallel()
 	f := afterALoss(t)
-	expect(t, "the verdict before it has written here", hangsUpUncounted(f.dialWith("librdkafka", "2.16.0")), nil)
-
 	for _, version := range []string{"2.10.0", "2.16.0"} {
 		c := f.dialWith("librdkafka", version)
 		expect(t, "a write with no sequence number", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
@@ -131,7 +129,8 @@ func TestOnlyLibrdkafkasProducersAreShownStandIns(t *testing.T) {
 		creates                bool
 	}{
 		{"a consumer", "librdkafka", "2.16.0", false},
-		{"an admin client that would list groups twice", "librdkafka", "2.14.0", true},
+		{"an admin client, which would wait for it", "librdkafka", "2.16.0", true},
+		{"an older one", "librdkafka", "2.14.0", true},
 		{"one that tells brokers apart by their address", "librdkafka", "2.6.1", true},
 		{"Java", "apache-kafka-java", "4.1.0", true},
 	} {
@@ -141,9 +140,9 @@ func TestOnlyLibrdkafkasProducersAreShownStandIns(t *testing.T) {
 	}
 }
 
-func TestAnOlderLibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat(t *testing.T) {
+func TestALibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, hangsUpUncounted(afterALoss(t).dialWith("librdkafka", "2.14.0")))
+	knownbug.Shows(t, hangsUpUncounted(afterALoss(t).dialWith("librdkafka", "2.16.0")))
 }
 
 // The fixture's broker has started after its topic was made, and is never given the lane.
