@@ -47,3 +47,25 @@ func TestATableThatCatchesUpDuringACheckpointIsNoLongerRefused(t *testing.T) {
 		}
 	})
 }
+
+// Until then every backup has to hold its entries whole, since they tell of its producers.
+func TestALaneThatFallsQuietWithManyEntriesIsCheckpointed(t *testing.T) {
+	for entries, want := range map[int32]lane.Position{20: 0, 150: 150} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			a := r.start(1, nil)
+			orders := a.create("orders", 1)
+			for sequence := range entries {
+				must(0, a.produce(event(orders, 0, 7, sequence)).Err)
+			}
+			time.Sleep(time.Minute)
+			id, _ := orders.Place(0)
+			if got := must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Position; got != want {
+				t.Errorf("after %d entries the checkpoint is at %d", entries, got)
+			}
+			if retry := r.start(2, nil).produce(event(orders, 0, 7, entries-1)); retry.Err != nil || int32(retry.Offset) != entries-1 {
+				t.Errorf("a retry got offset %d, and %v", retry.Offset, retry.Err)
+			}
+		})
+	}
+}

@@ -22,6 +22,11 @@ const (
 	minCheckpointBytes = 160 << 10
 	maxCheckpointBytes = 512 << 10
 
+	// A lane that has been quiet for quietAfter is checkpointed from quietEntries on.
+	// It may never get to its period, and backups hold all entries since a checkpoint whole.
+	quietAfter   = 15 * time.Second
+	quietEntries = 64
+
 	checkpointTimeout = time.Minute
 	checkpointRest    = 2 * time.Second
 	backlogPoll       = time.Second
@@ -37,6 +42,7 @@ type checkpointer struct {
 	chores chan func()
 	busy   bool
 	remake atomic.Bool // the stored checkpoint is damaged, so one is due now
+	quiet  bool        // nothing has been written for quietAfter, and no checkpoint tried since
 
 	checkpointed lane.Position
 	earliness    int // of the next one, in 256ths of the period
@@ -72,6 +78,9 @@ func (l *laneWriter) checkpointDue() bool {
 	if l.state.Head == l.checkpointed {
 		return false
 	}
+	if l.quiet && l.state.Head-l.checkpointed >= quietEntries {
+		return true
+	}
 	bytes := min(max(l.stateBytes/4, minCheckpointBytes), maxCheckpointBytes)
 	period := min(bytes/max(l.entryBytes, 1), l.w.cfg.CheckpointEntries)
 	period -= period * l.earliness / 256
@@ -87,7 +96,10 @@ func (l *laneWriter) maintain(ctx context.Context) {
 	// Only watchBacklog ends a refusal, so a checkpoint must leave it due.
 	l.busy, l.backlogged = true, l.backlogged && due
 	l.w.tasks.Go(func() {
-		defer l.chore(ctx, func() { l.busy = false })
+		defer l.chore(ctx, func() {
+			l.busy = false
+			l.quiet = l.quiet && !due
+		})
 		var err error
 		if due {
 			err = l.checkpoint(ctx)

@@ -57,7 +57,8 @@ func newLaneWriter(w *Writer, id lane.ID) *laneWriter {
 }
 
 func (l *laneWriter) run(ctx context.Context) {
-	idle := time.NewTimer(idleLaneLife)
+	quiet, idle := time.NewTimer(quietAfter), time.NewTimer(idleLaneLife)
+	defer quiet.Stop()
 	defer idle.Stop()
 	for {
 		if front := l.front(); front != nil {
@@ -67,6 +68,8 @@ func (l *laneWriter) run(ctx context.Context) {
 			<-front.upload.done
 			l.write(ctx, l.take())
 			l.recountProducers()
+			l.quiet = false
+			quiet.Reset(quietAfter)
 			idle.Reset(idleLaneLife)
 		} else if ctx.Err() != nil && l.retire() {
 			return
@@ -78,6 +81,8 @@ func (l *laneWriter) run(ctx context.Context) {
 			chore()
 		case <-l.wake:
 		case <-ctx.Done():
+		case <-quiet.C:
+			l.quiet = true
 		case <-idle.C:
 			if !l.busy && l.retire() {
 				return
