@@ -10,14 +10,15 @@ reading of the routing. If the request may be the older, it closes the connectio
 
 **What the first fix got wrong.** A second tester tried it with twelve admin clients.
 
-- KafkaJS opened its connection during the pause, so its request looked new. The kernel knows when it came, and on Linux the broker now asks (`TCP_INFO`).
-- After a stall of the catalog every broker has been away, and a fresh change over an idle connection was dropped: eight of the twelve failed the call. Now a request that the kernel got after the absence is dropped
+- KafkaJS opened its connection during the pause, so its request looked new. The kernel knows when it came, and on Linux the broker now asks (`TCP_INFO`). A later request can hide that time, so a connection that has had no reply counts from its opening.
+- After a stall of the catalog every broker has usually been away, and a fresh change over an idle connection was dropped: eight of the twelve failed the call. Now a request that the kernel got after the absence is dropped
   only if another broker stayed in the routing throughout, so that the client had one to turn to.
 - After a cut-off of 56 s, TCP delivered the request 50 s after the broker was back, beyond the 30 s that were allowed for. For changes that is now 130 s, since TCP's tries are up to two minutes apart.
 - The schema registry had no such check, and a timed-out deletion took a newer subject in 12 of 12 runs, though its client had closed the socket. It now answers a `DELETE` or `PUT` over such a connection with 503, and closes it.
 
 **Cost.** One read of the catalog for most such requests. For up to 130 s after a broker's own pause or cut-off, the first change over an older connection to it is dropped, even if it is fresh.
-Java, franz-go and Sarama 1.62 send it again. librdkafka, kafka-python, aiokafka, KafkaJS and kafka-go fail that call, and Sarama 1.45's admin client must be made anew, as after any lost connection.
+So it is after a stall of the catalog that one broker's lease outlives and another's does not: a third tester saw that after 2 of 20 stalls.
+Java, franz-go and Sarama 1.62 send it again. librdkafka, kafka-python, aiokafka, KafkaJS and kafka-go fail that call, and the admin clients of Sarama 1.45 and kafka-python 3.0 may have to be made anew, as after any lost connection.
 
 **Tests.** `TestAChangeThatMayHaveWaitedThroughAnAbsenceIsNotMade`, `TestAChangeIsNotDroppedAfterAllBrokersWereAway` and `TestAChangeStopsBetweenTwoTopicsAfterAnAbsence`, in `internal/api/kafka`,
 `TestAChangeOverAConnectionThatWasOpenedDuringAPauseIsNotMade`, in `test/protocol`, `TestAnAbsenceCountsForAsLongAsTCPMayHoldARequestUp`, in `internal/stream/route`,

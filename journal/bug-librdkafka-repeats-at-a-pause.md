@@ -31,7 +31,7 @@ So for 70 s a producer is shown the lost broker's id at an address that takes no
 
 **Tests.** `TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote`, `TestOnlyLibrdkafkasProducersAreShownStandIns` and `TestABrokerThatHasGoneHasAStandInForAWhile`. They check the Metadata, and run no librdkafka.
 
-**Cost.** Nothing is stored. Events that were sent again unasked now fail. A producer that looks at its metadata sees a broker too many for a while.
+**Cost.** Nothing is stored. Events that were sent again unasked now fail. The refused connections raise the client's backoff for that id, so a move back to it within a minute or so can hold a producer up for `reconnect.backoff.max.ms`: a tester saw 9 s. A producer that looks at its metadata sees a broker too many for a while.
 
 **What the fix broke.** At first a stand-in had a running broker's address. An independent tester showed that this reordered a producer of six topics, in four of four: when a reply named only some of them,
 it sent the others to the stand-in for 590 ms, and then overtook those batches at their real leader. A stand-in now has port 0, which takes no connection. At that time any client from 2.15 was shown

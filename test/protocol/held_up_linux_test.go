@@ -33,6 +33,8 @@ func TestAChangeOverAConnectionThatWasOpenedDuringAPauseIsNotMade(t *testing.T) 
 	time.Sleep(1500 * time.Millisecond) // a younger request is not in doubt
 	harness.Eventually(t, func() error { return countBrokers(t, c, 1) })
 
+	_, err = conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, &kmsg.MetadataRequest{Version: 1}, 2))
+	harness.Must(t, err)
 	c.Resume("broker-0")
 	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
 	if _, err := io.ReadFull(conn, make([]byte, 4)); errors.Is(err, os.ErrDeadlineExceeded) {

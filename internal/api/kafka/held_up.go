@@ -52,13 +52,14 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 }
 
 // lastReceived returns when the kernel last got data. A paused broker's goes on
-// taking connections and requests, which then only look as if they had just come.
+// taking connections and requests, which then only look as if they had just come. A later
+// request can hide an earlier one, so a connection that has had no reply counts from its opening.
 func (c *conn) lastReceived() time.Time {
 	var path pathInfo
 	if c.tcp != nil {
 		path, _ = readPathInfo(c.tcp)
 	}
-	return time.Now().Add(-path.silent)
+	return time.Now().Add(-max(path.silent, path.age))
 }
 
 // An absenceWatch finds out whether the broker has been away since one request was sent.

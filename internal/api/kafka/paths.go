@@ -40,6 +40,7 @@ type pathInfo struct {
 	clientFull   time.Duration // for how long so far the client has had no room for more
 	unsent       uint32        // bytes
 	silent       time.Duration // since the kernel last got data from the client
+	age          time.Duration // of the connection, if nothing has been sent over it yet
 }
 
 // paths measures the network between this broker and its clients, which no other node can see.

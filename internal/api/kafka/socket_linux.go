@@ -64,6 +64,9 @@ func readPathInfo(socket *net.TCPConn) (path pathInfo, ok bool) {
 	path.clientFull = time.Duration(info.Rwnd_limited) * time.Microsecond
 	path.unsent = info.Notsent_bytes
 	path.silent = time.Duration(info.Last_data_recv) * time.Millisecond
+	if info.Data_segs_out == 0 {
+		path.age = time.Duration(info.Last_data_sent) * time.Millisecond
+	}
 	if info.Retransmits > 0 {
 		path.stuck = time.Duration(info.Rto) * time.Microsecond
 	}
