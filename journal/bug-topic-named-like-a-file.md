@@ -14,3 +14,6 @@ table's name is now checked in the same way. And in a statement with both `"out.
 **Cost.** A local file that is named in double quotes costs a request to the catalog, and so needs the cluster to answer.
 
 **Tests.** `TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable`, in `test/sql`. `TestAViewFindsATopicThatIsNamedLikeAFile` shows what is open.
+
+A third tester found that the topic still answered for the file in a pivot, in a statement whose plan cannot be read, and when the two differed in case. Those are now errors too.
+Three rare forms of a stored pivot still fail, with an error: one with `RETURNING`, with `ON CONFLICT`, or into a table whose bare name is not ASCII.

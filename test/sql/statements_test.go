@@ -60,8 +60,15 @@ func TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable(t *testing.T
 	s.want(`SELECT (SELECT count(*) FROM live.json), (SELECT count(*) FROM 'live.json'), (SELECT count(*) <= 2 FROM tables.json)`, "2|1|true")
 	s.want(`SELECT 'orders.json', count(*) FROM "orders.json"`, "orders.json|3")
 	s.want(`SELECT count(*) FROM "orders.json", './orders.json' file`, "3")
-	if _, _, err := s.try(`SELECT count(*) FROM "orders.json", 'orders.json' file`); err == nil || !strings.Contains(err.Error(), `'./orders.json'`) {
-		t.Errorf("a statement with both the topic and the file gave %v", err)
+	for _, both := range []string{
+		`SELECT count(*) FROM "orders.json", 'orders.json' file`,
+		`SELECT count(*) FROM "ORDERS.json", 'orders.json' file`,
+		`SELECT count(*) FROM (FROM "orders.json" UNION ALL BY NAME FROM 'orders.json')`,
+		`PIVOT (SELECT 'a' s FROM "orders.json" UNION ALL SELECT 'b' FROM 'orders.json') ON s USING count(*)`,
+	} {
+		if _, _, err := s.try(both); err == nil || !strings.Contains(strings.ToLower(err.Error()), `'./orders.json'`) {
+			t.Errorf("%s, with both the topic and the file, gave %v", both, err)
+		}
 	}
 }
 

@@ -123,7 +123,7 @@ func (e *Engine) plan(ctx context.Context, statement string) ([]*table, error) {
 		for _, t := range tables {
 			t.scans = []scan{t.wholeScan()}
 		}
-		return tables, nil
+		return tables, e.checkFileNames(ctx, tables, statement)
 	}
 }
 
@@ -238,15 +238,18 @@ func (e *Engine) checkFileNames(ctx context.Context, tables []*table, statement 
 	const probe = "no table has this name"
 	for _, t := range tables {
 		file := literal(t.name)
-		hasBoth := strings.Contains(statement, file) && strings.Contains(statement, `"`+t.name+`"`)
+		lower := strings.ToLower(statement)
+		hasBoth := strings.Contains(lower, strings.ToLower(file)) && strings.Contains(lower, strings.ToLower(`"`+t.name+`"`))
 		if t.namespace != live || !hasBoth {
 			continue
 		}
-		_, failure, err := e.serialize(ctx, strings.ReplaceAll(explain.ReplaceAllString(statement, ""), file, literal(probe)))
+		anyCase := regexp.MustCompile("(?i)" + regexp.QuoteMeta(file))
+		_, failure, err := e.serialize(ctx, anyCase.ReplaceAllLiteralString(explain.ReplaceAllString(statement, ""), literal(probe)))
 		if err != nil {
 			return err
 		}
-		if missing := missingTable.FindStringSubmatch(failure); missing != nil && missing[1] == probe {
+		// A pivot cannot be planned without its rows, so there the text is taken for the file.
+		if missing := missingTable.FindStringSubmatch(failure); missing != nil && missing[1] == probe || pivot.MatchString(statement) {
 			return fmt.Errorf("this statement names the topic %q, so write %s for the file", t.name, literal("./"+t.name))
 		}
 	}
