@@ -8,10 +8,11 @@ Then the request came, and its event got offset 0 in the new topic.
 **Fix.** A batch without a sequence number is also refused if, since it may have been sent, its topic was created and this broker was out of the routing while another stayed. So nothing is refused on a healthy cluster,
 or after all were away in a stall of the catalog. A producer that still wants the batch sends it again.
 
-**Cost.** For up to 30 s after a topic's creation, an older connection that sends such batches to it reads the routing once a second. For as long after a broker's own absence, a fresh batch for a new topic can be refused
+**Cost.** An older connection that sends such batches to a new topic reads the routing once a second, until it is clear. For up to 130 s after a broker's own absence, a fresh batch for a new topic can be refused
 on such a connection, usually for a second. With `retries=0` that fails its events.
 
 **Tests.** `TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic`, in `internal/api/kafka`, which also has the cases that must not be refused.
+At first a batch was taken to be 30 s old at most, and another tester passed the check with a cut-off of 35 s: `TestAProduceMayBeOlderThanItsTopicHoweverLongAgoThatWasMade`.
 
 ## Still open
 

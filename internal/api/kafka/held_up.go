@@ -109,10 +109,10 @@ func (c *conn) refuseForOlderTopics(r *request) {
 	if p.acks == 0 || p.SentAfter.IsZero() || r.version >= firstProduceByID {
 		return
 	}
-	sentMs := p.SentAfter.UnixMilli()
+	sent := c.backlog.cleared // TCP goes on trying after its client has given up
 	for i := range p.Batches {
 		b := &p.Batches[i]
-		if b.Err == nil && b.Producer == record.NoProducer && b.Topic.CreatedMs >= sentMs && c.awayAloneSince(r, p.SentAfter) {
+		if b.Err == nil && b.Producer == record.NoProducer && b.Topic.CreatedMs >= sent.UnixMilli() && c.awayAloneSince(r, sent) {
 			b.Err = errOlderThanTopic
 		}
 	}

@@ -11,8 +11,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -145,6 +147,23 @@ func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
 		verdict = errors.New("the new topic is deleted")
 	}
 	knownbug.Shows(t, verdict)
+}
+
+func TestAProduceMayBeOlderThanItsTopicHoweverLongAgoThatWasMade(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.announce(route.Broker{ID: 8})
+	f.beListed()()
+	c := &conn{server: f.Server, working: within(t.Context()), backlog: backlog{cleared: time.Now().Add(-time.Hour)}}
+	defer c.working.end()
+	made := *f.topic
+	made.CreatedMs = time.Now().Add(-2 * maxRequestDelay).UnixMilli()
+	r := &request{who: &caller{}, produce: &produceCall{acks: -1}}
+	r.produce.SentAfter = c.backlog.sentAfter(time.Now())
+	r.produce.Batches = []ingest.Batch{{Topic: &made, Batch: record.Batch{Producer: record.NoProducer}}}
+
+	c.refuseForOlderTopics(r)
+	expect(t, "the batch's error", r.produce.Batches[0].Err, error(errOlderThanTopic))
 }
 
 // The same holds for a Produce that names its topic by name.
