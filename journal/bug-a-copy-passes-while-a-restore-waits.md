@@ -10,6 +10,7 @@ until it has found a named mark in its own bucket. Having those nodes merely tak
 
 **Cost.** Six more small objects at an acceptance. A node that has waited for it may make one mark before its first commit. No format changes, and it works from level 2.
 
-**Not covered.** An `--accept` that fails between its mark and its commit leaves that mark, and a copy that is made before the next try has it too. That is argued, and was not run.
+**A second try.** An `--accept` that fails between its mark and its commit leaves that mark, and another tester showed that a copy from before the next try then passed. Each try now takes a mark that its bucket lacks
+(`TestACopyFromBetweenTwoTriesToAcceptIsRefused`). There are only as many as the restore made writes, and then the last is used again.
 
 **Test.** `TestANodeThatStartsOnACopyWhileARestoreWaitsCommitsNothingIntoIt`, in `internal/recovery/restore`.

@@ -12,3 +12,6 @@ the waiting epoch again. A restore into another catalog would have begun there t
 **Cost.** `tarn backup` fails until the restore is accepted. The catalog has nothing then that the bucket lacks.
 
 **Test.** `TestABackupWhileARestoreWaitsHidesNothingFromTheNext`, in `internal/recovery/restore`.
+
+**An acceptance that fails halfway** has stored its backup, and so has ended the earlier epoch too. Another tester found that `--from` was then ignored without a word.
+It has to be ignored, since nobody can tell that the acceptance failed, but the account now says so: `TestABackupOfAnEarlierEpochIsNotPassedOverInSilence`.

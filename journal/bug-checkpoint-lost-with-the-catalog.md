@@ -22,3 +22,6 @@ The producers are still forgotten if the earlier checkpoint is gone too, as `Tes
 if those runs or a hold differ between the two checkpoints, or if no image has one of the entries between them with its producers. The account names the topics, and the operator accepts it.
 
 Going further back was only argued. It would narrow the case and not close it: the sweep deletes old checkpoints, and segments have no sequence numbers.
+
+**What the fix broke.** A tester found that a sound bucket of level 1 was called damaged, since there the sweep may delete the checkpoint that the last backup names.
+That is now reported only where there is a transcript: `TestAtLevelOneASweptCheckpointIsNoDamage`.

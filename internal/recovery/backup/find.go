@@ -40,6 +40,8 @@ type Found struct {
 	// Horizon is no higher than the catalog's was at any value of Root. So whatever
 	// was committed later names only objects from this generation on.
 	Horizon cluster.Generation
+	// GivenIgnored says that a given backup is of an earlier epoch than Root.
+	GivenIgnored bool
 	// Damaged says what was passed over, and what took its place.
 	Damaged []error
 	// Undone are the keys of topics, schemas and the like that the newest readable Image
@@ -80,6 +82,7 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 	slices.SortStableFunc(all, func(a, b source) int { return b.compare(a) })
 	epoch := all[0].epoch
 	found := Found{store: store, sources: slices.DeleteFunc(all, func(s source) bool { return s.epoch != epoch })}
+	found.GivenIgnored = slices.ContainsFunc(given, func(im *Image) bool { return im.source().epoch != epoch })
 
 	var newest *assembly
 	for candidates := found.sources; len(candidates) > 0; {

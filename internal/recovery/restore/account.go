@@ -49,6 +49,9 @@ To accept this, and let the cluster take writes:
 }
 
 func (b *builder) sayEnds(p *page) {
+	if b.GivenIgnored {
+		p.say("The backup that was given is NOT USED: a later restore has been accepted since, or has begun to be.")
+	}
 	p.say("Each partition's events end before the offset given, which its next event will get.")
 	if b.leavesHoles() {
 		p.say("Where a hole follows them, its length is added: after 7+3 the next offset is 10.")

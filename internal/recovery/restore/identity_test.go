@@ -397,3 +397,65 @@ func TestANodeThatStartsOnACopyWhileARestoreWaitsCommitsNothingIntoIt(t *testing
 		}
 	}
 }
+
+// neverUnsealed fails the last step of an acceptance.
+type neverUnsealed struct{ catalog.Catalog }
+
+func (c neverUnsealed) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
+	if txn.Writes(catalog.Key(cluster.SealKey)) {
+		return catalog.Result{}, errors.New("the command is killed")
+	}
+	return c.Catalog.Commit(ctx, txn)
+}
+
+func TestACopyFromBetweenTwoTriesToAcceptIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, cat := newWorld(t), catalog.NewMemory()
+		account := must(Run(w.ctx, w.config(cat)))
+		if Accept(w.ctx, neverUnsealed{cat}, w.Store, token(account)) == nil {
+			t.Fatal("the first try did not fail")
+		}
+		copied := w.copyBucket()
+		w.Must(Accept(w.ctx, cat, w.Store, token(account)))
+		must(cluster.Join(w.ctx, cat, w.Store))
+		if _, err := cluster.Join(w.ctx, cat, copied); !errors.Is(err, cluster.ErrOldBucket) {
+			t.Errorf("joining with the copy: %v", err)
+		}
+	})
+}
+
+// Even an acceptance that fails halfway has ended the epoch before.
+func TestABackupOfAnEarlierEpochIsNotPassedOverInSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, cat := newWorld(t), catalog.NewMemory()
+		earlier := must(backup.Take(w.ctx, w.Catalog))
+		_ = Accept(w.ctx, neverUnsealed{cat}, w.Store, token(must(Run(w.ctx, w.config(cat)))))
+		cfg := w.config(catalog.NewMemory())
+		cfg.Backups = []*backup.Image{earlier}
+		if account := must(Run(w.ctx, cfg)); !strings.Contains(account, "NOT USED") {
+			t.Error(account)
+		}
+	})
+}
+
+// There only backups have checkpoints, so the sweep may rightly have deleted the one that the last names.
+func TestAtLevelOneASweptCheckpointIsNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		must(cluster.JoinAt(t.Context(), cat, store, level.Oldest))
+		b := startBroker(t, cat, store, 1)
+		orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+		for sequence := range int32(10) {
+			_, answer := b.produce(orders, 0, 7, sequence)
+			must(0, answer.Err)
+		}
+		time.Sleep(time.Minute)
+		b.stop()
+		for _, object := range store.Objects(lane.Folder) {
+			must(0, store.Delete(t.Context(), object.Name))
+		}
+		if account := must(Run(t.Context(), Config{Catalog: catalog.NewMemory(), Store: store, Logger: quiet})); strings.Contains(account, "DAMAGE") {
+			t.Error(account)
+		}
+	})
+}

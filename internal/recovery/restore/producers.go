@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -47,7 +48,8 @@ func (b *builder) chooseBases(ctx context.Context) error {
 			if !isDamage(err) {
 				return err
 			}
-			if l.producers.checkpoint.HasHot() {
+			// Without a transcript nothing keeps a backup's checkpoint from the sweep.
+			if l.producers.checkpoint.HasHot() && b.Level >= level.Transcript {
 				b.report(fmt.Errorf("the producers of lane %d cannot be read from its checkpoint: %w", id, err))
 			}
 			b.mu.Lock()

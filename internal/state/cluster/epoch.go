@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -180,13 +181,17 @@ func (c *Cluster) Unseal(ctx context.Context, account string) error {
 		Then: []catalog.Op{catalog.Delete(catalog.Key(SealKey))},
 	}
 	if c.Level() >= level.Stamps {
-		identity, err := catalog.Get(ctx, c.Catalog(), IdentityKey)
+		seen, err := c.verify(ctx)
 		if err != nil {
 			return err
 		}
 		// A sealed catalog takes no stamp, so its marks all have the identity's revision, and a
-		// copy may have those. The one before is stamped as well, and is used only here.
-		accepted := identity.Revision - 1
+		// copy may have those. Those before are stamped as well, and are used only here: a new one for each try.
+		accepted := seen.identity.Revision - 1
+		tried := func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == accepted }
+		for accepted > 1 && slices.ContainsFunc(seen.marks, tried) {
+			accepted--
+		}
 		if err := c.putMark(ctx, accepted); err != nil {
 			return err
 		}
