@@ -9,7 +9,8 @@ Then the request came, and its event got offset 0 in the new topic.
 or after all were away in a stall of the catalog. A producer that still wants the batch sends it again.
 
 **Cost.** An older connection that sends such batches to a new topic reads the routing once a second, until it is clear. For up to 130 s after a broker's own absence, a fresh batch for a new topic can be refused
-on such a connection, usually for a second. With `retries=0` that fails its events.
+on such a connection, usually for a second. With `retries=0` that fails its events, and so it does with the defaults of kafka-python 2.0.2:
+after their leader's pause, a tester saw the first sends to a new topic fail in four runs of five, against none of two before.
 
 **Tests.** `TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic`, in `internal/api/kafka`, which also has the cases that must not be refused.
 At first a batch was taken to be 30 s old at most, and another tester passed the check with a cut-off of 35 s: `TestAProduceMayBeOlderThanItsTopicHoweverLongAgoThatWasMade`.

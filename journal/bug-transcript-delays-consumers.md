@@ -30,6 +30,8 @@ STORE_IN=/dev/shm bench/run --no-sql --brokers 8 --compactors 4 --grace 10s -- -
 | `21df16b`, alternately with those | 750,000 | 888, 741, 817 | 1,990, 1,740, 1,835 | 34,900, 36,100, 35,300 |
 | `0abc5be` again, after a run to warm up | 750,000 | 467, 487, 471 | 475, 496, 481 | 44,100, 43,300, 43,600 |
 | `0529aa6`, alternately with those | 750,000 | **1,093**, 888, 900 | 2,507, 2,002, 1,819 | 34,800, 33,700, 34,900 |
+| `0abc5be` a third time, with its run to warm up | 750,000 | **1,353**\*, 494, 491, 470 | 1,472\*, 508, 500, 485 | 38,300\*, 40,100, 41,300, 41,200 |
+| `586556e`, alternately with those | 750,000 | **1,658**\*, **1,031**, 826, **1,192** | 3,233\*, 2,253, 1,864, 2,607 | 31,600\*, 31,600, 32,400, 33,100 |
 | `0abc5be` | 900,000 | **5,839**\*, **1,122**, **1,004** | 6,219\*, 1,076, 1,064 | 41,900\*, 44,600, 43,100 |
 | `467741c` | 900,000 | **never caught up**, **5,847**, **3,459** | 42,335, 8,383, 5,999 | 24,500, 35,500, 35,000 |
 
@@ -42,6 +44,9 @@ a core-second than `ea5e78b`. It also has the other fixes of format level 3, and
 `0529aa6` has wider fingerprints, traces of retries, first commits that wait, and a collector that starts earlier. Its compactors took 9.8 cores against 6.2 at `0abc5be`, and its largest catalog member 1,340 MiB against 880.
 In its late run the host took away a sixteenth of the machine's time.
 
-**Still open.** At 750,000 events/s the second has little to spare. At 900,000 that machine's cores are full, and the second is missed. It may be missed by more than at `ea5e78b`, whose p99 was 1.6 to 2.2 s on a quieter host; the two were not run side by side at that rate. And a producer with one request in flight
+`586556e` also compares one more key in each commit, and has some thirty other fixes. Its share of `0abc5be`'s events a core-second is 0.79, where that of `0529aa6` was 0.80, so the slower machine explains most of the difference.
+Its tables lagged by 11 to 14 s, and by 16.8 s in the run to warm up.
+
+**Still open.** At 750,000 events/s the second is missed about as often as it is kept. At 900,000 that machine's cores are full, and the second is missed. It may be missed by more than at `ea5e78b`, whose p99 was 1.6 to 2.2 s on a quieter host; the two were not run side by side at that rate. And a producer with one request in flight
 still holds its events for a whole round trip, which is three requests to the store in a row: `TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow`.
 The third, the LIST, could go only if a restore trusted clocks in place of it, and a paused node could then acknowledge what the restore had missed.
