@@ -20,6 +20,7 @@ With three such losses in a run, under 600 events/s of librdkafka, 104 events we
 
 The producers are still forgotten if the earlier checkpoint is gone too, as `TestARetryGetsItsOffsetThoughTwoCheckpointsAreLostWithTheCatalog` shows. By reading, it is the same if a run of idle producers is lost,
 if those runs or a hold differ between the two checkpoints, or if no image has one of the entries between them with its producers. The account names the topics, and the operator accepts it.
+A tester showed that the sweep is enough for that: a slow or quiet lane, whose earlier checkpoint is over about eleven minutes old, has nothing to go back to.
 
 Going further back was only argued. It would narrow the case and not close it: the sweep deletes old checkpoints, and segments have no sequence numbers.
 

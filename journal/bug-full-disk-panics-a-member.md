@@ -11,3 +11,5 @@ Found by an independent tester of the stream and the catalog.
 **Cost.** None.
 
 **Test.** `TestAFullDiskEndsAMemberWithAMessageAndNoPanic`, in `internal/node/catalog`, gives the logger that error. A real full disk needs a mount, so that was tried by hand.
+
+A tester saw that a member which restarts while its disk is still full can exit with etcd's `unexpected EOF` in place of that message. It starts once there is room, and nothing was lost.
