@@ -11,3 +11,6 @@ these runs left 3,900 to 4,900 entries in 22 lanes, which had begun together.
 **Cost.** A checkpoint each time that a lane falls quiet or moves away, and at most one for 64 entries.
 
 **Test.** `TestALaneThatFallsQuietWithManyEntriesIsCheckpointed`, in `internal/stream/ingest`.
+
+**What the fix broke.** With no compactor each such checkpoint adds a spill, and an independent tester showed that a topic which is written in bursts was then refused up to four times sooner.
+None is now made once the lane has a thirty-second of `--max-backlog`: `TestQuietLanesCheckpointsTakeLittleOfTheBacklog`.

@@ -69,3 +69,23 @@ func TestALaneThatFallsQuietWithManyEntriesIsCheckpointed(t *testing.T) {
 		})
 	}
 }
+
+// No table ever takes these events, so every checkpoint adds a spill, and those count as backlog.
+func TestQuietLanesCheckpointsTakeLittleOfTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		a := r.start(1, func(c *ingest.Config, _ *read.Config) { c.MaxBacklog = 32 })
+		orders, sequence := a.create("orders", 1), int32(0)
+		for range 12 {
+			for range 65 {
+				must(0, a.produce(event(orders, 0, 7, sequence)).Err)
+				sequence++
+			}
+			time.Sleep(20 * time.Second)
+		}
+		id, _ := orders.Place(0)
+		if spills := len(must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Spills); spills > 5 {
+			t.Errorf("%d entries make %d spills", sequence, spills)
+		}
+	})
+}

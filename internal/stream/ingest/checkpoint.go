@@ -26,6 +26,8 @@ const (
 	// It may never get to its period, and backups hold all entries since a checkpoint whole.
 	quietAfter   = 15 * time.Second
 	quietEntries = 64
+	// While a table is behind each checkpoint adds a spill, so those may use only this part of MaxBacklog.
+	quietBacklogPart = 32
 
 	checkpointTimeout = time.Minute
 	checkpointRest    = 2 * time.Second
@@ -47,6 +49,7 @@ type checkpointer struct {
 	checkpointed lane.Position
 	earliness    int // of the next one, in 256ths of the period
 	stateBytes   int
+	spills       int
 	entryBytes   int  // a moving average
 	backlogged   bool // the backlog may be over its bound, and nobody is watching it
 }
@@ -56,6 +59,7 @@ func (l *laneWriter) noteCheckpoint(c *lane.Checkpoint) {
 		l.earliness = rand.IntN(64)
 	}
 	l.checkpointed, l.stateBytes = c.Position, int(c.Hot.Range.Length)
+	l.spills = len(c.Spills)
 	l.backlogged = l.backlogged || len(c.Spills) >= l.w.cfg.MaxBacklog
 }
 
@@ -78,7 +82,7 @@ func (l *laneWriter) checkpointDue() bool {
 	if l.state.Head == l.checkpointed {
 		return false
 	}
-	if l.quiet && l.state.Head-l.checkpointed >= quietEntries {
+	if l.quiet && l.state.Head-l.checkpointed >= quietEntries && l.spills < l.w.cfg.MaxBacklog/quietBacklogPart {
 		return true
 	}
 	bytes := min(max(l.stateBytes/4, minCheckpointBytes), maxCheckpointBytes)
