@@ -17,3 +17,4 @@ table's name is now checked in the same way. And in a statement with both `"out.
 
 A third tester found that the topic still answered for the file in a pivot, in a statement whose plan cannot be read, and when the two differed in case. Those are now errors too.
 Three rare forms of a stored pivot still fail, with an error: one with `RETURNING`, with `ON CONFLICT`, or into a table whose bare name is not ASCII.
+At first that refused a pivot which merely had a quoted topic's name as a label, too. Now it does only if the name ends like a file's.

@@ -60,6 +60,7 @@ func TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable(t *testing.T
 	s.want(`SELECT (SELECT count(*) FROM live.json), (SELECT count(*) FROM 'live.json'), (SELECT count(*) <= 2 FROM tables.json)`, "2|1|true")
 	s.want(`SELECT 'orders.json', count(*) FROM "orders.json"`, "orders.json|3")
 	s.want(`SELECT count(*) FROM "orders.json", './orders.json' file`, "3")
+	s.want(`PIVOT (SELECT 'orders_json' label FROM "orders_json") ON label USING count(*)`, "3")
 	for _, both := range []string{
 		`SELECT count(*) FROM "orders.json", 'orders.json' file`,
 		`SELECT count(*) FROM "ORDERS.json", 'orders.json' file`,

@@ -248,8 +248,9 @@ func (e *Engine) checkFileNames(ctx context.Context, tables []*table, statement 
 		if err != nil {
 			return err
 		}
-		// A pivot cannot be planned without its rows, so there the text is taken for the file.
-		if missing := missingTable.FindStringSubmatch(failure); missing != nil && missing[1] == probe || pivot.MatchString(statement) {
+		// A pivot cannot be planned without its rows, so there the text is taken for the file if it can be one's name.
+		unsure := pivot.MatchString(statement) && slices.ContainsFunc(fileLike, func(form *regexp.Regexp) bool { return form.MatchString(`"` + t.name + `"`) })
+		if missing := missingTable.FindStringSubmatch(failure); missing != nil && missing[1] == probe || unsure {
 			return fmt.Errorf("this statement names the topic %q, so write %s for the file", t.name, literal("./"+t.name))
 		}
 	}
