@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestEveryStatementThatHasRowsPrintsThem(t *testing.T) {
@@ -18,9 +17,11 @@ func TestEveryStatementThatHasRowsPrintsThem(t *testing.T) {
 	for script, want := range map[string]string{
 		"\ufeffSELECT 42 AS n;":         "n\n42\n",
 		"\u200bSELECT 42 AS \"Count\";": "Count\n42\n",
-		"CREATE TABLE mine (n INT); INSERT INTO mine VALUES (42) RETURNING n;":                                 "n\n42\n",
-		"CREATE TABLE mine (\"Count\" INT); INSERT INTO mine VALUES (42) RETURNING *;":                         "Count\n42\n",
-		"CREATE TABLE mine (s TEXT); INSERT INTO mine VALUES ('returning'); SET threads = 1; DROP TABLE mine;": "",
+		"CREATE TABLE mine (n INT); INSERT INTO mine VALUES (42) RETURNING n;":                                    "n\n42\n",
+		"CREATE TABLE mine (\"Count\" INT); INSERT INTO mine VALUES (42) RETURNING *;":                            "Count\n42\n",
+		"CREATE TABLE mine (n INT); WITH a(n) AS (SELECT 42), b AS (FROM a) INSERT INTO mine FROM b RETURNING n;": "n\n42\n",
+		"WITH a AS (SELECT 42 AS n), update AS (FROM a) SELECT (n) AS delete FROM update;":                        "delete\n42\n",
+		"CREATE TABLE mine (s TEXT); INSERT INTO mine VALUES ('returning'); SET threads = 1; DROP TABLE mine;":    "",
 	} {
 		cmd := c.Command("sql", "--format", "csv")
 		cmd.Stdin = strings.NewReader(script)
@@ -78,10 +79,65 @@ func TestAViewFindsATopicThatIsNamedLikeAFile(t *testing.T) {
 	harness.NeedSQL(t)
 	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
 	harness.Must(t, c.Feed("orders.json", 1).Send(3))
+	dir := t.TempDir()
+	harness.Must(t, os.WriteFile(filepath.Join(dir, "orders.json"), []byte(`{"n":1}`), 0o600))
+
 	s := open(t, c, query.Config{})
-	s.ask(`CREATE VIEW v AS FROM "orders.json"`)
-	_, _, err := s.try("FROM v")
-	knownbug.Shows(t, err)
+	s.ask("SET file_search_path = '" + dir + "'")
+	s.ask(`CREATE VIEW counted AS SELECT count(*) FROM "orders.json"`)
+	s.ask(`CREATE TEMP VIEW "Outer one" AS FROM main.counted`)
+	s.ask(`CREATE MACRO main.n() AS (SELECT count(*) FROM "orders.json")`)
+	s.ask(`CREATE MACRO IF NOT EXISTS n() AS 0`)
+	s.ask(`CREATE MACRO rows_of() AS TABLE FROM "orders.json"`)
+	s.ask(`PREPARE p AS SELECT count(*) FROM "orders.json"`)
+	s.ask(`CREATE VIEW file AS SELECT count(*) FROM 'orders.json'`)
+	for _, statement := range []string{`FROM counted`, `FROM "outer ONE"`, `SELECT n()`, `SELECT count(*) FROM rows_of()`, `EXECUTE p`} {
+		s.want(statement, "3")
+	}
+	s.want(`FROM file`, "1")
+	s.want(`SELECT count(*) FROM 'orders.json'`, "1")
+
+	for _, both := range []string{`FROM counted, file`, `FROM counted, 'orders.json'`, `FROM "orders.json", file`} {
+		if _, _, err := s.try(both); err == nil || !strings.Contains(err.Error(), `'./orders.json'`) {
+			t.Errorf("%s, with both the topic and the file, gave %v", both, err)
+		}
+	}
+	s.ask(`CREATE OR REPLACE VIEW file AS SELECT count(*) FROM './orders.json'`)
+	s.want(`FROM counted, file`, "3|1")
+
+	s.ask(`ALTER VIEW counted RENAME TO renamed`)
+	s.ask(`CREATE VIEW counted AS SELECT count(*) FROM 'orders.json'`)
+	s.want(`FROM renamed`, "3")
+	s.want(`FROM counted`, "1")
+}
+
+func TestAPivotFindsItsTopicsInAnyStatement(t *testing.T) {
+	t.Parallel()
+	harness.NeedSQL(t)
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	harness.Must(t, c.Feed("orders", 1).Send(3))
+	harness.Must(t, c.Feed("visits", 1).Send(2))
+	pivot := func(source string) string {
+		return `PIVOT (SELECT 1 AS k, _kafka_partition FROM ` + source + `) ON _kafka_partition USING count(*) GROUP BY k`
+	}
+
+	s := open(t, c, query.Config{})
+	s.ask(`CREATE TABLE größe AS ` + pivot("orders"))
+	s.want(`FROM größe`, "1|3")
+	s.want(`INSERT INTO größe `+pivot("visits")+` RETURNING *`, "1|2")
+	s.ask(`WITH p AS (` + pivot("orders JOIN visits USING (_kafka_partition)") + `) INSERT INTO größe FROM p`)
+	s.want(`SELECT count(*), sum("0") FROM größe`, "3|11")
+
+	s.ask(`CREATE TABLE counts (k INT PRIMARY KEY, n INT)`)
+	for source, want := range map[string]string{"orders": "1|3", "visits": "1|2"} {
+		s.ask(`INSERT INTO counts ` + pivot(source) + ` ON CONFLICT DO UPDATE SET n = excluded.n`)
+		s.want(`FROM counts`, want)
+	}
+	for _, source := range []string{"absent", "main.orders"} {
+		if _, _, err := s.try(`INSERT INTO größe ` + pivot(source) + ` RETURNING *`); err == nil {
+			t.Errorf("a pivot of %s gave no error", source)
+		}
+	}
 }
 
 func TestValuesArePrintedAsTheirTypesAsk(t *testing.T) {

@@ -24,6 +24,7 @@ var (
 	preparing = regexp.MustCompile(`(?i)^prepare\b`)
 	executing = regexp.MustCompile(`(?i)^execute\b`)
 	changing  = regexp.MustCompile(`(?i)^(insert|update|delete)\b`)
+	merging   = regexp.MustCompile(`(?i)^merge\b`)
 	// barePoint matches a number that begins with its point, and strings so as to pass over them.
 	barePoint = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^0-9"]\.|^\.`)
 )
@@ -40,15 +41,39 @@ func isReceipt(statement string, columns []string) bool {
 // render returns a statement with the same effect and columns, whose values DuckDB spells as they
 // would be written in SQL, or as JSON. It reports false for one that cannot be put inside a query.
 func render(statement string, asJSON bool) (_ string, ok bool) {
+	clause := afterWith(statement)
+	changes := changing.MatchString(clause)
 	switch {
-	case subquery.MatchString(statement):
+	case subquery.MatchString(statement) && !changes && !merging.MatchString(clause):
 		return renderQuery(statement, asJSON), true
 	case calling.MatchString(statement):
 		return renderQuery("FROM "+statement[len("call"):], asJSON), true
-	case changing.MatchString(statement) && hasWord(statement, "returning"):
+	case changes && hasWord(statement, "returning"):
 		return "WITH _tarn_returned AS (\n" + statement + "\n) " + renderQuery("FROM _tarn_returned", asJSON), true
 	}
 	return statement, false
+}
+
+// afterWith returns a statement without the WITH clause that it may begin with.
+func afterWith(statement string) string {
+	w := words{statement}
+	if !w.skip("with") {
+		return statement
+	}
+	for depth := 0; w.rest != ""; {
+		switch w.next() {
+		case "(":
+			depth++
+		case ")":
+			depth--
+			// The clause goes on after a list of columns or of keys, and after a comma.
+			if depth == 0 && w.take("as", "using", ",") == "" {
+				word, rest := nextWord(w.rest)
+				return word + rest
+			}
+		}
+	}
+	return statement
 }
 
 func renderQuery(query string, asJSON bool) string {

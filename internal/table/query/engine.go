@@ -76,6 +76,8 @@ type Engine struct {
 	originals *originals
 	prepared  map[string]string // the text of each prepared statement, by name
 
+	definitions definitions
+
 	planningSetting string // switches off all optimizers but the planningOptimizers
 }
 
@@ -171,7 +173,7 @@ type Request struct {
 }
 
 // Run runs a statement, and gives its result, if it has one, to out.
-func (e *Engine) Run(ctx context.Context, r Request, out Output) (_ Work, err error) {
+func (e *Engine) Run(ctx context.Context, r Request, out Output) (Work, error) {
 	statements, rest := Split(r.SQL + "\n;")
 	if rest != "" {
 		return Work{}, errors.New("the statement ends inside a quote or a comment")
@@ -187,6 +189,37 @@ func (e *Engine) Run(ctx context.Context, r Request, out Output) (_ Work, err er
 		statement = fmt.Sprintf("FROM (\n%s\n) LIMIT %d", statement, r.MaxRows)
 	}
 
+	// Each round loads one more table, and plan fails on a name that has none left to load.
+	var missed []string
+	for {
+		work, err := e.attempt(ctx, r, statement, missed, out)
+		name, again := missedByPivot(statement, err)
+		if !again {
+			if err == nil {
+				e.definitions.note(statement)
+			}
+			return work, err
+		}
+		missed = append(missed, name)
+	}
+}
+
+// missedByPivot returns the table for want of which a pivot could not begin. DuckDB binds a pivot only when it
+// runs, and check knows only the usual statements around one. Nothing has been written or shown by then.
+func missedByPivot(statement string, err error) (name string, ok bool) {
+	failure, ok := errors.AsType[*duckdb.Error](err)
+	if !ok || failure.Type != duckdb.ErrorTypeCatalog || !pivot.MatchString(statement) {
+		return "", false
+	}
+	missing := missingTable.FindStringSubmatch(failure.Msg)
+	if missing == nil {
+		return "", false
+	}
+	return missing[1], true
+}
+
+// attempt runs a statement in a transaction of its own. For missed, see plan.
+func (e *Engine) attempt(ctx context.Context, r Request, statement string, missed []string, out Output) (_ Work, err error) {
 	if err := e.exec(ctx, "BEGIN"); err != nil {
 		return Work{}, err
 	}
@@ -197,7 +230,7 @@ func (e *Engine) Run(ctx context.Context, r Request, out Output) (_ Work, err er
 			err = cmp.Or(ctx.Err(), err)
 		}
 	}()
-	tables, err := e.plan(ctx, statement)
+	tables, err := e.plan(ctx, statement, missed)
 	if err != nil {
 		return Work{}, err
 	}

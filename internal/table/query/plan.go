@@ -81,10 +81,17 @@ type columnIndex struct {
 // plan loads the tables that a statement names, leaves a stand-in for each, and
 // returns them with their scans. DuckDB says which names it cannot find, so a
 // table is found in any kind of statement, and behind a view or a macro.
-func (e *Engine) plan(ctx context.Context, statement string) ([]*table, error) {
-	tables, err := e.standInForFileLike(ctx, statement)
+// missed are those that it named only when the statement was run.
+func (e *Engine) plan(ctx context.Context, statement string, missed []string) ([]*table, error) {
+	behind := e.definitions.behind(statement)
+	tables, err := e.standInForFileLike(ctx, statement+"\n"+behind)
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range missed {
+		if tables, err = e.standIn(ctx, tables, name, statement); err != nil {
+			return nil, err
+		}
 	}
 	for {
 		plan, failure, err := e.serialize(ctx, explain.ReplaceAllString(statement, ""))
@@ -93,7 +100,7 @@ func (e *Engine) plan(ctx context.Context, statement string) ([]*table, error) {
 		}
 		if plan != nil {
 			plan.findScans(tables, 0)
-			return tables, e.checkFileNames(ctx, tables, statement)
+			return tables, e.checkFileNames(ctx, tables, statement, behind)
 		}
 		if !missingTable.MatchString(failure) {
 			// This shows the place of a mistake, before anything is fetched.
@@ -123,7 +130,7 @@ func (e *Engine) plan(ctx context.Context, statement string) ([]*table, error) {
 		for _, t := range tables {
 			t.scans = []scan{t.wholeScan()}
 		}
-		return tables, e.checkFileNames(ctx, tables, statement)
+		return tables, e.checkFileNames(ctx, tables, statement, behind)
 	}
 }
 
@@ -233,12 +240,12 @@ func (e *Engine) standInForFileLike(ctx context.Context, statement string) (tabl
 
 // checkFileNames refuses a statement that reads both the topic "out.csv" and the file 'out.csv'. DuckDB
 // does not tell the quotes apart, so the topic would answer for both. The text may be a mere string,
-// which shows when it is replaced: DuckDB then misses no table.
-func (e *Engine) checkFileNames(ctx context.Context, tables []*table, statement string) error {
+// which shows when it is replaced: DuckDB then misses no table. behind has the definitions that it may use.
+func (e *Engine) checkFileNames(ctx context.Context, tables []*table, statement, behind string) error {
 	const probe = "no table has this name"
 	for _, t := range tables {
 		file := literal(t.name)
-		lower := strings.ToLower(statement)
+		lower := strings.ToLower(statement + "\n" + behind)
 		hasBoth := strings.Contains(lower, strings.ToLower(file)) && strings.Contains(lower, strings.ToLower(`"`+t.name+`"`))
 		if t.namespace != live || !hasBoth {
 			continue
@@ -248,8 +255,10 @@ func (e *Engine) checkFileNames(ctx context.Context, tables []*table, statement 
 		if err != nil {
 			return err
 		}
-		// A pivot cannot be planned without its rows, so there the text is taken for the file if it can be one's name.
-		unsure := pivot.MatchString(statement) && slices.ContainsFunc(fileLike, func(form *regexp.Regexp) bool { return form.MatchString(`"` + t.name + `"`) })
+		// A pivot cannot be planned without its rows, and the probe does not reach into a definition.
+		// There the text is taken for the file if it can be one's name.
+		unprobed := pivot.MatchString(statement) || strings.Contains(strings.ToLower(behind), strings.ToLower(file))
+		unsure := unprobed && slices.ContainsFunc(fileLike, func(form *regexp.Regexp) bool { return form.MatchString(`"` + t.name + `"`) })
 		if missing := missingTable.FindStringSubmatch(failure); missing != nil && missing[1] == probe || unsure {
 			return fmt.Errorf("this statement names the topic %q, so write %s for the file", t.name, literal("./"+t.name))
 		}

@@ -18,7 +18,7 @@ var sqlTypes = map[column.Kind]string{
 func sqlType(c column.Column) string {
 	switch c.Kind {
 	case column.Struct:
-		return "STRUCT(" + join(c.Children, definition) + ")"
+		return "STRUCT(" + join(c.Children, columnDefinition) + ")"
 	case column.List:
 		return sqlType(c.Children[0]) + "[]"
 	case column.Map:
@@ -29,13 +29,13 @@ func sqlType(c column.Column) string {
 	return cmp.Or(sqlTypes[c.Kind], identifier(string(c.Kind))) // DuckDB will name a type that is unknown
 }
 
-func definition(c column.Column) string { return identifier(c.Name) + " " + sqlType(c) }
+func columnDefinition(c column.Column) string { return identifier(c.Name) + " " + sqlType(c) }
 
 func (t *table) identifier() string { return "memory." + t.namespace + "." + identifier(t.name) }
 
 // standIn returns the statement that creates t with no rows.
 func (t *table) standIn() string {
-	return "CREATE TABLE " + t.identifier() + " (" + join(t.columns, definition) + ")"
+	return "CREATE TABLE " + t.identifier() + " (" + join(t.columns, columnDefinition) + ")"
 }
 
 // view returns the statement that creates t from extracts of its files.
