@@ -3,11 +3,15 @@ package compactor
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -119,10 +123,60 @@ func TestACutThatStalledDoesNotOutliveARaisedRetention(t *testing.T) {
 
 func TestALoweredRetentionOfTheTableIsWithinItsBound(t *testing.T) {
 	const retention = 4 * time.Minute
-	play(t, 1, func(s *scene) {
+	for name, settings := range map[string]map[string]time.Duration{
+		"the stream's":    {topic.RetentionMs: retention},
+		"its own":         {topic.RetentionMs: retention, topic.TableRetentionMs: retention},
+		"its own, longer": {topic.RetentionMs: time.Minute, topic.TableRetentionMs: retention},
+		"a little longer": {topic.RetentionMs: retention - 20*time.Second, topic.TableRetentionMs: retention},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				orders, _ := s.wideFile(nil)
+				for _, setting := range slices.Sorted(maps.Keys(settings)) {
+					s.configure(orders, setting, settings[setting])
+				}
+				s.must(s.trickle(6*time.Minute, orders, retention, inTable))
+			})
+		})
+	}
+}
+
+func TestATrimThatStalledDoesNotOutliveARaisedRetentionOfTheTable(t *testing.T) {
+	for _, raisedMs := range []string{"-1", "3600000"} {
+		t.Run(raisedMs, func(t *testing.T) {
+			play(t, 1, func(s *scene) {
+				orders, n := s.wideFile(nil)
+				s.flow(time.Minute)
+				s.configure(orders, topic.TableRetentionMs, 7*24*time.Hour)
+				s.configure(orders, topic.RetentionMs, 4*time.Minute)
+				s.flow(time.Minute)
+
+				var raised atomic.Bool
+				n.catalog.SetHook(func(ctx context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+					if txn.Writes(catalog.Prefix(index.ProposalPrefix)) && !raised.Swap(true) {
+						if err := s.topics.Configure(ctx, orders.ID, func(c topic.Config) error { c[topic.TableRetentionMs] = raisedMs; return nil }); err != nil {
+							s.t.Error(err)
+						}
+					}
+					return send()
+				})
+				s.configure(orders, topic.TableRetentionMs, 4*time.Minute)
+				s.flow(2 * time.Minute)
+				if first := inTable(s.audit[orders.ID], 0); !raised.Load() || first > 0 {
+					s.t.Fatalf("tried to trim: %v; the table begins at %d", raised.Load(), first)
+				}
+			})
+		})
+	}
+}
+
+func TestAtLevelOneALoweredRetentionOfTheTableIsWithinItsBound(t *testing.T) {
+	const retention = 4 * time.Minute
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSceneAt(t, 1, level.Oldest)
 		orders, _ := s.wideFile(nil)
 		s.configure(orders, topic.RetentionMs, retention)
-		s.configure(orders, topic.TableRetentionMs, retention)
-		knownbug.Shows(s.t, s.trickle(3*time.Minute, orders, retention, inTable))
+		knownbug.Shows(t, s.trickle(3*time.Minute, orders, retention, inTable))
 	})
 }

@@ -47,6 +47,9 @@ type Proposal struct {
 	Dropped hole.Counts `json:"dropped,omitzero"`
 	// Rewrite is set if it was made from one file, and not by merging.
 	Rewrite Rewrite `json:"rewrite,omitempty"`
+	// OutlivedMs is set if the rows that were trimmed are known to be older than that.
+	// A release that does not know it refuses the trim if the table has a retention of its own.
+	OutlivedMs int64 `json:"outlived_ms,omitempty"`
 }
 
 // A Move takes a table's position in a lane from From to To.

@@ -55,6 +55,9 @@ func (e *Edit) Rewrite(ctx context.Context, p *Proposal) (*Node, error) {
 			return nil, fmt.Errorf("%w: %s %v", ErrMismatch, p.Object, err)
 		}
 	case Trimmed:
+		if !e.mayTrim(p) {
+			return nil, ErrStale // the retention was set or raised while the file was being written
+		}
 		if err := e.checkTrim(ctx, c, input, file); err != nil {
 			return nil, err
 		}
@@ -71,12 +74,15 @@ func (e *Edit) Rewrite(ctx context.Context, p *Proposal) (*Node, error) {
 	return input, e.splice(ctx, c, file.From, file.To, []*Node{file})
 }
 
+// mayTrim reports whether the table's own retention, if it has one, lets go of the rows that p lacks.
+func (e *Edit) mayTrim(p *Proposal) bool {
+	config := e.topic.Config
+	return !config.HasTableRetention() || p.OutlivedMs > 0 && config.TableRetention().Milliseconds() <= p.OutlivedMs
+}
+
 // checkTrim makes sure that file is input, less offsets that may leave the table:
 // those below a start, and only from the very front of what it has of a partition.
 func (e *Edit) checkTrim(ctx context.Context, c *chain, input, file *Node) error {
-	if e.topic.Config.HasTableRetention() {
-		return ErrStale // it was set while the file was being written
-	}
 	starts, err := e.reader.Starts(ctx, e.base)
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ import (
 // span more than the retention allows. It is cut: read, to raise the starts past its events
 // that have expired. Trimming then treats those as it does the rows below any start.
 //
+// A table with a retention of its own does not follow the starts, so its file is cut by that retention too.
+//
 // The committer applies the rest of retention, but must not wait for a file to be read.
 
 // spanSlack spares a file that was folded a moment later than was planned.
@@ -26,8 +28,7 @@ const spanSlack = 5 * time.Second
 // cut cuts a chain's first unexpired file if that is due, and reports whether it may yet be.
 func (m *Merger) cut(ctx context.Context, t *topic.Topic, c *chain, root *index.Root) (pending bool, _ error) {
 	retention := t.Config.Retention()
-	span := spanFor(retention)
-	if span == time.Hour {
+	if spanFor(retention) == time.Hour {
 		return false, nil // no file spans more
 	}
 	now := m.Past()
@@ -40,17 +41,11 @@ func (m *Merger) cut(ctx context.Context, t *topic.Topic, c *chain, root *index.
 		return true, err
 	}
 	file, err := m.firstKept(ctx, root, c.band, starts, cutoffMs)
-	if err != nil || file == nil || !file.HasObject() {
+	if err != nil {
 		return false, err
 	}
-
-	oldestMs := max(file.MinCommit, c.cutMs)
-	if file.MaxCommit-oldestMs <= (span + spanSlack).Milliseconds() {
-		return false, nil
-	}
-	// Half of the time is left for the reading.
-	if cutoffMs-oldestMs <= (span / 2).Milliseconds() {
-		return true, nil
+	if due, pending := cutDue(file, c.cutMs, cutoffMs, retention); !due {
+		return pending, nil
 	}
 	ends, err := m.expiredEnds(ctx, file, starts, cutoffMs)
 	if err != nil {
@@ -62,6 +57,66 @@ func (m *Merger) cut(ctx context.Context, t *topic.Topic, c *chain, root *index.
 		c.cutMs = cutoffMs
 	}
 	return true, err
+}
+
+// cutDue reports whether a file that was last cut at lastMs is to be cut now, or else may yet be. file may be nil.
+func cutDue(file *index.Node, lastMs, cutoffMs int64, retention time.Duration) (due, pending bool) {
+	if file == nil || !file.HasObject() {
+		return false, false
+	}
+	span := spanFor(retention)
+	oldestMs := max(file.MinCommit, lastMs)
+	if file.MaxCommit-oldestMs <= (span + spanSlack).Milliseconds() {
+		return false, false
+	}
+	// Half of the time is left for the reading.
+	return cutoffMs-oldestMs > (span / 2).Milliseconds(), true
+}
+
+// cutTable plans the trim of a chain's first unexpired file by the table's own retention, if that is due.
+// Only rows below the starts may leave, since the stream is served from the same file.
+func (m *Merger) cutTable(ctx context.Context, t *topic.Topic, c *chain, v chainView) (files []*index.Node, _ trim, pending bool, _ error) {
+	retention := t.Config.TableRetention()
+	if spanFor(retention) == time.Hour {
+		return nil, trim{}, false, nil
+	}
+	now := m.Past()
+	if now.IsZero() {
+		return nil, trim{}, true, nil
+	}
+	cutoffMs := now.UnixMilli() - retention.Milliseconds()
+	file, err := m.firstKept(ctx, v.root, c.band, nil, cutoffMs)
+	if err != nil {
+		return nil, trim{}, true, err
+	}
+	if due, pending := cutDue(file, 0, cutoffMs, retention); !due {
+		return nil, trim{}, pending, nil
+	}
+	starts, err := m.Index.Starts(ctx, v.root)
+	if err != nil {
+		return nil, trim{}, true, err
+	}
+	begin, _, err := v.bounds(ctx)
+	if err != nil || file.From != begin || !file.HasBelow(starts) || v.taken(file) {
+		return nil, trim{}, true, err // the committer, the stream's cut or a merge comes first
+	}
+	// A trim that was not committed, or that the starts held back, is not tried again in every pass.
+	if cutoffMs-c.tableCutMs <= (spanFor(retention) / 4).Milliseconds() {
+		return nil, trim{}, true, nil
+	}
+	ends, err := m.expiredEnds(ctx, file, nil, cutoffMs)
+	if err != nil {
+		return nil, trim{}, true, fmt.Errorf("applying the table's retention within %s: %w", file.Object, err)
+	}
+	c.tableCutMs = cutoffMs
+	expired := trim{starts: slices.Clone(starts), outlived: retention}
+	for partition, start := range starts {
+		expired.starts[partition] = min(start, ends[int32(partition)])
+	}
+	if !file.HasBelow(expired.starts) {
+		return nil, trim{}, true, nil
+	}
+	return []*index.Node{file}, expired, true, nil
 }
 
 // firstKept returns a chain's first file that may have an event to keep, or nil.

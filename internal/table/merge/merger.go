@@ -117,12 +117,13 @@ type chain struct {
 	chainID
 	busy atomic.Bool // the rest belongs to whoever set it
 
-	settled  index.Serial // no file before this needs merging
-	cutMs    int64        // the starts are past the events that were committed before
-	trim     trimRound
-	backfill backfillRound
-	idleAt   basis // on which there was nothing to wait for
-	failed   bool
+	settled    index.Serial // no file before this needs merging
+	cutMs      int64        // the starts are past the events that were committed before
+	tableCutMs int64        // the last cutoff for which a file was read to apply the table's own retention
+	trim       trimRound
+	backfill   backfillRound
+	idleAt     basis // on which there was nothing to wait for
+	failed     bool
 }
 
 // A basis is all that a chain's plan follows from, other than the time.
@@ -138,6 +139,7 @@ type basis struct {
 type plan struct {
 	merges           [][]*index.Node
 	trims, backfills []*index.Node
+	trim             trim
 	pending          bool // more will come due even if the table does not change
 }
 
@@ -256,6 +258,7 @@ func (m *Merger) tend(ctx context.Context, c *chain, b basis) error {
 	if err != nil || slices.ContainsFunc(table.Proposals, (*index.Proposal).IsMerge) {
 		return err
 	}
+	cutBefore := c.cutMs
 	cutPending, cutErr := m.cut(ctx, t, c, table.Root)
 	grower, err := m.Layouts.Current(ctx, t, table)
 	if err != nil {
@@ -264,6 +267,9 @@ func (m *Merger) tend(ctx context.Context, c *chain, b basis) error {
 	layout := grower.Layout()
 	p, planErr := m.plan(ctx, t, c, table.Root, layout)
 	planErr = errors.Join(planErr, cutErr)
+	if c.cutMs != cutBefore {
+		c.trim.nextAt = time.Time{} // those rows are late already, so the next pass begins a round
+	}
 	if planErr == nil && !p.pending && !cutPending {
 		c.idleAt = b
 	}
@@ -322,8 +328,13 @@ func (m *Merger) plan(ctx context.Context, t *topic.Topic, c *chain, root *index
 
 	var trimPending, backfillPending bool
 	var trimErr, backfillErr error
-	if expire.FollowsStarts(m.Cluster.Level(), t) && !m.trimming.off() {
+	switch at := m.Cluster.Level(); {
+	case m.trimming.off():
+	case expire.FollowsStarts(at, t):
 		p.trims, trimPending, trimErr = c.trim.plan(ctx, v, policy.Wait)
+		p.trim = trim{starts: c.trim.starts}
+	case at >= level.Trimming:
+		p.trims, p.trim, trimPending, trimErr = m.cutTable(ctx, t, c, v)
 	}
 	v.trims = p.trims
 	if layout.Backfills() && !m.backfilling.off() {

@@ -32,35 +32,41 @@ type rewrite struct {
 	band   index.Band
 	grower *fold.Grower
 	file   *index.Node
-	starts index.Offsets // nil for a backfill
+	trim   // zero for a backfill
 
 	yield func(context.Context) error
 	in    *inputs // of the last writing, with its output
 	spent int64   // bytes of events that were read, or their column entries if those are more
 }
 
+// A trim says which rows leave a file.
+type trim struct {
+	starts   index.Offsets
+	outlived time.Duration // the table's own retention, if that is why
+}
+
 // rewriteAll does a plan's rewrites one after another, for one pass at most.
 func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, grower *fold.Grower, p plan) error {
 	deadline := time.Now().Add(m.passEvery())
-	run := func(file *index.Node, starts index.Offsets, b *budget) error {
+	run := func(file *index.Node, trim trim, b *budget) error {
 		if time.Now().After(deadline) {
 			return errNotNow
 		}
-		r := rewrite{Merger: m, topic: t, band: c.band, grower: grower, file: file, starts: starts}
+		r := rewrite{Merger: m, topic: t, band: c.band, grower: grower, file: file, trim: trim}
 		return r.run(ctx, b)
 	}
 
 	var failures []error
 	for _, file := range p.trims {
 		// A later file cannot commit before this one has.
-		if err := run(file, c.trim.starts, m.trimming); err != nil {
+		if err := run(file, p.trim, m.trimming); err != nil {
 			failures = append(failures, err)
 			break
 		}
 		c.settled = min(c.settled, file.From) // it may now be small enough to merge
 	}
 	for _, file := range p.backfills {
-		err := run(file, nil, m.backfilling)
+		err := run(file, trim{}, m.backfilling)
 		if errors.Is(err, errNotNow) {
 			break
 		}
@@ -207,6 +213,7 @@ func (r *rewrite) yieldOrGiveUp(ctx context.Context) error {
 
 func (r *rewrite) propose(ctx context.Context, kind index.Rewrite, data []byte, info tablefile.Info) error {
 	p := &index.Proposal{Band: r.band, Info: info, Replaces: []string{r.file.Object}, From: r.file.From, Rewrite: kind}
+	p.OutlivedMs = r.outlived.Milliseconds()
 	if err := r.offer(ctx, r.topic, p, data); err != nil {
 		return err
 	}
