@@ -287,7 +287,8 @@ func (s *scene) hasObject(kind *regexp.Regexp) bool {
 		if strings.HasPrefix(name, "s3:checkpoints/") && strings.Contains(kind.String(), "checkpoints") {
 			data, _ := store.Get(s.t.Context(), object.Name, objstore.Whole) // it may have been swept since
 			for _, tag := range []string{"CP", "SP", "CI"} {
-				if bytes.Contains(data, []byte(tag+"\x01")) {
+				// A tag is followed by its format's version, which depends on the level.
+				if bytes.Contains(data, []byte(tag+"\x01")) || bytes.Contains(data, []byte(tag+"\x02")) {
 					name += " " + tag
 				}
 			}

@@ -24,7 +24,7 @@ import (
 )
 
 // releases have test data, and these format levels.
-var releases = map[string]level.Level{"0abc5be": 1, "ea5e78b": 2}
+var releases = map[string]level.Level{"0abc5be": 1, "ea5e78b": 2, "d8df9b6": 3}
 
 func TestAnEarlierReleasesClusterIsServedFoldedMergedUpgradedAndRestored(t *testing.T) {
 	t.Parallel()
