@@ -13,6 +13,8 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
+const diskIsFull = "this member's disk is full; make room, and start the member again"
+
 // etcdLog passes etcd's log on to slog. etcd warns of every slow request and
 // every failed dial, so only its errors rise above debug.
 type etcdLog struct {
@@ -58,13 +60,12 @@ func (l etcdLog) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	l.log.LogAttrs(context.Background(), level, "etcd: "+entry.Message, attrs...)
 	// After these levels etcd panics or exits. It cannot go on, but a full disk is no bug.
 	if entry.Level >= zapcore.PanicLevel && isOutOfSpace(entry, fields) {
-		l.log.Error("stopping", "reason", "this member's disk is full; make room, and start the member again")
+		l.log.Error("stopping", "reason", diskIsFull)
 		os.Exit(1)
 	}
 	return nil
 }
 
-// isOutOfSpace goes by the text, since etcd and its database do not wrap every error.
 func isOutOfSpace(entry zapcore.Entry, fields []zapcore.Field) bool {
 	text := entry.Message
 	for _, field := range fields {
@@ -72,6 +73,11 @@ func isOutOfSpace(entry zapcore.Entry, fields []zapcore.Field) bool {
 			text += err.Error()
 		}
 	}
+	return saysOutOfSpace(text)
+}
+
+// saysOutOfSpace goes by the text, since etcd and its database do not wrap every error.
+func saysOutOfSpace(text string) bool {
 	return strings.Contains(text, syscall.ENOSPC.Error()) || strings.Contains(text, syscall.EDQUOT.Error())
 }
 

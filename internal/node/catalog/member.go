@@ -135,6 +135,9 @@ func (m *Member) Run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil
 	}
+	if err != nil && saysOutOfSpace(err.Error()) {
+		return fmt.Errorf("%s: %w", diskIsFull, err)
+	}
 	return err
 }
 

@@ -1,15 +1,18 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -108,7 +111,10 @@ func openLog(member string, open func(*zap.Logger, string, *walpb.Snapshot) (*wa
 func forgoVote(member string, term uint64) error {
 	w, log, err := openLog(member, wal.Open)
 	// A crash can tear the last record, which was then never acknowledged.
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), walDir(member)) {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		if cause := repairLog(member); cause != nil {
+			return fmt.Errorf("cutting a torn record off its log: %w (%w)", cause, err)
+		}
 		w, log, err = openLog(member, wal.Open)
 	}
 	if err != nil {
@@ -124,6 +130,17 @@ func forgoVote(member string, term uint64) error {
 		err = errors.Join(w.Save(state, nil), w.Sync())
 	}
 	return errors.Join(err, w.Close())
+}
+
+// repairLog cuts off a torn last record. etcd first copies the whole file, which
+// a full disk refuses, and tells only its logger what went wrong.
+func repairLog(member string) error {
+	var said strings.Builder
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
+	if wal.Repair(zap.New(zapcore.NewCore(encoder, zapcore.AddSync(&said), zap.WarnLevel)), walDir(member)) {
+		return nil
+	}
+	return errors.New(cmp.Or(strings.TrimSpace(said.String()), "it failed"))
 }
 
 // createLog writes log as the write-ahead log of a member.

@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,4 +79,34 @@ func TestADiskThatTakesNoWriteIsNotGivenUpAsDamaged(t *testing.T) {
 	if self := must(d.inspect(d.examine(), []string{"a"})); !self.Damaged {
 		t.Errorf("a disk without its database: %+v", self)
 	}
+}
+
+// etcd copies the whole file before it cuts off a torn record, and tells only its logger why it could not.
+func TestAMemberWhoseLogWasTornByAFullDiskSaysThatItIsFull(t *testing.T) {
+	const alwaysFull = "/dev/full"
+	if _, err := os.Stat(alwaysFull); err != nil {
+		t.Skip(err)
+	}
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put("k", nil)
+	p := c.members[0]
+	c.kill(p)
+
+	member := disk{dir: p.Config.Dir}.member()
+	w, log, err := openLog(member, wal.Open)
+	torn := &raftpb.Entry{Term: new(log.last().Term), Index: new(log.last().Index + 1), Data: bytes.Repeat([]byte("torn"), 1000)}
+	check(errors.Join(err, w.Save(log.state, []*raftpb.Entry{torn}), w.Close()))
+	path := must(filepath.Glob(filepath.Join(walDir(member), "*.wal")))[0]
+	check(os.Truncate(path, int64(bytes.Index(must(os.ReadFile(path)), torn.Data))))
+	check(os.Symlink(alwaysFull, path+".broken"))
+
+	err = must(New(p.Config)).Run(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "disk is full") {
+		t.Errorf("the member ended with: %v", err)
+	}
+
+	check(os.Remove(path + ".broken"))
+	c.start(p)
+	c.awaitReady(p)
 }
