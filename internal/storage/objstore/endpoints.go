@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,7 @@ type endpoint struct {
 	skew      atomic.Int64 // how far its clock was last seen ahead of ours
 	strikes   atomic.Int64
 	nextTrial atomic.Pointer[time.Time]
+	answered  atomic.Pointer[time.Time] // when it last answered an attempt within noQueue
 }
 
 func (e *endpoint) clear() { e.strikes.Store(0) }
@@ -51,6 +53,12 @@ func (e *endpoint) strike() {
 }
 
 func (e *endpoint) avoided() bool { return e.strikes.Load() >= maxStrikes }
+
+// answers reports whether it has lately answered an attempt, on time or a little late.
+func (e *endpoint) answers() bool {
+	at := e.answered.Load()
+	return at != nil && time.Since(*at) < noQueue
+}
 
 // takeTrial reports whether an avoided endpoint may be tried now.
 func (e *endpoint) takeTrial() bool {
@@ -69,16 +77,26 @@ func home(name string, endpoints int) int {
 	return int(binary.BigEndian.Uint64(sum[:]) % uint64(endpoints))
 }
 
-// pick returns the endpoint whose turn it is, or the next that is in good standing.
-// When everything is slow, none is, and each keeps its turn.
-func pick(endpoints []*endpoint, turn int) *endpoint {
-	for i := range endpoints {
-		e := endpoints[(turn+i)%len(endpoints)]
-		if !e.avoided() || e.takeTrial() {
-			return e
+// pick returns the endpoint whose turn it is, or the next that is in good standing. If all are
+// avoided, as when the node itself is slow, one that still answers will do. If none does, each
+// keeps its turn. trial says that the endpoint is a worse one, which gets another chance.
+func pick(endpoints []*endpoint, turn int) (_ *endpoint, trial bool) {
+	willDo := func(e *endpoint) bool { return !e.avoided() }
+	if !slices.ContainsFunc(endpoints, willDo) {
+		willDo = (*endpoint).answers
+	}
+	if slices.ContainsFunc(endpoints, willDo) {
+		for i := range endpoints {
+			e := endpoints[(turn+i)%len(endpoints)]
+			if willDo(e) {
+				return e, false
+			}
+			if e.takeTrial() {
+				return e, true
+			}
 		}
 	}
-	return endpoints[turn%len(endpoints)]
+	return endpoints[turn%len(endpoints)], false
 }
 
 func awsConfig(ctx context.Context, cfg S3Config) (aws.Config, error) {

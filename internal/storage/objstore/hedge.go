@@ -139,6 +139,10 @@ type attempt struct {
 	twin    bool
 	detours int           // hedges and retries so far, this one included
 	late    time.Duration // after this long it is slower than it should be
+
+	// freeHedge is set by an attempt that is the trial of a slow endpoint. The call's next hedge
+	// then needs no budget: trials can cost more than a node earns, and no call may wait for one.
+	freeHedge *atomic.Bool
 }
 
 // A call is what race knows about one call.
@@ -211,12 +215,13 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 		next                      = time.NewTimer(patience)
 		started, running, detours int
 		retryDue                  bool // whether next is a back-off, rather than a hedge
+		freeHedge                 atomic.Bool
 		lastErr                   = errors.New("no answer")
 	)
 	defer next.Stop()
 	launch := func(why string) {
 		h.metrics.requests.WithLabelValues(string(c.op), why).Inc()
-		a := attempt{number: started, twin: why == "twin", detours: detours, late: patience}
+		a := attempt{number: started, twin: why == "twin", detours: detours, late: patience, freeHedge: &freeHedge}
 		go func() {
 			value, err := try(ctx, h, transfer, func(ctx context.Context) (T, error) { return send(ctx, a) })
 			results <- result{value, err}
@@ -254,7 +259,7 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 				detours++
 				launch("retry")
 			case running == maxRunning:
-			case !h.longQueue() && h.hedges.spend():
+			case freeHedge.Swap(false), !h.longQueue() && h.hedges.spend():
 				detours++
 				launch("hedge")
 			default:

@@ -245,3 +245,46 @@ func TestSlowEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 		}
 	})
 }
+
+// A trial a second takes more hedges than a node earns that makes few calls, or whose calls are all slowish.
+// Those are also late at first, so that the good endpoint is passed over before the slow one has answered.
+func TestNoCallWaitsForASlowEndpoint(t *testing.T) {
+	for name, c := range map[string]struct {
+		priority     func(context.Context) context.Context
+		usual, every time.Duration
+	}{
+		"few calls":        {Foreground, 100 * ms, time.Second},
+		"slowish segments": {Urgent, 250 * ms, 200 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := &S3{hedger: newHedger(defaultPolicy, newMetrics(nil))}
+				s.endpoints = []*endpoint{{client: new(s3.Client)}, {client: new(s3.Client)}}
+				const delay = 6 * time.Second
+				send := func(ctx context.Context, to *s3.Client) (any, error) {
+					if to == s.endpoints[0].client {
+						return nil, sleep(ctx, c.usual+delay)
+					}
+					return nil, sleep(ctx, c.usual)
+				}
+				var waited atomic.Int64
+				var wg sync.WaitGroup
+				calls := int(10 * time.Minute / c.every)
+				for i := range calls {
+					wg.Go(func() {
+						began := time.Now()
+						_, err := request(c.priority(t.Context()), s, OpPut, fmt.Sprint(i), 0, send)
+						if err != nil || time.Since(began) > delay/2 {
+							waited.Add(1)
+						}
+					})
+					time.Sleep(c.every)
+				}
+				wg.Wait()
+				if waited.Load() > 0 {
+					t.Errorf("%d of %d calls waited for the slow endpoint", waited.Load(), calls)
+				}
+			})
+		})
+	}
+}

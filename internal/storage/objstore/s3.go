@@ -151,19 +151,35 @@ func request[T any](ctx context.Context, s *S3, op Op, name string, size int64, 
 	first := home(name, len(s.endpoints))
 	return race(ctx, s.hedger, op, size, func(ctx context.Context, a attempt) (T, error) {
 		growStack(0)
-		e := pick(s.endpoints, first+a.detours)
+		e, trial := pick(s.endpoints, first+a.detours)
+		if trial {
+			a.freeHedge.Store(true)
+		}
+		strike := func() {
+			if !a.twin { // or one bad call would count twice
+				e.strike()
+			}
+		}
+		// An attempt counts as soon as it is late. Otherwise an endpoint that answers nothing
+		// would stay in good standing, and get the hedges of one that is only a little late.
 		began := time.Now()
+		lateness := time.AfterFunc(a.late, strike)
 		value, err := sendSigned(ctx, e, send)
 		e.renewIfExpired(err)
 		err = classify(err)
 		_, final := errors.AsType[finalError](err)
-		late := time.Since(began) >= a.late
+		answered := err == nil || final
+		if answered && time.Since(began) < noQueue {
+			e.answered.Store(new(time.Now()))
+		}
+		onTime := lateness.Stop()
 		switch {
-		case !late && (err == nil || final):
+		case !onTime: // it has been counted
+		case answered:
 			e.clear()
-		case !late && ctx.Err() != nil: // it was outrun, which says nothing
-		case !a.twin: // or one bad call would count twice
-			e.strike()
+		case ctx.Err() != nil: // it was outrun, which says nothing
+		default:
+			strike()
 		}
 		return value, err
 	})
