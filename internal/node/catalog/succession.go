@@ -18,6 +18,8 @@ const (
 	// slowFor outlasts the trace that one stall leaves in the readings. A stall of
 	// more than an election timeout needs no judgement.
 	slowFor = readingWindow + electionMs*time.Millisecond + probeEvery
+	// hiccupFor outlasts the trace that a short stall of another member leaves.
+	hiccupFor = readingWindow + 3*probeEvery
 
 	// After a move the new leader has firstTenure, doubled for each further move. That
 	// bounds the moves if the slowness follows the leadership, as overload does.
@@ -102,7 +104,8 @@ type succession struct {
 	members int
 
 	leader    string
-	slowSince time.Time // zero while the leader has no successor
+	slowSince time.Time // zero while the leader is not suspected
+	outdoneAt time.Time // when another member was last better by stillSlowRatio
 	moves     int       // away from a slow leader, not yet forgiven
 	movedAt   time.Time
 	attempts  int // on this leader, since it became slow
@@ -119,9 +122,14 @@ func (s *succession) next(now time.Time, leader string, r readings) string {
 		s.changeLeader(now, leader)
 	}
 	if r.successor(leader, s.members, stillSlowRatio) == "" {
-		s.slowSince = time.Time{}
+		// While the leader stays slow, it may only be that the others have had a hiccup.
+		cost, _ := r.cost(leader, s.members)
+		if cost.total() < slowCommit || now.Sub(s.outdoneAt) > hiccupFor {
+			s.slowSince = time.Time{}
+		}
 		return ""
 	}
+	s.outdoneAt = now
 	successor := r.successor(leader, s.members, slowRatio)
 	if successor == "" {
 		return ""

@@ -92,6 +92,37 @@ func TestStallsThatComeSeldomMoveNothing(t *testing.T) {
 	}
 }
 
+// A reading is the worst of a second, so for that long one late probe makes a member look slow.
+func TestHiccupsOfTheOthersDoNotKeepASlowLeader(t *testing.T) {
+	const every = 2500 * time.Millisecond
+	for first := time.Duration(0); first < every; first += probeEvery {
+		moves, leader := playSuccession(threeMembers, time.Minute, func(at time.Duration, _ string) map[string]ailment {
+			ailments := map[string]ailment{"a": slowNetwork}
+			if at >= first && (at-first)%every < readingWindow {
+				ailments["c"] = ailment{network: 150 * time.Millisecond}
+			}
+			return ailments
+		})
+		// One hiccup can put off the suspicion, and one the move.
+		if leader != "b" || len(moves) != 1 || moves[0] > slowFor+2*readingWindow {
+			t.Errorf("with hiccups from %v on, %s leads after moves at %v", first, leader, moves)
+		}
+	}
+}
+
+func TestStallsThatComeSeldomMoveNothingWhenAllAreSlow(t *testing.T) {
+	moves, _ := playSuccession(threeMembers, time.Hour, func(at time.Duration, leader string) map[string]ailment {
+		ailments := map[string]ailment{"a": slowNetwork, "b": slowNetwork, "c": slowNetwork}
+		if at%(5*time.Second) < readingWindow+electionMs*time.Millisecond {
+			ailments[leader] = ailment{network: 2 * time.Second}
+		}
+		return ailments
+	})
+	if len(moves) > 0 {
+		t.Errorf("moves at %v", moves)
+	}
+}
+
 func TestSlownessThatFollowsTheLeadershipCausesFewMoves(t *testing.T) {
 	moves, _ := playSuccession(threeMembers, 2*time.Hour, func(_ time.Duration, leader string) map[string]ailment {
 		return map[string]ailment{leader: slowNetwork}
