@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -21,6 +23,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const twoBands = index.BandLanes*lane.Slots + 1
@@ -252,6 +255,69 @@ func TestSmallTableDoesNotWaitBehindLargeOnes(t *testing.T) {
 		}
 		synctest.Wait()
 		b.expectAtOnce(t.Context(), small)
+	})
+}
+
+// loadLargeTables fills the queue of large tails, with loads that last until ctx ends. All other segments can be read.
+func (b *broker) loadLargeTables(ctx context.Context) {
+	b.Padding = 700 << 10
+	var tables []*topic.Topic
+	var segments []string
+	for i := range 5 {
+		tables = append(tables, b.Create(fmt.Sprint("large", i), lane.Slots))
+		segments = append(segments, b.Produce(tables[i]))
+	}
+	b.stuckOn(func(name string) bool { return slices.Contains(segments, name) })
+	for _, large := range tables {
+		go b.Union(ctx, large.ID)
+	}
+	synctest.Wait()
+}
+
+// Small tails may have one core between them, and a few bytes can be many seconds of work.
+func TestASmallTailThatIsMuchWorkIsFoldedWithTheLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBroker(t)
+		small, costly := b.Create("small", lane.Slots), b.Create("costly", 5)
+		b.Produce(small)
+		// Such events count as much work, and are little.
+		for range record.MaxHeaders + 1 {
+			b.Headers.Add([]byte{}, nil)
+		}
+		b.Produce(costly)
+		b.Headers = record.Headers{}
+		busy, free := context.WithCancel(t.Context())
+		defer free()
+		b.loadLargeTables(busy)
+
+		var answer live.Table
+		loaded := make(chan error, 1)
+		go func() {
+			var err error
+			answer, err = b.Union(t.Context(), costly.ID)
+			loaded <- err
+		}()
+		synctest.Wait()
+		if len(loaded) > 0 {
+			t.Error("it was folded on the cores that are kept for small tails")
+		}
+		b.expectAtOnce(t.Context(), small)
+		free()
+		b.Must(<-loaded)
+		b.Must(b.Query(answer.Metadata, costly, 1))
+	})
+}
+
+func TestALargeTailDoesNotWaitBehindAnotherUsersLargeTails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBroker(t)
+		b.loadLargeTables(live.ForUser(t.Context(), "eve"))
+		mine := b.Create("mine", lane.Slots)
+		b.Produce(mine)
+		ctx, cancel := context.WithTimeout(live.ForUser(t.Context(), "bob"), time.Minute)
+		defer cancel()
+		_, err := b.Union(ctx, mine.ID)
+		knownbug.Shows(t, err)
 	})
 }
 

@@ -28,6 +28,8 @@ const (
 	pageBytes = index.BandLanes * pageEntries * 800
 	// maxWaitingParts bounds one user's parts that wait at one broker. They hold no entries yet.
 	maxWaitingParts = 1024
+	// maxSmallExcess is the most that a small part may cost beyond its bytes: some tenths of a second of a core.
+	maxSmallExcess = 4 << 20
 	// minSlots leaves room for three users on the smallest broker.
 	minSlots, maxSlots = 4, 64
 )
@@ -196,13 +198,12 @@ func (l *Loader) readPage(ctx context.Context, shares map[lane.ID]topic.Share, s
 
 // foldPage turns a job's entries into uploaded files.
 func (l *Loader) foldPage(ctx context.Context, small bool, job fold.Job) (*piece, error) {
-	p := new(piece)
-	var blockBytes, owed int64
+	var spans []span
+	var blockBytes int64
 	for _, s := range job.Sources {
 		first, last := s.Entries[0], s.Entries[len(s.Entries)-1]
 		covered := span{Lane: s.Share.Lane, From: first.Position - 1, To: last.Position, Begin: first.Begin(s.Share.Slots()), End: last.End(s.Share.Slots())}
-		p.Spans = append(p.Spans, covered)
-		owed += covered.End - covered.Begin
+		spans = append(spans, covered)
 		for i, e := range s.Entries {
 			blockBytes += int64(e.BlockBytes)
 			if i > 0 && e.Begin(s.Share.Slots()) != s.Entries[i-1].End(s.Share.Slots()) {
@@ -210,9 +211,23 @@ func (l *Loader) foldPage(ctx context.Context, small bool, job fold.Job) (*piece
 			}
 		}
 	}
-	encoder := l.large.encoder
 	if small && blockBytes <= 2*defaultPartBytes { // or its size was guessed wrong
-		encoder = l.small.encoder
+		brief := job
+		brief.MaxExcess = min(job.MaxExcess, maxSmallExcess)
+		if p, err := l.encodePage(ctx, l.small.encoder, brief, spans); !errors.Is(err, fold.ErrCostly) {
+			return p, err
+		}
+		// It is small only in bytes. Any file that it has uploaded is left to the sweep.
+	}
+	return l.encodePage(ctx, l.large.encoder, job, spans)
+}
+
+// encodePage folds a job whose entries cover spans.
+func (l *Loader) encodePage(ctx context.Context, encoder *fold.Encoder, job fold.Job, spans []span) (*piece, error) {
+	p := &piece{Spans: spans}
+	var owed int64
+	for _, s := range spans {
+		owed += s.End - s.Begin
 	}
 
 	var mu sync.Mutex
