@@ -158,11 +158,14 @@ func registerSchema(ctx context.Context, c Config, t larkfield.Topic) (int, erro
 	if err != nil {
 		return 0, err
 	}
-	// Like Confluent's clients, try again when the registry says that it timed out.
-	const tries, timedOut = 4, 50002
-	for try := 1; ; try++ {
+	// Like Confluent's clients, try again when the registry says that it timed out. The tries are
+	// not counted: each can spend most of its time behind this run's other registrations.
+	const timedOut, gap = 50002, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	for {
 		id, err := registry.RegisterSchema(ctx, t.Name+"-value", sr.Schema{Schema: t.Schema, Type: schemaTypes[t.Format]}, -1, -1)
-		if reply, ok := errors.AsType[*sr.ResponseError](err); !ok || reply.ErrorCode != timedOut || try == tries {
+		if reply, ok := errors.AsType[*sr.ResponseError](err); !ok || reply.ErrorCode != timedOut || !sleep(ctx, gap) {
 			return id, err
 		}
 	}

@@ -11,10 +11,11 @@ import (
 )
 
 func TestSetUpRetriesOnlyARegistryThatTimedOut(t *testing.T) {
+	const failures = 6
 	for code, retried := range map[int]bool{50002: true, 50001: false} {
-		var answered atomic.Bool
+		var tries atomic.Int32
 		registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			if answered.Swap(true) {
+			if tries.Add(1) > failures {
 				fmt.Fprint(w, `{"id": 7}`)
 				return
 			}
@@ -23,8 +24,8 @@ func TestSetUpRetriesOnlyARegistryThatTimedOut(t *testing.T) {
 		}))
 		defer registry.Close()
 		_, err := registerSchema(t.Context(), Config{Registry: registry.URL, HTTP: registry.Client()}, larkfield.Topic{Name: "orders"})
-		if (err == nil) != retried {
-			t.Errorf("after error %d: %v", code, err)
+		if (err == nil) != retried || !retried && tries.Load() > 1 {
+			t.Errorf("after error %d, and %d tries: %v", code, tries.Load(), err)
 		}
 	}
 }
