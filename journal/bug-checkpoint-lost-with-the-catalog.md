@@ -14,7 +14,7 @@ With three such losses in a run, under 600 events/s of librdkafka, 104 events we
 
 **Cost.** A restore reads each lane's producers twice. With such damage it reads the images once more, and takes a second look after `--quiet-for`.
 
-**Test.** `TestARetryGetsItsOffsetThoughItsCheckpointIsLostWithTheCatalog`, in `internal/recovery/restore`.
+**Test.** `TestARetryGetsItsOffsetThoughItsCheckpointIsLostWithTheCatalog`, in `internal/recovery/restore`. It was later seen to fail without the fix.
 
 ## Still open
 

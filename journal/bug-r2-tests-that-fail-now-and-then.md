@@ -44,6 +44,20 @@ add to the queue, and one's image can lose to another's older one, which costs a
 `make test-outside` now runs `test/schemas` on gofakes3, like the other packages that outran moto. The test and its limits are unchanged. Beside the same 16 loops it passed five times of five, and no change
 to the registry took more than half a second.
 
+## Registering a run's schemas
+
+`TestAfterLoadAndFaultsTheBucketIsTheTableFilesAndThenNothingOnceTheTopicsAreDeleted` once failed before its load began: a registration had waited for the transcript in vain. With 60 busy loops on its one core it did so again.
+The transcript had not stood still. The bucket got about an image a second, and the cursor was 5 to 10 s behind. But `tarn load` registers 16 schemas at once, and the registry takes two at a time from one sender.
+So a try can spend most of its 10 s behind the others, and there were only four.
+
+It now asks again for as long as setting up may take, as it does for topics. Any other error still ends the run at once: `TestSetUpRetriesOnlyARegistryThatTimedOut`. Beside the same loops it then got past its schemas,
+and ran into its client's timeout as it created topics. That is unchanged.
+
+## The largest commit
+
+`TestEtcdKeepsTheContract/LimitsAreExact` failed once, with the race detector on a machine with over ten times more work than cores: its commit of 1 MiB took more than the 2 s that a commit has.
+It now sends the two commits that just fit again after that timeout. A refusal still fails it at once.
+
 ## The witness of `fresh-topic`
 
 It is the first thing in `test/promises` to fail on a starved machine: in four runs of its tests, with the race detector and many times more work than cores. Each request of its round waits for the transcript,

@@ -126,8 +126,14 @@ var contract = map[string]func(*testing.T, backend){
 			}
 		}
 		wantItems(t, read(t, cat, everything))
-		must(cat.Commit(t.Context(), parts(MaxOps-2)))
-		must(cat.Commit(t.Context(), sized(MaxBytes)))
+		for _, txn := range []Txn{parts(MaxOps - 2), sized(MaxBytes)} {
+			// On a busy machine the largest can outlast commitTimeout, which says nothing about its size.
+			_, err := cat.Commit(t.Context(), txn)
+			for try := 0; try < 10 && errors.Is(err, context.DeadlineExceeded); try++ {
+				_, err = cat.Commit(t.Context(), txn)
+			}
+			must(0, err)
+		}
 	},
 
 	"ReadsHonourTheirOptionsAcrossPages": func(t *testing.T, cat backend) {
