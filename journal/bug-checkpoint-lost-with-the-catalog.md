@@ -16,13 +16,21 @@ With three such losses in a run, under 600 events/s of librdkafka, 104 events we
 
 **Test.** `TestARetryGetsItsOffsetThoughItsCheckpointIsLostWithTheCatalog`, in `internal/recovery/restore`. It was later seen to fail without the fix.
 
-## Still open
-
-The producers are still forgotten if the earlier checkpoint is gone too, as `TestARetryGetsItsOffsetThoughTwoCheckpointsAreLostWithTheCatalog` shows. By reading, it is the same if a run of idle producers is lost,
-if those runs or a hold differ between the two checkpoints, or if no image has one of the entries between them with its producers. The account names the topics, and the operator accepts it.
-A tester showed that the sweep is enough for that: a slow or quiet lane, whose earlier checkpoint is over about eleven minutes old, has nothing to go back to.
-
-Going further back was only argued. It would narrow the case and not close it: the sweep deletes old checkpoints, and segments have no sequence numbers.
-
 **What the fix broke.** A tester found that a sound bucket of level 1 was called damaged, since there the sweep may delete the checkpoint that the last backup names.
 That is now reported only where there is a transcript: `TestAtLevelOneASweptCheckpointIsNoDamage`.
+
+## With the earlier checkpoint gone too
+
+**How it showed.** The producers were still forgotten, and a retry stored twice, if the earlier checkpoint was lost too. The sweep is enough for that in a slow lane. It was the same if a run of idle producers or a segment was lost,
+or if no image had one of the entries with its producers.
+
+**Cause.** The restore went back by one checkpoint only. And where it had no state it let the producers resume, though [a repair](lost-producers.md) holds them in just that case.
+
+**Fix.** It goes back to the newest checkpoint that can be read, or to the lane's beginning. If that gives no state either, the lane holds every producer id of the earlier epochs.
+
+**Tests.** `TestARetryGetsItsOffsetThoughTwoCheckpointsAreLostWithTheCatalog` and `TestProducersThatARestoreCannotHaveAreHeldAndStoreNothingTwice` fail without it.
+
+**Cost.** Availability, after such damage. Every idempotent producer from before the restore is refused in that lane, also one that had nothing in flight, until it restarts, 25 hours pass, or `tarn repair --accept-loss` has run.
+The account says so. No format changes: holds are of level 2.
+
+A restore from level 1 has no transcript, and forgets producers as before. So does a partition that has lost acknowledged events, where a producer could never go on from its state.

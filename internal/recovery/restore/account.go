@@ -32,6 +32,7 @@ func (b *builder) account() string {
 	if b.Root.Level >= level.Checkups && b.Root.Level < level.DrainsInImages {
 		p.say("  - Which nodes were drained. Drain them again after accepting.")
 	}
+	b.sayHolds(p)
 	p.say(`  - Later changes to topics and schemas. Repeat any deletion of a topic or of records,
     and any change of a retention, that was made after the time above. Schema ids
     %d to %d will not be given out, so an event that carries one stays untyped
@@ -80,6 +81,9 @@ func (b *builder) sayEnds(p *page) {
 		}
 		if t.forgetful {
 			p.say("    its producers are forgotten")
+		}
+		if t.holding {
+			p.say("    ITS IDEMPOTENT PRODUCERS ARE HELD: restart them")
 		}
 		if t.lowered {
 			p.say("    its records had been deleted up to beyond the end, and now are up to the end")
@@ -137,6 +141,17 @@ func (b *builder) sayLostEvents(p *page) {
 	}
 	segments, bytes := b.segments()
 	p.say(`    The %d segments (%d MiB) under %s are kept until "tarn restore --release-segments".`, segments, (bytes+1<<20-1)>>20, segment.Folder)
+}
+
+func (b *builder) sayHolds(p *page) {
+	for _, t := range b.tables {
+		if t.holding {
+			p.say(`  - The sequence numbers of the producers that are said above to be held. They are
+    refused until they restart, or for 25 hours. "tarn repair --accept-loss" lets them
+    go on, and a batch that one of them was retrying may then be stored twice.`)
+			return
+		}
+	}
 }
 
 func moment(im *backup.Image) string {

@@ -69,6 +69,7 @@ type table struct {
 	newestMs           int64
 	named              map[string]bool
 	forgetful          bool // some of its lanes have lost their producers
+	holding            bool // some have, and refuse them
 	headless           bool // its index cannot tell where it ends
 	missing            []string
 	lowered            bool // a start lay beyond the end

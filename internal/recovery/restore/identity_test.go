@@ -14,6 +14,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -367,7 +368,61 @@ func TestARetryGetsItsOffsetThoughItsCheckpointIsLostWithTheCatalog(t *testing.T
 }
 
 func TestARetryGetsItsOffsetThoughTwoCheckpointsAreLostWithTheCatalog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { knownbug.Shows(t, retryWithoutCheckpoints(t, 2)) })
+	synctest.Test(t, func(t *testing.T) {
+		if err := retryWithoutCheckpoints(t, 2); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestProducersThatARestoreCannotHaveAreHeldAndStoreNothingTwice(t *testing.T) {
+	// After a quiet hour no image has the early entries. After busy minutes the first producer is in a run of idle ones.
+	for _, c := range []struct{ busy, idle time.Duration }{{0, time.Hour}, {3 * lane.IdleAfter, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			const batches = 29
+			cat, store := catalog.NewMemory(), objstore.NewMemory()
+			b := startBroker(t, cat, store, 1)
+			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+			send := func(producer record.ProducerID, sequence int32) error {
+				_, answer := b.produce(orders, 0, producer, sequence)
+				return answer.Err
+			}
+			must(0, send(7, 0))
+			for sequence, end := int32(0), time.Now().Add(c.busy); sequence < batches || time.Now().Before(end); sequence++ {
+				must(0, send(9, sequence))
+				time.Sleep(600 * time.Millisecond)
+			}
+			time.Sleep(c.idle)
+			b.stop()
+			for _, object := range slices.Concat(store.Objects(lane.Folder), store.Objects(backup.Folder)) {
+				if strings.HasPrefix(object.Name, lane.Folder) || c.idle > 0 && !strings.HasSuffix(object.Name, ".backup") {
+					must(0, store.Delete(t.Context(), object.Name))
+				}
+			}
+
+			cat = catalog.NewMemory()
+			account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Logger: quiet}))
+			must(0, Accept(t.Context(), cat, store, token(account)))
+			if !strings.Contains(account, "PRODUCERS ARE HELD") || strings.Contains(account, "its producers are forgotten") {
+				t.Errorf("the account does not tell what has happened:\n%s", account)
+			}
+			b = startBroker(t, cat, store, 2)
+			if err := send(7, 0); !errors.Is(err, lane.ErrHeld) {
+				t.Errorf("a retry got %v", err)
+			}
+			restarted := must(cluster.NewProducerIDs(must(cluster.Join(t.Context(), cat, store))).Next(t.Context()))
+			if err := errors.Join(send(restarted, 0), send(record.NoProducer, 0)); err != nil {
+				t.Errorf("a producer for which nothing is in doubt got %v", err)
+			}
+
+			must(repair.Run(t.Context(), repair.Config{Catalog: cat, Store: store, AcceptLoss: true, Logger: quiet}))
+			time.Sleep(5 * time.Second)
+			_ = send(7, 0) // a refusal makes the broker look
+			if err := send(7, 0); err != nil {
+				t.Errorf("after the loss was accepted, a producer got %v", err)
+			}
+		})
+	}
 }
 
 func TestANodeThatStartsOnACopyWhileARestoreWaitsCommitsNothingIntoIt(t *testing.T) {

@@ -273,10 +273,15 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			unknown[slot] = max(0, l.given[slot]-l.Ends[slot]) + l.stray[slot]
 		}
 	}
+	hasProducers := false
 	if gone == 0 && b.leavesHoles() {
-		if err := b.keepProducers(ctx, l, unknown); err != nil {
+		var err error
+		if hasProducers, err = b.keepProducers(ctx, l, unknown); err != nil {
 			return err
 		}
+	}
+	if !hasProducers {
+		b.holdProducers(l)
 	}
 	b.skip(l, unknown, b.nowMs())
 
@@ -285,7 +290,8 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		t := b.tables[tenant.Topic.ID]
 		for partition, slot := range tenant.Partitions() {
 			t.tail += events[slot]
-			t.forgetful = t.forgetful || !l.producers.kept.Has(slot)
+			t.holding = t.holding || l.producers.held
+			t.forgetful = t.forgetful || !l.producers.held && !l.producers.kept.Has(slot)
 			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]
 		}
 	}

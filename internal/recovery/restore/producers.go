@@ -21,6 +21,7 @@ type producerTrail struct {
 	base       *lane.Checkpoint              // checkpoint, or an earlier one if its producers are lost
 	entries    map[lane.Position]*lane.Entry // those after base
 	kept       lane.SlotSet
+	held       bool // none is kept, and the lane refuses them
 }
 
 // add keeps the first entry of each position, or a later copy of it that says more.
@@ -36,15 +37,15 @@ func (p *producerTrail) add(e *lane.Entry) {
 	}
 }
 
-// chooseBases goes back by one checkpoint in each lane whose newest has lost its producers.
+// chooseBases goes back to an earlier checkpoint in each lane whose newest has lost its producers.
 // The entries since then lead to the same state, if the Images have them whole.
 func (b *builder) chooseBases(ctx context.Context) error {
-	earlier := map[lane.ID]*lane.Checkpoint{} // of the lanes that need one
+	earlier := map[lane.ID]map[lane.Position]*lane.Checkpoint{} // of the lanes that need one
 	work, working := errgroup.WithContext(ctx)
 	work.SetLimit(maxParallel)
 	for id, l := range b.lanes {
 		work.Go(func() error {
-			err := backup.Insist(working, func() error { return lane.Log{Store: b.store}.VerifyHot(working, l.producers.checkpoint) })
+			err := b.verifyHot(working, l.producers.checkpoint)
 			if !isDamage(err) {
 				return err
 			}
@@ -54,7 +55,7 @@ func (b *builder) chooseBases(ctx context.Context) error {
 			}
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			earlier[id] = new(lane.Checkpoint)
+			earlier[id] = map[lane.Position]*lane.Checkpoint{0: {}} // a lane begins without producers
 			return nil
 		})
 	}
@@ -63,23 +64,57 @@ func (b *builder) chooseBases(ctx context.Context) error {
 	}
 
 	err := b.Checkpoints(ctx, func(id lane.ID, c *lane.Checkpoint) {
-		if best := earlier[id]; best != nil && best.Position < c.Position && c.Position < b.lanes[id].producers.checkpoint.Position {
-			earlier[id] = c
+		if found := earlier[id]; found != nil && found[c.Position] == nil && c.Position < b.lanes[id].producers.checkpoint.Position {
+			found[c.Position] = c
 		}
 	})
-	for id, c := range earlier {
+	if err != nil {
+		return err
+	}
+	work, working = errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for id, found := range earlier {
+		work.Go(func() error { return b.chooseBase(working, &b.lanes[id].producers, found) })
+	}
+	return work.Wait()
+}
+
+// chooseBase takes the newest of some earlier checkpoints whose producers can be read.
+func (b *builder) chooseBase(ctx context.Context, p *producerTrail, earlier map[lane.Position]*lane.Checkpoint) error {
+	for _, position := range slices.Backward(slices.Sorted(maps.Keys(earlier))) {
+		c := earlier[position]
 		// Entries tell neither of producers that have turned cold, nor of a hold.
-		if p := &b.lanes[id].producers; slices.Equal(c.Cold, p.checkpoint.Cold) && c.Hold == p.checkpoint.Hold {
+		if !slices.Equal(c.Cold, p.checkpoint.Cold) || c.Hold != p.checkpoint.Hold {
+			return nil
+		}
+		if err := b.verifyHot(ctx, c); !isDamage(err) {
 			p.base = c
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+func (b *builder) verifyHot(ctx context.Context, c *lane.Checkpoint) error {
+	return backup.Insist(ctx, func() error { return lane.Log{Store: b.store}.VerifyHot(ctx, c) })
+}
+
+// holdProducers is for a lane that could not be given its producers. Any from before the restore
+// may be about to retry a batch that is stored, so the lane refuses them all.
+func (b *builder) holdProducers(l *laneTail) {
+	// Without a transcript no restore has the producers, and they are forgotten as a matter of course.
+	if b.Level < level.Transcript || l.Ends == [lane.Slots]record.Offset{} {
+		return
+	}
+	id := b.epoch.Identity()
+	l.HoldProducers(id.FirstProducerID(), b.nowMs(), accountName(id))
+	l.producers.held = true
 }
 
 // keepProducers gives a lane its producers, in each slot where their state is exactly that of
 // the last restored event. A stale state is worse than none. lost counts the offsets that may
-// have been given out after that event.
-func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slots]record.Offset) error {
+// have been given out after that event. It reports whether the state could be had.
+func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slots]record.Offset) (found bool, _ error) {
 	checkpoint := l.producers.base
 	// Log.Restore wants to see that the lane has reached its checkpoint.
 	entries := []*lane.Entry{{Position: checkpoint.Position}}
@@ -89,7 +124,7 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 	l.producers.entries = nil
 	if slices.ContainsFunc(entries[1:], func(e *lane.Entry) bool { return !e.CanBeApplied() }) ||
 		slices.ContainsFunc(checkpoint.Cold, func(run lane.ColdRun) bool { return !b.exists(run.Object) }) {
-		return nil
+		return false, nil
 	}
 	var state *lane.State
 	err := backup.Insist(ctx, func() (err error) {
@@ -97,9 +132,15 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 		return err
 	})
 	if isDamage(err) {
-		return nil
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
+	}
+
+	for slot, end := range state.Ends {
+		if end < l.Ends[slot] {
+			return false, nil // it knows nothing of the last restored batches
+		}
 	}
 
 	stale := b.staleSlots(l, state, lost)
@@ -109,13 +150,13 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 		return err
 	})
 	if isDamage(err) {
-		return nil
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	l.KeepProducers(state, base)
 	l.producers.kept = ^stale
-	return nil
+	return true, nil
 }
 
 // staleSlots returns those in which state is not exactly that of the last restored event.

@@ -95,7 +95,12 @@ func (c *Cluster) NextProducerID(ctx context.Context) (record.ProducerID, error)
 }
 
 func (c *Cluster) producerID(count int64) record.ProducerID {
-	return record.ProducerID(int64(c.Identity().Epoch)<<idEpochShift | count)
+	return c.Identity().FirstProducerID() | record.ProducerID(count)
+}
+
+// FirstProducerID returns an id above all of earlier epochs, and above none of this one.
+func (id Identity) FirstProducerID() record.ProducerID {
+	return record.ProducerID(id.Epoch) << idEpochShift
 }
 
 func (c *Cluster) readProducerCounter(ctx context.Context) (first int64, _ catalog.Revision, _ error) {

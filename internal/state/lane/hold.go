@@ -18,7 +18,7 @@ type Hold struct {
 	BelowID record.ProducerID `json:"below_id"`
 	// UntilMs is when the lost state would have been forgotten anyway.
 	UntilMs int64 `json:"until_ms"`
-	// Object is the last that was lost.
+	// Object is the last that was lost, or the account of the restore that lacked them.
 	Object string `json:"object"`
 }
 

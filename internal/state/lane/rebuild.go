@@ -24,6 +24,13 @@ type Rebuild struct {
 
 	producers *State
 	base      *Checkpoint // that producers was restored from
+	hold      Hold        // stands in for producers
+}
+
+// HoldProducers has a lane that is given no producers refuse those below an id, none of
+// which has been heard since lastMs. It is allowed only from level.HeldProducers.
+func (r *Rebuild) HoldProducers(below record.ProducerID, lastMs int64, object string) {
+	r.hold = r.hold.widened(below, lastMs, object)
 }
 
 // KeepProducers gives the lane the producers of a State that was restored from base.
@@ -136,7 +143,7 @@ func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) 
 
 	object := Folder + name
 	data, _ := appendProducers(nil, nil, nil, 0)
-	c := Checkpoint{Position: last.Position, Clock: Clock{TimeMs: r.TimeMs}, Ends: r.Ends}
+	c := Checkpoint{Position: last.Position, Clock: Clock{TimeMs: r.TimeMs}, Ends: r.Ends, Hold: r.hold}
 	if r.producers != nil {
 		data = r.producers.encodeHot()
 		c.Clock = r.producers.at(r.TimeMs)
