@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,8 @@ type Recorder struct {
 	turn    *turn
 	cursors *catalog.Fresh[*storedCursor]
 	known   atomic.Pointer[storedCursor] // the last that cursors has read
+
+	noted sync.Map // the name of the last note that was stored for each topic.ID
 
 	confirming *confirmation // only transcribe uses it
 

@@ -45,6 +45,7 @@ type builder struct {
 
 	old, keys *catalog.Memory // what was found of groups and checkpoints, and the result
 	objects   map[string]int64
+	unawaited func(topic.ID) bool // its wait for the transcript was switched off after the last Image
 	topics    *topic.Set
 	tables    map[topic.ID]*table
 	lanes     map[lane.ID]*laneTail // those that have topics
@@ -116,6 +117,7 @@ func (b *builder) survey(ctx context.Context) (err error) {
 	if b.objects, err = sizes(ctx, b.store, ""); err != nil {
 		return err
 	}
+	b.unawaited = b.Root.Unawaited(maps.Keys(b.objects))
 	newest := cluster.DecodeFence(b.Root.In(cluster.Keys)).Generation
 	for object := range b.objects {
 		g, _ := cluster.GenerationOf(object)

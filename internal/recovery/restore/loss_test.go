@@ -27,9 +27,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/sweep"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A place is where an event is.
@@ -340,22 +340,53 @@ func TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState(t *testing.T) {
 	}
 }
 
-// The bucket is the same as in the test above, but these events were acknowledged.
+// The Images are as in the test above, but these events are acknowledged.
 func TestProducersAreForgottenIfTheWaitWasSwitchedOffAfterTheLastImage(t *testing.T) {
-	w := newWorld(t)
-	w.Produce(w.a)
-	w.record()
-	w.Must(w.Topics.Configure(w.ctx, w.a.ID, func(c topic.Config) error {
-		c[topic.AckAfterTranscript] = "false"
-		return nil
-	}))
-	w.Produce(w.a)
-	w.Propose(w.a)
-	var verdict error
-	if !strings.Contains(w.restore(), "its producers are forgotten") {
-		verdict = errors.New("acknowledged events are lost, but their producers are kept, and will be out of order")
+	for _, recordedLater := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			cat, store := catalog.NewMemory(), objstore.NewMemory()
+			b := startBroker(t, cat, store, 1)
+			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+			send := func(sequence int32) ingest.Batch {
+				_, answer := b.produce(orders, 0, 7, sequence)
+				return answer
+			}
+			setWait := func(value string) {
+				must(0, b.topics.Configure(t.Context(), orders.ID, func(c topic.Config) error {
+					c[topic.AckAfterTranscript] = value
+					return nil
+				}))
+			}
+			must(0, send(0).Err)
+			release := b.holdTranscript()
+			setWait("false")
+			must(0, send(1).Err)
+			if recordedLater {
+				// The topic waits again, so the event that is lost now was never acknowledged.
+				release()
+				setWait("true")
+				must(0, send(2).Err)
+				b.holdTranscript()
+				if send(3).Err == nil {
+					t.Fatal("an event is acknowledged while the transcript stands still")
+				}
+			}
+			b.stop()
+
+			cat = catalog.NewMemory()
+			account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Logger: quiet}))
+			must(0, Accept(t.Context(), cat, store, token(account)))
+			if strings.Contains(account, "its producers are forgotten") == recordedLater {
+				t.Errorf("the account is wrong:\n%s", account)
+			}
+			b = startBroker(t, cat, store, 2)
+			if answer := send(2); recordedLater && (answer.Err != nil || answer.Offset != 2) {
+				t.Errorf("a retry got offset %d, and %v", answer.Offset, answer.Err)
+			} else if !recordedLater && !errors.Is(answer.Err, lane.ErrUnknownProducer) {
+				t.Errorf("the batch after the lost one got %v, and cannot resume", answer.Err)
+			}
+		})
 	}
-	knownbug.Shows(t, verdict)
 }
 
 func TestAStraySegmentThatCannotBeCountedLeavesALongHole(t *testing.T) {

@@ -23,6 +23,9 @@ type Transcript interface {
 	// AwaitRevision returns once it has Reached a revision.
 	AwaitRevision(context.Context, catalog.Revision) error
 	Reached(catalog.Revision) bool
+	// NoteUnawaited tells a restore that a topic's events are acknowledged without
+	// waiting, as of a revision that it has not Reached.
+	NoteUnawaited(context.Context, topic.ID, catalog.Revision) error
 }
 
 // delayedAcks are the batches of one commit that have their offsets, but are not
@@ -38,6 +41,7 @@ type delayedAcks struct {
 	// A restore cannot skip the offsets of partitions that it does not know.
 	topicSlots    lane.SlotSet
 	topicRevision catalog.Revision
+	unrecorded    map[topic.ID]catalog.Revision
 	forTopic      []*Batch
 }
 
@@ -56,6 +60,10 @@ func (w *Writer) delayAcks(topics *topic.Set, id lane.ID) (d delayedAcks) {
 		case !w.cfg.Transcript.Reached(revision):
 			d.topicSlots |= tenant.Slots()
 			d.topicRevision = max(d.topicRevision, revision)
+			if d.unrecorded == nil {
+				d.unrecorded = map[topic.ID]catalog.Revision{}
+			}
+			d.unrecorded[tenant.Topic.ID] = revision
 		}
 	}
 	return d
@@ -87,8 +95,8 @@ func (w *Writer) ackLater(ctx context.Context, d delayedAcks, id lane.ID, head l
 	for changed, batches := range d.forEntry {
 		w.tasks.Go(func() { w.ackAfterEntry(ctx, batches, id, head, changed) })
 	}
-	if batches, revision := d.forTopic, d.topicRevision; len(batches) > 0 {
-		w.tasks.Go(func() { w.ackAfterTopic(ctx, batches, revision) })
+	if batches, revision, topics := d.forTopic, d.topicRevision, d.unrecorded; len(batches) > 0 {
+		w.tasks.Go(func() { w.ackAfterTopic(ctx, batches, revision, topics) })
 	}
 }
 
@@ -114,10 +122,18 @@ func (w *Writer) ackAfterEntry(ctx context.Context, batches []*Batch, id lane.ID
 	}
 }
 
-func (w *Writer) ackAfterTopic(ctx context.Context, batches []*Batch, revision catalog.Revision) {
-	ctx, cancel := context.WithTimeout(ctx, maxNewTopicWait)
+// ackAfterTopic acknowledges whatever comes of its waits, since the events are saved either way.
+func (w *Writer) ackAfterTopic(ctx context.Context, batches []*Batch, revision catalog.Revision, topics map[topic.ID]catalog.Revision) {
+	recording, cancel := context.WithTimeout(ctx, maxNewTopicWait)
 	defer cancel()
-	_ = w.cfg.Transcript.AwaitRevision(ctx, revision) // the events are saved either way
+	if w.cfg.Transcript.AwaitRevision(recording, revision) != nil {
+		// A restore goes by the settings in the last Image, where these topics may still wait.
+		noting, cancel := context.WithTimeout(ctx, maxNewTopicWait)
+		defer cancel()
+		for id, changed := range topics {
+			_ = w.cfg.Transcript.NoteUnawaited(noting, id, changed) // the next commit tries again
+		}
+	}
 	for _, b := range batches {
 		b.answer(b.Offset, nil)
 	}

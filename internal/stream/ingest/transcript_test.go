@@ -27,6 +27,8 @@ func (g gatedTranscript) AwaitRevision(context.Context, catalog.Revision) error 
 
 func (gatedTranscript) Reached(catalog.Revision) bool { return false }
 
+func (gatedTranscript) NoteUnawaited(context.Context, topic.ID, catalog.Revision) error { return nil }
+
 func TestARequestThatWaitsForTheTranscriptHasGivenBackItsBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := gatedTranscript{awaited: make(chan struct{}), opened: make(chan struct{})}
