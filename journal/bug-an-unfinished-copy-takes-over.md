@@ -1,11 +1,20 @@
-# Open: an unfinished copy of the bucket takes its place
+# An unfinished copy of the bucket took its place
 
-**How it shows.** An independent tester of restores found it. All nodes were stopped, and the bucket was copied in the order of its names. A broker that was started after 95 of 312 objects became ready, though the copy had no event.
+**How it showed.** An independent tester of restores found it. All nodes were stopped, and the bucket was copied in the order of its names. A broker that was started after 95 of 312 objects became ready, though the copy had no event.
 The original was refused from then on. Finishing the copy brought back all 4,240 events.
 
 **Cause.** A [takeover](bug-a-copy-beside-a-node-that-cannot-mark.md) looks for the named mark and the last image, which sort before segments and table files.
 
-**Why it is open.** Nothing was built. Such a copy is, byte for byte, a bucket that has lost objects, and that must not keep a cluster from starting. To be sure, every start would have to look for every object.
-A missing object is an error, and is never skipped. The documents said that a copy takes over only with every acknowledged event, and now say what is checked.
+Such a copy was, byte for byte, a bucket that has lost objects, and that must not keep a cluster from starting.
 
-**Test.** `TestAnUnfinishedCopyDoesNotTakeOver`, expected to fail.
+**Fix.** A starting node stores an empty object whose name sorts after all others, `zz-end`, and notes that in the catalog. A bucket is refused if it lacks both that and the last object that the catalog names:
+a table's metadata, or a segment if there is no table yet. So no single lost object stops a start, and a running node can still vouch for a bucket that has lost both.
+
+The first attempt had no note in the catalog. It refused the bucket of an earlier release that had lost just that last object.
+
+**Tests.** `TestAnUnfinishedCopyDoesNotTakeOver` fails without it. It now copies in the order of names, as it always said it did. `TestOneLostObjectDoesNotMakeABucketAnUnfinishedCopy` bounds the cost.
+
+**Cost.** One GET at each start. One object and one key, from level 2, which earlier releases overlook, except that their `tarn check` counts the object as unnamed. A bucket that has lost both objects needs `tarn repair` before the first node starts.
+
+**Still open** for a copy that has either object early, because it is made in another order or is a second pass: `TestAnUnfinishedCopyInAnotherOrderDoesNotTakeOver`, which is the earlier test as it was.
+That copy is still, byte for byte, a bucket that has lost objects. A missing object is an error, and is never skipped.

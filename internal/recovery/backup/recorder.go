@@ -124,6 +124,7 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 			err = cfg.Cluster.Introduce(ctx)
 		}
 		if err == nil {
+			bucket.storeEnd(ctx)
 			return NewRecorder(cfg), nil
 		}
 		if isFatal(err) || backoff.Wait(ctx) != nil {

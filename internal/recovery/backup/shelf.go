@@ -218,6 +218,7 @@ type bucketCheck struct {
 	cluster *cluster.Cluster
 	store   objstore.Store
 	passed  atomic.Int64 // the revision of the cursor
+	hasEnd  atomic.Bool  // EndObject was found
 }
 
 // verify returns a condition that holds for as long as the bucket is known to have every acknowledged event.
@@ -225,6 +226,9 @@ func (b *bucketCheck) verify(ctx context.Context) (catalog.Cond, error) {
 	item, err := catalog.Get(ctx, b.cluster.Catalog(), cursorKey)
 	if err == nil && int64(item.Revision) != b.passed.Load() {
 		err = verifyBucket(ctx, b.cluster, b.store)
+	}
+	if err == nil {
+		err = b.verifyEnd(ctx)
 	}
 	if err != nil {
 		return catalog.Cond{}, err

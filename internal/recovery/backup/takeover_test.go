@@ -10,6 +10,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -125,8 +127,56 @@ func TestACopyThatLacksAnEventWhichIsCommittedButNotAcknowledgedDoesNotTakeOver(
 	})
 }
 
+// storeEvents gives the bucket a segment and a table's metadata, as far as asked for, and returns the last one's name.
+func (s *scene) storeEvents(n *node, withTable bool) string {
+	last := must(decodeEntry(must(catalog.Get(s.ctx, s.catalog, s.append(n.member, 0))))).Block.Segment
+	must(0, s.store.Put(s.ctx, last, []byte("events")))
+	if withTable {
+		id := must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Current().ByName("t").ID
+		last = snapshot.Folder(id) + s.member.NewName() + ".metadata.json"
+		must(0, s.store.Put(s.ctx, last, []byte("{}")))
+		root := index.Root{Iceberg: snapshot.State{Metadata: last}}
+		must(s.catalog.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(index.RootKey(id), root.Encode())}}))
+	}
+	must(0, n.Record(s.ctx))
+	return last
+}
+
 // A copy in the order of names has the images and the marks before any segment.
 func TestAnUnfinishedCopyDoesNotTakeOver(t *testing.T) {
+	for _, l := range []level.Level{level.Stamps, level.Newest} {
+		for _, withTable := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t, l)
+				first := s.node(false)
+				last := s.storeEvents(first, withTable)
+				copied := objstore.NewMemory()
+				copyUpTo := func(end string) {
+					for _, name := range s.names() {
+						if name < end {
+							must(0, copied.Put(s.ctx, name, must(s.store.Get(s.ctx, name, objstore.Whole))))
+						}
+					}
+				}
+
+				copyUpTo(last)
+				if _, err := s.startOn(s.catalog, copied); !errors.Is(err, cluster.ErrOldBucket) {
+					t.Errorf("level %d: a node starts without %s: %v", l, last, err)
+				}
+				if err := first.member.Verify(s.ctx); err != nil {
+					t.Fatalf("level %d: the right bucket is refused: %v", l, err)
+				}
+				copyUpTo("~")
+				if _, err := s.startOn(s.catalog, copied); err != nil {
+					t.Errorf("level %d: the finished copy is refused: %v", l, err)
+				}
+			})
+		}
+	}
+}
+
+// Such a copy is, byte for byte, a bucket that has lost a segment.
+func TestAnUnfinishedCopyInAnotherOrderDoesNotTakeOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t, level.Newest)
 		s.append(s.node(false).member, 0)
@@ -134,6 +184,22 @@ func TestAnUnfinishedCopyDoesNotTakeOver(t *testing.T) {
 		_, _ = s.startOn(s.catalog, copied)
 		knownbug.Shows(t, first.member.Verify(s.ctx))
 	})
+}
+
+func TestOneLostObjectDoesNotMakeABucketAnUnfinishedCopy(t *testing.T) {
+	for _, withTable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, level.Newest)
+			last := s.storeEvents(s.node(false), withTable)
+			// The first start stores again what it has found missing.
+			for _, lost := range []string{EndObject, last} {
+				must(0, s.store.Delete(s.ctx, lost))
+				if _, err := s.startOn(s.catalog, s.store); err != nil {
+					t.Errorf("without %s: %v", lost, err)
+				}
+			}
+		})
+	}
 }
 
 func TestANodeGoesOnAfterATakeoverOfItsOwnBucket(t *testing.T) {
