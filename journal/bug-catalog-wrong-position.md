@@ -43,11 +43,22 @@ The first since the write before that passes has written the record, and the mem
 
 **Cost.** One more pass over the records, at a start of all members, on a disk without a bookmark whose log has a twin.
 
+## Past an alarm or a member's start, without a bookmark
+
+**Fix.** A member's start decides no write, so it is applied again like any entry that changed nothing. So are the alarms of a full catalog, if the database has every one that may have stood where the member goes back to.
+Each entry then meets at least the alarms that it met before, and an alarm only refuses. That covers a number which has risen past the raising of an alarm, or past the lifting of one that the database still has.
+
+**Tests.** `TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmSkipsNoWrite` and `TestAnEarlierReleasesPositionThatHasRisenPastAMembersStartSkipsNoWrite` fail without it.
+`TestNoWriteThatAnAlarmMayHaveRefusedIsAppliedWithoutIt` has the logs in which going back would harm a sound disk.
+
+**Cost.** A few entries more to apply at such a start.
+
 ## Still open: a disk without a bookmark
 
 That is one which an earlier release wrote last, or this one in the moment between opening it and guarding it. The members' comparison of hashes is still the only guard if the number has risen past:
 
-- an alarm or a member's start, which leave no record: `TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmSkipsNoWrite`;
+- the lifting of an alarm that the database does not have, unless the log shows that it did not stand at the newest write: `TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmThatWasNotThereSkipsNoWrite`.
+  A sound disk has the same bytes if that alarm had stood since before the log, and had refused the writes in between;
 - a twin of the newest write, and before that a twin of the write before;
 - a twin, if the true write has a lease or is from before the log, an alarm stands, or the catalog is compacted up to its last two writes.
 

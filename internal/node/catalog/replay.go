@@ -24,13 +24,58 @@ func (c *contents) settled(log raftLog) position {
 		return c.applied
 	}
 	applied := log.entries[:c.applied.Index-log.base.Index]
-	for _, entry := range slices.Backward(applied) {
+	kept := c.countKept(applied, func(entry *raftpb.Entry) bool { return spaceAlarmOf(entry) != nil })
+	if !c.hasAlarmsOf(log, kept, len(applied)) {
+		kept = c.countKept(applied, func(*raftpb.Entry) bool { return false })
+	}
+	if kept == 0 {
+		return log.base
+	}
+	return position{Term: applied[kept-1].GetTerm(), Index: applied[kept-1].GetIndex()}
+}
+
+// countKept returns how many of the applied entries come before those that mayRepeat, or that pass.
+func (c *contents) countKept(applied []*raftpb.Entry, pass func(*raftpb.Entry) bool) int {
+	for i, entry := range slices.Backward(applied) {
 		vouchedFor := c.digest != nil && entry.GetIndex() <= c.digest.applied
-		if vouchedFor || !mayRepeat(entry, c.newest) {
-			return position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if vouchedFor || !mayRepeat(entry, c.newest) && !pass(entry) {
+			return i + 1
 		}
 	}
-	return log.base
+	return 0
+}
+
+// hasAlarmsOf reports whether the database has every alarm that may have stood before log.entries[from:to].
+// Then those entries can be applied again, alarms and all: each meets at least the alarms that it met
+// before, and an alarm only refuses writes. Without one of them, a write that was refused could succeed.
+func (c *contents) hasAlarmsOf(log raftLog, from, to int) bool {
+	stood := map[uint64]bool{} // by member, as far as the log tells
+	for i, entry := range log.entries[:to] {
+		alarm := spaceAlarmOf(entry)
+		if alarm == nil {
+			continue
+		}
+		raises := alarm.Action == pb.AlarmRequest_ACTIVATE
+		if i < from {
+			stood[alarm.MemberID] = raises
+			continue
+		}
+		didStand, isKnown := stood[alarm.MemberID]
+		mayHaveStood := didStand || !isKnown && log.base.Index > 0
+		if !raises && mayHaveStood && !c.spaceAlarms[alarm.MemberID] {
+			return false
+		}
+	}
+	return true
+}
+
+// spaceAlarmOf returns nil unless an entry raises or lifts the alarm of a member that is full.
+func spaceAlarmOf(entry *raftpb.Entry) *pb.AlarmRequest {
+	request, isRequest := requestOf(entry)
+	if alarm := request.GetAlarm(); isRequest && alarm.GetAlarm() == pb.AlarmType_NOSPACE && alarm.GetAction() != pb.AlarmRequest_GET {
+		return alarm
+	}
+	return nil
 }
 
 // hasFallen reports whether a database without a bookmark has applied more than its position says:
@@ -57,7 +102,8 @@ func mayRepeat(entry *raftpb.Entry, newest record) bool {
 	if writes {
 		return !newest.mayBeFrom(request)
 	}
-	return len(entry.GetData()) == 0 || request.LeaseGrant != nil || request.Compaction != nil
+	isStart := request.ClusterMemberAttrSet != nil // a member tells its name and address
+	return len(entry.GetData()) == 0 || request.LeaseGrant != nil || request.Compaction != nil || isStart
 }
 
 func requestOf(entry *raftpb.Entry) (_ *pb.InternalRaftRequest, isRequest bool) {

@@ -195,6 +195,12 @@ func liftAlarm(c *cluster, p *process) {
 	})
 }
 
+func raiseAlarm(c *cluster, p *process) {
+	p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
+		must(m.Alarm(c.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+	})
+}
+
 func TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
 	t.Parallel()
 	if err := risePast(t, liftAlarm, func(*process) {}); err != nil {
@@ -211,7 +217,84 @@ func TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite(t *testing.T
 
 func TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, risePast(t, liftAlarm, (*process).dropBookmark))
+	raiseAndLift := func(c *cluster, p *process) {
+		raiseAlarm(c, p)
+		liftAlarm(c, p)
+	}
+	for _, follow := range []func(*cluster, *process){liftAlarm, raiseAndLift} {
+		if err := risePast(t, follow, (*process).dropBookmark); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAnEarlierReleasesPositionThatHasRisenPastAMembersStartSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	restart := func(c *cluster, p *process) {
+		c.kill(p)
+		c.start(p)
+		c.awaitReady(p)
+	}
+	// A single member starts a new term too, which would give the position away. One of three does not.
+	inItsTerm := func(p *process) {
+		p.dropBookmark()
+		last := must(readLog(p.disk().member())).last()
+		check(withDatabase(p.disk().member(), func(db database) error {
+			db.setApplied(last)
+			return nil
+		}))
+	}
+	if err := risePast(t, restart, inItsTerm); err != nil {
+		t.Error(err)
+	}
+}
+
+// settledIn returns how many entries of a log a database without a bookmark keeps, if it says that it has
+// applied all. An entry raises or lifts an alarm, or else puts a key. The newest record's is "newest".
+func settledIn(base uint64, hasAlarm bool, entries ...string) uint64 {
+	log := raftLog{base: position{Index: base}}
+	for i, entry := range entries {
+		request := &pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(entry)}}
+		if action, isAlarm := map[string]pb.AlarmRequest_AlarmAction{"raise": pb.AlarmRequest_ACTIVATE, "lift": pb.AlarmRequest_DEACTIVATE}[entry]; isAlarm {
+			request = &pb.InternalRaftRequest{Alarm: &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}
+		}
+		log.entries = append(log.entries, &raftpb.Entry{Index: new(base + 1 + uint64(i)), Data: must(proto.Marshal(request))})
+	}
+	c := contents{totals: totals{records: 1}, applied: log.last(), newest: record{key: []byte("newest")}, spaceAlarms: map[uint64]bool{1: hasAlarm}}
+	return c.settled(log).Index - base
+}
+
+func TestNoWriteThatAnAlarmMayHaveRefusedIsAppliedWithoutIt(t *testing.T) {
+	for _, scene := range []struct {
+		base     uint64
+		hasAlarm bool
+		entries  []string
+		kept     uint64
+	}{
+		{100, false, []string{"newest", "other", "raise"}, 1},
+		{100, true, []string{"newest", "other", "raise", "other"}, 1},
+		{100, true, []string{"raise", "newest", "other", "lift"}, 2},
+		{100, false, []string{"lift", "newest", "other", "raise", "other", "lift"}, 2},
+		{0, false, []string{"newest", "other", "raise", "other", "lift"}, 1},
+		// The alarm stood, or may have, and the database no longer has it.
+		{0, false, []string{"newest", "raise", "newest", "other", "lift", "other"}, 5},
+		{100, false, []string{"newest", "other", "lift"}, 3},
+		{100, false, []string{"newest", "other", "raise", "lift"}, 4},
+		{100, false, []string{"other", "lift"}, 2},
+	} {
+		if got := settledIn(scene.base, scene.hasAlarm, scene.entries...); got != scene.kept {
+			t.Errorf("%+v: it keeps %d", scene, got)
+		}
+	}
+}
+
+// A sound disk has the same bytes if the alarm stood since before the log, and refused both writes.
+func TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmThatWasNotThereSkipsNoWrite(t *testing.T) {
+	var verdict error
+	if kept := settledIn(100, false, "newest", "skipped", "lift"); kept != 1 {
+		verdict = fmt.Errorf("it goes on after entry %d of the log", kept)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 // As after a way back to an earlier release, which keeps the key and ignores it.

@@ -32,16 +32,17 @@ type contents struct {
 	members map[uint64]string // names by id
 	records checksums         // if they were asked for
 
-	digest     *digest
-	bookmark   *bookmark
-	state      state
-	voters     []uint64
-	leases     map[int64]bool
-	leased     map[string]int64 // the lease of each key that has one
-	last       mvcc.Revision
-	newest     record // the one at last, in bytes of its own
-	previous   record // likewise, the newest value of an earlier revision
-	denseAbove int64  // no record is missing after this revision
+	digest      *digest
+	bookmark    *bookmark
+	state       state
+	voters      []uint64
+	spaceAlarms map[uint64]bool // by member
+	leases      map[int64]bool
+	leased      map[string]int64 // the lease of each key that has one
+	last        mvcc.Revision
+	newest      record // the one at last, in bytes of its own
+	previous    record // likewise, the newest value of an earlier revision
+	denseAbove  int64  // no record is missing after this revision
 }
 
 func (c *contents) names() []string { return slices.Sorted(maps.Values(c.members)) }
@@ -72,7 +73,7 @@ func verifyFile(path string) (c *contents, err error) {
 // verify reads all of a database, and says what is wrong with it. It fills
 // records, unless that is nil.
 func verify(file boltFile, records checksums) (*contents, error) {
-	c := &contents{records: records, members: map[uint64]string{}, leases: map[int64]bool{}, leased: map[string]int64{}}
+	c := &contents{records: records, members: map[uint64]string{}, spaceAlarms: map[uint64]bool{}, leases: map[int64]bool{}, leased: map[string]int64{}}
 	buckets, err := file.walk(c.take)
 	if err != nil {
 		return nil, err
@@ -116,7 +117,11 @@ func (c *contents) take(bucket string, key, value []byte) error {
 		}
 		c.leases[lease.ID] = true
 	case "alarm":
-		err = proto.Unmarshal(key, &pb.AlarmMember{})
+		var alarm pb.AlarmMember
+		err = proto.Unmarshal(key, &alarm)
+		if alarm.Alarm == pb.AlarmType_NOSPACE {
+			c.spaceAlarms[alarm.MemberID] = true
+		}
 	case "cluster":
 		if string(key) != "clusterVersion" {
 			err = errors.New("it is unknown")
