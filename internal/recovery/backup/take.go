@@ -42,6 +42,25 @@ func Take(ctx context.Context, cat catalog.Reader) (*Image, error) {
 	return im, err
 }
 
+// TakeRemains is Take for a catalog that may have been put back. A node can have written to it before
+// it noticed, at a revision beyond that of Images which know more. So the backup counts as no newer than
+// the catalog's stamp. That is newer than every Image whose changes the catalog has, and than no other.
+func TakeRemains(ctx context.Context, cat catalog.Reader) (*Image, error) {
+	im, err := Take(ctx, cat)
+	if err != nil || im.Level < level.Stamps {
+		return im, err
+	}
+	reached, err := cluster.Reached(ctx, cat, im.Level)
+	if err != nil {
+		return nil, err
+	}
+	im.Revision = min(im.Revision, reached)
+	for i := range im.Items {
+		im.Items[i].Revision = min(im.Items[i].Revision, reached)
+	}
+	return im, nil
+}
+
 // takeBackup also returns the revision that it read at. It leaves out the values that are stored already.
 func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored storedValues) (*Image, catalog.Revision, error) {
 	view, err := stored.readRest(ctx, cat, append(slices.Clone(listedAt(level.Newest)), ledger.LogKeys))

@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -183,6 +184,29 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 }
 
 // The batches are stored, but the catalog is lost before their producer hears of it.
+// A node that was away can write to a catalog that was put back, until it stamps.
+func TestALateWriteDoesNotMakeACatalogThatWasPutBackTheNewestImage(t *testing.T) {
+	for _, l := range []level.Level{level.Stamps, level.Newest} {
+		w := newWorldAt(t, l)
+		cat := catalogtest.Copy(t, w.Catalog)
+		late := w.Create("late", 1)
+		w.Produce(w.a, late)
+		w.record()
+		before := w.consume()
+
+		for range 100 {
+			w.writeAsNeighbours(cat, "raises the revision")
+		}
+		root := must(catalog.Get(w.ctx, cat, index.RootKey(w.b.ID)))
+		must(cat.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(root.Key, root.Value)}}))
+
+		w.adopt(cat, must(Run(w.ctx, w.config(cat))))
+		if after := w.consume(); len(after.lost(t, before.events)) > 0 {
+			t.Errorf("level %d: %v are lost", l, after.lost(t, before.events))
+		}
+	}
+}
+
 func TestARetryAfterARestoreGetsItsOriginalOffset(t *testing.T) {
 	// With eight entries a lane has a checkpoint. After a quiet hour only backups are left.
 	for _, batches := range []int32{3, 21} {

@@ -260,7 +260,7 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 	case err != nil || found.Root.Cluster != id:
 		return nil, "", nil
 	}
-	im, err := backup.Take(ctx, cfg.Catalog)
+	im, err := backup.TakeRemains(ctx, cfg.Catalog)
 	if errors.Is(err, envelope.ErrCorrupt) {
 		cfg.Logger.Warn("what is left in the catalog is damaged, so only the bucket's images are used", "error", err)
 		return nil, "", nil

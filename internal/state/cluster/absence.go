@@ -56,7 +56,7 @@ func (c *Cluster) SettleAbsences(ctx context.Context) error {
 	}
 
 	// The absence must be over first, or the bucket could gain images after the check has listed it.
-	if _, err := c.readEvidence(ctx); err != nil {
+	if _, err := readEvidence(ctx, c.catalog); err != nil {
 		return err
 	}
 	a.hear()

@@ -106,7 +106,7 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 	if len(marks) > 0 && marks[len(marks)-1].epoch > c.identity.Epoch {
 		return evidence{}, c.superseded(ctx)
 	}
-	e, err := c.readEvidence(ctx)
+	e, err := readEvidence(ctx, c.catalog)
 	if err != nil {
 		return evidence{}, err
 	}
@@ -135,8 +135,8 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 	return e, err
 }
 
-func (c *Cluster) readEvidence(ctx context.Context) (evidence, error) {
-	view, err := c.catalog.Read(ctx, catalog.Latest,
+func readEvidence(ctx context.Context, cat catalog.Reader) (evidence, error) {
+	view, err := cat.Read(ctx, catalog.Latest,
 		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey), catalog.Key(TakeoverKey))
 	if err != nil {
 		return evidence{}, err
@@ -150,11 +150,27 @@ func (c *Cluster) readEvidence(ctx context.Context) (evidence, error) {
 // VerifyReached is Verify for other evidence than a mark: before the call, the bucket
 // held an object of this epoch that names the given revision.
 func (c *Cluster) VerifyReached(ctx context.Context, known catalog.Revision) error {
-	e, err := c.readEvidence(ctx)
+	e, err := readEvidence(ctx, c.catalog)
 	if err != nil {
 		return err
 	}
 	return c.checkReached(ctx, e, known, c.Level())
+}
+
+// Reached returns the revision up to which a catalog of level.Stamps or later is known to have had
+// its bucket's history. If it was put back, its later revisions are of another.
+func Reached(ctx context.Context, cat catalog.Reader, l level.Level) (catalog.Revision, error) {
+	e, err := readEvidence(ctx, cat)
+	return e.reached(l), err
+}
+
+func (e evidence) reached(l level.Level) catalog.Revision {
+	stamp := e.stamp
+	if l >= level.ConfirmedStamps {
+		stamp = decodeConfirmed(e.confirmed)
+	}
+	// Writing the identity, as an upgrade does, stamps all that came before.
+	return max(stamp, e.identity.Revision)
 }
 
 // checkReached fails if the catalog is from before a revision that the bucket names.
@@ -166,12 +182,11 @@ func (c *Cluster) checkReached(ctx context.Context, e evidence, known catalog.Re
 		}
 		return nil
 	}
-	stamp, unread := e.stamp, catalog.WrittenSince(stampKey, known)
+	unread := catalog.WrittenSince(stampKey, known)
 	if l >= level.ConfirmedStamps {
-		stamp, unread = decodeConfirmed(e.confirmed), catalog.WrittenSince(confirmedKey, e.confirmed.Revision+1)
+		unread = catalog.WrittenSince(confirmedKey, e.confirmed.Revision+1)
 	}
-	// Writing the identity, as an upgrade does, stamps all that came before.
-	reached := max(stamp, e.identity.Revision)
+	reached := e.reached(l)
 	if reached >= known {
 		return nil
 	}
