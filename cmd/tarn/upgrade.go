@@ -46,7 +46,7 @@ func (c *upgradeCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Co
 		}
 		if !c.Status {
 			before := member.Level()
-			if err := upgrade.Run(ctx, member); err != nil {
+			if err := upgrade.Run(ctx, member, store, log); err != nil {
 				return err
 			}
 			if member.Level() > before {

@@ -9,13 +9,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/node/compactor"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -65,8 +68,9 @@ func ReadStatus(ctx context.Context, member *cluster.Cluster) (Status, error) {
 	return status, nil
 }
 
-// Run raises the cluster's level to this program's. After any error it may be run again.
-func Run(ctx context.Context, member *cluster.Cluster) error {
+// Run raises the cluster's level to this program's. It returns once the bucket has an Image of
+// that level, since those of an earlier one lack things. After any error it may be run again.
+func Run(ctx context.Context, member *cluster.Cluster, store objstore.Store, log *slog.Logger) error {
 	status, err := ReadStatus(ctx, member)
 	if err != nil {
 		return err
@@ -79,5 +83,15 @@ func Run(ctx context.Context, member *cluster.Cluster) error {
 	if err := index.CheckReadable(ctx, member); err != nil {
 		return err
 	}
-	return member.RaiseLevel(ctx, status.MaxLevel)
+	// A restore that waits may store no Image, and its acceptance begins with one.
+	if member.ReadOnly() {
+		return member.RaiseLevel(ctx, status.MaxLevel)
+	}
+	if err := backup.VerifyNoCopy(ctx, member, store); err != nil {
+		return err
+	}
+	if err := member.RaiseLevel(ctx, status.MaxLevel); err != nil {
+		return err
+	}
+	return backup.Keep(ctx, member, store, log)
 }
