@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,8 +101,7 @@ func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored store
 //
 //   - Those that the backup's tables lack.
 //   - Each lane's newest, which tells where its tables end if their index is lost too.
-//   - Whole, all since a lane's checkpoint, which tell of its producers. But only if they
-//     are few. A busy lane checkpoints far more often than the transcript is deleted.
+//   - Whole, all since a lane's checkpoint, which tell of its producers. See chooseWhole.
 func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.Revision) error {
 	topics, tables, err := im.Tables()
 	if err != nil {
@@ -118,13 +118,14 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 		wholeAfter lane.Position
 	}
 	wants, checkpointOf := map[lane.ID]*wanted{}, lane.CheckpointPositions(im.In(checkpointKeys))
+	whole := im.chooseWhole(newest, checkpointOf)
 	var ranges []catalog.Range
 	for _, id := range lanes {
 		w := &wanted{folded: index.FoldedIn(topics, tables, id), wholeAfter: lane.AllFolded}
 		after := slices.Min(w.folded[:])
 		if last, has := newest[id]; has {
 			w.newest = last.position
-			if count := int(w.newest - min(checkpointOf(id), w.newest)); !im.lean && count*last.bytes <= maxWholeBytes/len(lanes) {
+			if whole[id] {
 				w.wholeAfter = checkpointOf(id)
 			}
 			after = min(after, w.newest-1, w.wholeAfter)
@@ -132,7 +133,8 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 		wants[id] = w
 		ranges = append(ranges, id.After(after))
 	}
-	var room wholeRoom
+	// chooseWhole only estimates, and a lane of which one entry does not fit has no use for the others.
+	room := wholeRoom{spare: maxWholeBytes}
 	return readPages(ctx, cat, at, ranges, func(item catalog.Item) error {
 		e, err := decodeEntry(item)
 		if err != nil {
@@ -153,6 +155,34 @@ func (im *Image) addEntries(ctx context.Context, cat catalog.Reader, at catalog.
 		im.Items = append(im.Items, item)
 		return nil
 	})
+}
+
+// chooseWhole returns the lanes whose entries since their checkpoints a backup keeps whole. If
+// not all fit, those come first that have gone longest without a checkpoint. The transcript of their
+// entries is the first to be deleted, and a busy lane checkpoints far more often than that happens.
+func (im *Image) chooseWhole(newest map[lane.ID]newestEntry, checkpointOf func(lane.ID) lane.Position) map[lane.ID]bool {
+	if im.lean {
+		return nil
+	}
+	checkpointed := map[lane.ID]catalog.Revision{}
+	for _, item := range im.In(checkpointKeys) {
+		if id, _, err := lane.CheckpointIn(item); err == nil {
+			checkpointed[id] = item.Revision
+		}
+	}
+	lanes := slices.Sorted(maps.Keys(newest))
+	slices.SortStableFunc(lanes, func(a, b lane.ID) int { return cmp.Compare(checkpointed[a], checkpointed[b]) })
+
+	whole, left := map[lane.ID]bool{}, maxWholeBytes
+	for _, id := range lanes {
+		last := newest[id]
+		count := int(last.position - min(checkpointOf(id), last.position))
+		if bytes := count * last.bytes; bytes <= left {
+			whole[id] = true
+			left -= bytes
+		}
+	}
+	return whole
 }
 
 type newestEntry struct {
@@ -184,12 +214,12 @@ func (im *Image) readNewest(ctx context.Context, cat catalog.Reader, at catalog.
 }
 
 // A wholeRoom counts the bytes of the entries that an Image has with their producers.
-type wholeRoom struct{ used int }
+type wholeRoom struct{ used, spare int }
 
 // encode leaves out an entry's producers once the room is used up. A restore then does
 // without those of its lane, unless that has had another checkpoint by then.
 func (r *wholeRoom) encode(e *lane.Entry) []byte {
-	if r.used >= maxWholeBytes {
+	if r.used >= maxWholeBytes+r.spare {
 		return e.ForReading().Encode()
 	}
 	whole := e.Encode()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -241,6 +242,41 @@ func TestARetryAfterARestoreGetsItsOriginalOffset(t *testing.T) {
 			})
 		}
 	}
+}
+
+// retryInQuietLanes leaves entries of many producers in some lanes, and then backups alone in the
+// bucket. It returns an error unless a restore from those keeps all producers.
+func retryInQuietLanes(t *testing.T, lanes, idleLanes int32, producers int) error {
+	w := newWorld(t)
+	w.Create("idle", idleLanes*lane.Slots)
+	orders := w.Create("orders", lanes*lane.Slots)
+	block := segment.Ref{Segment: segment.Folder + w.Cluster.NewName()}
+	w.Must(w.Store.Put(w.ctx, block.Segment, nil))
+	for i := range lanes {
+		id, _ := orders.Place(i * lane.Slots)
+		offer := lane.Offer{Block: block}
+		for producer := range producers {
+			offer.Batches = append(offer.Batches, lane.Batch{Producer: record.ProducerID(producer + 1), Count: 1, Fingerprint: 1})
+		}
+		entries, _ := lane.NewState(id).Sequence([]lane.Offer{offer}, nil, 1)
+		must(w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{id.Append(0, [][]byte{entries[0].Encode()})}}))
+	}
+	w.backUp()
+
+	if account := w.restore(); strings.Contains(account, "HELD") || strings.Contains(account, "its producers are forgotten") {
+		return errors.New("a restore from a sound bucket lacks some producers")
+	}
+	return nil
+}
+
+func TestLanesWithoutEventsTakeNoRoomFromTheProducersOfOthersInABackup(t *testing.T) {
+	if err := retryInQuietLanes(t, 1, 1000, 5000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABackupHasTheProducersOfAnyNumberOfQuietLanes(t *testing.T) {
+	knownbug.Shows(t, retryInQuietLanes(t, 250, 1, 15000))
 }
 
 // Every node has stopped, and no mark is newer than the copy.
