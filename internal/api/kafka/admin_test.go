@@ -200,3 +200,19 @@ func TestSettingsThatAreWrittenBackLeaveTheTableFollowingTheStream(t *testing.T)
 	change(topic.TableRetentionMs, "-1")
 	expect(t, "a retention that was chosen", change(topic.RetentionMs, "9000").TableRetention(), topic.Forever)
 }
+
+func TestALongerRetentionCannotTakeThePlaceOfTheTablesOwn(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	admin := f.admin()
+	set := func(name, value string) kadm.AlterConfig { return kadm.AlterConfig{Name: name, Value: &value} }
+	own := []kadm.AlterConfig{set(topic.RetentionMs, "1000"), set(topic.TableRetentionMs, "30000")}
+	expectError(t, "setting both", must(admin.AlterTopicConfigs(ctx, own, "t"))[0].Err, nil)
+
+	longer := set(topic.RetentionMs, "90000")
+	removing := []kadm.AlterConfig{longer, {Op: kadm.DeleteConfig, Name: topic.TableRetentionMs}}
+	expectError(t, "deleting it", must(admin.AlterTopicConfigs(ctx, removing, "t"))[0].Err, kerr.InvalidConfig)
+	expectError(t, "validating that", must(admin.ValidateAlterTopicConfigs(ctx, removing, "t"))[0].Err, kerr.InvalidConfig)
+	expectError(t, "leaving it out", must(admin.AlterTopicConfigsState(ctx, []kadm.AlterConfig{longer}, "t"))[0].Err, kerr.InvalidConfig)
+	both := []kadm.AlterConfig{longer, set(topic.TableRetentionMs, "90000")}
+	expectError(t, "raising both", must(admin.AlterTopicConfigs(ctx, both, "t"))[0].Err, nil)
+}

@@ -3,12 +3,11 @@ package kafka
 // AlterConfigs, versions 0 to 2.
 //
 //   - Only topics can be altered. As in Kafka, a setting that the request leaves
-//     out goes back to its default.
+//     out goes back to its default. That is refused if the table would lose rows early.
 
 import (
 	"cmp"
 	"context"
-	"maps"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -48,15 +47,11 @@ func (s *Server) configure(ctx context.Context, who *caller, kind kmsg.ConfigRes
 		return cmp.Or[error](who.onCluster(access.AlterConfigs), errNotATopic)
 	}
 	return s.change(ctx, who.to(access.AlterConfigs), topicRef{name: name}, func(ctx context.Context, t *topic.Topic) error {
-		if !validateOnly {
-			return s.cfg.Topics.Configure(ctx, t.ID, edit)
-		}
-		config := topic.Config{}
-		maps.Copy(config, t.Config)
-		if err := edit(config); err != nil {
+		guarded, err := s.cfg.Deleter.GuardRows(ctx, t, edit)
+		if err != nil || validateOnly {
 			return err
 		}
-		return config.ValidateAfter(t.Config)
+		return s.cfg.Topics.Configure(ctx, t.ID, guarded)
 	})
 }
 

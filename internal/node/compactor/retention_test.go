@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -178,5 +180,84 @@ func TestAtLevelOneALoweredRetentionOfTheTableIsWithinItsBound(t *testing.T) {
 		orders, _ := s.wideFile(nil)
 		s.configure(orders, topic.RetentionMs, retention)
 		knownbug.Shows(t, s.trickle(3*time.Minute, orders, retention, inTable))
+	})
+}
+
+// guard is what a broker does before it changes a topic's settings.
+func (s *scene) guard(t *topic.Topic, edit func(topic.Config) error) (func(topic.Config) error, error) {
+	deleter := expire.Deleter{Catalog: s.catalog, Cluster: s.member, Topics: s.topics, Index: index.NewReader(s.store, 1<<20)}
+	return expire.NewQueue(deleter).GuardRows(s.t.Context(), s.topics.Current().ByID(t.ID), edit)
+}
+
+func removeTableRetention(c topic.Config) error {
+	delete(c, topic.TableRetentionMs)
+	return nil
+}
+
+// withHistory returns a topic whose table has rows that left the stream, before both got an hour's retention.
+func (s *scene) withHistory() *topic.Topic {
+	t := s.create("orders", 1, topic.Config{topic.RetentionMs: "60000", topic.TableRetentionMs: "3600000"})
+	s.send(t)
+	s.start("x")
+	s.flow(3 * time.Minute)
+	if a := s.audit[t.ID]; inStream(a, 0) == 0 || inTable(a, 0) > 0 {
+		s.t.Fatalf("the stream begins at %d, and the table at %d", inStream(a, 0), inTable(a, 0))
+	}
+	s.configure(t, topic.RetentionMs, time.Hour)
+	return t
+}
+
+func TestTheTablesOwnRetentionIsRemovedOnlyOnceThatCostsNoRow(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		remove := func(t *topic.Topic) error {
+			guarded, err := s.guard(t, removeTableRetention)
+			if err != nil {
+				return err
+			}
+			return s.topics.Configure(s.t.Context(), t.ID, guarded)
+		}
+		s.must(remove(s.create("empty", 1, topic.Config{topic.TableRetentionMs: "-1"})))
+
+		orders := s.withHistory()
+		err := remove(orders)
+		s.flow(2 * time.Minute)
+		if !errors.Is(err, topic.ErrInvalidConfig) {
+			s.t.Fatalf("removing it gave %v", err)
+		}
+
+		s.configure(orders, topic.RetentionMs, time.Minute)
+		s.configure(orders, topic.TableRetentionMs, time.Minute)
+		s.flow(time.Minute)
+		s.send(orders)
+		s.caughtUp(time.Minute, orders)
+		s.must(remove(orders))
+	})
+}
+
+func TestTheTablesOwnRetentionIsNotRemovedByAChangeThatHasNotSeenIt(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		orders := s.create("orders", 1, nil)
+		guarded, err := s.guard(orders, removeTableRetention)
+		s.must(err)
+		s.configure(orders, topic.TableRetentionMs, 30*24*time.Hour)
+		if err := s.topics.Configure(s.t.Context(), orders.ID, guarded); !errors.Is(err, topic.ErrInvalidConfig) {
+			s.t.Fatalf("the change gave %v", err)
+		}
+	})
+}
+
+func TestRowsOutliveTheUpgradeThoughAnEarlierReleaseRemovedTheTablesRetention(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSceneAt(t, 1, level.Oldest)
+		orders := s.withHistory()
+		s.must(s.topics.Configure(t.Context(), orders.ID, removeTableRetention))
+		s.must(s.member.RaiseLevel(t.Context(), level.Newest))
+		time.Sleep(2 * time.Minute)
+		var verdict error
+		if s.table(orders).Root.Iceberg.Rows == 0 {
+			verdict = errors.New("rows that are five minutes old have left a table that keeps them for an hour")
+		}
+		knownbug.Shows(t, verdict)
 	})
 }
