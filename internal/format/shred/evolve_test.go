@@ -178,22 +178,38 @@ func checkNames(columns []column.Column, parent string, seen map[string]string) 
 	return nil
 }
 
-// withFilename returns a table to which an earlier release has given the column __filename.
-func withFilename(t *testing.T) Layout {
+// withReserved returns a table to which an earlier release has given a column of this name.
+func withReserved(t *testing.T, name string) Layout {
 	made, err := Evolve(Layout{Extra: true}, []Schema{record(1, `{"name":"file","type":"int"}`)})
 	check(t, err)
-	made.Typed[0].Name = "__filename"
-	made.Plans[0].Root.Fields[0].Name = "__filename"
+	made.Typed[0].Name = name
+	made.Plans[0].Root.Fields[0].Name = name
 	return made
 }
 
 func TestAColumnWhoseNameHasBecomeReservedIsStillFilled(t *testing.T) {
-	tb := evolvedTable(t, withFilename(t), record(2, `{"name":"__filename","type":"long"}`))
+	tb := evolvedTable(t, withReserved(t, "__filename"), record(2, `{"name":"__filename","type":"long"}`))
 	example{"a later version", string(frame(2, 14)), "typed", row{"__filename": int64(7)}}.run(t, tb)
 }
 
 func TestAnOlderTableLosesTheColumnThatAnEngineRefuses(t *testing.T) {
-	layout, err := Evolve(withFilename(t), []Schema{record(2, `{"name":"id","type":"int"}`)})
+	layout, err := Evolve(withReserved(t, "$path"), []Schema{record(2, `{"name":"id","type":"int"}`)})
 	check(t, err)
 	knownbug.Shows(t, checkNames(layout.Typed, "", map[string]string{}))
+}
+
+// Iceberg's Java library also calls m.value.Value by the short name m.Value. Flink has it index
+// all names in lower case, which fails if two differ only in that.
+func TestNoShortNameOfAColumnDiffersFromAnotherOnlyInCase(t *testing.T) {
+	layout, err := Evolve(Layout{Extra: true}, []Schema{record(1,
+		`{"name":"m","type":{"type":"map","values":{"type":"record","name":"A","fields":[{"name":"Type","type":"int"},{"name":"Value","type":"int"}]}}}`)})
+	check(t, err)
+	entry := layout.Typed[0].Children
+	var verdict error
+	for _, member := range entry[1].Children {
+		if member.Name != entry[1].Name && sameInSQL(member.Name, entry[1].Name) {
+			verdict = fmt.Errorf("the table has %s", describe(layout.Typed))
+		}
+	}
+	knownbug.Shows(t, verdict)
 }

@@ -229,7 +229,8 @@ func isColumnName(name string, topLevel bool) bool {
 	lower := foldCase(name)
 	reserved := topLevel && (strings.HasPrefix(lower, column.OwnPrefix) || slices.Contains(reservedNames, lower))
 	unspeakable := strings.ContainsAny(name, `"\`+"\ufffd") || strings.ContainsFunc(name, unicode.IsControl)
-	return name != "" && !reserved && !unspeakable
+	blank := strings.TrimSpace(name) == "" // Flink refuses the whole table
+	return !blank && !reserved && !unspeakable
 }
 
 // looksLikeData reports whether a member's name is such as 1043, user83921 or a UUID.

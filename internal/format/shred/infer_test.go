@@ -91,6 +91,7 @@ func TestInferredColumns(t *testing.T) {
 		"dots":                    {oneByOne(`{"a.b":1,"a":{"b":2,"c":3},"l":[1],"l.element":1}`), "a.b:double a:struct<c:double> l:list<element:double>"},
 		"unusable names":          {oneByOne(`{"_KAFKA_key":1,"_file":1,"":1,"a\"":1,"a\n":1,"\ud800":1,"o":{"_file":1}}`), "o:struct<_file:double>"},
 		"names of engines":        {oneByOne(`{"$path":1,"$Partition":1,"$file_modified_time":1,"__filename":1,"__batch_index":1,"$os":{"$path":1}}`), "$os:struct<$path:double>"},
+		"blank names":             {oneByOne(`{" ":1,"o":{"  ":1,"a b":1}}`), "o:struct<a b:double>"},
 		"ids for keys":            {oneByOne(`{"m":{"user83921":1},"83921":1,"sha256":"x"}`), "m:map<key:string value:double> sha256:string"},
 		"years as fields":         {[][]string{many(steadyRows, func(int) string { return `{"1999":1}` })}, "1999:double"},
 		"keys that never repeat": {[][]string{many(100, func(i int) string { return fmt.Sprintf(`{"k%s":1,"m":{"%[1]s":"x"},"n":1}`, word(i)) })},
