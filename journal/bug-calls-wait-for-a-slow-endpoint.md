@@ -12,6 +12,9 @@ An acknowledgement waits for several calls in a row.
 
 Now none of those calls waits.
 
+**The 19 s were not reproduced.** On real processes, with the same delay for 200 s, no acknowledgement took over 1.1 s before the fix, or 0.8 s after it. On a starved core and a busy disk, seven or eight took 3 to 10 s both before and after,
+mostly at the same moments in two clusters side by side, so those were the machine's. While no endpoint answers within 2 s, a slow one is still not told from the others.
+
 **Cost.** A timer for each attempt, and at most one more request a second for each avoided endpoint. With one endpoint nothing else changes.
 
 **Test.** `TestNoCallWaitsForASlowEndpoint`, in `internal/storage/objstore`.

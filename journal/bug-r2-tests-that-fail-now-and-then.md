@@ -63,6 +63,9 @@ It now sends the two commits that just fit again after that timeout. A refusal s
 It is the first thing in `test/promises` to fail on a starved machine: in four runs of its tests, with the race detector and many times more work than cores. Each request of its round waits for the transcript,
 it gives up on one after 3 s, and four whole rounds must succeed once the faults have ended. On two shared cores those requests took 0.2 to 2.2 s, and the test passed. No stall was found. It is unchanged.
 
+It later failed once more, in `TestARollingUpgradeWithARollbackAndKillsFailsNoProduce`, and that could not be made to happen again. On one core beside 4 and 10 busy loops the test passed, with 0.6 and 0.4 of a core for all its processes.
+Beside 28, with 0.2, it failed before the witnesses' last rounds: tables did not catch up in time, and loading them timed out. No event was lost or refused, and no answer was wrong. The cause of the one failure is unproven.
+
 ## KafkaJS's long waits
 
 `TestClientsCarryOnThroughAKilledBroker/kafkajs` takes a minute and a half, and nothing hangs in it. Its producer has one `send` for each of 60 partitions, and KafkaJS sends them one at a time to
