@@ -45,7 +45,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 	server := &http.Server{
 		Handler: paced(handler, crowd, patience, cmp.Or(limits.BodyBytes, 4<<20)),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			ctx = context.WithValue(ctx, openedKey{}, time.Now())
+			ctx = context.WithValue(ctx, openedKey{}, time.Now().Add(-queuedFor(conn)))
 			return withConn(memory.open(ctx, conn), conn)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
@@ -76,7 +76,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, lim
 
 type openedKey struct{}
 
-// Opened returns when Serve accepted a request's connection.
+// Opened returns when a request's connection reached this machine. The kernel goes on taking
+// connections while the process is paused, so that can be long before Serve accepted it.
 func Opened(r *http.Request) time.Time {
 	opened, _ := r.Context().Value(openedKey{}).(time.Time)
 	return opened

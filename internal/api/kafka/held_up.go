@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -30,7 +31,7 @@ var errHeldUp = refusal{kerr.RequestTimedOut, "this broker has been away since t
 // the change then sends it over a new one, which no error would make most of them do.
 func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
 	var none Req
-	handle = lasting(handle)
+	handle = lasting(vetoing(handle))
 	a := newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
 		req, err := c.decode(r)
 		if err != nil {
@@ -49,6 +50,13 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 	})
 	a.changes = true
 	return a
+}
+
+// vetoing has each commit of a change look again, since an absence can begin in the middle of it.
+func vetoing[Req, Resp any](handle func(*Server, context.Context, *caller, Req) Resp) func(*Server, context.Context, *caller, Req) Resp {
+	return func(s *Server, ctx context.Context, who *caller, req Req) Resp {
+		return handle(s, cluster.WithVeto(ctx, watchOf(ctx).checkBeforeCommit), who, req)
+	}
 }
 
 // lastReceived returns when the kernel last got data. A paused broker's goes on
@@ -94,6 +102,20 @@ func (w *absenceWatch) check(ctx context.Context) error {
 		return errHeldUp
 	}
 	w.checked = began
+	return nil
+}
+
+// checkBeforeCommit is check for a change that is under way. One that has only sat out a stall of the catalog goes on.
+func (w *absenceWatch) checkBeforeCommit(ctx context.Context) error {
+	if time.Since(w.checked) < shortestAbsence {
+		return nil
+	}
+	if err := w.routing.Sync(ctx); err != nil {
+		return err
+	}
+	if w.routing.AwayAloneSince(w.received) {
+		return errHeldUp
+	}
 	return nil
 }
 

@@ -122,7 +122,9 @@ func (h *handler) serve(op operation, changes bool) http.HandlerFunc {
 		var body any
 		err := h.refuseHeldUp(w, r)
 		if err == nil {
-			body, err = h.inTurn(op, r)
+			// An absence can also begin in the middle of a change.
+			veto := func(context.Context) error { return h.refuseHeldUp(w, r) }
+			body, err = h.inTurn(op, r.WithContext(cluster.WithVeto(r.Context(), veto)))
 		}
 		if changes && (err == nil || saysDeleted(err)) {
 			err = cmp.Or(h.awaitTranscript(r), err)
@@ -147,7 +149,7 @@ func (h *handler) refuseHeldUp(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set("Connection", "close")
-	return fail(codeHeldUp, "this broker has been away since the connection was opened, so the change was not made; send it again")
+	return fail(codeHeldUp, "this broker has been away since the connection was opened, so it has given up the change; send it again")
 }
 
 // awaitTranscript also covers a change that was found to be made already, perhaps through

@@ -160,6 +160,9 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 			return catalog.Result{}, err
 		}
 	}
+	if err := vetoed(ctx); err != nil {
+		return catalog.Result{}, err
+	}
 	own := txn.If
 	for {
 		identity, takeover := c.stored.Load(), catalog.Revision(c.takeovers.verified.Load())

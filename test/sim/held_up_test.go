@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// outlastsALease is long enough for a broker to drop out of the routing, and too short for a change to time out.
+const outlastsALease = 5 * time.Second
+
+// pauseAtCommit has a broker paused as it is about to commit a change to keys with a prefix.
+func pauseAtCommit(p *process, prefix string) (paused <-chan func()) {
+	resumes := make(chan func(), 1)
+	var once sync.Once
+	p.catalog.SetHook(func(_ context.Context, txn catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
+		if txn.Writes(catalog.Prefix(prefix)) {
+			once.Do(func() { resumes <- p.pause() })
+		}
+		_ = p.frozen.pass(context.Background())
+		return send()
+	})
+	return resumes
+}
+
+// A registryConn is one connection to a broker's schema registry.
+type registryConn struct{ net.Conn }
+
+func (w *world) dialRegistry(t *testing.T, broker int) registryConn {
+	conn := must(w.dial(t.Context(), "tcp", w.brokers()[broker].name+":"+httpPort))
+	t.Cleanup(func() { conn.Close() })
+	return registryConn{conn}
+}
+
+// send returns a way to wait for the reply's status.
+func (c registryConn) send(method, path, body string) (status func() int) {
+	request := must(http.NewRequest(method, "http://tarn"+path, strings.NewReader(body)))
+	request.Header.Set("Content-Type", "application/vnd.schemaregistry.v1+json")
+	answered := make(chan int, 1)
+	go func() {
+		must(0, request.Write(c))
+		reply := must(http.ReadResponse(bufio.NewReader(c), request))
+		reply.Body.Close()
+		answered <- reply.StatusCode
+	}()
+	return func() int { return <-answered }
+}
+
+func TestADeletionThatWaitedThroughAPauseSparesANewerSubject(t *testing.T) {
+	for _, moment := range []string{"before it is read", "at its commit"} {
+		t.Run(moment, func(t *testing.T) {
+			script(t, calm, func(t *testing.T, w *world) {
+				elsewhere := func(method, path, body string) {
+					t.Helper()
+					if status := w.dialRegistry(t, 1).send(method, path, body)(); status != http.StatusOK {
+						t.Errorf("%s %s got %d", method, path, status)
+					}
+				}
+				register := func(kind string) {
+					elsewhere("POST", "/subjects/s/versions", fmt.Sprintf(`{"schema":"\"%s\""}`, kind))
+				}
+				register("int")
+				held, p := w.dialRegistry(t, 0), w.brokers()[0].process()
+				var resume func()
+				var status func() int
+				if moment == "at its commit" {
+					paused := pauseAtCommit(p, "schemas/")
+					status = held.send("DELETE", "/subjects/s", "")
+					resume = <-paused
+				} else {
+					time.Sleep(time.Second)
+					resume = p.pause()
+					status = held.send("DELETE", "/subjects/s", "")
+				}
+
+				time.Sleep(outlastsALease)
+				elsewhere("DELETE", "/subjects/s", "")
+				register("long")
+				resume()
+				if got := status(); got != http.StatusServiceUnavailable {
+					t.Errorf("the old deletion got %d", got)
+				}
+				elsewhere("GET", "/subjects/s/versions/latest", "")
+			})
+		})
+	}
+}
+
+func TestASettingThatWasPausedAtItsCommitUndoesNoLaterOne(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		retain := func(broker int, ms string) error {
+			client := w.clientNamed("kgo", w.brokers()[broker].name)
+			defer client.Close()
+			request := kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{
+				ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t",
+				Configs: []kmsg.AlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: &ms}},
+			}}}
+			return kerr.ErrorForCode(must(request.RequestWith(t.Context(), client.SeedBrokers()[0])).Resources[0].ErrorCode)
+		}
+		paused, old := pauseAtCommit(w.brokers()[0].process(), "topics/"), make(chan error)
+		go func() { old <- retain(0, "1000") }()
+		resume := <-paused
+		time.Sleep(outlastsALease)
+		must(0, retain(1, "86400000"))
+		resume()
+		if err := <-old; err != kerr.RequestTimedOut {
+			t.Errorf("the old setting got %v", err)
+		}
+		topics := must(topic.NewSet(must(w.catalog.Read(t.Context(), 0, topic.Keys)).Ranges[0]))
+		if got := topics.ByName("t").Config.Value("retention.ms"); got != "86400000" {
+			t.Errorf("the retention is %s ms", got)
+		}
+	})
+}
