@@ -125,3 +125,32 @@ func TestASettingThatWasPausedAtItsCommitUndoesNoLaterOne(t *testing.T) {
 		}
 	})
 }
+
+// After a long cut-off, TCP's next try can come long after the broker is back.
+func TestAChangeIsDroppedForAsLongAsTCPMayHaveHeldItUp(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		dial := func() net.Conn { return must(w.dial(t.Context(), "tcp", w.brokers()[0].name+":"+kafkaPort)) }
+		answers := func(conn net.Conn) bool {
+			defer conn.Close()
+			deletion := &kmsg.DeleteTopicsRequest{Version: 1, TopicNames: []string{"t"}}
+			must(conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, deletion, 1)))
+			_, err := conn.Read(make([]byte, 1))
+			return err == nil
+		}
+		held, idle := dial(), dial()
+		time.Sleep(time.Second)
+		resume := w.brokers()[0].process().pause()
+		time.Sleep(outlastsALease)
+		resume()
+
+		time.Sleep(2 * time.Minute)
+		if answers(held) {
+			t.Error("a change is made two minutes after the absence")
+		}
+		time.Sleep(time.Minute)
+		if !answers(idle) {
+			t.Error("a change is dropped three minutes after it")
+		}
+	})
+}

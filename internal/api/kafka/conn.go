@@ -47,6 +47,7 @@ const (
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than a change to its group's offsets"
 	dropHeldUp      drop = "a change that may have waited through this broker's absence"
+	dropRemade      drop = "a change that may be meant for an earlier topic of the same name"
 	dropPanic       drop = "panic"
 )
 
@@ -112,7 +113,8 @@ type conn struct {
 	steering    steering
 	fetchMoves  moves
 	readable    permit
-	writerKeeps int // of held
+	writerKeeps int       // of held
+	ownTopics   time.Time // when it last made or deleted a topic: see mayMeanOlderTopic
 }
 
 // A phase is a part of a connection's life.

@@ -10,12 +10,14 @@ package kafka
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -46,10 +48,70 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 			cancel()
 			ctx = checking // so that each change fails as it does without a catalog
 		}
-		return c.respond(r, handle(c.server, withWatch(ctx, watch), r.who, req.(Req)), out)
+		if c.mayMeanOlderTopic(checking, r, req) {
+			return dropRemade
+		}
+		resp := handle(c.server, withWatch(ctx, watch), r.who, req.(Req))
+		if madeOrDeletedTopic(resp) && !onlyValidates(req) {
+			c.ownTopics = time.Now()
+		}
+		return c.respond(r, resp, out)
 	})
 	a.changes = true
 	return a
+}
+
+// mayMeanOlderTopic reports whether a request names a topic that another connection has deleted, and
+// that was made again, since the request may have been sent. A proxy or the network can hold it back so long.
+func (c *conn) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Request) bool {
+	topics, sent := c.server.cfg.Topics, r.sentAfter
+	if c.ownTopics.After(sent) {
+		sent = c.ownTopics
+	}
+	doubted := slices.DeleteFunc(topicsHarmedBy(req), func(name string) bool {
+		return !topics.DeletedSince(name, sent) || r.who.onTopic(access.Describe, name) != nil
+	})
+	if len(doubted) == 0 {
+		return false
+	}
+	exists := func(name string) bool { return topics.Current().ByName(name) != nil }
+	return topics.Sync(ctx) != nil || slices.ContainsFunc(doubted, exists)
+}
+
+// topicsHarmedBy returns the names of the topics whose events a request can delete.
+func topicsHarmedBy(req kmsg.Request) (names []string) {
+	switch req := req.(type) {
+	case *kmsg.DeleteTopicsRequest:
+		names = slices.Clone(req.TopicNames)
+		for _, t := range req.Topics {
+			names = append(names, orEmpty(t.Topic))
+		}
+	case *kmsg.DeleteRecordsRequest:
+		for _, t := range req.Topics {
+			names = append(names, t.Topic)
+		}
+	case *kmsg.AlterConfigsRequest:
+		for _, resource := range req.Resources {
+			names = append(names, resource.ResourceName)
+		}
+	case *kmsg.IncrementalAlterConfigsRequest:
+		for _, resource := range req.Resources {
+			names = append(names, resource.ResourceName)
+		}
+	}
+	return names
+}
+
+// madeOrDeletedTopic reports whether a reply says so. Its client has then not
+// had that done elsewhere, so it has not given up on this connection.
+func madeOrDeletedTopic(resp kmsg.Response) bool {
+	switch resp := resp.(type) {
+	case *kmsg.CreateTopicsResponse:
+		return slices.ContainsFunc(resp.Topics, func(t kmsg.CreateTopicsResponseTopic) bool { return t.ErrorCode == 0 })
+	case *kmsg.DeleteTopicsResponse:
+		return slices.ContainsFunc(resp.Topics, func(t kmsg.DeleteTopicsResponseTopic) bool { return t.ErrorCode == 0 })
+	}
+	return false
 }
 
 // vetoing has each commit of a change look again, since an absence can begin in the middle of it.

@@ -131,16 +131,62 @@ func TestAChangeStopsBetweenTwoTopicsAfterAnAbsence(t *testing.T) {
 	expect(t, "the topic is there", f.hasTopic("t"), true)
 }
 
-// The broker was never away, so the request looks like any that comes after a silence.
+func deletionOfT() *kmsg.DeleteTopicsRequest {
+	return &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}}
+}
+
+// remake deletes "t" over a new connection, and has another broker make it again.
+func (f *fixture) remake() {
+	expect(f, "the deletion's error", ask[*kmsg.DeleteTopicsResponse](f.dial(), deletionOfT()).Topics[0].ErrorCode, 0)
+	must(f.others.Create(f.Context(), topic.Spec{Name: "t", Partitions: 1}))
+}
+
+// The broker was never away, so only the topic's past tells that the request may be old.
 func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	held := f.dialWith("librdkafka", "2.16.1")
-	deletion := func() kmsg.Request { return &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}} }
-	ask[*kmsg.DeleteTopicsResponse](f.dial(), deletion())
-	must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+	for _, change := range []kmsg.Request{
+		deletionOfT(),
+		&kmsg.DeleteTopicsRequest{Version: 6, Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: new("t")}}},
+		&kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: "t"}}},
+		&kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}},
+		&kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}},
+	} {
+		f := newFixture(t)
+		held := f.dialWith("librdkafka", "2.16.1")
+		f.remake()
+		held.send(change)
+		held.expectClosed()
+		expect(t, "the new topic is there", f.hasTopic("t"), true)
+		expect(t, "the error over a new connection", ask[*kmsg.DeleteTopicsResponse](f.dial(), deletionOfT()).Topics[0].ErrorCode, 0)
+	}
+}
 
-	held.send(deletion())
+func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.dialWith("librdkafka", "2.16.1")
+	deletion := func(c *client) int16 { return ask[*kmsg.DeleteTopicsResponse](c, deletionOfT()).Topics[0].ErrorCode }
+	expect(t, "the first deletion", deletion(c), 0)
+	must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+	expect(t, "a deletion that follows its own", deletion(c), 0)
+
+	must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+	expect(t, "another client's deletion", deletion(f.dial()), 0)
+	expect(t, "a deletion of a topic that is gone", deletion(c), kerr.UnknownTopicOrPartition.Code)
+
+	creation := &kmsg.CreateTopicsRequest{Version: 5, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "t", NumPartitions: 1, ReplicationFactor: 1}}}
+	expect(t, "the creation", ask[*kmsg.CreateTopicsResponse](c, creation).Topics[0].ErrorCode, 0)
+	expect(t, "a deletion of the topic that it has made", deletion(c), 0)
+}
+
+// A proxy opens its own connection only when it can deliver, so the request looks like any that is new.
+func TestAChangeThatAProxyHeldBackWithItsConnectionSparesANewerTopic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.remake()
+
+	held := f.dial()
+	held.send(deletionOfT())
 	_, _ = held.frame() // a reply or the end of the connection
 	var verdict error
 	if !f.hasTopic("t") {
@@ -166,7 +212,7 @@ func TestAProduceMayBeOlderThanItsTopicHoweverLongAgoThatWasMade(t *testing.T) {
 	expect(t, "the batch's error", r.produce.Batches[0].Err, error(errOlderThanTopic))
 }
 
-// The same holds for a Produce that names its topic by name.
+// The broker was never away, so the request looks like any that comes after a silence.
 func TestAProduceThatTheNetworkHeldBackStaysOutOfANewerTopic(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
