@@ -23,15 +23,32 @@
 With the first fix alone, a librdkafka that listed nothing had up to 22 steps back. With the first two, one that listed had up to 43.
 
 **Tests.** `TestADrainedBrokerStaysListedForClientsThatWouldHangUpOnIt`, `TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone`, `TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt`,
-`TestADrainedBrokerKeepsAReturningLibrdkafkaWaiting` and `TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp`. They check the replies, and run no librdkafka.
+`TestADrainedBrokerKeepsAReturningLibrdkafkaWaiting`, `TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp` and `TestLibrdkafkaWaitsForItsListOfTopicsWhileABrokerStops`. They check the replies, and run no librdkafka.
 
 **Cost.** Nothing is stored. The two waits also hold for librdkafka's consumers and admin clients, and replies behind a listing wait with it. Both clients may ask a drained broker for metadata while they are shown it.
 With no retries, what the broker had not read still fails.
 
+## franz-go's `Ping` while a broker stops
+
+**How it showed.** A ping asks for the brokers alone, and a stopping broker is left out of that reply. Without idempotence, and with five pings a second, 186 events were stored twice over three stops.
+An admin client sends the very same request and then calls each broker, as for a list of groups. A stopping one would refuse the connection, so it cannot be listed.
+
+**Fix.** The reply waits until no broker is stopping, for 1.5 s at most (`holdBackPing`). By then that one has answered what it had read.
+These are from the simulation, with the stock client: four runs each, of about 12,000 events and four stops.
+
+| | Before | Now |
+|---|---|---|
+| Copies in a run | 221 to 269 | 0 |
+| Slowest ping | 3 ms | 1.3 s |
+| Slowest acknowledgement | 1.2 to 1.3 s | 1.6 to 2.3 s |
+
+**Test.** `TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker`, in `test/sim`. It runs the client and counts the events, where it used to look for the stopping broker in a reply.
+
+**Cost.** The table's last two rows, for any franz-go that pings or lists the brokers just then, since the connection does not tell whether it is idempotent. A health check that gives a ping one second can fail once.
+
 ## Still open
 
-franz-go's `Ping` asks for the brokers alone, and a stopping broker is left out of that reply. Without idempotence, and with five pings a second, 186 events were stored twice over three stops.
-An admin client sends the very same request and then calls each broker, as for a list of groups. A stopping one would refuse the connection, so listing it would make those calls fail at each restart, on the default settings.
-That is by reading, and was not built. `TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker` is expected to fail. A ping or a listing can do the same to a franz-go that was idle at a drain, and writes there after the 10 s.
+A ping or a listing can do the same to a franz-go that was idle at a drain, and writes there after the 10 s (`TestAPingDoesNotMakeAFranzGoThatWasIdleHangUpOnADrainedBroker`, expected to fail).
+Listing the drained broker in those replies for five minutes too would end that. It was not built: tools that wait for a drained broker to leave the list would wait so long.
 
 The waits are bounded. If acknowledgements take seconds, a producer that retries without idempotence can still be reordered, as at any change of leader in Kafka.

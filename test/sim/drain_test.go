@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -12,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/pulse"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // drainByHand returns when every broker knows of the drain.
@@ -106,5 +111,77 @@ func TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp(t *testing
 		expect("kgo", nil, false)
 		expect("librdkafka", nil, true)
 		expect("librdkafka", nil, false)
+	})
+}
+
+// plainFranzGo is a producer without idempotence, whose topic has lanes at both brokers.
+func (w *world) plainFranzGo() *kgo.Client {
+	w.create(topic.Spec{Name: "t", Partitions: 60})
+	return must(kgo.NewClient(kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(w.dial), kgo.DisableIdempotentWrite(), kgo.DefaultProduceTopic("t")))
+}
+
+// produceDuring sends 200 events a second until scene returns, and says how many it sent.
+func produceDuring(t *testing.T, producer *kgo.Client, scene func()) (sent int64) {
+	ctx, stop := context.WithCancel(t.Context())
+	var producing sync.WaitGroup
+	producing.Go(func() {
+		for ; sleep(ctx, 5*time.Millisecond); sent++ {
+			producer.Produce(t.Context(), &kgo.Record{Key: fmt.Append(nil, sent)}, func(_ *kgo.Record, err error) {
+				if err != nil {
+					t.Errorf("an event failed: %v", err)
+				}
+			})
+		}
+	})
+	scene()
+	stop()
+	producing.Wait()
+	must(0, producer.Flush(t.Context()))
+	return sent
+}
+
+// storedOnce returns an error unless "t" has just so many events.
+func (w *world) storedOnce(t *testing.T, sent int64) error {
+	client := w.clientNamed("kgo", anyBroker)
+	defer client.Close()
+	var stored int64
+	must(kadm.NewClient(client).ListEndOffsets(t.Context(), "t")).Each(func(end kadm.ListedOffset) { stored += end.Offset })
+	if stored != sent {
+		return fmt.Errorf("%d events were sent, and %d are stored", sent, stored)
+	}
+	return nil
+}
+
+// Its Ping is the very request with which an admin client learns which brokers to call.
+func TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		producer := w.plainFranzGo()
+		defer producer.Close()
+		sent := produceDuring(t, producer, func() {
+			time.Sleep(5 * time.Second)
+			w.brokers()[0].process().stop()
+			for range 20 {
+				time.Sleep(200 * time.Millisecond)
+				must(0, producer.Ping(t.Context()))
+			}
+		})
+		if err := w.storedOnce(t, sent); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAPingDoesNotMakeAFranzGoThatWasIdleHangUpOnADrainedBroker(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		producer := w.plainFranzGo()
+		defer producer.Close()
+		sent := produceDuring(t, producer, func() { time.Sleep(time.Second) })
+		w.drainByHand(t, w.brokers()[0].name)
+		time.Sleep(20 * time.Second)
+		sent += produceDuring(t, producer, func() {
+			time.Sleep(3 * time.Second)
+			must(0, producer.Ping(t.Context()))
+		})
+		knownbug.MayShow(t, w.storedOnce(t, sent))
 	})
 }

@@ -109,6 +109,21 @@ func (c *conn) holdBackListing(req *kmsg.MetadataRequest) {
 	}
 }
 
+// holdBackPing delays franz-go's request for the brokers alone while one is stopping.
+//
+// The reply cannot list that one (see withDeparting), so the client will hang up on it. Until it has
+// answered what it has read, a producer without idempotence would then send all that again.
+func (c *conn) holdBackPing(req *kmsg.MetadataRequest) {
+	if c.clientSoftware() != franzGo || !c.notKafkaJS.Load() || !asksForNoTopic(req) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.working, closingTime)
+	defer cancel()
+	for len(c.server.cfg.Router.WithLeaving(nil)) > 0 && ctx.Err() == nil {
+		_ = catalog.Sleep(ctx, closingTime/50)
+	}
+}
+
 // cutShort tells the client that no more replies will come.
 //
 // A reset drops what the kernel has yet to send. But it is sent only once, so on a bad network

@@ -9,7 +9,7 @@ package kafka
 //     A librdkafka producer that needs more is given them unasked (alias.go).
 //   - KafkaJS is shown one leader for all partitions (kafkajs.go).
 //   - A broker that is stopping or was just drained leads nothing, but stays listed for some clients (software.go).
-//     While it closes its connections, librdkafka waits for a list of all topics (dismiss.go).
+//     While it closes its connections, librdkafka waits for a list of all topics, and franz-go for a ping (dismiss.go).
 //   - One that has just gone is listed at a closed port for librdkafka's producers (produce_order.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
@@ -55,6 +55,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	s, version, req := c.server, r.version, decoded.(*kmsg.MetadataRequest)
 	c.holdBackListing(req)
+	c.holdBackPing(req)
 	topics := c.describe(r.who, req)
 	isKafkaJS := c.mayBeKafkaJS(r, kafkaJSMetadata)
 	if isKafkaJS {

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestAClientIsToldOnceThatItsLaneHasMoved(t *testing.T) {
@@ -196,12 +194,11 @@ func TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
 	}
 }
 
-// Its Ping is the very request with which an admin client learns which brokers to call.
-func TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker(t *testing.T) {
-	ping := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}}
-	var verdict error
-	if len(ask[*kmsg.MetadataResponse](besideAStoppingBroker(t).dialWith("kgo", "1.22.5"), ping).Brokers) == 1 {
-		verdict = errors.New("franz-go will hang up on the stopping broker, and send again what that is about to acknowledge")
-	}
-	knownbug.Shows(t, verdict)
+// The list would send a producer away before it has learnt which of its batches the stopping broker never read.
+func TestLibrdkafkaWaitsForItsListOfTopicsWhileABrokerStops(t *testing.T) {
+	t.Parallel()
+	c := besideAStoppingBroker(t).dialWith("librdkafka", "2.16.1")
+	began := time.Now()
+	ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 12})
+	expect(t, "it has waited", time.Since(began) >= closingTime, true)
 }
