@@ -19,3 +19,13 @@ At first a batch was taken to be 30 s old at most, and another tester passed the
 
 A Produce can be late [without the broker's having been away](bug-late-change-destroys-newer-events.md#still-open), and then looks like any other: `TestAProduceThatTheNetworkHeldBackStaysOutOfANewerTopic` is expected to fail.
 Nor is a batch refused if it has `acks=0` or is KafkaJS's or Sarama's, for which a refusal does more harm, or if it is an idempotent producer's first. The topic's age goes by the clock of the broker that created it.
+
+**Tried, and undone.** A batch was also refused, with no absence, if a topic of its name had been deleted since it may have been sent, [as a deletion now is](bug-late-change-destroys-newer-events.md#a-request-that-the-network-held-back).
+The test above then passed. But a producer that is merely idle while its topic is made again sends the same bytes at the same time. On a healthy cluster, librdkafka 2.16 then sent 300 events to the new topic, three times:
+
+| | Without the rule | With it |
+|---|---|---|
+| `retries=0`: failed events | 0, 0, 0 | 38, 48, 49 |
+| Defaults: steps back in the order, with no error | 0, 0, 0 | 1, 0, 0 |
+
+That is a wrong answer without any fault, in exchange for one that takes a fault.

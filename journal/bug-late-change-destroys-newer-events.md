@@ -24,10 +24,41 @@ Java, franz-go and Sarama 1.62 send it again. librdkafka, kafka-python, aiokafka
 `TestAChangeOverAConnectionThatWasOpenedDuringAPauseIsNotMade`, in `test/protocol`, `TestAnAbsenceCountsForAsLongAsTCPMayHoldARequestUp`, in `internal/stream/route`,
 and `TestAChangeThatMayHaveBeenHeldUpIsRefusedUnlessItRegisters`, in `internal/api/registry`.
 
+`TestAChangeIsDroppedForAsLongAsTCPMayHaveHeldItUp` and `TestADeletionThatWaitedThroughAPauseSparesANewerSubject`, in `test/sim`, show both checks in a whole broker.
+
+## A pause in the middle of a change
+
+**How it showed.** The author found it by reading, and then showed it in the simulation. A broker was paused between its check and its commit. When it woke the commit conflicted, so it planned the change again,
+and deleted a newer subject or put back `retention.ms=1000`.
+
+**Fix.** Each commit of such a change now asks first whether the broker has been away while another stayed (`cluster.WithVeto`). Topics, users, ACLs, quotas and schemas are all changed by compare-and-swap,
+so a pause just after the question fails that commit, and the next one asks again. The registry also asks the kernel when a connection was opened, as the Kafka API does.
+
+**Tests.** `TestASettingThatWasPausedAtItsCommitUndoesNoLaterOne` and the second case of `TestADeletionThatWaitedThroughAPauseSparesANewerSubject`, in `test/sim`, and `TestAConnectionCountsFromWhenTheKernelTookIt`, in `internal/api/bounded`.
+
+**Cost.** Such a change fails with `REQUEST_TIMED_OUT` or 503, even if its client still waits. One more read of the catalog for a commit that comes a second late, and for each `DELETE` or `PUT` of the registry. One system call for each HTTP connection.
+
+## A request that the network held back
+
+**How it showed.** The broker was never away, and a DeleteTopics came late over a connection that had been idle. It deleted the topic that had been made in the old one's place.
+We had argued that the only defence is to drop every request after a silence. But a broker also knows what has happened to the name meanwhile.
+
+**Fix.** A node remembers when it saw its last few thousand topics go. DeleteTopics, DeleteRecords or a change of settings closes its connection if it names a topic that was deleted and made again since it may have been sent.
+A connection that has itself made or deleted a topic since then is spared, so one client can make and delete a name as often as it likes.
+
+**Tests.** `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` and `TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic`.
+
+**Cost.** This one is paid on a healthy cluster. An admin client that stays connected while others delete a topic and make it again can lose its connection at its next change to that topic.
+Java and franz-go send it again. The other clients fail that one call, as above. Nothing is stored, and the names take about 2 MB at most.
+
 ## Still open
 
-A request can be late without the broker's having been away: a proxy or the client's own network held it back, or the pause was shorter than the lease. After a cut-off it can also find that no other broker has stayed. The registry does not ask the kernel, so it can miss a connection that was opened during a pause and kept,
-and a pause can fall between the check and the commit. `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` shows the first, and is expected to fail.
+A late request is still carried out if the broker was never away, or the pause was shorter than the lease, or after a cut-off no other broker has stayed, and:
 
-Those bytes are what a client sends that wants the change now, over a connection that has been idle: these requests have no time, and name topics by name. The only defence is to drop every such request once,
-which would fail each of librdkafka's admin calls on a healthy cluster. Apache Kafka carries such a request out too. A client that closes its connection after a timeout is safe from a pause, but not from the network.
+- its connection was held back with it, so that it comes over a new one. `TestAChangeThatAProxyHeldBackWithItsConnectionSparesANewerTopic` shows that, and is expected to fail;
+- or its topic was not made again: it deletes newer events of the same topic, or puts back a setting, a user, an ACL or a quota;
+- or it is for the registry.
+
+In the first case the bytes and their times are those of a client that wants the change now: these requests have no time, and name topics by name. Apache Kafka carries such a request out too.
+The other two could be narrowed in the same way, by remembering when each thing was last changed. That was not built. Several clients that change one thing are common, where a name that is used again is rare.
+A client that closes its connection after a timeout is safe from a pause, but not from the network.
