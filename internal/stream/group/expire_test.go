@@ -1,8 +1,12 @@
 package group
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestOffsetsExpireOnlyAfterAWholePeriodWithoutMembersOrCommits(t *testing.T) {
@@ -67,5 +71,35 @@ func TestExpiryRunsByTheGivenClockAlone(t *testing.T) {
 		w.commit(b, outside, 5)
 		time.Sleep(2 * time.Hour)
 		w.expect(b, 5)
+	})
+}
+
+// Its partitions are read by nobody meanwhile.
+func TestAMemberThatIsGoneLosesItsSeatThoughCoordinatorsKeepChanging(t *testing.T) {
+	const session, between = 45 * time.Second, 30 * time.Second
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		must(b.Beat(w.Context(), "g", b.Mark(), roster.Beat{Caller: roster.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
+		seats := func() (n int) {
+			w.persist(func() error {
+				described, err := b.Describe(w.Context(), "g")
+				n = len(described.Members)
+				return err
+			})
+			return n
+		}
+		var verdict error
+		for changes := 1; changes <= 4; changes++ {
+			time.Sleep(between)
+			b.kill()
+			b = w.start(sighted)
+			if verdict = nil; seats() > 0 {
+				verdict = fmt.Errorf("it has its seat after %v of silence", time.Duration(changes)*between)
+			}
+		}
+		if time.Sleep(session + time.Second); seats() > 0 {
+			w.Fatal("it has its seat a whole session after the last change")
+		}
+		knownbug.Shows(w, verdict)
 	})
 }
