@@ -114,10 +114,13 @@ func TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp(t *testing
 	})
 }
 
-// plainFranzGo is a producer without idempotence, whose topic has lanes at both brokers.
-func (w *world) plainFranzGo() *kgo.Client {
-	w.create(topic.Spec{Name: "t", Partitions: 60})
-	return must(kgo.NewClient(kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(w.dial), kgo.DisableIdempotentWrite(), kgo.DefaultProduceTopic("t")))
+// plainFranzGo returns a producer without idempotence for a new topic "t", the broker that it writes to, and the other one.
+func (w *world) plainFranzGo(t *testing.T) (producer *kgo.Client, leader, other *node) {
+	w.create(topic.Spec{Name: "t", Partitions: 20})
+	time.Sleep(time.Second)
+	producer = must(kgo.NewClient(kgo.SeedBrokers(anyBroker+":"+kafkaPort), kgo.Dialer(w.dial), kgo.DisableIdempotentWrite(), kgo.DefaultProduceTopic("t")))
+	id := must(kadm.NewClient(producer).ListTopics(t.Context(), "t"))["t"].Partitions[0].Leader
+	return producer, w.brokers()[id], w.brokers()[1-id]
 }
 
 // produceDuring sends 200 events a second until scene returns, and says how many it sent.
@@ -141,8 +144,8 @@ func produceDuring(t *testing.T, producer *kgo.Client, scene func()) (sent int64
 }
 
 // storedOnce returns an error unless "t" has just so many events.
-func (w *world) storedOnce(t *testing.T, sent int64) error {
-	client := w.clientNamed("kgo", anyBroker)
+func (w *world) storedOnce(t *testing.T, asked *node, sent int64) error {
+	client := w.clientNamed("kgo", asked.name)
 	defer client.Close()
 	var stored int64
 	must(kadm.NewClient(client).ListEndOffsets(t.Context(), "t")).Each(func(end kadm.ListedOffset) { stored += end.Offset })
@@ -155,17 +158,17 @@ func (w *world) storedOnce(t *testing.T, sent int64) error {
 // Its Ping is the very request with which an admin client learns which brokers to call.
 func TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
-		producer := w.plainFranzGo()
+		producer, leader, other := w.plainFranzGo(t)
 		defer producer.Close()
 		sent := produceDuring(t, producer, func() {
 			time.Sleep(5 * time.Second)
-			w.brokers()[0].process().stop()
+			leader.process().stop()
 			for range 20 {
 				time.Sleep(200 * time.Millisecond)
 				must(0, producer.Ping(t.Context()))
 			}
 		})
-		if err := w.storedOnce(t, sent); err != nil {
+		if err := w.storedOnce(t, other, sent); err != nil {
 			t.Error(err)
 		}
 	})
@@ -173,15 +176,15 @@ func TestAPingDoesNotMakeFranzGoHangUpOnAStoppingBroker(t *testing.T) {
 
 func TestAPingDoesNotMakeAFranzGoThatWasIdleHangUpOnADrainedBroker(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
-		producer := w.plainFranzGo()
+		producer, leader, other := w.plainFranzGo(t)
 		defer producer.Close()
 		sent := produceDuring(t, producer, func() { time.Sleep(time.Second) })
-		w.drainByHand(t, w.brokers()[0].name)
-		time.Sleep(20 * time.Second)
+		w.drainByHand(t, leader.name)
+		time.Sleep(90 * time.Second) // it closes its idle connections, and so never sees one fail
 		sent += produceDuring(t, producer, func() {
-			time.Sleep(3 * time.Second)
+			time.Sleep(400 * time.Millisecond) // within a second it has learnt where to go
 			must(0, producer.Ping(t.Context()))
 		})
-		knownbug.MayShow(t, w.storedOnce(t, sent))
+		knownbug.MayShow(t, w.storedOnce(t, other, sent))
 	})
 }
