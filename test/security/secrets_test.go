@@ -101,7 +101,8 @@ func TestOnesOwnPasswordIsNotConfirmedBeforeTheBucketHasIt(t *testing.T) {
 	defer c.SetStoreMode(s3.ModeServe)
 	cmd := c.Command("user", "set", "admin")
 	cmd.Stdin = strings.NewReader(c.Info().Security.Password)
-	if out, err := cmd.CombinedOutput(); err == nil {
-		t.Errorf("with the store away, it succeeded: %s", out)
+	out, err := cmd.CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "the new password is in effect, but is not known to be safe") {
+		t.Errorf("with the store away, it ended with %v: %s", err, out)
 	}
 }
