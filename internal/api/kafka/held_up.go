@@ -8,6 +8,7 @@ package kafka
 // See journal/bug-late-change-destroys-newer-events.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -206,7 +207,7 @@ func (c *conn) refuseForOlderTopics(r *request) {
 func (c *conn) awayAloneSince(r *request, moment time.Time) bool {
 	routing := c.server.cfg.Router.From(r.who.zone)
 	if time.Since(c.routingRead) >= shortestAbsence {
-		ctx, cancel := context.WithTimeout(c.working, shortestAbsence)
+		ctx, cancel := context.WithTimeout(c.working, cmp.Or(c.server.cfg.RoutingPatience, time.Second))
 		defer cancel()
 		_ = routing.Sync(ctx) // a catalog that stalls is no reason to refuse
 		c.routingRead = time.Now()

@@ -87,6 +87,9 @@ func TestAChangeIsNotDroppedAfterAllBrokersWereAway(t *testing.T) {
 	expect(t, "the error", reply.Topics[0].ErrorCode, 0)
 }
 
+// awaitRouting keeps a busy machine from passing for a stalled catalog, which is no reason to refuse a batch.
+func awaitRouting(cfg *Config) { cfg.RoutingPatience = patience }
+
 func TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -99,7 +102,7 @@ func TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic(t *testi
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
+			f := newFixture(t, awaitRouting)
 			if test.alone {
 				f.announce(route.Broker{ID: 8})
 			}
@@ -197,7 +200,7 @@ func TestAChangeThatAProxyHeldBackWithItsConnectionSparesANewerTopic(t *testing.
 
 func TestAProduceMayBeOlderThanItsTopicHoweverLongAgoThatWasMade(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
+	f := newFixture(t, awaitRouting)
 	f.announce(route.Broker{ID: 8})
 	f.beListed()()
 	c := &conn{server: f.Server, working: within(t.Context()), backlog: backlog{cleared: time.Now().Add(-time.Hour)}}

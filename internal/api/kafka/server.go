@@ -71,6 +71,8 @@ type Config struct {
 	AutoCreatePartitions int32
 	// FetchCodec is for the topics that have no compression.type of their own.
 	FetchCodec record.Codec
+	// RoutingPatience is how long a Produce waits to learn whether this broker has been away. Zero means a second.
+	RoutingPatience time.Duration
 
 	Limits     Limits
 	Logger     *slog.Logger
