@@ -51,3 +51,35 @@ func TestAJavaProducerDeliversAFullBufferToOnePartitionInTime(t *testing.T) {
 		knownbug.Shows(t, verdict(byDefault))
 	})
 }
+
+// kafka-go closes a batch after BatchTimeout, sends one of a partition at a time, and never joins those that wait.
+func TestAKafkaGoWriterKeepsUpAndIsAcknowledgedWithinASecond(t *testing.T) {
+	likeS3 := func(p *process) {
+		p.store.SetFaults(objstore.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 200 * time.Millisecond})
+	}
+	script(t, likeS3, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		conn, sequence := w.connect(t, 0), int32(0)
+		// slowest returns the longest time from a batch's first event to its acknowledgement.
+		slowest := func(batchTimeout time.Duration) (longest time.Duration) {
+			opened := time.Now()
+			for range 40 {
+				time.Sleep(time.Until(opened.Add(batchTimeout)))
+				wantOffset(t, send(conn, sequence)(), int64(sequence))
+				sequence++
+				longest = max(longest, time.Since(opened))
+				opened = opened.Add(batchTimeout)
+			}
+			return longest
+		}
+		advised := slowest(time.Second)
+		if advised > 3*time.Second {
+			t.Errorf("with the advised BatchTimeout it falls behind by %v", advised)
+		}
+		var verdict error
+		if short := slowest(50 * time.Millisecond); min(advised, short) > time.Second {
+			verdict = fmt.Errorf("an event takes %v with a BatchTimeout of a second, and %v with one of 50 ms", advised, short)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
