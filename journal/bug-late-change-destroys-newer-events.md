@@ -49,7 +49,7 @@ A connection that has itself made or deleted a topic since then is spared, so on
 **Tests.** `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` and `TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic`.
 
 **Cost.** This one is paid on a healthy cluster. An admin client that stays connected while others delete a topic and make it again can lose its connection at its next change to that topic.
-Java and franz-go send it again. The other clients fail that one call, as above. Nothing is stored, and the names take about 2 MB at most.
+Java and franz-go send it again, and the others fail that one call, as above. By hand, librdkafka 2.16 and kafka-python 3.0 each failed once, and succeeded at the next call. Nothing is stored, and the names take about 2 MB at most.
 
 ## Still open
 
