@@ -26,6 +26,8 @@ import (
 const (
 	// memberPatience is short, since a member's heartbeats may be queued behind its commit. It is Kafka's, too.
 	memberPatience = 5 * time.Second
+	// kafkaJSPatience is nearly its timeout for a request, since it drops the seeks that follow a failed one.
+	kafkaJSPatience = 25 * time.Second
 	// outsiderPatience is that of other admin requests.
 	outsiderPatience = 8 * time.Second
 )
@@ -76,6 +78,8 @@ func newReceipt(group string, milestone catalog.Revision, mark Mark, who roster.
 	patience := memberPatience
 	if who.Generation < 0 {
 		patience = outsiderPatience
+	} else if mark.hasty {
+		patience = kafkaJSPatience
 	}
 	return Receipt{group, milestone, cmp.Or(mark.arrived, time.Now()).Add(patience)}
 }

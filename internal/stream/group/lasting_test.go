@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A fakeTranscript has the catalog up to a revision, but for one key.
@@ -142,4 +143,29 @@ func TestTheWaitsOfQueuedCommitsDoNotAddUp(t *testing.T) {
 			w.Errorf("they took %v", took)
 		}
 	})
+}
+
+// seekWhileTheBucketIsAway returns the outcome of a KafkaJS member's commit that goes back.
+func seekWhileTheBucketIsAway(t *testing.T, away time.Duration) (outcome error) {
+	simulate(t, func(w *world) {
+		stall, resume := w.record()
+		b := w.start(sighted)
+		member, connection := w.form(b, "g", 1)[0], b.Mark().Hasty()
+		w.expectOutcome(w.tryOver(b, connection, member, 5), nil)
+		stall()
+		defer time.AfterFunc(away, resume).Stop()
+		outcome = w.tryOver(b, connection, member, 1)
+	})
+	return outcome
+}
+
+// It commits the seeks of a rewind one by one, and can report success though it has given up at a failure.
+func TestKafkaJSsSeekOutlastsAShortAbsenceOfTheBucket(t *testing.T) {
+	if err := seekWhileTheBucketIsAway(t, 20*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKafkaJSsSeekOutlastsALongAbsenceOfTheBucket(t *testing.T) {
+	knownbug.Shows(t, seekWhileTheBucketIsAway(t, time.Minute))
 }
