@@ -111,6 +111,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 		c.catchUp.join(late)
 		r.endWork(began, 0)
 	}
+	paid := c.payForFetched(r, f)
 	c.bookmarks.note(f)
 	c.noteGuest(r, f)
 	for i := range f.wants {
@@ -134,7 +135,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	}
 	f.compress(r.version, c.server.cfg.FetchCodec)
 	r.endWork(began, len(f.wants))
-	c.charge(r, found)
+	c.charge(r, max(found-paid, 0))
 	f.encode(out, r, 0)
 	return nil
 }
@@ -162,6 +163,23 @@ func (f *fetchCall) fitQuota(who *caller) {
 	most := int(min(who.limits[quota.Fetch].rate*quotaBurst.Seconds(), maxFetchBytes))
 	f.limits.MaxBytes = min(f.limits.MaxBytes, most)
 	f.limits.MinBytes = min(f.limits.MinBytes, most)
+}
+
+// payForFetched charges what a fetch has found, or takes it back if the client is over its quota already,
+// as Kafka does. Each of its connections would otherwise add a second to the time that all are muted for.
+func (c *conn) payForFetched(r *request, f *fetchCall) (paid int) {
+	if r.who.limits == nil {
+		return 0
+	}
+	meters, limit := &c.server.meters, r.who.limits[quota.Fetch]
+	if meters.charge(quota.Fetch, limit, 0) > 0 {
+		for i := range f.wants {
+			f.wants[i].Batches = nil
+		}
+	}
+	paid = f.foundBytes()
+	meters.charge(quota.Fetch, limit, float64(paid))
+	return paid
 }
 
 func (f *fetchCall) foundBytes() (size int) {

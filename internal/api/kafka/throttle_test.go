@@ -68,6 +68,22 @@ func TestAConsumerIsThrottledAndGetsASecondsWorthAtATime(t *testing.T) {
 	expect(t, "the throttle time in tens of seconds", (resp.ThrottleMillis+5000)/10_000, 10)
 }
 
+// Sarama's heartbeats wait behind its fetches, so a debt that grew with its members would put them out of their group.
+func TestAConsumerThatIsOverItsQuotaGetsNoEventsAndOwesNoMore(t *testing.T) {
+	f := newFixture(t)
+	ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf("small")))
+	f.limit(quota.Fetch, 1000)
+	first, second := f.dial(), f.dial()
+	ask[*kmsg.FetchResponse](second, f.fetch(0)) // or it would wait as a newcomer
+	ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf(strings.Repeat("x", 1_000_000))))
+
+	owed := ask[*kmsg.FetchResponse](first, f.fetch(1)).ThrottleMillis
+	resp := ask[*kmsg.FetchResponse](second, f.fetch(1))
+	expect(t, "the bytes of its batches", len(resp.Topics[0].Partitions[0].RecordBatches), 0)
+	expect(t, "its error", resp.Topics[0].Partitions[0].ErrorCode, 0)
+	expect(t, "it is throttled, and for no longer", 0 < resp.ThrottleMillis && resp.ThrottleMillis <= owed, true)
+}
+
 func TestRequestTimeIsThrottledAndADrainDoesNotWaitForIt(t *testing.T) {
 	f := newFixture(t)
 	f.limit(quota.Request, 1e-6)
