@@ -26,3 +26,8 @@ At first that refused a pivot which merely had a quoted topic's name as a label,
 
 **Cost.** Such a pivot is begun once more for each of its topics. In a definition, the string `'orders.json'` counts as the file even if it is only a label, so a statement that also has the topic is refused.
 A view that an earlier session left in an attached database has only DuckDB's copy, which says a file.
+
+## A topic that is named like one of DuckDB's views
+
+An independent tester of the tables found that the topic `pg_settings` had 167 rows, for three events. DuckDB does not miss that name either. A name of such a view is now first looked up as a topic, unless it has a schema or is called as a function.
+**Cost:** a query of such a view needs the cluster to answer, unless it gives the schema. **Test:** `TestATopicHidesABuiltInViewOfItsName`.

@@ -111,6 +111,23 @@ func TestAViewFindsATopicThatIsNamedLikeAFile(t *testing.T) {
 	s.want(`FROM counted`, "1")
 }
 
+func TestATopicHidesABuiltInViewOfItsName(t *testing.T) {
+	t.Parallel()
+	harness.NeedSQL(t)
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	for _, name := range []string{"pg-type", "sqlite_master", "duckdb_tables"} {
+		harness.Must(t, c.Feed(name, 1).Send(3))
+	}
+	s := open(t, c, query.Config{})
+	s.ask(`CREATE VIEW v AS FROM pg_type`)
+	for _, source := range []string{`pg_type`, `"SQLite_master"`, `duckdb_tables`, `live.pg_type`, `v`} {
+		s.want(`SELECT count(_kafka_offset) FROM `+source, "3")
+	}
+	s.want(`SELECT count(typname) > 3 FROM pg_catalog.pg_type`, "true")
+	s.want(`SELECT count(name) > 3 FROM pg_settings`, "true")
+	s.want(`SELECT count(*) FROM duckdb_tables()`, "0")
+}
+
 func TestAPivotFindsItsTopicsInAnyStatement(t *testing.T) {
 	t.Parallel()
 	harness.NeedSQL(t)

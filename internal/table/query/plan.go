@@ -26,6 +26,7 @@ var (
 		regexp.MustCompile(`(?is)^insert\s+(or\s+\w+\s+)?into\s+` + target + `(\s+by\s+\w+)?\s*(\S.*)`),
 		regexp.MustCompile(`(?is)^copy\s*(\(.+\))\s*to\b`),
 	}
+	builtInLike = regexp.MustCompile(`^(pg|duckdb|sqlite|pragma)_`)
 	// fileLike matches a name that DuckDB would take for a file, after its schema, if any: "orders.json", or live.json.
 	fileLike = []*regexp.Regexp{
 		regexp.MustCompile(`(?i)(?:\b(` + committed + `)"?\s*\.\s*)?"([\w.-]*\.` + fileSuffix + `(?:\.gz|\.zst)?)"`),
@@ -84,7 +85,7 @@ type columnIndex struct {
 // missed are those that it named only when the statement was run.
 func (e *Engine) plan(ctx context.Context, statement string, missed []string) ([]*table, error) {
 	behind := e.definitions.behind(statement)
-	tables, err := e.standInForFileLike(ctx, statement+"\n"+behind)
+	tables, err := e.standInForUnmissed(ctx, statement+"\n"+behind)
 	if err != nil {
 		return nil, err
 	}
@@ -208,18 +209,50 @@ func (e *Engine) standIn(ctx context.Context, tables []*table, name, statement s
 	return nil, fmt.Errorf("topic %q is only in the schemas %s and %s", name, live, committed)
 }
 
-// standInForFileLike adds the topics that a statement names as "orders.json".
-// DuckDB would not miss those: it would look for a file, and might find one.
-func (e *Engine) standInForFileLike(ctx context.Context, statement string) (tables []*table, _ error) {
-	var matches [][]string
-	for _, form := range fileLike {
-		matches = append(matches, form.FindAllStringSubmatch(statement, -1)...)
-	}
-	for _, match := range matches {
-		namespace, name := live, match[2]
-		if strings.EqualFold(match[1], committed) {
-			namespace = committed
+// builtInViews returns the views of DuckDB's own that a statement names without a schema.
+func (e *Engine) builtInViews(ctx context.Context, statement string) (names []string, _ error) {
+	for w, before := (words{statement}), ""; w.rest != ""; {
+		word := w.next()
+		name := strings.ToLower(strings.Trim(word, `"`))
+		if builtInLike.MatchString(name) && before != "." && !(&words{w.rest}).skip("(") && !slices.Contains(names, name) {
+			var exists bool
+			err := e.conn.QueryRowContext(ctx, "SELECT count(*) > 0 FROM duckdb_views() WHERE internal AND view_name = "+literal(name)).Scan(&exists)
+			if err != nil {
+				return nil, err
+			}
+			if exists {
+				names = append(names, name)
+			}
 		}
+		before = word
+	}
+	return names, nil
+}
+
+// standInForUnmissed adds the topics whose names DuckDB would not miss. For "orders.json" it would
+// look for a file, and might find one. For pg_settings it has a view of its own.
+func (e *Engine) standInForUnmissed(ctx context.Context, statement string) (tables []*table, _ error) {
+	type candidate struct{ namespace, name string }
+	var candidates []candidate
+	for _, form := range fileLike {
+		for _, match := range form.FindAllStringSubmatch(statement, -1) {
+			c := candidate{live, match[2]}
+			if strings.EqualFold(match[1], committed) {
+				c.namespace = committed
+			}
+			candidates = append(candidates, c)
+		}
+	}
+	views, err := e.builtInViews(ctx, statement)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range views {
+		candidates = append(candidates, candidate{live, name})
+	}
+
+	for _, c := range candidates {
+		namespace, name := c.namespace, c.name
 		if find(tables, namespace, name) != nil {
 			continue
 		}
