@@ -55,6 +55,43 @@ func TestANodeThatWasAwayDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 	}
 }
 
+// returnToAnOldCatalog returns a node that was away while an event was acknowledged, and its catalog put back.
+func (s *scene) returnToAnOldCatalog() *cluster.Cluster {
+	awake := s.node(false)
+	must(0, awake.Record(s.ctx))
+	address := &swappable{s.catalog}
+	away := must(s.startOn(address, s.store)).cfg.Cluster
+
+	old := catalogtest.Copy(s.t, s.catalog)
+	s.append(s.member, 0)
+	must(0, awake.Record(s.ctx))
+	time.Sleep(3 * time.Second)
+	address.Catalog = old
+	return away
+}
+
+func TestANodeThatWasAwayGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) {
+	for _, l := range []level.Level{level.Stamps, level.Newest} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, l)
+			if err := s.commitObject(s.returnToAnOldCatalog()); !errors.Is(err, cluster.ErrMismatch) {
+				t.Errorf("level %d: its commit got %v", l, err)
+			}
+		})
+	}
+}
+
+func TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		var verdict error
+		if view, err := s.returnToAnOldCatalog().Catalog().Read(s.ctx, catalog.Latest, entryKeys); err == nil && len(view.Ranges[0]) == 0 {
+			verdict = errors.New("it finds a lane without its acknowledged event")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
 // shortOnce ends one listing early.
 type shortOnce struct {
 	objstore.Store

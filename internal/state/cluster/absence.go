@@ -22,7 +22,7 @@ type absences struct {
 	count, checked int
 }
 
-// CheckAfterAbsence has check pass before the first stamp that follows each absence.
+// CheckAfterAbsence has check pass before the first stamp, or commit of an object, that follows each absence.
 // It must hold the catalog against the bucket, with VerifyReached. Only the first call
 // counts, and absences before it are the caller's to check.
 func (c *Cluster) CheckAfterAbsence(check func(context.Context) error) {

@@ -159,6 +159,11 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 		if err := c.awaitVouched(ctx); err != nil {
 			return catalog.Result{}, err
 		}
+		// Consumers do not wait for a stamp. In a catalog that was put back they would read
+		// these events at offsets that others have. The store has just been used anyway.
+		if err := c.SettleAbsences(ctx); err != nil {
+			return catalog.Result{}, err
+		}
 	}
 	if err := vetoed(ctx); err != nil {
 		return catalog.Result{}, err
