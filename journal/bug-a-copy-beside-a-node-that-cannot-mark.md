@@ -28,5 +28,7 @@ After a takeover, a node commits nothing until it has listed the marks once.
 **Still open.**
 
 - Below level 3 there is no such key, since an older node would not compare it: `TestAtLevelTwoANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges`.
+  Writing it at level 2 all the same, for the newer nodes' sake, was begun and undone. By its code, `ea5e78b` lists that key in its images, and leaves the value to an older image, where a newer node has not put it.
+  Its restore would then go back past those images, and lose events. A second key outside the images would avoid that, but every commit would have to change keys at the upgrade. That was not built.
 - A copy can lack objects that were committed and that no acknowledgement rests on, as it can when all nodes were killed: `TestACopyThatLacksAnEventWhichIsCommittedButNotAcknowledgedDoesNotTakeOver`.
   It is then, byte for byte, a bucket that has lost one segment, and that must not keep a cluster from starting. A missing object is an error, and is never skipped.

@@ -13,8 +13,10 @@ until it is closed (`readTrimmed` in `recovery/restore/lanes.go`).
 
 **Cost.** No format changes. One read for each checkpoint since the gap, and none without a gap.
 
-**Still open for entries that were trimmed below level 3,** which stores none: `TestAtLevelTwoATableThatGoesBackGetsTheEntriesThatNoImageHas`. Only the newest table's files then have those offsets. A broker of `ea5e78b` cannot be made to
-store more. Two ways for the restore were weighed, and not built:
+**At level 2** no trimmed entries were stored. They now are: `TestAtLevelTwoATableThatGoesBackGetsTheEntriesThatNoImageHas` fails without that. It costs a second PUT for each checkpoint, as at level 3.
+`ea5e78b` overlooks the field that names the object, leaves it out of its own checkpoints, and sweeps the object like any that nothing names, which is what should happen to it.
+
+**Still open for entries that an earlier release has trimmed below level 3.** It stores none, and cannot be made to. Only the newest table's files then have those offsets. Two ways for the restore were weighed, and not built:
 
 - Taking the newest root all the same. Its files may have columns that the older layout would give to other fields, or partitions that the older topic would give out again. And it does not help if the root is what is lost.
 - Building a new index from the files that no table names. That needs the same layout and partitions.

@@ -20,9 +20,8 @@ That costs a listing for each backup, and a GET and a PUT for each spill that a 
 
 A restore did not read the copies at first, so a spill that was lost together with the catalog became a hole beside its sound copy. It does now (`TestASpillThatIsLostWithTheCatalogIsReadFromItsCopy`).
 
-**Still open below level 3:** `TestAtLevelTwoASpillThatIsLostAfterTheTranscriptLosesNoEvent`. A compactor of `ea5e78b` may run there. It deletes the transcript by its own rule, makes no copy, and nothing that this release stores holds it back.
-So there is no fix while one may run, and `tarn upgrade` is what says that none does. For the time between the last restart and that command, three ways were weighed, and none was built:
+**At level 2** no copies were made, though `ea5e78b` only overlooks them. They are now made there too: `TestAtLevelTwoASpillThatIsLostAfterTheTranscriptLosesNoEvent` fails without that.
+After a way back, the copies that were needed at that moment stay until a later release runs again.
 
-- Copies, as at level 3. After a way back, the old release would neither read nor ever delete them.
-- Keeping the transcript. One stuck table would keep every lane's entries for as long as it is stuck, and each node's start lists them all.
-- The spills' entries in each backup. Below level 3 a backup is built whole in memory, and spills exist because hours of entries are too large for the catalog.
+**Still open while an earlier release runs below level 3:** `TestAtLevelTwoAnEarlierReleaseLosesNoEventWithASpill`. Its node deletes the transcript by its own rule, makes no copy, and nothing that this release stores holds it back.
+So there is no fix but to restart it with this release.

@@ -71,6 +71,14 @@ const (
 	// PageGroups gives table files large row groups of many pages, and bloom filters.
 	PageGroups Level = 2
 
+	// The next two are newer than level 2. Its release overlooks what they store, so
+	// they protect a cluster as far as its nodes are newer. See docs/formats/levels.md.
+
+	// SpillCopies keeps copies of the spills that tables lack.
+	SpillCopies Level = 2
+	// TrimmedEntries has checkpoints store the entries that they trim.
+	TrimmedEntries Level = 2
+
 	// GrantOwners notes whose each grant of connections is, so that one user cannot take all.
 	GrantOwners Level = 3
 	// BackupsInParts stores a large backup as several objects.
@@ -79,8 +87,7 @@ const (
 	ConfirmedStamps Level = 3
 	// Takeovers has every commit compare whether a starting node has made its own bucket the cluster's.
 	Takeovers Level = 3
-	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried,
-	// and has checkpoints store the entries that they trim.
+	// Fingerprints lets entries and checkpoints keep a fingerprint of each batch that may be retried.
 	Fingerprints Level = 3
 	// Fills puts a field into the columns that other versions of its schema have for it, and defaults into older rows.
 	// It also keeps the cells of unfolded rows when table.columns becomes none, and which columns
@@ -88,8 +95,6 @@ const (
 	Fills Level = 3
 	// StartsInRoot keeps a copy of a table's log start offsets in its root, in the catalog.
 	StartsInRoot Level = 3
-	// SpillCopies keeps copies of the spills that tables lack, which an older node would never delete.
-	SpillCopies Level = 3
 	// Homebound notes in a group's head that no member has reconnected, so that the next coordinator can date their commits.
 	Homebound Level = 3
 	// CarryOver acknowledges the events of a topic that is newer than a damaged value, which an older restore would lose.

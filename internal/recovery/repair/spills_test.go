@@ -84,8 +84,22 @@ func (s *scene) loseAForgottenSpill() {
 
 func TestAtLevelTwoASpillThatIsLostAfterTheTranscriptLosesNoEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, level.SpillCopies-1)
+		s := newSceneAt(t, level.Transcript)
 		s.loseAForgottenSpill()
+		if report := s.repair(acceptLoss); len(report.Lost) > 0 {
+			t.Error("its events became a hole")
+		}
+	})
+}
+
+// A node of an earlier release makes no copy at that level before it deletes the transcript.
+func TestAtLevelTwoAnEarlierReleaseLosesNoEventWithASpill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSceneAt(t, level.Transcript)
+		s.loseAForgottenSpill()
+		for _, copied := range s.Store.Objects(backup.SpillFolder) {
+			s.Must(s.Store.Delete(s.ctx, copied.Name))
+		}
 		var verdict error
 		if report := s.repair(acceptLoss); len(report.Lost) > 0 {
 			verdict = errors.New("its events became a hole")

@@ -17,7 +17,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // recordWithout writes an image while the values of some keys are damaged. They are sound afterwards.
@@ -195,7 +194,7 @@ func (w *world) trim(id lane.ID) {
 	base, entries, err := log.Read(w.ctx, id)
 	w.Must(err)
 	image := must(log.Restore(w.ctx, id, base, entries)).Image(base)
-	if w.Cluster.Level() >= level.Fingerprints {
+	if w.Cluster.Level() >= level.TrimmedEntries {
 		image.KeepTrimmed()
 	}
 	folded := must(index.ReadFolded(w.ctx, w.Catalog, w.Topics.Current(), id))
@@ -252,10 +251,11 @@ func TestATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
 	}
 }
 
-// That level stores no trimmed entries.
 func TestAtLevelTwoATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
-	for _, change := range changesOfA {
-		knownbug.Shows(t, loseChangeAfterAPause(newWorldAt(t, level.Transcript), change))
+	for name, change := range changesOfA {
+		if err := loseChangeAfterAPause(newWorldAt(t, level.Transcript), change); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ type Checkpoint struct {
 	HotBelowID record.ProducerID `json:"hot_below_id,omitzero"`
 	// Hold is written only from level.HeldProducers.
 	Hold Hold `json:"Hold,omitzero"`
-	// Trimmed is the object with the entries that left the catalog last, from level.Fingerprints.
+	// Trimmed is the object with the entries that left the catalog last, from level.TrimmedEntries.
 	// It is not among Objects, and is swept after a while. See Log.Trace.
 	Trimmed string `json:"trimmed,omitzero"`
 
@@ -245,7 +245,7 @@ func (s *State) Image(base *Checkpoint) *Image {
 // BoundIDs gives the checkpoint its HotBelowID. That is for level.HeldProducers and later.
 func (im *Image) BoundIDs() { im.next.HotBelowID = im.hotBelowID }
 
-// KeepTrimmed has Stage store the entries that it trims. That is for level.Fingerprints and later.
+// KeepTrimmed has Stage store the entries that it trims. That is for level.TrimmedEntries and later.
 func (im *Image) KeepTrimmed() { im.keepsTrimmed = true }
 
 // idAbove returns an id above all of some that are in order, and never zero.

@@ -165,7 +165,7 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 	if l.w.cfg.Cluster.Level() >= level.HeldProducers {
 		image.BoundIDs()
 	}
-	if l.w.cfg.Cluster.Level() >= level.Fingerprints {
+	if l.w.cfg.Cluster.Level() >= level.TrimmedEntries {
 		image.KeepTrimmed()
 	}
 
