@@ -116,6 +116,9 @@ type restoreCmd struct {
 }
 
 func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
+	if c.Upgrade && (c.Accept != "" || c.ReleaseSegments) {
+		return errors.New("--upgrade belongs to the restore itself: run `tarn restore --upgrade`, and accept the account that it prints")
+	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
 		switch {
 		case c.Accept != "":

@@ -129,7 +129,7 @@ func (b *builder) sayLostEvents(p *page) {
     THEIR OFFSETS WILL BE GIVEN TO NEW EVENTS, since this format level has no holes.
     A consumer that keeps a position beyond an end would skip those: restart
     consumers before you accept, and lower any offsets that are stored outside Tarn.
-    Or restore into another empty catalog with --upgrade, which skips them.`)
+    Or restore again with --upgrade, which skips them.`)
 	}
 	if s := &b.salvage; s.topic != nil {
 		p.say(`    Topic %s has the %d events that were found without an offset, each

@@ -567,3 +567,22 @@ func TestARestoredGroupHasAllItsRetentionBeforeIt(t *testing.T) {
 		t.Errorf("the group has been idle for %d ms", now-active)
 	}
 }
+
+func TestARestoreThatWaitsAtLevelOneIsDoneAgainForAnUpgrade(t *testing.T) {
+	w := newWorldAt(t, level.Oldest)
+	w.backUp()
+	w.Produce(w.a)
+	before := w.consume()
+
+	cat := catalog.NewMemory()
+	cfg := w.config(cat)
+	must(Run(w.ctx, cfg))
+	cfg.Upgrade = true
+	account := must(Run(w.ctx, cfg))
+	if again := must(Run(w.ctx, cfg)); again != account {
+		t.Errorf("it is done a third time:\n%s", again)
+	}
+	w.adopt(cat, account)
+	after := w.consume()
+	after.lost(t, before.events) // fails if an offset is free again
+}

@@ -75,7 +75,7 @@ type Config struct {
 
 // Run restores into a catalog that is empty, or that is the bucket's own and has
 // lost writes. It returns the account of what was lost. If a restore already
-// waits to be accepted, and no backup is given, it only returns the account again.
+// waits to be accepted, and neither a backup nor a higher level is asked for, it only returns the account again.
 func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	claim, err := cluster.ReadClaim(ctx, cfg.Store)
 	if err != nil {
@@ -244,6 +244,8 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 	}
 	member, err := backup.Visit(ctx, cfg.Catalog, cfg.Store)
 	switch {
+	case err == nil && member.ReadOnly() && cfg.Upgrade && member.Level() < level.Newest:
+		return nil, "", nil // the restore that waits is not the one that is asked for
 	case err == nil && member.ReadOnly():
 		waiting, err = member.Account(ctx)
 		return nil, waiting, err
