@@ -141,6 +141,11 @@ func (b *builder) sayLostEvents(p *page) {
 	}
 	segments, bytes := b.segments()
 	p.say(`    The %d segments (%d MiB) under %s are kept until "tarn restore --release-segments".`, segments, (bytes+1<<20-1)>>20, segment.Folder)
+	if b.keepsFiles {
+		p.say(`    SO ARE THE TABLE FILES under tables/*/data/, since some may have events that are
+    neither back nor salvaged. Any Parquet reader gets them, with their offsets. Run
+    "tarn repair" after accepting: it finds those of the files that a table lacks.`)
+	}
 }
 
 func (b *builder) sayHolds(p *page) {

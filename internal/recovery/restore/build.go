@@ -55,6 +55,7 @@ type builder struct {
 	named   map[segment.Ref]bool // the blocks that are known to have been committed
 	trouble []error
 
+	keepsFiles              bool // table files that no table names may have events that are neither back nor salvaged
 	salvage                 salvage
 	firstSchema, lastSchema schema.ID // the ids that are skipped
 	groups                  []group
@@ -88,7 +89,7 @@ func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found
 		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{},
 	}
 	for _, step := range []func(context.Context) error{
-		b.survey, b.copyKeys, b.readTables, b.readEntries, b.inferEnds, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.limitStarts, b.carryGroups,
+		b.survey, b.copyKeys, b.readTables, b.readEntries, b.inferEnds, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.keepFiles, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

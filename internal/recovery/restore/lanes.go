@@ -268,9 +268,11 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	}
 
 	var unknown [lane.Slots]record.Offset
+	onlyInFiles := false
 	for _, tenant := range b.topics.Tenants(l.Lane) {
 		for _, slot := range tenant.Partitions() {
 			unknown[slot] = max(0, l.given[slot]-l.Ends[slot]) + l.stray[slot]
+			onlyInFiles = onlyInFiles || l.given[slot]-l.Ends[slot] > l.stray[slot]
 		}
 	}
 	hasProducers := false
@@ -290,6 +292,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		t := b.tables[tenant.Topic.ID]
 		for partition, slot := range tenant.Partitions() {
 			t.tail += events[slot]
+			b.keepsFiles = b.keepsFiles || onlyInFiles
 			t.holding = t.holding || l.producers.held
 			t.forgetful = t.forgetful || !l.producers.held && !l.producers.kept.Has(slot)
 			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]

@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -30,6 +31,8 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A place is where an event is.
@@ -585,4 +588,49 @@ func TestARestoreThatWaitsAtLevelOneIsDoneAgainForAnUpgrade(t *testing.T) {
 	w.adopt(cat, account)
 	after := w.consume()
 	after.lost(t, before.events) // fails if an offset is free again
+}
+
+// restoreWithEventsOnlyInFiles loses the Images and the segments of some folded events. It returns
+// the events from before, and the table files.
+func (w *world) restoreWithEventsOnlyInFiles() (before stream, files []objstore.Object) {
+	known := w.images()
+	w.Produce(w.a)
+	w.fold(w.a)
+	w.Pass(2)
+	w.Must(sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	before, files = w.consume(), w.Store.Objects(path.Dir(index.FileName(w.a.ID, "")))
+	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
+	w.restore()
+	return before, files
+}
+
+func TestTableFilesWithEventsThatARestoreLacksAreKeptUntilTheyAreReleased(t *testing.T) {
+	w := newWorld(t)
+	_, files := w.restoreWithEventsOnlyInFiles()
+	w.restore() // a second one must not forget them
+	sweepAndCount := func() int {
+		sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
+		for range 3 {
+			w.Pass(100)
+			w.Must(sweeper.SweepTables(w.ctx))
+		}
+		return len(w.Store.Objects(path.Dir(files[0].Name)))
+	}
+	if left := sweepAndCount(); left != len(files) {
+		t.Errorf("%d of %d files are left", left, len(files))
+	}
+	w.Must(Release(w.ctx, w.Catalog, w.Store))
+	if sweepAndCount() == len(files) {
+		t.Error("the release frees no file")
+	}
+}
+
+func TestEventsThatOnlyTableFilesHaveAreSalvaged(t *testing.T) {
+	w := newWorld(t)
+	before, _ := w.restoreWithEventsOnlyInFiles()
+	var verdict error
+	if after := w.consume(); len(after.salvaged) < len(after.lost(t, before.events)) {
+		verdict = errors.New("they are neither back nor in the salvage topic")
+	}
+	knownbug.Shows(t, verdict)
 }

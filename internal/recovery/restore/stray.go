@@ -19,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -85,6 +86,19 @@ func (b *builder) readStrayFile(ctx context.Context, t *table, object string) er
 		}
 	}
 	return nil
+}
+
+// keepFiles has the sweep leave the table files from before the restore, if any may be the only copy of
+// events: it reaches further than the stray blocks explain, or a file that a table names was merged into it.
+func (b *builder) keepFiles(ctx context.Context) error {
+	b.keepsFiles = b.keepsFiles || len(b.Root.In(catalog.Key(cluster.KeptFilesKey))) > 0 // for an earlier restore
+	for _, t := range b.tables {
+		b.keepsFiles = b.keepsFiles || len(t.missing) > 0
+	}
+	if !b.keepsFiles {
+		return nil
+	}
+	return b.write(ctx, cluster.KeepFiles())
 }
 
 // A straySegment has bytes that no known entry names.

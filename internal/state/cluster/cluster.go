@@ -31,7 +31,9 @@ import (
 const (
 	prefix = "cluster/"
 
-	keptKey       = prefix + "kept"
+	keptKey = prefix + "kept"
+	// KeptFilesKey extends keptKey to table files. Its value is an envelope with nothing in it.
+	KeptFilesKey  = prefix + "kept-files"
 	generationKey = prefix + "generation"
 	horizonKey    = prefix + "horizon"
 )

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -208,8 +209,22 @@ func (c *Cluster) Kept(ctx context.Context) (Generation, error) {
 	return decodeGeneration(item.Value), err
 }
 
-// Release gives the Kept segments up to the sweep.
+var keptFilesFormat = envelope.Format{Tag: "KF", Version: 1}
+
+// KeepFiles is the write with which a restore has the sweep leave the earlier table files too.
+func KeepFiles() catalog.Op { return catalog.Put(KeptFilesKey, keptFilesFormat.Seal(nil)) }
+
+// KeptFiles is Kept for table files. It is zero unless the restore has asked for that.
+func (c *Cluster) KeptFiles(ctx context.Context) (Generation, error) {
+	view, err := c.Catalog().Read(ctx, catalog.Latest, catalog.Key(KeptFilesKey), catalog.Key(keptKey))
+	if err != nil || view.First(0).Revision == 0 {
+		return 0, err
+	}
+	return decodeGeneration(view.First(1).Value), nil
+}
+
+// Release gives the Kept segments and files up to the sweep.
 func (c *Cluster) Release(ctx context.Context) error {
-	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(keptKey))}})
+	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(keptKey)), catalog.Delete(catalog.Key(KeptFilesKey))}})
 	return err
 }

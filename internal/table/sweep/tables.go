@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -64,6 +65,11 @@ func (s *Sweeper) SweepTables(ctx context.Context) error {
 	maps.DeleteFunc(s.censuses, func(id topic.ID, _ *census) bool { return tables[id] == nil })
 	unreadable := s.count(ctx, tables)
 
+	kept, err := s.cfg.Cluster.KeptFiles(ctx)
+	if err != nil {
+		return err
+	}
+
 	var orphans []string
 	for object, err := range s.cfg.Store.List(ctx, snapshot.Root) {
 		if err != nil {
@@ -74,6 +80,10 @@ func (s *Sweeper) SweepTables(ctx context.Context) error {
 			continue
 		}
 		if t := tables[id]; t != nil && (has(s.censuses[id].named, object.Name) || proposes(t, object.Name)) {
+			continue
+		}
+		// It may be the only copy of events that a restore could not bring back.
+		if tables[id] != nil && below(object.Name, kept) && path.Dir(object.Name) == path.Dir(index.FileName(id, "")) {
 			continue
 		}
 		if orphans = append(orphans, object.Name); len(orphans) == maxDoomed {
