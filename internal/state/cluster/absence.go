@@ -22,7 +22,7 @@ type absences struct {
 	count, checked int
 }
 
-// CheckAfterAbsence has check pass before the first stamp, or commit of an object, that follows each absence.
+// CheckAfterAbsence has check pass before the first stamp that follows each absence. A commit of an object tries it too.
 // It must hold the catalog against the bucket, with VerifyReached. Only the first call
 // counts, and absences before it are the caller's to check.
 func (c *Cluster) CheckAfterAbsence(check func(context.Context) error) {
@@ -47,6 +47,29 @@ func (a *absences) hear() {
 // SettleAbsences returns nil once the absences so far have passed their check. Every stamp
 // waits for that, so a node that expects to stamp saves time by calling it ahead.
 func (c *Cluster) SettleAbsences(ctx context.Context) error {
+	return c.settleAbsences(ctx, func(ctx context.Context, check func(context.Context) error) (bool, error) {
+		err := check(ctx)
+		return err == nil, err
+	})
+}
+
+// briefCheck bounds how long a commit waits for the bucket's word on an absence.
+const briefCheck = time.Second
+
+// checkBriefly fails only on a verdict. A topic that does not wait for the transcript must
+// take events while the images cannot be listed, and the next stamp still waits for the check.
+func checkBriefly(ctx context.Context, check func(context.Context) error) (passed bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, briefCheck)
+	defer cancel()
+	err := check(ctx)
+	if isFinal(err) {
+		return false, err
+	}
+	return err == nil, nil
+}
+
+// settleAbsences has run make the check, if one is due.
+func (c *Cluster) settleAbsences(ctx context.Context, run func(context.Context, func(context.Context) error) (passed bool, _ error)) error {
 	a := &c.absences
 	a.mu.Lock()
 	check, due := a.check, a.checked < a.count || time.Since(a.heardAt) > absentAfter
@@ -64,7 +87,7 @@ func (c *Cluster) SettleAbsences(ctx context.Context) error {
 	count := a.count
 	a.mu.Unlock()
 
-	if err := check(ctx); err != nil {
+	if passed, err := run(ctx, check); !passed {
 		return err
 	}
 	a.mu.Lock()

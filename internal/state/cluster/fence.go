@@ -160,8 +160,8 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 			return catalog.Result{}, err
 		}
 		// Consumers do not wait for a stamp. In a catalog that was put back they would read
-		// these events at offsets that others have. The store has just been used anyway.
-		if err := c.SettleAbsences(ctx); err != nil {
+		// these events at offsets that others have.
+		if err := c.settleAbsences(ctx, checkBriefly); err != nil {
 			return catalog.Result{}, err
 		}
 	}
