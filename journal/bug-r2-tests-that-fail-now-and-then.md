@@ -58,6 +58,11 @@ and ran into its client's timeout as it created topics. That is unchanged.
 `TestEtcdKeepsTheContract/LimitsAreExact` failed once, with the race detector on a machine with over ten times more work than cores: its commit of 1 MiB took more than the 2 s that a commit has.
 It now sends the two commits that just fit again after that timeout. A refusal still fails it at once.
 
+## A reader whose broker leaves
+
+`TestNoBrokerLeavesWhenTheStoreIsDownForAll` failed once as it read its topic back, just when a broker was avoided for being slow. franz-go took a new connection that was closed for a missing password.
+That the broker had dismissed it is the likely cause; it was not made to happen again. The harness's reader now tries again, as its producer already did.
+
 ## The witness of `fresh-topic`
 
 It is the first thing in `test/promises` to fail on a starved machine: in four runs of its tests, with the race detector and many times more work than cores. Each request of its round waits for the transcript,
