@@ -81,6 +81,8 @@ func converts(to, from *column.Column) bool {
 	isText := func(k column.Kind) bool { return k == column.String || k == column.Binary }
 	isRecord := func(k column.Kind) bool { return k == column.Struct || k == column.Boolean }
 	switch {
+	case to.Kind == column.Decimal || from.Kind == column.Decimal:
+		return convertsDecimal(to, from)
 	case to.Kind != from.Kind:
 		return isNumber(to.Kind) && isNumber(from.Kind) || isText(to.Kind) && isText(from.Kind) || isRecord(to.Kind) && isRecord(from.Kind)
 	case to.Kind == column.List:
@@ -302,6 +304,10 @@ func (s *Shredder) copyCells(to, from *column.Vector) {
 }
 
 func addConverted(to *column.Vector, rep uint8, from *column.Vector, value int) (fits bool) {
+	sameDigits := to.Leaf.Precision == from.Leaf.Precision && to.Leaf.Scale == from.Leaf.Scale
+	if !sameDigits { // only decimals have any
+		return addConvertedDecimal(to, rep, from, value)
+	}
 	if from.Leaf.HoldsBytes {
 		b := from.At(value)
 		fits = to.Leaf.Kind != column.String || from.Leaf.Kind == column.String || utf8.Valid(b)

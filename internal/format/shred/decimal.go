@@ -1,0 +1,71 @@
+package shred
+
+import (
+	"math/big"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// bigPowersOfTen goes up to the most digits that a decimal can have. Nothing may change them.
+var bigPowersOfTen = func() (powers [column.MaxPrecision + 1]*big.Int) {
+	for i := range powers {
+		powers[i] = new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(i)), nil)
+	}
+	return powers
+}()
+
+// convertsDecimal is converts for two types of which one at least is a decimal. An integer that
+// becomes a decimal with a fraction may well have counted cents, so those two stay apart.
+func convertsDecimal(to, from *column.Column) bool {
+	isWhole := func(c *column.Column) bool {
+		return c.Kind == column.Int || c.Kind == column.Long || c.Kind == column.Decimal && c.Scale == 0
+	}
+	return to.Kind == from.Kind || isWhole(to) && isWhole(from)
+}
+
+// addConvertedDecimal is addConverted for such types. It rounds nothing.
+func addConvertedDecimal(to *column.Vector, rep uint8, from *column.Vector, value int) (fits bool) {
+	n := unscaledAt(from, value)
+	if shift := to.Leaf.Scale - from.Leaf.Scale; shift > 0 {
+		n.Mul(n, bigPowersOfTen[shift])
+	} else if shift < 0 {
+		if _, rest := n.QuoRem(n, bigPowersOfTen[-shift], new(big.Int)); rest.Sign() != 0 {
+			return false
+		}
+	}
+	switch to.Leaf.Kind {
+	case column.Decimal:
+		fits = n.CmpAbs(bigPowersOfTen[to.Leaf.Precision]) < 0
+	case column.Long:
+		fits = n.IsInt64()
+	default:
+		fits = n.IsInt64() && n.Int64() == int64(int32(n.Int64()))
+	}
+	switch width := to.Leaf.Width; {
+	case !fits:
+	case width == 0:
+		to.AddNumber(rep, n.Int64())
+	default:
+		if n.Sign() < 0 {
+			n.Add(n, modulusOf(width))
+		}
+		to.AddBytes(rep, n.FillBytes(make([]byte, width)))
+	}
+	return fits
+}
+
+// unscaledAt returns an integer, or the digits of a decimal.
+func unscaledAt(v *column.Vector, value int) *big.Int {
+	if !v.Leaf.HoldsBytes {
+		return big.NewInt(v.Numbers[value])
+	}
+	b := v.At(value)
+	n := new(big.Int).SetBytes(b)
+	if int8(b[0]) < 0 {
+		n.Sub(n, modulusOf(len(b)))
+	}
+	return n
+}
+
+// modulusOf returns what two's complement adds to a negative number of so many bytes.
+func modulusOf(width int) *big.Int { return new(big.Int).Lsh(big.NewInt(1), uint(8*width)) }
