@@ -30,6 +30,9 @@ from any backup that has one as new as the table's files. Before, only the very 
 From format level 3 a repair reads the first page group of the 32 newest and the 32 oldest files of each band, and stores what it finds in the layout (`is_json`). A column that shapes only skip is text if a cell of it is no JSON.
 In 1,500 random histories, none of 7,223 findings was wrong. **Test:** `TestADerivedLayoutTellsTextFromJSONTextByItsRows`. **Cost:** those reads, in such a repair only, and a field in version 3 of the layout.
 
-**Still open** where the rows that are read tell nothing: a column of JSON text whose own version has no rows among them has only cells that a text could have too
-(`TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft`). Level 2 has no place for the finding (`TestAtLevelTwoADerivedLayoutTellsTextFromJSONTextByItsRows`).
+**When the samples do not tell.** A column of JSON text whose own version has no rows left has only cells that a text could have too. But the member is then in its text column as well, without the quotes.
+A column that no shape renders, and whose cells in a page group are just a sibling's in quotes, is now taken for JSON text, and the reverse for text (`TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft`).
+And while a pair such as `city` and `city_json` is in doubt, the repair reads on through whole files (`TestADerivedLayoutTellsJSONTextThatIsInNoneOfItsSamples`). **Cost:** up to 1 GiB or 4,096 page groups, and one more file.
+
+**Still open** where all those rows tell nothing. Level 2 has no place for the finding (`TestAtLevelTwoADerivedLayoutTellsTextFromJSONTextByItsRows`).
 These are expected to fail, and so is `TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema`, which has no rows at all.

@@ -2,6 +2,7 @@ package shred
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -17,6 +18,8 @@ type textSigns struct {
 	verbatim bool // a shape renders a cell as it is, which it does only with JSON text
 	encoded  bool // a shape quotes a cell, or renders it in Avro or Protobuf
 	notJSON  bool // a cell is none
+	quoting  bool // in some rows, each cell is a sibling's in quotes
+	quoted   bool // it is that sibling
 }
 
 // Add looks at some rows. It takes the vectors of all their leaves, and that of their shapes.
@@ -24,6 +27,7 @@ func (v *TextSurvey) Add(vectors []column.Vector, shapes *column.Vector) {
 	if v.signs == nil {
 		v.signs = map[int]*textSigns{}
 	}
+	var texts []*column.Vector
 	for i := range vectors {
 		cells := &vectors[i]
 		if cells.Leaf.ID < column.FirstTypedID || cells.Leaf.Kind != column.String {
@@ -32,14 +36,44 @@ func (v *TextSurvey) Add(vectors []column.Vector, shapes *column.Vector) {
 		if v.signs[cells.Leaf.ID] == nil {
 			v.signs[cells.Leaf.ID] = &textSigns{}
 		}
+		texts = append(texts, cells)
 		signs := v.signs[cells.Leaf.ID]
 		for value := 0; value < cells.Values() && !signs.notJSON; value++ {
 			signs.notJSON = !json.Valid(cells.At(value))
 		}
 	}
+	v.addEchoes(texts)
 	for value := range shapes.Values() {
 		v.addShape(shapes.At(value))
 	}
+}
+
+// addEchoes looks for a JSON member that is in two columns, as "Oslo" and as Oslo. That tells
+// which is which, even if all the rows of the version that made one of them have expired.
+func (v *TextSurvey) addEchoes(texts []*column.Vector) {
+	for _, cells := range texts {
+		for _, sibling := range texts {
+			if !v.signs[cells.Leaf.ID].notJSON && cells.Leaf.Parent == sibling.Leaf.Parent && quotes(cells, sibling) {
+				v.signs[cells.Leaf.ID].quoting = true
+				v.signs[sibling.Leaf.ID].quoted = true
+			}
+		}
+	}
+}
+
+// quotes reports whether a has cells, and they are just the JSON strings of b's, in the same rows.
+func quotes(a, b *column.Vector) bool {
+	if a.Values() == 0 || a.Values() != b.Values() {
+		return false
+	}
+	for value := range a.Values() {
+		var text string
+		cell := a.At(value)
+		if len(cell) == 0 || cell[0] != '"' || json.Unmarshal(cell, &text) != nil || text != string(b.At(value)) {
+			return false
+		}
+	}
+	return slices.Equal(a.Def, b.Def)
 }
 
 // addShape steps through a shape as Render does.
@@ -82,7 +116,30 @@ func (v *TextSurvey) IsJSON() map[int]bool {
 		case !signs.verbatim && signs.notJSON:
 			// Shapes only skip an echo, which is all that is left of a version whose own rows have expired.
 			isJSON[id] = false
+		case !signs.verbatim && signs.quoting != signs.quoted:
+			isJSON[id] = signs.quoting
 		}
 	}
 	return isJSON
+}
+
+// Doubts reports whether further rows could matter: two of columns may be
+// one field's text and JSON text, and the rows so far leave one of them open.
+func (v *TextSurvey) Doubts(columns []column.Column) bool { return hasUntoldPair(columns, v.IsJSON()) }
+
+func hasUntoldPair(columns []column.Column, isJSON map[int]bool) bool {
+	isUntold := func(c column.Column) bool {
+		_, told := isJSON[innermost(c).ID]
+		return !told
+	}
+	for _, c := range columns {
+		isOpenSecond := func(other column.Column) bool {
+			isMadeUp := other.Name == c.Name+"_json" || other.Name == c.Name+"_"+string(c.Kind)
+			return isMadeUp && other.Kind == c.Kind && innermost(other).Kind == column.String && (isUntold(c) || isUntold(other))
+		}
+		if innermost(c).Kind == column.String && slices.ContainsFunc(columns, isOpenSecond) || hasUntoldPair(c.Children, isJSON) {
+			return true
+		}
+	}
+	return false
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,6 +22,14 @@ import (
 
 // maxLayoutFiles is how many of a chain's newest files are asked for their columns.
 const maxLayoutFiles = 32
+
+// maxSurveyBytes bounds what is read of a table whose samples leave in doubt which columns hold JSON text.
+// The columns may be null in every row, and the table is not folded until the repair is done.
+// A request counts for at least leastSurveyBytes.
+const (
+	maxSurveyBytes   = 1 << 30
+	leastSurveyBytes = 256 << 10
+)
 
 // decodeKeys decodes a table's keys, as far as they can be. It plans the mend of
 // the first that cannot, and reports whether the rest of the table can be looked at.
@@ -83,7 +92,7 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 		return fmt.Errorf("catalog key %s is damaged, and no backup has its value; see docs/recovery.md", item.Key)
 	}
 
-	layout, samples, err := t.deriveLayout(ctx)
+	layout, files, err := t.deriveLayout(ctx)
 	if err != nil {
 		return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
 	}
@@ -92,7 +101,7 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 		layout = past
 		action = "put back an earlier layout from a backup; no table file is newer than that"
 	} else if layout.Extra && t.cluster.Level() >= level.Fills {
-		if layout.IsJSON, err = t.surveyTexts(ctx, layout, samples); err != nil {
+		if layout.IsJSON, err = t.surveyTexts(ctx, layout, files); err != nil {
 			return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
 		}
 	}
@@ -117,20 +126,23 @@ func (t *tableLook) pastLayoutFor(derived tablefile.Layout, values []catalog.Ite
 	return tablefile.Layout{}, false
 }
 
+// layoutFiles are all of a table's files. samples are the newest and the oldest of each band.
+type layoutFiles struct{ samples, others []*index.Node }
+
 // deriveLayout returns a layout with the columns of the newest files. Layouts only
-// grow, so those are all that any file has. samples are those files, and then the oldest ones.
-func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, samples []*index.Node, _ error) {
-	var files, oldest []*index.Node
+// grow, so those are all that any file has.
+func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ layoutFiles, _ error) {
+	var files, oldest, others []*index.Node
 	for _, p := range t.table.Proposals {
 		files = append(files, index.FileNode(p.Object, p.Info))
 	}
 	for _, band := range t.table.Root.Bands() {
 		chain, err := t.readChain(ctx, band)
 		if err != nil {
-			return tablefile.Layout{}, nil, err
+			return tablefile.Layout{}, layoutFiles{}, err
 		}
 		if slices.ContainsFunc(chain, func(s stretch) bool { return s.lost != "" }) {
-			return tablefile.Layout{}, nil, errors.New("the index is damaged too")
+			return tablefile.Layout{}, layoutFiles{}, errors.New("the index is damaged too")
 		}
 		chain = slices.DeleteFunc(chain, func(s stretch) bool { return !s.node.HasObject() })
 		// Names sort by age. A file of the oldest rows may be the one that was written last.
@@ -141,6 +153,8 @@ func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, sampl
 				files = append(files, s.node)
 			case i < maxLayoutFiles:
 				oldest = append(oldest, s.node)
+			default:
+				others = append(others, s.node)
 			}
 		}
 	}
@@ -159,37 +173,64 @@ func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, sampl
 			return err
 		})
 		if err != nil {
-			return tablefile.Layout{}, nil, err
+			return tablefile.Layout{}, layoutFiles{}, err
 		}
 		newest = slices.MaxFunc([]tablefile.Layout{newest, layout}, func(a, b tablefile.Layout) int { return cmp.Compare(a.Version, b.Version) })
 	}
-	return newest, append(files, oldest...), nil
+	return newest, layoutFiles{samples: append(files, oldest...), others: others}, nil
 }
 
-// surveyTexts finds out which of a derived layout's columns hold JSON text, from the first page group of
-// each file. It passes over damage: the rest of the repair mends that, and needs a layout first.
-func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, files []*index.Node) (map[int]bool, error) {
+// surveyTexts finds out which of a derived layout's columns hold JSON text, from the first page group of each
+// sample. While that leaves a doubt it reads on, through whole files.
+func (t *tableLook) surveyTexts(ctx context.Context, layout tablefile.Layout, files layoutFiles) (map[int]bool, error) {
 	var survey shred.TextSurvey
-	for _, file := range files {
-		if !file.HasObject() || len(layout.Typed) == 0 {
-			continue
-		}
-		err := inspect.Confirm(ctx, func(ctx context.Context) error {
-			footer, err := t.readFooter(ctx, file.Object, file.Footer)
-			if err != nil || len(footer.Groups) == 0 {
-				return err
-			}
-			data, err := objstore.GetAll(ctx, t.store, file.Object, footer.Groups[0].Ranges())
-			if err != nil {
-				return err
-			}
-			return footer.SurveyTexts(0, data, &survey)
-		})
-		if err != nil && !inspect.Damage(err) {
+	if len(layout.Typed) == 0 {
+		return nil, nil
+	}
+	for _, file := range files.samples {
+		if _, err := t.surveyFile(ctx, file, &survey, 1); err != nil {
 			return nil, err
 		}
 	}
+	bytesLeft := maxSurveyBytes
+	for _, file := range slices.Concat(files.others, files.samples) {
+		if bytesLeft <= 0 || !survey.Doubts(layout.Typed) {
+			break
+		}
+		readBytes, err := t.surveyFile(ctx, file, &survey, math.MaxInt)
+		if err != nil {
+			return nil, err
+		}
+		bytesLeft -= readBytes
+	}
 	return survey.IsJSON(), nil
+}
+
+// surveyFile shows a survey the first page groups of a file. It passes over
+// damage: the rest of the repair mends that, and needs a layout first.
+func (t *tableLook) surveyFile(ctx context.Context, file *index.Node, survey *shred.TextSurvey, groups int) (readBytes int, _ error) {
+	if !file.HasObject() {
+		return 0, nil
+	}
+	var footer *tablefile.Footer
+	err := inspect.Confirm(ctx, func(ctx context.Context) (err error) {
+		footer, err = t.readFooter(ctx, file.Object, file.Footer)
+		return err
+	})
+	for group := 0; err == nil && group < min(groups, len(footer.Groups)); group++ {
+		err = inspect.Confirm(ctx, func(ctx context.Context) error {
+			data, err := objstore.GetAll(ctx, t.store, file.Object, footer.Groups[group].Ranges())
+			if err != nil {
+				return err
+			}
+			readBytes += max(len(data), leastSurveyBytes)
+			return footer.SurveyTexts(group, data, survey)
+		})
+	}
+	if inspect.Damage(err) {
+		return readBytes, nil
+	}
+	return readBytes, err
 }
 
 // skippedVersions is more than a layout grows between two files.

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"testing/synctest"
 
@@ -117,9 +118,38 @@ func TestADerivedLayoutTellsTextFromJSONTextByItsRows(t *testing.T) {
 	}
 }
 
-// The first column has only "Oslo" with its quotes, which a text may be too.
+// The first column has only "Oslo" with its quotes, which a text may be too. But the second has the same without them.
 func TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft(t *testing.T) {
-	knownbug.Shows(t, cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{0, 1}))
+	if err := cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{0, 1}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADerivedLayoutTellsJSONTextThatIsInNoneOfItsSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		table := s.Table(s.orders)
+		next := table.Layout
+		next.Extra = true
+		next = must(shred.Evolve(next, []shred.Schema{
+			{ID: 1, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + mixedType + `}}}`},
+			{ID: 2, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + textType + `}}}`},
+		}))
+		s.write(table.SetLayout(next).Then...)
+		s.Value = `{}`
+		s.grow(33)
+		s.Value = `{"city":"Oslo"}`
+		s.grow(1)
+		s.Value = `{}`
+		s.grow(33)
+
+		s.write(catalog.Put(index.LayoutKey(s.orders.ID), []byte("?")))
+		s.repair()
+		want := map[int]bool{next.Typed[0].ID: true, next.Typed[1].ID: false}
+		if got := s.Table(s.orders).Layout.IsJSON; !maps.Equal(got, want) {
+			t.Errorf("the repair found %v; want %v", got, want)
+		}
+	})
 }
 
 func TestAtLevelTwoADerivedLayoutTellsTextFromJSONTextByItsRows(t *testing.T) {
