@@ -38,4 +38,16 @@ With the fix all nine gave the right rows to plain queries, and all but 1.5.0 an
 `TestAnOlderDuckDBIsKeptFromTimeTravelOnLive` checks the answers, and runs no DuckDB.
 
 **Still open** for 1.5.0 and 1.5.1, in the last five minutes of `live`: neither of the two things that tell time travel from a plain query works there, so we could only refuse them `live` altogether.
+Their source shows why. Every query scans with the snapshot's schema, and all schemas are parsed at the load. Time travel differs only in that it binds its names against the snapshot's schema too.
+We gave the real 1.5.1 these answers through a proxy, and kept none:
+
+| The snapshot has | Plain queries | Time travel to a minute ago |
+|---|---|---|
+| A schema with a name twice, an unknown type, or no column | fail | fails |
+| A schema with a further, required column | right | gives the present |
+| A schema with other names for the same field ids | the three that we tried were right | fails if it names a column, but `count(*)` and `SELECT *` give the present |
+| A date two seconds back | fail in a transaction that is older than that, as they would on a client whose clock is behind | fails |
+
+The third is half a fix, and would have every plain query of two releases that CI does not run scan under false names. The fourth breaks plain queries to mend rare ones.
+
 And by reading, for 1.5.2 and 1.5.3 at format level 1, where every lower schema id may be in use. Test: `TestAnOlderDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot`.
