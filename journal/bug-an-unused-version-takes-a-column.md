@@ -1,11 +1,19 @@
-# Open: a version that a table never meets takes a field's column
+# A version that a table never meets took a field's column
 
-**How it shows.** Found by an independent tester of the tables. To turn `order_id` from int to string, a topic is deleted, a second version is registered, and the topic is made again. In the new table `order_id` is an int, and null in every row.
-The values are in `order_id_string`. If the subject is deleted too, the column is a string.
+**How it showed.** Found by an independent tester of the tables. To turn `order_id` from int to string, a topic was deleted, a second version was registered, and the topic was made again. In the new table `order_id` was an int, and null in every row.
+The values were in `order_id_string`.
 
-**Cause.** All versions of a subject get their columns before any event comes, and the oldest chooses first.
+**Cause.** All versions of a subject got their columns before any event came, and the oldest chose first.
 
-**What is left to try.** Nothing has been built. Letting the newest choose first would only move the fault, to a topic that is filled with its old events. A version that wants another's name for an unrelated type
-could wait until an event names it, as a Protobuf message does. That changes how every new table is laid out, and needs its own tests of defaults, renames and backfill.
+**Fix.** Letting the newest choose first would only move the fault, to a topic that is filled with its old events. So a table without rows or columns stores no columns yet, if a field would get two that cannot copy each other.
+Its first events end the wait, in `live` or in a fold, whichever is first. All versions are then planned in the same order as before, and the column of the version that the events name and fit trades its name with the oldest's (`shred.NameRivals`).
+Ids, plans and fills are as they were, so the stored format is too, and a repair ties the versions to the same columns. A table that has rows never waits, since they may need a backfill.
 
-**Test.** `TestAVersionThatANewTableNeverMeetsTakesNoColumn`, expected to fail.
+**Tests.** `TestAVersionThatANewTableNeverMeetsTakesNoColumn`, `TestTheFirstEventsVersionHasTheColumnOfItsFieldsName`, `TestATableWaitsForEventsOnlyIfItIsEmptyAndANameIsInDoubt`.
+
+**Cost.** Until such a table has an event, a query that names one of its fields is an error, and each load of it parses its schemas again. Its first file is written twice.
+If one subject has several record types that want a name for different types, the first that is produced gets it, and no longer the first that was registered.
+
+**Still open.** The oldest version keeps the name before format level 3, if a node of `d8df9b6` makes the layout, and if the first events name no version that is live, as with a null value.
+It does in a subject with a JSON Schema too (`TestAJSONSchemaThatANewTableNeverMeetsTakesNoColumn`, expected to fail). Plain JSON names no schema, and with `table.columns=schema` nothing looks at it before
+its row is written, so a table that waited would show rows without columns. Waiting only where JSON is surveyed has not been tried.

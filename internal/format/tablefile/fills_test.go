@@ -562,17 +562,6 @@ func TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 	knownbug.Shows(t, verdict)
 }
 
-func TestAVersionThatANewTableNeverMeetsTakesNoColumn(t *testing.T) {
-	const value = "\x00\x00\x00\x00\x02\x02a"
-	layout := related(Layout{Extra: true}, avroVersion(`{"name":"id","type":"int"}`), avroVersion(`{"name":"id","type":"string"}`))
-	data, _ := write(t, layout, eventsOf(value), 1)
-	var verdict error
-	if cells := cellsOf(t, data, value); cells != "id=a" {
-		verdict = fmt.Errorf("the table's only row has %v", cells)
-	}
-	knownbug.Shows(t, verdict)
-}
-
 // The double then comes before a column with a lower id.
 func TestANewTablesColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 	price := func(kind string) shred.Schema {

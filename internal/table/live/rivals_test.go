@@ -1,0 +1,114 @@
+package live_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/table/live"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+func avroID(kind string) schema.Draft {
+	return schema.Draft{Text: `{"type":"record","name":"R","fields":[{"name":"id","type":"` + kind + `"}]}`}
+}
+
+// A typedTopic is new, and its broker has a schema registry.
+type typedTopic struct {
+	*broker
+	x       *topic.Topic
+	schemas *schema.Registry
+}
+
+func newTypedTopic(t *testing.T) typedTopic {
+	b := newBroker(t)
+	schemas := schema.New(schema.Config{Catalog: b.Catalog, Cluster: b.Cluster, Topics: b.Topics, Logger: b.Logger})
+	b.Loader = live.New(live.Config{
+		Catalog: b.Catalog, Store: b.Store, Bucket: tabletest.Bucket, Cluster: b.Cluster, Topics: b.Topics,
+		Schemas: schemas, MemoryBytes: 64 << 20, Logger: b.Logger,
+	})
+	return typedTopic{b, b.Create("x", 1), schemas}
+}
+
+// register gives the versions ids from 1.
+func (n typedTopic) register(versions ...schema.Draft) {
+	_, err := n.schemas.SetLevel(n.t.Context(), "x-value", "NONE")
+	n.Must(err)
+	for _, d := range versions {
+		_, err := n.schemas.Register(n.t.Context(), "x-value", d)
+		n.Must(err)
+	}
+}
+
+// produce takes a value that begins with its schema's id.
+func (n typedTopic) produce(value string) {
+	n.Value = "\x00\x00\x00\x00" + value
+	n.Produce(n.x)
+}
+
+// columnsAt queries live, and then spells out the stored layout's columns.
+func (n typedTopic) columnsAt(rows int) string {
+	n.expect(n.x, rows)
+	var all []string
+	for _, c := range n.Table(n.x).Layout.Typed {
+		all = append(all, fmt.Sprint(c.Name, ":", c.Kind))
+	}
+	return strings.Join(all, " ")
+}
+
+func TestAVersionThatANewTableNeverMeetsTakesNoColumn(t *testing.T) {
+	const number, text = "\x01\x0e", "\x02\x02a"
+	for _, c := range []struct{ first, second, want string }{
+		{text, number, "id:string id_int:int"},
+		{number, text, "id:int id_string:string"},
+	} {
+		n := newTypedTopic(t)
+		n.register(avroID("int"), avroID("string"))
+		if got := n.columnsAt(0); got != "" {
+			t.Errorf("before any event the table has %s", got)
+		}
+		// Once live has shown a column, it keeps its name.
+		for i, value := range []string{c.first, c.second} {
+			n.produce(value)
+			if got := n.columnsAt(i + 1); got != c.want {
+				t.Errorf("after %q the table has %s; want %s", value, got, c.want)
+			}
+		}
+	}
+}
+
+func TestATableWaitsForEventsOnlyIfItIsEmptyAndANameIsInDoubt(t *testing.T) {
+	n := newTypedTopic(t)
+	n.register(avroID("string"), avroID("bytes"))
+	if got := n.columnsAt(0); got != "id:string id_binary:binary" {
+		t.Errorf("a table whose columns copy each other has %q", got)
+	}
+
+	n = newTypedTopic(t)
+	n.produce("\x01\x0e")
+	n.Propose(n.x)
+	n.Commit(n.x)
+	n.register(avroID("int"), avroID("string"))
+	if got := n.columnsAt(1); got != "id:int id_string:string" {
+		t.Errorf("a table with rows has %q", got)
+	}
+}
+
+func TestAJSONSchemaThatANewTableNeverMeetsTakesNoColumn(t *testing.T) {
+	id := func(kind string) schema.Draft {
+		return schema.Draft{Type: shred.JSON, Text: `{"type":"object","properties":{"id":{"type":"` + kind + `"}}}`}
+	}
+	n := newTypedTopic(t)
+	n.register(id("integer"), id("string"))
+	n.produce("\x02" + `{"id":"a"}`)
+	var verdict error
+	if got := n.columnsAt(1); !strings.HasPrefix(got, "id:string") {
+		verdict = errors.New("the table has " + got)
+	}
+	knownbug.Shows(t, verdict)
+}
