@@ -7,13 +7,13 @@ The values were in `order_id_string`.
 
 **Fix.** Letting the newest choose first would only move the fault, to a topic that is filled with its old events. So a table without rows or columns stores no columns yet, if a field would get two that cannot copy each other.
 Its first events end the wait, in `live` or in a fold, whichever is first. All versions are then planned in the same order as before, and the column of the version that the events name and fit trades its name with the oldest's (`shred.NameRivals`).
-Ids, plans and fills are as they were, so the stored format is too, and a repair ties the versions to the same columns. A table that has rows never waits, since they may need a backfill.
+Ids, plans and fills are as they were, so the stored format is too, and a repair ties the versions to the same columns. Plain JSON counts for the latest JSON Schema. A table that has rows never waits, since they may need a backfill.
 
-**Tests.** `TestAVersionThatANewTableNeverMeetsTakesNoColumn`, `TestTheFirstEventsVersionHasTheColumnOfItsFieldsName`, `TestATableWaitsForEventsOnlyIfItIsEmptyAndANameIsInDoubt`.
+**Tests.** `TestAVersionThatANewTableNeverMeetsTakesNoColumn`, `TestAJSONSchemaThatANewTableNeverMeetsTakesNoColumn`, `TestJSONIsGivenBackFromColumnsThatHaveTradedNames`, `TestTheFirstEventsVersionHasTheColumnOfItsFieldsName`, `TestATableWaitsForEventsOnlyIfItIsEmptyAndANameIsInDoubt`.
 
 **Cost.** Until such a table has an event, a query that names one of its fields is an error, and each load of it parses its schemas again. Its first file is written twice.
 If one subject has several record types that want a name for different types, the first that is produced gets it, and no longer the first that was registered.
 
-**Still open.** The oldest version keeps the name before format level 3, if a node of `d8df9b6` makes the layout, and if the first events name no version that is live, as with a null value.
-It does in a subject with a JSON Schema too (`TestAJSONSchemaThatANewTableNeverMeetsTakesNoColumn`, expected to fail). Plain JSON names no schema, and with `table.columns=schema` nothing looks at it before
-its row is written, so a table that waited would show rows without columns. Waiting only where JSON is surveyed has not been tried.
+**Still open.** The oldest version keeps the name before format level 3, and if a node of `d8df9b6` makes the layout. It does if the first events follow no version that is live, as with a null value
+(`TestAVersionThatANewTableNeverMeetsTakesNoColumnThoughItsFirstValueNamesNoSchema`, expected to fail): waiting on would need a way to tell those rows from ones that await a backfill.
+And it does with a JSON Schema that describes no object, or with `table.columns=schema`. Nothing looks at such plain JSON before its row is written, so a table that waited would show rows without columns.

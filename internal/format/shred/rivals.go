@@ -10,30 +10,39 @@ import (
 // are rivals. The oldest version's has the field's name. A new table may never meet that version, and a
 // query of the name would then find only nulls. So such a table waits for its first events, and their
 // version's column takes the name. As in doubles.go, only names and places change, and before any query has seen them.
-//
-// A table with a JSON Schema does not wait: its values need not name their schema.
 
 // HasRivals reports whether NameRivals could change l, given the right events.
-func (l Layout) HasRivals() bool {
-	return l.isAlwaysNamed() && hasRivals(l.Typed, newHistory(l, nil))
+func (l Layout) HasRivals() bool { return !l.hasBareJSON() && newRivalNamer(&l).hasRivals(l.Typed) }
+
+// hasBareJSON reports whether l types JSON values that are not objects. A Survey does not notice plain ones.
+func (l Layout) hasBareJSON() bool {
+	return slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Root.Wire == wireBare })
 }
 
-// isAlwaysNamed reports whether every value that l types names its schema.
-func (l Layout) isAlwaysNamed() bool {
-	return l.Inferred == nil && !slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Type == JSON })
-}
-
-func hasRivals(columns []column.Column, h *history) bool {
+func (n *rivalNamer) hasRivals(columns []column.Column) bool {
 	for i := range columns {
-		isRival := func(j int) bool { return areRivals(&columns[i], &columns[j]) }
-		if slices.ContainsFunc(h.secondColumns(columns, i), isRival) || hasRivals(columns[i].Children, h) {
+		isRival := func(j int) bool { return n.areRivals(&columns[i], &columns[j]) }
+		if slices.ContainsFunc(n.history.secondColumns(columns, i), isRival) || n.hasRivals(columns[i].Children) {
 			return true
 		}
 	}
 	return false
 }
 
-func areRivals(a, b *column.Column) bool { return !converts(a, b) }
+func (n *rivalNamer) areRivals(a, b *column.Column) bool {
+	return !converts(a, b) && !(n.hasJSON && n.mayEcho(a, b))
+}
+
+// mayEcho reports whether one JSON value can be in both columns: see echo.go.
+func (n *rivalNamer) mayEcho(a, b *column.Column) bool {
+	switch {
+	case n.history.meanings[a.ID].text == textOfJSON, n.history.meanings[b.ID].text == textOfJSON:
+		return true
+	case a.Kind == column.List && b.Kind == column.List:
+		return n.mayEcho(&a.Children[0], &b.Children[0])
+	}
+	return jsonTypeOf(a.Kind) == jsonTypeOf(b.Kind)
+}
 
 // secondColumns returns the indexes of the other columns of the field whose name columns[i] has.
 func (h *history) secondColumns(columns []column.Column, i int) (others []int) {
@@ -55,11 +64,11 @@ func (h *history) secondColumns(columns []column.Column, i int) (others []int) {
 // NameRivals returns l with each field's name on a column that the named schemas fill,
 // if old has no columns. named are the ids of those that the table's first events have.
 func NameRivals(old, l Layout, named []int) Layout {
-	if len(old.Typed) > 0 || len(named) == 0 || !l.isAlwaysNamed() {
+	if len(old.Typed) > 0 || len(named) == 0 || l.hasBareJSON() {
 		return l
 	}
 	l.Typed = column.Clone(l.Typed)
-	n := rivalNamer{binder: newBinder(&l, newHistory(l, nil)), filled: origins{}}
+	n := newRivalNamer(&l)
 	for _, p := range l.Plans {
 		if slices.Contains(named, p.SchemaID) {
 			n.filled.addOwn(p.Root)
@@ -72,7 +81,13 @@ func NameRivals(old, l Layout, named []int) Layout {
 // A rivalNamer holds the state of one NameRivals.
 type rivalNamer struct {
 	*binder
-	filled origins // the columns of the named schemas
+	hasJSON bool    // some plan is a JSON Schema's
+	filled  origins // the columns of the named schemas
+}
+
+func newRivalNamer(l *Layout) *rivalNamer {
+	hasJSON := slices.ContainsFunc(l.Plans, func(p Plan) bool { return p.Type == JSON })
+	return &rivalNamer{binder: newBinder(l, newHistory(*l, nil)), hasJSON: hasJSON, filled: origins{}}
 }
 
 func (n *rivalNamer) isFilled(c *column.Column) bool {
@@ -96,7 +111,7 @@ func (n *rivalNamer) heirOf(columns []column.Column, i int) int {
 		return -1
 	}
 	heirs := slices.DeleteFunc(n.history.secondColumns(columns, i), func(j int) bool { return !n.isFilled(&columns[j]) })
-	hasCopies := slices.ContainsFunc(heirs, func(j int) bool { return !areRivals(&columns[i], &columns[j]) })
+	hasCopies := slices.ContainsFunc(heirs, func(j int) bool { return !n.areRivals(&columns[i], &columns[j]) })
 	if len(heirs) == 0 || hasCopies {
 		return -1
 	}

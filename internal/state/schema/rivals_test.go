@@ -35,6 +35,7 @@ func TestTheFirstEventsVersionHasTheColumnOfItsFieldsName(t *testing.T) {
 		{avro(within(integer), text), "\x02\x02a", "price:string price_struct<price:int>", "price"},
 		{avro(list(integer), list(text)), "\x02\x02\x02a\x00", "price<element:string> price_list<element:int>", "element"},
 		{[]Draft{protobuf("int64"), protobuf("string")}, "\x02\x00\x0a\x01a", "price:string price_long:long", "price"},
+		{[]Draft{jsonPrice(`{"type":"string"}`), jsonPrice(`{"type":"integer"}`)}, "\x02" + `{"price":7}`, "price:long price_string:string", "price"},
 		// Other binary values can begin as if they named a schema.
 		{avro(integer, text), "\x02\x7f", "price:int price_string:string", ""},
 	} {

@@ -96,10 +96,15 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	if survey != nil && !next.Whole {
 		evolved, err := l.Schemas.Evolve(t.Name, next, survey.Schemas())
 		isFirst := len(old.Typed) == 0 && l.Cluster.Level() >= level.Fills
+		// Plain JSON names no schema. It follows the latest, and is surveyed only where it could be inferred.
+		surveysAll := evolved.PlainJSON == 0 || columns == topic.ColumnsAuto
+		onlyPlainJSON := !survey.Empty() && len(survey.Schemas()) == 0
 		switch {
 		case err != nil:
 			l.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", t.Name, "error", err)
-		case mayWait && isFirst && evolved.HasRivals(): // see shred.NameRivals
+		case mayWait && isFirst && surveysAll && evolved.HasRivals(): // see shred.NameRivals
+		case isFirst && onlyPlainJSON && evolved.PlainJSON != 0:
+			next = shred.NameRivals(next, evolved, []int{evolved.PlainJSON})
 		default:
 			next = evolved
 		}

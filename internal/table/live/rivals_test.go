@@ -99,15 +99,40 @@ func TestATableWaitsForEventsOnlyIfItIsEmptyAndANameIsInDoubt(t *testing.T) {
 	}
 }
 
+func jsonID(kind string) schema.Draft {
+	return schema.Draft{Type: shred.JSON, Text: `{"type":"object","properties":{"id":` + kind + `}}`}
+}
+
 func TestAJSONSchemaThatANewTableNeverMeetsTakesNoColumn(t *testing.T) {
-	id := func(kind string) schema.Draft {
-		return schema.Draft{Type: shred.JSON, Text: `{"type":"object","properties":{"id":{"type":"` + kind + `"}}}`}
+	const integer, text, frame = `{"type":"integer"}`, `{"type":"string"}`, "\x00\x00\x00\x00"
+	for _, c := range []struct{ first, second, value, want string }{
+		{integer, text, frame + "\x02" + `{"id":"a"}`, "id:string id_long:long"},
+		{integer, text, frame + "\x01" + `{"id":1}`, "id:long id_string:string"},
+		{integer, text, `{"id":"a"}`, "id:string id_long:long"},
+		// The first column has these values too.
+		{text, `{"type":"string","format":"date"}`, `{"id":"2026-01-02"}`, "id:string id_date:date"},
+		{integer, `{"type":["integer","string"]}`, `{"id":1}`, "id:long id_json:string"},
+	} {
+		n := newTypedTopic(t)
+		n.register(jsonID(c.first), jsonID(c.second))
+		n.columnsAt(0)
+		n.Value = c.value
+		n.Produce(n.x)
+		if got := n.columnsAt(1); got != c.want {
+			t.Errorf("after %q the table has %s; want %s", c.value, got, c.want)
+		}
 	}
+}
+
+func TestAVersionThatANewTableNeverMeetsTakesNoColumnThoughItsFirstValueNamesNoSchema(t *testing.T) {
 	n := newTypedTopic(t)
-	n.register(id("integer"), id("string"))
-	n.produce("\x02" + `{"id":"a"}`)
+	n.register(avroID("int"), avroID("string"))
+	n.Value = "no schema"
+	n.Produce(n.x)
+	n.Propose(n.x)
+	n.produce("\x02\x02a")
 	var verdict error
-	if got := n.columnsAt(1); !strings.HasPrefix(got, "id:string") {
+	if got := n.columnsAt(2); !strings.HasPrefix(got, "id:string") {
 		verdict = errors.New("the table has " + got)
 	}
 	knownbug.Shows(t, verdict)
