@@ -12,11 +12,9 @@
 
 ## A table that has such a column already
 
-**PyArrow** stumbles over the name in the file, and not in the table. Parquet's footer now calls such a column `_kafka___filename`. Engines go by field id, and Tarn by its own footer, so no query and no event changes.
-In one run outside CI, PyIceberg, DuckDB, Polars, ClickHouse, Spark, Trino, Flink and `tarn sql` all read a table with the four names. **Test:** `TestAFileHasNoColumnThatPyArrowRefuses`.
-**Cost.** An earlier release cannot take such a file's columns from Parquet's footer. It needs that only to repair a file whose own footer is damaged, and which no manifest describes.
-
-**Still open:** PyIceberg fails until the files of earlier releases have been merged or have expired. Nothing has them rewritten for this alone: the index cannot tell them from the new ones.
+**Still open: PyArrow.** It stumbles over the name in the file, and not in the table. We had Parquet's footer call such a column `_kafka___filename`, and seven engines and `tarn sql` then read new files.
+An independent tester found that this broke upgrades, and it was undone. Every release checks that Parquet's footer is just what it would write itself, so the new code took older files for damaged, and older releases the new ones.
+It would need a new format level, and a rewrite of the table's files. `TestParquetsFooterKeepsANameThatPyArrowRefuses` guards the name.
 
 **Still open: Trino.** We built a catalog that gives the column another name in its answers. Trino then read `$path`, `$partition` and `$file_modified_time` rightly, with filters too.
 But Trino does not name itself: but for version numbers, its requests have the headers of Spark's. So the answer would have to go to every client of Iceberg's Java library, and queries that work would lose the column, against promise 90.

@@ -3,7 +3,7 @@
 Both were found by an independent tester of the tables. The other engines read these tables.
 
 **A name of only spaces.** One event with the key `" "` made every query fail, since Flink allows no such field. It now gets no column, and its value is in `_kafka_extra`. **Test:** `TestInferredColumns`.
-**Cost.** Other engines find such a field there too. A table that has the column already keeps it, as with [a reserved name](bug-key-that-an-engine-reserves.md).
+**Cost.** Other engines find such a field there too. At format level 1, the values of a new schema with such a field are kept whole until `tarn upgrade`. A table that has the column already keeps it, as with [a reserved name](bug-key-that-an-engine-reserves.md).
 
 ## Still open: `Value`, `Key` and `Element`
 

@@ -19,7 +19,8 @@ func firstTyped(data []byte) *parquet.Column {
 	return columns[slices.IndexFunc(columns, func(c *parquet.Column) bool { return c.ID() == column.FirstTypedID })]
 }
 
-func TestAFileHasNoColumnThatPyArrowRefuses(t *testing.T) {
+// Every release takes a file for damaged unless Parquet's footer is just what it would write itself.
+func TestParquetsFooterKeepsANameThatPyArrowRefuses(t *testing.T) {
 	layout := layoutOf(t, shred.Schema{ID: 1, Type: shred.JSON, Text: `{"properties":{"file":{"type":"string"}}}`})
 	// An earlier release gave such a field a column.
 	layout.Typed[0].Name = "__filename"
@@ -27,7 +28,7 @@ func TestAFileHasNoColumnThatPyArrowRefuses(t *testing.T) {
 	events := eventsOf(`{"__filename":"a.txt"}`)
 	data, info := write(t, layout, events, 1)
 
-	if name := firstTyped(data).Name(); name == "__filename" || info.Counts.Typed != 1 {
+	if name := firstTyped(data).Name(); name != "__filename" || info.Counts.Typed != 1 {
 		t.Errorf("Parquet's footer has %s, and the rows are %+v", name, info.Counts)
 	}
 	wantEvents(t, data, nil, events)

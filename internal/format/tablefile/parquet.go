@@ -3,7 +3,6 @@ package tablefile
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -39,7 +38,7 @@ func appendParquetFooter(dst []byte, tree *column.Tree, groups []format.RowGroup
 // appendElements follows Iceberg's mapping: a field id on every column, and
 // lists and maps of three levels.
 func appendElements(dst []format.SchemaElement, n *column.Node) []format.SchemaElement {
-	e := format.SchemaElement{Name: parquetName(n), FieldID: int32(n.ID), RepetitionType: thrift.New(format.Optional)}
+	e := format.SchemaElement{Name: n.Name, FieldID: int32(n.ID), RepetitionType: thrift.New(format.Optional)}
 	if n.Required {
 		e.RepetitionType.Set(format.Required)
 	}
@@ -107,18 +106,6 @@ func physicalType(leaf *column.Node) format.Type {
 	return format.Int64
 }
 
-// arrowNames are those of the columns that PyArrow adds to every file. It cannot read a file that has one.
-var arrowNames = []string{"__filename", "__fragment_index", "__batch_index", "__last_in_fragment"}
-
-// parquetName is a column's name in Parquet's footer. It need not be the table's name for it,
-// which Tarn's footer has, since engines go by field id. No typed column's name has Tarn's prefix.
-func parquetName(n *column.Node) string {
-	if topLevel := n.Parent.Parent == nil; topLevel && slices.Contains(arrowNames, n.Name) {
-		return column.OwnPrefix + n.Name
-	}
-	return n.Name
-}
-
 func repeatedName(n *column.Node) string {
 	if n.Kind == column.Map {
 		return "key_value"
@@ -134,7 +121,7 @@ func pathOf(n *column.Node) []string {
 	if n.Parent.Kind != column.Struct {
 		path = append(path, repeatedName(n.Parent))
 	}
-	return append(path, parquetName(n))
+	return append(path, n.Name)
 }
 
 // must is for encoders, which fail only for arguments that we never pass.
