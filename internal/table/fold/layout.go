@@ -67,7 +67,8 @@ func (l Layouts) Current(ctx context.Context, t *topic.Topic, table *index.Table
 		return g, nil
 	}
 	g.infers = t.Config.TableColumns() == topic.ColumnsAuto
-	// Stored rows must not wait for their columns: no further event may ever come.
+	// Stored rows must not wait for their columns: no further event may ever come. A caller that has
+	// read only the layout waits all the same, and so must Grow with a survey of what it writes.
 	g.mayWait = len(table.Proposals) == 0 && len(table.Root.Bands()) == 0
 	if _, err := g.Grow(ctx, new(shred.Survey)); err != nil {
 		return nil, err

@@ -130,6 +130,8 @@ func TestAVersionThatANewTableNeverMeetsTakesNoColumnThoughItsFirstValueNamesNoS
 	n.Value = "no schema"
 	n.Produce(n.x)
 	n.Propose(n.x)
+	n.Commit(n.x)
+	n.columnsAt(1)
 	n.produce("\x02\x02a")
 	var verdict error
 	if got := n.columnsAt(2); !strings.HasPrefix(got, "id:string") {
