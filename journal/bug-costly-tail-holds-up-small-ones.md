@@ -16,5 +16,5 @@ Alone they took 0.4 s. `compressed-batches` changed nothing. `request-flood` mad
 Users share the places for parts, but within each of the two queues the memory and the cores go to parts in the order of their coming. So a large tail waits behind another user's large or costly ones:
 `TestALargeTailDoesNotWaitBehindAnotherUsersLargeTails`. By reading, a small one likewise waits behind another user's many small ones, though each of those is short.
 
-No fix was built. Passing a core on in the middle of a file was argued, and can deadlock: a file that waits for a core may hold the leave to swell, for which the core's holder waits.
+No fix was built. Passing a core on in the middle of a file was argued, and can deadlock: a file that waits for a core may hold the encoder's permission to use more memory, for which the core's holder waits.
 It needs a share of the encoder's memory and cores for each user, and compactors use the same encoder.

@@ -17,5 +17,5 @@ An independent tester found that this broke upgrades, and it was undone. Every r
 It would need a new format level, and a rewrite of the table's files. `TestParquetsFooterKeepsANameThatPyArrowRefuses` guards the name.
 
 **Still open: Trino.** We built a catalog that gives the column another name in its answers. Trino then read `$path`, `$partition` and `$file_modified_time` rightly, with filters too.
-But Trino does not name itself: but for version numbers, its requests have the headers of Spark's. So the answer would have to go to every client of Iceberg's Java library, and queries that work would lose the column, against promise 90.
+But Trino does not name itself: apart from version numbers, its requests have the headers of Spark's. So the answer would have to go to every client of Iceberg's Java library, and queries that work would lose the column, against promise 90.
 Polars, which got it in that run, failed so. It was not kept. A setting by which a Trino names itself would work, and was not built. `TestAnOlderTableLosesTheColumnThatAnEngineRefuses` is expected to fail.

@@ -1,6 +1,6 @@
 # A restore kept stale producers if the wait was switched off after the last image
 
-**How it shows.** An independent tester of restores found it. The transcript stood still, the operator set `ack.after.transcript=false`, 1,020 events were acknowledged and folded, and the catalog was lost.
+**How it showed.** An independent tester of restores found it. The transcript stood still, the operator set `ack.after.transcript=false`, 1,020 events were acknowledged and folded, and the catalog was lost.
 After the restore, idempotent librdkafka got `OUT_OF_ORDER_SEQUENCE_NUMBER`, which is fatal for it. The events' loss is as documented.
 
 **Cause.** The restore goes by the setting in the last image. Until [another fix](bug-restore-forgets-producers-after-a-fold.md), a table file beyond the transcript made it forget the producers anyway.
