@@ -12,14 +12,4 @@ Found by an independent tester of the stream and the catalog.
 
 **Test.** `TestAFullDiskEndsAMemberWithAMessageAndNoPanic`, in `internal/node/catalog`, gives the logger that error. A real full disk needs a mount, so that was tried by hand. The test was later seen to fail without the fix.
 
-## A restart on a disk that is still full
-
-**How it showed.** A tester saw such a member exit with etcd's `unexpected EOF`, which reads like damage. It started once there was room, and nothing was lost.
-
-**Cause.** The last record of its log was torn. etcd copies the whole file, of 64 MB, before it cuts such a record off. It tells only its logger why that failed, and that logger dropped everything.
-
-**Fix.** The reason is now part of the error. Any error that ends a member and names a full disk begins with the message above. The member still needs room to start.
-
-**Cost.** None.
-
-**Test.** `TestAMemberWhoseLogWasTornByAFullDiskSaysThatItIsFull` tears a real member's log, and points the copy at `/dev/full`.
+A restart on a disk that is still full had [a fault of its own](bug-full-disk-reads-like-damage.md).

@@ -22,12 +22,6 @@ At first that refused a pivot which merely had a quoted topic's name as a label,
 |---|---|---|---|
 | Behind a view, a macro or a prepared statement, `"orders.json"` was still a file, and gave that file's rows if there was one | Only the statement's own text was searched. DuckDB's copy of a definition does not tell the quotes apart | `tarn sql` keeps each definition as it was written (`definitions.go`), and searches those that a statement names, directly or through others | `TestAViewFindsATopicThatIsNamedLikeAFile` |
 | A stored pivot missed its topic with `RETURNING`, with `ON CONFLICT`, or if its table's bare name was not ASCII | Patterns found the query inside the statement, and knew only some forms | If DuckDB misses a table when it runs a pivot, the statement is rolled back and begun again with that table | `TestAPivotFindsItsTopicsInAnyStatement` |
-| `WITH … INSERT` was a syntax error, as were `UPDATE`, `DELETE` and `MERGE` in that place. The author found it with the last test | Whatever began with `WITH` was taken for a query, and put inside another | The word after the clause decides | `TestEveryStatementThatHasRowsPrintsThem` |
 
 **Cost.** Such a pivot is begun once more for each of its topics. In a definition, the string `'orders.json'` counts as the file even if it is only a label, so a statement that also has the topic is refused.
 A view that an earlier run of `tarn sql` left in an attached database has only DuckDB's copy, which says a file.
-
-## A topic that is named like one of DuckDB's views
-
-An independent tester of the tables found that the topic `pg_settings` had 167 rows, for three events. DuckDB does not miss that name either. A name of such a view is now first looked up as a topic, unless it has a schema or is called as a function.
-**Cost:** a query of such a view needs the cluster to answer, unless it gives the schema. **Test:** `TestATopicHidesABuiltInViewOfItsName`.
