@@ -46,9 +46,20 @@ These are from the simulation, with the stock client: four runs each, of about 1
 
 **Cost.** The table's last two rows, for any franz-go that pings or lists the brokers just then, since the connection does not tell whether it is idempotent. A health check that gives a ping one second can fail once.
 
+## A franz-go that was idle at the drain
+
+**How it showed.** It wrote to the drained broker after the 10 s, and a ping or a listing made it hang up there. Up to 61 of 280 events were stored twice.
+
+**Fix.** It was refused one partition, and the others were stored. Now, from 10 s to five minutes after a drain, all its batches without a sequence number are refused in a connection's first 5.3 s (`turnAwayLateFranzGo`).
+So it has nothing there that it could repeat. Listing the drained broker for five minutes instead would keep the tools waiting that look for it to leave.
+
+**Test.** `TestAPingDoesNotMakeAFranzGoThatWasIdleHangUpOnADrainedBroker`, with the stock client. It failed in 4 runs of 5 without the fix, and in none of 30 with it.
+
+**Cost.** Those batches wait for the client's next metadata and use up a retry, as at a change of leader in Kafka. One that may not retry reports them as failed.
+
 ## Still open
 
-A ping or a listing can do the same to a franz-go that was idle at a drain, and writes there after the 10 s (`TestAPingDoesNotMakeAFranzGoThatWasIdleHangUpOnADrainedBroker`, expected to fail).
-Listing the drained broker in those replies for five minutes too would end that. It was not built: tools that wait for a drained broker to leave the list would wait so long.
+A ping still does it if a broker takes over 1.5 s to stop (`TestAPingDoesNotMakeFranzGoHangUpOnABrokerThatIsSlowToStop`, which shows it in about one run of three). A longer wait would fail health checks.
+So can a ping just after the 10 s, to a franz-go that has begun to write to the drained broker just before.
 
 The waits are bounded. If acknowledgements take seconds, a producer that retries without idempotence can still be reordered, as at any change of leader in Kafka.

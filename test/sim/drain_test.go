@@ -16,6 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/pulse"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -183,6 +184,24 @@ func TestAPingDoesNotMakeAFranzGoThatWasIdleHangUpOnADrainedBroker(t *testing.T)
 		time.Sleep(90 * time.Second) // it closes its idle connections, and so never sees one fail
 		sent += produceDuring(t, producer, func() {
 			time.Sleep(400 * time.Millisecond) // within a second it has learnt where to go
+			must(0, producer.Ping(t.Context()))
+		})
+		if err := w.storedOnce(t, other, sent); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A ping waits for a stopping broker for closingTime at most.
+func TestAPingDoesNotMakeFranzGoHangUpOnABrokerThatIsSlowToStop(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		producer, leader, other := w.plainFranzGo(t)
+		defer producer.Close()
+		sent := produceDuring(t, producer, func() {
+			time.Sleep(5 * time.Second)
+			leader.process().store.SetFaults(objstore.Faults{MinDelay: 3 * time.Second, MaxDelay: 4 * time.Second})
+			leader.process().stop()
+			time.Sleep(200 * time.Millisecond)
 			must(0, producer.Ping(t.Context()))
 		})
 		knownbug.MayShow(t, w.storedOnce(t, other, sent))

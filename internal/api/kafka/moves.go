@@ -8,6 +8,7 @@ package kafka
 // partition. A client that stays is served as before. See journal/moving-clients.md.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -50,6 +51,7 @@ func (c *conn) redirectProduce(r *request) {
 		return // it would not hear, or might take it badly
 	}
 	m.keepClosed(p.Batches)
+	c.turnAwayLateFranzGo(p)
 	c.warnProducer(p)
 	from := c.server.cfg.Router.From(r.who.zone)
 	departures := from.Departures()
@@ -76,6 +78,27 @@ func (c *conn) redirectProduce(r *request) {
 			m.keepClosed(p.Batches[i:])
 		}
 		return
+	}
+}
+
+// turnAwayLateFranzGo refuses the batches without a sequence number of a franz-go that was idle when this broker
+// was drained. A ping or a listing no longer shows this broker, so it would hang up and send them all again.
+// One that stays for longer than it needs to ask for metadata is served.
+func (c *conn) turnAwayLateFranzGo(p *produceCall) {
+	router := c.server.cfg.Router
+	if !router.Avoided() || c.clientSoftware() != franzGo || !c.notKafkaJS.Load() || time.Since(c.opened) >= franzGoPatience {
+		return
+	}
+	drainedWithin := func(d time.Duration) bool {
+		return slices.Contains(router.Current().WithDrained(nil, d), router.Self())
+	}
+	if drainedWithin(drainedListed) || !drainedWithin(drainedListedForFranzGo) {
+		return
+	}
+	for i := range p.Batches {
+		if b := &p.Batches[i]; b.Err == nil && b.Producer == record.NoProducer {
+			b.Err = errMoved
+		}
 	}
 }
 
