@@ -32,12 +32,21 @@ At first this held for every client, which opened a hole in the fence. One that 
 If that commit was held back until the group had moved, it undid the later ones (`TestAnInheritedHomeLetsNoOtherClientsHeldBackCommitUndoALaterOne`). So now it holds only for KafkaJS,
 which keeps to one coordinator until it joins again. The others ask again, as before.
 
+## Over a connection that is older than the move
+
+The fence of a connection's age refused a seek over one that was open before the group came to that broker, or in the next 0.4 s, also with TLS.
+An inherited home now lifts that fence too, for KafkaJS alone (`datesInherited`). The fence is for a commit that its client gave up on and followed with another.
+That other one came over a connection that was not its home, and so cleared `Homebound`.
+
+**Tests.** `TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken` and `TestKafkaJSsCommitThatAPausedBrokerReadsLateIsStillRefused`. Neither runs the stock client.
+
+**Cost.** For a member that commits with version 5 and has sent no other client's `ApiVersions`, that fence now rests on KafkaJS's habit of keeping to one coordinator until it joins again.
+
 ## What stays open
 
 - A seek after two reconnects without a heartbeat both before and after the first. A restart counts as one, and for the whole group if any member had reconnected. Two later connections can
   arrive in either order, so this is the same as a commit that was held back, and taking it could undo the last one. KafkaJS sends a heartbeat about every 3 s while it fetches, and that starts
   a new generation. `TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken` shows it.
-- A seek over a connection that was open before the group came to that broker, or in the next 0.4 s. The fence of a connection's age refuses it, also with TLS. `Homebound` could lift that fence too,
-  but for every client it would then rest on a habit, where it now rests on the catalog's order. `TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken` shows it.
+- A seek over a connection that is older than the group's move, if a member had left home by then or the format level is below 3. Nothing tells it from a commit that a paused broker reads late.
 
 Keeping the refused commit, and applying it once the member has joined again over that connection, would break the rule that a refused request has no effect. It was not built.

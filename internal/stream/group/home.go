@@ -81,6 +81,12 @@ func (h *homes) dates(who roster.Caller, m Mark) bool {
 	return known && (found.next == 0 || found.next == m.connection)
 }
 
+// datesInherited reports whether the commit is known to be younger than all that the member made at earlier coordinators.
+func (h *homes) datesInherited(who roster.Caller, m Mark) bool {
+	found, _ := h.find(who)
+	return found.connection == elsewhere && h.dates(who, m)
+}
+
 func (h *homes) noteCommit(who roster.Caller, m Mark) {
 	found, known := h.find(who)
 	if known && m.connection == found.connection {

@@ -199,9 +199,8 @@ func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
 	knownbug.Shows(t, verdict)
 }
 
-// No proof helps here, so TLS does not. It looks like the commit that a paused broker reads late: see Mark.
+// It looks like the commit that a paused broker reads late, but the head says that the member has never left home.
 func TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
-	var verdict error
 	simulate(t, func(w *world) {
 		a := w.start(sighted)
 		home := a.Mark().Brittle().Hasty()
@@ -213,11 +212,26 @@ func TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
 		w.expect(b, 9)
 		time.Sleep(time.Second) // for its mark to move
 
-		if verdict = w.tryOver(b, old, member, 5); verdict != nil {
-			w.expectOutcome(verdict, ErrOldConnection)
-		}
+		w.expectOutcome(w.tryOver(b, old, member, 5), nil)
+		w.expect(b, 5)
 	})
-	knownbug.Shows(t, verdict)
+}
+
+// KafkaJS gave up on it, and committed over yet another connection.
+func TestKafkaJSsCommitThatAPausedBrokerReadsLateIsStillRefused(t *testing.T) {
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		member := w.enter(a, a.Mark().Brittle().Hasty(), "")
+		b := w.start(sighted)
+		old := b.Mark().Brittle().Hasty()
+		w.expectOutcome(w.tryOver(a, a.Mark().Brittle().Hasty(), member, 9), nil)
+		a.kill()
+		w.expect(b, 9)
+		time.Sleep(time.Second) // for its mark to move
+
+		w.expectOutcome(w.tryOver(b, old, member, 5), ErrOldConnection)
+		w.expect(b, 9)
+	})
 }
 
 // Promise 4 of docs/groups.md. The new generation is what saves its later seeks. See journal/bug-kafkajs-drops-a-seek.md.

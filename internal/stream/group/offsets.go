@@ -127,7 +127,7 @@ func (g *group) commitBy(who roster.Caller, mark Mark, offsets []Offset) change 
 		commit = changeFromOutside(g.name, known)
 	}
 	commit.stepsBack = len(lowered) > 0
-	commit.homeGrown = who.Generation > g.inherited
+	commit.homeGrown = who.Generation > g.inherited || g.homes.datesInherited(who, mark)
 	if commit.fromOutside && mark.proof != proven {
 		// A connection may lower what it has raised itself: if it is old, the later commit is undone already.
 		// That does not hold for what a member has committed since.

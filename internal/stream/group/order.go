@@ -112,7 +112,7 @@ type change struct {
 	stepsBack bool // it lowers or deletes an offset
 	// fromOutside says that it names no generation.
 	fromOutside bool
-	// homeGrown says that it names a generation that began at this coordinator.
+	// homeGrown says that it names a generation that began at this coordinator, or that an inherited home dates it.
 	// So it was sent after all that others wrote, however old its connection is.
 	homeGrown bool
 }
