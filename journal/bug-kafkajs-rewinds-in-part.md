@@ -10,6 +10,19 @@ The next partition's commit was then refused, and KafkaJS never repeats one. `se
 
 **Cost.** While the bucket is away, such a member's heartbeats wait so long too. So can a rebalance of its group.
 
-**Still open.** After 25 s it happens as before (`TestKafkaJSsSeekOutlastsALongAbsenceOfTheBucket`, expected to fail), and so it does when the coordinator stops or is drained in the middle.
+## A coordinator that stops or is drained
+
+**Fix.** A connection is in a rewind while a KafkaJS member's commit on it waits for the bucket, and for a second afterwards (`api/kafka/rewind.go`). A stopping broker stays in the routing until no connection is.
+A drained one leaves such a connection open, and goes on serving the group while the seeks keep coming (`staysForRewind`). That is safe, since every write of a group is a compare-and-swap. Both last 20 s at most.
+
+**Tests.** `TestAStoppingCoordinatorLetsKafkaJSFinishItsRewind` and `TestADrainedCoordinatorLetsKafkaJSFinishItsRewind`, in `test/sim`, play its requests.
+The stock client rewound 60 of 60 partitions through a SIGTERM and through a drain, by `setOffsets` and by `seek`, in one run each.
+
+**Cost.** A stop can take 20 s longer. A new KafkaJS group's first commits wait for the bucket too, so they count as a rewind.
+
+## Still open
+
+After 25 s without the bucket it happens as before (`TestKafkaJSsSeekOutlastsALongAbsenceOfTheBucket`, expected to fail). So it does if the rewind needs over 20 s more
+(`TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop`, likewise): a service manager kills a broker after 30 s. A coordinator that is killed or avoided for being slow waits for nobody.
+A drained one loses the group early if one seek takes over 2 s, or if another client has the next coordinator write for it.
 Confirming the commit without the bucket could make the group skip events after a restore. Leaving the member in its group would let its next commit undo the failed seek.
-A stopping coordinator could keep such a group for as long as the seeks keep coming. That was not built.

@@ -70,6 +70,7 @@ type conn struct {
 	order      orderGuard
 	setbacks   setbacks
 	starvation starvation
+	rewind     rewind
 	zoneBytes  atomic.Pointer[prometheus.Counter] // for the client id of the last request
 	software   atomic.Int32                       // see clientSoftware
 	notKafkaJS atomic.Bool                        // by its ApiVersions

@@ -57,7 +57,7 @@ func (o *openConns) all() []*conn {
 
 // Dismiss drains the connections that are open now, as a stopping broker does, so that
 // their clients ask where to go. Call it once this broker is out of the routing. A client
-// that comes back is served.
+// that comes back is served. A KafkaJS may first finish its rewind.
 //
 // A slow broker may need many seconds for what it has read, and for replies that are on
 // their way. With hurry, its clients are not kept waiting for that: their connections are
@@ -65,6 +65,13 @@ func (o *openConns) all() []*conn {
 func (s *Server) Dismiss(hurry bool) {
 	dismissed := s.open.all()
 	for _, c := range dismissed {
+		if !hurry && c.rewinding() {
+			go func() {
+				awaitRewinds(c.reading, []*conn{c})
+				c.drain()
+			}()
+			continue
+		}
 		c.drain()
 	}
 	if !hurry {

@@ -36,6 +36,10 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 	}
 	ctx, groups, call := c.charging(r.who), c.server.cfg.Groups, r.commit
 	byKafkaJS := call.member.Generation >= 0 && r.who.groups.mayBeKafkaJSCommit()
+	if byKafkaJS && groups.MustWait(call.receipt) {
+		c.rewind.beginWait()
+		defer c.rewind.endWait()
+	}
 	for groups.MustWait(call.receipt) && c.canLookAhead(r.who.groups) {
 		c.lookAhead()
 	}

@@ -79,6 +79,7 @@ func (b *Broker) Run(ctx context.Context) error {
 	select {
 	case <-running.Done():
 	case <-ctx.Done():
+		p.kafka.AwaitRewinds(running)
 		p.router.Leave()
 		time.Sleep(leaveTime)
 	}

@@ -74,6 +74,7 @@ type group struct {
 	// These are for lasting.go.
 	milestone      catalog.Revision // no earlier than the last commit that was not routine
 	newMilestone   bool             // the current batch has such a commit
+	lastSeek       time.Time        // when a KafkaJS member last made one
 	ledFromOutside bool             // the last commit was from outside, and the group has been in memory since
 
 	user       string       // whom the group is charged to
@@ -183,7 +184,7 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 			return err
 		}
 	}
-	if !g.c.mine(g.name, g.Head) {
+	if !g.c.mine(g.name, g.Head) && !g.staysForRewind() {
 		return kerr.NotCoordinator
 	}
 	// A ledger may name topics that this broker has not heard of, and it would
@@ -222,6 +223,7 @@ func (g *group) load(ctx context.Context) error {
 	g.homes = inheritHomes(l)
 	g.milestone = l.Revision() // any write so far may have been one
 	g.newMilestone = false
+	g.lastSeek = time.Time{}
 	g.ledFromOutside = false
 	g.allowed = l.Bytes()
 	g.user = cmp.Or(l.Head.Charge.User, g.c.census.userOf(g.name))

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -30,6 +31,15 @@ const (
 	kafkaJSPatience = 25 * time.Second
 	// outsiderPatience is that of other admin requests.
 	outsiderPatience = 8 * time.Second
+)
+
+const (
+	// RewindGap is how soon KafkaJS follows one seek of a rewind with the next, at the latest.
+	RewindGap = time.Second
+	// RewindLimit is how long a rewind can keep a broker that is stopping or drained.
+	RewindLimit = 20 * time.Second
+	// keepForRewind is how long a seek keeps its group at a drained broker. It allows for the wait for the bucket.
+	keepForRewind = 2 * RewindGap
 )
 
 // ErrNotLasting answers a commit that has taken effect, but cannot be confirmed. Clients send it again.
@@ -64,6 +74,16 @@ func (g *group) isMilestone(mark Mark, commit change, offsets []Offset) bool {
 	// From outside, it is a reset, unless it is the next step of a consumer that assigns itself partitions.
 	nextStep := g.ledFromOutside && g.c.order.allChangedOver(mark.connection, raised)
 	return len(raised) > 0 && !nextStep
+}
+
+// staysForRewind reports whether a drained broker still serves the group, since KafkaJS is in the middle of a rewind.
+// Another broker may take the group all the same, and then the next write fails.
+func (g *group) staysForRewind() bool {
+	if time.Since(g.lastSeek) >= keepForRewind {
+		return false
+	}
+	router := g.c.cfg.Router
+	return slices.Contains(router.Current().WithDrained(nil, RewindLimit), router.Self())
 }
 
 // A Receipt says what a commit that has taken effect must wait for. The zero one waits for nothing.

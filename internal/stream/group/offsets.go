@@ -64,6 +64,9 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, w
 		}
 		if g.isMilestone(mark, commit, offsets) {
 			g.newMilestone = true
+			if mark.hasty && !commit.fromOutside {
+				g.lastSeek = now
+			}
 		}
 		g.ledFromOutside = commit.fromOutside
 		g.noteChange(mark, commit)

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// askOver sends one request of a version that is not flexible, and reads its reply.
+func askOver[Resp kmsg.Response](conn net.Conn, req kmsg.Request) (Resp, error) {
+	resp := req.ResponseKind().(Resp)
+	if _, err := conn.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("kafkajs")).AppendRequest(nil, req, 0)); err != nil {
+		return resp, err
+	}
+	var head struct{ Size, Correlation int32 }
+	if err := binary.Read(conn, binary.BigEndian, &head); err != nil {
+		return resp, err
+	}
+	body := make([]byte, head.Size-4)
+	if _, err := io.ReadFull(conn, body); err != nil {
+		return resp, err
+	}
+	return resp, resp.ReadFrom(body)
+}
+
+// rewindWhile plays KafkaJS's admin.setOffsets: a member that commits one lower offset after another.
+// It goes on for so long after the fault, and returns the first failure, at which KafkaJS would resolve.
+func (w *world) rewindWhile(t *testing.T, lasts time.Duration, fault func(coordinator *node)) error {
+	w.create(topic.Spec{Name: "t", Partitions: 1})
+	time.Sleep(time.Second)
+	seed := must(w.dial(t.Context(), "tcp", anyBroker+":"+kafkaPort))
+	defer seed.Close()
+	found := must(askOver[*kmsg.FindCoordinatorResponse](seed, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "g"}))
+	coordinator := w.brokers()[found.NodeID]
+	conn := must(w.dial(t.Context(), "tcp", coordinator.name+":"+kafkaPort))
+	defer conn.Close()
+	joined := must(askOver[*kmsg.JoinGroupResponse](conn, &kmsg.JoinGroupRequest{
+		Version: 3, Group: "g", SessionTimeoutMillis: 300_000, RebalanceTimeoutMillis: 300_000,
+		ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p"}},
+	}))
+	must(askOver[*kmsg.SyncGroupResponse](conn, &kmsg.SyncGroupRequest{Group: "g", Generation: joined.Generation, MemberID: joined.MemberID}))
+
+	at := int64(1_000_000)
+	seek := func() error {
+		at--
+		reply, err := askOver[*kmsg.OffsetCommitResponse](conn, &kmsg.OffsetCommitRequest{
+			Version: 5, Group: "g", Generation: joined.Generation, MemberID: joined.MemberID,
+			Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: at}}}},
+		})
+		if err != nil {
+			return err
+		}
+		return kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode)
+	}
+	for range 3 {
+		must(0, seek())
+	}
+	fault(coordinator)
+	for began := time.Now(); time.Since(began) < lasts; {
+		if err := seek(); err != nil {
+			return fmt.Errorf("a seek failed %v after the fault: %w", time.Since(began), err)
+		}
+	}
+	return nil
+}
+
+func stopGracefully(coordinator *node) { coordinator.process().stop() }
+
+func TestAStoppingCoordinatorLetsKafkaJSFinishItsRewind(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		if err := w.rewindWhile(t, 15*time.Second, stopGracefully); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestADrainedCoordinatorLetsKafkaJSFinishItsRewind(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		if err := w.rewindWhile(t, 15*time.Second, func(coordinator *node) { w.drainByHand(t, coordinator.name) }); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		knownbug.Shows(t, w.rewindWhile(t, 30*time.Second, stopGracefully))
+	})
+}
