@@ -12,9 +12,12 @@ a table's metadata, or a segment if there is no table yet. So no single lost obj
 
 The first attempt had no note in the catalog. It refused the bucket of an earlier release that had lost just that last object.
 
-**Tests.** `TestAnUnfinishedCopyDoesNotTakeOver` fails without it. It now copies in the order of names, as it always said it did. `TestOneLostObjectDoesNotMakeABucketAnUnfinishedCopy` bounds the cost.
+A tester of this fix found two gaps. After an upgrade from level 1 no node had stored the object, so `tarn upgrade` now does. And `tarn repair`, which the refusal advised, ran on the copy: it let a node start there,
+and with `--accept-loss` made holes of events that the original had. Commands now make the same check as nodes.
 
-**Cost.** One GET at each start. One object and one key, from level 2, which earlier releases overlook, except that their `tarn check` counts the object as unnamed. A bucket that has lost both objects needs `tarn repair` before the first node starts.
+**Tests.** `TestAnUnfinishedCopyDoesNotTakeOver` and `TestAnUnfinishedCopyIsRefusedRightAfterAnUpgrade` fail without it. The first now copies in the order of names, as it always said it did. `TestOneLostObjectDoesNotMakeABucketAnUnfinishedCopy` bounds the cost.
+
+**Cost.** One GET at each start. One object and one key, from level 2, which earlier releases overlook, except that their `tarn check` counts the object as unnamed. A bucket that has lost both objects starts no first node, and takes no repair, until an operator stores an empty `zz-end` in it.
 
 **Still open** for a copy that has either object early, because it is made in another order or is a second pass: `TestAnUnfinishedCopyInAnotherOrderDoesNotTakeOver`, which is the earlier test as it was.
 That copy is still, byte for byte, a bucket that has lost objects. A missing object is an error, and is never skipped.

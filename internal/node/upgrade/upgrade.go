@@ -93,5 +93,9 @@ func Run(ctx context.Context, member *cluster.Cluster, store objstore.Store, log
 	if err := member.RaiseLevel(ctx, status.MaxLevel); err != nil {
 		return err
 	}
-	return backup.Keep(ctx, member, store, log)
+	if err := backup.Keep(ctx, member, store, log); err != nil {
+		return err
+	}
+	// Nodes store it only as they start, and not at the oldest level.
+	return backup.StoreEnd(ctx, member, store)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -69,4 +70,27 @@ func TestOnceAnUpgradeHasReturnedTheBucketHasEveryEntry(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No node has started at a level at which it would mark the bucket's end.
+func TestAnUnfinishedCopyIsRefusedRightAfterAnUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, w := t.Context(), tabletest.NewAt(t, 0, level.Oldest)
+		w.Produce(w.Create("orders", 1))
+		tool, err := backup.Visit(ctx, w.Catalog, w.Store)
+		w.Must(err)
+		w.Must(Run(ctx, tool, w.Store, w.Logger))
+
+		for _, object := range w.Store.Objects("") {
+			if object.Name >= segment.Folder {
+				w.Must(w.Store.Delete(ctx, object.Name))
+			}
+		}
+		member, err := cluster.Join(ctx, w.Catalog, w.Store)
+		w.Must(err)
+		_, err = backup.Open(ctx, backup.Config{Catalog: member.Catalog(), Store: w.Store, Cluster: member, Logger: w.Logger})
+		if !errors.Is(err, cluster.ErrOldBucket) {
+			t.Errorf("a node starts on a bucket that ends before its segments: %v", err)
+		}
+	})
 }

@@ -51,7 +51,7 @@ func (b *bucketCheck) verifyEnd(ctx context.Context) error {
 		return err
 	})
 	if errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("%s and %s are missing, as from a copy that is not finished (if this is the right bucket, run `tarn repair`): %w", last, EndObject, cluster.ErrOldBucket)
+		return fmt.Errorf("%s and %s are missing, as from a copy that is not finished (finish it; only if this is no copy, store an empty object named %[2]s and run `tarn repair`): %[3]w", last, EndObject, cluster.ErrOldBucket)
 	} else if isLost(err) {
 		return nil // it is there, though empty
 	}
@@ -66,9 +66,16 @@ func (b *bucketCheck) storeEnd(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, endPatience)
 	defer cancel()
-	if b.store.Put(ctx, EndObject, nil) == nil {
-		_, _ = b.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(endKey, nil)}})
+	_ = StoreEnd(ctx, b.cluster, b.store)
+}
+
+// StoreEnd stores EndObject. The bucket must be known to be no copy.
+func StoreEnd(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
+	if err := store.Put(ctx, EndObject, nil); err != nil {
+		return err
 	}
+	_, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(endKey, nil)}})
+	return err
 }
 
 // lastNamed returns the last by name of the tables' metadata files. If there is none, it is the last

@@ -212,8 +212,8 @@ func IsUpToDate(ctx context.Context, cat catalog.Reader, store objstore.Store) (
 	return len(all) > 0 && all[0].revision >= stored.previous, err
 }
 
-// A bucketCheck is verifyBucket for a starting node. Its listing can be long, and
-// is not made again while the cursor stands still.
+// A bucketCheck is verifyBucket and verifyEnd for a starting node or a tool. Its listing can be
+// long, and is not made again while the cursor stands still.
 type bucketCheck struct {
 	cluster *cluster.Cluster
 	store   objstore.Store

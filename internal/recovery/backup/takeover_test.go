@@ -163,6 +163,9 @@ func TestAnUnfinishedCopyDoesNotTakeOver(t *testing.T) {
 				if _, err := s.startOn(s.catalog, copied); !errors.Is(err, cluster.ErrOldBucket) {
 					t.Errorf("level %d: a node starts without %s: %v", l, last, err)
 				}
+				if err := VerifyNoCopy(s.ctx, must(Visit(s.ctx, s.catalog, copied)), copied); !errors.Is(err, cluster.ErrOldBucket) {
+					t.Errorf("level %d: a tool goes on without %s: %v", l, last, err)
+				}
 				if err := first.member.Verify(s.ctx); err != nil {
 					t.Fatalf("level %d: the right bucket is refused: %v", l, err)
 				}
@@ -200,6 +203,21 @@ func TestOneLostObjectDoesNotMakeABucketAnUnfinishedCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOperatorVouchesForABucketByStoringItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		last := s.storeEvents(s.node(false), false)
+		must(0, s.store.Delete(s.ctx, EndObject, last))
+		must(0, s.store.Put(s.ctx, EndObject, nil))
+		if err := VerifyNoCopy(s.ctx, must(Visit(s.ctx, s.catalog, s.store)), s.store); err != nil {
+			t.Errorf("a tool: %v", err)
+		}
+		if _, err := s.startOn(s.catalog, s.store); err != nil {
+			t.Errorf("a node: %v", err)
+		}
+	})
 }
 
 func TestANodeGoesOnAfterATakeoverOfItsOwnBucket(t *testing.T) {

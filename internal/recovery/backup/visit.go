@@ -26,7 +26,8 @@ func VerifyNoCopy(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 	if answered, err := c.AskNodes(ctx); answered {
 		return err
 	}
-	return verifyBucket(ctx, c, store)
+	_, err := (&bucketCheck{cluster: c, store: store}).verify(ctx)
+	return err
 }
 
 // Keep returns once the bucket has what a tool has changed. No node may be running to see to that.
