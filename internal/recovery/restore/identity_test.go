@@ -574,3 +574,37 @@ func TestAtLevelOneASweptCheckpointIsNoDamage(t *testing.T) {
 		}
 	})
 }
+
+// At level 1 no acknowledgement waits for a transcript, whatever the topic's setting is.
+func TestARestoreThatUpgradesForgetsTheProducersOfAPartitionThatLostEvents(t *testing.T) {
+	// With eight entries a lane has a checkpoint, and then even a backup of this level has its producers.
+	for _, stored := range []int32{3, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			cat, store := catalog.NewMemory(), objstore.NewMemory()
+			member := must(cluster.JoinAt(t.Context(), cat, store, level.Oldest))
+			b := startBroker(t, cat, store, 1)
+			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
+			send := func(sequence int32) error {
+				_, answer := b.produce(orders, 0, 7, sequence)
+				return answer.Err
+			}
+			for sequence := range stored {
+				must(0, send(sequence))
+			}
+			time.Sleep(time.Second)
+			b.holdTranscript()
+			_, _, err := backup.Save(t.Context(), member, store)
+			must(0, err)
+			must(0, send(stored))
+			b.stop()
+
+			cat = catalog.NewMemory()
+			account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Upgrade: true, Logger: quiet}))
+			must(0, Accept(t.Context(), cat, store, token(account)))
+			b = startBroker(t, cat, store, 2)
+			if err := send(stored + 1); !errors.Is(err, lane.ErrUnknownProducer) {
+				t.Errorf("batch %d, after the lost one, got %v, and cannot resume", stored+1, err)
+			}
+		})
+	}
+}

@@ -171,7 +171,7 @@ func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]re
 		for _, slot := range tenant.Partitions() {
 			// A producer sends a lost batch again, unless it was acknowledged. Then its
 			// next one would be out of order for ever.
-			waited := tenant.Topic.Config.AcksAfterTranscript() && !b.unawaited(tenant.Topic.ID)
+			waited := b.Level >= level.Transcript && tenant.Topic.Config.AcksAfterTranscript() && !b.unawaited(tenant.Topic.ID)
 			lostAcknowledged := lost[slot] > 0 && !waited
 			// A compactor may fold what no Image has yet. But if the segments of
 			// those events are swept, or Images are damaged, one may have had them.
