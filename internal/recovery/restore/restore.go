@@ -81,7 +81,7 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	before, err := cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cluster.IdentityKey), catalog.Key(claimKey))
+	before, err := cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cluster.IdentityKey), catalog.Key(claimKey), catalog.Key(cluster.SealKey))
 	if err != nil {
 		return "", err
 	}
@@ -119,14 +119,20 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	for _, im := range remains {
-		// Step 3 destroys the original.
-		if _, _, err := backup.Put(ctx, cfg.Store, im); err != nil {
-			return "", err
-		}
+	if err := keepRemains(ctx, cfg.Store, remains); err != nil {
+		return "", err
 	}
 	if err := catalog.Sleep(ctx, min(cfg.Quiet, fenceWait)); err != nil {
 		return "", err
+	}
+	// The restore that waited may have been accepted while this one was paused before step 1.
+	if waited := strings.HasPrefix(string(before.First(2).Value), Folder); waited {
+		if remains, _, err = examine(ctx, cfg, claim, before.First(0)); err != nil {
+			return "", err
+		}
+		if err := keepRemains(ctx, cfg.Store, remains); err != nil {
+			return "", err
+		}
 	}
 	if cfg.Upgrade {
 		epoch.AtLeast(level.Newest)
@@ -144,6 +150,16 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	}
 	_, err = cluster.Join(ctx, cfg.Catalog, cfg.Store) // fails if another restore has overtaken this one
 	return account, err
+}
+
+// keepRemains stores what is left in the catalog, since step 3 destroys the original.
+func keepRemains(ctx context.Context, store objstore.Store, remains []*backup.Image) error {
+	for _, im := range remains {
+		if _, _, err := backup.Put(ctx, store, im); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // buildPatiently is step 2. It does without an object only if the build before, cfg.Quiet

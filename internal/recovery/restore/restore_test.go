@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -332,4 +333,27 @@ func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
 	w.restore()
 	w.wantEvents(topics[0], 2)
 	w.wantEvents(topics[1999], 1)
+}
+
+// No Image has the last events, so only the catalog that the second restore replaces tells of them.
+func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedLosesNothing(t *testing.T) {
+	for _, l := range []level.Level{level.Oldest, level.Newest} {
+		w, cat := newWorldAt(t, l), catalog.NewMemory()
+		file := must(backup.Take(w.ctx, w.Catalog))
+		first := must(Run(w.ctx, w.config(cat)))
+
+		var pause sync.Once
+		store := objstore.NewFaulty(w.Store, 1)
+		store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+			if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cluster.Folder) {
+				pause.Do(func() {
+					w.adopt(cat, first)
+					w.Produce(w.a)
+				})
+			}
+			return do()
+		})
+		w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger})))
+		w.wantEvents(w.a, 2)
+	}
 }
