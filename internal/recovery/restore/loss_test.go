@@ -634,3 +634,23 @@ func TestEventsThatOnlyTableFilesHaveAreSalvaged(t *testing.T) {
 	}
 	knownbug.Shows(t, verdict)
 }
+
+// The bucket may lack what the file had.
+func TestARestoreFromAFileIsNotDoneAgainWithoutIt(t *testing.T) {
+	w, cat := newWorldAt(t, level.Oldest), catalog.NewMemory()
+	w.Create("late", 1)
+	cfg := w.config(cat)
+	cfg.Backups = []*backup.Image{must(backup.Take(w.ctx, w.Catalog))}
+	first := must(Run(w.ctx, cfg))
+
+	if _, err := Run(w.ctx, Config{Catalog: cat, Store: w.Store, Upgrade: true, Logger: w.Logger}); !errors.Is(err, ErrNeedsFile) {
+		t.Fatalf("without the file: %v", err)
+	}
+	if must(Run(w.ctx, w.config(cat))) != first {
+		t.Error("the first restore no longer waits")
+	}
+	cfg.Upgrade = true
+	if account := must(Run(w.ctx, cfg)); account == first || !strings.Contains(account, "late:") {
+		t.Errorf("with the file:\n%s", account)
+	}
+}

@@ -35,6 +35,9 @@ import (
 // Folder is where accounts live in the bucket. Nothing deletes them.
 const Folder = "restores/"
 
+// givenSuffix makes of an account's name that of an empty object, which says that its restore was given a backup.
+const givenSuffix = ".given"
+
 // claimKey names the last restore to write. It
 // is never deleted, so that a stalled one fails however late it wakes.
 const claimKey = "~restore"
@@ -55,6 +58,7 @@ var (
 	ErrNotEmpty     = errors.New("this catalog holds no cluster, but has keys where a cluster would keep its own; check --catalog and --catalog-prefix")
 	ErrCatalogInUse = errors.New("a node is still working with this catalog, so it has a bucket that works; check --s3-bucket, or stop the old cluster first")
 	ErrInUse        = errors.New("a node is still working on this bucket, so it has a catalog that works; check --catalog, or stop the old cluster first")
+	ErrNeedsFile    = errors.New("the restore that waits was given a backup, which may have more than the bucket; give the same --from again")
 )
 
 // Config is what a restore needs.
@@ -144,6 +148,11 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	account, name := b.account(), accountName(epoch.Identity())
 	if err := cfg.Store.Put(ctx, name, []byte(account)); err != nil {
 		return "", err
+	}
+	if len(cfg.Backups) > 0 {
+		if err := cfg.Store.Put(ctx, name+givenSuffix, nil); err != nil {
+			return "", err
+		}
 	}
 	if err := install(ctx, cfg.Catalog, before, b.keys, epoch, name); err != nil {
 		return "", err
@@ -261,7 +270,8 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 	member, err := backup.Visit(ctx, cfg.Catalog, cfg.Store)
 	switch {
 	case err == nil && member.ReadOnly() && cfg.Upgrade && member.Level() < level.Newest:
-		return nil, "", nil // the restore that waits is not the one that is asked for
+		// The restore that waits is not the one that is asked for.
+		return nil, "", checkGiven(ctx, cfg, id)
 	case err == nil && member.ReadOnly():
 		waiting, err = member.Account(ctx)
 		return nil, waiting, err
@@ -284,6 +294,18 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 		return nil, "", nil
 	}
 	return []*backup.Image{im}, "", err
+}
+
+// checkGiven refuses to replace a restore from a file with one from the bucket alone.
+func checkGiven(ctx context.Context, cfg Config, waiting cluster.Identity) error {
+	if len(cfg.Backups) > 0 {
+		return nil
+	}
+	_, err := cfg.Store.Get(ctx, accountName(waiting)+givenSuffix, objstore.Whole)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil
+	}
+	return cmp.Or(err, ErrNeedsFile)
 }
 
 // awaitQuiet guards against a restore that was given the wrong, empty catalog.
