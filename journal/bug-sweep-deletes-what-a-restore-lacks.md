@@ -13,5 +13,5 @@ So were the merged files from which `tarn repair` would have mended the restored
 
 **Cost.** After such a restore, no table file from before it is deleted until the release, also if it has expired or was trimmed, unless its topic is deleted. One more key, which a compactor of an earlier release overlooks. One more read in each pass of the sweep.
 
-**Still open.** Those events are still a hole, and are not in the salvage topic: `TestEventsThatOnlyTableFilesHaveAreSalvaged`. They can be read from the files, with their offsets. Salvaging them has not been tried.
+**Still open.** Those events are still a hole, and are not in the salvage topic: `TestEventsThatOnlyTableFilesHaveAreSalvaged`. Among them are the last few from before the file, whose entries in it name segments that have been swept since. They can be read from the files, with their offsets. Salvaging them has not been tried.
 The restore would have to render their rows, and the layout that it has may be older than they are.
