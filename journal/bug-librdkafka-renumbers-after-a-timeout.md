@@ -9,6 +9,7 @@ In one run that was 0.7 s after the broker woke, when they had been in flight fo
 
 **An attempt that failed.** We first blamed the requests that lie in a paused broker's sockets. A broker was made to drop the connection of an idempotent librdkafka, unstored,
 if a Produce came after a gap of a second and the kernel said that the client had closed it. Six runs then had 0, 0, 0, 53, 91 and 143 copies, and four without it had 6, 8, 157 and 305.
+With eight pauses of about 3.5 s, three runs had 236 to 490 with it, and 134 to 293 without. Every run with more than eight copies whose log was read had such an early timeout.
 So it may spare a few, but not the backlog, which is read while its client is still there. It was taken out again.
 
 **What is left.** A request does not say how much time its events have, so a broker cannot refuse the ones that it would answer too late.
