@@ -37,6 +37,18 @@ So for 70 s a producer is shown the lost broker's id at an address that takes no
 it sent the others to the stand-in for 590 ms, and then overtook those batches at their real leader. A stand-in now has port 0, which takes no connection. At that time any client from 2.15 was shown
 stand-ins if it asked like a producer, and another tester found that an admin client then could not list groups for a minute. Now only a connection that has produced is. The table above is from before both changes.
 
+## With `connections=` in the client id
+
+Such a producer writes to a broker under several ids, and only the broker's own had a stand-in. Now each has one. `TestEachIDOfALostBrokerHasAStandIn` fails without that.
+
+| librdkafka 2.16, `connections=4`, three pauses of 8 s, 6,700 events, one run each | Before | Now |
+|---|---|---|
+| `retries=0`: copies | 31 | 0 |
+| `retries=0`: failed events | 333 | 667 |
+| Defaults: slowest acknowledgement | 8.3 s | 7.7 s |
+
+The cost is as above, for each id: for 70 s the producer is shown up to 255 more brokers for each lost one.
+
 ## Still open
 
 These are by reading. One reply without the stand-in is enough, if it is the first to leave the broker out.
@@ -44,6 +56,7 @@ These are by reading. One reply without the stand-in is enough, if it is the fir
 - **A producer gets stand-ins only on a connection that has written without idempotence**, and may ask on another. Admin clients ask in the same words, and would wait for a stand-in in vain.
   `TestALibrdkafkaThatAsksOnAnotherConnectionIsNotMadeToRepeat` is expected to fail.
 - The broker that is asked started after the loss, and never saw the lost one.
-- The application itself asks for all topics just then, or its client id has `connections=`. The extra ids get no stand-ins.
+- The application itself asks for all topics just then.
+- Its client id has `connections=`, and a broker that is still listed stops being sent writes, as when it is drained. Its extra ids are then left out at once. Stand-ins for those were not tried: they would fail events at each planned move.
 
 Apache Kafka was not run for this. It too leaves a fenced broker out of Metadata, so the same client should repeat what that had replicated and not answered, in a far shorter window.

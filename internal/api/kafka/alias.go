@@ -137,3 +137,17 @@ func (a aliases) brokers(routes *route.Table, topics *topic.Set) []route.Broker 
 	}
 	return all
 }
+
+// withStandIns adds a stand-in for each id under which the client may have written to a broker
+// that has just gone. A grant's ids need none, since only an idempotent producer is shown them.
+func (a aliases) withStandIns(brokers []route.Broker, routes *route.Table) []route.Broker {
+	all := routes.WithStandIns(brokers)
+	for _, gone := range all[len(brokers):] {
+		for i := int32(1); i < a.asked && gone.ID <= maxAliasedID; i++ {
+			alias := gone
+			alias.ID = aliasID(gone.ID, i)
+			all = append(all, alias)
+		}
+	}
+	return all
+}

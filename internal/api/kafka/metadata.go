@@ -79,7 +79,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		brokers = c.withDeparting(brokers, routes, req)
 	}
 	if c.needsStandIns(req) {
-		brokers = routes.WithStandIns(brokers)
+		brokers = aliases.withStandIns(brokers, routes)
 	}
 	out.length(len(brokers))
 	for _, b := range brokers {

@@ -121,6 +121,25 @@ func TestLibrdkafkaWithoutRetriesIsNotMadeToRepeatWhatAPausedBrokerWrote(t *test
 	}
 }
 
+func TestEachIDOfALostBrokerHasAStandIn(t *testing.T) {
+	t.Parallel()
+	f := afterALoss(t)
+	c := f.dialWith("librdkafka", "2.16.0")
+	c.id = "billing,connections=3"
+	expect(t, "a write with no sequence number", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
+	reply := ask[*kmsg.MetadataResponse](c, metadataFor(12, "t"))
+	ports := map[int32]int32{}
+	for _, b := range reply.Brokers {
+		ports[b.NodeID] = b.Port
+	}
+	expect(t, "the brokers", len(reply.Brokers), 6)
+	for i := range int32(3) {
+		if port, listed := ports[aliasID(8, i)]; !listed || port != 0 {
+			t.Errorf("the silent broker's id %d has no stand-in among %v", aliasID(8, i), ports)
+		}
+	}
+}
+
 func TestOnlyLibrdkafkasProducersAreShownStandIns(t *testing.T) {
 	t.Parallel()
 	f := afterALoss(t)
