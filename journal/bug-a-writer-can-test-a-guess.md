@@ -39,4 +39,8 @@ Its retry is refused if it has been cut into other batches, as in Kafka, or if t
 
 - Batches from before level 3 have no fingerprint, and nothing else says whose they are (`TestBelowLevelThreeAWriterCannotCheckAGuess`). Leaving all their retries in doubt would stop sound producers.
 - Once events are gone, the fingerprint alone decides. A writer can try timestamps until its own batch has the fingerprint that its guess would have under the victim's name: 2³² hashes
-  (`TestAWriterCannotCheckAGuessAtADeletedEventByForgingAFingerprint`). A secret in the fingerprint would end that. The cluster's only one, which signs tokens, is replaced by a restore, after which true retries would be refused.
+  (`TestAWriterCannotCheckAGuessAtADeletedEventByForgingAFingerprint`). The attempt below failed.
+
+**A secret in the fingerprint** was built, and not kept. The user was hashed with a secret, a fixed one for the trial, and a retry could match with or without it. The forgery then failed, and batches from before were still known.
+But a writer without the secret, which is what `d8df9b6` is at the same format level, refused the true retry of such a batch as other events: for a user without Read, whether its events were still there or gone.
+A rolling upgrade or a rollback would so fail events that are stored, which is worse than the leak. It takes a new format level, and a secret that outlives a restore. The cluster's only one, which signs tokens, does not.

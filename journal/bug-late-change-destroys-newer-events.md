@@ -60,5 +60,14 @@ A late request is still carried out if the broker was never away, or the pause w
 - or it is for the registry.
 
 In the first case the bytes and their times are those of a client that wants the change now: these requests have no time, and name topics by name. Apache Kafka carries such a request out too.
-The other two could be narrowed in the same way, by remembering when each thing was last changed. That was not built. Several clients that change one thing are common, where a name that is used again is rare.
+
+Two fixes for the second case were built, and neither was kept. A late request looks like a fresh one over an idle connection, so each also dropped fresh ones, on a healthy cluster.
+
+| What was built | How it failed |
+|---|---|
+| A node remembers when each topic's settings last changed, and drops a change that may be older, unless its own connection made that one | Two librdkafka 2.16 admin clients took turns at setting one topic's retention. 9 of 20 calls failed with a transport error, and none without the fix |
+| Any change of topics, users, ACLs or quotas is dropped after 5 s of silence on its connection, but only for franz-go, which sends it again | `Client.Request` did. `Broker.Request` does not retry, and both of its calls after a silence failed with `EOF` |
+
+The first was not extended to users, ACLs, quotas or the registry, where it would drop fresh changes in the same way. The second was not tried with Java.
+
 A client that closes its connection after a timeout is safe from a pause, but not from the network.
