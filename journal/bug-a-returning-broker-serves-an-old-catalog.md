@@ -14,6 +14,21 @@ and a topic that does not wait for the transcript stopped whenever `backups/` co
 
 **Cost.** Without a compactor, 2 s without a write count as an absence. The next event then reaches consumers one listing of `backups/` later. Its acknowledgement waited for that listing already. While the listing hangs, each commit takes a second longer.
 
-**Still open.** Reads are not held back, so until its first such commit or its next look at the bucket the broker answers from the old catalog: `TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack`.
-The same check before each read would close that, and was not built: after any silence of the catalog, Metadata, groups and deletions would then stop for as long as the store is away.
-And a node that is paused between the check and its commit still sends that one commit, as does one whose listing takes over a second.
+## Reads
+
+**How it showed.** In a test of one node: with commits held back, it still read a lane from the old catalog, without its acknowledged event.
+
+**Fix.** Fetch and ListOffsets now read the catalog through `Cluster.CheckedCatalog`. After an absence an answer is held back for the same check, and fails only on a verdict.
+All reads share one try for each absence, of a second at most, so listings that fail make no read fail.
+
+**Tests.** `TestANodeThatWasAwayTellsNoConsumerOfACatalogThatWasPutBack` fails without it. `TestListingsThatHangCostReadsOneSecondForEachAbsence` bounds the cost. The tester's four scenarios pass both with this and without it, also with their producers taken out, so only the first test shows it.
+
+**Cost.** None while a compactor runs and the catalog answers: the generation moves every second, whatever the store does, so there is no absence. After 2 s without word from the catalog, the next read that needs the catalog waits for a listing of `backups/`, a second at most.
+An idle cluster that has lost all its compactors pays that after each such silence.
+
+## Still open
+
+- Groups, topics, users, schemas and tables are read without the check: `TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack`. A consumer's fetch at that broker now stops it, which shortens the time.
+  `CheckedCatalog` was not tried for them. Routing and groups decide by how fast the catalog answers, and would wait for the store after each of its stalls.
+- A node whose listing fails, or takes over a second, reads and commits without a verdict.
+- A node that is paused between the check and its commit still sends that one commit.

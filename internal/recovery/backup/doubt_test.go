@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -81,6 +82,68 @@ func TestANodeThatWasAwayGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) 
 	}
 }
 
+func TestANodeThatWasAwayTellsNoConsumerOfACatalogThatWasPutBack(t *testing.T) {
+	for _, l := range []level.Level{level.Stamps, level.Newest} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t, l)
+			reader := s.returnToAnOldCatalog().CheckedCatalog()
+			var reads sync.WaitGroup
+			for range 4 {
+				reads.Go(func() {
+					if _, err := reader.Read(s.ctx, catalog.Latest, entryKeys); !errors.Is(err, cluster.ErrMismatch) {
+						t.Errorf("level %d: its read got %v", l, err)
+					}
+				})
+			}
+			reads.Wait()
+		})
+	}
+}
+
+// unlisting is a store whose listings can be made to hang.
+type unlisting struct {
+	objstore.Store
+	hangs    atomic.Bool
+	listings atomic.Int64
+}
+
+func (s *unlisting) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
+	s.listings.Add(1)
+	if !s.hangs.Load() {
+		return s.Store.List(ctx, prefix)
+	}
+	return func(yield func(objstore.Object, error) bool) {
+		<-ctx.Done()
+		yield(objstore.Object{}, ctx.Err())
+	}
+}
+
+func TestListingsThatHangCostReadsOneSecondForEachAbsence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		store := &unlisting{Store: s.store}
+		reader := must(s.startOn(s.catalog, store)).cfg.Cluster.CheckedCatalog()
+		store.hangs.Store(true)
+		expect := func(when string, wait time.Duration, listings int64) {
+			store.listings.Store(0)
+			var waited time.Duration
+			for range 5 {
+				began := time.Now()
+				must(reader.Read(s.ctx, catalog.Latest, entryKeys))
+				waited += time.Since(began)
+				time.Sleep(cluster.Tick)
+			}
+			if waited != wait || store.listings.Load() != listings {
+				t.Errorf("%s, reads waited %v for %d listings", when, waited, store.listings.Load())
+			}
+		}
+		expect("with no absence", 0, 0)
+		time.Sleep(3 * time.Second)
+		expect("after one", time.Second, 2)
+	})
+}
+
+// Groups, topics and schemas are not read through CheckedCatalog.
 func TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t, level.Newest)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // absentAfter is longer than the time between two generations, and shorter than it
@@ -20,6 +22,14 @@ type absences struct {
 	heardAt time.Time
 	// count rises with each absence. Those up to checked are known to have been harmless.
 	count, checked int
+	// look is the latest check that reads have waited for.
+	look *look
+}
+
+// A look is one try at the check, which all reads after the same absence share.
+type look struct {
+	count int
+	done  chan struct{}
 }
 
 // CheckAfterAbsence has check pass before the first stamp that follows each absence. A commit of an object tries it too.
@@ -93,5 +103,55 @@ func (c *Cluster) settleAbsences(ctx context.Context, run func(context.Context, 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.checked = max(a.checked, count)
+	return nil
+}
+
+// CheckedCatalog is Catalog for reads that tell a consumer where a partition ends. After an
+// absence they wait for one brief check, and fail if it finds that the catalog was put back.
+func (c *Cluster) CheckedCatalog() catalog.Reader { return checked{watched{c.catalog, c}} }
+
+type checked struct{ watched }
+
+func (r checked) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	// The read comes first, since it may be what ends the absence.
+	view, err := r.watched.Read(ctx, at, ranges...)
+	if err == nil {
+		err = r.c.awaitLook(ctx)
+	}
+	if err != nil {
+		return catalog.View{}, err
+	}
+	return view, nil
+}
+
+// awaitLook tries the check once for each absence, so listings that fail cost reads briefCheck in all.
+func (c *Cluster) awaitLook(ctx context.Context) error {
+	a := &c.absences
+	a.mu.Lock()
+	due := a.check != nil && a.checked < a.count
+	first := due && (a.look == nil || a.look.count < a.count)
+	if first {
+		a.look = &look{count: a.count, done: make(chan struct{})}
+	}
+	shared := a.look
+	a.mu.Unlock()
+
+	switch {
+	case first:
+		// Others wait for this too, so it must not end with its caller's request.
+		try, cancel := context.WithTimeout(context.WithoutCancel(ctx), briefCheck)
+		_ = c.SettleAbsences(try) // a verdict makes the node void, and anything else must fail no read
+		cancel()
+		close(shared.done)
+	case due:
+		select {
+		case <-shared.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if c.void.Load() {
+		return errLost
+	}
 	return nil
 }
