@@ -12,7 +12,7 @@ and a topic that does not wait for the transcript stopped whenever `backups/` co
 
 **Test.** `TestANodeThatWasAwayGivesOutNoOffsetInACatalogThatWasPutBack` fails without it.
 
-**Cost.** Without a compactor, 2 s without a write count as an absence. The next event then reaches consumers one listing of `backups/` later. Its acknowledgement waited for that listing already. While the listing hangs, each commit takes a second longer.
+**Cost.** Without a compactor, 2 s without a write count as an absence. The next event then reaches consumers one listing of `backups/` later. Its acknowledgement waited for that listing already. While listings are slow or hang, each absence holds commits back for one second, and each commit makes one more read of the catalog until the check ends.
 
 ## Reads
 

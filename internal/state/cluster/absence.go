@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -24,6 +25,11 @@ type absences struct {
 	count, checked int
 	// look is the latest check that reads have waited for.
 	look *look
+
+	// inquiry is that of the latest absence that a commit has met.
+	inquiry *inquiry
+	// tries are the checks in the background, by the channel that each closes. Run ends them as it returns.
+	tries map[chan struct{}]context.CancelFunc
 }
 
 // A look is one try at the check, which all reads after the same absence share.
@@ -41,6 +47,7 @@ func (c *Cluster) CheckAfterAbsence(check func(context.Context) error) {
 	defer a.mu.Unlock()
 	if a.check == nil {
 		a.check, a.heardAt, a.checked = check, time.Now(), a.count
+		a.tries = map[chan struct{}]context.CancelFunc{}
 	}
 }
 
@@ -57,53 +64,127 @@ func (a *absences) hear() {
 // SettleAbsences returns nil once the absences so far have passed their check. Every stamp
 // waits for that, so a node that expects to stamp saves time by calling it ahead.
 func (c *Cluster) SettleAbsences(ctx context.Context) error {
-	return c.settleAbsences(ctx, func(ctx context.Context, check func(context.Context) error) (bool, error) {
-		err := check(ctx)
-		return err == nil, err
-	})
-}
-
-// briefCheck bounds how long a commit waits for the bucket's word on an absence.
-const briefCheck = time.Second
-
-// checkBriefly fails only on a verdict. A topic that does not wait for the transcript must
-// take events while the images cannot be listed, and the next stamp still waits for the check.
-func checkBriefly(ctx context.Context, check func(context.Context) error) (passed bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, briefCheck)
-	defer cancel()
-	err := check(ctx)
-	if isFinal(err) {
-		return false, err
+	count, due, err := c.dueAbsences(ctx)
+	if err != nil || !due {
+		return err
 	}
-	return err == nil, nil
+	return c.absences.settle(ctx, count)
 }
 
-// settleAbsences has run make the check, if one is due.
-func (c *Cluster) settleAbsences(ctx context.Context, run func(context.Context, func(context.Context) error) (passed bool, _ error)) error {
+// dueAbsences reports whether a check is due, and how many absences one that begins now will cover.
+func (c *Cluster) dueAbsences(ctx context.Context) (count int, due bool, _ error) {
 	a := &c.absences
 	a.mu.Lock()
-	check, due := a.check, a.checked < a.count || time.Since(a.heardAt) > absentAfter
+	due = a.check != nil && (a.checked < a.count || time.Since(a.heardAt) > absentAfter)
 	a.mu.Unlock()
-	if check == nil || !due {
-		return nil
+	if !due {
+		return 0, false, nil
 	}
 
 	// The absence must be over first, or the bucket could gain images after the check has listed it.
 	if _, err := readEvidence(ctx, c.catalog); err != nil {
-		return err
+		return 0, true, err
 	}
 	a.hear()
 	a.mu.Lock()
-	count := a.count
-	a.mu.Unlock()
+	defer a.mu.Unlock()
+	return a.count, true, nil
+}
 
-	if passed, err := run(ctx, check); !passed {
+// settle makes the check for the absences up to count.
+func (a *absences) settle(ctx context.Context, count int) error {
+	if err := a.check(ctx); err != nil {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.checked = max(a.checked, count)
 	return nil
+}
+
+const (
+	// briefCheck bounds how long one absence holds back commits, or reads.
+	briefCheck = time.Second
+	// longCheck bounds one try of an inquiry, so that a listing that hangs is made again.
+	longCheck = 30 * time.Second
+)
+
+// An inquiry is the check of one absence, which all commits after it share. It goes on when they
+// have stopped waiting: if it ended then, a slow listing would never give a verdict.
+type inquiry struct {
+	count    int
+	patience time.Time     // when commits stop waiting
+	done     chan struct{} // closed when the latest try ends
+	failed   bool          // that try gave no verdict, so the next commit begins another
+	verdict  error
+}
+
+// checkBriefly fails only on a verdict, or if the catalog does not answer. A topic that does not wait for the
+// transcript must take events while the images cannot be listed, and the next stamp still waits for the check.
+func (c *Cluster) checkBriefly(ctx context.Context) error {
+	count, due, err := c.dueAbsences(ctx)
+	if err != nil || !due {
+		return err
+	}
+	a := &c.absences
+	q, done := a.inquire(count)
+	select {
+	case <-done:
+	case <-time.After(time.Until(q.patience)):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return q.verdict
+}
+
+// inquire returns an inquiry that covers the absences up to count, and the end of its latest try.
+func (a *absences) inquire(count int) (*inquiry, <-chan struct{}) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case a.inquiry == nil || a.inquiry.count < count:
+		a.inquiry = &inquiry{count: count, patience: time.Now().Add(briefCheck)}
+		a.try(a.inquiry)
+	case a.inquiry.failed:
+		a.try(a.inquiry)
+	}
+	return a.inquiry, a.inquiry.done
+}
+
+// try makes q's check in the background. The caller holds mu.
+func (a *absences) try(q *inquiry) {
+	done := make(chan struct{})
+	q.done = done
+	q.failed = false
+	ctx, cancel := context.WithTimeout(context.Background(), longCheck)
+	a.tries[done] = cancel
+	go func() {
+		defer close(done)
+		defer cancel()
+		err := a.settle(ctx, q.count)
+
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.tries, done)
+		if isFinal(err) {
+			q.verdict = err
+		} else {
+			q.failed = err != nil
+		}
+	}()
+}
+
+// endTries ends the checks that are in the background, and waits for them.
+func (a *absences) endTries() {
+	a.mu.Lock()
+	tries := maps.Clone(a.tries)
+	a.mu.Unlock()
+	for done, cancel := range tries {
+		cancel()
+		<-done
+	}
 }
 
 // CheckedCatalog is Catalog for reads that tell a consumer where a partition ends. After an

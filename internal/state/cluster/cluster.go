@@ -172,6 +172,7 @@ func (c *Cluster) Identity() Identity { return c.identity }
 // Run follows the current generation and format level until ctx ends, or until
 // it must return ErrReplaced, ErrMismatch or ErrUnreadable.
 func (c *Cluster) Run(ctx context.Context) error {
+	defer c.absences.endTries()
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()

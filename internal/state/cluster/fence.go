@@ -161,7 +161,7 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 		}
 		// Consumers do not wait for a stamp. In a catalog that was put back they would read
 		// these events at offsets that others have.
-		if err := c.settleAbsences(ctx, checkBriefly); err != nil {
+		if err := c.checkBriefly(ctx); err != nil {
 			return catalog.Result{}, err
 		}
 	}
