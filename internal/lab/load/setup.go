@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	setupsAtOnce  = 16
 	topicsAtOnce  = 50
 	setupTimeout  = 5 * time.Minute
 	noRegistryID  = 1 // what framed values carry when there is no registry
@@ -134,10 +133,13 @@ var schemaTypes = map[larkfield.Format]sr.SchemaType{
 	larkfield.JSON: sr.TypeJSON, larkfield.FramedJSON: sr.TypeJSON, larkfield.Avro: sr.TypeAvro, larkfield.Protobuf: sr.TypeProtobuf,
 }
 
+// schemasAtOnce is how many the registry takes from one sender. More would spend their tries waiting for each other.
+const schemasAtOnce = 2
+
 func registerSchemas(ctx context.Context, c Config, topics []larkfield.Topic) ([]*larkfield.Feed, error) {
 	feeds := make([]*larkfield.Feed, len(topics))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(setupsAtOnce)
+	group.SetLimit(schemasAtOnce)
 	for i, t := range topics {
 		group.Go(func() (err error) {
 			id := noRegistryID
@@ -158,14 +160,11 @@ func registerSchema(ctx context.Context, c Config, t larkfield.Topic) (int, erro
 	if err != nil {
 		return 0, err
 	}
-	// Like Confluent's clients, try again when the registry says that it timed out. The tries are
-	// not counted: each can spend most of its time behind this run's other registrations.
-	const timedOut, gap = 50002, 100 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
-	defer cancel()
-	for {
+	// Like Confluent's clients, try again when the registry says that it timed out.
+	const tries, timedOut = 4, 50002
+	for try := 1; ; try++ {
 		id, err := registry.RegisterSchema(ctx, t.Name+"-value", sr.Schema{Schema: t.Schema, Type: schemaTypes[t.Format]}, -1, -1)
-		if reply, ok := errors.AsType[*sr.ResponseError](err); !ok || reply.ErrorCode != timedOut || !sleep(ctx, gap) {
+		if reply, ok := errors.AsType[*sr.ResponseError](err); !ok || reply.ErrorCode != timedOut || try == tries {
 			return id, err
 		}
 	}
