@@ -287,8 +287,8 @@ func (s *scene) hasObject(kind *regexp.Regexp) bool {
 		if strings.HasPrefix(name, "s3:checkpoints/") && strings.Contains(kind.String(), "checkpoints") {
 			data, _ := store.Get(s.t.Context(), object.Name, objstore.Whole) // it may have been swept since
 			for _, tag := range []string{"CP", "SP", "CI"} {
-				// A tag is followed by its format's version, which depends on the level.
-				if bytes.Contains(data, []byte(tag+"\x01")) || bytes.Contains(data, []byte(tag+"\x02")) {
+				// A tag is followed by its format's version. Only CP has a second, which depends on the level.
+				if bytes.Contains(data, []byte(tag+"\x01")) || tag == "CP" && bytes.Contains(data, []byte("CP\x02")) {
 					name += " " + tag
 				}
 			}
