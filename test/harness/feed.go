@@ -147,8 +147,7 @@ func (f *Feed) make(n int) []*kgo.Record {
 // for each event.
 func (c *Cluster) Stream(topic string, visit func(*kgo.Record)) {
 	c.t.Helper()
-	// A broker that leaves the routing can close a new connection, which is no missing password either.
-	ctx, client := c.context(), c.Client(kgo.ConsumeTopics(topic), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.AlwaysRetryEOF())
+	ctx, client := c.context(), c.Client(kgo.ConsumeTopics(topic), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
 	defer client.Close()
 	starts, err := kadm.NewClient(client).ListStartOffsets(ctx, topic)
 	c.must(err)
