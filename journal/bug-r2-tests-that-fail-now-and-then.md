@@ -50,8 +50,9 @@ to the registry took more than half a second.
 The transcript had not stood still. The bucket got about an image a second, and the cursor was 5 to 10 s behind. But `tarn load` registers 16 schemas at once, and the registry takes two at a time from one sender.
 So a try can spend most of its 10 s behind the others, and there were only four.
 
-It now asks again for as long as setting up may take, as it does for topics. Any other error still ends the run at once: `TestSetUpRetriesOnlyARegistryThatTimedOut`. Beside the same loops it then got past its schemas,
-and ran into its client's timeout as it created topics. That is unchanged.
+It now registers two at a time, so a try does not count its own queue: `TestSetUpSendsNoMoreSchemasAtOnceThanTheRegistryTakes`. There are still four tries, so a registry that stalls for about 40 s still ends the run:
+`TestSetUpGivesUpOnARegistryAfterFourTimeouts`. A first fix asked again for five minutes, and an independent tester pointed out that it would hide such a stall.
+With that one, beside the same loops, the load got past its schemas and ran into its client's timeout as it created topics. That is unchanged, and the present fix was not tried beside those loops.
 
 ## The largest commit
 
@@ -61,7 +62,8 @@ It now sends the two commits that just fit again after that timeout. A refusal s
 ## A reader whose broker leaves
 
 `TestNoBrokerLeavesWhenTheStoreIsDownForAll` failed once as it read its topic back, just when a broker was avoided for being slow. franz-go took a new connection that was closed for a missing password.
-That the broker had dismissed it is the likely cause; it was not made to happen again. The harness's reader now tries again, as its producer already did.
+That the broker had dismissed it is the likely cause. The verdict came 3 s after the store had returned, and that is [a bug of the system](bug-a-broker-is-avoided-when-the-store-returns.md).
+For a while the harness's reader tried again, which hid it. That is undone.
 
 ## The witness of `fresh-topic`
 
