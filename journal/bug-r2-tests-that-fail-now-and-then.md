@@ -85,3 +85,8 @@ That happened in one run of three with the race detector and thirteen runnable t
 
 **An attack that never began.** `TestAQuotaHoldsAClientThatIgnoresItAndOutlivesARestart` failed once at a load of 200, with nobody throttled and a broker of 237 MiB. The attacker compressed its batch within the attack's 15 s,
 which takes 2.6 s of a core with the race detector. That is the likely cause; it was not made to happen again. The batch is now made before the clock starts, so the attack lasts its whole time.
+
+## A revision that another case took
+
+`TestEtcdKeepsTheContract/AWatchMissesNothingAfterItsRevision` once saw its deletion a revision later than it expected. All cases shared one server, in random order, and revisions are the server's.
+An earlier case can write after its end, by a commit that timed out or a lease that runs out; which it was is not known. Each case now has its own server, and asserts what it did before.

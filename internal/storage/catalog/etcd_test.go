@@ -36,8 +36,10 @@ func dial(t *testing.T, server *embed.Etcd, prefix string) *Etcd {
 }
 
 func TestEtcdKeepsTheContract(t *testing.T) {
-	server := startEtcd(t)
 	runContract(t, func(t *testing.T) backend {
+		// Revisions are the whole server's. On a shared one, what an earlier case has left
+		// behind, such as a commit that timed out or a lease, could take one at any moment.
+		server := startEtcd(t)
 		return backend{dial(t, server, "/"+t.Name()+"/"), func() {
 			must(server.Server.Compact(t.Context(), &pb.CompactionRequest{Revision: server.Server.KV().Rev(), Physical: true}))
 		}}
