@@ -63,7 +63,15 @@ func (h *history) secondColumns(columns []column.Column, i int) (others []int) {
 
 // NameRivals returns l with each field's name on a column that the named schemas fill,
 // if old has no columns. named are the ids of those that the table's first events have.
-func NameRivals(old, l Layout, named []int) Layout {
+func NameRivals(old, l Layout, named []int) Layout { return nameRivals(old, l, named, nil) }
+
+// NameRivalsOfPlainJSON is NameRivals for first events that name no schema. They are read by the
+// latest, but may follow an older one, so a name moves only where the survey has seen that they fit.
+func NameRivalsOfPlainJSON(old, l Layout, survey *Survey) Layout {
+	return nameRivals(old, l, []int{l.PlainJSON}, &survey.root)
+}
+
+func nameRivals(old, l Layout, named []int, seen *sighting) Layout {
 	if len(old.Typed) > 0 || len(named) == 0 || l.hasBareJSON() {
 		return l
 	}
@@ -74,15 +82,17 @@ func NameRivals(old, l Layout, named []int) Layout {
 			n.filled.addOwn(p.Root)
 		}
 	}
-	n.visit(l.Typed, "")
+	n.surveyed = seen != nil
+	n.visit(l.Typed, "", seen)
 	return l
 }
 
 // A rivalNamer holds the state of one NameRivals.
 type rivalNamer struct {
 	*binder
-	hasJSON bool    // some plan is a JSON Schema's
-	filled  origins // the columns of the named schemas
+	hasJSON  bool    // some plan is a JSON Schema's
+	filled   origins // the columns of the named schemas
+	surveyed bool    // a trade needs a sighting's support
 }
 
 func newRivalNamer(l *Layout) *rivalNamer {
@@ -95,14 +105,23 @@ func (n *rivalNamer) isFilled(c *column.Column) bool {
 	return filled
 }
 
-// visit trades names among the columns of one parent, and under them.
-func (n *rivalNamer) visit(columns []column.Column, path string) {
+// visit trades names among the columns of one parent, and under them. parent is its sighting, if it has one.
+func (n *rivalNamer) visit(columns []column.Column, path string, parent *sighting) {
 	for i := range columns {
-		if j := n.heirOf(columns, i); j >= 0 {
+		var seen *sighting
+		if parent != nil {
+			seen = parent.byName[columns[i].Name]
+		}
+		if j := n.heirOf(columns, i); j >= 0 && (!n.surveyed || seen.fitsOnly(&columns[j], &columns[i])) {
 			n.trade(&columns[i], &columns[j], path)
 		}
-		n.visit(columns[i].Children, join(path, columns[i].Name))
+		n.visit(columns[i].Children, join(path, columns[i].Name), seen)
 	}
+}
+
+// fitsOnly reports whether values were seen that suit one column, and none that suit another.
+func (s *sighting) fitsOnly(one, other *column.Column) bool {
+	return s != nil && s.votes[jsonTypeOf(one.Kind)] > 0 && s.votes[jsonTypeOf(other.Kind)] == 0
 }
 
 // heirOf returns the index of the column that should have the name of columns[i], or -1.

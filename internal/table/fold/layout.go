@@ -105,7 +105,7 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 			l.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", t.Name, "error", err)
 		case mayWait && isFirst && surveysAll && evolved.HasRivals(): // see shred.NameRivals
 		case isFirst && onlyPlainJSON && evolved.PlainJSON != 0:
-			next = shred.NameRivals(next, evolved, []int{evolved.PlainJSON})
+			next = shred.NameRivalsOfPlainJSON(next, evolved, survey)
 		default:
 			next = evolved
 		}

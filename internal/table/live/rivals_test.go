@@ -109,6 +109,7 @@ func TestAJSONSchemaThatANewTableNeverMeetsTakesNoColumn(t *testing.T) {
 		{integer, text, frame + "\x02" + `{"id":"a"}`, "id:string id_long:long"},
 		{integer, text, frame + "\x01" + `{"id":1}`, "id:long id_string:string"},
 		{integer, text, `{"id":"a"}`, "id:string id_long:long"},
+		{integer, text, `{"id":1}`, "id:long id_string:string"},
 		// The first column has these values too.
 		{text, `{"type":"string","format":"date"}`, `{"id":"2026-01-02"}`, "id:string id_date:date"},
 		{integer, `{"type":["integer","string"]}`, `{"id":1}`, "id:long id_json:string"},
