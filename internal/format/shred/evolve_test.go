@@ -193,9 +193,11 @@ func TestAColumnWhoseNameHasBecomeReservedIsStillFilled(t *testing.T) {
 }
 
 func TestAnOlderTableLosesTheColumnThatAnEngineRefuses(t *testing.T) {
-	layout, err := Evolve(withReserved(t, "$path"), []Schema{record(2, `{"name":"id","type":"int"}`)})
-	check(t, err)
-	knownbug.Shows(t, checkNames(layout.Typed, "", map[string]string{}))
+	for _, name := range []string{"$path", "__filename"} {
+		layout, err := Evolve(withReserved(t, name), []Schema{record(2, `{"name":"id","type":"int"}`)})
+		check(t, err)
+		knownbug.Shows(t, checkNames(layout.Typed, "", map[string]string{}))
+	}
 }
 
 // Iceberg's Java library also calls m.value.Value by the short name m.Value. Flink has it index
