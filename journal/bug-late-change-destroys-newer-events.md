@@ -43,25 +43,30 @@ so a pause just after the question fails that commit, and the next one asks agai
 **How it showed.** The broker was never away, and a DeleteTopics came late over a connection that had been idle. It deleted the topic that had been made in the old one's place.
 We had argued that the only defence is to drop every request after a silence. But a broker also knows what has happened to the name meanwhile.
 
-**Fix.** A node remembers when it saw its last few thousand topics go. DeleteTopics, DeleteRecords or a change of settings closes its connection if it names a topic that was deleted and made again since it may have been sent.
-A connection that has itself made or deleted a topic since then is spared, so one client can make and delete a name as often as it likes.
+**Fix, for Java's client only.** A node remembers when it saw its last few thousand topics go. DeleteTopics, DeleteRecords or a change of settings closes its connection if it names a topic that was deleted and made again since it may have been sent.
+A connection that has itself made or deleted a topic since then is spared.
 
-**Tests.** `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` and `TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic`.
+**The attempt that failed.** At first this held for every client, and we wrote that one client could make and delete a name as often as it liked. An independent tester showed that to be false, on a healthy cluster.
+A client has connections to several brokers. Sarama, kafka-python and KafkaJS each failed up to four calls in eight rounds of making, changing and deleting one topic. After another client had made the topic again,
+librdkafka and kafka-go failed their next call too, and Sarama its next two. That traded a rare fault, which Kafka shares, for failures in plain use, so it was undone for all but Java.
+franz-go passed that run, but its `Broker.Request` does not ask again. The same run then had no failure in any of the seven clients.
 
-**Cost.** This one is paid on a healthy cluster. An admin client that stays connected while others delete a topic and make it again can lose its connection at its next change to that topic.
-Java and franz-go send it again, and the others fail that one call, as above. By hand, librdkafka 2.16 and kafka-python 3.0 each failed once, and succeeded at the next call. Nothing is stored, and the names take about 2 MB at most.
+**Tests.** `TestJavasChangeThatTheNetworkHeldBackSparesANewerTopic`, `TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic` and `TestAnIdleClientThatDoesNotAskAgainMayChangeATopicThatWasMadeAgain`.
+
+**Cost.** On a healthy cluster, Java's admin client can lose its connection at its next change to a topic that was made again. It sends the change again, unless its `retries` is set to 0. Nothing is stored, and the names take about 2 MB at most.
 
 ## Still open
 
 A late request is still carried out if the broker was never away, or the pause was shorter than the lease, or after a cut-off no other broker has stayed, and:
 
-- its connection was held back with it, so that it comes over a new one. `TestAChangeThatAProxyHeldBackWithItsConnectionSparesANewerTopic` shows that, and is expected to fail;
+- its client is not Java's. `TestAChangeThatTheNetworkHeldBackSparesANewerTopic` shows that, and is expected to fail;
+- or its connection was held back with it, so that it comes over a new one. `TestAChangeThatAProxyHeldBackWithItsConnectionSparesANewerTopic` shows that, and is expected to fail;
 - or its topic was not made again: it deletes newer events of the same topic, or puts back a setting, a user, an ACL or a quota;
 - or it is for the registry.
 
-In the first case the bytes and their times are those of a client that wants the change now: these requests have no time, and name topics by name. Apache Kafka carries such a request out too.
+In the first two cases the bytes and their times are those of a client that wants the change now: these requests have no time, and name topics by name. Apache Kafka carries such a request out too.
 
-Two fixes for the second case were built, and neither was kept. A late request looks like a fresh one over an idle connection, so each also dropped fresh ones, on a healthy cluster.
+Two fixes for the third case were built, and neither was kept. A late request looks like a fresh one over an idle connection, so each also dropped fresh ones, on a healthy cluster.
 
 | What was built | How it failed |
 |---|---|

@@ -64,7 +64,13 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 
 // mayMeanOlderTopic reports whether a request names a topic that another connection has deleted, and
 // that was made again, since the request may have been sent. A proxy or the network can hold it back so long.
+//
+// A fresh request over an idle connection looks the same. So only Java's client is doubted,
+// since no other always sends the request again without failing its call.
 func (c *conn) mayMeanOlderTopic(ctx context.Context, r *request, req kmsg.Request) bool {
+	if !r.who.groups.java {
+		return false
+	}
 	topics, sent := c.server.cfg.Topics, r.sentAfter
 	if c.ownTopics.After(sent) {
 		sent = c.ownTopics

@@ -145,7 +145,7 @@ func (f *fixture) remake() {
 }
 
 // The broker was never away, so only the topic's past tells that the request may be old.
-func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
+func TestJavasChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
 	t.Parallel()
 	for _, change := range []kmsg.Request{
 		deletionOfT(),
@@ -155,7 +155,7 @@ func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
 		&kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}},
 	} {
 		f := newFixture(t)
-		held := f.dialWith("librdkafka", "2.16.1")
+		held := f.dialWith("apache-kafka-java", "4.4.0")
 		f.remake()
 		held.send(change)
 		held.expectClosed()
@@ -167,7 +167,7 @@ func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
 func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	c := f.dialWith("librdkafka", "2.16.1")
+	c := f.dialWith("apache-kafka-java", "4.4.0")
 	deletion := func(c *client) int16 { return ask[*kmsg.DeleteTopicsResponse](c, deletionOfT()).Topics[0].ErrorCode }
 	expect(t, "the first deletion", deletion(c), 0)
 	must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
@@ -180,6 +180,38 @@ func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
 	creation := &kmsg.CreateTopicsRequest{Version: 5, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "t", NumPartitions: 1, ReplicationFactor: 1}}}
 	expect(t, "the creation", ask[*kmsg.CreateTopicsResponse](c, creation).Topics[0].ErrorCode, 0)
 	expect(t, "a deletion of the topic that it has made", deletion(c), 0)
+}
+
+// These would fail the call if they lost the connection, and so would franz-go's Broker.Request.
+func TestAnIdleClientThatDoesNotAskAgainMayChangeATopicThatWasMadeAgain(t *testing.T) {
+	t.Parallel()
+	for _, software := range []string{"librdkafka", "sarama", "kafka-python", "kgo", ""} {
+		f := newFixture(t)
+		idle := f.dial()
+		if software != "" {
+			idle = f.dialWith(software, "1.0.0")
+		}
+		ask[*kmsg.MetadataResponse](idle, &kmsg.MetadataRequest{Version: 1})
+		f.remake()
+		change := &kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}}
+		expect(t, "the error for "+software, ask[*kmsg.AlterConfigsResponse](idle, change).Resources[0].ErrorCode, 0)
+	}
+}
+
+// The broker was never away, so the request looks like any that comes after a silence.
+func TestAChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	held := f.dialWith("librdkafka", "2.16.1")
+	f.remake()
+
+	held.send(deletionOfT())
+	_, _ = held.frame() // a reply or the end of the connection
+	var verdict error
+	if !f.hasTopic("t") {
+		verdict = errors.New("the new topic is deleted")
+	}
+	knownbug.Shows(t, verdict)
 }
 
 // A proxy opens its own connection only when it can deliver, so the request looks like any that is new.
