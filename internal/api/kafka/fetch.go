@@ -172,7 +172,7 @@ func (c *conn) payForFetched(r *request, f *fetchCall) (paid int) {
 		return 0
 	}
 	meters, limit := &c.server.meters, r.who.limits[quota.Fetch]
-	if meters.charge(quota.Fetch, limit, 0) > 0 {
+	if meters.charge(quota.Fetch, limit, 0) > 0 && !f.mayBeByKafkaGo(r.who) {
 		for i := range f.wants {
 			f.wants[i].Batches = nil
 		}
@@ -180,6 +180,15 @@ func (c *conn) payForFetched(r *request, f *fetchCall) (paid int) {
 	paid = f.foundBytes()
 	meters.charge(quota.Fetch, limit, float64(paid))
 	return paid
+}
+
+// mayBeByKafkaGo reports whether a fetch must keep its events though its client is over its quota.
+// kafka-go takes an empty reply for a broken connection, and its new one loses every race for the quota.
+//
+// Sarama can fetch with the same version, but joins its group over a connection that fetches too.
+func (f *fetchCall) mayBeByKafkaGo(who *caller) bool {
+	joinedHere := who.groups.welcome.memberID != ""
+	return f.limits.MarkAtOnce && !joinedHere && who.clientID != saramaClientID
 }
 
 func (f *fetchCall) foundBytes() (size int) {

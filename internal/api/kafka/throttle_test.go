@@ -22,8 +22,13 @@ import (
 // limit sets a quota for the fixture's clients, or with zero removes it.
 func (f *fixture) limit(kind quota.Kind, rate float64) {
 	f.Helper()
+	f.limitClient("test", kind, rate)
+}
+
+func (f *fixture) limitClient(clientID string, kind quota.Kind, rate float64) {
+	f.Helper()
 	resp := ask[*kmsg.AlterClientQuotasResponse](f.dialAs("admin"), &kmsg.AlterClientQuotasRequest{Entries: []kmsg.AlterClientQuotasRequestEntry{{
-		Entity: []kmsg.AlterClientQuotasRequestEntryEntity{{Type: clientIDEntity, Name: new("test")}},
+		Entity: []kmsg.AlterClientQuotasRequestEntryEntity{{Type: clientIDEntity, Name: &clientID}},
 		Ops:    []kmsg.AlterClientQuotasRequestEntryOp{{Key: kind.String(), Value: rate, Remove: rate == 0}},
 	}}})
 	expect(f, "the error of setting a quota", resp.Entries[0].ErrorCode, 0)
@@ -82,6 +87,39 @@ func TestAConsumerThatIsOverItsQuotaGetsNoEventsAndOwesNoMore(t *testing.T) {
 	expect(t, "the bytes of its batches", len(resp.Topics[0].Partitions[0].RecordBatches), 0)
 	expect(t, "its error", resp.Topics[0].Partitions[0].ErrorCode, 0)
 	expect(t, "it is throttled, and for no longer", 0 < resp.ThrottleMillis && resp.ThrottleMillis <= owed, true)
+}
+
+// kafka-go would reconnect after an empty reply, and then never get a share of the quota.
+func TestOnlyKafkaGoKeepsItsEventsWhileItIsOverItsQuota(t *testing.T) {
+	for _, c := range []struct {
+		name, clientID string
+		joins, keeps   bool
+	}{
+		{name: "kafka-go", clientID: "test", keeps: true},
+		{name: "Sarama", clientID: saramaClientID},
+		{name: "Sarama with its own client id", clientID: "test", joins: true},
+	} {
+		f := newFixture(t)
+		fetch := func(over *client, offset int64) []byte {
+			req := f.fetch(offset)
+			req.Version = kafkaGoFetch
+			return ask[*kmsg.FetchResponse](over, req).Topics[0].Partitions[0].RecordBatches
+		}
+		ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf("small")))
+		f.limitClient(c.clientID, quota.Fetch, 1000)
+		first, second := f.dialAs(c.clientID), f.dialAs(c.clientID)
+		if c.joins {
+			ask[*kmsg.JoinGroupResponse](second, &kmsg.JoinGroupRequest{
+				Version: 3, Group: "g", SessionTimeoutMillis: 600_000, RebalanceTimeoutMillis: 600_000,
+				ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p"}},
+			})
+		}
+		fetch(second, 0) // or it would wait as a newcomer
+		ask[*kmsg.ProduceResponse](f.dial(), f.produce(batchOf(strings.Repeat("x", 1_000_000))))
+
+		fetch(first, 1)
+		expect(t, c.name+" gets events", len(fetch(second, 1)) > 0, c.keeps)
+	}
 }
 
 func TestRequestTimeIsThrottledAndADrainDoesNotWaitForIt(t *testing.T) {
