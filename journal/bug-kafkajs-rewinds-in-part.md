@@ -10,6 +10,17 @@ The next partition's commit was then refused, and KafkaJS never repeats one. `se
 
 **Cost.** While the bucket is away, such a member's heartbeats wait so long too. So can a rebalance of its group.
 
+## A timeout under 25 s
+
+**How it showed.** An independent tester of that fix found it. A consumer with a `requestTimeout` of 10 or 15 s sought while the store was paused for 24 s, and went on from its old place without a word, eight times of eight.
+
+**Cause.** The client gave up on the commit, and dropped the seek. The commit was then confirmed, so the member stayed in its generation, and its next commit undid the seek.
+
+**Fix.** If a KafkaJS member's commit is confirmed after more than 5 s, its group is asked to join again, and the member then goes by what is stored. Until it has joined its commits are taken, so a client that did wait finishes its rewind.
+`TestKafkaJSJoinsAgainAfterASeekThatIsConfirmedLate`, in `test/sim`, shows both.
+
+**Cost.** One rebalance after such a wait, as there was before the 25 s. A timeout under 5 s can still lose a seek in this way.
+
 ## A coordinator that stops or is drained
 
 **Fix.** A connection is in a rewind while a KafkaJS member's commit on it waits for the bucket, and for a second afterwards (`api/kafka/rewind.go`). A stopping broker stays in the routing until no connection is.

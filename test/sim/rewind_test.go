@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -32,9 +33,16 @@ func askOver[Resp kmsg.Response](conn net.Conn, req kmsg.Request) (Resp, error) 
 	return resp, resp.ReadFrom(body)
 }
 
-// rewindWhile plays KafkaJS's admin.setOffsets: a member that commits one lower offset after another.
-// It goes on for so long after the fault, and returns the first failure, at which KafkaJS would resolve.
-func (w *world) rewindWhile(t *testing.T, lasts time.Duration, fault func(coordinator *node)) error {
+// A seeker plays KafkaJS's admin.setOffsets: a member that commits one lower offset after another.
+type seeker struct {
+	coordinator *node
+	conn        net.Conn
+	joined      *kmsg.JoinGroupResponse
+	at          int64
+}
+
+// beginRewind returns a seeker that has made its first seeks. The caller closes its connection.
+func (w *world) beginRewind(t *testing.T) *seeker {
 	w.create(topic.Spec{Name: "t", Partitions: 1})
 	time.Sleep(time.Second)
 	seed := must(w.dial(t.Context(), "tcp", anyBroker+":"+kafkaPort))
@@ -42,31 +50,43 @@ func (w *world) rewindWhile(t *testing.T, lasts time.Duration, fault func(coordi
 	found := must(askOver[*kmsg.FindCoordinatorResponse](seed, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "g"}))
 	coordinator := w.brokers()[found.NodeID]
 	conn := must(w.dial(t.Context(), "tcp", coordinator.name+":"+kafkaPort))
-	defer conn.Close()
 	joined := must(askOver[*kmsg.JoinGroupResponse](conn, &kmsg.JoinGroupRequest{
 		Version: 3, Group: "g", SessionTimeoutMillis: 300_000, RebalanceTimeoutMillis: 300_000,
 		ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p"}},
 	}))
 	must(askOver[*kmsg.SyncGroupResponse](conn, &kmsg.SyncGroupRequest{Group: "g", Generation: joined.Generation, MemberID: joined.MemberID}))
 
-	at := int64(1_000_000)
-	seek := func() error {
-		at--
-		reply, err := askOver[*kmsg.OffsetCommitResponse](conn, &kmsg.OffsetCommitRequest{
-			Version: 5, Group: "g", Generation: joined.Generation, MemberID: joined.MemberID,
-			Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: at}}}},
-		})
-		if err != nil {
-			return err
-		}
-		return kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode)
-	}
+	s := &seeker{coordinator: coordinator, conn: conn, joined: joined, at: 1_000_000}
 	for range 3 {
-		must(0, seek())
+		must(0, s.seek())
 	}
-	fault(coordinator)
+	return s
+}
+
+func (s *seeker) seek() error {
+	s.at--
+	reply, err := askOver[*kmsg.OffsetCommitResponse](s.conn, &kmsg.OffsetCommitRequest{
+		Version: 5, Group: "g", Generation: s.joined.Generation, MemberID: s.joined.MemberID,
+		Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: s.at}}}},
+	})
+	if err != nil {
+		return err
+	}
+	return kerr.ErrorForCode(reply.Topics[0].Partitions[0].ErrorCode)
+}
+
+func (s *seeker) heartbeat() error {
+	beat := &kmsg.HeartbeatRequest{Version: 3, Group: "g", Generation: s.joined.Generation, MemberID: s.joined.MemberID}
+	return kerr.ErrorForCode(must(askOver[*kmsg.HeartbeatResponse](s.conn, beat)).ErrorCode)
+}
+
+// rewindWhile goes on with a rewind for so long after a fault. It returns the first failure, at which KafkaJS would resolve.
+func (w *world) rewindWhile(t *testing.T, lasts time.Duration, fault func(coordinator *node)) error {
+	s := w.beginRewind(t)
+	defer s.conn.Close()
+	fault(s.coordinator)
 	for began := time.Now(); time.Since(began) < lasts; {
-		if err := seek(); err != nil {
+		if err := s.seek(); err != nil {
 			return fmt.Errorf("a seek failed %v after the fault: %w", time.Since(began), err)
 		}
 	}
@@ -94,5 +114,28 @@ func TestADrainedCoordinatorLetsKafkaJSFinishItsRewind(t *testing.T) {
 func TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		knownbug.Shows(t, w.rewindWhile(t, 30*time.Second, stopGracefully))
+	})
+}
+
+// With a short requestTimeout it has dropped the seek by then. With the default it goes on with its rewind.
+func TestKafkaJSJoinsAgainAfterASeekThatIsConfirmedLate(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		s := w.beginRewind(t)
+		defer s.conn.Close()
+		if err := s.heartbeat(); err != nil {
+			t.Errorf("a heartbeat after prompt seeks: %v", err)
+		}
+
+		w.setStoreFaults(objstore.Faults{FailBefore: 1})
+		defer time.AfterFunc(10*time.Second, func() { w.setStoreFaults(objstore.Faults{}) }).Stop()
+		if err := s.seek(); err != nil {
+			t.Fatalf("the late seek: %v", err)
+		}
+		if err := s.heartbeat(); err != kerr.RebalanceInProgress {
+			t.Errorf("its next heartbeat: got %v, want %v", err, kerr.RebalanceInProgress)
+		}
+		if err := s.seek(); err != nil {
+			t.Errorf("the rest of its rewind: %v", err)
+		}
 	})
 }

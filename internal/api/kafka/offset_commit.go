@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -36,7 +37,8 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 	}
 	ctx, groups, call := c.charging(r.who), c.server.cfg.Groups, r.commit
 	byKafkaJS := call.member.Generation >= 0 && r.who.groups.mayBeKafkaJSCommit()
-	if byKafkaJS && groups.MustWait(call.receipt) {
+	kafkaJSWaits := byKafkaJS && groups.MustWait(call.receipt)
+	if kafkaJSWaits {
 		c.rewind.beginWait()
 		defer c.rewind.endWait()
 	}
@@ -50,6 +52,10 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 			// Once it has joined again, it goes by what is stored.
 			_, _ = groups.Leave(ctx, call.req.Group, []roster.Caller{call.member})
 		}
+	} else if kafkaJSWaits && time.Since(r.arrived) > group.MemberPatience {
+		// With a short timeout it has given up, and dropped its seek. If it has not, the
+		// rest of its rewind must still be taken, so it is not put out of the group.
+		_ = groups.Renew(ctx, call.req.Group)
 	}
 	return c.respond(r, call.response(), out)
 }

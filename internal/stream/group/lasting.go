@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// memberPatience is short, since a member's heartbeats may be queued behind its commit. It is Kafka's, too.
-	memberPatience = 5 * time.Second
+	// MemberPatience is short, since a member's heartbeats may be queued behind its commit. It is Kafka's, too.
+	MemberPatience = 5 * time.Second
 	// kafkaJSPatience is nearly its timeout for a request, since it drops the seeks that follow a failed one.
 	kafkaJSPatience = 25 * time.Second
 	// outsiderPatience is that of other admin requests.
@@ -95,7 +95,7 @@ type Receipt struct {
 
 // newReceipt counts from the request's arrival, so that the waits of commits that are queued on one connection do not add up.
 func newReceipt(group string, milestone catalog.Revision, mark Mark, who roster.Caller) Receipt {
-	patience := memberPatience
+	patience := MemberPatience
 	if who.Generation < 0 {
 		patience = outsiderPatience
 	} else if mark.hasty {

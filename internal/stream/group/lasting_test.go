@@ -139,7 +139,7 @@ func TestTheWaitsOfQueuedCommitsDoNotAddUp(t *testing.T) {
 		for at := range int64(10) {
 			w.expectOutcome(w.tryOver(b, b.Mark().ArrivedAt(arrived), member, at), ErrNotLasting)
 		}
-		if took := time.Since(arrived); took > memberPatience+time.Second {
+		if took := time.Since(arrived); took > MemberPatience+time.Second {
 			w.Errorf("they took %v", took)
 		}
 	})

@@ -121,3 +121,11 @@ func (c *Coordinator) Leave(ctx context.Context, name string, members []roster.C
 		return errs, nil
 	})
 }
+
+// Renew asks the members of a classic group to join again. Until they do, their commits are taken.
+func (c *Coordinator) Renew(ctx context.Context, name string) error {
+	return c.do(ctx, name, &call{run: func(g *group, now time.Time) error {
+		g.Roster.Renew(now)
+		return nil
+	}})
+}
