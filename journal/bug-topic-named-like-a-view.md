@@ -9,3 +9,11 @@
 **Cost.** A query of such a view needs the cluster to answer, unless it gives the schema.
 
 **Test.** `TestATopicHidesABuiltInViewOfItsName`.
+
+## What a tester of the fix found
+
+`query_table('pg_type')` still read the view, and `query('FROM v')` a file behind `v`. The strings of those two functions are now searched too; both tests have the cases, and failed without that.
+
+**Still open.** A name that is computed is in no text, and DuckDB asks nobody before it takes its own view or a file. The same goes for `"orders.json"` as a macro's argument, which DuckDB hands on as a string.
+After `USE tables`, the stand-in is made in the wrong namespace; nothing was built for that. In one statement, a topic `sqlite_master` also answers for DuckDB's `sqlite_schema`, which is a view of that name.
+`TestAComputedNameFindsATopicThatIsNamedLikeABuiltInView` is expected to fail.

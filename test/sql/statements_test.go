@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestEveryStatementThatHasRowsPrintsThem(t *testing.T) {
@@ -91,7 +93,7 @@ func TestAViewFindsATopicThatIsNamedLikeAFile(t *testing.T) {
 	s.ask(`CREATE MACRO rows_of() AS TABLE FROM "orders.json"`)
 	s.ask(`PREPARE p AS SELECT count(*) FROM "orders.json"`)
 	s.ask(`CREATE VIEW file AS SELECT count(*) FROM 'orders.json'`)
-	for _, statement := range []string{`FROM counted`, `FROM "outer ONE"`, `SELECT n()`, `SELECT count(*) FROM rows_of()`, `EXECUTE p`} {
+	for _, statement := range []string{`FROM counted`, `FROM "outer ONE"`, `SELECT n()`, `SELECT count(*) FROM rows_of()`, `EXECUTE p`, `FROM query('FROM counted')`} {
 		s.want(statement, "3")
 	}
 	s.want(`FROM file`, "1")
@@ -120,12 +122,26 @@ func TestATopicHidesABuiltInViewOfItsName(t *testing.T) {
 	}
 	s := open(t, c, query.Config{})
 	s.ask(`CREATE VIEW v AS FROM pg_type`)
-	for _, source := range []string{`pg_type`, `"SQLite_master"`, `duckdb_tables`, `live.pg_type`, `v`} {
+	for _, source := range []string{`pg_type`, `"SQLite_master"`, `duckdb_tables`, `live.pg_type`, `v`, `query_table('pg_type')`, `query('FROM pg_type')`} {
 		s.want(`SELECT count(_kafka_offset) FROM `+source, "3")
 	}
 	s.want(`SELECT count(typname) > 3 FROM pg_catalog.pg_type`, "true")
 	s.want(`SELECT count(name) > 3 FROM pg_settings`, "true")
 	s.want(`SELECT count(*) FROM duckdb_tables()`, "0")
+}
+
+func TestAComputedNameFindsATopicThatIsNamedLikeABuiltInView(t *testing.T) {
+	t.Parallel()
+	harness.NeedSQL(t)
+	c := harness.Start(t, harness.Options{Brokers: 1, StoreProfile: "none"})
+	harness.Must(t, c.Feed("pg_type", 1).Send(3))
+	s := open(t, c, query.Config{})
+	s.ask(`SET VARIABLE source = 'pg_' || 'type'`)
+	var verdict error
+	if _, _, err := s.try(`SELECT count(_kafka_offset) FROM query_table(getvariable('source'))`); err != nil {
+		verdict = fmt.Errorf("a name that was computed found DuckDB's view: %w", err)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestAPivotFindsItsTopicsInAnyStatement(t *testing.T) {

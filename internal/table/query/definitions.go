@@ -1,6 +1,7 @@
 package query
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -91,10 +92,20 @@ func parseRename(statement string) (from, to string, ok bool) {
 // namesIn returns all that could be a name in a text. That includes strings, as in query_table('v').
 func namesIn(text string) map[string]bool {
 	names := map[string]bool{}
-	for w := (words{text}); w.rest != ""; {
+	for w := (words{withQueries(text)}); w.rest != ""; {
 		names[bareName(w.next())] = true
 	}
 	return names
+}
+
+var queryInString = regexp.MustCompile(`(?i)\bquery(?:_table)?\s*\(\s*'((?:[^']|'')*)'`)
+
+// withQueries adds to a text the strings that it has DuckDB read as SQL, as in query('FROM v').
+func withQueries(text string) string {
+	for _, match := range queryInString.FindAllStringSubmatch(text, -1) {
+		text += "\n" + strings.ReplaceAll(match[1], "''", "'")
+	}
+	return text
 }
 
 func bareName(word string) string { return strings.ToLower(strings.Trim(word, `"'`)) }

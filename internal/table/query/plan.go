@@ -211,7 +211,7 @@ func (e *Engine) standIn(ctx context.Context, tables []*table, name, statement s
 
 // builtInViews returns the views of DuckDB's own that a statement names without a schema.
 func (e *Engine) builtInViews(ctx context.Context, statement string) (names []string, _ error) {
-	for w, before := (words{statement}), ""; w.rest != ""; {
+	for w, before := (words{withQueries(statement)}), ""; w.rest != ""; {
 		word := w.next()
 		name := strings.ToLower(strings.Trim(word, `"`))
 		if builtInLike.MatchString(name) && before != "." && !(&words{w.rest}).skip("(") && !slices.Contains(names, name) {
