@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -176,6 +177,28 @@ func TestAnInheritedHomeLetsNoOtherClientsHeldBackCommitUndoALaterOne(t *testing
 		w.expectOutcome(w.tryOver(b, b.Mark().Unproven().Brittle(), member, 5), ErrUnproven)
 		w.expect(b, 9)
 	})
+}
+
+// So did this member, but it commits as KafkaJS does. The brokers then see the same
+// as in TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken.
+func TestAHeldBackCommitThatLooksLikeKafkaJSsSeekUndoesNoLaterOne(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		home := a.Mark().Brittle().Hasty()
+		member := w.enter(a, home, "")
+		b := w.start(sighted)
+		held := b.Mark().Unproven().Brittle().Hasty()
+		w.expectOutcome(w.tryOver(a, home, member, 9), nil)
+		a.kill()
+		w.expect(b, 9)
+		time.Sleep(time.Second) // for its mark to move
+
+		if w.tryOver(b, held, member, 5) == nil {
+			verdict = errors.New("the old commit of 5 has undone that of 9")
+		}
+	})
+	knownbug.Shows(t, verdict)
 }
 
 func TestAnInheritedHomeSparesNoBrittleMemberItsNewGeneration(t *testing.T) {
