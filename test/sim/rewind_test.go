@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -114,6 +115,23 @@ func TestADrainedCoordinatorLetsKafkaJSFinishItsRewind(t *testing.T) {
 func TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		knownbug.Shows(t, w.rewindWhile(t, 30*time.Second, stopGracefully))
+	})
+}
+
+// The next coordinator takes the group in order to answer a lag monitor.
+func TestKafkaJSsRewindOutlastsADrainThoughItsOffsetsAreRead(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		s := w.beginRewind(t)
+		defer s.conn.Close()
+		monitor := w.kafkaClient()
+		defer monitor.Close()
+		w.drainByHand(t, s.coordinator.name)
+		for range 3 {
+			must(0, s.seek())
+		}
+
+		must(kadm.NewClient(monitor).FetchOffsets(t.Context(), "g"))
+		knownbug.Shows(t, s.seek())
 	})
 }
 
