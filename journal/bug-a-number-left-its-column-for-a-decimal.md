@@ -14,3 +14,6 @@ An integer and a decimal with a fraction stay apart, since the integer may have 
 
 **What remains.** `d8df9b6` passes over a fill that it cannot convert. A row that it folds or refills, in a rolling upgrade or after a rollback, has the number only in its own version's column, as before, even if a newer broker's `live` showed both.
 A table in which that release has met both versions gains the copies with its next schema.
+
+**A further cost,** which an independent tester of the fix found. If two versions give a field different decimal types and different defaults, rows that lack the field keep the first default, as for other numbers.
+Where that does not fit the second column, that column is null in those rows. It used to have the second default.

@@ -1,19 +1,17 @@
-# A version that a table never meets took a field's column
+# Open: a version that a table never meets takes a field's column
 
-**How it showed.** Found by an independent tester of the tables. To turn `order_id` from int to string, a topic was deleted, a second version was registered, and the topic was made again. In the new table `order_id` was an int, and null in every row.
-The values were in `order_id_string`.
+**How it shows.** Found by an independent tester of the tables. To turn `order_id` from int to string, a topic is deleted, a second version is registered, and the topic is made again. In the new table `order_id` is an int, and null in every row.
+The values are in `order_id_string`. If the subject is deleted too, the column is a string.
 
-**Cause.** All versions of a subject got their columns before any event came, and the oldest chose first.
+**Cause.** All versions of a subject get their columns before any event comes, and the oldest chooses first. Letting the newest choose would only move the fault, to a topic that is filled with its old events.
 
-**Fix.** Letting the newest choose first would only move the fault, to a topic that is filled with its old events. So a table without rows or columns stores no columns yet, if a field would get two that cannot copy each other.
-Its first events end the wait, in `live` or in a fold, whichever is first. All versions are then planned in the same order as before, and the column of the version that the events name and fit trades its name with the oldest's (`shred.NameRivals`).
-Ids, plans and fills are as they were, so the stored format is too, and a repair ties the versions to the same columns. Plain JSON counts for the latest JSON Schema, in the fields where its values fit that and not the oldest. At first it always did: an independent tester of the fix found that JSON of the older version then lost its column. A table that has rows never waits, since they may need a backfill.
+**What was tried.** An empty table in which a field would get two such columns stored no columns until its first events came. Their version's column then took the name (`d9b3350`, `fb7b1bd`, `6cbdac1`).
+That mended the case above, and two independent testers of the fix found two new wrong answers:
 
-**Tests.** `TestAVersionThatANewTableNeverMeetsTakesNoColumn`, `TestAJSONSchemaThatANewTableNeverMeetsTakesNoColumn`, `TestJSONIsGivenBackFromColumnsThatHaveTradedNames`, `TestTheFirstEventsVersionHasTheColumnOfItsFieldsName`, `TestATableWaitsForEventsOnlyIfItIsEmptyAndANameIsInDoubt`.
+- Plain JSON that followed the older version lost its column. That could be mended, by looking at the values.
+- A Spark stream that began on the waiting table kept its schema, and so delivered rows without any of their fields, with no error. Changes that the registry accepts by default made a table wait, such as `long` to `timestamp-millis`.
 
-**Cost.** Until such a table has an event, a query that names one of its fields is an error, and each load of it parses its schemas again. Its first file is written twice.
-If one subject has several record types that want a name for different types, the first that is produced gets it, and no longer the first that was registered.
+The second is worse than the bug, which leaves every value in some column, so the fix was undone. A table that is shown to an engine before its first event must have chosen by then.
+Waiting only until an engine looks was not built: the names of the columns would then depend on whether one had.
 
-**Still open.** The oldest version keeps the name before format level 3, and if a node of `d8df9b6` makes the layout. It does if the first events follow no version that is live, as with a null value
-(`TestAVersionThatANewTableNeverMeetsTakesNoColumnThoughItsFirstValueNamesNoSchema`, expected to fail): waiting on would need a way to tell those rows from ones that await a backfill.
-It does in a field that the first plain JSON lacks, or has inside a list or a map. And it does with a JSON Schema that describes no object, or with `table.columns=schema`. Nothing looks at such plain JSON before its row is written, so a table that waited would show rows without columns.
+**Test.** `TestAVersionThatANewTableNeverMeetsTakesNoColumn`, expected to fail.

@@ -562,6 +562,17 @@ func TestTheColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 	knownbug.Shows(t, verdict)
 }
 
+func TestAVersionThatANewTableNeverMeetsTakesNoColumn(t *testing.T) {
+	const value = "\x00\x00\x00\x00\x02\x02a"
+	layout := related(Layout{Extra: true}, avroVersion(`{"name":"id","type":"int"}`), avroVersion(`{"name":"id","type":"string"}`))
+	data, _ := write(t, layout, eventsOf(value), 1)
+	var verdict error
+	if cells := cellsOf(t, data, value); cells != "id=a" {
+		verdict = fmt.Errorf("the table's only row has %v", cells)
+	}
+	knownbug.Shows(t, verdict)
+}
+
 // The double then comes before a column with a lower id.
 func TestANewTablesColumnOfAFieldsNameHasAFractionThoughItWasAnInteger(t *testing.T) {
 	price := func(kind string) shred.Schema {
@@ -753,23 +764,4 @@ func TestARecordIsInBothItsColumnsWhetherItHasFieldsOrNot(t *testing.T) {
 	wantCells(t, x(`%s`, `"boolean"`, record(tip)), "\x01\x02\x01", "price=1 x=1")
 	wantCells(t, x(`%s`, `"boolean"`, record(tip)), "\x02\x02\x08", "price=1 x_struct.tip=4")
 	wantCells(t, x(`%s`, record(""), `["int","string"]`), "\x02\x02\x00\x08", "price=1 x_struct.int=4")
-}
-
-// A shape may spell a member by its column's name.
-func TestJSONIsGivenBackFromColumnsThatHaveTradedNames(t *testing.T) {
-	place := func(kind string) shred.Schema {
-		return shred.Schema{Type: shred.JSON, Text: `{"properties":{"at":` + kind + `,"tip":{"type":"integer"}}}`}
-	}
-	empty := Layout{Extra: true}
-	layout := shred.NameRivals(empty, related(empty, place(`{"properties":{"x":{"type":"integer"}}}`), place(`{"type":"string"}`)), []int{2})
-	for value, want := range map[string]string{
-		"\x00\x00\x00\x00\x01" + `{"at":{"x":7},"tip":1}`: "tip=1 at_struct.x=7",
-		"\x00\x00\x00\x00\x02" + `{"at":"a","tip":1}`:     "at=a tip=1",
-		`{"at":"a","tip":1}`:                              "at=a tip=1",
-	} {
-		data, _ := write(t, layout, eventsOf(value), 1)
-		if got := cellsOf(t, data, value); got != want {
-			t.Errorf("%q has %s; want %s", value, got, want)
-		}
-	}
 }

@@ -60,7 +60,6 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	}
 
 	schemas := slices.DeleteFunc(s.tableSchemas(topicName+valueSuffix, owner), isRefused)
-	var produced []int // the subject's versions that the events name, and fit
 	triedBytes := 0
 	for i, found := range r.usable(s, sighted, topicName) {
 		if triedBytes > maxTriedBytes {
@@ -86,9 +85,6 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		if wanted {
 			schemas = append(schemas, named)
 		}
-		if wanted && s.Subject(topicName+valueSuffix).hasLive(found.ID) {
-			produced = append(produced, named.ID)
-		}
 	}
 	schemas = append(schemas, s.otherPlanned(old, schemas)...)
 	layout, err := grow(old, schemas, refuse)
@@ -98,7 +94,6 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	}
 	related := shred.Relate(old, layout, s.relatable(layout, topicName+valueSuffix))
 	related = shred.NameDoubles(old, related, s.Subject(topicName+valueSuffix).hasDeleted)
-	related = shred.NameRivals(old, related, produced)
 	if fillBytes(related) > maxFillBytes {
 		related, _ = related.Packed()
 	}
@@ -115,11 +110,8 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 // hasDeleted reports whether a schema has been a version of s, and is none now.
 func (s *Subject) hasDeleted(schemaID int) bool {
 	id := ID(schemaID)
-	return !s.hasLive(id) && slices.Contains(s.Retired, id)
-}
-
-func (s *Subject) hasLive(id ID) bool {
-	return slices.ContainsFunc(s.Versions, func(v Version) bool { return v.ID == id && v.State == Live })
+	isLive := slices.ContainsFunc(s.Versions, func(v Version) bool { return v.ID == id && v.State == Live })
+	return !isLive && slices.Contains(s.Retired, id)
 }
 
 func fillBytes(l shred.Layout) int {

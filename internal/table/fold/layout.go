@@ -67,19 +67,15 @@ func (l Layouts) Current(ctx context.Context, t *topic.Topic, table *index.Table
 		return g, nil
 	}
 	g.infers = t.Config.TableColumns() == topic.ColumnsAuto
-	// Stored rows must not wait for their columns: no further event may ever come. A caller that has
-	// read only the layout waits all the same, and so must Grow with a survey of what it writes.
-	g.mayWait = len(table.Proposals) == 0 && len(table.Root.Bands()) == 0
 	if _, err := g.Grow(ctx, new(shred.Survey)); err != nil {
 		return nil, err
 	}
-	g.mayWait = false
 	return g, nil
 }
 
 // grown returns old as t's settings, its schemas and a survey would have it.
-// Without a survey it gets no more columns. With mayWait it gets no first ones whose names only events can settle.
-func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Survey, mayWait bool) tablefile.Layout {
+// Without a survey it gets no more columns.
+func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Survey) tablefile.Layout {
 	next, columns := old, t.Config.TableColumns()
 	// The layout may know of a higher level before this node does.
 	if old.Extra || l.Cluster.Level() >= level.Extra {
@@ -96,17 +92,9 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 
 	if survey != nil && !next.Whole {
 		evolved, err := l.Schemas.Evolve(t.Name, next, survey.Schemas())
-		isFirst := len(old.Typed) == 0 && l.Cluster.Level() >= level.Fills
-		// Plain JSON names no schema. It follows the latest, and is surveyed only where it could be inferred.
-		surveysAll := evolved.PlainJSON == 0 || columns == topic.ColumnsAuto
-		onlyPlainJSON := !survey.Empty() && len(survey.Schemas()) == 0
-		switch {
-		case err != nil:
+		if err != nil {
 			l.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", t.Name, "error", err)
-		case mayWait && isFirst && surveysAll && evolved.HasRivals(): // see shred.NameRivals
-		case isFirst && onlyPlainJSON && evolved.PlainJSON != 0:
-			next = shred.NameRivalsOfPlainJSON(next, evolved, survey)
-		default:
+		} else {
 			next = evolved
 		}
 	}
@@ -128,7 +116,6 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 type Grower struct {
 	layouts Layouts
 	infers  bool // the topic wants inferred columns
-	mayWait bool // the table has no rows, and no event has been surveyed; set only within Current
 
 	// growing is a lock that is held across the catalog's calls. Waiting for a
 	// Mutex could not be cancelled, and would stop a simulation's clock.
@@ -191,7 +178,7 @@ func (g *Grower) commit(ctx context.Context, survey *shred.Survey) error {
 	if t == nil {
 		return topic.ErrNotFound
 	}
-	next := l.grown(t, g.table.Layout, survey, g.mayWait)
+	next := l.grown(t, g.table.Layout, survey)
 	// A restored cluster must answer queries while it takes no writes.
 	if next.Version == g.table.Layout.Version || l.Cluster.ReadOnly() {
 		return nil
@@ -199,7 +186,7 @@ func (g *Grower) commit(ctx context.Context, survey *shred.Survey) error {
 	switch err := l.Room.admit(ctx, set, t, len(envelope.JSON(next))); {
 	case errors.Is(err, limit.ErrExceeded):
 		// Folding goes on, and keeps whole the values that lack columns. A change of table.columns still applies.
-		if next = l.grown(t, g.table.Layout, nil, false); next.Version == g.table.Layout.Version {
+		if next = l.grown(t, g.table.Layout, nil); next.Version == g.table.Layout.Version {
 			return nil
 		}
 	case err != nil:
