@@ -58,5 +58,6 @@ These are by reading. One reply without the stand-in is enough, if it is the fir
 - The broker that is asked started after the loss, and never saw the lost one.
 - The application itself asks for all topics just then.
 - Its client id has `connections=`, and a broker that is still listed stops being sent writes, as when it is drained. Its extra ids are then left out at once. Stand-ins for those were not tried: they would fail events at each planned move.
+  `TestEachIDOfADrainedBrokerStaysListed` shows that they are left out, and is expected to fail.
 
 Apache Kafka was not run for this. It too leaves a fenced broker out of Metadata, so the same client should repeat what that had replicated and not answered, in a far shorter window.

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -138,6 +140,37 @@ func TestEachIDOfALostBrokerHasAStandIn(t *testing.T) {
 			t.Errorf("the silent broker's id %d has no stand-in among %v", aliasID(8, i), ports)
 		}
 	}
+}
+
+// The broker stays listed under its own id, so that its replies are waited for. See journal/bug-librdkafka-repeats-at-a-pause.md.
+func TestEachIDOfADrainedBrokerStaysListed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.announce(route.Broker{ID: 8})
+	c := f.dialWith("librdkafka", "2.16.0")
+	c.id = "billing,connections=2"
+	listed := func(id int32) bool {
+		brokers := ask[*kmsg.MetadataResponse](c, metadataFor(12, "t")).Brokers
+		return slices.ContainsFunc(brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == id })
+	}
+	expect(t, "its extra id is listed before the drain", listed(aliasID(8, 1)), true)
+
+	drained := func(broker int32) bool { return broker == 8 }
+	f.cfg.Router.(*route.Router).SetShares(func(broker int32) int {
+		if drained(broker) {
+			return 0
+		}
+		return health.FullShare
+	}, drained)
+	f.announce(f.cfg.Router.Self())
+	expect(t, "a write with no sequence number", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
+	expect(t, "its own id is listed after the drain", listed(8), true)
+
+	var verdict error
+	if !listed(aliasID(8, 1)) {
+		verdict = errors.New("librdkafka will hang up on the drained broker's extra id, send its batches again, and report no error")
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestOnlyLibrdkafkasProducersAreShownStandIns(t *testing.T) {
