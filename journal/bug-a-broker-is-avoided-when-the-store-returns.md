@@ -13,3 +13,4 @@ The last could be over a second behind the others, which is enough for a verdict
 
 **Cost.** A node that is really slow after such an outage is avoided up to 6 s later. While the store takes over a second for all, none is avoided for taking longer still.
 A judge that starts within those 6 s, or one of an earlier release, knows nothing of the outage, and can still give the wrong verdict. It costs time only.
+`TestAJudgeThatStartsJustAfterAnOutageAvoidsNobodyForIt` shows it, and is expected to fail.
