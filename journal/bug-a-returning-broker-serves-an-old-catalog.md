@@ -30,5 +30,6 @@ An idle cluster that has lost all its compactors pays that after each such silen
 
 - Groups, topics, users, schemas and tables are read without the check: `TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack`. A consumer's fetch at that broker now stops it, which shortens the time.
   `CheckedCatalog` was not tried for them. Routing and groups decide by how fast the catalog answers, and would wait for the store after each of its stalls.
-- A node whose listing fails, or takes over a second, reads and commits without a verdict.
+- A node whose listing fails, or takes over a second, reads and commits without a verdict:
+  `TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack` and `TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack`.
 - A node that is paused between the check and its commit still sends that one commit.

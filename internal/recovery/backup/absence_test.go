@@ -11,8 +11,10 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // slowToList is a store whose listings take a given time.
@@ -87,5 +89,45 @@ func TestASlowListingStillGivesAwayACatalogThatWasPutBack(t *testing.T) {
 		if err := s.commitObject(away); !errors.Is(err, cluster.ErrMismatch) {
 			t.Errorf("its second commit got %v", err)
 		}
+	})
+}
+
+// returnToSlowListings is returnToAnOldCatalog for a node whose listings then take longer than it waits for them.
+func (s *scene) returnToSlowListings() *cluster.Cluster {
+	awake := s.node(false)
+	must(0, awake.Record(s.ctx))
+	address := &swappable{s.catalog}
+	store := &slowToList{Store: s.store}
+	away := must(s.startOn(address, store)).cfg.Cluster
+
+	old := catalogtest.Copy(s.t, s.catalog)
+	s.append(s.member, 0)
+	must(0, awake.Record(s.ctx))
+	time.Sleep(3 * time.Second)
+	address.Catalog = old
+	store.delay.Store(int64(1200 * time.Millisecond))
+	return away
+}
+
+func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		var verdict error
+		if view, err := s.returnToSlowListings().CheckedCatalog().Read(s.ctx, catalog.Latest, entryKeys); err == nil && len(view.Ranges[0]) == 0 {
+			verdict = errors.New("it finds a lane without its acknowledged event")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		var verdict error
+		if err := s.commitObject(s.returnToSlowListings()); err == nil {
+			verdict = errors.New("it commits to a catalog that lacks an acknowledged event")
+		}
+		time.Sleep(time.Minute) // for the check, which goes on in the background
+		knownbug.Shows(t, verdict)
 	})
 }
