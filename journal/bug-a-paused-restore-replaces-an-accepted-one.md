@@ -12,3 +12,4 @@ When the second went on, it stopped the cluster and overwrote its catalog. Event
 **Test.** `TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedLosesNothing` fails without it.
 
 **Cost.** One more reading of the images when a waiting restore is done again. The cluster is still stopped until the second restore is accepted: a write to the bucket cannot be made to depend on the catalog.
+`TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedStopsNoCluster` shows that, and is expected to fail.

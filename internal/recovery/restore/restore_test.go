@@ -26,6 +26,7 @@ import (
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/sweep"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -356,4 +357,32 @@ func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedLosesNothing(t *testing.
 		w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger})))
 		w.wantEvents(w.a, 2)
 	}
+}
+
+// See journal/bug-a-paused-restore-replaces-an-accepted-one.md.
+func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedStopsNoCluster(t *testing.T) {
+	w, cat := newWorld(t), catalog.NewMemory()
+	file := must(backup.Take(w.ctx, w.Catalog))
+	first := must(Run(w.ctx, w.config(cat)))
+
+	var pause sync.Once
+	store := objstore.NewFaulty(w.Store, 1)
+	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cluster.Folder) {
+			pause.Do(func() {
+				w.adopt(cat, first)
+				w.Produce(w.a)
+			})
+		}
+		return do()
+	})
+	must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger}))
+
+	w.MoveTo(cat) // as nodes do that are restarted
+	_, commit := w.Upload(w.a)
+	verdict := commit()
+	if verdict != nil && !errors.Is(verdict, cluster.ErrReadOnly) {
+		t.Fatal(verdict)
+	}
+	knownbug.Shows(t, verdict)
 }
