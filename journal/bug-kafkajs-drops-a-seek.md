@@ -53,5 +53,6 @@ and its client id is the user's to choose. The fix stays, because the dropped se
   arrive in either order, so this is the same as a commit that was held back, and taking it could undo the last one. KafkaJS sends a heartbeat about every 3 s while it fetches, and that starts
   a new generation. `TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken` shows it.
 - A seek over a connection that is older than the group's move, if a member had left home by then or the format level is below 3. Nothing tells it from a commit that a paused broker reads late.
+  `TestSeekOverAnOlderConnectionIsTakenThoughAnotherMemberHadReconnected` and `TestAtLevelTwoSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken` show it.
 
 Keeping the refused commit, and applying it once the member has joined again over that connection, would break the rule that a refused request has no effect. It was not built.

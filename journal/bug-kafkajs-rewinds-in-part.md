@@ -35,6 +35,7 @@ The stock client rewound 60 of 60 partitions through a SIGTERM and through a dra
 
 After 25 s without the bucket it happens as before (`TestKafkaJSsSeekOutlastsALongAbsenceOfTheBucket`, expected to fail). So it does if the rewind needs over 20 s more
 (`TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop`, likewise): a service manager kills a broker after 30 s. A coordinator that is killed or avoided for being slow waits for nobody.
+`TestKafkaJSsRewindOutlastsItsCoordinatorsDeath` shows the first, and is expected to fail.
 A drained one loses the group early if one seek takes over 2 s, or if another client asks the next coordinator about it, since that takes the group even for a read.
 An independent tester showed it with a lag monitor: `setOffsets` resolved with 20 of 60 partitions unchanged, in two runs of two. A SIGTERM with the same monitor left none.
 `TestKafkaJSsRewindOutlastsADrainThoughItsOffsetsAreRead` is expected to fail. The next coordinator could hold such a read back while the drained one is still writing. That would touch every group in every drain, and was not built.

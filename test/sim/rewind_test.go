@@ -118,6 +118,13 @@ func TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop(t *testing.T) {
 	})
 }
 
+// The connection breaks, and KafkaJS does not repeat that seek at the next coordinator.
+func TestKafkaJSsRewindOutlastsItsCoordinatorsDeath(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		knownbug.Shows(t, w.rewindWhile(t, 5*time.Second, func(coordinator *node) { coordinator.process().kill() }))
+	})
+}
+
 // The next coordinator takes the group in order to answer a lag monitor.
 func TestKafkaJSsRewindOutlastsADrainThoughItsOffsetsAreRead(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -238,6 +239,47 @@ func TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
 		w.expectOutcome(w.tryOver(b, old, member, 5), nil)
 		w.expect(b, 5)
 	})
+}
+
+// The seek is the newest commit, but another member has reconnected, and the head has one note for the whole group.
+func TestSeekOverAnOlderConnectionIsTakenThoughAnotherMemberHadReconnected(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		members := w.form(a, "g", 2)
+		b := w.start(sighted)
+		old := b.Mark().Brittle().Hasty()
+		w.expectOutcome(w.tryOver(a, a.Mark().Brittle().Hasty(), members[1], 9), nil)
+		a.kill()
+		w.expect(b, 9)
+		time.Sleep(time.Second) // for its mark to move
+
+		if verdict = w.tryOver(b, old, members[0], 5); verdict != nil {
+			w.expectOutcome(verdict, ErrOldConnection)
+		}
+	})
+	knownbug.Shows(t, verdict)
+}
+
+// Below level.Homebound the head cannot say that the member has never left home.
+func TestAtLevelTwoSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
+	var verdict error
+	simulateAt(t, level.Homebound-1, func(w *world) {
+		a := w.start(sighted)
+		home := a.Mark().Brittle().Hasty()
+		member := w.enter(a, home, "")
+		b := w.start(sighted)
+		old := b.Mark().Brittle().Hasty()
+		w.expectOutcome(w.tryOver(a, home, member, 9), nil)
+		a.kill()
+		w.expect(b, 9)
+		time.Sleep(time.Second) // for its mark to move
+
+		if verdict = w.tryOver(b, old, member, 5); verdict != nil {
+			w.expectOutcome(verdict, ErrOldConnection)
+		}
+	})
+	knownbug.Shows(t, verdict)
 }
 
 // KafkaJS gave up on it, and committed over yet another connection.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -68,10 +69,12 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func simulate(t *testing.T, test func(*world)) {
+func simulate(t *testing.T, test func(*world)) { simulateAt(t, level.Newest, test) }
+
+func simulateAt(t *testing.T, l level.Level, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, catalog: catalog.NewMemory(), store: objstore.NewMemory(), clock: time.Now}
-		w.topics = must(topic.Open(t.Context(), w.catalog, must(cluster.Join(t.Context(), w.catalog, w.store)), slog.Default()))
+		w.topics = must(topic.Open(t.Context(), w.catalog, must(cluster.JoinAt(t.Context(), w.catalog, w.store, l)), slog.Default()))
 		must(w.topics.Create(t.Context(), topic.Spec{Name: "t", Partitions: 4}))
 		test(w)
 	})
