@@ -13,5 +13,17 @@ So were the merged files from which `tarn repair` would have mended the restored
 
 **Cost.** After such a restore, no table file from before it is deleted until the release, also if it has expired or was trimmed, unless its topic is deleted. One more key, which a compactor of an earlier release overlooks. One more read in each pass of the sweep.
 
-**Still open.** Those events are still a hole, and are not in the salvage topic: `TestEventsThatOnlyTableFilesHaveAreSalvaged`. Among them are the last few from before the file, whose entries in it name segments that have been swept since. They can be read from the files, with their offsets. Salvaging them has not been tried.
-The restore would have to render their rows, and the layout that it has may be older than they are.
+**Salvage.** A restore that keeps table files also copies their rows at the offsets that it skips to the salvage topic. A file describes itself, so the restored layout is not needed.
+Each offset is taken from one file, and from another if that one is damaged. In the tester's case 77 of 142 events were nowhere without this, and none with it.
+`TestARestoreFromAFileSalvagesWhatOnlyTableFilesHave` and `TestEventsThatOnlyTableFilesHaveAreSalvaged` fail without it.
+
+It costs such a restore the time to read and write those events, one page group after another. A nightly file could make that a day of events while the cluster is down, so it stops after 1 GiB, and the account says so. No test reaches that limit.
+An event that is in a stray segment too is salvaged twice, since a segment has no offsets to tell by. Records that were deleted after the backup may be salvaged, as from segments.
+
+**Still open.**
+
+- The events are not back at their offsets. Among them are the last few from before the file, whose entries in it name segments that have been swept since: `TestARestoreFromAFileBringsBackTheEventsBeforeIt`. Putting the files into the table's index has not been tried.
+- Events beyond the limit are only in the kept files.
+- If the stray segments have at least as many events as the files add, and no table lacks an object, the restore takes the files' events for those of the segments. It neither keeps nor salvages the files: `TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents`.
+  Keeping them whenever a stray file reaches into a hole should mend that. It would change ordinary restores too, and has not been tried.
+- The files of a topic that is newer than the backup are neither kept nor salvaged: `TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged`. Those of partitions that were added since are not salvaged either. Neither has been tried.

@@ -135,6 +135,12 @@ func (b *builder) sayLostEvents(p *page) {
 		p.say(`    Topic %s has the %d events that were found without an offset, each
     with its topic and partition in its headers. Some may never have been
     acknowledged, or may be in their own topic as well.`, s.topic.Name, s.events)
+		if s.fromFiles > 0 {
+			p.say("    %d of them are from table files. One that a segment has too is there twice.", s.fromFiles)
+		}
+		if s.bytesFromFiles >= maxSalvageFromFiles {
+			p.say("    SALVAGING FROM TABLE FILES STOPPED at its limit of %d MiB.", maxSalvageFromFiles>>20)
+		}
 		if s.unknown > 0 {
 			p.say("    %d of them are of partitions that were created later, and are lost too.", s.unknown)
 		}

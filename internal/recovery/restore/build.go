@@ -55,7 +55,8 @@ type builder struct {
 	named   map[segment.Ref]bool // the blocks that are known to have been committed
 	trouble []error
 
-	keepsFiles              bool // table files that no table names may have events that are neither back nor salvaged
+	keepsFiles              bool              // table files that no table names may have events that are neither back nor salvaged
+	strayFiles              map[string]*table // those whose footers can be read
 	salvage                 salvage
 	firstSchema, lastSchema schema.ID // the ids that are skipped
 	groups                  []group
@@ -86,10 +87,11 @@ func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found
 	b := &builder{
 		Found: found, store: store, epoch: epoch, index: index.NewReader(store, indexCacheBytes),
 		old: catalog.NewMemory(), keys: catalog.NewMemory(),
-		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{},
+		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{}, strayFiles: map[string]*table{},
 	}
 	for _, step := range []func(context.Context) error{
-		b.survey, b.copyKeys, b.readTables, b.readEntries, b.inferEnds, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.keepFiles, b.limitStarts, b.carryGroups,
+		b.survey, b.copyKeys, b.readTables, b.readEntries, b.inferEnds, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.keepFiles,
+		b.salvageFiles, b.finishSalvage, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

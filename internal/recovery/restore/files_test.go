@@ -3,10 +3,15 @@ package restore
 import (
 	"fmt"
 	"path"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/sweep"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -64,5 +69,69 @@ func TestARestoreFromAFileSalvagesWhatOnlyTableFilesHave(t *testing.T) {
 	before := w.consume()
 	w.restoreFromFile(file)
 	after := w.consume()
+	w.Must(after.nowhere(t, before))
+}
+
+func TestAnOffsetIsSalvagedOnceFromAnyFileThatCanBeRead(t *testing.T) {
+	w := newWorld(t)
+	folder := path.Dir(index.FileName(w.a.ID, ""))
+	known := w.Store.Objects(folder)
+	file, _ := w.fileThatTheSweepOvertakes()
+	before := w.consume()
+	for _, object := range w.Store.Objects(folder) {
+		if slices.ContainsFunc(known, func(o objstore.Object) bool { return o.Name == object.Name }) {
+			continue
+		}
+		data := must(w.Store.Get(w.ctx, object.Name, objstore.Whole))
+		for range 2 {
+			w.Must(w.Store.Put(w.ctx, index.FileName(w.a.ID, w.Cluster.NewName()), data))
+		}
+		w.replace(object.Name, func(data []byte) []byte {
+			data = slices.Clone(data)
+			flip(must(tablefile.Open(data)).Groups[0].Ranges()[0].Of(data))
+			return data
+		})
+	}
+	account := w.restoreFromFile(file)
+	after := w.consume()
+	w.Must(after.nowhere(t, before))
+	if got, want := after.ends[place{SalvagePrefix + "1", 0, 0}], len(after.lost(t, before.events)); int(got) != want {
+		t.Errorf("%d events are salvaged, and %d were lost", got, want)
+	}
+	if !strings.Contains(account, "cannot be salvaged from") {
+		t.Errorf("the account does not tell of the damage:\n%s", account)
+	}
+}
+
+// A segment has no offsets, so the later events pass for those in the table files.
+func TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents(t *testing.T) {
+	w := newWorld(t)
+	file, _ := w.fileThatTheSweepOvertakes()
+	for range 5 {
+		w.Produce(w.a)
+	}
+	before := w.consume()
+	w.restoreFromFile(file)
+	after := w.consume()
 	knownbug.Shows(t, after.nowhere(t, before))
+}
+
+func TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged(t *testing.T) {
+	w := newWorld(t)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	late := w.Create("late", 1)
+	w.Produce(late)
+	w.fold(late)
+	w.fileThatTheSweepOvertakes()
+	before := w.consume()
+	w.restoreFromFile(file)
+	after := w.consume()
+	var verdict error
+	for _, at := range after.lost(t, before.events) {
+		// Such an event would be salvaged without its topic and partition.
+		if at.topic == late.Name && !after.salvaged[before.events[at]] {
+			verdict = fmt.Errorf("%v is neither back nor salvaged", at)
+		}
+	}
+	knownbug.Shows(t, verdict)
 }

@@ -26,6 +26,8 @@ type laneTail struct {
 	// offsets it may have given out after that.
 	given, stray [lane.Slots]record.Offset
 	producers    producerTrail
+	// unsalvaged are the offsets that this restore skips, and has not salvaged from a table file.
+	unsalvaged [lane.Slots]spans
 	// next has, for each slot, the earliest known entry that is not before its table's position.
 	next [lane.Slots]*lane.Entry
 }
@@ -306,6 +308,11 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 func (b *builder) skip(l *laneTail, lengths [lane.Slots]record.Offset, atMs int64) {
 	if !b.leavesHoles() || lengths == [lane.Slots]record.Offset{} {
 		return
+	}
+	for slot, length := range lengths {
+		if length > 0 {
+			l.unsalvaged[slot] = append(l.unsalvaged[slot], span{l.Ends[slot], l.Ends[slot] + length})
+		}
 	}
 	l.Skip(lengths, hole.LostCatalog, atMs)
 	b.mu.Lock()

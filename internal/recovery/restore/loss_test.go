@@ -32,7 +32,6 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/sweep"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A place is where an event is.
@@ -628,11 +627,8 @@ func TestTableFilesWithEventsThatARestoreLacksAreKeptUntilTheyAreReleased(t *tes
 func TestEventsThatOnlyTableFilesHaveAreSalvaged(t *testing.T) {
 	w := newWorld(t)
 	before, _ := w.restoreWithEventsOnlyInFiles()
-	var verdict error
-	if after := w.consume(); len(after.salvaged) < len(after.lost(t, before.events)) {
-		verdict = errors.New("they are neither back nor in the salvage topic")
-	}
-	knownbug.Shows(t, verdict)
+	after := w.consume()
+	after.wantSalvaged(t, before.events, after.lost(t, before.events))
 }
 
 // The bucket may lack what the file had.

@@ -41,6 +41,9 @@ type salvage struct {
 	events  record.Offset
 	unknown record.Offset // of partitions that the restore does not know
 
+	fromFiles      record.Offset // those of events that came from table files
+	bytesFromFiles int
+
 	state   *lane.State
 	rebuild lane.Rebuild
 	uploads errgroup.Group
@@ -50,7 +53,7 @@ type salvage struct {
 	batch   lane.Batch
 }
 
-// salvageRecords adds one slot's batches of a stray block, and returns how many records they have.
+// salvageRecords adds one slot's batches, of a stray block or file, and returns how many records they have.
 func (b *builder) salvageRecords(ctx context.Context, id lane.ID, slot lane.Slot, batches []byte) (count record.Offset, _ error) {
 	s := &b.salvage
 	if s.topic == nil {

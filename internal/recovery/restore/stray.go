@@ -61,8 +61,8 @@ func (b *builder) readStrayFiles(ctx context.Context) error {
 	return work.Wait()
 }
 
-func (b *builder) readStrayFile(ctx context.Context, t *table, object string) error {
-	var footer *tablefile.Footer
+// findFooter reports a damaged file, and returns neither a footer nor an error for it.
+func (b *builder) findFooter(ctx context.Context, object string) (footer *tablefile.Footer, _ error) {
 	err := backup.Insist(ctx, func() (err error) {
 		footer, err = tablefile.FindFooter(b.objects[object], func(r tablefile.Range) ([]byte, error) {
 			return b.store.Get(ctx, object, objstore.Range(r))
@@ -71,12 +71,21 @@ func (b *builder) readStrayFile(ctx context.Context, t *table, object string) er
 	})
 	if isDamage(err) {
 		b.report(fmt.Errorf("%s, which no table names, cannot be read: %w", object, err))
-		return nil
+		return nil, nil
 	} else if err != nil {
+		return nil, err
+	}
+	return footer, nil
+}
+
+func (b *builder) readStrayFile(ctx context.Context, t *table, object string) error {
+	footer, err := b.findFooter(ctx, object)
+	if footer == nil {
 		return err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.strayFiles[object] = t
 	for _, group := range footer.Groups {
 		for _, run := range group.Runs {
 			if t.Has(run.Partition) {
@@ -125,7 +134,7 @@ func (b *builder) readStrayBlocks(ctx context.Context) error {
 			s.blocks = nil
 		}
 	}
-	return b.finishSalvage(ctx)
+	return nil
 }
 
 // straySegments returns them in the order in which each broker wrote its own.
