@@ -64,12 +64,6 @@ const (
 	// catchUpTime is how long a node may be slow after it has taken over work.
 	catchUpTime = 20 * time.Second
 
-	// A signal has an outage while every node measures at least outageDelay. The calls that it held
-	// up stay in their readings for a few seconds more, and leave each node's at another moment.
-	// So that signal accuses nobody until afterOutage has passed.
-	outageDelay = time.Second
-	afterOutage = 6 * time.Second
-
 	holdGrowth = 4
 	// blindClears is how many times Policy.Clear a retest waits for evidence.
 	blindClears = 4
@@ -129,7 +123,6 @@ type Verdicts map[string]Verdict
 type State struct {
 	Verdicts Verdicts
 	timers   map[string]timers
-	outages  map[string]time.Time // when each signal last had one
 }
 
 type timers struct {
@@ -144,7 +137,7 @@ type timers struct {
 
 // Adopt returns s with the verdicts that some judge has stored.
 func (s State) Adopt(stored Verdicts, now time.Time) State {
-	next := State{Verdicts: stored, timers: maps.Clone(s.timers), outages: s.outages}
+	next := State{Verdicts: stored, timers: maps.Clone(s.timers)}
 	for name, t := range next.timers {
 		if stored[name] != s.Verdicts[name] {
 			t.entered = now
@@ -158,7 +151,7 @@ func (s State) Adopt(stored Verdicts, now time.Time) State {
 // Pending returns s with what next has seen, but without its verdicts. It is for
 // a judge that does not know yet whether they have been stored.
 func (s State) Pending(next State) State {
-	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers), outages: next.outages}
+	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers)}
 	for name, t := range pending.timers {
 		t.entered = cmp.Or(s.timers[name].entered, t.entered)
 		pending.timers[name] = t
@@ -183,7 +176,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	samples = slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return s.Verdicts[sample.Observer].Share() == 0 })
 	slow, compared := p.Compare(nodes, samples)
 
-	next := State{Verdicts: Verdicts{}, timers: map[string]timers{}, outages: p.noteOutages(s.outages, now, samples)}
+	next := State{Verdicts: Verdicts{}, timers: map[string]timers{}}
 	var accused []string
 	for _, node := range nodes {
 		finding, isSlow := slow[node.Name]
@@ -191,8 +184,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		if node.Busy {
 			t.noteWork(now, s.timers[node.Name])
 		}
-		excused := t.catchingUp(now) || now.Sub(next.outages[finding.Signal]) < afterOutage
-		confirmed := isSlow && now.Sub(t.slowSince) >= p.Confirm && !excused
+		confirmed := isSlow && now.Sub(t.slowSince) >= p.Confirm && !t.catchingUp(now)
 
 		before := s.Verdicts[node.Name]
 		if confirmed && before.Share() > 0 {
@@ -222,24 +214,6 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		}
 	}
 	return next
-}
-
-// noteOutages returns a copy of before that has the outages which samples show.
-func (p Policy) noteOutages(before map[string]time.Time, now time.Time, samples []Sample) map[string]time.Time {
-	outages := map[string]time.Time{}
-	maps.Copy(outages, before)
-	for _, signal := range p.Signals {
-		var delays []time.Duration
-		for _, sample := range samples {
-			if sample.Signal == signal.Name && sample.Observer == "" && !sample.Suspect {
-				delays = append(delays, sample.Delay)
-			}
-		}
-		if len(delays) >= 2 && slices.Min(delays) >= outageDelay {
-			outages[signal.Name] = now
-		}
-	}
-	return outages
 }
 
 // blamesLoad reports whether nearly every node that has work, or has lately lost it, is slow.
