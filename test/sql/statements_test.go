@@ -122,9 +122,11 @@ func TestATopicHidesABuiltInViewOfItsName(t *testing.T) {
 	}
 	s := open(t, c, query.Config{})
 	s.ask(`CREATE VIEW v AS FROM pg_type`)
-	for _, source := range []string{`pg_type`, `"SQLite_master"`, `duckdb_tables`, `live.pg_type`, `v`, `query_table('pg_type')`, `query('FROM pg_type')`} {
+	for _, source := range []string{`pg_type`, `"SQLite_master"`, `duckdb_tables`, `live.pg_type`, `v`, `query_table('pg_type')`, `query('FROM pg_type')`, `query('(SELECT 1)'), pg_type`} {
 		s.want(`SELECT count(_kafka_offset) FROM `+source, "3")
 	}
+	s.ask(`CREATE MACRO f(x) AS x + 1`)
+	s.want(`SELECT f(count(*)) FROM pg_type`, "4")
 	s.want(`SELECT count(typname) > 3 FROM pg_catalog.pg_type`, "true")
 	s.want(`SELECT count(name) > 3 FROM pg_settings`, "true")
 	s.want(`SELECT count(*) FROM duckdb_tables()`, "0")

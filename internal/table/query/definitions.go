@@ -19,6 +19,9 @@ type definition struct {
 // too many can cost a request or a refusal, whereas to miss one reads a file in place of a topic.
 type definitions []definition
 
+// betweenTexts ends a comment, and keeps a text's last word from passing for a function that the next one calls.
+const betweenTexts = "\n;\n"
+
 // note keeps d in step with a statement that has run.
 func (d *definitions) note(statement string) {
 	made, ok := parseDefinition(statement)
@@ -54,7 +57,7 @@ func (d definitions) behind(statement string) string {
 			}
 		}
 	}
-	return strings.Join(bodies, "\n")
+	return strings.Join(bodies, betweenTexts)
 }
 
 func parseDefinition(statement string) (_ definition, ok bool) {
@@ -103,7 +106,7 @@ var queryInString = regexp.MustCompile(`(?i)\bquery(?:_table)?\s*\(\s*'((?:[^']|
 // withQueries adds to a text the strings that it has DuckDB read as SQL, as in query('FROM v').
 func withQueries(text string) string {
 	for _, match := range queryInString.FindAllStringSubmatch(text, -1) {
-		text += "\n" + strings.ReplaceAll(match[1], "''", "'")
+		text += betweenTexts + strings.ReplaceAll(match[1], "''", "'")
 	}
 	return text
 }

@@ -85,7 +85,7 @@ type columnIndex struct {
 // missed are those that it named only when the statement was run.
 func (e *Engine) plan(ctx context.Context, statement string, missed []string) ([]*table, error) {
 	behind := e.definitions.behind(statement)
-	tables, err := e.standInForUnmissed(ctx, statement+"\n"+behind)
+	tables, err := e.standInForUnmissed(ctx, statement+betweenTexts+behind)
 	if err != nil {
 		return nil, err
 	}
