@@ -20,10 +20,17 @@ Each offset is taken from one file, and from another if that one is damaged. In 
 It costs such a restore the time to read and write those events, one page group after another. A nightly file could make that a day of events while the cluster is down, so it stops after 1 GiB, and the account says so. No test reaches that limit.
 An event that is in a stray segment too is salvaged twice, since a segment has no offsets to tell by. Records that were deleted after the backup may be salvaged, as from segments.
 
+**Every restore from a file keeps them.** Two cases were left at first. If the stray segments had at least as many events as the files added, the restore took the files' events for those of the segments.
+And the sweep took a topic that was newer than the backup for a deleted one. Now a restore that is given a file always keeps table files, and so salvages them. It also writes into `cluster/kept-files`
+the ids of the topics that it does not know and that have files from after the backup's horizon. The sweep leaves those files, a later restore carries the ids over, and the account lists the folders.
+`TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents` and `TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased` fail without it.
+
+The cost above now falls on every restore with `--from`, also if nothing was lost. A topic that was deleted shortly before the loss, and not swept yet, may be taken for a new one, and its files then stay until the release.
+The key holds 32,768 ids, and the account says if there were more. No test reaches that limit.
+
 **Still open.**
 
 - The events are not back at their offsets. Among them are the last few from before the file, whose entries in it name segments that have been swept since: `TestARestoreFromAFileBringsBackTheEventsBeforeIt`. Putting the files into the table's index has not been tried.
 - Events beyond the limit are only in the kept files.
-- If the stray segments have at least as many events as the files add, and no table lacks an object, the restore takes the files' events for those of the segments. It neither keeps nor salvages the files: `TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents`.
-  Keeping them whenever a stray file reaches into a hole should mend that. It would change ordinary restores too, and has not been tried.
-- The files of a topic that is newer than the backup are neither kept nor salvaged: `TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged`. Those of partitions that were added since are not salvaged either. Neither has been tried.
+- The files of a topic that is newer than the backup are kept, but not salvaged: `TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged`. Nor are the rows of partitions that were added since. Neither has been tried.
+- A restore without `--from` still goes by the counts, and keeps no file of a topic that it does not know. That matters only if the bucket has lost its newest images. No test shows it.

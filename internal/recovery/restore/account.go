@@ -152,6 +152,12 @@ func (b *builder) sayLostEvents(p *page) {
     neither back nor salvaged. Any Parquet reader gets them, with their offsets. Run
     "tarn repair" after accepting: it finds those of the files that a table lacks.`)
 	}
+	if len(b.unknownTopics) > 0 {
+		p.say("    These are of topics that the restore does not know, and are NOT SALVAGED:")
+		for _, id := range b.unknownTopics {
+			p.say("      tables/%s/data/", id)
+		}
+	}
 }
 
 func (b *builder) sayHolds(p *page) {

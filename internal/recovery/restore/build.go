@@ -56,6 +56,8 @@ type builder struct {
 	trouble []error
 
 	keepsFiles              bool              // table files that no table names may have events that are neither back nor salvaged
+	fromFile                bool              // a backup was given, so the bucket may be any distance ahead of what is known
+	unknownTopics           []topic.ID        // whose table files are kept
 	strayFiles              map[string]*table // those whose footers can be read
 	salvage                 salvage
 	firstSchema, lastSchema schema.ID // the ids that are skipped
@@ -83,9 +85,9 @@ type group struct {
 	lowered int
 }
 
-func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found backup.Found) (*builder, error) {
+func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found backup.Found, fromFile bool) (*builder, error) {
 	b := &builder{
-		Found: found, store: store, epoch: epoch, index: index.NewReader(store, indexCacheBytes),
+		Found: found, fromFile: fromFile, store: store, epoch: epoch, index: index.NewReader(store, indexCacheBytes),
 		old: catalog.NewMemory(), keys: catalog.NewMemory(),
 		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{}, strayFiles: map[string]*table{},
 	}

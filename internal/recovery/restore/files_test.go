@@ -6,13 +6,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -103,7 +106,7 @@ func TestAnOffsetIsSalvagedOnceFromAnyFileThatCanBeRead(t *testing.T) {
 	}
 }
 
-// A segment has no offsets, so the later events pass for those in the table files.
+// A segment has no offsets, so the later events must not pass for those in the table files.
 func TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents(t *testing.T) {
 	w := newWorld(t)
 	file, _ := w.fileThatTheSweepOvertakes()
@@ -113,7 +116,50 @@ func TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents(t *testing.T) {
 	before := w.consume()
 	w.restoreFromFile(file)
 	after := w.consume()
-	knownbug.Shows(t, after.nowhere(t, before))
+	w.Must(after.nowhere(t, before))
+}
+
+func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.T) {
+	w := newWorld(t)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	late := w.Create("late", 1)
+	w.Produce(late)
+	w.fold(late)
+	w.fileThatTheSweepOvertakes()
+	for range 5 {
+		w.Produce(w.a)
+	}
+	count := func(of *topic.Topic) int { return len(w.Store.Objects(path.Dir(index.FileName(of.ID, "")))) }
+	sweepTables := func() {
+		sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
+		for range 3 {
+			w.Pass(100)
+			w.Must(sweeper.SweepTables(w.ctx))
+		}
+	}
+	ofKnown, ofLate := count(w.a), count(late)
+	if ofLate == 0 {
+		t.Fatal("the new topic has no file")
+	}
+	if account := w.restoreFromFile(file); !strings.Contains(account, late.ID.String()) {
+		t.Errorf("the account does not say where the new topic's files are:\n%s", account)
+	}
+	w.restore() // a second one, from the bucket, must not forget them
+	sweepTables()
+	if count(w.a) != ofKnown || count(late) != ofLate {
+		t.Errorf("%d of the known topic's %d files are left, and %d of the new one's %d", count(w.a), ofKnown, count(late), ofLate)
+	}
+
+	w.Must(w.Topics.Delete(w.ctx, w.a.ID))
+	sweepTables()
+	if left := count(w.a); left != 0 {
+		t.Errorf("%d files of a deleted topic are left", left)
+	}
+	w.Must(Release(w.ctx, w.Catalog, w.Store))
+	sweepTables()
+	if left := count(late); left != 0 {
+		t.Errorf("%d files are left after the release", left)
+	}
 }
 
 func TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged(t *testing.T) {

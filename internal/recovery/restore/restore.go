@@ -186,7 +186,7 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 			return nil, err
 		}
 		epoch.AtLeast(recorded)
-		b, err := build(ctx, store, epoch, found)
+		b, err := build(ctx, store, epoch, found, len(cfg.Backups) > 0)
 		if err != nil {
 			return nil, err
 		}

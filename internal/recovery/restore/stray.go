@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -19,6 +21,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -99,15 +102,49 @@ func (b *builder) readStrayFile(ctx context.Context, t *table, object string) er
 
 // keepFiles has the sweep leave the table files from before the restore, if any may be the only copy of
 // events: it reaches further than the stray blocks explain, or a file that a table names was merged into it.
+// Counts cannot rule that out after a restore from a file, so that one always keeps them.
 func (b *builder) keepFiles(ctx context.Context) error {
-	b.keepsFiles = b.keepsFiles || len(b.Root.In(catalog.Key(cluster.KeptFilesKey))) > 0 // for an earlier restore
+	unknown := map[topic.ID]bool{}
+	for _, item := range b.Root.In(catalog.Key(cluster.KeptFilesKey)) { // of an earlier restore
+		b.keepsFiles = true
+		ids, err := cluster.DecodeKeptTopics(item.Value)
+		if err != nil {
+			b.report(fmt.Errorf("%s: %w", item.Key, err))
+		}
+		for _, id := range ids {
+			unknown[id] = true
+		}
+	}
+	if b.fromFile {
+		b.keepsFiles = true
+		for object := range b.objects {
+			if id, ok := topicOfFile(object); ok && b.tables[id] == nil && b.mayBeStray(object) {
+				unknown[id] = true
+			}
+		}
+	}
 	for _, t := range b.tables {
 		b.keepsFiles = b.keepsFiles || len(t.missing) > 0
 	}
 	if !b.keepsFiles {
 		return nil
 	}
-	return b.write(ctx, cluster.KeepFiles())
+	b.unknownTopics = slices.SortedFunc(maps.Keys(unknown), func(x, y topic.ID) int { return slices.Compare(x[:], y[:]) })
+	if len(b.unknownTopics) > maxUnknownTopics {
+		b.report(fmt.Errorf("%d unknown topics have table files, and only those of %d are kept", len(b.unknownTopics), maxUnknownTopics))
+		b.unknownTopics = b.unknownTopics[:maxUnknownTopics]
+	}
+	return b.write(ctx, cluster.KeepFiles(b.unknownTopics))
+}
+
+// maxUnknownTopics is how many ids fit into half of a transaction.
+const maxUnknownTopics = catalog.MaxBytes / 2 / len(topic.ID{})
+
+// topicOfFile returns the topic of an object that is a table file.
+func topicOfFile(object string) (topic.ID, bool) {
+	folder := path.Dir(object)
+	id, err := uuid.Parse(path.Base(path.Dir(folder)))
+	return id, err == nil && folder == path.Dir(index.FileName(id, ""))
 }
 
 // A straySegment has bytes that no known entry names.

@@ -32,7 +32,7 @@ const (
 	prefix = "cluster/"
 
 	keptKey = prefix + "kept"
-	// KeptFilesKey extends keptKey to table files. Its value is an envelope with nothing in it.
+	// KeptFilesKey extends keptKey to table files. See KeepFiles.
 	KeptFilesKey  = prefix + "kept-files"
 	generationKey = prefix + "generation"
 	horizonKey    = prefix + "horizon"

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -212,15 +214,37 @@ func (c *Cluster) Kept(ctx context.Context) (Generation, error) {
 var keptFilesFormat = envelope.Format{Tag: "KF", Version: 1}
 
 // KeepFiles is the write with which a restore has the sweep leave the earlier table files too.
-func KeepFiles() catalog.Op { return catalog.Put(KeptFilesKey, keptFilesFormat.Seal(nil)) }
+// It leaves those of a topic that does not exist only if that is among the unknown.
+func KeepFiles(unknown []uuid.UUID) catalog.Op {
+	var payload []byte
+	for _, id := range unknown {
+		payload = append(payload, id[:]...)
+	}
+	return catalog.Put(KeptFilesKey, keptFilesFormat.Seal(payload))
+}
+
+// DecodeKeptTopics returns the topics that KeepFiles was given.
+func DecodeKeptTopics(value []byte) (unknown []uuid.UUID, _ error) {
+	payload, err := keptFilesFormat.Open(value)
+	for size := len(uuid.UUID{}); len(payload) >= size; payload = payload[size:] {
+		unknown = append(unknown, uuid.UUID(payload))
+	}
+	return unknown, err
+}
 
 // KeptFiles is Kept for table files. It is zero unless the restore has asked for that.
-func (c *Cluster) KeptFiles(ctx context.Context) (Generation, error) {
+// unknown has the topics whose files are kept although the restore could not bring them back.
+func (c *Cluster) KeptFiles(ctx context.Context) (_ Generation, unknown map[uuid.UUID]bool, _ error) {
 	view, err := c.Catalog().Read(ctx, catalog.Latest, catalog.Key(KeptFilesKey), catalog.Key(keptKey))
 	if err != nil || view.First(0).Revision == 0 {
-		return 0, err
+		return 0, nil, err
 	}
-	return decodeGeneration(view.First(1).Value), nil
+	ids, err := DecodeKeptTopics(view.First(0).Value)
+	unknown = map[uuid.UUID]bool{}
+	for _, id := range ids {
+		unknown[id] = true
+	}
+	return decodeGeneration(view.First(1).Value), unknown, err
 }
 
 // Release gives the Kept segments and files up to the sweep.

@@ -65,7 +65,7 @@ func (s *Sweeper) SweepTables(ctx context.Context) error {
 	maps.DeleteFunc(s.censuses, func(id topic.ID, _ *census) bool { return tables[id] == nil })
 	unreadable := s.count(ctx, tables)
 
-	kept, err := s.cfg.Cluster.KeptFiles(ctx)
+	kept, unknown, err := s.cfg.Cluster.KeptFiles(ctx)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s *Sweeper) SweepTables(ctx context.Context) error {
 			continue
 		}
 		// It may be the only copy of events that a restore could not bring back.
-		if tables[id] != nil && below(object.Name, kept) && path.Dir(object.Name) == path.Dir(index.FileName(id, "")) {
+		if (tables[id] != nil || unknown[id]) && below(object.Name, kept) && path.Dir(object.Name) == path.Dir(index.FileName(id, "")) {
 			continue
 		}
 		if orphans = append(orphans, object.Name); len(orphans) == maxDoomed {
