@@ -33,4 +33,4 @@ The key holds 32,768 ids, and the account says if there were more. No test reach
 - The events are not back at their offsets. Among them are the last few from before the file, whose entries in it name segments that have been swept since: `TestARestoreFromAFileBringsBackTheEventsBeforeIt`. Putting the files into the table's index has not been tried.
 - Events beyond the limit are only in the kept files.
 - The files of a topic that is newer than the backup are kept, but not salvaged: `TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged`. Nor are the rows of partitions that were added since. Neither has been tried.
-- A restore without `--from` still goes by the counts, and keeps no file of a topic that it does not know. That matters only if the bucket has lost its newest images. No test shows it.
+- A restore without `--from` still goes by the counts, and keeps no file of a topic that it does not know. That matters only if the bucket has lost its newest images. `TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept` shows it.

@@ -181,3 +181,30 @@ func TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged(t *testing.T) {
 	}
 	knownbug.Shows(t, verdict)
 }
+
+// Without a file, a restore cannot tell such a topic from one that was deleted.
+func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept(t *testing.T) {
+	w := newWorld(t)
+	w.backUp()
+	earlier := w.images()
+	late := w.Create("late", 1)
+	w.Produce(late)
+	w.fold(late)
+	w.record()
+	count := func() int { return len(w.Store.Objects(path.Dir(index.FileName(late.ID, "")))) }
+	files := count()
+	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })...))
+
+	cat := catalog.NewMemory()
+	w.adopt(cat, must(Run(w.ctx, w.config(cat))))
+	sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
+	for range 3 {
+		w.Pass(100)
+		w.Must(sweeper.SweepTables(w.ctx))
+	}
+	var verdict error
+	if left := count(); left < files {
+		verdict = fmt.Errorf("%d of the topic's %d files are left", left, files)
+	}
+	knownbug.Shows(t, verdict)
+}
