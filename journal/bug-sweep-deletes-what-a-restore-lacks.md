@@ -28,9 +28,13 @@ the ids of the topics that it does not know and that have files from after the b
 The cost above now falls on every restore with `--from`, also if nothing was lost. A topic that was deleted shortly before the loss, and not swept yet, may be taken for a new one, and its files then stay until the release.
 The key holds 32,768 ids, and the account says if there were more. No test reaches that limit.
 
+**So does one whose newest images are lost.** A table file that is over 30 generations newer than the last image shows that, and the restore then does as with a file. `TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept` fails without it.
+A merge that was under way in a cluster that had long been idle may set it off needlessly, which costs room until the release.
+
 **Still open.**
 
 - The events are not back at their offsets. Among them are the last few from before the file, whose entries in it name segments that have been swept since: `TestARestoreFromAFileBringsBackTheEventsBeforeIt`. Putting the files into the table's index has not been tried.
 - Events beyond the limit are only in the kept files.
 - The files of a topic that is newer than the backup are kept, but not salvaged: `TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged`. Nor are the rows of partitions that were added since. Neither has been tried.
-- A restore without `--from` still goes by the counts, and keeps no file of a topic that it does not know. That matters only if the bucket has lost its newest images. `TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept` shows it.
+- A restore without `--from` whose bucket has lost the images of 30 s or less still goes by the counts, and keeps no file of a topic that it does not know: `TestTableFilesOfATopicThatOnlyLostImagesHaveAreKeptThoughThoseWereFew`.
+  It looks like an ordinary one, and to keep and salvage files after each of those was not tried.

@@ -182,17 +182,31 @@ func TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged(t *testing.T) {
 	knownbug.Shows(t, verdict)
 }
 
-// Without a file, a restore cannot tell such a topic from one that was deleted.
 func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept(t *testing.T) {
 	w := newWorld(t)
+	w.Must(w.loseImagesOfATopic(100))
+}
+
+// The restore cannot tell such a topic from one that was just deleted.
+func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKeptThoughThoseWereFew(t *testing.T) {
+	knownbug.Shows(t, newWorld(t).loseImagesOfATopic(0))
+}
+
+// loseImagesOfATopic makes a topic some generations after the last image that a
+// restore will find. It returns an error if the sweep then deletes its table files.
+func (w *world) loseImagesOfATopic(generations int) error {
 	w.backUp()
 	earlier := w.images()
+	w.Pass(generations)
 	late := w.Create("late", 1)
 	w.Produce(late)
 	w.fold(late)
 	w.record()
 	count := func() int { return len(w.Store.Objects(path.Dir(index.FileName(late.ID, "")))) }
 	files := count()
+	if files == 0 {
+		w.t.Fatal("the new topic has no file")
+	}
 	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(earlier, name) })...))
 
 	cat := catalog.NewMemory()
@@ -202,9 +216,8 @@ func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept(t *testing.T) {
 		w.Pass(100)
 		w.Must(sweeper.SweepTables(w.ctx))
 	}
-	var verdict error
 	if left := count(); left < files {
-		verdict = fmt.Errorf("%d of the topic's %d files are left", left, files)
+		return fmt.Errorf("%d of the topic's %d files are left", left, files)
 	}
-	knownbug.Shows(t, verdict)
+	return nil
 }

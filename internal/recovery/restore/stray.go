@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -102,7 +103,7 @@ func (b *builder) readStrayFile(ctx context.Context, t *table, object string) er
 
 // keepFiles has the sweep leave the table files from before the restore, if any may be the only copy of
 // events: it reaches further than the stray blocks explain, or a file that a table names was merged into it.
-// Counts cannot rule that out after a restore from a file, so that one always keeps them.
+// Counts cannot rule that out if the bucket may be far ahead of what is known, so they are then always kept.
 func (b *builder) keepFiles(ctx context.Context) error {
 	unknown := map[topic.ID]bool{}
 	for _, item := range b.Root.In(catalog.Key(cluster.KeptFilesKey)) { // of an earlier restore
@@ -115,7 +116,7 @@ func (b *builder) keepFiles(ctx context.Context) error {
 			unknown[id] = true
 		}
 	}
-	if b.fromFile {
+	if b.fromFile || b.hasLostImages() {
 		b.keepsFiles = true
 		for object := range b.objects {
 			if id, ok := topicOfFile(object); ok && b.tables[id] == nil && b.mayBeStray(object) {
@@ -135,6 +136,25 @@ func (b *builder) keepFiles(ctx context.Context) error {
 		b.unknownTopics = b.unknownTopics[:maxUnknownTopics]
 	}
 	return b.write(ctx, cluster.KeepFiles(b.unknownTopics))
+}
+
+// lostImagesAfter is far more generations than pass between a commit and its image.
+const lostImagesAfter = 30
+
+// hasLostImages reports whether tables got files long after the last image that could be used.
+// Without a transcript that is so after every backup.
+func (b *builder) hasLostImages() bool {
+	if b.Level < level.Transcript {
+		return false
+	}
+	known := cluster.DecodeFence(b.Root.In(cluster.Keys)).Generation
+	for object := range b.objects {
+		g, _ := cluster.GenerationOf(object)
+		if _, isFile := topicOfFile(object); isFile && g > known+lostImagesAfter {
+			return true
+		}
+	}
+	return false
 }
 
 // maxUnknownTopics is how many ids fit into half of a transaction.
