@@ -20,6 +20,7 @@ The next partition's commit was then refused, and KafkaJS never repeats one. `se
 `TestKafkaJSJoinsAgainAfterASeekThatIsConfirmedLate`, in `test/sim`, shows both.
 
 **Cost.** One rebalance after such a wait, as there was before the 25 s. A timeout under 5 s can still lose a seek in this way.
+Another tester found that with any timeout shorter than the outage, a rewind of several partitions loses some: 6 of 12 were rewound, against 4 before the fix. `TestKafkaJSsSeekIsAnsweredWithinAShortTimeoutThoughTheStoreIsAway` shows the wait that causes it, and is expected to fail.
 
 ## A coordinator that stops or is drained
 

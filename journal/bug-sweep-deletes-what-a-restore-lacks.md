@@ -31,8 +31,13 @@ The key holds 32,768 ids, and the account says if there were more. No test reach
 **So does one whose newest images are lost.** A table file that is over 30 generations newer than the last image shows that, and the restore then does as with a file. `TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept` fails without it.
 A merge that was under way in a cluster that had long been idle may set it off needlessly, which costs room until the release.
 
+**Not without holes.** An independent tester of the fix restored at format level 1, where offsets are given out again, and then lost a newer table file. `tarn repair` rebuilt it from the kept files, with the old events at those offsets.
+Such a restore again keeps no file, as before: `TestARestoreThatLeavesNoHolesKeepsNoTableFiles`. With `--upgrade` it leaves holes, and keeps them.
+
 **Still open.**
 
+- At format level 1 without `--upgrade`, the events that only table files have are lost: `TestAtLevelOneARestoreFromAFileSalvagesWhatOnlyTableFilesHave`. Teaching the repair to tell the two histories apart was not tried.
+- A compactor of an earlier release overlooks `cluster/kept-files`, and deletes the files.
 - The events are not back at their offsets. Among them are the last few from before the file, whose entries in it name segments that have been swept since: `TestARestoreFromAFileBringsBackTheEventsBeforeIt`. Putting the files into the table's index has not been tried.
 - Events beyond the limit are only in the kept files.
 - The files of a topic that is newer than the backup are kept, but not salvaged: `TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged`. Nor are the rows of partitions that were added since. Neither has been tried.

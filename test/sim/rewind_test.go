@@ -164,3 +164,24 @@ func TestKafkaJSJoinsAgainAfterASeekThatIsConfirmedLate(t *testing.T) {
 		}
 	})
 }
+
+// KafkaJS drops a seek whose commit times out.
+func TestKafkaJSsSeekIsAnsweredWithinAShortTimeoutThoughTheStoreIsAway(t *testing.T) {
+	const requestTimeout = 10 * time.Second
+	script(t, calm, func(t *testing.T, w *world) {
+		s := w.beginRewind(t)
+		defer s.conn.Close()
+		w.setStoreFaults(objstore.Faults{FailBefore: 1})
+		defer time.AfterFunc(15*time.Second, func() { w.setStoreFaults(objstore.Faults{}) }).Stop()
+
+		began := time.Now()
+		if err := s.seek(); err != nil {
+			t.Fatalf("the late seek: %v", err)
+		}
+		var verdict error
+		if took := time.Since(began); took > requestTimeout {
+			verdict = fmt.Errorf("it was answered after %v", took)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}

@@ -105,6 +105,11 @@ func (b *builder) readStrayFile(ctx context.Context, t *table, object string) er
 // events: it reaches further than the stray blocks explain, or a file that a table names was merged into it.
 // Counts cannot rule that out if the bucket may be far ahead of what is known, so they are then always kept.
 func (b *builder) keepFiles(ctx context.Context) error {
+	if !b.leavesHoles() {
+		// Their offsets are given out again, and a repair would take their rows for the newer events.
+		b.keepsFiles = false
+		return nil
+	}
 	unknown := map[topic.ID]bool{}
 	for _, item := range b.Root.In(catalog.Key(cluster.KeptFilesKey)) { // of an earlier restore
 		b.keepsFiles = true
