@@ -34,9 +34,13 @@ A merge that was under way in a cluster that had long been idle may set it off n
 **Not without holes.** An independent tester of the fix restored at format level 1, where offsets are given out again, and then lost a newer table file. `tarn repair` rebuilt it from the kept files, with the old events at those offsets.
 Such a restore again keeps no file, as before: `TestARestoreThatLeavesNoHolesKeepsNoTableFiles`. With `--upgrade` it leaves holes, and keeps them.
 
+**Kept files are no source for newer ones.** Another tester found the same with holes: a partition that was added after the backup, and again after the restore, begins again at zero. The repair's check of commit times let the old rows pass.
+It now takes rows from kept files only for a file from before the restore: `TestARepairTakesNoKeptRowForANewerFile`. The cost is that a later merge of such files, if it is lost, is not rebuilt from its kept inputs.
+Not tried: a repair that has lost both the index and the snapshot, and so considers every file in the folder; and one in the grace period after the release.
+
 **Still open.**
 
-- At format level 1 without `--upgrade`, the events that only table files have are lost: `TestAtLevelOneARestoreFromAFileSalvagesWhatOnlyTableFilesHave`. Teaching the repair to tell the two histories apart was not tried.
+- At format level 1 without `--upgrade`, the events that only table files have are lost: `TestAtLevelOneARestoreFromAFileSalvagesWhatOnlyTableFilesHave`. Keeping them was not tried again after the repair's mend.
 - A compactor of an earlier release overlooks `cluster/kept-files`, and deletes the files.
 - The events are not back at their offsets. Among them are the last few from before the file, whose entries in it name segments that have been swept since: `TestARestoreFromAFileBringsBackTheEventsBeforeIt`. Putting the files into the table's index has not been tried.
 - Events beyond the limit are only in the kept files.

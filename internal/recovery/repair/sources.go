@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -52,9 +53,32 @@ func (t *tableLook) rewriteFile(ctx context.Context, band index.Band, n *index.N
 			}
 			sources = append(sources, blocks...)
 		}
-		donors, err := t.findDonors(ctx)
+		donors, err := t.donorsFor(ctx, n.Object)
 		return append(sources, donors...), err
 	})
+}
+
+// donorsFor is findDonors for the rows of one object, or with "" for rows that no file has had.
+//
+// The files that a restore has kept serve only those from before it. They can have other
+// events at the same offsets, as of a partition that the restore lacked and that was added again.
+func (t *tableLook) donorsFor(ctx context.Context, object string) ([]*source, error) {
+	donors, err := t.findDonors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	kept, _, err := t.cluster.KeptFiles(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isKept := func(object string) bool {
+		g, ours := cluster.GenerationOf(object)
+		return ours && g < kept
+	}
+	if isKept(object) {
+		return donors, nil
+	}
+	return slices.DeleteFunc(slices.Clone(donors), func(s *source) bool { return isKept(s.object) }), nil
 }
 
 // findDonors returns the page groups of the files that the index does not have,

@@ -359,7 +359,7 @@ func (t *tail) spillOf(share topic.Share, position lane.Position) string {
 func (t *tableLook) rewriteSteps(ctx context.Context, steps []*step) error {
 	rewrite := func(s *step) (err error) {
 		s.rewrite, err = t.rewriteOnce(ctx, order{want: s.want, plainBytes: int64(s.bytes)}, func(bool) ([]*source, error) {
-			donors, err := t.findDonors(ctx)
+			donors, err := t.donorsFor(ctx, "")
 			return append(t.blocksOf(s.share, s.entries), donors...), err
 		})
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -248,4 +249,32 @@ func TestAtLevelOneARestoreFromAFileSalvagesWhatOnlyTableFilesHave(t *testing.T)
 		}
 	}
 	knownbug.Shows(t, verdict)
+}
+
+// Here the kept rows would only fill a hole. In a partition that was added again they would replace other events.
+func TestARepairTakesNoKeptRowForANewerFile(t *testing.T) {
+	w := newWorld(t)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	skipped := w.consume().ends[place{topic: w.a.Name}]
+	w.Produce(w.a)
+	w.fold(w.a)
+	w.deleteSegments()
+	w.restoreFromFile(file)
+
+	w.Produce(w.a)
+	newer := w.Propose(w.a)
+	w.Commit(w.a)
+	w.deleteSegments()
+	w.Must(w.Store.Delete(w.ctx, newer...))
+
+	report := must(repair.Run(w.ctx, repair.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, DryRun: true, Topics: []string{w.a.Name}}))
+	if len(report.Lost) == 0 || report.Lost[0].First != skipped {
+		t.Errorf("only kept files have rows from offset %d on, but the repair finds all except %v", skipped, report.Lost)
+	}
+}
+
+func (w *world) deleteSegments() {
+	for _, segment := range w.Store.Objects("log/") {
+		w.Must(w.Store.Delete(w.ctx, segment.Name))
+	}
 }
