@@ -27,6 +27,8 @@ const (
 	// maxRoundExcess is divided among a round's tables, so that many costly ones
 	// delay it no more than one does: by about half a second of one core.
 	maxRoundExcess = 48 << 20
+	// maxExcessTime ends a table's allowance on a compactor that is short of cores, where that half second can be minutes.
+	maxExcessTime = 2 * Period
 	// maxSharedWork is less than the batches with which a round starts.
 	maxSharedWork = firstBatches * maxBatchBytes * 3 / 4
 	// calmFor is how long a table must keep to its allowance before it comes back.
@@ -60,6 +62,7 @@ func (b *band) limit(jobs []*Job) {
 			job.MaxExcess = maxRoundExcess / int64(len(jobs))
 			if b.tables > 1 {
 				job.maxWork = maxSharedWork
+				job.maxExcessTime = maxExcessTime
 			}
 		case !b.isCostly():
 			job.MaxExcess = maxRoundExcess

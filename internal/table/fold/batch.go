@@ -14,6 +14,7 @@ package fold
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -37,6 +38,8 @@ type Job struct {
 	// MaxExcess, unless it is zero, bounds the column entries that are out of
 	// proportion to the events' bytes. Beyond it, folding fails with ErrCostly.
 	MaxExcess int64
+	// maxExcessTime, unless it is zero, likewise bounds the time for them, once they are over swollenExcess.
+	maxExcessTime time.Duration
 	// maxWork, unless it is zero, is the work after which no further batch is begun.
 	maxWork  int64
 	swelling swelling

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -34,12 +35,13 @@ const (
 	swellFreely                 // the memory for it is reserved
 )
 
-// A cost sums up the work on one Job. It is counted, not timed, so a busy machine
-// makes no table look costly.
+// A cost sums up the work on one Job. Only work that is out of proportion is timed, so a
+// busy machine makes no ordinary table look costly.
 type cost struct {
-	work    atomic.Int64 // bytes and entries
-	excess  atomic.Int64 // entries beyond usualEntriesPerByte
-	crowded atomic.Bool  // a file could not swell
+	work       atomic.Int64 // bytes and entries
+	excess     atomic.Int64 // entries beyond usualEntriesPerByte
+	excessTime atomic.Int64 // a time.Duration, for the stretches of work that had any
+	crowded    atomic.Bool  // a file could not swell
 }
 
 // A meter charges the work on one file to its Job, and tells when to stop.
@@ -51,6 +53,28 @@ type meter struct {
 	excess  int64
 	swollen *semaphore.Weighted
 	holds   bool // one of swollen
+
+	// A batch's files are written by turns, so each has a stopwatch.
+	since time.Time     // zero while it stands
+	spent time.Duration // before that, and not yet charged
+}
+
+// start runs the file's stopwatch until stop.
+func (m *meter) start() { m.since = time.Now() }
+
+func (m *meter) stop() {
+	m.spent = m.lap()
+	m.since = time.Time{}
+}
+
+// lap returns the time on the stopwatch, and sets it to zero.
+func (m *meter) lap() (took time.Duration) {
+	took, m.spent = m.spent, 0
+	if !m.since.IsZero() {
+		took += time.Since(m.since)
+		m.start()
+	}
+	return took
 }
 
 // due reports whether enough has been done since the last charge.
@@ -66,6 +90,9 @@ func (m *meter) charge(done tablefile.Work) error {
 	excess := max(0, entries-usualEntriesPerByte*bytes)
 	m.job.cost.excess.Add(excess)
 	m.excess += excess
+	if took := m.lap(); excess > 0 {
+		m.job.cost.excessTime.Add(int64(took))
+	}
 	if m.excess > swollenExcess && !m.holds {
 		m.swell()
 	}
@@ -110,8 +137,10 @@ func (m *meter) close() {
 }
 
 func (j *Job) costly() bool {
-	exceeded := j.MaxExcess > 0 && j.cost.excess.Load() > j.MaxExcess
-	return exceeded || j.cost.crowded.Load()
+	excess := j.cost.excess.Load()
+	exceeded := j.MaxExcess > 0 && excess > j.MaxExcess
+	overdue := j.maxExcessTime > 0 && excess > swollenExcess && time.Duration(j.cost.excessTime.Load()) > j.maxExcessTime
+	return exceeded || overdue || j.cost.crowded.Load()
 }
 
 func (j *Job) large() bool { return j.maxWork > 0 && j.cost.work.Load() > j.maxWork }

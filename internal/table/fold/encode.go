@@ -167,6 +167,8 @@ func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) 
 			f.writer.Survey(f.survey)
 		}
 	}
+	f.meter.start()
+	defer f.meter.stop()
 	share, last := pieces[0].share, pieces[len(pieces)-1].entry
 	move := index.Move{Lane: share.Lane, From: pieces[0].after, To: last.Position}
 	for partition, slot := range share.Partitions() {
