@@ -23,6 +23,25 @@ func convertsDecimal(to, from *column.Column) bool {
 	return to.Kind == from.Kind || isWhole(to) && isWhole(from)
 }
 
+// narrowsDecimal is narrows for such types.
+func narrowsDecimal(to, from *column.Column) bool {
+	holds, _ := wholeDigits(to)
+	_, needs := wholeDigits(from)
+	return holds < needs || to.Scale < from.Scale
+}
+
+// wholeDigits returns with how many digits before the point a type has every number, and with how many it has any.
+func wholeDigits(c *column.Column) (every, some int) {
+	switch c.Kind {
+	case column.Int:
+		return 9, 10
+	case column.Long:
+		return 18, 19
+	}
+	digits := c.Precision - c.Scale
+	return digits, digits
+}
+
 // addConvertedDecimal is addConverted for such types. It rounds nothing.
 func addConvertedDecimal(to *column.Vector, rep uint8, from *column.Vector, value int) (fits bool) {
 	n := unscaledAt(from, value)

@@ -93,6 +93,20 @@ func converts(to, from *column.Column) bool {
 	return to.Type() == from.Type()
 }
 
+// narrows reports whether one of two types that convert lacks some numbers of the other.
+func narrows(to, from *column.Column) bool {
+	switch {
+	case to.Kind == column.List || to.Kind == column.Map:
+		values := len(to.Children) - 1
+		return narrows(&to.Children[values], &from.Children[values])
+	case to.Kind == column.Decimal || from.Kind == column.Decimal:
+		return narrowsDecimal(to, from)
+	case isFloating(from.Kind):
+		return to.Kind != from.Kind && to.Kind != column.Double
+	}
+	return to.Kind == column.Int && from.Kind == column.Long
+}
+
 func isNumber(k column.Kind) bool { return k == column.Int || k == column.Long || isFloating(k) }
 
 func isFloating(k column.Kind) bool { return k == column.Float || k == column.Double }

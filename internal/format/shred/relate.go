@@ -411,7 +411,7 @@ func nestingOf(f *Field) string {
 }
 
 // addDefaults gives each parent that lacks a field the first default that a later version has for it, and
-// a later one in a column that cannot copy that. A field that has been dropped stays null in newer rows.
+// a later one in a column that may not hold that. A field that has been dropped stays null in newer rows.
 // It returns the field as those parents now have it.
 func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (added []occurrence) {
 	has := map[int]bool{}
@@ -433,10 +433,7 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 		known, record := r.origins[parent.plan], cmp.Or(r.tree.Node(parent.stored.Column), r.tree.Root)
 		for j, o := range declaring {
 			to := r.tree.Node(o.stored.Column)
-			isCopy := func(from occurrence) bool {
-				return from.stored.Column == to.ID || from.unit() == o.unit() && converts(to.Column, r.tree.Node(from.stored.Column).Column)
-			}
-			if has[i] || o.rank <= parent.rank || slices.ContainsFunc(lent[i], isCopy) {
+			if has[i] || o.rank <= parent.rank || r.takesEarlierDefault(o, lent[i]) {
 				continue
 			}
 			if !owns(to.ID, i) { // what is in it there is no default of this field
@@ -458,6 +455,24 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 	}
 	r.added = append(r.added, slices.DeleteFunc(fills, func(f Fill) bool { return f.Plans == nil })...)
 	return added
+}
+
+// takesEarlierDefault reports whether o's column is sure to get a value from the defaults that a parent has been lent.
+// addCopies may pick any that converts, so each of those must fit.
+func (r *relater) takesEarlierDefault(o occurrence, lent []occurrence) bool {
+	to := r.tree.Node(o.stored.Column)
+	copies, fits := false, true
+	for _, earlier := range lent {
+		from := r.tree.Node(earlier.stored.Column)
+		if from.ID == to.ID {
+			return true
+		}
+		if earlier.unit() == o.unit() && converts(to.Column, from.Column) {
+			copies = true
+			fits = fits && !narrows(to.Column, from.Column)
+		}
+	}
+	return copies && fits
 }
 
 func (d *declaration) isField() bool { return d != nil && d.field != nil }

@@ -427,6 +427,33 @@ func TestAColumnThatCannotHoldTheFirstDefaultGetsItsOwn(t *testing.T) {
 	wantCells(t, versions, "\x01\x0e", "price=7 x.tip=1 x.thanks=none")
 }
 
+func TestANarrowerColumnHasItsOwnDefault(t *testing.T) {
+	decimal := func(precision, scale int, digits string) string {
+		return fmt.Sprintf(`"type":{"type":"bytes","logicalType":"decimal","precision":%d,"scale":%d},"default":"%s"`, precision, scale, digits)
+	}
+	const d125, d15, d25 = `\u007d`, `\u000f`, `\u0019`
+	// Decimals show without their scale.
+	for want, fields := range map[string][]string{
+		"a=125 b=15":                   {decimal(10, 2, d125), decimal(10, 1, d15)},
+		"a=125 b=25":                   {decimal(3, 0, d125), decimal(2, 0, d25)},
+		"a=125 b=15 c=25":              {decimal(10, 2, d125), decimal(10, 1, d15), decimal(12, 1, d25)},
+		"a=15 b=150":                   {decimal(10, 1, d15), decimal(11, 2, d25)},
+		"a=5 b=5":                      {`"type":"int","default":5`, decimal(10, 0, d25)},
+		"a=500 b=25":                   {`"type":"int","default":500`, decimal(2, 0, d25)},
+		"a=1.25 b=2":                   {`"type":"double","default":1.25`, `"type":"int","default":2`},
+		"a=5e+09 b=2":                  {`"type":"long","default":5000000000`, `"type":"int","default":2`},
+		"a=1 b=1":                      {`"type":"int","default":1`, `"type":"long","default":2`},
+		"a=3 b=3":                      {`"type":"long","default":3`, `"type":"int"`},
+		"a.element0=1.25 b.element0=2": {`"type":{"type":"array","items":"double"},"default":[1.25]`, `"type":{"type":"array","items":"int"},"default":[2]`},
+	} {
+		versions := []shred.Schema{avroVersion(intPrice)}
+		for i, field := range fields {
+			versions = append(versions, avroVersion(fmt.Sprintf(`%s,{"name":"%c","aliases":["n"],%s}`, intPrice, 'a'+i, field)))
+		}
+		t.Run(want, func(t *testing.T) { wantCells(t, versions, "\x01\x0e", "price=7 "+want) })
+	}
+}
+
 func TestDefaultsCannotMakeAValueTooMuchWork(t *testing.T) {
 	items := func(fields string) shred.Schema {
 		return avroVersion(`{"name":"items","type":{"type":"array","items":{"type":"record","name":"I","fields":[{"name":"a","type":"int"}` + fields + `]}}}`)
