@@ -15,6 +15,9 @@
 `query_table('pg_type')` still read the view, and `query('FROM v')` a file behind `v`. The strings of those two functions are now searched too; both tests have the cases, and failed without that.
 A later tester found that the view also won if its name was the statement's last word and the statement used a macro, whose body begins with a parenthesis. The texts are now kept apart.
 
+After `USE tables` the view won again, and so did the file for `"orders.json"`: the stand-in was made only in `live`. While `tables` is in the search path, it is now made in both, at the cost of one more load of the table.
+`TestATopicHidesABuiltInViewOfItsName` and `TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable` failed without that.
+
 **Still open.** Dollar quotes, escaped and nested strings, and lists are not searched. A name that is computed is in no text, and DuckDB asks nobody before it takes its own view or a file. The same goes for `"orders.json"` as a macro's argument, which DuckDB hands on as a string.
-After `USE tables`, the stand-in is made in the wrong namespace; nothing was built for that. In one statement, a topic `sqlite_master` also answers for DuckDB's `sqlite_schema`, which is a view of that name.
+In one statement, a topic `sqlite_master` also answers for DuckDB's `sqlite_schema`, which is a view of that name.
 `TestAComputedNameFindsATopicThatIsNamedLikeABuiltInView` is expected to fail.

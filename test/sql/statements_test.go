@@ -74,6 +74,18 @@ func TestATopicIsFoundThoughItIsNamedLikeAFileOrIsPivotedIntoATable(t *testing.T
 			t.Errorf("%s, with both the topic and the file, gave %v", both, err)
 		}
 	}
+
+	// The table may not have the events yet.
+	s.ask(`USE tables`)
+	s.want(`SELECT count(_kafka_offset) <= 3 FROM "orders.json"`, "true")
+	s.want(`SELECT count(*) FROM live."orders.json"`, "3")
+	s.want(`SELECT count(n) FROM 'orders.json'`, "1")
+	s.want(`SELECT (SELECT count(*) FROM live.json), (SELECT count(n) FROM 'live.json')`, "2|1")
+	for _, topic := range []string{`"orders.json"`, `tables."orders.json"`} {
+		if _, _, err := s.try(`FROM 'orders.json' file, ` + topic); err == nil || !strings.Contains(err.Error(), `'./orders.json'`) {
+			t.Errorf("after USE, %s beside the file gave %v", topic, err)
+		}
+	}
 }
 
 func TestAViewFindsATopicThatIsNamedLikeAFile(t *testing.T) {
@@ -130,6 +142,14 @@ func TestATopicHidesABuiltInViewOfItsName(t *testing.T) {
 	s.want(`SELECT count(typname) > 3 FROM pg_catalog.pg_type`, "true")
 	s.want(`SELECT count(name) > 3 FROM pg_settings`, "true")
 	s.want(`SELECT count(*) FROM duckdb_tables()`, "0")
+
+	// The table may not have the events yet.
+	s.ask(`USE tables`)
+	for _, source := range []string{`pg_type`, `"SQLite_master"`, `live.pg_type`, `main.v`, `query_table('pg_type')`} {
+		s.want(`SELECT count(_kafka_offset) <= 3 FROM `+source, "true")
+	}
+	s.want(`SELECT count(typname) > 3 FROM pg_catalog.pg_type`, "true")
+	s.want(`SELECT count(name) > 3 FROM pg_settings`, "true")
 }
 
 func TestAComputedNameFindsATopicThatIsNamedLikeABuiltInView(t *testing.T) {

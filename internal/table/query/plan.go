@@ -250,6 +250,21 @@ func (e *Engine) standInForUnmissed(ctx context.Context, statement string) (tabl
 	for _, name := range views {
 		candidates = append(candidates, candidate{live, name})
 	}
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+
+	// After USE a bare name means the committed table, but in a view that was made before, it may not. So both are needed.
+	var usesCommitted bool
+	err = e.conn.QueryRowContext(ctx, "SELECT in_search_path('memory', "+literal(committed)+")").Scan(&usesCommitted)
+	if err != nil {
+		return nil, err
+	}
+	if usesCommitted {
+		for _, c := range slices.Clone(candidates) {
+			candidates = append(candidates, candidate{live, c.name}, candidate{committed, c.name})
+		}
+	}
 
 	for _, c := range candidates {
 		namespace, name := c.namespace, c.name
