@@ -32,12 +32,24 @@ The stock client rewound 60 of 60 partitions through a SIGTERM and through a dra
 
 **Cost.** A stop can take 20 s longer. A new KafkaJS group's first commits wait for the bucket too, so they count as a rewind.
 
+## A lag monitor during a drain
+
+**How it showed.** An independent tester of that fix found it. With a lag monitor running, `setOffsets` resolved with 20 of 60 partitions unchanged, in two runs of two. A SIGTERM with the same monitor left none.
+
+**Cause.** The monitor asks the next coordinator, which took the group even for a read. The drained broker's next write then failed.
+
+**Fix.** For 20 s after a drain, a group whose head still names the drained broker is not taken for a read. The next coordinator reads it from the catalog, answers, and forgets it (`leavesForRewind`).
+That read begins after the request came, so it has every commit that was confirmed before. Holding the request back until the rewind is over would have stalled every monitor in every drain.
+
+**Test.** `TestKafkaJSsRewindOutlastsADrainThoughItsOffsetsAreRead`, in `test/sim`.
+
+**Cost.** Until a member turns up at the next coordinator, and for 20 s at most, each such request reads the whole group from the catalog. It does not start the sessions of members that are gone.
+
 ## Still open
 
 After 25 s without the bucket it happens as before (`TestKafkaJSsSeekOutlastsALongAbsenceOfTheBucket`, expected to fail). So it does if the rewind needs over 20 s more
 (`TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop`, likewise): a service manager kills a broker after 30 s. A coordinator that is killed or avoided for being slow waits for nobody.
 `TestKafkaJSsRewindOutlastsItsCoordinatorsDeath` shows the first, and is expected to fail.
-A drained one loses the group early if one seek takes over 2 s, or if another client asks the next coordinator about it, since that takes the group even for a read.
-An independent tester showed it with a lag monitor: `setOffsets` resolved with 20 of 60 partitions unchanged, in two runs of two. A SIGTERM with the same monitor left none.
-`TestKafkaJSsRewindOutlastsADrainThoughItsOffsetsAreRead` is expected to fail. The next coordinator could hold such a read back while the drained one is still writing. That would touch every group in every drain, and was not built.
+A drained one loses the group early if one seek takes over 2 s, or if another member, or a client that changes offsets, turns to the next coordinator.
+`TestKafkaJSsRewindOutlastsADrainThoughAnotherMemberJoins` shows that, and is expected to fail. The next coordinator cannot tell whether a rewind is under way, so it would have to hold back the members of every group in every drain. That was not built.
 Confirming the commit without the bucket could make the group skip events after a restore. Leaving the member in its group would let its next commit undo the failed seek.

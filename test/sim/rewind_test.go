@@ -125,19 +125,50 @@ func TestKafkaJSsRewindOutlastsItsCoordinatorsDeath(t *testing.T) {
 	})
 }
 
-// The next coordinator takes the group in order to answer a lag monitor.
+// The next coordinator answers a lag monitor, and leaves the group where it is.
 func TestKafkaJSsRewindOutlastsADrainThoughItsOffsetsAreRead(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		s := w.beginRewind(t)
 		defer s.conn.Close()
-		monitor := w.kafkaClient()
-		defer monitor.Close()
+		client := w.kafkaClient()
+		defer client.Close()
+		monitor := kadm.NewClient(client)
 		w.drainByHand(t, s.coordinator.name)
 		for range 3 {
 			must(0, s.seek())
 		}
 
-		must(kadm.NewClient(monitor).FetchOffsets(t.Context(), "g"))
+		for range 3 {
+			if got, _ := must(monitor.FetchOffsets(t.Context(), "g")).Lookup("t", 0); got.At != s.at {
+				t.Errorf("the monitor read offset %d, want %d", got.At, s.at)
+			}
+			if got := must(monitor.DescribeGroups(t.Context(), "g"))["g"]; len(got.Members) != 1 {
+				t.Errorf("the monitor was told %+v, want one member", got)
+			}
+			if err := s.seek(); err != nil {
+				t.Fatalf("a seek after the monitor's requests: %v", err)
+			}
+		}
+	})
+}
+
+// The next coordinator has to take the group in order to serve another member.
+func TestKafkaJSsRewindOutlastsADrainThoughAnotherMemberJoins(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		s := w.beginRewind(t)
+		defer s.conn.Close()
+		other := w.kafkaClient()
+		defer other.Close()
+		w.drainByHand(t, s.coordinator.name)
+		for range 3 {
+			must(0, s.seek())
+		}
+
+		// This is a join's first step, which only asks for an id.
+		must((&kmsg.JoinGroupRequest{
+			Group: "g", SessionTimeoutMillis: 300_000, RebalanceTimeoutMillis: 300_000,
+			ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p"}},
+		}).RequestWith(t.Context(), other))
 		knownbug.Shows(t, s.seek())
 	})
 }

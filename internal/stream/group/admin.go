@@ -20,7 +20,7 @@ type Description struct {
 
 // Describe returns the group's membership.
 func (c *Coordinator) Describe(ctx context.Context, name string) (Description, error) {
-	return ask(ctx, c, name, call{}, func(g *group, _ time.Time) (Description, error) {
+	return ask(ctx, c, name, call{readOnly: true}, func(g *group, _ time.Time) (Description, error) {
 		if !g.Exists() {
 			return Description{}, kerr.GroupIDNotFound
 		}

@@ -40,6 +40,7 @@ type call struct {
 	// stale, if set, says whether run needs newer topics than these.
 	stale     func(*topic.Set) bool
 	heartbeat bool
+	readOnly  bool // run changes nothing
 
 	ctx   context.Context
 	done  chan error
@@ -118,10 +119,16 @@ func (g *group) run(ctx context.Context) {
 // the calls that come after a deletion, which need the group read anew.
 func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	began := time.Now()
+	justRead := g.Ledger == nil
 	if err := g.prepare(ctx, batch); err != nil {
 		g.forget(batch, err)
 		return nil
 	}
+	if justRead && g.leavesForRewind(batch) {
+		g.answerWithoutClaim(batch)
+		return nil
+	}
+	g.Claim(g.c.self)
 
 	now := time.Now()
 	if !g.due.IsZero() && now.Sub(g.due) > maxLateness {
@@ -195,8 +202,19 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 		}
 	}
 	g.topics = cfg.Topics.Current()
-	g.Claim(g.c.self)
 	return nil
+}
+
+// answerWithoutClaim answers calls that only read, and lets the group go. It must have
+// been read since they came, so that it has all that was confirmed before them.
+func (g *group) answerWithoutClaim(batch []*call) {
+	now := time.Now()
+	for _, k := range batch {
+		if k.ctx.Err() == nil {
+			k.done <- k.run(g, now)
+		}
+	}
+	g.forget(nil, nil)
 }
 
 func (g *group) load(ctx context.Context) error {

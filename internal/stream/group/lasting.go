@@ -22,6 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/roster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
 const (
@@ -84,6 +85,17 @@ func (g *group) staysForRewind() bool {
 	}
 	router := g.c.cfg.Router
 	return slices.Contains(router.Current().WithDrained(nil, RewindLimit), router.Self())
+}
+
+// leavesForRewind reports whether the next coordinator can serve a batch, and leave the group with a broker
+// that staysForRewind. Only that broker knows whether it does, so any that has just been drained is taken to.
+func (g *group) leavesForRewind(batch []*call) bool {
+	if g.Roster.Len() == 0 || slices.ContainsFunc(batch, func(k *call) bool { return !k.readOnly }) {
+		return false
+	}
+	owner := g.Head.Owner.Broker
+	drained := g.c.cfg.Router.Current().WithDrained(nil, RewindLimit)
+	return owner != g.c.self.Broker && slices.ContainsFunc(drained, func(b route.Broker) bool { return b.ID == owner })
 }
 
 // A Receipt says what a commit that has taken effect must wait for. The zero one waits for nothing.

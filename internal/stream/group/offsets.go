@@ -175,7 +175,7 @@ func (g *group) mayCommit(now time.Time, who roster.Caller, offsets []Offset) er
 // Fetch returns an offset for each partition: -1 where none is committed. It
 // sees every commit that was acknowledged before it was called.
 func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
-	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]Offset, error) {
+	return ask(ctx, c, name, call{stale: always, readOnly: true}, func(g *group, _ time.Time) ([]Offset, error) {
 		offsets := make([]Offset, len(partitions))
 		for i, p := range partitions {
 			// "None" would send the consumer to the start or the end.
@@ -195,7 +195,7 @@ func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Parti
 
 // FetchAll is Fetch for all partitions that have an offset, in order.
 func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, error) {
-	offsets, err := ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
+	offsets, err := ask(ctx, c, name, call{stale: always, readOnly: true}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
 		for p, offset := range g.Offsets.All() {
 			if t := g.topics.ByID(p.Topic); t != nil {
 				offsets = append(offsets, Offset{Partition{t.Name, p.Index}, offset})
