@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/twmb/avro"
 
@@ -23,13 +24,21 @@ func (s *Schema) parseAvro(text string, references []shred.Reference) error {
 	}
 
 	var cache avro.SchemaCache
+	var texts []string
 	for _, r := range references {
 		if _, err := cache.Parse(r.Text); err != nil {
 			return fmt.Errorf("reference %s: %w", r.Name, err)
 		}
+		texts = append(texts, r.Text)
 	}
-	if s.parsed, err = cache.Parse(compact); err != nil {
+	parsed, err := cache.Parse(compact)
+	if err != nil {
 		return err
+	}
+	texts = append(texts, compact)
+	s.parsed = avroSchema{
+		asWriter: parsed,
+		asReader: sync.OnceValue(func() *avro.Schema { return withoutImpliedDefaults(parsed, texts) }),
 	}
 	s.Text = compact
 	s.Canonical, err = json.Marshal(respellAvro(tree, ""))
@@ -102,7 +111,7 @@ func fullName(name, namespace string) string {
 }
 
 func compareAvro(reader, writer *Schema) (p problems) {
-	if err := avro.CheckCompatibility(writer.parsed.(*avro.Schema), reader.parsed.(*avro.Schema)); err != nil {
+	if err := avro.CheckCompatibility(writer.parsed.(avroSchema).asWriter, reader.parsed.(avroSchema).asReader()); err != nil {
 		p.add("", "%v", err)
 	}
 	return p

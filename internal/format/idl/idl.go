@@ -35,7 +35,7 @@ type Schema struct {
 	// Canonical is the same for two spellings of one schema.
 	Canonical []byte
 
-	parsed any // *avro.Schema, protoreflect.FileDescriptor or *jsonSchema
+	parsed any // avroSchema, protoreflect.FileDescriptor or *jsonSchema
 }
 
 // Parse reads a schema. Each reference must come after those that it uses.

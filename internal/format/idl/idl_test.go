@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 type fataler interface {
@@ -62,6 +63,71 @@ func TestAvroChangesFollowSchemaResolution(t *testing.T) {
 		{"alias", a, `{"name":"b","aliases":["a"],"type":"int"}`, true, false},
 		{"symbol", `{"name":"e","type":{"type":"enum","name":"E","symbols":["A"]}}`, `{"name":"e","type":{"type":"enum","name":"E","symbols":["A","B"]}}`, true, false},
 	})
+}
+
+func TestANullableAvroFieldHasNoDefaultUnlessItGivesOne(t *testing.T) {
+	const (
+		record   = `{"type":"record","name":"R","fields":[%s]}`
+		a        = `{"name":"a","type":"int"}`
+		nullable = `{"name":"b","type":["null","string"]}`
+		inner    = `{"type":"record","name":"Inner","fields":[%s]}`
+	)
+	within := func(wrap, fields string) string {
+		return `{"name":"x","type":` + fmt.Sprintf(wrap, fmt.Sprintf(inner, fields)) + `}`
+	}
+	changes := []change{
+		{"without a default", a, a + "," + nullable, false, true},
+		{"with one", a, a + `,{"name":"b","type":["null","string"],"default":null}`, true, true},
+		{"null as an object", a, a + `,{"name":"b","type":[{"type":"null"},"int","string"]}`, false, true},
+		{"only null", a, a + `,{"name":"b","type":["null"]}`, false, true},
+		{"in both", nullable, nullable + `,{"name":"c","type":"int","default":0}`, true, true},
+		{"gains a default", nullable, `{"name":"b","type":["null","string"],"default":null}`, true, true},
+		{"renamed", nullable, `{"name":"c","aliases":["b"],"type":["null","string"]}`, true, false},
+		{"recursive", a, a + `,{"name":"next","type":["null","R"]}`, false, true},
+		{"in a default", a, a + "," + within(`%s,"default":{"b":null}`, nullable), true, true},
+		{"beside a default that has it", within(`%s,"default":{"b":null}`, nullable), within(`%s,"default":{"b":null}`, nullable) + "," + nullable, false, true},
+		{"left out of a default", a, a + "," + within(`%s,"default":{}`, nullable), true, true},
+	}
+	for _, wrap := range []string{`%s`, `["null",%s]`, `{"type":"array","items":%s}`, `{"type":"map","values":%s}`} {
+		changes = append(changes, change{"within " + wrap, within(wrap, a), within(wrap, a+","+nullable), false, true})
+	}
+	checkChanges(t, shred.Avro, record, changes)
+
+	referring := func(fields string) *Schema {
+		return parse(t, shred.Avro, fmt.Sprintf(record, `{"name":"x","type":"Inner"}`), shred.Reference{Name: "Inner", Text: fmt.Sprintf(inner, fields)})
+	}
+	old, next := referring(a), referring(a+","+nullable)
+	if len(next.CannotRead(old)) == 0 || len(old.CannotRead(next)) > 0 {
+		t.Errorf("in a reference: backward %q, forward %q", next.CannotRead(old), old.CannotRead(next))
+	}
+}
+
+// The default of x is not valid Avro, since it leaves out b.
+func TestANullableAvroFieldHasNoDefaultBesideARecordsDefaultThatLeavesOneOut(t *testing.T) {
+	const record = `{"type":"record","name":"R","fields":[
+		{"name":"x","type":{"type":"record","name":"X","fields":[{"name":"b","type":["null","int"]}]},"default":{}}%s]}`
+	old := parse(t, shred.Avro, fmt.Sprintf(record, ""))
+	next := parse(t, shred.Avro, fmt.Sprintf(record, `,{"name":"c","type":["null","int"]}`))
+	var verdict error
+	if len(next.CannotRead(old)) == 0 {
+		verdict = errors.New("a new field without a default passes for compatible")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestAvroSchemasThatApacheAvroTakesAreTaken(t *testing.T) {
+	for name, rest := range map[string]string{
+		"an array with a name":         `"fields":[{"name":"a","type":{"type":"array","name":"A","items":"int"}}]`,
+		"a null namespace":             `"namespace":null,"fields":[]`,
+		"a name that is not ASCII":     `"fields":[{"name":"größe","type":"int"}]`,
+		"an alias that is also a name": `"fields":[{"name":"a","aliases":["a"],"type":"int"}]`,
+		"an invalid decimal":           `"fields":[{"name":"a","type":{"type":"bytes","logicalType":"decimal","precision":2,"scale":5}}]`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := Parse(shred.Avro, `{"type":"record","name":"R",`+rest+`}`, nil)
+			knownbug.Shows(t, err)
+		})
+	}
 }
 
 func TestProtobufChangesFollowTheWireFormat(t *testing.T) {
