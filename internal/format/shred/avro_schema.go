@@ -1,7 +1,6 @@
 package shred
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,14 +12,24 @@ import (
 
 func parseAvro(s Schema) ([]Plan, error) { return new(avroWalk).parse(s) }
 
-func (w *avroWalk) parse(s Schema) ([]Plan, error) {
+func (w *avroWalk) parse(s Schema) (_ []Plan, err error) {
+	// An event can name any schema of the registry for ever, so none may stop a node.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = invalid(fmt.Errorf("it cannot be read: %v", cause))
+		}
+	}()
+
 	var cache avro.SchemaCache
 	// A reference parses only after those that it uses, so go round until none is left.
 	for waiting := slices.Clone(s.References); len(waiting) > 0; {
 		var err error
 		before := len(waiting)
 		waiting = slices.DeleteFunc(waiting, func(r Reference) bool {
-			_, err = cache.Parse(r.Text)
+			var reference *avro.Schema
+			if reference, err = cache.Parse(r.Text); err == nil {
+				w.references = append(w.references, reference)
+			}
 			return err == nil
 		})
 		if len(waiting) == before {
@@ -55,6 +64,11 @@ type avroWalk struct {
 	records []*Field
 	// declares asks for the declarations of named types and of fields.
 	declares bool
+
+	// These are for avro_keywords.go.
+	references             []*avro.Schema
+	referred               map[string]*avro.SchemaNode // their named types, once one is needed
+	crashesEarlierReleases string                      // a type's name, on whose use those panic
 }
 
 var avroPrimitives = map[string]Field{
@@ -86,12 +100,8 @@ var avroTimeUnits = []string{"time-millis", "time-micros", "timestamp-nanos", "l
 
 // typeOf names the result after its type, which is what a union's branch needs.
 func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) {
-	if _, ok := avroPrimitives[n.Type]; !ok {
-		known := cmp.Or(w.named[fullName(namespace, n.Type)], w.named[n.Type])
-		if known == nil {
-			return nil, notTable("the type %s cannot be found", n.Type)
-		}
-		return new(*known), nil
+	if usesNamedType(n) {
+		return w.namedType(n.Type, namespace)
 	}
 	t, ok := avroPrimitives[n.Type+" "+n.LogicalType]
 	if !ok {

@@ -454,6 +454,19 @@ func TestANarrowerColumnHasItsOwnDefault(t *testing.T) {
 	}
 }
 
+// The library cannot write such a field down by itself, which is how a default is encoded.
+func TestADefaultOfATypeThatIsNamedLikeAKeywordIsInOlderRows(t *testing.T) {
+	const a = `{"name":"a","type":{"type":"record","name":"error","fields":[{"name":"x","type":"int"}]}}`
+	layout := related(Layout{Extra: true}, avroVersion(a), avroVersion(a+`,{"name":"b","type":"error","default":{"x":2}}`))
+	const value = "\x00\x00\x00\x00\x01\x02"
+	data, _ := write(t, layout, eventsOf(value), 1)
+	var verdict error
+	if got := cellsOf(t, data, value); got != "a.x=1 b.x=2" {
+		verdict = fmt.Errorf("an older row has %s", got)
+	}
+	knownbug.Shows(t, verdict)
+}
+
 func TestDefaultsCannotMakeAValueTooMuchWork(t *testing.T) {
 	items := func(fields string) shred.Schema {
 		return avroVersion(`{"name":"items","type":{"type":"array","items":{"type":"record","name":"I","fields":[{"name":"a","type":"int"}` + fields + `]}}}`)
