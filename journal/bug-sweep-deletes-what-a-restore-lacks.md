@@ -35,8 +35,8 @@ A merge that was under way in a cluster that had long been idle may set it off n
 Such a restore again keeps no file, as before: `TestARestoreThatLeavesNoHolesKeepsNoTableFiles`. With `--upgrade` it leaves holes, and keeps them.
 
 **Kept files are no source for newer ones.** Another tester found the same with holes: a partition that was added after the backup, and again after the restore, begins again at zero. The repair's check of commit times let the old rows pass.
-It now takes rows from kept files only for a file from before the restore: `TestARepairTakesNoKeptRowForANewerFile`. The cost is that a later merge of such files, if it is lost, is not rebuilt from its kept inputs.
-Not tried: a repair that has lost both the index and the snapshot, and so considers every file in the folder; and one in the grace period after the release.
+It then took rows from kept files only for a file from before the restore: `TestARepairTakesNoKeptRowForANewerFile`. The cost was that a later merge of such files, if it was lost, was not rebuilt from its kept inputs.
+That rule was both too weak and too strict, and [another has replaced it](bug-repair-takes-rows-that-a-restore-gave-up.md).
 
 **Still open.**
 

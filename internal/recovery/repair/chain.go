@@ -358,7 +358,7 @@ func takeHoles(some *hole.Counts, n int64) (taken hole.Counts) {
 //
 // A file of the current snapshot is the table's. If the snapshot is damaged too,
 // all the others in the folder have to be considered, and some of those have been
-// merged away or were never committed.
+// merged away or were never committed. One with rows that a restore gave up is none of the table's.
 func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node, exact bool, _ error) {
 	objects := map[string]bool{}
 	for object := range t.sizes {
@@ -375,8 +375,13 @@ func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node
 		delete(objects, n.Object)
 	}
 
+	forks, err := t.readForks(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+
 	var mu sync.Mutex
-	err := each(slices.Sorted(maps.Keys(objects)), maxParallelReads, func(object string) error {
+	err = each(slices.Sorted(maps.Keys(objects)), maxParallelReads, func(object string) error {
 		// Steadily, because Parquet's footer may have no checksum.
 		tail, err := t.readFooters(inspect.Steadily(ctx), object, t.sizes[object])
 		var info tablefile.Info
@@ -388,9 +393,12 @@ func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node
 		} else if err != nil {
 			return err
 		}
+		n := index.FileNode(object, info)
+		if t.listed[object] == nil && t.passesFork(forks, object, n.Runs) {
+			return nil
+		}
 		mu.Lock()
 		defer mu.Unlock()
-		n := index.FileNode(object, info)
 		n.Typing = index.Typing{} // a merged file has a newer layout than its rows were shredded under
 		files = append(files, n)
 		return nil

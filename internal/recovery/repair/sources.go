@@ -8,8 +8,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -59,26 +59,22 @@ func (t *tableLook) rewriteFile(ctx context.Context, band index.Band, n *index.N
 }
 
 // donorsFor is findDonors for the rows of one object, or with "" for rows that no file has had.
-//
-// The files that a restore has kept serve only those from before it. They can have other
-// events at the same offsets, as of a partition that the restore lacked and that was added again.
-func (t *tableLook) donorsFor(ctx context.Context, object string) ([]*source, error) {
-	donors, err := t.findDonors(ctx)
+// It leaves out the rows that a restore gave up, since other events may have their offsets.
+func (t *tableLook) donorsFor(ctx context.Context, object string) (donors []*source, _ error) {
+	all, err := t.findDonors(ctx)
 	if err != nil {
 		return nil, err
 	}
-	kept, _, err := t.cluster.KeptFiles(ctx)
+	forks, err := t.readForks(ctx)
 	if err != nil {
 		return nil, err
 	}
-	isKept := func(object string) bool {
-		g, ours := cluster.GenerationOf(object)
-		return ours && g < kept
+	// A restore gave up none of the offsets of a file that it left in the table.
+	forks = slices.DeleteFunc(slices.Clone(forks), func(f backup.Fork) bool { return f.Follows(object) })
+	for _, s := range all {
+		donors = append(donors, t.beforeForks(forks, s))
 	}
-	if isKept(object) {
-		return donors, nil
-	}
-	return slices.DeleteFunc(slices.Clone(donors), func(s *source) bool { return isKept(s.object) }), nil
+	return donors, nil
 }
 
 // findDonors returns the page groups of the files that the index does not have,

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -94,8 +95,9 @@ type tableLook struct {
 	sizes      map[string]int64
 	tails      map[topic.Share]*tail
 
-	findingDonors *semaphore.Weighted // guards donors, and the memory's unswept
+	findingDonors *semaphore.Weighted // guards donors, forks, and the memory's unswept
 	donors        []*source           // nil until they are needed
+	forks         []backup.Fork       // likewise
 
 	outdated bool // see settled
 	// A loss that is not accepted holds up the index, or one of the lanes.

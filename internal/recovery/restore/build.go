@@ -59,6 +59,7 @@ type builder struct {
 	fromFile                bool              // a backup was given, so the bucket may be any distance ahead of what is known
 	unknownTopics           []topic.ID        // whose table files are kept
 	strayFiles              map[string]*table // those whose footers can be read
+	forks                   []backup.Fork
 	salvage                 salvage
 	firstSchema, lastSchema schema.ID // the ids that are skipped
 	groups                  []group
@@ -70,6 +71,7 @@ type table struct {
 	// Where each partition ends: in the table, after the last event that is back, and
 	// after the hole that follows that.
 	folded, kept, ends index.Offsets
+	unbroken           index.Offsets // where each ends before the first hole that the restore makes
 	tail, skipped      record.Offset // events after folded, and holes that the restore makes
 	newestMs           int64
 	named              map[string]bool
@@ -93,7 +95,7 @@ func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found
 	}
 	for _, step := range []func(context.Context) error{
 		b.survey, b.copyKeys, b.readTables, b.readEntries, b.inferEnds, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.keepFiles,
-		b.salvageFiles, b.finishSalvage, b.limitStarts, b.carryGroups,
+		b.addFork, b.salvageFiles, b.finishSalvage, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -224,6 +226,7 @@ func (b *builder) readTable(ctx context.Context, t *table) (err error) {
 	t.folded = make(index.Offsets, t.Partitions)
 	t.kept = make(index.Offsets, t.Partitions)
 	t.ends = make(index.Offsets, t.Partitions)
+	t.unbroken = make(index.Offsets, t.Partitions)
 	err = backup.Insist(ctx, func() error { return b.readHead(ctx, t) })
 	if isDamage(err) {
 		t.headless = true

@@ -298,6 +298,10 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 			t.holding = t.holding || l.producers.held
 			t.forgetful = t.forgetful || !l.producers.held && !l.producers.kept.Has(slot)
 			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]
+			t.unbroken[partition] = l.Ends[slot]
+			if holes := l.unsalvaged[slot]; len(holes) > 0 {
+				t.unbroken[partition] = holes[0].first
+			}
 		}
 	}
 	b.mu.Unlock()

@@ -149,6 +149,9 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err := cfg.Store.Put(ctx, name, []byte(account)); err != nil {
 		return "", err
 	}
+	if err := cfg.Store.Put(ctx, backup.ForksObject(epoch.Identity()), backup.EncodeForks(b.forks)); err != nil {
+		return "", err
+	}
 	if len(cfg.Backups) > 0 {
 		if err := cfg.Store.Put(ctx, name+givenSuffix, nil); err != nil {
 			return "", err

@@ -150,6 +150,9 @@ func (e Epoch) Identity() Identity { return e.c.identity }
 // StartAt sets the first generation. It must be above that of every object.
 func (e Epoch) StartAt(g Generation) { e.c.generation.Store(uint32(g)) }
 
+// Generation returns the one that StartAt was given.
+func (e Epoch) Generation() Generation { return e.c.Generation() }
+
 // Clock is Cluster.Clock. Call StartAt first.
 func (e Epoch) Clock() time.Time { return e.c.Clock() }
 

@@ -1,0 +1,218 @@
+package restore
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/table/fold"
+	"github.com/tarnhq/tarn/internal/table/tabletest"
+)
+
+// produceLater adds some events to each partition of a, each a second after the one before.
+func (w *world) produceLater(events int) {
+	for range events {
+		time.Sleep(time.Second)
+		w.Pass(1)
+		w.Produce(w.a)
+	}
+}
+
+func (w *world) growA() {
+	w.Must(w.Topics.Grow(w.ctx, w.a.ID, 3))
+	w.a = w.Topics.Current().ByID(w.a.ID)
+}
+
+// fillAPage gives a so many more files that those it had move to a page of its index, which can be lost.
+func (w *world) fillAPage() {
+	const pageFiles = 26
+	for range pageFiles {
+		w.Produce(w.a)
+		w.proposeTogether(w.a)
+		w.Commit(w.a)
+	}
+}
+
+// proposeTogether is Propose with all of a's lanes in one file, as compactors have them.
+func (w *world) proposeTogether(a *topic.Topic) (files []string) {
+	table := w.Table(a)
+	job := fold.Job{Topic: a.ID, Layout: table.Layout, Level: w.Cluster.Level()}
+	for _, share := range a.Shares() {
+		after := table.Root.Folded(share.Lane)
+		query := lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), after)}
+		tails := must(lane.Log{Catalog: w.Catalog, Store: w.Store}.Tails(w.ctx, catalog.Latest, query))
+		job.Sources = append(job.Sources, fold.Source{Share: share, After: after, Entries: tails[0].Entries})
+	}
+	for file, err := range fold.NewEncoder(fold.EncoderConfig{Store: w.Store, MemoryBytes: 1 << 30}).Files(w.ctx, job) {
+		w.Must(err)
+		p := &index.Proposal{Object: index.FileName(a.ID, w.Cluster.NewName()), Info: file.Info, Moves: file.Moves}
+		w.Must(w.Store.Put(w.ctx, p.Object, file.Data))
+		w.Must(index.Propose(w.ctx, w.Cluster, w.Topics, []index.Offer{{Topic: a.ID, Proposal: p}}))
+		files = append(files, p.Object)
+	}
+	return files
+}
+
+// A proposer is Propose or proposeTogether.
+type proposer func(*topic.Topic) (files []string)
+
+// foldA returns new table files that are the only copy of the events that waited.
+func (w *world) foldA(propose proposer) (files []string) {
+	files = propose(w.a)
+	w.Commit(w.a)
+	w.backUp()
+	w.deleteSegments()
+	return files
+}
+
+// giveOffsetsOutTwice adds a partition to a after a backup, and again after a restore from that.
+// It returns the files with the later events.
+func (w *world) giveOffsetsOutTwice(propose proposer) (newer []string) {
+	file := must(backup.Take(w.ctx, w.Catalog))
+	w.growA()
+	w.produceLater(3)
+	w.foldA(propose)
+	w.restoreFromFile(file)
+	w.dropSalvage()
+	w.growA()
+	w.produceLater(3)
+	return w.foldA(propose)
+}
+
+// dropSalvage deletes the topics whose segments deleteSegments would take from under them.
+func (w *world) dropSalvage() {
+	for _, t := range w.Topics.Current().All() {
+		if strings.HasPrefix(t.Name, SalvagePrefix) {
+			w.Must(w.Topics.Delete(w.ctx, t.ID))
+		}
+	}
+}
+
+// loseFromA deletes the objects of its table whose names end in certain ways.
+func (w *world) loseFromA(suffixes ...string) {
+	objects := w.Store.Objects(snapshot.Folder(w.a.ID))
+	for _, suffix := range suffixes {
+		lost := 0
+		for _, object := range objects {
+			if strings.HasSuffix(object.Name, suffix) {
+				w.Must(w.Store.Delete(w.ctx, object.Name))
+				lost++
+			}
+		}
+		if lost == 0 {
+			w.t.Fatalf("the table has no %s", suffix)
+		}
+	}
+}
+
+func (w *world) repairA() *repair.Report {
+	return must(repair.Run(w.ctx, repair.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, AcceptLoss: true, Topics: []string{w.a.Name}}))
+}
+
+// wantNoOtherEvents fails if an offset has another event than before, or one where it had none.
+func (w *world) wantNoOtherEvents(before stream) {
+	w.t.Helper()
+	for at, value := range w.consume().events {
+		if value != before.events[at] {
+			w.t.Errorf("%v had %q, and now has %q", at, before.events[at], value)
+		}
+	}
+}
+
+func TestARepairTakesNoRowOfAHistoryThatARestoreGaveUp(t *testing.T) {
+	for name, then := range map[string]func(*world){
+		"after the release":      func(w *world) { w.Must(Release(w.ctx, w.Catalog, w.Store)) },
+		"after a second restore": func(w *world) { w.restore() },
+		"without the forks":      func(w *world) { w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity()))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				newer := w.giveOffsetsOutTwice(w.proposeTogether)
+				then(w)
+				before := w.consume()
+				w.loseFromA(newer...)
+				w.repairA()
+				w.wantNoOtherEvents(before)
+			})
+		})
+	}
+}
+
+// The file from before the restore has the very offsets of the one that is lost.
+func TestAnIndexIsNotRebuiltWithAFileOfAHistoryThatARestoreGaveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		newer := w.giveOffsetsOutTwice(w.Propose)
+		w.fillAPage()
+		before := w.consume()
+		w.loseFromA(newer[1], ".page", ".avro")
+		w.repairA()
+		w.wantNoOtherEvents(before)
+	})
+}
+
+// Such a restore keeps no file, but the sweep takes a grace period to delete them.
+func TestAtLevelOneARepairTakesNoRowOfAHistoryThatARestoreGaveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldAt(t, level.Oldest)
+		w.Produce(w.a) // with this in it, the newer file begins before the restore
+		file := must(backup.Take(w.ctx, w.Catalog))
+		w.produceLater(3)
+		w.fold(w.a)
+		w.restoreFromFile(file)
+		w.dropSalvage()
+		w.produceLater(3)
+		w.loseFromA(w.foldA(w.Propose)...)
+		if report := w.repairA(); len(report.Lost) != 2 || report.Lost[0].First != 2 || report.Lost[0].End != 5 {
+			t.Errorf("no file has the events at offsets 2 to 4, but the repair finds all except %v", report.Lost)
+		}
+	})
+}
+
+// A file that the restored table names is gone, as after a merge, and a kept one has its rows.
+func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
+	for what, suffixes := range map[string][]string{"the index": {".page"}, "the index and the snapshot": {".page", ".avro"}} {
+		t.Run(what, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.produceLater(2)
+				file, covered := w.fileWhoseRowsMoveToALargerOne()
+				w.restoreFromFile(file)
+				w.dropSalvage()
+				w.fillAPage()
+				w.loseFromA(suffixes...)
+				if report := w.repairA(); len(report.Lost) > 0 {
+					t.Errorf("a kept file has these: %v", report.Lost)
+				}
+				if after := w.consume(); len(after.lost(t, covered.events)) > 0 {
+					t.Errorf("these are not back: %v", after.lost(t, covered.events))
+				}
+			})
+		})
+	}
+}
+
+// fileWhoseRowsMoveToALargerOne folds the events of a that wait, and takes a backup. Then their
+// table file gives way to one that has later events too. It returns what the backup covers.
+func (w *world) fileWhoseRowsMoveToALargerOne() (file *backup.Image, covered stream) {
+	unfolded := w.Table(w.a).Root
+	named := w.Propose(w.a)
+	w.Commit(w.a)
+	file, covered = must(backup.Take(w.ctx, w.Catalog)), w.consume()
+
+	must(w.Catalog.Commit(w.ctx, w.Table(w.a).Root.Swap(w.a.ID, unfolded, nil)))
+	w.produceLater(2)
+	w.foldA(w.Propose)
+	w.Must(w.Store.Delete(w.ctx, named...))
+	return file, covered
+}
