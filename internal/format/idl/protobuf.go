@@ -7,14 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/bufbuild/protocompile"
+	"github.com/bufbuild/protocompile/walk"
 	"github.com/jhump/protoreflect/v2/protoprint"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protodesc"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/descriptorpb"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -25,17 +28,13 @@ const mainFile = "<schema>"
 
 // parseProtobuf takes .proto source, or a FileDescriptorProto in base64, which
 // is what the Python and .NET serializers send.
-func (s *Schema) parseProtobuf(text string, references []shred.Reference) error {
+func (s *Schema) parseProtobuf(text string, references []shred.Reference) (err error) {
+	var file protoreflect.FileDescriptor
 	if descriptor := decodeDescriptor(text); descriptor != nil {
-		var err error
-		if text, err = sourceOf(descriptor, references); err != nil {
-			return err
-		}
+		text, file, err = sourceOf(descriptor, references)
+	} else {
+		file, err = compileSource(text, references)
 	}
-	if err := checkProtobufCost(text, references); err != nil {
-		return err
-	}
-	file, err := compile(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
 	if err != nil {
 		return err
 	}
@@ -56,31 +55,87 @@ func checkProtobufCost(text string, references []shred.Reference) error {
 	return checkLookups(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
 }
 
-// sourceOf prints a descriptor. The compiler lets through some that no source
-// could give, such as an extension of nothing, and the printer panics on those.
-func sourceOf(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (text string, err error) {
+func compileSource(text string, references []shred.Reference) (protoreflect.FileDescriptor, error) {
+	if err := checkProtobufCost(text, references); err != nil {
+		return nil, err
+	}
+	return compile(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
+}
+
+func compileDescriptor(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (protoreflect.FileDescriptor, error) {
 	if err := checkInterpreted(descriptor); err != nil {
-		return "", err
+		return nil, err
 	}
 	if err := checkDescriptorNames(descriptor); err != nil {
-		return "", err
+		return nil, err
 	}
 	if err := checkProtobufCost("", references); err != nil {
-		return "", err
+		return nil, err
 	}
 	if err := checkLookups(protocompile.SearchResult{Proto: descriptor}, references); err != nil {
-		return "", err
+		return nil, err
 	}
-	file, err := compile(protocompile.SearchResult{Proto: descriptor}, references)
+	return compile(protocompile.SearchResult{Proto: descriptor}, references)
+}
+
+// sourceOf returns a descriptor as source, and what that compiles to.
+//
+// The printer shortens the names of types without looking whether a nearer type has the short one.
+// If that changes anything, all are written in full. Otherwise the text is what earlier releases stored.
+func sourceOf(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (string, protoreflect.FileDescriptor, error) {
+	meant, err := compileDescriptor(descriptor, references)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
+	text, err := printSource(meant, protoprint.Printer{Compact: true})
+	if err != nil {
+		return "", nil, err
+	}
+	file, err := compileSource(text, references)
+	if err == nil && maps.Equal(typesUsedBy(file), typesUsedBy(meant)) {
+		return text, file, nil
+	}
+
+	full, err := printSource(meant, protoprint.Printer{Compact: true, ForceFullyQualifiedNames: true})
+	if err != nil {
+		return "", nil, err
+	}
+	if len(full)-len(text) > maxQualifyingBytes {
+		return "", nil, fmt.Errorf("writing its types' names in full takes more than %d bytes", maxQualifyingBytes)
+	}
+	file, err = compileSource(full, references)
+	return full, file, err
+}
+
+// maxQualifyingBytes is more than a descriptor can have. So only one that has short names itself, unlike any serializer's, can pass it.
+const maxQualifyingBytes = 256 << 10
+
+// printSource survives the descriptors that the compiler lets through though no source
+// could give them, such as an extension of nothing. The printer panics on those.
+func printSource(file protoreflect.FileDescriptor, printer protoprint.Printer) (text string, err error) {
 	defer func() {
 		if reason := recover(); reason != nil {
 			err = fmt.Errorf("the descriptor is malformed: %v", reason)
 		}
 	}()
-	return (&protoprint.Printer{Compact: true}).PrintProtoToString(file)
+	return printer.PrintProtoToString(file)
+}
+
+// typesUsedBy returns the names of the types that each field, extension and method of a file refers to.
+func typesUsedBy(file protoreflect.FileDescriptor) map[protoreflect.FullName][2]string {
+	used := map[protoreflect.FullName][2]string{}
+	_ = walk.Descriptors(file, func(d protoreflect.Descriptor) error { // this gives no error
+		switch d := d.(type) {
+		case protoreflect.FieldDescriptor:
+			field := protodesc.ToFieldDescriptorProto(d)
+			used[d.FullName()] = [2]string{field.GetTypeName(), field.GetExtendee()}
+		case protoreflect.MethodDescriptor:
+			method := protodesc.ToMethodDescriptorProto(d)
+			used[d.FullName()] = [2]string{method.GetInputType(), method.GetOutputType()}
+		}
+		return nil
+	})
+	return used
 }
 
 // Serialized returns a Protobuf schema as a FileDescriptorProto in base64, and
@@ -99,7 +154,8 @@ func (s *Schema) Serialized() (string, error) {
 func decodeDescriptor(text string) *descriptorpb.FileDescriptorProto {
 	data, err := base64.StdEncoding.DecodeString(text)
 	descriptor := new(descriptorpb.FileDescriptorProto)
-	if err != nil || len(data) == 0 || !withinDepth(data, maxProtobufDepth) || proto.Unmarshal(data, descriptor) != nil {
+	decoder := proto.UnmarshalOptions{Resolver: publicExtensions{protoregistry.GlobalTypes}}
+	if err != nil || len(data) == 0 || !withinDepth(data, maxProtobufDepth) || decoder.Unmarshal(data, descriptor) != nil {
 		return nil
 	}
 	descriptor.Name = proto.String(mainFile)
@@ -109,6 +165,20 @@ func decodeDescriptor(text string) *descriptorpb.FileDescriptorProto {
 		placeNested(descriptor.SourceCodeInfo, m, []int32{fileMessagesTag, int32(i)})
 	}
 	return descriptor
+}
+
+// Protobuf leaves these numbers of options to each organisation, for its own use.
+const firstPrivateOption, lastPrivateOption = 50_000, 99_999
+
+// publicExtensions are those that are linked into this program, without the private ones.
+// etcd has some, and a schema's own option would pass for etcd's of the same number.
+type publicExtensions struct{ *protoregistry.Types }
+
+func (p publicExtensions) FindExtensionByNumber(message protoreflect.FullName, number protoreflect.FieldNumber) (protoreflect.ExtensionType, error) {
+	if firstPrivateOption <= number && number <= lastPrivateOption {
+		return nil, protoregistry.NotFound
+	}
+	return p.Types.FindExtensionByNumber(message, number)
 }
 
 // The fields of descriptor.proto through which a location's path leads.
