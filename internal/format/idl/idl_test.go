@@ -152,6 +152,18 @@ func TestProtobufChangesFollowTheWireFormat(t *testing.T) {
 	})
 }
 
+func TestAJSONSchemasRefMayPointAnywhere(t *testing.T) {
+	for name, text := range map[string]string{
+		"under another keyword": `{"$ref":"#/components/schemas/A","components":{"schemas":{"A":{"type":"string"}}}}`,
+		"relative to an $id":    `{"$id":"https://example.com/schemas/order","$ref":"/schemas/a","$defs":{"a":{"$id":"https://example.com/schemas/a"}}}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := Parse(shred.JSON, text, nil)
+			knownbug.Shows(t, err)
+		})
+	}
+}
+
 func TestJSONChangesMustAcceptEveryOldValue(t *testing.T) {
 	const closed = `"additionalProperties":false`
 	checkChanges(t, shred.JSON, `{%s}`, []change{
