@@ -32,4 +32,5 @@ An idle cluster that has lost all its compactors pays that after each such silen
   `CheckedCatalog` was not tried for them. Routing and groups decide by how fast the catalog answers, and would wait for the store after each of its stalls.
 - A node whose listing fails, or takes over a second, reads and commits without a verdict:
   `TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack` and `TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack`.
-- A node that is paused between the check and its commit still sends that one commit.
+- A node that is paused between the check and its commit still sends that one commit: `TestANodeThatIsPausedJustBeforeItsCommitGivesOutNoOffsetInACatalogThatWasPutBack`.
+  No later check in the node closes that, since the pause can come after it. The catalog would have to refuse the commit, and it is just as it was when the commit was planned.

@@ -120,6 +120,34 @@ func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
 	})
 }
 
+// The pause begins once the node has found that no check is due, so its commit is on its way already.
+func TestANodeThatIsPausedJustBeforeItsCommitGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, level.Newest)
+		awake := s.node(false)
+		must(0, awake.Record(s.ctx))
+		address := &swappable{s.catalog}
+		paused := &interrupting{Catalog: address, key: "object"}
+		away := must(s.startOn(paused, s.store)).cfg.Cluster
+
+		old := catalogtest.Copy(t, s.catalog)
+		paused.before = func() {
+			s.append(s.member, 0)
+			must(0, awake.Record(s.ctx))
+			time.Sleep(3 * time.Second)
+			address.Catalog = old
+		}
+		var verdict error
+		if err := s.commitObject(away); err == nil {
+			verdict = errors.New("it commits to a catalog that lacks an acknowledged event")
+		}
+		if err := s.commitObject(away); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("its next commit got %v", err)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
 func TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t, level.Newest)
