@@ -40,12 +40,14 @@ That other one came over a connection that was not its home, and so cleared `Hom
 
 **Tests.** `TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken` and `TestKafkaJSsCommitThatAPausedBrokerReadsLateIsStillRefused`. Neither runs the stock client.
 
-**Cost.** For a member that commits with version 5 and has sent no other client's `ApiVersions`, that fence now rests on KafkaJS's habit of keeping to one coordinator until it joins again.
-An independent tester showed it with a hand-written client, whose late commit of 5 undid its commit of 9. `d8df9b6` refused that commit.
-`TestAHeldBackCommitThatLooksLikeKafkaJSsSeekUndoesNoLaterOne` shows it, and is expected to fail.
+**Cost.** That fence now rests on KafkaJS's habit of keeping to one coordinator until it joins again. At first it did so for any member that commits with version 5 and has sent no other client's `ApiVersions`.
+An independent tester showed that with a hand-written client, whose late commit of 5 undid its commit of 9. `d8df9b6` refused that commit.
 
-The brokers see the same requests at the same moments in both cases, so one of the two has to go wrong. Asking for KafkaJS's own `ApiVersions` would not help, since it sends that only to its seed broker,
-and its client id is the user's to choose. The fix stays, because the dropped seek happens to a stock client, and this to none that we know of.
+The two commits are the same bytes at the same moments, and KafkaJS sends its own `ApiVersions` only to its seed broker. But the roster keeps how a member joined. So the fence is now lifted only for one
+that has the client id `kafkajs` or offers `RoundRobinAssigner`, as no other client does by itself (`joinedAsKafkaJS`). `TestAnotherClientsHeldBackCommitInKafkaJSsVersionUndoesNoLaterOne` fails without that.
+
+That leaves two cases, whose tests are expected to fail. A client that also joins as KafkaJS does can still undo its commit: `TestAHeldBackCommitThatLooksLikeKafkaJSsSeekUndoesNoLaterOne`.
+And a KafkaJS with both its own client id and only its own assigners drops such a seek, as with `d8df9b6`: `TestSeekOverAnOlderConnectionIsTakenThoughKafkaJSHasItsOwnAssignerAndClientID`.
 
 ## What stays open
 

@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/roster"
@@ -25,6 +26,7 @@ type home struct {
 	connection uint64
 	heartbeats uint64 // the connection of the first, or zero; some clients keep another only for joining
 	next       uint64 // the first other connection over which a commit was taken, or zero
+	kafkaJS    bool   // it is inherited, and its member joined as only KafkaJS does
 }
 
 // elsewhere stands for a connection from before the group was read. It equals no other.
@@ -37,9 +39,15 @@ func inheritHomes(l *ledger.Ledger) homes {
 	}
 	h := homes{generation: l.Head.Homebound, byMember: map[string]home{}}
 	for _, member := range l.Roster.Members() {
-		h.byMember[member.ID] = home{connection: elsewhere, heartbeats: elsewhere}
+		h.byMember[member.ID] = home{connection: elsewhere, heartbeats: elsewhere, kafkaJS: joinedAsKafkaJS(member)}
 	}
 	return h
+}
+
+// joinedAsKafkaJS reports whether a member has KafkaJS's default client id, or offers its built-in assigner.
+func joinedAsKafkaJS(member roster.Member) bool {
+	isBuiltIn := func(p roster.Protocol) bool { return p.Name == "RoundRobinAssigner" }
+	return member.ClientID == "kafkajs" || slices.ContainsFunc(member.Protocols, isBuiltIn)
 }
 
 // homebound returns the value for ledger.Head.Homebound.
@@ -82,9 +90,10 @@ func (h *homes) dates(who roster.Caller, m Mark) bool {
 }
 
 // datesInherited reports whether the commit is known to be younger than all that the member made at earlier coordinators.
+// That lifts the fence of a connection's age, so the version of its commit is not sign enough that it is KafkaJS.
 func (h *homes) datesInherited(who roster.Caller, m Mark) bool {
 	found, _ := h.find(who)
-	return found.connection == elsewhere && h.dates(who, m)
+	return found.kafkaJS && h.dates(who, m)
 }
 
 func (h *homes) noteCommit(who roster.Caller, m Mark) {

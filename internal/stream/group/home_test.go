@@ -15,7 +15,7 @@ import (
 // enter joins a group of one over a connection. The id is empty for a new member.
 func (w *world) enter(b *broker, connection Mark, id string) roster.Caller {
 	w.Helper()
-	joined := b.Join(w.Context(), "g", joinAs(id))
+	joined := b.Join(w.Context(), "g", w.dressed(joinAs(id)))
 	w.expectOutcome(joined.Err, nil)
 	member := roster.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
 	w.expectOutcome(b.Sync(w.Context(), "g", connection, roster.Sync{Caller: member}).Err, nil)
@@ -24,6 +24,12 @@ func (w *world) enter(b *broker, connection Mark, id string) roster.Caller {
 
 // kafkaJS is a connection as KafkaJS opens it.
 func (b *broker) kafkaJS() Mark { return b.Mark().Unproven().Brittle() }
+
+func withKafkaJSsAssigner(m *roster.Member) {
+	m.Protocols = []roster.Protocol{{Name: "RoundRobinAssigner"}}
+}
+
+func withKafkaJSsClientID(m *roster.Member) { m.ClientID = "kafkajs" }
 
 func TestMemberThatOnlyAsksAgainGoesBackInANewGeneration(t *testing.T) {
 	simulate(t, func(w *world) {
@@ -180,22 +186,43 @@ func TestAnInheritedHomeLetsNoOtherClientsHeldBackCommitUndoALaterOne(t *testing
 	})
 }
 
-// So did this member, but it commits as KafkaJS does. The brokers then see the same
-// as in TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken.
+// overAnOlderConnection has a member commit 9 at home. It returns the outcome of its
+// commit of 5, in KafkaJS's version, over a connection that was open before the group moved.
+func (w *world) overAnOlderConnection(proof func(Mark) Mark) error {
+	a := w.start(sighted)
+	home := a.Mark().Brittle().Hasty()
+	member := w.enter(a, home, "")
+	b := w.start(sighted)
+	old := proof(b.Mark()).Brittle().Hasty()
+	w.expectOutcome(w.tryOver(a, home, member, 9), nil)
+	a.kill()
+	w.expect(b, 9)
+	time.Sleep(time.Second) // for its mark to move
+
+	err := w.tryOver(b, old, member, 5)
+	if err == nil {
+		w.expect(b, 5)
+	} else {
+		w.expect(b, 9)
+	}
+	return err
+}
+
+func withProof(m Mark) Mark { return m }
+
+// So did this member, and it commits in KafkaJS's version. But it has not joined as KafkaJS does.
+func TestAnotherClientsHeldBackCommitInKafkaJSsVersionUndoesNoLaterOne(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.expectOutcome(w.overAnOlderConnection(Mark.Unproven), ErrOldConnection)
+	})
+}
+
+// This one has. The brokers then see the same as in TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken.
 func TestAHeldBackCommitThatLooksLikeKafkaJSsSeekUndoesNoLaterOne(t *testing.T) {
 	var verdict error
 	simulate(t, func(w *world) {
-		a := w.start(sighted)
-		home := a.Mark().Brittle().Hasty()
-		member := w.enter(a, home, "")
-		b := w.start(sighted)
-		held := b.Mark().Unproven().Brittle().Hasty()
-		w.expectOutcome(w.tryOver(a, home, member, 9), nil)
-		a.kill()
-		w.expect(b, 9)
-		time.Sleep(time.Second) // for its mark to move
-
-		if w.tryOver(b, held, member, 5) == nil {
+		w.dress = withKafkaJSsAssigner
+		if w.overAnOlderConnection(Mark.Unproven) == nil {
 			verdict = errors.New("the old commit of 5 has undone that of 9")
 		}
 	})
@@ -225,26 +252,26 @@ func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
 
 // It looks like the commit that a paused broker reads late, but the head says that the member has never left home.
 func TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
-	simulate(t, func(w *world) {
-		a := w.start(sighted)
-		home := a.Mark().Brittle().Hasty()
-		member := w.enter(a, home, "")
-		b := w.start(sighted)
-		old := b.Mark().Brittle().Hasty()
-		w.expectOutcome(w.tryOver(a, home, member, 9), nil)
-		a.kill()
-		w.expect(b, 9)
-		time.Sleep(time.Second) // for its mark to move
+	for _, dress := range []func(*roster.Member){withKafkaJSsAssigner, withKafkaJSsClientID} {
+		simulate(t, func(w *world) {
+			w.dress = dress
+			w.expectOutcome(w.overAnOlderConnection(withProof), nil)
+		})
+	}
+}
 
-		w.expectOutcome(w.tryOver(b, old, member, 5), nil)
-		w.expect(b, 5)
-	})
+// Nothing then tells KafkaJS from another client that commits in its version.
+func TestSeekOverAnOlderConnectionIsTakenThoughKafkaJSHasItsOwnAssignerAndClientID(t *testing.T) {
+	var verdict error
+	simulate(t, func(w *world) { verdict = w.overAnOlderConnection(withProof) })
+	knownbug.Shows(t, verdict)
 }
 
 // The seek is the newest commit, but another member has reconnected, and the head has one note for the whole group.
 func TestSeekOverAnOlderConnectionIsTakenThoughAnotherMemberHadReconnected(t *testing.T) {
 	var verdict error
 	simulate(t, func(w *world) {
+		w.dress = withKafkaJSsAssigner
 		a := w.start(sighted)
 		members := w.form(a, "g", 2)
 		b := w.start(sighted)
@@ -265,6 +292,7 @@ func TestSeekOverAnOlderConnectionIsTakenThoughAnotherMemberHadReconnected(t *te
 func TestAtLevelTwoSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
 	var verdict error
 	simulateAt(t, level.Homebound-1, func(w *world) {
+		w.dress = withKafkaJSsAssigner
 		a := w.start(sighted)
 		home := a.Mark().Brittle().Hasty()
 		member := w.enter(a, home, "")
@@ -285,6 +313,7 @@ func TestAtLevelTwoSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *tes
 // KafkaJS gave up on it, and committed over yet another connection.
 func TestKafkaJSsCommitThatAPausedBrokerReadsLateIsStillRefused(t *testing.T) {
 	simulate(t, func(w *world) {
+		w.dress = withKafkaJSsAssigner
 		a := w.start(sighted)
 		member := w.enter(a, a.Mark().Brittle().Hasty(), "")
 		b := w.start(sighted)

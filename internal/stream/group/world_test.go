@@ -36,6 +36,8 @@ type world struct {
 	limits  *limit.Guard // of the next broker
 
 	transcript Transcript // likewise
+
+	dress func(*roster.Member) // if set, it changes the members of form and enter
 }
 
 type broker struct {
@@ -176,6 +178,13 @@ func joinAs(id string) roster.Join {
 	}}
 }
 
+func (w *world) dressed(j roster.Join) roster.Join {
+	if w.dress != nil {
+		w.dress(&j.Member)
+	}
+	return j
+}
+
 // form makes a stable group of n members.
 func (w *world) form(b *broker, name string, n int) []roster.Caller {
 	members := make([]roster.Caller, n)
@@ -183,7 +192,7 @@ func (w *world) form(b *broker, name string, n int) []roster.Caller {
 	var failure atomic.Value
 	for i := range members {
 		wg.Go(func() {
-			joined := b.Join(w.Context(), name, joinAs(""))
+			joined := b.Join(w.Context(), name, w.dressed(joinAs("")))
 			members[i] = roster.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
 			if synced := b.Sync(w.Context(), name, b.Mark(), roster.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
 				failure.Store(fmt.Sprint(joined.Err, synced.Err))
