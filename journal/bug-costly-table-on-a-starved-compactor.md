@@ -12,3 +12,11 @@ Ordinary events have no excess, so however slow the machine is, their tables sta
 **Tests.** `TestOnAStarvedCompactorOnlyACostlyTableLeavesItsRoundEarly`, in virtual time, and the one above.
 
 **Cost.** A sparse table that is within its count can be set aside by a starved or paused compactor, and named as costly. That round's work on it is done again. It comes back after a calm minute.
+
+## Still open
+
+An independent tester of the fix found that several such tables in one band each get their five seconds. On a compactor that ran a thirtieth of the time, ten of them kept a bystander's table waiting for 100 s.
+The same events in one topic cost it 17 s. `TestOnAStarvedCompactorManyCostlyTablesDelayARoundNoMoreThanOne` shows it.
+
+One stopwatch for the whole round was only argued. It needs a far lower floor than a million entries for each table. One pause of a compactor would then set aside every slightly sparse table of a band,
+and those would have to take turns, two at a time, for a minute. That seemed worse than the wait, which needs a compactor that hardly runs.

@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestOnAStarvedCompactorOnlyACostlyTableLeavesItsRoundEarly(t *testing.T) {
@@ -49,4 +51,30 @@ func TestOnAStarvedCompactorOnlyACostlyTableLeavesItsRoundEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnAStarvedCompactorManyCostlyTablesDelayARoundNoMoreThanOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lasts := func(tables int) time.Duration {
+			jobs := make([]*Job, tables)
+			for i := range jobs {
+				jobs[i] = &Job{cost: new(cost)}
+			}
+			(&band{tables: tables + 1}).limit(jobs)
+			began := time.Now()
+			for _, job := range jobs {
+				m := &meter{ctx: t.Context(), job: job, swollen: semaphore.NewWeighted(maxSwollen)}
+				m.start()
+				for done := (tablefile.Work{}); m.charge(done) == nil; done.Entries += tablefile.PauseWork {
+					time.Sleep(2 * time.Second)
+				}
+			}
+			return time.Since(began)
+		}
+		var verdict error
+		if one, ten := lasts(1), lasts(10); ten > 2*one {
+			verdict = fmt.Errorf("one costly table took %v of a round, and ten took %v", one, ten)
+		}
+		knownbug.Shows(t, verdict)
+	})
 }
