@@ -23,6 +23,8 @@ import (
 const (
 	ms         = time.Millisecond
 	perMachine = 5
+	// lostCallTime is how long a caller without a deadline waits before it tries again.
+	lostCallTime = 5 * time.Second
 )
 
 // A condition is what is wrong with one node.
@@ -40,6 +42,13 @@ type fleet struct {
 	monitors   []*Monitor
 	probes     atomic.Int64
 	moves      atomic.Int64 // changes of the standings
+	outage     atomic.Pointer[outage]
+}
+
+// An outage is a time in which the store answers nobody.
+type outage struct {
+	ends  time.Time
+	loses bool // the calls that it holds up do not go on when it ends
 }
 
 // slowStore takes about as long as S3 does, and one call in a hundred takes ten times that.
@@ -56,6 +65,16 @@ func (s slowStore) Put(ctx context.Context, name string, _ []byte) error {
 		if c.hides {
 			return nil
 		}
+	}
+	if o := s.f.outage.Load(); o != nil && time.Now().Before(o.ends) {
+		wait := time.Until(o.ends)
+		if o.loses {
+			wait = lostCallTime
+		}
+		if err := catalog.Sleep(ctx, wait); err != nil {
+			return err
+		}
+		c = s.f.conditions[s.node].Load()
 	}
 	delay := time.Duration(float64(90*ms) * math.Exp(0.35*rand.NormFloat64()))
 	if rand.IntN(100) == 0 {
@@ -244,5 +263,50 @@ func TestNobodyIsAvoidedInAHealthyHour(t *testing.T) {
 		if moves := f.moves.Load(); moves > 0 {
 			t.Errorf("the standings changed %d times: %v", moves, f.monitors[0].Standings().Verdicts)
 		}
+	})
+}
+
+// hang returns when the outage that it begins has ended.
+func (f *fleet) hang(length time.Duration, loses bool) {
+	f.outage.Store(&outage{ends: time.Now().Add(length), loses: loses})
+	time.Sleep(length)
+}
+
+// One such outage in eight used to get somebody avoided.
+func TestNobodyIsAvoidedWhenTheStoreReturns(t *testing.T) {
+	withFleet(t, 3, func(t *testing.T, f *fleet) {
+		for range 40 {
+			f.hang(12*time.Second+rand.N(time.Second), true)
+			time.Sleep(20 * time.Second)
+		}
+		if moves := f.moves.Load(); moves > 0 {
+			t.Errorf("the standings changed %d times: %v", moves, f.monitors[0].Standings().Verdicts)
+		}
+	})
+}
+
+func TestANodeThatStaysSlowAfterAnOutageIsAvoided(t *testing.T) {
+	for name, slow := range map[string]int{"a writer": 0, "an idle node": 1} {
+		t.Run(name, func(t *testing.T) {
+			withFleet(t, 3, func(t *testing.T, f *fleet) {
+				f.hang(12*time.Second, false)
+				f.afflict(condition{toStore: 600 * ms}, slow, slow+1)
+				time.Sleep(10 * time.Second)
+				f.wantAvoided(t, slow, slow+1)
+			})
+		})
+	}
+}
+
+func TestASlowNodeIsAvoidedThoughOutagesKeepComing(t *testing.T) {
+	withFleet(t, 3, func(t *testing.T, f *fleet) {
+		f.hang(3*time.Second, false)
+		f.afflict(condition{toStore: 800 * ms}, 0, 1)
+		for range 2 {
+			time.Sleep(5 * time.Second)
+			f.hang(3*time.Second, false)
+		}
+		time.Sleep(3 * time.Second)
+		f.wantAvoided(t, 0, 1)
 	})
 }

@@ -109,8 +109,23 @@ func (j *judge) sit(ctx context.Context, latest *news) (examining bool) {
 		j.state = j.state.Pending(next)
 		j.store(ctx, latest, next.Verdicts)
 	}
+	j.doubtExcused(ctx, latest, nodes)
 	j.deleteOldDoubts(ctx, latest)
 	return examining
+}
+
+// doubtExcused makes the examination outlast each excuse. The node itself will not: beside
+// the outage that it has just got used to, its work seems quick.
+func (j *judge) doubtExcused(ctx context.Context, latest *news, nodes []health.Node) {
+	var ops []catalog.Op
+	for _, node := range nodes {
+		if j.state.Excused(node.Name) && !latest.hasFreshDoubt(node.Name) && len(ops) < catalog.MaxOps/2 {
+			ops = append(ops, catalog.Put(j.keys.doubts()+node.Name, nil))
+		}
+	}
+	if len(ops) > 0 {
+		j.commit(ctx, nil, ops...)
+	}
 }
 
 // silences returns a sample for each suspect whose report is overdue. A node whose

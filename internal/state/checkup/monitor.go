@@ -9,7 +9,8 @@
 //  2. While there is a doubt, every node makes the same probes and writes reports.
 //     That is an examination.
 //  3. A few nodes, the judges, read the reports and store the verdicts by
-//     compare-and-swap. They delete doubts that have not been renewed.
+//     compare-and-swap. They delete doubts that have not been renewed, and
+//     write one for a node that cannot be judged yet because of an outage.
 //
 // Every write here is a hint, and safe to lose, repeat or delay. A late doubt
 // causes a needless examination, and late verdicts fail their comparison.
@@ -154,6 +155,12 @@ func (n *news) suspects(nodes []health.Node) (suspects []health.Node) {
 	return suspects
 }
 
+// hasFreshDoubt reports whether a node has a doubt that needs no renewal yet.
+func (n *news) hasFreshDoubt(name string) bool {
+	written, doubted := n.doubted[name]
+	return doubted && time.Since(written) < doubtLife/2
+}
+
 // panel returns the same few working nodes on every node, from as many machines as it can.
 func (s *Standings) panel(nodes []health.Node) []health.Node {
 	var firsts, others []health.Node
@@ -225,8 +232,7 @@ func (m *Monitor) watchSelf(ctx context.Context) {
 
 func (m *Monitor) doubt(ctx context.Context, signal string) {
 	self := m.cfg.Self.Name
-	written, doubted := m.news.Load().doubted[self]
-	if doubted && time.Since(written) < doubtLife/2 || m.cfg.Cluster.Level() < level.Checkups || len(m.cfg.Nodes()) < 2 {
+	if m.news.Load().hasFreshDoubt(self) || m.cfg.Cluster.Level() < level.Checkups || len(m.cfg.Nodes()) < 2 {
 		return
 	}
 	m.metrics.doubts.WithLabelValues(signal).Inc()

@@ -64,6 +64,14 @@ const (
 	// catchUpTime is how long a node may be slow after it has taken over work.
 	catchUpTime = 20 * time.Second
 
+	// A signal has an outage while every node measures at least outageDelay. The calls that it held
+	// up stay in their readings for a few seconds more, and leave each node's at another moment.
+	// So until afterOutage has passed, a node is excused for that signal. Outages may follow each
+	// other without end, so the excuse covers no more than maxExcused of being slow in all of them.
+	outageDelay = time.Second
+	afterOutage = 6 * time.Second
+	maxExcused  = 5 * time.Second
+
 	holdGrowth = 4
 	// blindClears is how many times Policy.Clear a retest waits for evidence.
 	blindClears = 4
@@ -123,6 +131,7 @@ type Verdicts map[string]Verdict
 type State struct {
 	Verdicts Verdicts
 	timers   map[string]timers
+	outages  map[string]time.Time // when each signal last had one, if that was within afterOutage
 }
 
 type timers struct {
@@ -133,11 +142,18 @@ type timers struct {
 	lastBusy  time.Time
 	gotWork   time.Time // zero unless this judge has seen it go from idle to busy
 	seen      time.Time // when it was last among the nodes
+
+	excused    bool          // it is slow, and an outage may be the reason
+	excusedFor time.Duration // how long that has been so, since there was last no outage to remember
 }
+
+// Excused reports whether it is too soon after an outage to tell if a node is as slow as it looks.
+// The caller should go on gathering samples of it.
+func (s State) Excused(name string) bool { return s.timers[name].excused }
 
 // Adopt returns s with the verdicts that some judge has stored.
 func (s State) Adopt(stored Verdicts, now time.Time) State {
-	next := State{Verdicts: stored, timers: maps.Clone(s.timers)}
+	next := State{Verdicts: stored, timers: maps.Clone(s.timers), outages: s.outages}
 	for name, t := range next.timers {
 		if stored[name] != s.Verdicts[name] {
 			t.entered = now
@@ -151,7 +167,7 @@ func (s State) Adopt(stored Verdicts, now time.Time) State {
 // Pending returns s with what next has seen, but without its verdicts. It is for
 // a judge that does not know yet whether they have been stored.
 func (s State) Pending(next State) State {
-	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers)}
+	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers), outages: next.outages}
 	for name, t := range pending.timers {
 		t.entered = cmp.Or(s.timers[name].entered, t.entered)
 		pending.timers[name] = t
@@ -176,7 +192,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	samples = slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return s.Verdicts[sample.Observer].Share() == 0 })
 	slow, compared := p.Compare(nodes, samples)
 
-	next := State{Verdicts: Verdicts{}, timers: map[string]timers{}}
+	next := State{Verdicts: Verdicts{}, timers: map[string]timers{}, outages: p.noteOutages(s.outages, now, samples)}
 	var accused []string
 	for _, node := range nodes {
 		finding, isSlow := slow[node.Name]
@@ -184,7 +200,11 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		if node.Busy {
 			t.noteWork(now, s.timers[node.Name])
 		}
-		confirmed := isSlow && now.Sub(t.slowSince) >= p.Confirm && !t.catchingUp(now)
+		if len(next.outages) > 0 {
+			_, hadOutage := next.outages[finding.Signal]
+			t.noteExcuse(now, s.timers[node.Name], isSlow && hadOutage)
+		}
+		confirmed := isSlow && now.Sub(t.slowSince) >= p.Confirm && !t.catchingUp(now) && !t.excused
 
 		before := s.Verdicts[node.Name]
 		if confirmed && before.Share() > 0 {
@@ -216,6 +236,25 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	return next
 }
 
+// noteOutages returns the outages that samples show, and those of before that are still recent.
+func (p Policy) noteOutages(before map[string]time.Time, now time.Time, samples []Sample) map[string]time.Time {
+	outages := map[string]time.Time{}
+	for _, signal := range p.Signals {
+		var delays []time.Duration
+		for _, sample := range samples {
+			if sample.Signal == signal.Name && sample.Observer == "" && !sample.Suspect {
+				delays = append(delays, sample.Delay)
+			}
+		}
+		if len(delays) >= 2 && slices.Min(delays) >= outageDelay {
+			outages[signal.Name] = now
+		} else if last := before[signal.Name]; now.Sub(last) < afterOutage {
+			outages[signal.Name] = last
+		}
+	}
+	return outages
+}
+
 // blamesLoad reports whether nearly every node that has work, or has lately lost it, is slow.
 // They are then slower than the idle ones because of that work, which would do the same to any other.
 func (s State) blamesLoad(nodes []Node, now time.Time) bool {
@@ -238,6 +277,14 @@ func (t *timers) noteWork(now time.Time, before timers) {
 	if before.seen.After(before.lastBusy) {
 		t.gotWork = now
 	}
+}
+
+func (t *timers) noteExcuse(now time.Time, before timers, slowAfterOutage bool) {
+	t.excusedFor = before.excusedFor
+	if before.excused {
+		t.excusedFor += now.Sub(before.seen)
+	}
+	t.excused = slowAfterOutage && t.excusedFor < maxExcused
 }
 
 // catchingUp reports whether a node has become slow only since it took over another's work. That comes

@@ -31,9 +31,36 @@ func TestNobodyIsAvoidedForWhatIsLeftOfAnOutage(t *testing.T) {
 	measure(20*time.Second, failed, failed, failed)
 	// A probe that began just before the store returned fails after 3 s, and then counts for 1.5 s.
 	measure(4500*time.Millisecond, quick, quick, failed)
-	var verdict error
 	if len(state.Verdicts) > 0 {
-		verdict = fmt.Errorf("just after the outage: %v", state.Verdicts)
+		t.Fatalf("just after the outage: %v", state.Verdicts)
+	}
+
+	measure(2*time.Second, quick, quick, failed)
+	if len(state.Verdicts) != 1 || state.Verdicts["c"].Phase != Avoided {
+		t.Errorf("when c has stayed slow: %v", state.Verdicts)
+	}
+}
+
+// Only verdicts are stored, so this judge knows of no outage. See journal/bug-a-broker-is-avoided-when-the-store-returns.md.
+func TestAJudgeThatStartsJustAfterAnOutageAvoidsNobodyForIt(t *testing.T) {
+	policy := NewPolicy(Signal{Name: "store", Ratio: 1.5, Floor: 80 * time.Millisecond})
+	nodes := []Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	// These are the readings that follow the outage in TestNobodyIsAvoidedForWhatIsLeftOfAnOutage.
+	samples := []Sample{
+		{Signal: "store", Subject: "a", Delay: 90 * time.Millisecond},
+		{Signal: "store", Subject: "b", Delay: 90 * time.Millisecond},
+		{Signal: "store", Subject: "c", Delay: 3 * time.Second},
+	}
+	var state State
+	now := time.Unix(1_000_000, 0)
+	for end := now.Add(4500 * time.Millisecond); now.Before(end); now = now.Add(250 * time.Millisecond) {
+		next := policy.Judge(state, now, nodes, samples)
+		state = state.Pending(next).Adopt(next.Verdicts, now)
+	}
+
+	var verdict error
+	if c := state.Verdicts["c"]; c.Phase == Avoided {
+		verdict = fmt.Errorf("a healthy node is avoided (%s)", c.Reason())
 	}
 	knownbug.Shows(t, verdict)
 }
