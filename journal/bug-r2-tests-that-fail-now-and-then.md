@@ -90,3 +90,13 @@ which takes 2.6 s of a core with the race detector. That is the likely cause; it
 
 `TestEtcdKeepsTheContract/AWatchMissesNothingAfterItsRevision` once saw its deletion a revision later than it expected. All cases shared one server, in random order, and revisions are the server's.
 An earlier case can write after its end, by a commit that timed out or a lease that runs out; which it was is not known. Each case now has its own server, and asserts what it did before.
+
+## Seconds of work on one thread
+
+`make test-virtual` gives each test one thread and the race detector. Two tests that need seconds of a core failed there on a machine with over five times more work than cores.
+Both failed in the same way when their process was held to a small share of a core, and pass at that share now. Their loads, seeds and checks are unchanged.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestARunCatchesABrokerThatLies`, at 8% of a core | Its five runs shared the thread, so no round of probes got its answers in time | They take turns, as do those of the two other tests of that package that made several at once |
+| `TestBatchesAreChargedWhatTheySwellTo`, at 4% | The minute that keeps a broken test from hanging ran from the dial. Making the batches and the wait for the log had used it up before the reply was due | The wait for the reply has its own minute, like the wait for the log |

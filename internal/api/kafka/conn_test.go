@@ -253,9 +253,9 @@ func TestBatchesAreChargedWhatTheySwellTo(t *testing.T) {
 	const records = 100_000
 	f := newFixture(t)
 	f.log.pause()
-	c, batch := f.dial(), swelling(records)
-	req := f.produce(batch)
+	req := f.produce(swelling(records))
 	req.Topics[0].Partitions = slices.Repeat(req.Topics[0].Partitions, 6)
+	c := f.dial()
 	c.send(req)
 	f.await("the log has it", func() bool { return f.log.holding() == 1 })
 	built := 0
@@ -266,6 +266,8 @@ func TestBatchesAreChargedWhatTheySwellTo(t *testing.T) {
 	if charged := int(f.produced.used.Load() + f.inflated.used.Load()); charged < built {
 		t.Errorf("%d bytes are charged for %d", charged, built)
 	}
+	// Building the batches took seconds of a core, which are no part of the wait for the reply.
+	c.SetDeadline(time.Now().Add(patience))
 	f.log.resume()
 	answers := produced(c.receive())
 	expect(t, "the first batch", answers[0].ErrorCode, 0)

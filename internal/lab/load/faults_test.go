@@ -96,7 +96,6 @@ func TestProducersRetryWithoutLossOrCopies(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			_, config := fakeKafka(t, 3)
 			config.Dial = meddle(kmsg.Produce, change)
 			report := mustRun(t, config)
@@ -142,7 +141,6 @@ func TestARunCatchesABrokerThatLies(t *testing.T) {
 		}),
 	} {
 		t.Run(string(promise), func(t *testing.T) {
-			t.Parallel()
 			_, config := fakeKafka(t, 3)
 			config.Dial = dial
 			if report := mustRun(t, config); report.ByPromise[promise] == 0 {

@@ -23,6 +23,8 @@ func fakeKafka(t *testing.T, brokers int) (*kfake.Cluster, Config) {
 	}
 }
 
+// mustRun takes seconds of a core with the race detector, and has deadlines. `make test-virtual`
+// gives each test a single thread, so the runs of one test take turns.
 func mustRun(t *testing.T, config Config) *Report {
 	t.Helper()
 	report, err := Run(t.Context(), config)
@@ -58,7 +60,6 @@ func TestAnHonestBrokerPassesEachWorkload(t *testing.T) {
 	t.Parallel()
 	for workload, events := range map[Workload]int64{Larkfield: 6000, Surge: 9000, Crowd: 6000, ManyTables: 6000} {
 		t.Run(string(workload), func(t *testing.T) {
-			t.Parallel()
 			_, config := fakeKafka(t, 3)
 			config.Workload = workload
 			requireClean(t, mustRun(t, config), events)
