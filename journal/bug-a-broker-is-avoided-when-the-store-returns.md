@@ -27,3 +27,8 @@ Any reason that all nodes measure at a second or more counts as an outage, also 
 
 **Still open.** Only verdicts are stored, so a judge that starts just after the outage, or one of an earlier release, can still give the wrong verdict. So can any, once a long row of outages has used up a node's 5 s.
 It costs time only. `TestAJudgeThatStartsJustAfterAnOutageAvoidsNobodyForIt` shows the first, and is expected to fail.
+
+**An older hole.** With real nodes on a busy machine, the tester's slow broker was avoided 6 to 8 s after the outage in ten runs of twelve, and not within 16 s in the other two.
+One of those was traced: the outage's own doubts ran out a second after the store had returned, while all three still measured alike, so nobody had been excused.
+A node that has got used to slow calls raises no new doubt, and nothing else starts an examination. A mend needs examinations without a doubt, and was not tried. It costs time only.
+`TestANodeThatHasGotUsedToASlowStoreIsAvoidedWhenTheOthersRecover` shows it, with or without the excuse, and is expected to fail.

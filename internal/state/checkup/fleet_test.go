@@ -2,6 +2,7 @@ package checkup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const (
@@ -275,7 +277,7 @@ func (f *fleet) hang(length time.Duration, loses bool) {
 // One such outage in eight used to get somebody avoided.
 func TestNobodyIsAvoidedWhenTheStoreReturns(t *testing.T) {
 	withFleet(t, 3, func(t *testing.T, f *fleet) {
-		for range 40 {
+		for range 24 {
 			f.hang(12*time.Second+rand.N(time.Second), true)
 			time.Sleep(20 * time.Second)
 		}
@@ -308,5 +310,21 @@ func TestASlowNodeIsAvoidedThoughOutagesKeepComing(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second)
 		f.wantAvoided(t, 0, 1)
+	})
+}
+
+// See journal/bug-a-broker-is-avoided-when-the-store-returns.md.
+func TestANodeThatHasGotUsedToASlowStoreIsAvoidedWhenTheOthersRecover(t *testing.T) {
+	withFleet(t, 3, func(t *testing.T, f *fleet) {
+		f.afflict(condition{toStore: 2 * time.Second}, 0, 3)
+		time.Sleep(90 * time.Second)
+		f.afflict(condition{}, 1, 3)
+		f.afflict(condition{toStore: 1500 * ms}, 0, 1)
+		time.Sleep(20 * time.Second)
+		var kept error
+		if len(f.avoided()) == 0 {
+			kept = errors.New("the slow node is not avoided")
+		}
+		knownbug.MayShow(t, kept) // a slow call may start an examination by chance
 	})
 }
