@@ -9,6 +9,7 @@ import (
 	_ "go.etcd.io/etcd/api/v3/versionpb" // a node links its options
 
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // wantSameAsADescriptor sends a schema as Python's serializer does, and returns the text that is kept.
@@ -54,4 +55,29 @@ func TestADescriptorsOwnOptionsAreNotTakenForEtcds(t *testing.T) {
 		message Order { option (owner) = "sales"; string email = 1 [(tag) = "pii"]; }`
 	wantSameAsADescriptor(t, fmt.Sprintf(source, 50011, 50010))
 	wantSameAsADescriptor(t, fmt.Sprintf(source, 50001, 50000))
+}
+
+func TestAllFilesThatConfluentsSerializersShipAreBuiltIn(t *testing.T) {
+	for _, path := range []string{"confluent/types/decimal.proto", "confluent/type/variant.proto"} {
+		_, err := Parse(shred.Protobuf, fmt.Sprintf(`syntax = "proto3"; import %q; message M {}`, path), nil)
+		knownbug.Shows(t, err)
+	}
+}
+
+func TestADescriptorKeepsTheRulesOfAField(t *testing.T) {
+	shipped := shred.Reference{Name: "confluent/meta.proto", Text: `syntax = "proto3"; package confluent;
+		import "google/protobuf/descriptor.proto";
+		message Rule { string name = 1; }
+		message Meta { repeated Rule rules = 4; }
+		extend google.protobuf.FieldOptions { Meta field_meta = 1088; }`}
+	descriptor, err := parse(t, shred.Protobuf, `syntax = "proto3"; import "confluent/meta.proto";
+		message M { int32 n = 1 [(confluent.field_meta) = { rules: { name: "positive" } }]; }`, shipped).Serialized()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var verdict error
+	if kept := parse(t, shred.Protobuf, descriptor).Text; !strings.Contains(kept, "positive") {
+		verdict = fmt.Errorf("it is kept as\n%s", kept)
+	}
+	knownbug.Shows(t, verdict)
 }
