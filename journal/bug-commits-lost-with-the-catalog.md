@@ -53,3 +53,8 @@ It now believes the hints only once it has read a cursor that was stored at leve
 **A lost cursor.** A broker that needs the cursor for a revision which the hints had passed could wait in vain if that key was lost or damaged, since nobody had a reason to store another until the next write.
 It now asks for one. This was seen only at the transcript, in virtual time. Test: `TestAWaitBehindTheHintsEndsThoughTheCursorIsLostAndNothingIsWritten`.
 The cost: while every read of the cursor is damaged, a waiter makes the holder write up to ten whole images a second.
+
+**Two answers that changed nothing.** An independent tester of the promises found both, with the store away. A reset to the offset that a group already had was confirmed at once, though the bucket lacked the step that had led there.
+It now waits like any reset, if the group has stepped since its last commit that waited: `TestAResetToWhereTheGroupIsWaitsForTheBucketToHaveThat`.
+And OffsetDelete said `GROUP_ID_NOT_FOUND` of a group whose deletion the bucket lacked, so a restore brought the offset back. That answer now waits, as that of DeleteGroups does: `TestOffsetDeleteFindsNoGroupOnlyOnceTheTranscriptMoves`.
+Both tests fail without the fix. The cost is that a consumer which assigns itself partitions may wait once more after it has connected, and that both requests fail while the store is away.

@@ -183,6 +183,9 @@ func confirmationsIn(resp any) (found []confirmation) {
 			add(confirmation{code: &resp.Groups[i].ErrorCode}, kerr.GroupIDNotFound)
 		}
 	case *kmsg.OffsetDeleteResponse:
+		if resp.ErrorCode != 0 {
+			add(confirmation{code: &resp.ErrorCode}, kerr.GroupIDNotFound)
+		}
 		for _, t := range resp.Topics {
 			for i := range t.Partitions {
 				add(confirmation{code: &t.Partitions[i].ErrorCode})

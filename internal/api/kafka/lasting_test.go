@@ -168,3 +168,26 @@ func TestOffsetDeleteIsNotConfirmedWhileTheBucketLacksItsGroup(t *testing.T) {
 	f.transcript.stalled.Store(false)
 	expect(t, "with it", deleteOffset(), 0)
 }
+
+// The group may be gone by a deletion that the bucket lacks.
+func TestOffsetDeleteFindsNoGroupOnlyOnceTheTranscriptMoves(t *testing.T) {
+	t.Parallel()
+	var moving atomic.Bool
+	f := newFixture(t, func(cfg *Config) {
+		cfg.AwaitTranscript = func(context.Context) error {
+			if !moving.Load() {
+				return context.DeadlineExceeded
+			}
+			return nil
+		}
+	})
+	findNone := func(*Server, context.Context, *caller, *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: kerr.GroupIDNotFound.Code}
+	}
+	deleteOffset := func() int16 {
+		return lasting(findNone)(f.Server, t.Context(), nil, &kmsg.OffsetDeleteRequest{Group: "g"}).ErrorCode
+	}
+	expect(t, "while it stands still", deleteOffset(), kerr.RequestTimedOut.Code)
+	moving.Store(true)
+	expect(t, "afterwards", deleteOffset(), kerr.GroupIDNotFound.Code)
+}

@@ -76,6 +76,7 @@ type group struct {
 	milestone      catalog.Revision // no earlier than the last commit that was not routine
 	newMilestone   bool             // the current batch has such a commit
 	lastSeek       time.Time        // when a KafkaJS member last made one
+	hasStepped     bool             // a routine commit has raised an offset since the last such commit
 	ledFromOutside bool             // the last commit was from outside, and the group has been in memory since
 
 	user       string       // whom the group is charged to
@@ -241,6 +242,7 @@ func (g *group) load(ctx context.Context) error {
 	g.homes = inheritHomes(l)
 	g.milestone = l.Revision() // any write so far may have been one
 	g.newMilestone = false
+	g.hasStepped = false
 	g.lastSeek = time.Time{}
 	g.ledFromOutside = false
 	g.allowed = l.Bytes()

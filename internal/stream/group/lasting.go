@@ -57,7 +57,7 @@ type Transcript interface {
 // isMilestone reports whether the loss of a commit could do more than make a consumer repeat its last
 // events. Call it before noteChange.
 func (g *group) isMilestone(mark Mark, commit change, offsets []Offset) bool {
-	var raised []subject
+	var reset []subject
 	for _, o := range offsets {
 		p, ok := o.resolve(g.topics)
 		if !ok {
@@ -68,13 +68,23 @@ func (g *group) isMilestone(mark Mark, commit change, offsets []Offset) bool {
 			return true // without it, the group may start at the partition's end
 		case o.At < stored.At:
 			return true
-		case o.At > stored.At && commit.fromOutside:
-			raised = append(raised, subject{group: g.name, kind: ofPartition, partition: o.Partition})
+		case commit.fromOutside && (o.At > stored.At || g.hasStepped):
+			// A reset to where the group is counts too, if the bucket may lack the step that took it there.
+			reset = append(reset, subject{group: g.name, kind: ofPartition, partition: o.Partition})
 		}
 	}
 	// From outside, it is a reset, unless it is the next step of a consumer that assigns itself partitions.
-	nextStep := g.ledFromOutside && g.c.order.allChangedOver(mark.connection, raised)
-	return len(raised) > 0 && !nextStep
+	nextStep := g.ledFromOutside && g.c.order.allChangedOver(mark.connection, reset)
+	return len(reset) > 0 && !nextStep
+}
+
+// raisesAny reports whether a commit takes the group further in some partition. Call it before the offsets are set.
+func (g *group) raisesAny(offsets []Offset) bool {
+	return slices.ContainsFunc(offsets, func(o Offset) bool {
+		p, ok := o.resolve(g.topics)
+		stored, _ := g.Offsets.Get(p)
+		return ok && o.At > stored.At
+	})
 }
 
 // staysForRewind reports whether a drained broker still serves the group, since KafkaJS is in the middle of a rewind.

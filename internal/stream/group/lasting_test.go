@@ -169,3 +169,20 @@ func TestKafkaJSsSeekOutlastsAShortAbsenceOfTheBucket(t *testing.T) {
 func TestKafkaJSsSeekOutlastsALongAbsenceOfTheBucket(t *testing.T) {
 	knownbug.Shows(t, seekWhileTheBucketIsAway(t, time.Minute))
 }
+
+// That is a reset to the latest offsets, of a group that has caught up.
+func TestAResetToWhereTheGroupIsWaitsForTheBucketToHaveThat(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		b := w.start(sighted)
+		consumer := b.Mark()
+		w.expectOutcome(w.tryOver(b, consumer, outside, 10), nil)
+		stall()
+		w.expectOutcome(w.tryOver(b, consumer, outside, 100), nil)
+		w.expectOutcome(w.tryOver(b, consumer, outside, 100), nil)
+
+		w.expectOutcome(w.tryOver(b, b.Mark().Brittle(), outside, 100), ErrNotLasting)
+		stall() // having caught up
+		w.expectOutcome(w.tryOver(b, b.Mark().Brittle(), outside, 100), nil)
+	})
+}

@@ -64,9 +64,12 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, w
 		}
 		if g.isMilestone(mark, commit, offsets) {
 			g.newMilestone = true
+			g.hasStepped = false
 			if mark.hasty && !commit.fromOutside {
 				g.lastSeek = now
 			}
+		} else if g.raisesAny(offsets) {
+			g.hasStepped = true
 		}
 		g.ledFromOutside = commit.fromOutside
 		g.noteChange(mark, commit)
