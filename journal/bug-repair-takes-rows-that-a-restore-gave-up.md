@@ -11,6 +11,8 @@ An independent reader of [the earlier fix](bug-sweep-deletes-what-a-restore-lack
 
 At format level 1, where any partition's offsets may be given out again, it did so until the sweep had deleted the earlier files.
 And with the index lost, it called rows lost that a kept file had. `--accept-loss` then made a hole of them.
+An independent tester of the operator's tools met that with no further fault, after a restore of a table of 300 partitions from a file that was a minute old: 2,400 events were neither back nor salvaged, and none with the fix.
+The same befell a lost file that had been merged since the restore.
 
 **Cause.** The repair told the two histories apart by `cluster/kept`. That key is for the sweep: the release deletes it, and the next restore raises it. It also says only which files are old, and not which of their rows still hold.
 So a gap in a lost index, whose age is unknown, could use no kept file. And an old file that fitted such a gap was taken for the table's own.
@@ -20,8 +22,8 @@ A repair uses an earlier file only up to those offsets, and takes none that pass
 
 A key in the catalog would have had to hold an offset for every partition. Commit times do not tell either: a file that has a restore's hole, or was merged across the restore, spans the times of both histories.
 
-**Tests.** `TestARepairTakesNoRowOfAHistoryThatARestoreGaveUp`, `TestAnIndexIsNotRebuiltWithAFileOfAHistoryThatARestoreGaveUp`, `TestAtLevelOneARepairTakesNoRowOfAHistoryThatARestoreGaveUp`
-and `TestKeptFilesMendATableThatHasLostItsIndexToo` fail without it.
+**Tests.** `TestARepairTakesNoRowOfAHistoryThatARestoreGaveUp`, `TestAnIndexIsNotRebuiltWithAFileOfAHistoryThatARestoreGaveUp`, `TestAtLevelOneARepairTakesNoRowOfAHistoryThatARestoreGaveUp`,
+`TestKeptFilesMendATableThatHasLostItsIndexToo` and `TestKeptFilesMendANewerFileWithEventsFromBeforeTheRestore` fail without it.
 
 **Cost.** One more object for each restore, with a number for each partition and restore. It needs no format level, since earlier releases overlook it. A repair of a restored cluster reads it once in each look at a damaged table.
 Rows after a restore's first hole in a partition are not taken from earlier files, even those that came back.

@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -200,6 +201,29 @@ func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A merge makes such a file too.
+func TestKeptFilesMendANewerFileWithEventsFromBeforeTheRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.produceLater(2)
+		file, covered := w.fileWhoseRowsMoveToALargerOne()
+		w.restoreFromFile(file)
+		w.dropSalvage()
+		w.repairA()
+		for n, err := range index.NewReader(w.Store, 1<<20).Files(w.ctx, w.Table(w.a).Root) {
+			if g, _ := cluster.GenerationOf(must(n, err).Object); g >= must(w.Cluster.Kept(w.ctx)) {
+				w.loseFromA(n.Object)
+			}
+		}
+		if report := w.repairA(); len(report.Lost) > 0 || len(report.Mended) == 0 {
+			t.Errorf("the file is not mended:\n%s", report.Summary())
+		}
+		if after := w.consume(); len(after.lost(t, covered.events)) > 0 {
+			t.Errorf("these are not back: %v", after.lost(t, covered.events))
+		}
+	})
 }
 
 // fileWhoseRowsMoveToALargerOne folds the events of a that wait, and takes a backup. Then their
