@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -225,13 +226,26 @@ var contract = map[string]func(*testing.T, backend){
 	},
 
 	"RacingWritersLoseNoUpdate": func(t *testing.T, cat backend) {
+		const writers, each = "abcdefgh", 20
 		var wg sync.WaitGroup
-		for range 8 {
+		for _, letter := range []byte(writers) {
 			wg.Go(func() {
-				for done := 0; done < 20; {
+				for done := 0; done < each; {
 					item := must(Get(t.Context(), cat, "n"))
-					txn := Txn{If: []Cond{Unchanged("n", item.Revision)}, Then: []Op{Put("n", append(item.Value, '.'))}}
-					if _, err := cat.Commit(t.Context(), txn); !errors.Is(err, ErrConflict) {
+					if n := bytes.Count(item.Value, []byte{letter}); n != done {
+						t.Errorf("%q has %d of %c, want %d", item.Value, n, letter, done)
+						return
+					}
+					txn := Txn{If: []Cond{Unchanged("n", item.Revision)}, Then: []Op{Put("n", append(item.Value, letter))}}
+					_, err := cat.Commit(t.Context(), txn)
+					if errors.Is(err, ErrUnknown) {
+						// The machine has stalled. Once a second try has its answer, the first can no longer apply.
+						_, err = cat.Commit(t.Context(), txn)
+						if errors.Is(err, ErrConflict) && bytes.Count(must(Get(t.Context(), cat, "n")).Value, []byte{letter}) > done {
+							err = nil
+						}
+					}
+					if !errors.Is(err, ErrConflict) {
 						must(0, err)
 						done++
 					}
@@ -239,8 +253,8 @@ var contract = map[string]func(*testing.T, backend){
 			})
 		}
 		wg.Wait()
-		if n := len(must(Get(t.Context(), cat, "n")).Value); n != 160 {
-			t.Errorf("counted to %d, want 160", n)
+		if n := len(must(Get(t.Context(), cat, "n")).Value); n != len(writers)*each {
+			t.Errorf("counted to %d, want %d", n, len(writers)*each)
 		}
 	},
 
