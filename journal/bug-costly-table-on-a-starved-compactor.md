@@ -12,6 +12,7 @@ Ordinary events have no excess, so however slow the machine is, their tables sta
 **Tests.** `TestOnAStarvedCompactorOnlyACostlyTableLeavesItsRoundEarly`, in virtual time, and the one above.
 
 **Cost.** A sparse table that is within its count can be set aside by a starved or paused compactor, and named as costly. That round's work on it is done again. It comes back after a calm minute.
+Under repeated pauses of 5.5 s such a table lagged by 40 s, where it was 18 s before.
 
 ## Still open
 
@@ -20,3 +21,5 @@ The same events in one topic cost it 17 s. `TestOnAStarvedCompactorManyCostlyTab
 
 One stopwatch for the whole round was only argued. It needs a far lower floor than a million entries for each table. One pause of a compactor would then set aside every slightly sparse table of a band,
 and those would have to take turns, two at a time, for a minute. That seemed worse than the wait, which needs a compactor that hardly runs.
+
+The same tester once saw tables come back within 20 s on such a compactor, so that the bystander waited again. Probably its lease had lapsed: a band forgets what it has set aside when it is given up.
