@@ -20,6 +20,8 @@ So a gap in a lost index, whose age is unknown, could use no kept file. And an o
 **Fix.** A restore stores a *fork* beside its account: its first generation, and the offset up to which each partition came back without a new hole. It carries on those of the catalog that it brings back.
 A repair uses an earlier file only up to those offsets, and takes none that passes them for a part of a lost index. Without the object it goes by `cluster/kept`, and errs towards reporting a loss.
 
+A restore can also pass over an accepted epoch whose images are lost, and bring back a later backup of the one before. It then notes that epoch's fork for that epoch's files: `TestARepairTakesNoRowOfAnEpochThatARestorePassedOver` fails without it.
+
 A key in the catalog would have had to hold an offset for every partition. Commit times do not tell either: a file that has a restore's hole, or was merged across the restore, spans the times of both histories.
 
 **Tests.** `TestARepairTakesNoRowOfAHistoryThatARestoreGaveUp`, `TestAnIndexIsNotRebuiltWithAFileOfAHistoryThatARestoreGaveUp`, `TestAtLevelOneARepairTakesNoRowOfAHistoryThatARestoreGaveUp`,

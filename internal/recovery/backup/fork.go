@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -17,14 +18,17 @@ import (
 type Fork struct {
 	// Generation is the restore's first. Every earlier file has a lower one.
 	Generation cluster.Generation `json:"Generation"`
+	// Since is zero, unless the Fork is only about the files of an epoch that the restore passed over. It is
+	// then that epoch's first generation, and Ends are from the restore that began it.
+	Since cluster.Generation `json:"Since,omitempty"`
 	// Ends has the offset up to which each partition came back without a new hole.
 	Ends map[topic.ID]index.Offsets `json:"Ends"`
 }
 
-// Follows reports whether an object is from before the restore.
+// Follows reports whether an object is one of the earlier ones that f is about.
 func (f Fork) Follows(object string) bool {
 	g, ours := cluster.GenerationOf(object)
-	return ours && g < f.Generation
+	return ours && f.Since <= g && g < f.Generation
 }
 
 var forksFormat = envelope.Format{Tag: "FK", Version: 1}
@@ -33,6 +37,13 @@ var forksFormat = envelope.Format{Tag: "FK", Version: 1}
 // every release leaves it alone. A restore by an earlier release has none.
 func ForksObject(id cluster.Identity) string {
 	return fmt.Sprintf("restores/%04x-%s.forks", id.Epoch, id.Restore)
+}
+
+// IsLaterForksObject reports whether an object is the ForksObject of an epoch after the given one.
+func IsLaterForksObject(object string, after cluster.Identity) bool {
+	var epoch uint16
+	_, err := fmt.Sscanf(object, "restores/%04x-", &epoch)
+	return err == nil && epoch > after.Epoch && strings.HasSuffix(object, ".forks")
 }
 
 // EncodeForks returns the content of a ForksObject.

@@ -13,7 +13,10 @@ import (
 
 // addFork adds this restore's Fork to those of the catalog that it brings back.
 func (b *builder) addFork(ctx context.Context) (err error) {
-	if b.forks, err = b.earlierForks(ctx); err != nil {
+	if b.forks, err = b.readForks(ctx, backup.ForksObject(b.Root.Cluster)); err != nil {
+		return err
+	}
+	if err := b.addForksPassedOver(ctx); err != nil {
 		return err
 	}
 	for _, fork := range b.forks {
@@ -27,8 +30,26 @@ func (b *builder) addFork(ctx context.Context) (err error) {
 	return nil
 }
 
-func (b *builder) earlierForks(ctx context.Context) (forks []backup.Fork, _ error) {
-	object := backup.ForksObject(b.Root.Cluster)
+// addForksPassedOver is for the epochs after the one that is brought back. If one was accepted and has lost
+// its images, its files may have other events at offsets that this restore has again.
+func (b *builder) addForksPassedOver(ctx context.Context) error {
+	for object := range b.objects {
+		if !backup.IsLaterForksObject(object, b.Root.Cluster) {
+			continue
+		}
+		forks, err := b.readForks(ctx, object)
+		if err != nil {
+			return err
+		}
+		if len(forks) > 0 {
+			began := forks[len(forks)-1]
+			b.forks = append(b.forks, backup.Fork{Generation: b.epoch.Generation(), Since: began.Generation, Ends: began.Ends})
+		}
+	}
+	return nil
+}
+
+func (b *builder) readForks(ctx context.Context, object string) (forks []backup.Fork, _ error) {
 	if !b.exists(object) {
 		return nil, nil
 	}

@@ -240,3 +240,28 @@ func (w *world) fileWhoseRowsMoveToALargerOne() (file *backup.Image, covered str
 	w.Must(w.Store.Delete(w.ctx, named...))
 	return file, covered
 }
+
+// The second restore is from a later file of the first epoch, which has the partition.
+func TestARepairTakesNoRowOfAnEpochThatARestorePassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		early := must(backup.Take(w.ctx, w.Catalog))
+		w.growA()
+		w.produceLater(3)
+		first := w.foldA(w.proposeTogether)
+		w.fillAPage()
+		late, before := must(backup.Take(w.ctx, w.Catalog)), w.consume()
+
+		w.restoreFromFile(early)
+		w.dropSalvage()
+		w.growA()
+		w.produceLater(3)
+		w.foldA(w.proposeTogether)
+
+		w.restoreFromFile(late)
+		w.dropSalvage()
+		w.loseFromA(first[0], ".page")
+		w.repairA()
+		w.wantNoOtherEvents(before)
+	})
+}
