@@ -16,6 +16,8 @@ const (
 
 	checkEvery = time.Second
 	probeEvery = 700 * time.Millisecond
+	// queuedProbeEvery takes the place of probeEvery while the store has a queue. It leaves a second try within Patience.
+	queuedProbeEvery = 3 * probeEvery
 
 	// probeObject only ever gets the same zeros. They fill many packets, since
 	// a path may lose the large ones alone.
@@ -34,6 +36,9 @@ type Watched struct {
 	folder        string // see WatchFolder
 	folderWrites  *way
 	called        chan struct{}
+
+	// queuedAt is when the last answer came, if it took longer than probeEvery. Otherwise it is nil.
+	queuedAt atomic.Pointer[time.Time]
 }
 
 // A way is one kind of call.
@@ -77,6 +82,7 @@ func (w *Watched) withFolder(ways ...*way) []*way {
 
 // Get implements Store.
 func (w *Watched) Get(ctx context.Context, name string, r Range) (data []byte, err error) {
+	defer func(began time.Time) { w.noteTime(began, err) }(time.Now())
 	w.begin(&w.reads)
 	defer func() { w.reads.end(err) }()
 	return w.Store.Get(ctx, name, r)
@@ -84,6 +90,7 @@ func (w *Watched) Get(ctx context.Context, name string, r Range) (data []byte, e
 
 // Put implements Store.
 func (w *Watched) Put(ctx context.Context, name string, data []byte) (err error) {
+	defer func(began time.Time) { w.noteTime(began, err) }(time.Now())
 	y := &w.writes
 	if len(data) >= probeBytes {
 		y = &w.largeWrites
@@ -105,6 +112,25 @@ func (w *Watched) begin(y *way) {
 	}
 }
 
+// noteTime learns from a call of any way whether the store has a queue.
+func (w *Watched) noteTime(began time.Time, err error) {
+	switch {
+	case !isAnswer(err):
+	case time.Since(began) > probeEvery:
+		w.queuedAt.Store(new(time.Now()))
+	default:
+		w.queuedAt.Store(nil)
+	}
+}
+
+// hasQueue reports whether the store does answer this node, but late.
+func (w *Watched) hasQueue() bool {
+	at := w.queuedAt.Load()
+	return at != nil && time.Since(*at) < Patience
+}
+
+func isAnswer(err error) bool { return err == nil || errors.Is(err, ErrNotFound) }
+
 func (y *way) end(err error) {
 	y.note(err)
 	y.waiting.Add(-1)
@@ -114,7 +140,7 @@ func (y *way) note(err error) (answered bool) {
 	if errors.Is(err, context.Canceled) {
 		return false // which says nothing about the store
 	}
-	answered = err == nil || errors.Is(err, ErrNotFound)
+	answered = isAnswer(err)
 	if y.failed.Store(!answered); answered {
 		y.answers.Add(1)
 	}
@@ -125,30 +151,38 @@ func (y *way) owesAnswer() bool { return y.waiting.Load() > 0 || y.failed.Load()
 
 // works reports whether a probe, or any other call, is answered in time. Probes
 // overlap, because one that was sent during an outage may hang beyond its end.
-func (y *way) works(ctx context.Context, patience time.Duration) bool {
+// While the store has a queue, they are queuedGap apart.
+func (w *Watched) works(ctx context.Context, patience, queuedGap time.Duration, y *way) bool {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	before := y.answers.Load()
+	var sent time.Time
 	for ctx.Err() == nil && y.answers.Load() == before {
-		probes.Go(func() {
-			if y.note(y.probe(ctx)) {
-				cancel()
-			}
-		})
+		if !w.hasQueue() || time.Since(sent) >= queuedGap {
+			sent = time.Now()
+			probes.Go(func() {
+				began := time.Now()
+				err := y.probe(ctx)
+				w.noteTime(began, err)
+				if y.note(err) {
+					cancel()
+				}
+			})
+		}
 		_ = sleep(ctx, probeEvery)
 	}
 	return y.answers.Load() != before
 }
 
 // all reports whether every one of the ways works.
-func all(ctx context.Context, patience time.Duration, ways ...*way) bool {
+func (w *Watched) all(ctx context.Context, patience, queuedGap time.Duration, ways ...*way) bool {
 	var broken atomic.Bool
 	var probes sync.WaitGroup
 	for _, y := range ways {
 		probes.Go(func() {
-			if !y.works(ctx, patience) {
+			if !w.works(ctx, patience, queuedGap, y) {
 				broken.Store(true)
 			}
 		})
@@ -159,12 +193,15 @@ func all(ctx context.Context, patience time.Duration, ways ...*way) bool {
 
 // Answers reports whether the store answers both a read and a write in time.
 func (w *Watched) Answers(ctx context.Context, patience time.Duration) bool {
-	return all(ctx, patience, w.withFolder(&w.reads, &w.largeWrites)...)
+	// All brokers ask this when one has a doubt. In a queue a later probe does not
+	// overtake an earlier one, and only lengthens the wait for everybody.
+	return w.all(ctx, patience, queuedProbeEvery, w.withFolder(&w.reads, &w.largeWrites)...)
 }
 
 // AwaitSilence returns once reads or writes have gone unanswered for a second,
-// and then a probe for patience. It fails only if ctx ends. It is for one caller
-// at a time.
+// and then a probe for patience. While other calls are answered late, it first waits
+// for as long as patience falls short of Patience. It fails only if ctx ends. It is for
+// one caller at a time.
 func (w *Watched) AwaitSilence(ctx context.Context, patience time.Duration) error {
 	for ctx.Err() == nil {
 		owing := map[*way]uint64{}
@@ -181,13 +218,18 @@ func (w *Watched) AwaitSilence(ctx context.Context, patience time.Duration) erro
 			continue
 		}
 		_ = sleep(ctx, checkEvery)
+		// The calls are probably in that queue, and probes would only join them.
+		for allowed := patience; allowed < Patience && w.hasQueue(); allowed += checkEvery {
+			_ = sleep(ctx, checkEvery)
+		}
 		var silent []*way
 		for y, before := range owing {
 			if y.answers.Load() == before && y.owesAnswer() {
 				silent = append(silent, y)
 			}
 		}
-		if !all(ctx, patience, silent...) {
+		// These keep their pace. A compactor may have too few other PUTs for its checkup to find it slow.
+		if !w.all(ctx, patience, probeEvery, silent...) {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package objstore
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,110 @@ func TestSmallWritesThatSucceedDoNotHideLargeOnesThatHang(t *testing.T) {
 		})
 		if w.AwaitSilence(ctx, Patience) != nil {
 			t.Error("it did not notice")
+		}
+	})
+}
+
+func TestAStoreThatAnswersLateGetsOneProbeOfEachKind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wait = 2 * time.Second
+		store := NewFaulty(NewMemory(), 1)
+		var calls atomic.Int64
+		store.SetHook(func(ctx context.Context, _ Call, do func() error) error {
+			calls.Add(1)
+			if err := sleep(ctx, wait); err != nil {
+				return err
+			}
+			return do()
+		})
+		w := Watch(store)
+		if err := w.Put(t.Context(), "segment", nil); err != nil {
+			t.Fatal(err)
+		}
+
+		calls.Store(0)
+		const rounds = 10
+		for range rounds {
+			if !w.Answers(t.Context(), Patience) {
+				t.Fatal("it is said not to answer")
+			}
+		}
+		if got := calls.Load(); got != 2*rounds {
+			t.Errorf("%d probes in %d rounds, want a read and a write in each", got, rounds)
+		}
+	})
+}
+
+func TestALostProbeIsFollowedByAnotherThoughTheStoreHasAQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := NewFaulty(NewMemory(), 1)
+		var lose atomic.Bool
+		store.SetHook(func(ctx context.Context, c Call, do func() error) error {
+			wait := time.Second
+			if c.Op == OpGet && lose.Swap(false) {
+				wait = forever
+			}
+			if err := sleep(ctx, wait); err != nil {
+				return err
+			}
+			return do()
+		})
+		w := Watch(store)
+		if err := w.Put(t.Context(), "segment", nil); err != nil {
+			t.Fatal(err)
+		}
+
+		lose.Store(true)
+		if !w.Answers(t.Context(), Patience) {
+			t.Error("it is said not to answer")
+		}
+	})
+}
+
+func TestAStoreThatAnswersLateIsNotSilentUntilItStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const late = 3 * time.Second
+		store := NewFaulty(NewMemory(), 1)
+		var probes atomic.Int64
+		var stopped atomic.Bool
+		store.SetHook(func(ctx context.Context, c Call, do func() error) error {
+			if c.Name == probeObject {
+				probes.Add(1)
+			}
+			wait := late
+			if stopped.Load() {
+				wait = forever
+			}
+			if err := sleep(ctx, wait); err != nil {
+				return err
+			}
+			return do()
+		})
+		w := Watch(store)
+		if err := w.Put(t.Context(), "segment", nil); err != nil {
+			t.Fatal(err)
+		}
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		writer.Go(func() {
+			for w.Put(ctx, "segment", nil) == nil {
+			}
+		})
+		silentWithin := func(d time.Duration) bool {
+			ctx, cancel := context.WithTimeout(ctx, d)
+			defer cancel()
+			return w.AwaitSilence(ctx, time.Second) == nil
+		}
+
+		if silent := silentWithin(time.Minute); silent || probes.Load() > 0 {
+			t.Errorf("while it answers, silent is %v, after %d probes", silent, probes.Load())
+		}
+		stopped.Store(true)
+		// The call that is under way is still answered.
+		if !silentWithin(late + Patience + 2*checkEvery) {
+			t.Error("it did not notice that the answers have stopped")
 		}
 	})
 }
