@@ -9,5 +9,20 @@ that field had the nested type, and SQL showed `PAID` for `LOST`. Where the chan
 
 **Tests.** `TestADescriptorKeepsATypeThatANearerOneWouldHide` and `TestADescriptorIsKeptWithShortNamesIfNoneIsHidden`.
 
-**Cost.** The descriptor of a version that an earlier release stored wrongly is gone, so nothing can mend that version, or the rows that name it. Its producer now registers the right schema as a new version.
-If the two differ in a message's type, that is refused as incompatible until the wrong version is deleted. A broker of an earlier release goes on storing the wrong one.
+## Versions that were stored wrongly
+
+**How it showed.** An independent tester of that fix found that it stopped producers which had worked. After an upgrade their descriptor no longer matched the wrong version, its *misprint*.
+One that registers got 409 if the two differ in a message's type, and one that only looks its schema up got 404.
+
+**Fix.** A descriptor also yields its misprint (`state/schema/misprint.go`). If the subject has that, the right schema is added without a comparison, since it was admitted once. The misprint stays, so an earlier release still finds it.
+A lookup, and a subject that is not writable, give the misprint until the right schema is there.
+
+**Tests.** `TestAProducerGoesOnThoughItsDescriptorWasMisprinted` and `TestAReadOnlySubjectGivesADescriptorTheIDOfItsMisprint`.
+
+**Cost.** Such a subject gains a version as each of its producers restarts, so an older schema can become the latest. And a real change whose only difference is that a field goes from the nested type to the hidden one passes for this case.
+
+## Still open
+
+The descriptor of a misprint is gone, so nothing can mend it, or the rows that name it. A broker of an earlier release goes on storing misprints, and after a rollback can refuse a descriptor whose misprint is not there: it was deleted, or never stored.
+A changed descriptor is refused if it is compared with a misprint, as at a transitive level or before the unchanged one has been registered again. Delete the misprint then.
+Comparing the new one's misprint instead would let real changes of type through. `TestAChangedDescriptorMayFollowTheMisprintOfTheOneBefore` is expected to fail.

@@ -34,6 +34,8 @@ type Schema struct {
 	Text string
 	// Canonical is the same for two spellings of one schema.
 	Canonical []byte
+	// Misprint is the other schema that earlier releases made of this Protobuf descriptor, or nil.
+	Misprint *Schema
 
 	parsed any // avroSchema, protoreflect.FileDescriptor or *jsonSchema
 }

@@ -28,13 +28,18 @@ const mainFile = "<schema>"
 
 // parseProtobuf takes .proto source, or a FileDescriptorProto in base64, which
 // is what the Python and .NET serializers send.
-func (s *Schema) parseProtobuf(text string, references []shred.Reference) (err error) {
-	var file protoreflect.FileDescriptor
+func (s *Schema) parseProtobuf(text string, references []shred.Reference) error {
 	if descriptor := decodeDescriptor(text); descriptor != nil {
-		text, file, err = sourceOf(descriptor, references)
-	} else {
-		file, err = compileSource(text, references)
+		return s.parseDescriptor(descriptor, references)
 	}
+	return s.parseSource(text, references)
+}
+
+func (s *Schema) parseSource(text string, references []shred.Reference) error {
+	if err := checkProtobufCost(text, references); err != nil {
+		return err
+	}
+	file, err := compile(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
 	if err != nil {
 		return err
 	}
@@ -55,13 +60,6 @@ func checkProtobufCost(text string, references []shred.Reference) error {
 	return checkLookups(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
 }
 
-func compileSource(text string, references []shred.Reference) (protoreflect.FileDescriptor, error) {
-	if err := checkProtobufCost(text, references); err != nil {
-		return nil, err
-	}
-	return compile(protocompile.SearchResult{Source: strings.NewReader(text)}, references)
-}
-
 func compileDescriptor(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (protoreflect.FileDescriptor, error) {
 	if err := checkInterpreted(descriptor); err != nil {
 		return nil, err
@@ -78,33 +76,35 @@ func compileDescriptor(descriptor *descriptorpb.FileDescriptorProto, references 
 	return compile(protocompile.SearchResult{Proto: descriptor}, references)
 }
 
-// sourceOf returns a descriptor as source, and what that compiles to.
+// parseDescriptor keeps a descriptor as source.
 //
 // The printer shortens the names of types without looking whether a nearer type has the short one.
 // If that changes anything, all are written in full. Otherwise the text is what earlier releases stored.
-func sourceOf(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) (string, protoreflect.FileDescriptor, error) {
+func (s *Schema) parseDescriptor(descriptor *descriptorpb.FileDescriptorProto, references []shred.Reference) error {
 	meant, err := compileDescriptor(descriptor, references)
 	if err != nil {
-		return "", nil, err
+		return err
 	}
 	text, err := printSource(meant, protoprint.Printer{Compact: true})
 	if err != nil {
-		return "", nil, err
+		return err
 	}
-	file, err := compileSource(text, references)
-	if err == nil && maps.Equal(typesUsedBy(file), typesUsedBy(meant)) {
-		return text, file, nil
+	if short := (&Schema{Type: s.Type}); short.parseSource(text, references) == nil {
+		if maps.Equal(typesUsedBy(short.parsed.(protoreflect.FileDescriptor)), typesUsedBy(meant)) {
+			*s = *short
+			return nil
+		}
+		s.Misprint = short
 	}
 
 	full, err := printSource(meant, protoprint.Printer{Compact: true, ForceFullyQualifiedNames: true})
 	if err != nil {
-		return "", nil, err
+		return err
 	}
 	if len(full)-len(text) > maxQualifyingBytes {
-		return "", nil, fmt.Errorf("writing its types' names in full takes more than %d bytes", maxQualifyingBytes)
+		return fmt.Errorf("writing its types' names in full takes more than %d bytes", maxQualifyingBytes)
 	}
-	file, err = compileSource(full, references)
-	return full, file, err
+	return s.parseSource(full, references)
 }
 
 // maxQualifyingBytes is more than a descriptor can have. So only one that has short names itself, unlike any serializer's, can pass it.

@@ -67,18 +67,22 @@ func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 	if err != nil {
 		return candidate{}, err
 	}
-	identity := fmt.Appendf(nil, "%s %x", schema.Type, parsed.Canonical)
-	for _, r := range slices.SortedFunc(slices.Values(schema.References), func(a, b Reference) int { return cmp.Compare(a.Name, b.Name) }) {
-		identity = fmt.Appendf(identity, " %q %q %d", r.Name, r.Subject, r.Version)
-	}
 	schema.Text = parsed.Text
 	schema.Metadata = d.Metadata
-	c := candidate{Schema: schema, parsed: parsed, bare: uuid.NewHash(sha256.New(), uuid.Nil, identity, 8), compared: map[comparison][]string{}}
+	c := candidate{Schema: schema, parsed: parsed, bare: bareGUID(parsed, schema.References), compared: map[comparison][]string{}}
 	if len(envelope.JSON(d.Metadata)) > maxMetadataBytes {
 		return candidate{}, fmt.Errorf("%w: its metadata has more than %d bytes", shred.ErrInvalid, maxMetadataBytes)
 	}
 	schema.GUID = c.guidWith(d.Metadata)
 	return c, nil
+}
+
+func bareGUID(parsed *idl.Schema, references []Reference) uuid.UUID {
+	identity := fmt.Appendf(nil, "%s %x", parsed.Type, parsed.Canonical)
+	for _, r := range slices.SortedFunc(slices.Values(references), func(a, b Reference) int { return cmp.Compare(a.Name, b.Name) }) {
+		identity = fmt.Appendf(identity, " %q %q %d", r.Name, r.Subject, r.Version)
+	}
+	return uuid.NewHash(sha256.New(), uuid.Nil, identity, 8)
 }
 
 // checkNeeds refuses a schema whose references are too dear to parse.
@@ -187,8 +191,12 @@ func (s *Set) Parse(schema *Schema) (*idl.Schema, error) {
 	return idl.Parse(schema.Type, schema.Text, s.needs(schema))
 }
 
-// Find returns the newest version of a subject that is the same schema as d.
+// Find returns the newest version of a subject that is the same schema as d, or else its misprint.
 func (s *Set) Find(subject string, d Draft, upto State) (Version, error) {
+	return s.find(subject, d, upto, true)
+}
+
+func (s *Set) find(subject string, d Draft, upto State, orMisprint bool) (Version, error) {
 	versions, err := s.Versions(subject, upto)
 	if err != nil {
 		return Version{}, err
@@ -198,6 +206,9 @@ func (s *Set) Find(subject string, d Draft, upto State) (Version, error) {
 		return Version{}, err
 	}
 	if v, ok := s.match(versions, c); ok {
+		return v, nil
+	}
+	if v, ok := s.matchMisprint(versions, c); ok && orMisprint {
 		return v, nil
 	}
 	return Version{}, fmt.Errorf("%w under %s", ErrNoSchema, subject)
