@@ -100,3 +100,9 @@ Both failed in the same way when their process was held to a small share of a co
 |---|---|---|
 | `TestARunCatchesABrokerThatLies`, at 8% of a core | Its five runs shared the thread, so no round of probes got its answers in time | They take turns, as do those of the two other tests of that package that made several at once |
 | `TestBatchesAreChargedWhatTheySwellTo`, at 4% | The minute that keeps a broken test from hanging ran from the dial. Making the batches and the wait for the log had used it up before the reply was due | The wait for the reply has its own minute, like the wait for the log |
+
+## A deletion that waits for the transcript
+
+`TestBucketEndsUpWithOnlyWhatIsNamed` failed once on that machine, with the race detector in its nodes. It deletes a topic just after it has restarted a compactor, and was told `REQUEST_TIMED_OUT`.
+A broker says so when the catalog or the transcript is late, and the client is to ask again. Which of them it was is not known: the logs show no error, and one node's reads of the catalog took 1.4 s.
+The test is about what stays in the bucket, and now asks again through `harness.DeleteTopic`, within the two minutes that it gave the request before. Its checks are unchanged.
