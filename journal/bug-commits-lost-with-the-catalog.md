@@ -58,3 +58,5 @@ The cost: while every read of the cursor is damaged, a waiter makes the holder w
 It now waits like any reset, if the group has stepped since its last commit that waited: `TestAResetToWhereTheGroupIsWaitsForTheBucketToHaveThat`.
 And OffsetDelete said `GROUP_ID_NOT_FOUND` of a group whose deletion the bucket lacked, so a restore brought the offset back. That answer now waits, as that of DeleteGroups does: `TestOffsetDeleteFindsNoGroupOnlyOnceTheTranscriptMoves`.
 Both tests fail without the fix. The cost is that a consumer which assigns itself partitions may wait once more after it has connected, and that both requests fail while the store is away.
+An independent tester of the fix showed how far that goes. If such a consumer connects during an outage and commits its unchanged offset, that commit fails, and so do all later ones of its group until the store is back.
+Before, only a raised offset did that. The group forgets that it has stepped only at a commit that waits, so this happens even if the bucket has long had the step. Nothing is lost.
