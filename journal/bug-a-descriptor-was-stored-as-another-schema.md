@@ -14,15 +14,16 @@ that field had the nested type, and SQL showed `PAID` for `LOST`. Where the chan
 **How it showed.** An independent tester of that fix found that it stopped producers which had worked. After an upgrade their descriptor no longer matched the wrong version, its *misprint*.
 One that registers got 409 if the two differ in a message's type, and one that only looks its schema up got 404.
 
-**Fix.** A descriptor also yields its misprint (`state/schema/misprint.go`). If the subject has that, the right schema is added without a comparison, since it was admitted once. The misprint stays, so an earlier release still finds it.
-A lookup, and a subject that is not writable, give the misprint until the right schema is there.
+**Fix.** A descriptor also yields its misprint, and matches that if the subject lacks the right schema (`Set.match`). Every producer keeps its id, also in a rolling upgrade and after a rollback.
 
-**Tests.** `TestAProducerGoesOnThoughItsDescriptorWasMisprinted` and `TestAReadOnlySubjectGivesADescriptorTheIDOfItsMisprint`.
+At first the right schema was added behind its misprint, without a comparison. The same tester showed that this stopped the producers of every schema that imports it, since their references changed. It also let a real change of type through.
 
-**Cost.** Such a subject gains a version as each of its producers restarts, so an older schema can become the latest. And a real change whose only difference is that a field goes from the nested type to the hidden one passes for this case.
+**Tests.** `TestAProducerGoesOnThoughItsDescriptorWasMisprinted`, and those beside it.
 
 ## Still open
 
-The descriptor of a misprint is gone, so nothing can mend it, or the rows that name it. A broker of an earlier release goes on storing misprints, and after a rollback can refuse a descriptor whose misprint is not there: it was deleted, or never stored.
-A changed descriptor is refused if it is compared with a misprint, as at a transitive level or before the unchanged one has been registered again. Delete the misprint then.
-Comparing the new one's misprint instead would let real changes of type through. `TestAChangedDescriptorMayFollowTheMisprintOfTheOneBefore` is expected to fail.
+- A subject that has a misprint gives wrong columns, as before, until an operator deletes that version. The rows that name it stay wrong. A real change whose only difference is that a field goes
+  from the nested type to the hidden one cannot be told from that, and gets the old id, also as before: `TestADescriptorIsNotGivenTheIDOfItsMisprint`.
+- A changed descriptor that is compared with a misprint is refused if they differ in a message's type, though `d8df9b6` took it, wrongly. Delete the misprint then.
+  Comparing the new one's misprint instead would let real changes of type through: `TestAChangedDescriptorMayFollowTheMisprintOfTheOneBefore`.
+- A broker of an earlier release goes on storing misprints. After a rollback it can refuse a descriptor whose misprint is not there.

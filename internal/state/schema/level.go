@@ -27,7 +27,7 @@ var levels = []Level{None, Backward, Forward, Full, BackwardTransitive, ForwardT
 // incompatibilities compares c with the versions that level picks from those given.
 func (s *Set) incompatibilities(ctx context.Context, c candidate, versions []Version, level Level) ([]string, error) {
 	direction, transitive := strings.CutSuffix(string(level), "_TRANSITIVE")
-	if level == None || s.hasMisprint(versions, c) {
+	if level == None {
 		return nil, nil
 	}
 	for _, v := range slices.Backward(versions) {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -17,30 +18,42 @@ func order(more string) (descriptor, misprint Draft) {
 	return Draft{Type: shred.Protobuf, Text: text}, Draft{Type: shred.Protobuf, Text: fmt.Sprintf(source, "Money", more)}
 }
 
+// A new version would change the references of all schemas that import it.
 func TestAProducerGoesOnThoughItsDescriptorWasMisprinted(t *testing.T) {
-	for _, level := range []Level{Backward, FullTransitive} {
-		r := New(newConfig())
-		must(r.SetLevel(ctx, "orders-value", level))
-		first, firstMisprint := order("")
-		second, secondMisprint := order("int32 tip = 2;")
-		stored := must(r.Register(ctx, "orders-value", firstMisprint))
-		must(r.Register(ctx, "orders-value", secondMisprint))
-		find := func(d Draft) int {
-			v, _ := must(r.Latest(ctx)).Find("orders-value", d, Live)
-			return v.Number
+	r := New(newConfig())
+	first, firstMisprint := order("")
+	second, secondMisprint := order("int32 tip = 2;")
+	must(r.Register(ctx, "orders-value", firstMisprint))
+	must(r.Register(ctx, "orders-value", secondMisprint))
+	for i, d := range []Draft{first, second} {
+		if got, err := r.Register(ctx, "orders-value", d); err != nil || got.Version != i+1 {
+			t.Errorf("registering descriptor %d gave %+v, %v", i+1, got, err)
 		}
+		if got, err := must(r.Latest(ctx)).Find("orders-value", d, Live); err != nil || got.Number != i+1 {
+			t.Errorf("looking up descriptor %d gave %+v, %v", i+1, got, err)
+		}
+	}
+}
 
-		if got := find(first); got != stored.Version {
-			t.Errorf("%s: a producer that only looks its schema up finds version %d", level, got)
-		}
-		for i, d := range []Draft{first, second} {
-			if got, err := r.Register(ctx, "orders-value", d); err != nil || got.Version != 3+i || find(d) != 3+i {
-				t.Errorf("%s: registering descriptor %d gave %+v, %v", level, i+1, got, err)
-			}
-		}
-		if got := find(firstMisprint); got != stored.Version {
-			t.Errorf("%s: an earlier release would find version %d", level, got)
-		}
+// Nothing tells a misprint from a version whose field did have the nested type.
+func TestADescriptorIsNotGivenTheIDOfItsMisprint(t *testing.T) {
+	r := New(newConfig())
+	descriptor, misprint := order("")
+	stored := must(r.Register(ctx, "orders-value", misprint))
+	var verdict error
+	if got, err := r.Register(ctx, "orders-value", descriptor); err == nil && got.ID == stored.ID {
+		verdict = errors.New("its events will be read with the nested type")
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestADescriptorIsStoredRightlyOnceItsMisprintIsDeleted(t *testing.T) {
+	r := New(newConfig())
+	descriptor, misprint := order("")
+	stored := must(r.Register(ctx, "orders-value", misprint))
+	must(r.DeleteVersion(ctx, "orders-value", stored.Version, false))
+	if got, err := r.Register(ctx, "orders-value", descriptor); err != nil || got.ID == stored.ID {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

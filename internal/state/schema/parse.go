@@ -191,12 +191,8 @@ func (s *Set) Parse(schema *Schema) (*idl.Schema, error) {
 	return idl.Parse(schema.Type, schema.Text, s.needs(schema))
 }
 
-// Find returns the newest version of a subject that is the same schema as d, or else its misprint.
+// Find returns the newest version of a subject that is the same schema as d.
 func (s *Set) Find(subject string, d Draft, upto State) (Version, error) {
-	return s.find(subject, d, upto, true)
-}
-
-func (s *Set) find(subject string, d Draft, upto State, orMisprint bool) (Version, error) {
 	versions, err := s.Versions(subject, upto)
 	if err != nil {
 		return Version{}, err
@@ -208,15 +204,22 @@ func (s *Set) find(subject string, d Draft, upto State, orMisprint bool) (Versio
 	if v, ok := s.match(versions, c); ok {
 		return v, nil
 	}
-	if v, ok := s.matchMisprint(versions, c); ok && orMisprint {
-		return v, nil
-	}
 	return Version{}, fmt.Errorf("%w under %s", ErrNoSchema, subject)
 }
 
-// match lets a candidate without metadata stand for a version with any, since a
-// serializer knows only the text.
+// match returns the version that is c, or else the one that an earlier release made of c's descriptor. Its producers
+// must keep their id, and so must those of the schemas that import it. See journal/bug-a-descriptor-was-stored-as-another-schema.md.
 func (s *Set) match(versions []Version, c candidate) (Version, bool) {
+	if v, ok := s.matchGUID(versions, c); ok || c.parsed.Misprint == nil {
+		return v, ok
+	}
+	c.bare = bareGUID(c.parsed.Misprint, c.References)
+	return s.matchGUID(versions, c)
+}
+
+// matchGUID lets a candidate without metadata stand for a version with any, since a
+// serializer knows only the text.
+func (s *Set) matchGUID(versions []Version, c candidate) (Version, bool) {
 	for _, v := range slices.Backward(versions) {
 		stored := s.byID[v.ID]
 		if stored.GUID == c.guidWith(cmp.Or(c.Metadata, stored.Metadata)) {

@@ -93,8 +93,7 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 	if err != nil {
 		return Registered{}, err
 	}
-	// A misprint will do only where the right schema cannot be added.
-	if v, err := s.find(subject, d, Live, s.Mode(subject) != ReadWrite); err == nil && d.ID <= 0 {
+	if v, err := s.Find(subject, d, Live); err == nil && d.ID <= 0 {
 		return Registered{s.byID[v.ID], v.Number}, nil
 	}
 
