@@ -94,7 +94,7 @@ An earlier case can write after its end, by a commit that timed out or a lease t
 ## Seconds of work on one thread
 
 `make test-virtual` gives each test one thread and the race detector. Two tests that need seconds of a core failed there on a machine with over five times more work than cores.
-Both failed in the same way when their process was held to a small share of a core, and pass at that share now. Their loads, seeds and checks are unchanged.
+Both failed in the same way when their process was held to a small share of a core, and pass at that share now. The tests themselves were wrong, and no node of Tarn runs in the first. Rates, seeds and checks are as they were; the timing has changed as follows, and an independent reader judged each as strict as before.
 
 | Test | Cause | Fix |
 |---|---|---|
@@ -105,4 +105,9 @@ Both failed in the same way when their process was held to a small share of a co
 
 `TestBucketEndsUpWithOnlyWhatIsNamed` failed once on that machine, with the race detector in its nodes. It deletes a topic just after it has restarted a compactor, and was told `REQUEST_TIMED_OUT`.
 A broker says so when the catalog or the transcript is late, and the client is to ask again. Which of them it was is not known: the logs show no error, and one node's reads of the catalog took 1.4 s.
-The test is about what stays in the bucket, and now asks again through `harness.DeleteTopic`, within the two minutes that it gave the request before. Its checks are unchanged.
+Letting the test ask again was undone: an independent reader found that it would hide a transcript that stands still after a compactor's death. So the test is as it was, and that one failure is unexplained.
+
+## An outcome that the contract allows
+
+On that machine a commit of `RacingWritersLoseNoUpdate`, in the catalog's contract, got no answer from etcd within 2 s. `ErrUnknown` is the right answer then, but the test took it for a failure.
+It now finds out the outcome, as the contract says, and still fails if a second try gets no answer. Each writer has its own letter, and checks at every read that exactly its confirmed writes are there.

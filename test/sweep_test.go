@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -209,7 +210,11 @@ func TestBucketEndsUpWithOnlyWhatIsNamed(t *testing.T) {
 	}
 	stop()
 	stopDoomed()
-	c.DeleteTopic("doomed")
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	if _, err := kadm.NewClient(c.Client()).DeleteTopic(ctx, "doomed"); err != nil {
+		t.Fatal(err)
+	}
 
 	harness.Eventually(t, func() error {
 		table, err := tables.Load(t.Context(), "tables.orders")

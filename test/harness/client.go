@@ -70,28 +70,6 @@ func (c *Cluster) CreateTopic(topic string, partitions int32, settings ...string
 	})
 }
 
-// DeleteTopic deletes a topic that must be there, and returns once that has been confirmed.
-func (c *Cluster) DeleteTopic(topic string) {
-	c.t.Helper()
-	client := c.Client()
-	defer client.Close()
-	// The confirmation waits for the transcript. After a timeout the topic may be gone, and only a repeat tells when that is safe.
-	mayBeGone := false
-	Eventually(c.t, func() error {
-		_, err := kadm.NewClient(client).DeleteTopic(c.context(), topic)
-		switch {
-		case errors.Is(err, kerr.RequestTimedOut):
-			c.t.Logf("deleting topic %s: %v", topic, err)
-			mayBeGone = true
-			return err
-		case mayBeGone && errors.Is(err, kerr.UnknownTopicOrPartition):
-			return nil
-		}
-		c.must(err)
-		return nil
-	})
-}
-
 // Command prepares a tarn command that works with this cluster.
 func (c *Cluster) Command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(c.context(), c.cfg.Binary, args...)
