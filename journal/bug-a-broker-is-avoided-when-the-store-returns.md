@@ -33,5 +33,5 @@ One of those was traced: the outage's own doubts ran out a second after the stor
 A node that has got used to slow calls raises no new doubt, and nothing else starts an examination. A mend needs examinations without a doubt, and was not tried. It costs time only.
 `TestANodeThatHasGotUsedToASlowStoreIsAvoidedWhenTheOthersRecover` shows it, with or without the excuse, and is expected to fail.
 
-**With rationed probes.** The numbers above are from before `6131495`, which makes a long examination look back on five seconds. With it, single outages still got no healthy node avoided in 320 runs, and the slow one in all of 320.
-But a store that hung for 3 s in every 8 got a healthy node avoided within 40 s in 22 runs of 80, where it was none of 200 without the ration, and 10 of 200 with neither change.
+**With rationed probes.** `6131495` made a long examination probe once a second, and look back on five seconds. With it, single outages still got no healthy node avoided in 320 runs, and the slow one in all of 320.
+But a store that hung for 3 s in every 8 got a healthy node avoided within 40 s in 22 runs of 80, where it was none of 200 without the ration, and 10 of 200 with neither change. So the ration was undone.

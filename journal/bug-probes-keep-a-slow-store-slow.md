@@ -9,25 +9,25 @@ An acknowledgement waits for a segment, and then for up to two images and listin
 | Cause | Fix |
 |---|---|
 | A broker took a store that answers after 2 s for silent, and raised a doubt. Every broker then sent three probes each 0.7 s until one of each kind was answered, and the doubter did so once more. The longer the queue, the more probes joined it | While answers do come, but late, a broker waits 4 s in place of one before it probes. And it settles a doubt with probes that are 2.1 s apart |
-| Where CPU is short, some node always finds itself slower than usual, so the examination of [slow nodes](../docs/slow-nodes.md) never ends. Its PUTs of 256 KiB came at 10 to 17 a second for minutes, also with no traffic. Its reads load the catalog likewise | A node saves up 40 probes of each kind, which is one examination's worth. Beyond those it makes one a second, and reports on the last five seconds |
+| Where CPU is short, some node always finds itself slower than usual, so the examination of [slow nodes](../docs/slow-nodes.md) never ends. Its PUTs of 256 KiB came at 10 to 17 a second for minutes, also with no traffic. Its reads load the catalog likewise | Undone: see below. A node saved up 40 probes of each kind, and made one a second beyond those |
 
-These are two runs of the first test, side by side on five busy cores. The counts are of one minute, from about 35 s after the faults had ended.
+These are two runs of the first test, side by side on five busy cores, the second with both fixes. The counts are of one minute, from about 35 s after the faults had ended.
 
 | | Requests | Probes for silence | Probes of the checkup | Mean time in moto | All 9,000 events acknowledged | `recovers` |
 |---|---|---|---|---|---|---|
 | Before | 1,925 | 1,187 | 279 | 3.0 s | Not within 180 s, when it had about 1,000 | Broken |
 | After | 1,726 | 181 | 386 | 0.6 s | After 94 s | Held |
 
-So the first fix is the one that ends the stall. The second does not show in that minute, since probes that take 3 s are few anyway, and quicker ones are still hedged. It tells once the store is quick again.
+So the first fix is the one that ends the stall. The second does not show in that minute, since probes that take 3 s are few anyway, and quicker ones are still hedged. It was undone, because a store that hung again and again then [got healthy nodes avoided](bug-a-broker-is-avoided-when-the-store-returns.md).
 Two more pairs, with earlier forms of the fix, had nearly all events acknowledged after 122 s against more than 154 s, and after 102 s against 118 s at `d8df9b6`. Single runs on a shared machine are noisy.
 
-**Cost.** A broker that is cut off from the store just after an answer that took over 0.7 s leaves the routing up to 3 s later. A node whose way to the store or the catalog becomes slow while examinations have been going on without a break
-is found up to about 3 s later. A cluster that is well, or has one fault, behaves as before.
+**Cost.** A broker that is cut off from the store just after an answer that took over 0.7 s leaves the routing up to 3 s later. A cluster that is well, or has one fault, behaves as before.
 
 **What is left.**
 
 - **The second test's failure is not shown to be fixed.** Its store was quick, and its catalog starved. An image takes about ten calls to the catalog in a row, and a change waits for up to two images, so calls of 150 ms use up the witness's 3 s.
-  The catalog now gets fewer probes. But with ten runnable threads for each core, images took 5 s and more both before and after.
+  With ten runnable threads for each core, images took 5 s and more both before and after.
+- An examination that never ends still probes at its full rate.
 - A node that has just started has 50 hedges saved, and spends them within seconds on a slow store. When all restart together, that is 8 s of moto's time.
 - After an absence a node may list the images for a commit, for a read and for a stamp, all at once. That was about 1% of the requests in the stalls, though more during the faults.
 
@@ -37,4 +37,4 @@ is found up to about 3 s later. A cluster that is well, or has one fault, behave
   but changes waited as long as before, or longer, so it was dropped.
 - We first spaced out a compactor's probes for silence too. `TestOthersTakeTheWorkOfASlowCompactor` then failed: without them it makes too few PUTs to notice that it is slow.
 
-**Tests.** `TestAStoreThatAnswersLateIsNotSilentUntilItStops` and `TestAStoreThatAnswersLateGetsOneProbeOfEachKind`, in `internal/storage/objstore`, and `TestExaminationsThatGoOnAndOnMakeFewProbesAndStillSeeAChange`, in `internal/state/checkup`.
+**Tests.** `TestAStoreThatAnswersLateIsNotSilentUntilItStops` and `TestAStoreThatAnswersLateGetsOneProbeOfEachKind`, in `internal/storage/objstore`.

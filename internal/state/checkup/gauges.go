@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -31,12 +29,6 @@ const (
 	probeTimeout = 3 * time.Second
 	fewestProbes = 3
 	examTick     = 60 * time.Millisecond
-
-	// A gauge saves up savedProbes, which last through the examination of one doubt. Once they
-	// are spent it makes one in each rationPeriod, and looks back on rationSpan of those.
-	savedProbes  = 40
-	rationPeriod = time.Second
-	rationSpan   = 5 * rationPeriod
 
 	// probeBytes of zeros are enough to meet packet loss.
 	probeBytes = 256 << 10
@@ -120,15 +112,10 @@ func examineStalls(measure func(*stalls) (time.Duration, bool)) func(func(func(c
 
 // examineCalls makes probes at a steady rate, without waiting for earlier ones. The rate
 // falls when they are slow, or they would keep a store overloaded that is slow for everybody.
-//
-// It also falls when examinations go on and on. Where delays keep changing, as on machines that are short
-// of CPU, somebody always has a doubt, and the probes would take a third of what a small store can serve.
 func examineCalls(probe func(context.Context) error) func(func(func(context.Context))) func() []Reading {
-	ration := rate.NewLimiter(rate.Every(rationPeriod), savedProbes)
 	return func(start func(func(context.Context))) func() []Reading {
 		w := new(window)
 		var latest atomic.Int64 // the time that the last probe to end took
-		var rationed atomic.Bool
 		once := func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 			defer cancel()
@@ -144,12 +131,6 @@ func examineCalls(probe func(context.Context) error) func(func(func(context.Cont
 		}
 		start(func(ctx context.Context) {
 			for ctx.Err() == nil {
-				if !ration.Allow() {
-					rationed.Store(true)
-					if ration.Wait(ctx) != nil {
-						return
-					}
-				}
 				start(once)
 				_ = catalog.Sleep(ctx, max(probePeriod, time.Duration(latest.Load())/probesInFlight))
 			}
@@ -160,13 +141,7 @@ func examineCalls(probe func(context.Context) error) func(func(func(context.Cont
 				once(ctx)
 			}
 		})
-		return func() []Reading {
-			span := probeSpan
-			if rationed.Load() {
-				span = rationSpan
-			}
-			return ownReading(w.typicalProbe(span, fewestProbes))
-		}
+		return func() []Reading { return ownReading(w.typicalProbe(probeSpan, fewestProbes)) }
 	}
 }
 
