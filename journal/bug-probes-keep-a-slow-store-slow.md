@@ -25,8 +25,8 @@ Two more pairs, with earlier forms of the fix, had nearly all events acknowledge
 
 **What is left.**
 
-- **The second test's failure is not shown to be fixed.** Its store was quick, and its catalog starved. An image takes about ten calls to the catalog in a row, and a change waits for up to two images, so calls of 150 ms use up the witness's 3 s.
-  With ten runnable threads for each core, images took 5 s and more both before and after.
+- **The second test's failure is not fixed.** It came again with the probes cut, on cores that were shared with other work. Its store was quick, and its catalog starved. An image takes about ten calls to the catalog in a row, and a change waits for up to two images, so calls of 150 ms use up the witness's 3 s.
+  There an image took 1 to 5 s, three or four nodes wrote one at once, and most lost. The witness of a fresh topic fails first, since it needs three to five such waits in a row to end in time.
 - An examination that never ends still probes at its full rate.
 - A node that has just started has 50 hedges saved, and spends them within seconds on a slow store. When all restart together, that is 8 s of moto's time.
 - After an absence a node may list the images for a commit, for a read and for a stamp, all at once. That was about 1% of the requests in the stalls, though more during the faults.
@@ -35,6 +35,8 @@ Two more pairs, with earlier forms of the fix, had nearly all events acknowledge
 
 - When a step of the transcript takes over half a second, the turn passes several times in each, and most images lose. We let a node wait as long as its own last step had taken. In virtual time that saved up to half of the images,
   but changes waited as long as before, or longer, so it was dropped.
+  Then we let it wait three times as long as its own last read of the catalog. In virtual time, with a slow catalog, the turn passed 60 times in place of 275. But in a pair of runs of the second test
+  both broke `recovers` alike, with 45 images lost against 52, so that was dropped too.
 - We first spaced out a compactor's probes for silence too. `TestOthersTakeTheWorkOfASlowCompactor` then failed: without them it makes too few PUTs to notice that it is slow.
 
 **Tests.** `TestAStoreThatAnswersLateIsNotSilentUntilItStops` and `TestAStoreThatAnswersLateGetsOneProbeOfEachKind`, in `internal/storage/objstore`.
