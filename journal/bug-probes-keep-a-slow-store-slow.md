@@ -27,6 +27,7 @@ Two more pairs, with earlier forms of the fix, had nearly all events acknowledge
 
 - **The second test's failure is not fixed.** It came again with the probes cut, on cores that were shared with other work. Its store was quick, and its catalog starved. An image takes about ten calls to the catalog in a row, and a change waits for up to two images, so calls of 150 ms use up the witness's 3 s.
   There an image took 1 to 5 s, three or four nodes wrote one at once, and most lost. The witness of a fresh topic fails first, since it needs three to five such waits in a row to end in time.
+  `TestTheTurnSeldomPassesWhileTheCatalogIsSlowForAll` shows the lost images.
 - An examination that never ends still probes at its full rate.
 - A node that has just started has 50 hedges saved, and spends them within seconds on a slow store. When all restart together, that is 8 s of moto's time.
 - After an absence a node may list the images for a commit, for a read and for a stamp, all at once. That was about 1% of the requests in the stalls, though more during the faults.
