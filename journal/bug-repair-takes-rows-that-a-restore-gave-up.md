@@ -31,3 +31,12 @@ A key in the catalog would have had to hold an offset for every partition. Commi
 Rows after a restore's first hole in a partition are not taken from earlier files, even those that came back.
 
 **Limits.** The restore and the repair must both be of this release. A restore by an earlier one records nothing and drops the forks before it, as does one that finds the object gone.
+
+## Still open
+
+An independent tester of the fix removed `restores/` as well as a table's index and snapshot. The repair then called all events from before the restore gone, though their files were intact; before the fix it found them.
+Nothing else in the bucket says which of their rows still hold, and to guess brings the wrong rows back, which is worse. So the fix stays, and the report now names the object to put back:
+`TestKeptFilesMendATableThoughTheRestoresForksAreLostToo`. For the same reason nothing can be done after a restore by an earlier release: `TestARepairTakesNoRowThatARestoreByAnEarlierReleaseGaveUp`.
+
+That tester left three leads, which nobody has followed. A repair seems to search only the present epoch's segments for a lost file's events. Its fallback for lost log start offsets does not look at forks.
+And with the index, the snapshot and a file lost, it counts the restore's own holes as lost events.

@@ -37,6 +37,7 @@ func (t *tableLook) readForks(ctx context.Context) ([]backup.Fork, error) {
 		return nil, err
 	}
 	t.forks = []backup.Fork{{Generation: kept}}
+	t.forksGuessed = kept > 0
 	return t.forks, nil
 }
 

@@ -98,6 +98,7 @@ type tableLook struct {
 	findingDonors *semaphore.Weighted // guards donors, forks, and the memory's unswept
 	donors        []*source           // nil until they are needed
 	forks         []backup.Fork       // likewise
+	forksGuessed  bool                // their object is lost, so kept files are left out
 
 	outdated bool // see settled
 	// A loss that is not accepted holds up the index, or one of the lanes.
@@ -273,6 +274,9 @@ func (t *tableLook) planTable(ctx context.Context) error {
 		if !whole {
 			// Committing the rest would let the sweep take files that the loss may yet need.
 			t.putOff("it waits for the loss in the same index to be accepted")
+			if t.forksGuessed {
+				t.unmended("%s cannot be read; the files that a restore kept may have the lost events, so put it back before --accept-loss", backup.ForksObject(t.cluster.Identity()))
+			}
 			return nil
 		}
 	}

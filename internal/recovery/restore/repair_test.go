@@ -1,6 +1,8 @@
 package restore
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,8 +17,10 @@ import (
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // produceLater adds some events to each partition of a, each a second after the one before.
@@ -180,6 +184,26 @@ func TestAtLevelOneARepairTakesNoRowOfAHistoryThatARestoreGaveUp(t *testing.T) {
 	})
 }
 
+func TestARepairTakesNoRowThatARestoreByAnEarlierReleaseGaveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldAt(t, level.Oldest)
+		w.Produce(w.a)
+		file := must(backup.Take(w.ctx, w.Catalog))
+		w.produceLater(3)
+		w.fold(w.a)
+		w.restoreFromFile(file)
+		w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity()))) // which such a release does not write
+		w.dropSalvage()
+		w.produceLater(3)
+		w.loseFromA(w.foldA(w.Propose)...)
+		var verdict error
+		if report := w.repairA(); len(report.Lost) == 0 {
+			verdict = errors.New("no file has the events at offsets 2 to 4, but the repair finds some")
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
 // A file that the restored table names is gone, as after a merge, and a kept one has its rows.
 func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
 	for what, suffixes := range map[string][]string{"the index": {".page"}, "the index and the snapshot": {".page", ".avro"}} {
@@ -201,6 +225,35 @@ func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKeptFilesMendATableThoughTheRestoresForksAreLostToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.produceLater(2)
+		file, _ := w.fileWhoseRowsMoveToALargerOne()
+		w.restoreFromFile(file)
+		w.dropSalvage()
+		w.fillAPage()
+		w.loseFromA(".page", ".avro")
+		object := backup.ForksObject(w.Cluster.Identity())
+		forks := must(w.Store.Get(w.ctx, object, objstore.Whole))
+		w.Must(w.Store.Delete(w.ctx, object))
+
+		var verdict error
+		report := must(repair.Run(w.ctx, repair.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Topics: []string{w.a.Name}}))
+		if len(report.Lost) > 0 {
+			verdict = fmt.Errorf("a kept file has these: %v", report.Lost)
+			if !strings.Contains(fmt.Sprint(report.Unmended), object) {
+				t.Errorf("the report does not say what to put back: %v", report.Unmended)
+			}
+		}
+		w.Must(w.Store.Put(w.ctx, object, forks))
+		if report := w.repairA(); len(report.Lost) > 0 {
+			t.Errorf("with the forks back, these are still lost: %v", report.Lost)
+		}
+		knownbug.Shows(t, verdict)
+	})
 }
 
 // A merge makes such a file too.
