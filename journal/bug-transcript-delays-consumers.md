@@ -34,6 +34,8 @@ STORE_IN=/dev/shm bench/run --no-sql --brokers 8 --compactors 4 --grace 10s -- -
 | `586556e`, alternately with those | 750,000 | **1,658**\*, **1,031**, 826, **1,192** | 3,233\*, 2,253, 1,864, 2,607 | 31,600\*, 31,600, 32,400, 33,100 |
 | `0abc5be` a fourth time, with its run to warm up | 750,000 | 604\*, 494, 469, 477 | 616\*, 511, 478, 489 | 40,200\*, 43,000, 43,600, 44,000 |
 | `b2dbce3`, alternately with those | 750,000 | **1,132**\*, **1,034**, 848, 833 | 2,309\*, 2,319, 1,959, 1,715 | 35,400\*, 34,600, 35,600, 35,300 |
+| `0abc5be` a fifth time | 750,000 | 627\*, 464, 468 | 641\*, 474, 477 | 39,900\*, 43,800, 43,600 |
+| `e8d1f2c`, alternately with those | 750,000 | 941\*, **1,098**, 863 | 2,145\*, 2,537, 2,087 | 34,600\*, 33,200, 35,300 |
 | `0abc5be` | 900,000 | **5,839**\*, **1,122**, **1,004** | 6,219\*, 1,076, 1,064 | 41,900\*, 44,600, 43,100 |
 | `467741c` | 900,000 | **never caught up**, **5,847**, **3,459** | 42,335, 8,383, 5,999 | 24,500, 35,500, 35,000 |
 
@@ -52,6 +54,8 @@ Its tables lagged by 11 to 14 s, and by 16.8 s in the run to warm up.
 `b2dbce3` also checks an absence before commits and reads. Its share is 0.81, so those checks cost nothing that this can measure.
 An earlier series of the same two commits is not in the table: in five of its six runs the host took away a fifth to two fifths of the machine's time. There `0abc5be` was seconds late twice and tens of seconds once, and `b2dbce3` tens of seconds both times.
 In the sixth, `b2dbce3` took 746 ms.
+
+`e8d1f2c` has the last fixes. Its share is 0.79, and its tables lagged by 10 to 13 s.
 
 **Still open.** At 750,000 events/s the second is missed about as often as it is kept. At 900,000 that machine's cores are full, and the second is missed. It may be missed by more than at `ea5e78b`, whose p99 was 1.6 to 2.2 s on a quieter host; the two were not run side by side at that rate. And a producer with one request in flight
 still holds its events for a whole round trip, which is three requests to the store in a row: `TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow`.
