@@ -21,7 +21,8 @@ These are two runs of the first test, side by side on five busy cores, the secon
 So the first fix is the one that ends the stall. The second does not show in that minute, since probes that take 3 s are few anyway, and quicker ones are still hedged. It was undone, because a store that hung again and again then [got healthy nodes avoided](bug-a-broker-is-avoided-when-the-store-returns.md).
 Two more pairs, with earlier forms of the fix, had nearly all events acknowledged after 122 s against more than 154 s, and after 102 s against 118 s at `d8df9b6`. Single runs on a shared machine are noisy.
 
-**Cost.** A broker that is cut off from the store just after an answer that took over 0.7 s leaves the routing up to 3 s later. A cluster that is well, or has one fault, behaves as before.
+**Cost.** A broker that is cut off from the store just after an answer that took over 0.7 s leaves the routing up to 3 s later. Together with [the excuse after an outage](bug-a-broker-is-avoided-when-the-store-returns.md) it is up to 6 s:
+with a store that took 1 to 3.5 s for all, an independent tester saw a cut-off broker leave after 9 to 12 s, where `d8df9b6` took 3.6 to 14.5 s. A cluster that is well, or has one fault, behaves as before.
 
 **What is left.**
 
