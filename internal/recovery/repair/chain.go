@@ -528,12 +528,15 @@ func (t *tableLook) readStarts(ctx context.Context) (lost bool, _ error) {
 		return false, err
 	}
 
-	// Starts only rise, so any that were written before are a lower bound.
+	// Starts only rise, so any that were written before are a lower bound, as far as restores have kept their history.
 	for _, object := range slices.Backward(slices.Sorted(maps.Keys(t.sizes))) {
 		if !strings.HasSuffix(object, ".starts") || object >= root.Starts {
 			continue
 		}
 		if damage, err := read(t.index.Starts, &index.Root{Starts: object}); damage == nil {
+			if err == nil {
+				t.starts, err = t.startsBeforeForks(ctx, object, t.starts)
+			}
 			return true, err
 		}
 	}

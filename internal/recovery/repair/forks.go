@@ -78,3 +78,17 @@ func (t *tableLook) beforeForks(forks []backup.Fork, s *source) *source {
 	}
 	return shared
 }
+
+// startsBeforeForks lowers an object's log start offsets to the forks that follow it.
+// Beyond those, they would hide other events than the ones that were deleted.
+func (t *tableLook) startsBeforeForks(ctx context.Context, object string, starts index.Offsets) (index.Offsets, error) {
+	forks, err := t.readForks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shared := make(index.Offsets, len(starts))
+	for partition, start := range starts {
+		shared[partition] = t.sharedEnd(forks, object, index.Run{Partition: int32(partition), End: start})
+	}
+	return shared, nil
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -18,6 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -201,6 +203,36 @@ func TestARepairTakesNoRowThatARestoreByAnEarlierReleaseGaveUp(t *testing.T) {
 			verdict = errors.New("no file has the events at offsets 2 to 4, but the repair finds some")
 		}
 		knownbug.Shows(t, verdict)
+	})
+}
+
+// The deletion before the restore was of other events than those that have its offsets now.
+func TestLostStartsAreNotTakenFromAHistoryThatARestoreGaveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldAt(t, level.Oldest)
+		pages := index.NewReader(w.Store, 1<<20)
+		deleteBefore := func(offset record.Offset) {
+			deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: pages}
+			must(deleter.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: offset}))
+		}
+		w.Produce(w.a)
+		file := must(backup.Take(w.ctx, w.Catalog))
+		w.produceLater(3)
+		w.fold(w.a)
+		deleteBefore(4)
+		w.restoreFromFile(file)
+		w.dropSalvage()
+		w.produceLater(3)
+		w.fold(w.a)
+		deleteBefore(2)
+		root := w.Table(w.a).Root
+		w.Must(w.Store.Delete(w.ctx, root.Starts))
+		w.Must(w.Store.Delete(w.ctx, root.SpareStarts()))
+
+		w.repairA()
+		if start := must(pages.Starts(w.ctx, w.Table(w.a).Root)).At(0); start != 2 {
+			t.Errorf("the partition starts at %d, want 2", start)
+		}
 	})
 }
 
