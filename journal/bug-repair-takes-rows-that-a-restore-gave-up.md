@@ -38,5 +38,5 @@ An independent tester of the fix removed `restores/` as well as a table's index 
 Nothing else in the bucket says which of their rows still hold, and to guess brings the wrong rows back, which is worse. So the fix stays, and the report now names the object to put back:
 `TestKeptFilesMendATableThoughTheRestoresForksAreLostToo`. For the same reason nothing can be done after a restore by an earlier release: `TestARepairTakesNoRowThatARestoreByAnEarlierReleaseGaveUp`.
 
-That tester left two leads, which nobody has followed. A repair seems to search only the present epoch's segments for a lost file's events.
-And with the index, the snapshot and a file lost, it counts the restore's own holes as lost events.
+That tester left three leads, and all were true. A repair [took log start offsets that a restore had given up](bug-repair-takes-starts-that-a-restore-gave-up.md), which is fixed.
+It [overlooks the segments from before a restore](bug-repair-overlooks-segments-from-before-a-restore.md), and it [counts a restore's holes as lost events](bug-repair-counts-old-holes-as-lost.md). Those two are open.

@@ -10,3 +10,5 @@ Later both copies of the table's log start offsets are lost, before the sweep ha
 **Test.** `TestLostStartsAreNotTakenFromAHistoryThatARestoreGaveUp`.
 
 **Cost.** That fallback reads the forks too. It needs a restore by this release, as the other fix does.
+If the forks of a restore that kept files are lost too, no starts from before it count at all, so more deleted events come back than before the fix. An independent reader of the fix reproduced that at level 2.
+It stays, since those starts may be of a history that an earlier restore gave up, and to hide events that nobody deleted is worse.

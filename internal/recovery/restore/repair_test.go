@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -348,5 +351,99 @@ func TestARepairTakesNoRowOfAnEpochThatARestorePassedOver(t *testing.T) {
 		w.loseFromA(first[0], ".page")
 		w.repairA()
 		w.wantNoOtherEvents(before)
+	})
+}
+
+// foldWithSegments adds events to a and folds them. Their segments stay, and the transcript has their entries.
+func (w *world) foldWithSegments(events int) (files []string) {
+	recorder := w.newRecorder()
+	w.Must(recorder.Record(w.ctx))
+	w.produceLater(events)
+	w.Must(recorder.Record(w.ctx))
+	files = w.proposeTogether(w.a)
+	w.Commit(w.a)
+	w.Must(recorder.Record(w.ctx))
+	return files
+}
+
+func TestSegmentsFromBeforeARestoreMendAFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		files := w.foldWithSegments(3)
+		w.restore()
+		w.Produce(w.b)
+		// A compactor's first seconds, in which it takes a backup and deletes the earlier transcript.
+		running, stop := context.WithTimeout(w.ctx, 5*time.Second)
+		defer stop()
+		w.Must(backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Preferred: func() bool { return true }, Logger: quiet}).Run(running))
+
+		w.loseFromA(files...)
+		var verdict error
+		if report := w.repairA(); len(report.Lost) > 0 {
+			verdict = fmt.Errorf("kept segments have these: %v", report.Lost)
+		}
+		knownbug.Shows(t, verdict)
+	})
+}
+
+// The store hides the transcript and its segments from the restore, which gives their offsets out again.
+// With the index lost too, no commit time rules the earlier events out.
+func TestARepairTakesNoBlockOfAHistoryThatARestoreGaveUp(t *testing.T) {
+	for name, then := range map[string]func(*world){
+		"with the forks": func(*world) {},
+		"without them":   func(w *world) { w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity()))) },
+		"without them, after the release": func(w *world) {
+			w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity())))
+			w.Must(Release(w.ctx, w.Catalog, w.Store))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				file := must(backup.Take(w.ctx, w.Catalog))
+				w.loseFromA(w.foldWithSegments(3)...)
+				hidden := map[string][]byte{}
+				for _, object := range slices.Concat(w.Store.Objects(backup.Folder), w.Store.Objects(segment.Folder)) {
+					hidden[object.Name] = must(w.Store.Get(w.ctx, object.Name, objstore.Whole))
+				}
+				w.deleteSegments()
+				w.restoreFromFile(file)
+				w.produceLater(3)
+				newer := w.foldA(w.proposeTogether)
+				for object, data := range hidden {
+					w.Must(w.Store.Put(w.ctx, object, data))
+				}
+				w.fillAPage()
+				before := w.consume()
+				then(w)
+				w.loseFromA(append(newer, ".page")...)
+				if report := w.repairA(); report.LostEvents != 6 {
+					t.Errorf("nothing has the events at offsets 1 to 3, but the repair finds all except %v", report.Lost)
+				}
+				w.wantNoOtherEvents(before)
+			})
+		})
+	}
+}
+
+func TestARepairDoesNotCountARestoresHolesAsLostEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		file := must(backup.Take(w.ctx, w.Catalog))
+		w.produceLater(3)
+		w.foldA(w.Propose)
+		w.restoreFromFile(file)
+		w.dropSalvage()
+		w.produceLater(1)
+		newer := w.foldA(w.proposeTogether)
+		w.fillAPage()
+		before := w.consume()
+		w.loseFromA(append(newer, ".page", ".avro")...)
+		report := w.repairA()
+		var verdict error
+		if lost := len(new(w.consume()).lost(t, before.events)); report.LostEvents != int64(lost) {
+			verdict = fmt.Errorf("%d events are lost, and the repair counts %d", lost, report.LostEvents)
+		}
+		knownbug.Shows(t, verdict)
 	})
 }
