@@ -17,6 +17,10 @@ import (
 // the routing, so that the others no longer send clients back to it.
 const leaveTime = 300 * time.Millisecond
 
+// announceWait is how long clients are kept waiting at the port while a starting broker is not yet
+// listed. One that is given metadata without this broker may forget it, and its groups, for minutes.
+const announceWait = time.Second
+
 // A Broker serves Kafka clients and SQL engines.
 type Broker struct {
 	cfg     Config
@@ -70,7 +74,10 @@ func (b *Broker) Run(ctx context.Context) error {
 
 	var servers sync.WaitGroup
 	serving, drain := context.WithCancel(running)
-	servers.Go(func() { stopOnError(stop, p.kafka.Serve(serving, cfg.Kafka)) })
+	servers.Go(func() {
+		p.router.AwaitAnnounced(serving, announceWait)
+		stopOnError(stop, p.kafka.Serve(serving, cfg.Kafka))
+	})
 	servers.Go(func() { stopOnError(stop, bounded.Serve(serving, cfg.HTTP, p.routes, p.httpLimits())) })
 	servers.Go(func() { p.console.Run(serving) })
 	b.serving.Store(p)

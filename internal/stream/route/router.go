@@ -201,6 +201,19 @@ func (r *Router) Self() Broker { return r.cfg.Self }
 // Announced reports whether the catalog lists this broker.
 func (r *Router) Announced() bool { return r.news.Load().announced[r.cfg.Self] != 0 }
 
+// AwaitAnnounced returns once Announced is true, or after patience, or when ctx ends.
+func (r *Router) AwaitAnnounced(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for latest := r.news.Load(); latest.announced[r.cfg.Self] == 0; latest = r.news.Load() {
+		select {
+		case <-latest.old:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // Sync reads the list of brokers now.
 func (r *Router) Sync(ctx context.Context) error {
 	if r.cfg.SyncShares == nil {
