@@ -60,3 +60,6 @@ In the sixth, `b2dbce3` took 746 ms.
 **Still open.** At 750,000 events/s the second is missed about as often as it is kept. At 900,000 that machine's cores are full, and the second is missed. It may be missed by more than at `ea5e78b`, whose p99 was 1.6 to 2.2 s on a quieter host; the two were not run side by side at that rate. And a producer with one request in flight
 still holds its events for a whole round trip, which is three requests to the store in a row: `TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow`.
 The third, the LIST, could go only if a restore trusted clocks in place of it, and a paused node could then acknowledge what the restore had missed.
+
+**A check from outside that missed the second by far.** On `d715446`, at 450 events/s, an independent checker's consumer had a p99 of 32 s, and once before of 41 s. The later time, the host took about half of the machine's CPU,
+and the checker's own timers were late. In four more runs a consumer in a process of its own saw 260 to 310 ms. Whether Tarn was late in those two runs is not known. No event was lost or wrong.
