@@ -6,6 +6,7 @@
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tarn ./cmd/tarn
+	CGO_ENABLED=0 go build -trimpath -o bin/tarn-lab ./cmd/tarn-lab
 	CGO_ENABLED=1 go build -trimpath -o bin/tarn-sql ./cmd/tarn-sql
 
 # If the usual ports are taken: make demo ARGS='--port-base 19092'
@@ -84,7 +85,7 @@ test-virtual:
 # Every test on real processes. RACE=0 leaves the race detector out of the nodes.
 RACE ?= 1
 test-e2e: tools nodes
-	go build $(LEAN) -ldflags=-w -race=$(RACE) -buildvcs=false -o bin/race/ ./cmd/tarn
+	go build $(LEAN) -ldflags=-w -race=$(RACE) -buildvcs=false -o bin/race/ ./cmd/tarn ./cmd/tarn-lab
 	cp -f bin/test/tarn-sql bin/race/
 	TARN_TEST_RACE=$(RACE) $(call e2e,race) -race -timeout 4h $(call packages,./test/...,-v)
 

@@ -26,7 +26,11 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, page := range []string{"README.md", "docs/testing.md", "journal/bugs-found.md"} {
+	knownIssues, err := fs.Glob(root, "docs/reference/known-issues/*.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, page := range append(knownIssues, "docs/testing.md", "journal/bugs-found.md") {
 		text, err := fs.ReadFile(root, page)
 		cited := regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w*)`").FindAllSubmatch(text, -1)
 		if len(cited) == 0 {

@@ -16,12 +16,12 @@ import (
 const internal = "github.com/tarnhq/tarn/internal/"
 
 // floors are the folders of internal/, from the ground up.
-var floors = []string{"storage", "format", "state", "table", "stream", "recovery", "api", "node", "lab"}
+var floors = []string{"base", "storage", "format", "state", "table", "stream", "recovery", "api", "node", "dev", "cli", "lab"}
 
 // doors are the only packages that may import the clients of durable storage.
 var doors = map[string][]string{
-	"github.com/aws/": {"storage/objstore", "lab/"},
-	"go.etcd.io/":     {"storage/catalog", "node/catalog", "lab/"},
+	"github.com/aws/": {"storage/objstore", "dev/", "lab/"},
+	"go.etcd.io/":     {"storage/catalog", "node/catalogserver", "dev/", "lab/"},
 }
 
 // The rule is for the program. A test may import what it needs to set its scene.
@@ -63,8 +63,8 @@ func TestPackagesImportOnlyFromFloorsBelow(t *testing.T) {
 // the fence: the fence itself, what hands a connection to it, and a restore, whose
 // catalog holds no cluster yet.
 var unfenced = []string{
-	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalog/", "lab/", "table/tabletest/",
-	"/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/ledger/restore.go",
+	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalogserver/", "dev/up/", "cli/check/", "lab/", "table/tabletest/",
+	"/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/groupstore/restore.go",
 }
 
 var writableCatalog = regexp.MustCompile(`\bcatalog\.(Catalog|Etcd|Memory)\b`)
@@ -87,5 +87,17 @@ func TestOnlyTheFenceCanWriteToTheCatalog(t *testing.T) {
 	})
 	if err != nil || holders == 0 {
 		t.Errorf("found %d files that hold a catalog: %v", holders, err)
+	}
+}
+
+func TestTheLabIsLinkedOnlyIntoItsOwnProgram(t *testing.T) {
+	linked := harness.Output(t, exec.Command("go", "list", "-deps", "../cmd/tarn", "../cmd/tarn-sql"))
+	if !strings.Contains(linked, internal+"node/broker") {
+		t.Fatalf("the list of linked packages lacks the broker:\n%s", linked)
+	}
+	for pkg := range strings.FieldsSeq(linked) {
+		if strings.HasPrefix(pkg, internal+"lab/") {
+			t.Errorf("%s is linked into the product", pkg)
+		}
 	}
 }

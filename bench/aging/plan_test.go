@@ -18,9 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/api/gate"
-	"github.com/tarnhq/tarn/internal/api/rest"
+	icebergapi "github.com/tarnhq/tarn/internal/api/iceberg"
+	"github.com/tarnhq/tarn/internal/dev/s3"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/lab/s3"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -44,7 +44,7 @@ func TestPlanning(t *testing.T) {
 	w := tabletest.New(t, time.Hour)
 	w.Create("app_events", 1)
 	routes := gate.New(gate.Config{})
-	rest.Mount(routes, rest.Config{
+	icebergapi.Mount(routes, icebergapi.Config{
 		Topics: w.Topics, Tables: upload(t, store), S3: settings, Logger: w.Logger,
 		Planner: scanplan.New(snapshot.NewReader(store, bucket)),
 	})

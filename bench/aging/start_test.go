@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/dev/s3"
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/lab/s3"
 	"github.com/tarnhq/tarn/internal/node/broker"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"

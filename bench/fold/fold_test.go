@@ -16,12 +16,12 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
 )
 
 var partitions = flag.Int("partitions", larkfield.PeakPartitions/100, "of all topics; each gets the peak's rate")

@@ -128,7 +128,7 @@ class Kafka(System):
             "s3.endpoint": f"http://{address(6)}", "s3.path-style-access": "true", "client.region": "us-east-1",
             "s3.access-key-id": KEYS["TARN_S3_ACCESS_KEY"], "s3.secret-access-key": KEYS["TARN_S3_SECRET_KEY"],
         }
-        schemas = {topic: str(ROOT / "internal/lab/larkfield/schemas" / file) for topic, file in SCHEMAS.items()}
+        schemas = {topic: str(ROOT / "internal/dev/larkfield/schemas" / file) for topic, file in SCHEMAS.items()}
         (self.folder / "tables.json").write_text(json.dumps({"catalog": catalog, "schemas": schemas, "properties": self.tuning["table"]}))
         self.run_tables("create")
         self.wait_until(lambda: subprocess.run(self.java("256m") + [

@@ -19,9 +19,9 @@ import (
 	"golang.org/x/term"
 
 	"github.com/tarnhq/tarn/internal/api/sqlbox"
-	"github.com/tarnhq/tarn/internal/lab/login"
-	"github.com/tarnhq/tarn/internal/lab/shell"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/shell"
+	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/internal/table/query"
 )
 

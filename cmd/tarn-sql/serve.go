@@ -17,8 +17,8 @@ import (
 	"github.com/tarnhq/tarn/internal/api/bounded"
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/api/sqlbox"
-	"github.com/tarnhq/tarn/internal/lab/login"
 	"github.com/tarnhq/tarn/internal/node/certs"
+	"github.com/tarnhq/tarn/internal/node/login"
 )
 
 // workerArgument makes this program the process of one query.

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 
-	member "github.com/tarnhq/tarn/internal/node/catalog"
+	member "github.com/tarnhq/tarn/internal/node/catalogserver"
 	"github.com/tarnhq/tarn/internal/node/heap"
 )
 

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"log/slog"
 
-	"github.com/tarnhq/tarn/internal/lab/check"
-	"github.com/tarnhq/tarn/internal/lab/login"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/check"
+	"github.com/tarnhq/tarn/internal/cli/command"
+	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -15,7 +16,7 @@ type checkCmd struct {
 	Depth     check.Depth `default:"stream" enum:"names,files,stream" help:"How much to read. names: all but the events. files: also every event in the store. stream: also every event through the brokers."`
 	Bootstrap []string    `placeholder:"HOST:PORT" help:"Brokers of a cluster that has no cluster.json. The flags below then say where the rest is."`
 
-	clusterFlags
+	command.ClusterFlags
 	catalogFlags
 	storeFlags
 }
@@ -25,7 +26,7 @@ func (c *checkCmd) Run(ctx context.Context, log *slog.Logger) error {
 	user, err := c.Over(login.Login{})
 	if len(c.Bootstrap) == 0 {
 		var info up.Info
-		info, err = c.clusterFlags.load()
+		info, err = c.ClusterFlags.Load()
 		c.Bootstrap, user = info.Kafka, info.Security.Login
 		c.catalogFlags, bucket = catalogOf(info, c.CatalogPrefix), info.S3.Config()
 	}
@@ -45,5 +46,5 @@ func (c *checkCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil && report.Violations == 0 {
 		return err // an audit that is not finished must not print "violations 0"
 	}
-	return errors.Join(printVerdict(report.Summary(), report, report.Violations), err)
+	return errors.Join(command.PrintVerdict(report.Summary(), report, report.Violations), err)
 }

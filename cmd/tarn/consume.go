@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
+	"github.com/tarnhq/tarn/internal/cli/client"
 )
 
 type consumeCmd struct {

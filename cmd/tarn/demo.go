@@ -5,8 +5,9 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/tarnhq/tarn/internal/lab/demo"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/command"
+	"github.com/tarnhq/tarn/internal/dev/demo"
+	"github.com/tarnhq/tarn/internal/dev/up"
 )
 
 type demoCmd struct {
@@ -15,7 +16,7 @@ type demoCmd struct {
 }
 
 func (c *demoCmd) Run(ctx context.Context, log *slog.Logger) error {
-	sql, err := findSQL()
+	sql, err := command.Find("tarn-sql")
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,11 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
-	"github.com/tarnhq/tarn/internal/lab/login"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/client"
+	"github.com/tarnhq/tarn/internal/cli/command"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/node/certs"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -114,11 +115,11 @@ const (
 )
 
 // firmness returns that of the firmest among the named flags.
-func firmness(command *kong.Context, names ...string) int {
-	if slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Flag != nil && slices.Contains(names, p.Flag.Name) }) {
+func firmness(parsed *kong.Context, names ...string) int {
+	if slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && slices.Contains(names, p.Flag.Name) }) {
 		return onCommandLine
 	}
-	for _, flag := range command.Flags() {
+	for _, flag := range parsed.Flags() {
 		if slices.Contains(names, flag.Name) && slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 			return inEnvironment
 		}
@@ -126,29 +127,10 @@ func firmness(command *kong.Context, names ...string) int {
 	return unset
 }
 
-// clusterFile says which cluster a command works with.
-type clusterFile struct {
-	Cluster string `placeholder:"FILE" help:"The cluster.json of a cluster, or its folder. Default: the cluster that a plain 'tarn up' started."`
-}
-
-// clusterFlags are for a client command, which may have to log in.
-type clusterFlags struct {
-	clusterFile
-	login.Flags
-}
-
-func (f clusterFlags) load() (up.Info, error) {
-	info, err := up.Find(f.Cluster)
-	if err == nil && info.Secured() {
-		info.Security.Login, err = f.Over(info.Security.Login)
-	}
-	return info, err
-}
-
 // kafkaFlags are for commands that need only the Kafka protocol, and so can work
 // with a cluster that has no cluster.json.
 type kafkaFlags struct {
-	clusterFlags
+	command.ClusterFlags
 	Bootstrap []string `placeholder:"HOST:PORT" help:"Brokers to ask, in place of --cluster."`
 }
 
@@ -157,6 +139,6 @@ func (f kafkaFlags) brokers() (client.Brokers, error) {
 		l, err := f.Over(login.Login{})
 		return client.Brokers{Seeds: f.Bootstrap, Login: l}, err
 	}
-	info, err := f.load()
+	info, err := f.Load()
 	return client.Brokers{Seeds: info.Kafka, Login: info.Security.Login}, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/node/usage"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
@@ -53,12 +54,12 @@ type limitsCmd struct {
 
 // visitFlags are for a command that works on the catalog itself.
 type visitFlags struct {
-	clusterFile
+	command.ClusterFile
 	durableFlags
 }
 
-func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, command *kong.Context, do func(*cluster.Cluster, objstore.Store) error) error {
-	if err := f.find(command, f.Cluster); err != nil {
+func (f *visitFlags) visit(ctx context.Context, log *slog.Logger, parsed *kong.Context, do func(*cluster.Cluster, objstore.Store) error) error {
+	if err := f.find(parsed, f.Cluster); err != nil {
 		return err
 	}
 	return f.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
@@ -83,8 +84,8 @@ func lastingly(ctx context.Context, member *cluster.Cluster, store objstore.Stor
 
 type limitsShowCmd struct{ visitFlags }
 
-func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
-	return c.visit(ctx, log, command, func(member *cluster.Cluster, _ objstore.Store) error {
+func (c *limitsShowCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
+	return c.visit(ctx, log, parsed, func(member *cluster.Cluster, _ objstore.Store) error {
 		users, err := usage.Read(ctx, member, log)
 		if err != nil {
 			return err
@@ -110,8 +111,8 @@ type freeSchemasCmd struct {
 	visitFlags
 }
 
-func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
-	return c.visit(ctx, log, command, func(member *cluster.Cluster, store objstore.Store) error {
+func (c *freeSchemasCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
+	return c.visit(ctx, log, parsed, func(member *cluster.Cluster, store objstore.Store) error {
 		schemas, purge, err := usage.PlanSchemas(ctx, member, c.Owner, c.Subjects, log)
 		if err != nil {
 			return err
@@ -133,11 +134,11 @@ type freeGroupsCmd struct {
 	visitFlags
 }
 
-func (c *freeGroupsCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
+func (c *freeGroupsCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
 	if c.Owner == "" && c.Groups == "" {
 		return errors.New("say which groups, with --owner or --groups")
 	}
-	return c.visit(ctx, log, command, func(member *cluster.Cluster, store objstore.Store) error {
+	return c.visit(ctx, log, parsed, func(member *cluster.Cluster, store objstore.Store) error {
 		names, err := usage.PlanGroups(ctx, member, c.Owner, c.Groups)
 		if err != nil {
 			return err

@@ -6,20 +6,17 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
+
+	"github.com/tarnhq/tarn/internal/cli/command"
 )
 
 type cli struct {
-	LogLevel  slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
-	LogFormat string     `default:"text" enum:"text,json" help:"Format of logs: text or json."`
+	command.LogFlags
 
 	// A local cluster.
 	Up   upCmd   `cmd:"" group:"local" help:"Run a whole cluster on this machine."`
@@ -51,8 +48,8 @@ type cli struct {
 	Restore restoreCmd `cmd:"" group:"recovery" help:"Rebuild a lost catalog from its backups and the bucket."`
 
 	// Testing a cluster.
-	Load  loadCmd  `cmd:"" group:"lab" help:"Send the traffic of Larkfield, a made-up courier, measure it, and check every promise."`
-	Chaos chaosCmd `cmd:"" group:"lab" help:"Run a cluster under load and faults, and check every promise."`
+	Load  labCmd `cmd:"" group:"lab" passthrough:"" help:"Send the traffic of Larkfield, a made-up courier, measure it, and check every promise."`
+	Chaos labCmd `cmd:"" group:"lab" passthrough:"" help:"Run a cluster under load and faults, and check every promise."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print a script that makes a shell complete tarn's commands and flags."`
@@ -78,25 +75,16 @@ func main() {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := parser.Parse(args)
+	parsed, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(refuseEmpty(command))
-
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal asks for a clean stop. A second one ends the process.
-	context.AfterFunc(ctx, stop)
-
-	command.BindTo(ctx, (*context.Context)(nil))
-	if err := command.Run(flags.logger()); err != nil {
-		fmt.Fprintf(os.Stderr, "tarn: %v\n", err)
-		os.Exit(1)
-	}
+	parser.FatalIfErrorf(refuseEmpty(parsed))
+	command.Run(parsed, flags.LogFlags)
 }
 
 // refuseEmpty checks the flags and arguments that are tagged "narrows". An empty value, as from an
 // unset shell variable, would pass for none, and the command would act on everything.
-func refuseEmpty(command *kong.Context) error {
-	for _, given := range command.Path {
+func refuseEmpty(parsed *kong.Context) error {
+	for _, given := range parsed.Path {
 		value := given.Positional
 		if given.Flag != nil {
 			value = given.Flag.Value
@@ -106,12 +94,4 @@ func refuseEmpty(command *kong.Context) error {
 		}
 	}
 	return nil
-}
-
-func (c *cli) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }

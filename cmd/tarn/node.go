@@ -5,13 +5,14 @@ import (
 	"os"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
-	"github.com/tarnhq/tarn/internal/lab/login"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/client"
+	"github.com/tarnhq/tarn/internal/cli/command"
+	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/node/login"
 )
 
 type nodeCmd struct {
-	clusterFlags
+	command.ClusterFlags
 	URL     string         `name:"url" placeholder:"URL" help:"Any broker's HTTP port, in place of --cluster."`
 	List    nodeListCmd    `cmd:"" default:"1" aliases:"ls" help:"List the brokers and compactors, and say why any is avoided."`
 	Drain   nodeDrainCmd   `cmd:"" help:"Move all work off a broker or compactor, and keep it off, also after a restart."`
@@ -21,7 +22,7 @@ type nodeCmd struct {
 // ProvideNodes is how kong gives the subcommands their client.Nodes.
 func (c *nodeCmd) ProvideNodes() (client.Nodes, error) {
 	if c.URL == "" {
-		info, err := c.load()
+		info, err := c.Load()
 		return client.Nodes{URL: info.Console, HTTP: info.HTTPClient()}, err
 	}
 	l, err := c.Over(login.Login{})

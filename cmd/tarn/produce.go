@@ -10,7 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/term"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
+	"github.com/tarnhq/tarn/internal/cli/client"
 )
 
 type produceCmd struct {

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
+	"github.com/tarnhq/tarn/internal/cli/client"
 	"github.com/tarnhq/tarn/internal/state/quota"
 )
 

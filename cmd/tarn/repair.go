@@ -12,7 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/cli/check"
+	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -30,12 +31,12 @@ type repairCmd struct {
 	Topic      []string    `narrows:"" placeholder:"NAME" help:"Look only at these topics, and their lanes."`
 	Object     []string    `narrows:"" placeholder:"NAME" help:"Of the table files, read only these."`
 
-	clusterFile
+	command.ClusterFile
 	durableFlags
 }
 
-func (c *repairCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
-	if err := c.find(command, c.Cluster); err != nil {
+func (c *repairCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
+	if err := c.find(parsed, c.Cluster); err != nil {
 		return err
 	}
 	bucket := cmp.Or(c.bucket, new(c.settings())).Bucket

@@ -11,7 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/command"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -32,8 +33,8 @@ type durableFlags struct {
 
 // find points f at the cluster that path names, or at the default one, unless
 // its own flags say where to go. The command line beats the environment.
-func (f *durableFlags) find(command *kong.Context, path string) error {
-	direct, named := firmness(command, "catalog", "s3-endpoint", "s3-bucket"), firmness(command, "cluster")
+func (f *durableFlags) find(parsed *kong.Context, path string) error {
+	direct, named := firmness(parsed, "catalog", "s3-endpoint", "s3-bucket"), firmness(parsed, "cluster")
 	if direct > named {
 		return nil
 	} else if direct == named && named != unset {
@@ -67,12 +68,12 @@ func (f durableFlags) with(ctx context.Context, log *slog.Logger, do func(catalo
 
 type backupCmd struct {
 	To string `type:"path" placeholder:"FILE" help:"Write a copy to this file, which must not exist, as well as to the bucket."`
-	clusterFile
+	command.ClusterFile
 	durableFlags
 }
 
-func (c *backupCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
-	if err := c.find(command, c.Cluster); err != nil {
+func (c *backupCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
+	if err := c.find(parsed, c.Cluster); err != nil {
 		return err
 	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {

@@ -2,11 +2,10 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"os"
 
+	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/node/certs"
 )
@@ -35,10 +34,10 @@ func (f secureFlags) secure(log *slog.Logger, role, adminAddress string, others 
 	case f.TLSCert != "" || f.TLSKey != "" || f.TLSCA != "":
 		err = errors.New("give --tls-cert, --tls-key and --tls-ca together")
 	default:
-		err = confine(f.Insecure, "give --tls-cert, --tls-key and --tls-ca", append(others, adminAddress)...)
+		err = command.Confine(f.Insecure, "give --tls-cert, --tls-key and --tls-ca", append(others, adminAddress)...)
 	}
 	if err == nil && os.Getenv(admin.TokenVariable) == "" && os.Getenv(admin.MonitorTokenVariable) == "" {
-		err = confine(f.Insecure, "set "+admin.TokenVariable, adminAddress)
+		err = command.Confine(f.Insecure, "set "+admin.TokenVariable, adminAddress)
 	}
 	if err == nil {
 		adm, err = admin.Listen(adminAddress, source.Server())
@@ -49,21 +48,4 @@ func (f secureFlags) secure(log *slog.Logger, role, adminAddress string, others 
 	adm.SetRole(role)
 	source.Register(adm.Registry)
 	return adm, source, nil
-}
-
-// confine fails if a port without authentication would be reachable from other machines.
-func confine(insecure bool, remedy string, addresses ...string) error {
-	if insecure {
-		return nil
-	}
-	for _, address := range addresses {
-		resolved, err := net.ResolveTCPAddr("tcp", address) // as net.Listen will
-		if err != nil {
-			return err
-		}
-		if !resolved.IP.IsLoopback() {
-			return fmt.Errorf("refusing to listen on %s, beyond loopback, without authentication; %s, or else --insecure. See docs/security.md", address, remedy)
-		}
-	}
-	return nil
 }

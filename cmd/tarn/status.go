@@ -6,7 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
+	"github.com/tarnhq/tarn/internal/cli/client"
+	"github.com/tarnhq/tarn/internal/cli/command"
 )
 
 // statusEvery is how often --wait looks.
@@ -14,7 +15,7 @@ const statusEvery = 200 * time.Millisecond
 
 type statusCmd struct {
 	Wait time.Duration `placeholder:"DURATION" help:"First wait up to this long for the cluster to be there and ready."`
-	clusterFlags
+	command.ClusterFlags
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -26,7 +27,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 }
 
 func (c *statusCmd) print(ctx context.Context, out io.Writer) error {
-	info, err := c.load()
+	info, err := c.Load()
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"net"
 	"os"
 
-	"github.com/tarnhq/tarn/internal/lab/s3"
+	"github.com/tarnhq/tarn/internal/dev/s3"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/node/heap"
 )

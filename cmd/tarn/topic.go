@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
+	"github.com/tarnhq/tarn/internal/cli/client"
 )
 
 type topicCmd struct {

@@ -9,7 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/command"
+	"github.com/tarnhq/tarn/internal/dev/up"
 )
 
 type upCmd struct {
@@ -75,7 +76,7 @@ func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	var sql string
 	if !c.NoSQL {
-		sql, _ = findSQL() // without it, the console says how to get its SQL page
+		sql, _ = command.Find("tarn-sql") // without it, the console says how to get its SQL page
 	}
 	log.Info("starting the cluster", "dir", c.Dir)
 	cluster, err := up.Start(ctx, up.Config{

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/node/upgrade"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -31,12 +32,12 @@ type upgradeCmd struct {
 	// Turn it on first, since an upgrade cannot be undone. See journal/format-levels.md.
 	Status bool   `env:"-" help:"Change nothing: show the cluster's format level, and the highest that each running node can read."`
 	Format string `default:"table" enum:"table,json" env:"-" help:"How to print the status: table or json."`
-	clusterFile
+	command.ClusterFile
 	durableFlags
 }
 
-func (c *upgradeCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context) error {
-	if err := c.find(command, c.Cluster); err != nil {
+func (c *upgradeCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
+	if err := c.find(parsed, c.Cluster); err != nil {
 		return err
 	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {

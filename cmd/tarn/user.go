@@ -12,7 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/term"
 
-	"github.com/tarnhq/tarn/internal/lab/client"
+	"github.com/tarnhq/tarn/internal/cli/client"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -68,11 +68,11 @@ type userRescueCmd struct {
 	durableFlags
 }
 
-func (c *userRescueCmd) Run(ctx context.Context, log *slog.Logger, command *kong.Context, user *userCmd) error {
-	if firmness(command, "bootstrap") > firmness(command, "cluster", "catalog") {
+func (c *userRescueCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context, user *userCmd) error {
+	if firmness(parsed, "bootstrap") > firmness(parsed, "cluster", "catalog") {
 		return errors.New("a rescue does not go through the brokers; in place of --bootstrap, give --catalog and the store's flags")
 	}
-	if err := c.find(command, user.Cluster); err != nil {
+	if err := c.find(parsed, user.Cluster); err != nil {
 		return err
 	}
 	password, err := askPassword(c.Name)

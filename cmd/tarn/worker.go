@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/node/certs"
 	"github.com/tarnhq/tarn/internal/node/clock"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"

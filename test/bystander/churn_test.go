@@ -3,8 +3,8 @@ package bystander
 import (
 	"testing"
 
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/attack"
-	"github.com/tarnhq/tarn/internal/lab/up"
 )
 
 func TestChangingTopicsWithoutRestHoldsUpNoOtherWriter(t *testing.T) {

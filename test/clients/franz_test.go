@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )

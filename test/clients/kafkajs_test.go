@@ -5,8 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/tarnhq/tarn/internal/dev/up"
 
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"

@@ -7,7 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )

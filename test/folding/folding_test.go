@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -194,7 +194,7 @@ func sweepAlone(t *testing.T, c *harness.Cluster) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	member, err := cluster.Join(ctx, cat, c.Store())
 	harness.Must(t, err)
-	sweeper := sweep.New(sweep.Config{Catalog: cat, Store: c.Store(), Bucket: c.Info().S3.Bucket, Cluster: member, Grace: time.Second, Logger: slog.Default()})
+	sweeper := gc.New(gc.Config{Catalog: cat, Store: c.Store(), Bucket: c.Info().S3.Bucket, Cluster: member, Grace: time.Second, Logger: slog.Default()})
 	var group errgroup.Group
 	group.Go(func() error { return member.Run(ctx) })
 	group.Go(func() error { return sweeper.Run(ctx) })

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/cli/check"
 )
 
 // Check runs `tarn check`, and returns its last line. The error tells of any

@@ -15,7 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
+	"github.com/tarnhq/tarn/internal/node/login"
 )
 
 // Client returns a franz-go client of the cluster, which closes when the test ends.

@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	commands "github.com/tarnhq/tarn/internal/lab/client"
+	commands "github.com/tarnhq/tarn/internal/cli/client"
 )
 
 // A Digest sums up a set of events, in any order. It covers every byte of them

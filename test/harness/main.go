@@ -61,7 +61,7 @@ var build = sync.OnceValues(func() (string, error) {
 	// minutes on two cores with it and the slow tests. Turn it on after a change to concurrent code, as `make
 	// test-all` does. See journal/test-tiers.md.
 	race := fmt.Sprintf("-race=%t", os.Getenv("TARN_TEST_RACE") == "1")
-	if out, err := exec.Command("go", "build", race, "-buildvcs=false", "-o", path, "github.com/tarnhq/tarn/cmd/tarn").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", race, "-buildvcs=false", "-o", buildDir, "github.com/tarnhq/tarn/cmd/tarn", "github.com/tarnhq/tarn/cmd/tarn-lab").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building tarn: %w\n%s", err, out)
 	}
 	return path, nil

@@ -1,5 +1,5 @@
 // Package knownbug marks the tests that are expected to fail, because they show a
-// bug that is still open. Each has a line under "Known issues" in the README.
+// bug that is still open. Each has a file in docs/reference/known-issues.
 //
 // Such a test sets its scene like any other, and fails like any other if it cannot.
 // Only its verdict goes through this package.
@@ -9,11 +9,11 @@ import "testing"
 
 // Shows takes the verdict of a test that shows its bug in every run: an error
 // that says what went wrong. Without one the test fails, so that whoever fixes
-// the bug also turns the test into an ordinary one, and mends the README.
+// the bug also turns the test into an ordinary one, and deletes that file.
 func Shows(t testing.TB, verdict error) {
 	t.Helper()
 	if verdict == nil {
-		t.Fatal("this known bug did not show: make this an ordinary test, and take the bug out of the README's known issues")
+		t.Fatal("this known bug did not show: make this an ordinary test, and delete the bug's file from docs/reference/known-issues")
 	}
 	t.Logf("failed as expected, on a known bug: %v", verdict)
 }

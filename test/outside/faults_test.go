@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/chaos"
 	"github.com/tarnhq/tarn/internal/lab/load"
-	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )

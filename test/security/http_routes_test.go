@@ -14,7 +14,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/api/gate/gatetest"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/test/harness"
 )
@@ -148,17 +148,17 @@ func TestEveryHTTPRouteRefusesStrangersAndUsersWithoutRights(t *testing.T) {
 func TestNoHTTPServerGoesRoundTheGate(t *testing.T) {
 	serves := regexp.MustCompile(`http\.(Server\b|NewServeMux|ServeMux\{|DefaultServeMux|Serve(TLS)?\(|ListenAndServe|Handle(Func)?\()|bounded\.Serve\(`)
 	known := map[string]string{
-		"internal/api/gate/gate.go":      "the gate",
-		"internal/api/bounded/serve.go":  "the server",
-		"internal/node/broker/broker.go": "tried above",
-		"internal/node/admin/admin.go":   "tried above",
-		"cmd/tarn-sql/serve.go":          "tried above",
-		"internal/lab/up/front.go":       "tried above",
-		"internal/lab/chaos/damage.go":   "only `tarn chaos` runs it, and the store behind it checks every signature",
-		"internal/lab/s3/server.go":      "every request must be signed",
-		"internal/node/catalog/peers.go": "every connection needs a node's certificate",
-		"internal/node/catalog/tls.go":   "likewise",
-		"internal/table/query/relay.go":  "it has no port, only a socket pair to one query; TestARelayKeepsTheKeysAndReadsOnlyLoadedTables tries its routes",
+		"internal/api/gate/gate.go":            "the gate",
+		"internal/api/bounded/serve.go":        "the server",
+		"internal/node/broker/broker.go":       "tried above",
+		"internal/node/admin/admin.go":         "tried above",
+		"cmd/tarn-sql/serve.go":                "tried above",
+		"internal/dev/up/front.go":             "tried above",
+		"internal/lab/chaos/damage.go":         "only `tarn chaos` runs it, and the store behind it checks every signature",
+		"internal/dev/s3/server.go":            "every request must be signed",
+		"internal/node/catalogserver/peers.go": "every connection needs a node's certificate",
+		"internal/node/catalogserver/tls.go":   "likewise",
+		"internal/table/query/relay.go":        "it has no port, only a socket pair to one query; TestARelayKeepsTheKeysAndReadsOnlyLoadedTables tries its routes",
 	}
 	root := os.DirFS(harness.Root(t))
 	for _, folder := range []string{"cmd", "internal"} {

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
-	"github.com/tarnhq/tarn/internal/lab/s3"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/s3"
+	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )

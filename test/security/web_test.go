@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/api/gate/gatetest"
-	"github.com/tarnhq/tarn/internal/lab/login"
+	"github.com/tarnhq/tarn/internal/node/login"
 	"github.com/tarnhq/tarn/test/harness"
 )
 

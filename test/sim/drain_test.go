@@ -14,7 +14,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -23,7 +23,7 @@ import (
 // drainByHand returns when every broker knows of the drain.
 func (w *world) drainByHand(t *testing.T, broker string) {
 	member := must(cluster.Join(t.Context(), w.catalog, w.store))
-	must(0, checkup.SetDrained(t.Context(), member, string(pulse.Broker), broker, true))
+	must(0, checkup.SetDrained(t.Context(), member, string(nodestats.Broker), broker, true))
 	time.Sleep(time.Second / 2)
 }
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
-	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/test/knownbug"
 )

@@ -22,7 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -186,5 +186,5 @@ func (w *world) writeAsASecuredBroker(t *testing.T) {
 		Catalog: member.Catalog(), Cluster: member, AdminPassword: "secret", Logger: slog.New(slog.DiscardHandler),
 	}))
 	ready := func(context.Context) error { return nil }
-	pulse.Reporter{Catalog: member.Catalog(), Cluster: member, Metrics: prometheus.NewRegistry(), Ready: ready}.Run(ctx)
+	nodestats.Reporter{Catalog: member.Catalog(), Cluster: member, Metrics: prometheus.NewRegistry(), Ready: ready}.Run(ctx)
 }

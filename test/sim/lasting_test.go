@@ -15,10 +15,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -82,7 +82,7 @@ func TestAConfirmedOffsetCommitIsInTheBucket(t *testing.T) {
 		offsets.AddOffset("t", 0, 7, -1)
 		must(0, kadm.NewClient(client).CommitAllOffsets(ctx, "g", offsets))
 
-		if len(w.restorable(ctx).In(ledger.Keys)) == 0 {
+		if len(w.restorable(ctx).In(groupstore.Keys)) == 0 {
 			t.Error("a restore would not know of the commit")
 		}
 	})
@@ -102,10 +102,10 @@ func (w *world) commitAndLook(ctx context.Context, client *kgo.Client, at int64)
 // restorableOffsets returns those that a restore would give group "g".
 func (w *world) restorableOffsets(ctx context.Context) (offsets []int64) {
 	restored := catalog.NewMemory()
-	for _, item := range w.restorable(ctx).In(ledger.Keys) {
+	for _, item := range w.restorable(ctx).In(groupstore.Keys) {
 		must(restored.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
 	}
-	for _, offset := range must(ledger.Read(ctx, restored, "g")).Offsets.All() {
+	for _, offset := range must(groupstore.Read(ctx, restored, "g")).Offsets.All() {
 		offsets = append(offsets, offset.At)
 	}
 	return offsets

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -32,7 +33,7 @@ func (w *world) stopBroker(n *node) (start func()) {
 type slowToAnnounce struct{ catalog.Catalog }
 
 func (c slowToAnnounce) Announce(ctx context.Context, key string, value []byte, ttl time.Duration) {
-	if catalog.Sleep(ctx, 300*time.Millisecond) == nil {
+	if backoff.Sleep(ctx, 300*time.Millisecond) == nil {
 		c.Catalog.Announce(ctx, key, value, ttl)
 	}
 }

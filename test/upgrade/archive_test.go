@@ -13,7 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
 )
 
 // unkept are the parts of a cluster's folder that `tarn up` makes anew. Certificates would expire.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/lab/check"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"

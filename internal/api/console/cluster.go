@@ -10,7 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/checkup"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 )
 
 const (
@@ -25,19 +25,19 @@ const (
 )
 
 type frame struct {
-	pulse.View
+	nodestats.View
 	Broker   string   `json:"broker"`
 	Members  []member `json:"members"`
 	ReadOnly bool     `json:"read_only"`
 }
 
 type member struct {
-	Name    string       `json:"name"`
-	Health  pulse.Health `json:"health"`
-	Trouble string       `json:"trouble,omitempty"`
-	Role    string       `json:"role,omitempty"`
-	Term    uint64       `json:"term"`
-	Bytes   int64        `json:"bytes"`
+	Name    string           `json:"name"`
+	Health  nodestats.Health `json:"health"`
+	Trouble string           `json:"trouble,omitempty"`
+	Role    string           `json:"role,omitempty"`
+	Term    uint64           `json:"term"`
+	Bytes   int64            `json:"bytes"`
 }
 
 // streamCluster sends a frame, one line of JSON, every step. It is a stream so
@@ -59,10 +59,10 @@ func (c *Console) streamCluster(w http.ResponseWriter, r *http.Request) {
 		if rights, err := gate.CallerOf(r).Session.Rights(); err != nil || !rights.Allows(access.Describe, access.Cluster) {
 			return
 		}
-		next := time.After(pulse.Step)
-		members, _ := c.members.get(ctx, struct{}{}, pulse.Step/2, c.askMembers) // fails only if ctx has ended
+		next := time.After(nodestats.Step)
+		members, _ := c.members.get(ctx, struct{}{}, nodestats.Step/2, c.askMembers) // fails only if ctx has ended
 		f := frame{View: c.monitor.Look(), Broker: c.cfg.Broker, Members: members, ReadOnly: c.cfg.Cluster.ReadOnly()}
-		if standings, err := c.standings.get(ctx, struct{}{}, pulse.Step/2, c.readStandings); err == nil {
+		if standings, err := c.standings.get(ctx, struct{}{}, nodestats.Step/2, c.readStandings); err == nil {
 			f.Nodes = markAvoided(f.Nodes, standings)
 		}
 		if ctx.Err() != nil || json.NewEncoder(w).Encode(f) != nil || http.NewResponseController(w).Flush() != nil {
@@ -89,11 +89,11 @@ func (c *Console) askMembers(ctx context.Context) ([]member, error) {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	for _, m := range c.cfg.Members(ctx) {
-		health := pulse.Up
+		health := nodestats.Up
 		if !m.Answered {
-			health = pulse.Silent
+			health = nodestats.Silent
 		} else if m.Trouble != "" {
-			health = pulse.Unready
+			health = nodestats.Unready
 		}
 		members = append(members, member{m.Address, health, m.Trouble, m.Role, m.Term, m.Bytes})
 	}
@@ -101,14 +101,14 @@ func (c *Console) askMembers(ctx context.Context) ([]member, error) {
 }
 
 // avoided is the health of a node that is up, and has less than its share of the work.
-const avoided pulse.Health = "avoided"
+const avoided nodestats.Health = "avoided"
 
 // readStandings leaves out a role that cannot be read, since the page says when the catalog is down.
-func (c *Console) readStandings(ctx context.Context) (map[pulse.Role]*checkup.Standings, error) {
+func (c *Console) readStandings(ctx context.Context) (map[nodestats.Role]*checkup.Standings, error) {
 	ctx, cancel := context.WithTimeout(ctx, standingsTimeout)
 	defer cancel()
-	all := map[pulse.Role]*checkup.Standings{}
-	for _, role := range []pulse.Role{pulse.Broker, pulse.Compactor} {
+	all := map[nodestats.Role]*checkup.Standings{}
+	for _, role := range []nodestats.Role{nodestats.Broker, nodestats.Compactor} {
 		if standings, err := checkup.Read(ctx, c.cfg.Catalog, string(role)); err == nil {
 			all[role] = standings
 		}
@@ -116,10 +116,10 @@ func (c *Console) readStandings(ctx context.Context) (map[pulse.Role]*checkup.St
 	return all, nil
 }
 
-func markAvoided(nodes []pulse.Node, standings map[pulse.Role]*checkup.Standings) []pulse.Node {
+func markAvoided(nodes []nodestats.Node, standings map[nodestats.Role]*checkup.Standings) []nodestats.Node {
 	nodes = slices.Clone(nodes)
 	for i, node := range nodes {
-		if standings[node.Role] == nil || node.Health != pulse.Up {
+		if standings[node.Role] == nil || node.Health != nodestats.Up {
 			continue
 		}
 		if why := standings[node.Role].Describe(node.Name); why != "" {

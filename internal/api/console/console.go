@@ -15,7 +15,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -56,14 +56,14 @@ type Config struct {
 type Console struct {
 	cfg     Config
 	routes  *gate.Router
-	monitor *pulse.Monitor
+	monitor *nodestats.Monitor
 	index   *index.Reader
 	stopped chan struct{}
 
 	requests, streams chan struct{}
 	groups            groupCache
 	members           memo[struct{}, []member]
-	standings         memo[struct{}, map[pulse.Role]*checkup.Standings]
+	standings         memo[struct{}, map[nodestats.Role]*checkup.Standings]
 	surveys           memo[topic.ID, *survey]
 	lags              memo[topic.ID, *lags]
 	layouts           memo[topic.ID, *layout]
@@ -72,7 +72,7 @@ type Console struct {
 // Mount adds the console's routes, which work while Run runs.
 func Mount(routes *gate.Router, cfg Config) *Console {
 	c := &Console{
-		cfg: cfg, routes: routes, monitor: pulse.NewMonitor(cfg.Catalog, cfg.Cluster), index: index.NewReader(cfg.Store, indexCacheBytes),
+		cfg: cfg, routes: routes, monitor: nodestats.NewMonitor(cfg.Catalog, cfg.Cluster), index: index.NewReader(cfg.Store, indexCacheBytes),
 		stopped: make(chan struct{}), requests: make(chan struct{}, maxRequests), streams: make(chan struct{}, maxStreams),
 	}
 	routes.Handle("GET /{$}", gate.Public, http.RedirectHandler("/console/", http.StatusFound))

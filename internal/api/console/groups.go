@@ -13,9 +13,9 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -35,19 +35,19 @@ type groupCache struct {
 }
 
 type knownGroup struct {
-	head   ledger.Head
+	head   groupstore.Head
 	read   time.Time
 	topics map[topic.ID]bool
 }
 
 // choose returns the groups to read for a topic, and whether that leaves none out.
-func (g *groupCache) choose(heads map[string]ledger.Head, id topic.ID) (names []string, complete bool) {
+func (g *groupCache) choose(heads map[string]groupstore.Head, id topic.ID) (names []string, complete bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.groups == nil {
 		g.groups = map[string]knownGroup{}
 	}
-	maps.DeleteFunc(g.groups, func(name string, _ knownGroup) bool { return heads[name] == ledger.Head{} })
+	maps.DeleteFunc(g.groups, func(name string, _ knownGroup) bool { return heads[name] == groupstore.Head{} })
 	var own, others []string
 	var unread int
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
@@ -79,12 +79,12 @@ type lags struct {
 
 // A groupLag counts only the partitions in which the group has committed.
 type groupLag struct {
-	Name           string       `json:"name"`
-	Phase          roster.Phase `json:"phase"`
-	Members        int          `json:"members"`
-	Lag            int64        `json:"lag"`
-	WorstLag       int64        `json:"worst_lag"`
-	WorstPartition int32        `json:"worst_partition"`
+	Name           string           `json:"name"`
+	Phase          membership.Phase `json:"phase"`
+	Members        int              `json:"members"`
+	Lag            int64            `json:"lag"`
+	WorstLag       int64            `json:"worst_lag"`
+	WorstPartition int32            `json:"worst_partition"`
 
 	committed map[int32]int64
 }
@@ -104,7 +104,7 @@ func (c *Console) listGroups(r *http.Request, t *topic.Topic) (any, error) {
 }
 
 func (c *Console) measureLags(ctx context.Context, t *topic.Topic) (*lags, error) {
-	heads, err := ledger.AllHeads(ctx, c.cfg.Catalog)
+	heads, err := groupstore.AllHeads(ctx, c.cfg.Catalog)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (c *Console) measureLags(ctx context.Context, t *topic.Topic) (*lags, error
 }
 
 func (c *Console) readGroup(ctx context.Context, name string, id topic.ID) (groupLag, error) {
-	l, err := ledger.Read(ctx, c.cfg.Catalog, name)
+	l, err := groupstore.Read(ctx, c.cfg.Catalog, name)
 	if err != nil {
 		return groupLag{}, err
 	}

@@ -6,15 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 func TestAmongManyGroupsATopicsOwnAreFoundAndTheRestLeftAlone(t *testing.T) {
 	var cache groupCache
-	id, heads := topic.ID{1}, map[string]ledger.Head{}
+	id, heads := topic.ID{1}, map[string]groupstore.Head{}
 	for i := range 1000 {
-		heads[fmt.Sprint("group-", i)] = ledger.Head{Next: 1}
+		heads[fmt.Sprint("group-", i)] = groupstore.Head{Next: 1}
 	}
 	const own = "group-987"
 	look := func() ([]string, bool) {
@@ -26,7 +26,7 @@ func TestAmongManyGroupsATopicsOwnAreFoundAndTheRestLeftAlone(t *testing.T) {
 			cache.remember(name, knownGroup{heads[name], time.Now(), map[topic.ID]bool{id: name == own}})
 		}
 		for name, head := range heads {
-			heads[name] = ledger.Head{Next: head.Next + 1} // all keep committing
+			heads[name] = groupstore.Head{Next: head.Next + 1} // all keep committing
 		}
 		return names, complete
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 const memberTypeConsumer = 1
@@ -42,7 +42,7 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, who *caller, req *km
 	})}
 }
 
-func (s *Server) namedAssignment(who *caller, partitions roster.Partitions) (a kmsg.Assignment) {
+func (s *Server) namedAssignment(who *caller, partitions membership.Partitions) (a kmsg.Assignment) {
 	for _, t := range s.cfg.Topics.Current().All() {
 		if list := partitions[t.ID]; list != nil && who.onTopic(access.Describe, t.Name) == nil {
 			a.TopicPartitions = append(a.TopicPartitions, kmsg.AssignmentTopicPartition{TopicID: t.ID, Topic: t.Name, Partitions: list})

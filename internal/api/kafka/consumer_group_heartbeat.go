@@ -15,7 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
@@ -32,8 +32,8 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 	if req.Version >= 1 && req.MemberID == "" {
 		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: kerr.InvalidRequest.Code, ErrorMessage: new("from version 1, a member chooses its id")}
 	}
-	beat := roster.Beat{
-		Caller:   roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.MemberEpoch},
+	beat := membership.HeartbeatRequest{
+		Caller:   membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.MemberEpoch},
 		ClientID: who.clientID, ClientHost: who.host,
 		RebalanceTimeout: millis(req.RebalanceTimeoutMillis),
 		Rack:             req.RackID, Pattern: req.SubscribedTopicRegex, Assignor: req.ServerAssignor,
@@ -46,7 +46,7 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 		for _, t := range req.Topics {
 			owned[t.TopicID] = append(owned[t.TopicID], t.Partitions...)
 		}
-		beat.Owned = roster.NewPartitions(owned)
+		beat.Owned = membership.NewPartitions(owned)
 	}
 	pulse, err := s.cfg.Groups.Beat(ctx, req.Group, who.groups.mark, beat)
 	if errors.Is(err, group.ErrOldConnection) {

@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
@@ -31,7 +31,7 @@ func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.Desc
 		}
 		for _, m := range d.Members {
 			member := kmsg.DescribeGroupsResponseGroupMember{MemberID: m.ID, InstanceID: orNull(m.InstanceID), ClientID: m.ClientID, ClientHost: describedHost(m)}
-			if d.Phase == roster.Stable {
+			if d.Phase == membership.Stable {
 				out.Protocol, member.ProtocolMetadata, member.MemberAssignment = d.Protocol, m.Metadata(d.Protocol), m.Assignment
 			}
 			out.Members = append(out.Members, member)
@@ -41,7 +41,7 @@ func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.Desc
 }
 
 // describedHost writes an address as Java prints it, which is what tools expect.
-func describedHost(m roster.Member) string { return "/" + m.ClientHost }
+func describedHost(m membership.Member) string { return "/" + m.ClientHost }
 
 func (s *Server) describeGroup(ctx context.Context, who *caller, name string) (group.Description, error) {
 	if err := who.onGroup(access.Describe, name); err != nil {

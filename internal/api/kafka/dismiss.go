@@ -10,7 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 const (
@@ -112,7 +112,7 @@ func (c *conn) holdBackListing(req *kmsg.MetadataRequest) {
 	}
 	router := c.server.cfg.Router
 	if closing := router.WithLeaving(router.Current().WithDrained(nil, closingTime)); len(closing) > 0 {
-		_ = catalog.Sleep(c.working, closingTime) // or this connection is ending too
+		_ = backoff.Sleep(c.working, closingTime) // or this connection is ending too
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *conn) holdBackPing(req *kmsg.MetadataRequest) {
 	ctx, cancel := context.WithTimeout(c.working, closingTime)
 	defer cancel()
 	for len(c.server.cfg.Router.WithLeaving(nil)) > 0 && ctx.Err() == nil {
-		_ = catalog.Sleep(ctx, closingTime/50)
+		_ = backoff.Sleep(ctx, closingTime/50)
 	}
 }
 

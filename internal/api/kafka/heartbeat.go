@@ -8,13 +8,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 func (s *Server) heartbeat(ctx context.Context, who *caller, req *kmsg.HeartbeatRequest) *kmsg.HeartbeatResponse {
 	if err := who.onGroup(access.Read, req.Group); err != nil {
 		return &kmsg.HeartbeatResponse{ErrorCode: groupCode(err)}
 	}
-	member := roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
+	member := membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
 	return &kmsg.HeartbeatResponse{ErrorCode: groupCode(s.cfg.Groups.Heartbeat(ctx, req.Group, who.groups.heartbeatMark(req.Version), member))}
 }

@@ -12,15 +12,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 func (s *Server) joinGroup(ctx context.Context, who *caller, req *kmsg.JoinGroupRequest) *kmsg.JoinGroupResponse {
 	if err := who.onGroup(access.Read, req.Group); err != nil {
 		return &kmsg.JoinGroupResponse{ErrorCode: groupCode(err), Generation: -1}
 	}
-	join := roster.Join{
-		Member: roster.Member{
+	join := membership.Join{
+		Member: membership.Member{
 			ID: req.MemberID, InstanceID: orEmpty(req.InstanceID), ClientID: who.clientID, ClientHost: who.host,
 			SessionTimeout: millis(req.SessionTimeoutMillis), RebalanceTimeout: millis(req.RebalanceTimeoutMillis),
 		},
@@ -33,7 +33,7 @@ func (s *Server) joinGroup(ctx context.Context, who *caller, req *kmsg.JoinGroup
 	}
 	// A slice of the frame would keep all of it in memory, for as long as the member stays.
 	for _, p := range req.Protocols {
-		join.Protocols = append(join.Protocols, roster.Protocol{Name: p.Name, Metadata: bytes.Clone(p.Metadata)})
+		join.Protocols = append(join.Protocols, membership.Protocol{Name: p.Name, Metadata: bytes.Clone(p.Metadata)})
 	}
 	reply := s.cfg.Groups.Join(ctx, req.Group, join)
 

@@ -8,7 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 func (s *Server) leaveGroup(ctx context.Context, who *caller, req *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
@@ -16,12 +16,12 @@ func (s *Server) leaveGroup(ctx context.Context, who *caller, req *kmsg.LeaveGro
 		return &kmsg.LeaveGroupResponse{ErrorCode: groupCode(err)}
 	}
 	if req.Version < 3 {
-		each, err := s.cfg.Groups.Leave(ctx, req.Group, []roster.Caller{{MemberID: req.MemberID}})
+		each, err := s.cfg.Groups.Leave(ctx, req.Group, []membership.Caller{{MemberID: req.MemberID}})
 		return &kmsg.LeaveGroupResponse{ErrorCode: outcome(err, each, 0)}
 	}
-	members := make([]roster.Caller, len(req.Members))
+	members := make([]membership.Caller, len(req.Members))
 	for i, m := range req.Members {
-		members[i] = roster.Caller{MemberID: m.MemberID, InstanceID: orEmpty(m.InstanceID)}
+		members[i] = membership.Caller{MemberID: m.MemberID, InstanceID: orEmpty(m.InstanceID)}
 	}
 	each, err := s.cfg.Groups.Leave(ctx, req.Group, members)
 	resp := &kmsg.LeaveGroupResponse{ErrorCode: groupCode(err)}

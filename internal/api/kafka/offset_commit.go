@@ -7,8 +7,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
@@ -22,7 +22,7 @@ import (
 // A commitCall is an OffsetCommit that has been carried out, but not yet confirmed.
 type commitCall struct {
 	req     *kmsg.OffsetCommitRequest
-	member  roster.Caller
+	member  membership.Caller
 	denied  []error // for each topic
 	each    []error // for each partition of the other topics
 	err     error
@@ -50,7 +50,7 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 		if byKafkaJS {
 			// It drops a seek whose commit fails, and would undo that with its next commit.
 			// Once it has joined again, it goes by what is stored.
-			_, _ = groups.Leave(ctx, call.req.Group, []roster.Caller{call.member})
+			_, _ = groups.Leave(ctx, call.req.Group, []membership.Caller{call.member})
 		}
 	} else if kafkaJSWaits && time.Since(r.arrived) > group.MemberPatience {
 		// With a short timeout it has given up, and dropped its seek. If it has not, the
@@ -88,7 +88,7 @@ func (c *conn) beginCommit(r *request) error {
 	req, who := decoded.(*kmsg.OffsetCommitRequest), r.who
 	call := &commitCall{
 		req:    req,
-		member: roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation, KnowsNoEpochs: req.Version < 9},
+		member: membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation, KnowsNoEpochs: req.Version < 9},
 		denied: make([]error, len(req.Topics)),
 	}
 	var offsets []group.Offset
@@ -99,7 +99,7 @@ func (c *conn) beginCommit(r *request) error {
 		for _, p := range t.Partitions {
 			offsets = append(offsets, group.Offset{
 				Partition: group.Partition{Topic: t.Topic, Index: p.Partition},
-				Offset:    ledger.Offset{At: p.Offset, LeaderEpoch: p.LeaderEpoch, Metadata: orEmpty(p.Metadata)},
+				Offset:    groupstore.Offset{At: p.Offset, LeaderEpoch: p.LeaderEpoch, Metadata: orEmpty(p.Metadata)},
 			})
 		}
 	}

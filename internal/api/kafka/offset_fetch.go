@@ -13,11 +13,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
-var noCommit = ledger.Offset{At: -1, LeaderEpoch: -1}
+var noCommit = groupstore.Offset{At: -1, LeaderEpoch: -1}
 
 func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
 	resp := new(kmsg.OffsetFetchResponse)

@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
@@ -64,7 +64,7 @@ func (c *conn) spaceOut(r *request) {
 	}
 	if wait := time.Until(s.next); wait > 0 {
 		c.flush()
-		_ = catalog.Sleep(c.reading, wait) // a connection that is closing answers at once
+		_ = backoff.Sleep(c.reading, wait) // a connection that is closing answers at once
 	}
 	s.next = time.Now().Add(s.gapAfter(p.finished.Sub(r.arrived), int(c.unanswered.Load())))
 }

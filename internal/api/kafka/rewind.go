@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
@@ -44,6 +44,6 @@ func awaitRewinds(ctx context.Context, conns []*conn) {
 	ctx, cancel := context.WithTimeout(ctx, group.RewindLimit)
 	defer cancel()
 	for ctx.Err() == nil && slices.ContainsFunc(conns, (*conn).rewinding) {
-		_ = catalog.Sleep(ctx, group.RewindGap/20)
+		_ = backoff.Sleep(ctx, group.RewindGap/20)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 func (s *Server) syncGroup(ctx context.Context, who *caller, req *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
@@ -21,8 +21,8 @@ func (s *Server) syncGroup(ctx context.Context, who *caller, req *kmsg.SyncGroup
 	for _, a := range req.GroupAssignment {
 		assignments[a.MemberID] = bytes.Clone(a.MemberAssignment) // or it would keep the whole frame in memory
 	}
-	reply := s.cfg.Groups.Sync(ctx, req.Group, who.groups.mark, roster.Sync{
-		Caller:       roster.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation},
+	reply := s.cfg.Groups.Sync(ctx, req.Group, who.groups.mark, membership.Sync{
+		Caller:       membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation},
 		ProtocolType: orEmpty(req.ProtocolType), Protocol: orEmpty(req.Protocol),
 		Assignments: assignments,
 	})

@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
+	"github.com/tarnhq/tarn/internal/node/login"
 )
 
 // SlowBodies sends the schema registry, on 2,000 connections, all but the end of

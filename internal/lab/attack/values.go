@@ -14,7 +14,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
+	"github.com/tarnhq/tarn/internal/node/login"
 )
 
 // burstGap is the time between two bursts of values that are costly to fold.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tarnhq/tarn/internal/lab/check"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/check"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )

@@ -16,11 +16,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/check"
+	"github.com/tarnhq/tarn/internal/cli/check"
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
-	"github.com/tarnhq/tarn/internal/lab/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/lab/wire"
 	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 	"github.com/tarnhq/tarn/internal/node/certs"
 )

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
-	"github.com/tarnhq/tarn/internal/lab/up"
 )
 
 func must[T any](value T, err error) T {

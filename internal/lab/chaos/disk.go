@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 )
 

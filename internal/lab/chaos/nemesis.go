@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/s3"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/s3"
+	"github.com/tarnhq/tarn/internal/dev/up"
 )
 
 const controlTimeout = 2 * time.Second

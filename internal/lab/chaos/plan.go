@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
 )
 
 // Kind names a kind of fault.

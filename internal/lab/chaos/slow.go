@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
 )
 
 // clients stands for the load's end of a connection, as a node's name does for the other.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/lab/login"
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/node/login"
 )
 
 // The promises that Larkfield's traffic does not put to the test.

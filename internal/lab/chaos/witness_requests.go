@@ -10,8 +10,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
-	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 )
 
 var errIncomplete = errors.New("the reply lacks what was asked for")

@@ -8,8 +8,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/sr"
 
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
-	"github.com/tarnhq/tarn/internal/lab/up"
 )
 
 func TestOnlyACommitThatMayStillLandCanBeFetched(t *testing.T) {

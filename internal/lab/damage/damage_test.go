@@ -12,8 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/dev/s3/s3test"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/lab/s3/s3test"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"

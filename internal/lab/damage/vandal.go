@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -159,7 +160,7 @@ func (v *Vandal) Run(ctx, traffic context.Context, healed <-chan struct{}) {
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) bool { return catalog.Sleep(ctx, d) == nil }
+func sleep(ctx context.Context, d time.Duration) bool { return backoff.Sleep(ctx, d) == nil }
 
 // gap returns the time until the next fault.
 func (v *Vandal) gap() time.Duration {

@@ -3,7 +3,7 @@ package load
 import (
 	"net"
 
-	"github.com/tarnhq/tarn/internal/lab/up"
+	"github.com/tarnhq/tarn/internal/dev/up"
 )
 
 // For returns the settings that point a run at a Tarn cluster.

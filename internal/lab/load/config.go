@@ -17,9 +17,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/lab/wire"
 )
 
 // Workload is Larkfield's traffic or a variation of it.

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/lab/wire"
 )
 
 const (

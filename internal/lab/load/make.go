@@ -3,9 +3,9 @@ package load
 import (
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/prefetch"
-	"github.com/tarnhq/tarn/internal/lab/wire"
 )
 
 // A producer keeps no bytes. An event is a function of its id and time, so it

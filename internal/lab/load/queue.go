@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/prefetch"
 )
 

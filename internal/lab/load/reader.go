@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/wire"
+	"github.com/tarnhq/tarn/internal/cli/wire"
 )
 
 var errIncomplete = errors.New("the reply leaves out a partition")

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/lab/wire"
 )
 
 const (

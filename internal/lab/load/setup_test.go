@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 )
 
 func TestSetUpRetriesOnlyARegistryThatTimedOut(t *testing.T) {

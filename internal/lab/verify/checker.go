@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 )
 
 // Promise names one thing that the checker can find broken.

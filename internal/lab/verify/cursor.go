@@ -1,7 +1,7 @@
 package verify
 
 import (
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/lab/prefetch"
 )
 

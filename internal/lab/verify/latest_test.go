@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 )
 
 func TestLatestAgreesWithAMap(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 )
 
 // A run can be shared among several processes, each with a Checker. Any of

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/larkfield"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
 )
 
 // history is a planted run on a topic of one partition.

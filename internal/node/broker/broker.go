@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/api/bounded"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 )
 
 // leaveTime is how long a stopping broker goes on serving after it has left
@@ -56,7 +56,7 @@ func (b *Broker) Run(ctx context.Context) error {
 	}
 	defer p.helperCalls.Close()
 	cfg := &p.cfg
-	reporter := pulse.Reporter{Identity: cfg.identity(), Catalog: p.catalog, Cluster: p.member, Metrics: cfg.Gatherer, Ready: b.Ready}
+	reporter := nodestats.Reporter{Identity: cfg.identity(), Catalog: p.catalog, Cluster: p.member, Metrics: cfg.Gatherer, Ready: b.Ready}
 
 	// The parts outlive ctx, because the drain needs them.
 	var workers sync.WaitGroup

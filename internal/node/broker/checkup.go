@@ -8,10 +8,11 @@ import (
 	"strconv"
 
 	"github.com/tarnhq/tarn/internal/api/kafka"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/node/compactor"
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/health"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -31,7 +32,7 @@ func (p *parts) addCheckup(ctx context.Context) error {
 		gauges = append(gauges, checkup.Peers(self, p.runningBrokers, p.dialPing))
 	}
 	p.checkup = checkup.New(checkup.Config{
-		Role: string(pulse.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,
+		Role: string(nodestats.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,
 		Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		OnChange: func(standings *checkup.Standings) {
 			p.router.SetShares(
@@ -73,7 +74,7 @@ func (p *parts) runningNodes(ctx context.Context) (map[string][]string, error) {
 		name, _ := compactor.DecodeAnnouncement(item)
 		compactors = append(compactors, name)
 	}
-	return map[string][]string{string(pulse.Broker): brokers, string(pulse.Compactor): compactors}, nil
+	return map[string][]string{string(nodestats.Broker): brokers, string(nodestats.Compactor): compactors}, nil
 }
 
 func (p *parts) dialPing(ctx context.Context, node health.Node) (checkup.Pinger, error) {
@@ -110,7 +111,7 @@ func whenAvoided(ctx context.Context, router routing, dismiss func()) {
 	for wasAvoided := router.Avoided(); ctx.Err() == nil; {
 		changed := router.Changed()
 		avoided := router.Avoided()
-		if avoided && !wasAvoided && catalog.Sleep(ctx, leaveTime) == nil {
+		if avoided && !wasAvoided && backoff.Sleep(ctx, leaveTime) == nil {
 			// A broker that is back in the routing after the wait has new clients, who must stay.
 			if avoided = router.Avoided(); avoided {
 				dismiss()

@@ -11,13 +11,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tarnhq/tarn/internal/api/iceberg"
 	"github.com/tarnhq/tarn/internal/api/kafka"
-	"github.com/tarnhq/tarn/internal/api/rest"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -35,7 +35,7 @@ type Config struct {
 	// Engines is how query engines are told to reach the Store.
 	Engines objstore.S3Config
 	// Lender, if set, gets engines keys to one table at a time.
-	Lender rest.Lender
+	Lender iceberg.Lender
 
 	// These reach other brokers. See the Dial of relay.Config and of route.Config.
 	DialRelay   func(ctx context.Context, address string) (net.Conn, error)
@@ -49,7 +49,7 @@ type Config struct {
 	// Security is nil in an open cluster.
 	Security *Security
 
-	// These are for the console, and may be left out. See console.Config and pulse.Reporter.
+	// These are for the console, and may be left out. See console.Config and nodestats.Reporter.
 	SQL          string
 	SQLTransport http.RoundTripper
 	Members      func(context.Context) []catalog.Member
@@ -101,9 +101,9 @@ func (c *Config) awaitAccepted(ctx context.Context) error {
 	return nil
 }
 
-func (c *Config) identity() pulse.Identity {
-	return pulse.Identity{
-		Role: pulse.Broker, Name: nameOf(c.Self.ID),
+func (c *Config) identity() nodestats.Identity {
+	return nodestats.Identity{
+		Role: nodestats.Broker, Name: nameOf(c.Self.ID),
 		Address: net.JoinHostPort(c.Self.Host, strconv.Itoa(int(c.Self.Port))), Zone: c.Self.Zone,
 	}
 }

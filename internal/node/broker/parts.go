@@ -14,10 +14,10 @@ import (
 	"github.com/tarnhq/tarn/internal/api/bounded"
 	"github.com/tarnhq/tarn/internal/api/console"
 	"github.com/tarnhq/tarn/internal/api/gate"
+	"github.com/tarnhq/tarn/internal/api/iceberg"
 	"github.com/tarnhq/tarn/internal/api/kafka"
 	"github.com/tarnhq/tarn/internal/api/nodes"
 	"github.com/tarnhq/tarn/internal/api/registry"
-	"github.com/tarnhq/tarn/internal/api/rest"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
@@ -78,7 +78,7 @@ type parts struct {
 	routes  *gate.Router
 	console *console.Console
 
-	helperCalls *rest.PartsClient
+	helperCalls *iceberg.PartsClient
 }
 
 // assemble waits for the catalog and the store. Nothing runs yet when it returns.
@@ -232,7 +232,7 @@ func (p *parts) addHTTP() {
 	}, func() float64 {
 		return float64(p.topics.Current().UnreadableKeys() + schemas.Current().UnreadableKeys())
 	})
-	p.helperCalls = rest.NewPartsClient(cfg.DialHelper)
+	p.helperCalls = iceberg.NewPartsClient(cfg.DialHelper)
 	tables := live.New(live.Config{
 		Catalog: p.catalog, Store: cfg.Store, Bucket: cfg.Engines.Bucket, Cluster: p.member, Topics: p.topics, Schemas: schemas, Now: cfg.Now,
 		LayoutRoom:  &fold.LayoutRoom{Catalog: p.catalog, Limits: cfg.Limits},
@@ -241,8 +241,8 @@ func (p *parts) addHTTP() {
 	})
 	p.routes = gate.New(gate.Config{Access: p.users, Now: cfg.Now, Registerer: cfg.Registerer})
 	planner := scanplan.New(snapshot.NewReader(cfg.Store, cfg.Engines.Bucket))
-	rest.Mount(p.routes, rest.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
-	rest.MountParts(p.routes, tables.Help)
+	iceberg.Mount(p.routes, iceberg.Config{Topics: p.topics, Tables: tables, Planner: planner, S3: cfg.Engines, Lender: cfg.Lender, Logger: cfg.Logger})
+	iceberg.MountParts(p.routes, tables.Help)
 	registry.Mount(p.routes, registry.Config{
 		Schemas: schemas, AwaitTranscript: p.recorder.AwaitChange, HeldUp: p.heldUp, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
@@ -43,7 +43,7 @@ func (s *stint) wanted() bool { return !s.over.Load() }
 // band several times within one round, and it would stand still for that long.
 func (s *stint) end(ctx context.Context) {
 	s.over.Store(true)
-	_ = catalog.Sleep(ctx, fold.Period)
+	_ = backoff.Sleep(ctx, fold.Period)
 	s.stop()
 }
 

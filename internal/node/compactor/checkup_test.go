@@ -11,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/health"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -28,7 +28,7 @@ var slownesses = map[string]func(*node){
 }
 
 func (s *scene) standings() *checkup.Standings {
-	standings, err := checkup.Read(s.t.Context(), s.catalog, string(pulse.Compactor))
+	standings, err := checkup.Read(s.t.Context(), s.catalog, string(nodestats.Compactor))
 	s.must(err)
 	return standings
 }
@@ -139,7 +139,7 @@ func TestDrainedCompactorWorksOnlyIfNoOtherDoes(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
 		owner, other := byRank()
-		s.must(checkup.SetDrained(s.t.Context(), s.member, string(pulse.Compactor), owner, true))
+		s.must(checkup.SetDrained(s.t.Context(), s.member, string(nodestats.Compactor), owner, true))
 		healthy := s.start(other)
 		time.Sleep(time.Second)
 		drained := s.start(owner)

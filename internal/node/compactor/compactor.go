@@ -26,7 +26,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -34,8 +34,8 @@ import (
 	"github.com/tarnhq/tarn/internal/table/commit"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/merge"
-	"github.com/tarnhq/tarn/internal/table/sweep"
 )
 
 // Config is what a Compactor needs.
@@ -64,7 +64,7 @@ type Config struct {
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	Gatherer   prometheus.Gatherer // see pulse.Reporter
+	Gatherer   prometheus.Gatherer // see nodestats.Reporter
 }
 
 // share returns a percentage of the memory. The shares come to less than the
@@ -143,7 +143,7 @@ func (c *Compactor) run(ctx context.Context) error {
 		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Damaged: damaged.Add, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	monitor := checkup.New(checkup.Config{
-		Role: string(pulse.Compactor), Self: health.Node{Name: cfg.Name}, Catalog: cat, Cluster: member, Nodes: crew.nodes, Busy: crew.busy,
+		Role: string(nodestats.Compactor), Self: health.Node{Name: cfg.Name}, Catalog: cat, Cluster: member, Nodes: crew.nodes, Busy: crew.busy,
 		Activity: activity, Gauges: gauges(activity.Gauges(cfg.Store, cfg.RawCatalog), folder),
 		OnChange: crew.setStandings, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
@@ -166,7 +166,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sweeper := sweep.New(sweep.Config{
+	sweeper := gc.New(gc.Config{
 		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record,
 		Mine: func() bool { return crew.Owns("sweep") }, Unattended: crew.isEmpty, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
@@ -183,8 +183,8 @@ func (c *Compactor) run(ctx context.Context) error {
 		Mine: func() bool { return crew.Owns("producers") }, Past: cfg.Past, Logger: cfg.Logger,
 	}
 
-	reporter := pulse.Reporter{
-		Identity: pulse.Identity{Role: pulse.Compactor, Name: cfg.Name}, Catalog: cat, Cluster: member, Metrics: cfg.Gatherer, Ready: c.Ready,
+	reporter := nodestats.Reporter{
+		Identity: nodestats.Identity{Role: nodestats.Compactor, Name: cfg.Name}, Catalog: cat, Cluster: member, Metrics: cfg.Gatherer, Ready: c.Ready,
 	}
 
 	parts, ctx := errgroup.WithContext(ctx)

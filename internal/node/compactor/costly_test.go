@@ -12,12 +12,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -35,7 +35,7 @@ func (s slowFiles) Put(ctx context.Context, name string, data []byte) error {
 	if strings.HasPrefix(name, snapshot.Folder(s.of.ID)+"data/") {
 		s.uploading.Add(1)
 		defer s.uploading.Add(-1)
-		if err := catalog.Sleep(ctx, s.takes); err != nil {
+		if err := backoff.Sleep(ctx, s.takes); err != nil {
 			return err
 		}
 	}

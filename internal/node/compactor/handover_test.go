@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -29,7 +30,7 @@ func TestBandThatMovesFinishesItsRoundAndStartsNoOther(t *testing.T) {
 		s.start(other).store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
 			if strings.HasPrefix(call.Name, segment.Folder) {
 				began()
-				if err := catalog.Sleep(ctx, fold.Period/2); err != nil {
+				if err := backoff.Sleep(ctx, fold.Period/2); err != nil {
 					return err
 				}
 			}

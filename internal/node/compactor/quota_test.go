@@ -11,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/gc"
 )
 
 func (s *scene) storedBytes() (bytes int64) {
@@ -55,7 +55,7 @@ func TestAStoreAtItsQuotaIsFreedByWhatWasAlreadyJudged(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 
 		remove(early)
-		for len(s.objects(sweep.Folder)) == 0 {
+		for len(s.objects(gc.Folder)) == 0 {
 			time.Sleep(100 * time.Millisecond)
 		}
 		s.fillUp(nodes...)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -17,7 +18,7 @@ import (
 
 func slowUploads(ctx context.Context, c objstore.Call, do func() error) error {
 	if c.Op == objstore.OpPut && strings.HasPrefix(c.Name, snapshot.Root) {
-		if err := catalog.Sleep(ctx, 29*time.Second); err != nil {
+		if err := backoff.Sleep(ctx, 29*time.Second); err != nil {
 			return err
 		}
 	}

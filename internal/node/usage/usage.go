@@ -17,9 +17,9 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -44,7 +44,7 @@ func Read(ctx context.Context, c *cluster.Cluster, log *slog.Logger) ([]Account,
 	if err != nil {
 		return nil, err
 	}
-	heads, err := ledger.AllHeads(ctx, c.Catalog())
+	heads, err := groupstore.AllHeads(ctx, c.Catalog())
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func Read(ctx context.Context, c *cluster.Cluster, log *slog.Logger) ([]Account,
 	for name, head := range heads {
 		a := of(head.Charge.User)
 		a.Groups++
-		a.GroupBytes += max(head.Charge.Bytes, ledger.LeastBytes(name))
+		a.GroupBytes += max(head.Charge.Bytes, groupstore.LeastBytes(name))
 	}
 	var accounts []Account
 	for _, user := range slices.Sorted(maps.Keys(byUser)) {
@@ -112,13 +112,13 @@ func PlanSchemas(ctx context.Context, c *cluster.Cluster, user, subjectPrefix st
 
 // PlanGroups returns the groups without members that are a user's and begin with a prefix. Either may be empty.
 func PlanGroups(ctx context.Context, c *cluster.Cluster, user, prefix string) (names []string, _ error) {
-	heads, err := ledger.AllHeads(ctx, c.Catalog())
+	heads, err := groupstore.AllHeads(ctx, c.Catalog())
 	if err != nil {
 		return nil, err
 	}
 	for name, head := range heads {
 		selected := (user == "" || head.Charge.User == user) && strings.HasPrefix(name, prefix)
-		if selected && head.Summary.Phase == roster.Empty {
+		if selected && head.Summary.Phase == membership.Empty {
 			names = append(names, name)
 		}
 	}
@@ -129,7 +129,7 @@ func PlanGroups(ctx context.Context, c *cluster.Cluster, user, prefix string) (n
 // DeleteGroups deletes those of the groups that still have no members. To a coordinator
 // that holds one in memory, this is another broker that has taken the group over.
 func DeleteGroups(ctx context.Context, c *cluster.Cluster, names []string) error {
-	self := ledger.Owner{Broker: -1, Process: rand.Text()[:12]}
+	self := groupstore.Owner{Broker: -1, Process: rand.Text()[:12]}
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(maxParallelDeletes)
 	for _, name := range names {
@@ -149,13 +149,13 @@ func DeleteGroups(ctx context.Context, c *cluster.Cluster, names []string) error
 	return all.Wait()
 }
 
-func deleteGroup(ctx context.Context, c *cluster.Cluster, self ledger.Owner, name string) error {
-	l, err := ledger.Read(ctx, c.Catalog(), name)
+func deleteGroup(ctx context.Context, c *cluster.Cluster, self groupstore.Owner, name string) error {
+	l, err := groupstore.Read(ctx, c.Catalog(), name)
 	if err != nil || !l.Exists() || l.Roster.Len() > 0 {
 		return err
 	}
 	l.Claim(self)
-	return l.Delete(func(w ledger.Write) (catalog.Revision, error) {
+	return l.Delete(func(w groupstore.Write) (catalog.Revision, error) {
 		result, err := c.Commit(ctx, cluster.NoObjects, catalog.Txn{If: w.If, Then: w.Then})
 		return result.Revision, err
 	})

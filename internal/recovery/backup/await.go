@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -180,7 +181,7 @@ func (r *Recorder) await(ctx context.Context, done func(*cursor) bool) error {
 				// The cursor is lost or damaged, and the hints give nobody a reason to store another.
 				r.turn.want(stored.readAt)
 			}
-			if catalog.Sleep(ctx, transcriptEvery/10) != nil {
+			if backoff.Sleep(ctx, transcriptEvery/10) != nil {
 				return errors.Join(ctx.Err(), err)
 			}
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -851,7 +852,7 @@ func TestATranscriptThatTimesOutIsLoggedOnlyIfThatGoesOn(t *testing.T) {
 				if call.Op != objstore.OpPut || !strings.HasPrefix(call.Name, Folder) || timeouts.Add(-1) < 0 {
 					return do()
 				}
-				_ = catalog.Sleep(ctx, 9*time.Second)
+				_ = backoff.Sleep(ctx, 9*time.Second)
 				return context.DeadlineExceeded
 			})
 			s.run(n)

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -27,9 +27,11 @@ func (f *Found) carryOver(newest *assembly) {
 	}
 	put(f.Root.Items)
 
-	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool { return schema.Keys.Contains(key) || ledger.Keys.Contains(key) })
+	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool {
+		return schema.Keys.Contains(key) || groupstore.Keys.Contains(key)
+	})
 	put(newest.registryAfter(f.Root))
-	put(newest.sound(ledger.Keys, 0))
+	put(newest.sound(groupstore.Keys, 0))
 
 	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool { return isDrain(key) })
 	for _, drains := range checkup.DrainKeys {

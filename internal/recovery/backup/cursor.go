@@ -8,8 +8,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -44,7 +44,7 @@ func firstCursor(l level.Level) cursor {
 
 // holdsBackRestore reports whether a restore needs older events' objects for as long
 // as a key is owed.
-func holdsBackRestore(key string) bool { return !ledger.Keys.Contains(key) }
+func holdsBackRestore(key string) bool { return !groupstore.Keys.Contains(key) }
 
 // has reports whether a restore would bring back a lane's entries up to a position, for a topic
 // as of a change. For want of a value, a restore takes the topics from before that, and carries

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -485,13 +485,13 @@ func TestTheDeletionOfAGroupThatOnlyABackupHasSeenIsRecorded(t *testing.T) {
 		s := newScene(t, level.Newest)
 		n := s.node(false)
 		must(0, n.Record(s.ctx))
-		send := func(write ledger.Write) (catalog.Revision, error) {
+		send := func(write groupstore.Write) (catalog.Revision, error) {
 			result, err := n.member.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Parts: []catalog.Part{write.Part}})
 			return result.Revision, err
 		}
 		topics := must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Current()
-		group := must(ledger.Read(s.ctx, s.catalog, "g"))
-		must(0, group.Offsets.Set(ledger.Partition{Topic: topics.ByName("t").ID}, ledger.Offset{At: 4}))
+		group := must(groupstore.Read(s.ctx, s.catalog, "g"))
+		must(0, group.Offsets.Set(groupstore.Partition{Topic: topics.ByName("t").ID}, groupstore.Offset{At: 4}))
 		must(group.Save(topics, 1, send))
 		must(0, n.backUp(s.ctx, false))
 		must(0, group.Delete(send))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -52,7 +53,7 @@ func (b *bucketCheck) verifyEnd(ctx context.Context) error {
 	})
 	if errors.Is(err, objstore.ErrNotFound) {
 		return fmt.Errorf("%s and %s are missing, as from a copy that is not finished (finish it; only if this is no copy, store an empty object named %[2]s and run `tarn repair`): %[3]w", last, EndObject, cluster.ErrOldBucket)
-	} else if isLost(err) {
+	} else if damage.Is(err) {
 		return nil // it is there, though empty
 	}
 	return err

@@ -11,8 +11,8 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -233,7 +233,7 @@ func (a *assembly) list(im *Image) {
 func (a *assembly) offer(s source, item catalog.Item) {
 	w := a.lacking[item.Key]
 	_, have := a.items[item.Key]
-	isChunk := !have && ledger.LogKeys.Contains(item.Key)
+	isChunk := !have && groupstore.LogKeys.Contains(item.Key)
 	isExact := w != nil && item.Revision == w.Revision
 	isOlder := w != nil && item.Revision < w.Revision && item.Revision > w.older.Revision
 	if !isChunk && !isExact && !isOlder {
@@ -266,7 +266,7 @@ func (im *Image) horizon() cluster.Generation {
 
 // standsAlone reports whether a key may go back while all others stay.
 func standsAlone(key string) bool {
-	return tableKeys.Contains(key) || checkpointKeys.Contains(key) || ledger.Keys.Contains(key) || slices.Contains(cluster.GenerationKeys, key)
+	return tableKeys.Contains(key) || checkpointKeys.Contains(key) || groupstore.Keys.Contains(key) || slices.Contains(cluster.GenerationKeys, key)
 }
 
 // unmet returns the lacking values that the first Image cannot do without, oldest first.

@@ -11,9 +11,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -32,7 +32,7 @@ var (
 		checkpointKeys,
 		cluster.Keys,
 		entryKeys,
-		ledger.Keys,
+		groupstore.Keys,
 		catalog.Prefix(index.LayoutPrefix),
 		catalog.Prefix("quotas/"),
 		schema.Keys,
@@ -65,7 +65,7 @@ func RecordedKeys() []catalog.Range { return slices.Clone(recorded) }
 func OwnKeys() []catalog.Range { return slices.Concat(recorded, transient) }
 
 // unrecorded are the keys of recorded families that belong to one catalog only.
-var unrecorded = append(keysOf(cluster.VouchingKeys), catalog.Key(access.TokenKey), ledger.GraveKeys)
+var unrecorded = append(keysOf(cluster.VouchingKeys), catalog.Key(access.TokenKey), groupstore.GraveKeys)
 
 func keysOf(keys []string) (ranges []catalog.Range) {
 	for _, key := range keys {
@@ -81,7 +81,7 @@ var (
 
 	// listedRanges are the keys that the transcript names in every Image. Those of
 	// logs are too many for that, and never change, so it has each only when it is new.
-	listedRanges = without(recorded, append([]catalog.Range{entryKeys, ledger.LogKeys}, unrecorded...))
+	listedRanges = without(recorded, append([]catalog.Range{entryKeys, groupstore.LogKeys}, unrecorded...))
 	// rootRanges are the keys of a recovery root. Programs of level 1 depend on them.
 	rootRanges = without([]catalog.Range{
 		access.Keys, cluster.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys, tableKeys, topic.Keys,

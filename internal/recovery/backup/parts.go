@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -41,7 +41,7 @@ const (
 var (
 	partFormat = envelope.Format{Tag: "BP", Version: 1}
 	// bulkRanges are the families that clients can make large, and that a backup need not look into.
-	bulkRanges = without([]catalog.Range{ledger.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys}, unrecorded)
+	bulkRanges = without([]catalog.Range{groupstore.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys}, unrecorded)
 )
 
 func touchesBulk(keys catalog.Range) bool {

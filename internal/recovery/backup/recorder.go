@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -110,7 +111,7 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	verifyAfterAbsences(cfg.Cluster, cfg.Store)
 	bucket := &bucketCheck{cluster: cfg.Cluster, store: cfg.Store}
 	cfg.Cluster.CheckBeforeTakeover(bucket.verify)
-	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
+	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	for {
 		// No deadline: the listing is long after compactors have been away for hours.
 		err := VerifyCatalog(ctx, cfg.Cluster, cfg.Store)
@@ -127,7 +128,7 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 			bucket.storeEnd(ctx)
 			return NewRecorder(cfg), nil
 		}
-		if isFatal(err) || backoff.Wait(ctx) != nil {
+		if isFatal(err) || retry.Wait(ctx) != nil {
 			return nil, err
 		}
 		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
@@ -161,17 +162,17 @@ func (r *Recorder) Run(ctx context.Context) error {
 // transcribe takes the turn when that is due, and writes Images while it has it.
 func (r *Recorder) transcribe(ctx context.Context) error {
 	for r.cfg.Cluster.ReadOnly() {
-		if catalog.Sleep(ctx, transcriptEvery) != nil {
+		if backoff.Sleep(ctx, transcriptEvery) != nil {
 			return nil
 		}
 	}
 	// Whoever made the last commits may have died together with the holder of the turn.
-	for backoff := (catalog.Backoff{Min: transcriptEvery, Max: time.Second}); ; {
+	for retry := (backoff.Backoff{Min: transcriptEvery, Max: time.Second}); ; {
 		if stored, err := r.readCursor(ctx); err == nil && r.turn.mirror.Sync(ctx) == nil {
 			r.turn.want(stored.readAt)
 			break
 		}
-		if backoff.Wait(ctx) != nil {
+		if retry.Wait(ctx) != nil {
 			return nil
 		}
 	}
@@ -207,7 +208,7 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	if _, due := r.turn.dueIn(preferred); due && !held {
 		// Done with the turn in hand, this would make the others lose patience.
 		if err := r.settleAbsences(ctx); err != nil {
-			_ = catalog.Sleep(ctx, pause)
+			_ = backoff.Sleep(ctx, pause)
 			return err
 		}
 	}
@@ -236,7 +237,7 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 		}
 		return nil
 	}
-	_ = catalog.Sleep(ctx, pause-time.Since(began))
+	_ = backoff.Sleep(ctx, pause-time.Since(began))
 	return err
 }
 

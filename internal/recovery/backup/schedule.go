@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -40,7 +41,7 @@ const (
 func (r *Recorder) keepMarks(ctx context.Context) error {
 	var marked catalog.Revision
 	var patience catalog.Patience
-	for catalog.Sleep(ctx, markEvery) == nil {
+	for backoff.Sleep(ctx, markEvery) == nil {
 		held, _ := r.turn.held()
 		through := r.turn.current().through
 		if !held || through == marked || r.cfg.Cluster.Level() < level.Stamps {
@@ -63,7 +64,7 @@ func (r *Recorder) keepMarks(ctx context.Context) error {
 func (r *Recorder) keepBackups(ctx context.Context) error {
 	var due [whenQuiet + 1]time.Time
 	var settled catalog.Revision // how far the transcript was when it last needed no backup
-	for catalog.Sleep(ctx, time.Second) == nil {
+	for backoff.Sleep(ctx, time.Second) == nil {
 		held, heldFor := r.turn.held()
 		h := r.turn.current()
 		now := onSchedule

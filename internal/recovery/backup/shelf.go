@@ -13,8 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -331,7 +333,7 @@ type fetched struct {
 
 // isLost tells an Image that can be passed over from a store that does not answer.
 func (f fetched) isLost() bool {
-	return errors.Is(f.err, envelope.ErrCorrupt) || errors.Is(f.err, objstore.ErrNotFound)
+	return damage.Is(f.err)
 }
 
 // fetch yields the sources in order, with their Images. It reads further ahead
@@ -358,19 +360,15 @@ func fetch(ctx context.Context, store objstore.Store, sources []source) iter.Seq
 	}
 }
 
-func isLost(err error) bool {
-	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
-}
-
 // Insist repeats a read that finds an object damaged or missing. The object itself may be
 // sound, and a restore gives up whatever it cannot read.
 func Insist(ctx context.Context, read func() error) error {
 	for try := 1; ; try++ {
 		err := read()
-		if !isLost(err) || try == readTries {
+		if !damage.Is(err) || try == readTries {
 			return err
 		}
-		if err := catalog.Sleep(ctx, readPause); err != nil {
+		if err := backoff.Sleep(ctx, readPause); err != nil {
 			return err
 		}
 	}

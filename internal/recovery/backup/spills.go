@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
@@ -111,7 +112,7 @@ func (r *Recorder) copySpill(ctx context.Context, spill lane.Spill) error {
 		return r.cfg.Store.Put(ctx, CopyOf(spill).Object, data)
 	}
 	written, _ := cluster.GenerationOf(spill.Object)
-	if isLost(err) && r.cfg.Cluster.Generation() > written.After(waitForMending) {
+	if damage.Is(err) && r.cfg.Cluster.Generation() > written.After(waitForMending) {
 		return nil
 	}
 	// Not wrapped, or it would be reported as damage in the catalog.

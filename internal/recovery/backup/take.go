@@ -14,9 +14,9 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -64,7 +64,7 @@ func TakeRemains(ctx context.Context, cat catalog.Reader) (*Image, error) {
 
 // takeBackup also returns the revision that it read at. It leaves out the values that are stored already.
 func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored storedValues) (*Image, catalog.Revision, error) {
-	view, err := stored.readRest(ctx, cat, append(slices.Clone(listedAt(level.Newest)), ledger.LogKeys))
+	view, err := stored.readRest(ctx, cat, append(slices.Clone(listedAt(level.Newest)), groupstore.LogKeys))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -365,7 +365,7 @@ func (d *draft) readGraves(ctx context.Context) error {
 	if d.news || d.after.level < level.Transcript {
 		return nil
 	}
-	view, err := d.catalog.Read(ctx, d.image.Revision, keysOnly([]catalog.Range{ledger.GraveKeys})...)
+	view, err := d.catalog.Read(ctx, d.image.Revision, keysOnly([]catalog.Range{groupstore.GraveKeys})...)
 	if err != nil {
 		return err
 	}
@@ -485,7 +485,7 @@ func (d *draft) readGroupLogs(ctx context.Context) error {
 		if item.Revision <= d.image.Since {
 			continue
 		}
-		if log, isHead := ledger.LogOf(item.Key); isHead {
+		if log, isHead := groupstore.LogOf(item.Key); isHead {
 			logs = append(logs, log)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -155,7 +156,7 @@ func (s Store) getSteadily(ctx context.Context, name string, r objstore.Range) (
 		if agreed == steadyAnswers {
 			return data, err
 		}
-		if err := catalog.Sleep(ctx, steadyPause); err != nil {
+		if err := backoff.Sleep(ctx, steadyPause); err != nil {
 			return nil, err
 		}
 	}

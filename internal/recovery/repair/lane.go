@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -14,7 +15,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // remakePoll is how often a repair looks whether a broker has made a checkpoint.
@@ -202,7 +202,7 @@ func (l *laneLook) askBrokers(ctx context.Context, head lane.Position) error {
 	}
 	defer l.hint(ctx, l.id.RemakeKey())()
 	for began := time.Now(); time.Since(began) <= cluster.IDBlockLife; {
-		if err := catalog.Sleep(ctx, remakePoll); err != nil {
+		if err := backoff.Sleep(ctx, remakePoll); err != nil {
 			return err
 		}
 		now, err := l.log.ReadCheckpoint(ctx, l.id)

@@ -33,6 +33,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -348,7 +349,7 @@ func (r *run) settle(ctx context.Context, s subject) error {
 	suspects := map[string]bool{}
 	awaited := map[string]bool{} // the sacrifices of the look before the last wait
 	isNews := func(sacrifice string) bool { return !awaited[sacrifice] }
-	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
+	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	outages := 0
 	var lastErr error
 	for range maxAttempts {
@@ -407,7 +408,7 @@ func (r *run) settle(ctx context.Context, s subject) error {
 		default:
 			outages++
 		}
-		if err := backoff.Wait(ctx); err != nil {
+		if err := retry.Wait(ctx); err != nil {
 			return err
 		}
 	}
@@ -423,7 +424,7 @@ func (r *run) awaitSecondLook(ctx context.Context, s subject) error {
 		<-r.turn
 		defer func() { r.turn <- struct{}{} }()
 	}
-	return catalog.Sleep(ctx, secondLookAfter)
+	return backoff.Sleep(ctx, secondLookAfter)
 }
 
 // sync learns the generation for new names, and the format level.

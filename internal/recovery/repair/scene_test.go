@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
-	"github.com/tarnhq/tarn/internal/lab/check"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -22,7 +22,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
@@ -124,8 +124,8 @@ func (s *scene) merge(from, to int) string {
 	return p.Object
 }
 
-func (s *scene) sweeper() *sweep.Sweeper {
-	return sweep.New(sweep.Config{Catalog: s.Catalog, Store: s.Store, Bucket: tabletest.Bucket, Cluster: s.Cluster, Logger: s.Logger})
+func (s *scene) sweeper() *gc.Sweeper {
+	return gc.New(gc.Config{Catalog: s.Catalog, Store: s.Store, Bucket: tabletest.Bucket, Cluster: s.Cluster, Logger: s.Logger})
 }
 
 // sweep deletes all that nothing names, as far as the damage lets it.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 // Suspects are the lanes or topics in which a node's own work has met damage.
@@ -44,7 +44,7 @@ func (s *Suspects[T]) Serve(ctx context.Context, pause time.Duration, mend func(
 			return
 		}
 		mend(s.take())
-		if catalog.Sleep(ctx, pause) != nil {
+		if backoff.Sleep(ctx, pause) != nil {
 			return
 		}
 	}

@@ -18,9 +18,10 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -114,11 +115,6 @@ func (b *builder) report(err error) {
 	b.trouble = append(b.trouble, err)
 }
 
-// isDamage tells an object that cannot be had from a store that does not answer.
-func isDamage(err error) bool {
-	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
-}
-
 // survey lists the bucket, and starts the generations above all that it holds.
 func (b *builder) survey(ctx context.Context) (err error) {
 	if b.objects, err = sizes(ctx, b.store, ""); err != nil {
@@ -138,7 +134,7 @@ func (b *builder) survey(ctx context.Context) (err error) {
 func (b *builder) copyKeys(ctx context.Context) error {
 	var copied, remade []catalog.Item
 	for _, item := range b.Root.Items {
-		if cluster.Keys.Contains(item.Key) || ledger.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix) {
+		if cluster.Keys.Contains(item.Key) || groupstore.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix) {
 			remade = append(remade, item)
 		} else {
 			copied = append(copied, item)
@@ -176,7 +172,7 @@ func (b *builder) isGone(ctx context.Context, object string) (bool, error) {
 		return false, nil
 	}
 	_, err := b.store.Get(ctx, object, objstore.Range{Length: 1})
-	if isDamage(err) {
+	if damage.Is(err) {
 		return true, nil
 	}
 	return false, err
@@ -218,7 +214,7 @@ func (b *builder) readTable(ctx context.Context, t *table) (err error) {
 		check(t.root.Iceberg.List)
 		return b.index.Objects(ctx, t.root, check)
 	})
-	if isDamage(err) {
+	if damage.Is(err) {
 		b.leaveToRepair(t, err)
 	} else if err != nil {
 		return err
@@ -228,7 +224,7 @@ func (b *builder) readTable(ctx context.Context, t *table) (err error) {
 	t.ends = make(index.Offsets, t.Partitions)
 	t.unbroken = make(index.Offsets, t.Partitions)
 	err = backup.Insist(ctx, func() error { return b.readHead(ctx, t) })
-	if isDamage(err) {
+	if damage.Is(err) {
 		t.headless = true
 		return nil
 	}
@@ -262,7 +258,7 @@ func (b *builder) limitStarts(ctx context.Context) error {
 	for _, t := range b.tables {
 		err := backup.Insist(ctx, func() error { return b.limitStartsOf(ctx, t) })
 		// With holes no partition gets shorter, so its start can stay unread.
-		if isDamage(err) && b.leavesHoles() {
+		if damage.Is(err) && b.leavesHoles() {
 			b.leaveToRepair(t, err)
 		} else if err != nil {
 			return err
@@ -286,11 +282,11 @@ func (b *builder) limitStartsOf(ctx context.Context, t *table) (err error) {
 
 // carryGroups takes a group whose log has a gap from the backup instead.
 func (b *builder) carryGroups(ctx context.Context) error {
-	heads, err := ledger.AllHeads(ctx, b.old)
+	heads, err := groupstore.AllHeads(ctx, b.old)
 	if err != nil {
 		return err
 	}
-	end := func(p ledger.Partition) (int64, bool) {
+	end := func(p groupstore.Partition) (int64, bool) {
 		if t := b.tables[p.Topic]; t != nil && t.Has(p.Index) {
 			return int64(t.ends[p.Index]), true
 		}
@@ -302,10 +298,10 @@ func (b *builder) carryGroups(ctx context.Context) error {
 	}
 	nowMs := b.epoch.Clock().UnixMilli()
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
-		lowered, err := ledger.Carry(ctx, b.old, b.keys, b.topics, name, nowMs, end)
+		lowered, err := groupstore.Carry(ctx, b.old, b.keys, b.topics, name, nowMs, end)
 		if errors.Is(err, envelope.ErrCorrupt) {
 			b.report(fmt.Errorf("%w; its offsets are as of the backup, if that has it", err))
-			lowered, err = ledger.Carry(ctx, backedUp, b.keys, b.topics, name, nowMs, end)
+			lowered, err = groupstore.Carry(ctx, backedUp, b.keys, b.topics, name, nowMs, end)
 		}
 		if errors.Is(err, envelope.ErrCorrupt) {
 			b.report(fmt.Errorf("%w; it is left out", err))
@@ -323,7 +319,7 @@ func (b *builder) backedUpGroups(ctx context.Context) (*catalog.Memory, error) {
 	if b.Backup == nil {
 		return groups, nil
 	}
-	return groups, putAll(ctx, groups, nil, b.Backup.In(ledger.Keys))
+	return groups, putAll(ctx, groups, nil, b.Backup.In(groupstore.Keys))
 }
 
 func (b *builder) segments() (count int, bytes int64) {

@@ -11,9 +11,9 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -265,9 +265,9 @@ func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testin
 		w.commitOffset("g", 1)
 		w.record()
 		w.commitOffset("g", 0)
-		view := must(w.Catalog.Read(w.ctx, catalog.Latest, ledger.Keys))
+		view := must(w.Catalog.Read(w.ctx, catalog.Latest, groupstore.Keys))
 		head := view.Ranges[0][slices.IndexFunc(view.Ranges[0], func(item catalog.Item) bool {
-			_, isHead := ledger.LogOf(item.Key)
+			_, isHead := groupstore.LogOf(item.Key)
 			return isHead
 		})]
 		must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(head.Key, []byte("?"))}}))
@@ -277,7 +277,7 @@ func TestAResetThatIsConfirmedWhileItsGroupIsDamagedOutlivesTheCatalog(t *testin
 			w.record()
 		}
 		w.Must(w.recorder.AwaitRevision(w.ctx, view.Revision))
-		confirmed := w.recorder.Holds(view.Revision, ledger.KeysOf("g")) // what a coordinator waits for
+		confirmed := w.recorder.Holds(view.Revision, groupstore.KeysOf("g")) // what a coordinator waits for
 
 		w.restoreDespiteDamage()
 		if at := w.offsetOf("g"); confirmed != mended || confirmed && at != 0 {

@@ -9,18 +9,18 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/checkup"
-	"github.com/tarnhq/tarn/internal/state/pulse"
+	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
-func (w *world) setDrained(role pulse.Role, name string, drained bool) {
+func (w *world) setDrained(role nodestats.Role, name string, drained bool) {
 	w.Must(checkup.SetDrained(w.ctx, w.Cluster, string(role), name, drained))
 }
 
 func (w *world) checkDrained(want ...string) error {
 	var got []string
-	for _, role := range []pulse.Role{pulse.Broker, pulse.Compactor} {
+	for _, role := range []nodestats.Role{nodestats.Broker, nodestats.Compactor} {
 		standings := must(checkup.Read(w.ctx, w.Catalog, string(role)))
 		got = append(got, slices.Sorted(maps.Keys(standings.Drained))...)
 	}
@@ -51,11 +51,11 @@ func TestDrainsOutliveTheCatalog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			w.setDrained(pulse.Broker, "mended", true)
+			w.setDrained(nodestats.Broker, "mended", true)
 			w.record()
-			w.setDrained(pulse.Broker, "mended", false)
-			w.setDrained(pulse.Broker, "broker-1", true)
-			w.setDrained(pulse.Compactor, "compactor-1", true)
+			w.setDrained(nodestats.Broker, "mended", false)
+			w.setDrained(nodestats.Broker, "broker-1", true)
+			w.setDrained(nodestats.Compactor, "compactor-1", true)
 			store(w)
 			w.restoreDespiteDamage()
 			w.Must(w.checkDrained("broker-1", "compactor-1"))
@@ -65,10 +65,10 @@ func TestDrainsOutliveTheCatalog(t *testing.T) {
 
 func TestAnUndrainOutlivesTheCatalog(t *testing.T) {
 	w := newWorld(t)
-	w.setDrained(pulse.Broker, "broker-1", true)
+	w.setDrained(nodestats.Broker, "broker-1", true)
 	w.record()
 	w.backUp()
-	w.setDrained(pulse.Broker, "broker-1", false)
+	w.setDrained(nodestats.Broker, "broker-1", false)
 	w.record()
 	w.restore()
 	w.Must(w.checkDrained())
@@ -76,7 +76,7 @@ func TestAnUndrainOutlivesTheCatalog(t *testing.T) {
 
 func TestADrainFromBeforeTheUpgradeOutlivesTheCatalog(t *testing.T) {
 	w := newWorldAt(t, level.Checkups)
-	w.setDrained(pulse.Broker, "broker-1", true)
+	w.setDrained(nodestats.Broker, "broker-1", true)
 	for range 3 {
 		w.Produce(w.a)
 		w.record()
@@ -89,7 +89,7 @@ func TestADrainFromBeforeTheUpgradeOutlivesTheCatalog(t *testing.T) {
 
 func TestAtLevelTwoDrainsOutliveTheCatalog(t *testing.T) {
 	w := newWorldAt(t, level.Checkups)
-	w.setDrained(pulse.Broker, "broker-1", true)
+	w.setDrained(nodestats.Broker, "broker-1", true)
 	w.record()
 	w.backUp()
 	if account := w.restore(); !strings.Contains(account, "Drain them again") {

@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -85,7 +86,7 @@ func (b *builder) salvageFile(ctx context.Context, t *table, object string) erro
 			found, err = b.readRows(ctx, t, object, footer, i)
 			return err
 		})
-		if isDamage(err) {
+		if damage.Is(err) {
 			b.report(fmt.Errorf("some events cannot be salvaged from %s: %w", object, err))
 			continue
 		} else if err != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -29,7 +29,7 @@ func (w *world) fileThatTheSweepOvertakes() (file *backup.Image, covered stream)
 	w.Produce(w.a)
 	w.fold(w.a)
 	w.Pass(2)
-	w.Must(sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
 	return file, covered
 }
 
@@ -133,7 +133,7 @@ func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.
 	}
 	count := func(of *topic.Topic) int { return len(w.Store.Objects(path.Dir(index.FileName(of.ID, "")))) }
 	sweepTables := func() {
-		sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
+		sweeper := gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
 		for range 3 {
 			w.Pass(100)
 			w.Must(sweeper.SweepTables(w.ctx))
@@ -213,7 +213,7 @@ func (w *world) loseImagesOfATopic(generations int) error {
 
 	cat := catalog.NewMemory()
 	w.adopt(cat, must(Run(w.ctx, w.config(cat))))
-	sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
+	sweeper := gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
 	for range 3 {
 		w.Pass(100)
 		w.Must(sweeper.SweepTables(w.ctx))

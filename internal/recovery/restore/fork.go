@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -60,7 +61,7 @@ func (b *builder) readForks(ctx context.Context, object string) (forks []backup.
 		}
 		return err
 	})
-	if isDamage(err) {
+	if damage.Is(err) {
 		b.report(fmt.Errorf("%s cannot be read, so a repair may take rows of table files that an earlier restore gave up: %w", object, err))
 		return nil, nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
@@ -123,7 +124,7 @@ func (b *builder) readSpills(ctx context.Context, l *laneTail) error {
 			continue
 		}
 		entries, err := b.readSpill(ctx, spill)
-		if isDamage(err) {
+		if damage.Is(err) {
 			b.report(fmt.Errorf("some entries of lane %d cannot be read from their spill: %w", l.Lane, err))
 		} else if err != nil {
 			return err
@@ -144,8 +145,8 @@ func (b *builder) readSpill(ctx context.Context, spill lane.Spill) (entries []*l
 		})
 	}
 	err := read(spill)
-	if isDamage(err) && b.Level >= level.SpillCopies {
-		if ofCopy := read(backup.CopyOf(spill)); !isDamage(ofCopy) {
+	if damage.Is(err) && b.Level >= level.SpillCopies {
+		if ofCopy := read(backup.CopyOf(spill)); !damage.Is(ofCopy) {
 			err = ofCopy
 		}
 	}
@@ -166,7 +167,7 @@ func (b *builder) readTrimmed(ctx context.Context, l *laneTail) error {
 			previous, entries, err = lane.Log{Store: b.store}.ReadTrimmed(ctx, object)
 			return err
 		})
-		if isDamage(err) {
+		if damage.Is(err) {
 			return nil // the sweep has had the older ones, and the account tells of the hole
 		} else if err != nil {
 			return err

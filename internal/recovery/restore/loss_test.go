@@ -22,15 +22,15 @@ import (
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
@@ -237,16 +237,16 @@ func (w *world) history() {
 }
 
 func (w *world) commitOffset(name string, at int64) {
-	group := must(ledger.Read(w.ctx, w.Catalog, name))
-	w.Must(group.Offsets.Set(ledger.Partition{Topic: w.a.ID}, ledger.Offset{At: at}))
-	must(group.Save(w.Topics.Current(), 1, func(write ledger.Write) (catalog.Revision, error) {
+	group := must(groupstore.Read(w.ctx, w.Catalog, name))
+	w.Must(group.Offsets.Set(groupstore.Partition{Topic: w.a.ID}, groupstore.Offset{At: at}))
+	must(group.Save(w.Topics.Current(), 1, func(write groupstore.Write) (catalog.Revision, error) {
 		result, err := w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{write.Part}})
 		return result.Revision, err
 	}))
 }
 
 func (w *world) offsetOf(name string) int64 {
-	offset, _ := must(ledger.Read(w.ctx, w.Catalog, name)).Offsets.Get(ledger.Partition{Topic: w.a.ID})
+	offset, _ := must(groupstore.Read(w.ctx, w.Catalog, name)).Offsets.Get(groupstore.Partition{Topic: w.a.ID})
 	return offset.At
 }
 
@@ -315,7 +315,7 @@ func TestOffsetsThatOnlyATableFileTellsOfAreSkipped(t *testing.T) {
 	}
 	w.fold(w.a)
 	w.Pass(2)
-	w.Must(sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
 	before := w.consume()
 	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
 	if left := w.Store.Objects(segment.Folder); len(left) > 0 {
@@ -468,7 +468,7 @@ func TestAGroupIsAsOfTheTranscriptThoughItsLogHasStartedAfresh(t *testing.T) {
 			w.record()
 		}
 	}
-	if must(ledger.Read(w.ctx, w.Catalog, "g")).Head.First == 0 {
+	if must(groupstore.Read(w.ctx, w.Catalog, "g")).Head.First == 0 {
 		t.Fatal("the log has not started afresh")
 	}
 	if w.restore(); w.offsetOf("g") != commits-1 {
@@ -565,7 +565,7 @@ func TestARestoredGroupHasAllItsRetentionBeforeIt(t *testing.T) {
 	w.record()
 	w.restore()
 	now := must(cluster.Join(w.ctx, w.Catalog, w.Store)).Clock().UnixMilli()
-	if active := must(ledger.Read(w.ctx, w.Catalog, "g")).Head.ActiveMs; active != now {
+	if active := must(groupstore.Read(w.ctx, w.Catalog, "g")).Head.ActiveMs; active != now {
 		t.Errorf("the group has been idle for %d ms", now-active)
 	}
 }
@@ -596,7 +596,7 @@ func (w *world) restoreWithEventsOnlyInFiles() (before stream, files []objstore.
 	w.Produce(w.a)
 	w.fold(w.a)
 	w.Pass(2)
-	w.Must(sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
+	w.Must(gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.recorder.Record, Logger: quiet}).SweepLog(w.ctx))
 	before, files = w.consume(), w.Store.Objects(path.Dir(index.FileName(w.a.ID, "")))
 	w.Must(w.Store.Delete(w.ctx, slices.DeleteFunc(w.images(), func(name string) bool { return slices.Contains(known, name) })...))
 	w.restore()
@@ -608,7 +608,7 @@ func TestTableFilesWithEventsThatARestoreLacksAreKeptUntilTheyAreReleased(t *tes
 	_, files := w.restoreWithEventsOnlyInFiles()
 	w.restore() // a second one must not forget them
 	sweepAndCount := func() int {
-		sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
+		sweeper := gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Record: w.newRecorder().Record, Bucket: tabletest.Bucket, Grace: time.Second, Logger: quiet})
 		for range 3 {
 			w.Pass(100)
 			w.Must(sweeper.SweepTables(w.ctx))

@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
@@ -46,7 +47,7 @@ func (b *builder) chooseBases(ctx context.Context) error {
 	for id, l := range b.lanes {
 		work.Go(func() error {
 			err := b.verifyHot(working, l.producers.checkpoint)
-			if !isDamage(err) {
+			if !damage.Is(err) {
 				return err
 			}
 			// Without a transcript nothing keeps a backup's checkpoint from the sweep.
@@ -87,7 +88,7 @@ func (b *builder) chooseBase(ctx context.Context, p *producerTrail, earlier map[
 		if !slices.Equal(c.Cold, p.checkpoint.Cold) || c.Hold != p.checkpoint.Hold {
 			return nil
 		}
-		if err := b.verifyHot(ctx, c); !isDamage(err) {
+		if err := b.verifyHot(ctx, c); !damage.Is(err) {
 			p.base = c
 			return err
 		}
@@ -131,7 +132,7 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 		state, err = lane.Log{Store: b.store}.Restore(ctx, l.Lane, checkpoint, entries)
 		return err
 	})
-	if isDamage(err) {
+	if damage.Is(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -149,7 +150,7 @@ func (b *builder) keepProducers(ctx context.Context, l *laneTail, lost [lane.Slo
 		base, err = lane.Log{Store: b.store}.ForgetSlots(ctx, state, checkpoint, stale, b.epoch.NewName)
 		return err
 	})
-	if isDamage(err) {
+	if damage.Is(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -24,6 +24,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -126,7 +127,7 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err := keepRemains(ctx, cfg.Store, remains); err != nil {
 		return "", err
 	}
-	if err := catalog.Sleep(ctx, min(cfg.Quiet, fenceWait)); err != nil {
+	if err := backoff.Sleep(ctx, min(cfg.Quiet, fenceWait)); err != nil {
 		return "", err
 	}
 	// The restore that waited may have been accepted while this one was paused before step 1.
@@ -211,7 +212,7 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 			known[loss] = true
 		}
 		cfg.Logger.Info("some objects are missing or damaged; will look again before doing without them", "after", cfg.Quiet)
-		if err := catalog.Sleep(ctx, cfg.Quiet); err != nil {
+		if err := backoff.Sleep(ctx, cfg.Quiet); err != nil {
 			return nil, err
 		}
 	}
@@ -324,7 +325,7 @@ func awaitQuiet(ctx context.Context, cfg Config, before cluster.Claim) error {
 	if err != nil {
 		return err
 	}
-	if err := catalog.Sleep(ctx, cfg.Quiet); err != nil {
+	if err := backoff.Sleep(ctx, cfg.Quiet); err != nil {
 		return err
 	}
 	if again, err := cluster.LastWritten(ctx, cfg.Catalog); err != nil {

@@ -17,14 +17,14 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/state/ledger"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
-	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -133,12 +133,12 @@ func TestAtLevelOneATailEndsBeforeASegmentThatIsGone(t *testing.T) {
 	w.Produce(w.a, w.b)
 	gone := w.Produce(w.a)
 	w.Produce(w.a, w.b)
-	send := func(write ledger.Write) (catalog.Revision, error) {
+	send := func(write groupstore.Write) (catalog.Revision, error) {
 		result, err := w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{write.Part}})
 		return result.Revision, err
 	}
-	group, first := must(ledger.Read(w.ctx, w.Catalog, "g")), ledger.Partition{Topic: w.a.ID}
-	w.Must(group.Offsets.Set(first, ledger.Offset{At: 4}))
+	group, first := must(groupstore.Read(w.ctx, w.Catalog, "g")), groupstore.Partition{Topic: w.a.ID}
+	w.Must(group.Offsets.Set(first, groupstore.Offset{At: 4}))
 	must(group.Save(w.Topics.Current(), 1, send))
 	pages := index.NewReader(w.Store, 1<<20)
 	must(expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: pages}.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: 4}))
@@ -148,7 +148,7 @@ func TestAtLevelOneATailEndsBeforeASegmentThatIsGone(t *testing.T) {
 	if account := w.restoreDespiteDamage(); !strings.Contains(account, "0:2    1:2") || !strings.Contains(account, `group "g": 1 offsets`) {
 		t.Error(account)
 	}
-	if got, _ := must(ledger.Read(w.ctx, w.Catalog, "g")).Offsets.Get(first); got.At != 2 {
+	if got, _ := must(groupstore.Read(w.ctx, w.Catalog, "g")).Offsets.Get(first); got.At != 2 {
 		t.Errorf("the group is at %d, and would skip new events", got.At)
 	}
 	if start := must(pages.Starts(w.ctx, w.Table(w.a).Root)).At(0); start != 2 {
@@ -160,7 +160,7 @@ func TestAtLevelOneATailEndsBeforeASegmentThatIsGone(t *testing.T) {
 
 func TestTheSweepLeavesARootBeforeItDeletes(t *testing.T) {
 	w := newWorld(t)
-	sweeper := sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Record: w.recorder.Record, Logger: w.Logger})
+	sweeper := gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Record: w.recorder.Record, Logger: w.Logger})
 	for n, pass := range []func(context.Context) error{sweeper.SweepLog, sweeper.SweepTables} {
 		w.wantEvents(w.a, n+1)
 		w.Pass(3)

@@ -20,6 +20,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -73,7 +74,7 @@ func (b *builder) findFooter(ctx context.Context, object string) (footer *tablef
 		})
 		return err
 	})
-	if isDamage(err) {
+	if damage.Is(err) {
 		b.report(fmt.Errorf("%s, which no table names, cannot be read: %w", object, err))
 		return nil, nil
 	} else if err != nil {

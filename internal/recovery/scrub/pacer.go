@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -48,7 +48,7 @@ func (p *pacer) charge(bytes int64) (turn time.Time) {
 }
 
 func (p *pacer) wait(ctx context.Context, bytes int64) error {
-	return catalog.Sleep(ctx, time.Until(p.charge(bytes)))
+	return backoff.Sleep(ctx, time.Until(p.charge(bytes)))
 }
 
 // Get implements objstore.Store.

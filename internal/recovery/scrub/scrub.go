@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -148,9 +149,9 @@ func (s *Scrubber) Run(ctx context.Context) {
 		case err != nil:
 			// An outage, which the compactor's other parts report.
 			s.cfg.Logger.Debug("cannot scrub; will try again", "error", err)
-			_ = catalog.Sleep(ctx, retryPause)
+			_ = backoff.Sleep(ctx, retryPause)
 		case !worked:
-			_ = catalog.Sleep(ctx, idlePause)
+			_ = backoff.Sleep(ctx, idlePause)
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/table/sweep"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/golden"
 )
@@ -237,7 +237,7 @@ func TestNeitherASweepNorABadReadRaisesAnAlarm(t *testing.T) {
 					s.fold(s.orders)
 					s.Checkpoint(0)
 					s.Pass(2)
-					s.Must(sweep.New(sweep.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger}).SweepLog(t.Context()))
+					s.Must(gc.New(gc.Config{Catalog: s.Catalog, Store: s.Store, Cluster: s.Cluster, Logger: s.Logger}).SweepLog(t.Context()))
 				}
 				if call.Op == objstore.OpGet && s.timesRead(call.Name) <= 2 {
 					return objstore.ErrNotFound

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -263,8 +264,7 @@ func (s *Scrubber) verifyFile(ctx context.Context, band index.Band, u unit) erro
 // unlessDamage sorts an error from looking for a file. Damage to the index gives
 // nil, since the quick pass reports that.
 func unlessDamage(err error) error {
-	aboutBytes := errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange) || errors.Is(err, envelope.ErrCorrupt)
-	if err == nil || aboutBytes || errors.Is(err, envelope.ErrVersion) {
+	if err == nil || damage.Is(err) || errors.Is(err, envelope.ErrVersion) {
 		return nil
 	}
 	return inspect.UnreachableError{Err: err}

@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -116,12 +117,12 @@ func Open(ctx context.Context, cfg Config) (*Registry, error) {
 		Name: "tarn_access_age_seconds", Help: "Time since the catalog confirmed this node's users and ACLs. At 30 the node stops serving.",
 	}, func() float64 { return r.age().Seconds() })
 
-	for backoff := (catalog.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); ; {
+	for retry := (backoff.Backoff{Min: 50 * time.Millisecond, Max: time.Second}); ; {
 		err := r.Sync(ctx)
 		if err == nil && cfg.AdminPassword != "" && r.Current().revision == 0 && !cfg.Cluster.ReadOnly() {
 			err = r.createAdmin(ctx)
 		}
-		if err == nil || *r.broken.Load() != nil || backoff.Wait(ctx) != nil {
+		if err == nil || *r.broken.Load() != nil || retry.Wait(ctx) != nil {
 			return r, err
 		}
 	}
@@ -169,7 +170,7 @@ func (r *Registry) Run(ctx context.Context) {
 			cancel()
 			pause = renewRetry
 		}
-		_ = catalog.Sleep(ctx, pause)
+		_ = backoff.Sleep(ctx, pause)
 	}
 }
 
@@ -220,7 +221,7 @@ type draft struct {
 
 // change commits what plan decides from the latest Set, all of it or none.
 func (r *Registry) change(ctx context.Context, plan func(*draft) error) error {
-	for backoff := (catalog.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}); ; {
+	for retry := (backoff.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}); ; {
 		if r.cfg.Cluster.ReadOnly() {
 			return cluster.ErrReadOnly
 		}
@@ -251,7 +252,7 @@ func (r *Registry) change(ctx context.Context, plan func(*draft) error) error {
 		case !errors.Is(err, catalog.ErrConflict):
 			return err
 		}
-		if err := backoff.Wait(ctx); err != nil {
+		if err := retry.Wait(ctx); err != nil {
 			return err
 		}
 	}

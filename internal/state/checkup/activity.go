@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -121,7 +121,7 @@ type stalls struct{ window }
 func (s *stalls) tick(ctx context.Context, period time.Duration) error {
 	sleep := period/2 + rand.N(period)
 	began := time.Now()
-	if err := catalog.Sleep(ctx, sleep); err != nil {
+	if err := backoff.Sleep(ctx, sleep); err != nil {
 		return err
 	}
 	now := time.Now()

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
@@ -73,7 +74,7 @@ func (s slowStore) Put(ctx context.Context, name string, _ []byte) error {
 		if o.loses {
 			wait = lostCallTime
 		}
-		if err := catalog.Sleep(ctx, wait); err != nil {
+		if err := backoff.Sleep(ctx, wait); err != nil {
 			return err
 		}
 		c = s.f.conditions[s.node].Load()
@@ -82,7 +83,7 @@ func (s slowStore) Put(ctx context.Context, name string, _ []byte) error {
 	if rand.IntN(100) == 0 {
 		delay *= 10
 	}
-	return catalog.Sleep(ctx, delay+c.toStore)
+	return backoff.Sleep(ctx, delay+c.toStore)
 }
 
 type slowCatalog struct {
@@ -91,12 +92,12 @@ type slowCatalog struct {
 }
 
 func (c slowCatalog) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
-	_ = catalog.Sleep(ctx, 3*ms+c.condition.Load().toCatalog)
+	_ = backoff.Sleep(ctx, 3*ms+c.condition.Load().toCatalog)
 	return c.Memory.Commit(ctx, txn)
 }
 
 func (c slowCatalog) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
-	_ = catalog.Sleep(ctx, 2*ms+c.condition.Load().toCatalog)
+	_ = backoff.Sleep(ctx, 2*ms+c.condition.Load().toCatalog)
 	return c.Memory.Read(ctx, at, ranges...)
 }
 
@@ -112,7 +113,7 @@ func (p pinger) Ping(ctx context.Context) error {
 	if p.f.conditions[p.from].Load().accuses && p.to%2 == 0 {
 		delay = time.Second
 	}
-	return catalog.Sleep(ctx, delay)
+	return backoff.Sleep(ctx, delay)
 }
 
 func withFleet(t *testing.T, size int, test func(*testing.T, *fleet)) {
@@ -161,7 +162,7 @@ func (f *fleet) start(ctx context.Context, t *testing.T, running *sync.WaitGroup
 		return
 	}
 	running.Go(func() {
-		for catalog.Sleep(ctx, 150*ms) == nil {
+		for backoff.Sleep(ctx, 150*ms) == nil {
 			if m.Standings().Share(f.nodes[i].Name) == 0 {
 				continue
 			}

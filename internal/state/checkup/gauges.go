@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -132,12 +133,12 @@ func examineCalls(probe func(context.Context) error) func(func(func(context.Cont
 		start(func(ctx context.Context) {
 			for ctx.Err() == nil {
 				start(once)
-				_ = catalog.Sleep(ctx, max(probePeriod, time.Duration(latest.Load())/probesInFlight))
+				_ = backoff.Sleep(ctx, max(probePeriod, time.Duration(latest.Load())/probesInFlight))
 			}
 		})
 		// With one more at the start there are enough for the first report.
 		start(func(ctx context.Context) {
-			if catalog.Sleep(ctx, probePeriod/2) == nil {
+			if backoff.Sleep(ctx, probePeriod/2) == nil {
 				once(ctx)
 			}
 		})
@@ -165,7 +166,7 @@ func Peers(self health.Node, nodes func() []health.Node, dial func(context.Conte
 			start(func(ctx context.Context) {
 				for ctx.Err() == nil {
 					keepPinging(ctx, w, func(ctx context.Context) (Pinger, error) { return dial(ctx, ward) })
-					_ = catalog.Sleep(ctx, probePeriod)
+					_ = backoff.Sleep(ctx, probePeriod)
 				}
 			})
 		}
@@ -194,7 +195,7 @@ func keepPinging(ctx context.Context, w *window, dial func(context.Context) (Pin
 		ticket := w.begin(began)
 		err = pinger.Ping(ctx)
 		w.end(ticket, time.Since(began))
-		_ = catalog.Sleep(ctx, probePeriod-time.Since(began))
+		_ = backoff.Sleep(ctx, probePeriod-time.Since(began))
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 func TestSlowProbesAreFewerAndStillGiveAReading(t *testing.T) {
@@ -21,7 +21,7 @@ func TestSlowProbesAreFewerAndStillGiveAReading(t *testing.T) {
 			var probes atomic.Int64
 			examine := examineCalls(func(ctx context.Context) error {
 				probes.Add(1)
-				return catalog.Sleep(ctx, took)
+				return backoff.Sleep(ctx, took)
 			})
 			read := examine(func(task func(context.Context)) { running.Go(func() { task(ctx) }) })
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -48,7 +49,7 @@ func (m *Monitor) judge(ctx context.Context) {
 			continue
 		}
 		if examining := j.sit(ctx, latest); examining {
-			_ = catalog.Sleep(ctx, lookPeriod)
+			_ = backoff.Sleep(ctx, lookPeriod)
 		} else {
 			latest.await(ctx, j.watchPeriod(latest))
 		}

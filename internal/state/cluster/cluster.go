@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -135,12 +136,12 @@ type StartConfig struct {
 // Await is Join for a node that is starting. It keeps trying while the catalog
 // or the store cannot be reached, and says so.
 func Await(ctx context.Context, cfg StartConfig) (*Cluster, error) {
-	backoff := catalog.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
+	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	for {
 		try, cancel := context.WithTimeout(ctx, joinTimeout)
 		c, err := cfg.join(try)
 		cancel()
-		if err == nil || isFinal(err) || backoff.Wait(ctx) != nil {
+		if err == nil || isFinal(err) || retry.Wait(ctx) != nil {
 			return c, err
 		}
 		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
@@ -181,7 +182,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	wg.Go(func() { c.answerKnocks(ctx) })
 	wg.Go(func() { c.replaceLostCopies(ctx) })
 	wg.Go(func() {
-		for pause := (catalog.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
+		for pause := (backoff.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
 			// Without a limit, a catalog that is down would keep the next listing from being made.
 			try, cancel := context.WithTimeout(ctx, verifyEvery)
 			if err := c.Verify(try); isFinal(err) {

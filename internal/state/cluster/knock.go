@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -94,7 +95,7 @@ func (c *Cluster) knock(ctx context.Context) bool {
 				first, knockedAt = cmp.Or(first, result.Revision), time.Now()
 			}
 		}
-		if time.Since(knockedAt) > knockPatience || catalog.Sleep(ctx, knockPoll) != nil {
+		if time.Since(knockedAt) > knockPatience || backoff.Sleep(ctx, knockPoll) != nil {
 			return false
 		}
 	}
@@ -118,7 +119,7 @@ func (c *Cluster) answerKnocks(ctx context.Context) {
 			marking = false
 			if c.stopIfFinal(err) != nil {
 				unanswered = 0
-				_ = catalog.Sleep(ctx, answerRest)
+				_ = backoff.Sleep(ctx, answerRest)
 			}
 		}
 		if knock := unanswered; knock != 0 && !marking {
@@ -130,7 +131,7 @@ func (c *Cluster) answerKnocks(ctx context.Context) {
 
 // takeKnock returns the revision of the knock that this node is to answer, or zero.
 func (c *Cluster) takeKnock(ctx context.Context) catalog.Revision {
-	if catalog.Sleep(ctx, rand.N(answerSpread)) != nil {
+	if backoff.Sleep(ctx, rand.N(answerSpread)) != nil {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, markPatience)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -58,7 +59,7 @@ func (c *Cluster) verify(ctx context.Context) (evidence, error) {
 		if missing := errors.Is(err, errNoMarks) || errors.Is(err, ErrOldBucket); !missing || look == looks {
 			return e, err
 		}
-		if err := catalog.Sleep(ctx, lookPause); err != nil {
+		if err := backoff.Sleep(ctx, lookPause); err != nil {
 			return evidence{}, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -86,13 +87,13 @@ func (r *Registry) Alter(ctx context.Context, changes []Change, validateOnly boo
 	if r.cluster.Level() < level.Quotas {
 		return fmt.Errorf("%w: quotas need format level %d; see `tarn upgrade`", ErrInvalid, level.Quotas)
 	}
-	backoff := catalog.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
+	retry := backoff.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
 	for range maxAttempts {
 		err := r.tryAlter(ctx, changes, validateOnly)
 		if !errors.Is(err, catalog.ErrConflict) {
 			return err
 		}
-		if err := backoff.Wait(ctx); err != nil {
+		if err := retry.Wait(ctx); err != nil {
 			return err
 		}
 	}

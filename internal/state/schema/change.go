@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -44,7 +45,7 @@ func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, e
 		return none, ctx.Err()
 	}
 	token := rand.Uint64()
-	backoff := catalog.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
+	retry := backoff.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
 	var txn catalog.Txn
 	var doubted *Set // what txn was planned from, while it may have landed
 	for {
@@ -87,6 +88,6 @@ func change[T any](ctx context.Context, r *Registry, plan func(*Set) (T, edit, e
 		case !errors.Is(err, catalog.ErrConflict):
 			return none, err
 		}
-		_ = backoff.Wait(ctx) // if ctx has ended, Latest says so
+		_ = retry.Wait(ctx) // if ctx has ended, Latest says so
 	}
 }

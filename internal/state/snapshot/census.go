@@ -40,7 +40,7 @@ func (c *Census) Objects(ctx context.Context, s State) ([]string, error) {
 	for _, earlier := range metadata.Log {
 		object, err := c.Bucket.Object(earlier.URL)
 		if err != nil {
-			return nil, damage(s.Metadata, err)
+			return nil, asDamage(s.Metadata, err)
 		}
 		names = append(names, object)
 	}
@@ -51,7 +51,7 @@ func (c *Census) Objects(ctx context.Context, s State) ([]string, error) {
 	for i, snapshot := range metadata.Snapshots {
 		list, err := c.Bucket.Object(snapshot.ListURL)
 		if err != nil {
-			return nil, damage(s.Metadata, err)
+			return nil, asDamage(s.Metadata, err)
 		}
 		names = append(names, list)
 		if snapshot.Summary.Holes > 0 {

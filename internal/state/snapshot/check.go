@@ -87,7 +87,7 @@ func (r Reader) CheckAll(ctx context.Context, s State) error {
 	return each(ctx, metadata.Log, func(ctx context.Context, earlier *iceberg.LogEntry) error {
 		object, err := r.Bucket.Object(earlier.URL)
 		if err != nil {
-			return damage(s.Metadata, err)
+			return asDamage(s.Metadata, err)
 		}
 		_, err = read(ctx, r, object, iceberg.Unpack) // gzip has a checksum
 		return err
@@ -100,7 +100,7 @@ func (r Reader) listsOf(ctx context.Context, snapshots []iceberg.Snapshot) ([][]
 	err := each(ctx, snapshots, func(ctx context.Context, s *iceberg.Snapshot) error {
 		object, err := r.Bucket.Object(s.ListURL)
 		if err != nil {
-			return damage(s.ListURL, err)
+			return asDamage(s.ListURL, err)
 		}
 		i := slices.IndexFunc(snapshots, func(other iceberg.Snapshot) bool { return other.ID == s.ID })
 		lists[i], err = r.List(ctx, object)

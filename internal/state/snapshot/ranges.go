@@ -30,7 +30,7 @@ func (r Reader) Ranges(ctx context.Context, s *iceberg.Snapshot) (iceberg.Ranges
 	}
 	object, err := r.Bucket.Object(s.Summary.RangesURL)
 	if err != nil {
-		return nil, damage(s.Summary.RangesURL, err)
+		return nil, asDamage(s.Summary.RangesURL, err)
 	}
 	return r.readRanges(ctx, object, s.Summary.Rows, s.Summary.Holes)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -49,20 +50,15 @@ func read[T any](ctx context.Context, r Reader, object string, parse func(data [
 		if err == nil {
 			result, err = parse(data)
 		}
-		if !aboutBytes(err) {
+		if !damage.Is(err) {
 			return result, err
 		}
 	}
 	var none T
-	return none, damage(object, err)
+	return none, asDamage(object, err)
 }
 
-// aboutBytes reports whether the store answered, with the wrong bytes or none.
-func aboutBytes(err error) bool {
-	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
-}
-
-func damage(object string, err error) error {
+func asDamage(object string, err error) error {
 	if errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("%s: %w", object, err)
 	}
@@ -91,7 +87,7 @@ func (r Reader) Metadata(ctx context.Context, s State) (iceberg.Metadata, error)
 	}
 	m, err := iceberg.DecodeMetadata(data)
 	if err != nil {
-		return iceberg.Metadata{}, damage(s.Metadata, err)
+		return iceberg.Metadata{}, asDamage(s.Metadata, err)
 	}
 	return m, nil
 }

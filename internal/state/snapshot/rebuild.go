@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/damage"
 )
 
 // maxSalvageLists bounds how far back Rebuild looks for a list that it can read.
@@ -88,7 +89,7 @@ func (d *draft) describeAll(ctx context.Context, files []iceberg.DataFile) (enco
 	for _, part := range splitByHour(entries) {
 		err := each(ctx, part, func(ctx context.Context, e *iceberg.Entry) error {
 			described, err := d.reader.describe(ctx, e.Object, e.Size)
-			if aboutBytes(err) {
+			if damage.Is(err) {
 				return nil
 			}
 			if err == nil && agree(&e.DataFile, &described) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
@@ -202,7 +203,7 @@ func (r Reader) describe(ctx context.Context, object string, size int64) (iceber
 			info, readErr = tablefile.Describe(tail, size)
 		}
 		switch {
-		case aboutBytes(readErr):
+		case damage.Is(readErr):
 			err = readErr
 		case readErr != nil:
 			return iceberg.DataFile{}, fmt.Errorf("%s: %w", object, readErr)

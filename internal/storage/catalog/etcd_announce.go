@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 // withdrawTimeout bounds how long a stopping node tries to remove its
@@ -14,14 +16,14 @@ const withdrawTimeout = time.Second
 // Announce implements Catalog, with a lease. etcd rounds ttl up to two seconds.
 func (e *Etcd) Announce(ctx context.Context, key string, value []byte, ttl time.Duration) {
 	a := announcement{etcd: e, key: key, value: value, ttl: ttl}
-	backoff := Backoff{Min: 50 * time.Millisecond, Max: max(ttl/3, 50*time.Millisecond)}
+	retry := backoff.Backoff{Min: 50 * time.Millisecond, Max: max(ttl/3, 50*time.Millisecond)}
 	for ctx.Err() == nil {
 		if a.renew(ctx) != nil {
-			_ = backoff.Wait(ctx)
+			_ = retry.Wait(ctx)
 			continue
 		}
-		backoff.Reset()
-		_ = Sleep(ctx, ttl/3)
+		retry.Reset()
+		_ = backoff.Sleep(ctx, ttl/3)
 	}
 
 	if a.hangUp(); a.lease != 0 {

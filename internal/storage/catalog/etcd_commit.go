@@ -9,6 +9,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
 // Commit implements Catalog.
@@ -49,7 +52,7 @@ const proposalDropped = "raft proposal dropped"
 func (e *Etcd) send(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	backoff := Backoff{Min: 10 * time.Millisecond, Max: 100 * time.Millisecond}
+	retry := backoff.Backoff{Min: 10 * time.Millisecond, Max: 100 * time.Millisecond}
 	for {
 		route, err := e.router.pick(ctx)
 		if err != nil {
@@ -64,8 +67,8 @@ func (e *Etcd) send(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRespon
 		if status.Convert(err).Message() != proposalDropped {
 			return resp, err
 		}
-		nudge(e.router.prompt)
-		if backoff.Wait(ctx) != nil {
+		wake.Notify(e.router.prompt)
+		if retry.Wait(ctx) != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 const (
@@ -70,7 +72,7 @@ func (n *nearby) supervise(ctx context.Context, stream pb.Watch_WatchClient, hea
 		due := n.committed.Load()
 		heard.Store(0)
 		answered := func() bool { return heard.Load() >= max(due, 1) }
-		if err := Sleep(ctx, nearbyPatience); err != nil {
+		if err := backoff.Sleep(ctx, nearbyPatience); err != nil {
 			return err
 		}
 		// A quiet watch must be asked. etcd ignores that while the watch is catching up.
@@ -81,7 +83,7 @@ func (n *nearby) supervise(ctx context.Context, stream pb.Watch_WatchClient, hea
 			if err := stream.Send(ask); err != nil {
 				return err
 			}
-			if err := Sleep(ctx, nearbyPatience/2); err != nil {
+			if err := backoff.Sleep(ctx, nearbyPatience/2); err != nil {
 				return err
 			}
 		}

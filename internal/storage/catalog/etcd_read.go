@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 const (
@@ -117,7 +119,7 @@ func (c *cursor) advance(page []Item, truncated bool) (keep []Item, more bool) {
 
 // query sends a request that only reads until some member answers it.
 func (e *Etcd) query(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnResponse, err error) {
-	backoff := Backoff{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
+	retry := backoff.Backoff{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
 	for timeout := readTimeout; ; timeout = min(2*timeout, maxReadTimeout) {
 		route, err := e.router.pick(ctx)
 		if err != nil {
@@ -141,7 +143,7 @@ func (e *Etcd) query(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnRespo
 			return nil, ErrCompacted
 		case permanent(err):
 			return nil, fmt.Errorf("catalog: read: %w", err)
-		case backoff.Wait(ctx) != nil:
+		case retry.Wait(ctx) != nil:
 			return nil, fmt.Errorf("catalog: read: %w", errors.Join(ctx.Err(), err))
 		}
 	}

@@ -14,6 +14,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
 const (
@@ -93,13 +96,13 @@ func (r *router) pick(ctx context.Context) (*route, error) {
 func (r *router) call(ctx, until context.Context, fn func(context.Context) error) error {
 	ctx, cancel := bind(ctx, until)
 	defer cancel()
-	slow := time.AfterFunc(slowCall, func() { nudge(r.prompt) })
+	slow := time.AfterFunc(slowCall, func() { wake.Notify(r.prompt) })
 	defer slow.Stop()
 	err := fn(ctx)
 	if status.Code(err) == codes.Unavailable {
 		// Holding calls until the next probe spares them a certain failure.
 		r.hold()
-		nudge(r.prompt)
+		wake.Notify(r.prompt)
 	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -111,7 +114,7 @@ func (r *router) call(ctx, until context.Context, fn func(context.Context) error
 // that has handed the leadership over still answers, and may do so slowly.
 func (r *router) noteTerm(used *route, reply *pb.ResponseHeader) {
 	if reply.GetRaftTerm() > used.term {
-		nudge(r.prompt)
+		wake.Notify(r.prompt)
 	}
 }
 
@@ -190,7 +193,7 @@ func (r *router) run() {
 			r.use(best.member, best.status.RaftTerm, best.etcdID())
 			r.promptRecount(best)
 			timeout, lastWell = probeTimeout, time.Now()
-			if wait = jitter(probeEvery); !best.leads() {
+			if wait = backoff.Jitter(probeEvery); !best.leads() {
 				wait = slowCall // its leader may be about to be replaced
 			}
 			if alarms := alarmsOf(best.status); len(alarms) > 0 {
@@ -205,7 +208,7 @@ func (r *router) run() {
 		if time.Since(lastWell) > 2*maxProbeTimeout {
 			warn("waiting for the catalog: "+errNoLeader.Error(), "answering", answers, "members", len(r.members), "error", failure)
 		}
-		_ = Sleep(r.open, probeRest)
+		_ = backoff.Sleep(r.open, probeRest)
 		select {
 		case <-r.open.Done():
 		case <-r.prompt:

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
 // Shares of the quota, in percent.
@@ -93,7 +95,7 @@ func (e *Etcd) checkRoom(txn Txn) error {
 	}
 	if written := &e.router.space.written; written.Add(int64(bytes)) > quota/probeParts {
 		written.Store(0)
-		nudge(e.router.prompt)
+		wake.Notify(e.router.prompt)
 	}
 	return nil
 }

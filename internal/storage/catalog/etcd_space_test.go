@@ -8,6 +8,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
 var addition = Txn{Then: []Op{Put("added", make([]byte, 2*tinyBytes))}}
@@ -49,8 +52,8 @@ func TestANearlyFullCatalogTakesWritesAgainThoughNobodyWrites(t *testing.T) {
 		if err == nil {
 			return
 		}
-		nudge(node.router.prompt) // which spares the test the seconds between probes
-		if Sleep(ctx, probeRest) != nil {
+		wake.Notify(node.router.prompt) // which spares the test the seconds between probes
+		if backoff.Sleep(ctx, probeRest) != nil {
 			t.Fatalf("with everything deleted: %v", err)
 		}
 	}

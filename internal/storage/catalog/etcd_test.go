@@ -14,7 +14,7 @@ import (
 )
 
 // startEtcd starts one member with etcd's default limits. What happens when
-// members fail is tested on real processes, in node/catalog.
+// members fail is tested on real processes, in node/catalogserver.
 func startEtcd(t *testing.T, changes ...func(*embed.Config)) *embed.Etcd {
 	cfg := embed.NewConfig()
 	cfg.Dir, cfg.UnsafeNoFsync = t.TempDir(), true

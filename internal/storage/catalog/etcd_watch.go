@@ -11,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
 // Watch implements Catalog. It breaks when calls move to another member, so a
@@ -44,7 +46,7 @@ func (e *Etcd) Watch(ctx context.Context, r Range, after Revision, deliver func(
 	case member != route.member:
 		e.nearby.rest()
 	default:
-		nudge(e.router.prompt)
+		wake.Notify(e.router.prompt)
 	}
 	return fmt.Errorf("%w: %w", errWatchBroken, err)
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 var errInjected = errors.New("catalog: injected fault")
@@ -89,12 +91,12 @@ func (f *Faulty) Read(ctx context.Context, at Revision, ranges ...Range) (View, 
 	if err := f.await(ctx, false); err != nil {
 		return View{}, err
 	}
-	_ = Sleep(ctx, f.upTo(faults.Latency))
+	_ = backoff.Sleep(ctx, f.upTo(faults.Latency))
 	if f.chance(faults.FailBefore) {
 		return View{}, errInjected
 	}
 	view, err := f.inner.Read(ctx, at, ranges...)
-	if err := Sleep(ctx, f.upTo(faults.Latency)); err != nil {
+	if err := backoff.Sleep(ctx, f.upTo(faults.Latency)); err != nil {
 		return View{}, err
 	}
 	return view, err
@@ -109,7 +111,7 @@ func (f *Faulty) Commit(ctx context.Context, txn Txn) (Result, error) {
 	faults, hook := f.settings()
 	connect, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	if f.await(connect, false) != nil || Sleep(ctx, f.upTo(faults.Latency)) != nil || f.chance(faults.FailBefore) {
+	if f.await(connect, false) != nil || backoff.Sleep(ctx, f.upTo(faults.Latency)) != nil || f.chance(faults.FailBefore) {
 		return Result{}, unknown
 	}
 
@@ -125,7 +127,7 @@ func (f *Faulty) Commit(ctx context.Context, txn Txn) (Result, error) {
 		return Result{}, unknown
 	}
 	result, err := send()
-	if Sleep(ctx, f.upTo(faults.Latency)) != nil || f.chance(faults.LoseReply) {
+	if backoff.Sleep(ctx, f.upTo(faults.Latency)) != nil || f.chance(faults.LoseReply) {
 		return Result{}, unknown
 	}
 	return result, err
@@ -140,7 +142,7 @@ func (f *Faulty) landLate(by time.Duration, send func() (Result, error)) {
 	defer f.mu.Unlock()
 	if f.closed.Err() == nil {
 		f.late.Go(func() {
-			if Sleep(f.closed, delay) == nil {
+			if backoff.Sleep(f.closed, delay) == nil {
 				_, _ = send() // nobody is left to hear the outcome
 			}
 		})
@@ -154,7 +156,7 @@ func (f *Faulty) Watch(ctx context.Context, r Range, after Revision, deliver fun
 	err := f.inner.Watch(ctx, r, after, func(changes []Change) {
 		faults, _ := f.settings()
 		switch {
-		case f.await(ctx, false) != nil || Sleep(ctx, f.upTo(faults.WatchDelay)) != nil:
+		case f.await(ctx, false) != nil || backoff.Sleep(ctx, f.upTo(faults.WatchDelay)) != nil:
 		case f.chance(faults.BreakWatch):
 			cancel(errWatchBroken)
 		case !f.chance(faults.DropWatch):

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
 // maxWatchBacklog is how many revisions a watcher of Memory may fall behind.
@@ -31,7 +34,7 @@ func (w *memoryWatcher) offer(changes []Change) {
 		return
 	}
 	w.backlog = append(w.backlog, mine)
-	nudge(w.wake)
+	wake.Notify(w.wake)
 }
 
 func (m *Memory) notify(changes []Change) {
@@ -87,7 +90,7 @@ func (m *Memory) Announce(ctx context.Context, key string, value []byte, ttl tim
 		if result, err := m.Commit(ctx, put); err == nil {
 			mine = result.Revision
 		}
-		if Sleep(ctx, ttl/3) != nil {
+		if backoff.Sleep(ctx, ttl/3) != nil {
 			break
 		}
 		put.If = []Cond{Unchanged(key, 0)}

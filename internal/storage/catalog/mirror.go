@@ -8,6 +8,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
 )
 
 const (
@@ -78,9 +81,9 @@ func (m *Mirror) Sync(ctx context.Context) error {
 // Await is Sync for a node that is starting, and has nobody to report to. It
 // fails only if ctx ends.
 func (m *Mirror) Await(ctx context.Context) error {
-	backoff := Backoff{Min: 50 * time.Millisecond, Max: time.Second}
+	retry := backoff.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
 	for {
-		if err := m.Sync(ctx); err == nil || backoff.Wait(ctx) != nil {
+		if err := m.Sync(ctx); err == nil || retry.Wait(ctx) != nil {
 			return err
 		}
 	}
@@ -111,11 +114,11 @@ func (m *Mirror) Run(ctx context.Context) {
 		case m.Sync(ctx) == nil:
 			poll.Reset(untilPoll(m.pollPeriod()))
 		default:
-			poll.Reset(jitter(mirrorPoll / 10))
+			poll.Reset(backoff.Jitter(mirrorPoll / 10))
 		}
 		// Resting in proportion keeps many mirrors of a busy range from
 		// swamping the catalog.
-		_ = Sleep(ctx, min(max(mirrorRest, 2*time.Since(began)), mirrorPoll/10))
+		_ = backoff.Sleep(ctx, min(max(mirrorRest, 2*time.Since(began)), mirrorPoll/10))
 	}
 }
 
@@ -143,19 +146,19 @@ func (m *Mirror) watch(ctx context.Context, changed chan<- struct{}) {
 	if m.cfg.Sentinel != "" {
 		keys = Key(m.cfg.Sentinel)
 	}
-	backoff := Backoff{Min: 50 * time.Millisecond, Max: time.Second}
+	retry := backoff.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
 	for {
 		if rev, err := m.fresh.Get(ctx); err == nil {
 			_ = m.cat.Watch(ctx, keys, rev, func(changes []Change) {
-				if backoff.Reset(); m.cfg.Hint {
+				if retry.Reset(); m.cfg.Hint {
 					m.mu.Lock()
 					m.watched = append(m.watched, changes...)
 					m.mu.Unlock()
 				}
-				nudge(changed)
+				wake.Notify(changed)
 			})
 		}
-		if backoff.Wait(ctx) != nil {
+		if retry.Wait(ctx) != nil {
 			return
 		}
 	}

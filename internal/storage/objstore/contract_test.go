@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/lab/s3"
-	"github.com/tarnhq/tarn/internal/lab/s3/s3test"
+	"github.com/tarnhq/tarn/internal/dev/s3"
+	"github.com/tarnhq/tarn/internal/dev/s3/s3test"
 )
 
 func dial(t testing.TB, urls ...string) *S3 {

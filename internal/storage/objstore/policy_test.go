@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/lab/s3"
+	"github.com/tarnhq/tarn/internal/dev/s3"
 )
 
 // An outcome is what one simulated broker saw.

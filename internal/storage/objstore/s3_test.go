@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/lab/s3/s3test"
+	"github.com/tarnhq/tarn/internal/dev/s3/s3test"
 )
 
 // meddler stands before a real store. While armed is set, it clears it and lets

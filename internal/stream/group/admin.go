@@ -8,14 +8,14 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 // A Description is a group's membership at one moment.
 type Description struct {
-	roster.Header
-	Members []roster.Member
+	membership.Header
+	Members []membership.Member
 }
 
 // Describe returns the group's membership.
@@ -30,22 +30,22 @@ func (c *Coordinator) Describe(ctx context.Context, name string) (Description, e
 
 // List returns the groups that this broker coordinates. Clients ask every
 // broker and join the answers.
-func (c *Coordinator) List(ctx context.Context) (map[string]roster.Summary, error) {
+func (c *Coordinator) List(ctx context.Context) (map[string]membership.Summary, error) {
 	heads, err := c.myHeads(ctx)
 	if err != nil {
 		return nil, kerr.CoordinatorNotAvailable
 	}
-	groups := make(map[string]roster.Summary, len(heads))
+	groups := make(map[string]membership.Summary, len(heads))
 	for name, head := range heads {
 		groups[name] = head.Summary
 	}
 	return groups, nil
 }
 
-func (c *Coordinator) myHeads(ctx context.Context) (map[string]ledger.Head, error) {
+func (c *Coordinator) myHeads(ctx context.Context) (map[string]groupstore.Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	heads, err := ledger.AllHeads(ctx, c.cfg.Catalog)
+	heads, err := groupstore.AllHeads(ctx, c.cfg.Catalog)
 	if errors.Is(err, envelope.ErrCorrupt) {
 		c.cfg.Logger.Error("some groups cannot be read; the others are listed and looked after", "error", err)
 	} else if err != nil {

@@ -7,11 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -49,7 +50,7 @@ type census struct {
 }
 
 type counted struct {
-	ledger.Charge
+	groupstore.Charge
 	loaded bool   // in this broker's memory
 	count  uint64 // the last that had begun when this broker set it
 }
@@ -71,7 +72,7 @@ func (c *census) put(name string, next counted) {
 }
 
 // set records the size of a group that is in memory.
-func (c *census) set(name string, charge ledger.Charge) {
+func (c *census) set(name string, charge groupstore.Charge) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.put(name, counted{charge, true, c.counts})
@@ -97,7 +98,7 @@ func (c *census) userOf(name string) string {
 
 // grow charges more bytes to a group, if the guard allows it. A group that is
 // not stored yet is charged what it has as well.
-func (c *census) grow(guard *limit.Guard, name string, has ledger.Charge, stored bool, more int64, modest bool) error {
+func (c *census) grow(guard *limit.Guard, name string, has groupstore.Charge, stored bool, more int64, modest bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, known := c.groups[name]; !known && !stored {
@@ -110,7 +111,7 @@ func (c *census) grow(guard *limit.Guard, name string, has ledger.Charge, stored
 	request.Modest = modest
 	err := guard.Admit(request)
 	if err == nil && more > 0 {
-		c.put(name, counted{ledger.Charge{User: has.User, Bytes: c.groups[name].Bytes + more}, true, c.counts})
+		c.put(name, counted{groupstore.Charge{User: has.User, Bytes: c.groups[name].Bytes + more}, true, c.counts})
 		c.grown += more
 	}
 	if err != nil || c.grown > guard.Most(limit.GroupBytes)/recountParts {
@@ -169,7 +170,7 @@ func (c *census) recount(ctx context.Context, cat catalog.Reader) error {
 
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	heads, err := ledger.AllHeads(ctx, cat)
+	heads, err := groupstore.AllHeads(ctx, cat)
 	if err != nil && !errors.Is(err, envelope.ErrCorrupt) {
 		return err
 	}
@@ -188,7 +189,7 @@ func (c *census) recount(ctx context.Context, cat catalog.Reader) error {
 			continue
 		}
 		// Below level.Owners a head has no Charge, and what this broker last saw is all there is.
-		charge := cmp.Or(head.Charge, known.Charge, ledger.Charge{Bytes: ledger.LeastBytes(name)})
+		charge := cmp.Or(head.Charge, known.Charge, groupstore.Charge{Bytes: groupstore.LeastBytes(name)})
 		c.put(name, counted{Charge: charge})
 	}
 	return nil
@@ -220,7 +221,7 @@ func (c *Coordinator) keepCensus(ctx context.Context) {
 		} else {
 			c.census.askForCount()
 		}
-		_ = catalog.Sleep(ctx, rest)
+		_ = backoff.Sleep(ctx, rest)
 	}
 }
 
@@ -240,15 +241,15 @@ func (g *group) makeRoom(client limit.Client, more int, small bool) error {
 		cancel()
 	}
 	g.user = cmp.Or(g.user, client.User)
-	if err := g.c.census.grow(guard, g.name, ledger.Charge{User: g.user, Bytes: g.allowed}, g.Exists(), int64(more), modest); err != nil {
+	if err := g.c.census.grow(guard, g.name, groupstore.Charge{User: g.user, Bytes: g.allowed}, g.Exists(), int64(more), modest); err != nil {
 		return err
 	}
 	g.allowed += int64(max(more, 0))
 	return nil
 }
 
-func (g *group) makeRoomForMembers(client limit.Client, growth roster.Growth) error {
-	if growth == (roster.Growth{}) {
+func (g *group) makeRoomForMembers(client limit.Client, growth membership.Growth) error {
+	if growth == (membership.Growth{}) {
 		return nil
 	}
 	return g.makeRoom(client, growth.More, growth.Each <= modestMemberBytes)
@@ -267,7 +268,7 @@ func (g *group) weigh() error {
 		}
 	}
 	g.allowed = bytes
-	charge := ledger.Charge{User: g.user, Bytes: bytes}
+	charge := groupstore.Charge{User: g.user, Bytes: bytes}
 	if g.Exists() || g.Roster.Bytes() > 0 || g.Offsets.Touched() {
 		g.c.census.set(g.name, charge)
 	}

@@ -11,9 +11,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -29,7 +29,7 @@ func (w *world) as(user string) context.Context {
 
 func (w *world) commitAs(user, name string, partition int32, metadataBytes int) error {
 	b := w.coordinator(w.brokers[0], name)
-	offset := Offset{Partition{"t", partition}, ledger.Offset{At: 1, Metadata: strings.Repeat("m", metadataBytes)}}
+	offset := Offset{Partition{"t", partition}, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", metadataBytes)}}
 	_, err := b.Commit(w.as(user), name, b.Mark(), outside, []Offset{offset})
 	return err
 }
@@ -80,7 +80,7 @@ func TestExistingGroupsGoOnWhenAllRoomIsTaken(t *testing.T) {
 			t.Errorf("an existing group's commit for one more partition: %v", err)
 		}
 		heavy := joinAs("")
-		heavy.Protocols = []roster.Protocol{{Name: "p", Metadata: make([]byte, 100<<10)}}
+		heavy.Protocols = []membership.Protocol{{Name: "p", Metadata: make([]byte, 100<<10)}}
 		if reply := b.Join(w.as("bob"), "bobs", heavy); !errors.Is(reply.Err, limit.ErrExceeded) {
 			t.Errorf("a heavy member: %v", reply.Err)
 		}
@@ -120,10 +120,10 @@ func TestMemberIDsThatAreNeverUsedAreCharged(t *testing.T) {
 func TestAssignmentsOfIncrementalGroupsAreLimited(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.limited()
-		beat := func(name string, epoch int32) (roster.Pulse, error) {
-			return b.Beat(w.as("eve"), name, b.Mark(), roster.Beat{
-				Caller: roster.Caller{MemberID: "m", Generation: epoch}, RebalanceTimeout: time.Minute,
-				Topics: []string{"wide"}, Owned: roster.Partitions{},
+		beat := func(name string, epoch int32) (membership.HeartbeatResponse, error) {
+			return b.Beat(w.as("eve"), name, b.Mark(), membership.HeartbeatRequest{
+				Caller: membership.Caller{MemberID: "m", Generation: epoch}, RebalanceTimeout: time.Minute,
+				Topics: []string{"wide"}, Owned: membership.Partitions{},
 			})
 		}
 		epochs := map[string]int32{}

@@ -23,7 +23,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -80,7 +80,7 @@ type Config struct {
 // A Coordinator is one broker's part in all groups.
 type Coordinator struct {
 	cfg     Config
-	self    ledger.Owner
+	self    groupstore.Owner
 	metrics metrics
 	parcels chan *parcel
 	turns   *turns
@@ -109,7 +109,7 @@ func New(cfg Config) *Coordinator {
 	}
 	c := &Coordinator{
 		cfg:     cfg,
-		self:    ledger.Owner{Broker: cfg.Router.Self().ID, Process: rand.Text()[:12]},
+		self:    groupstore.Owner{Broker: cfg.Router.Self().ID, Process: rand.Text()[:12]},
 		metrics: newMetrics(cfg.Registerer),
 		parcels: make(chan *parcel),
 		turns:   newTurns(),
@@ -141,7 +141,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 func (c *Coordinator) Find(ctx context.Context, names ...string) ([]route.Broker, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	heads, err := ledger.Heads(ctx, c.cfg.Catalog, names...)
+	heads, err := groupstore.Heads(ctx, c.cfg.Catalog, names...)
 	// Old routes would send the client to the same wrong broker time after time.
 	if err != nil || c.cfg.Router.Sync(ctx) != nil {
 		return nil, kerr.CoordinatorNotAvailable
@@ -156,15 +156,15 @@ func (c *Coordinator) Find(ctx context.Context, names ...string) ([]route.Broker
 // place says who should coordinate a group: the broker that last wrote for it,
 // for as long as that one is alive. A broker reads the list of the living afresh
 // before it takes a group, so two cannot keep taking it from each other.
-func place(routes *route.Table, name string, head ledger.Head) route.Broker {
+func place(routes *route.Table, name string, head groupstore.Head) route.Broker {
 	owner := slices.IndexFunc(routes.Brokers, func(b route.Broker) bool { return b.ID == head.Owner.Broker })
-	if owner < 0 || head.Owner == (ledger.Owner{}) {
+	if owner < 0 || head.Owner == (groupstore.Owner{}) {
 		return routes.Coordinator(name)
 	}
 	return routes.Brokers[owner]
 }
 
-func (c *Coordinator) mine(name string, head ledger.Head) bool {
+func (c *Coordinator) mine(name string, head groupstore.Head) bool {
 	return place(c.cfg.Router.Current(), name, head).ID == c.self.Broker
 }
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -28,7 +28,7 @@ func TestCommitsOfTwentyThousandPartitionsTakeLittleOfTheCatalog(t *testing.T) {
 			for m, who := range w.form(b, name, members) {
 				var offsets []Offset
 				for p := m; p < partitions; p += members {
-					offsets = append(offsets, Offset{Partition{"big", int32(p)}, ledger.Offset{At: rand.Int64N(1e8), Metadata: who.MemberID}})
+					offsets = append(offsets, Offset{Partition{"big", int32(p)}, groupstore.Offset{At: rand.Int64N(1e8), Metadata: who.MemberID}})
 				}
 				wg.Go(func() {
 					<-start

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -29,10 +29,10 @@ func (c *Coordinator) nowMs() int64 {
 
 // expired reports whether a group has had no member and no commit for the
 // whole of the retention period.
-func (c *Coordinator) expired(head ledger.Head) bool { return c.idleFor(head, c.cfg.Retention) }
+func (c *Coordinator) expired(head groupstore.Head) bool { return c.idleFor(head, c.cfg.Retention) }
 
-func (c *Coordinator) idleFor(head ledger.Head, d time.Duration) bool {
-	return head.Summary.Phase == roster.Empty && head.ActiveMs > 0 && c.nowMs()-head.ActiveMs > d.Milliseconds()
+func (c *Coordinator) idleFor(head groupstore.Head, d time.Duration) bool {
+	return head.Summary.Phase == membership.Empty && head.ActiveMs > 0 && c.nowMs()-head.ActiveMs > d.Milliseconds()
 }
 
 // idleFor reports whether the group has had no member and no commit for so long.
@@ -44,7 +44,7 @@ func (g *group) idleFor(d time.Duration) bool {
 // patrol looks after the groups that nobody asks about, until ctx ends.
 func (c *Coordinator) patrol(ctx context.Context) {
 	period := min(max(c.cfg.Retention/4, time.Second), maxPatrolPeriod)
-	for pause := (catalog.Backoff{Min: period, Max: period}); pause.Wait(ctx) == nil; {
+	for pause := (backoff.Backoff{Min: period, Max: period}); pause.Wait(ctx) == nil; {
 		c.visitGroups(ctx)
 	}
 }
@@ -78,7 +78,7 @@ func (c *Coordinator) visitGroups(ctx context.Context) {
 	for name, head := range heads {
 		// Loading a group starts its members' sessions, so that it empties
 		// even if they all died together with their coordinator.
-		if head.Summary.Phase != roster.Empty || c.expired(head) {
+		if head.Summary.Phase != membership.Empty || c.expired(head) {
 			_ = c.do(ctx, name, &call{run: (*group).expire})
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -79,7 +79,7 @@ func TestAMemberThatIsGoneLosesItsSeatThoughCoordinatorsKeepChanging(t *testing.
 	const session, between = 45 * time.Second, 30 * time.Second
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
-		must(b.Beat(w.Context(), "g", b.Mark(), roster.Beat{Caller: roster.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
+		must(b.Beat(w.Context(), "g", b.Mark(), membership.HeartbeatRequest{Caller: membership.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
 		seats := func() (n int) {
 			w.persist(func() error {
 				described, err := b.Describe(w.Context(), "g")

@@ -9,11 +9,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -44,7 +45,7 @@ type call struct {
 
 	ctx   context.Context
 	done  chan error
-	reply roster.Reply
+	reply membership.Reply
 	// milestone is the group's, once the call has been stored.
 	milestone catalog.Revision
 }
@@ -54,7 +55,7 @@ var errLater = errors.New("the reply waits for other members")
 // A group is one consumer group in memory. Only its own goroutine touches it,
 // except for queue, which Coordinator.mu guards.
 type group struct {
-	*ledger.Ledger // nil until it is read, and after any failure
+	*groupstore.Ledger // nil until it is read, and after any failure
 
 	c     *Coordinator
 	name  string
@@ -65,8 +66,8 @@ type group struct {
 	deleting  bool       // the current batch deletes the group
 	confirmed time.Time  // when Ledger was last known to be current
 	due       time.Time  // the roster's next timeout, or zero
-	waiting   map[roster.Ticket]*call
-	tickets   roster.Ticket
+	waiting   map[membership.Ticket]*call
+	tickets   membership.Ticket
 	inherited int32 // the generation in which the group was read; later ones began here
 
 	homes         homes
@@ -85,7 +86,7 @@ type group struct {
 }
 
 func newGroup(c *Coordinator, name string) *group {
-	return &group{c: c, name: name, wake: make(chan struct{}, 1), waiting: map[roster.Ticket]*call{}}
+	return &group{c: c, name: name, wake: make(chan struct{}, 1), waiting: map[membership.Ticket]*call{}}
 }
 
 // run serves batches of calls until the group is idle or forgotten.
@@ -173,7 +174,7 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	if g.deleting || !g.Exists() && g.due.IsZero() {
 		g.forget(nil, nil)
 	} else if wrote {
-		_ = catalog.Sleep(ctx, min(maxRest, time.Duration(g.Roster.Len())*restPerMember))
+		_ = backoff.Sleep(ctx, min(maxRest, time.Duration(g.Roster.Len())*restPerMember))
 	}
 	return rest
 }
@@ -225,7 +226,7 @@ func (g *group) load(ctx context.Context) error {
 		return ctx.Err()
 	}
 	began := time.Now()
-	l, err := ledger.Read(ctx, g.c.cfg.Catalog, g.name)
+	l, err := groupstore.Read(ctx, g.c.cfg.Catalog, g.name)
 	<-g.c.loading
 	if err != nil {
 		return err
@@ -254,7 +255,7 @@ func (g *group) load(ctx context.Context) error {
 // catalog whether the group is still as it is in memory.
 func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
 	began := time.Now()
-	send := func(w ledger.Write) (catalog.Revision, error) { return g.c.send(ctx, g.lastClient, w) }
+	send := func(w groupstore.Write) (catalog.Revision, error) { return g.c.send(ctx, g.lastClient, w) }
 	if g.deleting {
 		return true, g.Delete(send)
 	}

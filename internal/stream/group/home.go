@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 // homes knows over which connection each member entered a generation that began at this coordinator.
@@ -33,7 +33,7 @@ type home struct {
 const elsewhere = math.MaxUint64
 
 // inheritHomes returns what is known of a group that has just been read.
-func inheritHomes(l *ledger.Ledger) homes {
+func inheritHomes(l *groupstore.Ledger) homes {
 	if l.Head.Homebound == 0 || l.Head.Homebound != l.Roster.Generation || l.Roster.Incremental {
 		return homes{}
 	}
@@ -45,12 +45,12 @@ func inheritHomes(l *ledger.Ledger) homes {
 }
 
 // joinedAsKafkaJS reports whether a member has KafkaJS's default client id, or offers its built-in assigner.
-func joinedAsKafkaJS(member roster.Member) bool {
-	isBuiltIn := func(p roster.Protocol) bool { return p.Name == "RoundRobinAssigner" }
+func joinedAsKafkaJS(member membership.Member) bool {
+	isBuiltIn := func(p membership.Protocol) bool { return p.Name == "RoundRobinAssigner" }
 	return member.ClientID == "kafkajs" || slices.ContainsFunc(member.Protocols, isBuiltIn)
 }
 
-// homebound returns the value for ledger.Head.Homebound.
+// homebound returns the value for groupstore.Head.Homebound.
 func (h *homes) homebound() int32 {
 	if h.strayed >= h.generation {
 		return 0
@@ -59,7 +59,7 @@ func (h *homes) homebound() int32 {
 }
 
 // enter notes a member's SyncGroup. Only its first in a generation counts.
-func (h *homes) enter(who roster.Caller, m Mark) {
+func (h *homes) enter(who membership.Caller, m Mark) {
 	if h.generation != who.Generation {
 		h.generation = who.Generation
 		h.byMember = map[string]home{}
@@ -73,14 +73,14 @@ func (h *homes) enter(who roster.Caller, m Mark) {
 // maxHomes is twice as many as a group may have members.
 const maxHomes = 20_000
 
-func (h *homes) find(who roster.Caller) (home, bool) {
+func (h *homes) find(who membership.Caller) (home, bool) {
 	found, known := h.byMember[who.MemberID]
 	return found, known && who.Generation == h.generation
 }
 
 // dates reports whether the member's commit is known to be younger than those it has made so far: they all
 // came over its first connection, or this is the one that it went on to from there.
-func (h *homes) dates(who roster.Caller, m Mark) bool {
+func (h *homes) dates(who membership.Caller, m Mark) bool {
 	found, known := h.find(who)
 	// Other clients may try another broker within a generation, and then go home again. They ask again when refused.
 	if found.connection == elsewhere && !m.hasty {
@@ -91,12 +91,12 @@ func (h *homes) dates(who roster.Caller, m Mark) bool {
 
 // datesInherited reports whether the commit is known to be younger than all that the member made at earlier coordinators.
 // That lifts the fence of a connection's age, so the version of its commit is not sign enough that it is KafkaJS.
-func (h *homes) datesInherited(who roster.Caller, m Mark) bool {
+func (h *homes) datesInherited(who membership.Caller, m Mark) bool {
 	found, _ := h.find(who)
 	return found.kafkaJS && h.dates(who, m)
 }
 
-func (h *homes) noteCommit(who roster.Caller, m Mark) {
+func (h *homes) noteCommit(who membership.Caller, m Mark) {
 	found, known := h.find(who)
 	if known && m.connection == found.connection {
 		return
@@ -109,7 +109,7 @@ func (h *homes) noteCommit(who roster.Caller, m Mark) {
 }
 
 // noteHeartbeat reports whether the member may have reconnected since its first heartbeat in its generation.
-func (h *homes) noteHeartbeat(who roster.Caller, m Mark) (away bool) {
+func (h *homes) noteHeartbeat(who membership.Caller, m Mark) (away bool) {
 	found, known := h.find(who)
 	if !known {
 		return true

@@ -8,28 +8,28 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/format/level"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // enter joins a group of one over a connection. The id is empty for a new member.
-func (w *world) enter(b *broker, connection Mark, id string) roster.Caller {
+func (w *world) enter(b *broker, connection Mark, id string) membership.Caller {
 	w.Helper()
 	joined := b.Join(w.Context(), "g", w.dressed(joinAs(id)))
 	w.expectOutcome(joined.Err, nil)
-	member := roster.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
-	w.expectOutcome(b.Sync(w.Context(), "g", connection, roster.Sync{Caller: member}).Err, nil)
+	member := membership.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
+	w.expectOutcome(b.Sync(w.Context(), "g", connection, membership.Sync{Caller: member}).Err, nil)
 	return member
 }
 
 // kafkaJS is a connection as KafkaJS opens it.
 func (b *broker) kafkaJS() Mark { return b.Mark().Unproven().Brittle() }
 
-func withKafkaJSsAssigner(m *roster.Member) {
-	m.Protocols = []roster.Protocol{{Name: "RoundRobinAssigner"}}
+func withKafkaJSsAssigner(m *membership.Member) {
+	m.Protocols = []membership.Protocol{{Name: "RoundRobinAssigner"}}
 }
 
-func withKafkaJSsClientID(m *roster.Member) { m.ClientID = "kafkajs" }
+func withKafkaJSsClientID(m *membership.Member) { m.ClientID = "kafkajs" }
 
 func TestMemberThatOnlyAsksAgainGoesBackInANewGeneration(t *testing.T) {
 	simulate(t, func(w *world) {
@@ -116,14 +116,14 @@ func TestEnteringAGenerationAgainDatesNoCommit(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
 		member, second := w.enter(b, b.Mark(), ""), b.Mark()
-		w.expectOutcome(b.Sync(w.Context(), "g", second, roster.Sync{Caller: member}).Err, nil)
+		w.expectOutcome(b.Sync(w.Context(), "g", second, membership.Sync{Caller: member}).Err, nil)
 		w.expectOutcome(w.tryOver(b, second, member, 9), nil)
 		w.expectOutcome(w.tryOver(b, b.kafkaJS(), member, 5), ErrUnproven)
 	})
 }
 
 // afterARestart returns a member that has committed 9, and the next process of its coordinator.
-func (w *world) afterARestart() (*broker, roster.Caller) {
+func (w *world) afterARestart() (*broker, membership.Caller) {
 	a := w.start(sighted)
 	member := w.enter(a, a.kafkaJS(), "")
 	w.commit(a, member, 9)
@@ -252,7 +252,7 @@ func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
 
 // It looks like the commit that a paused broker reads late, but the head says that the member has never left home.
 func TestSeekOverAConnectionThatIsOlderThanItsGroupsMoveIsTaken(t *testing.T) {
-	for _, dress := range []func(*roster.Member){withKafkaJSsAssigner, withKafkaJSsClientID} {
+	for _, dress := range []func(*membership.Member){withKafkaJSsAssigner, withKafkaJSsClientID} {
 		simulate(t, func(w *world) {
 			w.dress = dress
 			w.expectOutcome(w.overAnOlderConnection(withProof), nil)

@@ -19,8 +19,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -116,7 +116,7 @@ type Receipt struct {
 }
 
 // newReceipt counts from the request's arrival, so that the waits of commits that are queued on one connection do not add up.
-func newReceipt(group string, milestone catalog.Revision, mark Mark, who roster.Caller) Receipt {
+func newReceipt(group string, milestone catalog.Revision, mark Mark, who membership.Caller) Receipt {
 	patience := MemberPatience
 	if who.Generation < 0 {
 		patience = outsiderPatience
@@ -127,7 +127,7 @@ func newReceipt(group string, milestone catalog.Revision, mark Mark, who roster.
 }
 
 func (c *Coordinator) lasts(r Receipt) bool {
-	return r.milestone == 0 || c.cfg.Transcript == nil || c.cfg.Transcript.Holds(r.milestone, ledger.KeysOf(r.group))
+	return r.milestone == 0 || c.cfg.Transcript == nil || c.cfg.Transcript.Holds(r.milestone, groupstore.KeysOf(r.group))
 }
 
 // MustWait reports whether Confirm would block.
@@ -140,7 +140,7 @@ func (c *Coordinator) Confirm(ctx context.Context, r Receipt) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, r.deadline)
 	defer cancel()
-	if c.cfg.Transcript.AwaitKeys(ctx, r.milestone, ledger.KeysOf(r.group)) != nil {
+	if c.cfg.Transcript.AwaitKeys(ctx, r.milestone, groupstore.KeysOf(r.group)) != nil {
 		return ErrNotLasting
 	}
 	return nil
@@ -149,5 +149,5 @@ func (c *Coordinator) Confirm(ctx context.Context, r Receipt) error {
 // Owed reports whether the bucket lacks one of a group's values, because that is damaged.
 // It is for use right after a wait for the transcript, and never blocks.
 func (c *Coordinator) Owed(name string) bool {
-	return c.cfg.Transcript != nil && !c.cfg.Transcript.Holds(0, ledger.KeysOf(name))
+	return c.cfg.Transcript != nil && !c.cfg.Transcript.Holds(0, groupstore.KeysOf(name))
 }

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -26,7 +27,7 @@ func (f *fakeTranscript) Holds(revision catalog.Revision, keys func(string) bool
 
 func (f *fakeTranscript) AwaitKeys(ctx context.Context, revision catalog.Revision, keys func(string) bool) error {
 	for !f.Holds(revision, keys) {
-		if err := catalog.Sleep(ctx, 100*time.Millisecond); err != nil {
+		if err := backoff.Sleep(ctx, 100*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -106,7 +107,7 @@ func TestAResetForwardWaitsForTheBucketButAConsumerOutsideTheGroupDoesNot(t *tes
 
 		member := w.form(b, "g", 1)[0]
 		w.commit(b, member, 60)
-		must(b.Leave(w.Context(), "g", []roster.Caller{member}))
+		must(b.Leave(w.Context(), "g", []membership.Caller{member}))
 		w.expectOutcome(w.tryOver(b, admin, outside, 90), ErrNotLasting)
 	})
 }
@@ -118,11 +119,11 @@ func TestNoRewindIsConfirmedWhileTheBucketLacksAValueOfItsGroup(t *testing.T) {
 		b := w.start(sighted)
 		member := w.form(b, "g", 1)[0]
 		w.commit(b, member, 100)
-		for _, item := range must(w.catalog.Read(w.Context(), catalog.Latest, ledger.Keys)).Ranges[0] {
+		for _, item := range must(w.catalog.Read(w.Context(), catalog.Latest, groupstore.Keys)).Ranges[0] {
 			owed.Store(&item.Key)
 			w.expectOutcome(w.try(b, member, 20), ErrNotLasting)
 		}
-		neighbours := ledger.LogKeys.Start + "g2/0"
+		neighbours := groupstore.LogKeys.Start + "g2/0"
 		owed.Store(&neighbours)
 		w.expectOutcome(w.try(b, member, 10), nil)
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -186,7 +187,7 @@ func (c *Coordinator) moveMark(ctx context.Context) error {
 	read, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	view, err := c.cfg.Catalog.Read(read, catalog.Latest, catalog.Key("groups/"))
-	if _ = catalog.Sleep(ctx, markPeriod); err == nil && c.cfg.AwaitAccepted != nil {
+	if _ = backoff.Sleep(ctx, markPeriod); err == nil && c.cfg.AwaitAccepted != nil {
 		err = c.cfg.AwaitAccepted(ctx)
 	}
 	if err == nil {

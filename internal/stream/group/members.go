@@ -10,27 +10,27 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 )
 
 // maxIDPrefixBytes bounds the part of a member's id that its client chooses.
 const maxIDPrefixBytes = 200
 
 // Join waits for the group's next generation. It sets join.FreshID.
-func (c *Coordinator) Join(ctx context.Context, name string, join roster.Join) roster.Reply {
+func (c *Coordinator) Join(ctx context.Context, name string, join membership.Join) membership.Reply {
 	prefix := join.InstanceID
 	if prefix == "" {
 		prefix = join.ClientID
 	}
 	join.FreshID = strings.ToValidUTF8(prefix[:min(len(prefix), maxIDPrefixBytes)], "") + "-" + uuid.NewString()
-	growth := func(r *roster.Roster) roster.Growth { return r.JoinGrowth(join) }
-	return c.await(ctx, name, growth, func(g *group, now time.Time, t roster.Ticket) { g.Roster.Join(now, t, join) })
+	growth := func(r *membership.Roster) membership.Growth { return r.JoinGrowth(join) }
+	return c.await(ctx, name, growth, func(g *group, now time.Time, t membership.Ticket) { g.Roster.Join(now, t, join) })
 }
 
 // Sync waits for the leader's assignment.
-func (c *Coordinator) Sync(ctx context.Context, name string, mark Mark, sync roster.Sync) roster.Reply {
-	growth := func(r *roster.Roster) roster.Growth { return r.SyncGrowth(sync) }
-	return c.await(ctx, name, growth, func(g *group, now time.Time, t roster.Ticket) {
+func (c *Coordinator) Sync(ctx context.Context, name string, mark Mark, sync membership.Sync) membership.Reply {
+	growth := func(r *membership.Roster) membership.Growth { return r.SyncGrowth(sync) }
+	return c.await(ctx, name, growth, func(g *group, now time.Time, t membership.Ticket) {
 		if sync.Generation > g.inherited && g.Roster.Has(sync.Caller) {
 			g.homes.enter(sync.Caller, mark)
 		}
@@ -39,9 +39,9 @@ func (c *Coordinator) Sync(ctx context.Context, name string, mark Mark, sync ros
 }
 
 // await makes a request that the roster answers by ticket.
-func (c *Coordinator) await(ctx context.Context, name string, growth func(*roster.Roster) roster.Growth, request func(*group, time.Time, roster.Ticket)) roster.Reply {
+func (c *Coordinator) await(ctx context.Context, name string, growth func(*membership.Roster) membership.Growth, request func(*group, time.Time, membership.Ticket)) membership.Reply {
 	if name == "" {
-		return roster.Reply{Err: kerr.InvalidGroupID}
+		return membership.Reply{Err: kerr.InvalidGroupID}
 	}
 	k := new(call)
 	k.run = func(g *group, now time.Time) error {
@@ -54,7 +54,7 @@ func (c *Coordinator) await(ctx context.Context, name string, growth func(*roste
 		return errLater
 	}
 	if err := c.do(ctx, name, k); err != nil {
-		return roster.Reply{Err: err}
+		return membership.Reply{Err: err}
 	}
 	return k.reply
 }
@@ -63,7 +63,7 @@ func (c *Coordinator) await(ctx context.Context, name string, growth func(*roste
 //
 // A Brittle member that has reconnected is given a new generation, so that it never comes to a
 // commit that has to be refused for its age. See homes.
-func (c *Coordinator) Heartbeat(ctx context.Context, name string, mark Mark, who roster.Caller) error {
+func (c *Coordinator) Heartbeat(ctx context.Context, name string, mark Mark, who membership.Caller) error {
 	if name == "" {
 		return kerr.InvalidGroupID
 	}
@@ -83,9 +83,9 @@ func (c *Coordinator) Heartbeat(ctx context.Context, name string, mark Mark, who
 //
 // A beat that was held back can say that the member holds nothing, when it has taken partitions
 // since. So once a member has been heard over one connection, it is not heard over older ones.
-func (c *Coordinator) Beat(ctx context.Context, name string, mark Mark, beat roster.Beat) (roster.Pulse, error) {
+func (c *Coordinator) Beat(ctx context.Context, name string, mark Mark, beat membership.HeartbeatRequest) (membership.HeartbeatResponse, error) {
 	if name == "" {
-		return roster.Pulse{}, kerr.InvalidRequest
+		return membership.HeartbeatResponse{}, kerr.InvalidRequest
 	}
 	beat.FreshID = uuid.NewString()
 	beat.Level = c.cfg.Cluster.Level()
@@ -93,12 +93,12 @@ func (c *Coordinator) Beat(ctx context.Context, name string, mark Mark, beat ros
 	if beat.Subscribes() {
 		k.stale = always // its topics may be brand new
 	}
-	return ask(ctx, c, name, k, func(g *group, now time.Time) (roster.Pulse, error) {
+	return ask(ctx, c, name, k, func(g *group, now time.Time) (membership.HeartbeatResponse, error) {
 		if beat.MemberID != "" && mark.connection < c.order.last(beatsOf(name, beat.MemberID)) {
-			return roster.Pulse{}, ErrOldConnection
+			return membership.HeartbeatResponse{}, ErrOldConnection
 		}
 		if err := g.makeRoomForMembers(limit.ClientOf(ctx), g.Roster.BeatGrowth(beat)); err != nil {
-			return roster.Pulse{}, errors.Join(kerr.GroupMaxSizeReached, err)
+			return membership.HeartbeatResponse{}, errors.Join(kerr.GroupMaxSizeReached, err)
 		}
 		pulse, err := g.Roster.Beat(now, g.topics, beat)
 		if err == nil {
@@ -109,7 +109,7 @@ func (c *Coordinator) Beat(ctx context.Context, name string, mark Mark, beat ros
 }
 
 // Leave takes members out of the group, and returns an outcome for each.
-func (c *Coordinator) Leave(ctx context.Context, name string, members []roster.Caller) ([]error, error) {
+func (c *Coordinator) Leave(ctx context.Context, name string, members []membership.Caller) ([]error, error) {
 	if name == "" {
 		return nil, kerr.InvalidGroupID
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -83,7 +83,7 @@ func TestBrokersWithStaleRoutesSettleOnOneCoordinator(t *testing.T) {
 				w.start(deaf)
 			}
 			name := fmt.Sprint("g", n)
-			replies := make([]roster.Reply, len(w.brokers))
+			replies := make([]membership.Reply, len(w.brokers))
 			var wg sync.WaitGroup
 			for i, b := range w.brokers {
 				wg.Go(func() {
@@ -138,23 +138,23 @@ func TestOnlyAGroupWithoutMembersCanBeDeleted(t *testing.T) {
 }
 
 func TestBeatThatWasHeldBackGivesAwayNoPartition(t *testing.T) {
-	joining := func(id string) roster.Beat {
-		return roster.Beat{Caller: roster.Caller{MemberID: id}, Topics: []string{"t"}, RebalanceTimeout: time.Minute}
+	joining := func(id string) membership.HeartbeatRequest {
+		return membership.HeartbeatRequest{Caller: membership.Caller{MemberID: id}, Topics: []string{"t"}, RebalanceTimeout: time.Minute}
 	}
-	for name, heldBack := range map[string]func(epoch int32) roster.Beat{
-		"its first join": func(int32) roster.Beat { return joining("a") },
-		"one from before it took its partitions": func(epoch int32) roster.Beat {
-			return roster.Beat{Caller: roster.Caller{MemberID: "a", Generation: epoch}, RebalanceTimeout: -1, Owned: roster.Partitions{}}
+	for name, heldBack := range map[string]func(epoch int32) membership.HeartbeatRequest{
+		"its first join": func(int32) membership.HeartbeatRequest { return joining("a") },
+		"one from before it took its partitions": func(epoch int32) membership.HeartbeatRequest {
+			return membership.HeartbeatRequest{Caller: membership.Caller{MemberID: "a", Generation: epoch}, RebalanceTimeout: -1, Owned: membership.Partitions{}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w *world) {
 				b := w.start(sighted)
 				old, fresh := b.Mark(), b.Mark()
-				beatOn := func(last roster.Pulse, owned roster.Partitions) roster.Pulse {
+				beatOn := func(last membership.HeartbeatResponse, owned membership.Partitions) membership.HeartbeatResponse {
 					time.Sleep(2 * time.Second)
-					who := roster.Caller{MemberID: last.MemberID, Generation: last.Epoch}
-					return must(b.Beat(w.Context(), "g", fresh, roster.Beat{Caller: who, RebalanceTimeout: -1, Owned: owned, Retell: true}))
+					who := membership.Caller{MemberID: last.MemberID, Generation: last.Epoch}
+					return must(b.Beat(w.Context(), "g", fresh, membership.HeartbeatRequest{Caller: who, RebalanceTimeout: -1, Owned: owned, Retell: true}))
 				}
 				first := beatOn(must(b.Beat(w.Context(), "g", fresh, joining("a"))), nil)
 				all := first.Assigned

@@ -9,9 +9,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -22,25 +22,25 @@ type Partition struct {
 }
 
 // resolve gives p its topic's id, if p exists.
-func (p Partition) resolve(topics *topic.Set) (ledger.Partition, bool) {
+func (p Partition) resolve(topics *topic.Set) (groupstore.Partition, bool) {
 	t := topics.ByName(p.Topic)
 	if t == nil || !t.Has(p.Index) {
-		return ledger.Partition{}, false
+		return groupstore.Partition{}, false
 	}
-	return ledger.Partition{Topic: t.ID, Index: p.Index}, true
+	return groupstore.Partition{Topic: t.ID, Index: p.Index}, true
 }
 
 // An Offset is a partition's committed offset.
 type Offset struct {
 	Partition
-	ledger.Offset
+	groupstore.Offset
 }
 
 // always is the call.stale of a request whose answer hangs on which topics exist.
 func always(*topic.Set) bool { return true }
 
 // BeginCommit stores offsets, and returns an outcome for each. Tell the client of no success before Confirm has returned.
-func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, who roster.Caller, offsets []Offset) ([]error, Receipt, error) {
+func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, who membership.Caller, offsets []Offset) ([]error, Receipt, error) {
 	unknown := func(topics *topic.Set) bool {
 		return slices.ContainsFunc(offsets, func(o Offset) bool {
 			_, ok := o.resolve(topics)
@@ -92,7 +92,7 @@ func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, w
 }
 
 // admitCommit checks a commit's age, and then its sender.
-func (g *group) admitCommit(now time.Time, mark Mark, who roster.Caller, offsets []Offset, commit change) error {
+func (g *group) admitCommit(now time.Time, mark Mark, who membership.Caller, offsets []Offset, commit change) error {
 	if g.homes.dates(who, mark) {
 		mark.proof = proven
 	}
@@ -113,7 +113,7 @@ func (g *group) admitCommit(now time.Time, mark Mark, who roster.Caller, offsets
 	return cmp.Or(senderErr, ageErr)
 }
 
-func (g *group) commitBy(who roster.Caller, mark Mark, offsets []Offset) change {
+func (g *group) commitBy(who membership.Caller, mark Mark, offsets []Offset) change {
 	var known, raised, lowered []Partition
 	for _, o := range offsets {
 		p, ok := o.resolve(g.topics)
@@ -158,7 +158,7 @@ func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error 
 }
 
 // mayCommit says whether a caller may commit these offsets.
-func (g *group) mayCommit(now time.Time, who roster.Caller, offsets []Offset) error {
+func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset) error {
 	err := g.Roster.MayCommit(now, who)
 	if err != kerr.StaleMemberEpoch {
 		return err
@@ -169,7 +169,7 @@ func (g *group) mayCommit(now time.Time, who roster.Caller, offsets []Offset) er
 			lists[p.Topic] = append(lists[p.Topic], p.Index)
 		}
 	}
-	if g.Roster.HeldSince(who, roster.NewPartitions(lists)) {
+	if g.Roster.HeldSince(who, membership.NewPartitions(lists)) {
 		return nil
 	}
 	return err
@@ -188,7 +188,7 @@ func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Parti
 			id, _ := p.resolve(g.topics)
 			offset, ok := g.Offsets.Get(id)
 			if !ok {
-				offset = ledger.Offset{At: -1, LeaderEpoch: -1}
+				offset = groupstore.Offset{At: -1, LeaderEpoch: -1}
 			}
 			offsets[i] = Offset{p, offset}
 		}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -19,7 +19,7 @@ import (
 
 // inAndOutOfGeneration runs a test with two brokers that both believe that they
 // coordinate, once for a member and once for a client outside any generation.
-func inAndOutOfGeneration(t *testing.T, test func(w *world, a, b *broker, who roster.Caller)) {
+func inAndOutOfGeneration(t *testing.T, test func(w *world, a, b *broker, who membership.Caller)) {
 	for _, kind := range []string{"member", "outsider"} {
 		t.Run(kind, func(t *testing.T) {
 			simulate(t, func(w *world) {
@@ -35,7 +35,7 @@ func inAndOutOfGeneration(t *testing.T, test func(w *world, a, b *broker, who ro
 }
 
 func TestCoordinatorPausedBeforeItsWriteCannotOverwriteNewerOffsets(t *testing.T) {
-	inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+	inAndOutOfGeneration(t, func(w *world, a, b *broker, who membership.Caller) {
 		land := a.holdNextWrite()
 		if w.try(a, who, 5) == nil {
 			w.Fatal("acknowledged a commit that the catalog has not taken")
@@ -48,7 +48,7 @@ func TestCoordinatorPausedBeforeItsWriteCannotOverwriteNewerOffsets(t *testing.T
 }
 
 func TestCoordinatorPausedBeforeItReadsRequestsCannotOverwriteNewerOffsets(t *testing.T) {
-	inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+	inAndOutOfGeneration(t, func(w *world, a, b *broker, who membership.Caller) {
 		connection := a.Mark()
 		w.commit(b, who, 9)
 		time.Sleep(2 * time.Second)
@@ -104,7 +104,7 @@ func TestCommitThatLandsLateCannotUndoALaterOne(t *testing.T) {
 	// Committing 1 again changes nothing, and must still shut out the late one.
 	for _, later := range []int64{9, 1} {
 		t.Run(fmt.Sprint(later), func(t *testing.T) {
-			inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+			inAndOutOfGeneration(t, func(w *world, a, b *broker, who membership.Caller) {
 				land := a.holdNextWrite()
 				_ = w.try(a, who, 5)
 				w.commit(a, who, later)
@@ -116,7 +116,7 @@ func TestCommitThatLandsLateCannotUndoALaterOne(t *testing.T) {
 }
 
 func TestDeposedCoordinatorGivesNoStaleOffset(t *testing.T) {
-	inAndOutOfGeneration(t, func(w *world, a, b *broker, who roster.Caller) {
+	inAndOutOfGeneration(t, func(w *world, a, b *broker, who membership.Caller) {
 		w.commit(b, who, 9)
 		w.expect(a, 9)
 		w.commit(b, who, 10)
@@ -168,7 +168,7 @@ func TestAcknowledgedOffsetsNeverGoBackUnderFaults(t *testing.T) {
 					if rand.N(20) == 0 {
 						b = w.brokers[rand.N(3)]
 					}
-					if each, err := b.Commit(w.Context(), "g", b.Mark(), outside, []Offset{{p, ledger.Offset{At: at}}}); err == nil && each[0] == nil {
+					if each, err := b.Commit(w.Context(), "g", b.Mark(), outside, []Offset{{p, groupstore.Offset{At: at}}}); err == nil && each[0] == nil {
 						acked, acks = at, acks+1
 					}
 					if got, err := w.brokers[rand.N(3)].Fetch(w.Context(), "g", []Partition{p}); err == nil {
@@ -209,7 +209,7 @@ func TestDeletionOfUnknownAgeWaitsUntilAGroupThatHasMovedIsIdle(t *testing.T) {
 }
 
 // atOneCoordinator runs a test with one broker, once for a member and once for a client outside any generation.
-func atOneCoordinator(t *testing.T, test func(w *world, b *broker, who roster.Caller)) {
+func atOneCoordinator(t *testing.T, test func(w *world, b *broker, who membership.Caller)) {
 	t.Run("member", func(t *testing.T) {
 		simulate(t, func(w *world) {
 			b := w.start(sighted)
@@ -229,7 +229,7 @@ func (w *world) expectOutcome(got, want error) {
 }
 
 func TestCommitOverAnOlderConnectionCannotUndoALaterOne(t *testing.T) {
-	atOneCoordinator(t, func(w *world, b *broker, who roster.Caller) {
+	atOneCoordinator(t, func(w *world, b *broker, who membership.Caller) {
 		old, fresh := b.Mark(), b.Mark()
 		w.expectOutcome(w.tryOver(b, old, who, 1), nil)
 		w.expectOutcome(w.tryOver(b, fresh, who, 9), nil)
@@ -244,7 +244,7 @@ func TestCommitOverAnOlderConnectionCannotUndoALaterOne(t *testing.T) {
 }
 
 func TestCommitOnAConnectionThatWasHeldBackCannotUndoALaterOne(t *testing.T) {
-	atOneCoordinator(t, func(w *world, b *broker, who roster.Caller) {
+	atOneCoordinator(t, func(w *world, b *broker, who membership.Caller) {
 		w.expectOutcome(w.tryOver(b, b.Mark().Unproven(), who, 8), nil)
 		w.expectOutcome(w.tryOver(b, b.Mark().Repeated(), who, 9), nil)
 		late := b.Mark()
@@ -365,7 +365,7 @@ func TestOutsiderNeedsAConnectionThatIsYoungerThanTheMembersLastCommit(t *testin
 		admin := b.Mark()
 		w.expectOutcome(w.tryOver(b, own, member, 5), nil)
 		w.expectOutcome(w.tryOver(b, admin, outside, 2), kerr.UnknownMemberID)
-		must(b.Leave(w.Context(), "g", []roster.Caller{member}))
+		must(b.Leave(w.Context(), "g", []membership.Caller{member}))
 		w.expectOutcome(w.tryOver(b, admin, outside, 2), ErrOldConnection)
 		w.expectOutcome(w.try(b, outside, 2), nil)
 	})
@@ -396,7 +396,7 @@ func TestPlainOutsiderMayNotLowerWhatAMemberHasCommittedSinceItsRaise(t *testing
 		w.expectOutcome(w.tryOver(b, plain, outside, 102), nil)
 		member := w.form(b, "g", 1)[0]
 		w.commit(b, member, 200)
-		must(b.Leave(w.Context(), "g", []roster.Caller{member}))
+		must(b.Leave(w.Context(), "g", []membership.Caller{member}))
 
 		w.expectOutcome(w.tryOver(b, plain, outside, 5), ErrCannotGoBack)
 		w.expect(b, 200)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -20,7 +20,7 @@ func TestABrokerThatHasJustStartedAdmitsNoGroupBeyondTheLimit(t *testing.T) {
 		next := w.limited()
 		time.Sleep(time.Minute) // for the first broker's groups to move
 
-		offsets := []Offset{{t0, ledger.Offset{At: 1, Metadata: strings.Repeat("m", 4096)}}}
+		offsets := []Offset{{t0, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", 4096)}}}
 		if _, err := next.Commit(w.as("eve"), "more", next.Mark(), outside, offsets); err == nil {
 			t.Error("a user at the limit got another group")
 		} else if !errors.Is(err, limit.ErrExceeded) {
@@ -66,7 +66,7 @@ func TestABrokerThatHasJustStartedLetsNoGroupGrowBeyondTheLimit(t *testing.T) {
 
 		var offsets []Offset
 		for partition := range int32(4) {
-			offsets = append(offsets, Offset{Partition{"t", partition}, ledger.Offset{At: 1, Metadata: strings.Repeat("m", 4096)}})
+			offsets = append(offsets, Offset{Partition{"t", partition}, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", 4096)}})
 		}
 		if _, err := next.Commit(w.as("eve"), "a0", next.Mark(), outside, offsets); !errors.Is(err, limit.ErrExceeded) {
 			t.Errorf("a user at the limit made a group four times as large, and got %v", err)
@@ -90,7 +90,7 @@ func TestABrokerThatHasJustStartedLetsNoGroupGrowBeyondTheReserve(t *testing.T) 
 		must(w.topics.Create(w.Context(), topic.Spec{Name: "wide", Partitions: partitions}))
 		var offsets []Offset
 		for partition := range int32(partitions) {
-			offsets = append(offsets, Offset{Partition{"wide", partition}, ledger.Offset{At: 1, Metadata: strings.Repeat("m", modestMetadataBytes)}})
+			offsets = append(offsets, Offset{Partition{"wide", partition}, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", modestMetadataBytes)}})
 		}
 		widen := func(b *broker, name string) error {
 			_, err := b.Commit(w.as("eve"), name, b.Mark(), outside, offsets)

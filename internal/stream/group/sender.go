@@ -7,9 +7,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -18,13 +19,13 @@ import (
 const (
 	minTxnGap      = 5 * time.Millisecond
 	bytesPerSecond = 4 << 20
-	maxTxnWrites   = catalog.MaxOps - ledger.MaxWriteOps
+	maxTxnWrites   = catalog.MaxOps - groupstore.MaxWriteOps
 	maxTxnBytes    = catalog.MaxBytes * 3 / 4
 )
 
 // A parcel is one group's write on its way to the catalog.
 type parcel struct {
-	ledger.Write
+	groupstore.Write
 	done     chan struct{}
 	revision catalog.Revision
 	err      error
@@ -59,7 +60,7 @@ func (t *turns) of(client limit.Client) *semaphore.Weighted {
 }
 
 // send commits w together with what other groups have to write just now.
-func (c *Coordinator) send(ctx context.Context, client limit.Client, w ledger.Write) (catalog.Revision, error) {
+func (c *Coordinator) send(ctx context.Context, client limit.Client, w groupstore.Write) (catalog.Revision, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	turn, weight := c.turns.of(client), int64(min(max(w.Bytes, minParcelBytes), turnBytes))
@@ -101,7 +102,7 @@ func (c *Coordinator) carry(ctx context.Context) {
 		}
 		began := time.Now()
 		c.commit(ctx, load)
-		_ = catalog.Sleep(ctx, max(minTxnGap, time.Duration(bytes)*time.Second/bytesPerSecond)-time.Since(began))
+		_ = backoff.Sleep(ctx, max(minTxnGap, time.Duration(bytes)*time.Second/bytesPerSecond)-time.Since(began))
 	}
 }
 

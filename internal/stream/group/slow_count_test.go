@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -31,7 +32,7 @@ func (s slowCounts) Read(ctx context.Context, at catalog.Revision, ranges ...cat
 
 func TestGroupsAreMadeThoughNoCountEverEnds(t *testing.T) {
 	simulate(t, func(w *world) {
-		w.catalog = slowCounts{w.catalog, func(ctx context.Context) error { return catalog.Sleep(ctx, time.Hour) }}
+		w.catalog = slowCounts{w.catalog, func(ctx context.Context) error { return backoff.Sleep(ctx, time.Hour) }}
 		b := w.limited()
 		began := time.Now()
 		w.commit(b, outside, 1)
@@ -46,7 +47,7 @@ func TestAGroupGrowsThoughNoCountEverEnds(t *testing.T) {
 		var isSlow atomic.Bool
 		w.catalog = slowCounts{w.catalog, func(ctx context.Context) error {
 			if isSlow.Load() {
-				return catalog.Sleep(ctx, time.Hour)
+				return backoff.Sleep(ctx, time.Hour)
 			}
 			return nil
 		}}

@@ -15,9 +15,9 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/ledger"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/state/roster"
+	"github.com/tarnhq/tarn/internal/state/membership"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -37,7 +37,7 @@ type world struct {
 
 	transcript Transcript // likewise
 
-	dress func(*roster.Member) // if set, it changes the members of form and enter
+	dress func(*membership.Member) // if set, it changes the members of form and enter
 }
 
 type broker struct {
@@ -60,7 +60,7 @@ type alone struct{ *route.Router }
 func (alone) Sync(context.Context) error { return nil }
 
 var (
-	outside = roster.Caller{Generation: -1}
+	outside = membership.Caller{Generation: -1}
 	t0      = Partition{"t", 0}
 )
 
@@ -121,12 +121,12 @@ func (w *world) coordinator(b *broker, name string) *broker {
 }
 
 // try commits one offset for t0, over a new connection.
-func (w *world) try(b *broker, who roster.Caller, at int64) error {
+func (w *world) try(b *broker, who membership.Caller, at int64) error {
 	return w.tryOver(b, b.Mark(), who, at)
 }
 
-func (w *world) tryOver(b *broker, mark Mark, who roster.Caller, at int64) error {
-	each, err := b.Commit(w.Context(), "g", mark, who, []Offset{{t0, ledger.Offset{At: at}}})
+func (w *world) tryOver(b *broker, mark Mark, who membership.Caller, at int64) error {
+	each, err := b.Commit(w.Context(), "g", mark, who, []Offset{{t0, groupstore.Offset{At: at}}})
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (w *world) tryOver(b *broker, mark Mark, who roster.Caller, at int64) error
 }
 
 // Commit does all that a connection does for a commit.
-func (b *broker) Commit(ctx context.Context, name string, mark Mark, who roster.Caller, offsets []Offset) ([]error, error) {
+func (b *broker) Commit(ctx context.Context, name string, mark Mark, who membership.Caller, offsets []Offset) ([]error, error) {
 	each, receipt, err := b.BeginCommit(ctx, name, mark, who, offsets)
 	if err != nil {
 		return nil, err
@@ -155,7 +155,7 @@ func (w *world) persist(try func() error) {
 	}
 }
 
-func (w *world) commit(b *broker, who roster.Caller, at int64) {
+func (w *world) commit(b *broker, who membership.Caller, at int64) {
 	w.Helper()
 	w.persist(func() error { return w.try(b, who, at) })
 }
@@ -172,13 +172,13 @@ func (w *world) expect(b *broker, want int64) {
 	}
 }
 
-func joinAs(id string) roster.Join {
-	return roster.Join{ProtocolType: "test", Member: roster.Member{
-		ID: id, SessionTimeout: 45 * time.Second, RebalanceTimeout: time.Minute, Protocols: []roster.Protocol{{Name: "p"}},
+func joinAs(id string) membership.Join {
+	return membership.Join{ProtocolType: "test", Member: membership.Member{
+		ID: id, SessionTimeout: 45 * time.Second, RebalanceTimeout: time.Minute, Protocols: []membership.Protocol{{Name: "p"}},
 	}}
 }
 
-func (w *world) dressed(j roster.Join) roster.Join {
+func (w *world) dressed(j membership.Join) membership.Join {
 	if w.dress != nil {
 		w.dress(&j.Member)
 	}
@@ -186,15 +186,15 @@ func (w *world) dressed(j roster.Join) roster.Join {
 }
 
 // form makes a stable group of n members.
-func (w *world) form(b *broker, name string, n int) []roster.Caller {
-	members := make([]roster.Caller, n)
+func (w *world) form(b *broker, name string, n int) []membership.Caller {
+	members := make([]membership.Caller, n)
 	var wg sync.WaitGroup
 	var failure atomic.Value
 	for i := range members {
 		wg.Go(func() {
 			joined := b.Join(w.Context(), name, w.dressed(joinAs("")))
-			members[i] = roster.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
-			if synced := b.Sync(w.Context(), name, b.Mark(), roster.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
+			members[i] = membership.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
+			if synced := b.Sync(w.Context(), name, b.Mark(), membership.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
 				failure.Store(fmt.Sprint(joined.Err, synced.Err))
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -80,12 +81,12 @@ func (l *laneWriter) applyOthers() {
 
 // now waits for the time of day, since a wrong one could never be taken back.
 func (w *Writer) now(ctx context.Context) (ms int64, _ error) {
-	backoff := catalog.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
 	for {
 		if now := w.cfg.Now(); !now.IsZero() {
 			return now.UnixMilli(), nil
 		}
-		if backoff.Wait(ctx) != nil {
+		if retry.Wait(ctx) != nil {
 			return 0, fmt.Errorf("%w: the clocks do not agree on the time of day", ErrRefused)
 		}
 	}
@@ -106,7 +107,7 @@ func (l *laneWriter) settle(ctx context.Context, a *attempt) error {
 		}
 		return reason
 	}
-	backoff := catalog.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
 	for {
 		if a.slots&^l.w.cfg.Topics.Current().Unclaimed(l.id) == 0 {
 			return topic.ErrNotFound
@@ -127,7 +128,7 @@ func (l *laneWriter) settle(ctx context.Context, a *attempt) error {
 			inDoubt = inDoubt || len(a.entries) > 0
 			l.w.metrics.unknowns.Inc()
 		}
-		_ = backoff.Wait(ctx)
+		_ = retry.Wait(ctx)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -118,7 +119,7 @@ func (l *laneWriter) maintain(ctx context.Context) {
 					l.w.warn("cannot checkpoint a lane", "lane", l.id, "error", err)
 				}
 			}
-			rest := catalog.Backoff{Min: checkpointRest, Max: checkpointRest}
+			rest := backoff.Backoff{Min: checkpointRest, Max: checkpointRest}
 			_ = rest.Wait(ctx)
 		}
 	})
@@ -221,7 +222,7 @@ func (l *laneWriter) adopt(c *lane.Checkpoint) {
 // watchBacklog refuses the slots whose tables are too far behind, and returns
 // when there are none or another checkpoint is due.
 func (l *laneWriter) watchBacklog(ctx context.Context) error {
-	poll := catalog.Backoff{Min: backlogPoll, Max: backlogPoll}
+	poll := backoff.Backoff{Min: backlogPoll, Max: backlogPoll}
 	for {
 		behind, err := l.readBacklog(ctx)
 		due := false

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // holdPoll is how often a lane that refuses held producers asks whether an
@@ -31,11 +29,6 @@ func (w *Writer) followRemakes(ctx context.Context) {
 		}
 	}
 	catalog.NewMirror(w.cfg.Catalog, catalog.MirrorConfig{Range: catalog.Prefix(lane.RemakePrefix), Hint: true, OnChange: remake}).Run(ctx)
-}
-
-// isDamage reports whether the store answered, with the wrong bytes or none.
-func isDamage(err error) bool {
-	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange) || errors.Is(err, envelope.ErrCorrupt)
 }
 
 // noteDamage asks for a mend after every few bad reads. One alone is usually of a checkpoint that has just been replaced.

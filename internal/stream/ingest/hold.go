@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 // When the store takes less than producers send, uploads queue in it until each
@@ -57,7 +57,7 @@ func (w *Writer) refuseOverdue(ctx context.Context) {
 			w.refuse(overdue)
 		}
 		if wait > 0 {
-			_ = catalog.Sleep(ctx, wait)
+			_ = backoff.Sleep(ctx, wait)
 			continue
 		}
 		select {

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -260,7 +262,7 @@ func (l *laneWriter) unload() {
 
 // prepare gets all that Sequence needs into memory.
 func (l *laneWriter) prepare(ctx context.Context, offers []lane.Offer) error {
-	backoff := catalog.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
+	tries := backoff.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
 	for {
 		var err error
 		if l.state == nil {
@@ -273,14 +275,14 @@ func (l *laneWriter) prepare(ctx context.Context, offers []lane.Offer) error {
 			l.w.metrics.recalls.Add(float64(len(ids)))
 			l.recalled, err = l.w.log.Recall(objstore.Foreground(ctx), l.state, ids)
 			// A newer checkpoint, or a repair, may have replaced the object.
-			if isDamage(err) {
+			if damage.Is(err) {
 				l.state = nil
 			}
 		}
-		if isDamage(err) {
+		if damage.Is(err) {
 			l.noteDamage()
 		}
-		if err != nil && backoff.Wait(ctx) != nil {
+		if err != nil && tries.Wait(ctx) != nil {
 			return fmt.Errorf("%w: cannot read the state of lane %d: %v", ErrRefused, l.id, err)
 		}
 	}

@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -49,7 +49,7 @@ func (s *timedStore) Put(ctx context.Context, name string, data []byte) error {
 	s.free = s.free.Add(s.service)
 	wait := time.Until(s.free) + s.latency
 	s.mu.Unlock()
-	if err := catalog.Sleep(ctx, wait); err != nil {
+	if err := backoff.Sleep(ctx, wait); err != nil {
 		return err
 	}
 	return s.Store.Put(ctx, name, data)

@@ -25,6 +25,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -188,7 +189,7 @@ func (w *Writer) trace(ctx context.Context, retries []retry, id lane.ID) {
 	}
 	for i, r := range old {
 		r.traced = traces[i].Found
-		if !isDamage(err) {
+		if !damage.Is(err) {
 			r.traceErr = err
 		}
 	}

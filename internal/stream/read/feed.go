@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -34,7 +35,7 @@ func (r *Reader) reviewFeeds() {
 // keepFeeds gives each run of lanes that need a watch a feed, until ctx ends.
 func (r *Reader) keepFeeds(ctx context.Context) {
 	feeds := map[*follower]*feed{} // by their first
-	rest := catalog.Backoff{Min: feedRest, Max: feedRest}
+	rest := backoff.Backoff{Min: feedRest, Max: feedRest}
 	var recheck <-chan time.Time
 	for rest.Wait(ctx) == nil {
 		select {
@@ -96,16 +97,16 @@ func (r *Reader) runFeed(ctx context.Context, followers []*follower) {
 	keys := lane.Entries(followers[0].id, followers[len(followers)-1].id)
 	keys.PutsOnly = true
 	keys.Nearby = true
-	backoff := catalog.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
+	retry := backoff.Backoff{Min: 20 * time.Millisecond, Max: time.Second}
 	for {
 		// An entry that cannot be decoded stops only its own lane, whose next poll reports it.
 		if after, _ := r.refresh(ctx, followers); after != 0 {
 			_ = r.cfg.Catalog.Watch(ctx, keys, after, func(changes []catalog.Change) {
 				deliver(followers, changes)
-				backoff.Reset()
+				retry.Reset()
 			})
 		}
-		if backoff.Wait(ctx) != nil {
+		if retry.Wait(ctx) != nil {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -374,7 +375,7 @@ func (f *fetch) releaseRead() {
 // unreadableError reports, loudly, that what the index names cannot be read.
 func (r *Reader) unreadableError(at place, err error) error {
 	err = fmt.Errorf("cannot read partition %d of %s: %w", at.partition, at.topic.Name, err)
-	if isDamage(err) {
+	if damage.Is(err) {
 		r.unreadable.Inc()
 		r.cfg.Logger.Error("stored events are missing or corrupt; run tarn check, and then tarn repair", "error", err)
 	} else if !errors.Is(err, context.Canceled) { // the client has left, or the broker is stopping

@@ -9,11 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // Fetches use starts that may be a few seconds old. Starts only rise, so the worst that
@@ -68,7 +67,7 @@ func (a *archive) table(id topic.ID) *table {
 // starts returns root's starts, and keeps them for fetches.
 func (a *archive) starts(ctx context.Context, t *table, root *index.Root) (index.Offsets, error) {
 	starts, err := a.index.Starts(ctx, root)
-	if isDamage(err) {
+	if damage.Is(err) {
 		// Nothing is served without starts, so consumers would otherwise wait for a repair.
 		if spare, spareErr := a.index.SpareStarts(ctx, root); spareErr == nil {
 			a.r.complain("a table's starts are damaged, and their spare is used; run tarn repair", err)
@@ -81,10 +80,6 @@ func (a *archive) starts(ctx context.Context, t *table, root *index.Root) (index
 		t.starts, t.object, t.revision = starts, root.Starts, root.Revision
 	}
 	return starts, err
-}
-
-func isDamage(err error) bool {
-	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, objstore.ErrNotFound)
 }
 
 // fillStarts sets each want's Start. It fails the wants whose topics are deleted, or
@@ -196,12 +191,12 @@ func (a *archive) confirmStarts(ctx context.Context, ids []topic.ID, tables []*t
 	for i, t := range tables {
 		reads.Go(func() error {
 			err := a.takeStarts(ctx, t, view.First(i))
-			if isDamage(err) {
+			if damage.Is(err) {
 				a.r.complain("a topic is not served, since its table's root or starts are damaged; run tarn check, and then tarn repair", err)
 			}
 			a.mu.Lock()
 			defer a.mu.Unlock()
-			t.damaged = isDamage(err)
+			t.damaged = damage.Is(err)
 			if err == nil && began.After(t.confirmed) {
 				t.confirmed = began
 			}

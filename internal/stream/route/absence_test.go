@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -133,7 +134,7 @@ func whileReadsWork(t *testing.T, n, writers int, test func(t *testing.T, peers 
 	for name, fail := range map[string]func(context.Context) error{
 		"refused": func(context.Context) error { return objstore.ErrInjected },
 		"hanging": func(ctx context.Context) error {
-			_ = catalog.Sleep(ctx, 8*time.Second)
+			_ = backoff.Sleep(ctx, 8*time.Second)
 			return objstore.ErrInjected
 		},
 	} {
@@ -143,7 +144,7 @@ func whileReadsWork(t *testing.T, n, writers int, test func(t *testing.T, peers 
 				var reading sync.WaitGroup
 				t.Cleanup(reading.Wait)
 				reading.Go(func() {
-					for catalog.Sleep(t.Context(), 100*time.Millisecond) == nil {
+					for backoff.Sleep(t.Context(), 100*time.Millisecond) == nil {
 						for _, p := range peers {
 							_, _ = p.cfg.Store.Get(t.Context(), "segment", objstore.Whole)
 						}
@@ -209,7 +210,7 @@ type slowReplies struct{ catalog.Catalog }
 
 func (c slowReplies) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	result, err := c.Catalog.Commit(ctx, txn)
-	if catalog.Sleep(ctx, 100*time.Millisecond) != nil {
+	if backoff.Sleep(ctx, 100*time.Millisecond) != nil {
 		return catalog.Result{}, catalog.ErrUnknown
 	}
 	return result, err

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -74,7 +75,7 @@ func (r *Router) settleDoubts(ctx context.Context) {
 			}
 			continue
 		}
-		_ = catalog.Sleep(ctx, turnTime+rand.N(turnTime*time.Duration(1+len(latest.announced))))
+		_ = backoff.Sleep(ctx, turnTime+rand.N(turnTime*time.Duration(1+len(latest.announced))))
 		if r.news.Load().doubt == latest.doubt && r.cfg.Store.Answers(ctx, objstore.Patience) {
 			_ = r.commit(ctx, []catalog.Cond{catalog.Unchanged(doubtKey, latest.doubt)}, catalog.Delete(catalog.Key(doubtKey)))
 		}

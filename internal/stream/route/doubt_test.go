@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -16,7 +16,7 @@ func TestNobodyMovesWhenTheStoreIsUnevenlyLateForAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peers, left := startPeers(t, 3, 3, nil)
 		late := func(ctx context.Context) error {
-			return catalog.Sleep(ctx, 800*time.Millisecond+rand.N(7*time.Second))
+			return backoff.Sleep(ctx, 800*time.Millisecond+rand.N(7*time.Second))
 		}
 		for _, p := range peers {
 			p.noWrites.Store(&late)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -88,7 +89,7 @@ func (r *Router) keepLookout(ctx context.Context) {
 }
 
 func (r *Router) watch(ctx context.Context, w ward) {
-	backoff := catalog.Backoff{Min: minRedial, Max: maxRedial}
+	retry := backoff.Backoff{Min: minRedial, Max: maxRedial}
 	// The address is for clients, and may always have been closed to brokers.
 	for reached := false; ; {
 		began := time.Now()
@@ -99,9 +100,9 @@ func (r *Router) watch(ctx context.Context, w ward) {
 		// A port that closes resets the connections that it has not accepted yet.
 		reached = err == nil || reached && errors.Is(err, syscall.ECONNRESET)
 		if err == nil && time.Since(began) > dialTimeout {
-			backoff.Reset()
+			retry.Reset()
 		}
-		if backoff.Wait(ctx) != nil {
+		if retry.Wait(ctx) != nil {
 			return
 		}
 	}

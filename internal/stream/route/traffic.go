@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -110,5 +111,5 @@ func (r *Router) report(ctx context.Context) {
 func awaitTick(ctx context.Context, offset time.Duration) error {
 	now := time.Now()
 	next := now.Add(-offset).Truncate(samplePeriod).Add(samplePeriod + offset)
-	return catalog.Sleep(ctx, next.Sub(now))
+	return backoff.Sleep(ctx, next.Sub(now))
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/level"
@@ -248,7 +249,7 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 	began := time.Now()
 	next, err := tb.upload(ctx, d)
 	if tb.lead = min(time.Since(began), maxLead); err == nil {
-		err = catalog.Sleep(ctx, time.Until(tb.readyAt))
+		err = backoff.Sleep(ctx, time.Until(tb.readyAt))
 	}
 	if err != nil {
 		return err

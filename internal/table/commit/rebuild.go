@@ -9,9 +9,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -102,8 +103,7 @@ func (tb *table) rebuild(ctx context.Context, set *topic.Set, t *topic.Topic, ba
 
 // suspectIndex passes on an error that may come from a missing or damaged object of t's index.
 func (c *Committer) suspectIndex(t *topic.Topic, err error) {
-	aboutBytes := errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange) || errors.Is(err, envelope.ErrCorrupt)
-	if aboutBytes && c.IndexDamaged != nil {
+	if damage.Is(err) && c.IndexDamaged != nil {
 		c.IndexDamaged(t.Name)
 	}
 }
@@ -168,7 +168,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 	defer waiting.Wait()
 	confirmLater := func(t *topic.Topic) {
 		waiting.Go(func() {
-			if catalog.Sleep(ctx, missingFor) == nil {
+			if backoff.Sleep(ctx, missingFor) == nil {
 				confirm(t)
 			}
 		})
@@ -182,7 +182,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 			}
 		})
 	})
-	for catalog.Sleep(ctx, auditEvery) == nil {
+	for backoff.Sleep(ctx, auditEvery) == nil {
 		for _, t := range c.Topics.Current().All() {
 			if !c.Owns(t) {
 				continue
@@ -202,7 +202,7 @@ func (c *Committer) audit(ctx context.Context, findings chan<- finding) {
 // forEachTakeover calls visit whenever a table has become the Committer's, until ctx ends.
 func (c *Committer) forEachTakeover(ctx context.Context, visit func(*topic.Topic)) {
 	var owned map[topic.ID]bool
-	for catalog.Sleep(ctx, pollEvery) == nil {
+	for backoff.Sleep(ctx, pollEvery) == nil {
 		before := owned
 		owned = make(map[topic.ID]bool, len(before))
 		for _, t := range c.Topics.Current().All() {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -72,7 +73,7 @@ func (tb *table) active() bool {
 // serve commits until no wish is left.
 func (tb *table) serve(ctx context.Context) {
 	for {
-		if catalog.Sleep(ctx, time.Until(tb.readyAt.Add(-tb.lead))) != nil {
+		if backoff.Sleep(ctx, time.Until(tb.readyAt.Add(-tb.lead))) != nil {
 			return
 		}
 		select {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -31,7 +32,7 @@ type Producers struct {
 // Run works until ctx ends.
 func (p Producers) Run(ctx context.Context) {
 	var patience catalog.Patience
-	for catalog.Sleep(ctx, min(max(p.Grace, minProducersPause), maxProducersPause)) == nil {
+	for backoff.Sleep(ctx, min(max(p.Grace, minProducersPause), maxProducersPause)) == nil {
 		if past := p.Past(); p.Mine() && !past.IsZero() {
 			if err := p.Forget(ctx, past); patience.Exhausted(err) && ctx.Err() == nil {
 				p.Logger.Warn("cannot forget the producers of quiet lanes; will try again", "error", err)

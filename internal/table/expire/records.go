@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -55,7 +56,7 @@ func (d Deleter) Expire(ctx context.Context, id topic.ID, starts map[int32]recor
 
 // insist raises starts, provided that the topic's retention is at most maxRetention.
 func (d Deleter) insist(ctx context.Context, id topic.ID, starts map[int32]record.Offset, maxRetention time.Duration) (index.Offsets, error) {
-	backoff := catalog.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
+	retry := backoff.Backoff{Min: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 	tries, conflicts := 0, 0
 	for {
 		// Raising a start twice does no harm, so an unknown outcome is just tried again.
@@ -73,9 +74,9 @@ func (d Deleter) insist(ctx context.Context, id topic.ID, starts map[int32]recor
 		}
 		if errors.Is(err, catalog.ErrConflict) {
 			// The winner rests, so this is the best moment. Waiting longer after each loss would favour those that have not lost.
-			backoff.Reset()
+			retry.Reset()
 		}
-		if err := errors.Join(backoff.Wait(ctx), d.Topics.Sync(ctx), d.Cluster.Sync(ctx)); err != nil {
+		if err := errors.Join(retry.Wait(ctx), d.Topics.Sync(ctx), d.Cluster.Sync(ctx)); err != nil {
 			return nil, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -175,7 +176,7 @@ func (b *band) run(ctx context.Context) {
 		}
 		b.setBehind(more || b.clock()-began > Period || b.asidesBehind())
 		if !more || err != nil {
-			_ = catalog.Sleep(ctx, began.Truncate(Period)+Period-b.clock()) // the loop sees if ctx has ended
+			_ = backoff.Sleep(ctx, began.Truncate(Period)+Period-b.clock()) // the loop sees if ctx has ended
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -237,6 +238,5 @@ func (b *band) note(f fault) {
 // damaged reports whether err is about particular data, so that other data is
 // worth trying.
 func damaged(err error) bool {
-	return errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, envelope.ErrVersion) ||
-		errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrRange)
+	return damage.Is(err) || errors.Is(err, envelope.ErrVersion)
 }

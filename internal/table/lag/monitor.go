@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 const (
@@ -55,7 +55,7 @@ func NewMonitor(cfg Config) *Monitor { return &Monitor{cfg: cfg} }
 // Run measures until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
 	meter, complaints := Meter{Log: m.cfg.Log}, rate.Sometimes{Interval: time.Minute}
-	for failures := 0; catalog.Sleep(ctx, measureEvery) == nil; {
+	for failures := 0; backoff.Sleep(ctx, measureEvery) == nil; {
 		metrics, err := m.measure(ctx, &meter)
 		if err == nil {
 			failures = 0

@@ -18,8 +18,8 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/live"
-	"github.com/tarnhq/tarn/internal/table/sweep"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -31,7 +31,7 @@ type broker struct {
 	*live.Loader
 	t       *testing.T
 	store   *objstore.Faulty
-	sweeper *sweep.Sweeper
+	sweeper *gc.Sweeper
 }
 
 func newBroker(t *testing.T) *broker {
@@ -43,7 +43,7 @@ func newBroker(t *testing.T) *broker {
 			Catalog: w.Catalog, Store: store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Topics: w.Topics,
 			MemoryBytes: 64 << 20, Logger: w.Logger,
 		}),
-		sweeper: sweep.New(sweep.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Grace: w.Grace, Logger: w.Logger}),
+		sweeper: gc.New(gc.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Cluster: w.Cluster, Grace: w.Grace, Logger: w.Logger}),
 	}
 }
 

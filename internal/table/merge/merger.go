@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -180,7 +181,7 @@ func (m *Merger) pass(ctx context.Context, chains map[chainID]*chain, work *errg
 	began := time.Now()
 	for i, c := range due {
 		turn := m.passEvery() * 9 / 10 * time.Duration(i) / time.Duration(len(due))
-		if catalog.Sleep(ctx, turn-time.Since(began)) != nil {
+		if backoff.Sleep(ctx, turn-time.Since(began)) != nil {
 			return
 		}
 		c.busy.Store(true)
@@ -306,7 +307,7 @@ func (m *Merger) whileExists(ctx context.Context, id topic.ID) (_ context.Contex
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		for catalog.Sleep(ctx, time.Second) == nil {
+		for backoff.Sleep(ctx, time.Second) == nil {
 			if m.Topics.Current().Gone(id) {
 				cancel()
 			}

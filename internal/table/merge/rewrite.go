@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
 
@@ -204,7 +204,7 @@ func (r *rewrite) yieldOrGiveUp(ctx context.Context) error {
 		if waited >= maxYield {
 			return errNotNow
 		}
-		if err := catalog.Sleep(ctx, yieldStep); err != nil {
+		if err := backoff.Sleep(ctx, yieldStep); err != nil {
 			return err
 		}
 	}

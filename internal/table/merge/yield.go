@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 )
 
 const (
@@ -33,7 +33,7 @@ func (y *yielder) yield(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := catalog.Sleep(ctx, yieldStep); err != nil {
+		if err := backoff.Sleep(ctx, yieldStep); err != nil {
 			return err
 		}
 		y.waited += yieldStep

@@ -1,0 +1,118 @@
+package iceberg
+
+// DuckDB reads some sound metadata in a way that gives a wrong answer, or sends its requests to
+// Amazon. It names itself and its version, so it gets answers of its own. Other engines need no
+// such help, and might stumble over it.
+
+import (
+	"encoding/json"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+)
+
+const (
+	noSuchSchema = -1
+	// dawnMs is before any time that a query could sensibly ask for: the start of the year 1.
+	dawnMs = -62_135_596_800_000
+	// duskMs is after any such time: the end of the year 9999.
+	duskMs = 253_402_300_799_000
+	// guardID is that of the snapshot which stands for all time before a table's oldest.
+	guardID = 1
+)
+
+var duckDBAgent = regexp.MustCompile(`\bduckdb/v(\d+)\.(\d+)\.(\d+)`)
+
+// A duckDB is a client's version of it.
+type duckDB []int
+
+// duckDBOf returns nil for any other client.
+func duckDBOf(r *http.Request) (version duckDB) {
+	match := duckDBAgent.FindStringSubmatch(r.UserAgent())
+	if match == nil {
+		return nil
+	}
+	for _, digits := range match[1:] {
+		n, _ := strconv.Atoi(digits) // too many digits give the largest number
+		version = append(version, n)
+	}
+	return version
+}
+
+func (d duckDB) atLeast(version ...int) bool { return slices.Compare(d, version) >= 0 }
+
+// amend changes the answer to a load, which has metadataJSON and settings.
+func (d duckDB) amend(answer object, metadataJSON []byte, settings map[string]string, hasHistory bool) error {
+	m, err := iceberg.DecodeMetadata(metadataJSON)
+	if err != nil {
+		return err
+	}
+	m.NoHistory = !hasHistory
+	// If a commit came after its transaction began, it would fetch an earlier metadata.json for
+	// the schema. It does so before it has taken the store's address from this answer.
+	m.Log = nil
+	d.limitTimeTravel(&m)
+	// Earlier versions apply settings only below a folder named metadata, which live's is not in.
+	if !d.atLeast(1, 5) {
+		answer["storage-credentials"] = []object{{"prefix": m.Location, "config": settings}}
+	}
+	answer["metadata"] = json.RawMessage(m.Encode())
+	return nil
+}
+
+// limitTimeTravel makes time travel fail wherever it has no right answer. Each case was tried with the real releases.
+func (d duckDB) limitTimeTravel(m *iceberg.Metadata) {
+	switch {
+	case len(m.Snapshots) == 0:
+	case d.atLeast(1, 5, 4):
+		guardTimeTravel(m, dawnMs, noSuchSchema)
+	case d.atLeast(1, 5, 2):
+		// These compare dates and schema ids as if none were negative, and refuse an id above the current one.
+		if id, found := unusedSchemaID(m); found {
+			guardTimeTravel(m, 1, id)
+		}
+	case d.atLeast(1, 5):
+		// These crash on the guard, and refuse even a plain query of a snapshot that is dated ahead.
+	case m.NoHistory:
+		// A plain query takes the current snapshot whatever its date, and a time that has none is an error.
+		m.Snapshots[0].TimeMs = duskMs
+	}
+}
+
+// unusedSchemaID looks below the current one. At format level 1 all of those may be in use.
+func unusedSchemaID(m *iceberg.Metadata) (id int, found bool) {
+	used := map[int]bool{}
+	for _, text := range m.Schemas {
+		var schema struct {
+			ID int `json:"schema-id"`
+		}
+		if json.Unmarshal(text, &schema) != nil {
+			return 0, false
+		}
+		used[schema.ID] = true
+	}
+	for used[id] {
+		id++
+	}
+	return id, id < m.SchemaID
+}
+
+// guardTimeTravel is for a table that has a snapshot. Its date is before all others, and no schema has its id.
+//
+// It takes a time that has no snapshot for an empty table. And it reads a plain query as of its
+// transaction's start, so no date can keep time travel away from the one snapshot of live.
+// What tells the two apart is that a plain query takes the table's current schema, and time
+// travel the snapshot's own. So those times get a snapshot whose schema does not exist.
+func guardTimeTravel(m *iceberg.Metadata, dateMs int64, schemaID int) {
+	if !m.NoHistory {
+		// A transaction that began before the oldest snapshot comes here too, and fails on the list.
+		guard := iceberg.Snapshot{ID: guardID, ListURL: m.Location + "/metadata/no-snapshot-is-that-old", Summary: m.Snapshots[0].Summary}
+		m.Snapshots = slices.Insert(m.Snapshots, 0, guard)
+	}
+	m.Snapshots[0].TimeMs = dateMs
+	m.Snapshots[0].SchemaID = schemaID
+	m.NoHistory = false // only the log can have a date before 1970
+}

@@ -1,0 +1,53 @@
+package iceberg
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/tarnhq/tarn/internal/api/gate"
+	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A Lender gets short-lived keys that can read one folder. *objstore.Lender implements it.
+type Lender interface {
+	Lend(ctx context.Context, user, folder string) (objstore.Keys, error)
+}
+
+// storeSettings go in a table's config, the one place where every engine looks.
+func (h *handler) storeSettings(r *http.Request, t *topic.Topic) (map[string]string, error) {
+	settings := map[string]string{"client.region": h.S3.Region, "s3.region": h.S3.Region}
+	if len(h.S3.Endpoints) > 0 {
+		settings["s3.endpoint"], settings["s3.path-style-access"] = h.S3.Endpoints[0], "true"
+	}
+	if h.Lender == nil {
+		if h.S3.AccessKey != "" && !h.gate.Secured() {
+			settings["s3.access-key-id"], settings["s3.secret-access-key"] = h.S3.AccessKey, h.S3.SecretKey
+		}
+		return settings, nil
+	}
+	keys, err := h.Lender.Lend(r.Context(), gate.CallerOf(r).Session.User(), snapshot.Folder(t.ID))
+	if err != nil {
+		return nil, err
+	}
+	settings["s3.access-key-id"], settings["s3.secret-access-key"] = keys.AccessKey, keys.SecretKey
+	settings["s3.session-token"] = keys.Token
+	settings["s3.session-token-expires-at-ms"] = strconv.FormatInt(keys.Expires.UnixMilli(), 10)
+	// Relative to the catalog's address, which only the engine knows.
+	settings["client.refresh-credentials-endpoint"] = "v1/namespaces/" + r.PathValue("namespace") + "/tables/" + url.PathEscape(h.Topics.Current().TableOf(t)) + "/credentials"
+	return settings, nil
+}
+
+// loadCredentials renews a long query's keys, without the work of a load.
+func (h *handler) loadCredentials(r *http.Request) (any, error) {
+	t, _, err := h.find(r)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := h.storeSettings(r, t)
+	return object{"storage-credentials": []object{{"prefix": snapshot.Location(iceberg.Bucket(h.S3.Bucket), t.ID), "config": settings}}}, err
+}

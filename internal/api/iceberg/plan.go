@@ -1,0 +1,101 @@
+package iceberg
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/tarnhq/tarn/internal/state/fair"
+	"github.com/tarnhq/tarn/internal/table/live"
+	"github.com/tarnhq/tarn/internal/table/scanplan"
+)
+
+const (
+	maxPlanRequestBytes = 64 << 10
+	// maxPlanBytes bounds an answer, which has about taskBytes and the filter for each file.
+	maxPlanBytes = 16 << 20
+	taskBytes    = 320
+)
+
+type planRequest struct {
+	SnapshotID    int64           `json:"snapshot-id"`
+	Filter        json.RawMessage `json:"filter"`
+	CaseSensitive *bool           `json:"case-sensitive"`
+	EndSnapshotID int64           `json:"end-snapshot-id"`
+}
+
+type scanTask struct {
+	File plannedFile `json:"data-file"`
+	// PyIceberg counts all rows of a file that comes without this.
+	Residual json.RawMessage `json:"residual-filter,omitempty"`
+}
+
+type plannedFile struct {
+	Content   string  `json:"content"`
+	SpecID    int     `json:"spec-id"`
+	Partition []int32 `json:"partition"`
+	Path      string  `json:"file-path"`
+	Format    string  `json:"file-format"`
+	Size      int64   `json:"file-size-in-bytes"`
+	Rows      int64   `json:"record-count"`
+}
+
+// planScan answers at once and in full, so there is no plan to remember, poll or cancel.
+func (h *handler) planScan(r *http.Request) (any, error) {
+	t, load, err := h.find(r)
+	if err != nil {
+		return nil, err
+	}
+	request, scan, err := parsePlanRequest(r)
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	if scan.SnapshotID == 0 && holdsAnother(r, t) { // another table's snapshot is not found
+		return nil, errMadeAgain
+	}
+	scan.User = h.gate.Account(r)
+	table, err := load(live.ForUser(r.Context(), scan.User), t.ID)
+	if err != nil {
+		return nil, err
+	}
+	files, err := h.Planner.Plan(r.Context(), table.Metadata, scan)
+	switch {
+	case errors.Is(err, scanplan.ErrNoSnapshot), errors.Is(err, scanplan.ErrTooLarge):
+		return nil, badRequest(err)
+	case errors.Is(err, fair.ErrGreedy):
+		return nil, &failure{http.StatusTooManyRequests, "TooManyRequestsException", "too many plans at once; try again when some have ended"}
+	case err != nil:
+		return nil, err
+	}
+	tasks := make([]scanTask, len(files))
+	for i, f := range files {
+		file := plannedFile{Content: "data", Partition: []int32{f.Hour}, Path: h.Planner.URL(&f), Format: "parquet", Size: f.Size, Rows: f.Rows}
+		tasks[i] = scanTask{file, request.Filter}
+	}
+	return object{"status": "completed", "plan-id": "completed", "file-scan-tasks": tasks}, nil
+}
+
+func parsePlanRequest(r *http.Request) (request planRequest, scan scanplan.Request, err error) {
+	err = json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxPlanRequestBytes)).Decode(&request)
+	if err != nil && !errors.Is(err, io.EOF) { // no body asks for the whole table
+		return request, scan, err
+	}
+	if request.EndSnapshotID != 0 {
+		return request, scan, errors.New("this catalog does not plan incremental scans")
+	}
+	scan = scanplan.Request{SnapshotID: request.SnapshotID, IgnoreCase: request.CaseSensitive != nil && !*request.CaseSensitive}
+	if request.Filter != nil {
+		if err := json.Unmarshal(request.Filter, &scan.Filter); err != nil {
+			return request, scan, err
+		}
+	}
+	// Escaping can make the filter longer in the answer than it was in the request.
+	echoed, err := json.Marshal(request.Filter)
+	scan.MaxFiles = maxPlanBytes / (taskBytes + len(echoed))
+	return request, scan, err
+}
+
+func badRequest(err error) *failure {
+	return &failure{http.StatusBadRequest, "BadRequestException", err.Error()}
+}

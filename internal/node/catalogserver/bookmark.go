@@ -1,0 +1,101 @@
+package catalogserver
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+)
+
+// bookmarkKey is in etcd's auth bucket, where every release passes over a key that it does not know.
+// Members have no format level to wait for, and an earlier release takes a new key in meta for damage.
+const bookmarkKey = "tarnBookmark"
+
+var bookmarkFormat = envelope.Format{Tag: "BM", Version: 1}
+
+// A bookmark repeats a database's position, which etcd stores without a checksum. It is written in the
+// same transaction, together with the state that the database had there. See docs/formats/member.md.
+//
+// An etcd without a guard goes on and leaves the bookmark behind. But as long as the state is the
+// same, going on from the bookmark is right all the same: the later entries will again do what they did.
+type bookmark struct {
+	at    position
+	state state
+}
+
+// A state stands for all in a database that decides what an entry does.
+type state struct {
+	revision int64  // of the newest record
+	others   uint64 // the sum of the checksums of the keys in otherBuckets
+}
+
+// otherBuckets are those that entries change besides the records.
+var otherBuckets = []backend.Bucket{schema.Alarm, schema.Cluster, schema.Lease, schema.Members}
+
+func (s *state) add(bucket string, key, value []byte) {
+	if slices.ContainsFunc(otherBuckets, func(b backend.Bucket) bool { return b.String() == bucket }) {
+		s.others += uint64(crc32.Checksum(slices.Concat([]byte(bucket), key, value), castagnoli))
+	}
+}
+
+func (b bookmark) encode() []byte {
+	data := bookmarkFormat.Begin(nil)
+	for _, n := range []uint64{b.at.Term, b.at.Index, uint64(b.state.revision), b.state.others} {
+		data = binary.BigEndian.AppendUint64(data, n)
+	}
+	return bookmarkFormat.End(data, 0)
+}
+
+func decodeBookmark(data []byte) (bookmark, error) {
+	const numbers = 4
+	payload, err := bookmarkFormat.Open(data)
+	if err != nil {
+		return bookmark{}, err
+	}
+	if len(payload) != 8*numbers {
+		return bookmark{}, fmt.Errorf("%w: a bookmark of %d bytes", envelope.ErrCorrupt, len(payload))
+	}
+	n := func(i int) uint64 { return binary.BigEndian.Uint64(payload[8*i:]) }
+	return bookmark{at: position{Term: n(0), Index: n(1)}, state: state{revision: int64(n(2)), others: n(3)}}, nil
+}
+
+// keepBookmark makes every later transaction of the guard's database end with a bookmark.
+// hooks is where that database keeps etcd's own last step, which writes the position.
+func (g *guard) keepBookmark(hooks *backend.Hooks) {
+	// etcd commits only under this lock.
+	g.batch.LockOutsideApply()
+	defer g.batch.Unlock()
+	writePosition := *hooks
+	*hooks = backend.NewHooks(func(tx backend.UnsafeReadWriter) {
+		writePosition.OnPreCommitUnsafe(tx)
+		b := bookmark{state: state{revision: g.totals.revision}}
+		b.at.Index, b.at.Term = schema.UnsafeReadConsistentIndex(tx)
+		for _, bucket := range otherBuckets {
+			_ = tx.UnsafeForEach(bucket, func(key, value []byte) error { // fails only if this does
+				b.state.add(bucket.String(), key, value)
+				return nil
+			})
+		}
+		tx.UnsafePut(schema.Auth, []byte(bookmarkKey), b.encode())
+	})
+	g.batch.changed = true // so that there is a next transaction
+}
+
+// bookmarked returns the bookmark's position, if the database is as it was there and the log goes through it.
+func (c *contents) bookmarked(log raftLog) (position, bool) {
+	b := c.bookmark
+	if b == nil || b.state != c.state {
+		return position{}, false
+	}
+	// An earlier release may have written a digest since, and a position before that counts as damage.
+	if c.digest != nil && c.digest.applied > b.at.Index {
+		return position{}, false
+	}
+	logged, found := log.at(b.at.Index)
+	return b.at, found && logged == b.at
+}

@@ -1,0 +1,238 @@
+package catalogserver
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+)
+
+// A disk is a member's folder:
+//
+//	lock                                held by the running process
+//	member/wal, member/snap             etcd's log and database
+//	member/<stage>.<cluster>.<name>     an empty file that says whose they are
+//	member/condemned                    an empty file: a majority holds other data
+//	last-damage                         what was last found wrong with this disk
+//	snapshot                            a leader's database while it is vetted
+//	incoming/, replaced/                the new and the old member/ while a copy is installed
+type disk struct{ dir, name string }
+
+var stageNames = map[stage]string{stageWilling: "willing", stageFounded: "founded"}
+
+func (d disk) member() string     { return filepath.Join(d.dir, "member") }
+func (d disk) incoming() string   { return filepath.Join(d.dir, "incoming") }
+func (d disk) spool() string      { return filepath.Join(d.dir, "snapshot") }
+func (d disk) damageNote() string { return filepath.Join(d.dir, "last-damage") }
+func (d disk) condemned() string  { return filepath.Join(d.member(), "condemned") }
+func (d disk) replaced() string   { return filepath.Join(d.dir, "replaced") }
+
+func walDir(member string) string       { return filepath.Join(member, "wal") }
+func databasePath(member string) string { return filepath.Join(member, "snap", "db") }
+
+func (d disk) marker(member string, s stage, cluster string) string {
+	return filepath.Join(member, stageNames[s]+"."+cluster+"."+d.name)
+}
+
+// open locks the folder and undoes an install that was cut short.
+func (d disk) open() (unlock func(), err error) {
+	if err := os.MkdirAll(d.dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(d.dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("folder %s is in use by another process: %w", d.dir, err)
+	}
+	if !fileutil.Exist(d.member()) && fileutil.Exist(d.replaced()) {
+		err = os.Rename(d.replaced(), d.member())
+	}
+	if err == nil {
+		err = errors.Join(os.MkdirAll(d.member(), 0o700), syncPath(d.dir), syncPath(filepath.Dir(d.dir)))
+	}
+	if err == nil {
+		err = errors.Join(os.RemoveAll(d.incoming()), os.RemoveAll(d.replaced()), os.RemoveAll(d.spool()))
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return func() { lock.Close() }, nil
+}
+
+// install puts incoming/ in the place of member/.
+func (d disk) install() error {
+	if err := os.Rename(d.member(), d.replaced()); err != nil {
+		return err
+	}
+	if err := os.Rename(d.incoming(), d.member()); err != nil {
+		return err
+	}
+	if err := syncPath(d.dir); err != nil {
+		return err
+	}
+	return os.RemoveAll(d.replaced())
+}
+
+// identity reads the marker.
+func (d disk) identity() (report, error) {
+	self := report{Name: d.name}
+	files, err := os.ReadDir(d.member())
+	for _, file := range files {
+		for s, prefix := range stageNames {
+			parts := strings.SplitN(file.Name(), ".", 3)
+			if len(parts) != 3 || parts[0] != prefix {
+				continue
+			}
+			if parts[2] != d.name {
+				return self, fmt.Errorf("%s holds the disk of member %s, not of %s", d.dir, parts[2], d.name)
+			}
+			self.Stage, self.Cluster = s, parts[1]
+		}
+	}
+	return self, err
+}
+
+// advance moves the marker to the next stage of founding.
+func (d disk) advance(cluster string) error {
+	willing := d.marker(d.member(), stageWilling, cluster)
+	err := os.Rename(willing, d.marker(d.member(), stageFounded, cluster))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.WriteFile(willing, nil, 0o600)
+	}
+	return errors.Join(err, syncPath(d.member()))
+}
+
+// clearLog removes what an interrupted founding left.
+func (d disk) clearLog() error {
+	return errors.Join(os.RemoveAll(walDir(d.member())), os.RemoveAll(filepath.Dir(databasePath(d.member()))))
+}
+
+// ownDisk is what a member finds in its folder when it starts.
+type ownDisk struct {
+	log      raftLog
+	database *contents // nil if no log was begun, or if there is a fault
+	fault    error
+}
+
+func (o *ownDisk) records() checksums {
+	if o.database == nil {
+		return nil
+	}
+	return o.database.records
+}
+
+// examine reads the whole log and database. It writes nothing, so a disk that is
+// only full never looks damaged.
+func (d disk) examine() *ownDisk {
+	if !fileutil.Exist(walDir(d.member())) {
+		return d.examineWithoutLog()
+	}
+	if fileutil.Exist(d.condemned()) {
+		return &ownDisk{fault: errors.New("a majority of the members hold other data")}
+	}
+	log, err := readLog(d.member())
+	if err != nil {
+		return &ownDisk{fault: fmt.Errorf("its log: %w", err)}
+	}
+	if !log.begun() {
+		return d.examineWithoutLog()
+	}
+
+	// etcd records a leader's snapshot in the log before it puts that database in
+	// place, and after a crash in between it starts from the snapshot's file.
+	database, err := verifyFile(databasePath(d.member()))
+	pending := filepath.Join(d.member(), "snap", fmt.Sprintf("%016x.snap.db", log.base.Index))
+	if err == nil && database.applied.Index < log.base.Index && fileutil.Exist(pending) {
+		database, err = verifyFile(pending)
+	}
+	if err == nil {
+		err = database.checkAgainst(log)
+	}
+	if err != nil {
+		return &ownDisk{fault: fmt.Errorf("its database: %w", err)}
+	}
+	return &ownDisk{log: log, database: database}
+}
+
+// examineWithoutLog tells an interrupted founding, whose files may be removed, from
+// a disk that has lost its log, whose database may be the only one left.
+func (d disk) examineWithoutLog() *ownDisk {
+	// etcd creates the file before it writes the first pages.
+	if file, err := os.Stat(databasePath(d.member())); errors.Is(err, fs.ErrNotExist) || err == nil && file.Size() == 0 {
+		return &ownDisk{}
+	}
+	database, err := verifyFile(databasePath(d.member()))
+	if err != nil {
+		return &ownDisk{fault: fmt.Errorf("it has no log, and its database: %w", err)}
+	}
+	// The entries of the first term only name the members.
+	if database.applied.Term > 1 {
+		return &ownDisk{fault: fmt.Errorf("its log is gone, though its database has applied %d entries", database.applied.Index)}
+	}
+	return &ownDisk{}
+}
+
+// condemn makes the disk count as damaged, although it passes its own checks.
+func (d disk) condemn() error {
+	return errors.Join(os.WriteFile(d.condemned(), nil, 0o600), syncPath(d.member()))
+}
+
+// inspect reports on the disk. One that is damaged counts as lost, but is left
+// as it is until a copy replaces it.
+func (d disk) inspect(own *ownDisk, names []string) (report, error) {
+	self, err := d.identity()
+	if err != nil {
+		return self, err
+	}
+	// A good disk that is given up leaves the others less to spare.
+	if errors.Is(own.fault, fs.ErrPermission) {
+		return self, own.fault
+	}
+	nameless := self.Stage != stageFounded && fileutil.Exist(walDir(d.member()))
+	if own.fault != nil || nameless {
+		self.Stage, self.Damaged = stageEmpty, true
+		return self, nil
+	}
+	if own.database == nil {
+		return self, nil
+	}
+	// A database that has yet to apply the first entries knows only some.
+	stored := own.database.names()
+	complete := own.database.applied.Term > 1
+	if len(stored) > len(names) || complete && !slices.Equal(stored, names) {
+		return self, fmt.Errorf("this catalog was founded by %s, and its members cannot be changed to %s", list(stored), list(names))
+	}
+	self.Stage, self.Last, self.Term = stageLogged, own.log.last(), own.log.state.GetTerm()
+	return self, nil
+}
+
+// keep prepares the member's own log and database for a start.
+func (d disk) keep(own *ownDisk, term uint64, peerURLs map[string]string) error {
+	if err := forgoVote(d.member(), term); err != nil {
+		return err
+	}
+	return withDatabase(d.member(), func(db database) error {
+		db.readdress(peerURLs)
+		// It is another if a leader's snapshot is still to take its place.
+		if db.applied() != own.database.applied {
+			return nil
+		}
+		at, err := own.database.beforeTwins(own.database.settled(own.log), own.log, db)
+		if err == nil {
+			db.setApplied(at)
+		}
+		return err
+	})
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

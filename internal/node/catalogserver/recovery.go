@@ -1,0 +1,133 @@
+package catalogserver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+)
+
+const (
+	// A wait is logged once it has lasted quietWait, and again every repeatWait.
+	// A usual one becomes a warning only when it is repeated.
+	quietWait  = 3 * time.Second
+	repeatWait = 30 * time.Second
+)
+
+// recover returns, with the name of the cluster, once the disk covers all that
+// an earlier process of this member could have promised. That stays true
+// however long this process then pauses, as it has promised nothing since.
+func (m *Member) recover(ctx context.Context) (cluster string, err error) {
+	retry := backoff.Backoff{Min: 20 * time.Millisecond, Max: 400 * time.Millisecond}
+	nextLog, repeated := time.Now().Add(quietWait), false
+	for {
+		next, err := m.nextStep(ctx)
+		if err != nil {
+			return "", err
+		}
+		switch next.action {
+		case actAdvance:
+			if next.cluster == "" {
+				next.cluster = strings.ToLower(rand.Text()[:12])
+			}
+			if err := m.disk.advance(next.cluster); err != nil {
+				return "", err
+			}
+			m.evidence.Store(nil)
+			retry.Reset()
+			continue
+		case actFound:
+			m.log.Info("founding a new catalog", "catalog", next.cluster)
+			return next.cluster, m.disk.clearLog()
+		case actKeep:
+			m.log.Info("recovered: this member's log is the freshest")
+			m.post.expect(m.own.records())
+			if err := m.disk.keep(m.own, next.term, m.cfg.peerURLs()); err != nil {
+				return "", err
+			}
+			if next.lossy {
+				return next.cluster, m.confess(m.disk.member())
+			}
+			return next.cluster, nil
+		case actCopy:
+			m.waiting.Store(new("catching up from " + next.donor))
+			began := time.Now()
+			size, err := m.fetchCopy(ctx, next)
+			if err == nil {
+				m.log.Info("recovered: caught up from another member", "from", next.donor, "bytes", size, "took", time.Since(began).Round(time.Millisecond))
+				return next.cluster, m.disk.install()
+			}
+			next = wait("could not catch up from %s: %v", next.donor, errors.Join(err, os.RemoveAll(m.disk.incoming())))
+			// A full disk must not keep a donor sending copies all the time.
+			if size > 0 {
+				m.waiting.Store(&next.reason)
+				rest := backoff.Backoff{Min: 4 * time.Since(began), Max: repeatWait}
+				_ = rest.Wait(ctx)
+			}
+		}
+
+		m.waiting.Store(&next.reason)
+		if time.Now().After(nextLog) {
+			if next.usual && !repeated {
+				m.log.Info(next.reason)
+			} else {
+				m.log.Warn(next.reason)
+			}
+			nextLog, repeated = time.Now().Add(repeatWait), true
+		}
+		if err := retry.Wait(ctx); err != nil {
+			return "", err
+		}
+	}
+}
+
+// nextStep asks the others and decides.
+//
+// If they have a leader, the member's own log does not count. The donor
+// commits a barrier and gives a copy of its state from after that. This member
+// is not running, so a majority without it has stored the barrier, and so all
+// that came before. No vote or acknowledgement that it has forgotten can
+// overturn that majority.
+func (m *Member) nextStep(ctx context.Context) (step, error) {
+	if m.own == nil {
+		m.own = m.disk.examine()
+		if m.own.fault != nil {
+			_ = m.noteDamage(m.own.fault) // the steps below replace the disk
+		}
+		if err := m.finishConfession(); err != nil {
+			return step{}, err
+		}
+	}
+	others, silent := m.survey(ctx)
+	// Map order spreads the tries, in case a donor is stuck.
+	for _, other := range others {
+		if !other.Led {
+			continue
+		}
+		self, err := m.disk.identity()
+		if self.Cluster != "" && self.Cluster != other.Cluster {
+			return foreign(self, other), err
+		}
+		return step{action: actCopy, cluster: other.Cluster, donor: other.Name}, err
+	}
+
+	if m.evidence.Load() == nil {
+		self, err := m.disk.inspect(m.own, m.names)
+		if err != nil {
+			return step{}, fmt.Errorf("folder %s: %w", m.cfg.Dir, err)
+		}
+		m.evidence.Store(&self)
+	}
+	self := *m.evidence.Load()
+	self.Override = m.override.Load()
+	next := decide(m.names, self, others)
+	if next.action == actWait && len(silent) > 0 {
+		next.reason += " (" + strings.Join(silent, "; ") + ")"
+	}
+	return next, nil
+}

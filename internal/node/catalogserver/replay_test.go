@@ -1,0 +1,367 @@
+package catalogserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	store "github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/knownbug"
+)
+
+// setPosition changes the number of the last applied entry in a stopped member's database.
+func (p *process) setPosition(change func(index uint64) uint64) {
+	check(withDatabase(p.disk().member(), func(db database) error {
+		at := db.applied()
+		at.Index = change(at.Index)
+		db.setApplied(at)
+		return nil
+	}))
+}
+
+// entriesWith returns the numbers of the entries in a stopped member's log that contain text.
+func (p *process) entriesWith(text string) (indexes []uint64) {
+	for _, entry := range must(readLog(p.disk().member())).entries {
+		if bytes.Contains(entry.GetData(), []byte(text)) {
+			indexes = append(indexes, entry.GetIndex())
+		}
+	}
+	return indexes
+}
+
+// fallBelowLastWrite returns a stopped member whose position is just before its last write.
+func fallBelowLastWrite(t *testing.T) *process {
+	c, p := startSettled(t)
+	c.putPrecious()
+	c.stop(p)
+	p.setPosition(func(uint64) uint64 { return p.entriesWith(preciousValue)[0] - 1 })
+	return p
+}
+
+func TestADatabaseWhosePositionHasFallenBelowItsLastWriteIsDamaged(t *testing.T) {
+	t.Parallel()
+	if fallBelowLastWrite(t).disk().examine().fault == nil {
+		t.Error("it passes, and the write would be applied twice")
+	}
+}
+
+// dropBookmark makes a stopped member's database one that an earlier release wrote.
+func (p *process) dropBookmark() {
+	check(withDatabase(p.disk().member(), func(db database) error {
+		tx := db.BatchTx()
+		tx.LockOutsideApply()
+		defer tx.Unlock()
+		tx.UnsafeDelete(schema.Auth, []byte(bookmarkKey))
+		return nil
+	}))
+}
+
+func TestAnEarlierReleasesDatabaseWhosePositionHasFallenByOneIsDamaged(t *testing.T) {
+	t.Parallel()
+	p := fallBelowLastWrite(t)
+	p.dropBookmark()
+	check(withDatabase(p.disk().member(), func(db database) error {
+		beforeWrite := db.applied().Index
+		tx := db.BatchTx()
+		tx.LockOutsideApply()
+		defer tx.Unlock()
+		_, stored := tx.UnsafeRange(schema.Meta, []byte(digestKey), nil, 0)
+		d := must(decodeDigest(stored[0]))
+		d.applied = beforeWrite // as those releases have it
+		tx.UnsafePut(schema.Meta, []byte(digestKey), d.encode())
+		return nil
+	}))
+	if p.disk().examine().fault == nil {
+		t.Error("it passes, and the write would be applied twice")
+	}
+}
+
+func TestAPositionHasFallenOnlyIfTheLogShowsThatItsNewestRecordCameLater(t *testing.T) {
+	for _, scene := range []struct {
+		applied, later []string // the keys that entries put
+		fallen         bool
+	}{
+		{[]string{"previous"}, []string{"newest"}, true},
+		{[]string{"previous", "other"}, []string{"other", "newest"}, true},
+		{[]string{"previous", "newest"}, []string{"newest"}, false},
+		{[]string{"previous"}, []string{"other"}, false},
+		{[]string{"other"}, []string{"newest"}, false},
+		{nil, []string{"previous", "newest"}, false},
+	} {
+		log := raftLog{base: position{Term: 2, Index: 100}}
+		for _, key := range slices.Concat(scene.applied, scene.later) {
+			log.entries = append(log.entries, &raftpb.Entry{Data: must(proto.Marshal(&pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(key)}}))})
+		}
+		c := contents{totals: totals{records: 2}, previous: record{key: []byte("previous")}, newest: record{key: []byte("newest")}}
+		c.applied.Index = log.base.Index + uint64(len(scene.applied))
+		if c.hasFallen(log) != scene.fallen {
+			t.Errorf("%+v", scene)
+		}
+	}
+}
+
+// killWithLaggingDatabase leaves what write does in the log alone, as a kill can.
+func (c *cluster) killWithLaggingDatabase(p *process, write func()) {
+	// A copy is one transaction of the database, whatever etcd is writing.
+	var lagging []byte
+	p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
+		stream := must(m.Snapshot(c.Context(), &pb.SnapshotRequest{}))
+		for part, err := stream.Recv(); err == nil; part, err = stream.Recv() {
+			lagging = append(lagging, part.Blob...)
+		}
+	})
+	write()
+	c.kill(p)
+	check(os.WriteFile(p.database(), lagging[:len(lagging)-sha256.Size], 0o600))
+}
+
+// startSettled returns a single member that will write no more entries of etcd's own.
+func startSettled(t *testing.T) (*cluster, *process) {
+	c := startCluster(t, 1)
+	p := c.members[0]
+	c.await("etcd's own first entries", func() bool { return p.holds("clusterVersion" + version.V3_7.String()) })
+	return c, p
+}
+
+// A flipped bit can say that the last entries were applied.
+func TestADatabaseWhosePositionHasRisenSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	for _, hasBookmark := range []bool{true, false} {
+		c, p := startSettled(t)
+		c.putPrecious()
+		written := map[string]store.Revision{}
+		c.killWithLaggingDatabase(p, func() {
+			for i := range 4 {
+				key := fmt.Sprint("late/", i)
+				written[key] = c.put(key, nil)
+			}
+		})
+		p.setPosition(func(index uint64) uint64 { return index + 2 })
+		if !hasBookmark {
+			p.dropBookmark()
+		}
+
+		c.start(p)
+		c.awaitReady(p)
+		for key, revision := range written {
+			c.wantKept(key, revision)
+		}
+	}
+}
+
+// risePast raises a member's position past a write, and past what follows that. It
+// returns an error if the write is skipped once the member has been restarted.
+func risePast(t *testing.T, follow func(*cluster, *process), beforeRestart func(*process)) error {
+	c, p := startSettled(t)
+	c.put("twin-key", nil)
+	var written store.Revision
+	c.killWithLaggingDatabase(p, func() {
+		written = c.put("between", nil)
+		follow(c, p)
+	})
+	p.setPosition(func(uint64) uint64 { return must(readLog(p.disk().member())).last().Index })
+	beforeRestart(p)
+
+	c.start(p)
+	c.awaitReady(p)
+	if got := c.get("between").Revision; got != written {
+		return fmt.Errorf("a key that was acknowledged at revision %d now has revision %d", written, got)
+	}
+	return nil
+}
+
+func putTwin(c *cluster, _ *process) { c.put("twin-key", nil) }
+
+func TestAPositionThatHasRisenPastATwinOfTheLastWriteSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	if err := risePast(t, putTwin, func(*process) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+func liftAlarm(c *cluster, p *process) {
+	p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
+		must(m.Alarm(c.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+	})
+}
+
+func raiseAlarm(c *cluster, p *process) {
+	p.maintenance(func(_ context.Context, m pb.MaintenanceClient) {
+		must(m.Alarm(c.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}))
+	})
+}
+
+func TestAPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	if err := risePast(t, liftAlarm, func(*process) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEarlierReleasesPositionThatHasRisenPastATwinSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	if err := risePast(t, putTwin, (*process).dropBookmark); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	raiseAndLift := func(c *cluster, p *process) {
+		raiseAlarm(c, p)
+		liftAlarm(c, p)
+	}
+	for _, follow := range []func(*cluster, *process){liftAlarm, raiseAndLift} {
+		if err := risePast(t, follow, (*process).dropBookmark); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAnEarlierReleasesPositionThatHasRisenPastAMembersStartSkipsNoWrite(t *testing.T) {
+	t.Parallel()
+	restart := func(c *cluster, p *process) {
+		c.kill(p)
+		c.start(p)
+		c.awaitReady(p)
+	}
+	// A single member starts a new term too, which would give the position away. One of three does not.
+	inItsTerm := func(p *process) {
+		p.dropBookmark()
+		last := must(readLog(p.disk().member())).last()
+		check(withDatabase(p.disk().member(), func(db database) error {
+			db.setApplied(last)
+			return nil
+		}))
+	}
+	if err := risePast(t, restart, inItsTerm); err != nil {
+		t.Error(err)
+	}
+}
+
+// settledIn returns how many entries of a log a database without a bookmark keeps, if it says that it has
+// applied all. An entry raises or lifts an alarm, or else puts a key. The newest record's is "newest".
+func settledIn(base uint64, hasAlarm bool, entries ...string) uint64 {
+	log := raftLog{base: position{Index: base}}
+	for i, entry := range entries {
+		request := &pb.InternalRaftRequest{Put: &pb.PutRequest{Key: []byte(entry)}}
+		if action, isAlarm := map[string]pb.AlarmRequest_AlarmAction{"raise": pb.AlarmRequest_ACTIVATE, "lift": pb.AlarmRequest_DEACTIVATE}[entry]; isAlarm {
+			request = &pb.InternalRaftRequest{Alarm: &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}
+		}
+		log.entries = append(log.entries, &raftpb.Entry{Index: new(base + 1 + uint64(i)), Data: must(proto.Marshal(request))})
+	}
+	c := contents{totals: totals{records: 1}, applied: log.last(), newest: record{key: []byte("newest")}, spaceAlarms: map[uint64]bool{1: hasAlarm}}
+	return c.settled(log).Index - base
+}
+
+func TestNoWriteThatAnAlarmMayHaveRefusedIsAppliedWithoutIt(t *testing.T) {
+	for _, scene := range []struct {
+		base     uint64
+		hasAlarm bool
+		entries  []string
+		kept     uint64
+	}{
+		{100, false, []string{"newest", "other", "raise"}, 1},
+		{100, true, []string{"newest", "other", "raise", "other"}, 1},
+		{100, true, []string{"raise", "newest", "other", "lift"}, 2},
+		{100, false, []string{"lift", "newest", "other", "raise", "other", "lift"}, 2},
+		{0, false, []string{"newest", "other", "raise", "other", "lift"}, 1},
+		// The alarm stood, or may have, and the database no longer has it.
+		{0, false, []string{"newest", "raise", "newest", "other", "lift", "other"}, 5},
+		{100, false, []string{"newest", "other", "lift"}, 3},
+		{100, false, []string{"newest", "other", "raise", "lift"}, 4},
+		{100, false, []string{"other", "lift"}, 2},
+	} {
+		if got := settledIn(scene.base, scene.hasAlarm, scene.entries...); got != scene.kept {
+			t.Errorf("%+v: it keeps %d", scene, got)
+		}
+	}
+}
+
+// A sound disk has the same bytes if the alarm stood since before the log, and refused both writes.
+func TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmThatWasNotThereSkipsNoWrite(t *testing.T) {
+	var verdict error
+	if kept := settledIn(100, false, "newest", "skipped", "lift"); kept != 1 {
+		verdict = fmt.Errorf("it goes on after entry %d of the log", kept)
+	}
+	knownbug.Shows(t, verdict)
+}
+
+// As after a way back to an earlier release, which keeps the key and ignores it.
+func TestABookmarkThatWasLeftBehindAppliesNoWriteTwice(t *testing.T) {
+	t.Parallel()
+	c, p := startSettled(t)
+	c.putPrecious()
+	c.stop(p)
+	if own := p.disk().examine(); own.database.bookmark.at != own.database.applied || own.database.bookmark.state != own.database.state {
+		t.Fatalf("the database is at %v with %v, and its bookmark is %v", own.database.applied, own.database.state, own.database.bookmark)
+	}
+	p.Unguarded = true
+	c.start(p)
+	c.awaitReady(p)
+	written := c.put("unguarded", []byte("only once"))
+	c.await("the key to reach the disk", func() bool { return p.holds("only once") })
+	c.kill(p)
+
+	p.Unguarded = false
+	c.start(p)
+	c.awaitReady(p)
+	c.wantKept("unguarded", written)
+}
+
+// A member that was killed before it had caught up again would take its disk for damaged.
+func TestABookmarkThatWasLeftBehindTakesNoPositionBackPastTheDigest(t *testing.T) {
+	log := raftLog{base: position{Term: 2, Index: 10}}
+	for index := range uint64(3) {
+		log.entries = append(log.entries, &raftpb.Entry{Term: &log.base.Term, Index: new(log.base.Index + 1 + index)})
+	}
+	c := contents{totals: totals{records: 1}, applied: log.last(), digest: &digest{applied: 12}, bookmark: &bookmark{at: log.base}}
+	if got := c.settled(log); got.Index != c.digest.applied {
+		t.Error(got)
+	}
+}
+
+func TestOnlyEntriesAfterTheNewestRecordAreAppliedAgain(t *testing.T) {
+	put := func(key, value string) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}}
+	}
+	remove := func(key, end string) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)}}}
+	}
+	txn := func(ops ...*pb.RequestOp) *pb.InternalRaftRequest {
+		inner := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Failure: ops}}}
+		return &pb.InternalRaftRequest{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{inner}}}
+	}
+	written, deleted := record{key: []byte("k"), value: []byte("v")}, record{key: []byte("k"), deleted: true}
+	for name, c := range map[string]struct {
+		newest  record
+		request *pb.InternalRaftRequest
+		again   bool
+	}{
+		"its own put":            {written, txn(put("a", ""), put("k", "v")), false},
+		"a plain put":            {written, &pb.InternalRaftRequest{Put: put("k", "v").GetRequestPut()}, false},
+		"another value":          {written, txn(put("k", "w")), true},
+		"another key":            {written, txn(put("j", "v"), remove("a", "z")), true},
+		"its own deletion":       {deleted, txn(remove("k", "")), false},
+		"a range around it":      {deleted, txn(remove("a", "z")), false},
+		"a range without an end": {deleted, txn(remove("a", "\x00")), false},
+		"a range before it":      {deleted, txn(remove("a", "k"), put("k", "")), true},
+		"the end of its lease":   {deleted, &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}, false},
+		"the end of another":     {written, &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}, true},
+		"the end of an alarm":    {written, &pb.InternalRaftRequest{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE}}, false},
+	} {
+		if got := mayRepeat(&raftpb.Entry{Data: must(proto.Marshal(c.request))}, c.newest); got != c.again {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

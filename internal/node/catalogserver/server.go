@@ -1,0 +1,119 @@
+package catalogserver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.uber.org/zap"
+)
+
+const (
+	// A dead leader is replaced after one to two election timeouts. That leaves
+	// time for a split vote within the three seconds that writes may stall.
+	heartbeatMs = 50
+	electionMs  = 750
+	// catchUpEntries lets a follower stall for five seconds at peak before it
+	// needs a whole database. They are held in memory, up to Config.CatchUpBytes.
+	catchUpEntries = 15_000
+	// handOverTimeout bounds how long a stopping leader looks for a successor.
+	handOverTimeout = time.Second
+)
+
+// A server is a started etcd.
+type server struct {
+	*etcdserver.EtcdServer
+	cluster   string
+	peers     http.Handler
+	embedded  *embed.Etcd
+	recent    recentLog
+	onDisk    diskLog
+	stopping  atomic.Bool
+	closePort func() // nil until the client port is open
+	// closing is locked for good before the database closes. An HTTP handler that reads
+	// the database holds it for reading, since closing a port does not wait for handlers.
+	closing sync.RWMutex
+}
+
+func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
+	listen, err := net.ResolveTCPAddr("tcp", cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("client port: %w", err)
+	}
+	if listen.IP == nil {
+		listen.IP = net.IPv4zero
+	}
+	var members []string
+	for name, peer := range cfg.peerURLs() {
+		members = append(members, name+"="+peer)
+	}
+	s := &server{cluster: cluster}
+	logger := zap.New(etcdLog{log: log, stopping: &s.stopping})
+
+	c := embed.NewConfig()
+	c.Name, c.Dir = cfg.Name, cfg.Dir
+	c.InitialCluster, c.InitialClusterToken = strings.Join(members, ","), cluster
+	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, []url.URL{{Scheme: cfg.TLS.Scheme(), Host: cfg.Members[cfg.Name]}}
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, []url.URL{{Scheme: cfg.TLS.Scheme(), Host: listen.String()}}
+	if cfg.TLS != nil {
+		c.PeerTLSInfo = raftTLS(cfg.TLS)
+	}
+	c.TickMs, c.ElectionMs = heartbeatMs, electionMs
+	c.QuotaBackendBytes = cfg.QuotaBytes
+	c.SnapshotCatchUpEntries = catchUpEntries
+	// Recovery reads all the log files that there are.
+	c.MaxWalFiles = 1
+	c.EnableGRPCGateway = false
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
+
+	if s.embedded, err = embed.StartEtcd(c); err != nil {
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	s.EtcdServer = s.embedded.Server
+	s.peers = etcdhttp.NewPeerHandler(logger, s.EtcdServer)
+	if s.recent, err = recentLogOf(s.EtcdServer); err == nil {
+		s.closePort, err = s.serveNodes(cfg)
+	}
+	if err != nil {
+		s.stop()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *server) led() bool   { return s.Lead() != 0 }
+func (s *server) leads() bool { return s.Leader() == s.MemberID() }
+
+// stop hands over the leadership and cuts off clients. Left to itself, etcd
+// waits for several seconds for each.
+func (s *server) stop() {
+	s.stopping.Store(true)
+	handedOver := make(chan struct{})
+	go func() {
+		defer close(handedOver)
+		_ = s.TryTransferLeadershipOnShutdown() // the others hold an election instead
+	}()
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	select {
+	case <-handedOver:
+	case <-ctx.Done():
+	}
+	if s.closePort != nil {
+		s.closePort()
+	}
+	s.closing.Lock()
+	s.HardStop()
+	s.embedded.Close()
+	<-handedOver
+}

@@ -1,0 +1,299 @@
+package catalogserver
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// contents is what verify found in a database that etcd can safely open.
+type contents struct {
+	totals
+	// vouched says that its digest is up to date and right. If not, it was last
+	// written without a guard, and a wrong key or value may have passed.
+	vouched bool
+	applied position
+	members map[uint64]string // names by id
+	records checksums         // if they were asked for
+
+	digest      *digest
+	bookmark    *bookmark
+	state       state
+	voters      []uint64
+	spaceAlarms map[uint64]bool // by member
+	leases      map[int64]bool
+	leased      map[string]int64 // the lease of each key that has one
+	last        mvcc.Revision
+	newest      record // the one at last, in bytes of its own
+	previous    record // likewise, the newest value of an earlier revision
+	denseAbove  int64  // no record is missing after this revision
+}
+
+func (c *contents) names() []string { return slices.Sorted(maps.Values(c.members)) }
+
+// withBoltFile opens the newest transaction of a database that is not being written.
+func withBoltFile(path string, fn func(boltFile) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	meta, err := newestBoltMeta(file)
+	if err != nil {
+		return err
+	}
+	return fn(boltFile{file, meta})
+}
+
+// verifyFile is verify for a database that is not being written.
+func verifyFile(path string) (c *contents, err error) {
+	err = withBoltFile(path, func(file boltFile) error {
+		c, err = verify(file, checksums{})
+		return err
+	})
+	return c, err
+}
+
+// verify reads all of a database, and says what is wrong with it. It fills
+// records, unless that is nil.
+func verify(file boltFile, records checksums) (*contents, error) {
+	c := &contents{records: records, members: map[uint64]string{}, spaceAlarms: map[uint64]bool{}, leases: map[int64]bool{}, leased: map[string]int64{}}
+	buckets, err := file.walk(c.take)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range buckets {
+		known := func(b backend.Bucket) bool { return b.String() == name }
+		if !slices.ContainsFunc(schema.AllBuckets, known) {
+			return nil, fmt.Errorf("etcd has no bucket %q", name)
+		}
+	}
+	if err := errors.Join(c.checkDigest(), c.checkHistory(), c.checkMembers()); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// take checks one key. The digest covers only the records. etcd writes its few
+// other keys by itself, so they are checked for what they must look like.
+func (c *contents) take(bucket string, key, value []byte) error {
+	if bucket == "key" {
+		return c.takeRecord(key, value)
+	}
+	c.state.add(bucket, key, value)
+
+	var err error
+	switch bucket {
+	case "meta":
+		err = c.takeMeta(string(key), value)
+	case "members":
+		var member membership.Member
+		err = decodeStrictly(value, &member)
+		if err == nil && (member.ID.String() != string(key) || member.IsLearner) {
+			err = errors.New("it is another member")
+		}
+		c.members[uint64(member.ID)] = member.Name
+	case "lease":
+		var lease leasepb.Lease
+		err = proto.Unmarshal(value, &lease)
+		if err == nil && !bytes.Equal(key, binary.BigEndian.AppendUint64(nil, uint64(lease.ID))) {
+			err = errors.New("it is another lease")
+		}
+		c.leases[lease.ID] = true
+	case "alarm":
+		var alarm pb.AlarmMember
+		err = proto.Unmarshal(key, &alarm)
+		if alarm.Alarm == pb.AlarmType_NOSPACE {
+			c.spaceAlarms[alarm.MemberID] = true
+		}
+	case "cluster":
+		if string(key) != "clusterVersion" {
+			err = errors.New("it is unknown")
+		} else {
+			err = checkVersion(value)
+		}
+	case "auth":
+		if string(key) == "authRevision" && len(value) != 8 {
+			err = errors.New("it is not a number")
+		} else if string(key) == bookmarkKey {
+			c.bookmark = new(bookmark)
+			*c.bookmark, err = decodeBookmark(value)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("key %q of bucket %s: %w", key, bucket, err)
+	}
+	return nil
+}
+
+func (c *contents) takeRecord(id, stored []byte) error {
+	r, err := parseRecord(id, stored)
+	if err != nil {
+		return err
+	}
+	sameWrite := r.Main == c.last.Main && r.Sub == c.last.Sub+1
+	nextWrite := r.Main == max(c.last.Main, 1)+1 && r.Sub == 0
+	switch {
+	case !r.GreaterThan(c.last):
+		return fmt.Errorf("revision %d is there twice", r.Main)
+	case r.Sub > 0 && !sameWrite:
+		c.denseAbove = r.Main
+	case !sameWrite && !nextWrite:
+		c.denseAbove = r.Main - 1
+	}
+	if r.Main > c.last.Main && !c.newest.deleted {
+		c.previous, c.newest = c.newest, c.previous
+	}
+	c.last = r.Revision
+	c.state.revision = r.Main
+	c.newest = record{deleted: r.deleted, key: append(c.newest.key[:0], r.key...), value: append(c.newest.value[:0], r.value...)}
+
+	checksum := recordChecksum(id, stored)
+	c.add(r.Revision, checksum)
+	if c.records != nil {
+		c.records[r.Revision] = checksum
+	}
+	if r.lease != 0 {
+		c.leased[string(r.key)] = r.lease
+	} else {
+		delete(c.leased, string(r.key))
+	}
+	return nil
+}
+
+func (c *contents) takeMeta(key string, value []byte) (err error) {
+	number := func() uint64 {
+		if len(value) != 8 {
+			err = errors.New("it is not a number")
+			return 0
+		}
+		return binary.BigEndian.Uint64(value)
+	}
+	var rev mvcc.Revision
+	switch key {
+	case "consistent_index":
+		c.applied.Index = number()
+	case "term":
+		c.applied.Term = number()
+	case "scheduledCompactRev":
+		rev, err = parseRevision(value)
+		c.scheduled = rev.Main
+	case "finishedCompactRev":
+		rev, err = parseRevision(value)
+		c.finished = rev.Main
+	case "confState":
+		var state raftpb.ConfState
+		err = decodeStrictly(value, &state)
+		c.voters = state.Voters
+	case "storageVersion":
+		err = checkVersion(value)
+	case digestKey:
+		c.digest = new(digest)
+		*c.digest, err = decodeDigest(value)
+	default:
+		// A new key, etcd's or ours, must be allowed here one release before it
+		// is written.
+		err = errors.New("it is unknown")
+	}
+	return err
+}
+
+func decodeStrictly(value []byte, v any) error {
+	dec := json.NewDecoder(bytes.NewReader(value))
+	dec.DisallowUnknownFields()
+	if !json.Valid(value) {
+		return errors.New("it is not JSON")
+	}
+	return dec.Decode(v)
+}
+
+// etcdVersions are those that a catalog can have stored. etcd starts a new
+// cluster at the first, and refuses to run on one that it does not know.
+var etcdVersions = []string{version.MinClusterVersion, version.V3_7.String()}
+
+func checkVersion(value []byte) error {
+	if !slices.Contains(etcdVersions, string(value)) {
+		return fmt.Errorf("%q is not one of %s", value, strings.Join(etcdVersions, ", "))
+	}
+	return nil
+}
+
+func (c *contents) checkDigest() error {
+	switch d := c.digest; {
+	case d == nil:
+	case c.applied.Index < d.applied:
+		return fmt.Errorf("it has applied entry %d, but says %d", d.applied, c.applied.Index)
+	case d.outdatedBy(c.totals):
+	case d.totals != c.totals:
+		return fmt.Errorf("its records do not match its digest: found %+v, expected %+v", c.totals, d.totals)
+	default:
+		c.vouched = true
+	}
+	return nil
+}
+
+func (c *contents) checkHistory() error {
+	// One bit in a page's count of keys can empty the bucket that has both the position and the digest.
+	if c.last.Main > 0 && c.applied.Index == 0 {
+		return errors.New("it has records, but does not say up to which entry")
+	}
+	if c.finished > c.scheduled || c.scheduled > c.revision {
+		return fmt.Errorf("it is at revision %d, but compacted to %d and being compacted to %d", c.revision, c.finished, c.scheduled)
+	}
+	if c.denseAbove > c.scheduled {
+		return fmt.Errorf("a record of revision %d is missing", c.denseAbove)
+	}
+	for key, lease := range c.leased {
+		if !c.leases[lease] {
+			return fmt.Errorf("the lease of key %q is missing", key)
+		}
+	}
+	return nil
+}
+
+func (c *contents) checkMembers() error {
+	// The entries of the first term name the members, one by one.
+	if c.applied.Term <= 1 {
+		return nil
+	}
+	if len(c.members) == 0 || !slices.Equal(slices.Sorted(maps.Keys(c.members)), slices.Sorted(slices.Values(c.voters))) {
+		return errors.New("its members are not its voters")
+	}
+	if names := list(c.names()); c.digest != nil && c.digest.members != names {
+		return fmt.Errorf("its members are %s, and not %s", names, c.digest.members)
+	}
+	return nil
+}
+
+// checkAgainst says whether etcd can go on from this database with that log.
+func (c *contents) checkAgainst(log raftLog) error {
+	commit, last := log.state.GetCommit(), log.last().Index
+	logged, isLogged := log.at(c.applied.Index)
+	switch {
+	case commit < log.base.Index || commit > last:
+		return fmt.Errorf("its log goes from entry %d to %d, but is committed up to %d", log.base.Index, last, commit)
+	case !isLogged:
+		return fmt.Errorf("its log goes from entry %d to %d, but its database is at %d", log.base.Index, last, c.applied.Index)
+	case logged != c.applied:
+		return fmt.Errorf("entry %d is of term %d in its log, and of term %d in its database", logged.Index, logged.Term, c.applied.Term)
+	case c.hasFallen(log):
+		return fmt.Errorf("its newest record is from after entry %d, which it says it has applied last", c.applied.Index)
+	}
+	return nil
+}

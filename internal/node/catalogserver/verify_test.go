@@ -1,0 +1,166 @@
+package catalogserver
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.uber.org/zap"
+
+	store "github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/test/golden"
+	"github.com/tarnhq/tarn/test/tier"
+)
+
+func verifyBytes(data []byte) (*contents, error) {
+	file := bytes.NewReader(data)
+	meta, err := newestBoltMeta(file)
+	if err != nil {
+		return nil, err
+	}
+	return verify(boltFile{file, meta}, checksums{})
+}
+
+// smallDisk has branches, overflow pages, deletions and a lease.
+func smallDisk(t *testing.T) disk {
+	c := startCluster(t, 1)
+	go c.Announce(t.Context(), "alive", nil, time.Minute)
+	c.await("the lease", func() bool { return c.get("alive").Revision != 0 })
+	for i := range 40 {
+		c.put(fmt.Sprint("key/", i%30), bytes.Repeat([]byte{byte(i)}, 5*i))
+	}
+	c.put("large", make([]byte, 5000))
+	c.commit(store.Txn{Then: []store.Op{store.Delete(store.Prefix("key/1"))}})
+	c.stop(c.members[0])
+	return c.members[0].disk()
+}
+
+// A flip may go unnoticed only where it changes no record, no position and no
+// member, and then etcd must be able to open the file.
+func TestNoFlippedBitChangesADatabaseUnnoticed(t *testing.T) {
+	t.Parallel()
+	d := smallDisk(t)
+	// Compare with a copy, in which both meta pages name the same tree. Otherwise a
+	// flip in one makes an earlier database, as if the disk had been put back.
+	var copied bytes.Buffer
+	check(withDatabase(d.member(), func(db database) error {
+		snapshot := db.Snapshot()
+		defer snapshot.Close()
+		_, err := snapshot.WriteTo(&copied)
+		return err
+	}))
+	data, log := copied.Bytes(), must(readLog(d.member()))
+	want := must(verifyBytes(data))
+	if !want.vouched {
+		t.Fatal("it has no digest")
+	}
+
+	stride := 1
+	if testing.Short() {
+		stride = 37
+	}
+	flips, found, opened := 0, 0, 0
+	for bit := 0; bit < 8*len(data); bit += stride {
+		flips++
+		data[bit/8] ^= 1 << (bit % 8)
+		got, err := verifyBytes(data)
+		if err == nil {
+			err = got.checkAgainst(log)
+		}
+		switch {
+		case err != nil:
+			found++
+		case !maps.Equal(got.records, want.records) || got.totals != want.totals || !maps.Equal(got.members, want.members):
+			t.Fatalf("bit %d of byte %d changes the contents", bit%8, bit/8)
+		case got.applied.Index < want.digest.applied || got.applied.Term != want.applied.Term:
+			t.Fatalf("bit %d of byte %d changes the position to %v from %v", bit%8, bit/8, got.applied, want.applied)
+		case bit%os.Getpagesize() < 8*pageHeaderBytes && bit%5 == 0:
+			opened++
+			wantOpens(t, data, len(want.records))
+		}
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+	t.Logf("%d flips: %d were found, and the rest changed nothing; %d of those were opened", flips, found, opened)
+}
+
+func TestADatabaseThatHasLostItsPositionAndDigestIsDamaged(t *testing.T) {
+	t.Parallel()
+	d := smallDisk(t)
+	db := backend.NewDefaultBackend(zap.NewNop(), databasePath(d.member()))
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	tx.UnsafeDeleteBucket(schema.Meta)
+	tx.UnsafeCreateBucket(schema.Meta)
+	tx.Unlock()
+	check(db.Close())
+	if _, err := verifyFile(databasePath(d.member())); err == nil {
+		t.Error("it passes")
+	}
+}
+
+func wantOpens(t *testing.T, data []byte, records int) {
+	member := t.TempDir()
+	defer os.RemoveAll(member)
+	check(os.Mkdir(filepath.Dir(databasePath(member)), 0o700))
+	check(os.WriteFile(databasePath(member), data, 0o600))
+	check(withDatabase(member, func(db database) error {
+		return db.ReadTx().UnsafeForEach(schema.Key, func(_, _ []byte) error {
+			records--
+			return nil
+		})
+	}))
+	if records != 0 {
+		t.Errorf("bbolt finds %d records fewer", records)
+	}
+}
+
+func TestNoFlippedBitOfALogCrashesOrChangesAnEntry(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	d := smallDisk(t)
+	want := must(readLog(d.member()))
+	file := must(os.OpenFile(must(filepath.Glob(filepath.Join(walDir(d.member()), "*.wal")))[0], os.O_RDWR, 0))
+	defer file.Close()
+	data := make([]byte, 1200)
+	must(file.ReadAt(data, 0))
+	for bit := range 8 * len(data) {
+		must(file.WriteAt([]byte{data[bit/8] ^ 1<<(bit%8)}, int64(bit/8)))
+		if own := d.examine(); own.fault == nil && own.database != nil && own.log.last() != want.last() {
+			t.Errorf("bit %d of byte %d ends the log at %v, not %v", bit%8, bit/8, own.log.last(), want.last())
+		}
+		must(file.WriteAt(data[bit/8:][:1], int64(bit/8)))
+	}
+}
+
+func TestDigestFormat(t *testing.T) {
+	want := digest{totals: totals{records: 3, sum: 1 << 33, revision: 90, scheduled: 70, finished: 50}, applied: 120, members: "a, b, c"}
+	golden.Equal(t, "digest.v1", want.encode())
+	if got, err := decodeDigest(golden.File(t, "digest.v1", want.encode())); err != nil || got != want {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestBookmarkFormat(t *testing.T) {
+	want := bookmark{at: position{Term: 3, Index: 120}, state: state{revision: 90, others: 1 << 33}}
+	golden.Equal(t, "bookmark.v1", want.encode())
+	if got, err := decodeBookmark(golden.File(t, "bookmark.v1", want.encode())); err != nil || got != want {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzStoredBytes(f *testing.F) {
+	f.Add(digest{members: "a"}.encode())
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		_, _ = decodeDigest(digestFormat.Seal(data))
+		_, _ = decodeBookmark(bookmarkFormat.Seal(data))
+		_ = new(record).parseFields(data)
+		walk := treeWalk{visit: func(_, _ []byte) error { return nil }}
+		_ = walk.page(data, 0, nil)
+	})
+}

@@ -1,0 +1,67 @@
+package groupstore
+
+import (
+	"context"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// Keys is the part of the catalog that holds groups.
+var Keys = catalog.Prefix("groups/")
+
+// LogKeys and GraveKeys are parts of Keys.
+var (
+	LogKeys   = catalog.Prefix(logPrefix)
+	GraveKeys = catalog.Prefix(gravePrefix)
+)
+
+// LogOf returns the keys of a group's log, if key is that group's head. Every
+// write to a log rewrites its head.
+func LogOf(key string) (catalog.Range, bool) {
+	escaped, isHead := strings.CutPrefix(key, headPrefix)
+	return catalog.Prefix(logPrefix + escaped + "/"), isHead
+}
+
+// KeysOf returns a test for the keys that hold a group.
+func KeysOf(name string) func(key string) bool {
+	return func(key string) bool { return key == headKey(name) || logKeys(name).Contains(key) }
+}
+
+// Carry copies a group's offsets from a backup into a catalog that is being
+// restored, which nobody else writes to. It returns how many lay beyond their
+// partition's end and were lowered to it. end reports false for a partition that
+// does not exist.
+//
+// The members are left behind. They know positions that may be gone, so each
+// must join again before it can commit. They may have been there to the last, however
+// long ago the group was written, so its retention begins anew at nowMs.
+func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics *topic.Set, name string, nowMs int64, end func(Partition) (int64, bool)) (lowered int, _ error) {
+	old, err := Read(ctx, from, name)
+	if err != nil {
+		return 0, err
+	}
+	l, err := Read(ctx, to, name)
+	if err != nil {
+		return 0, err
+	}
+	for p, offset := range old.Offsets.All() {
+		limit, ok := end(p)
+		if !ok {
+			continue
+		}
+		if offset.At > limit {
+			offset.At, lowered = limit, lowered+1
+		}
+		if err := l.Offsets.Set(p, offset); err != nil {
+			return 0, err
+		}
+	}
+	l.Head.Charge = old.Head.Charge
+	_, err = l.Save(topics, nowMs, func(w Write) (catalog.Revision, error) {
+		result, err := to.Commit(ctx, catalog.Txn{Then: w.Then})
+		return result.Revision, err
+	})
+	return lowered, err
+}

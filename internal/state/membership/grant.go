@@ -1,0 +1,45 @@
+package membership
+
+// A Grant is the partitions that a member has held, without a break, since one of its
+// epochs. It may commit for them in that epoch or any later one (KIP-1251), so a commit
+// is not lost for crossing a heartbeat that raises the epoch.
+type Grant struct {
+	Epoch      int32      `json:"Epoch"`
+	Partitions Partitions `json:"Partitions"`
+}
+
+// dateGrants makes Granted cover exactly what the member holds. What is new dates from its present epoch.
+func (s *seat) dateGrants() {
+	held := s.Assigned.with(s.Revoking)
+	undated := held
+	var grants []Grant
+	for _, g := range s.Granted {
+		gone := g.Partitions.without(held)
+		if kept := g.Partitions.without(gone); len(kept) > 0 {
+			grants = append(grants, Grant{g.Epoch, kept})
+			undated = undated.without(kept)
+		}
+	}
+	switch last := len(grants) - 1; {
+	case len(undated) == 0:
+	case last >= 0 && grants[last].Epoch == s.Epoch:
+		grants[last].Partitions = grants[last].Partitions.with(undated)
+	default:
+		grants = append(grants, Grant{s.Epoch, undated})
+	}
+	s.Granted = grants
+}
+
+// HeldSince reports whether the caller has had all of p, without a break, since the epoch that it names.
+func (r *Roster) HeldSince(c Caller, p Partitions) bool {
+	s, err := r.find(c.MemberID, c.InstanceID)
+	if err != nil || c.Generation <= epochJoin || c.Generation > s.Epoch {
+		return false
+	}
+	for _, g := range s.Granted {
+		if g.Epoch <= c.Generation {
+			p = p.without(g.Partitions)
+		}
+	}
+	return len(p) == 0
+}

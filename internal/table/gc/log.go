@@ -1,0 +1,249 @@
+package gc
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// maxDoomed bounds the names that a pass holds before it acts on them.
+	maxDoomed = 100_000
+	// A pass holds the entries of only so many lanes, or spills. Hours without
+	// compactors leave tens of millions in all.
+	lanesAtOnce  = 64
+	spillsAtOnce = 64
+
+	// Checkpoints' objects linger beyond the horizon for a sixth of the grace period, and this
+	// at most. Old retries are found by the trimmed entries among them: see lane.Log.Trace.
+	maxCheckpointLinger = 10 * time.Minute
+)
+
+// SweepLog makes one pass over segments and checkpoints.
+func (s *Sweeper) SweepLog(ctx context.Context) error {
+	fence, err := s.cfg.Cluster.Fence(ctx)
+	if err != nil {
+		return err
+	}
+	needed, err := s.neededByLanes(ctx)
+	if err != nil {
+		return err
+	}
+	// Even with nothing to delete: a rollback shows only if it is behind a mark.
+	if err := s.confirm(ctx); err != nil {
+		return err
+	}
+	kept, err := s.cfg.Cluster.Kept(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.sweepFolder(ctx, "segments", segment.Folder, kept, fence.Horizon, needed); err != nil {
+		return err
+	}
+	linger := cluster.Generation(min(s.cfg.Grace/6, maxCheckpointLinger) / cluster.Tick)
+	return s.sweepFolder(ctx, "checkpoints", lane.Folder, 0, max(fence.Horizon, linger)-linger, needed)
+}
+
+// neededByLanes returns the checkpoints' objects, and the segments with records
+// that a table lacks. A proposed file does not count: it may yet be dropped.
+func (s *Sweeper) neededByLanes(ctx context.Context) (*nameSet, error) {
+	view, err := s.cfg.Catalog.Read(ctx, catalog.Latest, topic.Keys, catalog.Prefix(index.RootPrefix))
+	if err != nil {
+		return nil, err
+	}
+	topics, err := topic.NewSet(view.Ranges[0])
+	if err != nil {
+		return nil, err
+	}
+	tables, err := index.DecodeTables(view.Ranges[1:])
+	if err != nil {
+		return nil, err
+	}
+	var queries []lane.Query
+	for _, id := range topics.LanesInUse() {
+		queries = append(queries, lane.Query{Lane: id, Folded: index.FoldedIn(topics, tables, id), SkipSpills: true})
+	}
+
+	// The catalog comes first, since it keeps the revision only for a while.
+	log := lane.Log{Catalog: s.cfg.Catalog, Store: s.cfg.Store}
+	needed := newNameSet()
+	var spills []lackedSpill
+	for queries := range slices.Chunk(queries, lanesAtOnce) {
+		tails, err := log.Tails(ctx, view.Revision, queries...)
+		if err != nil {
+			return nil, err
+		}
+		for i, tail := range tails {
+			folded := &queries[i].Folded
+			needed.addSegments(tail.Entries, folded)
+			needed.add(tail.Checkpoint.Objects()...)
+			for _, spill := range tail.Checkpoint.Spills {
+				if folded.LacksSpill(spill) {
+					spills = append(spills, lackedSpill{spill.Extent, folded})
+				}
+			}
+		}
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(spillsAtOnce)
+	for _, spill := range spills {
+		group.Go(func() error {
+			entries, err := log.ReadSpill(ctx, lane.Spill{Extent: spill.Extent})
+			needed.addSegments(entries, spill.folded)
+			return err
+		})
+	}
+	return needed, group.Wait()
+}
+
+// A lackedSpill has records that its lane's tables do not.
+type lackedSpill struct {
+	lane.Extent
+	folded *lane.Folded
+}
+
+// A nameSet holds a hash of each name. A collision only keeps an object until
+// the next pass, which has another seed. It is safe for concurrent use.
+type nameSet struct {
+	seed   maphash.Seed
+	mu     sync.Mutex
+	hashes map[uint64]struct{}
+}
+
+func newNameSet() *nameSet {
+	return &nameSet{seed: maphash.MakeSeed(), hashes: map[uint64]struct{}{}}
+}
+
+func (n *nameSet) add(names ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, name := range names {
+		n.hashes[maphash.String(n.seed, name)] = struct{}{}
+	}
+}
+
+// addSegments adds those of the entries that are not folded.
+func (n *nameSet) addSegments(entries []*lane.Entry, folded *lane.Folded) {
+	names := make([]string, 0, len(entries))
+	for _, e := range entries {
+		if folded.Lacks(e) {
+			names = append(names, e.Block.Segment)
+		}
+	}
+	n.add(names...)
+}
+
+func (n *nameSet) has(name string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, found := n.hashes[maphash.String(n.seed, name)]
+	return found
+}
+
+// sweepFolder deletes what is not needed from a folder whose names sort by
+// generation, so that the listing can stop at the horizon. It keeps all that is
+// older than from.
+func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, from, horizon cluster.Generation, needed *nameSet) error {
+	var doomed []string
+	for object, err := range s.cfg.Store.List(ctx, folder) {
+		if err != nil {
+			return err
+		}
+		if g, ours := cluster.GenerationOf(object.Name); ours && g >= horizon {
+			break
+		} else if ours && g >= from && !needed.has(object.Name) {
+			doomed = append(doomed, object.Name)
+		}
+		if len(doomed) == maxDoomed {
+			if err := s.remove(ctx, kind, doomed); err != nil {
+				return err
+			}
+			doomed = nil
+		}
+	}
+	return s.remove(ctx, kind, doomed)
+}
+
+// dropKeys deletes the catalog keys of deleted topics' tables and of dead lanes.
+// Neither kind of id is ever used again, so it does not matter how late it acts.
+func (s *Sweeper) dropKeys(ctx context.Context, topics *topic.Set, tables map[topic.ID]*index.Table) error {
+	var drops []catalog.Op
+	for id := range tables {
+		if topics.ByID(id) == nil {
+			drops = append(drops, index.Drop(id)...)
+		}
+	}
+	laneDrops, err := s.deadLaneDrops(ctx, topics)
+	if err != nil {
+		return err
+	}
+	drops = append(drops, laneDrops...)
+
+	if len(drops) > 0 {
+		if err := s.cfg.Cluster.Verify(ctx); err != nil {
+			return err
+		}
+	}
+	for ops := range slices.Chunk(drops, catalog.MaxOps) {
+		if _, err := s.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{Then: ops}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lanesPerProbe are dropped on the word of one probe, since neighbours mostly had the same topic.
+const lanesPerProbe = 64
+
+// deadLaneDrops returns what deletes the keys that dead lanes still have. A run of
+// them may be a million lanes that were dropped long ago, so it skips to those with keys.
+func (s *Sweeper) deadLaneDrops(ctx context.Context, topics *topic.Set) (drops []catalog.Op, _ error) {
+	runs := topics.DeadRuns()
+	for len(runs) > 0 {
+		firsts, err := s.firstTraced(ctx, runs)
+		if err != nil {
+			return nil, err
+		}
+		var rest []lane.IDs
+		for i, run := range runs {
+			end := min(firsts[i]+lanesPerProbe, run.End)
+			for id := firsts[i]; id < end; id++ {
+				drops = append(drops, id.Drop()...)
+			}
+			if end < run.End {
+				rest = append(rest, lane.IDs{First: end, End: run.End})
+			}
+		}
+		runs = rest
+	}
+	return drops, nil
+}
+
+// firstTraced returns for each run its first lane that has a key, or else its end.
+func (s *Sweeper) firstTraced(ctx context.Context, runs []lane.IDs) (firsts []lane.ID, _ error) {
+	var probes []catalog.Range
+	for _, run := range runs {
+		probes = append(probes, run.Traces()...)
+	}
+	view, err := s.cfg.Catalog.Read(ctx, catalog.Latest, probes...)
+	if err != nil {
+		return nil, err
+	}
+	each := len(probes) / len(runs)
+	for i, run := range runs {
+		firsts = append(firsts, run.FirstTraced(view.Ranges[i*each:][:each]))
+	}
+	return firsts, nil
+}

@@ -1,0 +1,159 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// Folder is where sentences live in the bucket.
+const Folder = "sweep/"
+
+const maxSentenceObjects = 20_000
+
+var sentenceFormat = envelope.Format{Tag: "SW", Version: 1}
+
+// A sentence lists objects that nothing will ever name again. It is kept in the
+// store so that their grace period goes on through restarts. Losing one does no
+// harm: its objects are sentenced again. See docs/formats/sentence.md.
+type sentence struct {
+	Cluster cluster.Identity   `json:"Cluster"` // a restored catalog may name them after all
+	Due     cluster.Generation `json:"Due"`     // in which they may go
+	Objects []string           `json:"Objects"`
+}
+
+// sentences is what a Sweeper remembers of those in the store, by their names.
+type sentences map[string]pending
+
+type pending struct {
+	due cluster.Generation
+	// dueBy is when it would be due if the generations went on at their fastest.
+	dueBy time.Time
+	// Hashes take a tenth of the room. A collision only puts off a deletion.
+	objects []uint64
+}
+
+var hashSeed = maphash.MakeSeed()
+
+func hash(object string) uint64 { return maphash.String(hashSeed, object) }
+
+// pending is given a generation that has begun.
+func (x *sentence) pending(now cluster.Generation) pending {
+	left := time.Duration(x.Due-min(now, x.Due)) * cluster.Tick
+	p := pending{x.Due, time.Now().Add(left), make([]uint64, len(x.Objects))}
+	for i, object := range x.Objects {
+		p.objects[i] = hash(object)
+	}
+	return p
+}
+
+// hashes returns those of all sentenced objects, sorted.
+func (all sentences) hashes() (hashes []uint64) {
+	for _, p := range all {
+		hashes = append(hashes, p.objects...)
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+// pronounce starts the grace period of objects that have been judged.
+func (s *Sweeper) pronounce(ctx context.Context, objects []string) error {
+	if len(objects) == 0 {
+		return nil
+	}
+	if err := s.confirm(ctx); err != nil {
+		return err
+	}
+	// Read now: the generation in which the pass began may be long past.
+	fence, err := s.cfg.Cluster.Fence(ctx)
+	if err != nil {
+		return err
+	}
+	due := fence.Generation.After(s.cfg.Grace + min(s.cfg.Grace/5, maxSlack))
+	for part := range slices.Chunk(objects, maxSentenceObjects) {
+		name, x := Folder+s.cfg.Cluster.NewName(), sentence{s.cfg.Cluster.Identity(), due, part}
+		if err := s.cfg.Store.Put(ctx, name, sentenceFormat.Marshal(x)); err != nil {
+			return err
+		}
+		s.sentences[name] = x.pending(fence.Generation)
+	}
+	return nil
+}
+
+// execute learns which sentences are in the store, and carries out those that
+// are due. It stores nothing, so it frees a store that takes nothing more: their
+// recovery roots and marks were left when they were pronounced.
+//
+// If nobody advances the generations, this node measures the time in their place.
+func (s *Sweeper) execute(ctx context.Context) error {
+	fence, err := s.cfg.Cluster.Fence(ctx)
+	if err != nil {
+		return err
+	}
+	clockStands := s.unattended()
+	isDue := func(p pending) bool { return p.due <= fence.Generation || clockStands && time.Now().After(p.dueBy) }
+	listed, verified := map[string]bool{}, false
+	for object, err := range s.cfg.Store.List(ctx, Folder) {
+		if err != nil {
+			return err
+		}
+		name := object.Name
+		if _, ours := cluster.GenerationOf(name); !ours {
+			continue
+		}
+		listed[name] = true
+		if p, known := s.sentences[name]; known && !isDue(p) {
+			continue
+		}
+		x, err := s.readSentence(ctx, name)
+		if err != nil {
+			return err
+		}
+		// Its time runs from when it was first read, and a read that went wrong does not count.
+		if p, known := s.sentences[name]; !known || p.due != x.Due {
+			s.sentences[name] = x.pending(fence.Generation)
+		}
+		if !isDue(s.sentences[name]) {
+			continue
+		}
+		if !verified {
+			if err := s.cfg.Cluster.Verify(ctx); err != nil {
+				return err
+			}
+			verified = true
+		}
+		if err := s.remove(ctx, "tables", x.Objects); err != nil {
+			return err
+		}
+		if err := s.cfg.Store.Delete(ctx, name); err != nil {
+			return err
+		}
+		delete(listed, name)
+	}
+	maps.DeleteFunc(s.sentences, func(name string, _ pending) bool { return !listed[name] })
+	return nil
+}
+
+// readSentence gives the zero sentence, which is due and deletes nothing, for
+// one that is gone or must not be carried out.
+func (s *Sweeper) readSentence(ctx context.Context, name string) (x sentence, err error) {
+	data, err := s.cfg.Store.Get(ctx, name, objstore.Whole)
+	if err == nil {
+		err = sentenceFormat.Unmarshal(data, &x)
+	}
+	switch {
+	case errors.Is(err, envelope.ErrCorrupt):
+		s.cfg.Logger.Error("dropping a damaged list of objects to delete", "object", name, "error", err)
+		return sentence{}, nil
+	case errors.Is(err, objstore.ErrNotFound), err == nil && x.Cluster != s.cfg.Cluster.Identity():
+		return sentence{}, nil
+	}
+	return x, err
+}

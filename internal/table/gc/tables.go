@@ -1,0 +1,162 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// indexCacheBytes holds the names in the indexes of about a million files.
+const indexCacheBytes = 256 << 20
+
+// A census is what a Sweeper remembers of one table.
+type census struct {
+	snapshot.Census
+	// While the root stays at this revision, these are the hashes of what it
+	// names, sorted. So an idle table costs no request, and a collision only
+	// keeps an orphan.
+	revision catalog.Revision
+	named    []uint64
+}
+
+// SweepTables makes one pass over the tables. It deletes what was sentenced a
+// grace period ago, and sentences what nothing names now. Only one call may run
+// at a time.
+func (s *Sweeper) SweepTables(ctx context.Context) error {
+	if err := s.execute(ctx); err != nil {
+		return err
+	}
+	sentenced := s.sentences.hashes()
+	s.waiting.Set(float64(len(sentenced)))
+
+	fence, err := s.cfg.Cluster.Fence(ctx)
+	if err != nil {
+		return err
+	}
+	view, err := s.cfg.Catalog.Read(ctx, catalog.Latest, append(index.AllRanges(), topic.Keys)...)
+	if err != nil {
+		return err
+	}
+	last := len(view.Ranges) - 1
+	topics, err := topic.NewSet(view.Ranges[last])
+	if err != nil {
+		return err
+	}
+	tables, err := index.DecodeTables(view.Ranges[:last])
+	if err != nil {
+		return err
+	}
+	if err := s.dropKeys(ctx, topics, tables); err != nil {
+		return err
+	}
+	maps.DeleteFunc(tables, func(id topic.ID, _ *index.Table) bool { return topics.ByID(id) == nil })
+	maps.DeleteFunc(s.censuses, func(id topic.ID, _ *census) bool { return tables[id] == nil })
+	unreadable := s.count(ctx, tables)
+
+	kept, unknown, err := s.cfg.Cluster.KeptFiles(ctx)
+	if err != nil {
+		return err
+	}
+
+	var orphans []string
+	for object, err := range s.cfg.Store.List(ctx, snapshot.Root) {
+		if err != nil {
+			return err
+		}
+		id, ok := tableOf(object.Name)
+		if !ok || !below(object.Name, fence.Horizon) || unreadable[id] != nil || has(sentenced, object.Name) {
+			continue
+		}
+		if t := tables[id]; t != nil && (has(s.censuses[id].named, object.Name) || proposes(t, object.Name)) {
+			continue
+		}
+		// It may be the only copy of events that a restore could not bring back.
+		if (tables[id] != nil || unknown[id]) && below(object.Name, kept) && path.Dir(object.Name) == path.Dir(index.FileName(id, "")) {
+			continue
+		}
+		if orphans = append(orphans, object.Name); len(orphans) == maxDoomed {
+			if err := s.pronounce(ctx, orphans); err != nil {
+				return err
+			}
+			orphans = nil
+		}
+	}
+	return errors.Join(append(slices.Collect(maps.Values(unreadable)), s.pronounce(ctx, orphans))...)
+}
+
+// count brings every table's census up to its root, and returns those for which
+// it could not. A table names objects in its own folder only, so one that is
+// damaged need not stop the sweep of the others.
+func (s *Sweeper) count(ctx context.Context, tables map[topic.ID]*index.Table) (unreadable map[topic.ID]error) {
+	ids := slices.Collect(maps.Keys(tables))
+	errs := make([]error, len(ids))
+	var group errgroup.Group
+	group.SetLimit(maxParallelTables)
+	for i, id := range ids {
+		c := s.censuses[id]
+		if c == nil {
+			c = new(census)
+			c.Reader = snapshot.NewReader(s.cfg.Store, s.cfg.Bucket)
+			s.censuses[id] = c
+		}
+		if root := tables[id].Root; root.Revision != c.revision {
+			group.Go(func() error { errs[i] = c.update(ctx, s.index, root); return nil })
+		}
+	}
+	_ = group.Wait() // errors are kept by table
+	unreadable = map[topic.ID]error{}
+	for i, err := range errs {
+		if err != nil {
+			unreadable[ids[i]] = fmt.Errorf("table %s: %w", ids[i], err)
+		}
+	}
+	return unreadable
+}
+
+// update takes the index's word as well as the snapshots'. They name the same
+// files, but a file is the only copy of its events.
+func (c *census) update(ctx context.Context, reader *index.Reader, root *index.Root) error {
+	objects, err := c.Objects(ctx, root.Iceberg)
+	if err != nil {
+		return err
+	}
+	var named []uint64
+	name := func(object string) { named = append(named, hash(object)) }
+	for _, object := range objects {
+		name(object)
+	}
+	if err := reader.Objects(ctx, root, name); err != nil {
+		return err
+	}
+	name(root.SpareStarts())
+	slices.Sort(named)
+	c.revision, c.named = root.Revision, slices.Compact(named)
+	return nil
+}
+
+func has(hashes []uint64, object string) bool {
+	_, found := slices.BinarySearch(hashes, hash(object))
+	return found
+}
+
+func proposes(t *index.Table, object string) bool {
+	return slices.ContainsFunc(t.Proposals, func(p *index.Proposal) bool { return p.Object == object })
+}
+
+func tableOf(object string) (topic.ID, bool) {
+	folder, _, _ := strings.Cut(strings.TrimPrefix(object, snapshot.Root), "/")
+	id, err := uuid.Parse(folder)
+	return id, err == nil && strings.HasPrefix(object, snapshot.Folder(id))
+}
