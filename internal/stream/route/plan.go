@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/lane"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 var planFormat = envelope.Format{Tag: "RP", Version: 2, Oldest: 1}
@@ -46,33 +44,4 @@ func (p *plan) trafficFor(lanes []lane.ID) []int32 {
 		sum += int(events)
 	}
 	return p.valuesFor(lanes, p.Weights, int32(sum/max(len(p.Weights), 1)))
-}
-
-// maxVersion1Lanes is more than a transaction holds, as each lane takes at least a digit
-// and a comma in each of two lists.
-const maxVersion1Lanes = catalog.MaxBytes / 4
-
-// storable reports whether p is worth encoding. After very many deletions, version 1 would
-// take gigabytes to build, and then be refused. Until the level is raised, lanes then go
-// by the last plan, and new ones by count.
-func (p *plan) storable(at level.Level) bool {
-	return at >= level.LiveLanes || p.Lanes[len(p.Lanes)-1] < maxVersion1Lanes
-}
-
-// encode takes a plan with Lanes. Version 1 has a place for every lane that there ever was,
-// so it is written only while none has died, or while an older release may read it.
-func (p *plan) encode(at level.Level) []byte {
-	count := int(p.Lanes[len(p.Lanes)-1]) + 1
-	if at >= level.LiveLanes && count > len(p.Lanes) {
-		return planFormat.Marshal(p)
-	}
-	all := make([]lane.ID, count)
-	for i := range all {
-		all[i] = lane.ID(i)
-	}
-	full := plan{Owners: map[string][]int32{}, Weights: p.valuesFor(all, p.Weights, 0)}
-	for zone := range p.Owners {
-		full.Owners[zone] = p.ownersFor(zone, all)
-	}
-	return planFormat.At(1).Marshal(full)
 }

@@ -121,10 +121,8 @@ func (r *Router) replan(ctx context.Context, p *planner) error {
 
 	var ops []catalog.Op
 	next, due := p.next(t, byZone, time.Now())
-	at := r.cfg.Cluster.Level()
-	due = due && next.storable(at)
 	if due {
-		ops = append(ops, catalog.Put(planKey, next.encode(at)))
+		ops = append(ops, catalog.Put(planKey, planFormat.Marshal(next)))
 	}
 	for _, key := range outdated[:min(len(outdated), catalog.MaxOps/2)] {
 		ops = append(ops, catalog.Delete(catalog.Key(key)))

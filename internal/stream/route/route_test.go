@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -131,16 +130,14 @@ func TestDeadLanesTakeNoRoomAndMoveNoOthers(t *testing.T) {
 	left := newTable(before, brokers(7), cfg.Topics.Current())
 	next := plan{Owners: map[string][]int32{anyZone: left.ids()}, Weights: make([]int32, len(left.lanes)), Lanes: left.lanes}
 
-	for at, places := range map[level.Level]int{level.Oldest: 1000, level.LiveLanes: 400} {
-		var stored view
-		if err := planFormat.Unmarshal(next.encode(at), &stored.plan); err != nil || len(stored.plan.Weights) != places {
-			t.Fatalf("at level %d the plan has %d lanes: %v", at, len(stored.plan.Weights), err)
-		}
-		after := newTable(&stored, brokers(7), cfg.Topics.Current())
-		for _, id := range left.Lanes() {
-			if after.Lane(id) != whole.Lane(id) {
-				t.Fatalf("at level %d, lane %d has moved", at, id)
-			}
+	var stored view
+	if err := planFormat.Unmarshal(planFormat.Marshal(next), &stored.plan); err != nil || len(stored.plan.Weights) != 400 {
+		t.Fatalf("the plan has %d lanes: %v", len(stored.plan.Weights), err)
+	}
+	after := newTable(&stored, brokers(7), cfg.Topics.Current())
+	for _, id := range left.Lanes() {
+		if after.Lane(id) != whole.Lane(id) {
+			t.Fatalf("lane %d has moved", id)
 		}
 	}
 }
@@ -151,7 +148,7 @@ func TestStoredFormatsHaveNotChanged(t *testing.T) {
 		planFormat.At(1).Marshal(plan{Owners: map[string][]int32{anyZone: {1, nobody}}, Weights: []int32{5, 0}}),
 		trafficFormat.Marshal(traffic{3: 1500})))
 	sparse := plan{Owners: map[string][]int32{anyZone: {1, 2}}, Weights: []int32{5, 0}, Lanes: []lane.ID{3, 70_000}}
-	golden.Equal(t, "plan-2.golden", sparse.encode(level.LiveLanes))
+	golden.Equal(t, "plan-2.golden", planFormat.Marshal(sparse))
 	golden.Equal(t, "announcement.golden", brokerFormat.Marshal(announcement{Broker: Broker{ID: 1, Host: "host", Port: 9092, Zone: "a"}, MaxLevel: 2}))
 }
 
