@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -78,18 +76,6 @@ func CheckCost(s shred.Schema) (err error) {
 		return fmt.Errorf("%w: %v", shred.ErrInvalid, err)
 	}
 	return nil
-}
-
-// AddedImports returns the files of shred.IsAddedImport that s imports directly.
-func (s *Schema) AddedImports() (paths []string) {
-	if file, ok := s.parsed.(protoreflect.FileDescriptor); ok {
-		for i := range file.Imports().Len() {
-			if path := file.Imports().Get(i).Path(); shred.IsAddedImport(path) {
-				paths = append(paths, path)
-			}
-		}
-	}
-	return paths
 }
 
 // CannotRead returns why s cannot read every value of writer, or nothing if it can.

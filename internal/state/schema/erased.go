@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -49,13 +48,9 @@ func (s *Set) protobufBeside(some map[ID]bool) (ids []ID) {
 }
 
 // noteErased has e's subject keep the places of the versions that e takes out of it.
-func (r *Registry) noteErased(s *Set, e edit) {
+func (s *Set) noteErased(e edit) {
 	subject := e.subject
 	if subject == nil {
-		return
-	}
-	// The subject may know of a higher level before this node does.
-	if len(subject.Erased) == 0 && r.cfg.Cluster.Level() < level.Fills {
 		return
 	}
 	subject.Erased = nil

@@ -6,13 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // orderVersions are the fields of a message, by a short name.
@@ -24,12 +19,10 @@ var orderVersions = map[string]string{
 	"other":   "int32 id = 1; optional int32 other = 4;",
 }
 
-// columnsAfter plays steps on a cluster of some level, and returns the columns that an event of
+// columnsAfter plays steps, and returns the columns that an event of
 // the version "retries" then fills. file is a schema, with a place for a version's fields.
-func columnsAfter(first level.Level, file, body, steps string) string {
-	cat, store := catalog.NewMemory(), objstore.NewMemory()
-	must(cluster.JoinAt(ctx, cat, store, first))
-	r := New(join(cat, store))
+func columnsAfter(file, body, steps string) string {
+	r := New(newConfig())
 	layout := shred.Layout{Extra: true}
 	subject, registered := "orders-value", map[string]Registered{}
 	fold := func(version string) (filled []string) {
@@ -43,8 +36,6 @@ func columnsAfter(first level.Level, file, body, steps string) string {
 		switch verb {
 		case "topic":
 			must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
-		case "upgrade":
-			must(0, r.cfg.Cluster.RaiseLevel(ctx, level.Newest))
 		case "under":
 			subject = version
 		case "elsewhere":
@@ -74,11 +65,11 @@ func wantColumnsAfter(t *testing.T, want string, stories ...string) {
 	for _, story := range stories {
 		for _, deletion := range []string{"delete", "erase"} {
 			steps := strings.ReplaceAll(story, "DELETE", deletion)
-			if got := columnsAfter(level.Newest, loneOrder, orderBody, steps); got != want {
+			if got := columnsAfter(loneOrder, orderBody, steps); got != want {
 				t.Errorf("%s: the event fills %s; want %s", steps, got, want)
 			}
 			nested := `message Order { map<string, Line> lines = 1; } message Line { repeated Part parts = 1; } message Part { %s }`
-			if got := columnsAfter(level.Newest, nested, "\x0a\x0b\x0a\x01k\x12\x06\x0a\x04"+orderBody, steps); got != "key "+want {
+			if got := columnsAfter(nested, "\x0a\x0b\x0a\x01k\x12\x06\x0a\x04"+orderBody, steps); got != "key "+want {
 				t.Errorf("%s: the nested event fills %s; want %s", steps, got, want)
 			}
 		}
@@ -104,7 +95,7 @@ func TestAProtobufNumberThatWasDroppedUnderAnotherSubjectIsAnotherField(t *testi
 // No value has named the message under the version that dropped retries.
 func TestAProtobufNumberThatWasDroppedWhileItsMessageWaitedIsAnotherField(t *testing.T) {
 	const steps = "topic, register retries, register without, register cents, fold cents"
-	if got := columnsAfter(level.Newest, loneOrder+` message Refund { int32 amount = 1; }`, orderBody, steps); got != "id retries" {
+	if got := columnsAfter(loneOrder+` message Refund { int32 amount = 1; }`, orderBody, steps); got != "id retries" {
 		t.Errorf("the event fills %s", got)
 	}
 }
@@ -140,16 +131,6 @@ func TestADeletedVersionHidesNoRenameThatItWasNotBetween(t *testing.T) {
 		"topic, elsewhere retries, register without, DELETE without, register retries, fold retries, register cents")
 }
 
-// Below format level 3 such a deletion leaves nothing that tells this history from a rename.
-func TestAtLevelTwoAnErasedVersionTellsThatAProtobufNumberWasDropped(t *testing.T) {
-	const steps = "register retries, register without, register cents, erase without, upgrade, topic, fold cents"
-	var verdict error
-	if got := columnsAfter(level.Fills-1, loneOrder, orderBody, steps); got != "id retries" {
-		verdict = fmt.Errorf("the event fills %s", got)
-	}
-	knownbug.Shows(t, verdict)
-}
-
 func TestASubjectKeepsNoNeedlessPlaceOfAnErasedSchemaAndNoneOnceItStartsAfresh(t *testing.T) {
 	r := New(newConfig())
 	register := func(version string) Registered {
@@ -182,7 +163,7 @@ func TestASubjectKeepsOnlyItsNewestErasedPlaces(t *testing.T) {
 		subject.Erased = append(subject.Erased, Version{2, id + 2, Purged})
 	}
 	e := edit{subject: s.copyOf(subject.Name)}
-	New(newConfig()).noteErased(s, e)
+	s.noteErased(e)
 	if kept := e.subject.Erased; !slices.Equal(kept, subject.Erased[maxErased:]) {
 		t.Errorf("it keeps %d places, from %v", len(kept), kept[0])
 	}

@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -117,7 +114,7 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		}
 		v, e, err := s.register(ctx, subject, d, c)
 		if err == nil && e.subject != nil {
-			err = cmp.Or(r.checkLevel(c), s.checkNames(c.Schema), valuesErr)
+			err = cmp.Or(s.checkNames(c.Schema), valuesErr)
 		}
 		if err == nil && e.subject != nil {
 			err = r.charge(ctx, s, e)
@@ -127,23 +124,6 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		}
 		return Registered{s.byID[v.ID], v.Number}, e, err
 	})
-}
-
-// checkLevel refuses what a node of the cluster's format level would drop or fail to parse.
-func (r *Registry) checkLevel(c candidate) error {
-	if r.cfg.Cluster.Level() >= level.EverySchema {
-		return nil
-	}
-	const remedy = "needs format level %d: see `tarn upgrade`"
-	if c.Metadata != nil {
-		return fmt.Errorf("%w: metadata "+remedy, ErrNotPermitted, level.EverySchema)
-	}
-	for _, path := range c.parsed.AddedImports() {
-		if !slices.ContainsFunc(c.References, func(r Reference) bool { return r.Name == path }) {
-			return fmt.Errorf("%w: importing %s without a reference "+remedy, ErrNotPermitted, path, level.EverySchema)
-		}
-	}
-	return nil
 }
 
 // AllVersions asks Check for the versions that the subject's level picks.
@@ -187,7 +167,7 @@ func (r *Registry) DeleteSubject(ctx context.Context, subject string, permanent 
 			return nil, edit{}, err
 		}
 		numbers, e, err := s.deleteSubject(subject, permanent, owner)
-		r.noteErased(s, e)
+		s.noteErased(e)
 		return numbers, e, err
 	})
 }
@@ -200,7 +180,7 @@ func (r *Registry) DeleteVersion(ctx context.Context, subject string, number int
 			return 0, edit{}, err
 		}
 		deleted, e, err := s.deleteVersion(subject, number, permanent, owner)
-		r.noteErased(s, e)
+		s.noteErased(e)
 		return deleted, e, err
 	})
 }

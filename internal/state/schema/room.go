@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -33,13 +32,11 @@ func (r *Registry) charge(ctx context.Context, s *Set, e edit) error {
 	}
 	user, name := limit.ClientOf(ctx).User, e.subject.Name
 	old := s.subjects[name]
-	if r.cfg.Cluster.Level() >= level.Owners {
-		if old == nil {
-			e.subject.User = user
-		}
-		if e.schema != nil {
-			e.schema.User = user
-		}
+	if old == nil {
+		e.subject.User = user
+	}
+	if e.schema != nil {
+		e.schema.User = user
 	}
 
 	more := cost(e.subject.encode())

@@ -7,20 +7,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/level"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/limit"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 func as(user string) context.Context { return limit.For(ctx, limit.Client{User: user}) }
 
 // limited has room for about 60 subjects of one small schema each.
-func limited(at level.Level) *Registry {
-	cat, store := catalog.NewMemory(), objstore.NewMemory()
-	must(cluster.JoinAt(ctx, cat, store, at))
-	cfg := join(cat, store)
+func limited() *Registry {
+	cfg := newConfig()
 	cfg.Limits = limit.New(limit.Config{SchemaBytes: 256 << 10, SubjectVersions: 5, UserPercent: 25, Logger: cfg.Logger})
 	return New(cfg)
 }
@@ -47,7 +41,7 @@ func fill(t *testing.T, r *Registry, user string) int {
 }
 
 func TestAUserTakesOnlyAShareOfTheRegistry(t *testing.T) {
-	r := limited(level.Newest)
+	r := limited()
 	if made := fill(t, r, "eve"); made < 14 || made > 16 {
 		t.Errorf("eve made %d subjects", made)
 	}
@@ -62,18 +56,8 @@ func TestAUserTakesOnlyAShareOfTheRegistry(t *testing.T) {
 	})
 }
 
-func TestAtLevelOneTheLimitInAllHolds(t *testing.T) {
-	r := limited(level.Oldest)
-	if made := fill(t, r, "eve"); made < 50 || made > 64 {
-		t.Errorf("eve made %d subjects", made)
-	}
-	if users := must(r.Latest(ctx)).Usage().ByUser; len(users) != 1 || users[""] == 0 {
-		t.Errorf("owners were stored: %v", users)
-	}
-}
-
 func TestASubjectHasOnlySoManyVersions(t *testing.T) {
-	r := limited(level.Newest)
+	r := limited()
 	made := untilRefused(t, func(n int) error {
 		_, err := r.Register(ctx, "s", record(fmt.Sprint("f", n, "?")))
 		return err
@@ -84,7 +68,7 @@ func TestASubjectHasOnlySoManyVersions(t *testing.T) {
 }
 
 func TestAPurgeLeavesWhatIsUsedAndReusesNoID(t *testing.T) {
-	r := limited(level.Newest)
+	r := limited()
 	bobs := must(r.Register(as("bob"), "eve-but-bobs", record("b")))
 	made := fill(t, r, "eve")
 	const inTable, shared, revived = 2, 3, 4

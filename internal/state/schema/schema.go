@@ -57,7 +57,7 @@ type Schema struct {
 	Text       string      `json:"text"`
 	References []Reference `json:"references,omitempty"`
 	Metadata   *Metadata   `json:"metadata,omitempty"`
-	User       string      `json:"user,omitempty"` // who registered it first, from level.Owners
+	User       string      `json:"user,omitempty"` // who registered it first
 }
 
 // Metadata is what a schema's owner says about it. Tarn keeps it, and acts on none of it.
@@ -84,7 +84,7 @@ type Subject struct {
 	Versions []Version `json:"versions,omitempty"` // ascending
 	Level    Level     `json:"level,omitempty"`
 	Mode     Mode      `json:"mode,omitempty"`
-	User     string    `json:"user,omitempty"` // who made it, from level.Owners
+	User     string    `json:"user,omitempty"` // who made it
 
 	// Retired are the schemas that were deleted while the topic with this id
 	// existed. Its events may use them, so its table still gets their columns.
@@ -92,7 +92,7 @@ type Subject struct {
 	Topic   topic.ID `json:"topic,omitzero"`
 
 	// Erased are the Protobuf versions that were deleted permanently, in their order. Each came
-	// before the Versions that have its Number or a higher one. It needs level.Fills.
+	// before the Versions that have its Number or a higher one.
 	Erased []Version `json:"erased,omitempty"`
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	kafka "github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -202,18 +201,12 @@ func TestATableTakesTheSchemasThatItsEventsNameAndFit(t *testing.T) {
 	}
 }
 
-func TestMetadataAndBuiltInImportsWaitForTheUpgrade(t *testing.T) {
-	cat, store := catalog.NewMemory(), objstore.NewMemory()
-	must(cluster.JoinAt(ctx, cat, store, level.Oldest))
-	r := New(join(cat, store))
+func TestMetadataAndBuiltInImportsAreTaken(t *testing.T) {
+	r := New(newConfig())
 	owned := record("a")
 	owned.Metadata = &Metadata{Properties: map[string]string{"owner": "billing"}}
 	priced := Draft{Type: shred.Protobuf, Text: `syntax = "proto3"; import "google/type/money.proto"; import "confluent/meta.proto";
 		message M { google.type.Money price = 1 [(confluent.field_meta).tags = "PII"]; }`}
-	wantError[Registered](t, ErrNotPermitted)(r.Register(ctx, "a-value", owned))
-	wantError[Registered](t, ErrNotPermitted)(r.Register(ctx, "b-value", priced))
-
-	must(0, r.cfg.Cluster.RaiseLevel(ctx, level.EverySchema))
 	must(r.Register(ctx, "b-value", priced))
 	first := must(r.Register(ctx, "a-value", owned))
 	if bare := must(r.Register(ctx, "a-value", record("a"))); bare.ID != first.ID || bare.Metadata == nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/idl"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -34,7 +33,7 @@ const (
 // have been seen to name. Call Sync first.
 //
 // A schema that the table cannot take is left out, so that it holds up no other.
-// From format level 2 that takes a layout that has grown too large.
+// That takes a layout that has grown too large.
 func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.Sighted) (shred.Layout, error) {
 	var owner topic.ID
 	if t := r.cfg.Topics.Current().ByName(topicName); t != nil {
@@ -88,8 +87,7 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	}
 	schemas = append(schemas, s.otherPlanned(old, schemas)...)
 	layout, err := grow(old, schemas, refuse)
-	// The layout may know of a higher level before this node does.
-	if err != nil || !layout.Unrelated() || old.Related == 0 && r.cfg.Cluster.Level() < level.Fills {
+	if err != nil || !layout.Unrelated() {
 		return layout, err
 	}
 	related := shred.Relate(old, layout, s.relatable(layout, topicName+valueSuffix))
