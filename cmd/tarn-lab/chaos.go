@@ -51,7 +51,6 @@ type chaosCmd struct {
 
 	Dir          string        `group:"Cluster" type:"path" placeholder:"DIR" help:"Folder for the cluster, which is kept. Default: a temporary one, kept only if something went wrong."`
 	Program      string        `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"The tarn program that the nodes run, such as one built with -race. Default: the one beside this program."`
-	UpgradeFrom  string        `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Start on this earlier release of tarn, and during the faults upgrade half way, roll back, and upgrade for good."`
 	MemoryMib    int           `group:"Cluster" default:"2560" help:"MiB of memory that each broker and compactor must stay within."`
 	Brokers      int           `group:"Cluster" default:"4" help:"Brokers."`
 	Compactors   int           `group:"Cluster" default:"2" help:"Compactors."`
@@ -99,7 +98,7 @@ func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 			Retention: c.Retention, ReadBackEverywhere: c.Drill == "", OnViolation: logViolation(log),
 		},
 		NoSchemas: c.NoSchemas, Kinds: c.Faults, WrongClocks: c.WrongClocks, MeanGap: c.MeanGap, Longest: c.Longest,
-		Damage: spoil, Drill: c.Drill, DrillOn: up.Role(c.DrillOn), UpgradeFrom: c.UpgradeFrom, MemoryMiB: c.MemoryMib, Witnesses: true, SQLProgram: withSQL(log, tarn), Progress: os.Stderr, Logger: log,
+		Damage: spoil, Drill: c.Drill, DrillOn: up.Role(c.DrillOn), MemoryMiB: c.MemoryMib, Witnesses: true, SQLProgram: withSQL(log, tarn), Progress: os.Stderr, Logger: log,
 	})
 	if err != nil {
 		return err

@@ -122,7 +122,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 func (c *brokerCmd) config(ctx context.Context, log *slog.Logger, w worker) (cfg broker.Config, err error) {
 	cfg = broker.Config{
-		RawCatalog: w.catalog, FirstLevel: c.FirstLevel, Store: w.store, Engines: c.engines(), DialLookout: route.Dial, DialHelper: w.tls.DialAsNode,
+		RawCatalog: w.catalog, Store: w.store, Engines: c.engines(), DialLookout: route.Dial, DialHelper: w.tls.DialAsNode,
 		SQL: c.SQL, Members: w.catalog.Members, Gatherer: w.admin.Registry,
 		MemoryBytes: c.MemoryMib << 20, GroupRetention: c.GroupRetention, AutoCreatePartitions: c.AutoCreatePartitions,
 		ReplayBytesPerSecond: c.ReplayMib << 20, FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, PutsPerGiB: c.PutsPerGib,

@@ -35,7 +35,7 @@ func (c *compactorCmd) Run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	return c.with(ctx, log, func(w worker) error {
 		node := compactor.New(compactor.Config{
-			Name: c.Name, RawCatalog: w.catalog, FirstLevel: c.FirstLevel, Store: w.store, Bucket: c.S3Bucket, Secured: w.tls != nil,
+			Name: c.Name, RawCatalog: w.catalog, Store: w.store, Bucket: c.S3Bucket, Secured: w.tls != nil,
 			Limits: w.limits, Grace: c.Grace, MemoryBytes: c.MemoryMib << 20, BackupEvery: c.BackupEvery,
 			BackfillBytesPerS: rewriteRate(c.BackfillMib), TrimBytesPerS: rewriteRate(c.TrimMib),
 			ScrubBytesPerSecond: int64(c.ScrubMib * (1 << 20)), ScrubEvery: c.ScrubEvery,

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,19 +13,27 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tarnhq/tarn/internal/cli/command"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/node/upgrade"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// levelFlag is for the commands that may found a cluster.
+// levelFlag tells those who still set --format-level what to do instead. Ignoring it
+// would found a cluster that their earlier release cannot run in.
 type levelFlag struct {
-	// A lower level lets an earlier release run in a new cluster; that gain was not measured. Off because lower levels
-	// lack fixes for lost data. Set it only to rehearse an upgrade, or while you may have to go back. See
-	// journal/format-levels.md.
-	FirstLevel level.Level `name:"format-level" placeholder:"N" help:"The format level of a cluster that is new, so that an earlier release can run in it. Default: the highest. An existing cluster keeps its own."`
+	FormatLevel retiredLevel `hidden:""`
+}
+
+type retiredLevel string
+
+// UnmarshalText is called by the parser, for the flag and for its variable.
+func (*retiredLevel) UnmarshalText(text []byte) error {
+	if len(text) == 0 {
+		return nil
+	}
+	return errors.New("this flag is gone, and so is TARN_FORMAT_LEVEL: a cluster always runs at the newest format level, so remove it. " +
+		"To rehearse an upgrade, found the cluster with the earlier release (`tarn up --servers PROGRAM`), and then run `tarn upgrade`")
 }
 
 type upgradeCmd struct {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/s3"
 	"github.com/tarnhq/tarn/internal/dev/up"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/lab/wrongclock"
 	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -34,9 +33,10 @@ type Options struct {
 	Zones        []string
 	StoreProfile string
 	Grace        time.Duration
-	Level        level.Level // the cluster's format level; by default, the highest
 	Flags, Env   map[up.Role][]string
 
+	// Release, such as "ed0a052", runs all nodes but the store on that earlier release, until Upgrade.
+	Release string
 	// Prepare fills the cluster's folder before the first start.
 	Prepare func(dir string) error
 
@@ -69,6 +69,8 @@ type Cluster struct {
 	t    testing.TB
 	cfg  up.Config
 	http *http.Client
+
+	earlier *earlierRelease // nil without Options.Release
 }
 
 // Start returns a cluster that is ready, and kills it when the test ends. If any
@@ -84,6 +86,10 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	if o.SQL {
 		NeedSQL(t)
+	}
+	var earlier *earlierRelease
+	if o.Release != "" {
+		earlier = &earlierRelease{program: Tool(t, "tarn-"+o.Release)}
 	}
 	Admit(t)
 	portBase, release, err := up.ReservePorts()
@@ -101,8 +107,12 @@ func Start(t testing.TB, o Options) *Cluster {
 	c := &Cluster{t: t, Dir: dir, cfg: up.Config{
 		Binary: binary, Dir: dir, PortBase: portBase, Seed: 1,
 		Brokers: o.Brokers, Zones: o.Zones, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
-		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env, Secure: o.Secure, Detour: o.Detour, FirstLevel: o.Level,
+		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env, Secure: o.Secure, Detour: o.Detour,
 	}}
+	if earlier != nil {
+		c.earlier = earlier
+		c.cfg.NodeBinary = earlier.programOf
+	}
 	if o.SQL {
 		c.cfg.SQL = binary + "-sql"
 	}

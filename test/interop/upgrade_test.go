@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -18,7 +17,7 @@ import (
 func TestEnginesFollowATableThroughAnUpgradeABackfillAndDeleteRecords(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Compactors: 1, Level: level.Oldest, Grace: time.Minute})
+	c := harness.Start(t, harness.Options{Compactors: 1, Release: "0abc5be", Grace: time.Minute})
 	c.CreateTopic("orders", 1)
 	var engines []*engine
 	for _, name := range []string{"DuckDB", "PyIceberg", "Spark", "Polars", "ClickHouse"} {
@@ -67,7 +66,7 @@ func TestEnginesFollowATableThroughAnUpgradeABackfillAndDeleteRecords(t *testing
 
 	// Files of both levels, side by side. The table cannot tell yet that it has no raw timestamps.
 	c.Kill("compactor-0")
-	c.Run("upgrade")
+	c.Upgrade()
 	send(100)
 	expect("live.orders", append(append([]any{"order_id", "place"}, own...), "_kafka_raw_timestamp", "_kafka_extra"), 200, sum(100, 200))
 	for _, e := range engines[1:3] {

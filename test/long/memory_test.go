@@ -14,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -126,7 +125,7 @@ func TestACompactorKeepsToItsMemoryWhileItFolds900MillionHeaders(t *testing.T) {
 		var events int64
 		options := options
 		options.Prepare = func(dir string) error {
-			old, err := up.Start(t.Context(), up.Config{Binary: oldest, Dir: dir, FreePorts: true, Brokers: 1, StoreProfile: "none", FirstLevel: level.Oldest})
+			old, err := up.Start(t.Context(), up.Config{Binary: oldest, Dir: dir, FreePorts: true, Brokers: 1, StoreProfile: "none"})
 			if err != nil {
 				return err
 			}

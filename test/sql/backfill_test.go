@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
 )
@@ -25,11 +24,11 @@ func (s session) warnings(statement string) (warnings []string) {
 	return warnings
 }
 
-// An app ships each field before its schema, to a cluster that is upgraded only afterwards.
+// An app ships each field before its schema.
 func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second, Level: level.Oldest})
-	c.CreateTopic("drift", 1)
+	c := harness.Start(t, harness.Options{Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second})
+	c.CreateTopic("drift", 1, "table.columns=schema")
 	registry, err := sr.NewClient(sr.URLs(c.Info().Registry))
 	harness.Must(t, err)
 	harness.Must(t, registry.SetCompatibility(t.Context(), sr.SetCompatibility{Level: sr.CompatNone})[0].Err)
@@ -52,7 +51,6 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 	send(`{"city":"oslo","total":20,"tip":5,"note":"late"}`)
 	register(`"total":{"type":"integer"},"tip":{"type":"integer"}`)
 	send(`{"city":"oslo","total":30,"tip":7}`, `{"city":"oslo","total":12.5,"tip":1}`)
-	s.want("SELECT count(*), sum(tip), sum(total) FROM drift WHERE city = 'oslo'", "3|8|50")
 	const places = "SELECT _kafka_offset, _kafka_timestamp, _kafka_commit_time FROM tables.drift ORDER BY 1"
 	before, _ := s.ask(places)
 
@@ -68,7 +66,6 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 			t.Errorf("%s is right, but is warned: %q", statement, warnings)
 		}
 	}
-	c.Run("upgrade")
 	caughtUp("SELECT count(*), sum(tip), sum(total), list(_kafka_extra ORDER BY _kafka_offset) FROM tables.drift WHERE city = 'oslo'",
 		`4|13|60|[NULL, '{"note":"late"}', NULL, '{"total":12.5}']`)
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -18,7 +17,7 @@ func TestAClusterThatChurnOfTopicsHadSpoiltComesBack(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	const deadLanes = 300_000_000
-	s := newScene(t, harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Level: level.Oldest, Secure: true, StoreProfile: "none"}))
+	s := newScene(t, harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Secure: true, StoreProfile: "none"}))
 
 	// This is all that is left of topics that were created and deleted while empty.
 	cat := must(s.Info().DialCatalog())

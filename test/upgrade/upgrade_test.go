@@ -97,7 +97,7 @@ func TestANodeThatCannotReadItsClusterSaysWhyAndDoesNotStart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Level: level.Oldest, StoreProfile: "none"})
+			c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, StoreProfile: "none"})
 			nodes := []string{"broker-0", "compactor-0"}
 			for _, node := range nodes {
 				c.Kill(node)

@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/test/harness"
 )
 
@@ -18,22 +17,20 @@ const paymentSchema = `{"schemaType":"JSON","schema":"{\"properties\":{\"amount\
 
 func TestPlantedBugsChangeNoEvent(t *testing.T) {
 	t.Parallel()
-	for _, at := range []level.Level{level.Oldest, level.Newest} {
-		t.Run(fmt.Sprint("level ", at), func(t *testing.T) {
-			t.Parallel()
-			payWithBugs(t, at, "flipped-bit-in-a-fold", "flipped-bit-in-a-merge")
-		})
-	}
+	t.Run("flipped bits", func(t *testing.T) {
+		t.Parallel()
+		payWithBugs(t, "flipped-bit-in-a-fold", "flipped-bit-in-a-merge")
+	})
 	t.Run("wrong shapes", func(t *testing.T) {
 		t.Parallel()
-		payWithBugs(t, level.Newest, "wrong-shape", "flipped-bit-in-a-merge")
+		payWithBugs(t, "wrong-shape", "flipped-bit-in-a-merge")
 	})
 }
 
 // payWithBugs sends payments until a fold, a merge and a union read have each
 // refused a file, and a merge has succeeded. Every read must give what was sent.
-func payWithBugs(t *testing.T, at level.Level, bugs ...string) {
-	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Grace: 4 * time.Second, Level: at, Planted: bugs})
+func payWithBugs(t *testing.T, bugs ...string) {
+	c := harness.Start(t, harness.Options{Brokers: 1, Compactors: 1, Grace: 4 * time.Second, Planted: bugs})
 	c.CreateTopic("payments", 4)
 	response, err := c.HTTP().Post(c.Info().Registry+"/subjects/payments-value/versions", "application/json", strings.NewReader(paymentSchema))
 	harness.Must(t, err)

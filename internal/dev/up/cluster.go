@@ -126,10 +126,6 @@ func (c *Cluster) addNode(n Node, args []string, ports admin.Client) {
 	if c.info.Secured() {
 		keys = append(keys, admin.TokenVariable+"="+c.info.Security.AdminToken)
 	}
-	if cfg.FirstLevel != 0 {
-		// A variable, because a release that lacks the flag would refuse to start.
-		keys = append(keys, fmt.Sprint("TARN_FORMAT_LEVEL=", cfg.FirstLevel))
-	}
 	if len(cfg.Zones) > 0 && (n.Role == Broker || n.Role == Compactor) {
 		var zones []string
 		for _, member := range c.info.Role(Catalog) {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/dev/s3"
-	"github.com/tarnhq/tarn/internal/format/level"
 )
 
 // Config describes a cluster.
@@ -30,9 +29,6 @@ type Config struct {
 	// Catalogs and Stores are fixed when Dir is first used. Zero means as many
 	// as Dir has, or one in a new Dir.
 	Catalogs, Stores int
-
-	// FirstLevel is the format level of a cluster that is new. Zero means the highest.
-	FirstLevel level.Level
 
 	Outside Outside
 	// Secure gives the cluster TLS, users and ACLs, from now on.

@@ -1,20 +1,17 @@
 // Package level numbers the sets of stored formats that a cluster may hold.
 //
-// Goal: change a format without stopping the cluster, and leave a way back until
-// the operator gives it up. So a node reads every format from Oldest to Newest,
-// but writes only what its cluster's level allows. The level is kept in the
-// catalog (see cluster.Cluster.Level), starts at Newest, and is raised only by
-// `tarn upgrade`.
+// Goal: stored data of every release opens, and only one set of formats is ever
+// written. So a node reads every format from Oldest to Newest, and serves only a
+// cluster that is at Newest. `tarn upgrade` brings an older cluster there.
 //
-// Invariant: while a cluster is at level n, nothing is stored that a program
-// whose Newest is n would misread, drop when it rewrites a value, or sweep.
+// The level is kept in the cluster's identity, which every commit of every release
+// compares. So raising it fences the nodes of earlier releases, paused ones too.
 //
-// A version on each format is not enough. It tells a reader that it has met
-// something new, but not a writer when all readers are ready for it.
+// A version on each format is not enough: an older program would sweep a kind of
+// object that it does not know, or drop a field when it rewrites a value.
 //
-// To change a format: give the feature a constant below, at a level that no
-// release has had; write the new form only if the cluster's level has reached
-// it; and go on reading the old form. See docs/formats/levels.md.
+// To change a format, write the new form and go on reading the old. If the newest
+// level has been released, add a level. See docs/formats/levels.md.
 package level
 
 // A Level is a cluster's format level. It never falls.
@@ -23,8 +20,8 @@ type Level uint8
 const (
 	// Oldest is the level of the oldest release that is supported.
 	Oldest Level = 1
-	// Newest is the highest level that this program can read.
-	Newest Level = 3
+	// Newest is the level at which this program serves, and the highest that it can read.
+	Newest Level = 4
 )
 
 // The level from which each feature may be written.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/iceberg"
 	"github.com/tarnhq/tarn/internal/api/kafka"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -29,7 +28,6 @@ type Config struct {
 	// RawCatalog is used only to join the cluster, through which all else goes.
 	RawCatalog catalog.Catalog
 	Store      objstore.Store
-	FirstLevel level.Level // see cluster.StartConfig
 	// Kafka and HTTP are closed by Run.
 	Kafka, HTTP net.Listener
 	// Engines is how query engines are told to reach the Store.

@@ -102,7 +102,7 @@ func (p *parts) openState(ctx context.Context) (err error) {
 	cfg := &p.cfg
 	p.activity = checkup.NewActivity()
 	p.member, err = cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, FirstLevel: cfg.FirstLevel, CheckPlace: backup.CheckPlace, Check: index.CheckReadable,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, Check: index.CheckReadable,
 		TimeCall: p.activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/recovery/scrub"
@@ -45,8 +44,7 @@ type Config struct {
 	Name        string          // unique among the compactors, and the same after a restart
 	RawCatalog  catalog.Catalog // used only to join the cluster, through which all else goes
 	Store       objstore.Store
-	FirstLevel  level.Level // see cluster.StartConfig
-	Secured     bool        // see schema.Config
+	Secured     bool // see schema.Config
 	Bucket      string
 	Grace       time.Duration
 	MemoryBytes int64
@@ -106,7 +104,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	cfg := c.cfg
 	activity := checkup.NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, FirstLevel: cfg.FirstLevel, CheckPlace: backup.CheckPlace, Check: index.CheckReadable,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, Check: index.CheckReadable,
 		TimeCall: activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -140,7 +139,7 @@ func withFleet(t *testing.T, size int, test func(*testing.T, *fleet)) {
 func (f *fleet) start(ctx context.Context, t *testing.T, running *sync.WaitGroup, i int, keys slowCatalog, objects objstore.Store) {
 	activity := NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
-		Catalog: keys, Store: objects, FirstLevel: level.Newest, TimeCall: activity.TimeCatalog,
+		Catalog: keys, Store: objects, TimeCall: activity.TimeCatalog,
 		Check: func(context.Context, *cluster.Cluster) error { return nil },
 	})
 	if err != nil {

@@ -13,7 +13,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -91,13 +90,14 @@ type Cluster struct {
 }
 
 // Join binds an empty catalog and an empty bucket together, or checks that
-// they belong together already. It returns ErrMismatch if they do not, and
-// ErrUnreadable if the cluster's format level is too high for this program.
+// they belong together already. It returns ErrMismatch if they do not,
+// ErrUnreadable if the cluster's format level is too high for this program, and
+// ErrNeedsUpgrade, with nothing changed, if it is too low.
 func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
 	return JoinAt(ctx, cat, store, level.Newest)
 }
 
-// JoinAt is Join with the format level that the cluster gets if it is new.
+// JoinAt is Join for a cluster at the given format level or above. A new one gets that level.
 func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, first level.Level) (*Cluster, error) {
 	c := &Cluster{
 		catalog: cat, store: store, writer: randomHex(8),
@@ -122,8 +122,6 @@ func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, firs
 type StartConfig struct {
 	Catalog catalog.Catalog
 	Store   objstore.Store
-	// FirstLevel is the format level that the cluster gets if it is new. Zero means level.Newest.
-	FirstLevel level.Level
 	// CheckPlace, if set, looks at the catalog before a cluster can be founded in it.
 	CheckPlace func(context.Context, catalog.Reader) error
 	// Check looks at the cluster before the node uses it.
@@ -144,6 +142,10 @@ func Await(ctx context.Context, cfg StartConfig) (*Cluster, error) {
 		if err == nil || isFinal(err) || retry.Wait(ctx) != nil {
 			return c, err
 		}
+		if errors.Is(err, ErrNeedsUpgrade) {
+			cfg.Logger.Warn("waiting for the upgrade", "error", err)
+			continue
+		}
 		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
 	}
 }
@@ -157,7 +159,7 @@ func (cfg StartConfig) join(ctx context.Context) (*Cluster, error) {
 	if cfg.TimeCall != nil {
 		cfg.Catalog = timedCatalog{cfg.Catalog, cfg.TimeCall}
 	}
-	c, err := JoinAt(ctx, cfg.Catalog, cfg.Store, cmp.Or(cfg.FirstLevel, level.Newest))
+	c, err := Join(ctx, cfg.Catalog, cfg.Store)
 	if err != nil {
 		return c, err
 	}

@@ -86,6 +86,9 @@ func (c *Cluster) bind(ctx context.Context, first level.Level) error {
 			if err != nil {
 				return err
 			}
+			if stored.Level < first {
+				return fmt.Errorf("the cluster is at format level %d, and this release works at level %d: %w", stored.Level, level.Newest, ErrNeedsUpgrade)
+			}
 			c.identity = stored.Identity
 			if c.identity.Bound {
 				c.stored.Store(&stored)

@@ -14,6 +14,10 @@ import (
 // read. The node must not serve it.
 var ErrUnreadable = errors.New("this release of Tarn cannot read this cluster (see docs/upgrading.md)")
 
+// ErrNeedsUpgrade means that the cluster's data is of an earlier release, and has not
+// been migrated. Nothing was changed.
+var ErrNeedsUpgrade = errors.New("run `tarn upgrade` of this release (see docs/upgrading.md)")
+
 // Version 2 adds the level. A program that knows only version 1 cannot open it,
 // which is what keeps that program from starting.
 var identityFormat = envelope.Format{Tag: "ID", Version: 2, Oldest: 1}

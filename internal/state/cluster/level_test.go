@@ -10,24 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-func TestANodeThatHasNotHeardOfAnUpgradeStillWrites(t *testing.T) {
-	ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
-	node := must(JoinAt(ctx, cat, store, level.Oldest))
-	tool := must(Join(ctx, cat, store))
-	if tool.Level() != level.Oldest {
-		t.Fatalf("joining changed the level to %d", tool.Level())
-	}
-
-	must(0, tool.RaiseLevel(ctx, level.Newest))
-	must(0, write(ctx, node))
-	if node.Level() != level.Newest || node.Identity() != tool.Identity() {
-		t.Errorf("the node is %+v at level %d", node.Identity(), node.Level())
-	}
-	if claim := must(ReadClaim(ctx, store)); claim.Level != level.Newest || claim.Identity != node.Identity() {
-		t.Errorf("the bucket says %+v", claim)
-	}
-}
-
 func TestALevelThatANodeCannotReadFencesIt(t *testing.T) {
 	for _, first := range []level.Level{level.Oldest, level.Newest} {
 		ctx, cat, store := t.Context(), catalog.NewMemory(), objstore.NewMemory()
@@ -56,7 +38,7 @@ func TestUpgradesMayOverlapAndLoseTheirReplies(t *testing.T) {
 	var tools sync.WaitGroup
 	for seed := range uint64(8) {
 		link := catalog.NewFaulty(cat, seed, catalog.Faults{})
-		tool := must(Join(ctx, link, store))
+		tool := must(JoinAt(ctx, link, store, level.Oldest))
 		link.SetFaults(catalog.Faults{LoseReply: 0.5})
 		tools.Go(func() {
 			for tool.RaiseLevel(ctx, level.Newest) != nil {

@@ -1,0 +1,42 @@
+package harness
+
+import (
+	"strings"
+	"sync"
+
+	"github.com/tarnhq/tarn/internal/dev/up"
+)
+
+// An earlierRelease says which nodes still run the program of Options.Release.
+type earlierRelease struct {
+	program  string
+	replaced sync.Map // the names of the nodes that run this release at their next start
+}
+
+func (r *earlierRelease) programOf(node string) string {
+	if _, replaced := r.replaced.Load(node); replaced || strings.HasPrefix(node, string(up.Store)) {
+		return ""
+	}
+	return r.program
+}
+
+// Install has nodes run this release from their next start, in a cluster of Options.Release.
+func (c *Cluster) Install(nodes ...string) {
+	for _, node := range nodes {
+		c.earlier.replaced.Store(node, true)
+	}
+}
+
+// Upgrade takes a cluster of Options.Release to this release, as docs/upgrading.md says.
+// Brokers and compactors that were killed stay so.
+func (c *Cluster) Upgrade() {
+	c.t.Helper()
+	for _, node := range c.Info().Nodes {
+		c.Install(node.Name)
+	}
+	for _, node := range c.Info().Role(up.Catalog) {
+		c.Restart(node.Name)
+	}
+	c.Run("upgrade")
+	Must(c.t, c.Up.WaitReady(c.context()))
+}
