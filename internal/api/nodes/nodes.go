@@ -68,7 +68,7 @@ func (cfg Config) answer(change func(ctx context.Context, name string) error) ht
 			_ = json.NewEncoder(w).Encode(all) // only a client that has left can fail it
 		case errors.Is(err, errUnknown):
 			http.Error(w, err.Error(), http.StatusNotFound)
-		case errors.Is(err, errLast), errors.Is(err, checkup.ErrLevel):
+		case errors.Is(err, errLast):
 			http.Error(w, err.Error(), http.StatusConflict)
 		default:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -2,13 +2,11 @@ package checkup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -101,14 +99,8 @@ func Read(ctx context.Context, from catalog.Reader, role string) (*Standings, er
 	return k.decode(view.Ranges[0]), nil
 }
 
-// ErrLevel refuses a drain that an older node would not obey.
-var ErrLevel = errors.New("draining a node needs format level 2; run `tarn upgrade` first")
-
 // SetDrained takes all work from a node, or lets it have work again. It lasts through restarts.
 func SetDrained(ctx context.Context, c *cluster.Cluster, role, name string, drained bool) error {
-	if c.Level() < level.Checkups {
-		return ErrLevel
-	}
 	key := keys(role).drains() + name
 	op := catalog.Delete(catalog.Key(key))
 	if drained {

@@ -29,7 +29,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -232,7 +231,7 @@ func (m *Monitor) watchSelf(ctx context.Context) {
 
 func (m *Monitor) doubt(ctx context.Context, signal string) {
 	self := m.cfg.Self.Name
-	if m.news.Load().hasFreshDoubt(self) || m.cfg.Cluster.Level() < level.Checkups || len(m.cfg.Nodes()) < 2 {
+	if m.news.Load().hasFreshDoubt(self) || len(m.cfg.Nodes()) < 2 {
 		return
 	}
 	m.metrics.doubts.WithLabelValues(signal).Inc()
