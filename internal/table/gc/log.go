@@ -25,9 +25,9 @@ const (
 	lanesAtOnce  = 64
 	spillsAtOnce = 64
 
-	// Checkpoints' objects linger beyond the horizon for a sixth of the grace period, and this
+	// Checkpoints' objects linger beyond the horizon for the grace period, and this
 	// at most. Old retries are found by the trimmed entries among them: see lane.Log.Trace.
-	maxCheckpointLinger = 10 * time.Minute
+	maxCheckpointLinger = time.Hour
 )
 
 // SweepLog makes one pass over segments and checkpoints.
@@ -51,7 +51,7 @@ func (s *Sweeper) SweepLog(ctx context.Context) error {
 	if err := s.sweepFolder(ctx, "segments", segment.Folder, kept, fence.Horizon, needed); err != nil {
 		return err
 	}
-	linger := cluster.Generation(min(s.cfg.Grace/6, maxCheckpointLinger) / cluster.Tick)
+	linger := cluster.Generation(min(s.cfg.Grace, maxCheckpointLinger) / cluster.Tick)
 	return s.sweepFolder(ctx, "checkpoints", lane.Folder, 0, max(fence.Horizon, linger)-linger, needed)
 }
 

@@ -474,12 +474,12 @@ func TestSegmentsDoNotWaitForTheGracePeriodButSlowWritersHaveTime(t *testing.T) 
 }
 
 // Old retries are traced through the entries that checkpoints have trimmed.
-func TestCheckpointsObjectsLingerForASixthOfTheGracePeriod(t *testing.T) {
+func TestCheckpointsObjectsLingerForTheGracePeriod(t *testing.T) {
 	w := newWorld(t, time.Hour)
 	w.Create("x", 2)
 	trimmed := w.put(lane.Folder + w.Cluster.NewName())
 	for _, stays := range []bool{true, false} {
-		w.Pass(int(6 * time.Minute / cluster.Tick))
+		w.Pass(int(36 * time.Minute / cluster.Tick))
 		w.Must(gc.New(w.cfg).SweepLog(t.Context()))
 		w.expect(stays, trimmed)
 	}
