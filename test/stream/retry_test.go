@@ -108,7 +108,7 @@ func TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T)
 		if got, err := p.sendBatch(broker, ping(6, 2, kafkaJS), 1); err != nil || got[0] != 6 {
 			t.Errorf("a retry that was stamped anew got %v and %v through broker %d", got, err, broker)
 		}
-		if got, err := p.sendBatch(broker, ping(6, 2, franzGo), 1); !errors.Is(err, kerr.OutOfOrderSequenceNumber) {
+		if got, err := p.sendBatch(broker, ping(6, 2, franzGo), 1); !errors.Is(err, kerr.RequestTimedOut) {
 			t.Errorf("a later event with a used number got %v and %v through broker %d", got, err, broker)
 		}
 	}

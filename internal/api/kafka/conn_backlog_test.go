@@ -66,7 +66,7 @@ func TestASaramaWithItsOwnClientIDIsNotRefusedForHavingWaited(t *testing.T) {
 	f := newFixture(t)
 	f.log.pause()
 	request := f.produce(batchOf("x"))
-	request.TimeoutMillis = saramaTimeoutMillis
+	request.TimeoutMillis = 10_000
 	f.dialAs("an-application").send(request)
 	f.await("it is submitted", func() bool { return f.log.holding() == 1 })
 	f.log.mu.Lock()

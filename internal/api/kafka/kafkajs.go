@@ -28,11 +28,8 @@ const (
 // soleLeaderProduce came with kafkaJSMetadata, in Kafka 2.0. So a client that sends it is shown one leader too.
 const soleLeaderProduce = 6
 
-// Sarama's defaults. KafkaJS's Produce has a timeout of 30 s.
-const (
-	saramaTimeoutMillis = 10_000
-	saramaClientID      = "sarama"
-)
+// saramaClientID is the default of Sarama.
+const saramaClientID = "sarama"
 
 func (c *conn) mayBeKafkaJS(r *request, itsVersion int16) bool {
 	return r.version == itsVersion && !c.notKafkaJS.Load()
@@ -62,8 +59,6 @@ func chooseSoleLeader(who *caller, topics []described, routes *route.Table) sole
 type kafkaJSProducer struct {
 	seen bool
 	id   record.ProducerID // KafkaJS gives each producer its own connections
-	// certain rules out an idempotent Sarama, for decisions that would do it harm.
-	certain bool
 }
 
 // noticeKafkaJS is for a Produce whose batches have not been parsed yet.
@@ -75,9 +70,7 @@ func (c *conn) noticeKafkaJS(r *request) {
 	// Java had the same versions once, but leaves the leader epoch at -1. Sarama and kafka-python
 	// can have them too, and without idempotence they leave the producer's epoch at -1.
 	if origin, ok := record.OriginOf(batches[0].Records); ok && origin.LeaderEpoch == 0 && origin.Epoch == 0 {
-		// Until 2025, Sarama left a batch's greatest timestamp at -1.
-		certain := origin.MaxTimestamp >= 0 && r.produce.timeoutMillis != saramaTimeoutMillis && r.who.clientID != saramaClientID
-		c.kafkaJS = kafkaJSProducer{seen: true, id: origin.Producer, certain: certain}
+		c.kafkaJS = kafkaJSProducer{seen: true, id: origin.Producer}
 		c.software.Store(int32(unnamed))
 	}
 }

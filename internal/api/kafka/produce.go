@@ -8,9 +8,8 @@ package kafka
 //   - Versions 0 to 2 take only the record format of Kafka 0.11 and later. They are
 //     advertised because librdkafka does not compress for a broker without them.
 //   - The request's timeout is ignored: the Writer has its own.
-//   - A batch with used sequence numbers is out of order, unless its very events are
-//     found. It is DUPLICATE_SEQUENCE_NUMBER, which clients take for success without an
-//     offset, only if they are found more than once.
+//   - A batch with used sequence numbers gets their offset only if it has their events. It is out
+//     of order if it has others, and REQUEST_TIMED_OUT if that cannot be told (ingest/retry.go).
 //   - A batch behind one that failed is told to try again (produce_setback.go).
 //   - So is an unknown producer, which may then start anywhere. It is never
 //     UNKNOWN_PRODUCER_ID, except to a relay.
@@ -45,8 +44,6 @@ var (
 	errAcks      = refusal{kerr.InvalidRequiredAcks, "acks must be 0, 1 or -1"}
 	errInternal  = refusal{kerr.InvalidTopicException, "only brokers write to this topic"}
 	errInflation = refusal{kerr.NotLeaderForPartition, "the request decompresses to too much; send this batch again"}
-	// errUndecided has a relay write the batch itself. Only it knows how the producer stamps a retry.
-	errUndecided = refusal{kerr.RequestTimedOut, "only its timestamps differ from the stored events'"}
 )
 
 // A produceCall is a Produce on its way through the Writer.
@@ -54,7 +51,6 @@ type produceCall struct {
 	ingest.Request // Batches has one element for each partition, in the request's order
 
 	acks          int16
-	timeoutMillis int32 // only tells clients apart
 	transactional bool
 	topics        []produceTopic
 	nameBytes     int // of topics
@@ -111,12 +107,6 @@ func (c *conn) startProduce(r *request) error {
 		return err
 	}
 	c.charge(r, len(r.body)+grownBytes)
-	// A relay does not say which client's batches it has, so they are judged as KafkaJS's.
-	// It writes them itself after an ingest.ErrGone or errUndecided.
-	for i := range p.Batches {
-		b := &p.Batches[i]
-		b.MayReuse = r.who.relay() || c.clientSoftware() == unnamed
-	}
 	if p.sender = c.sender; r.who.relay() {
 		c.sender.SubmitHere(&p.Request)
 	} else {
@@ -231,8 +221,6 @@ func (c *conn) answerProduce(r *request, out *encoder) error {
 			b := &rest[i]
 			if !r.who.relay() { // the broker that has the producer's connection does it
 				c.setbacks.review(named.ref, b, c.clientSoftware())
-			} else if b.Err == ingest.ErrOtherTimestamps {
-				b.Err = errUndecided
 			}
 			if b.Err != nil {
 				c.order.review(b, r.arrived)

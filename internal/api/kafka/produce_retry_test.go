@@ -11,23 +11,22 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/relay"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // storedWithOtherTimestamps makes the log take each batch for a retry with new timestamps.
 func (f *fixture) storedWithOtherTimestamps() {
 	f.log.judge = func(b *ingest.Batch) error {
-		if b.Restamps {
+		if b.Restamping != ingest.KeepsTimestamps {
 			return nil
 		}
-		return ingest.ErrOtherTimestamps
+		return ingest.ErrUnknown
 	}
 }
 
 func TestOnlyKafkaJSAndSaramaMayGiveARetryNewTimestamps(t *testing.T) {
 	f := newFixture(t)
 	f.storedWithOtherTimestamps()
-	refused := kerr.OutOfOrderSequenceNumber.Code
+	unknown := kerr.RequestTimedOut.Code
 	for _, c := range []struct {
 		software    string
 		conn        *client
@@ -37,23 +36,23 @@ func TestOnlyKafkaJSAndSaramaMayGiveARetryNewTimestamps(t *testing.T) {
 		{"KafkaJS's first connection", f.dialWith("", ""), 0, 0},
 		{"KafkaJS or Sarama without ApiVersions", f.dial(), 0, 0},
 		{"Sarama", f.dialWith("sarama", "1.62.0"), 0, 0},
-		{"franz-go without ApiVersions", f.dial(), -1, refused},
-		{"Java", f.dialWith("apache-kafka-java", "4.4.0"), -1, refused},
-		{"kafka-python", f.dialWith("kafka-python", "3.0.12"), 0, refused},
-		{"librdkafka, which is spared a gap at first", f.dialWith("librdkafka", "2.16.1"), 0, kerr.NotLeaderForPartition.Code},
+		{"franz-go without ApiVersions", f.dial(), -1, unknown},
+		{"Java", f.dialWith("apache-kafka-java", "4.4.0"), -1, unknown},
+		{"kafka-python", f.dialWith("kafka-python", "3.0.12"), 0, unknown},
+		{"librdkafka", f.dialWith("librdkafka", "2.16.1"), 0, unknown},
 	} {
 		got := produced(ask[*kmsg.ProduceResponse](c.conn, f.sequenced(0, c.leaderEpoch)))[0]
 		expect(t, "the error of "+c.software, got.ErrorCode, c.want)
 	}
 }
 
-func TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict(t *testing.T) {
+func TestARelaySaysWhetherABatchIsRestamped(t *testing.T) {
 	f := newFixture(t)
 	f.storedWithOtherTimestamps()
 	for tagged, want := range map[bool]int16{true: 0, false: kerr.RequestTimedOut.Code} {
 		req := f.sequenced(0, 0)
 		if tagged {
-			req.Topics[0].Partitions[0].UnknownTags.Set(relay.RestampsTag, nil)
+			req.Topics[0].Partitions[0].UnknownTags.Set(relay.RestampingTag, []byte{byte(ingest.RestampsTogether)})
 		}
 		got := produced(ask[*kmsg.ProduceResponse](f.dialAs(relay.ClientID), req))[0]
 		expect(t, fmt.Sprint("the error when tagged is ", tagged), got.ErrorCode, want)
@@ -63,8 +62,8 @@ func TestARelayThatDoesNotSayWhetherABatchIsRestampedGetsNoVerdict(t *testing.T)
 // storedWithVariousTimestamps makes the log take each batch for a retry whose events were each stamped anew.
 func (f *fixture) storedWithVariousTimestamps() {
 	f.log.judge = func(b *ingest.Batch) error {
-		if b.StampsTogether {
-			return ingest.ErrOtherTimestamps
+		if b.Restamping != ingest.RestampsEach {
+			return ingest.ErrUnknown
 		}
 		return nil
 	}
@@ -80,9 +79,11 @@ func (f *fixture) retryStampedApart(conn *client, timeoutMillis int32, maxTimest
 	return produced(ask[*kmsg.ProduceResponse](conn, req))[0].ErrorCode
 }
 
-func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing.T) {
+// A client without a name may be a KafkaJS that has given the numbers to later events, or a Sarama with a true retry.
+func TestARetryWhoseEventsAreEachStampedAnewIsNeverRefused(t *testing.T) {
 	f := newFixture(t)
 	f.storedWithVariousTimestamps()
+	unknown := kerr.RequestTimedOut.Code
 	for _, c := range []struct {
 		software      string
 		conn          *client
@@ -90,27 +91,15 @@ func TestASaramaThatLooksLikeKafkaJSMayStampEachEventOfARetryByItself(t *testing
 		maxTimestamp  int64
 		want          int16
 	}{
-		{"KafkaJS", f.dial(), 30_000, 1, kerr.OutOfOrderSequenceNumber.Code},
-		{"KafkaJS whose send was given a timeout", f.dial(), 5_000, 1, kerr.OutOfOrderSequenceNumber.Code},
-		{"Sarama with its defaults", f.dial(), 10_000, 1, 0},
-		{"an older Sarama with KafkaJS's timeout", f.dial(), 30_000, -1, 0},
-		{"Sarama with another timeout and its default client id", f.dialAs("sarama"), 5_000, 1, 0},
-		{"a later Sarama with KafkaJS's timeout", f.dialWith("sarama", "1.62.0"), 30_000, 1, 0},
-		{"a relay, which decides itself", f.dialAs(relay.ClientID), 0, 1, kerr.RequestTimedOut.Code},
+		{"KafkaJS", f.dial(), 30_000, 1, unknown},
+		{"KafkaJS with Sarama's timeout", f.dial(), 10_000, 1, unknown},
+		{"KafkaJS with Sarama's client id", f.dialAs("sarama"), 5_000, 1, unknown},
+		{"a Sarama without a name, with its own client id and timeout", f.dialAs("billing"), 5_000, 1, unknown},
+		{"an older Sarama, whose batch has no greatest timestamp", f.dial(), 30_000, -1, 0},
+		{"a Sarama that names itself", f.dialWith("sarama", "1.62.0"), 30_000, 1, 0},
 	} {
 		expect(t, "the error of "+c.software, f.retryStampedApart(c.conn, c.timeoutMillis, c.maxTimestamp), c.want)
 	}
-}
-
-func TestASaramaWithItsOwnClientIDAndTimeoutMayStampEachEventOfARetryByItself(t *testing.T) {
-	f := newFixture(t)
-	f.storedWithVariousTimestamps()
-	var verdict error
-	if code := f.retryStampedApart(f.dialAs("billing"), 5_000, 1); code != 0 {
-		expect(t, "the error", code, kerr.OutOfOrderSequenceNumber.Code)
-		verdict = kerr.ErrorForCode(code)
-	}
-	knownbug.Shows(t, verdict)
 }
 
 func TestABatchSaysWhoseItIsAndWhetherThatUserMayRead(t *testing.T) {

@@ -28,7 +28,6 @@ const (
 var (
 	errFollowed = refusal{kerr.NotLeaderForPartition, "an earlier batch failed; send this one again after it"}
 	errStranger = refusal{kerr.NotLeaderForPartition, "the partition does not know this producer; send this batch again, after any earlier one"}
-	errReused   = refusal{kerr.OutOfOrderSequenceNumber, ingest.ErrGone.Error()}
 )
 
 // setbacks spares a producer a verdict on its sequence when the gap is of our
@@ -132,8 +131,6 @@ func (s *setbacks) review(ref topicRef, b *ingest.Batch, client software) {
 		} else if client == librdkafka || client == oldLibrdkafka {
 			s.spareGap(key, b)
 		}
-	case errors.Is(b.Err, ingest.ErrGone):
-		b.Err = errReused
 	case errors.Is(b.Err, ingest.ErrRefused), errors.Is(b.Err, ingest.ErrUnknown), b.Err == errMoved:
 		if !recent || !last.before(b.Sequence) {
 			last.sequence = b.Sequence

@@ -88,7 +88,6 @@ func TestWritersErrorsCarryNoOffset(t *testing.T) {
 		lane.ErrOutOfOrder:      kerr.OutOfOrderSequenceNumber,
 		lane.ErrStaleEpoch:      kerr.InvalidProducerEpoch,
 		lane.ErrUnknownProducer: kerr.NotLeaderForPartition,
-		ingest.ErrGone:          kerr.OutOfOrderSequenceNumber,
 		topic.ErrNotFound:       kerr.UnknownTopicOrPartition,
 		ingest.ErrRefused:       kerr.NotLeaderForPartition,
 		ingest.ErrUnknown:       kerr.RequestTimedOut,

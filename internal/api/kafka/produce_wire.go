@@ -1,8 +1,6 @@
 package kafka
 
 import (
-	"github.com/twmb/franz-go/pkg/kerr"
-
 	"fmt"
 
 	"github.com/tarnhq/tarn/internal/format/record"
@@ -22,7 +20,7 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 	room := min(2*len(in.Src)/record.HeaderBytes+spareProduceEntries, maxListed)
 	p.transactional = version >= 3 && len(in.string()) > 0
 	p.acks = in.Int16()
-	p.timeoutMillis = in.Int32()
+	in.Int32() // the timeout
 	for range in.count(3) {
 		named := produceTopic{in.topicRef(version >= 13, known), in.count(6)}
 		if room -= 1 + named.count; room < 0 {
@@ -32,8 +30,7 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 		p.nameBytes += len(named.ref.name)
 		for range named.count {
 			b := ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.bytes()}}
-			// Only a relay's tags count. Unless it says otherwise, its batches are judged as KafkaJS's.
-			b.StampsTogether = true
+			// Only a relay's tags count. A client's are overwritten when its batches are admitted.
 			in.readTags(func(tag uint32, value []byte) { relay.ReadTag(&b, tag, value) })
 			p.Batches = append(p.Batches, b)
 		}
@@ -63,9 +60,6 @@ func (p *produceCall) encode(out *encoder, version int16, throttleMillis int32) 
 
 func encodeProduced(out *encoder, version int16, b *ingest.Batch) {
 	code, offset := offsetOrError(b.Offset, b.Err)
-	if b.Err == nil && b.Offset < 0 {
-		code = kerr.DuplicateSequenceNumber.Code
-	}
 	out.int32(b.Partition)
 	out.int16(code)
 	out.int64(offset)

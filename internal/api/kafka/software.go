@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
 // A software is a kind of client whose habits a broker makes allowance for. Clients name
@@ -92,8 +93,15 @@ func (c *conn) noticeRestamps(p *produceCall) {
 	possible := client == sarama || client == unnamed || client == franzGo
 	for i := range p.Batches {
 		origin, _ := record.OriginOf(p.Batches[i].Records)
-		p.Batches[i].Restamps = possible && origin.LeaderEpoch == 0 && origin.Producer >= 0
-		p.Batches[i].StampsTogether = c.kafkaJS.certain
+		switch {
+		case !possible || origin.LeaderEpoch != 0 || origin.Producer < 0:
+			p.Batches[i].Restamping = ingest.KeepsTimestamps
+		case client == sarama || origin.MaxTimestamp < 0:
+			// KafkaJS always fills in a batch's greatest timestamp. Sarama did not until 2025.
+			p.Batches[i].Restamping = ingest.RestampsEach
+		default:
+			p.Batches[i].Restamping = ingest.RestampsTogether
+		}
 	}
 }
 

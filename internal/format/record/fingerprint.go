@@ -33,12 +33,3 @@ func (d *Digest) AddContent(r *Record) {
 	timeless.Timestamp = 0
 	d.Add(&timeless)
 }
-
-// AddExcept is AddContent for a record that has a certain timestamp, and Add for any other.
-func (d *Digest) AddExcept(r *Record, timestamp int64) {
-	if r.Timestamp == timestamp {
-		d.AddContent(r)
-	} else {
-		d.Add(r)
-	}
-}

@@ -34,7 +34,6 @@ type Batch struct {
 
 	BaseTimestamp int64
 	MaxTimestamp  int64  // found in the records, not taken from the header
-	ClaimedMax    int64  // the header's word for MaxTimestamp, which only tells how the batch was made
 	Records       []byte // uncompressed and checked
 	Digest        Digest // of Records, from when they were checked
 	// Swell is the most that a Builder adds in headers, for timestamps that are too far apart to share one.
@@ -69,7 +68,6 @@ func Parse(wire []byte, maxBytes int) (Batch, error) {
 		Sequence:      int32(be.Uint32(wire[atSequence:])),
 		Count:         int32(be.Uint32(wire[atCount:])),
 		BaseTimestamp: int64(be.Uint64(wire[atBaseTimestamp:])),
-		ClaimedMax:    int64(be.Uint64(wire[atMaxTimestamp:])),
 		Records:       wire[HeaderBytes:],
 	}
 	switch {
@@ -211,7 +209,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	be.PutUint64(batch[atProducer:], uint64(b.Producer))
 	be.PutUint16(batch[atEpoch:], uint16(b.Epoch))
 	be.PutUint32(batch[atSequence:], uint32(b.Sequence))
-	seal(batch, int(b.Count), Offset(b.Count-1), b.BaseTimestamp, b.ClaimedMax)
+	seal(batch, int(b.Count), Offset(b.Count-1), b.BaseTimestamp, b.MaxTimestamp)
 	if !holds(batch, b.Digest) {
 		Built(batch).spoil()
 	}

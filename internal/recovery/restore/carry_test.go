@@ -194,9 +194,6 @@ func (w *world) trim(id lane.ID) {
 	base, entries, err := log.Read(w.ctx, id)
 	w.Must(err)
 	image := must(log.Restore(w.ctx, id, base, entries)).Image(base)
-	if w.Cluster.Level() >= level.TrimmedEntries {
-		image.KeepTrimmed()
-	}
 	folded := must(index.ReadFolded(w.ctx, w.Catalog, w.Topics.Current(), id))
 	_, txn, err := log.Stage(w.ctx, image, entries, &folded, w.Cluster.NewName)
 	w.Must(err)

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -46,9 +45,9 @@ const (
 var (
 	format = envelope.Format{Tag: "FO", Version: 1}
 
-	errLevel = errors.New("the cluster's format level is too low; see `tarn upgrade`")
-	errFull  = errors.New("too many producers have more connections already")
-	errBusy  = errors.New("another grant is being written")
+	errNone = errors.New("this broker keeps no grants")
+	errFull = errors.New("too many producers have more connections already")
+	errBusy = errors.New("another grant is being written")
 )
 
 // A Client is a producer as far as brokers can tell them apart.
@@ -64,7 +63,7 @@ func (c Client) key() string {
 type Grant struct {
 	Run    int32      `json:"Run"`
 	Topics []topic.ID `json:"Topics"`
-	// User is whose share it counts against, from level.GrantOwners. Replace sets it.
+	// User is whose share it counts against. Replace sets it.
 	User string `json:"User,omitempty"`
 
 	revision catalog.Revision
@@ -135,8 +134,8 @@ func (r *Registry) Of(c Client) Grant {
 // has renewed go in the same commit. A broker makes one such commit at a time, and
 // refuses others meanwhile: those who still need one will ask again.
 func (r *Registry) Replace(ctx context.Context, c Client, old, next Grant) error {
-	if r == nil || r.cluster.Level() < level.Fanout {
-		return errLevel
+	if r == nil {
+		return errNone
 	}
 	if !r.writing.CompareAndSwap(false, true) {
 		return errBusy
@@ -144,7 +143,7 @@ func (r *Registry) Replace(ctx context.Context, c Client, old, next Grant) error
 	defer r.writing.Store(false)
 
 	next.User = ""
-	if c.User != access.Anonymous && r.cluster.Level() >= level.GrantOwners {
+	if c.User != access.Anonymous {
 		next.User = c.User
 	}
 	key := c.key()

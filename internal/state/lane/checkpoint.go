@@ -40,9 +40,9 @@ type Checkpoint struct {
 
 	// HotBelowID is above every id in Hot, and bounds who is held if that is lost. Zero says nothing.
 	HotBelowID record.ProducerID `json:"hot_below_id,omitzero"`
-	// Hold is written only from level.HeldProducers.
+	// Hold refuses the producers whose state is lost.
 	Hold Hold `json:"Hold,omitzero"`
-	// Trimmed is the object with the entries that left the catalog last, from level.TrimmedEntries.
+	// Trimmed is the object with the entries that left the catalog last.
 	// It is not among Objects, and is swept after a while. See Log.Trace.
 	Trimmed string `json:"trimmed,omitzero"`
 
@@ -208,9 +208,6 @@ type Image struct {
 	base      *Checkpoint
 	next      Checkpoint
 	hot, idle []byte
-
-	hotBelowID   record.ProducerID
-	keepsTrimmed bool
 }
 
 // Image freezes s, which has adopted base, as base's successor. Idle producers
@@ -234,19 +231,13 @@ func (s *State) Image(base *Checkpoint) *Image {
 			hot = append(hot, id)
 		}
 	}
-	im.hotBelowID = idAbove(hot)
+	im.next.HotBelowID = idAbove(hot)
 	im.hot, _ = appendProducers(make([]byte, 0, base.Hot.Range.Length*5/4), s.hot, hot, math.MaxInt)
 	if len(idle) > 0 {
 		im.idle, _ = appendProducers(nil, s.hot, idle, math.MaxInt)
 	}
 	return im
 }
-
-// BoundIDs gives the checkpoint its HotBelowID. That is for level.HeldProducers and later.
-func (im *Image) BoundIDs() { im.next.HotBelowID = im.hotBelowID }
-
-// KeepTrimmed has Stage store the entries that it trims. That is for level.TrimmedEntries and later.
-func (im *Image) KeepTrimmed() { im.keepsTrimmed = true }
 
 // idAbove returns an id above all of some that are in order, and never zero.
 func idAbove(ids []record.ProducerID) record.ProducerID {
@@ -294,7 +285,7 @@ func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Fol
 	}
 
 	next.Trimmed = im.base.Trimmed
-	if err == nil && im.keepsTrimmed && len(trimmed) > 0 {
+	if err == nil && len(trimmed) > 0 {
 		next.Trimmed = Folder + newName()
 		err = l.Store.Put(ctx, next.Trimmed, encodeTrimmed(im.base.Trimmed, trimmed))
 	}

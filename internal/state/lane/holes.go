@@ -33,8 +33,7 @@ func (e *Entry) AsHole(cause hole.Cause) *Entry {
 }
 
 // Skip returns the entry after Head that leaves a hole at the end of each slot, of
-// at most MaxHole. Like Sequence, it leaves s unchanged. The entry may be stored
-// only from level.Holes.
+// at most MaxHole. Like Sequence, it leaves s unchanged.
 func (s *State) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64) *Entry {
 	e := Entry{Lane: s.Lane, Position: s.Head + 1, TimeMs: max(s.TimeMs, nowMs)}
 	for slot, end := range s.Ends {
@@ -43,8 +42,8 @@ func (s *State) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64
 	return e.AsHole(cause)
 }
 
-// Skip leaves a hole of any length at the end of each slot. It is allowed only
-// from level.Holes. Retention counts the hole's age from nowMs.
+// Skip leaves a hole of any length at the end of each slot.
+// Retention counts the hole's age from nowMs.
 func (r *Rebuild) Skip(lengths [Slots]record.Offset, cause hole.Cause, nowMs int64) {
 	for lengths != [Slots]record.Offset{} {
 		var step [Slots]record.Offset

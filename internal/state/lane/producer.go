@@ -64,29 +64,31 @@ func (p *pair) judge(b *Batch) (verdict, Outcome) {
 		return extend, Outcome{}
 	}
 
-	outcome := refused(ErrOutOfOrder)
-	end := p.next
+	// Sequence numbers wrap, so one that is over half their range behind is ahead.
+	behind := (p.next - b.Sequence) & math.MaxInt32
+	if behind < b.Count || behind >= math.MaxInt32/2 {
+		return refuse, refused(ErrOutOfOrder)
+	}
+
+	// All its numbers have been used. Count back to the batch that had the first.
+	used := refused(ErrUsed)
 	for i, count := range p.counts {
-		first := (end - count) & math.MaxInt32
-		if first == b.Sequence && count == b.Count {
+		if count == 0 {
+			break
+		}
+		if behind == count && count == b.Count {
 			return repeat, Outcome{Offset: p.offsets[i], Repeats: true, Fingerprint: p.fingerprints[i]}
 		}
-		// Each number from b's to the end of this batch has taken an offset of its own.
-		behind := (end - b.Sequence) & math.MaxInt32
-		latest := p.offsets[i] + record.Offset(count) - record.Offset(behind)
-		if count > 0 && behind >= b.Count && behind < math.MaxInt32/2 {
-			outcome.Err, outcome.Latest = ErrUsed, latest
+		if behind <= count {
+			used = refused(ErrUsed)
+			used.Overlaps = StoredBatch{Offset: p.offsets[i], Count: count, Fingerprint: p.fingerprints[i], Within: count - behind}
+			return refuse, used
 		}
-		if outcome.Err == ErrUsed && behind > 0 && behind <= count {
-			outcome.Earliest, outcome.Latest = latest, latest
-		}
-		oldest := count > 0 && (i == remembered-1 || p.counts[i+1] == 0)
-		if oldest && outcome.Err == ErrUsed && behind > count && behind < math.MaxInt32/2 {
-			outcome.Oldest, outcome.Behind, outcome.Fingerprint = p.offsets[i], behind-count, p.fingerprints[i]
-		}
-		end = first
+		behind -= count
+		used.Oldest = p.offsets[i]
+		used.Behind = behind
 	}
-	return refuse, outcome
+	return refuse, used
 }
 
 func (p *pair) known() bool { return p != nil && p.counts[0] > 0 }
@@ -149,7 +151,7 @@ func (p *Producer) reset(slot Slot) *pair {
 // withFingerprints is set among a stored producer's slots if each of its batches has a fingerprint.
 const withFingerprints = 1 << Slots
 
-// hasFingerprints reports whether p takes a form that only level.Fingerprints allows.
+// hasFingerprints reports whether p needs the stored form that has them.
 func (p *Producer) hasFingerprints() bool {
 	if p == nil {
 		return false

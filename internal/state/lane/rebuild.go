@@ -28,7 +28,7 @@ type Rebuild struct {
 }
 
 // HoldProducers has a lane that is given no producers refuse those below an id, none of
-// which has been heard since lastMs. It is allowed only from level.HeldProducers.
+// which has been heard since lastMs.
 func (r *Rebuild) HoldProducers(below record.ProducerID, lastMs int64, object string) {
 	r.hold = r.hold.widened(below, lastMs, object)
 }

@@ -28,7 +28,7 @@ type Batch struct {
 	Sequence     int32
 	Count        int32
 	Epoch        int16
-	Fingerprint  record.Fingerprint // zero before level.Fingerprints
+	Fingerprint  record.Fingerprint // zero in the entries of releases that took none
 	Slot         Slot
 	// Withdrawn refuses the batch, although it is in the block. Only one without a producer may be.
 	Withdrawn bool
@@ -54,11 +54,10 @@ type Outcome struct {
 	// Repeats says that the batch added nothing, because it has the numbers of the one at
 	// Offset. The lane does not know whether it has that one's events.
 	Repeats bool
-	// Fingerprint is that of the batch which it Repeats, or of the one at Oldest, if the lane was given one.
+	// Fingerprint is that of the batch which it Repeats, if the lane was given one.
 	Fingerprint record.Fingerprint
-	// Earliest and Latest come with ErrUsed, and bound the offset that the batch's first
-	// sequence number got. They are equal if it is within a remembered batch.
-	Earliest, Latest record.Offset
+	// Overlaps comes with ErrUsed if the batch begins within one that is remembered.
+	Overlaps StoredBatch
 	// Behind comes with ErrUsed if the batch begins before all that are remembered. It is
 	// by how many sequence numbers, and Oldest is where those begin. See Log.Trace.
 	Oldest record.Offset

@@ -34,7 +34,7 @@ type rig struct {
 	names   int
 	folded  Folded
 
-	boundsIDs, keepsTrimmed bool // in its checkpoints
+	boundsIDs, keepsTrimmed bool // without them, its checkpoints are as the oldest release wrote them
 }
 
 const rigLane = 3
@@ -89,14 +89,18 @@ func (r *rig) checkpoint(s *State) *Checkpoint {
 		return base
 	}
 	image := s.Image(base)
-	if r.boundsIDs {
-		image.BoundIDs()
-	}
-	if r.keepsTrimmed {
-		image.KeepTrimmed()
+	if !r.boundsIDs {
+		image.next.HotBelowID = 0
 	}
 	next, txn, err := r.Stage(ctx, image, entries, &r.folded, r.name)
-	must(r.catalog.Commit(ctx, must(txn, err)))
+	must(0, err)
+	if !r.keepsTrimmed && next.Trimmed != base.Trimmed {
+		must(0, r.Store.Delete(ctx, next.Trimmed))
+		r.names--
+		next.Trimmed = base.Trimmed
+		txn.Then[0] = catalog.Put(s.Lane.checkpointKey(), next.encode())
+	}
+	must(r.catalog.Commit(ctx, txn))
 	s.Adopt(next)
 	return next
 }
@@ -143,15 +147,12 @@ func (m *model) write(b Batch) Outcome {
 			for _, old := range past[max(0, n-5):] {
 				within := b.Sequence >= old.Sequence && b.Sequence < old.Sequence+old.Count
 				if within && b.Sequence+b.Count <= past[n-1].Sequence+past[n-1].Count {
-					at := old.offset + record.Offset(b.Sequence-old.Sequence)
-					return Outcome{Offset: -1, Err: ErrUsed, Earliest: at, Latest: at}
+					overlaps := StoredBatch{Offset: old.offset, Count: old.Count, Fingerprint: old.Fingerprint, Within: b.Sequence - old.Sequence}
+					return Outcome{Offset: -1, Err: ErrUsed, Overlaps: overlaps}
 				}
 				if b.Sequence+b.Count <= old.Sequence+old.Count {
 					oldest := past[max(0, n-5)]
-					return Outcome{
-						Offset: -1, Err: ErrUsed, Latest: old.offset + record.Offset(b.Sequence-old.Sequence),
-						Oldest: oldest.offset, Behind: oldest.Sequence - b.Sequence, Fingerprint: oldest.Fingerprint,
-					}
+					return Outcome{Offset: -1, Err: ErrUsed, Oldest: oldest.offset, Behind: oldest.Sequence - b.Sequence}
 				}
 			}
 			return refused(ErrOutOfOrder)

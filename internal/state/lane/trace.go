@@ -19,7 +19,7 @@ import (
 )
 
 // maxTraceReads bounds the objects that one call of Trace reads.
-const maxTraceReads = 64
+const maxTraceReads = 256
 
 var trimmedFormat = envelope.Format{Tag: "TE", Version: 1}
 

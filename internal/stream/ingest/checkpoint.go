@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -162,12 +161,6 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 		l.remake.Store(false)
 	}) || image == nil {
 		return nil
-	}
-	if l.w.cfg.Cluster.Level() >= level.HeldProducers {
-		image.BoundIDs()
-	}
-	if l.w.cfg.Cluster.Level() >= level.TrimmedEntries {
-		image.KeepTrimmed()
 	}
 
 	topics := cfg.Topics.Current()

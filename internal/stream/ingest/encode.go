@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -44,7 +43,7 @@ func (w *Writer) encode(u *upload) *encoding {
 	}
 
 	codec := w.codec()
-	fingerprints := w.cfg.Cluster.Level() >= level.Fingerprints
+	secret := w.secret.Load()
 	var taken atomic.Int64
 	work := func(b *bench) {
 		b.encoded = b.encoded[:0]
@@ -54,9 +53,7 @@ func (w *Writer) encode(u *upload) *encoding {
 				return
 			}
 			block := u.offers[i].build(b.plain[:0])
-			if fingerprints {
-				u.offers[i].takeFingerprints()
-			}
+			u.offers[i].takeFingerprints(secret)
 			b.plain = block.Data
 			start := len(b.encoded)
 			b.encoded = segment.Append(b.encoded, block, codec)
@@ -159,9 +156,9 @@ func warm(batches []*Batch) (sum byte) {
 	return sum
 }
 
-// codec returns the form of the configured codec that every node can read.
+// codec returns the form of the configured codec that takes blocks of any size.
 func (w *Writer) codec() segment.Codec {
-	if w.cfg.Codec == segment.MinLZ && w.cfg.Cluster.Level() >= level.BlocksInPieces {
+	if w.cfg.Codec == segment.MinLZ {
 		return segment.MinLZPieces
 	}
 	return w.cfg.Codec

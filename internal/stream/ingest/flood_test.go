@@ -11,7 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
-// slowTopic is a Stream in which one topic takes long to read, as a search of many MiB does.
+// slowTopic is a Stream in which one topic takes long to read.
 type slowTopic struct {
 	ingest.Stream
 	name string
@@ -34,11 +34,6 @@ func forgetFirstBatch(t *testing.T, b *broker, of *topic.Topic) {
 }
 
 func TestAFloodOfOldRetriesHoldsUpNoOtherTopics(t *testing.T) {
-	floodOneTopic(t, newSearchingRig)
-	floodOneTopic(t, newRig)
-}
-
-func floodOneTopic(t *testing.T, newRig func(*testing.T) *rig) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		first := r.start(1, nil)

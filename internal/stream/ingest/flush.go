@@ -115,6 +115,11 @@ func (w *Writer) upload(ctx context.Context, u *upload) {
 	ctx, cancel := context.WithDeadline(ctx, u.flushed.Add(w.cfg.Timeout))
 	defer cancel()
 
+	u.err = w.loadSecret(ctx, u)
+	if u.err != nil {
+		w.endUpload(time.Now(), u.err)
+		return
+	}
 	name := segment.Folder + w.cfg.Cluster.NewName()
 	encoded := w.encode(u)
 	data := encoded.segment()
@@ -158,7 +163,7 @@ func EmptySegment(c *cluster.Cluster) (name string, data []byte) {
 	return segment.Folder + c.NewName(), data
 }
 
-// put sends a segment to the store, and gives its place in the window to held requests.
+// put sends a segment to the store.
 func (w *Writer) put(ctx context.Context, name string, data []byte, twinned bool) error {
 	ctx = objstore.Foreground(ctx)
 	if twinned {
@@ -166,7 +171,12 @@ func (w *Writer) put(ctx context.Context, name string, data []byte, twinned bool
 	}
 	began := time.Now()
 	err := w.cfg.Store.Put(ctx, name, data)
+	w.endUpload(began, err)
+	return err
+}
 
+// endUpload gives an upload's place in the window to held requests.
+func (w *Writer) endUpload(began time.Time, err error) {
 	w.mu.Lock()
 	w.window.End(began, err == nil)
 	if err == nil {
@@ -174,5 +184,4 @@ func (w *Writer) put(ctx context.Context, name string, data []byte, twinned bool
 	}
 	w.mu.Unlock()
 	w.admitHeld()
-	return err
 }

@@ -5,12 +5,10 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // from makes b the batch of a user who may write its topic, and not read it.
@@ -54,12 +52,6 @@ func TestAWriterCannotCheckAGuessOfAnotherProducersEvent(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestBelowLevelThreeAWriterCannotCheckAGuess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, guessWithAnothersID(newRigAt(t, level.Fingerprints-1).start(1, nil), 0, plainly))
-	})
 }
 
 func TestARetryTellsNothingOfAnotherProducersEvents(t *testing.T) {
@@ -141,7 +133,9 @@ func TestAWriterCannotCheckAGuessByForgingAFingerprint(t *testing.T) {
 
 func TestAWriterCannotCheckAGuessAtADeletedEventByForgingAFingerprint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, guessWithAFittingTimestamp(newRig(t).start(1, withoutEvents)))
+		if err := guessWithAFittingTimestamp(newRig(t).start(1, withoutEvents)); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

@@ -202,7 +202,7 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 			case outcomes[i].Err == lane.ErrCrowded:
 				b.finish(-1, errCrowded)
 			case outcomes[i].Repeats || outcomes[i].Err == lane.ErrUsed:
-				retries = append(retries, retry{Batch: b, known: outcomes[i]})
+				retries = append(retries, newRetry(b, outcomes[i]))
 			default:
 				delayed.finishOrAdd(b, outcomes[i].Offset, outcomes[i].Err)
 			}

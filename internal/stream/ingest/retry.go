@@ -1,31 +1,33 @@
 package ingest
 
-// A lane knows a retry by its sequence numbers, and numbers can lie. KafkaJS takes back
-// those of a request that failed, also if it was stored, and may give them to its next
-// events. And any writer can use another's producer id. So a batch is acknowledged with
-// an earlier offset only once its events have been read there.
+// A lane knows a retry by its sequence numbers, and numbers can lie. A producer may take back
+// those of a request that failed, though it was stored, and give them to its next events.
+// And any writer can use another's producer id. So a batch with used numbers is compared
+// with the events that have them, and gets one of three answers:
 //
-// They may be gone by then: expired, deleted, or in a hole. For that case the lane keeps a
-// fingerprint of each batch. It does not replace the read, since it has only 32 bits.
+//   - The original's offset, if it is the same batch. It may have new timestamps only as far
+//     as its Restamping explains them.
+//   - lane.ErrOutOfOrder, if it is certainly another batch.
+//   - ErrUnknown in every other case. An acknowledgement could lose its events, and
+//     a refusal could deny that they are stored.
 //
-// The answer to a retry says whether it equals what is stored, so it could confirm a guess.
-// A user who may not read the topic is therefore compared only with batches whose
-// fingerprints are its own, and its events are searched for only among those
-// from before there were fingerprints.
+// The original's events may be gone: expired, deleted, or in a hole. Its fingerprint then
+// stands in for them (fingerprint.go). It does not replace the read, since it has only 32 bits.
+//
+// An answer says whether a batch equals what is stored, so it could confirm a guess.
+// A user who may not read the topic is therefore compared only with that user's own batches.
+// See journal/retries.md.
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
-	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -34,13 +36,11 @@ import (
 const (
 	// maxComparisons is how many retries of one commit are read at once.
 	maxComparisons = 16
-	// maxSearches is how many old retries a broker looks for at once.
+	// maxTraces is how many lanes' entries a broker reads for old retries at once.
 	// One topic gets half of them.
-	maxSearches = 4
-	// maxWaitingSearches is how many more one topic may have waiting. The rest are sent again.
-	maxWaitingSearches = 4096
-	// searchBytes is how much of a partition is searched for an old retry.
-	searchBytes = 64 << 20
+	maxTraces = 4
+	// maxWaitingTraces is how many more one topic may have waiting. The rest are sent again.
+	maxWaitingTraces = 4096
 )
 
 var readBackLimits = read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: 100 * time.Millisecond}
@@ -48,118 +48,82 @@ var readBackLimits = read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: 100 * 
 var (
 	errOtherEvents = fmt.Errorf("%w: other events have been stored with this sequence number", lane.ErrOutOfOrder)
 
-	// ErrOtherTimestamps refuses a batch that has the stored events, but for timestamps that no retry of its producer would have.
-	ErrOtherTimestamps = fmt.Errorf("%w: events with other timestamps have been stored with this sequence number", lane.ErrOutOfOrder)
+	errOtherTimestamps = fmt.Errorf("%w: the same events have been stored with this sequence number, but with other timestamps", ErrUnknown)
+	errEventsGone      = fmt.Errorf("%w: the events that had this sequence number are gone, and nothing shows that they were these", ErrUnknown)
+	errEntriesGone     = fmt.Errorf("%w: the partition no longer knows which events had this sequence number", ErrUnknown)
+	errOtherAuthor     = fmt.Errorf("%w: nothing shows that the events with this sequence number are this user's", ErrUnknown)
+)
 
-	// ErrGone refuses a batch that MayReuse, if nothing is left to compare it with.
-	ErrGone = errors.New("the events that had this sequence number are gone")
+// A Restamping says how a producer may change a batch's timestamps when it sends the batch again.
+type Restamping uint8
 
-	errTooFar = errors.New("they lie too far from its timestamps")
+const (
+	// KeepsTimestamps is for a producer that stamps each event once.
+	KeepsTimestamps Restamping = iota
+	// RestampsTogether is for one that reads its clock once for each attempt.
+	RestampsTogether
+	// RestampsEach is for one that reads its clock for each event of each attempt.
+	RestampsEach
 )
 
 // A Stream reads what has been committed.
 type Stream interface {
 	Fetch(context.Context, []read.Want, read.Limits)
-	ListOffsets(context.Context, []read.Seek)
 }
 
-// A retry is a batch whose sequence numbers have been used, with what its lane knows of them.
+// A retry is a batch whose sequence numbers have all been used.
 type retry struct {
 	*Batch
-	known lane.Outcome
-	// traced is what the lane's entries tell of a batch that is older than those which it remembers.
-	traced lane.StoredBatch
-	// traceErr says why the entries could not be read this time, if they may be the next.
-	traceErr error
+	// original is the stored batch that has its first number. Its Count is zero while that is not known.
+	original lane.StoredBatch
+	// trace is set if the original is older than the batches that the lane remembers.
+	trace *lane.Trace
 }
 
-// precedesFingerprints reports whether all of r's numbers come before a batch that has none.
-// Their entries may have been trimmed before any were kept, and nothing says whose their events are.
-func (r retry) precedesFingerprints() bool {
-	return r.known.Behind >= r.Count && r.known.Fingerprint == 0
+func newRetry(b *Batch, outcome lane.Outcome) retry {
+	if outcome.Repeats {
+		return retry{Batch: b, original: lane.StoredBatch{Offset: outcome.Offset, Count: b.Count, Fingerprint: outcome.Fingerprint}}
+	}
+	if outcome.Behind > 0 {
+		return retry{Batch: b, trace: &lane.Trace{Producer: b.Producer, Slot: b.slot, Oldest: outcome.Oldest, Behind: outcome.Behind}}
+	}
+	return retry{Batch: b, original: outcome.Overlaps}
 }
 
-// takeFingerprints is for an offer that has been built.
-func (o *offer) takeFingerprints() {
-	for i, b := range o.batches {
-		digest := b.Digest
-		if b.Restamps {
-			digest = b.lastingDigest()
-		}
-		o.Batches[i].Fingerprint = digest.Fingerprint(b.Author)
-	}
-}
+// first returns the offset that r's first sequence number got.
+func (r retry) first() record.Offset { return r.original.Offset + record.Offset(r.original.Within) }
 
-// lastingDigest leaves out those of b's timestamps that its producer's clock may have given it.
-func (b *Batch) lastingDigest() (d record.Digest) {
-	if !b.stampedByApplication() {
-		return b.ContentDigest()
-	}
-	clock, known := b.clockReading()
-	if !known {
-		return b.Digest
-	}
-	events := b.Events()
-	for range b.Count {
-		d.AddExcept(events.Next(), clock)
-	}
-	return d
-}
+// whole reports whether r has just the original's numbers. Otherwise its producer has cut its batches anew.
+func (r retry) whole() bool { return r.original.Within == 0 && r.original.Count == r.Count }
 
-// clockReading returns the timestamp that KafkaJS gave to some of b's events, if the application stamped the others.
-//
-// KafkaJS takes a header's greatest timestamp from the application's alone. So one beyond
-// that is its clock's. It sorts them as text, so it must be beyond in that order too.
-func (b *Batch) clockReading() (clock int64, known bool) {
-	clock = b.MaxTimestamp
-	if !b.Restamps || !b.StampsTogether || clock <= b.ClaimedMax || fmt.Sprint(clock) <= fmt.Sprint(b.ClaimedMax) {
-		return 0, false
+// restamping is how r's timestamps may differ from the stored ones. A producer that restamps has one batch
+// of a partition in flight, so it has taken its numbers back if r is anything but a remembered batch.
+func (r retry) restamping() Restamping {
+	if r.trace != nil || !r.whole() {
+		return KeepsTimestamps
 	}
-	events := b.Events()
-	for range b.Count {
-		timestamp := events.Next().Timestamp
-		if timestamp > b.ClaimedMax && timestamp != clock {
-			return 0, false
-		}
-		known = known || timestamp == b.ClaimedMax
-	}
-	return clock, known
-}
-
-// stampedByApplication reports whether b has timestamps that its producer's clock cannot have given it.
-func (b *Batch) stampedByApplication() bool {
-	if !b.Restamps || !b.StampsTogether {
-		return false
-	}
-	events := b.Events()
-	first := events.Next().Timestamp
-	for range b.Count - 1 {
-		if events.Next().Timestamp != first {
-			return true
-		}
-	}
-	return false
-}
-
-// has does not go by Restamps, since the original may have come on a connection that told less of its client.
-func (b *Batch) has(f record.Fingerprint) bool {
-	return f == b.Digest.Fingerprint(b.Author) || f == b.lastingDigest().Fingerprint(b.Author)
+	return r.Restamping
 }
 
 // answerRetries answers those of one commit. The lane goes on meanwhile.
 func (w *Writer) answerRetries(running context.Context, retries []retry, id lane.ID, head lane.Position) {
 	ctx, cancel := context.WithTimeout(running, w.cfg.Timeout)
 	defer cancel()
-	w.trace(ctx, retries, id)
+
+	traceErr := w.traceOriginals(ctx, retries, id)
 	var comparisons errgroup.Group
 	comparisons.SetLimit(maxComparisons)
 	for _, r := range retries {
+		if r.original.Count == 0 {
+			r.Offset, r.Err = -1, cmp.Or(traceErr, errEntriesGone)
+			continue
+		}
 		comparisons.Go(func() error {
 			r.Offset, r.Err = w.originalOffset(ctx, r)
 			return nil
 		})
 	}
-	_ = comparisons.Wait()
+	_ = comparisons.Wait() // they return nil
 
 	delayed := w.delayAcks(w.cfg.Topics.Current(), id)
 	for _, r := range retries {
@@ -168,135 +132,145 @@ func (w *Writer) answerRetries(running context.Context, retries []retry, id lane
 	w.ackLater(running, delayed, id, head)
 }
 
-// trace looks in the lane's entries for those retries that are older than the batches which it remembers.
-// One that is not found there, for whatever reason, is searched for or left in doubt.
-func (w *Writer) trace(ctx context.Context, retries []retry, id lane.ID) {
-	var old []*retry
+// traceOriginals looks in the lane's entries for the originals that it no longer remembers.
+// Some may have been found even if it fails.
+func (w *Writer) traceOriginals(ctx context.Context, retries []retry, id lane.ID) error {
 	var traces []*lane.Trace
-	for i := range retries {
-		if r := &retries[i]; r.known.Behind > 0 {
-			old = append(old, r)
-			traces = append(traces, &lane.Trace{Producer: r.Producer, Slot: r.slot, Oldest: r.known.Oldest, Behind: r.known.Behind})
+	var topicName string
+	for _, r := range retries {
+		if r.trace != nil {
+			traces = append(traces, r.trace)
+			topicName = r.Topic.Name
 		}
 	}
-	if len(old) == 0 || !w.traces() {
-		return
+	if len(traces) == 0 {
+		return nil
 	}
-	err := w.searches.Enter(ctx, old[0].Topic.Name)
+
+	// A few bytes ask for a trace, so any writer could keep them all busy.
+	err := w.traces.Enter(ctx, topicName)
 	if err == nil {
 		err = w.log.Trace(ctx, id, traces)
-		w.searches.Leave(old[0].Topic.Name)
+		w.traces.Leave(topicName)
 	}
-	for i, r := range old {
-		r.traced = traces[i].Found
-		if !damage.Is(err) {
-			r.traceErr = err
+	for i, r := range retries {
+		if r.trace != nil {
+			retries[i].original = r.trace.Found
 		}
 	}
-}
-
-// traces reports whether lanes keep their entries for long enough to find an old retry by them.
-func (w *Writer) traces() bool { return w.cfg.Cluster.Level() >= level.Fingerprints }
-
-// originalOffset returns where r's events are stored. It refuses r only if they are
-// known not to be, or if its producer would never stop asking. Any doubt is ErrUnknown.
-func (w *Writer) originalOffset(ctx context.Context, r retry) (offset record.Offset, err error) {
-	if r.traced.Count == r.Count && r.traced.Within == 0 {
-		r.known = lane.Outcome{Repeats: true, Offset: r.traced.Offset, Fingerprint: r.traced.Fingerprint}
+	if err != nil {
+		return fmt.Errorf("%w: cannot read which events had this sequence number: %v", ErrUnknown, err)
 	}
-	switch {
-	case r.known.Repeats:
-		offset, err = r.known.Offset, w.compare(ctx, r)
-	case !r.WriteOnly || !w.traces() || r.precedesFingerprints():
-		offset, err = w.search(ctx, r)
-	case r.known.Behind > 0 && r.traced.Count == 0:
-		err = cmp.Or(r.traceErr, ErrGone) // or rather their entries are
-	default:
-		err = lane.ErrUsed // no batch had just these numbers
-	}
-	switch {
-	case err == nil:
-		return offset, nil
-	case err == errOtherEvents, err == ErrOtherTimestamps:
-		w.metrics.falseRetries.Inc()
-		return -1, err
-	case err == lane.ErrUsed, err == ErrGone && r.MayReuse, errors.Is(err, topic.ErrNotFound):
-		return -1, err
-	}
-	return -1, fmt.Errorf("%w: cannot read the events that it may repeat: %v", ErrUnknown, err)
-}
-
-// compare returns nil if r's events are the ones at the offset that its lane remembers.
-func (w *Writer) compare(ctx context.Context, r retry) error {
-	sent, next, compared := r.Events(), r.known.Offset, int32(0)
-	var changes timestampChanges
-	var digests storedDigests
-	clock, partlyStamped := r.clockReading()
-	err := w.scan(ctx, r, next, next+record.Offset(r.Count), func(offset record.Offset, stored *record.Record) error {
-		for ; next < offset; next++ {
-			sent.Next() // it is in a hole
-		}
-		event := sent.Next()
-		if !event.SameContent(stored) {
-			return errOtherEvents
-		}
-		changes.add(stored.Timestamp, event.Timestamp)
-		if r.WriteOnly {
-			digests.add(stored, partlyStamped && event.Timestamp == clock)
-		}
-		next++
-		compared++
-		return nil
-	})
-	original := r.known.Fingerprint
-	// Until an operator has come, they are as good as gone. A producer must not wait for that.
-	withheld := errors.Is(err, read.ErrDamagedStarts) && original != 0
-	gone := withheld || errors.Is(err, read.ErrOutOfRange) || err == nil && compared < r.Count
-	// The stored events decide this, since a writer could choose its timestamps to fit any fingerprint.
-	own := original == 0 || digests.have(original, r.Author)
-	// The clients that take new timestamps have one batch in flight, so they send no old retries.
-	old := r.traced.Count > 0
-	switch {
-	case err != nil && !gone:
-		return err
-	case !gone && r.WriteOnly && !own, gone && original != 0 && !r.has(original):
-		return errOtherEvents
-	case changes.any && (old || !r.Restamps), changes.various && r.StampsTogether:
-		return ErrOtherTimestamps
-	case gone && original == 0 && (old || r.MayReuse), gone && old && r.Restamps:
-		return ErrGone
-	}
-	// If the events are gone and from before level.Fingerprints, the numbers are all that
-	// is left. A refusal would stop the client, or bring deleted events back.
 	return nil
 }
 
-// storedDigests are those that the fingerprint of some stored events can have been taken from.
-type storedDigests struct {
-	whole, content, lasting record.Digest
-
-	// A retry only says which stored timestamp was the clock's. If it could pick
-	// the events to leave out one by one, it could make lasting fit any fingerprint.
-	clock      int64
-	clockKnown bool
-}
-
-func (d *storedDigests) add(stored *record.Record, byClock bool) {
-	if byClock && !d.clockKnown {
-		d.clock, d.clockKnown = stored.Timestamp, true
+// originalOffset returns where r's events are stored.
+func (w *Writer) originalOffset(ctx context.Context, r retry) (record.Offset, error) {
+	// Only a whole batch has a fingerprint, and nothing else says whose its events are.
+	if r.WriteOnly && !r.whole() {
+		return -1, lane.ErrUsed
 	}
-	d.whole.Add(stored)
-	d.content.AddContent(stored)
-	d.lasting.AddExcept(stored, d.clock) // until that is known it is zero, and leaves nothing out
+	c, err := w.compare(ctx, r)
+	if errors.Is(err, topic.ErrNotFound) {
+		return -1, err
+	}
+	if err != nil {
+		return -1, fmt.Errorf("%w: cannot read the events that it may repeat: %v", ErrUnknown, err)
+	}
+
+	err = r.judge(c, w.signatureOf(r.Author))
+	if err == errOtherEvents || err == errOtherTimestamps {
+		w.metrics.falseRetries.Inc()
+	}
+	if err != nil {
+		return -1, err
+	}
+	return r.first(), nil
 }
 
-func (d *storedDigests) have(f record.Fingerprint, by record.Author) bool {
-	return f == d.whole.Fingerprint(by) || f == d.content.Fingerprint(by) || f == d.lasting.Fingerprint(by)
+// judge returns nil if r is its original.
+func (r retry) judge(c comparison, sender signature) error {
+	gone := c.compared < r.Count
+	fingerprint := r.original.Fingerprint
+	if !r.whole() {
+		fingerprint = 0
+	}
+
+	// Whose the events are is settled first, so that no other answer depends on another user's.
+	if r.WriteOnly && !gone {
+		// The stored events decide, since a writer could choose its own to fit.
+		own := sender.signed(fingerprint, c.stored) || sender.signed(fingerprint, c.storedContent)
+		switch {
+		case own:
+		case fingerprint == 0 && sender.inherits:
+			// It is from before fingerprints, and its producer may be waiting for this answer.
+		case fingerprint == 0, r.Restamping != KeepsTimestamps:
+			// Earlier releases took the fingerprints of some restamped batches in a third way.
+			return errOtherAuthor
+		default:
+			return errOtherEvents
+		}
+	}
+	if c.otherContent && !(r.WriteOnly && gone) {
+		return errOtherEvents
+	}
+	if gone && (c.otherContent || !r.fits(fingerprint, sender)) {
+		return errEventsGone
+	}
+	if !c.changes.explainedBy(r.restamping()) {
+		return errOtherTimestamps
+	}
+	return nil
+}
+
+// fits reports whether r has the fingerprint of an original whose events are gone.
+func (r retry) fits(fingerprint record.Fingerprint, sender signature) bool {
+	if sender.signed(fingerprint, r.Digest) {
+		return true
+	}
+	// The original's may leave the timestamps out, even if r keeps its own: it may
+	// have come on a connection that told less of its producer.
+	mayIgnoreTimestamps := r.Restamping == KeepsTimestamps || r.trace == nil && r.stampedByClock()
+	return mayIgnoreTimestamps && sender.signed(fingerprint, r.ContentDigest())
+}
+
+// A comparison is how a retry differs from the events that are left at its original's offsets.
+type comparison struct {
+	compared     int32
+	otherContent bool // some key, value or header differs
+	changes      timestampChanges
+
+	// These are the digests of the stored events, with and without timestamps, if the retry is WriteOnly.
+	stored, storedContent record.Digest
+}
+
+func (w *Writer) compare(ctx context.Context, r retry) (comparison, error) {
+	var c comparison
+	sent, next := r.Events(), r.first()
+	err := w.scan(ctx, r, func(offset record.Offset, stored *record.Record) error {
+		for ; next < offset; next++ {
+			sent.Next() // its original is in a hole
+		}
+		event := sent.Next()
+		next++
+
+		c.compared++
+		c.otherContent = c.otherContent || !event.SameContent(stored)
+		c.changes.add(stored.Timestamp, event.Timestamp)
+		if r.WriteOnly {
+			c.stored.Add(stored)
+			c.storedContent.AddContent(stored)
+		}
+		return nil
+	})
+	// Until an operator has come, the events of a damaged table are as good as gone. A producer must not wait for that.
+	if errors.Is(err, read.ErrOutOfRange) || errors.Is(err, read.ErrDamagedStarts) {
+		return c, nil
+	}
+	return c, err
 }
 
 // timestampChanges sums up how a batch's timestamps differ from those of the stored events.
-// One reading of the clock for each attempt changes them all from one value to one other.
-// Anything else is then the application's doing, so the events are new.
 type timestampChanges struct {
 	any, various bool
 	from, to     int64 // of the first
@@ -306,148 +280,34 @@ func (c *timestampChanges) add(from, to int64) {
 	switch {
 	case from == to:
 	case !c.any:
-		c.any, c.from, c.to = true, from, to
+		*c = timestampChanges{any: true, from: from, to: to}
 	case from != c.from || to != c.to:
 		c.various = true
 	}
 }
 
-// search finds a retry that is older than the batches which its lane remembers, and was not traced.
-// Java sends those, since it has five in flight to each broker, and not to each partition. Without an
-// offset to go by, the timestamps must match too. Stored events do not say whose they
-// are, so if they match in several places, or not every place could be read, the offset is -1.
-func (w *Writer) search(ctx context.Context, r retry) (record.Offset, error) {
-	if r.known.Latest < 0 {
-		return -1, lane.ErrUsed
+// explainedBy reports whether a retry could have made the changes.
+func (c timestampChanges) explainedBy(restamping Restamping) bool {
+	switch restamping {
+	case RestampsEach:
+		return true
+	case RestampsTogether:
+		// One reading of the clock for each attempt changes them all from one value to one other.
+		return !c.various
 	}
-	// A few bytes ask for a search, so any writer could keep them all busy.
-	if err := w.searches.Enter(ctx, r.Topic.Name); err != nil {
-		return -1, err
-	}
-	defer w.searches.Leave(r.Topic.Name)
-	first, gone, err := w.searchStart(ctx, r)
-	if err != nil {
-		return -1, err
-	}
-	end := r.known.Latest + record.Offset(r.Count)
-
-	s, err := w.searchBetween(ctx, r, first, end)
-	if err == nil && len(s.found) < 2 && s.reached < end {
-		s, err = w.searchNearEnd(ctx, r, s, first, end)
-	}
-	gone = gone || s.holes
-	switch {
-	case len(s.found) == 1 && err == nil && !s.skipped && !gone:
-		return s.found[0], nil
-	case len(s.found) > 0:
-		return -1, nil // a twin was seen, or may be where the search could not look
-	case err != nil:
-		return -1, err
-	case gone:
-		return -1, ErrGone
-	}
-	return -1, lane.ErrUsed
+	return !c.any
 }
 
-// searchNearEnd adds a second pass to one that began at first, and has not come to end.
-//
-// The timestamps may say nothing of when the events came, as in a replay of old data.
-// A retry is recent, so it is then likely to be near the producer's later batches.
-func (w *Writer) searchNearEnd(ctx context.Context, r retry, before sighting, first, end record.Offset) (sighting, error) {
-	count := record.Offset(r.Count)
-	untried := max(first, before.reached-count+1)
-	from := max(untried, end-(before.reached-first)/2-count)
-	s, err := w.searchBetween(ctx, r, from, end)
-	s.found = append(s.found, before.found...)
-	s.holes = s.holes || before.holes
-	s.skipped = from > untried || s.reached < end
-	if err == nil && len(s.found) == 0 {
-		err = errTooFar
-	}
-	return s, err
-}
-
-// A sighting is the result of a search so far.
-type sighting struct {
-	found   []record.Offset // a pass stops at its second
-	reached record.Offset
-	holes   bool
-	skipped bool // some events were too far from both ends to be read
-}
-
-// searchBetween looks for r's events from one offset up to another, or for searchBytes.
-func (w *Writer) searchBetween(ctx context.Context, r retry, first, end record.Offset) (sighting, error) {
-	s := sighting{reached: first}
-	window := record.NewWindow(int(r.Count))
-	budget := searchBytes
-	err := w.scan(ctx, r, first, end, func(offset record.Offset, stored *record.Record) error {
-		if offset != s.reached {
-			s.holes = true
-			window.Clear()
-		}
-		s.reached = offset + 1
-		if window.Add(stored) == r.Digest {
-			s.found = append(s.found, s.reached-record.Offset(r.Count))
-		}
-		budget -= eventOverhead + len(stored.Key) + len(stored.Value) + len(stored.Headers.Wire)
-		if budget < 0 || len(s.found) > 1 {
-			return errSearched
-		}
-		return nil
-	})
-	if err == errSearched {
-		return s, nil
-	}
-	if s.reached < end {
-		s.holes, s.reached = true, end
-	}
-	return s, err
-}
-
-// eventOverhead bounds a search among empty events.
-const eventOverhead = 16
-
-var errSearched = errors.New("the search is over")
-
-// searchStart returns the first offset at which r's events can be read, and whether they may
-// have lain before it: among events that have expired, were deleted, or became a hole. Older
-// events that are left do not rule that out, since timestamps need not rise with offsets.
-func (w *Writer) searchStart(ctx context.Context, r retry) (first record.Offset, mayBeGone bool, _ error) {
-	since := r.Events().Next().Timestamp
-	if since < 0 {
-		since = read.Earliest
-	}
-	seeks := []read.Seek{
-		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Earliest},
-		{Topic: r.Topic, Partition: r.Partition, Timestamp: since},
-		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Latest},
-		{Topic: r.Topic, Partition: r.Partition, Timestamp: read.Unbroken},
-	}
-	w.cfg.Stream.ListOffsets(ctx, seeks)
-	if i := slices.IndexFunc(seeks, func(s read.Seek) bool { return s.Err != nil }); i >= 0 {
-		return 0, false, seeks[i].Err
-	}
-	start, first, end, unbroken := seeks[0].Offset, seeks[1].Offset, seeks[2].Offset, seeks[3].Offset
-	if first < 0 {
-		first = end // all are older
-	}
-	if first <= r.known.Earliest {
-		return r.known.Earliest, false, nil
-	}
-	return first, start > r.known.Earliest || unbroken >= 0 && unbroken < first, nil
-}
-
-// scan visits the events of r's partition from one offset up to another, which must exist.
-func (w *Writer) scan(ctx context.Context, r retry, from, end record.Offset, visit func(record.Offset, *record.Record) error) error {
-	for from < end {
+// scan visits the events that are left at the offsets which r's sequence numbers got.
+func (w *Writer) scan(ctx context.Context, r retry, visit func(record.Offset, *record.Record) error) error {
+	// Many small retries come at once after a failure, and each should read only its own events.
+	maxBytes := min(readBackLimits.MaxBytes, record.HeaderBytes+len(r.Records))
+	end := r.first() + record.Offset(r.Count)
+	for from := r.first(); from < end; {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		// Many small retries come at once after a failure, and each should read only its own events.
-		wants := []read.Want{{Topic: r.Topic, Partition: r.Partition, Offset: from, MaxBytes: readBackLimits.MaxBytes}}
-		if r.known.Repeats {
-			wants[0].MaxBytes = min(wants[0].MaxBytes, record.HeaderBytes+len(r.Records))
-		}
+		wants := []read.Want{{Topic: r.Topic, Partition: r.Partition, Offset: from, MaxBytes: maxBytes}}
 		w.cfg.Stream.Fetch(ctx, wants, readBackLimits)
 		if wants[0].Err != nil {
 			return wants[0].Err

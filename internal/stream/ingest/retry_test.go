@@ -12,10 +12,8 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -43,7 +41,7 @@ func said(value string, timestamp int64) record.Record {
 
 // restamping makes b one of KafkaJS's.
 func restamping(b ingest.Batch) ingest.Batch {
-	b.Restamps, b.StampsTogether, b.MayReuse = true, true, true
+	b.Restamping = ingest.RestampsTogether
 	return b
 }
 
@@ -100,15 +98,7 @@ func TestARetryIsNotConfirmedWhileItsOriginalCannotBeRead(t *testing.T) {
 	})
 }
 
-func TestARetryOlderThanFiveBatchesIsFoundByItsEvents(t *testing.T) {
-	retryOlderThanFiveBatches(t, newSearchingRig, -1)
-}
-
 func TestARetryOlderThanFiveBatchesIsFoundByItsEntry(t *testing.T) {
-	retryOlderThanFiveBatches(t, newRig, 1)
-}
-
-func retryOlderThanFiveBatches(t *testing.T, newRig func(*testing.T) *rig, secondTwin record.Offset) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		first := r.start(1, nil)
@@ -124,12 +114,14 @@ func retryOlderThanFiveBatches(t *testing.T, newRig func(*testing.T) *rig, secon
 		b := r.start(2, nil)
 		expect(t, b.produce(late), 2, nil)
 		expect(t, b.produce(batchOf(orders, 0, said("twin", 7))), 0, nil)
-		expect(t, b.produce(batchOf(orders, 1, said("twin", 7))), secondTwin, nil)
+		expect(t, b.produce(batchOf(orders, 1, said("twin", 7))), 1, nil)
+		restamped := batchOf(orders, 2, said("a", 7), said("b", 3), said("c", 10))
+		expect(t, b.produce(restamped), -1, ingest.ErrUnknown)
+		expect(t, b.produce(restamping(restamped)), -1, ingest.ErrUnknown)
 		for name, batch := range map[string]ingest.Batch{
-			"other events":          batchOf(orders, 2, said("a", 7), said("b", 3), said("d", 9)),
-			"other timestamps":      batchOf(orders, 2, said("a", 7), said("b", 3), said("c", 10)),
-			"newer than all events": batchOf(orders, 2, said("a", 100)),
-			"later events":          batchOf(orders, 1, said("a", 7)),
+			"other events":             batchOf(orders, 2, said("a", 7), said("b", 3), said("d", 9)),
+			"a part with other events": batchOf(orders, 3, said("a", 3)),
+			"later events":             batchOf(orders, 1, said("a", 7)),
 		} {
 			if got := b.produce(batch); !errors.Is(got.Err, lane.ErrOutOfOrder) || got.Offset != -1 {
 				t.Errorf("%s got offset %d and %v", name, got.Offset, got.Err)
@@ -146,27 +138,6 @@ func (expired) Fetch(_ context.Context, wants []read.Want, _ read.Limits) {
 }
 
 func withoutEvents(c *ingest.Config, _ *read.Config) { c.Stream = expired{} }
-
-// newRigAt is for a cluster that has not been upgraded beyond a level.
-func newRigAt(t *testing.T, l level.Level) *rig {
-	r := newRig(t)
-	must(cluster.JoinAt(t.Context(), r.catalog, r.store, l))
-	return r
-}
-
-// newSearchingRig is for a cluster that does not trace old retries, so that each is searched for.
-func newSearchingRig(t *testing.T) *rig { return newRigAt(t, level.Fingerprints-1) }
-
-func TestARetryOfExpiredEventsIsTrustedUnlessItsClientReusesNumbers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newRigAt(t, level.Fingerprints-1).start(1, withoutEvents)
-		retry := event(b.create("orders", 1), 0, 1, 0)
-		expect(t, b.produce(retry), 0, nil)
-		expect(t, b.produce(retry), 0, nil)
-		retry.MayReuse = true
-		expect(t, b.produce(retry), -1, ingest.ErrGone)
-	})
-}
 
 // The second broker has the older fingerprints from a checkpoint, and the others from entries.
 func TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker(t *testing.T) {
@@ -189,13 +160,13 @@ func TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker(t *testing.T) {
 		b := r.start(2, withoutEvents)
 		for sequence := range int32(5) {
 			expect(t, b.produce(sent(sequence, 1)), record.Offset(sequence), nil)
-			if later := sent(sequence, 2); later.Restamps {
+			if later := sent(sequence, 2); later.Restamping != ingest.KeepsTimestamps {
 				expect(t, b.produce(later), record.Offset(sequence), nil)
 			} else {
-				expect(t, b.produce(later), -1, lane.ErrOutOfOrder)
+				expect(t, b.produce(later), -1, ingest.ErrUnknown)
 			}
-			expect(t, b.produce(batchOf(orders, sequence, said("other", 1))), -1, lane.ErrOutOfOrder)
-			expect(t, b.produce(restamping(batchOf(orders, sequence, said("other", 1)))), -1, lane.ErrOutOfOrder)
+			expect(t, b.produce(batchOf(orders, sequence, said("other", 1))), -1, ingest.ErrUnknown)
+			expect(t, b.produce(restamping(batchOf(orders, sequence, said("other", 1)))), -1, ingest.ErrUnknown)
 		}
 	})
 }
@@ -240,20 +211,22 @@ func TestKafkaJSsUsedNumbersDoNotPassForARetryIfNoClockExplainsTheTimestamps(t *
 		{"a retry after the clock was set back", [3]int64{5, 5, 5}, [3]int64{1, 1, 1}, true, nil},
 		{"a retry of which the application stamped one", [3]int64{4, 2, 4}, [3]int64{5, 2, 5}, true, nil},
 		{"Sarama's retry", [3]int64{1, 2, 3}, [3]int64{5, 5, 6}, false, nil},
-		{"later readings", [3]int64{1, 2, 3}, [3]int64{4, 5, 6}, true, ingest.ErrOtherTimestamps},
-		{"various after equal", [3]int64{1, 1, 1}, [3]int64{5, 5, 6}, true, ingest.ErrOtherTimestamps},
-		{"equal after various", [3]int64{1, 1, 2}, [3]int64{5, 5, 5}, true, ingest.ErrOtherTimestamps},
+		{"later readings", [3]int64{1, 2, 3}, [3]int64{4, 5, 6}, true, ingest.ErrUnknown},
+		{"various after equal", [3]int64{1, 1, 1}, [3]int64{5, 5, 6}, true, ingest.ErrUnknown},
+		{"equal after various", [3]int64{1, 1, 2}, [3]int64{5, 5, 5}, true, ingest.ErrUnknown},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newRig(t).start(1, nil)
 			pings := b.create("pings", 1)
 			send := func(at [3]int64) error {
 				batch := restamping(batchOf(pings, 0, said("ping", at[0]), said("ping", at[1]), said("ping", at[2])))
-				batch.StampsTogether = c.together
+				if !c.together {
+					batch.Restamping = ingest.RestampsEach
+				}
 				return b.produce(batch).Err
 			}
 			must(0, send(c.stored))
-			if err := send(c.sent); err != c.want {
+			if err := send(c.sent); !errors.Is(err, c.want) {
 				t.Errorf("%s: got %v, want %v", c.name, err, c.want)
 			}
 		})
@@ -275,12 +248,6 @@ func TestUsedNumbersDoNotPassForARetryIfTheirEventsAreGone(t *testing.T) {
 	})
 }
 
-func TestBelowLevelThreeUsedNumbersPassForARetryIfTheirEventsAreGone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, reuseNumbersOfExpiredEvents(newRigAt(t, level.Fingerprints-1)))
-	})
-}
-
 // retryAmongTwins sends equal batches, and then one of them again, which the lane has forgotten.
 func retryAmongTwins(r *rig, batches, retried int32) ingest.Batch {
 	t, b := r.t, r.start(1, nil)
@@ -294,75 +261,12 @@ func retryAmongTwins(r *rig, batches, retried int32) ingest.Batch {
 func TestAnOldRetryWithATwinIsAcknowledged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expect(t, retryAmongTwins(newRig(t), 6, 0), 0, nil)
-		expect(t, retryAmongTwins(newSearchingRig(t), 6, 0), 0, nil)
 	})
 }
 
 func TestAnOldRetryBehindATwinLearnsItsOffset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		expect(t, retryAmongTwins(newRig(t), 7, 1), 1, nil)
-	})
-}
-
-func TestAnOldRetryThatIsNotTracedLearnsItsOffsetBehindATwin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var verdict error
-		if got := retryAmongTwins(newSearchingRig(t), 7, 1); got.Offset != 1 {
-			expect(t, got, -1, nil)
-			verdict = errors.New("it was acknowledged without its offset")
-		}
-		knownbug.Shows(t, verdict)
-	})
-}
-
-// In a replay of old data, the timestamps do not say where a batch is.
-func TestAnOldRetryFarFromItsTimestampIsFoundOrLeftInDoubt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newSearchingRig(t).start(1, nil)
-		replay := b.create("replay", 1)
-		ballast := said(strings.Repeat("x", 1<<20-100), 5)
-		sent := func(sequence int32) ingest.Batch {
-			if sequence == 70 {
-				return batchOf(replay, sequence, said("small", 1))
-			}
-			return batchOf(replay, sequence, ballast)
-		}
-		for sequence := range int32(77) {
-			expect(t, b.produce(sent(sequence)), record.Offset(sequence), nil)
-		}
-		expect(t, b.produce(sent(70)), 70, nil)
-		expect(t, b.produce(batchOf(replay, 70, said("not seen", 1))), -1, ingest.ErrUnknown)
-	})
-}
-
-// cut is a Stream whose partitions start at an offset.
-type cut struct {
-	ingest.Stream
-	start record.Offset
-}
-
-func (c *cut) ListOffsets(ctx context.Context, seeks []read.Seek) {
-	c.Stream.ListOffsets(ctx, seeks)
-	for i := range seeks {
-		if seeks[i].Offset >= 0 {
-			seeks[i].Offset = max(seeks[i].Offset, c.start)
-		}
-	}
-}
-
-func TestAnOldRetryWhoseEventsAreGoneIsLeftInDoubt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		stream := &cut{start: 2}
-		b := newSearchingRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
-		stream.Stream = b.reader
-		orders := b.create("orders", 1)
-		for sequence := range int32(9) {
-			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(sequence), nil)
-		}
-		expect(t, b.produce(event(orders, 0, 1, 1)), -1, ingest.ErrUnknown)
-		expect(t, b.produce(event(orders, 0, 1, 2)), -1, nil) // a twin may have gone
-		// KafkaJS would ask for ever.
-		expect(t, b.produce(restamping(event(orders, 0, 1, 1))), -1, ingest.ErrGone)
 	})
 }
 
@@ -385,9 +289,9 @@ func TestNumbersWithinARememberedBatchAreNotConfirmedByEarlierTwins(t *testing.T
 }
 
 // Where the application sets the timestamps, equal events need not have been sent together.
-func TestAnOldRetryIsNotGivenTheOffsetOfADistantTwin(t *testing.T) {
+func TestAnOldRetryGetsItsOwnOffsetAndNotADistantTwins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newSearchingRig(t).start(1, nil)
+		b := newRig(t).start(1, nil)
 		replay := b.create("replay", 1)
 		const twin, retried = 0, 4
 		for sequence := range int32(retried + 6) {
@@ -397,44 +301,14 @@ func TestAnOldRetryIsNotGivenTheOffsetOfADistantTwin(t *testing.T) {
 			}
 			expect(t, b.produce(batchOf(replay, sequence, sent)), record.Offset(sequence), nil)
 		}
-		expect(t, b.produce(batchOf(replay, retried, said("ping", 1))), -1, nil)
-	})
-}
-
-// cutBeforeLateEvents is a Stream whose first offset is gone. The next two have timestamps before the one sought.
-type cutBeforeLateEvents struct{ ingest.Stream }
-
-func (cutBeforeLateEvents) ListOffsets(_ context.Context, seeks []read.Seek) {
-	for i := range seeks {
-		seeks[i].Offset = 3
-		if seeks[i].Timestamp == read.Earliest {
-			seeks[i].Offset = 1
-		}
-	}
-}
-
-func TestAnOldRetryThatWasDeletedIsNotRefusedBecauseLateEventsAreLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		stream := &cutBeforeLateEvents{}
-		b := newSearchingRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
-		stream.Stream = b.reader
-		orders := b.create("orders", 1)
-		deleted := batchOf(orders, 0, said("deleted", 2))
-		expect(t, b.produce(deleted), 0, nil)
-		for sequence := range int32(6) {
-			expect(t, b.produce(event(orders, 0, 2, sequence)), record.Offset(1+sequence), nil)
-		}
-		for sequence := int32(1); sequence < 7; sequence++ {
-			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(6+sequence), nil)
-		}
-		expect(t, b.produce(deleted), -1, ingest.ErrUnknown)
+		expect(t, b.produce(batchOf(replay, retried, said("ping", 1))), retried, nil)
 	})
 }
 
 // retryAmongBallast sends a small batch at each of some sequence numbers and one of a MiB at
 // the others. Six batches after the last small one, it returns the answer to that one's retry.
 func retryAmongBallast(t *testing.T, small ...int32) ingest.Batch {
-	b := newSearchingRig(t).start(1, nil)
+	b := newRig(t).start(1, nil)
 	replay := b.create("replay", 1)
 	ballast, retried := said(strings.Repeat("x", 1<<20-100), 5), slices.Max(small)
 	for sequence := range retried + 7 {
@@ -447,38 +321,10 @@ func retryAmongBallast(t *testing.T, small ...int32) ingest.Batch {
 	return b.produce(batchOf(replay, retried, said("ping", 1)))
 }
 
-func TestAnOldRetryIsNotGivenTheOffsetOfATwinThatOnePassCannotSpan(t *testing.T) {
+func TestAnOldRetryGetsItsOffsetHoweverMuchLiesBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		expect(t, retryAmongBallast(t, 0, 70), -1, nil)
+		expect(t, retryAmongBallast(t, 0, 70), 70, nil)
 	})
-}
-
-// Its own events could lie between the two passes.
-func TestAnOldRetryGetsNoOffsetFromASearchThatSkippedEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		expect(t, retryAmongBallast(t, 110), -1, nil)
-	})
-}
-
-func TestAnOldRetryThatWasDeletedIsNotGivenTheOffsetOfItsTwin(t *testing.T) {
-	for _, newRig := range []func(*testing.T) *rig{newRig, newSearchingRig} {
-		synctest.Test(t, func(t *testing.T) {
-			stream := &cut{start: 1}
-			b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
-			stream.Stream = b.reader
-			pings := b.create("pings", 1)
-			deleted, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))
-			anothers.Producer = 2
-			expect(t, b.produce(deleted), 0, nil)
-			expect(t, b.produce(anothers), 1, nil)
-			for sequence := int32(1); sequence < 7; sequence++ {
-				expect(t, b.produce(event(pings, 0, 1, sequence)), record.Offset(1+sequence), nil)
-			}
-			if got := b.produce(deleted); got.Offset > 0 || got.Err != nil {
-				t.Errorf("it was stored at offset 0, and is told %d and %v", got.Offset, got.Err)
-			}
-		})
-	}
 }
 
 // A restore has left a hole for the producer's first batch, and the producer has resumed.
@@ -501,7 +347,7 @@ func TestAnOldRetryThatLiesInAHoleIsNotGivenTheOffsetOfItsTwin(t *testing.T) {
 			resuming.Resumes = true
 			expect(t, b.produce(resuming), record.Offset(1+sequence), nil)
 		}
-		expect(t, b.produce(batchOf(pings, 0, said("ping", 1))), -1, nil)
+		expect(t, b.produce(batchOf(pings, 0, said("ping", 1))), -1, ingest.ErrUnknown)
 		expect(t, b.produce(batchOf(pings, 0, said("no twin", 1))), -1, ingest.ErrUnknown)
 	})
 }
@@ -522,7 +368,7 @@ func TestNoneOfManyOtherBatchesPassesForARetryOfEventsThatAreGone(t *testing.T) 
 		for i, sent := 0, 0; sent < 3; i++ {
 			other := said(fmt.Sprint(i), 1)
 			if differs := original ^ uint64(digestOf(other).Fingerprint(0)); differs&0xffff == 0 {
-				expect(t, b.produce(batchOf(orders, 0, other)), -1, lane.ErrOutOfOrder)
+				expect(t, b.produce(batchOf(orders, 0, other)), -1, ingest.ErrUnknown)
 				sent++
 			}
 		}
@@ -539,16 +385,18 @@ func TestKafkaJSsOwnTimestampsAreToldApartWhenTheirEventsAreGone(t *testing.T) {
 		{"a retry", [2]int64{1, 1}, [2]int64{5, 5}, true, nil},
 		{"a retry of readings", [2]int64{1, 2}, [2]int64{1, 2}, true, nil},
 		{"Sarama's retry", [2]int64{1, 2}, [2]int64{5, 6}, false, nil},
-		{"later readings", [2]int64{1, 2}, [2]int64{3, 4}, true, lane.ErrOutOfOrder},
-		{"various after equal", [2]int64{1, 1}, [2]int64{5, 6}, true, lane.ErrOutOfOrder},
-		{"equal after various", [2]int64{1, 2}, [2]int64{5, 5}, true, lane.ErrOutOfOrder},
+		{"later readings", [2]int64{1, 2}, [2]int64{3, 4}, true, ingest.ErrUnknown},
+		{"various after equal", [2]int64{1, 1}, [2]int64{5, 6}, true, ingest.ErrUnknown},
+		{"equal after various", [2]int64{1, 2}, [2]int64{5, 5}, true, ingest.ErrUnknown},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newRig(t).start(1, withoutEvents)
 			pings := b.create("pings", 1)
 			send := func(at [2]int64) error {
 				batch := restamping(batchOf(pings, 0, said("ping", at[0]), said("ping", at[1])))
-				batch.StampsTogether = c.together
+				if !c.together {
+					batch.Restamping = ingest.RestampsEach
+				}
 				return b.produce(batch).Err
 			}
 			must(0, send(c.stored))
@@ -572,51 +420,21 @@ func TestARetryIsJudgedByItsFingerprintWhileItsTablesRootIsDamaged(t *testing.T)
 		b := r.start(2, nil)
 		for _, sequence := range []int32{0, 6} {
 			expect(t, b.produce(event(orders, 0, 1, sequence)), record.Offset(sequence), nil)
-			expect(t, b.produce(batchOf(orders, sequence, said("other", 1))), -1, lane.ErrOutOfOrder)
+			expect(t, b.produce(batchOf(orders, sequence, said("other", 1))), -1, ingest.ErrUnknown)
 		}
-	})
-}
-
-func TestBelowLevelThreeARetryIsAnsweredWhileItsTablesRootIsDamaged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRigAt(t, level.Fingerprints-1)
-		first := r.start(1, nil)
-		orders := first.create("orders", 1)
-		expect(t, first.produce(event(orders, 0, 1, 0)), 0, nil)
-		must(r.catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(index.RootKey(orders.ID), []byte("damaged"))}}))
-		knownbug.Shows(t, r.start(2, nil).produce(event(orders, 0, 1, 0)).Err)
 	})
 }
 
 // byKafkaJS makes a batch as KafkaJS does at a moment. A stamp of zero is an event that the application gave none.
 func byKafkaJS(t *topic.Topic, now int64, stamps ...int64) ingest.Batch {
 	var events []record.Record
-	var given []int64
 	for _, stamp := range stamps {
 		events = append(events, said("ping", cmp.Or(stamp, now)))
-		if stamp != 0 {
-			given = append(given, stamp)
-		}
 	}
-	b := restamping(batchOf(t, 0, events...))
-	if len(given) > 0 {
-		b.ClaimedMax = slices.MaxFunc(given, func(a, b int64) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
-	}
-	b.Batch = must(record.Parse(b.AppendTo(nil), 1<<20)) // as through a relay
-	return b
+	return restamping(batchOf(t, 0, events...))
 }
 
-// The application has stamped the first event, and KafkaJS stamps the second anew for each attempt.
-func TestKafkaJSsRetryOfAPartlyStampedBatchIsConfirmedWhenItsEventsAreGone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, withoutEvents)
-		pings := b.create("pings", 1)
-		expect(t, b.produce(byKafkaJS(pings, 5, 1, 0)), 0, nil)
-		expect(t, b.produce(byKafkaJS(pings, 9, 1, 0)), 0, nil)
-	})
-}
-
-func TestOnlyTheStampsOfKafkaJSsClockMayChangeWhenTheirEventsAreGone(t *testing.T) {
+func TestABatchWithOtherStampsOfTheApplicationsIsNotConfirmedWhenItsEventsAreGone(t *testing.T) {
 	for _, c := range []struct {
 		name         string
 		stored, sent []int64
@@ -635,7 +453,7 @@ func TestOnlyTheStampsOfKafkaJSsClockMayChangeWhenTheirEventsAreGone(t *testing.
 				b := newRig(t).start(1, withoutEvents)
 				pings := b.create("pings", 1)
 				expect(t, b.produce(byKafkaJS(pings, 5, c.stored...)), 0, nil)
-				expect(t, b.produce(byKafkaJS(pings, 9, c.sent...)), -1, lane.ErrOutOfOrder)
+				expect(t, b.produce(byKafkaJS(pings, 9, c.sent...)), -1, ingest.ErrUnknown)
 			})
 		})
 	}
@@ -648,21 +466,58 @@ func TestAPartlyStampedRetryOfAUserWhoMayOnlyWriteIsConfirmedToThatUserAlone(t *
 		expect(t, b.produce(from("ann", byKafkaJS(pings, 5, 1, 0, 2, 0))), 0, nil)
 		for _, now := range []int64{5, 9} {
 			expect(t, b.produce(from("ann", byKafkaJS(pings, now, 1, 0, 2, 0))), 0, nil)
-			expect(t, b.produce(from("bob", byKafkaJS(pings, now, 1, 0, 2, 0))), -1, lane.ErrOutOfOrder)
+			expect(t, b.produce(from("bob", byKafkaJS(pings, now, 1, 0, 2, 0))), -1, ingest.ErrUnknown)
 		}
 	})
 }
 
-// The first attempt is then the same bytes as a batch that the application stamped whole.
-func TestKafkaJSsRetryIsConfirmedThoughTheApplicationsStampsWereNotBehindItsClock(t *testing.T) {
+// The application has stamped the first event, and KafkaJS stamps the second anew for each attempt.
+// The first attempt is the same bytes as a batch that the application stamped whole.
+func TestAPartlyStampedRetryIsNeverRefused(t *testing.T) {
+	for _, applications := range []int64{1, 5, 7} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			b := r.start(1, nil)
+			pings := b.create("pings", 1)
+			expect(t, b.produce(byKafkaJS(pings, 5, applications, 0)), 0, nil)
+			expect(t, b.produce(byKafkaJS(pings, 9, applications, 0)), 0, nil)
+
+			b = r.start(2, withoutEvents)
+			expect(t, b.produce(byKafkaJS(pings, 5, applications, 0)), 0, nil)
+			expect(t, b.produce(byKafkaJS(pings, 9, applications, 0)), -1, ingest.ErrUnknown)
+		})
+	}
+}
+
+// cut is a Stream whose partitions start at an offset.
+type cut struct {
+	ingest.Stream
+	start record.Offset
+}
+
+func (c *cut) Fetch(ctx context.Context, wants []read.Want, limits read.Limits) {
+	if wants[0].Offset < c.start {
+		wants[0].Err = read.ErrOutOfRange
+		return
+	}
+	c.Stream.Fetch(ctx, wants, limits)
+}
+
+func TestAnOldRetryThatWasDeletedGetsItsOwnOffsetAndNotItsTwins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newRig(t).start(1, withoutEvents)
+		stream := &cut{start: 1}
+		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		stream.Stream = b.reader
 		pings := b.create("pings", 1)
-		expect(t, b.produce(byKafkaJS(pings, 5, 5, 0)), 0, nil)
-		retried := b.produce(byKafkaJS(pings, 9, 5, 0))
-		if retried.Err != nil {
-			expect(t, retried, -1, lane.ErrOutOfOrder)
+		deleted, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))
+		anothers.Producer = 2
+		expect(t, b.produce(deleted), 0, nil)
+		expect(t, b.produce(anothers), 1, nil)
+		for sequence := int32(1); sequence < 7; sequence++ {
+			expect(t, b.produce(event(pings, 0, 1, sequence)), record.Offset(1+sequence), nil)
 		}
-		knownbug.Shows(t, retried.Err)
+		expect(t, b.produce(deleted), 0, nil)
+		expect(t, b.produce(restamping(deleted)), 0, nil)
+		expect(t, b.produce(batchOf(pings, 0, said("other", 1))), -1, ingest.ErrUnknown)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -37,13 +36,11 @@ func trimAnnsFirstBatches(r *rig) (*topic.Topic, *lane.Checkpoint) {
 	return orders, checkpoint
 }
 
-// A client without a name is refused once the entries are gone. Java had none until 2.4.
 func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		orders, checkpoint := trimAnnsFirstBatches(r)
 		retry := anns(orders, 0)
-		retry.MayReuse = true
 
 		b := r.start(2, nil)
 		b.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
@@ -55,56 +52,6 @@ func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
 		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
 		b.store.SetHook(nil)
 		expect(t, b.produce(retry), 0, nil)
-	})
-}
-
-func TestAnOldRetryWhoseEntriesAreLostIsSearchedForIfItsUserMayRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		orders, checkpoint := trimAnnsFirstBatches(r)
-		must(0, r.store.Delete(t.Context(), checkpoint.Trimmed))
-
-		b, retry := r.start(2, nil), anns(orders, 1)
-		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
-		retry.MayReuse = true
-		expect(t, b.produce(retry), -1, ingest.ErrGone)
-		retry.WriteOnly = false
-		expect(t, b.produce(retry), 1, nil)
-	})
-}
-
-func TestAnOldRetryOfAUserWhoMayOnlyWriteGetsItsOffsetAcrossTheUpgrade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newSearchingRig(t)
-		orders, _ := trimAnnsFirstBatches(r)
-		b := r.start(2, nil)
-		must(0, b.cluster.RaiseLevel(t.Context(), level.Fingerprints))
-		expect(t, b.produce(anns(orders, sentByAnn)), sentByAnn, nil)
-		for sequence := range int32(sentByAnn + 1) {
-			expect(t, b.produce(anns(orders, sequence)), record.Offset(sequence), nil)
-		}
-	})
-}
-
-// The guess begins among events from before the upgrade, which can be searched for.
-func TestAWriterCannotCheckAGuessThatReachesAcrossTheUpgrade(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newSearchingRig(t)
-		orders, _ := trimAnnsFirstBatches(r)
-		b := r.start(2, nil)
-		must(0, b.cluster.RaiseLevel(t.Context(), level.Fingerprints))
-		expect(t, b.produce(from("ann", batchOf(orders, sentByAnn, said("yes", sentByAnn)))), sentByAnn, nil)
-
-		var known []record.Record
-		for sequence := range int32(sentByAnn) {
-			known = append(known, said(value(1, sequence), int64(sequence)))
-		}
-		guess := func(vote string) ingest.Batch {
-			return b.produce(from("eve", batchOf(orders, 0, append(known, said(vote, sentByAnn))...)))
-		}
-		if err := toldApart(guess("yes"), guess("no")); err != nil {
-			t.Error(err)
-		}
 	})
 }
 
@@ -122,4 +69,21 @@ func TestARetryGetsItsOffsetThoughItsUsersRightsHaveChanged(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Stored events do not say whose they are, so any offset would be a guess.
+func TestAnOldRetryWhoseEntriesAreLostIsLeftInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		orders, checkpoint := trimAnnsFirstBatches(r)
+		must(0, r.store.Delete(t.Context(), checkpoint.Trimmed))
+
+		b, retry := r.start(2, nil), anns(orders, 1)
+		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
+		retry.WriteOnly = false
+		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
+		if end := b.end(orders, 0); end != sentByAnn {
+			t.Errorf("the partition ends at %d", end)
+		}
+	})
 }

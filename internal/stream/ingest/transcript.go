@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -47,7 +46,7 @@ type delayedAcks struct {
 
 // delayAcks finds the slots of a lane whose acknowledgements must wait.
 func (w *Writer) delayAcks(topics *topic.Set, id lane.ID) (d delayedAcks) {
-	if w.cfg.Transcript == nil || w.cfg.Cluster.Level() < level.Transcript {
+	if w.cfg.Transcript == nil {
 		return d
 	}
 	for _, tenant := range topics.Tenants(id) {

@@ -117,20 +117,14 @@ type Batch struct {
 	Follows Routing
 	// Resumes lets a producer that the partition does not know start here. See lane.Batch.
 	Resumes bool
-	// MayReuse says that the producer is of a kind that gives used sequence numbers
-	// to new events. See retry.go.
-	MayReuse bool
-	// Restamps says that the producer is of a kind that may give a retry new timestamps.
-	Restamps bool
-	// StampsTogether says that, if so, it reads its clock once for the whole batch.
-	StampsTogether bool
+	// Restamping is how the producer may change the timestamps of a retry. See retry.go.
+	Restamping Restamping
 	// WriteOnly says that the Author may not read the topic, so no answer may depend on others' events.
 	WriteOnly bool
 	Author    record.Author
 
 	// Offset is that of the first record, or -1 if Err is set. A batch that is
-	// submitted with Err set is left out. An old retry can have -1 without an
-	// error: it is stored, among equal events, so nobody knows which are its own.
+	// submitted with Err set is left out.
 	Offset record.Offset
 	Err    error
 
@@ -175,8 +169,9 @@ type Writer struct {
 	log       lane.Log
 	metrics   *metrics
 	committer *committer
-	loads     chan struct{} // bounds the lanes that load or checkpoint at once
-	searches  *fair.Slots   // bounds the old retries that are looked for at once
+	loads     chan struct{}               // bounds the lanes that load or checkpoint at once
+	traces    *fair.Slots                 // bounds the old retries that are looked for at once
+	secret    atomic.Pointer[lane.Secret] // nil until a batch has had an author
 	tasks     sync.WaitGroup
 	producers atomic.Int64        // in the memory of all lanes
 	arriving  atomic.Int64        // the producers of lanes that are being loaded, by estimate
@@ -220,7 +215,7 @@ func New(cfg Config) *Writer {
 		log:      lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
 		metrics:  newMetrics(cfg.Registerer),
 		loads:    make(chan struct{}, maxParallelLoads),
-		searches: fair.NewSlots(maxSearches, maxWaitingSearches),
+		traces:   fair.NewSlots(maxTraces, maxWaitingTraces),
 		kick:     make(chan struct{}, 1),
 		holding:  make(chan struct{}, 1),
 		pace:     newPace(&cfg),

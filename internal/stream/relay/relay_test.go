@@ -174,19 +174,6 @@ func TestAVerdictOnASequenceIsPassedOn(t *testing.T) {
 	})
 }
 
-func TestAProducerResumesHereIfTheOtherBrokerIsTooOldToLetIt(t *testing.T) {
-	withRig(t, func(r *rig) {
-		r.peerAnswers(func(*record.Batch) (int16, bool) { return kerr.UnknownProducerID.Code, true })
-		resuming := r.batch(r.theirs, 5, 9)
-		resuming.Resumes = true
-		results := r.send(resuming)
-		r.finishWrites(nil)
-		if b := results()[0]; b.Err != nil {
-			r.Errorf("got %v", b.Err)
-		}
-	})
-}
-
 func TestWhatTheOtherBrokerDoesNotDecideIsWrittenHereInOrder(t *testing.T) {
 	for name, answer := range map[string]func(*record.Batch) (int16, bool){
 		"silent": func(b *record.Batch) (int16, bool) { return 0, b.Sequence < 1 },
@@ -237,11 +224,11 @@ func TestALaneChangesPathOnlyWithNothingInFlight(t *testing.T) {
 
 func TestTheOtherBrokerLearnsAllThatARetryIsJudgedBy(t *testing.T) {
 	for _, sent := range []ingest.Batch{
-		{Resumes: true, StampsTogether: true},
-		{Restamps: true},
-		{Restamps: true, StampsTogether: true, WriteOnly: true, Author: record.AuthorOf("ann")},
+		{Resumes: true},
+		{Restamping: ingest.RestampsEach},
+		{Restamping: ingest.RestampsTogether, WriteOnly: true, Author: record.AuthorOf("ann")},
 	} {
-		got := ingest.Batch{StampsTogether: true}
+		var got ingest.Batch
 		tags := kmsg.ReadTags(&kbin.Reader{Src: appendPartitionTags(nil, &sent)})
 		tags.Each(func(tag uint32, value []byte) { ReadTag(&got, tag, value) })
 		if !reflect.DeepEqual(got, sent) {

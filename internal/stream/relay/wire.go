@@ -27,15 +27,12 @@ const (
 	maxReplyBytes  = 64 << 20
 )
 
-// These are tagged fields on the partition of a batch, and empty but for the last. Kafka numbers its own from zero.
+// These are tagged fields on the partition of a batch. Kafka numbers its own from zero.
 const (
-	// ResumesTag is for a batch that Resumes. A broker that does not know it skips it and
-	// refuses the batch, which is then written here.
+	// ResumesTag is for a batch that Resumes.
 	ResumesTag = 10_000
-	// RestampsTag is for a batch that Restamps. A broker that does not know it takes any batch for one.
-	RestampsTag = 10_001
-	// StampsApartTag is for a batch that Restamps, unless it StampsTogether.
-	StampsApartTag = 10_002
+	// RestampingTag holds a batch's Restamping, in one byte, unless it KeepsTimestamps.
+	RestampingTag = 10_001
 	// WriteOnlyTag is for a batch that is WriteOnly.
 	WriteOnlyTag = 10_003
 	// AuthorTag holds a batch's Author, in four bytes, unless that is zero.
@@ -47,7 +44,6 @@ var errStrayReply = errors.New("it sent a reply that fits no request")
 // verdicts are the answers that this broker would give too.
 var verdicts = map[int16]error{
 	0:                                  nil,
-	kerr.DuplicateSequenceNumber.Code:  nil, // with offset -1
 	kerr.OutOfOrderSequenceNumber.Code: lane.ErrOutOfOrder,
 	kerr.InvalidProducerEpoch.Code:     lane.ErrStaleEpoch,
 	kerr.UnknownProducerID.Code:        lane.ErrUnknownProducer,
@@ -81,30 +77,27 @@ func (f *flight) appendRequest(dst []byte, batches int) []byte {
 }
 
 func appendPartitionTags(dst []byte, b *ingest.Batch) []byte {
-	tags := make([]uint32, 0, 5)
+	count := len(dst)
+	dst = append(dst, noTags)
+	add := func(tag uint32, value ...byte) {
+		dst[count]++
+		dst = kbin.AppendUvarint(dst, tag)
+		dst = append(dst, byte(len(value)))
+		dst = append(dst, value...)
+	}
 	if b.Resumes {
-		tags = append(tags, ResumesTag)
+		add(ResumesTag)
 	}
-	if b.Restamps {
-		tags = append(tags, RestampsTag)
-	}
-	if b.Restamps && !b.StampsTogether {
-		tags = append(tags, StampsApartTag)
+	if b.Restamping != ingest.KeepsTimestamps {
+		add(RestampingTag, byte(b.Restamping))
 	}
 	if b.WriteOnly {
-		tags = append(tags, WriteOnlyTag)
+		add(WriteOnlyTag)
 	}
 	if b.Author != 0 {
-		tags = append(tags, AuthorTag)
-	}
-	dst = append(dst, byte(len(tags)))
-	for _, tag := range tags {
-		dst = kbin.AppendUvarint(dst, tag)
-		if tag == AuthorTag {
-			dst = binary.BigEndian.AppendUint32(append(dst, authorBytes), uint32(b.Author))
-		} else {
-			dst = append(dst, 0) // its size
-		}
+		var author [authorBytes]byte
+		binary.BigEndian.PutUint32(author[:], uint32(b.Author))
+		add(AuthorTag, author[:]...)
 	}
 	return dst
 }
@@ -116,10 +109,8 @@ func ReadTag(b *ingest.Batch, tag uint32, value []byte) {
 	switch {
 	case tag == ResumesTag:
 		b.Resumes = true
-	case tag == RestampsTag:
-		b.Restamps = true
-	case tag == StampsApartTag:
-		b.StampsTogether = false
+	case tag == RestampingTag && len(value) == 1:
+		b.Restamping = ingest.Restamping(value[0])
 	case tag == WriteOnlyTag:
 		b.WriteOnly = true
 	case tag == AuthorTag && len(value) == authorBytes:
@@ -161,8 +152,7 @@ func (f *flight) readResults(reply []byte) (decided int, _ error) {
 				return n, errStrayReply
 			}
 			code := r.Partitions[0].ErrorCode
-			ignoredTag := p.Batches[i].Resumes && code == kerr.UnknownProducerID.Code
-			if _, known := verdicts[code]; !known || ignoredTag {
+			if _, known := verdicts[code]; !known {
 				return n, fmt.Errorf("it answered %w", kerr.ErrorForCode(code))
 			}
 		}

@@ -15,8 +15,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/tarnhq/tarn/internal/format/level"
 )
 
 const (
@@ -29,7 +27,7 @@ const (
 // there is no moment at which the broker is neither a member nor leaving.
 func (r *Router) announceLeaving(ctx context.Context, running *sync.WaitGroup) {
 	// One that has left already, for want of the store, has sent its clients away on purpose.
-	if r.cfg.Cluster.Level() < level.Leaving || !r.Announced() {
+	if !r.Announced() {
 		return
 	}
 	key := fmt.Sprintf("%s%010d", leavingPrefix, r.cfg.Self.ID)

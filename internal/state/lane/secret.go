@@ -1,0 +1,85 @@
+package lane
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// SecretKey holds the Secret. It is among cluster.Keys, so backups have it.
+const SecretKey = "cluster/fingerprint-secret"
+
+const (
+	secretBytes = 32
+	// secretAttempts allows for losing the race to make it, and then reading the winner's.
+	secretAttempts = 2
+)
+
+var secretFormat = envelope.Format{Tag: "FS", Version: 1}
+
+// A Secret hides from Kafka's clients how their names enter fingerprints. It never changes.
+// See docs/formats/entry.md.
+type Secret struct {
+	Key    []byte `json:"key"`
+	MadeMs int64  `json:"made_ms"`
+}
+
+// Mask returns what stands for an author in fingerprints. Zero stays zero, and needs no Secret.
+func (s *Secret) Mask(author record.Author) record.Author {
+	if author == 0 {
+		return 0
+	}
+	var input [secretBytes + 4]byte
+	copy(input[:], s.Key)
+	binary.BigEndian.PutUint32(input[secretBytes:], uint32(author))
+	sum := sha256.Sum256(input[:])
+	return record.Author(binary.BigEndian.Uint32(sum[:]))
+}
+
+// OpenSecret returns the cluster's Secret, and makes it if there is none. A damaged one is replaced too:
+// that can cost some retries their offsets, where waiting for a repair would stop every producer.
+func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Cluster, nowMs int64) (*Secret, error) {
+	for range secretAttempts {
+		item, err := catalog.Get(ctx, reader, SecretKey)
+		if err != nil {
+			return nil, err
+		}
+		stored, err := decodeSecret(item.Value)
+		if item.Revision != 0 && !errors.Is(err, envelope.ErrCorrupt) {
+			return stored, err
+		}
+
+		made := &Secret{Key: make([]byte, secretBytes), MadeMs: nowMs}
+		_, _ = rand.Read(made.Key) // it never fails
+		_, err = member.Commit(ctx, cluster.NoObjects, catalog.Txn{
+			If:   []catalog.Cond{catalog.Unchanged(SecretKey, item.Revision)},
+			Then: []catalog.Op{catalog.Put(SecretKey, secretFormat.Marshal(made))},
+		})
+		if err == nil {
+			return made, nil
+		}
+		if !errors.Is(err, catalog.ErrConflict) {
+			return nil, err
+		}
+	}
+	return nil, catalog.ErrConflict
+}
+
+func decodeSecret(value []byte) (*Secret, error) {
+	s := new(Secret)
+	if err := secretFormat.Unmarshal(value, s); err != nil {
+		return nil, fmt.Errorf("catalog key %s: %w", SecretKey, err)
+	}
+	if len(s.Key) != secretBytes {
+		return nil, fmt.Errorf("catalog key %s: %w: a secret of %d bytes", SecretKey, envelope.ErrCorrupt, len(s.Key))
+	}
+	return s, nil
+}

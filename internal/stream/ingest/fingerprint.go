@@ -1,0 +1,89 @@
+package ingest
+
+// A lane keeps a fingerprint of each batch that may be retried: a hash of its events, with
+// its author mixed in. The author is masked by the cluster's secret, or a writer could choose
+// its timestamps so that a guess at another user's event gets that event's fingerprint.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+// inheritedFor is how long after the secret was made a batch from before it can be retried by a user who may
+// not read it. Such a batch has an unmasked fingerprint or none, so others can check a guess at it meanwhile.
+// It is three times the longest for which a stock producer's defaults let a batch time out.
+const inheritedFor = 15 * time.Minute
+
+// loadSecret makes sure that the Writer has the secret, if any of u's batches has an author.
+// A cluster without users never makes one.
+func (w *Writer) loadSecret(ctx context.Context, u *upload) error {
+	if w.secret.Load() != nil || !slices.ContainsFunc(u.offers, (*offer).hasAuthors) {
+		return nil
+	}
+	nowMs, err := w.now(ctx)
+	if err != nil {
+		return err
+	}
+	secret, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, nowMs)
+	if err != nil {
+		return fmt.Errorf("%w: cannot read the secret of fingerprints: %v", ErrRefused, err)
+	}
+	w.secret.Store(secret)
+	return nil
+}
+
+func (o *offer) hasAuthors() bool {
+	return slices.ContainsFunc(o.batches, func(b *Batch) bool { return b.Author != 0 })
+}
+
+// takeFingerprints is for an offer that has been built. secret may be nil if it has no authors.
+func (o *offer) takeFingerprints(secret *lane.Secret) {
+	for i, b := range o.batches {
+		digest := b.Digest
+		if b.stampedByClock() {
+			digest = b.ContentDigest()
+		}
+		o.Batches[i].Fingerprint = digest.Fingerprint(secret.Mask(b.Author))
+	}
+}
+
+// stampedByClock reports whether all of b's timestamps may be readings that a retry would take again.
+func (b *Batch) stampedByClock() bool {
+	if b.Restamping != RestampsTogether {
+		return b.Restamping == RestampsEach
+	}
+	events := b.Events()
+	for range b.Count {
+		if events.Next().Timestamp != b.MaxTimestamp {
+			return false
+		}
+	}
+	return true
+}
+
+// A signature is what an author has left in the fingerprints of its batches.
+type signature struct {
+	masked, unmasked record.Author
+	// inherits says that the batches from before the secret may still be retried.
+	inherits bool
+}
+
+// signatureOf is for the author of a batch that has been uploaded.
+func (w *Writer) signatureOf(author record.Author) signature {
+	if author == 0 {
+		return signature{}
+	}
+	secret := w.secret.Load()
+	age := w.cfg.Now().Sub(time.UnixMilli(secret.MadeMs))
+	return signature{masked: secret.Mask(author), unmasked: author, inherits: age < inheritedFor}
+}
+
+// signed reports whether a fingerprint was taken of some events from this author.
+func (s signature) signed(fingerprint record.Fingerprint, events record.Digest) bool {
+	return fingerprint == events.Fingerprint(s.masked) || s.inherits && fingerprint == events.Fingerprint(s.unmasked)
+}
