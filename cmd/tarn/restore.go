@@ -107,19 +107,12 @@ type restoreCmd struct {
 	Accept string `xor:"step" env:"-" placeholder:"TOKEN" help:"Accept the account that a restore printed, and let the cluster take writes."`
 	// Frees the room of the segments from before a restore; that gain was not measured. Off because they may be the
 	// only copy of lost events. Turn it on when you have all that you want from them. See journal/catalog-restore.md.
-	ReleaseSegments bool `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
-	// Keeps a restore of a level 1 cluster from giving offsets out twice: in one trial the next offset was 450 with
-	// it, and 95 again without. Off because the previous release can then no longer join. Turn it on unless you must
-	// go back to that. See journal/transcript.md.
-	Upgrade  bool          `env:"-" help:"Restore at the newest format level, as after tarn upgrade. A cluster at level 1 cannot skip the offsets of lost events."`
-	QuietFor time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over, and how long an object must be missing before it is given up."`
+	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
+	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over, and how long an object must be missing before it is given up."`
 	durableFlags
 }
 
 func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
-	if c.Upgrade && (c.Accept != "" || c.ReleaseSegments) {
-		return errors.New("--upgrade belongs to the restore itself: run `tarn restore --upgrade`, and accept the account that it prints")
-	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
 		switch {
 		case c.Accept != "":
@@ -127,7 +120,7 @@ func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
 		case c.ReleaseSegments:
 			return restore.Release(ctx, cat, store)
 		}
-		cfg := restore.Config{Catalog: cat, Store: store, Quiet: c.QuietFor, Upgrade: c.Upgrade, Logger: log}
+		cfg := restore.Config{Catalog: cat, Store: store, Quiet: c.QuietFor, Logger: log}
 		if c.From != "" {
 			data, err := os.ReadFile(c.From)
 			if err != nil {

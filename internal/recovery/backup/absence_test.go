@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -38,7 +37,7 @@ func (s *slowToList) List(ctx context.Context, prefix string) iter.Seq2[objstore
 func TestAnAbsenceCostsCommitsOneSecondHoweverSlowListingsAre(t *testing.T) {
 	for _, delay := range []time.Duration{1200 * time.Millisecond, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t, level.Newest)
+			s := newScene(t)
 			store := &slowToList{Store: s.store}
 			away := must(s.startOn(s.catalog, store)).cfg.Cluster
 			store.delay.Store(int64(delay))
@@ -70,7 +69,7 @@ func TestAnAbsenceCostsCommitsOneSecondHoweverSlowListingsAre(t *testing.T) {
 
 func TestASlowListingStillGivesAwayACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		awake := s.node(false)
 		must(0, awake.Record(s.ctx))
 		address := &swappable{s.catalog}
@@ -111,7 +110,7 @@ func (s *scene) returnToSlowListings() *cluster.Cluster {
 
 func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		var verdict error
 		if view, err := s.returnToSlowListings().CheckedCatalog().Read(s.ctx, catalog.Latest, entryKeys); err == nil && len(view.Ranges[0]) == 0 {
 			verdict = errors.New("it finds a lane without its acknowledged event")
@@ -123,7 +122,7 @@ func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
 // The pause begins once the node has found that no check is due, so its commit is on its way already.
 func TestANodeThatIsPausedJustBeforeItsCommitGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		awake := s.node(false)
 		must(0, awake.Record(s.ctx))
 		address := &swappable{s.catalog}
@@ -150,7 +149,7 @@ func TestANodeThatIsPausedJustBeforeItsCommitGivesOutNoOffsetInACatalogThatWasPu
 
 func TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		var verdict error
 		if err := s.commitObject(s.returnToSlowListings()); err == nil {
 			verdict = errors.New("it commits to a catalog that lacks an acknowledged event")

@@ -26,7 +26,7 @@ type storedCursor struct {
 	cursor
 	revision catalog.Revision // of its key, or zero
 	readAt   catalog.Revision
-	// hintsOwing is set if it was stored at level.OwingHint or later, as all that follow it then are.
+	// hintsOwing is set if it was stored at the newest level. An earlier one may have come without owingKey.
 	hintsOwing bool
 }
 
@@ -47,14 +47,13 @@ func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
 	if err != nil && !errors.Is(err, envelope.ErrCorrupt) {
 		return nil, fmt.Errorf("catalog key %s: %w", cursorKey, err)
 	}
-	stored.hintsOwing = err == nil && stored.level >= level.OwingHint
+	stored.hintsOwing = err == nil && stored.level == level.Newest
 	// Recovery roots lack some keys, so a transcript cannot follow them. It can follow
 	// itself through an upgrade, and starting afresh would take the whole catalog into memory.
-	l := r.cfg.Cluster.Level()
-	if err != nil || stored.level < min(l, level.Transcript) {
-		stored.cursor = firstCursor(l)
+	if err != nil || stored.level < firstWithTranscript {
+		stored.cursor = firstCursor(level.Newest)
 	}
-	stored.level = max(stored.level, l)
+	stored.level = level.Newest
 	return stored, nil
 }
 
@@ -64,14 +63,12 @@ func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Pos
 	return r.await(ctx, func(c *cursor) bool { return c.has(id, position, change) })
 }
 
-// AwaitRevision returns once the transcript has reached a revision. Below
-// level.Transcript there is none to wait for.
+// AwaitRevision returns once the transcript has reached a revision.
 func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
 	return r.await(ctx, func(*cursor) bool { return r.Reached(revision) })
 }
 
-// AwaitChange returns once a restore would bring back the catalog as of a revision. Unlike
-// AwaitRevision it also waits for a recovery root, which has all but entries and groups.
+// AwaitChange returns once a restore would bring back the catalog as of a revision.
 // It returns a cluster.BehindDamage in place of waiting for an operator.
 func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) error {
 	if r.cfg.Cluster.ReadOnly() {
@@ -122,10 +119,7 @@ func (r *Recorder) Owes(ctx context.Context, key string) bool {
 // Unlike Reached it is false while one of them is owed. It never blocks.
 func (r *Recorder) Holds(revision catalog.Revision, keys func(string) bool) bool {
 	hinted, known := r.turn.current(), r.known.Load()
-	switch {
-	case r.cfg.Cluster.Level() < level.Transcript:
-		return true
-	case known.hintsOwing && hinted.through > known.through && !hinted.owing:
+	if known.hintsOwing && hinted.through > known.through && !hinted.owing {
 		// To read the cursor first would make a consumer's next commit miss an Image.
 		return hinted.through >= revision
 	}
@@ -146,7 +140,7 @@ func (r *Recorder) AwaitKeys(ctx context.Context, revision catalog.Revision, key
 // Reached reports whether AwaitRevision would seem to have nothing to wait for. It
 // goes by hints, and never blocks.
 func (r *Recorder) Reached(revision catalog.Revision) bool {
-	return r.cfg.Cluster.Level() < level.Transcript || r.turn.current().through >= revision || r.known.Load().through >= revision
+	return r.turn.current().through >= revision || r.known.Load().through >= revision
 }
 
 // await believes only a cursor that it has read. The hints say when to read again.

@@ -100,9 +100,9 @@ type scene struct {
 	rotten map[string]bool // keys whose values are damaged when a node reads them
 }
 
-func newScene(t *testing.T, l level.Level) *scene {
+func newScene(t *testing.T) *scene {
 	s := &scene{t: t, ctx: t.Context(), catalog: catalog.NewMemory(), store: objstore.NewMemory(), heads: map[lane.ID]lane.Position{}, rotten: map[string]bool{}}
-	s.member = must(cluster.JoinAt(s.ctx, s.catalog, s.store, l))
+	s.member = must(cluster.Join(s.ctx, s.catalog, s.store))
 	must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "t", Partitions: 3 * lane.Slots}))
 	return s
 }
@@ -203,85 +203,52 @@ func (s *scene) tick(trail cluster.Generation) {
 
 // Some of the Recorders stall between reading the catalog and storing what they read.
 func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
-	for l, steps := range map[level.Level]int{level.Oldest: 1000, level.Newest: 400} {
-		s, random := newScene(t, l), rand.New(rand.NewPCG(1, 2))
-		nodes := []*node{s.node(false), s.node(false), s.node(false), s.node(false)}
-		watched := catalog.Prefix("schemas/")
-		if l >= level.Transcript {
-			watched = catalog.Prefix("quotas/unheard-of/") // a new kind of key in a known family needs no mention
+	const steps = 400
+	s, random := newScene(t), rand.New(rand.NewPCG(1, 2))
+	nodes := []*node{s.node(false), s.node(false), s.node(false), s.node(false)}
+	watched := catalog.Prefix("quotas/unheard-of/") // a new kind of key in a known family needs no mention
+	var stalled []func()
+	for step := range steps {
+		key := fmt.Sprint(watched.Start, random.IntN(30))
+		s.write(s.member, []catalog.Op{catalog.Put(key, value(step)), catalog.Delete(catalog.Key(key))}[random.IntN(2)])
+		id := lane.ID(random.IntN(3))
+		if random.IntN(2) == 0 {
+			s.append(s.member, id)
 		}
-		var stalled []func()
-		for step := range steps {
-			key := fmt.Sprint(watched.Start, random.IntN(30))
-			s.write(s.member, []catalog.Op{catalog.Put(key, value(step)), catalog.Delete(catalog.Key(key))}[random.IntN(2)])
-			id := lane.ID(random.IntN(3))
-			if random.IntN(2) == 0 {
-				s.append(s.member, id)
-			}
-			s.tick(5)
+		s.tick(5)
 
-			n := nodes[min(random.IntN(12), len(nodes)-1)]
-			switch random.IntN(10) {
-			case 0:
-				must(0, n.backUp(s.ctx, false))
-			case 1:
-				stored := must(n.readCursor(s.ctx))
-				if d := must(n.read(s.ctx, stored.cursor)); d.news {
-					stalled = append(stalled, func() {
-						must(0, n.storeDraft(s.ctx, d))
-						must(n.confirm(s.ctx, advance{next: d.next, replaces: stored.revision, stored: true}))
-					})
-				}
-				continue
-			case 2:
-				if len(stalled) > 0 {
-					stalled[0]()
-					stalled = stalled[1:]
-				}
+		n := nodes[min(random.IntN(12), len(nodes)-1)]
+		switch random.IntN(10) {
+		case 0:
+			must(0, n.backUp(s.ctx, false))
+		case 1:
+			stored := must(n.readCursor(s.ctx))
+			if d := must(n.read(s.ctx, stored.cursor)); d.news {
+				stalled = append(stalled, func() {
+					must(0, n.storeDraft(s.ctx, d))
+					must(n.confirm(s.ctx, advance{next: d.next, replaces: stored.revision, stored: true}))
+				})
 			}
-			must(0, n.Record(s.ctx))
-			found := s.find()
-			got, want := found.Root.In(watched), must(s.catalog.Read(s.ctx, catalog.Latest, watched)).Ranges[0]
-			if len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) || len(found.Damaged) > 0 {
-				t.Fatalf("level %d, step %d: found %v in place of %v; %v", l, step, got, want, found.Damaged)
-			}
-			if l >= level.Transcript && s.recorded(id) != s.heads[id] {
-				t.Fatalf("step %d: the bucket has %d of %d entries", step, s.recorded(id), s.heads[id])
+			continue
+		case 2:
+			if len(stalled) > 0 {
+				stalled[0]()
+				stalled = stalled[1:]
 			}
 		}
-		all := must(list(s.ctx, s.store))
-		if backups := slices.DeleteFunc(slices.Clone(all), func(s source) bool { return !s.isBackup() }); len(backups) != keptBackups || len(all) > 80 {
-			t.Errorf("level %d: %d images are kept, and %d are backups", l, len(all), len(backups))
+		must(0, n.Record(s.ctx))
+		found := s.find()
+		got, want := found.Root.In(watched), must(s.catalog.Read(s.ctx, catalog.Latest, watched)).Ranges[0]
+		if len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) || len(found.Damaged) > 0 {
+			t.Fatalf("step %d: found %v in place of %v; %v", step, got, want, found.Damaged)
+		}
+		if s.recorded(id) != s.heads[id] {
+			t.Fatalf("step %d: the bucket has %d of %d entries", step, s.recorded(id), s.heads[id])
 		}
 	}
-}
-
-func TestLevelOneGetsOnlyWhatItsProgramsUnderstand(t *testing.T) {
-	s := newScene(t, level.Oldest)
-	n := s.node(true)
-	s.append(s.member, 0)
-	s.write(s.member, catalog.Put("quotas/unheard-of/k", value(1)))
-	must(0, n.backUp(s.ctx, false))
-	must(0, n.Record(s.ctx))
-	for _, object := range s.store.Objects(Folder) {
-		data := must(s.store.Get(s.ctx, object.Name, objstore.Whole))
-		must(envelope.Format{Tag: "BK", Version: 1}.Open(data))
-		if im := must(Decode(data)); im.isRoot() && slices.ContainsFunc(im.Items, func(item catalog.Item) bool { return !within(rootRanges, item.Key) }) {
-			t.Errorf("%s has keys that older roots cannot complete", object.Name)
-		}
-	}
-	if found := s.find(); len(found.Root.In(catalog.Key("quotas/unheard-of/k"))) != 1 {
-		t.Error("a key that only the backup has is not found")
-	}
-
-	// The transcript begins with all that the roots left out.
-	s.append(s.member, 0)
-	must(0, s.member.RaiseLevel(s.ctx, level.Transcript))
-	if err := n.Record(s.ctx); err != nil {
-		must(0, n.Record(s.ctx)) // it has learnt of the level
-	}
-	if found := s.find(); found.Level != level.Transcript || s.recorded(0) != 2 {
-		t.Errorf("level %d, with %d entries", found.Level, s.recorded(0))
+	all := must(list(s.ctx, s.store))
+	if backups := slices.DeleteFunc(slices.Clone(all), func(s source) bool { return !s.isBackup() }); len(backups) != keptBackups || len(all) > 80 {
+		t.Errorf("%d images are kept, and %d are backups", len(all), len(backups))
 	}
 }
 
@@ -298,57 +265,53 @@ func (s *scene) wantAllSound() {
 
 // One bad byte in a topic's value was once copied into every image, and no restore worked.
 func TestAValueThatRotsIsNotCopiedAndItsSoundCopyIsKept(t *testing.T) {
-	for _, l := range []level.Level{level.Oldest, level.Newest} {
-		s := newScene(t, l)
-		n := s.node(true)
-		must(0, n.backUp(s.ctx, false))
+	s := newScene(t)
+	n := s.node(true)
+	must(0, n.backUp(s.ctx, false))
+	must(0, n.Record(s.ctx))
+	s.rot(topic.Key("t").Start, true)
+	for step := range 10 {
+		s.write(s.member, catalog.Put("schemas/k", value(step)))
 		must(0, n.Record(s.ctx))
-		s.rot(topic.Key("t").Start, true)
-		for step := range 10 {
-			s.write(s.member, catalog.Put("schemas/k", value(step)))
-			must(0, n.Record(s.ctx))
-			if err := n.backUp(s.ctx, false); !errors.Is(err, envelope.ErrCorrupt) || !strings.Contains(err.Error(), topic.Key("t").Start) {
-				t.Fatal(err)
-			} else {
-				must(0, n.handle(s.ctx, err))
-			}
+		if err := n.backUp(s.ctx, false); !errors.Is(err, envelope.ErrCorrupt) || !strings.Contains(err.Error(), topic.Key("t").Start) {
+			t.Fatal(err)
+		} else {
+			must(0, n.handle(s.ctx, err))
 		}
-		if _, _, err := Save(s.ctx, n.member, s.store); !errors.Is(err, envelope.ErrCorrupt) {
-			t.Error(err)
-		}
-		s.wantAllSound()
-		found := s.find()
-		if topics, _, err := found.Root.Tables(); err != nil || topics.ByName("t") == nil || !bytes.Equal(found.Root.In(catalog.Key("schemas/k"))[0].Value, value(9)) {
-			t.Errorf("level %d: %v", l, err)
-		}
-		if testutil.ToFloat64(n.damaged) == 0 {
-			t.Error("nothing is alerted")
-		}
+	}
+	if _, _, err := Save(s.ctx, n.member, s.store); !errors.Is(err, envelope.ErrCorrupt) {
+		t.Error(err)
+	}
+	s.wantAllSound()
+	found := s.find()
+	if topics, _, err := found.Root.Tables(); err != nil || topics.ByName("t") == nil || !bytes.Equal(found.Root.In(catalog.Key("schemas/k"))[0].Value, value(9)) {
+		t.Errorf("%v", err)
+	}
+	if testutil.ToFloat64(n.damaged) == 0 {
+		t.Error("nothing is alerted")
 	}
 }
 
 func TestImagesGoOnWhileNoBackupCanBeTaken(t *testing.T) {
-	for _, l := range []level.Level{level.Oldest, level.Newest} {
-		s := newScene(t, l)
-		file := must(Take(s.ctx, s.catalog))
-		must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "late", Partitions: 1}))
-		must(s.catalog.Commit(s.ctx, catalog.Txn{Parts: []catalog.Part{lane.ID(0).Append(0, [][]byte{[]byte("damaged")})}}))
+	s := newScene(t)
+	file := must(Take(s.ctx, s.catalog))
+	must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "late", Partitions: 1}))
+	must(s.catalog.Commit(s.ctx, catalog.Txn{Parts: []catalog.Part{lane.ID(0).Append(0, [][]byte{[]byte("damaged")})}}))
 
-		n := s.node(true)
-		if err := n.backUp(s.ctx, false); !errors.Is(err, envelope.ErrCorrupt) {
-			t.Fatalf("level %d: a backup with a damaged entry: %v", l, err)
-		}
-		must(0, n.Record(s.ctx))
-		found := must(Find(s.ctx, s.store, s.member.Identity().ID, file))
-		if topics, _, err := found.Root.Tables(); err != nil || len(topics.All()) != 2 {
-			t.Errorf("level %d: %v, %v", l, topics, err)
-		}
+	n := s.node(true)
+	if err := n.backUp(s.ctx, false); !errors.Is(err, envelope.ErrCorrupt) {
+		t.Fatalf("a backup with a damaged entry: %v", err)
+	}
+	must(0, n.Record(s.ctx))
+	found := must(Find(s.ctx, s.store, s.member.Identity().ID, file))
+	if topics, _, err := found.Root.Tables(); err != nil || len(topics.All()) != 2 {
+		t.Errorf("%v, %v", topics, err)
 	}
 }
 
 func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(true)
 		s.run(n)
 		await := func(id lane.ID) error {
@@ -400,9 +363,9 @@ func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 
 // acknowledgedBesideDamage returns the topics whose events would be, of one that is older than
 // a damaged value, the one whose value that is, and one that is newer.
-func acknowledgedBesideDamage(t *testing.T, l level.Level) (acknowledged []string) {
+func acknowledgedBesideDamage(t *testing.T) (acknowledged []string) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, l)
+		s := newScene(t)
 		n := s.node(true)
 		s.run(n)
 		must(0, n.Record(s.ctx))
@@ -426,17 +389,15 @@ func acknowledgedBesideDamage(t *testing.T, l level.Level) (acknowledged []strin
 }
 
 func TestEventsAreAcknowledgedBesideADamagedValueOnlyIfARestoreWouldKeepTheirTopic(t *testing.T) {
-	for l, want := range map[level.Level][]string{level.Transcript: {"t"}, level.CarryOver: {"t", "later"}} {
-		if got := acknowledgedBesideDamage(t, l); !slices.Equal(got, want) {
-			t.Errorf("level %d: %v", l, got)
-		}
+	if got := acknowledgedBesideDamage(t); !slices.Equal(got, []string{"t", "later"}) {
+		t.Error(got)
 	}
 }
 
 // A restore can carry topics over only if it has a whole image to go back to.
 func TestNothingIsConfirmedWhileEveryImageLacksAValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.CarryOver)
+		s := newScene(t)
 		s.write(s.member, catalog.Put("access/user/u", value(1)))
 		s.rot("access/user/u", true)
 		n := s.node(true)
@@ -462,7 +423,7 @@ func TestNothingIsConfirmedWhileEveryImageLacksAValue(t *testing.T) {
 
 func TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.CarryOver)
+		s := newScene(t)
 		s.write(s.member, catalog.Put("access/user/u", value(1)))
 		s.rot("access/user/u", true)
 		n := s.node(true)
@@ -477,9 +438,9 @@ func TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell(t *test
 	})
 }
 
-// upgradeBesideDamage raises a cluster from level 1 while a user's value is damaged, and returns
+// beginAfreshBesideDamage loses the cursor while a user's value is damaged, and returns
 // why an event is not acknowledged then. The first of values is recorded, and the last is the damaged one.
-func upgradeBesideDamage(s *scene, values ...int) error {
+func beginAfreshBesideDamage(s *scene, values ...int) error {
 	n := s.node(true)
 	for i, v := range values {
 		s.write(s.member, catalog.Put("access/user/u", value(v)))
@@ -488,8 +449,7 @@ func upgradeBesideDamage(s *scene, values ...int) error {
 		}
 	}
 	s.rot("access/user/u", true)
-	must(0, s.member.RaiseLevel(s.ctx, level.Newest))
-	must(0, n.member.Sync(s.ctx))
+	s.write(s.member, catalog.Delete(catalog.Key(cursorKey)))
 	s.run(n)
 	s.append(n.member, 0)
 
@@ -500,8 +460,8 @@ func upgradeBesideDamage(s *scene, values ...int) error {
 
 func TestAValueThatOlderImagesHaveStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Oldest)
-		if err := upgradeBesideDamage(s, 1); err != nil {
+		s := newScene(t)
+		if err := beginAfreshBesideDamage(s, 1); err != nil {
 			t.Fatal(err)
 		}
 		found := s.find()
@@ -516,7 +476,7 @@ func TestAValueThatOlderImagesHaveStopsNoTopicWhenTheTranscriptBeginsAfresh(t *t
 
 func TestAValueThatABackupHasStopsNoTopicWhenTheCursorIsDamagedToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		s.write(s.member, catalog.Put("access/user/u", value(1)))
 		n := s.node(true)
 		must(0, n.backUp(s.ctx, false))
@@ -528,8 +488,8 @@ func TestAValueThatABackupHasStopsNoTopicWhenTheCursorIsDamagedToo(t *testing.T)
 
 func TestAnEarlierValueDoesNotPassForADamagedOneWhenTheTranscriptBeginsAfresh(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Oldest)
-		_ = upgradeBesideDamage(s, 1, 2) // whether events wait is the next test's matter
+		s := newScene(t)
+		_ = beginAfreshBesideDamage(s, 1, 2) // whether events wait is the next test's matter
 		if err := s.node(false).Record(s.ctx); !errors.Is(err, envelope.ErrCorrupt) {
 			t.Errorf("the value counts as backed up: %v", err)
 		}
@@ -539,8 +499,8 @@ func TestAnEarlierValueDoesNotPassForADamagedOneWhenTheTranscriptBeginsAfresh(t 
 func TestAValueThatNoImageHasStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testing.T) {
 	var verdict error
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Oldest)
-		verdict = upgradeBesideDamage(s, 1, 2)
+		s := newScene(t)
+		verdict = beginAfreshBesideDamage(s, 1, 2)
 		s.find()
 	})
 	knownbug.Shows(t, verdict)
@@ -548,7 +508,7 @@ func TestAValueThatNoImageHasStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testin
 
 func TestADamagedRootIsOwedThoughItHoldsUpNoChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(true)
 		s.run(n)
 		must(0, n.Record(s.ctx))
@@ -568,13 +528,8 @@ func TestADamagedRootIsOwedThoughItHoldsUpNoChange(t *testing.T) {
 }
 
 func TestAWaitForSomeKeysEndsOnceTheyAreSoundEvenIfItIsLate(t *testing.T) {
-	waitForSomeKeys(t, level.Transcript) // whose hints do not say what is owed
-	waitForSomeKeys(t, level.Newest)
-}
-
-func waitForSomeKeys(t *testing.T, l level.Level) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, l)
+		s := newScene(t)
 		n, idle := s.node(true), s.node(false)
 		s.run(n)
 		s.run(idle)
@@ -603,7 +558,7 @@ func waitForSomeKeys(t *testing.T, l level.Level) {
 
 func TestAWaitBehindTheHintsEndsThoughTheCursorIsLostAndNothingIsWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Transcript)
+		s := newScene(t)
 		waiter, holder := s.node(false), s.node(true)
 		s.run(waiter)
 		time.Sleep(time.Second)
@@ -627,7 +582,7 @@ func TestAWaitBehindTheHintsEndsThoughTheCursorIsLostAndNothingIsWritten(t *test
 // A cursor of level 2 comes with no hint that it owes anything.
 func TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Transcript)
+		s := newScene(t)
 		n, idle := s.node(true), s.node(false)
 		must(0, n.Record(s.ctx))
 		root := index.RootKey(topic.ID{1})
@@ -637,8 +592,7 @@ func TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket(t *testing.T) {
 		if stored := must(n.step(s.ctx)); !slices.Contains(stored.owed, root) {
 			t.Fatalf("%v are owed", stored.owed)
 		}
-		must(0, s.member.RaiseLevel(s.ctx, level.OwingHint))
-		must(0, idle.member.Sync(s.ctx))
+		s.makeCursorOfLevelTwo()
 		must(0, idle.turn.mirror.Sync(s.ctx))
 
 		if idle.Holds(written, tableKeys.Contains) {
@@ -647,19 +601,10 @@ func TestAValueThatIsOwedAtAnUpgradeIsNotTakenToBeInTheBucket(t *testing.T) {
 	})
 }
 
-// The restore of that level's release would lose them.
-func TestAtLevelTwoEventsOfANewTopicAreAcknowledgedBesideADamagedValue(t *testing.T) {
-	var verdict error
-	if !slices.Contains(acknowledgedBesideDamage(t, level.Transcript), "later") {
-		verdict = errors.New("they wait until the value is mended")
-	}
-	knownbug.Shows(t, verdict)
-}
-
 func TestAnIdleClusterWritesNothingAndKeepsOnlyItsBackups(t *testing.T) {
 	for _, compactor := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t, level.Newest)
+			s := newScene(t)
 			broker, other := s.node(false), s.node(compactor)
 			s.run(broker)
 			s.run(other)
@@ -693,7 +638,7 @@ func TestAnIdleClusterWritesNothingAndKeepsOnlyItsBackups(t *testing.T) {
 // Without compactors the horizon stands still. A restore must then still know which of
 // the old segments were committed.
 func TestEntriesAreKeptUntilTheHorizonHasPassedTheirSegments(t *testing.T) {
-	s := newScene(t, level.Newest)
+	s := newScene(t)
 	n := s.node(true)
 	s.append(s.member, 0)
 	must(0, n.Record(s.ctx))
@@ -712,7 +657,7 @@ func TestEntriesAreKeptUntilTheHorizonHasPassedTheirSegments(t *testing.T) {
 
 func TestTheTranscriptIsNeverASecondBehindWhateverBecomesOfTheHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		compactor, writer, bystander := s.node(true), s.node(false), s.node(false)
 		for _, n := range []*node{compactor, writer, bystander} {
 			n.store.SetFaults(objstore.Faults{MinDelay: 80 * time.Millisecond, MaxDelay: 160 * time.Millisecond})
@@ -751,7 +696,7 @@ func TestTheTranscriptIsNeverASecondBehindWhateverBecomesOfTheHolder(t *testing.
 
 func TestANodeThatStopsOrStartsRecordsWhatIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		first := s.node(false)
 		stop := s.run(first)
 		time.Sleep(time.Second + transcriptEvery/2)
@@ -769,7 +714,7 @@ func TestANodeThatStopsOrStartsRecordsWhatIsLeft(t *testing.T) {
 
 // Marks are rarer than Images, and a neighbour in the same etcd raises its revision.
 func TestANodeDoesNotStartOnACatalogThatIsOlderThanTheTranscript(t *testing.T) {
-	s := newScene(t, level.Newest)
+	s := newScene(t)
 	n := s.node(false)
 	must(0, n.Record(s.ctx))
 	old := catalogtest.Copy(t, s.catalog)
@@ -787,7 +732,7 @@ func TestANodeDoesNotStartOnACatalogThatIsOlderThanTheTranscript(t *testing.T) {
 }
 
 func TestTheCursorForgetsALaneThatIsDropped(t *testing.T) {
-	s := newScene(t, level.Newest)
+	s := newScene(t)
 	s.append(s.member, 0)
 	s.append(s.member, 1)
 	must(0, s.node(false).Record(s.ctx))
@@ -802,7 +747,7 @@ func TestTheCursorForgetsALaneThatIsDropped(t *testing.T) {
 
 func TestABacklogOfManyLanesIsReadInPages(t *testing.T) {
 	const lanes = maxParallelPages*catalog.MaxOps + 10
-	s := newScene(t, level.Newest)
+	s := newScene(t)
 	n := s.node(false)
 	for _, longest := range []lane.ID{3, lanes - 3} { // the second time, the lanes are known
 		for id := range lane.ID(lanes) {
@@ -821,7 +766,7 @@ func TestABacklogOfManyLanesIsReadInPages(t *testing.T) {
 // Such a key seems to be as old as the one that it was, and no image has its value.
 func TestAKeyWhoseNameRotsCostsOnlyTheImagesThatListIt(t *testing.T) {
 	for _, key := range []string{topic.Key("t").Start, cluster.IdentityKey} {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(true)
 		for step := range 5 {
 			s.write(s.member, catalog.Put("schemas/k", value(step)))
@@ -842,7 +787,7 @@ func TestAKeyWhoseNameRotsCostsOnlyTheImagesThatListIt(t *testing.T) {
 // While one node waits for its PUT another takes the turn, so none fails twice in a row.
 func TestATranscriptThatTimesOutIsLoggedOnlyIfThatGoesOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Transcript)
+		s := newScene(t)
 		var timeouts atomic.Int32
 		var warnings lineCounter
 		nodes := []*node{s.node(false), s.node(false)}
@@ -883,4 +828,11 @@ type lineCounter struct{ atomic.Int32 }
 func (c *lineCounter) Write(line []byte) (int, error) {
 	c.Add(1)
 	return len(line), nil
+}
+
+// makeCursorOfLevelTwo leaves the transcript's keys as an upgrade from that level finds them.
+func (s *scene) makeCursorOfLevelTwo() {
+	older := must(decodeCursor(must(catalog.Get(s.ctx, s.catalog, cursorKey)).Value))
+	older.level = 2
+	s.write(s.member, catalog.Put(cursorKey, older.encode()), catalog.Delete(catalog.Key(owingKey)))
 }

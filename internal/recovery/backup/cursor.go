@@ -51,7 +51,7 @@ func holdsBackRestore(key string) bool { return !groupstore.Keys.Contains(key) }
 // over the later ones whose own values it has. It still takes every entry of all those.
 func (c *cursor) has(id lane.ID, position lane.Position, change topic.Change) bool {
 	isOwed := slices.ContainsFunc(c.owed, topic.Key(change.Name).Contains)
-	isCarriedOver := c.level >= level.CarryOver && c.canGoBack() && change.Revision <= c.through && !isOwed
+	isCarriedOver := c.canGoBack() && change.Revision <= c.through && !isOwed
 	return c.lanes[id] >= position && (change.Revision <= c.sound || isCarriedOver)
 }
 

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -31,7 +30,7 @@ func TestANodeThatWasAwayDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := newScene(t, level.Newest)
+				s := newScene(t)
 				awake := s.node(false)
 				must(0, awake.Record(s.ctx))
 				address := &swappable{s.catalog}
@@ -72,32 +71,28 @@ func (s *scene) returnToAnOldCatalog() *cluster.Cluster {
 }
 
 func TestANodeThatWasAwayGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) {
-	for _, l := range []level.Level{level.Stamps, level.Newest} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t, l)
-			if err := s.commitObject(s.returnToAnOldCatalog()); !errors.Is(err, cluster.ErrMismatch) {
-				t.Errorf("level %d: its commit got %v", l, err)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		if err := s.commitObject(s.returnToAnOldCatalog()); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("its commit got %v", err)
+		}
+	})
 }
 
 func TestANodeThatWasAwayTellsNoConsumerOfACatalogThatWasPutBack(t *testing.T) {
-	for _, l := range []level.Level{level.Stamps, level.Newest} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t, l)
-			reader := s.returnToAnOldCatalog().CheckedCatalog()
-			var reads sync.WaitGroup
-			for range 4 {
-				reads.Go(func() {
-					if _, err := reader.Read(s.ctx, catalog.Latest, entryKeys); !errors.Is(err, cluster.ErrMismatch) {
-						t.Errorf("level %d: its read got %v", l, err)
-					}
-				})
-			}
-			reads.Wait()
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		reader := s.returnToAnOldCatalog().CheckedCatalog()
+		var reads sync.WaitGroup
+		for range 4 {
+			reads.Go(func() {
+				if _, err := reader.Read(s.ctx, catalog.Latest, entryKeys); !errors.Is(err, cluster.ErrMismatch) {
+					t.Errorf("its read got %v", err)
+				}
+			})
+		}
+		reads.Wait()
+	})
 }
 
 // unlisting is a store whose listings can be made to hang.
@@ -120,7 +115,7 @@ func (s *unlisting) List(ctx context.Context, prefix string) iter.Seq2[objstore.
 
 func TestListingsThatHangCostReadsOneSecondForEachAbsence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		store := &unlisting{Store: s.store}
 		reader := must(s.startOn(s.catalog, store)).cfg.Cluster.CheckedCatalog()
 		store.hangs.Store(true)
@@ -146,7 +141,7 @@ func TestListingsThatHangCostReadsOneSecondForEachAbsence(t *testing.T) {
 // Groups, topics and schemas are not read through CheckedCatalog.
 func TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		var verdict error
 		if view, err := s.returnToAnOldCatalog().Catalog().Read(s.ctx, catalog.Latest, entryKeys); err == nil && len(view.Ranges[0]) == 0 {
 			verdict = errors.New("it finds a lane without its acknowledged event")
@@ -176,7 +171,7 @@ func (s *shortOnce) List(ctx context.Context, prefix string) iter.Seq2[objstore.
 
 func TestOneShortListingStopsNoNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(false)
 		must(0, n.Record(s.ctx))
 		s.append(s.member, 0) // its segment is not in the bucket, as if folded and swept
@@ -197,7 +192,7 @@ func TestOneShortListingStopsNoNode(t *testing.T) {
 func TestOneShortListingDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 	for which := range int64(4) {
 		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t, level.Newest)
+			s := newScene(t)
 			awake := s.node(false)
 			must(0, awake.Record(s.ctx))
 			address, store := &swappable{s.catalog}, &shortOnce{Store: s.store, after: 1}
@@ -241,7 +236,7 @@ func (h hiding) List(ctx context.Context, prefix string) iter.Seq2[objstore.Obje
 
 func TestImagesThatAreHiddenAtAStartDoNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(false)
 		must(0, n.Record(s.ctx))
 		old := catalogtest.Copy(t, s.catalog)
@@ -279,7 +274,7 @@ func startAndRecord(s *scene, store objstore.Store) error {
 
 func TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(false)
 		must(0, n.Record(s.ctx))
 		s.append(s.member, 0)
@@ -311,7 +306,7 @@ func (p *pausing) Commit(ctx context.Context, txn catalog.Txn) (catalog.Result, 
 
 func TestANodeThatIsPausedAsItStampsDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		awake := s.node(false)
 		must(0, awake.Record(s.ctx))
 		address := &pausing{swappable: swappable{s.catalog}}
@@ -353,7 +348,7 @@ func TestANodeStartsOnABucketThatHasLostItsNewestMarkOrImage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := newScene(t, level.Newest)
+				s := newScene(t)
 				n := s.node(false)
 				must(0, n.Record(s.ctx))
 				s.append(s.member, 0) // its segment is not in the bucket
@@ -422,7 +417,7 @@ func TestANodeThatTriesToStampWhileItIsCutOffChecksOnceItIsBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := newScene(t, level.Newest)
+				s := newScene(t)
 				awake := s.node(false)
 				must(0, awake.Record(s.ctx))
 				wall := &firewall{swappable: swappable{s.catalog}}
@@ -444,45 +439,27 @@ func TestANodeThatTriesToStampWhileItIsCutOffChecksOnceItIsBack(t *testing.T) {
 	}
 }
 
-func TestAtLevelOneACatalogThatWasPutBackIsRefused(t *testing.T) {
+func TestAChangeIsAwaitedThoughAnotherNodeMadeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Oldest)
+		s := newScene(t)
 		n := s.node(false)
-		must(0, n.Record(s.ctx))
-		old := catalogtest.Copy(t, s.catalog)
-		s.append(s.member, 0) // at this level, that is all that an acknowledgement waits for
+		defer s.run(n)()
+		time.Sleep(time.Minute)
+		must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "new", Partitions: 1}))
+		must(topic.Open(s.ctx, n.member.Catalog(), n.member, quiet))
 
-		var verdict error
-		if _, err := Visit(s.ctx, old, s.store); err == nil {
-			verdict = errors.New("a catalog without the acknowledged event passes for the newest")
+		must(0, n.AwaitSeen(s.ctx))
+		topics, _, err := must(Find(s.ctx, s.store, s.member.Identity().ID)).Root.Tables()
+		if must(topics, err).ByName("new") == nil {
+			t.Error("a restore would lose the topic")
 		}
-		knownbug.Shows(t, verdict)
 	})
-}
-
-func TestAChangeIsAwaitedAtEveryLevelThoughAnotherNodeMadeIt(t *testing.T) {
-	for _, l := range []level.Level{level.Oldest, level.Newest} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t, l)
-			n := s.node(false)
-			defer s.run(n)()
-			time.Sleep(time.Minute)
-			must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "new", Partitions: 1}))
-			must(topic.Open(s.ctx, n.member.Catalog(), n.member, quiet))
-
-			must(0, n.AwaitSeen(s.ctx))
-			topics, _, err := must(Find(s.ctx, s.store, s.member.Identity().ID)).Root.Tables()
-			if must(topics, err).ByName("new") == nil {
-				t.Errorf("level %d: a restore would lose the topic", l)
-			}
-		})
-	}
 }
 
 // The catalog is then as the cursor last saw it, but a restore goes by the backup.
 func TestTheDeletionOfAGroupThatOnlyABackupHasSeenIsRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(false)
 		must(0, n.Record(s.ctx))
 		send := func(write groupstore.Write) (catalog.Revision, error) {

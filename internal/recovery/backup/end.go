@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -62,7 +61,7 @@ func (b *bucketCheck) verifyEnd(ctx context.Context) error {
 // storeEnd is for a node whose bucket has passed. If it fails, the next to start tries again.
 func (b *bucketCheck) storeEnd(ctx context.Context) {
 	// Without stamps no copy takes a bucket's place, and while a restore waits nothing is written.
-	if b.hasEnd.Load() || b.cluster.Level() < level.Stamps || b.cluster.ReadOnly() {
+	if b.hasEnd.Load() || b.cluster.ReadOnly() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, endPatience)

@@ -2,8 +2,7 @@
 //
 // A backup has all that a restore can use, but is soon out of date. So backups
 // are followed by the transcript: up to ten times a second, an Image of what has
-// changed. At format level 1 recovery roots take its place, which come once a
-// second and have neither entries nor groups.
+// changed.
 //
 // Invariants:
 //
@@ -81,19 +80,13 @@ type Image struct {
 // IsBackup tells a backup from the other kinds.
 func (im *Image) IsBackup() bool { return im.Since == 0 }
 
-// isRoot reports whether the Image has only rootRanges.
-func (im *Image) isRoot() bool { return !im.IsBackup() && im.Level < level.Transcript }
-
 // isWhole reports whether the Image needs no older one.
 func (im *Image) isWhole() bool { return im.Since <= emptyCatalog }
 
 // kind is what object names and metrics call the Image.
 func (im *Image) kind() string {
-	switch {
-	case im.IsBackup():
+	if im.IsBackup() {
 		return backupKind
-	case im.isRoot():
-		return rootKind
 	}
 	return transcriptKind
 }
@@ -111,7 +104,7 @@ func (im *Image) Encode() []byte {
 	// Even a backup that needs nothing new is of version 2 from that level on. A
 	// program of level 1 must refuse it, or it would restore what it cannot read.
 	format := imageFormat.At(1)
-	if im.Level >= level.Transcript {
+	if im.Level >= firstWithTranscript {
 		format = imageFormat.At(2)
 		b = envelope.AppendSection(b, levelSection, binary.AppendUvarint(nil, uint64(im.Level)))
 		b = envelope.AppendSection(b, logSection, appendItems(binary.AppendUvarint(nil, uint64(im.Follows)), im.Log, 0))
@@ -213,7 +206,7 @@ func decodePayload(payload []byte, version byte) (*Image, error) {
 			im.parts = readParts(section)
 		}
 	}
-	if im.Level < level.Transcript || (version == 3) != (im.parts.count > 0) {
+	if im.Level < firstWithTranscript || (version == 3) != (im.parts.count > 0) {
 		r.Fail()
 	}
 	return im, r.Close()

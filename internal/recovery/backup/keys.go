@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -82,36 +81,16 @@ var (
 	// listedRanges are the keys that the transcript names in every Image. Those of
 	// logs are too many for that, and never change, so it has each only when it is new.
 	listedRanges = without(recorded, append([]catalog.Range{entryKeys, groupstore.LogKeys}, unrecorded...))
-	// rootRanges are the keys of a recovery root. Programs of level 1 depend on them.
-	rootRanges = without([]catalog.Range{
-		access.Keys, cluster.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys, tableKeys, topic.Keys,
-	}, unrecorded)
+	// imageRanges are all the keys that an Image lists.
+	imageRanges = slices.Concat(listedRanges, checkup.DrainKeys)
+	// newsRanges are the keys whose change calls for an Image. The fence moves every
+	// second, also in an idle cluster, and an older one is good enough for a restore.
+	newsRanges = append(without(imageRanges, keysOf(cluster.GenerationKeys)), entryKeys)
 )
 
 // isDrain reports whether a key says that a node is drained. It has no value, so an Image
-// that lists it needs no older one for it, even if the drain is older than level.DrainsInImages.
+// that lists it needs no older one for it.
 func isDrain(key string) bool { return within(checkup.DrainKeys, key) }
-
-// listedAt returns the keys that are listed between backups.
-func listedAt(l level.Level) []catalog.Range {
-	switch {
-	case l < level.Transcript:
-		return rootRanges
-	case l < level.DrainsInImages:
-		return listedRanges
-	}
-	return slices.Concat(listedRanges, checkup.DrainKeys)
-}
-
-// newsAt returns the keys whose change calls for an Image. The fence moves every
-// second, also in an idle cluster, and an older one is good enough for a restore.
-func newsAt(l level.Level) []catalog.Range {
-	news := without(listedAt(l), keysOf(cluster.GenerationKeys))
-	if l >= level.Transcript {
-		news = append(news, entryKeys)
-	}
-	return news
-}
 
 // without returns what is left of ranges, which are in order and are not single keys.
 func without(ranges, cuts []catalog.Range) (left []catalog.Range) {

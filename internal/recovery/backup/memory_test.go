@@ -16,10 +16,8 @@ import (
 const largeCatalogBytes = 32 << 20
 
 // largeScene has values that do not compress.
-func largeScene(t *testing.T) *scene { return largeSceneAt(t, level.Newest) }
-
-func largeSceneAt(t *testing.T, l level.Level) *scene {
-	s, value := newScene(t, l), make([]byte, 256<<10)
+func largeScene(t *testing.T) *scene {
+	s, value := newScene(t), make([]byte, 256<<10)
 	for i := range largeCatalogBytes / len(value) {
 		rand.Read(value)
 		s.write(s.member, catalog.Put(fmt.Sprint("schemas/", i), envelope.Format{Tag: "XX", Version: 1}.Seal(value)))
@@ -47,12 +45,8 @@ func TestABackupNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
 	}
 }
 
-func TestBeforeLevelThreeABackupNeedsLessMemoryThanTheCatalogHasBytes(t *testing.T) {
-	knownbug.Shows(t, backUpInPieces(largeSceneAt(t, level.BackupsInParts-1)))
-}
-
 func TestAnUpgradeDoesNotMakeTheTranscriptCopyTheWholeCatalog(t *testing.T) {
-	s := largeSceneAt(t, level.Transcript)
+	s := largeScene(t)
 	n := s.node(false)
 	for i := range 3 {
 		s.append(s.member, 0)
@@ -62,8 +56,7 @@ func TestAnUpgradeDoesNotMakeTheTranscriptCopyTheWholeCatalog(t *testing.T) {
 	before := s.store.Objects(Folder)
 
 	s.append(s.member, 0)
-	must(0, s.member.RaiseLevel(s.ctx, level.Newest))
-	must(0, n.member.Sync(s.ctx))
+	s.makeCursorOfLevelTwo()
 	must(0, n.Record(s.ctx))
 	for _, object := range s.store.Objects(Folder) {
 		if object.Size >= largeCatalogBytes && !slices.Contains(before, object) {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -23,7 +22,7 @@ func (s *scene) keepAppending(through *node, span time.Duration) {
 func TestAnImageIsWrittenWhileTheOneBeforeIsConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const request, span = 200 * time.Millisecond, 20 * time.Second
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(true)
 		n.store.SetFaults(objstore.Faults{MinDelay: request, MaxDelay: request})
 		s.run(n)
@@ -44,7 +43,7 @@ func TestAnImageIsWrittenWhileTheOneBeforeIsConfirmed(t *testing.T) {
 // An Image that was written meanwhile must not vouch for the one before, whose confirmation has failed.
 func TestNoEntryIsVouchedForWhileNoImageCanBeConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		n := s.node(true)
 		var blind atomic.Bool
 		n.store.SetHook(func(_ context.Context, c objstore.Call, do func() error) error {
@@ -80,7 +79,7 @@ func TestNoEntryIsVouchedForWhileNoImageCanBeConfirmed(t *testing.T) {
 
 // Otherwise a new holder would get nowhere for so long that it lost the turn again.
 func TestNoImageIsBuiltOnOneWhoseConfirmationHasLost(t *testing.T) {
-	s := newScene(t, level.Newest)
+	s := newScene(t)
 	former, n := s.node(false), s.node(true)
 	s.append(former.member, 0)
 	last := must(former.write(s.ctx, nil))

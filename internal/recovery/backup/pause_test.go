@@ -10,12 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A stepped is a node's catalog and bucket. It calls step before and after each read,
@@ -79,12 +77,12 @@ var stampers = map[string]func(context.Context, catalog.Catalog, objstore.Store)
 
 // pauseAtEveryStep plays a stamper once for each of its steps, with a pause at that one. The
 // catalog is copied a few steps before the pause, or at it, and is put back during it.
-func pauseAtEveryStep(t *testing.T, l level.Level) (coverUps error) {
+func pauseAtEveryStep(t *testing.T) (coverUps error) {
 	for name, stamper := range stampers {
 		for _, copiedBefore := range []int{0, 4} {
 			for pauseAt, paused := copiedBefore, true; paused; pauseAt++ {
 				synctest.Test(t, func(t *testing.T) {
-					s := newScene(t, l)
+					s := newScene(t)
 					// Without a first mark nobody knocks, which would be a hundred more steps.
 					awake := NewRecorder(Config{Catalog: s.member.Catalog(), Store: s.store, Cluster: s.member, Logger: quiet})
 					must(0, awake.Record(s.ctx))
@@ -127,19 +125,14 @@ func pauseAtEveryStep(t *testing.T, l level.Level) (coverUps error) {
 }
 
 func TestNoPauseCoversUpACatalogThatWasPutBack(t *testing.T) {
-	if err := pauseAtEveryStep(t, level.Newest); err != nil {
+	if err := pauseAtEveryStep(t); err != nil {
 		t.Error(err)
 	}
 }
 
-// Nodes of that level's release confirm no stamps, so a stamp must count by itself.
-func TestAtLevelTwoNoPauseCoversUpACatalogThatWasPutBack(t *testing.T) {
-	knownbug.Shows(t, pauseAtEveryStep(t, level.Stamps))
-}
-
 func TestNodesThatStampAtOnceAllGetThroughAndStopNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		var nodes sync.WaitGroup
 		for i := range 8 {
 			delay := time.Duration(1+i*i) * time.Millisecond

@@ -17,7 +17,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -92,13 +91,8 @@ func NewRecorder(cfg Config) *Recorder {
 
 	verifyAfterAbsences(cfg.Cluster, cfg.Store)
 
-	rootNews, transcriptNews := newsAt(level.Oldest), newsAt(level.Newest)
 	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
-		news := transcriptNews
-		if cfg.Cluster.Level() < level.Transcript {
-			news = rootNews
-		}
-		if txn.Revised(result) && slices.ContainsFunc(news, txn.Writes) {
+		if txn.Revised(result) && slices.ContainsFunc(newsRanges, txn.Writes) {
 			r.turn.want(result.Revision)
 		}
 	})
@@ -198,7 +192,7 @@ func (r *Recorder) transcribe(ctx context.Context) error {
 
 // takeTurn does whatever is next, and waits until there may be more to do.
 func (r *Recorder) takeTurn(ctx context.Context) (err error) {
-	began, pause := time.Now(), period(r.cfg.Cluster.Level())
+	began, pause := time.Now(), transcriptEvery
 	held, _ := r.turn.held()
 	if !held && r.confirming != nil {
 		_, err := r.awaitConfirmation()
@@ -214,12 +208,10 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	}
 	dueIn, due := r.turn.dueIn(preferred)
 	switch {
-	case held && r.cfg.Cluster.Level() >= level.Transcript:
+	case held:
 		if err = r.stepAhead(ctx); err == nil {
 			pause = minImageGap
 		}
-	case held:
-		_, err = r.step(ctx)
 	case due && dueIn <= 0:
 		claim, cancel := context.WithTimeout(ctx, claimTimeout)
 		defer cancel()
@@ -232,7 +224,7 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	default:
 		select {
 		case <-r.turn.wake:
-		case <-time.After(rootEvery): // to ask Preferred again
+		case <-time.After(askPreferredEvery): // to ask Preferred again
 		case <-ctx.Done():
 		}
 		return nil
@@ -335,7 +327,7 @@ func (r *Recorder) write(ctx context.Context, unconfirmed *advance) (advance, er
 	}
 	after := stored.cursor
 	// A new holder's first advance often loses to the last of the holder before. To build on it would waste a second one.
-	overlaps := unconfirmed != nil && unconfirmed.replaces == stored.revision && unconfirmed.next.level == after.level
+	overlaps := unconfirmed != nil && unconfirmed.replaces == stored.revision
 	if overlaps {
 		after = unconfirmed.next
 	}
@@ -369,14 +361,14 @@ func (r *Recorder) confirm(ctx context.Context, a advance) (catalog.Revision, er
 	// A restore marks the bucket and then looks for Images. This node has stored an Image
 	// and now looks for that mark. One of them must see the other, so the cursor never
 	// vouches for an Image that a restore has missed, however long anybody was paused.
-	if a.stored && a.next.level >= level.Transcript {
+	if a.stored {
 		if err := r.cfg.Cluster.Verify(objstore.Urgent(ctx)); err != nil {
 			return 0, err
 		}
 	}
 	through := throughFormat.Marshal(a.next.through)
 	puts := []catalog.Op{catalog.Put(cursorKey, a.next.encode()), catalog.Put(throughKey, through)}
-	if len(a.next.owed) > 0 && a.next.level >= level.OwingHint {
+	if len(a.next.owed) > 0 {
 		puts = slices.Insert(puts, 0, catalog.Put(owingKey, through)) // so that no watcher sees it later
 	}
 	result, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
@@ -402,9 +394,7 @@ func (r *Recorder) read(ctx context.Context, after cursor) (_ *draft, err error)
 			return nil, err
 		}
 	}
-	if err := d.take(ctx); errors.Is(err, catalog.ErrConflict) {
-		return nil, errors.Join(err, r.cfg.Cluster.Sync(ctx))
-	} else if err != nil {
+	if err := d.take(ctx); err != nil {
 		return nil, err
 	}
 	if after.through == emptyCatalog {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -44,7 +43,7 @@ func (r *Recorder) keepMarks(ctx context.Context) error {
 	for backoff.Sleep(ctx, markEvery) == nil {
 		held, _ := r.turn.held()
 		through := r.turn.current().through
-		if !held || through == marked || r.cfg.Cluster.Level() < level.Stamps {
+		if !held || through == marked {
 			continue
 		}
 		marking, cancel := context.WithTimeout(ctx, stepTimeout)
@@ -119,7 +118,7 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 	var needed bool
 	switch now {
 	case inPassing:
-		needed = sinceBackup > 2*int(r.cfg.BackupEvery/period(r.cfg.Cluster.Level()))
+		needed = sinceBackup > 2*int(r.cfg.BackupEvery/transcriptEvery)
 	case onSchedule:
 		needed = upToDate == 0 || leftOver
 	case whenQuiet:
@@ -134,7 +133,7 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 	lean := slices.ContainsFunc(backups[:min(len(backups), keptBackups-1)], func(s source) bool {
 		return !s.isLean() && s.epoch == r.cfg.Cluster.Identity().Epoch && s.revision >= through
 	})
-	return true, r.backUp(ctx, lean && r.cfg.Cluster.Level() >= level.Transcript)
+	return true, r.backUp(ctx, lean)
 }
 
 // backUp stores a backup, and deletes what that makes needless. If a value is damaged
@@ -142,12 +141,10 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	w := &partWriter{catalog: r.cfg.Catalog, store: r.cfg.Store}
 	defer w.discard(ctx)
-	if r.cfg.Cluster.Level() >= level.BackupsInParts {
-		if err := w.storeBulk(ctx, r.cfg.Cluster.Identity().Epoch); err != nil {
-			return err
-		}
-		r.bytes.WithLabelValues(backupKind).Add(float64(w.storedBytes))
+	if err := w.storeBulk(ctx, r.cfg.Cluster.Identity().Epoch); err != nil {
+		return err
 	}
+	r.bytes.WithLabelValues(backupKind).Add(float64(w.storedBytes))
 
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
@@ -173,7 +170,7 @@ func (r *Recorder) backUp(ctx context.Context, lean bool) error {
 	if err != nil {
 		return err
 	}
-	if err := r.cfg.Store.Delete(ctx, needless(all, im.horizon())...); err != nil || im.Level < level.BackupsInParts {
+	if err := r.cfg.Store.Delete(ctx, needless(all, im.horizon())...); err != nil {
 		return err
 	}
 	return deleteNeedlessParts(ctx, r.cfg.Store, all)

@@ -35,7 +35,7 @@ const (
 	// leanTag is in the name of a backup without producers.
 	leanTag = "lean-"
 
-	backupKind, transcriptKind, rootKind = "backup", "transcript", "root"
+	backupKind, transcriptKind = "backup", "transcript"
 
 	// maxParallelReads bounds the Images that are fetched, and in memory, at once.
 	maxParallelReads = 16

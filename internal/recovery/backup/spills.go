@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -37,9 +36,6 @@ func CopyOf(spill lane.Spill) lane.Spill {
 }
 
 func (r *Recorder) listCopies(ctx context.Context) (copies []string, _ error) {
-	if r.cfg.Cluster.Level() < level.SpillCopies {
-		return nil, nil
-	}
 	for object, err := range r.cfg.Store.List(ctx, SpillFolder) {
 		if err != nil {
 			return nil, err
@@ -52,9 +48,6 @@ func (r *Recorder) listCopies(ctx context.Context) (copies []string, _ error) {
 // copySpills must succeed before a backup takes the place of older Images. copies were
 // listed before that backup was taken, so one that it does not need is never needed again.
 func (r *Recorder) copySpills(ctx context.Context, im *Image, copies []string) error {
-	if im.Level < level.SpillCopies {
-		return nil
-	}
 	uncopied, err := im.neededSpills()
 	if err != nil {
 		return err

@@ -48,7 +48,7 @@ func Take(ctx context.Context, cat catalog.Reader) (*Image, error) {
 // the catalog's stamp. That is newer than every Image whose changes the catalog has, and than no other.
 func TakeRemains(ctx context.Context, cat catalog.Reader) (*Image, error) {
 	im, err := Take(ctx, cat)
-	if err != nil || im.Level < level.Stamps {
+	if err != nil {
 		return im, err
 	}
 	reached, err := cluster.Reached(ctx, cat, im.Level)
@@ -64,7 +64,7 @@ func TakeRemains(ctx context.Context, cat catalog.Reader) (*Image, error) {
 
 // takeBackup also returns the revision that it read at. It leaves out the values that are stored already.
 func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored storedValues) (*Image, catalog.Revision, error) {
-	view, err := stored.readRest(ctx, cat, append(slices.Clone(listedAt(level.Newest)), groupstore.LogKeys))
+	view, err := stored.readRest(ctx, cat, append(slices.Clone(imageRanges), groupstore.LogKeys))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -85,7 +85,7 @@ func takeBackup(ctx context.Context, cat catalog.Reader, lean bool, stored store
 	if im.Cluster, im.Level, err = decodeIdentity(identity[0]); err != nil {
 		return nil, 0, err
 	}
-	if im.Level < level.DrainsInImages {
+	if im.Level < firstWithDrains {
 		im.Items = slices.DeleteFunc(im.Items, func(item catalog.Item) bool { return isDrain(item.Key) })
 	}
 	if err := im.addEntries(ctx, cat, view.Revision); err != nil {
@@ -192,7 +192,7 @@ type newestEntry struct {
 
 // readNewest finds nothing at level 1, whose backups stay as its programs made them.
 func (im *Image) readNewest(ctx context.Context, cat catalog.Reader, at catalog.Revision, lanes []lane.ID) (map[lane.ID]newestEntry, error) {
-	if im.Level < level.Transcript {
+	if im.Level < firstWithTranscript {
 		return nil, nil
 	}
 	ranges := make([]catalog.Range, len(lanes))
@@ -298,24 +298,20 @@ type draft struct {
 }
 
 func newDraft(cat catalog.Reader, id cluster.Identity, after cursor) *draft {
-	// The transcript has each value in two Images, so that one can be lost.
-	since := after.previous
-	if after.level < level.Transcript {
-		since = after.newest
-	}
 	return &draft{
 		catalog: cat,
 		after:   after,
-		image:   &Image{Cluster: id, Level: after.level, Since: since},
-		next:    cursor{level: after.level, newest: after.newest, previous: after.previous, lanes: maps.Clone(after.lanes)},
-		read:    maps.Clone(after.lanes),
-		stuck:   map[lane.ID]bool{},
+		// The transcript has each value in two Images, so that one can be lost.
+		image: &Image{Cluster: id, Level: after.level, Since: after.previous},
+		next:  cursor{level: after.level, newest: after.newest, previous: after.previous, lanes: maps.Clone(after.lanes)},
+		read:  maps.Clone(after.lanes),
+		stuck: map[lane.ID]bool{},
 	}
 }
 
 // take completes the draft, at one revision. Without news it leaves out the values.
 func (d *draft) take(ctx context.Context) error {
-	ranges := append(keysOnly(listedAt(d.after.level)), catalog.Key(cluster.IdentityKey), catalog.Key(cluster.SealKey))
+	ranges := append(keysOnly(imageRanges), catalog.Key(cluster.IdentityKey), catalog.Key(cluster.SealKey))
 	view, err := d.catalog.Read(ctx, catalog.Latest, ranges...)
 	if err != nil {
 		return err
@@ -362,7 +358,7 @@ func (d *draft) take(ctx context.Context) error {
 // readGraves takes the deletion of a group for news. One that has come and gone since the cursor
 // leaves no other trace, but a backup or an Image that was never confirmed may have it.
 func (d *draft) readGraves(ctx context.Context) error {
-	if d.news || d.after.level < level.Transcript {
+	if d.news {
 		return nil
 	}
 	view, err := d.catalog.Read(ctx, d.image.Revision, keysOnly([]catalog.Range{groupstore.GraveKeys})...)
@@ -391,22 +387,18 @@ func (d *draft) checkIdentity(item catalog.Item) error {
 	case id != d.image.Cluster:
 		return cluster.ErrReplaced
 	case l != d.after.level:
-		return fmt.Errorf("the format level has just risen to %d: %w", l, catalog.ErrConflict)
+		return fmt.Errorf("the cluster is at format level %d: %w", l, cluster.ErrNeedsUpgrade)
 	}
 	return nil
 }
 
 func (d *draft) finish() error {
 	im := d.image
-	// A root has no way to say that a value is left out, and a program of level 1
-	// would take the key's absence for a deletion.
-	if len(d.damaged) > 0 && (im.isRoot() || len(d.next.owed) > maxOwed) {
+	if len(d.next.owed) > maxOwed {
 		return errors.Join(d.damaged...)
 	}
-	if !im.isRoot() {
-		im.Follows = d.after.newest
-		im.Log = append(im.Log, d.entries...)
-	}
+	im.Follows = d.after.newest
+	im.Log = append(im.Log, d.entries...)
 	d.next.newest, d.next.previous = im.Revision, d.after.newest
 	if im.isWhole() {
 		d.next.previous = im.Revision // a backup repeats its values
@@ -511,9 +503,6 @@ func (d *draft) readGroupLogs(ctx context.Context) error {
 // however long that lasts. One that is trimmed meanwhile is by then in a table or
 // a spill, which take will see.
 func (d *draft) readEntries(ctx context.Context, at catalog.Revision) error {
-	if d.after.level < level.Transcript {
-		return nil
-	}
 	// Each range runs on to the next known lane, and so covers any new lanes.
 	var known []catalog.Range
 	for id, position := range d.read {

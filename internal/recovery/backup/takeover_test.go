@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -58,33 +57,31 @@ func (i *interrupting) Commit(ctx context.Context, txn catalog.Txn) (catalog.Res
 }
 
 func TestACopyThatLacksAnEventWhichIsAcknowledgedDuringAStartDoesNotTakeOver(t *testing.T) {
-	for _, l := range []level.Level{level.Stamps, level.Newest} {
-		for _, key := range []string{"cluster/knock", "cluster/marked"} {
-			synctest.Test(t, func(t *testing.T) {
-				s := newScene(t, l)
-				first, copied := s.besideACopy()
-				second, err := s.startOn(&interrupting{s.catalog, key, func() {
-					s.append(first.member, 0)
-					must(0, first.Record(s.ctx))
-				}}, copied)
-				if err == nil {
-					err = s.commitObject(second.cfg.Cluster)
-				}
-				if !errors.Is(err, cluster.ErrOldBucket) {
-					t.Errorf("level %d, before %s: the copy passes: %v", l, key, err)
-				}
-				if err := first.member.Verify(s.ctx); err != nil {
-					t.Errorf("level %d, before %s: the right bucket is refused: %v", l, key, err)
-				}
-			})
-		}
+	for _, key := range []string{"cluster/knock", "cluster/marked"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			first, copied := s.besideACopy()
+			second, err := s.startOn(&interrupting{s.catalog, key, func() {
+				s.append(first.member, 0)
+				must(0, first.Record(s.ctx))
+			}}, copied)
+			if err == nil {
+				err = s.commitObject(second.cfg.Cluster)
+			}
+			if !errors.Is(err, cluster.ErrOldBucket) {
+				t.Errorf("before %s: the copy passes: %v", key, err)
+			}
+			if err := first.member.Verify(s.ctx); err != nil {
+				t.Errorf("before %s: the right bucket is refused: %v", key, err)
+			}
+		})
 	}
 }
 
 // goOnAfterATakeover returns an error if a node commits or acknowledges after a copy has taken its bucket's place.
-func goOnAfterATakeover(t *testing.T, l level.Level) (verdict error) {
+func goOnAfterATakeover(t *testing.T) (verdict error) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, l)
+		s := newScene(t)
 		first, copied := s.besideACopy()
 		writer := must(cluster.Join(s.ctx, s.catalog, s.store))
 		s.append(first.member, 0)
@@ -107,19 +104,15 @@ func timeout(t *testing.T, d time.Duration) context.Context {
 }
 
 func TestANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges(t *testing.T) {
-	if err := goOnAfterATakeover(t, level.Newest); err != nil {
+	if err := goOnAfterATakeover(t); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAtLevelTwoANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges(t *testing.T) {
-	knownbug.Shows(t, goOnAfterATakeover(t, level.Stamps))
 }
 
 // Such a copy is, byte for byte, a bucket that has lost one segment, and that must not keep a cluster from starting.
 func TestACopyThatLacksAnEventWhichIsCommittedButNotAcknowledgedDoesNotTakeOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		first, copied := s.besideACopy()
 		s.append(first.member, 0)
 		_, _ = s.startOn(s.catalog, copied)
@@ -144,44 +137,42 @@ func (s *scene) storeEvents(n *node, withTable bool) string {
 
 // A copy in the order of names has the images and the marks before any segment.
 func TestAnUnfinishedCopyDoesNotTakeOver(t *testing.T) {
-	for _, l := range []level.Level{level.Stamps, level.Newest} {
-		for _, withTable := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
-				s := newScene(t, l)
-				first := s.node(false)
-				last := s.storeEvents(first, withTable)
-				copied := objstore.NewMemory()
-				copyUpTo := func(end string) {
-					for _, name := range s.names() {
-						if name < end {
-							must(0, copied.Put(s.ctx, name, must(s.store.Get(s.ctx, name, objstore.Whole))))
-						}
+	for _, withTable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScene(t)
+			first := s.node(false)
+			last := s.storeEvents(first, withTable)
+			copied := objstore.NewMemory()
+			copyUpTo := func(end string) {
+				for _, name := range s.names() {
+					if name < end {
+						must(0, copied.Put(s.ctx, name, must(s.store.Get(s.ctx, name, objstore.Whole))))
 					}
 				}
+			}
 
-				copyUpTo(last)
-				if _, err := s.startOn(s.catalog, copied); !errors.Is(err, cluster.ErrOldBucket) {
-					t.Errorf("level %d: a node starts without %s: %v", l, last, err)
-				}
-				if err := VerifyNoCopy(s.ctx, must(Visit(s.ctx, s.catalog, copied)), copied); !errors.Is(err, cluster.ErrOldBucket) {
-					t.Errorf("level %d: a tool goes on without %s: %v", l, last, err)
-				}
-				if err := first.member.Verify(s.ctx); err != nil {
-					t.Fatalf("level %d: the right bucket is refused: %v", l, err)
-				}
-				copyUpTo("~")
-				if _, err := s.startOn(s.catalog, copied); err != nil {
-					t.Errorf("level %d: the finished copy is refused: %v", l, err)
-				}
-			})
-		}
+			copyUpTo(last)
+			if _, err := s.startOn(s.catalog, copied); !errors.Is(err, cluster.ErrOldBucket) {
+				t.Errorf("a node starts without %s: %v", last, err)
+			}
+			if err := VerifyNoCopy(s.ctx, must(Visit(s.ctx, s.catalog, copied)), copied); !errors.Is(err, cluster.ErrOldBucket) {
+				t.Errorf("a tool goes on without %s: %v", last, err)
+			}
+			if err := first.member.Verify(s.ctx); err != nil {
+				t.Fatalf("the right bucket is refused: %v", err)
+			}
+			copyUpTo("~")
+			if _, err := s.startOn(s.catalog, copied); err != nil {
+				t.Errorf("the finished copy is refused: %v", err)
+			}
+		})
 	}
 }
 
 // Such a copy is, byte for byte, a bucket that has lost a segment.
 func TestAnUnfinishedCopyInAnotherOrderDoesNotTakeOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		s.append(s.node(false).member, 0)
 		first, copied := s.besideACopy()
 		_, _ = s.startOn(s.catalog, copied)
@@ -192,7 +183,7 @@ func TestAnUnfinishedCopyInAnotherOrderDoesNotTakeOver(t *testing.T) {
 func TestOneLostObjectDoesNotMakeABucketAnUnfinishedCopy(t *testing.T) {
 	for _, withTable := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t, level.Newest)
+			s := newScene(t)
 			last := s.storeEvents(s.node(false), withTable)
 			// The first start stores again what it has found missing.
 			for _, lost := range []string{EndObject, last} {
@@ -207,7 +198,7 @@ func TestOneLostObjectDoesNotMakeABucketAnUnfinishedCopy(t *testing.T) {
 
 func TestAnOperatorVouchesForABucketByStoringItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		last := s.storeEvents(s.node(false), false)
 		must(0, s.store.Delete(s.ctx, EndObject, last))
 		must(0, s.store.Put(s.ctx, EndObject, nil))
@@ -222,7 +213,7 @@ func TestAnOperatorVouchesForABucketByStoringItsEnd(t *testing.T) {
 
 func TestANodeGoesOnAfterATakeoverOfItsOwnBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		first := s.node(false)
 		second := s.node(false)
 		s.append(first.member, 0)
@@ -239,7 +230,7 @@ func TestANodeThatStartsOnAFullStoreTakesOverOnlyIfItsBucketLacksNothing(t *test
 	} {
 		for _, isCopy := range []bool{true, false} {
 			synctest.Test(t, func(t *testing.T) {
-				s := newScene(t, level.Newest)
+				s := newScene(t)
 				first, bucket := s.besideACopy()
 				if !isCopy {
 					bucket = s.store

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -23,15 +22,15 @@ const (
 	holderKey  = hintPrefix + "holder"
 	// throughKey repeats the cursor's through, which is all that most nodes follow.
 	throughKey = hintPrefix + "through"
-	// owingKey is written together with throughKey whenever the cursor owes a value, from level.OwingHint on.
+	// owingKey is written together with throughKey whenever the cursor owes a value.
 	owingKey = hintPrefix + "owing"
 
 	// transcriptEvery leaves time for a slow PUT within a second.
 	transcriptEvery = 250 * time.Millisecond
-	// rootEvery is well below the time between two commits of a table.
-	rootEvery = time.Second
+	// askPreferredEvery is how soon a compactor that has nothing to record learns that it should.
+	askPreferredEvery = time.Second
 
-	// patience is how many periods a node waits for a sign of progress.
+	// patience is for how many times transcriptEvery a node waits for a sign of progress.
 	patience = 2
 	// Patience doubles with each holder in a row that gets nowhere, this many times.
 	// Otherwise a slow catalog would be given more and more to do.
@@ -44,14 +43,6 @@ var (
 	holderFormat  = envelope.Format{Tag: "TH", Version: 1}
 	throughFormat = envelope.Format{Tag: "TT", Version: 1}
 )
-
-// period returns the time within which an Image should follow a change.
-func period(l level.Level) time.Duration {
-	if l < level.Transcript {
-		return rootEvery
-	}
-	return transcriptEvery
-}
 
 // A holder is the node that last took the turn.
 type holder struct {
@@ -184,7 +175,7 @@ func (t *turn) dueIn(preferred bool) (time.Duration, bool) {
 	if h.holderRevision == 0 {
 		return 0, true
 	}
-	allowed := patience * period(t.cluster.Level()) << min(max(h.stalls()-1, 0), maxDoublings)
+	allowed := patience * transcriptEvery << min(max(h.stalls()-1, 0), maxDoublings)
 	overdueIn := allowed - min(lag, time.Since(h.taken))
 	if preferred {
 		return min(wait, overdueIn), true

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -16,7 +15,7 @@ import (
 func TestTheTurnSeldomPassesWhileTheCatalogIsSlowForAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const span = 5 * time.Minute
-		s := newScene(t, level.Newest)
+		s := newScene(t)
 		nodes := []*node{s.node(true), s.node(false), s.node(false), s.node(false), s.node(false)}
 		var writers sync.WaitGroup
 		defer writers.Wait()

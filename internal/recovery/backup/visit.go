@@ -44,3 +44,13 @@ func Keep(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *sl
 func verifyAfterAbsences(c *cluster.Cluster, store objstore.Store) {
 	c.CheckAfterAbsence(func(ctx context.Context) error { return VerifyCatalog(ctx, c, store) })
 }
+
+// VisitAnyLevel is Visit for a tool that also works on a cluster which has yet to be upgraded.
+func VisitAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*cluster.Cluster, error) {
+	c, err := cluster.VisitAnyLevel(ctx, cat, store)
+	if err != nil {
+		return nil, err
+	}
+	verifyAfterAbsences(c, store)
+	return c, VerifyCatalog(ctx, c, store)
+}

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -100,7 +99,7 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 	if past, found := t.pastLayoutFor(layout, values); found {
 		layout = past
 		action = "put back an earlier layout from a backup; no table file is newer than that"
-	} else if layout.Extra && t.cluster.Level() >= level.Fills {
+	} else if layout.Extra {
 		if layout.IsJSON, err = t.surveyTexts(ctx, layout, files); err != nil {
 			return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -155,9 +154,8 @@ func (l *laneLook) planCold(ctx context.Context) (found int, _ error) {
 		}
 		found++
 		l.suspect(run.Object)
-		if l.mayGiveUp(run.Object) {
-			l.mend.HoldCold(run)
-		}
+		l.giveUp(run.Object)
+		l.mend.HoldCold(run)
 	}
 	return found, nil
 }
@@ -186,10 +184,8 @@ func (l *laneLook) planHot(ctx context.Context) (found int, _ error) {
 		l.commit = func(ctx context.Context) error { return l.askBrokers(ctx, head) }
 		return 1, nil
 	}
-	if l.mayGiveUp(object) {
-		err = l.mend.HoldHot(l.memory.nextID)
-	}
-	return 1, err
+	l.giveUp(object)
+	return 1, l.mend.HoldHot(l.memory.nextID)
 }
 
 // askBrokers waits for a broker that has the lane's producers in memory to store
@@ -218,17 +214,10 @@ func (l *laneLook) askBrokers(ctx context.Context, head lane.Position) error {
 	return nil
 }
 
-// mayGiveUp reports whether to do without the producers in a damaged object. That
-// takes a hold, which older brokers do not know, or else the operator's word.
-func (l *laneLook) mayGiveUp(object string) bool {
-	if !l.AcceptLoss && l.cluster.Level() < level.HeldProducers {
-		l.left.LostProducers = append(l.left.LostProducers, l.loss(object))
-		l.unmended("%s is damaged; below format level %d, the lane can be opened only with --accept-loss", object, level.HeldProducers)
-		return false
-	}
+// giveUp does without the producers in a damaged object. The caller holds them.
+func (l *laneLook) giveUp(object string) {
 	l.changed = true
 	l.givenUp = append(l.givenUp, object)
-	return true
 }
 
 // planHold reports the lane's hold, new or old, and lifts it if the loss is accepted.

@@ -6,11 +6,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // Backfill and merging can give a table's oldest rows its newest columns.
@@ -78,9 +76,9 @@ func TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer(t *testing.T) 
 
 // cityAfterARepair loses the layout of a table whose city has had two types, each for some files.
 // It reports if the second type, which alone is in the topic's subject, then fills another column.
-func cityAfterARepair(t *testing.T, at level.Level, types [2]string, files [2]int) (verdict error) {
+func cityAfterARepair(t *testing.T, types [2]string, files [2]int) (verdict error) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, at)
+		s := newScene(t)
 		s.Value = `{"city":"Oslo"}`
 		var schema shred.Schema
 		for i := range types {
@@ -107,10 +105,10 @@ const textType, mixedType = `"string"`, `["string","integer"]`
 
 func TestADerivedLayoutTellsTextFromJSONTextByItsRows(t *testing.T) {
 	for name, verdict := range map[string]error{
-		"text first":                  cityAfterARepair(t, level.Newest, [2]string{textType, mixedType}, [2]int{1, 1}),
-		"text first, with no rows":    cityAfterARepair(t, level.Newest, [2]string{textType, mixedType}, [2]int{0, 1}),
-		"JSON text first":             cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{1, 1}),
-		"JSON text first, long since": cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{1, 33}),
+		"text first":                  cityAfterARepair(t, [2]string{textType, mixedType}, [2]int{1, 1}),
+		"text first, with no rows":    cityAfterARepair(t, [2]string{textType, mixedType}, [2]int{0, 1}),
+		"JSON text first":             cityAfterARepair(t, [2]string{mixedType, textType}, [2]int{1, 1}),
+		"JSON text first, long since": cityAfterARepair(t, [2]string{mixedType, textType}, [2]int{1, 33}),
 	} {
 		if verdict != nil {
 			t.Errorf("%s: %v", name, verdict)
@@ -120,7 +118,7 @@ func TestADerivedLayoutTellsTextFromJSONTextByItsRows(t *testing.T) {
 
 // The first column has only "Oslo" with its quotes, which a text may be too. But the second has the same without them.
 func TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft(t *testing.T) {
-	if err := cityAfterARepair(t, level.Newest, [2]string{mixedType, textType}, [2]int{0, 1}); err != nil {
+	if err := cityAfterARepair(t, [2]string{mixedType, textType}, [2]int{0, 1}); err != nil {
 		t.Error(err)
 	}
 }
@@ -150,8 +148,4 @@ func TestADerivedLayoutTellsJSONTextThatIsInNoneOfItsSamples(t *testing.T) {
 			t.Errorf("the repair found %v; want %v", got, want)
 		}
 	})
-}
-
-func TestAtLevelTwoADerivedLayoutTellsTextFromJSONTextByItsRows(t *testing.T) {
-	knownbug.Shows(t, cityAfterARepair(t, level.Fills-1, [2]string{textType, mixedType}, [2]int{1, 1}))
 }

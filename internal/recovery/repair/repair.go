@@ -427,7 +427,7 @@ func (r *run) awaitSecondLook(ctx context.Context, s subject) error {
 	return backoff.Sleep(ctx, secondLookAfter)
 }
 
-// sync learns the generation for new names, and the format level.
+// sync learns the generation for new names.
 func (r *run) sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()

@@ -27,7 +27,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/expire"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -595,8 +594,8 @@ func TestOnlyTheDamagedGroupIsLostAndItsBytesAreKept(t *testing.T) {
 	}{
 		"a flipped bit":           {level.Oldest, flip, 1},
 		"cut short":               {level.Oldest, cut, 1},
-		"a flipped bit in a page": {level.PageGroups, flip, 1},
-		"cut short between pages": {level.PageGroups, cut, 0},
+		"a flipped bit in a page": {level.Newest, flip, 1},
+		"cut short between pages": {level.Newest, cut, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newScene(t)
@@ -796,11 +795,12 @@ func TestDamagedStartsBringNoDeletedEventBack(t *testing.T) {
 
 func TestLostStartsFallBackToTheLastEarlierOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, level.StartsInRoot-1)
+		s := newScene(t)
 		s.grow(4)
 		s.deleteRecords(2)
 		s.Pass(1)
 		s.deleteRecords(3)
+		s.forgetStartsInRoot()
 		s.remove(s.indexObject(".starts"), s.Table(s.orders).Root.SpareStarts())
 		if before, report := s.state(), s.repair(); report.Violations == 0 || s.state() != before {
 			t.Fatalf("earlier starts were taken unasked:\n%s", report.Summary())
@@ -838,12 +838,6 @@ func TestAPlainRepairTakesLostStartsFromTheRoot(t *testing.T) {
 	})
 }
 
-func TestBelowLevelThreeDeletedEventsOutliveTheLossOfBothCopiesOfTheStarts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, newSceneAt(t, level.StartsInRoot-1).loseBothStarts(acceptLoss))
-	})
-}
-
 // The table commits before each of the repair's commits, for as long as it is not paused.
 func TestABusyTableIsPausedUntilItIsMended(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -865,22 +859,5 @@ func TestABusyTableIsPausedUntilItIsMended(t *testing.T) {
 			t.Error("the table stays paused")
 		}
 		s.expectWhole(nil)
-	})
-}
-
-func TestNoHoleIsMadeAtLevelOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, 1)
-		s.flip(s.grow(2)[0], -9)
-		s.remove(s.produce(1))
-		lost := everywhere(2, 3, "orders", "neighbour")
-		report := s.repair(acceptLoss)
-		s.expectLost(report, lost)
-		if len(report.Mended) != 1 || report.Lost[0].Accepted || !strings.Contains(report.Summary(), "tarn upgrade") {
-			t.Fatal(report.Summary())
-		}
-		s.Must(s.Cluster.RaiseLevel(s.ctx, 2))
-		s.repair(acceptLoss)
-		s.expectWhole(lost)
 	})
 }

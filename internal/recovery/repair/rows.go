@@ -131,8 +131,7 @@ type sourceFinder func(thorough bool) ([]*source, error)
 // rewriteOnce returns the rewrite that an earlier attempt made of an order, or makes it.
 func (t *tableLook) rewriteOnce(ctx context.Context, o order, sources sourceFinder) (*rewrite, error) {
 	want := o.want
-	// A rewrite with a loss is uploaded only if that is accepted, and the level may rise.
-	key := fmt.Sprint(want.Object, want.Runs, t.accepts())
+	key := fmt.Sprint(want.Object, want.Runs)
 	t.memory.mu.Lock()
 	known := t.memory.rewrites[key]
 	t.memory.mu.Unlock()
@@ -201,7 +200,7 @@ func (t *tableLook) finishRewrite(ctx context.Context, o order, a *assembly) (*r
 	}
 	lasting := t.memory.lasting()
 	w.generation = t.cluster.Generation().After(lasting)
-	upload := !t.DryRun && (len(w.lost) == 0 || t.accepts())
+	upload := !t.DryRun && (len(w.lost) == 0 || t.AcceptLoss)
 	for _, hour := range slices.Sorted(maps.Keys(a.writers)) {
 		data, info, err := a.writers[hour].Finish(t.cluster.Level())
 		if err != nil {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/cli/check"
-	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -46,10 +46,8 @@ type scene struct {
 	holes             offsetSet // that the scene has made itself
 }
 
-func newScene(t *testing.T) *scene { return newSceneAt(t, level.Newest) }
-
-func newSceneAt(t *testing.T, at level.Level) *scene {
-	s := &scene{World: tabletest.NewAt(t, time.Minute, at), t: t, ctx: t.Context()}
+func newScene(t *testing.T) *scene {
+	s := &scene{World: tabletest.New(t, time.Minute), t: t, ctx: t.Context()}
 	s.orders, s.neighbour = s.Create("orders", partitions), s.Create("neighbour", partitions)
 	return s
 }
@@ -263,4 +261,19 @@ func (s *scene) expectWhole(lost offsetSet) {
 			}
 		}
 	}
+}
+
+// forgetStartsInRoot gives orders a root as earlier releases wrote it, without a copy of its starts.
+func (s *scene) forgetStartsInRoot() {
+	key := index.RootKey(s.orders.ID)
+	payload := must(envelope.Format{Tag: "RO", Version: 2}.Open(s.Table(s.orders).Root.Encode()))
+	// The copy is the only section, and comes last.
+	for length := range len(payload) {
+		older := envelope.Format{Tag: "RO", Version: 1}.Seal(payload[:length])
+		if _, err := index.DecodeRoot(catalog.Item{Key: key, Value: older, Revision: 1}); err == nil {
+			s.write(catalog.Put(key, older))
+			return
+		}
+	}
+	s.t.Fatal("no part of the root is one of version 1")
 }

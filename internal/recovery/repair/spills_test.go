@@ -2,17 +2,14 @@ package repair_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A spill that lacked an entry would pass for sound, and nobody would look for that entry again.
@@ -80,32 +77,6 @@ func (s *scene) loseAForgottenSpill() {
 		s.t.Fatalf("the transcript is still there: %v", left)
 	}
 	s.flip(spills[len(spills)-1].Object, -9)
-}
-
-func TestAtLevelTwoASpillThatIsLostAfterTheTranscriptLosesNoEvent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, level.Transcript)
-		s.loseAForgottenSpill()
-		if report := s.repair(acceptLoss); len(report.Lost) > 0 {
-			t.Error("its events became a hole")
-		}
-	})
-}
-
-// A node of an earlier release makes no copy at that level before it deletes the transcript.
-func TestAtLevelTwoAnEarlierReleaseLosesNoEventWithASpill(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, level.Transcript)
-		s.loseAForgottenSpill()
-		for _, copied := range s.Store.Objects(backup.SpillFolder) {
-			s.Must(s.Store.Delete(s.ctx, copied.Name))
-		}
-		var verdict error
-		if report := s.repair(acceptLoss); len(report.Lost) > 0 {
-			verdict = errors.New("its events became a hole")
-		}
-		knownbug.Shows(t, verdict)
-	})
 }
 
 func TestASpillThatIsLostAfterTheTranscriptHasForgottenItLosesNoEvent(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
@@ -496,9 +495,6 @@ func (t *tableLook) mendChain(ctx context.Context, band index.Band, rebuilt bool
 	return true, err
 }
 
-// accepts reports whether lost events may become holes.
-func (r *run) accepts() bool { return r.AcceptLoss && r.cluster.Level() >= level.Holes }
-
 // takes reports a rewrite of what was in a damaged object, and whether to commit it.
 func (t *tableLook) takes(w *rewrite, damaged string) bool {
 	switch {
@@ -506,7 +502,7 @@ func (t *tableLook) takes(w *rewrite, damaged string) bool {
 		t.mended(damaged, "wrote its %d events again, from %s", w.rows, listOf(w.from))
 	case len(w.lost) == 0:
 		t.mended(damaged, "recorded its holes again")
-	case t.accepts():
+	case t.AcceptLoss:
 		t.done.Lost = append(t.done.Lost, t.losses(w, damaged, !t.DryRun)...)
 		t.givenUp = append(t.givenUp, damaged)
 	default:
@@ -520,9 +516,6 @@ func (t *tableLook) takes(w *rewrite, damaged string) bool {
 // leave reports the losses of a rewrite that is not committed.
 func (t *tableLook) leave(w *rewrite, damaged string) {
 	t.left.Lost = append(t.left.Lost, t.losses(w, damaged, false)...)
-	if t.AcceptLoss && !t.accepts() {
-		t.unmended("a loss cannot be accepted below format level %d; run `tarn upgrade` first", level.Holes)
-	}
 }
 
 func (t *tableLook) losses(w *rewrite, damaged string, accepted bool) (losses []Loss) {

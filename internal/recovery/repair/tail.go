@@ -370,7 +370,7 @@ func (t *tableLook) rewriteSteps(ctx context.Context, steps []*step) error {
 	}
 	needed := 0
 	for i, s := range steps {
-		if s.damaged != "" && len(s.lost) > 0 && !t.accepts() {
+		if s.damaged != "" && len(s.lost) > 0 && !t.AcceptLoss {
 			break
 		} else if s.damaged != "" {
 			needed = i

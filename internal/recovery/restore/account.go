@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -29,7 +28,7 @@ func (b *builder) account() string {
 	b.sayEnds(p)
 	b.sayDamage(p)
 	b.sayLostEvents(p)
-	if b.Root.Level >= level.Checkups && b.Root.Level < level.DrainsInImages {
+	if b.LacksDrains() {
 		p.say("  - Which nodes were drained. Drain them again after accepting.")
 	}
 	b.sayHolds(p)
@@ -54,9 +53,7 @@ func (b *builder) sayEnds(p *page) {
 		p.say("The backup that was given is NOT USED: a later restore has been accepted since, or has begun to be.")
 	}
 	p.say("Each partition's events end before the offset given, which its next event will get.")
-	if b.leavesHoles() {
-		p.say("Where a hole follows them, its length is added: after 7+3 the next offset is 10.")
-	}
+	p.say("Where a hole follows them, its length is added: after 7+3 the next offset is 10.")
 	for _, stored := range b.topics.All() {
 		t := b.tables[stored.ID]
 		var folded record.Offset
@@ -121,16 +118,8 @@ func (b *builder) sayDamage(p *page) {
 
 func (b *builder) sayLostEvents(p *page) {
 	p.say("\nWhat is lost:")
-	if b.leavesHoles() {
-		p.say(`  - Any event at a skipped offset, even if it was acknowledged and consumed. No
+	p.say(`  - Any event at a skipped offset, even if it was acknowledged and consumed. No
     offset is given out twice, so consumers can carry on from where they are.`)
-	} else {
-		p.say(`  - Every event at or after those ends, even if it was acknowledged and consumed.
-    THEIR OFFSETS WILL BE GIVEN TO NEW EVENTS, since this format level has no holes.
-    A consumer that keeps a position beyond an end would skip those: restart
-    consumers before you accept, and lower any offsets that are stored outside Tarn.
-    Or restore again with --upgrade, which skips them.`)
-	}
 	if s := &b.salvage; s.topic != nil {
 		p.say(`    Topic %s has the %d events that were found without an offset, each
     with its topic and partition in its headers. Some may never have been

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -104,9 +103,6 @@ func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found
 	}
 	return b, nil
 }
-
-// leavesHoles reports whether the offsets of lost events can be skipped.
-func (b *builder) leavesHoles() bool { return b.epoch.Level() >= level.Holes }
 
 // report adds to the damage that the account tells of.
 func (b *builder) report(err error) {
@@ -257,8 +253,8 @@ func (b *builder) leaveToRepair(t *table, damage error) {
 func (b *builder) limitStarts(ctx context.Context) error {
 	for _, t := range b.tables {
 		err := backup.Insist(ctx, func() error { return b.limitStartsOf(ctx, t) })
-		// With holes no partition gets shorter, so its start can stay unread.
-		if damage.Is(err) && b.leavesHoles() {
+		// No partition gets shorter, so its start can stay unread.
+		if damage.Is(err) {
 			b.leaveToRepair(t, err)
 		} else if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -243,14 +242,6 @@ func loseChangeAfterAPause(w *world, change func(*world) string) error {
 func TestATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
 	for name, change := range changesOfA {
 		if err := loseChangeAfterAPause(newWorld(t), change); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-}
-
-func TestAtLevelTwoATableThatGoesBackGetsTheEntriesThatNoImageHas(t *testing.T) {
-	for name, change := range changesOfA {
-		if err := loseChangeAfterAPause(newWorldAt(t, level.Transcript), change); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

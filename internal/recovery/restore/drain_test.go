@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func (w *world) setDrained(role nodestats.Role, name string, drained bool) {
@@ -72,28 +69,4 @@ func TestAnUndrainOutlivesTheCatalog(t *testing.T) {
 	w.record()
 	w.restore()
 	w.Must(w.checkDrained())
-}
-
-func TestADrainFromBeforeTheUpgradeOutlivesTheCatalog(t *testing.T) {
-	w := newWorldAt(t, level.Checkups)
-	w.setDrained(nodestats.Broker, "broker-1", true)
-	for range 3 {
-		w.Produce(w.a)
-		w.record()
-	}
-	w.Must(w.Cluster.RaiseLevel(w.ctx, level.DrainsInImages))
-	w.record()
-	w.restore()
-	w.Must(w.checkDrained("broker-1"))
-}
-
-func TestAtLevelTwoDrainsOutliveTheCatalog(t *testing.T) {
-	w := newWorldAt(t, level.Checkups)
-	w.setDrained(nodestats.Broker, "broker-1", true)
-	w.record()
-	w.backUp()
-	if account := w.restore(); !strings.Contains(account, "Drain them again") {
-		t.Errorf("the account does not speak of drains:\n%s", account)
-	}
-	knownbug.Shows(t, w.checkDrained("broker-1"))
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
@@ -222,33 +221,6 @@ func (w *world) loseImagesOfATopic(generations int) error {
 		return fmt.Errorf("%d of the topic's %d files are left", left, files)
 	}
 	return nil
-}
-
-// Their offsets are given out again, so a repair would take their rows for the newer events.
-func TestARestoreThatLeavesNoHolesKeepsNoTableFiles(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	file, _ := w.fileThatTheSweepOvertakes()
-	w.restoreFromFile(file)
-	kept, _, err := w.Cluster.KeptFiles(w.ctx)
-	if err != nil || kept != 0 {
-		t.Errorf("the files below generation %d are kept: %v", kept, err)
-	}
-}
-
-func TestAtLevelOneARestoreFromAFileSalvagesWhatOnlyTableFilesHave(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	file, _ := w.fileThatTheSweepOvertakes()
-	before := w.consume()
-	w.restoreFromFile(file)
-	after := w.consume()
-	var verdict error
-	for at, value := range before.events {
-		_, isBack := after.events[at]
-		if !isBack && !after.salvaged[path.Join(at.topic, fmt.Sprint(at.partition), value)] {
-			verdict = fmt.Errorf("%v is neither back nor salvaged", at)
-		}
-	}
-	knownbug.Shows(t, verdict)
 }
 
 // Here the kept rows would only fill a hole. In a partition that was added again they would replace other events.

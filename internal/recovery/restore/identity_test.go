@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -38,26 +37,24 @@ func (w *world) writeAsNeighbours(cat catalog.Catalog, value string) [][]catalog
 }
 
 func TestARestoreTouchesNoKeyOfANeighbour(t *testing.T) {
-	for _, l := range []level.Level{level.Oldest, level.Newest} {
-		for _, empty := range []bool{true, false} {
-			w := newWorldAt(t, l)
-			w.writeAsNeighbours(w.Catalog, "as of the backup")
-			cat := catalogtest.Copy(t, w.Catalog)
-			if empty {
-				cat = catalog.NewMemory()
-			}
-			w.Pass(20)
-			w.Produce(w.a)
-			w.backUp()
-			w.record()
-
-			before := w.writeAsNeighbours(cat, "now")
-			w.adopt(cat, must(Run(w.ctx, w.config(cat))))
-			if after := must(cat.Read(w.ctx, catalog.Latest, neighboursKeys...)).Ranges; !reflect.DeepEqual(before, after) {
-				t.Errorf("level %d: %v became %v", l, before, after)
-			}
-			w.wantEvents(w.a, 2)
+	for _, empty := range []bool{true, false} {
+		w := newWorld(t)
+		w.writeAsNeighbours(w.Catalog, "as of the backup")
+		cat := catalogtest.Copy(t, w.Catalog)
+		if empty {
+			cat = catalog.NewMemory()
 		}
+		w.Pass(20)
+		w.Produce(w.a)
+		w.backUp()
+		w.record()
+
+		before := w.writeAsNeighbours(cat, "now")
+		w.adopt(cat, must(Run(w.ctx, w.config(cat))))
+		if after := must(cat.Read(w.ctx, catalog.Latest, neighboursKeys...)).Ranges; !reflect.DeepEqual(before, after) {
+			t.Errorf("%v became %v", before, after)
+		}
+		w.wantEvents(w.a, 2)
 	}
 }
 
@@ -187,24 +184,22 @@ func TestACatalogFromBeforeTheLastAcknowledgementIsRefused(t *testing.T) {
 // The batches are stored, but the catalog is lost before their producer hears of it.
 // A node that was away can write to a catalog that was put back, until it stamps.
 func TestALateWriteDoesNotMakeACatalogThatWasPutBackTheNewestImage(t *testing.T) {
-	for _, l := range []level.Level{level.Stamps, level.Newest} {
-		w := newWorldAt(t, l)
-		cat := catalogtest.Copy(t, w.Catalog)
-		late := w.Create("late", 1)
-		w.Produce(w.a, late)
-		w.record()
-		before := w.consume()
+	w := newWorld(t)
+	cat := catalogtest.Copy(t, w.Catalog)
+	late := w.Create("late", 1)
+	w.Produce(w.a, late)
+	w.record()
+	before := w.consume()
 
-		for range 100 {
-			w.writeAsNeighbours(cat, "raises the revision")
-		}
-		root := must(catalog.Get(w.ctx, cat, index.RootKey(w.b.ID)))
-		must(cat.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(root.Key, root.Value)}}))
+	for range 100 {
+		w.writeAsNeighbours(cat, "raises the revision")
+	}
+	root := must(catalog.Get(w.ctx, cat, index.RootKey(w.b.ID)))
+	must(cat.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(root.Key, root.Value)}}))
 
-		w.adopt(cat, must(Run(w.ctx, w.config(cat))))
-		if after := w.consume(); len(after.lost(t, before.events)) > 0 {
-			t.Errorf("level %d: %v are lost", l, after.lost(t, before.events))
-		}
+	w.adopt(cat, must(Run(w.ctx, w.config(cat))))
+	if after := w.consume(); len(after.lost(t, before.events)) > 0 {
+		t.Errorf("%v are lost", after.lost(t, before.events))
 	}
 }
 
@@ -298,26 +293,6 @@ func TestACopyOfTheBucketFromBeforeTheLastAcknowledgementIsRefused(t *testing.T)
 	if err := open(w.Store); err != nil {
 		t.Errorf("without the newest image: %v", err)
 	}
-}
-
-// The previous release must be able to take over again, and knows no transcript.
-func TestAtLevelOneAnAcknowledgedEventOutlivesTheCatalog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cat, store := catalog.NewMemory(), objstore.NewMemory()
-		must(cluster.JoinAt(t.Context(), cat, store, level.Oldest))
-		b := startBroker(t, cat, store, 1)
-		orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
-		time.Sleep(5 * time.Second)
-		value, answer := b.produce(orders, 0, 7, 0)
-		b.catalog.CutOff(true)
-		b.holdTranscript()
-
-		var verdict error
-		if after := restoreAndConsume(t, store); after.events[place{"orders", 0, must(answer.Offset, answer.Err)}] != value {
-			verdict = errors.New("the event is not at its offset")
-		}
-		knownbug.Shows(t, verdict)
-	})
 }
 
 // Two topics share a lane, and the one that does not wait loses an acknowledged event.
@@ -486,30 +461,28 @@ func TestProducersThatARestoreCannotHaveAreHeldAndStoreNothingTwice(t *testing.T
 }
 
 func TestANodeThatStartsOnACopyWhileARestoreWaitsCommitsNothingIntoIt(t *testing.T) {
-	for _, l := range []level.Level{level.Stamps, level.Newest} {
-		w, cat := newWorldAt(t, l), catalog.NewMemory()
-		account := must(Run(w.ctx, w.config(cat)))
-		start := func(store objstore.Store) *cluster.Cluster {
-			member := must(cluster.Join(w.ctx, cat, store))
-			must(backup.Open(w.ctx, backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}))
-			return member
-		}
-		commitObject := func(member *cluster.Cluster) error {
-			w.Must(member.Sync(w.ctx))
-			_, err := member.Commit(w.ctx, member.Generation(), catalog.Txn{Then: []catalog.Op{catalog.Put("object", nil)}})
-			return err
-		}
-		onOriginal := start(w.Store)
-		w.Must(onOriginal.Mark(w.ctx)) // as `tarn backup` does
-		onCopy := start(w.copyBucket())
+	w, cat := newWorld(t), catalog.NewMemory()
+	account := must(Run(w.ctx, w.config(cat)))
+	start := func(store objstore.Store) *cluster.Cluster {
+		member := must(cluster.Join(w.ctx, cat, store))
+		must(backup.Open(w.ctx, backup.Config{Catalog: member.Catalog(), Store: store, Cluster: member, Logger: quiet}))
+		return member
+	}
+	commitObject := func(member *cluster.Cluster) error {
+		w.Must(member.Sync(w.ctx))
+		_, err := member.Commit(w.ctx, member.Generation(), catalog.Txn{Then: []catalog.Op{catalog.Put("object", nil)}})
+		return err
+	}
+	onOriginal := start(w.Store)
+	w.Must(onOriginal.Mark(w.ctx)) // as `tarn backup` does
+	onCopy := start(w.copyBucket())
 
-		w.Must(Accept(w.ctx, cat, w.Store, token(account)))
-		if err := commitObject(onCopy); !errors.Is(err, cluster.ErrOldBucket) {
-			t.Errorf("level %d: a commit into the copy: %v", l, err)
-		}
-		if err := commitObject(onOriginal); err != nil {
-			t.Errorf("level %d: the bucket of the acceptance is refused: %v", l, err)
-		}
+	w.Must(Accept(w.ctx, cat, w.Store, token(account)))
+	if err := commitObject(onCopy); !errors.Is(err, cluster.ErrOldBucket) {
+		t.Errorf("a commit into the copy: %v", err)
+	}
+	if err := commitObject(onOriginal); err != nil {
+		t.Errorf("the bucket of the acceptance is refused: %v", err)
 	}
 }
 
@@ -551,60 +524,4 @@ func TestABackupOfAnEarlierEpochIsNotPassedOverInSilence(t *testing.T) {
 			t.Error(account)
 		}
 	})
-}
-
-// There only backups have checkpoints, so the sweep may rightly have deleted the one that the last names.
-func TestAtLevelOneASweptCheckpointIsNoDamage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cat, store := catalog.NewMemory(), objstore.NewMemory()
-		must(cluster.JoinAt(t.Context(), cat, store, level.Oldest))
-		b := startBroker(t, cat, store, 1)
-		orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
-		for sequence := range int32(10) {
-			_, answer := b.produce(orders, 0, 7, sequence)
-			must(0, answer.Err)
-		}
-		time.Sleep(time.Minute)
-		b.stop()
-		for _, object := range store.Objects(lane.Folder) {
-			must(0, store.Delete(t.Context(), object.Name))
-		}
-		if account := must(Run(t.Context(), Config{Catalog: catalog.NewMemory(), Store: store, Logger: quiet})); strings.Contains(account, "DAMAGE") {
-			t.Error(account)
-		}
-	})
-}
-
-// At level 1 no acknowledgement waits for a transcript, whatever the topic's setting is.
-func TestARestoreThatUpgradesForgetsTheProducersOfAPartitionThatLostEvents(t *testing.T) {
-	// With eight entries a lane has a checkpoint, and then even a backup of this level has its producers.
-	for _, stored := range []int32{3, 8} {
-		synctest.Test(t, func(t *testing.T) {
-			cat, store := catalog.NewMemory(), objstore.NewMemory()
-			member := must(cluster.JoinAt(t.Context(), cat, store, level.Oldest))
-			b := startBroker(t, cat, store, 1)
-			orders := must(b.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1}))
-			send := func(sequence int32) error {
-				_, answer := b.produce(orders, 0, 7, sequence)
-				return answer.Err
-			}
-			for sequence := range stored {
-				must(0, send(sequence))
-			}
-			time.Sleep(time.Second)
-			b.holdTranscript()
-			_, _, err := backup.Save(t.Context(), member, store)
-			must(0, err)
-			must(0, send(stored))
-			b.stop()
-
-			cat = catalog.NewMemory()
-			account := must(Run(t.Context(), Config{Catalog: cat, Store: store, Upgrade: true, Logger: quiet}))
-			must(0, Accept(t.Context(), cat, store, token(account)))
-			b = startBroker(t, cat, store, 2)
-			if err := send(stored + 1); !errors.Is(err, lane.ErrUnknownProducer) {
-				t.Errorf("batch %d, after the lost one, got %v, and cannot resume", stored+1, err)
-			}
-		})
-	}
 }

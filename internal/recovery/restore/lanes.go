@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -145,7 +144,7 @@ func (b *builder) readSpill(ctx context.Context, spill lane.Spill) (entries []*l
 		})
 	}
 	err := read(spill)
-	if damage.Is(err) && b.Level >= level.SpillCopies {
+	if damage.Is(err) {
 		if ofCopy := read(backup.CopyOf(spill)); !damage.Is(ofCopy) {
 			err = ofCopy
 		}
@@ -240,8 +239,7 @@ func (b *builder) buildLanes(ctx context.Context) error {
 }
 
 // buildLane continues a lane's tables with each entry that is known, at its own
-// offsets, and then skips all that may have been given out besides. Without holes, a
-// partition ends before its first gap.
+// offsets, and then skips all that may have been given out besides.
 func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	var events [lane.Slots]record.Offset
 	kept, gone := l.Ends, 0
@@ -279,7 +277,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		}
 	}
 	hasProducers := false
-	if gone == 0 && b.leavesHoles() {
+	if gone == 0 {
 		var err error
 		if hasProducers, err = b.keepProducers(ctx, l, unknown); err != nil {
 			return err
@@ -309,9 +307,9 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	return b.stage(ctx, &l.Rebuild)
 }
 
-// skip leaves holes, if the format level has them.
+// skip leaves holes.
 func (b *builder) skip(l *laneTail, lengths [lane.Slots]record.Offset, atMs int64) {
-	if !b.leavesHoles() || lengths == [lane.Slots]record.Offset{} {
+	if lengths == [lane.Slots]record.Offset{} {
 		return
 	}
 	for slot, length := range lengths {

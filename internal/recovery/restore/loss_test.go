@@ -17,7 +17,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -405,48 +404,6 @@ func TestAStraySegmentThatCannotBeCountedLeavesALongHole(t *testing.T) {
 	}
 }
 
-func TestLevelOneSkipsOffsetsOnlyIfTheRestoreUpgradesIt(t *testing.T) {
-	for _, upgrade := range []bool{false, true} {
-		w := newWorldAt(t, level.Oldest)
-		w.Produce(w.a)
-		w.backUp()
-		w.Produce(w.a)
-		w.record()
-		before := w.consume()
-
-		cat := catalog.NewMemory()
-		cfg := w.config(cat)
-		cfg.Upgrade = upgrade
-		account := must(Run(w.ctx, cfg))
-		w.adopt(cat, account)
-		after, lost := w.consume(), []place{{"a", 0, 2}, {"a", 1, 2}}
-		after.wantSalvaged(t, before.events, lost)
-		if upgraded := w.Cluster.Level() == level.Newest; upgraded != upgrade || strings.Contains(account, "WILL BE GIVEN TO NEW EVENTS") == upgrade {
-			t.Errorf("level %d: %s", w.Cluster.Level(), account)
-		}
-		if upgrade {
-			after.lost(t, before.events)
-		} else {
-			w.wantEvents(w.a, 2)
-		}
-	}
-}
-
-func TestALevelThatOnlyTheTranscriptKnowsOfIsKept(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	marks := w.Store.Objects(cluster.Folder)
-	w.Must(w.Cluster.RaiseLevel(w.ctx, level.Newest))
-	w.record()
-	for _, mark := range w.Store.Objects(cluster.Folder) {
-		if !slices.Contains(marks, mark) {
-			w.Must(w.Store.Delete(w.ctx, mark.Name))
-		}
-	}
-	if w.restore(); w.Cluster.Level() != level.Newest {
-		t.Error(w.Cluster.Level())
-	}
-}
-
 func TestAKeyOfAnUnknownKindIsRestoredAndAHintIsNot(t *testing.T) {
 	w := newWorld(t)
 	value := envelope.Format{Tag: "XX", Version: 1}.Seal(nil)
@@ -570,25 +527,6 @@ func TestARestoredGroupHasAllItsRetentionBeforeIt(t *testing.T) {
 	}
 }
 
-func TestARestoreThatWaitsAtLevelOneIsDoneAgainForAnUpgrade(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	w.backUp()
-	w.Produce(w.a)
-	before := w.consume()
-
-	cat := catalog.NewMemory()
-	cfg := w.config(cat)
-	must(Run(w.ctx, cfg))
-	cfg.Upgrade = true
-	account := must(Run(w.ctx, cfg))
-	if again := must(Run(w.ctx, cfg)); again != account {
-		t.Errorf("it is done a third time:\n%s", again)
-	}
-	w.adopt(cat, account)
-	after := w.consume()
-	after.lost(t, before.events) // fails if an offset is free again
-}
-
 // restoreWithEventsOnlyInFiles loses the Images and the segments of some folded events. It returns
 // the events from before, and the table files.
 func (w *world) restoreWithEventsOnlyInFiles() (before stream, files []objstore.Object) {
@@ -629,24 +567,4 @@ func TestEventsThatOnlyTableFilesHaveAreSalvaged(t *testing.T) {
 	before, _ := w.restoreWithEventsOnlyInFiles()
 	after := w.consume()
 	after.wantSalvaged(t, before.events, after.lost(t, before.events))
-}
-
-// The bucket may lack what the file had.
-func TestARestoreFromAFileIsNotDoneAgainWithoutIt(t *testing.T) {
-	w, cat := newWorldAt(t, level.Oldest), catalog.NewMemory()
-	w.Create("late", 1)
-	cfg := w.config(cat)
-	cfg.Backups = []*backup.Image{must(backup.Take(w.ctx, w.Catalog))}
-	first := must(Run(w.ctx, cfg))
-
-	if _, err := Run(w.ctx, Config{Catalog: cat, Store: w.Store, Upgrade: true, Logger: w.Logger}); !errors.Is(err, ErrNeedsFile) {
-		t.Fatalf("without the file: %v", err)
-	}
-	if must(Run(w.ctx, w.config(cat))) != first {
-		t.Error("the first restore no longer waits")
-	}
-	cfg.Upgrade = true
-	if account := must(Run(w.ctx, cfg)); account == first || !strings.Contains(account, "late:") {
-		t.Errorf("with the file:\n%s", account)
-	}
 }

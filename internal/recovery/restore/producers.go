@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/damage"
@@ -51,7 +50,7 @@ func (b *builder) chooseBases(ctx context.Context) error {
 				return err
 			}
 			// Without a transcript nothing keeps a backup's checkpoint from the sweep.
-			if l.producers.checkpoint.HasHot() && b.Level >= level.Transcript {
+			if l.producers.checkpoint.HasHot() && b.HadTranscript() {
 				b.report(fmt.Errorf("the producers of lane %d cannot be read from its checkpoint: %w", id, err))
 			}
 			b.mu.Lock()
@@ -104,7 +103,7 @@ func (b *builder) verifyHot(ctx context.Context, c *lane.Checkpoint) error {
 // may be about to retry a batch that is stored, so the lane refuses them all.
 func (b *builder) holdProducers(l *laneTail) {
 	// Without a transcript no restore has the producers, and they are forgotten as a matter of course.
-	if b.Level < level.Transcript || l.Ends == [lane.Slots]record.Offset{} {
+	if !b.HadTranscript() || l.Ends == [lane.Slots]record.Offset{} {
 		return
 	}
 	id := b.epoch.Identity()
@@ -172,7 +171,7 @@ func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]re
 		for _, slot := range tenant.Partitions() {
 			// A producer sends a lost batch again, unless it was acknowledged. Then its
 			// next one would be out of order for ever.
-			waited := b.Level >= level.Transcript && tenant.Topic.Config.AcksAfterTranscript() && !b.unawaited(tenant.Topic.ID)
+			waited := b.HadTranscript() && tenant.Topic.Config.AcksAfterTranscript() && !b.unawaited(tenant.Topic.ID)
 			lostAcknowledged := lost[slot] > 0 && !waited
 			// A compactor may fold what no Image has yet. But if the segments of
 			// those events are swept, or Images are damaged, one may have had them.

@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,8 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
@@ -22,7 +19,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -168,74 +164,6 @@ func TestAnIndexIsNotRebuiltWithAFileOfAHistoryThatARestoreGaveUp(t *testing.T) 
 		w.loseFromA(newer[1], ".page", ".avro")
 		w.repairA()
 		w.wantNoOtherEvents(before)
-	})
-}
-
-// Such a restore keeps no file, but the sweep takes a grace period to delete them.
-func TestAtLevelOneARepairTakesNoRowOfAHistoryThatARestoreGaveUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorldAt(t, level.Oldest)
-		w.Produce(w.a) // with this in it, the newer file begins before the restore
-		file := must(backup.Take(w.ctx, w.Catalog))
-		w.produceLater(3)
-		w.fold(w.a)
-		w.restoreFromFile(file)
-		w.dropSalvage()
-		w.produceLater(3)
-		w.loseFromA(w.foldA(w.Propose)...)
-		if report := w.repairA(); len(report.Lost) != 2 || report.Lost[0].First != 2 || report.Lost[0].End != 5 {
-			t.Errorf("no file has the events at offsets 2 to 4, but the repair finds all except %v", report.Lost)
-		}
-	})
-}
-
-func TestARepairTakesNoRowThatARestoreByAnEarlierReleaseGaveUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorldAt(t, level.Oldest)
-		w.Produce(w.a)
-		file := must(backup.Take(w.ctx, w.Catalog))
-		w.produceLater(3)
-		w.fold(w.a)
-		w.restoreFromFile(file)
-		w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity()))) // which such a release does not write
-		w.dropSalvage()
-		w.produceLater(3)
-		w.loseFromA(w.foldA(w.Propose)...)
-		var verdict error
-		if report := w.repairA(); len(report.Lost) == 0 {
-			verdict = errors.New("no file has the events at offsets 2 to 4, but the repair finds some")
-		}
-		knownbug.Shows(t, verdict)
-	})
-}
-
-// The deletion before the restore was of other events than those that have its offsets now.
-func TestLostStartsAreNotTakenFromAHistoryThatARestoreGaveUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorldAt(t, level.Oldest)
-		pages := index.NewReader(w.Store, 1<<20)
-		deleteBefore := func(offset record.Offset) {
-			deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: pages}
-			must(deleter.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: offset}))
-		}
-		w.Produce(w.a)
-		file := must(backup.Take(w.ctx, w.Catalog))
-		w.produceLater(3)
-		w.fold(w.a)
-		deleteBefore(4)
-		w.restoreFromFile(file)
-		w.dropSalvage()
-		w.produceLater(3)
-		w.fold(w.a)
-		deleteBefore(2)
-		root := w.Table(w.a).Root
-		w.Must(w.Store.Delete(w.ctx, root.Starts))
-		w.Must(w.Store.Delete(w.ctx, root.SpareStarts()))
-
-		w.repairA()
-		if start := must(pages.Starts(w.ctx, w.Table(w.a).Root)).At(0); start != 2 {
-			t.Errorf("the partition starts at %d, want 2", start)
-		}
 	})
 }
 

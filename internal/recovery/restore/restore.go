@@ -36,9 +36,6 @@ import (
 // Folder is where accounts live in the bucket. Nothing deletes them.
 const Folder = "restores/"
 
-// givenSuffix makes of an account's name that of an empty object, which says that its restore was given a backup.
-const givenSuffix = ".given"
-
 // claimKey names the last restore to write. It
 // is never deleted, so that a stalled one fails however late it wakes.
 const claimKey = "~restore"
@@ -59,7 +56,6 @@ var (
 	ErrNotEmpty     = errors.New("this catalog holds no cluster, but has keys where a cluster would keep its own; check --catalog and --catalog-prefix")
 	ErrCatalogInUse = errors.New("a node is still working with this catalog, so it has a bucket that works; check --s3-bucket, or stop the old cluster first")
 	ErrInUse        = errors.New("a node is still working on this bucket, so it has a catalog that works; check --catalog, or stop the old cluster first")
-	ErrNeedsFile    = errors.New("the restore that waits was given a backup, which may have more than the bucket; give the same --from again")
 )
 
 // Config is what a restore needs.
@@ -71,16 +67,13 @@ type Config struct {
 	// Quiet is how long the bucket must show no sign of a working catalog, and how long
 	// an object must be missing or damaged before the restore does without it.
 	Quiet time.Duration
-	// Upgrade restores at the newest format level. Only from level.Holes can a restore
-	// skip the offsets of lost events.
-	Upgrade bool
 
 	Logger *slog.Logger
 }
 
 // Run restores into a catalog that is empty, or that is the bucket's own and has
 // lost writes. It returns the account of what was lost. If a restore already
-// waits to be accepted, and neither a backup nor a higher level is asked for, it only returns the account again.
+// waits to be accepted, and no backup is given, it only returns the account again.
 func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	claim, err := cluster.ReadClaim(ctx, cfg.Store)
 	if err != nil {
@@ -139,9 +132,6 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 			return "", err
 		}
 	}
-	if cfg.Upgrade {
-		epoch.AtLeast(level.Newest)
-	}
 	b, err := buildPatiently(ctx, cfg, store, claim, epoch)
 	if err != nil {
 		return "", err
@@ -153,15 +143,10 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err := cfg.Store.Put(ctx, backup.ForksObject(epoch.Identity()), backup.EncodeForks(b.forks)); err != nil {
 		return "", err
 	}
-	if len(cfg.Backups) > 0 {
-		if err := cfg.Store.Put(ctx, name+givenSuffix, nil); err != nil {
-			return "", err
-		}
-	}
 	if err := install(ctx, cfg.Catalog, before, b.keys, epoch, name); err != nil {
 		return "", err
 	}
-	_, err = cluster.Join(ctx, cfg.Catalog, cfg.Store) // fails if another restore has overtaken this one
+	_, err = cluster.VisitAnyLevel(ctx, cfg.Catalog, cfg.Store) // fails if another restore has overtaken this one
 	return account, err
 }
 
@@ -271,11 +256,8 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 	} else if id.ID != claim.ID {
 		return nil, "", fmt.Errorf("the bucket belongs to cluster %s, but the catalog to %s", claim.ID, id.ID)
 	}
-	member, err := backup.Visit(ctx, cfg.Catalog, cfg.Store)
+	member, err := backup.VisitAnyLevel(ctx, cfg.Catalog, cfg.Store)
 	switch {
-	case err == nil && member.ReadOnly() && cfg.Upgrade && member.Level() < level.Newest:
-		// The restore that waits is not the one that is asked for.
-		return nil, "", checkGiven(ctx, cfg, id)
 	case err == nil && member.ReadOnly():
 		waiting, err = member.Account(ctx)
 		return nil, waiting, err
@@ -298,18 +280,6 @@ func examine(ctx context.Context, cfg Config, claim cluster.Claim, identity cata
 		return nil, "", nil
 	}
 	return []*backup.Image{im}, "", err
-}
-
-// checkGiven refuses to replace a restore from a file with one from the bucket alone.
-func checkGiven(ctx context.Context, cfg Config, waiting cluster.Identity) error {
-	if len(cfg.Backups) > 0 {
-		return nil
-	}
-	_, err := cfg.Store.Get(ctx, accountName(waiting)+givenSuffix, objstore.Whole)
-	if errors.Is(err, objstore.ErrNotFound) {
-		return nil
-	}
-	return cmp.Or(err, ErrNeedsFile)
 }
 
 // awaitQuiet guards against a restore that was given the wrong, empty catalog.
@@ -415,7 +385,7 @@ func putAll(ctx context.Context, cat catalog.Catalog, conds []catalog.Cond, item
 
 // Accept lets a restored cluster take writes. token is the one in its account.
 func Accept(ctx context.Context, cat catalog.Catalog, store objstore.Store, token string) error {
-	member, err := backup.Visit(ctx, cat, store)
+	member, err := backup.VisitAnyLevel(ctx, cat, store)
 	if err != nil {
 		return err
 	}

@@ -13,17 +13,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/groupstore"
-	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 	"github.com/tarnhq/tarn/test/knownbug"
@@ -51,10 +46,8 @@ func (w *world) newRecorder() *backup.Recorder {
 	return backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Logger: quiet})
 }
 
-func newWorld(t *testing.T) *world { return newWorldAt(t, level.Newest) }
-
-func newWorldAt(t *testing.T, l level.Level) *world {
-	w := &world{World: tabletest.NewAt(t, 0, l), t: t, ctx: t.Context()}
+func newWorld(t *testing.T) *world {
+	w := &world{World: tabletest.New(t, 0), t: t, ctx: t.Context()}
 	w.recorder = w.newRecorder()
 	w.a, w.b = w.Create("a", 2), w.Create("b", 2)
 	w.Produce(w.a, w.b)
@@ -107,55 +100,6 @@ func (w *world) wantEvents(t *topic.Topic, n int) {
 	w.Produce(t)
 	w.fold(t)
 	w.Must(w.Query(must(snapshot.Reader{Store: w.Store}.MetadataJSON(w.ctx, w.Table(t).Root.Iceberg)), t, n+1))
-}
-
-func TestAtLevelOneEachTopicOfALaneKeepsTheMoreOfItsTableAndItsTail(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	for range 3 { // enough for a spill
-		w.Produce(w.a, w.b)
-		w.Checkpoint(0)
-	}
-	w.backUp()
-	w.Produce(w.a, w.b)
-	late := w.Create("late", 1)
-	w.Produce(late)
-	w.fold(w.a, late)
-	w.Must(w.recorder.Record(w.ctx))
-
-	w.restore()
-	w.wantEvents(w.a, 5)
-	w.wantEvents(w.b, 4)
-	w.wantEvents(late, 1)
-}
-
-func TestAtLevelOneATailEndsBeforeASegmentThatIsGone(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	w.Produce(w.a, w.b)
-	gone := w.Produce(w.a)
-	w.Produce(w.a, w.b)
-	send := func(write groupstore.Write) (catalog.Revision, error) {
-		result, err := w.Catalog.Commit(w.ctx, catalog.Txn{Parts: []catalog.Part{write.Part}})
-		return result.Revision, err
-	}
-	group, first := must(groupstore.Read(w.ctx, w.Catalog, "g")), groupstore.Partition{Topic: w.a.ID}
-	w.Must(group.Offsets.Set(first, groupstore.Offset{At: 4}))
-	must(group.Save(w.Topics.Current(), 1, send))
-	pages := index.NewReader(w.Store, 1<<20)
-	must(expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: pages}.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: 4}))
-	w.backUp()
-	w.Must(w.Store.Delete(w.ctx, gone))
-
-	if account := w.restoreDespiteDamage(); !strings.Contains(account, "0:2    1:2") || !strings.Contains(account, `group "g": 1 offsets`) {
-		t.Error(account)
-	}
-	if got, _ := must(groupstore.Read(w.ctx, w.Catalog, "g")).Offsets.Get(first); got.At != 2 {
-		t.Errorf("the group is at %d, and would skip new events", got.At)
-	}
-	if start := must(pages.Starts(w.ctx, w.Table(w.a).Root)).At(0); start != 2 {
-		t.Errorf("the partition starts at %d, and would hide new events", start)
-	}
-	w.wantEvents(w.a, 2)
-	w.wantEvents(w.b, 3)
 }
 
 func TestTheSweepLeavesARootBeforeItDeletes(t *testing.T) {
@@ -267,24 +211,6 @@ func TestTheOldCatalogIsFinishedOnceARestoreBegins(t *testing.T) {
 	}
 }
 
-// At level 1 the earlier epoch knows other events under the same offsets.
-func TestALaterRestoreIgnoresAnEarlierEpoch(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	for range 20 {
-		w.Produce(w.a)
-	}
-	file := must(backup.Take(w.ctx, w.Catalog))
-	w.restore()
-	w.wantEvents(w.a, 1)
-	w.backUp()
-
-	cat := catalog.NewMemory()
-	cfg := w.config(cat)
-	cfg.Backups = []*backup.Image{file}
-	w.adopt(cat, must(Run(w.ctx, cfg)))
-	w.wantEvents(w.a, 2)
-}
-
 func TestAWorkingClusterIsNotRestored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
@@ -338,25 +264,23 @@ func TestTwoThousandTablesCostOneObjectAndAreRestored(t *testing.T) {
 
 // No Image has the last events, so only the catalog that the second restore replaces tells of them.
 func TestARestoreThatIsPausedWhileTheOneBeforeIsAcceptedLosesNothing(t *testing.T) {
-	for _, l := range []level.Level{level.Oldest, level.Newest} {
-		w, cat := newWorldAt(t, l), catalog.NewMemory()
-		file := must(backup.Take(w.ctx, w.Catalog))
-		first := must(Run(w.ctx, w.config(cat)))
+	w, cat := newWorld(t), catalog.NewMemory()
+	file := must(backup.Take(w.ctx, w.Catalog))
+	first := must(Run(w.ctx, w.config(cat)))
 
-		var pause sync.Once
-		store := objstore.NewFaulty(w.Store, 1)
-		store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
-			if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cluster.Folder) {
-				pause.Do(func() {
-					w.adopt(cat, first)
-					w.Produce(w.a)
-				})
-			}
-			return do()
-		})
-		w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger})))
-		w.wantEvents(w.a, 2)
-	}
+	var pause sync.Once
+	store := objstore.NewFaulty(w.Store, 1)
+	store.SetHook(func(_ context.Context, call objstore.Call, do func() error) error {
+		if call.Op == objstore.OpPut && strings.HasPrefix(call.Name, cluster.Folder) {
+			pause.Do(func() {
+				w.adopt(cat, first)
+				w.Produce(w.a)
+			})
+		}
+		return do()
+	})
+	w.adopt(cat, must(Run(w.ctx, Config{Catalog: cat, Store: store, Backups: []*backup.Image{file}, Logger: w.Logger})))
+	w.wantEvents(w.a, 2)
 }
 
 // See journal/bug-a-paused-restore-replaces-an-accepted-one.md.

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -105,10 +104,8 @@ func (b *builder) origin(id lane.ID, slot lane.Slot) (headers record.Headers, kn
 func (b *builder) beginSalvage(ctx context.Context) error {
 	// The events stay until somebody has looked at them, and deletes the topic.
 	spec := topic.Spec{Name: fmt.Sprint(SalvagePrefix, b.epoch.Identity().Epoch), Partitions: 1, Config: topic.Config{topic.RetentionMs: "-1"}}
-	// The values are of many topics, so they are kept whole. Level 1 knows no other way.
-	if b.epoch.Level() > level.Oldest {
-		spec.Config[topic.TableColumns] = topic.ColumnsNone
-	}
+	// The values are of many topics, so they are kept whole.
+	spec.Config[topic.TableColumns] = topic.ColumnsNone
 	if b.topics.CheckName(spec.Name) != nil {
 		spec.Name += "_" + b.epoch.Identity().Restore
 	}

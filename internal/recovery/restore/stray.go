@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -49,9 +48,6 @@ func (b *builder) mayBeStray(object string) bool {
 // readStrayFiles learns offsets from the table files that no restored table names. They
 // matter only if the newest images are lost, but that cannot always be seen.
 func (b *builder) readStrayFiles(ctx context.Context) error {
-	if !b.leavesHoles() {
-		return nil
-	}
 	byFolder := map[string]*table{}
 	for id, t := range b.tables {
 		byFolder[path.Dir(index.FileName(id, ""))] = t
@@ -106,11 +102,6 @@ func (b *builder) readStrayFile(ctx context.Context, t *table, object string) er
 // events: it reaches further than the stray blocks explain, or a file that a table names was merged into it.
 // Counts cannot rule that out if the bucket may be far ahead of what is known, so they are then always kept.
 func (b *builder) keepFiles(ctx context.Context) error {
-	if !b.leavesHoles() {
-		// Their offsets are given out again, and a repair would take their rows for the newer events.
-		b.keepsFiles = false
-		return nil
-	}
 	unknown := map[topic.ID]bool{}
 	for _, item := range b.Root.In(catalog.Key(cluster.KeptFilesKey)) { // of an earlier restore
 		b.keepsFiles = true
@@ -150,7 +141,7 @@ const lostImagesAfter = 30
 // hasLostImages reports whether tables got files long after the last image that could be used.
 // Without a transcript that is so after every backup.
 func (b *builder) hasLostImages() bool {
-	if b.Level < level.Transcript {
+	if !b.HadTranscript() {
 		return false
 	}
 	known := cluster.DecodeFence(b.Root.In(cluster.Keys)).Generation

@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -241,13 +240,4 @@ func TestANewTopicIsInTheTranscriptBeforeItsFirstAcknowledgement(t *testing.T) {
 			t.Error(after)
 		}
 	})
-}
-
-func TestLevelOneRefusesTheSetting(t *testing.T) {
-	w := newWorldAt(t, level.Oldest)
-	_, created := w.Topics.Create(w.ctx, topic.Spec{Name: "new", Partitions: 1, Config: waits})
-	changed := w.Topics.Configure(w.ctx, w.a.ID, func(c topic.Config) error { maps.Copy(c, waits); return nil })
-	if !errors.Is(created, topic.ErrInvalidConfig) || !errors.Is(changed, topic.ErrInvalidConfig) {
-		t.Error(created, changed)
-	}
 }

@@ -74,10 +74,14 @@ func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, cl
 // Visit is Join for a tool. It never founds a cluster, and its marks do not
 // make its bucket the cluster's own. A tool that may Mark uses backup.Visit.
 func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
+	return visit(ctx, cat, store, level.Newest)
+}
+
+func visit(ctx context.Context, cat catalog.Catalog, store objstore.Store, least level.Level) (*Cluster, error) {
 	if _, err := ReadClaim(ctx, store); err != nil {
 		return nil, err
 	}
-	c, err := Join(ctx, cat, store)
+	c, err := JoinAt(ctx, cat, store, least)
 	if err != nil {
 		return nil, err
 	}
@@ -176,34 +180,30 @@ func (c *Cluster) Account(ctx context.Context) (string, error) {
 	return string(item.Value), err
 }
 
-// Unseal ends ReadOnly, if account is still the one that waits. From level.Stamps it makes
-// this bucket the cluster's own, so that a copy from the time of waiting is refused.
+// Unseal ends ReadOnly, if account is still the one that waits. It makes this
+// bucket the cluster's own, so that a copy from the time of waiting is refused.
 func (c *Cluster) Unseal(ctx context.Context, account string) error {
 	if err := c.Mark(ctx); err != nil {
 		return err
 	}
-	txn := catalog.Txn{
+	seen, err := c.verify(ctx)
+	if err != nil {
+		return err
+	}
+	// A sealed catalog takes no stamp, so its marks all have the identity's revision, and a
+	// copy may have those. Those before are stamped as well, and are used only here: a new one for each try.
+	accepted := seen.identity.Revision - 1
+	tried := func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == accepted }
+	for accepted > 1 && slices.ContainsFunc(seen.marks, tried) {
+		accepted--
+	}
+	if err := c.putMark(ctx, accepted); err != nil {
+		return err
+	}
+	_, err = c.catalog.Commit(ctx, catalog.Txn{
 		If:   []catalog.Cond{c.stored.Load().holds(), catalog.Equal(SealKey, []byte(account))},
-		Then: []catalog.Op{catalog.Delete(catalog.Key(SealKey))},
-	}
-	if c.Level() >= level.Stamps {
-		seen, err := c.verify(ctx)
-		if err != nil {
-			return err
-		}
-		// A sealed catalog takes no stamp, so its marks all have the identity's revision, and a
-		// copy may have those. Those before are stamped as well, and are used only here: a new one for each try.
-		accepted := seen.identity.Revision - 1
-		tried := func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == accepted }
-		for accepted > 1 && slices.ContainsFunc(seen.marks, tried) {
-			accepted--
-		}
-		if err := c.putMark(ctx, accepted); err != nil {
-			return err
-		}
-		txn.Then = append(txn.Then, catalog.Put(markedKey, markedFormat.Marshal(accepted)))
-	}
-	_, err := c.catalog.Commit(ctx, txn)
+		Then: []catalog.Op{catalog.Delete(catalog.Key(SealKey)), catalog.Put(markedKey, markedFormat.Marshal(accepted))},
+	})
 	return err
 }
 

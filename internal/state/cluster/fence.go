@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -79,6 +78,7 @@ func (c *Cluster) guard(identity *storedIdentity, takeover catalog.Revision, old
 	conds := append(make([]catalog.Cond, 0, 8),
 		identity.holds(),
 		catalog.Empty(catalog.Key(SealKey)),
+		catalog.Unchanged(TakeoverKey, takeover),
 		// Generations never fall, so this fails in an earlier copy of the catalog.
 		catalog.Above(generationKey, (max(c.Generation(), 1)-1).encode()),
 		// So does this, also while no compactor moves the generation.
@@ -86,9 +86,6 @@ func (c *Cluster) guard(identity *storedIdentity, takeover catalog.Revision, old
 	)
 	if oldest != NoObjects {
 		conds = append(conds, catalog.Below(horizonKey, (oldest+1).encode()))
-	}
-	if identity.Level >= level.Takeovers {
-		conds = append(conds, catalog.Unchanged(TakeoverKey, takeover))
 	}
 	return conds
 }
@@ -151,9 +148,6 @@ func decodeGeneration(b []byte) Generation {
 // Its errors are those of catalog.Catalog.Commit, or else mean that txn was not
 // sent. A fence that fails is an ErrConflict, and fails for ever, unless the
 // cluster is ReadOnly.
-//
-// The format level may rise at any time, also after txn was made. So a writer
-// asks Level only before it starts to use a feature, and keeps whatever it has read.
 func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
 	if oldest != NoObjects {
 		if err := c.awaitVouched(ctx); err != nil {
@@ -179,14 +173,8 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 		if !errors.Is(err, catalog.ErrConflict) {
 			return result, err
 		}
-		// An upgrade or a takeover changes the fence, but must not fail the writes of a
+		// A takeover changes the fence, but must not fail the writes of a
 		// node that can follow it. Nothing was applied, so sending again is safe.
-		if identity.Level < level.Newest && c.Sync(ctx) == nil && c.Level() != identity.Level {
-			continue
-		}
-		if identity.Level < level.Takeovers {
-			return result, err
-		}
 		latest, unread := catalog.Get(ctx, c.catalog, TakeoverKey)
 		if unread != nil || latest.Revision <= takeover {
 			return result, err

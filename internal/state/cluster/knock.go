@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -41,9 +40,6 @@ const (
 // A node calls it before it serves, and after every VerifyReached, whose evidence a
 // new stamp would cover up.
 func (c *Cluster) Introduce(ctx context.Context) error {
-	if c.Level() < level.Stamps {
-		return nil
-	}
 	if c.ReadOnly() {
 		// A restored catalog names no mark until Unseal does, which is after this call.
 		c.takeovers.unvouchedAt.Store(beforeAnyMark)
@@ -64,7 +60,7 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 // AskNodes has a running node make a mark, and is Verify against that. Unlike Introduce,
 // it never makes this bucket the cluster's own. Without an answer it proves nothing.
 func (c *Cluster) AskNodes(ctx context.Context) (answered bool, _ error) {
-	if c.Level() < level.Stamps || c.ReadOnly() || !c.knock(ctx) {
+	if c.ReadOnly() || !c.knock(ctx) {
 		return false, nil
 	}
 	return true, c.Verify(ctx)

@@ -97,12 +97,12 @@ func (c *Cluster) RaiseLevel(ctx context.Context, to level.Level) error {
 		return err
 	}
 	if from := c.stored.Load(); from.Level < to {
-		// Commit tries again under a newer identity. This must not, or it could lower the level.
+		// Commit compares the newest identity that it knows, and under that this could lower the level.
 		_, err := c.Commit(ctx, NoObjects, catalog.Txn{
 			If:   []catalog.Cond{from.holds()},
 			Then: []catalog.Op{catalog.Put(IdentityKey, encodeIdentity(c.identity, to))},
 		})
-		raisedByAnother := errors.Is(err, catalog.ErrConflict) && c.Level() >= to
+		raisedByAnother := errors.Is(err, catalog.ErrConflict) && c.Sync(ctx) == nil && c.Level() >= to
 		if err != nil && !raisedByAnother {
 			return fmt.Errorf("raising the format level to %d: %w", to, err)
 		}

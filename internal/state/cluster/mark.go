@@ -17,7 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// From level.Stamps, catalog and bucket each hold something that only the right
+// Catalog and bucket each hold something that only the right
 // state of the other can match:
 //
 //   - stampKey is rewritten before anything that names a revision goes into the bucket.
@@ -71,7 +71,7 @@ func (m mark) name() string {
 	switch {
 	case m.spare > 0:
 		return fmt.Sprintf("%s.%s.%d%s%d", name, m.restore, m.level, spareTag, m.spare)
-	case m.level >= level.Stored:
+	case m.level >= firstWithStamps:
 		return fmt.Sprintf("%s.%s.%d", name, m.restore, m.level)
 	case m.restore != "":
 		return name + "." + m.restore
@@ -149,16 +149,15 @@ func (c *Cluster) Mark(ctx context.Context) error {
 	}
 	now := c.identity.at(seen.revision, c.Level())
 	switch {
-	case now.level >= level.Stamps && seen.seal.Revision != 0:
+	case now.level < firstWithStamps:
+		// The backup before an upgrade must leave nothing that the earlier release would misread.
+		err = c.store.Put(ctx, now.name(), nil)
+	case seen.seal.Revision != 0:
 		// A restore waits to be accepted. Its last write was the identity, which serves as a stamp.
 		now.revision = seen.identity.Revision
 		err = c.store.Put(ctx, now.name(), nil)
-	case now.level >= level.Stamps:
-		err = c.markBothWays(ctx, seen)
-	case now == seen.newest():
-		return nil
 	default:
-		err = c.store.Put(ctx, now.name(), nil)
+		err = c.markBothWays(ctx, seen)
 	}
 	if err != nil {
 		return err
@@ -167,7 +166,7 @@ func (c *Cluster) Mark(ctx context.Context) error {
 	var stale []string
 	for _, m := range seen.marks[:max(0, len(seen.marks)-keptMarks)] {
 		// The catalog may yet come to name any mark after the one that it names now.
-		if m.level < level.Stamps || m.epoch < now.epoch || m.revision < named {
+		if m.level < firstWithStamps || m.epoch < now.epoch || m.revision < named {
 			stale = append(stale, m.name())
 		}
 	}

@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// confirmedKey holds the revision of a stamp. From level.ConfirmedStamps that is what
-// the bucket's objects are held against, and no longer the stamp itself.
+// confirmedKey holds the revision of a stamp. The bucket's objects are held against
+// that, and not against the stamp itself.
 //
 // A node can be paused after its last look at the bucket and before it sends a stamp.
 // The stamp may then land in a catalog that was put back meanwhile, with a revision
@@ -55,9 +54,6 @@ func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
 	// What the caller has read may be of another catalog than the one that has answered.
 	if took := time.Since(sent); took > absentAfter {
 		return 0, fmt.Errorf("the catalog answered a stamp only after %v: %w", took.Round(time.Millisecond), context.DeadlineExceeded)
-	}
-	if c.Level() < level.ConfirmedStamps {
-		return result.Revision, nil
 	}
 	return result.Revision, c.confirm(ctx, result.Revision)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -18,7 +17,7 @@ import (
 //   - After it, no node commits or acknowledges until it has verified its own bucket.
 //
 // TakeoverKey is for the last. It is written together with the name of the mark,
-// from level.Takeovers on, and every commit compares its revision.
+// and every commit compares its revision.
 const TakeoverKey = prefix + "takeover"
 
 // beforeAnyMark is the unvouchedAt of a node for whose bucket any named mark vouches.
@@ -62,16 +61,12 @@ func (c *Cluster) takeOver(ctx context.Context, naming catalog.Txn) error {
 		}
 		naming.If = append(naming.If, nothingMore)
 	}
-	if c.Level() >= level.Takeovers {
-		naming.Then = append(naming.Then, catalog.Put(TakeoverKey, nil))
-	}
+	naming.Then = append(naming.Then, catalog.Put(TakeoverKey, nil))
 	result, err := c.Commit(ctx, NoObjects, naming)
 	if err != nil {
 		return err
 	}
-	if naming.Writes(catalog.Key(TakeoverKey)) {
-		c.takeovers.verified.Store(int64(result.Revision))
-	}
+	c.takeovers.verified.Store(int64(result.Revision))
 	c.takeovers.unvouchedAt.Store(0)
 	return nil
 }

@@ -129,7 +129,7 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 		err = c.superseded(ctx)
 	case e.stamp < stamped:
 		// This node knows of the stamp itself, which may never have been confirmed.
-		err = c.checkReached(ctx, e, stamped, level.Stamps)
+		err = c.checkReached(ctx, e, stamped, firstWithStamps)
 	default:
 		err = c.checkReached(ctx, e, e.newest().revision, max(e.newest().level, c.Level()))
 	}
@@ -158,38 +158,25 @@ func (c *Cluster) VerifyReached(ctx context.Context, known catalog.Revision) err
 	return c.checkReached(ctx, e, known, c.Level())
 }
 
-// Reached returns the revision up to which a catalog of level.Stamps or later is known to have had
+// Reached returns the revision up to which a catalog of some level is known to have had
 // its bucket's history. If it was put back, its later revisions are of another.
 func Reached(ctx context.Context, cat catalog.Reader, l level.Level) (catalog.Revision, error) {
 	e, err := readEvidence(ctx, cat)
 	return e.reached(l), err
 }
 
-func (e evidence) reached(l level.Level) catalog.Revision {
-	stamp := e.stamp
-	if l >= level.ConfirmedStamps {
-		stamp = decodeConfirmed(e.confirmed)
-	}
-	// Writing the identity, as an upgrade does, stamps all that came before.
-	return max(stamp, e.identity.Revision)
-}
-
 // checkReached fails if the catalog is from before a revision that the bucket names.
 func (c *Cluster) checkReached(ctx context.Context, e evidence, known catalog.Revision, l level.Level) error {
-	if l < level.Stamps {
-		// Nodes of the previous release leave no stamps.
-		if e.revision < known {
-			return c.wentBack(ctx, known)
-		}
-		return nil
-	}
-	unread := catalog.WrittenSince(stampKey, known)
-	if l >= level.ConfirmedStamps {
-		unread = catalog.WrittenSince(confirmedKey, e.confirmed.Revision+1)
-	}
 	reached := e.reached(l)
 	if reached >= known {
 		return nil
+	}
+	if l < firstWithStamps {
+		return c.wentBack(ctx, known)
+	}
+	unread := catalog.WrittenSince(confirmedKey, e.confirmed.Revision+1)
+	if l < firstWithConfirmations {
+		unread = catalog.WrittenSince(stampKey, known)
 	}
 	// As in wentBack, a read is not proof enough.
 	var probe catalog.Txn

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
@@ -57,27 +56,24 @@ func TestANeighboursWritesDoNotMakeAnOldCatalogPass(t *testing.T) {
 }
 
 func TestANodeStopsForARestoreThoughItsCatalogIsDown(t *testing.T) {
-	for _, l := range []level.Level{level.Oldest, level.Newest} {
-		synctest.Test(t, func(t *testing.T) {
-			link, store := catalog.NewFaulty(catalog.NewMemory(), 1, catalog.Faults{}), objstore.NewMemory()
-			defer link.Close()
-			must(JoinAt(t.Context(), link, store, l))
-			c, stopped, err := start(t, link, store)
-			must(0, err)
-			link.CutOff(true)
-			time.Sleep(time.Minute)
+	synctest.Test(t, func(t *testing.T) {
+		link, store := catalog.NewFaulty(catalog.NewMemory(), 1, catalog.Faults{}), objstore.NewMemory()
+		defer link.Close()
+		c, stopped, err := start(t, link, store)
+		must(0, err)
+		link.CutOff(true)
+		time.Sleep(time.Minute)
 
-			must(BeginEpoch(t.Context(), store, must(ReadClaim(t.Context(), store))))
-			select {
-			case err = <-stopped:
-			case <-time.After(3 * verifyEvery):
-			}
-			link.CutOff(false)
-			if !errors.Is(err, ErrMismatch) || write(t.Context(), c) == nil {
-				t.Errorf("level %d: the node carries on: %v", l, err)
-			}
-		})
-	}
+		must(BeginEpoch(t.Context(), store, must(ReadClaim(t.Context(), store))))
+		select {
+		case err = <-stopped:
+		case <-time.After(3 * verifyEvery):
+		}
+		link.CutOff(false)
+		if !errors.Is(err, ErrMismatch) || write(t.Context(), c) == nil {
+			t.Errorf("the node carries on: %v", err)
+		}
+	})
 }
 
 func TestAFreshCopyOfTheBucketIsRefusedBesideARunningNode(t *testing.T) {

@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/schema"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// Nodes write Images only at the newest level. Those of earlier ones are still restored
+// from, and an upgrade takes one last backup that the earlier release can restore.
+const (
+	// firstWithTranscript is the first level with a transcript. Before it there were recovery
+	// roots, which came once a second and had neither entries nor groups.
+	firstWithTranscript level.Level = 2
+	// firstWithDrains is the first level whose Images list the drained nodes.
+	firstWithDrains level.Level = 3
+)
+
+// rootRanges are the keys of a recovery root.
+var rootRanges = without([]catalog.Range{
+	access.Keys, cluster.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys, tableKeys, topic.Keys,
+}, unrecorded)
+
+// isRoot reports whether the Image has only rootRanges.
+func (im *Image) isRoot() bool { return !im.IsBackup() && im.Level < firstWithTranscript }
+
+// HadTranscript reports whether the lost cluster's acknowledgements could wait for an Image.
+func (f *Found) HadTranscript() bool { return f.Level >= firstWithTranscript }
+
+// LacksDrains reports whether the lost cluster may have had drained nodes that no Image tells of.
+func (f *Found) LacksDrains() bool {
+	return f.Root.Level >= firstWithTranscript && f.Root.Level < firstWithDrains
+}
