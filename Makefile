@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
 # it installs goes into .tools/. See test/README.md.
 
-.PHONY: build bench bench-analysts demo test test-all test-rest nodes lint test-unit test-formats test-virtual test-e2e test-bounds test-outside test-long promises simulate planted fuzz modules tools clean
+.PHONY: build bench bench-analysts demo test test-all test-long lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -26,83 +26,37 @@ bench: build
 bench-analysts: build .tools/engines/installed .tools/jvm/installed
 	@bench/analysts/run --topic-config order_events:table.bloom.columns=order_id $(ARGS) 2>>bin/bench.log | tee bin/bench-analysts.csv
 
-CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+# The quick tier: all but the tests that test/tier marks. ARGS='-only PATTERN' picks some.
+test: modules
+	go run ./test/suite -quick $(ARGS)
 
-# $(call packages,PATTERNS,) lists those whose tests use virtual time, and with -v the others.
-packages = $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(1) | grep $(2) testing/synctest | cut -d ' ' -f 1)
-UNITS = ./cmd/... ./internal/... ./bench/...
-
-# No test needs debugging information, and a cold build is a seventh shorter without it.
-LEAN = -gcflags=all=-dwarf=false
-GO_TEST = go test $(LEAN) -vet=off
-
-# $(call e2e,NAME) runs tests on real processes, with the nodes that are in bin/NAME. Go cannot see that
-# they depend on those, hence -count. All packages start at once, and the harness limits their clusters.
-e2e = TARN_TEST_BINARY=$(CURDIR)/bin/$(1)/tarn TARN_TEST_SLOTS=$(CURDIR)/bin/slots $(GO_TEST) -count 1 -p 32
-
-nodes: modules
-	go build $(LEAN) -ldflags=-w -buildvcs=false -o bin/test/ ./cmd/...
-
-# The quick tier: all but the tests that test/tier marks. Real nodes have deadlines, so they
-# come last, when nothing else fills the cores. Many of the others wait, hence more than one a core.
-# Under -short, rapid would cut its checks to a fifth and its steps to a half; the variables undo that.
-test: nodes
-	RAPID_CHECKS=500 RAPID_STEPS=60 $(GO_TEST) -short -p $$(($(CORES) + 2)) $(UNITS) $(call packages,./test/...,); units=$$?; \
-	$(call e2e,test) -short -timeout 15m $(call packages,./test/...,-v) && exit $$units
-
-test-all: test
-	$(MAKE) test-rest
-
-# What test-all adds. Every suite runs, even after one has failed. test/clients runs franz-go's own tests too.
-test-rest: modules
+# That, the linters, the race detector, and every outside client, engine and server. test/clients runs franz-go's own tests too.
+test-all: modules
 	$(call twice,go list -deps -test github.com/twmb/franz-go/pkg/kgo >/dev/null && go list -deps tool >/dev/null)
-	($(call twice,$(MAKE) tools)) & tools=$$!; \
-	$(MAKE) test-formats & formats=$$!; \
-	$(MAKE) --keep-going --jobs $$(($(CORES) / 12 + 1)) test-virtual test-unit lint; units=$$?; \
-	wait $$tools && $(MAKE) --keep-going test-e2e test-bounds test-outside; e2e=$$?; \
-	wait $$formats && exit $$((units | e2e))
+	go run ./test/suite $(ARGS)
 
-lint:
+lint: lint-format lint-vet lint-static lint-new
+
+lint-format:
 	@unformatted=$$(gofmt -l bench cmd internal test); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
+
+lint-vet:
 	go vet ./...
+
+lint-static:
 	go tool staticcheck ./...
 
-test-unit:
-	$(GO_TEST) -race -timeout 30m $$(echo "$(call packages,$(UNITS),-v)" | grep -v /internal/format/)
+# Only the lines that are newer than the commit in .golangci.yml.
+lint-new: .tools/bin/golangci-lint
+	$< run ./...
 
-# These only compute, some for ten minutes with the race detector, so they run beside all the rest.
-test-formats:
-	$(GO_TEST) -race -timeout 60m -exec $(CURDIR)/scripts/each-test-apart $(call packages,./internal/format/...,-v)
+# $(call e2e,PACKAGE) runs tests on real processes. Go cannot see that they depend on the programs, hence -count.
+e2e = TARN_TEST_BINARY=$(CURDIR)/bin/tarn go test -v -count 1 -timeout 1h $(1) $(ARGS)
 
-# In Go 1.26, the race detector can crash when two threads fire timers of one
-# synctest bubble. So each test gets one thread. The store's contract runs in
-# real time, against real servers in its own process, and one would starve it.
-test-virtual:
-	$(GO_TEST) -race -timeout 60m -cpu 1 -exec $(CURDIR)/scripts/each-test-apart -skip '^TestStoreContract$$' $(call packages,./...,)
-	$(GO_TEST) -race -timeout 30m -run '^TestStoreContract$$' ./internal/storage/objstore
-
-# Every test on real processes. RACE=0 leaves the race detector out of the nodes.
-RACE ?= 1
-test-e2e: tools nodes
-	go build $(LEAN) -ldflags=-w -race=$(RACE) -buildvcs=false -o bin/race/ ./cmd/tarn ./cmd/tarn-lab
-	cp -f bin/test/tarn-sql bin/race/
-	TARN_TEST_RACE=$(RACE) $(call e2e,race) -race -timeout 4h $(call packages,./test/...,-v)
-
-# The attacks again, on nodes without the race detector: only those can be held to their memory bound, or filled to the default limits.
-test-bounds: nodes
-	$(call e2e,test) -timeout 1h ./test/bystander
-
-# The end-to-end tests again, on servers that others wrote. docs/testing.md says why some are left out.
-outside = $(call e2e,test) -timeout 2h -skip '^Test(Store|EverydayCommands|AnOverride|EnginesReadASecured|DuckDBWithItsDefaults|TrinoAndFlink|TheDemoSays)'
-test-outside: tools nodes
-	TARN_TEST_OUTSIDE=gofakes3,etcd $(outside) ./test/clients ./test/schemas ./test/upkeep & gofakes3=$$!; \
-	TARN_TEST_OUTSIDE=moto,etcd $(outside) ./test $(addprefix ./test/,folding groups interop protocol restore sql stream); \
-	moto=$$?; wait $$gofakes3 && exit $$moto
-
-# The long runs. docs/testing.md says what each one shows.
-test-long: nodes tools
-	TARN_TEST_LONG=1 $(call e2e,test) -v -timeout 1h ./test/long $(ARGS)
+# The long runs.
+test-long: build tools
+	TARN_TEST_LONG=1 $(call e2e,./test/long)
 
 promises:
 	scripts/check-promises $(SEED)
@@ -112,7 +66,7 @@ simulate:
 	scripts/simulate 1 $(SEEDS)
 
 planted:
-	go test -v -count 1 -timeout 2h ./test/planted -run Catches -seeds 2000
+	go test -v -count 1 -timeout 2h ./test/planted
 
 FUZZ_TIME ?= 30s
 fuzz:
@@ -124,18 +78,15 @@ twice = $(1) || { sleep 30; $(1); }
 modules:
 	$(call twice,go list -deps -test ./... >/dev/null)
 
-# The oldest release from which a cluster can be upgraded.
-OLDEST = 0abc5be
+# The slowest come first. tarn-COMMIT is an earlier release, from which a cluster can be upgraded.
+TOOLS = .tools/jvm/installed .tools/engines/installed .tools/clients/installed .tools/bin/moto_server \
+	.tools/json-sets/installed .tools/bin/tarn-0abc5be .tools/bin/tarn-ed0a052 .tools/bin/kcat .tools/bin/chromium \
+	.tools/bin/etcd .tools/bin/gofakes3 .tools/bin/promtool .tools/bin/kubernetes-validate
 
-TOOLS = .tools/bin/kcat .tools/bin/chromium .tools/bin/etcd .tools/bin/moto_server .tools/bin/gofakes3 .tools/bin/promtool \
-	.tools/bin/kubernetes-validate .tools/bin/tarn-$(OLDEST) .tools/engines/installed .tools/clients/installed \
-	.tools/json-sets/installed
-
-# Trino and Flink take as long as all the others together, so they are installed beside them.
 tools:
-	$(MAKE) --no-print-directory .tools/jvm/installed & jvm=$$!; \
-	$(MAKE) --no-print-directory $(TOOLS); others=$$?; \
-	wait $$jvm && exit $$others
+	$(call twice,$(MAKE) --no-print-directory --keep-going --jobs 16 all-tools)
+
+all-tools: $(TOOLS)
 
 .tools/engines/installed: scripts/install-engines test/interop/requirements.txt
 	scripts/install-engines
@@ -150,11 +101,14 @@ tools:
 		$(addprefix test/clients/programs/,requirements.txt package.json pom.xml)
 	scripts/install-clients
 
-.tools/bin/tarn-$(OLDEST):
-	rm -rf .tools/$(OLDEST) && mkdir -p .tools/$(OLDEST)
-	git archive $(OLDEST) go.mod go.sum cmd internal | tar -x -C .tools/$(OLDEST)
-	go build -C .tools/$(OLDEST) -buildvcs=false -o $(CURDIR)/$@ ./cmd/tarn
-	rm -rf .tools/$(OLDEST)
+.tools/bin/tarn-%:
+	rm -rf .tools/$* && mkdir -p .tools/$*
+	git archive $* go.mod go.sum cmd internal | tar -x -C .tools/$*
+	go build -C .tools/$* -trimpath -buildvcs=false -o $(CURDIR)/$@ ./cmd/tarn
+	rm -rf .tools/$*
+
+.tools/bin/golangci-lint:
+	$(call twice,GOBIN=$(CURDIR)/.tools/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0)
 
 .tools/bin/etcd: go.mod
 	go build -o $@ go.etcd.io/etcd/server/v3

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A result is how a job ended.
+type result struct {
+	job     *job
+	err     error
+	cost    cost
+	logPath string
+}
+
+// runJob keeps the job's output in a file under logs.
+func runJob(ctx context.Context, j *job, logs string) result {
+	r := result{job: j, logPath: filepath.Join(logs, strings.NewReplacer(" ", ".", "/", "-").Replace(j.name)+".log")}
+	log, err := os.Create(r.logPath)
+	if err != nil {
+		r.err = err
+		return r
+	}
+	defer log.Close()
+
+	command := j.command
+	if !j.timed {
+		command = append([]string{"nice", "-n", "19"}, command...)
+	}
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd.Dir = j.dir
+	cmd.Env = append(cmd.Environ(), j.env...)
+	cmd.Stdout = log
+	cmd.Stderr = log
+	// A group of its own lets what the test has started be ended with it.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+
+	began := time.Now()
+	r.err = cmd.Run()
+	r.cost.seconds = time.Since(began).Seconds()
+	if cmd.ProcessState != nil {
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // usually nothing is left
+		r.cost.cores = (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds() / r.cost.seconds
+	}
+	return r
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func startable(q *queue) (names []string) {
+	for j := q.next(); j != nil; j = q.next() {
+		names = append(names, j.name)
+	}
+	return names
+}
+
+func TestTheLongestJobsStartFirstAndFitTheCores(t *testing.T) {
+	wide := &job{name: "wide", cost: cost{50, 5}, timed: true}
+	long := &job{name: "long", cost: cost{100, 4}, timed: true}
+	q := &queue{cores: 10}
+	q.add([]*job{
+		{name: "short", cost: cost{1, 1}, timed: true}, wide, long,
+		{name: "computes", cost: cost{10, 7}}, {name: "computes too", cost: cost{5, 1}},
+	})
+	if got := startable(q); !slices.Equal(got, []string{"long", "computes"}) {
+		t.Errorf("first to start: %q", got)
+	}
+	q.done(long)
+	if got := startable(q); !slices.Equal(got, []string{"wide", "short"}) {
+		t.Errorf("next to start: %q", got)
+	}
+}
+
+func TestAJobThatNeedsMoreThanTheMachineStillRuns(t *testing.T) {
+	q := &queue{cores: 2}
+	q.add([]*job{{name: "huge", cost: cost{9, 30}, timed: true}, {name: "computes", cost: cost{8, 30}}})
+	if got := startable(q); len(got) != 2 {
+		t.Errorf("started only %q", got)
+	}
+}
+
+func TestEveryTestIsInExactlyOneJobWhateverTheCostsSay(t *testing.T) {
+	tests := []string{"TestLong", "TestNew", "TestNewToo", "TestStoreContract"}
+	race := allPasses[1]
+	for _, pkg := range []testPackage{{dir: "internal/a"}, {dir: "internal/a", virtual: true}, {dir: "test/b"}} {
+		known := costs{"race " + pkg.dir + " TestLong": {60, 1}, "race " + pkg.dir + " TestGone": {60, 1}}
+		jobs := planner{options: options{only: regexp.MustCompile("")}, costs: known}.jobs(race, pkg, tests)
+		for _, test := range tests {
+			runs := 0
+			for _, j := range jobs {
+				if !regexp.MustCompile(j.command[slices.Index(j.command, "-test.run")+1]).MatchString(test) {
+					continue
+				}
+				runs++
+				if slices.Contains(j.command, "-test.cpu=1") != race.needsOneThread(pkg, test) {
+					t.Errorf("%s of %+v has the wrong threads: %q", test, pkg, j.command)
+				}
+			}
+			if runs != 1 {
+				t.Errorf("%s of %+v is in %d jobs", test, pkg, runs)
+			}
+		}
+	}
+}
+
+func TestAnyFailureFailsTheRun(t *testing.T) {
+	for name, ending := range map[string]struct {
+		log, sums string
+		err       error
+	}{
+		"all pass":     {log: "--- PASS: TestA (0.10s)\n    --- PASS: TestA/b (0.10s)\n--- SKIP: TestB (0.00s)\n", sums: "1 passed, 0 failed, 1 skipped"},
+		"a test fails": {log: "--- FAIL: TestA (0.10s)\n", err: errors.New("exit status 1"), sums: "0 passed, 1 failed, 0 skipped"},
+		"a crash":      {log: "--- PASS: TestA (0.10s)\npanic: oh\n", err: errors.New("exit status 2"), sums: "1 passed, 1 failed, 0 skipped"},
+	} {
+		path := filepath.Join(t.TempDir(), "log")
+		if err := os.WriteFile(path, []byte(ending.log), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var out strings.Builder
+		rep := &report{out: &out, times: io.Discard}
+		rep.add(result{job: &job{name: name}, err: ending.err, logPath: path})
+		err := rep.finish()
+		if (err != nil) != (ending.err != nil) || !strings.Contains(out.String(), "\n"+ending.sums+"\n") {
+			t.Errorf("%s: got the error %v, and:\n%s", name, err, &out)
+		}
+	}
+	if err := (&report{out: io.Discard}).finish(); !errors.Is(err, errNoTests) {
+		t.Errorf("a run without tests gave %v", err)
+	}
+}
