@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
 # it installs goes into .tools/. See test/README.md.
 
-.PHONY: build bench bench-analysts demo test test-all test-long lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
+.PHONY: build bench bench-analysts demo test test-all test-long test-fleet lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -57,6 +57,10 @@ e2e = TARN_TEST_BINARY=$(CURDIR)/bin/tarn go test -v -count 1 -timeout 1h $(1) $
 # The long runs.
 test-long: build tools
 	TARN_TEST_LONG=1 $(call e2e,./test/long)
+
+# 200 brokers and 40 compactors, under faults. It needs root, and a machine of 32 cores and 128 GiB to itself.
+test-fleet: build
+	TARN_TEST_FLEET=1 $(call e2e,./test/fleet)
 
 promises:
 	scripts/check-promises $(SEED)

@@ -51,3 +51,18 @@ func Kernel(t testing.TB, lack error) {
 		t.Fatal(lack)
 	}
 }
+
+// Fleet leaves a test to `make test-fleet`, because it needs root and a whole machine of 32 cores.
+func Fleet(t testing.TB) {
+	t.Helper()
+	if !FleetIsWanted() {
+		t.Skip("the whole fleet: run `make test-fleet`")
+	}
+}
+
+// FleetIsWanted reports whether this is a run of `make test-fleet`.
+func FleetIsWanted() bool {
+	// TARN_TEST_FLEET finds what only 240 nodes show. Off because it needs the machine to itself for a quarter
+	// of an hour. Turn it on after any change to what all nodes do. See journal/fleet-on-one-machine.md.
+	return os.Getenv("TARN_TEST_FLEET") == "1"
+}

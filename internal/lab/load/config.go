@@ -103,6 +103,8 @@ type Config struct {
 
 	// Retention sets the topics' retention.ms.
 	Retention time.Duration
+	// TopicSettings are given to every topic, beside Retention.
+	TopicSettings map[string]string
 	// Replicas is the topics' replication factor, for clusters that have one.
 	Replicas int
 	// Grace is how long the cluster promises to keep replaced files.

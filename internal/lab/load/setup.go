@@ -92,6 +92,9 @@ func setUp(ctx context.Context, c Config) (feeds []*larkfield.Feed, suffix strin
 
 func createTopics(ctx context.Context, c Config, admin *kadm.Client, topics []larkfield.Topic) error {
 	settings := map[string]*string{}
+	for name, value := range c.TopicSettings {
+		settings[name] = &value
+	}
 	if c.Retention > 0 {
 		settings["retention.ms"] = new(strconv.FormatInt(c.Retention.Milliseconds(), 10))
 	}

@@ -1,0 +1,102 @@
+package fleet
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/dev/s3"
+	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/lab/load"
+)
+
+// warmUp is how long a cold cluster may be late, while its producers connect and its lanes are loaded.
+const warmUp = 10 * time.Second
+
+func TestStalledNodesSetOffNoStorm(t *testing.T) {
+	const (
+		calmUntil   = 30 * time.Second
+		stallsUntil = 60 * time.Second
+		duration    = 81 * time.Second
+		stallEvery  = 2 * time.Second
+		stallLength = 400 * time.Millisecond
+	)
+	f := startFleet(t)
+	nodes := append(f.info.Role(up.Broker), f.info.Role(up.Compactor)...)
+	report := f.drive(load.Larkfield, share(*rate), duration, func(ctx context.Context, began time.Time) {
+		// A stride that shares no factor with the count reaches every zone and role.
+		const stride = 17
+		for i, at := 0, calmUntil; at < stallsUntil && reach(ctx, began, at); i, at = i+1, at+stallEvery {
+			f.stall(ctx, nodes[i*stride%len(nodes)], stallLength)
+		}
+	})
+	f.requireOnTime(report, warmUp, calmUntil)
+	f.requireOnTime(report, calmUntil, duration)
+	f.requireNoStorm(f.storeRates(warmUp, calmUntil), calmUntil, duration-time.Second)
+}
+
+func TestWritersOnNarrowLinksGetHelp(t *testing.T) {
+	const (
+		duration = 81 * time.Second
+		// An event crosses its broker's link as it comes in, in its segment, and for each group that reads it.
+		bitsPerEvent = 8 * 3100
+		// The fleet can carry this many times its traffic, but only if most brokers write.
+		room = 3
+	)
+	f := startFleet(t)
+	f.capLinks(room * bitsPerEvent * *rate / fullBrokers)
+	report := f.drive(load.Larkfield, share(*rate), duration, noFaults)
+	f.requireOnTime(report, warmUp+maxRecovery, duration)
+}
+
+func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
+	const (
+		hangsAt  = 30 * time.Second
+		servesAt = 50 * time.Second
+		duration = 121 * time.Second
+	)
+	f := startFleet(t)
+	hung := s3.Control{Admin: f.info.Role(up.Store)[1].Admin}
+	report := f.drive(load.Larkfield, share(*rate), duration, func(ctx context.Context, began time.Time) {
+		for _, step := range []struct {
+			at   time.Duration
+			mode s3.Mode
+		}{{hangsAt, s3.ModeHang}, {servesAt, s3.ModeServe}} {
+			reach(ctx, began, step.at)
+			if err := hung.SetMode(context.WithoutCancel(ctx), step.mode); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	f.requireNoStorm(f.storeRates(warmUp, hangsAt), hangsAt, servesAt)
+	f.requireRecovery(report, servesAt, duration, func(at time.Duration) float64 { return share(*rate) * at.Seconds() })
+}
+
+// The surge doubles a rate that the machine can just carry.
+func TestOverloadKeepsItsGoodput(t *testing.T) {
+	const (
+		duration     = 200 * time.Second
+		surgeAt      = duration / 4
+		surgeUntil   = surgeAt + time.Minute
+		leastGoodput = 0.8
+	)
+	f := startFleet(t)
+	base := share(*surgeRate)
+	report := f.drive(load.Surge, base, duration, noFaults)
+	f.requireOnTime(report, warmUp, surgeAt-time.Second)
+
+	// The best twenty seconds of the run show what the fleet can carry.
+	const stretch = 20 * time.Second
+	var capacity float64
+	for at := time.Duration(0); at+stretch <= duration; at += time.Second {
+		capacity = max(capacity, goodput(report, at, at+stretch))
+	}
+	inSurge := goodput(report, surgeAt, surgeUntil)
+	t.Logf("offered %.0f events/s, the fleet carried %.0f; its best was %.0f", 2*base, inSurge, capacity)
+	if inSurge < leastGoodput*capacity {
+		t.Errorf("goodput fell to %.0f%% of capacity", 100*inSurge/capacity)
+	}
+	f.requireRecovery(report, surgeUntil, duration, func(at time.Duration) float64 {
+		return base * (at + min(at, surgeUntil) - min(at, surgeAt)).Seconds()
+	})
+}
