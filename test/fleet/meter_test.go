@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -55,7 +56,7 @@ func scrape(ctx context.Context, nodes []up.Node) ([]admin.Metrics, error) {
 	errs := make([]error, len(nodes))
 	var all sync.WaitGroup
 	for i, node := range nodes {
-		all.Go(func() { pages[i], errs[i] = admin.Client{}.Scrape(ctx, node.Admin) })
+		all.Go(func() { pages[i], errs[i] = admin.Client{HTTP: http.DefaultClient}.Scrape(ctx, node.Admin) })
 	}
 	all.Wait()
 	return pages, errors.Join(errs...)

@@ -11,11 +11,22 @@ import (
 	"github.com/tarnhq/tarn/test/tier"
 )
 
+// Lean leaves out debugging information. test/suite builds with it, so a test that does too finds most packages in Go's cache.
+const Lean = "-gcflags=all=-dwarf=false"
+
 var patchedFile = regexp.MustCompile(`(?m)^--- a/(.+)$`)
 
 // buildPlanted returns a tarn program with some patches of test/planted applied.
-// They are applied to copies of their files, which the compiler takes instead.
 func buildPlanted(t testing.TB, bugs []string) string {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), "tarn")
+	Output(t, exec.Command("go", "build", Lean, "-ldflags=-w", "-buildvcs=false", "-overlay", Plant(t, bugs...), "-o", program, "github.com/tarnhq/tarn/cmd/tarn"))
+	return program
+}
+
+// Plant applies some patches of test/planted to copies of their files. It returns a file
+// for Go's flag -overlay, with which the compiler takes those copies instead.
+func Plant(t testing.TB, bugs ...string) (overlay string) {
 	t.Helper()
 	tier.Outside(t) // it needs git
 	dir, replace := t.TempDir(), map[string]string{}
@@ -37,9 +48,8 @@ func buildPlanted(t testing.TB, bugs []string) string {
 		Output(t, apply)
 	}
 
-	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tarn")
+	overlay = filepath.Join(dir, "overlay.json")
 	text, err := json.Marshal(map[string]any{"Replace": replace})
 	Must(t, err, os.WriteFile(overlay, text, 0o600))
-	Output(t, exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", program, "github.com/tarnhq/tarn/cmd/tarn"))
-	return program
+	return overlay
 }
