@@ -23,8 +23,8 @@ linters:
       - std-error-handling
 
 issues:
-  # Lines that are older than this release are not linted.
-  new-from-rev: ed0a052
+  # Older lines are not linted. This commit moved the packages to where they are.
+  new-from-rev: 3f05878
   max-issues-per-linter: 0
   max-same-issues: 0
 
