@@ -5,10 +5,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -168,24 +166,4 @@ func TestTheIndexOfAnIdleTableIsRebuiltToo(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestStartsFromBeforeAnUpgradeAreCopiedIntoTheRoot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, 1, level.StartsInRoot-1)
-		orders := s.create("orders", 1, nil)
-		s.start("x")
-		s.send(orders)
-		s.caughtUp(time.Minute, orders)
-		s.deleteRecords(orders, func(int32) bool { return true })
-		s.flow(5 * time.Minute)
-
-		s.must(s.member.RaiseLevel(t.Context(), level.StartsInRoot))
-		s.flow(2 * time.Minute)
-		starts, err := index.NewReader(objstore.NewMemory(), 1<<20).SpareStarts(t.Context(), s.table(orders).Root)
-		s.must(err)
-		if want := s.deleted[orders.ID][0]; want == 0 || starts.At(0) != want {
-			t.Errorf("the root has the starts %v, want %d", starts, want)
-		}
-	})
 }

@@ -9,16 +9,13 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/table/expire"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // The audit fails any of these runs in which something expires early.
@@ -172,17 +169,6 @@ func TestATrimThatStalledDoesNotOutliveARaisedRetentionOfTheTable(t *testing.T) 
 	}
 }
 
-func TestAtLevelOneALoweredRetentionOfTheTableIsWithinItsBound(t *testing.T) {
-	const retention = 4 * time.Minute
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, 1, level.Oldest)
-		orders, _ := s.wideFile(nil)
-		s.configure(orders, topic.RetentionMs, retention)
-		knownbug.Shows(t, s.trickle(3*time.Minute, orders, retention, inTable))
-	})
-}
-
 // guard is what a broker does before it changes a topic's settings.
 func (s *scene) guard(t *topic.Topic, edit func(topic.Config) error) (func(topic.Config) error, error) {
 	deleter := expire.Deleter{Catalog: s.catalog, Cluster: s.member, Topics: s.topics, Index: index.NewReader(s.store, 1<<20)}
@@ -243,21 +229,5 @@ func TestTheTablesOwnRetentionIsNotRemovedByAChangeThatHasNotSeenIt(t *testing.T
 		if err := s.topics.Configure(s.t.Context(), orders.ID, guarded); !errors.Is(err, topic.ErrInvalidConfig) {
 			s.t.Fatalf("the change gave %v", err)
 		}
-	})
-}
-
-func TestRowsOutliveTheUpgradeThoughAnEarlierReleaseRemovedTheTablesRetention(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, 1, level.Oldest)
-		orders := s.withHistory()
-		s.must(s.topics.Configure(t.Context(), orders.ID, removeTableRetention))
-		s.must(s.member.RaiseLevel(t.Context(), level.Newest))
-		time.Sleep(2 * time.Minute)
-		var verdict error
-		if s.table(orders).Root.Iceberg.Rows == 0 {
-			verdict = errors.New("rows that are five minutes old have left a table that keeps them for an hour")
-		}
-		knownbug.Shows(t, verdict)
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -138,21 +137,35 @@ func (s *scene) wantNoAlarm() {
 	}
 }
 
-func TestRowsOfLevelOneCatchUpWhileCompactorsFail(t *testing.T) {
+// withoutInference keeps the values of a topic without a schema whole, as format level 1 did.
+var withoutInference = topic.Config{topic.TableColumns: topic.ColumnsSchema}
+
+// startInference ends that, so that all the topics' rows need a backfill, as after an upgrade from level 1.
+func (s *scene) startInference(topics ...*topic.Topic) {
+	for _, t := range topics {
+		s.must(s.topics.Configure(s.t.Context(), t.ID, func(c topic.Config) error {
+			delete(c, topic.TableColumns)
+			return nil
+		}))
+	}
+}
+
+func TestRowsWithoutColumnsCatchUpWhileCompactorsFail(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				s := newSceneAt(t, seed, level.Oldest)
+				s := newScene(t, seed)
 				s.grace, s.valueOf = 5*time.Second, wideValue
 				time.Sleep(59 * time.Minute) // so that the run crosses an hour
-				plain, described, idle := s.create("plain", 400, nil), s.create("described", 3, nil), s.create("idle", 2, nil)
+				plain, described, idle := s.create("plain", 400, withoutInference), s.create("described", 3, withoutInference), s.create("idle", 2, withoutInference)
 				nodes := []*node{s.startFlaky("c0"), s.startFlaky("c1"), nil}
 				s.flow(20*time.Second, plain, described, idle)
 				s.register(described, "m0") // the shapes now hide the other members
 				s.flow(20*time.Second, plain, described)
 
-				s.must(s.member.RaiseLevel(t.Context(), level.Newest))
+				s.startInference(plain, described)
+				s.register(idle, "m39") // without an event, only a schema gives it columns
 				for step := range 16 {
 					if step%5 == 4 {
 						s.register(described, members(step)...)
@@ -172,7 +185,7 @@ func TestRowsOfLevelOneCatchUpWhileCompactorsFail(t *testing.T) {
 
 func TestOldRowsGainRenamedFieldsAndDefaultsWhileCompactorsFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, 1, level.Extra)
+		s := newScene(t, 1)
 		s.grace = 5 * time.Second
 		orders := s.create("orders", 3, nil)
 		registry := schema.New(schema.Config{Catalog: s.catalog, Cluster: s.member, Topics: s.topics, Logger: slog.Default()})
@@ -197,11 +210,7 @@ func TestOldRowsGainRenamedFieldsAndDefaultsWhileCompactorsFail(t *testing.T) {
 			s.flow(20*time.Second, orders)
 		}
 		s.caughtUp(2*time.Minute, orders)
-		if layout := s.table(orders).Layout; layout.Related > 0 || s.lacking(orders, "price") == 0 {
-			t.Fatalf("format level 2 has stored what only level 3 may: %+v", layout)
-		}
 
-		s.must(s.member.RaiseLevel(t.Context(), level.Fills))
 		for step := range 8 {
 			if step == 4 {
 				register(cost + tip)
@@ -214,39 +223,6 @@ func TestOldRowsGainRenamedFieldsAndDefaultsWhileCompactorsFail(t *testing.T) {
 			s.filled(10*time.Minute, orders, name)
 		}
 		s.wantNoAlarm()
-	})
-}
-
-func TestAFileOfLevelOneGetsLargeRowGroupsOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, 1, level.Oldest)
-		s.valueOf = func(*topic.Topic, int32, record.Offset) []byte { return make([]byte, 1<<20) } // no column could hold it
-		orders := s.create("orders", 3, nil)
-		for range 3 {
-			s.send(orders)
-		}
-		files := s.startCounted()
-		wantRowGroups := func(want int) {
-			t.Helper()
-			s.check()
-			listed := s.audit[orders.ID].files
-			data, err := s.store.Get(t.Context(), listed[0].Object, objstore.Whole)
-			s.must(err)
-			info, err := tablefile.Survey(data)
-			s.must(err)
-			if len(listed) != 1 || len(info.Splits) != want {
-				t.Fatalf("%d files; the first has %d row groups, want %d", len(listed), len(info.Splits), want)
-			}
-		}
-		time.Sleep(10 * time.Minute)
-		wantRowGroups(2)
-
-		s.must(s.member.RaiseLevel(t.Context(), level.Newest))
-		time.Sleep(time.Hour)
-		wantRowGroups(1)
-		if files(index.Refilled) != 1 || files(index.Examined) != 0 {
-			t.Errorf("%d files were refilled and %d examined", files(index.Refilled), files(index.Examined))
-		}
 	})
 }
 
@@ -514,10 +490,10 @@ func TestFrequentDeleteRecordsCostsOneRoundInFiveMinutes(t *testing.T) {
 	})
 }
 
-func TestWholeFilesLeaveWithoutRewritingAndNothingLeavesAtLevelOne(t *testing.T) {
+func TestWholeFilesLeaveWithoutRewriting(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := newSceneAt(t, 1, level.Oldest)
+		s := newScene(t, 1)
 		orders := s.create("orders", 1, nil)
 		for range 3 {
 			s.send(orders)
@@ -526,11 +502,6 @@ func TestWholeFilesLeaveWithoutRewritingAndNothingLeavesAtLevelOne(t *testing.T)
 		s.startCounted(func(c *Config) { c.TrimBytesPerS = merge.Off })
 		s.caughtUp(time.Minute, orders)
 		s.deleteRecords(orders, func(int32) bool { return true })
-		s.flow(10 * time.Minute)
-		if first := s.audit[orders.ID].firsts[0]; first != 0 {
-			t.Fatalf("at level 1 the table begins at %d", first)
-		}
-		s.must(s.member.RaiseLevel(t.Context(), level.Newest))
 		s.trimmed(70*time.Second, orders, map[int32]record.Offset{0: 6})
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -45,16 +44,14 @@ type scene struct {
 	deleted map[topic.ID]map[int32]record.Offset // the starts that DeleteRecords was asked for
 }
 
-func newScene(t *testing.T, seed uint64) *scene { return newSceneAt(t, seed, level.Newest) }
-
-func newSceneAt(t *testing.T, seed uint64, first level.Level) *scene {
+func newScene(t *testing.T, seed uint64) *scene {
 	s := &scene{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), catalog: catalog.NewMemory(), store: objstore.NewMemory(), grace: time.Hour,
 		lanes: map[lane.ID]*lane.State{}, sent: map[topic.ID]map[int32][]int64{},
 		valueOf: valueOf, deleted: map[topic.ID]map[int32]record.Offset{},
 	}
 	var err error
-	s.member, err = cluster.JoinAt(t.Context(), s.catalog, s.store, first)
+	s.member, err = cluster.Join(t.Context(), s.catalog, s.store)
 	s.must(err)
 	s.topics, err = topic.Open(t.Context(), s.catalog, s.member, slog.Default())
 	s.must(err)

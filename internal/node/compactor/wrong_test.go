@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/cli/check"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/tier"
@@ -34,21 +33,21 @@ func denying(seed uint64) objstore.Hook {
 }
 
 // Everything that may replace or delete the only copy of an event runs at once, with a
-// short grace: an upgrade, its backfill, trims, sweeps, scrubs, and repairs that may accept a loss.
-func TestNoEventIsLostToWrongErrorsKillsAndPausesAcrossAnUpgrade(t *testing.T) {
+// short grace: a backfill, trims, sweeps, scrubs, and repairs that may accept a loss.
+func TestNoEventIsLostToWrongErrorsKillsAndPausesAcrossABackfill(t *testing.T) {
 	tier.Slow(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				s := newSceneAt(t, seed, level.Oldest)
+				s := newScene(t, seed)
 				s.grace, s.valueOf = 5*time.Second, wideValue
 				time.Sleep(59 * time.Minute) // so that the run crosses an hour
-				plain, trimmed := s.create("plain", 20, nil), s.create("trimmed", 3, nil)
+				plain, trimmed := s.create("plain", 20, withoutInference), s.create("trimmed", 3, withoutInference)
 				nodes := make([]*node, 3)
 				for step := range 24 {
 					if step == 8 {
-						s.must(s.member.RaiseLevel(t.Context(), level.Newest))
+						s.startInference(plain, trimmed)
 					}
 					i := s.random.IntN(len(nodes))
 					if nodes[i] != nil && s.random.IntN(2) == 0 {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -77,13 +76,13 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func open(t *testing.T, at level.Level) (*cluster.Cluster, *Registry) {
-	member := must(cluster.JoinAt(t.Context(), catalog.NewMemory(), objstore.NewMemory(), at))
+func open(t *testing.T) (*cluster.Cluster, *Registry) {
+	member := must(cluster.Join(t.Context(), catalog.NewMemory(), objstore.NewMemory()))
 	return member, must(Open(t.Context(), member, slog.New(slog.DiscardHandler)))
 }
 
 func TestChangesThroughSeveralBrokersAreAllKept(t *testing.T) {
-	member, r := open(t, level.Newest)
+	member, r := open(t)
 	var all sync.WaitGroup
 	for i := range 8 {
 		all.Go(func() {
@@ -99,17 +98,14 @@ func TestChangesThroughSeveralBrokersAreAllKept(t *testing.T) {
 	}
 }
 
-func TestQuotasAreBoundedAndNeedTheirLevel(t *testing.T) {
+func TestQuotasAreBounded(t *testing.T) {
 	var changes []Change
 	for i := range MaxEntities + 1 {
 		changes = append(changes, produceAt(Entity{User: Called(fmt.Sprint(i))}, 1))
 	}
-	_, r := open(t, level.Newest)
-	_, old := open(t, level.Oldest)
-	for what, err := range map[string]error{"too many": r.Alter(t.Context(), changes, false), "at level 1": old.Alter(t.Context(), changes[:1], false)} {
-		if !errors.Is(err, ErrInvalid) {
-			t.Errorf("%s: %v", what, err)
-		}
+	_, r := open(t)
+	if err := r.Alter(t.Context(), changes, false); !errors.Is(err, ErrInvalid) {
+		t.Errorf("too many: %v", err)
 	}
 	if err := r.Alter(t.Context(), changes[1:], false); err != nil {
 		t.Error(err)
@@ -117,7 +113,7 @@ func TestQuotasAreBoundedAndNeedTheirLevel(t *testing.T) {
 }
 
 func TestADamagedValueKeepsTheLastQuotasAndIsReplacedByTheNextChange(t *testing.T) {
-	member, r := open(t, level.Newest)
+	member, r := open(t)
 	if err := r.Alter(t.Context(), []Change{produceAt(Entity{User: Default}, 1)}, false); err != nil {
 		t.Fatal(err)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -83,9 +82,6 @@ func (r *Registry) Alter(ctx context.Context, changes []Change, validateOnly boo
 		if err := c.Validate(); err != nil {
 			return err
 		}
-	}
-	if r.cluster.Level() < level.Quotas {
-		return fmt.Errorf("%w: quotas need format level %d; see `tarn upgrade`", ErrInvalid, level.Quotas)
 	}
 	retry := backoff.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
 	for range maxAttempts {

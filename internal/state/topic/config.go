@@ -82,7 +82,7 @@ var commonSettings = []Setting{
 }
 
 // rareSettings are the rest of Kafka's, which come with topic definitions that were
-// copied from it. They need level.RareSettings.
+// copied from it.
 var rareSettings = []Setting{
 	{"compression.gzip.level", "-1", noEffect, isNumber},
 	{"compression.lz4.level", "9", noEffect, isNumber},

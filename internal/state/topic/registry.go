@@ -14,7 +14,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -96,14 +95,9 @@ func (r *Registry) Create(ctx context.Context, spec Spec) (*Topic, error) {
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
-	if err := r.checkLevel(ctx, spec.Config); err != nil {
-		return nil, err
-	}
 	t := &Topic{Name: spec.Name, ID: uuid.New(), Partitions: spec.Partitions, Config: maps.Clone(spec.Config), CreatedMs: time.Now().UnixMilli()}
 	user := limit.ClientOf(ctx).User
-	if r.cluster.Level() >= level.Owners {
-		t.User = user
-	}
+	t.User = user
 	admit := r.admission(user, spec.Name)
 	return t, r.change(ctx, func(s *Set, free *Cell) ([]catalog.Op, error) {
 		if err := s.CheckName(spec.Name); err != nil {
@@ -207,39 +201,8 @@ func (r *Registry) Configure(ctx context.Context, id ID, edit func(Config) error
 			return err
 		}
 		t.Config = config
-		return r.checkLevel(ctx, config)
+		return nil
 	})
-}
-
-// checkLevel refuses settings that the cluster's format level does not allow.
-func (r *Registry) checkLevel(ctx context.Context, c Config) error {
-	for name := range c {
-		// Even the default would keep a node of level 1 from changing the topic's other settings.
-		needed := levelOf(name)
-		if r.cluster.Level() >= needed {
-			continue
-		}
-		if err := r.cluster.Sync(ctx); err != nil {
-			return err
-		}
-		if r.cluster.Level() < needed {
-			return fmt.Errorf("%w: %s needs format level %d; run `tarn upgrade` first", ErrInvalidConfig, name, needed)
-		}
-	}
-	return nil
-}
-
-// levelOf returns the format level from which every node knows a setting.
-func levelOf(name string) level.Level {
-	switch {
-	case name == AckAfterTranscript:
-		return level.Transcript
-	case name == TableBloomColumns:
-		return level.PageGroups
-	case slices.ContainsFunc(rareSettings, func(s Setting) bool { return s.Name == name }):
-		return level.RareSettings
-	}
-	return level.Oldest
 }
 
 func (r *Registry) update(ctx context.Context, id ID, edit func(s *Set, t *Topic, free *Cell) error) error {

@@ -39,7 +39,7 @@ type Topic struct {
 	Spans      []Span `json:"Spans"`
 	Config     Config `json:"Config,omitempty"`
 	CreatedMs  int64  `json:"CreatedMs"`
-	User       string `json:"User,omitempty"` // who created it, from level.Owners
+	User       string `json:"User,omitempty"` // who created it; earlier releases may have left it empty
 }
 
 // A Cell numbers the slots of all lanes in one row, lane after lane.

@@ -12,7 +12,6 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -174,12 +173,10 @@ func (tb *table) tidy(ctx context.Context, d *draft) error {
 	// A table that gets no events still follows an upgrade, and a new schema.
 	outdated := state.Metadata != "" && state.Schema(tb.Cluster.Level(), d.base.Layout).ID != state.SchemaID
 	d.refresh = outdated || tb.writer.Due(state)
-	if tb.Cluster.Level() >= level.StartsInRoot {
-		if err := d.edit.CopyStarts(ctx); err != nil {
-			return err
-		}
+	if err := d.edit.CopyStarts(ctx); err != nil {
+		return err
 	}
-	dropped, err := expire.Apply(ctx, tb.Index, d.edit, tb.Cluster.Level(), d.topic, d.base.Root, tb.Past())
+	dropped, err := expire.Apply(ctx, tb.Index, d.edit, d.topic, d.base.Root, tb.Past())
 	remove(&d.expired, dropped)
 	d.more = len(dropped) > expire.MaxFiles/2
 	return err

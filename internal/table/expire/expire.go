@@ -10,7 +10,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -19,8 +18,8 @@ import (
 const MaxFiles = 2048
 
 // FollowsStarts reports whether the rows below a topic's starts are to leave its table.
-func FollowsStarts(at level.Level, t *topic.Topic) bool {
-	return at >= level.Trimming && !t.Config.HasTableRetention()
+func FollowsStarts(t *topic.Topic) bool {
+	return !t.Config.HasTableRetention()
 }
 
 // Apply raises the partitions' starts by retention.ms and drops files by
@@ -28,11 +27,11 @@ func FollowsStarts(at level.Level, t *topic.Topic) bool {
 // files if DeleteRecords has passed all their rows. It returns the files.
 //
 // now must not be ahead of the true time. The zero Time expires nothing.
-func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, at level.Level, t *topic.Topic, root *index.Root, now time.Time) (dropped []*index.Node, err error) {
+func Apply(ctx context.Context, reader *index.Reader, edit *index.Edit, t *topic.Topic, root *index.Root, now time.Time) (dropped []*index.Node, err error) {
 	leftStream := olderThan(now, t.Config.Retention())
 	leftTable := olderThan(now, t.Config.TableRetention())
 	var starts index.Offsets
-	if FollowsStarts(at, t) {
+	if FollowsStarts(t) {
 		if starts, err = reader.Starts(ctx, root); err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -102,10 +101,8 @@ func (d Deleter) raise(ctx context.Context, id topic.ID, starts map[int32]record
 			return nil, err
 		}
 	}
-	if d.Cluster.Level() >= level.StartsInRoot {
-		if err := edit.CopyStarts(ctx); err != nil {
-			return nil, err
-		}
+	if err := edit.CopyStarts(ctx); err != nil {
+		return nil, err
 	}
 	if !edit.RaisedStarts() {
 		return d.Index.Starts(ctx, root)

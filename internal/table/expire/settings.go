@@ -42,8 +42,12 @@ func (q *Queue) GuardRows(ctx context.Context, t *topic.Topic, edit func(topic.C
 		if next.Retention() > old && t.Config.TableRetention() > old {
 			return nil, errRaisedWithout
 		}
-		if err := q.deleter.checkNoRowBelowStarts(ctx, t.ID); err != nil {
+		keepsOlderRows, err := q.deleter.HasRowsBelowStarts(ctx, t.ID)
+		if err != nil {
 			return nil, err
+		}
+		if keepsOlderRows {
+			return nil, errKeepsOlderRows
 		}
 	}
 	return func(config topic.Config) error {
@@ -56,26 +60,27 @@ func (q *Queue) GuardRows(ctx context.Context, t *topic.Topic, edit func(topic.C
 	}, nil
 }
 
-func (d Deleter) checkNoRowBelowStarts(ctx context.Context, id topic.ID) error {
+// HasRowsBelowStarts reports whether a topic's table has rows that have left the stream.
+func (d Deleter) HasRowsBelowStarts(ctx context.Context, id topic.ID) (bool, error) {
 	roots, _, err := index.ReadRoots(ctx, d.Catalog, catalog.Latest, id)
 	if err != nil {
-		return err
+		return false, err
 	}
 	root := roots[0]
 	starts, err := d.Index.Starts(ctx, root)
 	if err != nil || len(starts) == 0 {
-		return err
+		return false, err
 	}
 	for _, band := range root.Bands() {
 		// A page has the runs of all that is under it.
 		for n, err := range d.Index.Walk(ctx, root, band, func(*index.Node) bool { return false }) {
 			if err != nil {
-				return err
+				return false, err
 			}
 			if n.HasBelow(starts) {
-				return errKeepsOlderRows
+				return true, nil
 			}
 		}
 	}
-	return nil
+	return false, nil
 }

@@ -329,12 +329,12 @@ func (m *Merger) plan(ctx context.Context, t *topic.Topic, c *chain, root *index
 
 	var trimPending, backfillPending bool
 	var trimErr, backfillErr error
-	switch at := m.Cluster.Level(); {
+	switch {
 	case m.trimming.off():
-	case expire.FollowsStarts(at, t):
+	case expire.FollowsStarts(t):
 		p.trims, trimPending, trimErr = c.trim.plan(ctx, v, policy.Wait)
 		p.trim = trim{starts: c.trim.starts}
-	case at >= level.Trimming:
+	default:
 		p.trims, p.trim, trimPending, trimErr = m.cutTable(ctx, t, c, v)
 	}
 	v.trims = p.trims
