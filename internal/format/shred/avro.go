@@ -3,6 +3,7 @@ package shred
 import (
 	"math"
 	"math/big"
+	"strconv"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
@@ -47,6 +48,12 @@ func (s *Shredder) avroValue(f *field, rep uint8) {
 		s.fixed(f, rep)
 	case wireBytes, wireFixed:
 		s.avroBytes(f, rep)
+	case wireDigits, wireScaledDigits:
+		s.avroDecimalText(f, rep)
+	case wireNanos:
+		s.avroNanos(f, rep)
+	case wireClock:
+		s.avroClock(f, rep)
 	default:
 		s.avroNumber(f, rep)
 	}
@@ -143,7 +150,10 @@ func (s *Shredder) avroNumber(f *field, rep uint8) {
 
 func (s *Shredder) avroBytes(f *field, rep uint8) {
 	start, size, code, shortest := s.at, int64(f.Size), opVerbatim, true
-	if f.Wire == wireBytes {
+	hasLength := f.Wire == wireBytes && !f.Rest
+	if f.Rest {
+		size = int64(len(s.in) - start)
+	} else if hasLength {
 		size, code = s.zigzag(f), opZigzagBytes
 		shortest = s.broken || s.shortest(start)
 	}
@@ -157,7 +167,7 @@ func (s *Shredder) avroBytes(f *field, rep uint8) {
 		}
 	case !f.addDecimal(rep, column.TrimSign(b)):
 		s.reject(f, rep, "not a decimal of its precision")
-	case f.Wire == wireBytes && len(column.TrimSign(b)) == len(b):
+	case hasLength && len(column.TrimSign(b)) == len(b):
 		s.emit(opDecimal, f, start, s.at)
 		s.argument(0)
 		s.confirm(opDecimal, 0, f, start, s.at)
@@ -166,6 +176,61 @@ func (s *Shredder) avroBytes(f *field, rep uint8) {
 		s.argument(uint32(len(b)))
 		s.confirm(opDecimal, uint32(len(b)), f, s.at-len(b), s.at)
 	}
+}
+
+func (s *Shredder) avroDecimalText(f *field, rep uint8) {
+	scale, size := int64(f.Decimals), int64(f.Size)
+	if f.Wire == wireScaledDigits {
+		scale = s.zigzag(f)
+	}
+	if f.Rest {
+		size = int64(len(s.in) - s.at)
+	} else if size == 0 {
+		size = s.zigzag(f)
+	}
+	switch b := s.bytes(f, uint64(size)); {
+	case s.broken:
+		f.addNull(rep)
+	case len(b) == 0:
+		s.reject(f, rep, "not a decimal")
+	default:
+		s.addDecimalText(f, rep, s.at-len(b), s.at, scale)
+	}
+}
+
+func (s *Shredder) avroClock(f *field, rep uint8) {
+	start := s.at
+	count := s.zigzag(f)
+	if s.broken {
+		f.addNull(rep)
+		return
+	}
+	s.scratch = appendClock(s.scratch[:0], count, f.Decimals)
+	f.vector.AddBytes(rep, s.scratch)
+	s.emitRecoded(recodeClock.with(f.Decimals), f, start, s.at)
+}
+
+// avroNanos cuts a timestamp to microseconds. If that loses digits, _kafka_extra has the number.
+func (s *Shredder) avroNanos(f *field, rep uint8) {
+	start := s.at
+	nanos := s.zigzag(f)
+	if s.broken {
+		f.addNull(rep)
+		return
+	}
+	micros, lost := floorDivide(nanos, 1000)
+	f.vector.AddNumber(rep, micros)
+	if lost == 0 || s.extra.column == nil {
+		s.emitRecoded(recodeNanos.with(0), f, start, s.at)
+		return
+	}
+	s.require(s.shortest(start))
+	s.emit(opExtra, f, start, s.at)
+	s.scratch = strconv.AppendInt(s.scratch[:0], nanos, 10)
+	i := s.placeOf(f)
+	s.extra.places[i].spelled = true
+	s.keep(i, formZigzag, s.spell(s.scratch))
+	s.emit(opSkip, f, s.at, s.at)
 }
 
 // addDecimal reports false if b has more digits than f's column.

@@ -45,7 +45,10 @@ func (w *avroWalk) parse(s Schema) (_ []Plan, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// Confluent's serializers write a value whose whole schema is bytes as it is.
+	rootType.Rest = parsed.Root().Type == "bytes"
 	root := w.expand(rootType)
+	root.Rest = rootType.Rest
 	switch {
 	case root.Wire == wireEmpty:
 		root = &Field{Kind: column.Struct, declared: root.declared}
@@ -87,30 +90,15 @@ var avroPrimitives = map[string]Field{
 	"array":   {Kind: column.List},
 	"map":     {Kind: column.Map},
 	"union":   {Kind: column.Struct, Wire: wireUnion},
-
-	"int date":                    {Kind: column.Date, Wire: wireZigzag},
-	"long timestamp-millis":       {Kind: column.TimestampTZ, Wire: wireMillis},
-	"long timestamp-micros":       {Kind: column.TimestampTZ, Wire: wireZigzag},
-	"long local-timestamp-millis": {Kind: column.Timestamp, Wire: wireMillis},
-	"long local-timestamp-micros": {Kind: column.Timestamp, Wire: wireZigzag},
 }
-
-// avroTimeUnits are the logical types whose columns are plain numbers.
-var avroTimeUnits = []string{"time-millis", "time-micros", "timestamp-nanos", "local-timestamp-nanos"}
 
 // typeOf names the result after its type, which is what a union's branch needs.
 func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) {
 	if usesNamedType(n) {
 		return w.namedType(n.Type, namespace)
 	}
-	t, ok := avroPrimitives[n.Type+" "+n.LogicalType]
-	if !ok {
-		t = avroPrimitives[n.Type]
-	}
+	t := avroPrimitives[n.Type]
 	t.Name = n.Type
-	if slices.Contains(avroTimeUnits, n.LogicalType) {
-		t.unit = n.LogicalType
-	}
 	if n.Name != "" {
 		name := fullName(n.Namespace, n.Name)
 		dot := strings.LastIndexByte(name, '.')
@@ -125,17 +113,13 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 			t.declared.names = append(t.declared.names, fullName(namespace, alias))
 		}
 	}
+	t.shown = annotated(n, &t)
 
 	parent := &t
 	var parts []*avro.SchemaNode
 	switch {
 	case t.Kind == column.Binary:
 		t.Size = n.Size
-		if n.LogicalType == "decimal" && 0 < n.Precision && n.Precision <= column.MaxPrecision {
-			t.Kind = column.Decimal
-			t.precision = n.Precision
-			t.scale = n.Scale
-		}
 	case t.Wire == wireEnum:
 		t.symbols, t.Symbols = Enum{}, map[int32]string{}
 		for i, symbol := range n.Symbols {
@@ -155,7 +139,7 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 		w.records = append(w.records, parent)
 		t.Record = len(w.records)
 		for i := range n.Fields {
-			parts = append(parts, &n.Fields[i].Type)
+			parts = append(parts, fieldType(&n.Fields[i]))
 		}
 	}
 
@@ -179,6 +163,13 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 
 // expand returns the Fields for one use of a type.
 func (w *avroWalk) expand(t *Field) *Field {
+	if t.shown != nil {
+		shown := *t.shown
+		shown.Name = t.Name
+		shown.Size = t.Size
+		shown.declared = t.declared
+		t = &shown
+	}
 	f := *t
 	f.Fields = nil
 	f.Record = 0

@@ -78,12 +78,7 @@ func unscaledAt(v *column.Vector, value int) *big.Int {
 	if !v.Leaf.HoldsBytes {
 		return big.NewInt(v.Numbers[value])
 	}
-	b := v.At(value)
-	n := new(big.Int).SetBytes(b)
-	if int8(b[0]) < 0 {
-		n.Sub(n, modulusOf(len(b)))
-	}
-	return n
+	return signedInteger(v.At(value))
 }
 
 // modulusOf returns what two's complement adds to a negative number of so many bytes.

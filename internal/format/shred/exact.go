@@ -29,6 +29,11 @@ func (s *Shredder) require(exact bool) {
 
 // confirm requires that an op render f's newest value as in[start:end].
 func (s *Shredder) confirm(code op, arg uint32, f *field, start, end int) {
+	s.require(s.renders(code, arg, f, start, end))
+}
+
+// renders reports whether it does.
+func (s *Shredder) renders(code op, arg uint32, f *field, start, end int) bool {
 	var n int64
 	var b []byte
 	if last := f.vector.Values() - 1; f.node.HoldsBytes {
@@ -38,7 +43,7 @@ func (s *Shredder) confirm(code op, arg uint32, f *field, start, end int) {
 	}
 	var ok bool
 	s.rendered, ok = s.renderer.appendValue(s.rendered[:0], code, arg, n, b)
-	s.require(ok && bytes.Equal(s.rendered, s.in[start:end]))
+	return ok && bytes.Equal(s.rendered, s.in[start:end])
 }
 
 // audit reports whether the shape renders the value. It also requires that the

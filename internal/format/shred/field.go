@@ -101,6 +101,9 @@ func (s *Shredder) compile(p *Field, node *column.Node, path string) (*field, er
 	if !node.Nested() {
 		f.vector = &f.leaves[0]
 	}
+	if p.Wire == wireClock && uint(p.Decimals) > nanoDecimals {
+		return nil, fmt.Errorf("field %q has no unit of time", path)
+	}
 	if p.Wire == wireEnum {
 		if uint(p.Enum) >= uint(len(s.renderer.enums)) {
 			return nil, fmt.Errorf("field %q has no enum", path)

@@ -48,7 +48,7 @@ func (f *Field) textKind() textKind {
 	switch {
 	case f.Kind != column.String || f.Wire == wireNull || f.Wire == wireOptional:
 		return noText
-	case f.Wire == wireText:
+	case f.Wire == wireText, f.Wire == wireStruct, f.Wire == wireValue, f.Wire == wireList:
 		return textOfJSON
 	}
 	return plainText

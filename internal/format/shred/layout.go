@@ -109,14 +109,18 @@ type Field struct {
 	Wire   wire        `json:"wire,omitempty"`
 	Fields []*Field    `json:"fields,omitempty"` // as a Column's Children, or a union's branches
 
-	Required bool  `json:"required,omitempty"` // JSON: a value without it does not fit
-	Nullable bool  `json:"nullable,omitempty"` // JSON: a value with null for it fits
-	Exact    bool  `json:"exact,omitempty"`    // JSON: an integer that a double would round does not fit
-	Size     int   `json:"size,omitempty"`     // Avro: of a fixed
-	Enum     int   `json:"enum,omitempty"`     // an index into Enums
-	Number   int32 `json:"number,omitempty"`   // Protobuf
-	Oneof    int   `json:"oneof,omitempty"`    // Protobuf: which one it is in, from 1
-	Implicit bool  `json:"implicit,omitempty"` // Protobuf: absent means zero, not null
+	Required bool  `json:"required,omitempty"`  // JSON: a value without it does not fit
+	Nullable bool  `json:"nullable,omitempty"`  // JSON: a value with null for it fits
+	Exact    bool  `json:"exact,omitempty"`     // JSON: an integer that a double would round does not fit
+	Size     int   `json:"size,omitempty"`      // Avro: of a fixed
+	Enum     int   `json:"enum,omitempty"`      // an index into Enums
+	Number   int32 `json:"number,omitempty"`    // Protobuf
+	Oneof    int   `json:"oneof,omitempty"`     // Protobuf: which one it is in, from 1
+	Implicit bool  `json:"implicit,omitempty"`  // Protobuf: absent means zero, not null
+	Decimals int   `json:"decimals,omitempty"`  // of the unit that wireClock or wireDigits counts
+	Rest     bool  `json:"rest,omitempty"`      // Avro: bytes without a length, up to the value's end
+	OrNumber bool  `json:"or_number,omitempty"` // JSON: a string that takes a number too, as its text
+	Sole     bool  `json:"sole,omitempty"`      // Protobuf: the root of the message that a value without an index is
 
 	// Spare is the type of a field that has no column. In such a type, Record counts
 	// from 1 among the plan's Records, and Symbols names an enum's numbers.
@@ -126,6 +130,7 @@ type Field struct {
 
 	// Only while a schema is parsed.
 	spare   *Field // what Spare is to be, should the field get no column
+	shown   *Field // Avro: what a type's annotations make of it, if it gets a column
 	awkward error  // why it can have none
 	whole   bool   // it is the one field of a wireBare root
 	branch  bool   // it is one of a union's
@@ -167,4 +172,15 @@ const (
 	wireText           // JSON: any value, kept as its text
 	wireBare           // JSON: a root whose only field is the whole value
 	wireSpare          // a field without a column: see spare.go
+
+	// The column shows these in another form than the event has: see recode.go.
+	wireNanos          // a timestamp
+	wireClock          // Avro: a time of day, as text
+	wireDigits         // Avro: a decimal in bytes or in a fixed, as text
+	wireScaledDigits   // Avro: Debezium's VariableScaleDecimal, as text
+	wireDecimalMessage // confluent.type.Decimal, as text
+	wireStruct         // google.protobuf.Struct, as JSON text
+	wireValue          // likewise, google.protobuf.Value
+	wireList           // likewise, google.protobuf.ListValue
+	wireCount          // JSON: a date in days, or a timestamp in microseconds
 )

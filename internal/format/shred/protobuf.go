@@ -60,7 +60,7 @@ func (s *Shredder) message(f *field, rep uint8) {
 		switch {
 		case child.repeated:
 			s.repeated(child, wireType, rep)
-		case again && (child.Kind == column.Struct || child.Wire == wireTimestamp):
+		case again && (child.Kind == column.Struct || child.isMessageInOneColumn()):
 			child.split = true
 			s.skipField(f, number, wireType)
 		case again:
@@ -180,6 +180,8 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 		f.addLevels(rep, f.node.Def)
 	case f.Implicit && f.Kind == column.Struct: // a map's value
 		s.message(f, rep)
+	case f.Implicit && f.Kind == column.String && f.isMessageInOneColumn(): // likewise
+		s.messageAsText(f, rep, s.at, nil)
 	case f.Implicit:
 		if f.Wire != wireEnum || !s.addSymbol(f, rep, 0) {
 			f.addZero(rep)

@@ -121,10 +121,10 @@ var protobufScalars = map[protoreflect.Kind]Field{
 
 var wellKnownMessages = map[protoreflect.FullName]Field{
 	"google.protobuf.Timestamp": {Kind: column.TimestampTZ, Wire: wireTimestamp},
-	// These contain themselves, and tables have always kept them as they were encoded.
-	"google.protobuf.Struct":    {Kind: column.Binary, Wire: wireBytes},
-	"google.protobuf.Value":     {Kind: column.Binary, Wire: wireBytes},
-	"google.protobuf.ListValue": {Kind: column.Binary, Wire: wireBytes},
+	"google.protobuf.Struct":    {Kind: column.String, Wire: wireStruct},
+	"google.protobuf.Value":     {Kind: column.String, Wire: wireValue},
+	"google.protobuf.ListValue": {Kind: column.String, Wire: wireList},
+	"confluent.type.Decimal":    decimalText(wireDecimalMessage),
 }
 
 func (w *protobufWalk) addFields(parent *Field, m protoreflect.MessageDescriptor) {

@@ -87,9 +87,29 @@ func (s *Shredder) protobufBytes(f *field, rep uint8) {
 		}
 	case f.Wire == wireTimestamp:
 		s.timestampMessage(f, rep, start, b)
+	case f.isMessageInOneColumn():
+		s.messageAsText(f, rep, start, b)
 	case s.addBytes(f, rep, b):
 		s.emit(opVarintBytes, f, start, s.at)
 		s.require(shortest)
+	}
+}
+
+// isMessageInOneColumn reports whether f is one of the wellKnownMessages.
+func (f *Field) isMessageInOneColumn() bool {
+	switch f.Wire {
+	case wireTimestamp, wireDecimalMessage, wireStruct, wireValue, wireList:
+		return true
+	}
+	return false
+}
+
+// messageAsText adds such a message b, which with its length is at in[start:s.at].
+func (s *Shredder) messageAsText(f *field, rep uint8, start int, b []byte) {
+	if f.Wire == wireDecimalMessage {
+		s.decimalMessage(f, rep, s.at-len(b))
+	} else {
+		s.structMessage(f, rep, start, b)
 	}
 }
 
@@ -111,19 +131,56 @@ func (s *Shredder) timestampMessage(f *field, rep uint8, start int, b []byte) {
 }
 
 func parseTimestampMessage(b []byte) (seconds, nanos int64, ok bool) {
-	for len(b) > 0 {
-		number, wireType, size := protowire.ConsumeField(b)
-		if size < 0 {
-			return 0, 0, false
+	ok = eachWireField(b, func(w wireField) bool {
+		switch {
+		case w.wireType == protowire.VarintType && w.number == 1:
+			seconds = int64(w.integer)
+		case w.wireType == protowire.VarintType && w.number == 2:
+			nanos = int64(int32(w.integer))
 		}
-		_, _, tagSize := protowire.ConsumeTag(b)
-		switch n, _ := protowire.ConsumeVarint(b[tagSize:]); {
-		case wireType == protowire.VarintType && number == 1:
-			seconds = int64(n)
-		case wireType == protowire.VarintType && number == 2:
-			nanos = int64(int32(n))
+		return true
+	})
+	inRange := minTimestampSeconds <= seconds && seconds <= maxTimestampSeconds && 0 <= nanos && nanos < 1e9
+	return seconds, nanos, ok && inRange
+}
+
+// A wireField is one field of an encoded message.
+type wireField struct {
+	number   protowire.Number
+	wireType protowire.Type
+	integer  uint64 // of a varint or a fixed64
+	bytes    []byte
+	end      int // in the message
+}
+
+func (w wireField) isBytes(number protowire.Number) bool {
+	return w.number == number && w.wireType == protowire.BytesType
+}
+
+// eachWireField reports false if the message is malformed, or once visit does.
+func eachWireField(message []byte, visit func(wireField) bool) bool {
+	for at := 0; at < len(message); {
+		number, wireType, tagSize := protowire.ConsumeTag(message[at:])
+		if tagSize < 0 {
+			return false
 		}
-		b = b[size:]
+		w := wireField{number: number, wireType: wireType}
+		var size int
+		switch rest := message[at+tagSize:]; wireType {
+		case protowire.VarintType:
+			w.integer, size = protowire.ConsumeVarint(rest)
+		case protowire.Fixed64Type:
+			w.integer, size = protowire.ConsumeFixed64(rest)
+		case protowire.BytesType:
+			w.bytes, size = protowire.ConsumeBytes(rest)
+		default:
+			size = protowire.ConsumeFieldValue(number, wireType, rest)
+		}
+		at += tagSize + size
+		w.end = at
+		if size < 0 || !visit(w) {
+			return false
+		}
 	}
-	return seconds, nanos, minTimestampSeconds <= seconds && seconds <= maxTimestampSeconds && 0 <= nanos && nanos < 1e9
+	return true
 }

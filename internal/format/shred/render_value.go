@@ -60,6 +60,8 @@ func (r *Renderer) appendValue(dst []byte, code op, arg uint32, n int64, b []byt
 		return appendDecimal(dst, n, b, int(arg%maxDecimalBytes)), true
 	case opTimestamp:
 		return appendTimestampMessage(dst, n, arg), true
+	case opRecoded:
+		return appendRecoded(dst, arg, n, b)
 	}
 	return dst, false
 }

@@ -45,6 +45,8 @@ const (
 
 	// opExtra renders a leftover. It names a column only for the prefix's sake.
 	opExtra // argument: an extraForm, and where in the row's _kafka_extra to look
+
+	opRecoded // argument: a recoding, and its parameter
 )
 
 // A prefix is what comes just before a value. Spelling it in three bits keeps

@@ -184,6 +184,10 @@ func (s *Shredder) avroAsJSON(at slot, t *Field, depth int) {
 	case wireFixed:
 		s.addText(at, t, s.bytes(nil, uint64(t.Size)), formGroup, formGroup, start)
 	case wireBytes:
+		if t.Rest {
+			s.addText(at, t, s.bytes(nil, uint64(len(s.in)-start)), formGroup, formGroup, start)
+			return
+		}
 		size := s.zigzag(nil)
 		s.require(s.broken || s.shortest(start))
 		s.addText(at, t, s.bytes(nil, uint64(size)), formZigzagText, formZigzagBytes, start)
