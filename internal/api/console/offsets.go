@@ -90,10 +90,11 @@ func (c *Console) backfill(ctx context.Context, t *topic.Topic, root *index.Root
 	if err != nil {
 		return nil, err
 	}
-	schema := root.Iceberg.Schema(c.cfg.Cluster.Level(), l.Layout)
-	if schema.Backfill, err = c.index.Backfill(ctx, root, l.Layout); err != nil {
+	behind, err := c.index.Backfill(ctx, root, l.Layout)
+	if err != nil {
 		return nil, err
 	}
+	schema := root.Iceberg.Schema(l.Layout, behind)
 	columns := schema.Incomplete()
 	if len(columns) == 0 {
 		return nil, nil

@@ -173,7 +173,7 @@ func (c *Console) describeTopic(r *http.Request, t *topic.Topic) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	shown := roots[0].Iceberg.Schema(c.cfg.Cluster.Level(), l.Layout)
+	shown := roots[0].Iceberg.Schema(l.Layout, roots[0].Iceberg.Backfill)
 	reply := struct {
 		topicFacts
 		Columns []shownColumn  `json:"columns"`

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -115,7 +114,7 @@ func (s *scene) commit(indexed func(*index.Proposal) bool, listed func(*iceberg.
 	}
 	if next.Iceberg = table.Root.Iceberg; listed(&file) {
 		writer := snapshot.NewWriter(snapshot.Config{Store: s.Store, Bucket: tabletest.Bucket, Cluster: s.Cluster, Grace: s.Grace}, s.orders.ID)
-		next.Iceberg, err = writer.Commit(s.t.Context(), next.Iceberg, next.Iceberg.Schema(level.Newest, tablefile.Layout{}), snapshot.Change{Add: []iceberg.DataFile{file}})
+		next.Iceberg, err = writer.Commit(s.t.Context(), next.Iceberg, next.Iceberg.Schema(tablefile.Layout{}, next.Iceberg.Backfill), snapshot.Change{Add: []iceberg.DataFile{file}})
 		s.Must(err)
 	}
 	_, err = s.Catalog.Commit(s.t.Context(), table.Root.Swap(s.orders.ID, next, table.Proposals))

@@ -117,7 +117,7 @@ func (s *scene) merge(from, to int) string {
 	must(edit.Replace(s.ctx, p))
 	next := must(edit.Write(s.ctx))
 	writer := snapshot.NewWriter(snapshot.Config{Store: s.Store, Bucket: tabletest.Bucket, Cluster: s.Cluster, Grace: s.Grace}, s.orders.ID)
-	next.Iceberg = must(writer.Commit(s.ctx, table.Root.Iceberg, table.Root.Iceberg.Schema(s.Cluster.Level(), table.Layout), change))
+	next.Iceberg = must(writer.Commit(s.ctx, table.Root.Iceberg, table.Root.Iceberg.Schema(table.Layout, table.Root.Iceberg.Backfill), change))
 	must(s.Cluster.Commit(s.ctx, cluster.NoObjects, table.Root.Swap(s.orders.ID, next, nil)))
 	return p.Object
 }

@@ -217,11 +217,11 @@ func (t *tableLook) planTails(ctx context.Context) error {
 			return snapshot.State{}, err
 		}
 		writer, state := t.snapshotWriter(), t.table.Root.Iceberg
-		schema := writer.Schema(ctx, state, t.table.Layout, change)
-		if schema.Backfill, err = edit.Backfill(ctx, t.table.Layout); err != nil {
+		backfill, err := edit.Backfill(ctx, t.table.Layout)
+		if err != nil {
 			return snapshot.State{}, err
 		}
-		return writer.Commit(ctx, state, schema, change)
+		return writer.Commit(ctx, state, writer.Schema(ctx, state, t.table.Layout, backfill, change), change)
 	})
 	return nil
 }

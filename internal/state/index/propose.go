@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -14,9 +13,6 @@ import (
 
 // maxProposeTries bounds the tries that fail because topics are being deleted.
 const maxProposeTries = 3
-
-// ErrNoHolesYet refuses a file with holes, which an older node would misread.
-var ErrNoHolesYet = errors.New("the cluster's format level allows no holes; run tarn upgrade first")
 
 // An Offer is a Proposal with its table.
 type Offer struct {
@@ -28,11 +24,6 @@ type Offer struct {
 // After an error any of them may have been written, or may still be. That does
 // no harm: a commit takes only what fits.
 func Propose(ctx context.Context, c *cluster.Cluster, topics *topic.Registry, offers []Offer) error {
-	for _, o := range offers {
-		if c.Level() < level.Holes && !o.Info.Holes().IsZero() {
-			return fmt.Errorf("%s: %w", o.Object, ErrNoHolesYet)
-		}
-	}
 	for try := 1; len(offers) > 0; {
 		txn, oldest, n := proposeTxn(topics.Current(), offers)
 		_, err := c.Commit(ctx, oldest, txn)

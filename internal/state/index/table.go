@@ -14,7 +14,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-// Version 2 is for a layout with _kafka_extra, whose files a reader of version 1 would misread.
 var layoutFormat = envelope.Format{Tag: "LA", Version: 3, Oldest: 1}
 
 // A Table is what the catalog holds about one topic's table at one revision.
@@ -155,16 +154,10 @@ func (t *Table) add(item catalog.Item) (err error) {
 // t.Layout, the table's layout. Layouts thus form one line, and a field id can
 // never get two meanings. The caller adds its guards.
 func (t *Table) SetLayout(next tablefile.Layout) catalog.Txn {
-	key, format := LayoutKey(t.ID), layoutFormat
-	switch {
-	case !next.Extra:
-		format = format.At(1)
-	case next.Related == 0 && next.FilledUntil == 0 && len(next.IsJSON) == 0:
-		format = format.At(2)
-	}
+	key := LayoutKey(t.ID)
 	return catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(key, t.LayoutRevision)},
-		Then: []catalog.Op{catalog.Put(key, format.Marshal(next))},
+		Then: []catalog.Op{catalog.Put(key, layoutFormat.Marshal(next))},
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -37,44 +36,39 @@ func (s State) LayoutVersion() int {
 
 func (s State) userFirst() bool { return s.SchemaID >= userFirstID }
 
-// Schema returns the schema of the table that s becomes when files are added.
-// layout must be the newest of s's and theirs. The Backfill is still s's.
+// Schema returns the schema of the table that s becomes when files are added. layout must be
+// the newest of s's and theirs, and backfill must be that of all its files.
 //
 // Few tables ever see a timestamp that SQL cannot show, so the column for those
 // appears with the first one.
-func (s State) Schema(at level.Level, layout shred.Layout, added ...iceberg.DataFile) iceberg.Schema {
+func (s State) Schema(layout shred.Layout, backfill iceberg.Backfill, added ...iceberg.DataFile) iceberg.Schema {
 	mayHaveRaw := s.Files > 0 // an older schema does not tell
 	if s.userFirst() {
 		mayHaveRaw = (s.SchemaID-userFirstID)&rawTimestampsBit != 0
 	}
-	return s.schema(at, layout, mayHaveRaw || slices.ContainsFunc(added, hasRawTimestamps))
+	return s.schema(layout, backfill, added, mayHaveRaw)
 }
 
-func (s State) schema(at level.Level, layout shred.Layout, rawTimestamps bool) iceberg.Schema {
-	// The table may know of a higher level before this node does.
-	if at < level.UserColumnsFirst && !s.userFirst() {
-		return iceberg.Schema{ID: layout.Version, Columns: layout.Columns()}
-	}
-	schema := iceberg.Schema{ID: userFirstID + 2*layout.Version, Columns: column.Shown(layout.Columns(), rawTimestamps), Backfill: s.Backfill}
+func (s State) schema(layout shred.Layout, backfill iceberg.Backfill, added []iceberg.DataFile, hadRaw bool) iceberg.Schema {
+	rawTimestamps := hadRaw || slices.ContainsFunc(added, hasRawTimestamps)
+	schema := iceberg.Schema{ID: userFirstID + 2*layout.Version, Columns: column.Shown(layout.Columns(), rawTimestamps), Backfill: backfill}
 	if rawTimestamps {
 		schema.ID += rawTimestampsBit
 	}
 	return schema
 }
 
-// Schema is State.Schema for a commit. In a table's first one after an upgrade it
-// reads the manifests, so that the table need not show a column that is empty.
-func (w *Writer) Schema(ctx context.Context, prev State, layout shred.Layout, changes ...Change) iceberg.Schema {
+// Schema is State.Schema for a commit. In the first one since a table had a schema of format
+// level 1 it reads the manifests, so that the table need not show a column that is empty.
+func (w *Writer) Schema(ctx context.Context, prev State, layout shred.Layout, backfill iceberg.Backfill, changes ...Change) iceberg.Schema {
 	var added []iceberg.DataFile
 	for _, c := range changes {
 		added = append(added, c.Add...)
 	}
-	at := w.cfg.Cluster.Level()
-	upgrading := at >= level.UserColumnsFirst && !prev.userFirst()
-	if upgrading && w.lacksRawTimestamps(ctx, prev) {
-		return prev.schema(at, layout, slices.ContainsFunc(added, hasRawTimestamps))
+	if !prev.userFirst() && w.lacksRawTimestamps(ctx, prev) {
+		return prev.schema(layout, backfill, added, false)
 	}
-	return prev.Schema(at, layout, added...)
+	return prev.Schema(layout, backfill, added...)
 }
 
 // lacksRawTimestamps reports false if it cannot tell, which costs only an empty column.

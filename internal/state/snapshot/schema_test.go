@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 )
@@ -28,14 +27,14 @@ func shows(s iceberg.Schema, id int) bool {
 	return slices.ContainsFunc(s.Columns, func(c column.Column) bool { return c.ID == id })
 }
 
-// Any history of layouts, levels that a node has heard of, and files.
+// Any history of layouts and files.
 func TestASchemaIDRisesAndKeepsItsMeaning(t *testing.T) {
 	meanings := map[int][]byte{}
 	var explore func(s snapshot.State, hadRaw bool, steps int)
 	explore = func(s snapshot.State, hadRaw bool, steps int) {
-		for choice := 0; steps > 0 && choice < 8; choice++ {
-			at, version, raw := level.Oldest+level.Level(choice&1), s.LayoutVersion()+choice>>1&1, choice>>2
-			next := s.Schema(at, layoutOf(version), iceberg.DataFile{Stats: rawTimestamps(int64(raw))})
+		for choice := 0; steps > 0 && choice < 4; choice++ {
+			version, raw := s.LayoutVersion()+choice&1, choice>>1
+			next := s.Schema(layoutOf(version), iceberg.Backfill{}, iceberg.DataFile{Stats: rawTimestamps(int64(raw))})
 			if known := meanings[next.ID]; known != nil && !bytes.Equal(known, next.JSON()) {
 				t.Fatalf("schema %d is both\n%s\n%s", next.ID, known, next.JSON())
 			}
@@ -46,10 +45,8 @@ func TestASchemaIDRisesAndKeepsItsMeaning(t *testing.T) {
 				t.Fatalf("schema %d is followed by %d, for layout %d", s.SchemaID, next.ID, version)
 			case hasRaw && !shows(next, column.RawTimestampID):
 				t.Fatalf("schema %d hides a timestamp", next.ID)
-			case at >= level.UserColumnsFirst && shows(next, column.ShapeID):
+			case shows(next, column.ShapeID):
 				t.Fatalf("schema %d shows the shape", next.ID)
-			case at < level.UserColumnsFirst && s.SchemaID == s.LayoutVersion() && next.ID != version:
-				t.Fatalf("schema %d is not one that the oldest release would write", next.ID)
 			}
 			explore(after, hasRaw, steps-1)
 		}
@@ -64,7 +61,7 @@ func TestAnUpgradedTableKeepsRawTimestampsOnlyIfItHasAny(t *testing.T) {
 		files[1].Stats = rawTimestamps(raw)
 		x.commit(snapshot.Change{Add: files}) // with the schema of level 1
 
-		next := snapshot.NewWriter(x.cfg, x.id).Schema(x.ctx, x.state, layoutOf(1))
+		next := snapshot.NewWriter(x.cfg, x.id).Schema(x.ctx, x.state, layoutOf(1), iceberg.Backfill{})
 		if shows(next, column.RawTimestampID) != (raw > 0) || next.Columns[0].Name != "a" {
 			t.Errorf("with %d raw timestamps: %s", raw, next.JSON())
 		}

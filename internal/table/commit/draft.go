@@ -171,7 +171,7 @@ func (tb *table) report(ctx context.Context, t *topic.Topic, what string, err er
 func (tb *table) tidy(ctx context.Context, d *draft) error {
 	state := d.base.Root.Iceberg
 	// A table that gets no events still follows an upgrade, and a new schema.
-	outdated := state.Metadata != "" && state.Schema(tb.Cluster.Level(), d.base.Layout).ID != state.SchemaID
+	outdated := state.Metadata != "" && state.Schema(d.base.Layout, state.Backfill).ID != state.SchemaID
 	d.refresh = outdated || tb.writer.Due(state)
 	if err := d.edit.CopyStarts(ctx); err != nil {
 		return err
@@ -287,8 +287,7 @@ func (tb *table) upload(ctx context.Context, d *draft) (*index.Root, error) {
 	if len(changes) > 0 || d.refresh {
 		commits++
 		group.Go(func() (err error) {
-			schema := tb.writer.Schema(ctx, base.Iceberg, d.base.Layout, changes...)
-			schema.Backfill = d.backfill
+			schema := tb.writer.Schema(ctx, base.Iceberg, d.base.Layout, d.backfill, changes...)
 			state, err = tb.writer.Commit(ctx, base.Iceberg, schema, changes...)
 			return err
 		})

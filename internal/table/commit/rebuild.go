@@ -71,11 +71,11 @@ func RebuildIceberg(ctx context.Context, w *snapshot.Writer, r *index.Reader, ro
 	if err != nil {
 		return snapshot.State{}, fmt.Errorf("reading the file index: %w", err)
 	}
-	schema := w.Schema(ctx, root.Iceberg, layout)
-	if schema.Backfill, err = r.Backfill(ctx, root, layout); err != nil {
+	backfill, err := r.Backfill(ctx, root, layout)
+	if err != nil {
 		return snapshot.State{}, fmt.Errorf("reading the file index: %w", err)
 	}
-	return w.Rebuild(ctx, root.Iceberg, schema, files, ranges)
+	return w.Rebuild(ctx, root.Iceberg, w.Schema(ctx, root.Iceberg, layout, backfill), files, ranges)
 }
 
 // rebuild replaces a table's Iceberg metadata, in a commit that changes nothing

@@ -165,21 +165,6 @@ func TestNoFileIsMadeWhileItsColumnsCannotBeAdded(t *testing.T) {
 	}
 }
 
-func TestNothingIsInferredBeforeAnUpgrade(t *testing.T) {
-	g := newGrowth(t, level.Oldest)
-	n := g.node()
-	info, err := g.fold(g.job(n, `{"tip":5}`))
-	g.must(err)
-	if info.Counts != (tablefile.Counts{Raw: 1}) || g.stored().LayoutRevision != 0 {
-		t.Errorf("the file has %+v, and the table %+v", info.Counts, g.stored().Layout)
-	}
-
-	g.must(n.Cluster.RaiseLevel(t.Context(), level.Extra))
-	info, err = g.fold(g.job(n, `{"tip":5}`))
-	g.must(err)
-	g.expectTyped(info, "tip")
-}
-
 func TestANodeThatMissedANewSettingDoesNotUndoIt(t *testing.T) {
 	g := newGrowth(t, level.Newest)
 	current, stale := g.node(), g.node()

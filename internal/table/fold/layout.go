@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -77,15 +76,12 @@ func (l Layouts) Current(ctx context.Context, t *topic.Topic, table *index.Table
 // Without a survey it gets no more columns.
 func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Survey) tablefile.Layout {
 	next, columns := old, t.Config.TableColumns()
-	// The layout may know of a higher level before this node does.
-	if old.Extra || l.Cluster.Level() >= level.Extra {
-		next.Extra = true
-		next.Whole = columns == topic.ColumnsNone
-	}
+	next.Extra = true
+	next.Whole = columns == topic.ColumnsNone
 	switch {
 	case !next.Whole:
 		next.FilledUntil = 0
-	case !old.Whole && len(old.Typed) > 0 && l.Cluster.Level() >= level.Fills:
+	case !old.Whole && len(old.Typed) > 0:
 		next.FilledUntil = time.Now().Add(wholeSlack).UnixMilli()
 	}
 	changed := next.Extra != old.Extra || next.Whole != old.Whole

@@ -14,14 +14,11 @@ import (
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/table/expire"
@@ -470,17 +467,4 @@ func TestTheAuditFindsASnapshotThatHidesItsHoles(t *testing.T) {
 			}
 		})
 	})
-}
-
-func TestLevelOneTakesNoHoles(t *testing.T) {
-	cat, store := catalog.NewMemory(), objstore.NewMemory()
-	c, err := cluster.JoinAt(t.Context(), cat, store, level.Oldest)
-	if err != nil {
-		t.Fatal(err)
-	}
-	p := new(index.Proposal)
-	p.Info.Runs = (&index.Node{Runs: []index.Run{{End: 1, Holes: hole.Count(hole.LostObject, 1)}}}).FileRuns()
-	if err := index.Propose(t.Context(), c, nil, []index.Offer{{Proposal: p}}); !errors.Is(err, index.ErrNoHolesYet) {
-		t.Errorf("got %v", err)
-	}
 }

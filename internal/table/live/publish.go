@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -42,7 +41,6 @@ func folder(id topic.ID) string { return snapshot.Folder(id) + "live/" }
 // contents is what an answer says.
 type contents struct {
 	uuid      uuid.UUID
-	level     level.Level
 	layout    tablefile.Layout
 	base      snapshot.State
 	manifests []iceberg.Manifest // base's
@@ -52,7 +50,7 @@ type contents struct {
 }
 
 func (c *contents) equal(other *contents) bool {
-	sameSchema := c.level == other.level && c.layout.Version == other.layout.Version && c.base.SchemaID == other.base.SchemaID
+	sameSchema := c.layout.Version == other.layout.Version && c.base.SchemaID == other.base.SchemaID
 	sameSchema = sameSchema && c.backfill == other.backfill
 	sameTail := slices.EqualFunc(c.tail, other.tail, func(a, b iceberg.DataFile) bool { return a.Object == b.Object })
 	return c.uuid == other.uuid && sameSchema && c.base.List == other.base.List && sameTail && slices.Equal(c.ranges, other.ranges)
@@ -68,14 +66,12 @@ type answer struct {
 // publish makes last an answer with the given contents, unless it is one that
 // may still be used. Anything new gets new paths, since engines cache by path.
 func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c contents) error {
-	c.level = l.cfg.Cluster.Level()
 	if last.contents.equal(&c) && last.generation >= m.fence.Horizon {
 		return nil
 	}
 	next := answer{contents: c, generation: l.cfg.Cluster.Generation()}
 	name, bucket, uploads := l.cfg.Cluster.NewName(), l.reader.Bucket, map[string][]byte{}
-	schema := c.base.Schema(c.level, c.layout, c.tail...)
-	schema.Backfill = c.backfill
+	schema := c.base.Schema(c.layout, c.backfill, c.tail...)
 	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: l.dateMs(), NoHistory: true}
 	metadata.SetSchema(schema)
 	// A table that was emptied has a snapshot too, or DuckDB would take it to have always been empty.

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -132,7 +131,6 @@ type basis struct {
 	root, layout catalog.Revision
 	topic        *topic.Topic
 	schemas      any
-	level        level.Level
 }
 
 // A plan is one pass's work on a chain. No file is in it twice, so nothing that
@@ -219,7 +217,7 @@ func (m *Merger) changed(ctx context.Context, set *topic.Set, chains map[chainID
 	// A table that gets no events learns of a schema only here. Without the newest,
 	// merging can go on all the same.
 	_ = m.Layouts.Sync(ctx)
-	shared := basis{level: m.Cluster.Level()}
+	var shared basis
 	if m.Schemas != nil {
 		shared.schemas = m.Schemas()
 	}

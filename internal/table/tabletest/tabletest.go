@@ -244,7 +244,7 @@ func (w *World) Commit(t *topic.Topic) {
 	next, err := edit.Write(w.ctx)
 	w.Must(err)
 	writer := snapshot.NewWriter(snapshot.Config{Store: w.Store, Bucket: Bucket, Cluster: w.Cluster, Grace: w.Grace}, t.ID)
-	next.Iceberg, err = writer.Commit(w.ctx, table.Root.Iceberg, writer.Schema(w.ctx, table.Root.Iceberg, table.Layout, change), change)
+	next.Iceberg, err = writer.Commit(w.ctx, table.Root.Iceberg, writer.Schema(w.ctx, table.Root.Iceberg, table.Layout, table.Root.Iceberg.Backfill, change), change)
 	w.Must(err)
 	_, err = w.Catalog.Commit(w.ctx, table.Root.Swap(t.ID, next, table.Proposals))
 	w.Must(err)
