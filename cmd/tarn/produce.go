@@ -44,10 +44,13 @@ func (c *produceCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "Type one event a line. Ctrl-D ends.")
 		p.Typed = true
 	}
-	saved, err := brokers.Produce(ctx, in, p)
+	produced, err := brokers.Produce(ctx, in, p)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Printf("%d saved in %s\n", saved, c.Topic)
+	for _, remark := range produced.Remarks() {
+		fmt.Fprintln(os.Stderr, remark)
+	}
+	_, err = fmt.Printf("%d saved in %s\n", produced.Saved, c.Topic)
 	return err
 }

@@ -31,9 +31,10 @@ type Production struct {
 	Typed bool
 }
 
-// Produce sends each line of in as an event, until in or ctx ends. It returns how
-// many were acknowledged, and no error only if that is all of in.
-func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (int64, error) {
+// Produce sends each line of in as an event, until in or ctx ends. It returns
+// no error only if all of in is saved.
+func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (Produced, error) {
+	var tally Produced
 	options := []kgo.Opt{
 		kgo.DefaultProduceTopic(p.Topic),
 		kgo.MaxBufferedBytes(maxBufferedBytes),
@@ -45,11 +46,11 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (int64
 	}
 	client, err := b.connect(ctx, options...)
 	if err != nil {
-		return 0, err
+		return tally, err
 	}
 	defer client.Close()
 	if _, err := lookUp(ctx, kadm.NewClient(client), p.Topic); err != nil {
-		return 0, err
+		return tally, err
 	}
 
 	// An interrupt stops the reading, but what was read is still delivered.
@@ -69,7 +70,16 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (int64
 	scanner := bufio.NewScanner(lines)
 	scanner.Buffer(nil, maxLineBytes)
 	for scanner.Scan() && scanner.Err() == nil { // after an error comes half a line
-		client.Produce(delivery, p.record(scanner.Bytes()), func(_ *kgo.Record, err error) {
+		line, err := tally.clean(scanner.Bytes())
+		if err != nil {
+			return tally, err
+		}
+		if line == nil {
+			continue
+		}
+		record := p.record(line)
+		tally.inspect(record.Value)
+		client.Produce(delivery, record, func(_ *kgo.Record, err error) {
 			if err != nil {
 				cancel(topicError(p.Topic, err, ""))
 			} else {
@@ -80,16 +90,17 @@ func (b Brokers) Produce(ctx context.Context, in io.Reader, p Production) (int64
 	flush, cancelFlush := context.WithTimeout(delivery, deliveryTimeout)
 	defer cancelFlush()
 	_ = client.Flush(flush) // fails only as flush does
+	tally.Saved = acked.Load()
 	if err := context.Cause(flush); err != nil {
-		return acked.Load(), fmt.Errorf("only %d events are known to be saved: %w", acked.Load(), err)
+		return tally, fmt.Errorf("only %d events are known to be saved: %w", tally.Saved, err)
 	}
 	switch err := scanner.Err(); {
 	case err == nil, err == context.Canceled && p.Typed:
-		return acked.Load(), nil
+		return tally, nil
 	case err == context.Canceled:
-		return acked.Load(), fmt.Errorf("interrupted before the end of the input; only its first %d lines are saved", acked.Load())
+		return tally, fmt.Errorf("interrupted before the end of the input; only its first %d lines are saved", tally.lines)
 	default:
-		return acked.Load(), fmt.Errorf("reading line %d: %w", acked.Load()+1, err)
+		return tally, fmt.Errorf("reading line %d: %w", tally.lines+1, err)
 	}
 }
 
