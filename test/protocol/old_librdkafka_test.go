@@ -16,8 +16,9 @@ import (
 func TestAnOldIdempotentLibrdkafkaWritesManyPartitionsInTime(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
-	const partitions, events, inTime = 100, 1000, 3 * time.Second
-	c := harness.Start(t, harness.Options{})
+	const partitions, events, inTime = 300, 3000, 3 * time.Second
+	c := harness.Start(t, harness.Options{Brokers: 1})
+	c.SetStoreProfile("standard") // a store without delay would hide the round trips
 	c.CreateTopic("t", partitions)
 	var lines strings.Builder
 	for key := range events {
@@ -32,6 +33,5 @@ func TestAnOldIdempotentLibrdkafkaWritesManyPartitionsInTime(t *testing.T) {
 	if took := time.Since(began); took > inTime {
 		verdict = fmt.Errorf("%d events took %v", events, took)
 	}
-	// It does not show on a store without delay, or with a kcat that has a later librdkafka.
-	knownbug.MayShow(t, verdict)
+	knownbug.Shows(t, verdict)
 }
