@@ -121,6 +121,7 @@ class Benchmark:
     def __init__(self, options, description):
         self.options = options
         self.broker = description["kafka"][0]
+        self.s3 = description["s3"]
         self.bucket = description["s3"]["bucket"]
         self.catalog = yardstick.connect(description["iceberg"])
         self.relay = meter.StoreRelay(description["s3"]["endpoint"])
@@ -238,7 +239,7 @@ class Benchmark:
             source = self.catalog.load_table(f"tables.{table}")
             rows = yardstick.read(source)
             self.values |= yardstick.pick_values(table, rows)
-            self.yardsticks[table] = yardstick.write(source, rows, f"s3://{self.bucket}/yardstick/{table}")
+            self.yardsticks[table] = yardstick.write(source, rows, f"s3://{self.bucket}/yardstick/{table}", self.s3)
             sizes = [file.file_size_in_bytes for file in self.files(table)]
             ordinary = int(self.yardsticks[table]["metadata"]["snapshots"][0]["summary"]["total-files-size"])
             say(f"{table}: {len(rows)} rows in {len(sizes)} files, {sum(sizes) / len(rows):.1f} B a row; the yardstick takes {ordinary / len(rows):.1f}")

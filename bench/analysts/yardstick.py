@@ -79,10 +79,10 @@ def read(source):
     return source.scan().to_arrow().sort_by("_kafka_timestamp")
 
 
-def write(source, rows, location):
-    """Returns what a catalog would answer for the new table."""
+def write(source, rows, location, s3):
+    """Returns what a catalog would answer for the new table. s3 is from cluster.json: an engine's keys cannot write."""
     metadata = new_table_metadata(source.schema(), UNPARTITIONED_PARTITION_SPEC, UNSORTED_SORT_ORDER, location, dict(PROPERTIES))
-    files = WholeObjects(source.io.properties)
+    files = WholeObjects(source.io.properties | {"s3.access-key-id": s3["access_key"], "s3.secret-access-key": s3["secret_key"]})
     table = Table(("yardstick", source.name()[-1]), metadata, f"{location}/metadata/1.metadata.json", files, UnrecordedCatalog("yardstick"))
     table.append(rows)
     return {"metadata-location": table.metadata_location, "metadata": table.metadata.model_dump(mode="json")}

@@ -11,7 +11,8 @@ TOOLS = ROOT / ".tools/kafka"
 TARN = os.environ.get("TARN", str(ROOT / "bin/tarn"))
 PORT = int(os.environ.get("PORT_BASE", 14000))
 SCHEMAS = {"app_events": "app_event.json", "driver_positions": "driver_position.json"}
-KEYS = {"TARN_S3_ACCESS_KEY": "bench", "TARN_S3_SECRET_KEY": "benchbench"}
+KEYS = {"TARN_S3_ACCESS_KEY": "bench", "TARN_S3_SECRET_KEY": "benchbench",
+        "TARN_ENGINE_ACCESS_KEY": "reader", "TARN_ENGINE_SECRET_KEY": "readerreader"}
 START_TIMEOUT_S, CATCH_UP_TIMEOUT_S = 90, 30
 
 # The best of what journal/against-kafka.md tried. `--set group:name=value` changes one.

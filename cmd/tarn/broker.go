@@ -69,7 +69,7 @@ type brokerCmd struct {
 	// Makes ACLs bind query engines; that gain is not a figure, and was not measured. Off because it needs STS and a
 	// role that only the operator can make. Set it on every secured cluster, as deploy/ does. See
 	// journal/store-access.md.
-	EngineRole    string        `group:"Query engines" placeholder:"ARN" help:"A role that can read the bucket. Engines get its keys, narrowed to one table. Without it they bring their own to a secured cluster, and an open one hands out TARN_ENGINE_ACCESS_KEY and TARN_ENGINE_SECRET_KEY, or else the broker's."`
+	EngineRole    string        `group:"Query engines" placeholder:"ARN" help:"A role that can read the bucket. Engines get its keys, narrowed to one table. Without it they bring their own, unless the cluster is open and has keys that can only read in TARN_ENGINE_ACCESS_KEY and TARN_ENGINE_SECRET_KEY."`
 	EngineKeyLife time.Duration `group:"Query engines" default:"15m" help:"How long the keys of --engine-role last, and so how long a reader can outlast their rights. Amazon's least is 15m."`
 	STSEndpoint   string        `name:"sts-endpoint" env:"TARN_STS_ENDPOINT" group:"Query engines" placeholder:"URL" help:"Where to ask for those keys. Default: at --s3-endpoint, or else Amazon's STS."`
 
@@ -121,8 +121,12 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 }
 
 func (c *brokerCmd) config(ctx context.Context, log *slog.Logger, w worker) (cfg broker.Config, err error) {
+	engines, err := c.engines()
+	if err != nil {
+		return cfg, err
+	}
 	cfg = broker.Config{
-		RawCatalog: w.catalog, Store: w.store, Engines: c.engines(), DialLookout: route.Dial, DialHelper: w.tls.DialAsNode,
+		RawCatalog: w.catalog, Store: w.store, Engines: engines, DialLookout: route.Dial, DialHelper: w.tls.DialAsNode,
 		SQL: c.SQL, Members: w.catalog.Members, Gatherer: w.admin.Registry,
 		MemoryBytes: c.MemoryMib << 20, GroupRetention: c.GroupRetention, AutoCreatePartitions: c.AutoCreatePartitions,
 		ReplayBytesPerSecond: c.ReplayMib << 20, FlushAfter: c.FlushAfter, MinFlushAfter: c.MinFlushAfter, PutsPerGiB: c.PutsPerGib,
@@ -162,15 +166,20 @@ func (c *brokerCmd) listen(cfg *broker.Config, source *certs.Source) (err error)
 	return err
 }
 
-func (c *brokerCmd) engines() objstore.S3Config {
+// engines returns what query engines are told of the store. That is never the broker's own keys:
+// an engine writes its files before it learns that a table is read-only, and they would stay for ever.
+func (c *brokerCmd) engines() (objstore.S3Config, error) {
 	settings := c.storeFlags.settings()
 	if c.EngineEndpoint != "" {
 		settings.Endpoints = []string{c.EngineEndpoint}
 	}
-	if key := os.Getenv("TARN_ENGINE_ACCESS_KEY"); key != "" {
-		settings.AccessKey, settings.SecretKey = key, os.Getenv("TARN_ENGINE_SECRET_KEY")
+	accessKey := os.Getenv(engineAccessKeyVariable)
+	if accessKey != "" && accessKey == settings.AccessKey {
+		return settings, fmt.Errorf("%s is the broker's own key, which can write; set it to one that can only read, or unset it", engineAccessKeyVariable)
 	}
-	return settings
+	settings.AccessKey = accessKey
+	settings.SecretKey = os.Getenv(engineSecretKeyVariable)
+	return settings, nil
 }
 
 func (c *brokerCmd) lender(ctx context.Context) (*objstore.Lender, error) {

@@ -24,6 +24,10 @@ import (
 const (
 	accessKeyVariable = "TARN_S3_ACCESS_KEY"
 	secretKeyVariable = "TARN_S3_SECRET_KEY"
+
+	// Keys that can only read, which an open cluster gives to query engines.
+	engineAccessKeyVariable = "TARN_ENGINE_ACCESS_KEY"
+	engineSecretKeyVariable = "TARN_ENGINE_SECRET_KEY"
 )
 
 // storeFlags say where the object store is.

@@ -35,7 +35,8 @@ type storeCmd struct {
 }
 
 func (storeCmd) Help() string {
-	return fmt.Sprintf("Clients must sign with the keys in %s and %s.", accessKeyVariable, secretKeyVariable)
+	return fmt.Sprintf("Clients must sign with the keys in %s and %s. Those in %s and %s, if any, can only read.",
+		accessKeyVariable, secretKeyVariable, engineAccessKeyVariable, engineSecretKeyVariable)
 }
 
 func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -56,6 +57,7 @@ func (c *storeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	server, err := s3.New(s3.Config{
 		Dir: c.Dir, Identity: identity, Peers: c.Peers, DialTLS: source.Dial, Capacity: c.Capacity,
 		Bucket: c.Bucket, AccessKey: accessKey, SecretKey: secretKey,
+		ReaderAccessKey: os.Getenv(engineAccessKeyVariable), ReaderSecretKey: os.Getenv(engineSecretKeyVariable),
 		Profile: c.Profile, Seed: c.Seed,
 		Logger: log, Registerer: adm.Registry,
 	})

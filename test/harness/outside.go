@@ -2,6 +2,7 @@ package harness
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os/exec"
 	"slices"
@@ -28,6 +29,13 @@ func WithOutside(t testing.TB, cfg up.Config, servers string) up.Config {
 		case server != "":
 			t.Fatalf("there is no outside server named %q", server)
 		}
+	}
+	if cfg.Outside.S3.Bucket != "" {
+		// These servers take any keys.
+		env := map[up.Role][]string{}
+		maps.Copy(env, cfg.Env)
+		env[up.Broker] = append([]string{"TARN_ENGINE_ACCESS_KEY=engine", "TARN_ENGINE_SECRET_KEY=any-key-will-do"}, env[up.Broker]...)
+		cfg.Env = env
 	}
 	return cfg
 }

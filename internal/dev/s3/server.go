@@ -45,6 +45,8 @@ type Config struct {
 
 	Bucket               string
 	AccessKey, SecretKey string
+	// ReaderAccessKey and ReaderSecretKey, if set, can get objects and do nothing else.
+	ReaderAccessKey, ReaderSecretKey string
 
 	Profile string
 	Seed    uint64

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -39,7 +40,12 @@ func (s *Server) authenticate(x *exchange) (_ *session, err error) {
 	token := x.r.Header.Get("X-Amz-Security-Token") + x.query.Get("X-Amz-Security-Token")
 	if token == "" {
 		x.signature, err = verify(x.r, x.query, "s3", s.cfg.AccessKey, s.cfg.SecretKey, x.arrived)
-		return nil, err
+		mayBeReader := errors.Is(err, errAccessKey) && s.cfg.ReaderAccessKey != "" && s.cfg.ReaderSecretKey != ""
+		if !mayBeReader {
+			return nil, err
+		}
+		x.signature, err = verify(x.r, x.query, "s3", s.cfg.ReaderAccessKey, s.cfg.ReaderSecretKey, x.arrived)
+		return &session{Objects: []string{s.cfg.Bucket + "/*"}}, err
 	}
 	var claimed session
 	if text, err := base64.RawURLEncoding.DecodeString(token); err != nil || json.Unmarshal(text, &claimed) != nil {

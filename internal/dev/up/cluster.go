@@ -123,6 +123,9 @@ func (c *Cluster) prepare(ctx context.Context) error {
 func (c *Cluster) addNode(n Node, args []string, ports admin.Client) {
 	cfg := c.cfg
 	keys := []string{"TARN_S3_ACCESS_KEY=" + c.info.S3.AccessKey, "TARN_S3_SECRET_KEY=" + c.info.S3.SecretKey}
+	if cfg.Outside.S3.Bucket == "" && !c.info.Secured() {
+		keys = append(keys, c.info.S3.engineKeys()...)
+	}
 	if c.info.Secured() {
 		keys = append(keys, admin.TokenVariable+"="+c.info.Security.AdminToken)
 	}

@@ -1,6 +1,8 @@
 package up
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,6 +63,13 @@ func (s S3) Config() objstore.S3Config {
 		cfg.DialTLS = login.DialTLS(s.CA)
 	}
 	return cfg
+}
+
+// engineKeys returns the variables with which the stand-in takes keys that can only read, and brokers
+// give those to engines. They follow from the store's own keys, so that they outlast a restart.
+func (s S3) engineKeys() []string {
+	secret := sha256.Sum256([]byte("engines " + s.SecretKey))
+	return []string{"TARN_ENGINE_ACCESS_KEY=READER" + s.AccessKey, "TARN_ENGINE_SECRET_KEY=" + hex.EncodeToString(secret[:20])}
 }
 
 // A Node is one process. Only its PID changes when it restarts.
