@@ -58,6 +58,10 @@ const (
 	maxGuessedScale = column.MaxPrecision - uint64Digits
 )
 
+func isConnectName(name string) bool {
+	return strings.HasPrefix(name, debeziumTimes) || strings.HasPrefix(name, "org.apache.kafka.connect.")
+}
+
 // annotated returns what n's annotations make of its plain type t, or nil if they change nothing.
 func annotated(n *avro.SchemaNode, t *Field) *Field {
 	connectName, _ := n.Props["connect.name"].(string)

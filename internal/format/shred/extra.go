@@ -337,7 +337,7 @@ func (s *Shredder) appendLeftover(dst []byte, p *place) []byte {
 	p.start = len(dst)
 	switch p.form {
 	case formValue, formMember:
-		dst = append(dst, p.text...)
+		dst = append(dst, s.asStrictJSON(p.text)...)
 		s.require(!mendSurrogates(dst[p.start:]))
 	case formVarint:
 		n, _ := protowire.ConsumeVarint(p.text)

@@ -26,7 +26,7 @@ var jsonExtraExamples = []example{
 	{"half a surrogate pair", `{"x":"\\ud83d\ud83d\ude00\ud83d!"}`, "raw", row{extra: `{"x":"\\ud83d\ud83d\ude00\ufffd!"}`}},
 
 	{"beside a breach of the schema", `{"ok":null,"x":1}`, "ok: must not be null", row{extra: `{"x":1}`}},
-	{"only what is JSON", "{\"x\":NaN,\"y\":1,\"id\":[\"\xff\"],\"\xff\":1}", notJSON, row{extra: `{"y":1}`}},
+	{"only what is JSON", "{\"x\":\"\\q\",\"y\":1,\"id\":[\"\xff\"],\"\xff\":1}", notJSON, row{extra: `{"y":1}`}},
 	{"a repeated map key", `{"scores":{"a":"x","a":"y"}}`, "scores: a key is repeated", row{extra: `{"scores":{"a":"x"}}`}},
 	{"cut short", `{"x":1,"id":"7"`, "id: not a 64-bit integer", row{extra: nil}},
 	{"not an object", `[1]`, "not an object", row{extra: nil}},

@@ -10,6 +10,7 @@ var jsonExpectations = map[column.Kind]string{
 	column.Struct: "not an object", column.Map: "not an object", column.List: "not an array",
 	column.String: "not a string", column.Long: "not a 64-bit integer", column.Double: "not a number that fits a double",
 	column.Boolean: "not a boolean", column.Date: "not a date", column.TimestampTZ: "not a date and time",
+	column.Timestamp: "not a date and time",
 }
 
 func (s *Shredder) jsonRoot(root *field) {
@@ -41,7 +42,7 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 	case f.Wire == wireText:
 		if s.skipValue(0); s.broken {
 			f.addNull(rep)
-		} else if s.addBytes(f, rep, s.in[start:s.at]) {
+		} else if s.addBytes(f, rep, s.asStrictJSON(s.in[start:s.at])) {
 			s.emitJSON(opVerbatim, f, start, s.at)
 		}
 	case c == '"' && f.Kind == column.String:
@@ -55,6 +56,7 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 		f.vector.AddNumber(rep, int64(len("false")-(s.at-start)))
 		s.emitJSON(opBoolean, f, start, s.at)
 	case c == '"' && s.jsonTime(f, rep):
+	case f.Kind == column.Double && s.at == start && s.jsonNonFinite(f, rep):
 	default:
 		s.at = start
 		s.leftoverValue(f, rep)
@@ -111,6 +113,14 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 	if s.at += len(n.text); s.at == len(s.in) && start > s.begin {
 		return false // it may have been cut short
 	}
+	if f.isCountedTime() {
+		return s.jsonCountedTime(f, rep, &n)
+	}
+	if f.OrNumber {
+		f.vector.AddBytes(rep, n.text)
+		s.emitJSON(opVerbatim, f, start, s.at)
+		return true
+	}
 	switch f.Kind {
 	case column.Long:
 		v, size, ok := n.integer()
@@ -129,12 +139,9 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 		}
 		f.vector.AddNumber(rep, int64(math.Float64bits(v)))
 		switch {
-		case s.extra.column != nil && rounded:
+		case s.extra.column != nil && (rounded || n.hasMoreDigitsThan(v, code)):
 			// The schema asks for a double, or the producer may have meant one, so the column has one.
-			// But it does not have everything.
-			s.emitJSON(opExtra, f, start, s.at)
-			s.keep(s.placeOf(f), formValue, s.in[start:s.at])
-			s.shape = append(append(s.shape, byte(opSkip)), f.id...)
+			s.keepExact(f, start)
 		case code == opSkip:
 			s.emitJSON(opSkip, f, start, start)
 		default:
@@ -144,6 +151,13 @@ func (s *Shredder) jsonNumber(f *field, rep uint8) bool {
 		return true
 	}
 	return false
+}
+
+// keepExact puts in[start:s.at] into _kafka_extra, since f's newest value does not have all its digits.
+func (s *Shredder) keepExact(f *field, start int) {
+	s.emitJSON(opExtra, f, start, s.at)
+	s.keep(s.placeOf(f), formValue, s.in[start:s.at])
+	s.shape = append(append(s.shape, byte(opSkip)), f.id...)
 }
 
 // jsonTime reports false, having added nothing, if f cannot hold what comes next.
@@ -161,13 +175,18 @@ func (s *Shredder) jsonTime(f *field, rep uint8) bool {
 		return ok
 	case ok && f.Kind == column.TimestampTZ:
 		micros, arg, size, ok := parseTime(text)
-		if ok {
-			f.vector.AddNumber(rep, micros)
-			s.emitJSON(opTime, f, start, start+1+size)
-			s.argument(arg)
-			s.confirm(opTime, arg, f, start, start+1+size)
+		if !ok {
+			return false
 		}
-		return ok
+		f.vector.AddNumber(rep, micros)
+		if size == 0 { // the op cannot spell it
+			s.emitJSON(opSkip, f, start, start)
+			return true
+		}
+		s.emitJSON(opTime, f, start, start+1+size)
+		s.argument(arg)
+		s.confirm(opTime, arg, f, start, start+1+size)
+		return true
 	}
 	return false
 }

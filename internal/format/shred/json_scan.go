@@ -142,8 +142,7 @@ func (s *Shredder) skipValue(depth int) {
 	case n.scan(s.in[s.at:]):
 		s.at += len(n.text)
 	case s.skipWord():
-	case s.takeText("NaN"), s.takeText("Infinity"), s.takeText("-Infinity"):
-		s.misfit(nil, notJSON) // but Python writes them, and what follows can be read
+	case s.skipNonFinite():
 	default:
 		s.stop(nil, notJSON)
 	}

@@ -139,7 +139,7 @@ func (w *jsonWalk) ownType(n *jsonNode) (*Field, error) {
 		case "boolean":
 			one.Kind = column.Boolean
 		case "integer":
-			one.Kind = column.Long
+			one = cmp.Or(countedTime(n.get("title").text()), &Field{Kind: column.Long})
 		case "number":
 			one.Kind = column.Double
 		case "string":
@@ -236,6 +236,8 @@ func (w *jsonWalk) combine(a, b *Field, both bool) *Field {
 		} else {
 			a.Kind = wide.Kind
 		}
+	case !both && (isTextAndNumber(a, b) || isTextAndNumber(b, a)):
+		a = &Field{Name: a.Name, Kind: column.String, OrNumber: true}
 	case a.Kind != b.Kind || a.Wire != b.Wire:
 		a = &Field{Name: a.Name, Kind: column.String, Wire: wireText}
 	case !w.spend(2 * len(a.Fields) * (1 + len(b.Fields))):
@@ -256,7 +258,15 @@ func (w *jsonWalk) combine(a, b *Field, both bool) *Field {
 		}
 	}
 	a.Nullable, a.Required = nullable, required
+	a.OrNumber = a.OrNumber || b.OrNumber && !both && a.Kind == column.String && a.Wire == wireNatural
 	return a
+}
+
+// isTextAndNumber reports whether two alternatives are those of a decimal, as Pydantic describes one.
+// As JSON text, its "12.50" would have quotes that no cast takes.
+func isTextAndNumber(text, number *Field) bool {
+	isNumber := number.Kind == column.Double || number.Kind == column.Long && text.OrNumber
+	return isNumber && text.Kind == column.String && text.Wire == wireNatural
 }
 
 // widerJSON gives the kind that has all of another's values.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/big"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -42,7 +43,7 @@ var (
 		{"null", `{"ok":null,"id":1}`, "ok: must not be null", row{"id": int64(1)}},
 		{"no such day", `{"day":"2027-02-29"}`, "day: not a date", row{"day": nil}},
 		{"not UTF-8", "{\"name\":\"\xff\",\"id\":1}", "not valid UTF-8", row{"name": nil, "id": int64(1)}},
-		{"NaN", `{"price":NaN,"id":1}`, notJSON, row{"id": int64(1)}},
+		{"NaN", `{"price":NaN,"id":1}`, "typed", row{"price": "NaN", "id": int64(1)}},
 		{"cut short", `{"ok":true,"place":{"tags":["a"],"lat":12`, "place.lat: not a number that fits a double",
 			row{"ok": true, "place": row{"tags": []any{"a"}}}},
 		{"trailing bytes", `{"id":1}}`, notJSON, row{"id": int64(1)}},
@@ -117,19 +118,27 @@ func jsonColumns(t failer, n *column.Node, text json.RawMessage) any {
 		v, _ := f.Int64()
 		return v
 	case n.Kind == column.Double:
-		f, err := strconv.ParseFloat(string(text), 64)
+		f, err := strconv.ParseFloat(strings.Trim(string(text), `"`), 64)
 		check(t, err)
-		return f
+		return double(f)
 	}
 	if check(t, json.Unmarshal(text, &s)); n.Kind == column.String {
 		return s
 	}
 	// Package time knows no leap seconds, and wants a layout for each spelling.
-	s, leap := strings.Replace(strings.ToUpper(s), " ", "T", 1), int64(0)
-	if len(s) >= timeBytes && s[17:19] == "60" {
+	s, leap := strings.ToUpper(s), int64(0)
+	if len(s) > dateBytes {
+		s = s[:dateBytes] + "T" + nameOfZone.ReplaceAllString(s[dateBytes+1:], "$1")
+		s = strings.NewReplacer(" ", "", "UTC", "Z").Replace(s)
+	}
+	if len(s) >= timeBytes && s[16:19] == ":60" {
 		s, leap = s[:17]+"59"+s[19:], 1e6
 	}
-	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700"} {
+	layouts := []string{time.DateOnly}
+	for _, zone := range []string{"", "Z07", "Z0700", "Z07:00", "Z07:00:00"} {
+		layouts = append(layouts, "2006-01-02T15:04:05"+zone, "2006-01-02T15:04"+zone)
+	}
+	for _, layout := range layouts {
 		if at, err := time.Parse(layout, s); err == nil && n.Kind == column.Date {
 			return at.Unix() / secondsPerDay
 		} else if err == nil {
@@ -140,10 +149,26 @@ func jsonColumns(t failer, n *column.Node, text json.RawMessage) any {
 	return nil
 }
 
+var (
+	nameOfZone   = regexp.MustCompile(`(Z|UTC|[+-][0-9:]+)(\[.+\]| [A-Z]{3,5})$`)
+	stringOrWord = regexp.MustCompile(`"(\\.|[^"\\])*"|NaN|-?Infinity`)
+)
+
+// strictJSON takes away a frame and a byte order mark, and puts NaN and the infinities into quotes.
+func strictJSON(value []byte) []byte {
+	text := bytes.TrimPrefix(bytes.TrimPrefix(value, frame(1)), []byte(byteOrderMark))
+	return stringOrWord.ReplaceAllFunc(text, func(found []byte) []byte {
+		if found[0] == '"' {
+			return found
+		}
+		return strconv.AppendQuote(nil, string(found))
+	})
+}
+
 func agreeOnJSON(t failer, tb *table, value []byte) Row {
 	result, columns := tb.shred(t, value)
 	if result.Unfit == nil {
-		text := bytes.TrimPrefix(value, frame(1))
+		text := strictJSON(value)
 		if !json.Valid(text) || !utf8.Valid(text) {
 			t.Fatalf("%q is not JSON, but fits", value)
 		}

@@ -115,7 +115,7 @@ func TestPlainJSONKeepsItsColumnsWhenTheSchemaGainsOrLosesAllProperties(t *testi
 }
 
 func TestAMemberCalledValueIsNotTheWholeValue(t *testing.T) {
-	open, reading := Schema{ID: 1, Type: JSON, Text: `{"type":"object"}`}, object(2, `"value":{"type":["string","number"]}`)
+	open, reading := Schema{ID: 1, Type: JSON, Text: `{"type":"object"}`}, object(2, `"value":{"type":["boolean","number"]}`)
 	const event = `{"value":5}`
 	example{"later", event, "typed", row{"value": event, "value_json": "5"}}.run(t, evolvedTable(t, stored(t, Layout{Extra: true}, open, reading)))
 	example{"earlier", event, "typed", row{"value": "5", "value_json": event}}.run(t, evolvedTable(t, stored(t, Layout{Extra: true}, reading, open)))

@@ -132,6 +132,31 @@ func (n *number) roundsTo(f float64) bool {
 	return !bytes.Equal(strconv.AppendFloat(buf[:0], f, 'f', 0, 64), n.text)
 }
 
+// hasMoreDigitsThan reports whether n has a fraction or an exponent, and is another
+// number than the shortest spelling of f, its double. code spells f as n is spelled.
+func (n *number) hasMoreDigitsThan(f float64, code op) bool {
+	if code == opShortest || n.decimals == 0 && !n.exponent {
+		return false
+	}
+	// Two numbers that round to one double, and have the same digits, are the same.
+	var ours, shortest [maxDecimals]byte
+	spelled := strconv.AppendFloat(shortest[:0], f, 'e', -1, 64)
+	return !bytes.Equal(significantDigits(ours[:0], n.text), significantDigits(spelled[:0], spelled))
+}
+
+// significantDigits appends the digits of a number's mantissa, without the zeros at either end.
+func significantDigits(dst, text []byte) []byte {
+	for _, c := range text {
+		if c|0x20 == 'e' {
+			break
+		}
+		if isDigit(c) {
+			dst = append(dst, c)
+		}
+	}
+	return bytes.Trim(dst, "0")
+}
+
 // mayBeDouble reports whether an integer is what a serializer writes for its double, which code spells.
 // Beyond 64 bits that is the double's shortest digits, padded with zeros.
 func (n *number) mayBeDouble(code op) bool {

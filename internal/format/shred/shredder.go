@@ -72,6 +72,8 @@ type Shredder struct {
 	overBound  bool // entries passed maxEntries
 	extra      extras
 
+	metNonFinite bool // a NaN or an Infinity has been passed, and not put into a double
+
 	// A prefix of JSON that has been recognised, and where it lies.
 	prefix                 prefix
 	prefixStart, prefixEnd int
@@ -219,6 +221,7 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	s.broken = false
 	s.inexact = false
 	s.overBound = false
+	s.metNonFinite = false
 	s.entries = len(s.typed)
 	s.allow(entriesPerByte)
 	s.prefixEnd, s.spacing = -1, 0
@@ -303,13 +306,17 @@ func (s *Shredder) findPlans(value, header []byte) {
 // walk reports false if it found no plan, and so added nothing.
 func (s *Shredder) walk() bool {
 	framed := s.named.found && s.named.header == nil
-	switch {
-	case s.named.plans != nil:
+	if s.named.plans != nil {
 		return s.followPlans()
+	}
+	s.skipByteOrderMark()
+	switch {
 	case s.inferred != nil && s.peek() == '{':
 		s.allow(inferredEntriesPerByte)
 		s.jsonRoot(s.inferred)
 		return true
+	case s.inferred != nil && isUTF16Object(s.in):
+		s.misfit(nil, "JSON must be UTF-8, and this value is UTF-16")
 	case len(s.plans) == 0: // without a schema, no value is at fault
 	case s.in == nil:
 		s.misfit(nil, "the value is null")
@@ -336,6 +343,7 @@ func (s *Shredder) followPlans() bool {
 	s.records = plans[0].Records
 	switch plans[0].Type {
 	case JSON:
+		s.skipByteOrderMark()
 		s.jsonRoot(plans[0].root)
 	case Avro:
 		s.chargeSpares(plans[0].root)

@@ -243,7 +243,9 @@ func (s *Shredder) surveyValue(seen *sighting) {
 		s.skipValue(0)
 	default:
 		var n number
-		n.scan(s.in[s.at:])
+		if !n.scan(s.in[s.at:]) {
+			n = number{text: []byte("0.5"), mantissa: 5, digits: 2, decimals: 1} // NaN takes a double, as a fraction does
+		}
 		s.skipValue(0)
 		seen.addNumber(&n)
 	}

@@ -1,11 +1,16 @@
 package shred
 
-import "time"
+import (
+	"bytes"
+	"regexp"
+	"time"
+)
 
 const (
 	secondsPerDay = 24 * 60 * 60
 	minutesPerDay = 24 * 60
 	dateBytes     = len("2006-01-02")
+	minuteBytes   = len("2006-01-02T15:04")
 	timeBytes     = len("2006-01-02T15:04:05")
 )
 
@@ -75,43 +80,87 @@ func parseDate(b []byte) (days int64, ok bool) {
 	return t.Unix() / secondsPerDay, day <= 28 || t.Day() == day
 }
 
-// parseTime reads an RFC 3339 time, taking one without a zone for UTC.
-// appendTime gives back the first size bytes of b.
+// parseTime reads an RFC 3339 time, or ISO 8601 as databases and languages print it. One without a zone is in UTC.
+// appendTime gives back the first size bytes of b. If it cannot, size is zero.
 func parseTime(b []byte) (micros int64, arg uint32, size int, ok bool) {
 	days, ok := parseDate(b)
-	if !ok || len(b) < timeBytes || b[10]|0x20 != 't' && b[10] != ' ' || b[13] != ':' || b[16] != ':' {
+	if !ok || len(b) < minuteBytes || b[10]|0x20 != 't' && b[10] != ' ' || b[13] != ':' {
 		return 0, 0, 0, false
 	}
-	hour, minute, second := twoDigits(b[11:]), twoDigits(b[14:]), twoDigits(b[17:])
-	size, digits, rest := timeBytes, 0, b[timeBytes:]
-	if len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]) {
+	hour, minute, second := twoDigits(b[11:]), twoDigits(b[14:]), 0
+	rest := b[minuteBytes:]
+	if len(b) >= timeBytes && rest[0] == ':' { // Java leaves out seconds that are zero
+		second = twoDigits(rest[1:])
+		rest = b[timeBytes:]
+		size = timeBytes
+	}
+
+	digits := 0
+	if size > 0 && len(rest) > 1 && (rest[0] == '.' || rest[0] == ',') && isDigit(rest[1]) {
 		for rest = rest[1:]; len(rest) > 0 && isDigit(rest[0]); rest = rest[1:] {
 			if digits < 6 {
-				micros, digits = 10*micros+int64(rest[0]-'0'), digits+1
+				micros = 10*micros + int64(rest[0]-'0')
+				digits++
 			}
 		}
-		micros, size = micros*int64(powersOfTen[6-digits]), size+1+digits
+		micros *= int64(powersOfTen[6-digits])
+		if b[timeBytes] == '.' {
+			size += 1 + digits
+		} else {
+			digits = 0 // the op has no comma, so the whole fraction is a literal
+		}
 	}
+
 	east, ok := parseZone(rest)
-	micros += 1e6 * (days*secondsPerDay + int64(3600*hour+60*(minute-east)+second))
+	if east%60 != 0 {
+		size = 0
+	}
+	micros += 1e6 * (days*secondsPerDay + int64(3600*hour+60*minute+second-east))
 	// A zone can take the first or the last day out of its year.
 	ok = ok && hour < 24 && minute < 60 && second <= 60 && isOfYears1To9999(micros, 1e6)
-	return micros, timeArgument(digits, b[10] == ' ', east), size, ok
+	return micros, timeArgument(digits, b[10] == ' ', east/60), size, ok
 }
 
-func parseZone(b []byte) (eastMinutes int, ok bool) {
+// parseZone reads all that follows the time of day.
+func parseZone(b []byte) (eastSeconds int, ok bool) {
 	if len(b) == 0 || len(b) == 1 && b[0]|0x20 == 'z' {
 		return 0, true
 	}
-	if len(b) != len("+0000") && (len(b) != len("+00:00") || b[3] != ':') {
+	// Ruby and Go put a space before the offset.
+	b = bytes.TrimPrefix(b, []byte(" "))
+	// A zone's name adds nothing to an offset. Java puts it in brackets, and Go after a space.
+	if i := bytes.IndexAny(b, "[ "); i >= 0 {
+		if !zoneName.Match(b[i:]) {
+			return 0, false
+		}
+		b = b[:i]
+	}
+	if string(b) == "Z" || string(b) == "UTC" {
+		return 0, true
+	}
+
+	var hours, minutes, seconds int
+	switch {
+	case len(b) == len("+01"):
+		hours = twoDigits(b[1:])
+	case len(b) == len("+0100"):
+		hours, minutes = twoDigits(b[1:]), twoDigits(b[3:])
+	case len(b) == len("+01:00") && b[3] == ':':
+		hours, minutes = twoDigits(b[1:]), twoDigits(b[4:])
+	case len(b) == len("+00:53:28") && b[3] == ':' && b[6] == ':': // before there were standard zones
+		hours, minutes, seconds = twoDigits(b[1:]), twoDigits(b[4:]), twoDigits(b[7:])
+	default:
 		return 0, false
 	}
-	hours, minutes := twoDigits(b[1:]), twoDigits(b[len(b)-2:])
-	if eastMinutes = 60*hours + minutes; b[0] == '-' {
-		eastMinutes = -eastMinutes
+	eastSeconds = 3600*hours + 60*minutes + seconds
+	if b[0] == '-' {
+		eastSeconds = -eastSeconds
 	}
-	return eastMinutes, (b[0] == '+' || b[0] == '-') && hours < 24 && minutes < 60
+	return eastSeconds, (b[0] == '+' || b[0] == '-') && hours < 24 && minutes < 60 && seconds < 60
 }
+
+// zoneName takes abbreviations of three letters or more, so not the BC with which Postgres ends an ancient time.
+var zoneName = regexp.MustCompile(`^(\[[\w/+:-]+\]| [A-Z]{3,5})$`)
 
 // twoDigits returns 100 if b does not begin with two digits.
 func twoDigits(b []byte) int {
