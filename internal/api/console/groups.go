@@ -77,7 +77,8 @@ type lags struct {
 	Complete bool       `json:"complete"`
 }
 
-// A groupLag counts only the partitions in which the group has committed.
+// A groupLag counts all events of a partition in which the group has not committed.
+// That is too many if its consumers start at the end, which only they know.
 type groupLag struct {
 	Name           string           `json:"name"`
 	Phase          membership.Phase `json:"phase"`
@@ -85,7 +86,9 @@ type groupLag struct {
 	Lag            int64            `json:"lag"`
 	WorstLag       int64            `json:"worst_lag"`
 	WorstPartition int32            `json:"worst_partition"`
+	Uncommitted    int32            `json:"uncommitted"` // partitions with events and no offset
 
+	reads     bool // it has an offset in the topic, or a member that subscribes to it
 	committed map[int32]int64
 }
 
@@ -121,15 +124,19 @@ func (c *Console) measureLags(ctx context.Context, t *topic.Topic) (*lags, error
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	groups = slices.DeleteFunc(groups, func(g groupLag) bool { return len(g.committed) == 0 })
+	groups = slices.DeleteFunc(groups, func(g groupLag) bool { return !g.reads })
 	if len(groups) > 0 {
 		// Ends that were read before the offsets would understate the lag.
 		s, err := c.survey(ctx, t)
 		if err != nil {
 			return nil, err
 		}
+		starts, err := c.index.Starts(ctx, s.root)
+		if err != nil {
+			return nil, err
+		}
 		for i := range groups {
-			groups[i].measure(s.ends)
+			groups[i].measure(starts, s.ends)
 		}
 	}
 	slices.SortFunc(groups, func(a, b groupLag) int { return cmp.Compare(a.Name, b.Name) })
@@ -144,19 +151,35 @@ func (c *Console) readGroup(ctx context.Context, name string, id topic.ID) (grou
 	g := groupLag{Name: name, Phase: l.Head.Summary.Phase, Members: l.Roster.Len(), committed: map[int32]int64{}}
 	known := knownGroup{l.Head, time.Now(), map[topic.ID]bool{}}
 	for p, offset := range l.Offsets.All() {
-		if known.topics[p.Topic] = true; p.Topic == id && offset.At >= 0 {
+		known.topics[p.Topic] = true
+		if p.Topic == id && offset.At >= 0 {
 			g.committed[p.Index] = offset.At
 		}
 	}
+	topics := c.cfg.Topics.Current()
+	subscribed, _ := l.Roster.Subscribed(topics) // members that are not consumers have only their offsets
+	for topicName := range subscribed {
+		if t := topics.ByName(topicName); t != nil {
+			known.topics[t.ID] = true
+		}
+	}
+	g.reads = known.topics[id]
 	c.groups.remember(name, known)
 	return g, nil
 }
 
-func (g *groupLag) measure(ends index.Offsets) {
-	for partition, at := range g.committed {
+func (g *groupLag) measure(starts, ends index.Offsets) {
+	for partition := range int32(len(ends)) {
+		at, committed := g.committed[partition]
+		at = max(at, int64(starts.At(partition))) // deleted events cannot be read
 		lag := max(int64(ends.At(partition))-at, 0)
-		if g.Lag += lag; lag > g.WorstLag {
-			g.WorstLag, g.WorstPartition = lag, partition
+		g.Lag += lag
+		if !committed && lag > 0 {
+			g.Uncommitted++
+		}
+		if lag > g.WorstLag {
+			g.WorstLag = lag
+			g.WorstPartition = partition
 		}
 	}
 	g.committed = nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
@@ -37,5 +38,26 @@ func TestAmongManyGroupsATopicsOwnAreFoundAndTheRestLeftAlone(t *testing.T) {
 	}
 	if names, _ := look(); !slices.Equal(names, []string{own}) {
 		t.Errorf("then it reads %v", names)
+	}
+}
+
+func TestLagCountsThePartitionsInWhichAGroupHasNotCommitted(t *testing.T) {
+	ends := index.Offsets{1000, 1000, 1000, 1000, 0}
+	for name, test := range map[string]struct {
+		starts      index.Offsets
+		committed   map[int32]int64
+		lag         int64
+		uncommitted int32
+	}{
+		"one of four":           {nil, map[int32]int64{0: 1000}, 3000, 3},
+		"none":                  {nil, nil, 4000, 4},
+		"all":                   {nil, map[int32]int64{0: 1000, 1: 990, 2: 1000, 3: 2000}, 10, 0},
+		"after events are gone": {index.Offsets{500, 900, 1000, 1000, 0}, map[int32]int64{0: 100}, 600, 1},
+	} {
+		g := groupLag{committed: test.committed}
+		g.measure(test.starts, ends)
+		if g.Lag != test.lag || g.Uncommitted != test.uncommitted {
+			t.Errorf("%s: the lag is %d, with %d partitions uncommitted", name, g.Lag, g.Uncommitted)
+		}
 	}
 }

@@ -48,11 +48,12 @@ function groupsCard(signal, path) {
     ["Group", g => h("span", { title: `${g.name} · ${g.phase}` }, h("i.dot." + (g.phase === "Stable" ? "up" : g.members ? "unready" : "unknown")), g.name), ".clip"],
     ["Members", g => exact(g.members), ".number"],
     ["Lag", g => h("b", { title: `At most ${exact(g.worst_lag)} in one partition (${g.worst_partition})` }, exact(g.lag)), ".number"],
+    ["Uncommitted", g => h("span", { title: "Partitions with events and no committed offset. The lag counts all their events." }, exact(g.uncommitted)), ".number"],
   ];
   keep(signal, problem, 2000, async () => {
     const { groups, complete } = await get(path + "/groups", signal);
     progress.textContent = complete ? "Lag is in events" : "Looking for more…";
-    put(body, groups.length ? table(columns, groups) : empty("No group has committed an offset."));
+    put(body, groups.length ? table(columns, groups) : empty("No group reads this topic."));
   });
   return Object.assign(card("Consumer groups", progress, problem, body), { id: "groups" });
 }
