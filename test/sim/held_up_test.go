@@ -134,8 +134,7 @@ func TestAChangeIsDroppedForAsLongAsTCPMayHaveHeldItUp(t *testing.T) {
 		answers := func(conn net.Conn) bool {
 			defer conn.Close()
 			deletion := &kmsg.DeleteTopicsRequest{Version: 1, TopicNames: []string{"t"}}
-			must(conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, deletion, 1)))
-			_, err := conn.Read(make([]byte, 1))
+			_, err := askOver[*kmsg.DeleteTopicsResponse](conn, deletion)
 			return err == nil
 		}
 		held, idle := dial(), dial()
@@ -149,8 +148,11 @@ func TestAChangeIsDroppedForAsLongAsTCPMayHaveHeldItUp(t *testing.T) {
 			t.Error("a change is made two minutes after the absence")
 		}
 		time.Sleep(time.Minute)
-		if !answers(idle) {
-			t.Error("a change is dropped three minutes after it")
+		if answers(idle) {
+			t.Error("a change is made three minutes after it")
+		}
+		if !answers(dial()) {
+			t.Error("a change over a new connection is dropped")
 		}
 	})
 }

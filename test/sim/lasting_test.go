@@ -149,14 +149,12 @@ func TestCommitsThatAreSentTogetherShareTheirWaitForTheBucket(t *testing.T) {
 	})
 }
 
-// Another kind of request ends the sharing, since it must see no later commit.
+// Each OffsetFetch must still see no later commit.
 func TestQueuedCommitsWithOtherRequestsBetweenThemAreConfirmed(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
-		refusal := commitTogether(t, w, 1)
-		if refusal != nil && !errors.Is(refusal, kerr.CoordinatorNotAvailable) {
-			t.Fatal(refusal)
+		if err := commitTogether(t, w, 1); err != nil {
+			t.Fatal(err)
 		}
-		knownbug.Shows(t, refusal)
 	})
 }
 
@@ -257,14 +255,12 @@ func TestEventsReachAConsumerThatCommitsAfterEachPollWithinASecond(t *testing.T)
 	}
 }
 
-// It stops for each partition's first commit, which waits for the bucket.
+// It stops for each commit, and the first in the topic waits for the bucket.
 func TestEventsReachANewGroupThatCommitsEachEventWithinASecond(t *testing.T) {
 	waits, _ := consumeInANewGroup(t, 200*time.Millisecond, 1)
-	var verdict error
 	if p99 := delays(waits).p99(); p99 > time.Second {
-		verdict = fmt.Errorf("the p99 from producer to consumer is %v", p99)
+		t.Errorf("the p99 from producer to consumer is %v", p99)
 	}
-	knownbug.Shows(t, verdict)
 }
 
 // spread sorts times, and describes them.

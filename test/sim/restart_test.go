@@ -12,7 +12,6 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // ask sends one request to a broker, over a connection of its own.
@@ -53,36 +52,89 @@ func TestARestartedBrokerNamesItselfToAClientThatWaitedAtItsPort(t *testing.T) {
 	})
 }
 
+const listedGroups = 30
+
+// makeGroups gives each of listedGroups groups an offset.
+func (w *world) makeGroups(t *testing.T) {
+	w.create(topic.Spec{Name: "t", Partitions: 1})
+	time.Sleep(5 * time.Second)
+	for i := range listedGroups {
+		group := fmt.Sprint("g", i)
+		found := ask[*kmsg.FindCoordinatorResponse](t, w, anyBroker, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: group})
+		reply := ask[*kmsg.OffsetCommitResponse](t, w, found.Host, &kmsg.OffsetCommitRequest{
+			Version: 7, Group: group, Generation: -1,
+			Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{}}}},
+		})
+		if code := reply.Topics[0].Partitions[0].ErrorCode; code != 0 {
+			t.Fatalf("the commit of %s got error %d", group, code)
+		}
+	}
+}
+
+// brokersBesides returns the hosts in Metadata, as another broker than n tells them.
+func (w *world) brokersBesides(t *testing.T, n *node) (hosts []string) {
+	other := w.brokers()[(int(n.id)+1)%len(w.brokers())]
+	for _, b := range ask[*kmsg.MetadataResponse](t, w, other.name, &kmsg.MetadataRequest{Version: 4}).Brokers {
+		hosts = append(hosts, b.Host)
+	}
+	return hosts
+}
+
+// countGroups asks each host for its groups, and adds the answers up.
+func (w *world) countGroups(t *testing.T, hosts ...string) (listed int) {
+	for _, host := range hosts {
+		reply := ask[*kmsg.ListGroupsResponse](t, w, host, &kmsg.ListGroupsRequest{Version: 2})
+		if reply.ErrorCode != 0 {
+			t.Fatalf("%s answers with error %d", host, reply.ErrorCode)
+		}
+		listed += len(reply.Groups)
+	}
+	return listed
+}
+
+// It is a rolling restart, and the client learns the brokers anew at each step.
 func TestAClientThatLearnedTheBrokersWhileOneWasAwayListsEveryGroup(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
-		const groups = 30
-		w.create(topic.Spec{Name: "t", Partitions: 1})
-		time.Sleep(5 * time.Second)
-		other := w.brokers()[1].name
-		for i := range groups {
-			group := fmt.Sprint("g", i)
-			found := ask[*kmsg.FindCoordinatorResponse](t, w, other, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: group})
-			reply := ask[*kmsg.OffsetCommitResponse](t, w, found.Host, &kmsg.OffsetCommitRequest{
-				Version: 7, Group: group, Generation: -1,
-				Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{}}}},
-			})
-			if code := reply.Topics[0].Partitions[0].ErrorCode; code != 0 {
-				t.Fatalf("the commit of %s got error %d", group, code)
+		w.makeGroups(t)
+		for _, n := range w.brokers() {
+			start := w.stopBroker(n)
+			known := w.brokersBesides(t, n)
+			during := w.countGroups(t, known...)
+			start()
+			time.Sleep(30 * time.Second)
+			if after := w.countGroups(t, known...); during != listedGroups || after != listedGroups {
+				t.Errorf("of %d groups, it lists %d while %s is away, and %d afterwards", listedGroups, during, n.name, after)
 			}
 		}
-		start := w.stopBroker(w.brokers()[0])
-		known := ask[*kmsg.MetadataResponse](t, w, other, &kmsg.MetadataRequest{Version: 4}).Brokers
-		start()
-		time.Sleep(30 * time.Second)
-
-		listed := 0
-		for _, b := range known {
-			listed += len(ask[*kmsg.ListGroupsResponse](t, w, b.Host, &kmsg.ListGroupsRequest{Version: 2}).Groups)
-		}
-		var verdict error
-		if listed != groups {
-			verdict = fmt.Errorf("it lists %d groups of %d", listed, groups)
-		}
-		knownbug.Shows(t, verdict)
 	})
+}
+
+// The client asks the others before the handover, and the broker that had all groups after it.
+func TestNoGroupIsLeftOutOfAListingThatSpansAHandover(t *testing.T) {
+	for name, leave := range map[string]func(*testing.T, *world, *node){
+		"a stop":  func(_ *testing.T, _ *world, n *node) { n.process().stop(); time.Sleep(200 * time.Millisecond) },
+		"a drain": func(t *testing.T, w *world, n *node) { w.drainByHand(t, n.name); time.Sleep(2 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, calm, func(t *testing.T, w *world) {
+				w.makeGroups(t)
+				var senior *node
+				var others []string
+				for _, n := range w.brokers() {
+					if w.countGroups(t, n.name) > 0 {
+						senior = n
+					} else {
+						others = append(others, n.name)
+					}
+				}
+				leave(t, w, senior)
+				if listed := w.countGroups(t, senior.name); listed != listedGroups {
+					t.Errorf("the broker that leaves lists %d groups of %d", listed, listedGroups)
+				}
+				if listed := w.countGroups(t, others...); listed != listedGroups {
+					t.Errorf("the others list %d groups of %d", listed, listedGroups)
+				}
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,9 +113,22 @@ func TestADrainedCoordinatorLetsKafkaJSFinishItsRewind(t *testing.T) {
 	})
 }
 
+// With a wait for the bucket in each, so many seeks would take minutes.
 func TestKafkaJSsLongRewindOutlastsItsCoordinatorsStop(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
-		knownbug.Shows(t, w.rewindWhile(t, 30*time.Second, stopGracefully))
+		s := w.beginRewind(t)
+		defer s.conn.Close()
+		stopGracefully(s.coordinator)
+		for done := range 1000 {
+			if err := s.seek(); err != nil {
+				t.Fatalf("after %d seeks: %v", done, err)
+			}
+		}
+
+		must(askOver[*kmsg.LeaveGroupResponse](s.conn, &kmsg.LeaveGroupRequest{Version: 2, Group: "g", MemberID: s.joined.MemberID}))
+		if got := w.restorableOffsets(t.Context()); !slices.Equal(got, []int64{s.at}) {
+			t.Errorf("once it has left, a restore would give the group %v, and not %d", got, s.at)
+		}
 	})
 }
 
@@ -152,7 +166,7 @@ func TestKafkaJSsRewindOutlastsADrainThoughItsOffsetsAreRead(t *testing.T) {
 	})
 }
 
-// The next coordinator has to take the group in order to serve another member.
+// The group stays with the drained broker until the rewind is over.
 func TestKafkaJSsRewindOutlastsADrainThoughAnotherMemberJoins(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		s := w.beginRewind(t)
@@ -169,7 +183,9 @@ func TestKafkaJSsRewindOutlastsADrainThoughAnotherMemberJoins(t *testing.T) {
 			Group: "g", SessionTimeoutMillis: 300_000, RebalanceTimeoutMillis: 300_000,
 			ProtocolType: "test", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "p"}},
 		}).RequestWith(t.Context(), other))
-		knownbug.Shows(t, s.seek())
+		if err := s.seek(); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -182,6 +198,7 @@ func TestKafkaJSJoinsAgainAfterASeekThatIsConfirmedLate(t *testing.T) {
 			t.Errorf("a heartbeat after prompt seeks: %v", err)
 		}
 
+		time.Sleep(5 * time.Second) // so that the next seek begins a run of its own
 		w.setStoreFaults(objstore.Faults{FailBefore: 1})
 		defer time.AfterFunc(10*time.Second, func() { w.setStoreFaults(objstore.Faults{}) }).Stop()
 		if err := s.seek(); err != nil {
@@ -196,7 +213,7 @@ func TestKafkaJSJoinsAgainAfterASeekThatIsConfirmedLate(t *testing.T) {
 	})
 }
 
-// KafkaJS drops a seek whose commit times out.
+// KafkaJS drops a seek whose commit times out. The store goes away in the middle of its rewind.
 func TestKafkaJSsSeekIsAnsweredWithinAShortTimeoutThoughTheStoreIsAway(t *testing.T) {
 	const requestTimeout = 10 * time.Second
 	script(t, calm, func(t *testing.T, w *world) {
@@ -209,10 +226,8 @@ func TestKafkaJSsSeekIsAnsweredWithinAShortTimeoutThoughTheStoreIsAway(t *testin
 		if err := s.seek(); err != nil {
 			t.Fatalf("the late seek: %v", err)
 		}
-		var verdict error
 		if took := time.Since(began); took > requestTimeout {
-			verdict = fmt.Errorf("it was answered after %v", took)
+			t.Errorf("it was answered after %v", took)
 		}
-		knownbug.Shows(t, verdict)
 	})
 }

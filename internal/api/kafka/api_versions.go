@@ -31,7 +31,6 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
 	r.who.groups.notKafkaJS = c.notKafkaJS.Load()
 	r.who.groups.java = name == "apache-kafka-java"
-	r.who.groups.asksAgain = r.who.groups.java || name == "kgo"
 	c.steering.knownClient = outlivesReplicas(name, version)
 	c.holdBackReturningClient()
 

@@ -26,7 +26,7 @@ func served() []*api {
 		decoded(0, 4, (*Server).heartbeat),
 		decoded(0, 5, (*Server).leaveGroup),
 		newAPI(kmsg.OffsetCommit, 0, 9, (*conn).answerOffsetCommit),
-		decoded(0, 9, (*Server).offsetFetch),
+		newAPI(kmsg.OffsetFetch, 0, 9, (*conn).answerOffsetFetch),
 		decoded(0, 0, lasting((*Server).offsetDelete)),
 		decoded(0, 6, (*Server).describeGroups),
 		decoded(0, 5, (*Server).listGroups),
@@ -62,7 +62,6 @@ type api struct {
 	newest        int16
 	firstFlexible int16 // the version from which lengths are varints, and tags exist
 	appetite      appetite
-	changes       bool       // see changing
 	outlines      []outlined // by version; Produce and Fetch are decoded by hand, and have none
 
 	// answer encodes the body of the reply. An error closes the connection.

@@ -19,9 +19,6 @@ type caller struct {
 	limits   *limits    // nil if no quota applies
 	// isUser says that the caller has logged in. Nodes do not, and nor does anybody in an open cluster.
 	isUser bool
-	// waited says that a request has begun to arrive on this connection when all
-	// before it were answered. See groupLink.
-	waited bool
 
 	// A client id is the only setting that every client passes to the broker, so
 	// it carries the client's wishes: "billing,zone=eu-1a,connections=64".
@@ -34,11 +31,6 @@ type caller struct {
 // relay reports whether the caller is another broker, with many producers'
 // batches. That broker has applied their users' limits, so no user's word is taken for it.
 func (who *caller) relay() bool { return who.clientID == relay.ClientID && !who.isUser }
-
-func (who caller) havingWaited() *caller {
-	who.waited = true
-	return &who
-}
 
 // named returns the caller with another client id.
 func (who caller) named(clientID string) *caller {

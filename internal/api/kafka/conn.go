@@ -18,7 +18,6 @@ import (
 	"github.com/tarnhq/tarn/internal/api/shed"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/quota"
-	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
@@ -46,8 +45,7 @@ const (
 	dropShed        drop = "its client held the most of a full broker"
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than a change to its group's offsets"
-	dropHeldUp      drop = "a change that may have waited through this broker's absence"
-	dropRemade      drop = "a change that may be meant for an earlier topic of the same name"
+	dropStale       drop = "opened before this broker was last away"
 	dropPanic       drop = "panic"
 )
 
@@ -70,7 +68,7 @@ type conn struct {
 	order      orderGuard
 	setbacks   setbacks
 	starvation starvation
-	rewind     rewind
+	groups     *groupLink
 	zoneBytes  atomic.Pointer[prometheus.Counter] // for the client id of the last request
 	software   atomic.Int32                       // see clientSoftware
 	notKafkaJS atomic.Bool                        // by its ApiVersions
@@ -88,34 +86,32 @@ type conn struct {
 	writing *phase // replies can be delivered
 
 	// Only the reading goroutine uses these.
-	in           *bufio.Reader
-	paced        *pacedSocket // under in
-	backlog      backlog
-	routingRead  time.Time // see awayAloneSince
-	who          *caller
-	asked        bool          // a request has been queued
-	parked       chan struct{} // see awaitParked
-	produceMoves moves
-	kafkaJS      kafkaJSProducer
-	sender       *relay.Sender
-	writable     permit
-	mayCompare   permit            // to read what it writes: see noticeAuthor
-	metered      [quota.Kinds]bool // see muteNewcomer
-	readerKeeps  int               // of held
+	in            *bufio.Reader
+	paced         *pacedSocket // under in
+	newestTopicMs int64        // see dateBatches
+	who           *caller
+	parked        chan struct{} // see awaitParked
+	produceMoves  moves
+	kafkaJS       kafkaJSProducer
+	sender        *relay.Sender
+	writable      permit
+	mayCompare    permit            // to read what it writes: see noticeAuthor
+	metered       [quota.Kinds]bool // see muteNewcomer
+	readerKeeps   int               // of held
 
 	// Only the writing goroutine uses these.
-	out         *encoder   // replies that are not written yet, or nil
-	ahead       []*request // taken from the queue, and to be answered before it: see lookAhead
-	spacing     spacing
-	session     fetchSession
-	bookmarks   bookmarks
-	catchUp     catchUp
-	markers     markerHider
-	steering    steering
-	fetchMoves  moves
-	readable    permit
-	writerKeeps int       // of held
-	ownTopics   time.Time // when it last made or deleted a topic: see mayMeanOlderTopic
+	out          *encoder   // replies that are not written yet, or nil
+	ahead        []*request // taken from the queue, and to be answered before it: see lookAhead
+	spacing      spacing
+	session      fetchSession
+	bookmarks    bookmarks
+	catchUp      catchUp
+	markers      markerHider
+	steering     steering
+	fetchMoves   moves
+	readable     permit
+	writerKeeps  int // of held
+	offsetsAhead int // see maxOffsetsAhead
 }
 
 // A phase is a part of a connection's life.
@@ -129,25 +125,26 @@ func within(parent context.Context) *phase {
 	return &phase{ctx, end}
 }
 
-func newConn(s *Server, socket net.Conn, mark group.Mark) *conn {
+func newConn(s *Server, socket net.Conn, opened time.Time, groups *groupLink) *conn {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 	c := &conn{
 		server: s,
 		socket: socket,
 		tcp:    tcpOf(socket),
 		host:   host,
-		opened: time.Now(),
+		opened: opened,
+		groups: groups,
 		sender: s.cfg.Relay.NewSender(),
 		queue:  make(chan *request, maxInFlight),
 		window: semaphore.NewWeighted(windowBytes),
-		who:    &caller{host: host, groups: &groupLink{mark: mark}},
+		who:    &caller{host: host, groups: groups},
 	}
 	// A client that an avoided broker has dismissed may come straight back, without asking for metadata.
 	if !s.cfg.Router.Avoided() {
 		c.produceMoves.told = c.opened
 		c.fetchMoves.told = c.opened
 	}
-	c.backlog = backlog{cleared: c.opened, clearing: c.opened}
+	c.newestTopicMs = opened.UnixMilli() - 1
 	c.paced = newPacedSocket(c)
 	c.in = bufio.NewReaderSize(c.paced, readBufferBytes)
 	if s.cfg.TLS != nil {

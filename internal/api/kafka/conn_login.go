@@ -70,7 +70,6 @@ func (c *conn) logIn(draining context.Context) error {
 	defer cancel()
 	spare := context.AfterFunc(ctx, c.abort)
 	err := c.converse(ctx, known)
-	c.who.groups.present = true
 	switch late := !spare() && draining.Err() == nil; {
 	case c.sealed != nil && c.sealed.heard == 0: // a health check, and not worth a report
 		return io.EOF

@@ -94,10 +94,8 @@ func (s *pacedSocket) note(n int, into []byte) {
 func (s *pacedSocket) worthPacing() bool {
 	// A client with one request at a time waits for each, and an idle broker flushes for it at once.
 	pipelining := s.c.unanswered.Load() >= 2
-	// That a client has waited for a reply is seen only by reading as things arrive. See groupLink.
-	proven := s.c.who.waited
 	light := max(s.periodBytes, s.lastPeriodBytes) <= maxPacedBytes
-	return s.betweenFrames && s.producing && pipelining && proven && light
+	return s.betweenFrames && s.producing && pipelining && light
 }
 
 // awaitTurn sleeps until just before the next flush. It returns false if the socket is not to be paced now.

@@ -39,17 +39,11 @@ func (c *conn) readRequests() error {
 // awaitRequest waits for the start of a frame. Announcing one earns no memory:
 // the client must first send all of it, or enough to fill the read buffer.
 func (c *conn) awaitRequest() (*request, int, error) {
-	paused := c.asked && c.in.Buffered() == 0
 	c.paced.betweenFrames = c.in.Buffered() == 0
-	began := time.Now()
 	head, err := c.peek(sizeBytes)
 	c.paced.betweenFrames = false
-	c.backlog.noteWait(began, time.Now())
 	if err != nil {
 		return nil, 0, err
-	}
-	if !c.who.waited && paused && c.unanswered.Load() == 0 {
-		c.who = c.who.havingWaited()
 	}
 	size := int(int32(be.Uint32(head)))
 	if size < minRequestBytes {
@@ -127,12 +121,10 @@ func (c *conn) take(r *request, size int) error {
 		}
 		r.who = c.withQuotas(r.who)
 	}
-	c.who, r.arrived = r.who, time.Now()
-	r.sentAfter = c.backlog.sentAfter(r.arrived)
-	if r.api.changes {
-		// Its client may have given up and left TCP to go on trying, so maxRequestDelay is no bound.
-		r.sentAfter, r.received = c.backlog.cleared, c.lastReceived()
+	if err := c.refuseStale(); err != nil {
+		return err
 	}
+	c.who, r.arrived = r.who, time.Now()
 	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) && !r.who.relay() {
 		c.carriesEvents.Store(true)
 	}
@@ -151,7 +143,7 @@ func (c *conn) take(r *request, size int) error {
 		r.finished = make(chan struct{})
 		c.parked = r.finished
 	}
-	queued, c.asked = true, true
+	queued = true
 	c.unanswered.Add(1)
 	c.queue <- r
 	return nil

@@ -91,12 +91,8 @@ func (c *conn) reply(r *request) {
 	} else {
 		out.endFrame(start)
 	}
-	if link := r.who.groups; link.old && !link.closing {
-		// Batches that were read behind this request are being stored. Unanswered, they would be sent again.
-		link.closing = true
-		c.report(dropOld)
-		c.reading.end()
-		c.drain()
+	if c.groups.old {
+		c.closeGently(dropOld)
 	}
 	if err != nil {
 		c.flush()
@@ -111,7 +107,6 @@ func (c *conn) begin(r *request) (err error) {
 		return err
 	}
 	r.who = c.withQuotas(r.who)
-	r.who.groups.begin(r)
 	return nil
 }
 

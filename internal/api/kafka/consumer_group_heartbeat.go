@@ -9,7 +9,6 @@ package kafka
 
 import (
 	"context"
-	"errors"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -48,21 +47,22 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 		}
 		beat.Owned = membership.NewPartitions(owned)
 	}
-	pulse, err := s.cfg.Groups.Beat(ctx, req.Group, who.groups.mark, beat)
-	if errors.Is(err, group.ErrOldConnection) {
-		who.groups.old = true
-	}
+	var told membership.HeartbeatResponse
+	err := who.groups.ordered(func(conn group.Connection) (err error) {
+		told, err = s.cfg.Groups.Beat(ctx, req.Group, conn, beat)
+		return err
+	})
 	if err != nil {
 		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: groupCode(err), ErrorMessage: new(err.Error())}
 	}
 
 	who.groups.toldUnder = who.rights
 	resp := &kmsg.ConsumerGroupHeartbeatResponse{
-		MemberID: &pulse.MemberID, MemberEpoch: pulse.Epoch, HeartbeatIntervalMillis: int32(pulse.Interval.Milliseconds()),
+		MemberID: &told.MemberID, MemberEpoch: told.Epoch, HeartbeatIntervalMillis: int32(told.Interval.Milliseconds()),
 	}
-	if pulse.Assigned != nil {
+	if told.Assigned != nil {
 		resp.Assignment = new(kmsg.ConsumerGroupHeartbeatResponseAssignment)
-		for id, partitions := range pulse.Assigned {
+		for id, partitions := range told.Assigned {
 			if t := s.cfg.Topics.Current().ByID(id); t != nil && who.onTopic(access.Describe, t.Name) != nil {
 				continue
 			}

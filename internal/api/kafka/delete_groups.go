@@ -16,7 +16,7 @@ func (s *Server) deleteGroups(ctx context.Context, who *caller, req *kmsg.Delete
 	for _, name := range req.Groups {
 		err := who.onGroup(access.Delete, name)
 		if err == nil {
-			err = who.groups.changeOffsets(func(mark group.Mark) error { return s.cfg.Groups.Delete(ctx, name, mark) })
+			err = who.groups.ordered(func(conn group.Connection) error { return s.cfg.Groups.Delete(ctx, name, conn) })
 		}
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})
 	}

@@ -45,9 +45,6 @@ func (s *Server) change(ctx context.Context, p permit, ref topicRef, do func(con
 	if err := s.cfg.Topics.Sync(ctx); err != nil {
 		return err
 	}
-	if err := watchOf(ctx).check(ctx); err != nil {
-		return err
-	}
 	finder := s.topicFinder(ctx, p)
 	t, err := finder.lookUp(ref, 0)
 	if err != nil {

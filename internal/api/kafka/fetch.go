@@ -187,7 +187,7 @@ func (c *conn) payForFetched(r *request, f *fetchCall) (paid int) {
 //
 // Sarama can fetch with the same version, but joins its group over a connection that fetches too.
 func (f *fetchCall) mayBeByKafkaGo(who *caller) bool {
-	joinedHere := who.groups.welcome.memberID != ""
+	joinedHere := who.groups.hasJoined
 	return f.limits.MarkAtOnce && !joinedHere && who.clientID != saramaClientID
 }
 

@@ -1,148 +1,99 @@
 package kafka
 
 import (
+	"context"
 	"errors"
-	"hash/maphash"
+	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
-
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/group"
 )
 
-// maxChallenges is how often a client is made to ask again, if it never asks the same thing twice
-// and only moves offsets forward. Sarama, for one, follows a refused commit with its newest offsets.
-const maxChallenges = 3
-
-var requestSeed = maphash.MakeSeed()
-
-// A groupLink is what the group requests of one connection share. Once the client has
-// logged in, only the writing goroutine uses it.
-//
-// A connection is marked when it is accepted, but a proxy or the network may have held it
-// back, with requests in it, for any time. Only what the client sent after reading a reply
-// is surely younger than the mark. That a request arrives after a reply does not show it,
-// as the network may deliver old ones one by one. A client shows that it is there by
-//
-//   - logging in, with TLS or SASL;
-//   - opening with ApiVersions, whose reply it needs for all else; or
-//   - following JoinGroup with a SyncGroup that repeats what the reply told it.
-//
-// Any other can only ask again when it is refused, which is the challenge. Two old requests
-// can look like that, so it is not enough for lowering an offset.
+// A groupLink is what the group requests of one connection share.
+// Only the writing goroutine uses it, but for its atomic fields.
 type groupLink struct {
-	mark    group.Mark
-	old     bool // a request has been refused for the connection's age
-	closing bool // so it answers only what it has read, and changes no more offsets
+	connection group.Connection
+	old        bool // a request has been refused for the connection's age, so it is being closed
+	hasJoined  bool // some group
 	// toldUnder is the rights by which the last assignment was filtered.
 	toldUnder *access.Rights
-	java      bool // the client is Kafka's own
-	// asksAgain says that the client is known to hide a refusal from its user, also as an admin client.
-	asksAgain  bool
+
+	java       bool // the client is Kafka's own
 	notKafkaJS bool // by its ApiVersions
 
-	current    *request
-	negotiated bool // the first request was ApiVersions
-	present    bool // the client has shown that it is there
-	repeated   bool // it has answered a challenge with the same request
-	welcome    welcome
-	challenge  challenge
+	// These follow a client that seeks one partition after another. See group.Commit.
+	positioning bool   // it has joined or sought, and not asked for offsets since
+	seeksIn     string // the group whose run of seeks it has yet to end, if any
+	seekWaits   atomic.Bool
+	lastSeek    atomic.Pointer[time.Time] // when the last was answered, or the first could follow
 }
 
-// A welcome is what the last successful JoinGroup told the client.
-type welcome struct {
-	memberID   string
-	generation int32
-	at         time.Time
+// seeksOneByOne reports whether a member that commits in this version may be KafkaJS.
+func (l *groupLink) seeksOneByOne(commitVersion int16) bool {
+	return commitVersion == kafkaJSOffsetCommit && !l.notKafkaJS
 }
 
-// A challenge is the refusals that a client has had for not having shown that it is there.
-type challenge struct {
-	count   int
-	at      time.Time // of the last
-	request uint64    // the hash of the last
-}
-
-// begin is called with each request, before it is carried out.
-func (l *groupLink) begin(r *request) {
-	if l.current == nil {
-		l.negotiated = r.api.key == kmsg.ApiVersions
-	}
-	l.current = r
-	if l.negotiated && r.who.waited {
-		l.present = true
+// joined notes a successful JoinGroup.
+func (l *groupLink) joined() {
+	l.hasJoined = true
+	l.positioning = true
+	if !l.notKafkaJS {
+		l.lastSeek.Store(new(time.Now()))
 	}
 }
 
-// joined notes the reply to a JoinGroup.
-func (l *groupLink) joined(memberID string, generation int32) {
-	l.welcome = welcome{memberID, generation, time.Now()}
-}
-
-// syncing notes a SyncGroup. It spares KafkaJS the challenge, at which that would drop a seek without a word.
-func (l *groupLink) syncing(memberID string, generation int32) {
-	echoes := memberID != "" && memberID == l.welcome.memberID && generation == l.welcome.generation
-	if echoes && l.current.who.waited && l.current.arrived.After(l.welcome.at) {
-		l.present = true
-	}
-}
-
-// heartbeatMark returns the mark for a Heartbeat. Among members, only KafkaJS gives up at a refused commit.
-func (l *groupLink) heartbeatMark(version int16) group.Mark {
-	if l.present || version != kafkaJSHeartbeat {
-		return l.mark
-	}
-	return l.mark.Unproven().Brittle()
-}
-
-// mayBeKafkaJSCommit reports whether the current request may be a commit by KafkaJS.
-func (l *groupLink) mayBeKafkaJSCommit() bool {
-	return l.current.api.key == kmsg.OffsetCommit && l.current.version == kafkaJSOffsetCommit && !l.notKafkaJS
-}
-
-// changeOffsets calls change with the connection's mark, and how sure it is that the request is younger.
-// If that is not sure enough, it returns group.ErrUnproven and leaves the connection open.
-func (l *groupLink) changeOffsets(change func(group.Mark) error) error {
-	if l.closing {
+// ordered makes a request that the coordinator may refuse for its connection's age.
+func (l *groupLink) ordered(request func(group.Connection) error) error {
+	if l.old {
 		return group.ErrOldConnection // or it would overtake the retry of the one that was refused
 	}
-	follows := l.followsChallenge()
-	if follows && maphash.Bytes(requestSeed, l.current.body) == l.challenge.request {
-		l.repeated = true
-	}
-	mark := l.mark.ArrivedAt(l.current.arrived)
-	if !l.asksAgain {
-		mark = mark.Brittle()
-	}
-	if l.mayBeKafkaJSCommit() {
-		mark = mark.Hasty()
-	}
-	switch {
-	case l.present:
-	case l.repeated:
-		mark = mark.Repeated()
-	case follows && l.challenge.count >= maxChallenges:
-		mark = mark.Likely()
-	default:
-		mark = mark.Unproven()
-	}
+	err := request(l.connection)
+	l.old = errors.Is(err, group.ErrOldConnection)
+	return err
+}
 
-	err := change(mark)
-	switch {
-	case errors.Is(err, group.ErrOldConnection):
-		l.old = true
-	case errors.Is(err, group.ErrUnproven):
-		if l.challenge.count == 0 || follows {
-			l.challenge.count++
-		}
-		l.challenge.at = time.Now()
-		l.challenge.request = maphash.Bytes(requestSeed, l.current.body)
+// endSeeks comes before the requests that follow a run of seeks: OffsetFetch before the
+// client reads on, and LeaveGroup before it reports success. They wait for the bucket, once for all partitions.
+func (l *groupLink) endSeeks(ctx context.Context, groups *group.Coordinator) error {
+	l.positioning = false
+	name := l.seeksIn
+	if name == "" {
+		return nil
+	}
+	err := groups.EndSeeks(ctx, name)
+	if !errors.Is(err, group.ErrNotDurable) {
+		l.seeksIn = "" // after any other failure the client goes to look for the coordinator
 	}
 	return err
 }
 
-// followsChallenge reports whether the current request could have been sent because of the last refusal.
-func (l *groupLink) followsChallenge() bool {
-	return l.challenge.count > 0 && l.current.who.waited && l.current.arrived.After(l.challenge.at)
+// rewinding reports whether the client may be in the middle of a run of seeks.
+func (c *conn) rewinding() bool {
+	if c.groups.seekWaits.Load() {
+		return true
+	}
+	last := c.groups.lastSeek.Load()
+	return last != nil && time.Since(*last) < group.SeekGap
+}
+
+// AwaitRewinds returns once no client is in the middle of a run of seeks, or after group.SeekLimit.
+// Call it before a stopping broker leaves the routing.
+func (s *Server) AwaitRewinds(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, group.SeekLimit)
+	defer cancel()
+	// A run may begin over a new connection while an earlier one is waited for.
+	for ctx.Err() == nil && slices.ContainsFunc(s.open.all(), (*conn).rewinding) {
+		awaitRewinds(ctx, s.open.all())
+	}
+}
+
+func awaitRewinds(ctx context.Context, conns []*conn) {
+	ctx, cancel := context.WithTimeout(ctx, group.SeekLimit)
+	defer cancel()
+	for ctx.Err() == nil && slices.ContainsFunc(conns, (*conn).rewinding) {
+		_ = backoff.Sleep(ctx, group.SeekGap/20)
+	}
 }

@@ -1,13 +1,17 @@
 package kafka
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 func commitOf(group string, version int16, generation int32, member string, partitions ...int32) *kmsg.OffsetCommitRequest {
@@ -109,28 +113,97 @@ func commitAt(c *client, offset int64) error {
 	return kerr.ErrorForCode(ask[*kmsg.OffsetCommitResponse](c, req).Topics[0].Partitions[0].ErrorCode)
 }
 
-func TestOlderConnectionIsClosedWhenItCommitsAfterANewerOne(t *testing.T) {
+// memberOfG joins and syncs over a connection, and returns its commit of an offset over any.
+func memberOfG(c *client) (commit func(c *client, offset int64) error, id string) {
+	id = ask[*kmsg.JoinGroupResponse](c, joinWith("g", 0)).MemberID
+	ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: "g", MemberID: id, Generation: 1})
+	return func(c *client, offset int64) error {
+		req := commitOf("g", 7, 1, id, 0)
+		req.Topics[0].Partitions[0].Offset = offset
+		return kerr.ErrorForCode(ask[*kmsg.OffsetCommitResponse](c, req).Topics[0].Partitions[0].ErrorCode)
+	}, id
+}
+
+func TestAMembersOlderConnectionIsClosedWhenItCommitsAfterANewerOne(t *testing.T) {
 	f := newFixture(t)
 	old := f.dial()
-	expect(t, "the first commit", commitAt(old, 1), nil)
-	newer := f.dial()
-	expect[error](t, "the later commit", commitAt(newer, 9), kerr.CoordinatorLoadInProgress)
-	expect(t, "the later commit again", commitAt(newer, 9), nil)
-	expect[error](t, "the old commit", commitAt(old, 5), kerr.NotCoordinator)
+	commit, _ := memberOfG(old)
+	expect(t, "the first commit", commit(old, 1), nil)
+	expect(t, "the later commit", commit(f.dial(), 9), nil)
+	expect[error](t, "the old commit", commit(old, 5), kerr.NotCoordinator)
 	old.expectClosed()
+}
+
+func TestAdminClientsOfAnyKindMayTakeTurnsAtAnOffset(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	admins := []*client{f.dialWith("librdkafka", "2.16.1"), f.dialWith("apache-kafka-java", "4.4.0"), f.dialWith("kgo", "1"), f.dial()}
+	c := f.dial()
+	commit, id := memberOfG(c)
+	expect(t, "the member's commit", commit(c, 100), nil)
+	ask[*kmsg.LeaveGroupResponse](c, &kmsg.LeaveGroupRequest{Group: "g", MemberID: id})
+	for turn := range 3 * len(admins) {
+		expect(t, "a reset", commitAt(admins[turn%len(admins)], int64(50-turn)), nil)
+	}
+}
+
+// KafkaJS reads on only after it has asked for its offsets.
+func TestTheOffsetFetchAfterARunOfSeeksWaitsForTheBucket(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.dial()
+	_, id := memberOfG(c)
+	for partition := range int32(2) {
+		reply := ask[*kmsg.OffsetCommitResponse](c, commitOf("g", kafkaJSOffsetCommit, 1, id, partition))
+		expect(t, "a seek", reply.Topics[0].Partitions[0].ErrorCode, 0)
+	}
+	fetch := func() int16 {
+		return ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{Version: 4, Group: "g"}).ErrorCode
+	}
+
+	f.transcript.stalled.Store(true)
+	expect(t, "without the bucket", fetch(), kerr.CoordinatorNotAvailable.Code)
+	expect(t, "once more", fetch(), kerr.CoordinatorNotAvailable.Code)
+	f.transcript.stalled.Store(false)
+	expect(t, "with the bucket", fetch(), 0)
+	f.transcript.stalled.Store(true)
+	expect(t, "after the run", fetch(), 0)
+}
+
+// startingAt is a Reader all of whose partitions begin at one offset.
+type startingAt struct {
+	Reader
+	offset record.Offset
+}
+
+func (s startingAt) ListOffsets(_ context.Context, seeks []read.Seek) {
+	for i := range seeks {
+		seeks[i].Offset = s.offset
+	}
+}
+
+func TestAPartitionThatARestoreSentBackBeginsAtThePresentLogStart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(cfg *Config) { cfg.Reader = startingAt{cfg.Reader, 17} })
+	c, commit := f.dial(), commitOf("g", 7, -1, "", 0, 1)
+	commit.Topics[0].Partitions[1] = kmsg.OffsetCommitRequestTopicPartition{
+		Partition: 1, Offset: groupstore.LogStart.At, LeaderEpoch: groupstore.LogStart.LeaderEpoch,
+	}
+	ask[*kmsg.OffsetCommitResponse](c, commit)
+	expect(t, "offsets", fetchOffsets(c, "g", 7), "0=42note 1=17 2=-1 ")
 }
 
 // Sarama can produce and commit over one connection, and sends again what is not answered.
 func TestOlderConnectionAnswersWhatItHasStoredBeforeItIsClosed(t *testing.T) {
 	f := newFixture(t)
 	old := f.dial()
-	expect(t, "the first commit", commitAt(old, 1), nil)
-	newer := f.dialWith("kgo", "1")
-	expect(t, "the later commit", commitAt(newer, 9), nil)
+	commit, id := memberOfG(old)
+	expect(t, "the first commit", commit(old, 1), nil)
+	expect(t, "the later commit", commit(f.dial(), 9), nil)
 
 	f.log.pause()
 	old.send(f.produce(batchOf("holds up the replies")))
-	old.send(commitOf("g", 2, -1, "", 0))
+	old.send(commitOf("g", 2, 1, id, 0))
 	old.send(commitOf("another", 2, -1, "", 0))
 	old.send(f.produce(batchOf("x")))
 	f.await("all are read", func() bool { return f.log.holding() == 2 })
@@ -143,51 +216,6 @@ func TestOlderConnectionAnswersWhatItHasStoredBeforeItIsClosed(t *testing.T) {
 	}
 	expect(t, "the write behind them", produced(old.receive().(*kmsg.ProduceResponse))[0].ErrorCode, 0)
 	old.expectClosed()
-}
-
-func TestNoNumberOfOldCommitsLowersAnOffset(t *testing.T) {
-	f := newFixture(t)
-	expect(t, "the later commit", commitAt(f.dial(), 101), nil)
-	heldBack := f.dial()
-	for offset := range int64(3 * maxChallenges) {
-		expect[error](t, "an old commit", commitAt(heldBack, offset), kerr.CoordinatorLoadInProgress)
-	}
-	expect(t, "a commit that moves forward", commitAt(heldBack, 102), nil)
-}
-
-// To a broker, this is a client that rewinds and asks again. So such a client cannot rewind.
-func TestSameOldCommitTwiceCannotOverwriteNewerOffsets(t *testing.T) {
-	f := newFixture(t)
-	expect(t, "the later commit", commitAt(f.dial(), 101), nil)
-	heldBack := f.dial()
-	var verdict error
-	for range 2 {
-		if commitAt(heldBack, 5) == nil {
-			verdict = errors.New("the old commit of 5 has replaced 101")
-		}
-	}
-	expect(t, "the verdict", verdict, nil)
-	expect[error](t, "once more", commitAt(heldBack, 5), kerr.PolicyViolation)
-
-	negotiated := f.dial()
-	ask[*kmsg.ApiVersionsResponse](negotiated, &kmsg.ApiVersionsRequest{})
-	expect(t, "a rewind after ApiVersions", commitAt(negotiated, 5), nil)
-}
-
-func TestOnlyAnAdminClientThatAsksAgainMustReconnectAfterTheMembersCommits(t *testing.T) {
-	for software, want := range map[string]error{"apache-kafka-java": kerr.NotCoordinator, "kgo": kerr.NotCoordinator, "librdkafka": nil} {
-		t.Run(software, func(t *testing.T) {
-			t.Parallel()
-			f := newFixture(t)
-			admin, c := f.dial(), f.dial()
-			ask[*kmsg.ApiVersionsResponse](admin, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "1"})
-			id := ask[*kmsg.JoinGroupResponse](c, joinWith("g", 0)).MemberID
-			ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: "g", MemberID: id, Generation: 1})
-			ask[*kmsg.OffsetCommitResponse](c, commitOf("g", 7, 1, id, 0))
-			ask[*kmsg.LeaveGroupResponse](c, &kmsg.LeaveGroupRequest{Group: "g", MemberID: id})
-			expect(t, "the reset", commitAt(admin, 0), want)
-		})
-	}
 }
 
 func joinWith(group string, metadataBytes int) *kmsg.JoinGroupRequest {
@@ -299,8 +327,5 @@ func TestMemberThatHasJoinedOverItsConnectionMayGoBackAtOnce(t *testing.T) {
 		expect(t, "a commit after a join", commit(c, offset), nil)
 	}
 	expect(t, "a commit after the first reconnect", commit(f.dial(), 4), nil)
-	heldBack := f.dial()
-	sync(heldBack)
-	expect[error](t, "a commit after a sync alone", commit(heldBack, 2), kerr.CoordinatorLoadInProgress)
-	expect[error](t, "the same again", commit(heldBack, 2), kerr.RebalanceInProgress)
+	expect(t, "a commit after the second", commit(f.dial(), 2), nil)
 }

@@ -16,5 +16,5 @@ func (s *Server) heartbeat(ctx context.Context, who *caller, req *kmsg.Heartbeat
 		return &kmsg.HeartbeatResponse{ErrorCode: groupCode(err)}
 	}
 	member := membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation}
-	return &kmsg.HeartbeatResponse{ErrorCode: groupCode(s.cfg.Groups.Heartbeat(ctx, req.Group, who.groups.heartbeatMark(req.Version), member))}
+	return &kmsg.HeartbeatResponse{ErrorCode: groupCode(s.cfg.Groups.Heartbeat(ctx, req.Group, member))}
 }

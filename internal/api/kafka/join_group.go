@@ -42,7 +42,7 @@ func (s *Server) joinGroup(ctx context.Context, who *caller, req *kmsg.JoinGroup
 	if reply.Err != nil {
 		return resp
 	}
-	who.groups.joined(reply.MemberID, reply.Generation)
+	who.groups.joined()
 	resp.Generation, resp.ProtocolType, resp.Protocol = reply.Generation, &reply.ProtocolType, &reply.Protocol
 	resp.LeaderID, resp.SkipAssignment = reply.Leader, reply.SkipAssignment
 	for _, m := range reply.Members {

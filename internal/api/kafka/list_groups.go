@@ -1,6 +1,6 @@
 package kafka
 
-// ListGroups, versions 0 to 5. As in Kafka, each broker lists its own groups.
+// ListGroups, versions 0 to 5. Unlike in Kafka, one broker lists all groups, and the others none.
 
 import (
 	"context"

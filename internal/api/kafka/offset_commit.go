@@ -14,10 +14,9 @@ import (
 
 // OffsetCommit, versions 0 to 9.
 //
-// The timestamps and retention times of old versions are ignored. A commit over
-// a connection that is older than the group's last move, or than that of its
-// client's last commit, is refused, and the connection closed:
-// see group.Mark and groupLink. Some commits wait for the bucket: see group.ErrNotLasting.
+// The timestamps and retention times of old versions are ignored. A commit over a connection that is
+// older than that of its member's last one is refused, and the connection closed.
+// Some commits wait for the bucket: see group.ErrNotDurable.
 
 // A commitCall is an OffsetCommit that has been carried out, but not yet confirmed.
 type commitCall struct {
@@ -36,47 +35,32 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 		}
 	}
 	ctx, groups, call := c.charging(r.who), c.server.cfg.Groups, r.commit
-	byKafkaJS := call.member.Generation >= 0 && r.who.groups.mayBeKafkaJSCommit()
-	kafkaJSWaits := byKafkaJS && groups.MustWait(call.receipt)
-	if kafkaJSWaits {
-		c.rewind.beginWait()
-		defer c.rewind.endWait()
+	if call.receipt.Seek {
+		c.groups.seekWaits.Store(true)
+		defer c.groups.seekWaits.Store(false)
+		defer func() { c.groups.lastSeek.Store(new(time.Now())) }()
 	}
-	for groups.MustWait(call.receipt) && c.canLookAhead(r.who.groups) {
+	waits := groups.MustWait(call.receipt)
+	for groups.MustWait(call.receipt) && c.canLookAhead() {
 		c.lookAhead()
 	}
-	if err := groups.Confirm(ctx, call.receipt); err != nil {
-		call.err = err
-		if byKafkaJS {
-			// It drops a seek whose commit fails, and would undo that with its next commit.
-			// Once it has joined again, it goes by what is stored.
-			_, _ = groups.Leave(ctx, call.req.Group, []membership.Caller{call.member})
-		}
-	} else if kafkaJSWaits && time.Since(r.arrived) > group.MemberPatience {
-		// With a short timeout it has given up, and dropped its seek. If it has not, the
-		// rest of its rewind must still be taken, so it is not put out of the group.
+	err := groups.Confirm(ctx, call.receipt)
+	call.err = cmp.Or(call.err, err)
+
+	// Such a member drops a seek whose commit fails, and would undo that with its next commit.
+	// Once it has joined again, it goes by what is stored.
+	dropsSeeks := call.member.Generation >= 0 && c.groups.seeksOneByOne(r.version)
+	switch {
+	case !dropsSeeks:
+	case err != nil:
+		c.groups.seeksIn = "" // its run is over
+		_, _ = groups.Leave(ctx, call.req.Group, []membership.Caller{call.member})
+	case waits && time.Since(r.arrived) > group.MemberTimeout:
+		// With a short timeout it has given up. If it has not, the rest of
+		// its seeks must still be taken, so it is not put out of the group.
 		_ = groups.Renew(ctx, call.req.Group)
 	}
 	return c.respond(r, call.response(), out)
-}
-
-// canLookAhead leaves alone a client that may yet be challenged, since that goes by when replies are sent.
-func (c *conn) canLookAhead(link *groupLink) bool {
-	allBegun := len(c.ahead) == 0 || c.ahead[len(c.ahead)-1].commit != nil
-	return allBegun && len(c.queue) > 0 && link.present && !link.old
-}
-
-// lookAhead takes the next request from the queue, and carries it out if it is a commit. So queued
-// commits share their wait for the bucket. One after the other, those of a client that commits each
-// event in the background would run out of patience, however quick the bucket is.
-//
-// It claims no memory, since the requests before may hold some.
-func (c *conn) lookAhead() {
-	r := <-c.queue
-	c.ahead = append(c.ahead, r)
-	if r.api.key == kmsg.OffsetCommit && r.isSmallWork() && c.begin(r) == nil {
-		_ = c.beginCommit(r) // it fails again in its turn
-	}
 }
 
 // beginCommit sets r.commit, unless the request cannot be decoded.
@@ -104,10 +88,18 @@ func (c *conn) beginCommit(r *request) error {
 		}
 	}
 	if len(offsets) > 0 {
-		call.err = who.groups.changeOffsets(func(mark group.Mark) (err error) {
-			call.each, call.receipt, err = c.server.cfg.Groups.BeginCommit(c.charging(who), req.Group, mark, call.member, offsets)
+		link := c.groups
+		call.err = link.ordered(func(conn group.Connection) (err error) {
+			call.each, call.receipt, err = c.server.cfg.Groups.BeginCommit(c.charging(who), req.Group, group.Commit{
+				Caller: call.member, Offsets: offsets, Connection: conn, Arrived: r.arrived,
+				SeeksOneByOne: link.seeksOneByOne(r.version), Positioning: link.positioning,
+			})
 			return err
 		})
+		link.positioning = call.receipt.Seek
+		if call.receipt.Seek {
+			link.seeksIn = req.Group
+		}
 	}
 	r.commit = call
 	return nil

@@ -25,8 +25,8 @@ func (s *Server) offsetDelete(ctx context.Context, who *caller, req *kmsg.Offset
 		}
 	}
 	var each []error
-	err := who.groups.changeOffsets(func(mark group.Mark) (err error) {
-		each, err = s.cfg.Groups.DeleteOffsets(ctx, req.Group, mark, partitions)
+	err := who.groups.ordered(func(conn group.Connection) (err error) {
+		each, err = s.cfg.Groups.DeleteOffsets(ctx, req.Group, conn, partitions)
 		return err
 	})
 	resp := &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}

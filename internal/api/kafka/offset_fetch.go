@@ -7,23 +7,38 @@ package kafka
 // answered once.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/stream/group"
+	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
 var noCommit = groupstore.Offset{At: -1, LeaderEpoch: -1}
 
+func (c *conn) answerOffsetFetch(r *request, out *encoder) error {
+	if r.offsets != nil {
+		return c.respond(r, r.offsets, out)
+	}
+	req, err := c.decode(r)
+	if err != nil {
+		return err
+	}
+	return c.respond(r, c.server.offsetFetch(c.charging(r.who), r.who, req.(*kmsg.OffsetFetchRequest)), out)
+}
+
 func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
+	seeksErr := who.groups.endSeeks(ctx, s.cfg.Groups)
 	resp := new(kmsg.OffsetFetchResponse)
 	if req.Version >= 8 {
 		resp.Groups = forGroups(s.groupHelpers, mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
-			return s.groupOffsets(ctx, who, g)
+			return s.groupOffsets(ctx, who, g, seeksErr)
 		})
 		return resp
 	}
@@ -35,7 +50,7 @@ func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetF
 	for _, t := range req.Topics {
 		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
 	}
-	found := s.groupOffsets(ctx, who, asked)
+	found := s.groupOffsets(ctx, who, asked, seeksErr)
 	resp.ErrorCode = found.ErrorCode
 	for _, t := range found.Topics {
 		out := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
@@ -63,8 +78,8 @@ func mergeGroups(asked []kmsg.OffsetFetchRequestGroup) (merged []kmsg.OffsetFetc
 	return merged
 }
 
-// groupOffsets answers for one group. Null topics ask for all.
-func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
+// groupOffsets answers for one group, with the failure if there is one. Null topics ask for all.
+func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetFetchRequestGroup, failure error) kmsg.OffsetFetchResponseGroup {
 	var partitions []group.Partition
 	for _, t := range req.Topics {
 		for _, p := range t.Partitions {
@@ -73,7 +88,7 @@ func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetF
 	}
 	partitions = distinct(partitions)
 	var offsets []group.Offset
-	err := who.onGroup(access.Describe, req.Group)
+	err := cmp.Or(who.onGroup(access.Describe, req.Group), failure)
 	switch {
 	case err != nil:
 	case req.Topics == nil:
@@ -82,7 +97,11 @@ func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetF
 	default:
 		offsets, err = s.cfg.Groups.Fetch(ctx, req.Group, partitions)
 	}
+	if err == nil {
+		err = s.resolveLogStarts(ctx, offsets)
+	}
 	if err != nil {
+		offsets = nil
 		// The oldest versions have nowhere but the partitions to put an error.
 		for _, p := range partitions {
 			offsets = append(offsets, group.Offset{Partition: p, Offset: noCommit})
@@ -103,4 +122,34 @@ func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetF
 		})
 	}
 	return resp
+}
+
+// resolveLogStarts replaces each groupstore.LogStart by its partition's log start offset.
+func (s *Server) resolveLogStarts(ctx context.Context, offsets []group.Offset) error {
+	topics := s.cfg.Topics.Current()
+	var seeks []read.Seek
+	var places []int
+	for i, o := range offsets {
+		if o.Offset == groupstore.LogStart {
+			seek := read.Seek{Topic: topics.ByName(o.Topic), Partition: o.Index, Timestamp: read.Earliest}
+			if seek.Topic == nil || !seek.Topic.Has(o.Index) {
+				return kerr.CoordinatorLoadInProgress // it has just been deleted
+			}
+			seeks = append(seeks, seek)
+			places = append(places, i)
+		}
+	}
+	if len(seeks) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listOffsetsSyncLimit)
+	defer cancel()
+	s.cfg.Reader.ListOffsets(ctx, seeks)
+	for i, seek := range seeks {
+		if seek.Err != nil {
+			return kerr.CoordinatorLoadInProgress
+		}
+		offsets[places[i]].Offset = groupstore.Offset{At: int64(seek.Offset), LeaderEpoch: noLeaderEpoch}
+	}
+	return nil
 }

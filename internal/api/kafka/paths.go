@@ -39,7 +39,6 @@ type pathInfo struct {
 	sent, resent uint32        // packets so far
 	clientFull   time.Duration // for how long so far the client has had no room for more
 	unsent       uint32        // bytes
-	silent       time.Duration // since the kernel last got data from the client
 	age          time.Duration // of the connection, if nothing has been sent over it yet
 }
 

@@ -96,7 +96,9 @@ func (c *conn) startProduce(r *request) error {
 	}
 	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
 	p.place(&finder)
-	p.SentAfter = c.sentAfter(r)
+	if err := c.dateBatches(&p.Request); err != nil {
+		return err
+	}
 	c.noticeKafkaJS(r)
 	if !r.who.relay() {
 		c.noticeRestamps(p)
@@ -118,7 +120,6 @@ func (c *conn) startProduce(r *request) error {
 		// KafkaJS stays with its broker when a lane leaves, and would send a whole request again.
 		// Such a Sarama stays too, until its retries are spent.
 		if stays := c.kafkaJS.seen || c.mayHaveSoleLeader(r) && r.who.clientID == saramaClientID; !stays {
-			c.refuseForOlderTopics(r)
 			c.order.protect(p, c.viewpoint(r))
 		}
 		c.sender.Submit(&p.Request)

@@ -21,8 +21,6 @@ type request struct {
 	correlation int32
 	who         *caller
 	arrived     time.Time
-	sentAfter   time.Time // see backlog
-	received    time.Time // by the kernel, at the latest; only if it is a change
 
 	body    []byte
 	frame   *frame // holds body, unless a handler may keep parts of that
@@ -37,8 +35,10 @@ type request struct {
 	throttleMillis int32
 
 	produce *produceCall
-	turn    *ingest.Turn // in which a Produce was read, if any
-	commit  *commitCall  // of an OffsetCommit that has been begun
+	turn    *ingest.Turn              // in which a Produce was read, if any
+	commit  *commitCall               // of an OffsetCommit that has been begun
+	offsets *kmsg.OffsetFetchResponse // of an OffsetFetch that was carried out ahead of its turn
+	passed  bool                      // lookAhead may go on behind it
 }
 
 var requests = sync.Pool{New: func() any {

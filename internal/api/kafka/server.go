@@ -89,6 +89,9 @@ type Router interface {
 	Current() *route.Table
 	Self() route.Broker
 	Avoided() bool
+	Sync(context.Context) error
+	AwaySince(time.Time) bool
+	LastLapse() time.Time
 	Confirm(context.Context, []route.Broker)
 	From(zone string) route.Viewpoint
 	WithLeaving([]route.Broker) []route.Broker
@@ -194,6 +197,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, drain := context.WithCancel(ctx)
 	defer drain()
 	context.AfterFunc(ctx, func() { listener.Close() })
+	conns.Go(func() { s.closeStaleConns(ctx) })
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -213,10 +217,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) admit(draining context.Context, socket net.Conn, conns *sync.WaitGroup) {
 	select {
 	case s.places <- struct{}{}:
-		mark := s.cfg.Groups.Mark() // before the next Accept: see AwaitAccepted
+		opened := openedAt(socket)
+		groups := &groupLink{connection: s.cfg.Groups.Accept(opened)} // here, in the order of acceptance
 		conns.Go(func() {
 			defer func() { <-s.places }()
-			s.open.serve(draining, newConn(s, socket, mark))
+			s.open.serve(draining, newConn(s, socket, opened, groups))
 		})
 	default:
 		s.metrics.dropped.WithLabelValues(string(dropCrowded)).Inc()

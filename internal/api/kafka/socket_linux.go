@@ -63,7 +63,6 @@ func readPathInfo(socket *net.TCPConn) (path pathInfo, ok bool) {
 	path = pathInfo{roundTrip: time.Duration(info.Rtt) * time.Microsecond, sent: info.Data_segs_out, resent: info.Total_retrans}
 	path.clientFull = time.Duration(info.Rwnd_limited) * time.Microsecond
 	path.unsent = info.Notsent_bytes
-	path.silent = time.Duration(info.Last_data_recv) * time.Millisecond
 	if info.Data_segs_out == 0 {
 		path.age = time.Duration(info.Last_data_sent) * time.Millisecond
 	}

@@ -16,12 +16,11 @@ func (s *Server) syncGroup(ctx context.Context, who *caller, req *kmsg.SyncGroup
 	if err := who.onGroup(access.Read, req.Group); err != nil {
 		return &kmsg.SyncGroupResponse{ErrorCode: groupCode(err)}
 	}
-	who.groups.syncing(req.MemberID, req.Generation)
 	assignments := make(map[string][]byte, len(req.GroupAssignment))
 	for _, a := range req.GroupAssignment {
 		assignments[a.MemberID] = bytes.Clone(a.MemberAssignment) // or it would keep the whole frame in memory
 	}
-	reply := s.cfg.Groups.Sync(ctx, req.Group, who.groups.mark, membership.Sync{
+	reply := s.cfg.Groups.Sync(ctx, req.Group, membership.Sync{
 		Caller:       membership.Caller{MemberID: req.MemberID, InstanceID: orEmpty(req.InstanceID), Generation: req.Generation},
 		ProtocolType: orEmpty(req.ProtocolType), Protocol: orEmpty(req.Protocol),
 		Assignments: assignments,

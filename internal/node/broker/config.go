@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/api/iceberg"
-	"github.com/tarnhq/tarn/internal/api/kafka"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -90,14 +89,6 @@ type Security struct {
 // share returns some sixteenths of the memory. The shares come to less than the
 // whole, since requests are copied into segments and the heap needs slack.
 func (c *Config) share(sixteenths int) int { return c.MemoryBytes / 16 * sixteenths }
-
-// awaitAccepted is for group.Config. Only a kernel's listener has a queue that can be waited for.
-func (c *Config) awaitAccepted(ctx context.Context) error {
-	if tcp, ok := c.Kafka.(*net.TCPListener); ok {
-		return kafka.AwaitAccepted(ctx, tcp.Addr().(*net.TCPAddr))
-	}
-	return nil
-}
 
 func (c *Config) identity() nodestats.Identity {
 	return nodestats.Identity{

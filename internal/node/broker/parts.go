@@ -166,7 +166,7 @@ func (p *parts) openStream(ctx context.Context) error {
 		return err
 	}
 	p.groups = group.New(group.Config{
-		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer, AwaitAccepted: cfg.awaitAccepted,
+		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer,
 		Transcript: p.recorder, Limits: cfg.Limits, Retention: cfg.GroupRetention, Now: p.member.Clock, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	p.relay = relay.New(relay.Config{Router: p.router, Writer: p.writer, Dial: cfg.DialRelay, Logger: cfg.Logger, Registerer: cfg.Registerer})
@@ -255,9 +255,8 @@ func (p *parts) addHTTP() {
 
 // heldUp reports whether an HTTP request may have waited through an absence of this broker.
 func (p *parts) heldUp(r *http.Request) (bool, error) {
-	routing := p.router.From("")
-	if err := routing.Sync(r.Context()); err != nil {
+	if err := p.router.Sync(r.Context()); err != nil {
 		return false, err
 	}
-	return routing.AwayAloneSince(bounded.Opened(r)), nil
+	return p.router.AwaySince(bounded.Opened(r)), nil
 }

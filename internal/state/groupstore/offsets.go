@@ -34,6 +34,10 @@ type Offset struct {
 	Metadata    string
 }
 
+// LogStart is the Offset of a partition that a restore has sent back to its oldest event. Clients must be told
+// the log start offset of the moment: one that retention has passed would send many to the partition's end.
+var LogStart = Offset{At: 0, LeaderEpoch: -2}
+
 // An edit sets or deletes one offset.
 type edit struct {
 	Partition

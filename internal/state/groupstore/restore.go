@@ -14,7 +14,7 @@ var Keys = catalog.Prefix("groups/")
 // LogKeys and GraveKeys are parts of Keys.
 var (
 	LogKeys   = catalog.Prefix(logPrefix)
-	GraveKeys = catalog.Prefix(gravePrefix)
+	GraveKeys = catalog.Prefix(tombstonePrefix)
 )
 
 // LogOf returns the keys of a group's log, if key is that group's head. Every
@@ -58,10 +58,53 @@ func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics 
 			return 0, err
 		}
 	}
+	for _, p := range old.uncertain(topics) {
+		if _, exists := end(p); !exists {
+			continue
+		}
+		if err := l.Offsets.Set(p, LogStart); err != nil {
+			return 0, err
+		}
+	}
 	l.Head.Charge = old.Head.Charge
 	_, err = l.Save(topics, nowMs, func(w Write) (catalog.Revision, error) {
 		result, err := to.Commit(ctx, catalog.Txn{Then: w.Then})
 		return result.Revision, err
 	})
 	return lowered, err
+}
+
+// RestoresFromStart reports whether a restore of the group as it is now would start
+// the topic's partitions without an offset at their log start, if some other has one.
+func (l *Ledger) RestoresFromStart(topics *topic.Set, id topic.ID) bool {
+	t := topics.ByID(id)
+	if t == nil || l.Roster.Len() == 0 {
+		return false
+	}
+	subscribed, err := l.Roster.Subscribed(topics)
+	return err != nil || subscribed[t.Name] // members that are not consumers may read any topic
+}
+
+// uncertain returns the partitions in which a later commit may have been confirmed
+// without the bucket, and whose offset here could therefore make the group skip events.
+func (l *Ledger) uncertain(topics *topic.Set) (partitions []Partition) {
+	read := map[topic.ID]bool{}
+	for p := range l.Offsets.All() {
+		read[p.Topic] = true
+	}
+	for id := range read {
+		t := topics.ByID(id)
+		if t == nil {
+			continue
+		}
+		rewinding := id == l.Head.Seeks.Rewinding
+		fromStart := l.RestoresFromStart(topics, id)
+		for index := range t.Partitions {
+			p := Partition{Topic: id, Index: index}
+			if _, has := l.Offsets.Get(p); rewinding || fromStart && !has {
+				partitions = append(partitions, p)
+			}
+		}
+	}
+	return partitions
 }

@@ -29,9 +29,11 @@ func (l *Ledger) Save(topics *topic.Set, nowMs int64, send Sender) (wrote bool, 
 	rec.offsets, touched = l.Offsets.takeChanges()
 	// A commit of the very offsets that are stored still rewrites the head, to
 	// stop an earlier write of unknown outcome from landing on top of it.
-	if rec.roster == nil && !touched && !(l.claimed && l.Roster.Len() > 0) {
+	headChanged := l.seeksChanged || l.claimed && l.Roster.Len() > 0
+	if rec.roster == nil && !touched && !headChanged {
 		return false, nil
 	}
+	l.seeksChanged = false
 
 	head := l.Head
 	head.Summary, head.ActiveMs = l.Roster.Summary(), max(head.ActiveMs, nowMs)
@@ -78,7 +80,7 @@ func (l *Ledger) whole(topics *topic.Set) record {
 // swap sends w together with a new head.
 func (l *Ledger) swap(head Head, w Write, send Sender) (err error) {
 	if !l.Exists() {
-		w.If = append(w.If, catalog.Unchanged(graveKey(l.name), l.grave.revision))
+		w.If = append(w.If, catalog.Unchanged(tombstoneKey(l.name), l.tombstone))
 	}
 	value := headFormat.Marshal(head)
 	w.Then, w.Bytes = append(w.Then, catalog.Put(headKey(l.name), value)), w.Bytes+len(value)
@@ -103,14 +105,16 @@ func (l *Ledger) Check(send Sender) error {
 // Delete removes the group from the catalog. The ledger is void afterwards.
 // No transaction can hold two deletions.
 func (l *Ledger) Delete(send Sender) error {
-	value := graveFormat.Marshal(grave{Name: url.PathEscape(l.name), Owner: l.Head.Owner, Since: l.Head.Since})
+	value := tombstoneFormat.Marshal(tombstone{Name: url.PathEscape(l.name), Owner: l.Head.Owner})
 	_, err := send(l.guarded(Write{Bytes: len(value), Part: catalog.Part{Then: []catalog.Op{
 		catalog.Delete(catalog.Key(headKey(l.name))),
 		catalog.Delete(logKeys(l.name)),
-		catalog.Put(graveKey(l.name), value),
+		catalog.Put(tombstoneKey(l.name), value),
 	}}}))
 	return err
 }
 
 // Deletes reports whether w comes from Ledger.Delete.
-func (w Write) Deletes() bool { return catalog.Txn{Then: w.Then}.Writes(catalog.Prefix(gravePrefix)) }
+func (w Write) Deletes() bool {
+	return catalog.Txn{Then: w.Then}.Writes(catalog.Prefix(tombstonePrefix))
+}

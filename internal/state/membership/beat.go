@@ -7,7 +7,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
@@ -47,7 +46,7 @@ type Progress struct {
 	Target   Partitions `json:"Target,omitempty"`   // what it is to have in the end
 	Assigned Partitions `json:"Assigned,omitempty"` // what it was last told to have
 	Revoking Partitions `json:"Revoking,omitempty"` // what it has yet to let go of
-	// Granted dates Assigned and Revoking, oldest first. Below level.CommitInOlderEpoch it is empty.
+	// Granted dates Assigned and Revoking, oldest first. It is empty in a member that an older release stored.
 	Granted []Grant `json:"Granted,omitempty"`
 }
 
@@ -63,7 +62,6 @@ type HeartbeatRequest struct {
 	Owned                   Partitions
 	Rights                  *access.Rights // of the sender; nil allows all
 	Retell                  bool           // the HeartbeatResponse is to have the assignment even if that has not changed
-	Level                   level.Level    // of the cluster
 }
 
 // Subscribes reports whether the beat says what the member reads.
@@ -128,7 +126,7 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b HeartbeatRequest) (Hea
 	before, revoking := s.Assigned, s.Revoking
 	r.reconcile(now, s, &b)
 	moved := !before.equal(s.Assigned) || !revoking.equal(s.Revoking)
-	if b.Level >= level.CommitInOlderEpoch && (moved || s.Granted == nil) {
+	if moved || s.Granted == nil {
 		s.dateGrants()
 	}
 	if b.Generation != s.Epoch {

@@ -12,7 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"pgregory.net/rapid"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -52,7 +51,7 @@ type consumer struct {
 }
 
 func (c *consumer) beat(s *stage, topics *topic.Set, replyLost bool) error {
-	b := HeartbeatRequest{Caller: Caller{MemberID: c.id, InstanceID: c.instance, Generation: c.epoch}, RebalanceTimeout: -1, Owned: Partitions{}, Level: level.Newest}
+	b := HeartbeatRequest{Caller: Caller{MemberID: c.id, InstanceID: c.instance, Generation: c.epoch}, RebalanceTimeout: -1, Owned: Partitions{}}
 	maps.Copy(b.Owned, c.owned)
 	if c.epoch == epochJoin || c.unsure {
 		b.RebalanceTimeout, b.Pattern = 30*time.Second, &c.pattern
@@ -198,7 +197,7 @@ func TestMemberThatHasLetGoIsNotPutOutAfterAFailover(t *testing.T) {
 			a.owned, a.unsure = a.told, true
 			return a.beat(s, topics, false)
 		}
-		pulse, err := s.Beat(s.now, topics, HeartbeatRequest{Caller: Caller{MemberID: a.id, Generation: a.epoch}, RebalanceTimeout: -1, Level: level.Newest})
+		pulse, err := s.Beat(s.now, topics, HeartbeatRequest{Caller: Caller{MemberID: a.id, Generation: a.epoch}, RebalanceTimeout: -1})
 		s.store()
 		if a.unsure = err != nil; err == nil {
 			a.epoch = pulse.Epoch
@@ -278,20 +277,6 @@ func TestMemberMayCommitInAnOlderEpochForWhatItHasKept(t *testing.T) {
 	_ = b.beat(s, topics, false)
 	settle(t, s, topics, a)
 	expect("after getting them back")
-}
-
-func TestGrantsAreNotStoredWhereAnOlderReleaseWouldDropThem(t *testing.T) {
-	s, topics := newStage(), newTopics(t, 4).Current()
-	b := HeartbeatRequest{Caller: Caller{MemberID: "a"}, Topics: []string{"t0"}, Level: level.Oldest}
-	for _, at := range []level.Level{level.Oldest, level.Oldest, level.Oldest, level.Newest} {
-		s.wait(time.Second)
-		b.Level = at
-		pulse, err := s.Beat(s.now, topics, b)
-		if dated := s.seats["a"].Granted != nil; err != nil || dated != (at == level.Newest) {
-			t.Fatalf("at level %d: %v, %+v", at, err, s.seats["a"])
-		}
-		b.Generation = pulse.Epoch
-	}
 }
 
 func TestStaticMemberComesBackToItsPartitions(t *testing.T) {

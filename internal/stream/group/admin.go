@@ -20,7 +20,7 @@ type Description struct {
 
 // Describe returns the group's membership.
 func (c *Coordinator) Describe(ctx context.Context, name string) (Description, error) {
-	return ask(ctx, c, name, call{readOnly: true}, func(g *group, _ time.Time) (Description, error) {
+	return ask(ctx, c, name, call{}, func(g *group, _ time.Time) (Description, error) {
 		if !g.Exists() {
 			return Description{}, kerr.GroupIDNotFound
 		}
@@ -28,10 +28,18 @@ func (c *Coordinator) Describe(ctx context.Context, name string) (Description, e
 	})
 }
 
-// List returns the groups that this broker coordinates. Clients ask every
-// broker and join the answers.
+// List returns every group if this broker is the senior, and none otherwise. Clients ask the brokers that they
+// know of and join the answers, so a broker that listed only its own groups could be left out unnoticed.
 func (c *Coordinator) List(ctx context.Context) (map[string]membership.Summary, error) {
-	heads, err := c.myHeads(ctx)
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	if c.cfg.Router.Sync(ctx) != nil {
+		return nil, kerr.CoordinatorNotAvailable
+	}
+	if !c.cfg.Router.Senior() {
+		return nil, nil
+	}
+	heads, err := c.allHeads(ctx)
 	if err != nil {
 		return nil, kerr.CoordinatorNotAvailable
 	}
@@ -42,13 +50,20 @@ func (c *Coordinator) List(ctx context.Context) (map[string]membership.Summary, 
 	return groups, nil
 }
 
-func (c *Coordinator) myHeads(ctx context.Context) (map[string]groupstore.Head, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
+func (c *Coordinator) allHeads(ctx context.Context) (map[string]groupstore.Head, error) {
 	heads, err := groupstore.AllHeads(ctx, c.cfg.Catalog)
 	if errors.Is(err, envelope.ErrCorrupt) {
 		c.cfg.Logger.Error("some groups cannot be read; the others are listed and looked after", "error", err)
-	} else if err != nil {
+		return heads, nil
+	}
+	return heads, err
+}
+
+func (c *Coordinator) myHeads(ctx context.Context) (map[string]groupstore.Head, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	heads, err := c.allHeads(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.cfg.Router.Sync(ctx); err != nil {
@@ -62,30 +77,17 @@ func (c *Coordinator) myHeads(ctx context.Context) (map[string]groupstore.Head, 
 	return heads, nil
 }
 
-// maxHeldBack is how long a request is taken to survive in the network, where nothing better is known.
-const maxHeldBack = 15 * time.Minute
-
 // Delete removes a group that has no members, with its offsets.
-//
-// An Unproven deletion is also carried out if the group has been idle for maxHeldBack.
-// KafkaJS opens a connection with one, and does not ask again when it is refused.
-func (c *Coordinator) Delete(ctx context.Context, name string, mark Mark) error {
-	if mark.proof == repeated {
-		mark.proof = proven
-	}
+func (c *Coordinator) Delete(ctx context.Context, name string, conn Connection) error {
 	return c.do(ctx, name, &call{run: func(g *group, _ time.Time) error {
-		deletion := deletionOf(name)
-		switch {
+		switch err := g.checkFresh(conn); {
+		case err != nil:
+			return err
 		case !g.Exists():
 			return kerr.GroupIDNotFound
 		case g.Roster.Len() > 0:
 			return kerr.NonEmptyGroup
-		case mark.proof != unproven || !g.idleFor(maxHeldBack):
-			if err := g.admit(mark, deletion); err != nil {
-				return err
-			}
 		}
-		g.noteChange(mark, deletion)
 		g.deleting = true
 		return nil
 	}})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/membership"
@@ -188,7 +187,7 @@ func (c *census) recount(ctx context.Context, cat catalog.Reader) error {
 		if known.loaded || known.count == count {
 			continue
 		}
-		// Below level.Owners a head has no Charge, and what this broker last saw is all there is.
+		// A head that an older release wrote may have no Charge. Then what this broker last saw is all there is.
 		charge := cmp.Or(head.Charge, known.Charge, groupstore.Charge{Bytes: groupstore.LeastBytes(name)})
 		c.put(name, counted{Charge: charge})
 	}
@@ -272,8 +271,6 @@ func (g *group) weigh() error {
 	if g.Exists() || g.Roster.Bytes() > 0 || g.Offsets.Touched() {
 		g.c.census.set(g.name, charge)
 	}
-	if g.c.cfg.Cluster.Level() >= level.Owners {
-		g.Head.Charge = charge
-	}
+	g.Head.Charge = charge
 	return nil
 }

@@ -30,7 +30,7 @@ func (w *world) as(user string) context.Context {
 func (w *world) commitAs(user, name string, partition int32, metadataBytes int) error {
 	b := w.coordinator(w.brokers[0], name)
 	offset := Offset{Partition{"t", partition}, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", metadataBytes)}}
-	_, err := b.Commit(w.as(user), name, b.Mark(), outside, []Offset{offset})
+	_, err := b.Commit(w.as(user), name, b.connect(), outside, []Offset{offset})
 	return err
 }
 
@@ -88,7 +88,7 @@ func TestExistingGroupsGoOnWhenAllRoomIsTaken(t *testing.T) {
 			t.Errorf("an existing group's new member: %v", reply.Err)
 		}
 		for n := range 2 {
-			if err := b.Delete(w.Context(), fmt.Sprint("e1-", n), b.Mark()); err != nil {
+			if err := b.Delete(w.Context(), fmt.Sprint("e1-", n), b.connect()); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -121,7 +121,7 @@ func TestAssignmentsOfIncrementalGroupsAreLimited(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.limited()
 		beat := func(name string, epoch int32) (membership.HeartbeatResponse, error) {
-			return b.Beat(w.as("eve"), name, b.Mark(), membership.HeartbeatRequest{
+			return b.Beat(w.as("eve"), name, b.connect(), membership.HeartbeatRequest{
 				Caller: membership.Caller{MemberID: "m", Generation: epoch}, RebalanceTimeout: time.Minute,
 				Topics: []string{"wide"}, Owned: membership.Partitions{},
 			})

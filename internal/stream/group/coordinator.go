@@ -49,6 +49,8 @@ type Router interface {
 	Current() *route.Table
 	Sync(context.Context) error
 	Changed() <-chan struct{}
+	AwaySince(time.Time) bool
+	Senior() bool
 }
 
 // Config is what a Coordinator needs.
@@ -60,11 +62,8 @@ type Config struct {
 	Limits  *limit.Guard
 	// Writer, if any, writes the OffsetsTopic.
 	Writer interface{ Submit(*ingest.Request) }
-	// Transcript, if any, is what some commits wait for. See lasting.go.
+	// Transcript, if any, is what some commits wait for. See durable.go.
 	Transcript Transcript
-	// AwaitAccepted, if any, returns nil once every connection that was opened
-	// before the call has taken its Mark.
-	AwaitAccepted func(context.Context) error
 
 	// Retention is how long a group with no members and no commits is kept.
 	// Zero means seven days.
@@ -82,15 +81,13 @@ type Coordinator struct {
 	cfg     Config
 	self    groupstore.Owner
 	metrics metrics
-	parcels chan *parcel
+	writes  chan *pendingWrite
 	turns   *turns
 	census  *census
-	mark    atomic.Int64
 	loading chan struct{}
-	behind  chan struct{} // the mark has been found too old
 
-	connections atomic.Uint64 // that have taken a Mark
-	order       *commitOrder
+	connections atomic.Uint64 // that have been accepted
+	order       *connectionOrder
 
 	publishing atomic.Int64 // bytes on their way to the OffsetsTopic
 
@@ -111,12 +108,11 @@ func New(cfg Config) *Coordinator {
 		cfg:     cfg,
 		self:    groupstore.Owner{Broker: cfg.Router.Self().ID, Process: rand.Text()[:12]},
 		metrics: newMetrics(cfg.Registerer),
-		parcels: make(chan *parcel),
+		writes:  make(chan *pendingWrite),
 		turns:   newTurns(),
 		census:  newCensus(),
-		order:   newCommitOrder(),
+		order:   newConnectionOrder(),
 		loading: make(chan struct{}, maxLoading),
-		behind:  make(chan struct{}, 1),
 		groups:  map[string]*group{},
 	}
 	c.life, c.end = context.WithCancel(context.Background())
@@ -126,7 +122,6 @@ func New(cfg Config) *Coordinator {
 // Run serves until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
 	c.running.Go(func() { c.carry(c.life) })
-	c.running.Go(func() { c.advanceMark(c.life) })
 	c.running.Go(func() { c.patrol(c.life) })
 	c.running.Go(func() { c.adoptOrphans(c.life) })
 	c.running.Go(func() { c.keepCensus(c.life) })
@@ -157,11 +152,15 @@ func (c *Coordinator) Find(ctx context.Context, names ...string) ([]route.Broker
 // for as long as that one is alive. A broker reads the list of the living afresh
 // before it takes a group, so two cannot keep taking it from each other.
 func place(routes *route.Table, name string, head groupstore.Head) route.Broker {
-	owner := slices.IndexFunc(routes.Brokers, func(b route.Broker) bool { return b.ID == head.Owner.Broker })
+	candidates := routes.Brokers
+	if head.Seeks.Running {
+		candidates = routes.WithDrained(candidates, SeekLimit) // a drain lets the run finish
+	}
+	owner := slices.IndexFunc(candidates, func(b route.Broker) bool { return b.ID == head.Owner.Broker })
 	if owner < 0 || head.Owner == (groupstore.Owner{}) {
 		return routes.Coordinator(name)
 	}
-	return routes.Brokers[owner]
+	return candidates[owner]
 }
 
 func (c *Coordinator) mine(name string, head groupstore.Head) bool {

@@ -38,7 +38,7 @@ func TestCommitsOfTwentyThousandPartitionsTakeLittleOfTheCatalog(t *testing.T) {
 						for i := range offsets {
 							offsets[i].At += 1 + rand.Int64N(150)
 						}
-						if _, err := b.Commit(w.Context(), name, b.Mark(), who, offsets); err != nil {
+						if _, err := b.Commit(w.Context(), name, b.connect(), who, offsets); err != nil {
 							w.Error(err)
 						}
 						time.Sleep(time.Until(next))
@@ -84,13 +84,13 @@ func TestManyGroupsShareTransactions(t *testing.T) {
 			wg.Wait()
 		}
 		each(func(name string) error {
-			_, err := b.Commit(w.Context(), name, b.Mark(), outside, []Offset{{Partition: t0}})
+			_, err := b.Commit(w.Context(), name, b.connect(), outside, []Offset{{Partition: t0}})
 			return err
 		})
 		if txns := value(b.metrics.txns); txns > 20 {
 			w.Errorf("1,000 groups took %.0f transactions", txns)
 		}
-		each(func(name string) error { return b.Delete(w.Context(), name, b.Mark()) })
+		each(func(name string) error { return b.Delete(w.Context(), name, b.connect()) })
 		if w.held() > 0 {
 			w.Errorf("%d bytes are left", w.held())
 		}
@@ -104,7 +104,7 @@ func TestIdleGroupsWriteNothingAndLeaveMemory(t *testing.T) {
 		member := w.form(b, "listening", 1)[0]
 		keys := value(b.metrics.keys)
 		for range 500 {
-			if time.Sleep(3 * time.Second); b.Heartbeat(w.Context(), "listening", b.Mark(), member) != nil {
+			if time.Sleep(3 * time.Second); b.Heartbeat(w.Context(), "listening", member) != nil {
 				w.Fatal("the member was put out")
 			}
 		}

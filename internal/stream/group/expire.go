@@ -50,7 +50,7 @@ func (c *Coordinator) patrol(ctx context.Context) {
 }
 
 // adoptOrphans visits the groups soon after a broker has gone, until ctx ends. A client that
-// comes back late as a new member, as KafkaJS does, then waits no whole session for its old self.
+// comes back late as a new member then waits no whole session for its old self.
 func (c *Coordinator) adoptOrphans(ctx context.Context) {
 	var known []route.Broker
 	var due <-chan time.Time

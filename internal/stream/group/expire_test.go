@@ -16,7 +16,7 @@ func TestOffsetsExpireOnlyAfterAWholePeriodWithoutMembersOrCommits(t *testing.T)
 		w.commit(b, member, 5)
 		for range 2 * time.Hour / (30 * time.Second) {
 			time.Sleep(30 * time.Second)
-			w.persist(func() error { return b.Heartbeat(w.Context(), "g", b.Mark(), member) })
+			w.persist(func() error { return b.Heartbeat(w.Context(), "g", member) })
 		}
 		time.Sleep(time.Hour) // the member's session ends 45 s into this
 		w.expect(b, 5)
@@ -79,7 +79,7 @@ func TestAMemberThatIsGoneLosesItsSeatThoughCoordinatorsKeepChanging(t *testing.
 	const session, between = 45 * time.Second, 30 * time.Second
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
-		must(b.Beat(w.Context(), "g", b.Mark(), membership.HeartbeatRequest{Caller: membership.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
+		must(b.Beat(w.Context(), "g", b.connect(), membership.HeartbeatRequest{Caller: membership.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
 		seats := func() (n int) {
 			w.persist(func() error {
 				described, err := b.Describe(w.Context(), "g")

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
 	"github.com/tarnhq/tarn/internal/state/membership"
@@ -41,7 +40,6 @@ type call struct {
 	// stale, if set, says whether run needs newer topics than these.
 	stale     func(*topic.Set) bool
 	heartbeat bool
-	readOnly  bool // run changes nothing
 
 	ctx   context.Context
 	done  chan error
@@ -68,17 +66,9 @@ type group struct {
 	due       time.Time  // the roster's next timeout, or zero
 	waiting   map[membership.Ticket]*call
 	tickets   membership.Ticket
-	inherited int32 // the generation in which the group was read; later ones began here
 
-	homes         homes
-	lastCommitter uint64 // the connection of the last commit by a member; what follows on it is in order
-
-	// These are for lasting.go.
-	milestone      catalog.Revision // no earlier than the last commit that was not routine
-	newMilestone   bool             // the current batch has such a commit
-	lastSeek       time.Time        // when a KafkaJS member last made one
-	hasStepped     bool             // a routine commit has raised an offset since the last such commit
-	ledFromOutside bool             // the last commit was from outside, and the group has been in memory since
+	durability durability
+	seeks      seekRun
 
 	user       string       // whom the group is charged to
 	allowed    int64        // its last weight, and the growth that has been admitted since
@@ -99,14 +89,19 @@ func (g *group) run(ctx context.Context) {
 		for more := true; more; more = len(batch) > 0 {
 			batch = g.serve(ctx, batch)
 		}
-		if idle = false; g.Ledger == nil {
+		idle = false
+		if g.Ledger == nil {
 			continue
 		}
 		timeout := keepFor
 		if !g.due.IsZero() {
-			if timeout = time.Until(g.due); timeout <= 0 {
-				continue
-			}
+			timeout = time.Until(g.due)
+		}
+		if !g.seeks.due.IsZero() {
+			timeout = min(timeout, time.Until(g.seeks.due))
+		}
+		if timeout <= 0 {
+			continue
 		}
 		select {
 		case <-g.wake:
@@ -121,13 +116,8 @@ func (g *group) run(ctx context.Context) {
 // the calls that come after a deletion, which need the group read anew.
 func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	began := time.Now()
-	justRead := g.Ledger == nil
 	if err := g.prepare(ctx, batch); err != nil {
 		g.forget(batch, err)
-		return nil
-	}
-	if justRead && g.leavesForRewind(batch) {
-		g.answerWithoutClaim(batch)
 		return nil
 	}
 	g.Claim(g.c.self)
@@ -141,11 +131,13 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 	for rest = batch; len(rest) > 0 && !g.deleting; rest = rest[1:] {
 		if k := rest[0]; k.ctx.Err() == nil {
 			if err := k.run(g, now); err != errLater {
-				answered, answers = append(answered, k), append(answers, err)
+				answered = append(answered, k)
+				answers = append(answers, err)
 			}
 		}
 	}
 	g.due = g.Roster.Tick(now)
+	g.expireSeeks(now)
 	replies := g.Roster.Replies()
 
 	needed := began // how recent the state must be that the answers rest on
@@ -157,12 +149,9 @@ func (g *group) serve(ctx context.Context, batch []*call) (rest []*call) {
 		g.forget(answered, err)
 		return rest
 	}
-	if g.newMilestone {
-		g.milestone = g.Revision()
-		g.newMilestone = false
-	}
+	g.durability.noteStored(g.Revision())
 	for i, k := range answered {
-		k.milestone = g.milestone
+		k.milestone = g.durability.milestone
 		k.done <- answers[i]
 	}
 	for _, reply := range replies {
@@ -193,7 +182,7 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 			return err
 		}
 	}
-	if !g.c.mine(g.name, g.Head) && !g.staysForRewind() {
+	if !g.c.mine(g.name, g.Head) {
 		return kerr.NotCoordinator
 	}
 	// A ledger may name topics that this broker has not heard of, and it would
@@ -205,18 +194,6 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 	}
 	g.topics = cfg.Topics.Current()
 	return nil
-}
-
-// answerWithoutClaim answers calls that only read, and lets the group go. It must have
-// been read since they came, so that it has all that was confirmed before them.
-func (g *group) answerWithoutClaim(batch []*call) {
-	now := time.Now()
-	for _, k := range batch {
-		if k.ctx.Err() == nil {
-			k.done <- k.run(g, now)
-		}
-	}
-	g.forget(nil, nil)
 }
 
 func (g *group) load(ctx context.Context) error {
@@ -238,17 +215,13 @@ func (g *group) load(ctx context.Context) error {
 	}
 	g.c.metrics.loads.Inc()
 	l.Roster.Resume(time.Now())
-	g.Ledger, g.confirmed = l, began
-	g.inherited = l.Roster.Generation
-	g.homes = inheritHomes(l)
-	g.milestone = l.Revision() // any write so far may have been one
-	g.newMilestone = false
-	g.hasStepped = false
-	g.lastSeek = time.Time{}
-	g.ledFromOutside = false
+	g.Ledger = l
+	g.confirmed = began
+	g.durability = newDurability(l.Revision())
+	g.seeks = seekRun{}
 	g.allowed = l.Bytes()
 	g.user = cmp.Or(l.Head.Charge.User, g.c.census.userOf(g.name))
-	return g.c.cfg.Router.Sync(ctx)
+	return g.c.cfg.Router.Sync(ctx) // after the group: see checkFresh
 }
 
 // store writes what has changed. If nothing has, and check is set, it asks the
@@ -262,11 +235,8 @@ func (g *group) store(ctx context.Context, check bool) (wrote bool, err error) {
 	if err := g.weigh(); err != nil {
 		return false, err
 	}
-	// What has been read must be kept true, even if this broker has yet to hear of the level.
-	if g.c.cfg.Cluster.Level() >= level.Homebound || g.Head.Homebound != 0 {
-		g.Head.Homebound = g.homes.homebound()
-	}
-	if wrote, err = g.Save(g.topics, g.c.nowMs(), send); !wrote && check {
+	wrote, err = g.Save(g.topics, g.c.nowMs(), send)
+	if !wrote && check {
 		err = g.Check(send)
 	}
 	if wrote || check {
@@ -302,5 +272,8 @@ func (g *group) forget(batch []*call, cause error) {
 		gone := cause == nil && (g.deleting || !g.Exists())
 		g.c.census.unload(g.name, !gone)
 	}
-	g.Ledger, g.topics, g.due, g.deleting = nil, nil, time.Time{}, false
+	g.Ledger = nil
+	g.topics = nil
+	g.due = time.Time{}
+	g.deleting = false
 }

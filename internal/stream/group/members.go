@@ -28,12 +28,9 @@ func (c *Coordinator) Join(ctx context.Context, name string, join membership.Joi
 }
 
 // Sync waits for the leader's assignment.
-func (c *Coordinator) Sync(ctx context.Context, name string, mark Mark, sync membership.Sync) membership.Reply {
+func (c *Coordinator) Sync(ctx context.Context, name string, sync membership.Sync) membership.Reply {
 	growth := func(r *membership.Roster) membership.Growth { return r.SyncGrowth(sync) }
 	return c.await(ctx, name, growth, func(g *group, now time.Time, t membership.Ticket) {
-		if sync.Generation > g.inherited && g.Roster.Has(sync.Caller) {
-			g.homes.enter(sync.Caller, mark)
-		}
 		g.Roster.Sync(now, t, sync)
 	})
 }
@@ -60,51 +57,40 @@ func (c *Coordinator) await(ctx context.Context, name string, growth func(*membe
 }
 
 // Heartbeat keeps a member's session alive.
-//
-// A Brittle member that has reconnected is given a new generation, so that it never comes to a
-// commit that has to be refused for its age. See homes.
-func (c *Coordinator) Heartbeat(ctx context.Context, name string, mark Mark, who membership.Caller) error {
+func (c *Coordinator) Heartbeat(ctx context.Context, name string, who membership.Caller) error {
 	if name == "" {
 		return kerr.InvalidGroupID
 	}
 	return c.do(ctx, name, &call{heartbeat: true, run: func(g *group, now time.Time) error {
-		if err := g.Roster.Heartbeat(now, who); err != nil {
-			return err
-		}
-		away := g.homes.noteHeartbeat(who, mark)
-		if away && mark.brittle && mark.proof != proven && g.Roster.Renew(now) {
-			return kerr.RebalanceInProgress
-		}
-		return nil
+		return g.Roster.Heartbeat(now, who)
 	}})
 }
 
-// Beat is the one request of a member of an incremental group. It sets beat.FreshID and beat.Level.
+// Beat is the one request of a member of an incremental group. It sets beat.FreshID.
 //
 // A beat that was held back can say that the member holds nothing, when it has taken partitions
 // since. So once a member has been heard over one connection, it is not heard over older ones.
-func (c *Coordinator) Beat(ctx context.Context, name string, mark Mark, beat membership.HeartbeatRequest) (membership.HeartbeatResponse, error) {
+func (c *Coordinator) Beat(ctx context.Context, name string, conn Connection, beat membership.HeartbeatRequest) (membership.HeartbeatResponse, error) {
 	if name == "" {
 		return membership.HeartbeatResponse{}, kerr.InvalidRequest
 	}
 	beat.FreshID = uuid.NewString()
-	beat.Level = c.cfg.Cluster.Level()
 	k := call{heartbeat: true}
 	if beat.Subscribes() {
 		k.stale = always // its topics may be brand new
 	}
 	return ask(ctx, c, name, k, func(g *group, now time.Time) (membership.HeartbeatResponse, error) {
-		if beat.MemberID != "" && mark.connection < c.order.last(beatsOf(name, beat.MemberID)) {
-			return membership.HeartbeatResponse{}, ErrOldConnection
+		if err := g.checkOrder(conn, stream{name, beat.MemberID, heartbeats}); err != nil {
+			return membership.HeartbeatResponse{}, err
 		}
 		if err := g.makeRoomForMembers(limit.ClientOf(ctx), g.Roster.BeatGrowth(beat)); err != nil {
 			return membership.HeartbeatResponse{}, errors.Join(kerr.GroupMaxSizeReached, err)
 		}
-		pulse, err := g.Roster.Beat(now, g.topics, beat)
+		response, err := g.Roster.Beat(now, g.topics, beat)
 		if err == nil {
-			c.order.note(beatsOf(name, pulse.MemberID), mark.connection)
+			c.order.note(stream{name, response.MemberID, heartbeats}, conn)
 		}
-		return pulse, err
+		return response, err
 	})
 }
 

@@ -22,13 +22,13 @@ func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 		other := w.brokers[1-first.self.Broker]
 		members := w.form(first, "g", 3)
 		w.commit(first, members[0], 5)
-		if err := other.Heartbeat(w.Context(), "g", other.Mark(), members[0]); err != kerr.NotCoordinator {
+		if err := other.Heartbeat(w.Context(), "g", members[0]); err != kerr.NotCoordinator {
 			w.Fatalf("the other broker said %v", err)
 		}
 
 		first.link.CutOff(true)
 		for _, m := range members {
-			w.persist(func() error { return other.Heartbeat(w.Context(), "g", other.Mark(), m) })
+			w.persist(func() error { return other.Heartbeat(w.Context(), "g", m) })
 		}
 		w.expect(other, 5)
 		w.commit(other, members[1], 6)
@@ -36,7 +36,7 @@ func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 		// The group stays where it is, and the first broker soon says so.
 		first.link.CutOff(false)
 		time.Sleep(trustFor)
-		if first.Heartbeat(w.Context(), "g", first.Mark(), members[0]) == nil || w.coordinator(first, "g") != other {
+		if first.Heartbeat(w.Context(), "g", members[0]) == nil || w.coordinator(first, "g") != other {
 			w.Fatal("the first broker still acts as coordinator")
 		}
 	})
@@ -113,7 +113,7 @@ func TestBrokerWithStaleRoutesDoesNotTakeAGroupFromALiveOne(t *testing.T) {
 			name += "g"
 		}
 		member := w.form(young, name, 1)[0]
-		if err := old.Heartbeat(w.Context(), name, old.Mark(), member); err != kerr.NotCoordinator {
+		if err := old.Heartbeat(w.Context(), name, member); err != kerr.NotCoordinator {
 			w.Fatalf("the broker that has not heard of the coordinator said %v", err)
 		}
 	})
@@ -124,12 +124,12 @@ func TestOnlyAGroupWithoutMembersCanBeDeleted(t *testing.T) {
 		b := w.start(sighted)
 		members := w.form(b, "g", 1)
 		w.commit(b, members[0], 5)
-		if err := b.Delete(w.Context(), "g", b.Mark()); err != kerr.NonEmptyGroup {
+		if err := b.Delete(w.Context(), "g", b.connect()); err != kerr.NonEmptyGroup {
 			w.Fatalf("got %v", err)
 		}
 		must(b.Leave(w.Context(), "g", members))
 		for _, want := range []error{nil, kerr.GroupIDNotFound} {
-			if err := b.Delete(w.Context(), "g", b.Mark()); err != want {
+			if err := b.Delete(w.Context(), "g", b.connect()); err != want {
 				w.Fatalf("got %v, want %v", err, want)
 			}
 		}
@@ -150,7 +150,7 @@ func TestBeatThatWasHeldBackGivesAwayNoPartition(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w *world) {
 				b := w.start(sighted)
-				old, fresh := b.Mark(), b.Mark()
+				old, fresh := b.connect(), b.connect()
 				beatOn := func(last membership.HeartbeatResponse, owned membership.Partitions) membership.HeartbeatResponse {
 					time.Sleep(2 * time.Second)
 					who := membership.Caller{MemberID: last.MemberID, Generation: last.Epoch}

@@ -39,110 +39,93 @@ type Offset struct {
 // always is the call.stale of a request whose answer hangs on which topics exist.
 func always(*topic.Set) bool { return true }
 
+// A Commit is a request to store offsets.
+type Commit struct {
+	membership.Caller
+	Offsets    []Offset
+	Connection Connection
+	Arrived    time.Time
+
+	// SeeksOneByOne says that the client commits each seek by itself, and gives up at the first failure.
+	SeeksOneByOne bool
+	// Positioning says that it has joined or sought, and has not asked for its offsets since.
+	Positioning bool
+}
+
+func (commit *Commit) fromOutside() bool { return commit.Generation < 0 }
+
 // BeginCommit stores offsets, and returns an outcome for each. Tell the client of no success before Confirm has returned.
-func (c *Coordinator) BeginCommit(ctx context.Context, name string, mark Mark, who membership.Caller, offsets []Offset) ([]error, Receipt, error) {
+func (c *Coordinator) BeginCommit(ctx context.Context, name string, commit Commit) ([]error, Receipt, error) {
 	unknown := func(topics *topic.Set) bool {
-		return slices.ContainsFunc(offsets, func(o Offset) bool {
+		return slices.ContainsFunc(commit.Offsets, func(o Offset) bool {
 			_, ok := o.resolve(topics)
 			return !ok
 		})
 	}
-	errs := make([]error, len(offsets))
+	var errs []error
+	var seek bool
 	k := &call{stale: unknown, run: func(g *group, now time.Time) error {
-		if !g.Exists() && who.Generation >= 0 {
-			if who.KnowsNoEpochs {
-				return kerr.IllegalGeneration
-			}
-			return kerr.GroupIDNotFound
-		}
-		commit := g.commitBy(who, mark, offsets)
-		if err := g.admitCommit(now, mark, who, offsets, commit); err != nil {
+		if err := g.admitCommit(now, &commit); err != nil {
 			return err
 		}
-		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), offsets); err != nil {
+		if err := g.makeRoomForOffsets(limit.ClientOf(ctx), commit.Offsets); err != nil {
 			return errors.Join(kerr.InvalidCommitOffsetSize, err)
 		}
-		if g.isMilestone(mark, commit, offsets) {
-			g.newMilestone = true
-			g.hasStepped = false
-			if mark.hasty && !commit.fromOutside {
-				g.lastSeek = now
-			}
-		} else if g.raisesAny(offsets) {
-			g.hasStepped = true
-		}
-		g.ledFromOutside = commit.fromOutside
-		g.noteChange(mark, commit)
-		g.homes.noteCommit(who, mark)
-		for i, o := range offsets {
-			if p, ok := o.resolve(g.topics); !ok {
-				errs[i] = kerr.UnknownTopicOrPartition
-			} else if g.Offsets.Set(p, o.Offset) != nil {
-				errs[i] = kerr.OffsetMetadataTooLarge
-			}
-		}
-		c.metrics.offsets.Add(float64(len(offsets)))
+		errs, seek = g.applyCommit(now, &commit)
 		return nil
 	}}
 	if err := c.do(ctx, name, k); err != nil {
 		return nil, Receipt{}, err
 	}
-	c.publish(name, offsets, errs)
-	return errs, newReceipt(name, k.milestone, mark, who), nil
+	c.publish(name, commit.Offsets, errs)
+	return errs, Receipt{Seek: seek, group: name, milestone: k.milestone, deadline: commit.deadline()}, nil
 }
 
 // admitCommit checks a commit's age, and then its sender.
-func (g *group) admitCommit(now time.Time, mark Mark, who membership.Caller, offsets []Offset, commit change) error {
-	if g.homes.dates(who, mark) {
-		mark.proof = proven
+func (g *group) admitCommit(now time.Time, commit *Commit) error {
+	var ageErr error
+	switch {
+	case commit.fromOutside():
+		ageErr = g.checkFresh(commit.Connection)
+	case g.Exists():
+		ageErr = g.checkOrder(commit.Connection, stream{g.name, commit.MemberID, commits})
+	case commit.KnowsNoEpochs:
+		return kerr.IllegalGeneration
+	default:
+		return kerr.GroupIDNotFound
 	}
-	// Even a higher offset may be the older one, so it too needs a new generation.
-	if mark.hasty && !commit.fromOutside && (mark.proof == repeated || mark.proof == likely) {
-		mark.proof = repeated
-		commit.stepsBack = true
+	if ageErr != nil {
+		return ageErr
 	}
-	ageErr := g.admit(mark, commit)
-	senderErr := g.mayCommit(now, who, offsets)
-	if ageErr != ErrCannotGoBack {
-		return cmp.Or(ageErr, senderErr)
-	}
-	// A member can do better than ask again: no old request names a generation that has yet to begin.
-	if senderErr == nil && !commit.fromOutside && g.Roster.Renew(now) {
-		return kerr.RebalanceInProgress
-	}
-	return cmp.Or(senderErr, ageErr)
+	return g.mayCommit(now, commit.Caller, commit.Offsets)
 }
 
-func (g *group) commitBy(who membership.Caller, mark Mark, offsets []Offset) change {
-	var known, raised, lowered []Partition
-	for _, o := range offsets {
+// applyCommit sets the offsets in memory. It returns an outcome for each, and whether the commit is a seek.
+func (g *group) applyCommit(now time.Time, commit *Commit) (errs []error, seek bool) {
+	if !commit.fromOutside() {
+		g.c.order.note(stream{g.name, commit.MemberID, commits}, commit.Connection)
+	}
+	g.c.metrics.offsets.Add(float64(len(commit.Offsets)))
+	errs = make([]error, len(commit.Offsets))
+	for i, o := range commit.Offsets {
 		p, ok := o.resolve(g.topics)
 		if !ok {
+			errs[i] = kerr.UnknownTopicOrPartition
 			continue
 		}
-		known = append(known, o.Partition)
-		switch stored, has := g.Offsets.Get(p); {
-		case !has || o.At > stored.At:
-			raised = append(raised, o.Partition)
-		case o.At < stored.At:
-			lowered = append(lowered, o.Partition)
+		m := moveOf(g.Offsets, p, o.At)
+		if g.Offsets.Set(p, o.Offset) != nil {
+			errs[i] = kerr.OffsetMetadataTooLarge
+			continue
 		}
-	}
-	commit := changeByMember(g.name, who.MemberID)
-	if who.Generation < 0 {
-		commit = changeFromOutside(g.name, known)
-	}
-	commit.stepsBack = len(lowered) > 0
-	commit.homeGrown = who.Generation > g.inherited || g.homes.datesInherited(who, mark)
-	if commit.fromOutside && mark.proof != proven {
-		// A connection may lower what it has raised itself: if it is old, the later commit is undone already.
-		// That does not hold for what a member has committed since.
-		if mark.connection >= g.c.order.last(anyMemberOf(g.name)) {
-			commit.stepsBack = !g.c.order.allChangedOver(mark.connection, raisesOf(g.name, lowered))
+		if commit.fromOutside() {
+			g.noteOutsidersMove(p, m, commit.Connection)
+			continue
 		}
-		commit.changes = append(commit.changes, raisesOf(g.name, raised)...)
+		seek = g.noteSeek(now, commit, p, m)
+		g.noteMembersMove(p, m, seek)
 	}
-	return commit
+	return errs, seek
 }
 
 func (g *group) makeRoomForOffsets(client limit.Client, offsets []Offset) error {
@@ -178,7 +161,7 @@ func (g *group) mayCommit(now time.Time, who membership.Caller, offsets []Offset
 // Fetch returns an offset for each partition: -1 where none is committed. It
 // sees every commit that was acknowledged before it was called.
 func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Partition) ([]Offset, error) {
-	return ask(ctx, c, name, call{stale: always, readOnly: true}, func(g *group, _ time.Time) ([]Offset, error) {
+	return ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) ([]Offset, error) {
 		offsets := make([]Offset, len(partitions))
 		for i, p := range partitions {
 			// "None" would send the consumer to the start or the end.
@@ -198,7 +181,7 @@ func (c *Coordinator) Fetch(ctx context.Context, name string, partitions []Parti
 
 // FetchAll is Fetch for all partitions that have an offset, in order.
 func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, error) {
-	offsets, err := ask(ctx, c, name, call{stale: always, readOnly: true}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
+	offsets, err := ask(ctx, c, name, call{stale: always}, func(g *group, _ time.Time) (offsets []Offset, _ error) {
 		for p, offset := range g.Offsets.All() {
 			if t := g.topics.ByID(p.Topic); t != nil {
 				offsets = append(offsets, Offset{Partition{t.Name, p.Index}, offset})
@@ -212,7 +195,7 @@ func (c *Coordinator) FetchAll(ctx context.Context, name string) ([]Offset, erro
 
 // DeleteOffsets forgets the offsets of partitions that no member reads, and
 // returns an outcome for each.
-func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, mark Mark, partitions []Partition) ([]error, error) {
+func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, conn Connection, partitions []Partition) ([]error, error) {
 	if name == "" {
 		return nil, kerr.InvalidGroupID
 	}
@@ -220,16 +203,13 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, name string, mark Mark,
 		if !g.Exists() {
 			return nil, kerr.GroupIDNotFound
 		}
-		deletion := changeFromOutside(name, slices.DeleteFunc(slices.Clone(partitions), func(p Partition) bool {
-			_, known := p.resolve(g.topics)
-			return !known
-		}))
-		deletion.stepsBack = true
-		subscribed, err := g.Roster.Subscribed(g.topics)
-		if err = cmp.Or(g.admit(mark, deletion), err); err != nil {
+		if err := g.checkFresh(conn); err != nil {
 			return nil, err
 		}
-		g.noteChange(mark, deletion)
+		subscribed, err := g.Roster.Subscribed(g.topics)
+		if err != nil {
+			return nil, err
+		}
 		errs := make([]error, len(partitions))
 		for i, p := range partitions {
 			if id, ok := p.resolve(g.topics); !ok {

@@ -1,78 +1,98 @@
 package group
 
 import (
-	"cmp"
+	"fmt"
 	"hash/maphash"
 	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 )
 
-// orderKeys is how many subjects a commitOrder surely remembers. It keeps at most twice as many.
+// ErrOldConnection refuses a request whose client may have given up on it, and gone on over another
+// connection. Close the connection after answering: more such requests may be queued behind this one.
+var ErrOldConnection = fmt.Errorf("the connection is older than a change that this one could undo: %w", kerr.NotCoordinator)
+
+// A Connection is the one that a request came over.
+type Connection struct {
+	number uint64 // counts up in the order of acceptance
+	opened time.Time
+}
+
+// Accept returns the Connection for one that was opened at that time, and is being accepted now.
+func (c *Coordinator) Accept(opened time.Time) Connection {
+	return Connection{number: c.connections.Add(1), opened: opened}
+}
+
+// checkFresh refuses a request that may have waited through an absence of this broker.
+//
+// Compare-and-swap alone does not stop this:
+//
+//  1. A client sends offset 5 to broker A, which is paused before it acts.
+//  2. The client gives up and commits 9 through B, in the same generation.
+//  3. B dies. A resumes, reads the group afresh, and only then takes up the request.
+//
+// A broker reads the routing after it reads a group. So either it knows here that it has been
+// away, or its copy of the group is from before B's write, and its own write fails.
+func (g *group) checkFresh(conn Connection) error {
+	if g.c.cfg.Router.AwaySince(conn.opened) {
+		g.c.metrics.oldConnections.Inc()
+		return ErrOldConnection
+	}
+	return nil
+}
+
+// checkOrder refuses a member's request if the member has made one of its kind over a newer connection.
+func (g *group) checkOrder(conn Connection, s stream) error {
+	if conn.number < g.c.order.last(s) {
+		g.c.metrics.oldConnections.Inc()
+		return ErrOldConnection
+	}
+	return g.checkFresh(conn)
+}
+
+// A stream is one member's requests of one kind. A client may keep a connection for each kind.
+type stream struct {
+	group, member string
+	kind          streamKind
+}
+
+type streamKind int
+
+const (
+	commits streamKind = iota
+	heartbeats
+)
+
+// orderKeys is how many streams a connectionOrder surely remembers. It keeps at most twice as many.
 const orderKeys = 256 << 10
 
-// A commitOrder keeps a request that the network held back from undoing a later one at the
-// same coordinator. A client that gives up on a request gives up on its connection too,
-// and goes on over a newer one. So once a subject has been changed over some connection,
-// older connections may not change it.
+// A connectionOrder remembers the newest connection of each stream. A member that gives up on a
+// request gives up on its connection too, so whatever comes over an older one was held back.
+// Clients outside a group have no id, and as in Kafka their requests apply in the order of arrival.
 //
 // It outlives the groups in memory, which are dropped after every failure. It need not be
 // stored, because no connection outlives its broker.
-type commitOrder struct {
+type connectionOrder struct {
 	seed maphash.Seed
 
 	mu            sync.Mutex
-	recent, older map[uint64]uint64 // the newest connection, by the hash of the subject
-	forgotten     uint64            // the newest connection of the subjects that were dropped
+	recent, older map[uint64]uint64 // the newest connection, by the hash of the stream
+	forgotten     uint64            // the newest connection of the streams that were dropped
 }
 
-// A subject is what the changes of one client have in common, as far as a broker can tell.
-// A member has its id. Clients outside any generation have none, so for them it is the partition.
-type subject struct {
-	group     string
-	kind      subjectKind
-	member    string
-	partition Partition
+func newConnectionOrder() *connectionOrder {
+	return &connectionOrder{seed: maphash.MakeSeed(), recent: map[uint64]uint64{}}
 }
 
-type subjectKind int
-
-const (
-	ofMember    subjectKind = iota
-	ofAnyMember             // its connection is the first that is younger than any member's commit
-	ofBeats                 // of a member of an incremental group
-	ofPartition             // changed from outside
-	ofRaise                 // of a partition, from outside and without proof
-	ofAnyOffset             // some partition was changed from outside
-	ofDeletion              // the whole group was deleted
-)
-
-func newCommitOrder() *commitOrder {
-	return &commitOrder{seed: maphash.MakeSeed(), recent: map[uint64]uint64{}}
-}
-
-// last returns the newest connection over which any of the subjects was changed, or zero.
-func (o *commitOrder) last(subjects []subject) (connection uint64) {
+// last returns the number of the stream's newest connection, or zero.
+func (o *connectionOrder) last(s stream) uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, s := range subjects {
-		connection = max(connection, o.find(maphash.Comparable(o.seed, s)))
-	}
-	return connection
+	return o.find(maphash.Comparable(o.seed, s))
 }
 
-// allChangedOver reports whether each of the subjects is remembered as last changed over the connection.
-func (o *commitOrder) allChangedOver(connection uint64, subjects []subject) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, s := range subjects {
-		key := maphash.Comparable(o.seed, s)
-		if cmp.Or(o.recent[key], o.older[key]) != connection {
-			return false
-		}
-	}
-	return true
-}
-
-func (o *commitOrder) find(key uint64) (connection uint64) {
+func (o *connectionOrder) find(key uint64) uint64 {
 	if last, known := o.recent[key]; known {
 		return last
 	}
@@ -82,79 +102,24 @@ func (o *commitOrder) find(key uint64) (connection uint64) {
 	return o.forgotten
 }
 
-// note records a change to the subjects.
-func (o *commitOrder) note(subjects []subject, connection uint64) {
+// note records that a request of the stream has been carried out.
+func (o *connectionOrder) note(s stream, conn Connection) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, s := range subjects {
-		key := maphash.Comparable(o.seed, s)
-		last := o.find(key)
-		if len(o.recent) >= orderKeys {
-			o.forgetOlder()
-		}
-		o.recent[key] = max(last, connection)
-		delete(o.older, key)
+	key := maphash.Comparable(o.seed, s)
+	last := o.find(key)
+	if len(o.recent) >= orderKeys {
+		o.forgetOlder()
 	}
+	o.recent[key] = max(last, conn.number)
+	delete(o.older, key)
 }
 
 // forgetOlder makes room. Forgetting costs some clients a reconnect, and lets no old connection through.
-func (o *commitOrder) forgetOlder() {
+func (o *connectionOrder) forgetOlder() {
 	for _, last := range o.older {
 		o.forgotten = max(o.forgotten, last)
 	}
-	o.older, o.recent = o.recent, map[uint64]uint64{}
-}
-
-// A change is a request to commit or delete offsets, as the fences see it.
-type change struct {
-	follows   []subject // whose later changes it must not undo
-	changes   []subject
-	stepsBack bool // it lowers or deletes an offset
-	// fromOutside says that it names no generation.
-	fromOutside bool
-	// homeGrown says that it names a generation that began at this coordinator, or that an inherited home dates it.
-	// So it was sent after all that others wrote, however old its connection is.
-	homeGrown bool
-}
-
-func changeByMember(group, member string) change {
-	own := []subject{{group: group, kind: ofMember, member: member}}
-	return change{follows: own, changes: own}
-}
-
-func beatsOf(group, member string) []subject {
-	return []subject{{group: group, kind: ofBeats, member: member}}
-}
-
-func anyMemberOf(group string) []subject { return []subject{{group: group, kind: ofAnyMember}} }
-
-func changeFromOutside(group string, partitions []Partition) change {
-	c := change{
-		follows:     []subject{{group: group, kind: ofDeletion}},
-		changes:     []subject{{group: group, kind: ofAnyOffset}},
-		fromOutside: true,
-	}
-	for _, p := range partitions {
-		s := subject{group: group, kind: ofPartition, partition: p}
-		c.follows = append(c.follows, s)
-		c.changes = append(c.changes, s)
-	}
-	return c
-}
-
-func raisesOf(group string, partitions []Partition) (raises []subject) {
-	for _, p := range partitions {
-		raises = append(raises, subject{group: group, kind: ofRaise, partition: p})
-	}
-	return raises
-}
-
-func deletionOf(group string) change {
-	deletion := subject{group: group, kind: ofDeletion}
-	return change{
-		follows:     []subject{deletion, {group: group, kind: ofAnyOffset}},
-		changes:     []subject{deletion},
-		stepsBack:   true,
-		fromOutside: true,
-	}
+	o.older = o.recent
+	o.recent = map[uint64]uint64{}
 }

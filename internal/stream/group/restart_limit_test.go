@@ -21,7 +21,7 @@ func TestABrokerThatHasJustStartedAdmitsNoGroupBeyondTheLimit(t *testing.T) {
 		time.Sleep(time.Minute) // for the first broker's groups to move
 
 		offsets := []Offset{{t0, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", 4096)}}}
-		if _, err := next.Commit(w.as("eve"), "more", next.Mark(), outside, offsets); err == nil {
+		if _, err := next.Commit(w.as("eve"), "more", next.connect(), outside, offsets); err == nil {
 			t.Error("a user at the limit got another group")
 		} else if !errors.Is(err, limit.ErrExceeded) {
 			t.Fatal(err)
@@ -68,7 +68,7 @@ func TestABrokerThatHasJustStartedLetsNoGroupGrowBeyondTheLimit(t *testing.T) {
 		for partition := range int32(4) {
 			offsets = append(offsets, Offset{Partition{"t", partition}, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", 4096)}})
 		}
-		if _, err := next.Commit(w.as("eve"), "a0", next.Mark(), outside, offsets); !errors.Is(err, limit.ErrExceeded) {
+		if _, err := next.Commit(w.as("eve"), "a0", next.connect(), outside, offsets); !errors.Is(err, limit.ErrExceeded) {
 			t.Errorf("a user at the limit made a group four times as large, and got %v", err)
 		}
 	})
@@ -93,7 +93,7 @@ func TestABrokerThatHasJustStartedLetsNoGroupGrowBeyondTheReserve(t *testing.T) 
 			offsets = append(offsets, Offset{Partition{"wide", partition}, groupstore.Offset{At: 1, Metadata: strings.Repeat("m", modestMetadataBytes)}})
 		}
 		widen := func(b *broker, name string) error {
-			_, err := b.Commit(w.as("eve"), name, b.Mark(), outside, offsets)
+			_, err := b.Commit(w.as("eve"), name, b.connect(), outside, offsets)
 			return err
 		}
 		first := w.limited()

@@ -23,22 +23,22 @@ const (
 	maxTxnBytes    = catalog.MaxBytes * 3 / 4
 )
 
-// A parcel is one group's write on its way to the catalog.
-type parcel struct {
+// A pendingWrite is one group's write on its way to the catalog.
+type pendingWrite struct {
 	groupstore.Write
 	done     chan struct{}
 	revision catalog.Revision
 	err      error
 }
 
-// Parcels are carried in order of arrival. So one client may have only turnBytes of them
+// Writes are carried in order of arrival. So one client may have only turnBytes of them
 // waiting, or its thousand groups would be a thousand places ahead of everybody else's.
 const (
-	turnBytes      = 512 << 10
-	minParcelBytes = 1 << 10
+	turnBytes     = 512 << 10
+	minWriteBytes = 1 << 10
 )
 
-// turns bound the parcels of each client. Clients share them by a hash, so that there are only so many.
+// turns bound the writes of each client. Clients share them by a hash, so that there are only so many.
 type turns struct {
 	seed  maphash.Seed
 	bytes [256]*semaphore.Weighted
@@ -63,15 +63,15 @@ func (t *turns) of(client limit.Client) *semaphore.Weighted {
 func (c *Coordinator) send(ctx context.Context, client limit.Client, w groupstore.Write) (catalog.Revision, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	turn, weight := c.turns.of(client), int64(min(max(w.Bytes, minParcelBytes), turnBytes))
+	turn, weight := c.turns.of(client), int64(min(max(w.Bytes, minWriteBytes), turnBytes))
 	if err := turn.Acquire(ctx, weight); err != nil {
 		return 0, err
 	}
 	defer turn.Release(weight)
 
-	p := &parcel{Write: w, done: make(chan struct{})}
+	p := &pendingWrite{Write: w, done: make(chan struct{})}
 	select {
-	case c.parcels <- p:
+	case c.writes <- p:
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
@@ -79,23 +79,23 @@ func (c *Coordinator) send(ctx context.Context, client limit.Client, w groupstor
 	return p.revision, p.err
 }
 
-// carry commits parcels until ctx ends.
+// carry commits writes until ctx ends.
 func (c *Coordinator) carry(ctx context.Context) {
-	var next *parcel // taken, but not yet in a transaction
+	var next *pendingWrite // taken, but not yet in a transaction
 	for {
 		if next == nil {
 			select {
-			case next = <-c.parcels:
+			case next = <-c.writes:
 			case <-ctx.Done():
 				return
 			}
 		}
-		var load []*parcel
+		var load []*pendingWrite
 		bytes, deletes := 0, false
 		for next != nil && len(load) < maxTxnWrites && bytes+next.Bytes <= maxTxnBytes && !(deletes && next.Deletes()) {
 			load, bytes, deletes = append(load, next), bytes+next.Bytes, deletes || next.Deletes()
 			select {
-			case next = <-c.parcels:
+			case next = <-c.writes:
 			default:
 				next = nil
 			}
@@ -106,7 +106,7 @@ func (c *Coordinator) carry(ctx context.Context) {
 	}
 }
 
-func (c *Coordinator) commit(ctx context.Context, load []*parcel) {
+func (c *Coordinator) commit(ctx context.Context, load []*pendingWrite) {
 	var txn catalog.Txn
 	for _, p := range load {
 		txn.Parts = append(txn.Parts, p.Part)

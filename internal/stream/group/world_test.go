@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/limit"
@@ -36,8 +35,6 @@ type world struct {
 	limits  *limit.Guard // of the next broker
 
 	transcript Transcript // likewise
-
-	dress func(*membership.Member) // if set, it changes the members of form and enter
 }
 
 type broker struct {
@@ -55,9 +52,24 @@ const (
 	blind         // as deaf, and it believes that it is the only broker
 )
 
-type alone struct{ *route.Router }
+// alone is the Router of a blind broker. It knows of an absence only when a test tells it.
+type alone struct {
+	*route.Router
+	back *atomic.Pointer[time.Time]
+}
 
 func (alone) Sync(context.Context) error { return nil }
+
+func (a alone) AwaySince(moment time.Time) bool {
+	back := a.back.Load()
+	return back != nil && back.After(moment)
+}
+
+// wake tells a blind broker that it has been away until now.
+func (b *broker) wake() {
+	time.Sleep(time.Millisecond)
+	b.cfg.Router.(alone).back.Store(new(time.Now()))
+}
 
 var (
 	outside = membership.Caller{Generation: -1}
@@ -71,12 +83,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func simulate(t *testing.T, test func(*world)) { simulateAt(t, level.Newest, test) }
-
-func simulateAt(t *testing.T, l level.Level, test func(*world)) {
+func simulate(t *testing.T, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, catalog: catalog.NewMemory(), store: objstore.NewMemory(), clock: time.Now}
-		w.topics = must(topic.Open(t.Context(), w.catalog, must(cluster.JoinAt(t.Context(), w.catalog, w.store, l)), slog.Default()))
+		w.topics = must(topic.Open(t.Context(), w.catalog, must(cluster.Join(t.Context(), w.catalog, w.store)), slog.Default()))
 		must(w.topics.Create(t.Context(), topic.Spec{Name: "t", Partitions: 4}))
 		test(w)
 	})
@@ -91,7 +101,7 @@ func (w *world) start(sight sight) *broker {
 	topics := must(topic.Open(ctx, link, c, log))
 	routing := route.Config{Catalog: link, Cluster: c, Topics: topics, Self: route.Broker{ID: int32(id)}, Logger: log}
 	router := route.New(routing)
-	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
+	cfg := Config{Catalog: link, Cluster: c, Topics: topics, Router: alone{router, new(atomic.Pointer[time.Time])}, Limits: w.limits, Retention: time.Hour, Now: w.clock, Logger: log}
 	cfg.Transcript = w.transcript
 
 	var running sync.WaitGroup
@@ -122,11 +132,11 @@ func (w *world) coordinator(b *broker, name string) *broker {
 
 // try commits one offset for t0, over a new connection.
 func (w *world) try(b *broker, who membership.Caller, at int64) error {
-	return w.tryOver(b, b.Mark(), who, at)
+	return w.tryOver(b, b.connect(), who, at)
 }
 
-func (w *world) tryOver(b *broker, mark Mark, who membership.Caller, at int64) error {
-	each, err := b.Commit(w.Context(), "g", mark, who, []Offset{{t0, groupstore.Offset{At: at}}})
+func (w *world) tryOver(b *broker, conn Connection, who membership.Caller, at int64) error {
+	each, err := b.Commit(w.Context(), "g", conn, who, []Offset{{t0, groupstore.Offset{At: at}}})
 	if err != nil {
 		return err
 	}
@@ -134,8 +144,15 @@ func (w *world) tryOver(b *broker, mark Mark, who membership.Caller, at int64) e
 }
 
 // Commit does all that a connection does for a commit.
-func (b *broker) Commit(ctx context.Context, name string, mark Mark, who membership.Caller, offsets []Offset) ([]error, error) {
-	each, receipt, err := b.BeginCommit(ctx, name, mark, who, offsets)
+func (b *broker) Commit(ctx context.Context, name string, conn Connection, who membership.Caller, offsets []Offset) ([]error, error) {
+	return b.carryOut(ctx, name, Commit{Caller: who, Offsets: offsets, Connection: conn, Arrived: time.Now()})
+}
+
+// connect returns a connection that is opened now.
+func (b *broker) connect() Connection { return b.Accept(time.Now()) }
+
+func (b *broker) carryOut(ctx context.Context, name string, commit Commit) ([]error, error) {
+	each, receipt, err := b.BeginCommit(ctx, name, commit)
 	if err != nil {
 		return nil, err
 	}
@@ -178,13 +195,6 @@ func joinAs(id string) membership.Join {
 	}}
 }
 
-func (w *world) dressed(j membership.Join) membership.Join {
-	if w.dress != nil {
-		w.dress(&j.Member)
-	}
-	return j
-}
-
 // form makes a stable group of n members.
 func (w *world) form(b *broker, name string, n int) []membership.Caller {
 	members := make([]membership.Caller, n)
@@ -192,9 +202,9 @@ func (w *world) form(b *broker, name string, n int) []membership.Caller {
 	var failure atomic.Value
 	for i := range members {
 		wg.Go(func() {
-			joined := b.Join(w.Context(), name, w.dressed(joinAs("")))
+			joined := b.Join(w.Context(), name, joinAs(""))
 			members[i] = membership.Caller{MemberID: joined.MemberID, Generation: joined.Generation}
-			if synced := b.Sync(w.Context(), name, b.Mark(), membership.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
+			if synced := b.Sync(w.Context(), name, membership.Sync{Caller: members[i]}); joined.Err != nil || synced.Err != nil {
 				failure.Store(fmt.Sprint(joined.Err, synced.Err))
 			}
 		})

@@ -58,41 +58,6 @@ func (v Viewpoint) Lapsed(id lane.ID, since time.Time) bool {
 	return r.news.Load().lapsed.After(since) && r.Current().InZone(v.zone).Lane(id).ID == r.cfg.Self.ID
 }
 
-// AwaySince reports whether this broker has been out of the routing since a moment, by the latest news.
-func (v Viewpoint) AwaySince(moment time.Time) bool { return v.router.news.Load().lapsed.After(moment) }
-
-// longestHoldUp is how long after a cut-off TCP may deliver what was sent in it. Its tries are up to two minutes apart.
-const longestHoldUp = 130 * time.Second
-
-// AwayAloneSince is AwaySince for an absence through which some other broker stayed. When
-// it is the catalog that stalls, all are away, and none can do anything behind another's back.
-// An absence counts only for as long as a request that it held up may still come.
-func (v Viewpoint) AwayAloneSince(moment time.Time) bool {
-	latest := v.router.news.Load()
-	if !latest.lapsed.After(moment) || time.Since(latest.lapsed) > longestHoldUp {
-		return false
-	}
-	for b, revision := range latest.beforeLapse {
-		if latest.announced[b] == revision {
-			return true
-		}
-	}
-	return false
-}
-
-// noteLapse compares n with the news before it. An announcement is written again only
-// if it was gone, so a new revision tells of an absence that no news showed.
-func (n *news) noteLapse(before *news, self Broker) {
-	n.lapsed, n.beforeLapse = before.lapsed, before.beforeLapse
-	n.wasListed = before.wasListed || n.announced[self] != 0
-	if before.wasListed && n.announced[self] != before.announced[self] {
-		n.lapsed = time.Now()
-		if before.announced[self] != 0 {
-			n.beforeLapse = before.announced
-		}
-	}
-}
-
 // Departures returns when each lane that was lately routed to this broker left it.
 func (v Viewpoint) Departures() Departures {
 	t := v.router.Current()

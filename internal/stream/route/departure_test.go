@@ -144,29 +144,3 @@ func TestALaneThatIsNewerThanABrokerHasNotLeftIt(t *testing.T) {
 		}
 	})
 }
-
-func TestAnAbsenceCountsForAsLongAsTCPMayHoldARequestUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cfg := bigTopics(t)
-		r, from := New(cfg), time.Now()
-		announce := func(b Broker) {
-			t.Helper()
-			time.Sleep(time.Second)
-			put := catalog.Put(brokerKey(b.ID), brokerFormat.Marshal(announcement{Broker: b}))
-			if err := errors.Join(r.commit(t.Context(), nil, put), r.Sync(t.Context())); err != nil {
-				t.Fatal(err)
-			}
-		}
-		announce(cfg.Self)
-		announce(Broker{ID: cfg.Self.ID + 1})
-		announce(cfg.Self)
-		time.Sleep(2 * time.Minute)
-		if !r.From(anyZone).AwayAloneSince(from) {
-			t.Error("it is forgotten before TCP's next try")
-		}
-		time.Sleep(time.Minute)
-		if r.From(anyZone).AwayAloneSince(from) {
-			t.Error("it is never forgotten")
-		}
-	})
-}

@@ -93,7 +93,8 @@ type Router struct {
 	view    atomic.Pointer[view]
 	news    atomic.Pointer[news]
 
-	knocks knocks
+	knocks      knocks
+	wakefulness atomic.Pointer[wakefulness] // nil unless Run runs
 
 	observing sync.Mutex // held for observe, and for what it is made from
 	items     []catalog.Item
@@ -137,7 +138,10 @@ type news struct {
 	wasListed bool             // the catalog has had this broker's announcement
 	// beforeLapse is announced as it was when this broker was last listed before lapsed.
 	beforeLapse map[Broker]catalog.Revision
-	old         chan struct{} // closed when there is newer
+	// away is the last value of lapsed through which another broker stayed.
+	away, awayBeforeLapse time.Time
+	seniority             seniority
+	old                   chan struct{} // closed when there is newer
 }
 
 // New returns a Router.
@@ -166,6 +170,7 @@ func (r *Router) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.mirror.Run(ctx) })
+	wg.Go(func() { r.watchForPauses(ctx) })
 	if r.cfg.Traffic != nil {
 		wg.Go(func() { r.report(ctx) })
 		wg.Go(func() { r.plan(ctx) })
@@ -250,8 +255,9 @@ func (r *Router) observe(items []catalog.Item) {
 			r.cfg.Logger.Warn("ignoring a part of the routing", "key", item.Key, "error", err)
 		}
 	}
-	latest.noteLapse(r.news.Load(), r.cfg.Self)
+	latest.noteLapse(r.news.Load(), r.cfg.Self, r.stopping())
 	next.applyShares(r.shareOf)
+	latest.seniority = r.news.Load().seniority.next(r.cfg.Self, next.members, latest.announced, time.Now())
 	next.noteDrains(old, latest, r.drained)
 	slices.SortFunc(next.members, func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	if next.planned = old.planned; next.planRevision != old.planRevision {

@@ -11,10 +11,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/topic"
-	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -90,34 +89,101 @@ func TestAChangeIsNotDroppedAfterAllBrokersWereAway(t *testing.T) {
 // awaitRouting keeps a busy machine from passing for a stalled catalog, which is no reason to refuse a batch.
 func awaitRouting(cfg *Config) { cfg.RoutingPatience = patience }
 
+// The broker hears of the new topic before it hears that it has been away.
 func TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		alone, madeAgain bool
-		want             int16
-	}{
-		"the broker was away":  {true, true, kerr.NotLeaderForPartition.Code},
-		"the topic is the old": {true, false, 0},
-		"all were away":        {false, true, 0},
-	} {
+	for name, anotherStayed := range map[string]bool{"the broker was away": true, "all were away": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, awaitRouting)
-			if test.alone {
+			if anotherStayed {
 				f.announce(route.Broker{ID: 8})
 			}
 			lapse := f.beListed()
-			created := f.cfg.Topics.Current().ByName("t").CreatedMs
-			f.await("the topic is older than a connection", func() bool { return time.Now().UnixMilli() > created })
 			held := f.dial()
 			ask[*kmsg.MetadataResponse](held, metadataFor(12, "t"))
 			lapse()
-			if test.madeAgain {
-				ask[*kmsg.DeleteTopicsResponse](f.dial(), &kmsg.DeleteTopicsRequest{Version: 5, TopicNames: []string{"t"}})
-				must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+			expect(t, "the deletion", f.others.Delete(t.Context(), f.topic.ID), nil)
+			newer := must(f.others.Create(t.Context(), topic.Spec{Name: "t", Partitions: 1}))
+			expect(t, "reading the topics", f.cfg.Topics.Sync(t.Context()), nil)
+
+			held.send(f.produce(batchOf("x")))
+			if !anotherStayed {
+				expect(t, "the error", produced(held.receive())[0].ErrorCode, 0)
+				return
 			}
-			reply := ask[*kmsg.ProduceResponse](held, f.produce(batchOf("x")))
-			expect(t, "the error", reply.Topics[0].Partitions[0].ErrorCode, test.want)
+			held.expectClosed()
+			f.log.locked(func() {
+				_, end := f.log.partition(newer, 0)
+				expect(t, "the new topic's events", end, 0)
+			})
+		})
+	}
+}
+
+func TestAfterAnAbsenceEveryOlderConnectionIsClosedOnceWhatItHasBegunIsAnswered(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.announce(route.Broker{ID: 8})
+	lapse := f.beListed()
+	idle, busy := f.dialWith("librdkafka", "2.16.1"), f.dialAs("an-application")
+	f.log.pause()
+	busy.send(f.produce(batchOf("begun")))
+	f.await("it is submitted", func() bool { return f.log.holding() == 1 })
+
+	lapse()
+	expect(t, "reading the routing", f.cfg.Router.Sync(t.Context()), nil)
+	busy.send(f.produce(batchOf("not begun")))
+	idle.expectClosed()
+	f.log.resume()
+	expect(t, "the error of the first batch", produced(busy.receive())[0].ErrorCode, 0)
+	busy.expectClosed()
+	f.log.locked(func() {
+		_, end := f.log.partition(f.topic, 0)
+		expect(t, "the events", end, 1)
+	})
+}
+
+// sentAfter returns how early the Writer is told that a client's batch may have been sent.
+func (f *fixture) sentAfter(c *client) (told time.Time) {
+	f.log.pause()
+	defer f.log.resume()
+	c.send(f.produce(batchOf("x")))
+	f.await("it is submitted", func() bool { return f.log.holding() == 1 })
+	f.log.locked(func() { told = f.log.held[0].SentAfter })
+	return told
+}
+
+func TestTheWriterIsToldHowEarlyAProduceMayHaveBeenSent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.dial()
+	ask[*kmsg.MetadataResponse](c, metadataFor(12, "t"))
+	sent := time.Now()
+	told := f.sentAfter(c)
+	expect(t, "the moment is given, and precedes the sending", !told.IsZero() && !told.After(sent), true)
+}
+
+// Its three retries are 100 ms apart, so the first after a known lapse must not be refused for it.
+func TestASaramaWithItsOwnClientIDIsNotRefusedForHavingWaited(t *testing.T) {
+	t.Parallel()
+	for name, anotherStayed := range map[string]bool{"over a new connection": true, "over the old one, after all were away": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			if anotherStayed {
+				f.announce(route.Broker{ID: 8})
+			}
+			lapse := f.beListed()
+			c := f.dialAs("an-application")
+			ask[*kmsg.MetadataResponse](c, metadataFor(12, "t"))
+			lapse()
+			expect(t, "reading the routing", f.cfg.Router.Sync(t.Context()), nil)
+			if anotherStayed {
+				c.expectClosed()
+				c = f.dialAs("an-application")
+			}
+			expect(t, "a lapse since it was sent", f.cfg.Router.LastLapse().After(f.sentAfter(c)), false)
 		})
 	}
 }
@@ -125,8 +191,11 @@ func TestAProduceThatMayHaveWaitedThroughAnAbsenceStaysOutOfANewerTopic(t *testi
 func TestAChangeStopsBetweenTwoTopicsAfterAnAbsence(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
+	f.announce(route.Broker{ID: 8})
 	lapse := f.beListed()
-	ctx := withWatch(t.Context(), newAbsenceWatch(f.cfg.Router.From(""), time.Now(), time.Now()))
+	veto := &staleVeto{router: f.cfg.Router, opened: time.Now()}
+	ctx := cluster.WithVeto(t.Context(), veto.check)
+	expect(t, "the first look", veto.check(ctx), nil)
 	lapse()
 	anyone := &caller{rights: must(access.OpenSession().Rights())}
 	resp := f.deleteTopics(ctx, anyone, &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}})
@@ -142,26 +211,6 @@ func deletionOfT() *kmsg.DeleteTopicsRequest {
 func (f *fixture) remake() {
 	expect(f, "the deletion's error", ask[*kmsg.DeleteTopicsResponse](f.dial(), deletionOfT()).Topics[0].ErrorCode, 0)
 	must(f.others.Create(f.Context(), topic.Spec{Name: "t", Partitions: 1}))
-}
-
-// The broker was never away, so only the topic's past tells that the request may be old.
-func TestJavasChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
-	t.Parallel()
-	for _, change := range []kmsg.Request{
-		deletionOfT(),
-		&kmsg.DeleteTopicsRequest{Version: 6, Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: new("t")}}},
-		&kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: "t"}}},
-		&kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}},
-		&kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}},
-	} {
-		f := newFixture(t)
-		held := f.dialWith("apache-kafka-java", "4.4.0")
-		f.remake()
-		held.send(change)
-		held.expectClosed()
-		expect(t, "the new topic is there", f.hasTopic("t"), true)
-		expect(t, "the error over a new connection", ask[*kmsg.DeleteTopicsResponse](f.dial(), deletionOfT()).Topics[0].ErrorCode, 0)
-	}
 }
 
 func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
@@ -185,7 +234,7 @@ func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
 // These would fail the call if they lost the connection, and so would franz-go's Broker.Request.
 func TestAnIdleClientThatDoesNotAskAgainMayChangeATopicThatWasMadeAgain(t *testing.T) {
 	t.Parallel()
-	for _, software := range []string{"librdkafka", "sarama", "kafka-python", "kgo", ""} {
+	for _, software := range []string{"apache-kafka-java", "librdkafka", "sarama", "kafka-python", "kgo", ""} {
 		f := newFixture(t)
 		idle := f.dial()
 		if software != "" {
@@ -228,23 +277,6 @@ func TestAChangeThatAProxyHeldBackWithItsConnectionSparesANewerTopic(t *testing.
 		verdict = errors.New("the new topic is deleted")
 	}
 	knownbug.Shows(t, verdict)
-}
-
-func TestAProduceMayBeOlderThanItsTopicHoweverLongAgoThatWasMade(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, awaitRouting)
-	f.announce(route.Broker{ID: 8})
-	f.beListed()()
-	c := &conn{server: f.Server, working: within(t.Context()), backlog: backlog{cleared: time.Now().Add(-time.Hour)}}
-	defer c.working.end()
-	made := *f.topic
-	made.CreatedMs = time.Now().Add(-2 * maxRequestDelay).UnixMilli()
-	r := &request{who: &caller{}, produce: &produceCall{acks: -1}}
-	r.produce.SentAfter = c.backlog.sentAfter(time.Now())
-	r.produce.Batches = []ingest.Batch{{Topic: &made, Batch: record.Batch{Producer: record.NoProducer}}}
-
-	c.refuseForOlderTopics(r)
-	expect(t, "the batch's error", r.produce.Batches[0].Err, error(errOlderThanTopic))
 }
 
 // The broker was never away, so the request looks like any that comes after a silence.

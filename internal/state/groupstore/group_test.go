@@ -131,30 +131,22 @@ func TestStalledCreationCannotReviveADeletedGroup(t *testing.T) {
 	}
 }
 
-func TestGraveThatAnotherNameHasTakenStillFences(t *testing.T) {
+func TestTombstoneThatAnotherNameHasTakenStillFences(t *testing.T) {
 	f := newFixture(t)
 	name, other := f.read().name, "x"
-	for n := 0; graveKey(other) != graveKey(name); n++ {
+	for n := 0; tombstoneKey(other) != tombstoneKey(name); n++ {
 		other = fmt.Sprint("x", n)
 	}
-	live := func(name string, owner Owner) (written catalog.Revision) {
-		l := must(Read(t.Context(), f.cat, name))
-		l.Claim(owner)
+	stalled := f.read()
+	for _, deleted := range []string{name, other} {
+		l := must(Read(t.Context(), f.cat, deleted))
 		f.set(l, 0, 9, "")
 		must(l.Save(f.topics.Current(), 1, f.send))
-		return must(l.revision, l.Delete(f.send))
+		must(0, l.Delete(f.send))
 	}
-	me := Owner{1, "me"}
-	mine := must(Read(t.Context(), f.cat, other))
-	mine.Claim(me)
-	f.set(mine, 0, 9, "")
-	must(mine.Save(f.topics.Current(), 1, f.send))
-	written := live(name, Owner{2, "you"})
-	must(0, mine.Delete(f.send))
-
-	l := f.read()
-	if l.Claim(me); l.Head.Since < written {
-		t.Errorf("it believes that nobody else wrote after %d, but somebody did at %d", l.Head.Since, written)
+	f.set(stalled, 0, 5, "")
+	if _, err := stalled.Save(f.topics.Current(), 1, f.send); !errors.Is(err, catalog.ErrConflict) {
+		t.Fatalf("got %v", err)
 	}
 }
 
@@ -203,11 +195,13 @@ func sampleRecord() record {
 }
 
 func TestGoldenFilesStillRead(t *testing.T) {
-	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, membership.Summary{Phase: membership.Stable, ProtocolType: "consumer"}, 1_700_000_000_000, Charge{}, 0}
+	head := Head{Owner{2, "PROCESS"}, 40, 3, 5, membership.Summary{Phase: membership.Stable, ProtocolType: "consumer"}, 1_700_000_000_000, Charge{}, 0, Seeks{}}
 	golden.Equal(t, "head.v1", headFormat.Marshal(head))
 	head.Homebound = 7
 	golden.Equal(t, "head-homebound.v1", headFormat.Marshal(head))
-	golden.Equal(t, "grave.v1", graveFormat.Marshal(grave{Name: "g", Owner: head.Owner, Since: head.Since}))
+	seeking := Head{Owner: head.Owner, Next: 5, Seeks: Seeks{Running: true, Rewinding: topic.ID{1}}}
+	golden.Equal(t, "head-seeks.v1", headFormat.Marshal(seeking))
+	golden.Equal(t, "grave.v1", tombstoneFormat.Marshal(tombstone{Name: "g", Owner: head.Owner, Since: head.Since}))
 	// Compressed bytes may differ between versions of the library, so compare the meaning.
 	packed, last, err := openChunk(golden.File(t, "chunk.v1", sealChunk(sampleRecord().pack(), true)))
 	if err != nil || !last || !reflect.DeepEqual(must(unpack(packed)), sampleRecord()) {

@@ -52,7 +52,7 @@ func TestOnlyAMembersStepForwardIsConfirmedWithoutTheBucket(t *testing.T) {
 		b := w.start(sighted)
 		member := w.form(b, "g", 1)[0]
 		stall()
-		w.expectOutcome(w.try(b, member, 5), ErrNotLasting)
+		w.expectOutcome(w.try(b, member, 5), ErrNotDurable)
 		w.expect(b, 5)
 		resume()
 		w.expectOutcome(w.try(b, member, 5), nil)
@@ -60,10 +60,10 @@ func TestOnlyAMembersStepForwardIsConfirmedWithoutTheBucket(t *testing.T) {
 		stall()
 		w.expectOutcome(w.try(b, member, 100), nil)
 		w.expectOutcome(w.try(b, member, 100), nil)
-		w.expectOutcome(w.try(b, member, 20), ErrNotLasting)
+		w.expectOutcome(w.try(b, member, 20), ErrNotDurable)
 		// The bucket may have 100, so neither a retry nor a step from there is safe.
-		w.expectOutcome(w.try(b, member, 20), ErrNotLasting)
-		w.expectOutcome(w.try(b, member, 21), ErrNotLasting)
+		w.expectOutcome(w.try(b, member, 20), ErrNotDurable)
+		w.expectOutcome(w.try(b, member, 21), ErrNotDurable)
 
 		time.AfterFunc(time.Second, resume)
 		w.expectOutcome(w.try(b, member, 22), nil)
@@ -77,12 +77,11 @@ func TestTheNextCoordinatorConfirmsNothingBeforeTheBucketHasARewind(t *testing.T
 		member := w.form(a, "g", 1)[0]
 		w.commit(a, member, 100)
 		stall()
-		w.expectOutcome(w.try(a, member, 20), ErrNotLasting)
+		w.expectOutcome(w.try(a, member, 20), ErrNotDurable)
 		a.kill()
 		b := w.start(sighted)
 		w.expect(b, 20)
-		time.Sleep(time.Second) // for its mark to move
-		w.expectOutcome(w.try(b, member, 21), ErrNotLasting)
+		w.expectOutcome(w.try(b, member, 21), ErrNotDurable)
 
 		stall() // having caught up
 		w.expectOutcome(w.try(b, member, 22), nil)
@@ -93,22 +92,22 @@ func TestAResetForwardWaitsForTheBucketButAConsumerOutsideTheGroupDoesNot(t *tes
 	simulate(t, func(w *world) {
 		stall, _ := w.record()
 		b := w.start(sighted)
-		consumer := b.Mark()
+		consumer := b.connect()
 		w.expectOutcome(w.tryOver(b, consumer, outside, 5), nil)
 		stall()
 		w.expectOutcome(w.tryOver(b, consumer, outside, 6), nil)
 
-		admin := b.Mark().Brittle()
-		w.expectOutcome(w.tryOver(b, admin, outside, 50), ErrNotLasting)
+		admin := b.connect()
+		w.expectOutcome(w.tryOver(b, admin, outside, 50), ErrNotDurable)
 		stall()
 		// A retry, over a new connection, need only wait for the first try.
-		admin = b.Mark().Brittle()
+		admin = b.connect()
 		w.expectOutcome(w.tryOver(b, admin, outside, 50), nil)
 
 		member := w.form(b, "g", 1)[0]
 		w.commit(b, member, 60)
 		must(b.Leave(w.Context(), "g", []membership.Caller{member}))
-		w.expectOutcome(w.tryOver(b, admin, outside, 90), ErrNotLasting)
+		w.expectOutcome(w.tryOver(b, admin, outside, 90), ErrNotDurable)
 	})
 }
 
@@ -121,7 +120,7 @@ func TestNoRewindIsConfirmedWhileTheBucketLacksAValueOfItsGroup(t *testing.T) {
 		w.commit(b, member, 100)
 		for _, item := range must(w.catalog.Read(w.Context(), catalog.Latest, groupstore.Keys)).Ranges[0] {
 			owed.Store(&item.Key)
-			w.expectOutcome(w.try(b, member, 20), ErrNotLasting)
+			w.expectOutcome(w.try(b, member, 20), ErrNotDurable)
 		}
 		neighbours := groupstore.LogKeys.Start + "g2/0"
 		owed.Store(&neighbours)
@@ -138,9 +137,11 @@ func TestTheWaitsOfQueuedCommitsDoNotAddUp(t *testing.T) {
 		stall()
 		arrived := time.Now()
 		for at := range int64(10) {
-			w.expectOutcome(w.tryOver(b, b.Mark().ArrivedAt(arrived), member, at), ErrNotLasting)
+			commit := Commit{Caller: member, Offsets: offsetIn(0, at), Connection: b.connect(), Arrived: arrived}
+			_, err := b.carryOut(w.Context(), "g", commit)
+			w.expectOutcome(err, ErrNotDurable)
 		}
-		if took := time.Since(arrived); took > MemberPatience+time.Second {
+		if took := time.Since(arrived); took > MemberTimeout+time.Second {
 			w.Errorf("they took %v", took)
 		}
 	})
@@ -151,11 +152,11 @@ func seekWhileTheBucketIsAway(t *testing.T, away time.Duration) (outcome error) 
 	simulate(t, func(w *world) {
 		stall, resume := w.record()
 		b := w.start(sighted)
-		member, connection := w.form(b, "g", 1)[0], b.Mark().Hasty()
+		member, connection := w.form(b, "g", 1)[0], b.connect()
 		w.expectOutcome(w.tryOver(b, connection, member, 5), nil)
 		stall()
 		defer time.AfterFunc(away, resume).Stop()
-		outcome = w.tryOver(b, connection, member, 1)
+		outcome = w.seek(b, connection, member, 0, 1)
 	})
 	return outcome
 }
@@ -176,14 +177,34 @@ func TestAResetToWhereTheGroupIsWaitsForTheBucketToHaveThat(t *testing.T) {
 	simulate(t, func(w *world) {
 		stall, _ := w.record()
 		b := w.start(sighted)
-		consumer := b.Mark()
+		consumer := b.connect()
 		w.expectOutcome(w.tryOver(b, consumer, outside, 10), nil)
 		stall()
 		w.expectOutcome(w.tryOver(b, consumer, outside, 100), nil)
 		w.expectOutcome(w.tryOver(b, consumer, outside, 100), nil)
 
-		w.expectOutcome(w.tryOver(b, b.Mark().Brittle(), outside, 100), ErrNotLasting)
+		w.expectOutcome(w.tryOver(b, b.connect(), outside, 100), ErrNotDurable)
 		stall() // having caught up
-		w.expectOutcome(w.tryOver(b, b.Mark().Brittle(), outside, 100), nil)
+		w.expectOutcome(w.tryOver(b, b.connect(), outside, 100), nil)
+	})
+}
+
+func TestAMembersFirstCommitsInATopicShareOneWait(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		b := w.start(sighted)
+		member, conn := w.form(b, "g", 1)[0], b.connect()
+		w.expectOutcome(w.tryOver(b, conn, member, 5), nil)
+		stall()
+		bucket := w.copyOfGroups()
+		must(b.Commit(w.Context(), "g", conn, member, offsetIn(1, 7)))
+		w.expectRestored(bucket, "5 start start start")
+
+		// The bucket may have seen the group without members by now.
+		must(b.Leave(w.Context(), "g", []membership.Caller{member}))
+		w.expectRestored(w.copyOfGroups(), "5 7 none none")
+		member = w.form(b, "g", 1)[0]
+		_, err := b.Commit(w.Context(), "g", conn, member, offsetIn(2, 7))
+		w.expectOutcome(err, ErrNotDurable)
 	})
 }

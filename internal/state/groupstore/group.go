@@ -17,6 +17,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/membership"
+	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -47,19 +48,24 @@ type Owner struct {
 // list and expire groups without reading their logs.
 type Head struct {
 	Owner Owner `json:"Owner"`
-	// Since is the revision of the last write by any owner before this one,
-	// in this life of the group or an earlier. It may be later than that write.
+	// Only older releases set Since and Homebound, and nothing depends on them.
 	Since catalog.Revision `json:"Since"`
 	// The log is chunks [First, Next). Others are left from unfinished writes.
 	First uint64 `json:"First"`
 	Next  uint64 `json:"Next"`
 
-	Summary  membership.Summary `json:"Summary"`
-	ActiveMs int64              `json:"ActiveMs"`        // when it was last written
-	Charge   Charge             `json:"Charge,omitzero"` // from level.Owners
-	// Homebound is a generation in which every member has committed only over the connection
-	// by which it entered, or zero. From level.Homebound.
-	Homebound int32 `json:"Homebound,omitzero"`
+	Summary   membership.Summary `json:"Summary"`
+	ActiveMs  int64              `json:"ActiveMs"` // when it was last written
+	Charge    Charge             `json:"Charge,omitzero"`
+	Homebound int32              `json:"Homebound,omitzero"`
+	Seeks     Seeks              `json:"Seeks,omitzero"`
+}
+
+// Seeks says that a member is moving the group by one commit for each partition.
+type Seeks struct {
+	Running bool `json:"Running"`
+	// Rewinding, unless it is zero, is a topic in which rewinds are confirmed that the bucket may lack.
+	Rewinding topic.ID `json:"Rewinding,omitzero"`
 }
 
 func headKey(name string) string { return headPrefix + url.PathEscape(name) }
@@ -116,7 +122,8 @@ type Ledger struct {
 
 	name              string
 	revision          catalog.Revision // of the head
-	grave             grave            // if there is no head
+	tombstone         catalog.Revision // of its tombstone, if there is no head
+	seeksChanged      bool             // Head.Seeks has yet to be stored
 	claimed           bool             // Head.Owner has yet to be stored
 	snapshot, changes weight           // the log's first record, and all after it
 }
@@ -125,7 +132,7 @@ type weight struct{ chunks, bytes int }
 
 // Read loads a group. One that does not exist is empty.
 func Read(ctx context.Context, cat catalog.Reader, name string) (*Ledger, error) {
-	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(headKey(name)), catalog.Key(graveKey(name)), logKeys(name))
+	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(headKey(name)), catalog.Key(tombstoneKey(name)), logKeys(name))
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +143,8 @@ func Read(ctx context.Context, cat catalog.Reader, name string) (*Ledger, error)
 			err = l.replay(view.Ranges[2])
 		}
 	} else {
-		l.grave, err = openGrave(view.First(1))
+		l.tombstone = view.First(1).Revision
+		err = checkTombstone(view.First(1))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("group %q: %w", name, err)
@@ -202,8 +210,12 @@ func (l *Ledger) Claim(owner Owner) {
 	if l.Head.Owner == owner {
 		return
 	}
-	l.Head.Owner, l.Head.Since, l.claimed = owner, l.revision, true
-	if !l.Exists() {
-		l.Head.Since = l.grave.since(l.name, owner)
-	}
+	l.Head.Owner = owner
+	l.claimed = true
+}
+
+// SetSeeks changes the head's Seeks with the next Save.
+func (l *Ledger) SetSeeks(seeks Seeks) {
+	l.seeksChanged = l.seeksChanged || seeks != l.Head.Seeks
+	l.Head.Seeks = seeks
 }

@@ -1,0 +1,172 @@
+package kafka
+
+// Not carrying out a request that its client has given up on. See journal/stale-requests.md.
+//
+// There is one rule, for all clients and requests. A broker that has been away (route.Router.AwaySince)
+// reads no more from the connections that were open by then, answers what it has begun, and closes them.
+// To a client that is a restart.
+//
+// An absence can also begin after a request was read, or be known only later. So each kind of write
+// looks again, at a routing that is no older than the state that it compares: a change here, a commit
+// in package group, and a batch without a sequence number in package ingest.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
+)
+
+const (
+	// shortestAbsence is less than a silent broker takes to drop out of the routing.
+	shortestAbsence = time.Second
+	// staleSweepPeriod is how soon an idle connection is closed after an absence. Many
+	// admin clients reconnect by themselves then, but fail a call that meets the close.
+	staleSweepPeriod = 250 * time.Millisecond
+)
+
+var errStale = refusal{kerr.RequestTimedOut, "this broker has been away since the request was sent, so the change was not made; send it again"}
+
+// openedAt returns when the kernel took a connection that has had no reply yet.
+// A paused broker's kernel goes on taking them, and they only look new.
+func openedAt(socket net.Conn) time.Time {
+	now := time.Now()
+	if tcp := tcpOf(socket); tcp != nil {
+		path, _ := readPathInfo(tcp)
+		return now.Add(-path.age)
+	}
+	return now
+}
+
+// stale reports whether the broker has been away since the connection was opened, by the latest news.
+func (c *conn) stale() bool { return c.server.cfg.Router.AwaySince(c.opened) }
+
+// closeGently stops reading, and closes the connection once all that was read is answered.
+// Batches among that are being stored, and unanswered they would be sent again.
+func (c *conn) closeGently(reason drop) {
+	if c.reading.Err() == nil {
+		c.report(reason)
+	}
+	c.reading.end()
+	c.drain()
+}
+
+// refuseStale returns an error if the reading goroutine must not take another request.
+func (c *conn) refuseStale() error {
+	if !c.stale() {
+		return nil
+	}
+	c.closeGently(dropStale)
+	return dropStale
+}
+
+// closeStaleConns closes the connections that an absence has made stale, until ctx ends.
+func (s *Server) closeStaleConns(ctx context.Context) {
+	ticker := time.NewTicker(staleSweepPeriod)
+	defer ticker.Stop()
+	swept := time.Now()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		now := time.Now()
+		if s.cfg.Router.AwaySince(swept) {
+			for _, c := range s.open.all() {
+				if c.stale() {
+					c.closeGently(dropStale)
+				}
+			}
+		}
+		swept = now
+	}
+}
+
+// dateBatches applies the rule to a Produce whose topics have been found.
+//
+// It does not wait to hear whether the broker has been away, or every batch would. But a broker that
+// was cut off may hear of a new topic first, and an old batch must stay out of a newer topic of its name.
+// So the routing is read once for each topic that is newer than the connection.
+func (c *conn) dateBatches(p *ingest.Request) error {
+	router := c.server.cfg.Router
+	newestMs := c.newestTopicMs
+	for i := range p.Batches {
+		if t := p.Batches[i].Topic; t != nil {
+			newestMs = max(newestMs, t.CreatedMs)
+		}
+	}
+	if newestMs > c.newestTopicMs {
+		c.newestTopicMs = newestMs
+		ctx, cancel := context.WithTimeout(c.working, cmp.Or(c.server.cfg.RoutingPatience, time.Second))
+		defer cancel()
+		_ = router.Sync(ctx) // a catalog that stalls is no reason to refuse
+	}
+
+	// A lapse that is known by now has either made the connection stale, or held nothing up.
+	p.SentAfter = c.opened
+	if lapse := router.LastLapse(); lapse.After(c.opened) {
+		p.SentAfter = lapse
+	}
+	return c.refuseStale()
+}
+
+// changing is decoded for a request that changes topics, users, ACLs or quotas.
+//
+// A stale one is not answered. A client that still wants the change then
+// sends it over a new connection, which no error would make most of them do.
+func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
+	var none Req
+	handle = lasting(handle)
+	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
+		req, err := c.decode(r)
+		if err != nil {
+			return err
+		}
+		ctx := c.charging(r.who)
+		veto := &staleVeto{router: c.server.cfg.Router, opened: c.opened}
+		checking, cancel := context.WithTimeout(ctx, changeLimit)
+		defer cancel()
+		switch err := veto.check(checking); {
+		case errors.Is(err, errStale):
+			return dropStale
+		case err != nil:
+			cancel()
+			ctx = checking // so that each change fails as it does without a catalog
+		}
+		return c.respond(r, handle(c.server, cluster.WithVeto(ctx, veto.check), r.who, req.(Req)), out)
+	})
+}
+
+// A staleVeto is asked before each commit of one request, since an absence can begin in the middle of it.
+type staleVeto struct {
+	router Router
+	opened time.Time // the request's connection
+
+	mu     sync.Mutex
+	synced time.Time // when the last reading of the routing began
+}
+
+func (v *staleVeto) check(ctx context.Context) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	// An absence does not fit into a shorter time.
+	if now := time.Now(); now.Sub(v.synced) >= shortestAbsence {
+		if err := v.router.Sync(ctx); err != nil {
+			return err
+		}
+		v.synced = now
+	}
+	if v.router.AwaySince(v.opened) {
+		return errStale
+	}
+	return nil
+}

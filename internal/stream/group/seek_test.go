@@ -1,0 +1,204 @@
+package group
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/membership"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+func offsetIn(partition int32, at int64) []Offset {
+	return []Offset{{Partition{"t", partition}, groupstore.Offset{At: at}}}
+}
+
+// seek commits as a client does that seeks one partition after another.
+func (w *world) seek(b *broker, conn Connection, who membership.Caller, partition int32, at int64) error {
+	commit := Commit{Caller: who, Offsets: offsetIn(partition, at), Connection: conn, Arrived: time.Now(), SeeksOneByOne: true}
+	_, err := b.carryOut(w.Context(), "g", commit)
+	return err
+}
+
+// copyOfGroups returns what the bucket would have if it had just caught up.
+func (w *world) copyOfGroups() *catalog.Memory {
+	copied := catalog.NewMemory()
+	for _, item := range must(w.catalog.Read(w.Context(), catalog.Latest, groupstore.Keys)).Ranges[0] {
+		must(copied.Commit(w.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
+	}
+	return copied
+}
+
+// expectRestored checks the offsets that a restore from a copy gives the partitions of "t".
+func (w *world) expectRestored(copied *catalog.Memory, want string) {
+	w.Helper()
+	restored, topics := catalog.NewMemory(), w.topics.Current()
+	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
+	must(groupstore.Carry(w.Context(), copied, restored, topics, "g", 0, endless))
+	offsets := must(groupstore.Read(w.Context(), restored, "g")).Offsets
+
+	var got []string
+	for index := range int32(4) {
+		switch offset, has := offsets.Get(groupstore.Partition{Topic: topics.ByName("t").ID, Index: index}); {
+		case !has:
+			got = append(got, "none")
+		case offset == groupstore.LogStart:
+			got = append(got, "start")
+		default:
+			got = append(got, fmt.Sprint(offset.At))
+		}
+	}
+	if strings.Join(got, " ") != want {
+		w.Errorf("a restore gives %v, want %s", got, want)
+	}
+}
+
+// readTo100 returns a member that has committed 100 in each partition.
+func (w *world) readTo100(b *broker) (membership.Caller, Connection) {
+	member, conn := w.form(b, "g", 1)[0], b.connect()
+	for partition := range int32(4) {
+		must(b.Commit(w.Context(), "g", conn, member, offsetIn(partition, 100)))
+	}
+	return member, conn
+}
+
+func TestTheRewindsOfARunShareTheirWaitAndNoRestoreSkipsEvents(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, resume := w.record()
+		b := w.start(sighted)
+		member, conn := w.readTo100(b)
+		w.expectOutcome(w.seek(b, conn, member, 0, 10), nil)
+		w.expectRestored(w.copyOfGroups(), "10 100 100 100")
+		w.expectOutcome(w.seek(b, conn, member, 1, 11), nil)
+
+		stall()
+		bucket := w.copyOfGroups()
+		w.expectOutcome(w.seek(b, conn, member, 2, 12), nil)
+		w.expectOutcome(w.seek(b, conn, member, 3, 13), nil)
+		w.expectRestored(bucket, "start start start start")
+
+		w.expectOutcome(b.EndSeeks(w.Context(), "g"), ErrNotDurable)
+		resume()
+		w.expectOutcome(b.EndSeeks(w.Context(), "g"), nil)
+		w.expectRestored(w.copyOfGroups(), "10 11 12 13")
+	})
+}
+
+func TestNoRewindIsConfirmedBeforeTheBucketHasItOrItsRunsMark(t *testing.T) {
+	for confirmed := range int32(2) {
+		simulate(t, func(w *world) {
+			stall, _ := w.record()
+			b := w.start(sighted)
+			member, conn := w.readTo100(b)
+			for partition := range confirmed {
+				w.expectOutcome(w.seek(b, conn, member, partition, 10), nil)
+			}
+			stall()
+			for partition := confirmed; partition < 4; partition++ {
+				w.expectOutcome(w.seek(b, conn, member, partition, 10), ErrNotDurable)
+			}
+		})
+	}
+}
+
+func TestARunThatIsNotEndedLeavesNoMark(t *testing.T) {
+	for name, after := range map[string]func(*world, *broker){
+		"its client falls silent": func(*world, *broker) { time.Sleep(3 * SeekGap) },
+		"its coordinator dies": func(w *world, b *broker) {
+			b.kill()
+			w.expect(w.start(sighted), 10)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				b := w.start(sighted)
+				member, conn := w.readTo100(b)
+				for partition := range int32(3) {
+					w.expectOutcome(w.seek(b, conn, member, partition, 10), nil)
+				}
+				after(w, b)
+				w.expectRestored(w.copyOfGroups(), "10 10 10 100")
+			})
+		})
+	}
+}
+
+func TestOtherClientsRewindsAllWaitForTheBucket(t *testing.T) {
+	simulate(t, func(w *world) {
+		stall, _ := w.record()
+		b := w.start(sighted)
+		member, conn := w.readTo100(b)
+		for partition := range int32(3) {
+			must(b.Commit(w.Context(), "g", conn, member, offsetIn(partition, 10)))
+		}
+		stall()
+		_, err := b.Commit(w.Context(), "g", conn, member, offsetIn(3, 10))
+		w.expectOutcome(err, ErrNotDurable)
+	})
+}
+
+func TestAMemberMayGoBackAtOnceAfterEveryReconnectAndKeepsItsGeneration(t *testing.T) {
+	simulate(t, func(w *world) {
+		b := w.start(sighted)
+		member, conn := w.readTo100(b)
+		for range 3 {
+			w.expectOutcome(w.tryOver(b, conn, member, 9), nil)
+			conn = b.connect()
+			w.expectOutcome(w.seek(b, conn, member, 0, 5), nil)
+			w.expectOutcome(b.Heartbeat(w.Context(), "g", member), nil)
+		}
+	})
+}
+
+// afterARestart returns a member that has reconnected and committed 9, and the next process of its coordinator.
+func (w *world) afterARestart() (*broker, membership.Caller) {
+	a := w.start(sighted)
+	member := w.form(a, "g", 1)[0]
+	w.commit(a, member, 9)
+	a.kill()
+	b := w.start(sighted)
+	w.expect(b, 9)
+	return b, member
+}
+
+func TestSeekThatIsAMembersFirstWordToItsNextCoordinatorIsTaken(t *testing.T) {
+	simulate(t, func(w *world) {
+		b, member := w.afterARestart()
+		w.expectOutcome(w.seek(b, b.connect(), member, 0, 5), nil)
+		w.expect(b, 5)
+	})
+}
+
+func TestKafkaJSCarriesOnInItsGenerationAtItsNextCoordinator(t *testing.T) {
+	simulate(t, func(w *world) {
+		b, member := w.afterARestart()
+		w.expectOutcome(b.Heartbeat(w.Context(), "g", member), nil)
+	})
+}
+
+// seekOverAnOlderConnection has the last of some members commit 9. The first
+// then seeks over a connection that was open before the group moved.
+func seekOverAnOlderConnection(t *testing.T, size int) {
+	simulate(t, func(w *world) {
+		a := w.start(sighted)
+		members := w.form(a, "g", size)
+		b := w.start(sighted)
+		old := b.connect()
+		w.commit(a, members[size-1], 9)
+		a.kill()
+		w.expect(b, 9)
+		w.expectOutcome(w.seek(b, old, members[0], 0, 5), nil)
+		w.expect(b, 5)
+	})
+}
+
+func TestSeekOverAnOlderConnectionIsTakenThoughKafkaJSHasItsOwnAssignerAndClientID(t *testing.T) {
+	seekOverAnOlderConnection(t, 1)
+}
+
+func TestSeekOverAnOlderConnectionIsTakenThoughAnotherMemberHadReconnected(t *testing.T) {
+	seekOverAnOlderConnection(t, 2)
+}

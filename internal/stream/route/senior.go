@@ -1,0 +1,69 @@
+package route
+
+// Which broker answers for the whole cluster when a client asks them all.
+//
+// A client asks the brokers that it knows of, and may have learned those minutes ago. The one that it
+// most surely knows is the one that has been in Metadata longest: the senior. Each broker decides for
+// itself, by waiting for those that were listed before it to go. Where two might disagree, both answer.
+
+import (
+	"time"
+
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+const (
+	// seniorHandover is how long a senior still answers after it has left Metadata.
+	// A client may have asked its successor a moment before that took over.
+	seniorHandover = 10 * time.Second
+	// surelySeen is more than two brokers' news differ by.
+	surelySeen = 5 * time.Second
+)
+
+// A tenure is one unbroken stay of a broker in Metadata.
+type tenure struct {
+	revision catalog.Revision // of its announcement
+	since    time.Time        // as this broker saw it
+}
+
+// A seniority is one broker's place among the others. It never changes once it is shared.
+type seniority struct {
+	tenures map[Broker]tenure
+	ahead   map[Broker]tenure // those that were listed before this broker, and still are
+	senior  bool
+	retired time.Time // when it last ceased to be the senior
+}
+
+// next returns the seniority once these brokers are the ones in Metadata.
+func (s seniority) next(self Broker, listed []Broker, announced map[Broker]catalog.Revision, now time.Time) seniority {
+	next := seniority{tenures: map[Broker]tenure{}, ahead: map[Broker]tenure{}, retired: s.retired}
+	for _, b := range listed {
+		t, known := s.tenures[b]
+		if !known || t.revision != announced[b] {
+			t = tenure{revision: announced[b], since: now}
+		}
+		next.tenures[b] = t
+	}
+
+	own, isListed := next.tenures[self]
+	justListed := own != s.tenures[self]
+	for b, t := range next.tenures {
+		// A broker that returns from a drain has its old announcement, so revisions alone do not tell.
+		wasHereFirst := t.revision < own.revision || now.Sub(t.since) >= surelySeen
+		if justListed && wasHereFirst || !justListed && s.ahead[b] == t {
+			next.ahead[b] = t
+		}
+	}
+	next.senior = isListed && len(next.ahead) == 0
+	if s.senior && !next.senior {
+		next.retired = now
+	}
+	return next
+}
+
+// Senior reports whether this broker has been in Metadata longer than any other, or had until just now.
+// With no broker listed, each one's Metadata has itself alone.
+func (r *Router) Senior() bool {
+	s := r.news.Load().seniority
+	return s.senior || len(s.tenures) == 0 || time.Since(s.retired) < seniorHandover
+}
