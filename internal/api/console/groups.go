@@ -152,7 +152,7 @@ func (c *Console) readGroup(ctx context.Context, name string, id topic.ID) (grou
 	known := knownGroup{l.Head, time.Now(), map[topic.ID]bool{}}
 	for p, offset := range l.Offsets.All() {
 		known.topics[p.Topic] = true
-		if p.Topic == id && offset.At >= 0 {
+		if p.Topic == id && offset.At >= 0 && offset != groupstore.LogStart {
 			g.committed[p.Index] = offset.At
 		}
 	}
@@ -171,7 +171,9 @@ func (c *Console) readGroup(ctx context.Context, name string, id topic.ID) (grou
 func (g *groupLag) measure(starts, ends index.Offsets) {
 	for partition := range int32(len(ends)) {
 		at, committed := g.committed[partition]
-		at = max(at, int64(starts.At(partition))) // deleted events cannot be read
+		if !committed {
+			at = int64(starts.At(partition))
+		}
 		lag := max(int64(ends.At(partition))-at, 0)
 		g.Lag += lag
 		if !committed && lag > 0 {

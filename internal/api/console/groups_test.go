@@ -52,7 +52,7 @@ func TestLagCountsThePartitionsInWhichAGroupHasNotCommitted(t *testing.T) {
 		"one of four":           {nil, map[int32]int64{0: 1000}, 3000, 3},
 		"none":                  {nil, nil, 4000, 4},
 		"all":                   {nil, map[int32]int64{0: 1000, 1: 990, 2: 1000, 3: 2000}, 10, 0},
-		"after events are gone": {index.Offsets{500, 900, 1000, 1000, 0}, map[int32]int64{0: 100}, 600, 1},
+		"after events are gone": {index.Offsets{500, 900, 1000, 1000, 0}, map[int32]int64{0: 600}, 500, 1},
 	} {
 		g := groupLag{committed: test.committed}
 		g.measure(test.starts, ends)

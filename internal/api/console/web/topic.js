@@ -42,13 +42,17 @@ function followSchema(signal, path, problem, topic) {
   return element;
 }
 
+function describeLag({ worst_lag, worst_partition, uncommitted }) {
+  const worst = `At most ${exact(worst_lag)} in one partition (${worst_partition})`;
+  return uncommitted ? `${worst}. Partitions without a committed offset (${exact(uncommitted)}) count with all their events` : worst;
+}
+
 function groupsCard(signal, path) {
   const body = h(".scroll"), progress = h("span.dim.small"), problem = notice();
   const columns = [
     ["Group", g => h("span", { title: `${g.name} · ${g.phase}` }, h("i.dot." + (g.phase === "Stable" ? "up" : g.members ? "unready" : "unknown")), g.name), ".clip"],
     ["Members", g => exact(g.members), ".number"],
-    ["Lag", g => h("b", { title: `At most ${exact(g.worst_lag)} in one partition (${g.worst_partition})` }, exact(g.lag)), ".number"],
-    ["Uncommitted", g => h("span", { title: "Partitions with events and no committed offset. The lag counts all their events." }, exact(g.uncommitted)), ".number"],
+    ["Lag", g => h("b", { title: describeLag(g) }, exact(g.lag)), ".number"],
   ];
   keep(signal, problem, 2000, async () => {
     const { groups, complete } = await get(path + "/groups", signal);
