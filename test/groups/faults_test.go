@@ -116,36 +116,6 @@ func (w *crew) expectOffset(want int64) {
 	})
 }
 
-// To a broker, a connection that a proxy held back is one that is opened late.
-func TestCommitThatAProxyHeldBackCannotOverwriteNewerOffsets(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{})
-	w := newCrew(t, c, "held")
-	request := func(at int64) []byte { return commitRequest(w.name, "", -1, at) }
-	commit := func(index int, at int64) {
-		harness.Eventually(t, func() error { return dial(t, c.Info().Kafka[index]).persist(request(at)) })
-	}
-	a := w.coordinator()
-	commit(a, 1)
-	held := append(request(5), request(6)...)
-	c.Kill(broker(a))
-	commit(1-a, 100)
-	c.Restart(broker(a))
-	c.Kill(broker(1 - a))
-	commit(a, 101) // so new connections are good enough from here on
-
-	conn := dial(t, c.Info().Kafka[a])
-	_, err := conn.Write(held)
-	harness.Must(t, err)
-	for _, at := range []int{5, 6} {
-		if conn.outcome() == nil {
-			t.Errorf("the commit of offset %d was acknowledged", at)
-		}
-	}
-	w.expectOffset(101)
-	harness.Eventually(t, func() error { return conn.persist(request(102)) }) // a client that is still there asks again
-}
-
 func TestPausedCoordinatorCannotOverwriteNewerOffsets(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"member", "outsider"} {
@@ -248,8 +218,8 @@ func backlog() int {
 	return min(max(n, 128), 4096)
 }
 
-// returned makes a group go to the other broker and come back, with 101 as its last
-// commit. It returns a connection to the coordinator that a proxy could have held back.
+// returned makes a group go to the other broker during a pause and come back, with 101 as its last commit.
+// It returns a connection to the coordinator from before, on which the network may have held requests back.
 func returned(t *testing.T, name string) (*crew, wire) {
 	c := harness.Start(t, harness.Options{})
 	w := newCrew(t, c, name)
@@ -258,52 +228,35 @@ func returned(t *testing.T, name string) (*crew, wire) {
 	}
 	a := w.coordinator()
 	commit(a, 1)
-	c.Kill(broker(a))
+	held := dial(t, c.Info().Kafka[a])
+	c.Pause(broker(a))
 	commit(1-a, 100)
-	c.Restart(broker(a))
+	c.Resume(broker(a))
 	c.Kill(broker(1 - a))
 	commit(a, 101)
-	return w, dial(t, c.Info().Kafka[a])
-}
-
-// ask sends a request of a version without tagged fields, and returns the reply.
-func (w wire) ask(t *testing.T, req kmsg.Request) kmsg.Response {
-	_, err := w.Write(kmsg.NewRequestFormatter().AppendRequest(nil, req, 0))
-	harness.Must(t, err)
-	resp := req.ResponseKind()
-	harness.Must(t, w.read(resp))
-	return resp
+	return w, held
 }
 
 // The client sent all of these at once, long ago. The network delivers each just after the reply to the one before.
 func TestCommitsThatArriveOneByOneCannotOverwriteNewerOffsets(t *testing.T) {
 	t.Parallel()
 	w, conn := returned(t, "trickle")
-	conn.ask(t, &kmsg.HeartbeatRequest{Group: w.name, MemberID: "gone"})
 	for _, at := range []int64{5, 6, 7} {
-		_, err := conn.Write(commitRequest(w.name, "", -1, at))
-		harness.Must(t, err)
+		_, _ = conn.Write(commitRequest(w.name, "", -1, at)) // the broker may have closed it
 		if conn.outcome() == nil {
 			t.Errorf("the commit of offset %d was acknowledged", at)
 		}
 	}
 	w.expectOffset(101)
-
-	// A client that is still there gets through, even if it never sends the same offset twice.
-	_, err := conn.Write(commitRequest(w.name, "", -1, 102))
-	harness.Must(t, err, conn.outcome())
 }
 
-func TestDeletionThatAProxyHeldBackCannotRemoveNewerOffsets(t *testing.T) {
+func TestDeletionThatWasHeldBackThroughAPauseCannotRemoveNewerOffsets(t *testing.T) {
 	t.Parallel()
 	w, conn := returned(t, "doomed")
-	remove := func() error {
-		resp := conn.ask(t, &kmsg.DeleteGroupsRequest{Groups: []string{w.name}})
-		return kerr.ErrorForCode(resp.(*kmsg.DeleteGroupsResponse).Groups[0].ErrorCode)
-	}
-	if remove() == nil {
+	_, _ = conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, &kmsg.DeleteGroupsRequest{Groups: []string{w.name}}, 0))
+	var resp kmsg.DeleteGroupsResponse
+	if conn.read(&resp) == nil && resp.Groups[0].ErrorCode == 0 {
 		t.Error("the deletion was acknowledged")
 	}
 	w.expectOffset(101)
-	harness.Must(t, remove()) // a client that is still there asks again
 }

@@ -1,5 +1,5 @@
-// KafkaJS's admin client sets a group's offset in partition 0 to each line of its input.
-// It prints the offset that the group then has, and the one that was asked for.
+// KafkaJS's admin client sets a group's offset in every partition to each line of its input.
+// It prints each offset that the group then has, and the one that was asked for.
 const readline = require('node:readline')
 const { Kafka, logLevel } = require('kafkajs')
 
@@ -11,9 +11,10 @@ async function reset() {
   for await (const offset of readline.createInterface({ input: process.stdin })) {
     const admin = kafka.admin()
     await admin.connect()
-    await admin.setOffsets({ groupId: topic, topic, partitions: [{ partition: 0, offset }] })
+    const { topics: [{ partitions: all }] } = await admin.fetchTopicMetadata({ topics: [topic] })
+    await admin.setOffsets({ groupId: topic, topic, partitions: all.map(p => ({ partition: p.partitionId, offset })) })
     const [{ partitions }] = await admin.fetchOffsets({ groupId: topic, topics: [topic] })
-    console.log(`0 ${partitions[0].offset} ${offset}`)
+    console.log(partitions.map(p => `${p.partition} ${p.offset} ${offset}`).join('\n'))
     await admin.disconnect()
   }
 }
