@@ -59,3 +59,24 @@ func countBrokers(t *testing.T, c *harness.Cluster, want int) error {
 	}
 	return err
 }
+
+// It has sent nothing but its greeting, and some clients give up for good on a broker that hangs up at that.
+func TestAClientThatWaitedForItsVersionsThroughAPauseIsServed(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{StoreProfile: "none"})
+	harness.Eventually(t, func() error { return countBrokers(t, c, 2) })
+
+	c.Pause("broker-0")
+	conn, err := net.Dial("tcp", c.Node("broker-0").Address)
+	harness.Must(t, err)
+	defer conn.Close()
+	_, err = conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, &kmsg.ApiVersionsRequest{}, 1))
+	harness.Must(t, err)
+	time.Sleep(1500 * time.Millisecond) // a younger connection is not in doubt
+	harness.Eventually(t, func() error { return countBrokers(t, c, 1) })
+
+	c.Resume("broker-0")
+	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
+	_, err = io.ReadFull(conn, make([]byte, 4))
+	harness.Must(t, err)
+}

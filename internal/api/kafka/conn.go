@@ -88,6 +88,7 @@ type conn struct {
 	// Only the reading goroutine uses these.
 	in            *bufio.Reader
 	paced         *pacedSocket // under in
+	sentAfter     time.Time    // no request was sent before: see dateRequests
 	newestTopicMs int64        // see dateBatches
 	who           *caller
 	parked        chan struct{} // see awaitParked
@@ -125,14 +126,14 @@ func within(parent context.Context) *phase {
 	return &phase{ctx, end}
 }
 
-func newConn(s *Server, socket net.Conn, opened time.Time, groups *groupLink) *conn {
+func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 	c := &conn{
 		server: s,
 		socket: socket,
 		tcp:    tcpOf(socket),
 		host:   host,
-		opened: opened,
+		opened: groups.connection.Opened,
 		groups: groups,
 		sender: s.cfg.Relay.NewSender(),
 		queue:  make(chan *request, maxInFlight),
@@ -144,7 +145,6 @@ func newConn(s *Server, socket net.Conn, opened time.Time, groups *groupLink) *c
 		c.produceMoves.told = c.opened
 		c.fetchMoves.told = c.opened
 	}
-	c.newestTopicMs = opened.UnixMilli() - 1
 	c.paced = newPacedSocket(c)
 	c.in = bufio.NewReaderSize(c.paced, readBufferBytes)
 	if s.cfg.TLS != nil {

@@ -121,7 +121,7 @@ func (c *conn) take(r *request, size int) error {
 		}
 		r.who = c.withQuotas(r.who)
 	}
-	if err := c.refuseStale(); err != nil {
+	if err := c.refuseStale(r); err != nil {
 		return err
 	}
 	c.who, r.arrived = r.who, time.Now()

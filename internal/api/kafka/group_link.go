@@ -25,10 +25,10 @@ type groupLink struct {
 	notKafkaJS bool // by its ApiVersions
 
 	// These follow a client that seeks one partition after another. See group.Commit.
-	positioning bool   // it has joined or sought, and not asked for offsets since
-	seeksIn     string // the group whose run of seeks it has yet to end, if any
-	seekWaits   atomic.Bool
-	lastSeek    atomic.Pointer[time.Time] // when the last was answered, or the first could follow
+	seeksIn   string // the group in which it has seeks that the bucket may lack
+	seeking   bool   // it has joined or sought, and made no other commit since
+	seekWaits atomic.Bool
+	lastSeek  atomic.Pointer[time.Time] // when the last was answered, or the first could follow
 }
 
 // seeksOneByOne reports whether a member that commits in this version may be KafkaJS.
@@ -36,12 +36,37 @@ func (l *groupLink) seeksOneByOne(commitVersion int16) bool {
 	return commitVersion == kafkaJSOffsetCommit && !l.notKafkaJS
 }
 
-// joined notes a successful JoinGroup.
+// joined notes a successful JoinGroup or SyncGroup, at which a run of seeks may begin.
 func (l *groupLink) joined() {
 	l.hasJoined = true
-	l.positioning = true
-	if !l.notKafkaJS {
+	l.seeksIn = ""
+	l.seeking = !l.notKafkaJS
+	if l.seeking {
 		l.lastSeek.Store(new(time.Now()))
+	}
+}
+
+// positioning reports whether a commit that has arrived at that time may continue a run of seeks.
+func (l *groupLink) positioning(arrived time.Time) bool {
+	return l.seeking && arrived.Sub(*l.lastSeek.Load()) < group.SeekGap
+}
+
+// committed notes a commit that has been begun.
+func (l *groupLink) committed(name string, receipt group.Receipt) {
+	l.seeking = receipt.Seek
+	l.seeksIn = ""
+	if receipt.Seek {
+		l.seeksIn = name
+		l.lastSeek.Store(new(time.Now()))
+	}
+}
+
+// holdRun keeps a run of seeks from looking over while its client waits for a reply.
+func (l *groupLink) holdRun() (release func()) {
+	l.seekWaits.Store(true)
+	return func() {
+		l.lastSeek.Store(new(time.Now()))
+		l.seekWaits.Store(false)
 	}
 }
 
@@ -55,15 +80,15 @@ func (l *groupLink) ordered(request func(group.Connection) error) error {
 	return err
 }
 
-// endSeeks comes before the requests that follow a run of seeks: OffsetFetch before the
+// confirmSeeks comes before the requests that follow a run of seeks: OffsetFetch before the
 // client reads on, and LeaveGroup before it reports success. They wait for the bucket, once for all partitions.
-func (l *groupLink) endSeeks(ctx context.Context, groups *group.Coordinator) error {
-	l.positioning = false
+func (l *groupLink) confirmSeeks(ctx context.Context, groups *group.Coordinator) error {
 	name := l.seeksIn
 	if name == "" {
 		return nil
 	}
-	err := groups.EndSeeks(ctx, name)
+	defer l.holdRun()()
+	err := groups.ConfirmSeeks(ctx, name)
 	if !errors.Is(err, group.ErrNotDurable) {
 		l.seeksIn = "" // after any other failure the client goes to look for the coordinator
 	}

@@ -36,9 +36,7 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 	}
 	ctx, groups, call := c.charging(r.who), c.server.cfg.Groups, r.commit
 	if call.receipt.Seek {
-		c.groups.seekWaits.Store(true)
-		defer c.groups.seekWaits.Store(false)
-		defer func() { c.groups.lastSeek.Store(new(time.Now())) }()
+		defer c.groups.holdRun()()
 	}
 	waits := groups.MustWait(call.receipt)
 	for groups.MustWait(call.receipt) && c.canLookAhead() {
@@ -92,14 +90,11 @@ func (c *conn) beginCommit(r *request) error {
 		call.err = link.ordered(func(conn group.Connection) (err error) {
 			call.each, call.receipt, err = c.server.cfg.Groups.BeginCommit(c.charging(who), req.Group, group.Commit{
 				Caller: call.member, Offsets: offsets, Connection: conn, Arrived: r.arrived,
-				SeeksOneByOne: link.seeksOneByOne(r.version), Positioning: link.positioning,
+				SeeksOneByOne: link.seeksOneByOne(r.version), Positioning: link.positioning(r.arrived),
 			})
 			return err
 		})
-		link.positioning = call.receipt.Seek
-		if call.receipt.Seek {
-			link.seeksIn = req.Group
-		}
+		link.committed(req.Group, call.receipt)
 	}
 	r.commit = call
 	return nil

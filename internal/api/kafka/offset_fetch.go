@@ -34,7 +34,7 @@ func (c *conn) answerOffsetFetch(r *request, out *encoder) error {
 }
 
 func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
-	seeksErr := who.groups.endSeeks(ctx, s.cfg.Groups)
+	seeksErr := who.groups.confirmSeeks(ctx, s.cfg.Groups)
 	resp := new(kmsg.OffsetFetchResponse)
 	if req.Version >= 8 {
 		resp.Groups = forGroups(s.groupHelpers, mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {

@@ -96,7 +96,7 @@ func (c *conn) startProduce(r *request) error {
 	}
 	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
 	p.place(&finder)
-	if err := c.dateBatches(&p.Request); err != nil {
+	if err := c.dateBatches(r); err != nil {
 		return err
 	}
 	c.noticeKafkaJS(r)

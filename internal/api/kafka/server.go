@@ -217,11 +217,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) admit(draining context.Context, socket net.Conn, conns *sync.WaitGroup) {
 	select {
 	case s.places <- struct{}{}:
-		opened := openedAt(socket)
-		groups := &groupLink{connection: s.cfg.Groups.Accept(opened)} // here, in the order of acceptance
+		groups := &groupLink{connection: s.cfg.Groups.Accept()} // here, in the order of acceptance
 		conns.Go(func() {
 			defer func() { <-s.places }()
-			s.open.serve(draining, newConn(s, socket, opened, groups))
+			s.open.serve(draining, newConn(s, socket, groups))
 		})
 	default:
 		s.metrics.dropped.WithLabelValues(string(dropCrowded)).Inc()

@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"sync"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
 const (
@@ -35,19 +33,23 @@ const (
 
 var errStale = refusal{kerr.RequestTimedOut, "this broker has been away since the request was sent, so the change was not made; send it again"}
 
-// openedAt returns when the kernel took a connection that has had no reply yet.
-// A paused broker's kernel goes on taking them, and they only look new.
-func openedAt(socket net.Conn) time.Time {
-	now := time.Now()
-	if tcp := tcpOf(socket); tcp != nil {
-		path, _ := readPathInfo(tcp)
-		return now.Add(-path.age)
+// dateRequests finds out, at a connection's first request, how early any of them may have been sent.
+//
+// A paused broker's kernel goes on taking connections, which only look new when they are accepted.
+// But a client that has waited for a handshake has sent nothing that it could have given up on.
+func (c *conn) dateRequests(first *request) {
+	c.sentAfter = c.opened
+	loggedIn := c.sealed != nil || c.server.cfg.Users.Secured()
+	waitsForVersions := first.api.key == kmsg.ApiVersions && c.in.Buffered() == 0
+	if c.tcp != nil && !loggedIn && !waitsForVersions {
+		path, _ := readPathInfo(c.tcp)
+		if taken := time.Now().Add(-path.age); taken.Before(c.opened) {
+			c.sentAfter = taken
+		}
 	}
-	return now
+	c.groups.connection.Opened = c.sentAfter
+	c.newestTopicMs = c.sentAfter.UnixMilli() - 1
 }
-
-// stale reports whether the broker has been away since the connection was opened, by the latest news.
-func (c *conn) stale() bool { return c.server.cfg.Router.AwaySince(c.opened) }
 
 // closeGently stops reading, and closes the connection once all that was read is answered.
 // Batches among that are being stored, and unanswered they would be sent again.
@@ -59,9 +61,12 @@ func (c *conn) closeGently(reason drop) {
 	c.drain()
 }
 
-// refuseStale returns an error if the reading goroutine must not take another request.
-func (c *conn) refuseStale() error {
-	if !c.stale() {
+// refuseStale returns an error if the reading goroutine must not take this request, or any more.
+func (c *conn) refuseStale(r *request) error {
+	if c.sentAfter.IsZero() {
+		c.dateRequests(r)
+	}
+	if !c.server.cfg.Router.AwaySince(c.sentAfter) {
 		return nil
 	}
 	c.closeGently(dropStale)
@@ -80,9 +85,10 @@ func (s *Server) closeStaleConns(ctx context.Context) {
 			return
 		}
 		now := time.Now()
-		if s.cfg.Router.AwaySince(swept) {
+		// The news of an absence can be a moment late.
+		if s.cfg.Router.AwaySince(swept.Add(-shortestAbsence)) {
 			for _, c := range s.open.all() {
-				if c.stale() {
+				if s.cfg.Router.AwaySince(c.opened) {
 					c.closeGently(dropStale)
 				}
 			}
@@ -96,7 +102,8 @@ func (s *Server) closeStaleConns(ctx context.Context) {
 // It does not wait to hear whether the broker has been away, or every batch would. But a broker that
 // was cut off may hear of a new topic first, and an old batch must stay out of a newer topic of its name.
 // So the routing is read once for each topic that is newer than the connection.
-func (c *conn) dateBatches(p *ingest.Request) error {
+func (c *conn) dateBatches(r *request) error {
+	p := r.produce
 	router := c.server.cfg.Router
 	newestMs := c.newestTopicMs
 	for i := range p.Batches {
@@ -112,11 +119,11 @@ func (c *conn) dateBatches(p *ingest.Request) error {
 	}
 
 	// A lapse that is known by now has either made the connection stale, or held nothing up.
-	p.SentAfter = c.opened
-	if lapse := router.LastLapse(); lapse.After(c.opened) {
+	p.SentAfter = c.sentAfter
+	if lapse := router.LastLapse(); lapse.After(c.sentAfter) {
 		p.SentAfter = lapse
 	}
-	return c.refuseStale()
+	return c.refuseStale(r)
 }
 
 // changing is decoded for a request that changes topics, users, ACLs or quotas.
@@ -132,7 +139,7 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 			return err
 		}
 		ctx := c.charging(r.who)
-		veto := &staleVeto{router: c.server.cfg.Router, opened: c.opened}
+		veto := &staleVeto{router: c.server.cfg.Router, opened: c.sentAfter}
 		checking, cancel := context.WithTimeout(ctx, changeLimit)
 		defer cancel()
 		switch err := veto.check(checking); {

@@ -25,6 +25,9 @@ func (s *Server) syncGroup(ctx context.Context, who *caller, req *kmsg.SyncGroup
 		ProtocolType: orEmpty(req.ProtocolType), Protocol: orEmpty(req.Protocol),
 		Assignments: assignments,
 	})
+	if reply.Err == nil {
+		who.groups.joined()
+	}
 	return &kmsg.SyncGroupResponse{
 		ErrorCode:    groupCode(reply.Err),
 		ProtocolType: orNull(reply.ProtocolType), Protocol: orNull(reply.Protocol),

@@ -133,7 +133,7 @@ func FuzzConnection(f *testing.F) {
 			near.Write(input)
 			time.AfterFunc(time.Millisecond, func() { near.Close() })
 		}()
-		newConn(fix.Server, far, time.Now(), new(groupLink)).serve(t.Context())
+		newConn(fix.Server, far, &groupLink{connection: fix.cfg.Groups.Accept()}).serve(t.Context())
 	})
 }
 

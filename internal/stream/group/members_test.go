@@ -1,6 +1,7 @@
 package group
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -22,7 +23,7 @@ func TestGroupOutlivesItsCoordinatorWithoutARebalance(t *testing.T) {
 		other := w.brokers[1-first.self.Broker]
 		members := w.form(first, "g", 3)
 		w.commit(first, members[0], 5)
-		if err := other.Heartbeat(w.Context(), "g", members[0]); err != kerr.NotCoordinator {
+		if err := other.Heartbeat(w.Context(), "g", members[0]); !errors.Is(err, kerr.NotCoordinator) {
 			w.Fatalf("the other broker said %v", err)
 		}
 
@@ -113,7 +114,7 @@ func TestBrokerWithStaleRoutesDoesNotTakeAGroupFromALiveOne(t *testing.T) {
 			name += "g"
 		}
 		member := w.form(young, name, 1)[0]
-		if err := old.Heartbeat(w.Context(), name, member); err != kerr.NotCoordinator {
+		if err := old.Heartbeat(w.Context(), name, member); !errors.Is(err, kerr.NotCoordinator) {
 			w.Fatalf("the broker that has not heard of the coordinator said %v", err)
 		}
 	})
@@ -124,12 +125,12 @@ func TestOnlyAGroupWithoutMembersCanBeDeleted(t *testing.T) {
 		b := w.start(sighted)
 		members := w.form(b, "g", 1)
 		w.commit(b, members[0], 5)
-		if err := b.Delete(w.Context(), "g", b.connect()); err != kerr.NonEmptyGroup {
+		if err := b.Delete(w.Context(), "g", b.connect()); !errors.Is(err, kerr.NonEmptyGroup) {
 			w.Fatalf("got %v", err)
 		}
 		must(b.Leave(w.Context(), "g", members))
 		for _, want := range []error{nil, kerr.GroupIDNotFound} {
-			if err := b.Delete(w.Context(), "g", b.connect()); err != want {
+			if err := b.Delete(w.Context(), "g", b.connect()); !errors.Is(err, want) {
 				w.Fatalf("got %v, want %v", err, want)
 			}
 		}

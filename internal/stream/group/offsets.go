@@ -48,7 +48,7 @@ type Commit struct {
 
 	// SeeksOneByOne says that the client commits each seek by itself, and gives up at the first failure.
 	SeeksOneByOne bool
-	// Positioning says that it has joined or sought, and has not asked for its offsets since.
+	// Positioning says that it has just joined or sought.
 	Positioning bool
 }
 

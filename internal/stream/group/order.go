@@ -15,13 +15,13 @@ var ErrOldConnection = fmt.Errorf("the connection is older than a change that th
 
 // A Connection is the one that a request came over.
 type Connection struct {
-	number uint64 // counts up in the order of acceptance
-	opened time.Time
+	Opened time.Time // no request of it was sent before
+	number uint64    // counts up in the order of acceptance
 }
 
-// Accept returns the Connection for one that was opened at that time, and is being accepted now.
-func (c *Coordinator) Accept(opened time.Time) Connection {
-	return Connection{number: c.connections.Add(1), opened: opened}
+// Accept returns the Connection for one that is being accepted now.
+func (c *Coordinator) Accept() Connection {
+	return Connection{Opened: time.Now(), number: c.connections.Add(1)}
 }
 
 // checkFresh refuses a request that may have waited through an absence of this broker.
@@ -35,7 +35,7 @@ func (c *Coordinator) Accept(opened time.Time) Connection {
 // A broker reads the routing after it reads a group. So either it knows here that it has been
 // away, or its copy of the group is from before B's write, and its own write fails.
 func (g *group) checkFresh(conn Connection) error {
-	if g.c.cfg.Router.AwaySince(conn.opened) {
+	if g.c.cfg.Router.AwaySince(conn.Opened) {
 		g.c.metrics.oldConnections.Inc()
 		return ErrOldConnection
 	}

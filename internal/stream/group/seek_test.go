@@ -80,9 +80,9 @@ func TestTheRewindsOfARunShareTheirWaitAndNoRestoreSkipsEvents(t *testing.T) {
 		w.expectOutcome(w.seek(b, conn, member, 3, 13), nil)
 		w.expectRestored(bucket, "start start start start")
 
-		w.expectOutcome(b.EndSeeks(w.Context(), "g"), ErrNotDurable)
+		w.expectOutcome(b.ConfirmSeeks(w.Context(), "g"), ErrNotDurable)
 		resume()
-		w.expectOutcome(b.EndSeeks(w.Context(), "g"), nil)
+		w.expectOutcome(b.ConfirmSeeks(w.Context(), "g"), nil)
 		w.expectRestored(w.copyOfGroups(), "10 11 12 13")
 	})
 }

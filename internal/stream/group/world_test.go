@@ -149,7 +149,7 @@ func (b *broker) Commit(ctx context.Context, name string, conn Connection, who m
 }
 
 // connect returns a connection that is opened now.
-func (b *broker) connect() Connection { return b.Accept(time.Now()) }
+func (b *broker) connect() Connection { return b.Accept() }
 
 func (b *broker) carryOut(ctx context.Context, name string, commit Commit) ([]error, error) {
 	each, receipt, err := b.BeginCommit(ctx, name, commit)

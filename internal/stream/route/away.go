@@ -11,8 +11,13 @@ import (
 	"time"
 )
 
-// pauseCheckPeriod is how often a broker notes that it is running.
-const pauseCheckPeriod = brokerTTL / 4
+const (
+	// pauseCheckPeriod is how often a broker notes that it is running.
+	pauseCheckPeriod = brokerTTL / 4
+	// noticingTime is taken off the end of an absence. No client connects, gives up and goes on elsewhere in so little.
+	// Without it, the clients that come just as a broker wakes would lose their new connections.
+	noticingTime = 500 * time.Millisecond
+)
 
 // A wakefulness is what a broker knows of its own pauses.
 type wakefulness struct {
@@ -53,6 +58,7 @@ func (r *Router) watchForPauses(ctx context.Context) {
 // A stall of the catalog does not count. It ends every lease, so that no broker acts behind
 // another's back, and all clients would have to reconnect at once.
 func (r *Router) AwaySince(moment time.Time) bool {
+	moment = moment.Add(noticingTime)
 	return r.news.Load().away.After(moment) || r.wakefulness.Load().lastPause().After(moment)
 }
 
