@@ -122,7 +122,7 @@ func TestInferredRows(t *testing.T) {
 	} {
 		e.run(t, tb)
 	}
-	if result, _ := tb.shred(t, nil); result.Unfit != nil || result.Shape != nil {
+	if result, _ := tb.shred(t, nil); string(result.Unfit) != "the value is null" || result.Shape != nil {
 		t.Errorf("a null value: %+v", result)
 	}
 }

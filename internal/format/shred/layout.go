@@ -28,6 +28,13 @@ type Layout struct {
 	// PlainJSON is the id of the schema for values that are not framed, or 0.
 	PlainJSON int `json:"plain_json,omitempty"`
 
+	// Unframed are the ids of the Avro and Protobuf schemas for values that are not framed, the newest first.
+	Unframed []int `json:"unframed,omitempty"`
+	// Foreign are schemas that events have named, and that belong to other topics. They type no row.
+	Foreign []SchemaName `json:"foreign,omitempty"`
+	// Keys are the schemas of the topic's keys: see key.go.
+	Keys []KeySchema `json:"keys,omitempty"`
+
 	// Extra says that the table has _kafka_extra. It needs level.Extra, and is never unset.
 	Extra bool `json:"extra,omitempty"`
 	// Inferred is the plan for plain JSON objects while PlainJSON is 0. See Infer.

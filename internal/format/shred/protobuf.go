@@ -80,6 +80,7 @@ func (s *Shredder) message(f *field, rep uint8) {
 
 // unknownField passes a field that f lacks, or whose wire type is not that of known.
 func (s *Shredder) unknownField(f, known *field, number protowire.Number, wireType protowire.Type) {
+	s.metUnknownField = true
 	// Parsers keep such fields too, except in a map's entry.
 	if s.extra.column != nil && f.Kind != column.Map {
 		s.leftoverField(f, number, wireType)

@@ -51,7 +51,7 @@ func compileMessages(s Schema) ([]indexedMessage, error) {
 func planMessages(messages []indexedMessage) (plans []Plan) {
 	w := protobufWalk{recordOf: map[protoreflect.FullName]int{}, enums: map[protoreflect.FullName]*Field{}}
 	for _, m := range messages {
-		root := &Field{Kind: column.Struct}
+		root := &Field{Kind: column.Struct, Sole: isSole(m)}
 		w.addFields(root, m)
 		plans = append(plans, Plan{Type: Protobuf, Message: m.index, Name: string(m.FullName()), Root: root})
 	}

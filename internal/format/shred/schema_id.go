@@ -34,8 +34,8 @@ const (
 
 // A SchemaName is how an event names its schema. One of its fields is set.
 type SchemaName struct {
-	ID   int
-	GUID uuid.UUID
+	ID   int       `json:"id,omitempty"`
+	GUID uuid.UUID `json:"guid,omitzero"`
 }
 
 func (n SchemaName) String() string {
@@ -67,13 +67,28 @@ type sample struct {
 	message       []int // the index that it has, if it is Protobuf
 }
 
+// messages returns the indexes of the Protobuf messages that the value may be.
+func (s sample) messages() (indexes [][]int) {
+	if s.message != nil {
+		indexes = append(indexes, s.message)
+	}
+	if mayLackIndex(afterSchemaName(s.value, s.header)) {
+		indexes = append(indexes, []int{0})
+	}
+	return indexes
+}
+
+// afterSchemaName returns where the message index of an event that names a schema is.
+func afterSchemaName(value, header []byte) []byte {
+	if _, size := parseSchemaName(header, true); size > 0 {
+		return header[size:]
+	}
+	return value[frameBytes:]
+}
+
 // messageOf returns nil if an event that names a schema goes on with no message index.
 func messageOf(value, header []byte) []int {
-	_, size := parseSchemaName(header, true)
-	b := header[size:]
-	if size == 0 {
-		b = value[frameBytes:]
-	}
+	b := afterSchemaName(value, header)
 	count, size := binary.Varint(b)
 	if size <= 0 || count < 0 || count > column.MaxDepth {
 		return nil
@@ -130,7 +145,7 @@ func (v *Survey) sight(name SchemaName, value, header []byte) {
 // NamesNewMessage reports whether a value that was seen names a message that l has no plan for.
 func (s *Sighted) NamesNewMessage(l Layout, schema Schema) bool {
 	return schema.Type == Protobuf && slices.ContainsFunc(s.samples, func(seen sample) bool {
-		return seen.message != nil && l.LacksMessage(schema.ID, seen.message)
+		return slices.ContainsFunc(seen.messages(), func(index []int) bool { return l.LacksMessage(schema.ID, index) })
 	})
 }
 
@@ -140,8 +155,8 @@ func (s *Sighted) NamesNewMessage(l Layout, schema Schema) bool {
 func (s *Sighted) Try(schema Schema) (_ Schema, fits bool) {
 	trial := schema
 	for _, seen := range s.samples {
-		if schema.Type == Protobuf && seen.message != nil {
-			trial.Messages = append(trial.Messages, seen.message)
+		if schema.Type == Protobuf {
+			trial.Messages = append(trial.Messages, seen.messages()...)
 		}
 	}
 	layout, err := Evolve(Layout{Extra: true}, []Schema{trial})
@@ -167,7 +182,7 @@ func (s *Sighted) Try(schema Schema) (_ Schema, fits bool) {
 		if schema.Type != Protobuf {
 			return schema, true
 		}
-		schema.Messages = append(schema.Messages, seen.message)
+		schema.Messages = append(schema.Messages, shredder.followed.Message)
 	}
 	return schema, len(schema.Messages) > 0
 }

@@ -48,8 +48,13 @@ type Shredder struct {
 	borrower    *borrower      // nil if rows do not borrow: see borrow.go
 	declines    bool           // its plans have borrowed already, and what does not fit has a place to go
 	canInfer    bool
-	survey      *Survey // of members
-	sighted     *Survey // of schemas
+	hasColumns  bool // for values
+	isWhole     bool
+	unframed    [][]byte // see framing.go
+	foreign     []SchemaName
+	keys        *keyReader // nil if the layout has no schema for keys
+	survey      *Survey    // of members
+	sighted     *Survey    // of schemas
 	renderer    *Renderer
 	symbols     map[int]map[int32][]byte // see symbolsOf
 	instance    uint64                   // counts the structs walked
@@ -72,7 +77,9 @@ type Shredder struct {
 	overBound  bool // entries passed maxEntries
 	extra      extras
 
-	metNonFinite bool // a NaN or an Infinity has been passed, and not put into a double
+	followed        *plan // nil if the value names none
+	metUnknownField bool  // of Protobuf
+	metNonFinite    bool  // a NaN or an Infinity has been passed, and not put into a double
 
 	// A prefix of JSON that has been recognised, and where it lies.
 	prefix                 prefix
@@ -119,6 +126,8 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 			return nil, err
 		}
 	}
+	s.hasColumns = slices.ContainsFunc(layout.Typed, func(c column.Column) bool { return c.Name != KeyColumn })
+	s.isWhole = layout.Whole
 	if layout.Whole {
 		return s, nil
 	}
@@ -126,6 +135,15 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	if err != nil {
 		return nil, err
 	}
+	if len(layout.Keys) > 0 {
+		if s.keys, err = newKeyReader(layout, tree, vectors); err != nil {
+			return nil, err
+		}
+	}
+	if layout.Extra {
+		s.unframed = unframedHeaders(layout)
+	}
+	s.foreign = layout.Foreign
 	s.members = newJSONMembers(layout)
 	s.echoes = map[int]*field{}
 	var roots []*field
@@ -140,6 +158,9 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	for i, p := range layout.Plans {
 		compiled := plan{p, roots[i], completions[i]}
 		byID, byGUID := SchemaName{ID: p.SchemaID}, SchemaName{GUID: p.GUID}
+		if slices.Contains(s.foreign, byID) {
+			continue // an earlier release has planned it
+		}
 		s.plans[byID] = append(s.plans[byID], compiled)
 		if p.GUID != uuid.Nil {
 			s.plans[byGUID] = append(s.plans[byGUID], compiled)
@@ -195,6 +216,24 @@ func (s *Shredder) Shred(value []byte) Row { return s.ShredNamed(value, nil) }
 
 // ShredNamed is Shred for an event that may have a SchemaHeader, whose value is given.
 func (s *Shredder) ShredNamed(value, header []byte) Row {
+	var row Row
+	isUnframed := false
+	if len(s.unframed) > 0 && s.mayBeUnframed(value, header) {
+		row, isUnframed = s.shredUnframed(value)
+	}
+	if !isUnframed {
+		spent := row.Entries
+		row = s.shredAsNamed(value, header)
+		row.Entries += spent
+	}
+	if s.keys != nil {
+		s.addKey(&row)
+	}
+	return row
+}
+
+// shredAsNamed follows the schema that the event names, or else takes its value for plain JSON.
+func (s *Shredder) shredAsNamed(value, header []byte) Row {
 	if s.declines {
 		return s.shredDeclining(value, header)
 	}
@@ -221,19 +260,17 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	s.broken = false
 	s.inexact = false
 	s.overBound = false
+	s.followed = nil
+	s.metUnknownField = false
 	s.metNonFinite = false
 	s.entries = len(s.typed)
 	s.allow(entriesPerByte)
 	s.prefixEnd, s.spacing = -1, 0
 
-	if len(s.typed) > 0 || s.extra.column != nil && len(s.plans) > 0 {
+	if s.hasColumns || s.extra.column != nil && len(s.plans) > 0 {
 		row = s.fillColumns()
 	} else {
-		// Until there is a column every value is kept whole, and only a survey looks inside.
-		s.finishExtra()
-		if s.survey != nil {
-			s.walk()
-		}
+		row = s.keepWhole()
 	}
 	if s.survey != nil {
 		s.surveyLeftovers()
@@ -248,15 +285,34 @@ func (s *Shredder) allow(perByte int) {
 	s.maxEntries = min(maxRowEntries, entriesPerLeaf*len(s.typed)+perByte*len(s.in))
 }
 
+// keepWhole is fillColumns until there is a column. Only a survey looks inside the value.
+func (s *Shredder) keepWhole() (row Row) {
+	s.finishExtra()
+	if s.survey != nil && s.walk() {
+		return row
+	}
+	s.addNullRow()
+	s.unfit = s.unfit[:0]
+	s.explainUntyped()
+	if len(s.unfit) > 0 {
+		row.Unfit = s.unfit
+	}
+	return row
+}
+
+func (s *Shredder) addNullRow() {
+	for i := range s.typed {
+		s.typed[i].AddLevels(0, 0)
+	}
+}
+
 func (s *Shredder) fillColumns() Row {
 	if !s.SkipAudit {
 		s.renderer.skipAll()
 	}
 	if !s.walk() {
 		s.inexact = true
-		for i := range s.typed {
-			s.typed[i].AddLevels(0, 0)
-		}
+		s.addNullRow()
 	}
 	row := Row{Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
 	if len(s.unfit) > 0 {
@@ -315,23 +371,35 @@ func (s *Shredder) walk() bool {
 		s.allow(inferredEntriesPerByte)
 		s.jsonRoot(s.inferred)
 		return true
-	case s.inferred != nil && isUTF16Object(s.in):
-		s.misfit(nil, "JSON must be UTF-8, and this value is UTF-16")
-	case len(s.plans) == 0: // without a schema, no value is at fault
-	case s.in == nil:
-		s.misfit(nil, "the value is null")
-	case !framed && s.plainObject != nil && s.peek() == '{':
+	case framed || s.in == nil:
+	case s.plainObject != nil && s.peek() == '{':
 		s.jsonRoot(s.plainObject)
 		return true
-	case !framed && s.plain != nil:
+	case s.plain != nil:
 		s.jsonRoot(s.plain)
 		return true
+	}
+	s.explainUntyped()
+	return false
+}
+
+// explainUntyped notes why no plan is for the value, if the value is at fault.
+func (s *Shredder) explainUntyped() {
+	switch {
+	case s.isWhole:
+	case s.in == nil && (s.extra.column != nil || len(s.plans) > 0):
+		// Even before the table has a column, or a tombstone's row could come to look like that of {}.
+		s.misfit(nil, "the value is null")
+	case s.named.found && slices.Contains(s.foreign, s.named.name):
+		s.unfit = fmt.Appendf(s.unfit, "schema id %v belongs to another topic; if it is right, register that schema for this one too", s.named.name)
+	case len(s.plans) == 0 && !s.hasColumns: // any bytes may begin as a frame does
 	case s.named.found:
 		s.unfit = fmt.Appendf(s.unfit, "unknown schema id %v", s.named.name)
-	default:
+	case len(s.plans) > 0:
 		s.misfit(nil, "the value does not begin with a schema id")
+	case isUTF16Object(s.in):
+		s.misfit(nil, "JSON must be UTF-8, and this value is UTF-16")
 	}
-	return false
 }
 
 // followPlans is walk for a value whose schema the layout has.
@@ -340,6 +408,7 @@ func (s *Shredder) followPlans() bool {
 	if s.named.header == nil {
 		s.at = frameBytes
 	}
+	s.followed = &plans[0]
 	s.records = plans[0].Records
 	switch plans[0].Type {
 	case JSON:
@@ -350,17 +419,28 @@ func (s *Shredder) followPlans() bool {
 		s.avroRoot(plans[0].root)
 		s.complete(plans[0].completion)
 	default:
-		index := s.namedMessage()
-		i := slices.IndexFunc(plans, func(p plan) bool { return slices.Equal(p.Message, index) })
-		if i < 0 || s.broken {
-			s.sighted.sight(s.named.name, s.in, s.named.wholeHeader)
-			s.misfit(nil, "the message index names no message that has columns")
-			return false
-		}
-		s.records = plans[i].Records
-		s.chargeSpares(plans[i].root)
-		s.message(plans[i].root, 0)
-		s.complete(plans[i].completion)
+		return s.followMessage()
+	}
+	return true
+}
+
+// followMessage is followPlans for Protobuf.
+func (s *Shredder) followMessage() bool {
+	start := s.at
+	p := s.findMessagePlan()
+	s.followed = p
+	if p == nil {
+		s.sighted.sight(s.named.name, s.in, s.named.wholeHeader)
+		s.misfit(nil, "the message index names no message that has columns")
+		return false
+	}
+	hadNoIndex := s.named.header == nil && s.at == start
+	s.records = p.Records
+	s.chargeSpares(p.root)
+	s.message(p.root, 0)
+	s.complete(p.completion)
+	if hadNoIndex && s.broken { // then it may have named a deeply nested message after all
+		s.sighted.sight(s.named.name, s.in, s.named.wholeHeader)
 	}
 	return true
 }

@@ -235,7 +235,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		old.Extra = r.oldBytes(extra.Lo)
 	}
 	hasLeftovers := old.Shape == nil || old.Extra != nil || r.Hidden
-	if value == nil || !hasLeftovers && !r.Refill {
+	if !hasLeftovers && !r.Refill {
 		old.Entries = r.keepCells()
 		return old
 	}
@@ -336,7 +336,9 @@ func showsMore(row, old shred.Row) bool {
 	// A null, or an empty list or object, has found its column.
 	shrunk := row.Shape != nil && len(row.Extra) < len(old.Extra)
 	typed := row.Shape != nil && old.Shape == nil && old.Unfit == nil
-	return revealed || shrunk || typed
+	// It is a tombstone, or names a schema that has turned out to be another topic's.
+	explained := row.Unfit != nil && old.Shape == nil && old.Unfit == nil
+	return revealed || shrunk || typed || explained
 }
 
 // keepCells copies the row's typed cells and its extra, and returns how many entries they are.

@@ -95,6 +95,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	w.addTimestamp(r.Timestamp)
 	addNullable(&v[keyLeaf], 0, r.Key)
 	w.addHeaders(r.Headers)
+	w.setKey(r)
 	w.addValue(r.Value, SchemaHeader(r.Headers), commitMillis)
 
 	w.file.addRun(run)
@@ -181,13 +182,24 @@ func (w *Writer) advance(run Run) error {
 }
 
 // SchemaHeader returns the value of the last shred.SchemaHeader, or nil.
-func SchemaHeader(headers record.Headers) (last []byte) {
+func SchemaHeader(headers record.Headers) []byte { return lastHeader(headers, shred.SchemaHeader) }
+
+func lastHeader(headers record.Headers, name string) (last []byte) {
 	for key, value := range headers.All() {
-		if string(key) == shred.SchemaHeader {
+		if string(key) == name {
 			last = value
 		}
 	}
 	return last
+}
+
+// setKey tells the shredders of the key that goes with the next value.
+func (w *Writer) setKey(r *record.Record) {
+	for _, s := range [...]*shred.Shredder{w.shredder, w.earlier} {
+		if s != nil && s.ReadsKeys() {
+			s.SetKey(r.Key, lastHeader(r.Headers, shred.KeySchemaHeader))
+		}
+	}
 }
 
 func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {

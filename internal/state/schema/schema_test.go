@@ -191,10 +191,7 @@ func TestATableTakesTheSchemasThatItsEventsNameAndFit(t *testing.T) {
 		}
 
 		must(0, r.Sync(ctx))
-		want := []string{"by_record", "by_topic_and_record", "of_another_topic", "of_its_record"}
-		if secured {
-			want = want[:2]
-		}
+		want := []string{"by_record", "by_topic_and_record"}
 		if got := columnNames(must(r.Evolve("orders", shred.Layout{Extra: true}, survey.Schemas()))); !slices.Equal(got, want) {
 			t.Errorf("secured: %t, columns %v", secured, got)
 		}

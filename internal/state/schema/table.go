@@ -18,6 +18,9 @@ import (
 const (
 	// valueSuffix ties a subject to the table of a topic.
 	valueSuffix = "-value"
+	keySuffix   = "-key"
+	// maxKeyBytes bounds what a layout says of keys. It counts towards maxLayoutBytes.
+	maxKeyBytes = 32 << 10
 	// maxLayoutBytes keeps a layout well within one transaction.
 	maxLayoutBytes = catalog.MaxBytes * 3 / 4
 	// maxFillBytes comes on top of that, so that fills never cost a schema its columns.
@@ -39,11 +42,65 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 	if t := r.cfg.Topics.Current().ByName(topicName); t != nil {
 		owner = t.ID
 	}
+	s := r.Current()
+	layout, err := r.evolveValues(s, topicName, owner, old, sighted)
+	if err != nil || !layout.Extra {
+		return layout, err
+	}
+	layout.Foreign = r.foreign(s, topicName, old, sighted)
+	layout.Unframed = s.unframed(topicName+valueSuffix, layout)
+	layout = r.withKeys(s, topicName, owner, layout, old.Version+1)
+	if !slices.Equal(layout.Foreign, old.Foreign) || !slices.Equal(layout.Unframed, old.Unframed) || len(layout.Keys) > len(old.Keys) {
+		layout.Version = max(layout.Version, old.Version+1)
+	}
+	return layout, nil
+}
+
+// unframed returns the versions of a subject that a binary value without a schema id is tried under.
+func (s *Set) unframed(subject string, l shred.Layout) (ids []int) {
+	for _, v := range slices.Backward(s.Subject(subject).Upto(Live)) {
+		if len(ids) < shred.MaxUnframed && s.byID[v.ID].Type != shred.JSON && l.Knows(int(v.ID)) {
+			ids = append(ids, int(v.ID))
+		}
+	}
+	if ids == nil {
+		return l.Unframed // deleting a subject changes nothing in the table
+	}
+	return ids
+}
+
+// withKeys returns l with the schemas of the topic's keys that it lacks and has room for, the newest first.
+func (r *Registry) withKeys(s *Set, topicName string, owner topic.ID, l shred.Layout, version int) shred.Layout {
+	for _, v := range slices.Backward(s.Subject(topicName + keySuffix).Versions) {
+		schema, refusal := s.byID[v.ID], refusal{topic: owner, schema: -int(v.ID)}
+		if schema == nil || l.KnowsKey(int(v.ID)) || r.refused.Contains(refusal) {
+			continue
+		}
+		given := s.forTable(v.ID, schema)
+		given.GUID = schema.GUID
+		grown, err := l, s.checkStored(given)
+		if err == nil {
+			grown, err = l.WithKey(given, version)
+		}
+		if err == nil && len(envelope.JSON(grown.Keys)) > maxKeyBytes {
+			err = fmt.Errorf("with its other versions, describing it takes more than %d bytes", maxKeyBytes)
+		}
+		if err != nil {
+			r.refused.Add(refusal, struct{}{})
+			r.cfg.Logger.Error("a key schema cannot be read by its table; keys that use it are only binary", "topic", topicName, "schema", v.ID, "error", err)
+			continue
+		}
+		l = grown
+	}
+	return l
+}
+
+// evolveValues is Evolve for the columns of values.
+func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old shred.Layout, sighted []*shred.Sighted) (shred.Layout, error) {
 	refuse := func(s shred.Schema, err error) {
 		r.refused.Add(refusal{owner, s.ID, old.Extra}, struct{}{})
 		r.cfg.Logger.Error("a schema cannot become columns; values that use it are kept whole", "topic", topicName, "schema", s.ID, "error", err)
 	}
-	s := r.Current()
 	isRefused := func(schema shred.Schema) bool {
 		if r.refused.Contains(refusal{owner, schema.ID, old.Extra}) {
 			return true
@@ -60,7 +117,7 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 
 	schemas := slices.DeleteFunc(s.tableSchemas(topicName+valueSuffix, owner), isRefused)
 	triedBytes := 0
-	for i, found := range r.usable(s, sighted, topicName) {
+	for i, found := range r.usable(s, namesOf(sighted), topicName) {
 		if triedBytes > maxTriedBytes {
 			break
 		}
@@ -175,88 +232,10 @@ func (s *Set) checkStored(schema shred.Schema) error {
 	return idl.CheckCost(schema)
 }
 
-// usable returns the schemas that were sighted, in their order. One is nil if it does not
-// exist, or if typing the topic's rows by it would show fields to users who may not read them.
-// A subject that is named after no topic is shared, but what it refers to need not be.
-func (r *Registry) usable(s *Set, sighted []*shred.Sighted, topicName string) []*Schema {
-	schemas := make([]*Schema, len(sighted))
-	for i, seen := range sighted {
-		schemas[i] = cmp.Or(s.byID[ID(seen.Name.ID)], s.byGUID[seen.Name.GUID])
-	}
-	if !r.cfg.Secured {
-		return schemas
-	}
-	standings := r.standings(s, schemas, topicName)
-	for i, schema := range schemas {
-		if schema == nil || standings[schema.ID] == own {
-			continue
-		}
-		least := standings[schema.ID]
-		s.eachNeeded(schema, func(needed Reference, _ *Schema) { least = min(least, standings[needed.ID]) })
-		if least == hidden {
-			schemas[i] = nil
-		}
-	}
-	return schemas
-}
-
-// A standing is what a schema is to one topic, by the best of the subjects that have it.
-type standing int
-
-const (
-	hidden standing = iota // in other topics' subjects, or in none
-	shared                 // in a subject of no topic
-	own
-)
-
-// standings returns those of some schemas and of all that they need. It goes through
-// the subjects only once, since a few events can name schemas that need thousands.
-func (r *Registry) standings(s *Set, schemas []*Schema, topicName string) map[ID]standing {
-	standings := map[ID]standing{}
-	for _, schema := range schemas {
-		if schema != nil {
-			standings[schema.ID] = hidden
-			s.eachNeeded(schema, func(needed Reference, _ *Schema) { standings[needed.ID] = hidden })
-		}
-	}
-	if len(standings) == 0 {
-		return nil
-	}
-	topics := r.cfg.Topics.Current()
-	for _, subject := range s.subjects {
-		for _, v := range subject.Versions {
-			best, wanted := standings[v.ID]
-			if !wanted {
-				continue
-			}
-			switch named, ofATopic := topicOf(subject.Name, topics); {
-			case !ofATopic:
-				standings[v.ID] = max(best, shared)
-			case named == topicName:
-				standings[v.ID] = own
-			}
-		}
-	}
-	return standings
-}
-
-// topicOf returns the topic that a subject is named after, if any.
-func topicOf(subject string, topics *topic.Set) (name string, ok bool) {
-	// Both of the naming strategies that use a topic end with a part that has no hyphen.
-	name = subject[:max(strings.LastIndexByte(subject, '-'), 0)]
-	switch {
-	case strings.HasSuffix(subject, valueSuffix), strings.HasSuffix(subject, "-key"):
-		return name, true
-	case topics.ByName(subject) != nil: // whose ACLs guard it
-		return subject, true
-	}
-	return name, topics.ByName(name) != nil
-}
-
 // A refusal is final, because a layout only grows. Only gaining _kafka_extra makes room.
 type refusal struct {
 	topic  topic.ID
-	schema int
+	schema int // negative if it was refused for keys
 	extra  bool
 }
 

@@ -1,0 +1,115 @@
+package shred
+
+import (
+	"slices"
+	"testing"
+)
+
+// unframedTable has the versions of a subject, the oldest first.
+func unframedTable(t failer, old Layout, versions ...Schema) *table {
+	for _, s := range slices.Backward(versions) {
+		old.Unframed = append(old.Unframed, s.ID)
+	}
+	return evolvedTable(t, old, versions...)
+}
+
+func protobufFile(id int, messages string) Schema {
+	return Schema{ID: id, Type: Protobuf, Text: `syntax = "proto3";` + messages}
+}
+
+const (
+	orderMessage = `message Order { string id = 1; int32 qty = 2; }`
+	orderBytes   = "\x0a\x03abc\x10\x03"
+	noMessage    = "the message index names no message that has columns"
+	noID         = "the value does not begin with a schema id"
+)
+
+func TestAProtobufValueWithoutAnIndexIsItsFilesOnlyMessage(t *testing.T) {
+	tb := evolvedTable(t, Layout{Extra: true}, protobufFile(1, orderMessage))
+	for _, e := range []example{
+		{"no index", orderBytes, "typed", row{"id": "abc", "qty": int64(3)}},
+		{"an index", "\x00" + orderBytes, "typed", row{"id": "abc", "qty": int64(3)}},
+		{"all zeros", "", "typed", row{"id": "", "qty": int64(0)}},
+		{"a field that could be an index", "\x10\x02\x10\x02\x10\x02\x10\x02\x10\x04", "raw", row{"qty": int64(4)}},
+		{"another message's index", "\x02\x02" + orderBytes, noMessage, row{"id": nil}},
+	} {
+		e.value = string(frame(1)) + e.value
+		e.run(t, tb)
+	}
+
+	either := evolvedTable(t, Layout{Extra: true}, protobufFile(1, orderMessage+`message Refund { string reason = 1; }`))
+	example{"one of two", string(frame(1)) + orderBytes, noMessage, row{"id": nil, "reason": nil}}.run(t, either)
+}
+
+func TestAValueWithoutAnIndexGivesAWaitingMessageItsColumns(t *testing.T) {
+	file := protobufFile(1, `message Order { string id = 1; int32 qty = 2; repeated Item items = 3; } message Item { string sku = 1; }`)
+	file.NoGuesses = true
+	waiting, err := Evolve(Layout{Extra: true}, []Schema{file})
+	check(t, err)
+	value := string(frame(1)) + orderBytes
+	survey, tb := new(Survey), evolvedTable(t, waiting)
+	tb.shredder.Survey(survey)
+	example{"at first", value, noMessage, nil}.run(t, tb)
+
+	named, fits := survey.Schemas()[0].Try(file)
+	if !fits || !survey.Schemas()[0].NamesNewMessage(waiting, file) {
+		t.Fatalf("the value names no new message (fits: %t)", fits)
+	}
+	example{"then", value, "typed", row{"id": "abc", "sku": nil}}.run(t, evolvedTable(t, waiting, named))
+}
+
+func TestAValueWithoutASchemaIDFollowsTheNewestVersionThatReadsAllOfIt(t *testing.T) {
+	const fields = `{"type":"record","name":"R","fields":[{"name":"id","type":"long"},{"name":"city","type":"string"}`
+	avro := unframedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: fields + `]}`}, Schema{ID: 2, Text: fields + `,{"name":"tip","type":"int"}]}`})
+	for _, e := range []example{
+		{"the newest", "\x0e\x08Oslo\x04", "typed", row{"id": int64(7), "city": "Oslo", "tip": int64(2)}},
+		{"an older one", "\x0e\x08Oslo", "typed", row{"id": int64(7), "city": "Oslo", "tip": nil}},
+		{"like a frame", "\x00\x08Oslo", "typed", row{"id": int64(0), "city": "Oslo"}},
+		{"framed", string(frame(1)) + "\x0e\x08Oslo", "typed", row{"id": int64(7), "city": "Oslo"}},
+		{"another id", string(frame(9)) + "\x0e\x08Oslo", "unknown schema id 9", row{"id": nil}},
+		{"none of them", "\x0e\x08Oslo\x04\x04", noID, row{"id": nil, "city": nil}},
+		{"text", "hello", noID, row{"id": nil}},
+	} {
+		e.run(t, avro)
+	}
+
+	protobuf := unframedTable(t, Layout{Extra: true}, protobufFile(1, orderMessage))
+	for _, e := range []example{
+		{"a message", orderBytes, "typed", row{"id": "abc", "qty": int64(3)}},
+		{"with an unknown field", orderBytes + "\x18\x01", noID, row{"id": nil}},
+		{"text that parses", "hi", noID, row{"qty": nil}},
+		{"no bytes", "", noID, row{"qty": nil}},
+	} {
+		e.run(t, protobuf)
+	}
+
+	bytes := unframedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: `"bytes"`})
+	example{"any bytes", "hello", "typed", row{"value": "hello"}}.run(t, bytes)
+	example{"but no frame", string(frame(9)) + "hello", "unknown schema id 9", row{"value": nil}}.run(t, bytes)
+}
+
+func TestPlainJSONKeepsItsWayBesideValuesWithoutASchemaID(t *testing.T) {
+	old, err := Evolve(Layout{Extra: true}, []Schema{{ID: 1, Type: JSON, Text: `{"properties":{"id":{"type":"string"}}}`}})
+	check(t, err)
+	tb := unframedTable(t, old, protobufFile(2, orderMessage))
+	example{"JSON", `{"id":"a"}`, "typed", row{"id": "a", "qty": nil}}.run(t, tb)
+	// This begins with a line feed and a brace.
+	long := string(slices.Repeat([]byte{'x'}, '{'))
+	example{"Protobuf", protobufMember(1, long), "typed", row{"id": long, "qty": int64(0)}}.run(t, tb)
+}
+
+func TestATombstoneDiffersFromAnEmptyObject(t *testing.T) {
+	for name, tb := range map[string]*table{"with columns": inferredFrom(t, `{"id":1}`), "before any": evolvedTable(t, Layout{Extra: true})} {
+		if result, _ := tb.shred(t, nil); string(result.Unfit) != "the value is null" {
+			t.Errorf("%s, a tombstone has the error %q", name, result.Unfit)
+		}
+		if result, _ := tb.shred(t, []byte("{}")); result.Unfit != nil {
+			t.Errorf("%s, {} has the error %q", name, result.Unfit)
+		}
+	}
+}
+
+func TestAFramedValueAmongInferredRowsHasAnError(t *testing.T) {
+	example{"with columns", string(frame(9, 2)), "unknown schema id 9", nil}.run(t, inferredFrom(t, `{"id":1}`))
+	example{"in a binary topic", string(frame(9, 2)), "raw", nil}.run(t, evolvedTable(t, Layout{Extra: true}))
+}

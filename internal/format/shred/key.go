@@ -1,0 +1,213 @@
+package shred
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// A key that names a schema is binary, and it is all that a tombstone has. So a table whose topic has key
+// schemas gets one more column, with the key as JSON, or as plain text if it is a single value.
+//
+// Text needs no rules for a schema that changes, and so has every key under one name. The event's key is
+// always rendered from _kafka_key, so this column cannot change an event.
+
+const (
+	// KeyColumn is that column. It is among a layout's Typed ones, and no plan names it.
+	KeyColumn = column.OwnPrefix + "key_text"
+	// KeySchemaHeader is SchemaHeader for a key.
+	KeySchemaHeader = "__key_schema_id"
+
+	// A key whose text would be longer has none. Each element of a list repeats its fields' names.
+	maxKeyTextBytes = 1 << 20
+)
+
+// A KeySchema is all that is needed to read the keys that name one schema.
+type KeySchema struct {
+	ID   int       `json:"id"`
+	GUID uuid.UUID `json:"guid,omitzero"`
+	// Layout is that of a table with only this schema. It is nil for JSON, which is text already.
+	Layout *Layout `json:"layout,omitempty"`
+	// Single says that the schema is no record, so that its layout has the one column "value".
+	Single bool `json:"single,omitempty"`
+}
+
+// KnowsKey reports whether l can read the keys of a schema.
+func (l Layout) KnowsKey(schemaID int) bool {
+	return slices.ContainsFunc(l.Keys, func(k KeySchema) bool { return k.ID == schemaID })
+}
+
+// WithKey returns l with a schema for keys, and with the KeyColumn. It leaves the Version to its caller,
+// who must give the one that the result is to have.
+func (l Layout) WithKey(s Schema, version int) (Layout, error) {
+	key := KeySchema{ID: s.ID, GUID: s.GUID}
+	if s.Type != JSON {
+		s.NoGuesses = false // no key can add a plan
+		own, err := Evolve(Layout{Extra: true}, []Schema{s})
+		if err != nil {
+			return l, err
+		}
+		key.Layout = &own
+	}
+	if s.Type == Avro {
+		root := parseDeclarations(s)
+		key.Single = root != nil && root.declared == nil
+	}
+
+	if l.keyColumn() == 0 {
+		id := max(column.LastID(l.Typed)+1, column.FirstTypedID)
+		if id > column.MaxID {
+			return l, notTable("the table has no room for the column %s", KeyColumn)
+		}
+		l.Typed = append(slices.Clip(l.Typed), column.Column{ID: id, Name: KeyColumn, Kind: column.String})
+		// Older rows have keys too, whether they have leftovers or not.
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: id - 1})
+	}
+	l.Keys = append(slices.Clip(l.Keys), key)
+	return l, nil
+}
+
+// keyColumn returns the id of the KeyColumn, or 0.
+func (l Layout) keyColumn() int {
+	for _, c := range l.Typed {
+		if c.Name == KeyColumn {
+			return c.ID
+		}
+	}
+	return 0
+}
+
+// keyReader holds what a Shredder needs to fill the KeyColumn.
+type keyReader struct {
+	vector  *column.Vector
+	schemas map[SchemaName]*compiledKey
+	// key and header are those of the event that is being shredded.
+	key, header []byte
+}
+
+type compiledKey struct {
+	KeySchema
+	shredder *Shredder // built when a key first names the schema
+	failed   bool      // it cannot be built
+}
+
+func newKeyReader(l Layout, tree *column.Tree, vectors []column.Vector) (*keyReader, error) {
+	node := typedNode(tree, l.keyColumn())
+	if node == nil || node.Kind != column.String {
+		return nil, errors.New("the keys have no column")
+	}
+	k := &keyReader{vector: &vectors[node.Lo], schemas: map[SchemaName]*compiledKey{}}
+	for _, schema := range l.Keys {
+		compiled := &compiledKey{KeySchema: schema}
+		k.schemas[SchemaName{ID: schema.ID}] = compiled
+		if schema.GUID != uuid.Nil {
+			k.schemas[SchemaName{GUID: schema.GUID}] = compiled
+		}
+	}
+	return k, nil
+}
+
+// ReadsKeys reports whether SetKey has any effect.
+func (s *Shredder) ReadsKeys() bool { return s.keys != nil }
+
+// SetKey gives the key and the KeySchemaHeader of the event whose value is shredded next.
+func (s *Shredder) SetKey(key, header []byte) {
+	if s.keys != nil {
+		s.keys.key = key
+		s.keys.header = header
+	}
+}
+
+// addKey replaces the null that a row has in the KeyColumn, if its key names a schema and fits it.
+func (s *Shredder) addKey(row *Row) {
+	k := s.keys
+	name, size := parseSchemaName(k.header, true)
+	body := k.key
+	if size == 0 {
+		name, size = parseSchemaName(k.key, false)
+		body = k.key[size:]
+	}
+	schema := k.schemas[name]
+	if schema == nil || k.key == nil {
+		return
+	}
+
+	text, entries := body, 0
+	if schema.Layout != nil {
+		text, entries = schema.decode(k.key, k.header)
+	} else if !json.Valid(text) || !utf8.Valid(text) {
+		return
+	}
+	row.Entries += entries + len(text)/8
+	text = bytes.TrimSpace(text)
+	if len(text) == 0 || string(text) == "null" {
+		return
+	}
+	if text[0] == '"' {
+		text, _, _ = unescape(nil, text[1:len(text)-1]) // it is known to be JSON
+	}
+
+	k.vector.Undo(0)
+	k.vector.AddBytes(0, text)
+	if row.Shape != nil { // a shape must take every value of its row
+		row.Shape = binary.AppendUvarint(append(row.Shape, byte(opSkip)), uint64(k.vector.Leaf.ID))
+	}
+}
+
+// decode returns a key as JSON, or nil if it does not fit. It also returns the work that it took.
+func (k *compiledKey) decode(key, header []byte) (text []byte, entries int) {
+	if k.shredder == nil && !k.failed {
+		k.failed = k.compile() != nil
+	}
+	if k.failed {
+		return nil, 0
+	}
+	s := k.shredder
+	for i := range s.vectors {
+		s.vectors[i].Reset()
+	}
+	row := s.ShredNamed(key, header)
+	if row.Unfit != nil || s.followed == nil {
+		return nil, row.Entries
+	}
+
+	// A Protobuf file's other messages have columns there too.
+	var columns []*column.Node
+	for _, f := range s.followed.root.children {
+		if f.Wire != wireSpare {
+			columns = append(columns, f.node)
+		}
+	}
+	if row.Extra != nil && !k.Single {
+		columns = append(columns, s.tree.Node(column.ExtraID))
+	}
+	text = column.AppendJSON(nil, columns, s.vectors, maxKeyTextBytes)
+	if len(text) > maxKeyTextBytes {
+		return nil, row.Entries + len(text)/8
+	}
+	if single, ok := bytes.CutPrefix(text, []byte(`{"`+bareName+`":`)); ok && k.Single {
+		text = single[:len(single)-1]
+	}
+	return text, row.Entries
+}
+
+func (k *compiledKey) compile() error {
+	tree, err := column.NewTree(k.Layout.Columns())
+	if err != nil {
+		return fmt.Errorf("key schema %d: %w", k.ID, err)
+	}
+	k.shredder, err = NewShredder(*k.Layout, tree, column.NewVectors(tree))
+	if err != nil {
+		return fmt.Errorf("key schema %d: %w", k.ID, err)
+	}
+	k.shredder.SkipAudit = true // its shapes are not used
+	return nil
+}

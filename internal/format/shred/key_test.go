@@ -1,0 +1,69 @@
+package shred
+
+import (
+	"testing"
+
+	"github.com/google/uuid"
+)
+
+func withKeys(t failer, l Layout, schemas ...Schema) Layout {
+	for _, s := range schemas {
+		var err error
+		l, err = l.WithKey(s, l.Version+1)
+		check(t, err)
+	}
+	return l
+}
+
+func TestAKeyThatNamesASchemaIsShownAsText(t *testing.T) {
+	guid := uuid.New()
+	keyed := withKeys(t, Layout{Extra: true},
+		Schema{ID: 2, Type: Avro, GUID: guid, Text: `{"type":"record","name":"Key","fields":[{"name":"id","type":"int"}]}`},
+		Schema{ID: 3, Type: Avro, Text: `["null","string"]`},
+		Schema{ID: 4, Type: Avro, Text: `{"type":"record","name":"Key","fields":[{"name":"value","type":` + variableScale + `}]}`},
+		protobufFile(5, `message Key { string city = 1; int64 id = 2; } message Other { bool odd = 1; }`),
+		Schema{ID: 6, Type: JSON, Text: `{}`},
+		Schema{ID: 7, Type: Avro, Text: `"long"`},
+	)
+	tb := evolvedTable(t, keyed, Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[{"name":"city","type":"string"}]}`})
+	for _, c := range []struct {
+		key, header []byte
+		want        any
+	}{
+		{key: frame(2, 0xa4, 0x10), want: `{"id":1042}`},
+		{key: []byte{0xa4, 0x10}, header: append([]byte{namedByGUID}, guid[:]...), want: `{"id":1042}`},
+		{key: frame(3, []byte("\x02"+avroSized(`drv "<17>"`))...), want: `drv "<17>"`},
+		{key: frame(3, 2, 0), want: ""},
+		{key: frame(3, 0)},
+		{key: frame(4, 2, 2, 15), want: `{"value":"1.5"}`},
+		{key: frame(5, 0, 0x10, 7), want: `{"city":"","id":7}`},
+		{key: frame(6, []byte(`{"id": 1}`)...), want: `{"id": 1}`},
+		{key: frame(6, []byte(`"a\n"`)...), want: "a\n"},
+		{key: frame(6, '{')},
+		{key: frame(7, 3), want: "-2"},
+		{key: frame(2, 0xa4)},
+		{key: frame(9, 2)},
+		{key: []byte("plain")},
+		{header: frame(2)},
+	} {
+		tb.shredder.SetKey(c.key, c.header)
+		example{string(c.key), string(frame(1)) + avroSized("Oslo"), "typed", row{"city": "Oslo", KeyColumn: c.want}}.run(t, tb)
+		_, tombstone := tb.shred(t, nil)
+		wantColumns(t, c.key, tombstone[KeyColumn], c.want)
+	}
+}
+
+func TestKeysAloneLeaveValuesWhole(t *testing.T) {
+	keyed := withKeys(t, Layout{Extra: true}, Schema{ID: 2, Type: Avro, Text: `"int"`})
+	survey, tb := new(Survey), evolvedTable(t, keyed)
+	tb.shredder.SetKey(frame(2, 2), nil)
+	for _, v := range []*Survey{nil, survey} {
+		tb.shredder.Survey(v)
+		example{"an object", `{"qty":2}`, "raw", row{KeyColumn: "1", "_kafka_extra": nil}}.run(t, tb)
+		example{"text", "hello", "raw", row{KeyColumn: "1"}}.run(t, tb)
+	}
+
+	tb = evolvedTable(t, Infer(keyed, survey))
+	tb.shredder.SetKey(frame(2, 2), nil)
+	example{"once inferred", `{"qty":2}`, "typed", row{KeyColumn: "1", "qty": 2.0}}.run(t, tb)
+}
