@@ -49,7 +49,7 @@ func (s *Server) consumerGroupHeartbeat(ctx context.Context, who *caller, req *k
 	}
 	var told membership.HeartbeatResponse
 	err := who.groups.ordered(func(conn group.Connection) (err error) {
-		told, err = s.cfg.Groups.Beat(ctx, req.Group, conn, beat)
+		told, err = s.cfg.Groups.ConsumerHeartbeat(ctx, req.Group, conn, beat)
 		return err
 	})
 	if err != nil {

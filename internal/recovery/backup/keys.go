@@ -64,7 +64,7 @@ func RecordedKeys() []catalog.Range { return slices.Clone(recorded) }
 func OwnKeys() []catalog.Range { return slices.Concat(recorded, transient) }
 
 // unrecorded are the keys of recorded families that belong to one catalog only.
-var unrecorded = append(keysOf(cluster.VouchingKeys), catalog.Key(access.TokenKey), groupstore.GraveKeys)
+var unrecorded = append(keysOf(cluster.VouchingKeys), catalog.Key(access.TokenKey), groupstore.TombstoneKeys)
 
 func keysOf(keys []string) (ranges []catalog.Range) {
 	for _, key := range keys {

@@ -55,7 +55,7 @@ func (s *scene) wantCatalog() {
 
 func TestABackupInPartsIsOfOneRevisionThoughTheCatalogMovesOn(t *testing.T) {
 	s := largeScene(t)
-	s.write(s.member, catalog.Put(groupstore.LogKeys.Start+"a", value(1)), catalog.Put(groupstore.GraveKeys.Start+"a", value(2)))
+	s.write(s.member, catalog.Put(groupstore.LogKeys.Start+"a", value(1)), catalog.Put(groupstore.TombstoneKeys.Start+"a", value(2)))
 	n := s.node(false)
 	var once sync.Once
 	n.onPart(func(_ string, put func() error) error {

@@ -361,7 +361,7 @@ func (d *draft) readGraves(ctx context.Context) error {
 	if d.news {
 		return nil
 	}
-	view, err := d.catalog.Read(ctx, d.image.Revision, keysOnly([]catalog.Range{groupstore.GraveKeys})...)
+	view, err := d.catalog.Read(ctx, d.image.Revision, keysOnly([]catalog.Range{groupstore.TombstoneKeys})...)
 	if err != nil {
 		return err
 	}

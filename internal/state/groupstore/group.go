@@ -113,9 +113,9 @@ func readHeads(ctx context.Context, cat catalog.Reader, ranges ...catalog.Range)
 	return heads, errors.Join(unreadable...)
 }
 
-// A Ledger is one group as it was read, with the changes made since.
+// A Group is one as it was read, with the changes made since.
 // After any error from Save, Check or Delete it is void: read it again.
-type Ledger struct {
+type Group struct {
 	Head    Head
 	Roster  *membership.Roster
 	Offsets *Offsets
@@ -131,13 +131,13 @@ type Ledger struct {
 type weight struct{ chunks, bytes int }
 
 // Read loads a group. One that does not exist is empty.
-func Read(ctx context.Context, cat catalog.Reader, name string) (*Ledger, error) {
+func Read(ctx context.Context, cat catalog.Reader, name string) (*Group, error) {
 	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(headKey(name)), catalog.Key(tombstoneKey(name)), logKeys(name))
 	if err != nil {
 		return nil, err
 	}
 	head := view.First(0)
-	l := &Ledger{Roster: membership.New(), Offsets: newOffsets(), name: name, revision: head.Revision}
+	l := &Group{Roster: membership.New(), Offsets: newOffsets(), name: name, revision: head.Revision}
 	if l.Exists() {
 		if err = headFormat.Unmarshal(head.Value, &l.Head); err == nil {
 			err = l.replay(view.Ranges[2])
@@ -152,7 +152,7 @@ func Read(ctx context.Context, cat catalog.Reader, name string) (*Ledger, error)
 	return l, nil
 }
 
-func (l *Ledger) replay(items []catalog.Item) error {
+func (l *Group) replay(items []catalog.Item) error {
 	// A log that a restore has put together still has the chunks that were deleted.
 	for len(items) > 0 && items[0].Key < chunkKey(l.name, l.Head.First) {
 		items = items[1:]
@@ -191,7 +191,7 @@ func (l *Ledger) replay(items []catalog.Item) error {
 }
 
 // count adds a record to the weight of the log.
-func (l *Ledger) count(w weight) {
+func (l *Group) count(w weight) {
 	if l.snapshot.chunks == 0 {
 		l.snapshot = w
 	} else {
@@ -200,13 +200,13 @@ func (l *Ledger) count(w weight) {
 }
 
 // Exists reports whether the catalog holds the group.
-func (l *Ledger) Exists() bool { return l.revision != 0 }
+func (l *Group) Exists() bool { return l.revision != 0 }
 
 // Revision returns that of the group's last write.
-func (l *Ledger) Revision() catalog.Revision { return l.revision }
+func (l *Group) Revision() catalog.Revision { return l.revision }
 
 // Claim makes owner the author of all further writes.
-func (l *Ledger) Claim(owner Owner) {
+func (l *Group) Claim(owner Owner) {
 	if l.Head.Owner == owner {
 		return
 	}
@@ -215,7 +215,7 @@ func (l *Ledger) Claim(owner Owner) {
 }
 
 // SetSeeks changes the head's Seeks with the next Save.
-func (l *Ledger) SetSeeks(seeks Seeks) {
+func (l *Group) SetSeeks(seeks Seeks) {
 	l.seeksChanged = l.seeksChanged || seeks != l.Head.Seeks
 	l.Head.Seeks = seeks
 }

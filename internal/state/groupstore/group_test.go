@@ -45,11 +45,11 @@ func (f *fixture) send(w Write) (catalog.Revision, error) {
 	return result.Revision, err
 }
 
-func (f *fixture) read() *Ledger { return must(Read(f.Context(), f.cat, "a/group")) }
+func (f *fixture) read() *Group { return must(Read(f.Context(), f.cat, "a/group")) }
 
-func (f *fixture) save(l *Ledger) { must(l.Save(f.topics.Current(), 1, f.send)) }
+func (f *fixture) save(l *Group) { must(l.Save(f.topics.Current(), 1, f.send)) }
 
-func (f *fixture) set(l *Ledger, index int, at int64, metadata string) {
+func (f *fixture) set(l *Group, index int, at int64, metadata string) {
 	if err := l.Offsets.Set(Partition{f.topic, int32(index)}, Offset{at, -1, metadata}); err != nil {
 		f.Fatal(err)
 	}

@@ -11,10 +11,10 @@ import (
 // Keys is the part of the catalog that holds groups.
 var Keys = catalog.Prefix("groups/")
 
-// LogKeys and GraveKeys are parts of Keys.
+// LogKeys and TombstoneKeys are parts of Keys.
 var (
-	LogKeys   = catalog.Prefix(logPrefix)
-	GraveKeys = catalog.Prefix(tombstonePrefix)
+	LogKeys       = catalog.Prefix(logPrefix)
+	TombstoneKeys = catalog.Prefix(tombstonePrefix)
 )
 
 // LogOf returns the keys of a group's log, if key is that group's head. Every
@@ -76,7 +76,7 @@ func Carry(ctx context.Context, from catalog.Reader, to *catalog.Memory, topics 
 
 // RestoresFromStart reports whether a restore of the group as it is now would start
 // the topic's partitions without an offset at their log start, if some other has one.
-func (l *Ledger) RestoresFromStart(topics *topic.Set, id topic.ID) bool {
+func (l *Group) RestoresFromStart(topics *topic.Set, id topic.ID) bool {
 	t := topics.ByID(id)
 	if t == nil || l.Roster.Len() == 0 {
 		return false
@@ -87,7 +87,7 @@ func (l *Ledger) RestoresFromStart(topics *topic.Set, id topic.ID) bool {
 
 // uncertain returns the partitions in which a later commit may have been confirmed
 // without the bucket, and whose offset here could therefore make the group skip events.
-func (l *Ledger) uncertain(topics *topic.Set) (partitions []Partition) {
+func (l *Group) uncertain(topics *topic.Set) (partitions []Partition) {
 	read := map[topic.ID]bool{}
 	for p := range l.Offsets.All() {
 		read[p.Topic] = true

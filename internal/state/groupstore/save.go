@@ -22,8 +22,8 @@ const MaxWriteOps = 4
 type Sender func(Write) (catalog.Revision, error)
 
 // Save stores all changes at once, and reports whether there were any. topics
-// must be what the changes were decided by, and newer than the ledger's read.
-func (l *Ledger) Save(topics *topic.Set, nowMs int64, send Sender) (wrote bool, err error) {
+// must be what the changes were decided by, and newer than the group's read.
+func (l *Group) Save(topics *topic.Set, nowMs int64, send Sender) (wrote bool, err error) {
 	rec := record{roster: l.Roster.Changes()}
 	var touched bool
 	rec.offsets, touched = l.Offsets.takeChanges()
@@ -65,7 +65,7 @@ func (l *Ledger) Save(topics *topic.Set, nowMs int64, send Sender) (wrote bool, 
 }
 
 // whole returns a record of everything, less the offsets of deleted topics.
-func (l *Ledger) whole(topics *topic.Set) record {
+func (l *Group) whole(topics *topic.Set) record {
 	rec := record{roster: &membership.Change{Header: l.Roster.Header, Members: l.Roster.Members()}}
 	for p, o := range l.Offsets.All() {
 		if topics.Gone(p.Topic) {
@@ -78,7 +78,7 @@ func (l *Ledger) whole(topics *topic.Set) record {
 }
 
 // swap sends w together with a new head.
-func (l *Ledger) swap(head Head, w Write, send Sender) (err error) {
+func (l *Group) swap(head Head, w Write, send Sender) (err error) {
 	if !l.Exists() {
 		w.If = append(w.If, catalog.Unchanged(tombstoneKey(l.name), l.tombstone))
 	}
@@ -89,22 +89,22 @@ func (l *Ledger) swap(head Head, w Write, send Sender) (err error) {
 	return err
 }
 
-// guarded makes w depend on the head's being as this ledger knows it.
-func (l *Ledger) guarded(w Write) Write {
+// guarded makes w depend on the head's being as l knows it.
+func (l *Group) guarded(w Write) Write {
 	w.If = append(w.If, catalog.Unchanged(headKey(l.name), l.revision))
 	w.Bytes += (len(w.If) + 2*len(w.Then)) * len(chunkKey(l.name, 0))
 	return w
 }
 
 // Check succeeds if nobody else has written for the group.
-func (l *Ledger) Check(send Sender) error {
+func (l *Group) Check(send Sender) error {
 	_, err := send(l.guarded(Write{}))
 	return err
 }
 
-// Delete removes the group from the catalog. The ledger is void afterwards.
+// Delete removes the group from the catalog. l is void afterwards.
 // No transaction can hold two deletions.
-func (l *Ledger) Delete(send Sender) error {
+func (l *Group) Delete(send Sender) error {
 	value := tombstoneFormat.Marshal(tombstone{Name: url.PathEscape(l.name), Owner: l.Head.Owner})
 	_, err := send(l.guarded(Write{Bytes: len(value), Part: catalog.Part{Then: []catalog.Op{
 		catalog.Delete(catalog.Key(headKey(l.name))),
@@ -114,7 +114,7 @@ func (l *Ledger) Delete(send Sender) error {
 	return err
 }
 
-// Deletes reports whether w comes from Ledger.Delete.
+// Deletes reports whether w comes from Group.Delete.
 func (w Write) Deletes() bool {
 	return catalog.Txn{Then: w.Then}.Writes(catalog.Prefix(tombstonePrefix))
 }

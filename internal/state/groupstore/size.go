@@ -16,7 +16,7 @@ type Charge struct {
 func LeastBytes(name string) int64 { return groupCost + 4*int64(len(name)) }
 
 // Bytes estimates the memory that l holds. The catalog holds at most about three times that.
-func (l *Ledger) Bytes() int64 {
+func (l *Group) Bytes() int64 {
 	return LeastBytes(l.name) + int64(l.Roster.Bytes()+len(l.Offsets.all)*offsetCost+l.Offsets.metadataBytes)
 }
 

@@ -46,18 +46,18 @@ func rightsTo(t *testing.T, names ...string) *access.Rights {
 func TestAnEpochTellsNothingOfHiddenTopics(t *testing.T) {
 	s, topics, none := newStage(), newTopics(t, 2), rightsTo(t)
 	epochs := map[string]int32{}
-	// rise returns how far a beat moves the group's epoch.
+	// rise returns how far a heartbeat moves the group's epoch.
 	rise := func(id, pattern string, rights *access.Rights) int32 {
 		t.Helper()
 		s.now = s.now.Add(time.Second)
 		before := s.Generation
-		pulse, err := s.Beat(s.now, topics.Current(), HeartbeatRequest{
+		response, err := s.ConsumerHeartbeat(s.now, topics.Current(), HeartbeatRequest{
 			Caller: Caller{MemberID: id, Generation: epochs[id]}, RebalanceTimeout: time.Minute, Pattern: &pattern, Owned: Partitions{}, Rights: rights,
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		epochs[id] = pulse.Epoch
+		epochs[id] = response.Epoch
 		return int32(s.Generation - before)
 	}
 	rise("a", "x", none)
@@ -88,13 +88,13 @@ func TestANewCoordinatorWaitsForAMembersRightsBeforeANewTopicCounts(t *testing.T
 		beat := func(id, pattern string) {
 			t.Helper()
 			s.now = s.now.Add(time.Second)
-			pulse, err := s.Beat(s.now, topics.Current(), HeartbeatRequest{
+			response, err := s.ConsumerHeartbeat(s.now, topics.Current(), HeartbeatRequest{
 				Caller: Caller{MemberID: id, Generation: epochs[id]}, RebalanceTimeout: time.Minute, Pattern: &pattern, Owned: Partitions{}, Rights: rights,
 			})
 			if err != nil {
 				t.Fatal(err)
 			}
-			epochs[id] = pulse.Epoch
+			epochs[id] = response.Epoch
 		}
 		beat("a", "x")
 		beat("b", "new.*")
@@ -120,7 +120,7 @@ func TestAGroupsSizeTellsNothingOfHiddenTopics(t *testing.T) {
 	size := func(pattern string) (charged, stored int) {
 		s := newStage()
 		beat := HeartbeatRequest{Caller: Caller{MemberID: "a"}, RebalanceTimeout: time.Minute, Pattern: &pattern, Rights: none}
-		if _, err := s.Beat(s.now, topics.Current(), beat); err != nil {
+		if _, err := s.ConsumerHeartbeat(s.now, topics.Current(), beat); err != nil {
 			t.Fatal(err)
 		}
 		return s.Bytes(), stringsBytes(s.Changes().Members[0].Barred)
@@ -136,17 +136,17 @@ func TestAGroupsSizeTellsNothingOfHiddenTopics(t *testing.T) {
 func TestAMemberIsBarredFromMoreTopicsThanItLists(t *testing.T) {
 	s, topics := newStage(), newTopics(t, slices.Repeat([]int32{1}, 200)...)
 	epochs := map[string]int32{}
-	// beat returns how many partitions the member is to have.
+	// heartbeat returns how many partitions the member is to have.
 	beat := func(id string, rights *access.Rights) int {
 		t.Helper()
 		s.now = s.now.Add(time.Second)
-		pulse, err := s.Beat(s.now, topics.Current(), HeartbeatRequest{
+		response, err := s.ConsumerHeartbeat(s.now, topics.Current(), HeartbeatRequest{
 			Caller: Caller{MemberID: id, Generation: epochs[id]}, RebalanceTimeout: time.Minute, Pattern: new("t.*"), Owned: Partitions{}, Rights: rights,
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		epochs[id] = pulse.Epoch
+		epochs[id] = response.Epoch
 		return s.seats[id].Target.count()
 	}
 	// These two come last by name.
@@ -160,7 +160,7 @@ func TestAMemberIsBarredFromMoreTopicsThanItLists(t *testing.T) {
 		t.Errorf("it keeps %d topics, with the right to one", given)
 	}
 
-	// A new coordinator knows only the list, until the member's first beat.
+	// A new coordinator knows only the list, until the member's first heartbeat.
 	beat("b", none)
 	stored, before := s.Changes(), s.Generation
 	s.Roster = New()

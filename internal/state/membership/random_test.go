@@ -57,7 +57,7 @@ func TestAnyRequestsKeepTheInvariants(t *testing.T) {
 			"leave": func(t *rapid.T) { c := caller(t); _ = s.Leave(s.now, c.MemberID, c.InstanceID) },
 			"beat": func(t *rapid.T) {
 				last++
-				_, _ = s.Beat(s.now, topics, HeartbeatRequest{Caller: caller(t), FreshID: fmt.Sprint("b", last), Topics: []string{"t0"}})
+				_, _ = s.ConsumerHeartbeat(s.now, topics, HeartbeatRequest{Caller: caller(t), FreshID: fmt.Sprint("b", last), Topics: []string{"t0"}})
 			},
 			"wait":     func(t *rapid.T) { s.wait(time.Duration(rapid.IntRange(1, 12).Draw(t, "seconds")) * time.Second) },
 			"failover": func(*rapid.T) { s.failover(); clear(open) },

@@ -11,7 +11,7 @@ const (
 
 // maxBarredBytes bounds a member's Barred, which is not charged for: a user who is near
 // a limit could tell from the charge whether a pattern matches a hidden topic. A new
-// coordinator may take a topic beyond the bound to be the member's, until its first beat.
+// coordinator may take a topic beyond the bound to be the member's, until its first heartbeat.
 const maxBarredBytes = 1 << 10
 
 // Bytes estimates the memory that r holds.
@@ -80,8 +80,8 @@ func (r *Roster) SyncGrowth(sync Sync) (g Growth) {
 	return g
 }
 
-// BeatGrowth is about what Beat would add. The partitions that follow are counted once they are given out.
-func (r *Roster) BeatGrowth(b HeartbeatRequest) (g Growth) {
+// HeartbeatGrowth is about what Beat would add. The partitions that follow are counted once they are given out.
+func (r *Roster) HeartbeatGrowth(b HeartbeatRequest) (g Growth) {
 	if !b.Subscribes() {
 		return g
 	}

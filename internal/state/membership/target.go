@@ -32,7 +32,7 @@ func (r *Roster) retarget(now time.Time, topics *topic.Set) {
 	// A static member keeps its place in the order when its id changes.
 	seats := r.sorted()
 	slices.SortStableFunc(seats, func(a, b *seat) int { return cmp.Compare(a.InstanceID, b.InstanceID) })
-	// A topic that is new must not count for a member that it is hidden from, even until that one's next beat.
+	// A topic that is new must not count for a member that it is hidden from, even until that one's next heartbeat.
 	for _, s := range seats {
 		if s.vetted.topics != nil && s.vet(vetting{s.vetted.rights, topics}) {
 			r.outdate()
@@ -97,7 +97,7 @@ func demandsOf(seats []*seat, topics *topic.Set) (demands []demand) {
 }
 
 // vouchedFor drops the new topics that may be hidden from all of their readers. A new
-// coordinator does not know a member's rights until its first beat.
+// coordinator does not know a member's rights until its first heartbeat.
 func vouchedFor(demands []demand, seats []*seat) []demand {
 	secured := slices.ContainsFunc(seats, func(s *seat) bool { return s.vetted.rights != nil })
 	if !secured {
@@ -126,7 +126,7 @@ type vetting struct {
 // or lost a topic. One that was hidden all along is no change, or a member could tell
 // from its epoch whether a pattern matches it, and so spell out its name.
 //
-// Only a member's own beat brings its rights. Until the next, it may be the
+// Only a member's own heartbeat brings its rights. Until the next, it may be the
 // target of a topic that is newly denied.
 func (s *seat) vet(v vetting) (changed bool) {
 	if v == s.vetted {

@@ -121,7 +121,7 @@ func TestAssignmentsOfIncrementalGroupsAreLimited(t *testing.T) {
 	simulate(t, func(w *world) {
 		b := w.limited()
 		beat := func(name string, epoch int32) (membership.HeartbeatResponse, error) {
-			return b.Beat(w.as("eve"), name, b.connect(), membership.HeartbeatRequest{
+			return b.ConsumerHeartbeat(w.as("eve"), name, b.connect(), membership.HeartbeatRequest{
 				Caller: membership.Caller{MemberID: "m", Generation: epoch}, RebalanceTimeout: time.Minute,
 				Topics: []string{"wide"}, Owned: membership.Partitions{},
 			})

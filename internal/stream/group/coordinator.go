@@ -230,7 +230,7 @@ func (c *Coordinator) dequeue(g *group, done bool) (batch []*call, retired bool)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(g.queue) == 0 && done {
-		if g.Ledger != nil {
+		if g.Group != nil {
 			c.census.unload(g.name, g.Exists())
 		}
 		delete(c.groups, g.name)

@@ -79,7 +79,7 @@ func TestAMemberThatIsGoneLosesItsSeatThoughCoordinatorsKeepChanging(t *testing.
 	const session, between = 45 * time.Second, 30 * time.Second
 	simulate(t, func(w *world) {
 		b := w.start(sighted)
-		must(b.Beat(w.Context(), "g", b.connect(), membership.HeartbeatRequest{Caller: membership.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
+		must(b.ConsumerHeartbeat(w.Context(), "g", b.connect(), membership.HeartbeatRequest{Caller: membership.Caller{MemberID: "gone"}, Topics: []string{"t"}}))
 		seats := func() (n int) {
 			w.persist(func() error {
 				described, err := b.Describe(w.Context(), "g")

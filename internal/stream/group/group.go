@@ -53,7 +53,7 @@ var errLater = errors.New("the reply waits for other members")
 // A group is one consumer group in memory. Only its own goroutine touches it,
 // except for queue, which Coordinator.mu guards.
 type group struct {
-	*groupstore.Ledger // nil until it is read, and after any failure
+	*groupstore.Group // nil until it is read, and after any failure
 
 	c     *Coordinator
 	name  string
@@ -62,7 +62,7 @@ type group struct {
 
 	topics    *topic.Set // by which the current batch is decided
 	deleting  bool       // the current batch deletes the group
-	confirmed time.Time  // when Ledger was last known to be current
+	confirmed time.Time  // when Group was last known to be current
 	due       time.Time  // the roster's next timeout, or zero
 	waiting   map[membership.Ticket]*call
 	tickets   membership.Ticket
@@ -82,7 +82,7 @@ func newGroup(c *Coordinator, name string) *group {
 // run serves batches of calls until the group is idle or forgotten.
 func (g *group) run(ctx context.Context) {
 	for idle := false; ; {
-		batch, retired := g.c.dequeue(g, g.Ledger == nil || idle)
+		batch, retired := g.c.dequeue(g, g.Group == nil || idle)
 		if retired {
 			return
 		}
@@ -90,7 +90,7 @@ func (g *group) run(ctx context.Context) {
 			batch = g.serve(ctx, batch)
 		}
 		idle = false
-		if g.Ledger == nil {
+		if g.Group == nil {
 			continue
 		}
 		timeout := keepFor
@@ -176,7 +176,7 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	cfg, loading := &g.c.cfg, g.Ledger == nil
+	cfg, loading := &g.c.cfg, g.Group == nil
 	if loading {
 		if err := g.load(ctx); err != nil {
 			return err
@@ -185,7 +185,7 @@ func (g *group) prepare(ctx context.Context, batch []*call) error {
 	if !g.c.mine(g.name, g.Head) {
 		return kerr.NotCoordinator
 	}
-	// A ledger may name topics that this broker has not heard of, and it would
+	// A group may name topics that this broker has not heard of, and it would
 	// take them for deleted.
 	if loading || slices.ContainsFunc(batch, func(k *call) bool { return k.stale != nil && k.stale(cfg.Topics.Current()) }) {
 		if err := cfg.Topics.Sync(ctx); err != nil {
@@ -215,7 +215,7 @@ func (g *group) load(ctx context.Context) error {
 	}
 	g.c.metrics.loads.Inc()
 	l.Roster.Resume(time.Now())
-	g.Ledger = l
+	g.Group = l
 	g.confirmed = began
 	g.durability = newDurability(l.Revision())
 	g.seeks = seekRun{}
@@ -267,12 +267,12 @@ func (g *group) forget(batch []*call, cause error) {
 		k.done <- answer
 	}
 	clear(g.waiting)
-	if g.Ledger != nil {
+	if g.Group != nil {
 		// After a failure the group may be in the catalog or not. The next count tells.
 		gone := cause == nil && (g.deleting || !g.Exists())
 		g.c.census.unload(g.name, !gone)
 	}
-	g.Ledger = nil
+	g.Group = nil
 	g.topics = nil
 	g.due = time.Time{}
 	g.deleting = false

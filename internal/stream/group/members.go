@@ -66,11 +66,11 @@ func (c *Coordinator) Heartbeat(ctx context.Context, name string, who membership
 	}})
 }
 
-// Beat is the one request of a member of an incremental group. It sets beat.FreshID.
+// ConsumerHeartbeat is the one request of a member of an incremental group. It sets beat.FreshID.
 //
-// A beat that was held back can say that the member holds nothing, when it has taken partitions
+// A heartbeat that was held back can say that the member holds nothing, when it has taken partitions
 // since. So once a member has been heard over one connection, it is not heard over older ones.
-func (c *Coordinator) Beat(ctx context.Context, name string, conn Connection, beat membership.HeartbeatRequest) (membership.HeartbeatResponse, error) {
+func (c *Coordinator) ConsumerHeartbeat(ctx context.Context, name string, conn Connection, beat membership.HeartbeatRequest) (membership.HeartbeatResponse, error) {
 	if name == "" {
 		return membership.HeartbeatResponse{}, kerr.InvalidRequest
 	}
@@ -83,10 +83,10 @@ func (c *Coordinator) Beat(ctx context.Context, name string, conn Connection, be
 		if err := g.checkOrder(conn, stream{name, beat.MemberID, heartbeats}); err != nil {
 			return membership.HeartbeatResponse{}, err
 		}
-		if err := g.makeRoomForMembers(limit.ClientOf(ctx), g.Roster.BeatGrowth(beat)); err != nil {
+		if err := g.makeRoomForMembers(limit.ClientOf(ctx), g.Roster.HeartbeatGrowth(beat)); err != nil {
 			return membership.HeartbeatResponse{}, errors.Join(kerr.GroupMaxSizeReached, err)
 		}
-		response, err := g.Roster.Beat(now, g.topics, beat)
+		response, err := g.Roster.ConsumerHeartbeat(now, g.topics, beat)
 		if err == nil {
 			c.order.note(stream{name, response.MemberID, heartbeats}, conn)
 		}

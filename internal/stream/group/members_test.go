@@ -155,16 +155,16 @@ func TestBeatThatWasHeldBackGivesAwayNoPartition(t *testing.T) {
 				beatOn := func(last membership.HeartbeatResponse, owned membership.Partitions) membership.HeartbeatResponse {
 					time.Sleep(2 * time.Second)
 					who := membership.Caller{MemberID: last.MemberID, Generation: last.Epoch}
-					return must(b.Beat(w.Context(), "g", fresh, membership.HeartbeatRequest{Caller: who, RebalanceTimeout: -1, Owned: owned, Retell: true}))
+					return must(b.ConsumerHeartbeat(w.Context(), "g", fresh, membership.HeartbeatRequest{Caller: who, RebalanceTimeout: -1, Owned: owned, Retell: true}))
 				}
-				first := beatOn(must(b.Beat(w.Context(), "g", fresh, joining("a"))), nil)
+				first := beatOn(must(b.ConsumerHeartbeat(w.Context(), "g", fresh, joining("a"))), nil)
 				all := first.Assigned
-				second := beatOn(must(b.Beat(w.Context(), "g", fresh, joining("b"))), nil)
+				second := beatOn(must(b.ConsumerHeartbeat(w.Context(), "g", fresh, joining("b"))), nil)
 				if kept := beatOn(first, all).Assigned; len(all) == 0 || reflect.DeepEqual(kept, all) {
 					w.Fatalf("a had %v, and is to keep %v", all, kept)
 				}
 
-				_, _ = b.Beat(w.Context(), "g", old, heldBack(first.Epoch))
+				_, _ = b.ConsumerHeartbeat(w.Context(), "g", old, heldBack(first.Epoch))
 				if given := beatOn(second, nil).Assigned; len(given) > 0 {
 					w.Errorf("b was given %v, which a has not let go of", given)
 				}

@@ -12,12 +12,12 @@ import (
 )
 
 // In an incremental group (KIP-848) the coordinator does the assigning, and
-// members send nothing but beats. Each member moves towards its own target, so
+// members send nothing but heartbeats. Each member moves towards its own target, so
 // the group never stops as a whole.
 
 const (
 	beatSession = 45 * time.Second // as in Kafka
-	// Members beat faster while partitions are on the move.
+	// Members heartbeat faster while partitions are on the move.
 	calmInterval = 3 * time.Second
 	busyInterval = 500 * time.Millisecond
 	// maxSubscriptionBytes bounds a member's topic names and pattern together.
@@ -64,10 +64,10 @@ type HeartbeatRequest struct {
 	Retell                  bool           // the HeartbeatResponse is to have the assignment even if that has not changed
 }
 
-// Subscribes reports whether the beat says what the member reads.
+// Subscribes reports whether the heartbeat says what the member reads.
 func (b *HeartbeatRequest) Subscribes() bool { return b.Topics != nil || b.Pattern != nil }
 
-// full reports whether the beat says everything. A client does that after a failure, when it may have missed a reply.
+// full reports whether the heartbeat says everything. A client does that after a failure, when it may have missed a reply.
 func (b *HeartbeatRequest) full() bool { return b.RebalanceTimeout >= 0 && b.Subscribes() }
 
 // A HeartbeatResponse answers a HeartbeatRequest.
@@ -78,8 +78,8 @@ type HeartbeatResponse struct {
 	Assigned Partitions // nil if the member knows them already
 }
 
-// Beat takes a member in, out, or one step towards its target.
-func (r *Roster) Beat(now time.Time, topics *topic.Set, b HeartbeatRequest) (HeartbeatResponse, error) {
+// ConsumerHeartbeat takes a member in, out, or one step towards its target.
+func (r *Roster) ConsumerHeartbeat(now time.Time, topics *topic.Set, b HeartbeatRequest) (HeartbeatResponse, error) {
 	if err := b.validate(); err != nil {
 		return HeartbeatResponse{}, err
 	}
@@ -133,16 +133,16 @@ func (r *Roster) Beat(now time.Time, topics *topic.Set, b HeartbeatRequest) (Hea
 		s.PreviousEpoch = b.Generation
 	}
 
-	pulse := HeartbeatResponse{MemberID: s.ID, Epoch: s.Epoch, Interval: calmInterval}
+	response := HeartbeatResponse{MemberID: s.ID, Epoch: s.Epoch, Interval: calmInterval}
 	if !r.settled() {
-		pulse.Interval = busyInterval
+		response.Interval = busyInterval
 	}
 	if b.full() || b.Retell || !s.told || b.Generation != s.Epoch || !before.equal(s.Assigned) {
-		if pulse.Assigned, s.told = s.Assigned, true; s.Assigned == nil {
-			pulse.Assigned = Partitions{}
+		if response.Assigned, s.told = s.Assigned, true; s.Assigned == nil {
+			response.Assigned = Partitions{}
 		}
 	}
-	return pulse, nil
+	return response, nil
 }
 
 func (b *HeartbeatRequest) validate() error {
@@ -165,7 +165,7 @@ func (b *HeartbeatRequest) validate() error {
 	return nil
 }
 
-// seatFor returns the seat of a beat's sender, making one if it joins.
+// seatFor returns the seat of a heartbeat's sender, making one if it joins.
 func (r *Roster) seatFor(now time.Time, b HeartbeatRequest) (*seat, error) {
 	if b.Generation != epochJoin {
 		s, err := r.find(b.MemberID, b.InstanceID)
@@ -201,7 +201,7 @@ func (r *Roster) seatFor(now time.Time, b HeartbeatRequest) (*seat, error) {
 	return s, nil
 }
 
-// subscribe takes a beat's settings, and reports whether they bear on the targets.
+// subscribe takes a heartbeat's settings, and reports whether they bear on the targets.
 func (s *seat) subscribe(b HeartbeatRequest) (changed bool) {
 	if b.RebalanceTimeout >= 0 {
 		s.RebalanceTimeout = b.RebalanceTimeout

@@ -56,13 +56,13 @@ func (c *consumer) beat(s *stage, topics *topic.Set, replyLost bool) error {
 	if c.epoch == epochJoin || c.unsure {
 		b.RebalanceTimeout, b.Pattern = 30*time.Second, &c.pattern
 	}
-	pulse, err := s.Beat(s.now, topics, b)
+	response, err := s.ConsumerHeartbeat(s.now, topics, b)
 	s.store()
 	if c.unsure = replyLost; err != nil || replyLost {
 		return err
 	}
-	if c.epoch = pulse.Epoch; pulse.Assigned != nil {
-		c.told = pulse.Assigned
+	if c.epoch = response.Epoch; response.Assigned != nil {
+		c.told = response.Assigned
 	}
 	return nil
 }
@@ -187,7 +187,7 @@ func TestPartitionThatAMemberMayYetTakeGoesToNobodyElse(t *testing.T) {
 	}
 }
 
-// franz-go says what it holds only in a full beat, which it sends when that has changed or a beat has failed.
+// franz-go says what it holds only in a full heartbeat, which it sends when that has changed or a heartbeat has failed.
 func TestMemberThatHasLetGoIsNotPutOutAfterAFailover(t *testing.T) {
 	s, topics := newStage(), newTopics(t, 4).Current()
 	a, b := &consumer{id: "a", pattern: "t0"}, &consumer{id: "b", pattern: "t0"}
@@ -197,13 +197,13 @@ func TestMemberThatHasLetGoIsNotPutOutAfterAFailover(t *testing.T) {
 			a.owned, a.unsure = a.told, true
 			return a.beat(s, topics, false)
 		}
-		pulse, err := s.Beat(s.now, topics, HeartbeatRequest{Caller: Caller{MemberID: a.id, Generation: a.epoch}, RebalanceTimeout: -1})
+		response, err := s.ConsumerHeartbeat(s.now, topics, HeartbeatRequest{Caller: Caller{MemberID: a.id, Generation: a.epoch}, RebalanceTimeout: -1})
 		s.store()
 		if a.unsure = err != nil; err == nil {
-			a.epoch = pulse.Epoch
+			a.epoch = response.Epoch
 		}
-		if pulse.Assigned != nil {
-			a.told = pulse.Assigned
+		if response.Assigned != nil {
+			a.told = response.Assigned
 		}
 		return err
 	}
