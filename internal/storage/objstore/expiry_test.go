@@ -20,7 +20,9 @@ func TestKeysThatTheStoreCallsExpiredAreFetchedAgain(t *testing.T) {
 	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("X-Amz-Security-Token") == "1" {
 			http.Error(w, "<Error><Code>ExpiredToken</Code></Error>", http.StatusBadRequest)
+			return
 		}
+		w.Header().Set("ETag", `"1"`)
 	}))
 	defer store.Close()
 	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_PROFILE", "AWS_WEB_IDENTITY_TOKEN_FILE"} {

@@ -12,9 +12,11 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -72,13 +74,17 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 	size := int64(len(data))
 	_, err := request(ctx, s, OpPut, name, size, func(ctx context.Context, c *s3.Client) (*s3.PutObjectOutput, error) {
-		return c.PutObject(ctx, &s3.PutObjectInput{
+		out, err := c.PutObject(ctx, &s3.PutObjectInput{
 			Bucket:         &s.bucket,
 			Key:            &name,
 			Body:           bytes.NewReader(data),
 			ContentLength:  &size,
 			ChecksumCRC32C: &checksum,
 		}, unsignedPayload)
+		if err != nil {
+			return nil, err
+		}
+		return out, checkStored(out, checksum)
 	})
 	if err != nil {
 		return fmt.Errorf("put %s: %w", name, err)
@@ -87,27 +93,66 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 	return nil
 }
 
-// List implements Store.
+// checkStored returns nil if the reply to a PUT comes from a store that has the
+// object. A bare 200 may come from a proxy that has passed nothing on.
+func checkStored(out *s3.PutObjectOutput, checksum string) error {
+	echoed := aws.ToString(out.ChecksumCRC32C)
+	switch {
+	case echoed != "" && echoed != checksum:
+		return fmt.Errorf("the store has checksum %s for a body with %s", echoed, checksum)
+	case echoed == "" && aws.ToString(out.ETag) == "":
+		return errors.New("the reply has neither an ETag nor a checksum, so the object may not be stored")
+	}
+	return nil
+}
+
+// ErrUnordered means that the store does not list names in order. Garbage collection and
+// the check that a catalog belongs to its bucket both rely on that order.
+var ErrUnordered = errors.New("objstore: the listing is not in name order; Tarn cannot use such a bucket, as for example an S3 directory bucket")
+
+// checkOrder returns nil if each name of a page comes after the one before, beginning with last.
+func checkOrder(last string, page []types.Object) error {
+	for _, o := range page {
+		name := aws.ToString(o.Key)
+		if name <= last {
+			return fmt.Errorf("%w: %q follows %q", ErrUnordered, name, last)
+		}
+		last = name
+	}
+	return nil
+}
+
+// List implements Store. It checks a whole page before it yields any of it, since
+// a caller may stop at the first name.
 func (s *S3) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
-	page := func(token *string) (*s3.ListObjectsV2Output, error) {
+	page := func(token *string, last string) (*s3.ListObjectsV2Output, error) {
 		return request(ctx, s, OpList, prefix, 0, func(ctx context.Context, c *s3.Client) (*s3.ListObjectsV2Output, error) {
 			out, err := c.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, ContinuationToken: token})
-			// The SDK takes a body that ends early for an empty listing.
-			if err == nil && (out.IsTruncated == nil || *out.IsTruncated && out.NextContinuationToken == nil) {
-				err = errors.New("the listing does not say where it ends")
+			if err != nil {
+				return nil, err
 			}
-			return out, err
+			// The SDK takes a body that ends early for an empty listing.
+			if out.IsTruncated == nil || *out.IsTruncated && out.NextContinuationToken == nil {
+				return nil, errors.New("the listing does not say where it ends")
+			}
+			if err := checkOrder(last, out.Contents); err != nil {
+				return nil, finalError{err}
+			}
+			return out, nil
 		})
 	}
 	return func(yield func(Object, error) bool) {
-		for token := (*string)(nil); ; {
-			out, err := page(token)
+		var token *string
+		var last string
+		for {
+			out, err := page(token, last)
 			if err != nil {
 				yield(Object{}, fmt.Errorf("list %s: %w", prefix, err))
 				return
 			}
 			for _, o := range out.Contents {
-				if !yield(Object{Name: aws.ToString(o.Key), Size: aws.ToInt64(o.Size)}, nil) {
+				last = aws.ToString(o.Key)
+				if !yield(Object{Name: last, Size: aws.ToInt64(o.Size)}, nil) {
 					return
 				}
 			}
@@ -121,6 +166,8 @@ func (s *S3) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
 
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, names ...string) error {
+	// Stores differ on whether they confirm a repeated name twice.
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	for batch := range slices.Chunk(names, maxDeleteNames) {
 		objects := make([]types.ObjectIdentifier, len(batch))
 		for i, name := range batch {
@@ -129,18 +176,29 @@ func (s *S3) Delete(ctx context.Context, names ...string) error {
 		_, err := request(ctx, s, OpDelete, batch[0], 0, func(ctx context.Context, c *s3.Client) (*s3.DeleteObjectsOutput, error) {
 			out, err := c.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 				Bucket: &s.bucket,
-				Delete: &types.Delete{Objects: objects, Quiet: new(true)},
+				Delete: &types.Delete{Objects: objects},
 			})
-			// A bulk delete reports its failures inside a 200.
-			if err == nil && len(out.Errors) > 0 {
-				e := out.Errors[0]
-				err = fmt.Errorf("%s: %s: %s", aws.ToString(e.Key), aws.ToString(e.Code), aws.ToString(e.Message))
+			if err != nil {
+				return nil, err
 			}
-			return out, err
+			return out, checkDeleted(out, len(batch))
 		})
 		if err != nil {
 			return fmt.Errorf("delete %s and %d more: %w", batch[0], len(batch)-1, err)
 		}
+	}
+	return nil
+}
+
+// checkDeleted returns nil if the reply to a bulk delete confirms every name. Failures come inside
+// a 200: of single names, or of the whole request, whose error document the SDK reads as an empty result.
+func checkDeleted(out *s3.DeleteObjectsOutput, names int) error {
+	if len(out.Errors) > 0 {
+		e := out.Errors[0]
+		return fmt.Errorf("%s: %s: %s", aws.ToString(e.Key), aws.ToString(e.Code), aws.ToString(e.Message))
+	}
+	if len(out.Deleted) < names {
+		return fmt.Errorf("the reply confirms only %d of %d deletions", len(out.Deleted), names)
 	}
 	return nil
 }
@@ -205,7 +263,10 @@ func classify(err error) error {
 		return finalError{ErrNotFound}
 	case "InvalidRange":
 		return finalError{ErrRange}
-	case "RequestTimeout", "BadDigest", "IncompleteBody", expiredCode, "OperationAborted", skewedCode:
+	case "RequestTimeout", "BadDigest", "IncompleteBody", expiredCode, refreshCode, "OperationAborted", skewedCode:
+		return err
+	}
+	if isThrottling(api.ErrorCode()) {
 		return err
 	}
 	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
@@ -215,4 +276,11 @@ func classify(err error) error {
 		}
 	}
 	return err
+}
+
+// isThrottling reports whether an error code asks for fewer requests. Some come with
+// status 400, as when S3 passes on a refusal of its key service under that service's prefix.
+func isThrottling(code string) bool {
+	_, throttled := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(code, "KMS.")]
+	return throttled
 }

@@ -50,14 +50,20 @@ func skewOf(err error) (time.Duration, bool) {
 	return time.Until(date), err == nil
 }
 
-const expiredCode = "ExpiredToken"
+// The store refuses keys that are too old with either code.
+const (
+	expiredCode = "ExpiredToken"
+	refreshCode = "TokenRefreshRequired"
+)
 
 // renewIfExpired has the next attempt fetch new keys. The SDK renews them only by
 // this node's clock, which may be behind.
 func (e *endpoint) renewIfExpired(err error) {
-	if api, refused := errors.AsType[smithy.APIError](err); refused && api.ErrorCode() == expiredCode {
-		if keys, cached := e.client.Options().Credentials.(*aws.CredentialsCache); cached {
-			keys.Invalidate()
-		}
+	api, refused := errors.AsType[smithy.APIError](err)
+	if !refused || api.ErrorCode() != expiredCode && api.ErrorCode() != refreshCode {
+		return
+	}
+	if keys, cached := e.client.Options().Credentials.(*aws.CredentialsCache); cached {
+		keys.Invalidate()
 	}
 }
