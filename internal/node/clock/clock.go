@@ -128,11 +128,14 @@ func (c *Clock) Run(ctx context.Context) {
 		offset, ok := decide(votes, clocks)
 		wait, doubt := pollEvery, c.doubt
 		if ok {
-			f.agreed, agreed = f.own.Add(offset), time.Now()
+			f.agreed = f.own.Add(offset)
+			agreed = time.Now()
 			c.fix.Store(&f)
 			c.report(votes, offset)
-		} else if wait, doubt = retryEvery, nil; len(votes) > 1 || time.Since(agreed) > fixLife {
-			c.complain("the clocks do not agree on the time of day; see docs/time.md", "ahead_of_this_node", fmt.Sprint(votes))
+		} else {
+			wait = retryEvery
+			doubt = nil
+			c.reportNoMajority(votes, time.Since(agreed))
 		}
 		select {
 		case <-time.After(wait):
@@ -151,6 +154,17 @@ func (c *Clock) report(votes []vote, offset time.Duration) {
 			c.complain("a clock is wrong, and is outvoted; set it right", "clock", v.Name, "ahead_by", skew.Round(time.Second))
 		}
 		c.skew.WithLabelValues(v.Name).Set(skew.Seconds())
+	}
+}
+
+// reportNoMajority tells clocks that differ from witnesses that are away. The second
+// is usual while the catalog restarts, and matters only once the last fix is too old.
+func (c *Clock) reportNoMajority(votes []vote, lasted time.Duration) {
+	switch {
+	case len(supporters(votes, 0)) < len(votes):
+		c.complain("the clocks do not agree on the time of day; see docs/time.md", "ahead_of_this_node", fmt.Sprint(votes))
+	case lasted > fixLife:
+		c.complain("too few clocks answer to confirm the time of day; check that this node reaches the catalog and the store", "answered", fmt.Sprint(votes))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,8 +41,10 @@ func (d *dial) ask(ctx context.Context) (time.Time, error) {
 }
 
 // start runs a Clock whose own is dials[0].
-func start(t *testing.T, dials []dial) *Clock {
-	cfg := Config{Own: dials[0].now, Logger: slog.New(slog.DiscardHandler)}
+func start(t *testing.T, dials []dial) *Clock { return startLogging(t, dials, slog.DiscardHandler) }
+
+func startLogging(t *testing.T, dials []dial, log slog.Handler) *Clock {
+	cfg := Config{Own: dials[0].now, Logger: slog.New(log)}
 	for i := 1; i < len(dials); i++ {
 		name := fmt.Sprint(i)
 		cfg.Witnesses = append(cfg.Witnesses, Witness{Name: name, Machine: cmp.Or(dials[i].machine, name), Store: dials[i].store, Ask: dials[i].ask})
@@ -273,5 +276,35 @@ func TestAProxyPassesOnTheStoresTimeButNotItsOwn(t *testing.T) {
 		if _, err := through(transport, "http://127.0.0.1:1").Ask(t.Context()); (err == nil) != tells || errors.Is(err, errNoClock) {
 			t.Errorf("with status %d: %v", status, err)
 		}
+	}
+}
+
+func TestWitnessesThatAreAwayAreNotSaidToDisagree(t *testing.T) {
+	for name, c := range map[string]struct {
+		away, storeShift time.Duration
+		want             string
+	}{
+		"the catalog restarts":       {away: fixLife / 2},
+		"it stays away":              {away: fixLife + 2*pollEvery, want: "too few clocks answer"},
+		"the store is wrong as well": {away: fixLife / 2, storeShift: day, want: "do not agree"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			dials := make([]dial, 5) // the node, three members and the store, on one machine
+			for i := range dials {
+				dials[i].machine = self
+			}
+			var log strings.Builder
+			startLogging(t, dials, slog.NewTextHandler(&log, nil))
+			time.Sleep(time.Second)
+			for i := 1; i <= 3; i++ {
+				dials[i].silent.Store(true)
+			}
+			dials[4].set(c.storeShift)
+			time.Sleep(c.away)
+			synctest.Wait()
+			if got := log.String(); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+				t.Errorf("%s: the log has %q, want %q", name, got, c.want)
+			}
+		})
 	}
 }
