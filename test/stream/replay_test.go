@@ -130,6 +130,7 @@ func TestADamagedTableFileIsALoudErrorAndNeverAGap(t *testing.T) {
 	for name, damage := range map[string]func() error{
 		"corrupt": func() error { return store.Put(ctx, file, bad) },
 		"missing": func() error { return store.Delete(ctx, file) },
+		"short":   func() error { return store.Put(ctx, file, good[:len(good)/2]) },
 	} {
 		must(0, damage())
 		c.Restart("broker-0")
@@ -150,7 +151,7 @@ func TestADamagedTableFileIsALoudErrorAndNeverAGap(t *testing.T) {
 			t.Errorf("%s: no metric shows it", name)
 		}
 	}
-	if log := must(os.ReadFile(filepath.Join(c.Dir, "logs", "broker-0.log"))); strings.Count(string(log), file) < 2 {
+	if log := must(os.ReadFile(filepath.Join(c.Dir, "logs", "broker-0.log"))); strings.Count(string(log), file) < 3 {
 		t.Errorf("the broker's log does not name %s for each failure:\n%s", file, log)
 	}
 

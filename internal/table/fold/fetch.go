@@ -3,6 +3,8 @@ package fold
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -51,6 +53,9 @@ func planGets(b batch) (gets []get) {
 	return gets
 }
 
+// errStoreFailed marks a read that timed out or was refused. That says nothing about the object.
+var errStoreFailed = errors.New("the store did not serve it")
+
 // fetch reads b's blocks. Each succeeds or fails with its own request.
 func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
 	stored, _ := b.sizes()
@@ -67,6 +72,9 @@ func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
 			if r.err = e.gets.Acquire(ctx, 1); r.err == nil {
 				r.data, r.err = e.store.Get(ctx, g.blocks[0].Segment, g.Range)
 				e.gets.Release(1)
+			}
+			if r.err != nil && !damaged(r.err) {
+				r.err = fmt.Errorf("%w: %w", errStoreFailed, r.err)
 			}
 		})
 	}

@@ -225,14 +225,24 @@ func (b *band) note(f fault) {
 	case m.stuck == position && (m.missing || !missing):
 		m.lasting = true
 		b.marks[at] = m
-		b.faults.Inc()
-		b.Logger.Error("cannot fold an entry; its table stays behind in this lane until it can be read; run `tarn repair`",
-			"table", f.job.Topic, "lane", f.share.Lane, "position", position, "error", f.err)
+		b.report(f)
 	case m.stuck == 0 || position <= m.stuck:
 		m.stuck, m.missing = position, missing
 		m.lasting = false
 		b.marks[at] = m
 	}
+}
+
+// report logs a fault that has come twice. Only one that will not pass by itself raises the alert.
+func (b *band) report(f fault) {
+	log := b.Logger.With("table", f.job.Topic, "lane", f.share.Lane, "position", f.entry.Position, "error", f.err)
+	interrupted := errors.Is(f.err, context.DeadlineExceeded) || errors.Is(f.err, context.Canceled)
+	if interrupted || errors.Is(f.err, errStoreFailed) {
+		log.Warn("cannot read an entry from the store; its table stays behind in this lane; will retry")
+		return
+	}
+	b.faults.Inc()
+	log.Error("cannot fold an entry; its table stays behind in this lane until it can be read; run `tarn repair`")
 }
 
 // damaged reports whether err is about particular data, so that other data is
