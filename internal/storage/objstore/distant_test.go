@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // This store has no queue, so holding calls back gains nothing. A compactor that is held to a few calls at once never catches up.
@@ -95,12 +92,23 @@ func TestTablesKeepMovingWhenALateStoreBecomesLaterStill(t *testing.T) {
 			}
 			return 5 * time.Second
 		})
-		var verdict error
 		if longest > maxStandstill {
-			verdict = fmt.Errorf("a table stood for %v", longest)
+			t.Errorf("a table stood for %v", longest)
 		}
-		knownbug.Shows(t, verdict)
 	})
+}
+
+// The store serves a table's calls in 32 s at worst.
+func TestTablesKeepMovingWhenTheStoreIsUnevenlyLate(t *testing.T) {
+	const slowest, maxStandstill = 7800 * ms, 45 * time.Second
+	for _, quickest := range []time.Duration{800 * ms, 2 * time.Second, 2500 * ms, 2900 * ms, 3300 * ms, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			longest := longestStandstill(t, func(time.Duration) time.Duration { return quickest + rand.N(slowest-quickest) })
+			if longest > maxStandstill {
+				t.Errorf("with answers from %v, a table stood for %v", quickest, longest)
+			}
+		})
+	}
 }
 
 // The first cut halves these queues. The longer has grown twice as long by then as at the first slow

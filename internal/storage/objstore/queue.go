@@ -13,6 +13,9 @@ const (
 	// the time that a segment may take, so tables give way to the stream.
 	slowCall = 3 * time.Second
 
+	// Calls that begin within sameMoment of each other meet about the same queue.
+	sameMoment = 500 * time.Millisecond
+
 	minBackgroundCalls = 4
 	maxBackgroundCalls = 4096
 )
@@ -29,6 +32,8 @@ type queue struct {
 	// Reads go last: most of them begin work, whereas a write completes work that is paid for.
 	reads, others list.List // of chan struct{}, closed when the call may begin
 	answers       uint64
+	// lastTimely is when the youngest of the calls that were answered in time began.
+	lastTimely time.Time
 }
 
 func newQueue() *queue {
@@ -87,19 +92,23 @@ func (q *queue) enter(ctx context.Context, op Op) error {
 func (q *queue) leave(began time.Time, answered bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	took := time.Since(began)
 	if answered {
-		q.answers++
-		took := time.Since(began)
-		if q.cut.showsDelay(began, took) {
-			q.delay.believe(q.cut.before.quickest)
-			q.window.limit = q.cut.limit // it gained nothing
-		}
-		q.window.delay = q.delay.observe(took, q.window.InFlight())
+		q.learnDelay(began, took)
 	}
-	limit := q.window.limit
-	q.window.End(began, answered)
-	if q.window.limit < limit {
-		q.cut.note(limit)
+	switch timely := took <= q.window.threshold(); {
+	case !timely && q.lastTimely.After(began.Add(-sameMoment)):
+		// A call that began no sooner was on time, so they stood in no common queue. The store is only uneven.
+		q.window.inFlight--
+	default:
+		if timely && answered && began.After(q.lastTimely) {
+			q.lastTimely = began
+		}
+		limit := q.window.limit
+		q.window.End(began, answered)
+		if q.window.limit < limit {
+			q.cut.note(limit)
+		}
 	}
 	for _, line := range []*list.List{&q.others, &q.reads} {
 		for line.Len() > 0 && q.window.Room() > 0 {
@@ -107,6 +116,18 @@ func (q *queue) leave(began time.Time, answered bool) {
 			close(line.Remove(line.Front()).(chan struct{}))
 		}
 	}
+}
+
+// learnDelay is told of each call that was answered.
+func (q *queue) learnDelay(began time.Time, took time.Duration) {
+	q.answers++
+	if delay, shown := q.cut.showsDelay(began, took, q.window.threshold()); shown {
+		q.delay.believe(delay)
+		q.window.limit = q.cut.limit  // it gained nothing
+		q.window.lastCut = time.Now() // the calls under way must not make it again
+		q.cut = firstCut{}            // the delay may rise once more
+	}
+	q.window.delay = q.delay.observe(took, q.window.InFlight())
 }
 
 func (q *queue) length() int {

@@ -50,11 +50,16 @@ func (w *Window) Room() int { return w.Limit() - w.inFlight }
 // Begin counts a request, whether or not there is room.
 func (w *Window) Begin() { w.inFlight++ }
 
+// threshold is the time from which a request is slow.
+func (w *Window) threshold() time.Duration {
+	return max(w.slow, time.Duration(delayMargin*float64(w.delay)))
+}
+
 // End learns from a request that began at the given time.
 func (w *Window) End(began time.Time, answered bool) {
 	now := time.Now()
 	took := now.Sub(began)
-	slow := max(w.slow, time.Duration(delayMargin*float64(w.delay)))
+	slow := w.threshold()
 	if answered && took <= slow {
 		w.slowRun = 0
 	}
