@@ -2,14 +2,11 @@ package objstore
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,75 +25,13 @@ const (
 	maxIdleConns = 512              // for each endpoint
 	idleTimeout  = 15 * time.Second // S3 drops idle connections after about 20 s
 	dialTimeout  = 3 * time.Second
-
-	// An endpoint that was late or failed maxStrikes times in a row is avoided. It
-	// gets one trial in every trialEvery, until it has answered one on time.
-	maxStrikes = 4
-	trialEvery = time.Second
 )
 
 // An endpoint is one address of the store. All of them answer for every object.
 type endpoint struct {
-	client    *s3.Client
-	skew      atomic.Int64 // how far its clock was last seen ahead of ours
-	strikes   atomic.Int64
-	nextTrial atomic.Pointer[time.Time]
-	answered  atomic.Pointer[time.Time] // when it last answered an attempt within noQueue
-}
-
-func (e *endpoint) clear() { e.strikes.Store(0) }
-
-func (e *endpoint) strike() {
-	if e.strikes.Add(1) == maxStrikes {
-		e.nextTrial.Store(new(time.Now().Add(trialEvery)))
-	}
-}
-
-func (e *endpoint) avoided() bool { return e.strikes.Load() >= maxStrikes }
-
-// answers reports whether it has lately answered an attempt, on time or a little late.
-func (e *endpoint) answers() bool {
-	at := e.answered.Load()
-	return at != nil && time.Since(*at) < noQueue
-}
-
-// takeTrial reports whether an avoided endpoint may be tried now.
-func (e *endpoint) takeTrial() bool {
-	due := e.nextTrial.Load()
-	if due == nil || time.Now().Before(*due) {
-		return false
-	}
-	return e.nextTrial.CompareAndSwap(due, new(time.Now().Add(trialEvery)))
-}
-
-// home is the endpoint that is asked first for a name. Keeping a name at one
-// endpoint lets gateways cache it. The stand-in store places objects by the same
-// hash, so its nodes need not pass requests on.
-func home(name string, endpoints int) int {
-	sum := sha256.Sum256([]byte(name))
-	return int(binary.BigEndian.Uint64(sum[:]) % uint64(endpoints))
-}
-
-// pick returns the endpoint whose turn it is, or the next that is in good standing. If all are
-// avoided, as when the node itself is slow, one that still answers will do. If none does, each
-// keeps its turn. trial says that the endpoint is a worse one, which gets another chance.
-func pick(endpoints []*endpoint, turn int) (_ *endpoint, trial bool) {
-	willDo := func(e *endpoint) bool { return !e.avoided() }
-	if !slices.ContainsFunc(endpoints, willDo) {
-		willDo = (*endpoint).answers
-	}
-	if slices.ContainsFunc(endpoints, willDo) {
-		for i := range endpoints {
-			e := endpoints[(turn+i)%len(endpoints)]
-			if willDo(e) {
-				return e, false
-			}
-			if e.takeTrial() {
-				return e, true
-			}
-		}
-	}
-	return endpoints[turn%len(endpoints)], false
+	client *s3.Client
+	skew   atomic.Int64 // how far its clock was last seen ahead of ours
+	standing
 }
 
 func awsConfig(ctx context.Context, cfg S3Config) (aws.Config, error) {

@@ -16,8 +16,9 @@ import (
 //
 //  1. Only an attempt's own success is the call's success. A failure changes
 //     nothing but when the next attempt starts.
-//  2. Hedges are paid for by successes, so a store that stops answering stops
-//     being hedged. Nor is one whose answers show a long queue.
+//  2. Hedges and retries are paid for by successes (budget.go), and one that wins is
+//     paid back. So those that do not help are a few percent of the work of an
+//     overloaded store. One whose answers show a long queue is not hedged at all.
 //  3. So is replacing an attempt that is overdue. If all are, they are probably in
 //     one long queue, and each replacement would go to the back of it. Only the
 //     call's deadline is unconditional.
@@ -35,8 +36,8 @@ const (
 	maxBackoff = time.Second
 
 	// A success earns hedgeEarned of a hedge, and less if it was troubled.
-	hedgeEarned         = 0.3
-	troubledHedgeEarned = 0.1
+	hedgeEarned         = 0.15
+	troubledHedgeEarned = 0.03
 
 	// A success within noQueue shows that overdue attempts are lost and not queued. It
 	// earns several replacements, so that all get theirs soon after the first has
@@ -87,6 +88,7 @@ type hedger struct {
 
 	hedges, replacements budget
 	freeReplacements     *rate.Limiter
+	retries              *retryBudget
 
 	// queuedAt is when the last success came, if it took longer than noQueue. Otherwise it is nil.
 	queuedAt atomic.Pointer[time.Time]
@@ -99,11 +101,14 @@ func (h *hedger) longQueue() bool {
 }
 
 func (h *hedger) mayReplace() bool {
-	return !h.longQueue() && (h.replacements.spend() || h.freeReplacements.Allow())
+	return !h.longQueue() && (h.replacements.spend(0) || h.freeReplacements.Allow())
 }
 
 func newHedger(p policy, m *metrics) *hedger {
-	return &hedger{policy: p, metrics: m, queue: newQueue(), freeReplacements: rate.NewLimiter(rate.Every(freeReplacementEvery), 1)}
+	return &hedger{
+		policy: p, metrics: m, queue: newQueue(), retries: newRetryBudget(),
+		freeReplacements: rate.NewLimiter(rate.Every(freeReplacementEvery), 1),
+	}
 }
 
 // try makes one attempt. Once that is overdue, it is ended as soon as there is the budget for another.
@@ -133,16 +138,23 @@ func try[T any](ctx context.Context, h *hedger, transfer time.Duration, send fun
 	return value, err
 }
 
+// A reason is why a request was sent, as the metrics name it.
+type reason string
+
+const (
+	whyFirst reason = "first"
+	whyTwin  reason = "twin"
+	whyHedge reason = "hedge"
+	whyRetry reason = "retry"
+	whyProbe reason = "probe"
+)
+
 // An attempt is one request of a call.
 type attempt struct {
 	number  int // from 0
-	twin    bool
+	why     reason
 	detours int           // hedges and retries so far, this one included
 	late    time.Duration // after this long it is slower than it should be
-
-	// freeHedge is set by an attempt that is the trial of a slow endpoint. The call's next hedge
-	// then needs no budget: trials can cost more than a node earns, and no call may wait for one.
-	freeHedge *atomic.Bool
 }
 
 // A call is what race knows about one call.
@@ -163,6 +175,11 @@ func (c *call) troubled() bool {
 func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(context.Context, attempt) (T, error)) (value T, err error) {
 	if err := ctx.Err(); err != nil {
 		return value, err
+	}
+	if priorityOf(ctx) == probing {
+		// It is sent once, earns nothing, and changes nothing about how other calls are sent.
+		h.metrics.sent(op, whyProbe, size)
+		return send(ctx, attempt{why: whyProbe})
 	}
 	asked := time.Now()
 	defer func() { h.metrics.called(op, time.Since(asked), err) }()
@@ -208,23 +225,24 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 	type result struct {
 		value T
 		err   error
+		why   reason
 	}
 	var (
-		none                      T
-		results                   = make(chan result, maxRunning)
-		next                      = time.NewTimer(patience)
-		started, running, detours int
-		retryDue                  bool // whether next is a back-off, rather than a hedge
-		freeHedge                 atomic.Bool
-		lastErr                   = errors.New("no answer")
+		none             T
+		results          = make(chan result, maxRunning)
+		next             = time.NewTimer(patience)
+		started, running int
+		hedges, retries  int
+		retryDue         bool // whether next is a back-off, rather than a hedge
+		lastErr          = errors.New("no answer")
 	)
 	defer next.Stop()
-	launch := func(why string) {
-		h.metrics.requests.WithLabelValues(string(c.op), why).Inc()
-		a := attempt{number: started, twin: why == "twin", detours: detours, late: patience, freeHedge: &freeHedge}
+	launch := func(why reason) {
+		h.metrics.sent(c.op, why, c.bytes)
+		a := attempt{number: started, why: why, detours: hedges + retries, late: patience}
 		go func() {
 			value, err := try(ctx, h, transfer, func(ctx context.Context) (T, error) { return send(ctx, a) })
-			results <- result{value, err}
+			results <- result{value, err, why}
 		}()
 		started++
 		running++
@@ -232,36 +250,43 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 		next.Reset(patience)
 	}
 
-	launch("first")
+	launch(whyFirst)
 	if c.twinned {
-		launch("twin")
+		launch(whyTwin)
 	}
 	for {
 		select {
 		case r := <-results:
 			running--
 			if r.err == nil {
-				h.succeeded(c)
+				h.succeeded(c, r.why)
 				return r.value, nil
 			}
 			if final, ok := errors.AsType[finalError](r.err); ok {
+				h.retries.note(r.why, true)
 				return none, final.error
 			}
 			if ctx.Err() == nil {
+				h.retries.note(r.why, false)
 				lastErr = r.err
 				retryDue = true
 				next.Reset(backoff(c.failures))
 				c.failures++
 			}
 		case <-next.C:
+			// An attempt is ended for being overdue only once its replacement is paid for.
+			paid := lastErr == errOverdue
 			switch {
+			case retryDue && (paid || h.retries.spend(retries)):
+				retries++
+				launch(whyRetry)
 			case retryDue:
-				detours++
-				launch("retry")
+				h.metrics.retriesRefused.Inc()
+				next.Reset(overdueCheckEvery)
 			case running == maxRunning:
-			case freeHedge.Swap(false), !h.longQueue() && h.hedges.spend():
-				detours++
-				launch("hedge")
+			case !h.longQueue() && h.hedges.spend(hedges):
+				hedges++
+				launch(whyHedge)
 			default:
 				h.metrics.hedgesRefused.Inc()
 				next.Reset(patience)
@@ -272,12 +297,17 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 	}
 }
 
-func (h *hedger) succeeded(c *call) {
+// succeeded learns from a call, and from which of its attempts has won.
+func (h *hedger) succeeded(c *call, winner reason) {
+	earned := hedgeEarned
 	if c.troubled() {
-		h.hedges.earn(troubledHedgeEarned)
-	} else {
-		h.hedges.earn(hedgeEarned)
+		earned = troubledHedgeEarned
 	}
+	if winner == whyHedge {
+		earned++
+	}
+	h.hedges.earn(earned)
+	h.retries.note(winner, true)
 	if c.failures == 0 {
 		h.latency.observe(c, time.Since(c.began))
 	}

@@ -10,12 +10,14 @@ import (
 )
 
 type metrics struct {
-	requests      *prometheus.CounterVec
-	bytes         *prometheus.CounterVec
-	failures      *prometheus.CounterVec
-	seconds       *prometheus.HistogramVec
-	hedgesRefused prometheus.Counter
-	twinsRefused  prometheus.Counter
+	requests       *prometheus.CounterVec
+	requestBytes   *prometheus.CounterVec
+	retriesRefused prometheus.Counter
+	bytes          *prometheus.CounterVec
+	failures       *prometheus.CounterVec
+	seconds        *prometheus.HistogramVec
+	hedgesRefused  prometheus.Counter
+	twinsRefused   prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -23,8 +25,16 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	m := &metrics{
 		requests: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_objstore_requests_total",
-			Help: "Requests sent to the object store, by why: first, twin, hedge or retry.",
+			Help: "Requests sent to the object store, by why: first, twin, hedge, retry or probe.",
 		}, []string{"op", "why"}),
+		requestBytes: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "tarn_objstore_request_bytes_total",
+			Help: "Bytes that those requests set out to write or read, by why. A read of a whole object counts as none.",
+		}, []string{"op", "why"}),
+		retriesRefused: with.NewCounter(prometheus.CounterOpts{
+			Name: "tarn_objstore_retries_refused_total",
+			Help: "Times that a retry was put off, because too few requests succeed.",
+		}),
 		bytes: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_objstore_bytes_total",
 			Help: "Bytes written and read by calls that succeeded, without their hedges.",
@@ -63,7 +73,7 @@ func (s *S3) reportState(reg prometheus.Registerer) {
 	}, func() float64 { return float64(s.hedger.queue.length()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tarn_objstore_avoided_endpoints",
-		Help: "Endpoints of the store that are passed over, because they are slow or fail.",
+		Help: "Endpoints of the store that are passed over, because others answer what they are slow for or fail.",
 	}, func() (count float64) {
 		for _, e := range s.endpoints {
 			if e.avoided() {
@@ -72,6 +82,11 @@ func (s *S3) reportState(reg prometheus.Registerer) {
 		}
 		return count
 	})
+}
+
+func (m *metrics) sent(op Op, why reason, bytes int64) {
+	m.requests.WithLabelValues(string(op), string(why)).Inc()
+	m.requestBytes.WithLabelValues(string(op), string(why)).Add(float64(bytes))
 }
 
 func (m *metrics) called(op Op, took time.Duration, err error) {

@@ -93,7 +93,7 @@ func TestTwinsStopInAStoreThatThrottlesOrHangs(t *testing.T) {
 			for range 600 {
 				wg.Go(func() {
 					_, _ = race(Urgent(t.Context()), h, OpPut, 0, func(ctx context.Context, a attempt) (any, error) {
-						if a.twin {
+						if a.why == whyTwin {
 							twins.Add(1)
 						}
 						return send(ctx, a)

@@ -10,6 +10,7 @@ const (
 	background priority = iota
 	foreground
 	urgent
+	probing // see probe.go
 )
 
 type priorityKey struct{}

@@ -13,7 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
@@ -52,6 +52,8 @@ type S3 struct {
 	bucket    string
 	endpoints []*endpoint
 	hedger    *hedger
+
+	callsSinceTrial atomic.Int64
 }
 
 // NewS3 returns a Store for the bucket. It sends no request.
@@ -203,41 +205,23 @@ func checkDeleted(out *s3.DeleteObjectsOutput, names int) error {
 	return nil
 }
 
-// request races send over the endpoints. The first attempt and its twin go to the
-// name's home, and each hedge or retry to the next endpoint.
+// request races send over the endpoints.
 func request[T any](ctx context.Context, s *S3, op Op, name string, size int64, send func(context.Context, *s3.Client) (T, error)) (T, error) {
-	first := home(name, len(s.endpoints))
+	s.callsSinceTrial.Add(1)
+	contest := &contest{s: s, home: home(name, len(s.endpoints))}
 	return race(ctx, s.hedger, op, size, func(ctx context.Context, a attempt) (T, error) {
 		growStack(0)
-		e, trial := pick(s.endpoints, first+a.detours)
-		if trial {
-			a.freeHedge.Store(true)
-		}
-		strike := func() {
-			if !a.twin { // or one bad call would count twice
-				e.strike()
-			}
-		}
-		// An attempt counts as soon as it is late. Otherwise an endpoint that answers nothing
-		// would stay in good standing, and get the hedges of one that is only a little late.
-		began := time.Now()
-		lateness := time.AfterFunc(a.late, strike)
-		value, err := sendSigned(ctx, e, send)
-		e.renewIfExpired(err)
+		entry := contest.enter(a)
+		value, err := sendSigned(ctx, entry.endpoint, send)
+		entry.endpoint.renewIfExpired(err)
 		err = classify(err)
 		_, final := errors.AsType[finalError](err)
-		answered := err == nil || final
-		if answered && time.Since(began) < noQueue {
-			e.answered.Store(new(time.Now()))
-		}
-		onTime := lateness.Stop()
 		switch {
-		case !onTime: // it has been counted
-		case answered:
-			e.clear()
-		case ctx.Err() != nil: // it was outrun, which says nothing
+		case a.why == whyProbe: // it has no rival
+		case err == nil || final:
+			contest.win(entry)
 		default:
-			strike()
+			contest.fail(entry)
 		}
 		return value, err
 	})

@@ -1,9 +1,11 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,10 +21,13 @@ const (
 	// queuedProbeEvery takes the place of probeEvery while the store has a queue. It leaves a second try within Patience.
 	queuedProbeEvery = 3 * probeEvery
 
-	// probeObject only ever gets the same zeros. They fill many packets, since
-	// a path may lose the large ones alone.
-	probeObject = "cluster/probe"
-	probeBytes  = 16 << 10
+	// A store that answers late is given slowAnswers times the slowest of its last
+	// rememberedAnswers before it counts as silent, up to MaxPatience.
+	slowAnswers       = 1.5
+	rememberedAnswers = 8
+	answerMemory      = time.Minute
+	// MaxPatience is the longest that a node waits for a store which is late.
+	MaxPatience = 12 * time.Second
 )
 
 // A Watched is a Store that notices when it is no longer answered. A node that
@@ -36,28 +41,60 @@ type Watched struct {
 	folder        string // see WatchFolder
 	folderWrites  *way
 	called        chan struct{}
+	answers       answerTimes
+}
 
-	// queuedAt is when the last answer came, if it took longer than probeEvery. Otherwise it is nil.
-	queuedAt atomic.Pointer[time.Time]
+// answerTimes are how long the latest answers took, of any way.
+type answerTimes struct {
+	mu    sync.Mutex
+	took  [rememberedAnswers]time.Duration
+	count int
+	last  time.Time
+}
+
+func (a *answerTimes) note(began time.Time, err error) {
+	if !isAnswer(err) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.last = time.Now()
+	a.count++
+	a.took[a.count%rememberedAnswers] = a.last.Sub(began)
+}
+
+// showQueue reports whether the store does answer this node, but late.
+func (a *answerTimes) showQueue() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.last) < Patience && a.took[a.count%rememberedAnswers] > probeEvery
+}
+
+// allowance is how long the next answer may take, to judge by the latest.
+func (a *answerTimes) allowance() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.last) > answerMemory {
+		return 0
+	}
+	return min(time.Duration(slowAnswers*float64(slices.Max(a.took[:]))), MaxPatience)
 }
 
 // A way is one kind of call.
 type way struct {
-	probe   func(context.Context) error
-	waiting atomic.Int64
-	answers atomic.Uint64
-	failed  atomic.Bool // the last call to end did
+	probe    func(context.Context) error
+	waiting  atomic.Int64
+	answers  atomic.Uint64
+	answered atomic.Pointer[time.Time] // when the last of them came
+	failed   atomic.Bool               // the last call to end did
 }
 
 // Watch returns a Watched for s.
 func Watch(s Store) *Watched {
 	w := &Watched{Store: s, called: make(chan struct{}, 1)}
-	w.writes.probe = func(ctx context.Context) error { return s.Put(Foreground(ctx), probeObject, make([]byte, probeBytes)) }
+	w.writes.probe = func(ctx context.Context) error { return ProbeWrite(ctx, s) }
 	w.largeWrites.probe = w.writes.probe
-	w.reads.probe = func(ctx context.Context) error {
-		_, err := s.Get(Foreground(ctx), probeObject, Whole)
-		return err
-	}
+	w.reads.probe = func(ctx context.Context) error { return probeRead(ctx, s) }
 	return w
 }
 
@@ -68,7 +105,7 @@ func (w *Watched) WatchFolder(folder string, probe func() (name string, data []b
 	w.folder = folder
 	w.folderWrites = &way{probe: func(ctx context.Context) error {
 		name, data := probe()
-		return w.Store.Put(Foreground(ctx), name, data)
+		return w.Store.Put(asProbe(ctx), name, data)
 	}}
 }
 
@@ -82,7 +119,7 @@ func (w *Watched) withFolder(ways ...*way) []*way {
 
 // Get implements Store.
 func (w *Watched) Get(ctx context.Context, name string, r Range) (data []byte, err error) {
-	defer func(began time.Time) { w.noteTime(began, err) }(time.Now())
+	defer func(began time.Time) { w.answers.note(began, err) }(time.Now())
 	w.begin(&w.reads)
 	defer func() { w.reads.end(err) }()
 	return w.Store.Get(ctx, name, r)
@@ -90,7 +127,7 @@ func (w *Watched) Get(ctx context.Context, name string, r Range) (data []byte, e
 
 // Put implements Store.
 func (w *Watched) Put(ctx context.Context, name string, data []byte) (err error) {
-	defer func(began time.Time) { w.noteTime(began, err) }(time.Now())
+	defer func(began time.Time) { w.answers.note(began, err) }(time.Now())
 	y := &w.writes
 	if len(data) >= probeBytes {
 		y = &w.largeWrites
@@ -112,23 +149,6 @@ func (w *Watched) begin(y *way) {
 	}
 }
 
-// noteTime learns from a call of any way whether the store has a queue.
-func (w *Watched) noteTime(began time.Time, err error) {
-	switch {
-	case !isAnswer(err):
-	case time.Since(began) > probeEvery:
-		w.queuedAt.Store(new(time.Now()))
-	default:
-		w.queuedAt.Store(nil)
-	}
-}
-
-// hasQueue reports whether the store does answer this node, but late.
-func (w *Watched) hasQueue() bool {
-	at := w.queuedAt.Load()
-	return at != nil && time.Since(*at) < Patience
-}
-
 func isAnswer(err error) bool { return err == nil || errors.Is(err, ErrNotFound) }
 
 func (y *way) end(err error) {
@@ -141,48 +161,72 @@ func (y *way) note(err error) (answered bool) {
 		return false // which says nothing about the store
 	}
 	answered = isAnswer(err)
-	if y.failed.Store(!answered); answered {
+	y.failed.Store(!answered)
+	if answered {
 		y.answers.Add(1)
+		y.answered.Store(new(time.Now()))
 	}
 	return answered
 }
 
 func (y *way) owesAnswer() bool { return y.waiting.Load() > 0 || y.failed.Load() }
 
+// silentFor returns how long the way has gone without an answer, counting from start at the earliest.
+func (y *way) silentFor(start time.Time) time.Duration {
+	if at := y.answered.Load(); at != nil && at.After(start) {
+		return time.Since(*at)
+	}
+	return time.Since(start)
+}
+
+// A trial is how probes decide whether a way works.
+type trial struct {
+	// patience is asked again as time passes, since late answers may lengthen it.
+	patience func() time.Duration
+	// queuedGap is the time between probes while the store has a queue.
+	queuedGap time.Duration
+}
+
 // works reports whether a probe, or any other call, is answered in time. Probes
 // overlap, because one that was sent during an outage may hang beyond its end.
-// While the store has a queue, they are queuedGap apart.
-func (w *Watched) works(ctx context.Context, patience, queuedGap time.Duration, y *way) bool {
+func (w *Watched) works(ctx context.Context, t trial, y *way) bool {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	before := y.answers.Load()
+	began := time.Now()
 	var sent time.Time
 	for ctx.Err() == nil && y.answers.Load() == before {
-		if !w.hasQueue() || time.Since(sent) >= queuedGap {
+		left := t.patience() - time.Since(began)
+		if left <= 0 {
+			y.failed.Store(true)
+			break
+		}
+		queued := w.answers.showQueue() || time.Since(began) >= Patience
+		if !queued || time.Since(sent) >= t.queuedGap {
 			sent = time.Now()
 			probes.Go(func() {
 				began := time.Now()
 				err := y.probe(ctx)
-				w.noteTime(began, err)
+				w.answers.note(began, err)
 				if y.note(err) {
 					cancel()
 				}
 			})
 		}
-		_ = sleep(ctx, probeEvery)
+		_ = sleep(ctx, min(probeEvery, left))
 	}
 	return y.answers.Load() != before
 }
 
 // all reports whether every one of the ways works.
-func (w *Watched) all(ctx context.Context, patience, queuedGap time.Duration, ways ...*way) bool {
+func (w *Watched) all(ctx context.Context, t trial, ways ...*way) bool {
 	var broken atomic.Bool
 	var probes sync.WaitGroup
 	for _, y := range ways {
 		probes.Go(func() {
-			if !w.works(ctx, patience, queuedGap, y) {
+			if !w.works(ctx, t, y) {
 				broken.Store(true)
 			}
 		})
@@ -191,46 +235,48 @@ func (w *Watched) all(ctx context.Context, patience, queuedGap time.Duration, wa
 	return !broken.Load()
 }
 
-// Answers reports whether the store answers both a read and a write in time.
+// Answers reports whether the store answers both a read and a write within
+// patience, or within the time that its latest answers allow.
 func (w *Watched) Answers(ctx context.Context, patience time.Duration) bool {
-	// All brokers ask this when one has a doubt. In a queue a later probe does not
-	// overtake an earlier one, and only lengthens the wait for everybody.
-	return w.all(ctx, patience, queuedProbeEvery, w.withFolder(&w.reads, &w.largeWrites)...)
+	t := trial{
+		patience: func() time.Duration { return max(patience, w.answers.allowance()) },
+		// In a queue a later probe does not overtake an earlier one, and only lengthens the wait for everybody.
+		queuedGap: queuedProbeEvery,
+	}
+	return w.all(ctx, t, w.withFolder(&w.reads, &w.largeWrites)...)
 }
 
-// AwaitSilence returns once reads or writes have gone unanswered for a second,
-// and then a probe for patience. While other calls are answered late, it first waits
-// for as long as patience falls short of Patience. It fails only if ctx ends. It is for
-// one caller at a time.
+// AwaitSilence returns once reads or writes have gone unanswered for a second, or for
+// as long as the latest answers allow, and then a probe for patience. So a store that
+// is only late gets no probes. It fails only if ctx ends. It is for one caller at a time.
 func (w *Watched) AwaitSilence(ctx context.Context, patience time.Duration) error {
+	t := trial{patience: func() time.Duration { return patience }, queuedGap: probeEvery}
+	owedSince := map[*way]time.Time{}
 	for ctx.Err() == nil {
-		owing := map[*way]uint64{}
+		var silent []*way
+		wait := checkEvery
 		for _, y := range w.withFolder(&w.reads, &w.writes, &w.largeWrites) {
-			if y.owesAnswer() {
-				owing[y] = y.answers.Load()
+			if !y.owesAnswer() {
+				delete(owedSince, y)
+				continue
+			}
+			owedSince[y] = cmp.Or(owedSince[y], time.Now())
+			if left := max(checkEvery, w.answers.allowance()) - y.silentFor(owedSince[y]); left > 0 {
+				wait = min(wait, left)
+			} else {
+				silent = append(silent, y)
 			}
 		}
-		if len(owing) == 0 {
+		switch {
+		case len(owedSince) == 0:
 			select {
 			case <-w.called:
 			case <-ctx.Done():
 			}
-			continue
-		}
-		_ = sleep(ctx, checkEvery)
-		// The calls are probably in that queue, and probes would only join them.
-		for allowed := patience; allowed < Patience && w.hasQueue(); allowed += checkEvery {
-			_ = sleep(ctx, checkEvery)
-		}
-		var silent []*way
-		for y, before := range owing {
-			if y.answers.Load() == before && y.owesAnswer() {
-				silent = append(silent, y)
-			}
-		}
-		// These keep their pace. A compactor may have too few other PUTs for its checkup to find it slow.
-		if !w.all(ctx, patience, probeEvery, silent...) {
-			break
+		case len(silent) == 0:
+			_ = sleep(ctx, wait)
+		case !w.all(ctx, t, silent...):
+			return ctx.Err()
 		}
 	}
 	return ctx.Err()
@@ -245,7 +291,8 @@ func (w *Watched) While(ctx context.Context, log *slog.Logger, work func(context
 		wg.Go(func() { work(working) })
 		err := awaitFault(ctx)
 		stop()
-		if wg.Wait(); err != nil {
+		wg.Wait()
+		if err != nil {
 			return
 		}
 		log.Warn("the store does not answer; leaving this node's work to the others until it does")

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -101,7 +102,7 @@ func TestAStoreThatAnswersLateIsNotSilentUntilItStops(t *testing.T) {
 		var probes atomic.Int64
 		var stopped atomic.Bool
 		store.SetHook(func(ctx context.Context, c Call, do func() error) error {
-			if c.Name == probeObject {
+			if strings.HasPrefix(c.Name, ProbeFolder) {
 				probes.Add(1)
 			}
 			wait := late

@@ -3,10 +3,8 @@ package route
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -16,7 +14,7 @@ import (
 // brokers notice last. So it asks:
 //
 //  1. It writes doubtKey.
-//  2. Any broker that sees the key tries the store, and deletes it on an answer.
+//  2. A few brokers at a time try the store, and delete the key on an answer.
 //  3. It tries the store once more, in case that was the end of an outage.
 //
 // While the store is down for all, the key stays and nothing more is written.
@@ -25,16 +23,24 @@ const (
 
 	// doubtAfter can be short, because a needless doubt moves nothing.
 	doubtAfter = time.Second
-	// Brokers take up a doubt at random within turnTime for each of them, so that
-	// only a few do, however many there are.
-	turnTime = 50 * time.Millisecond
+	// Brokers try the store in turns of so many, however many there are. A turn outlasts its probes.
+	brokersPerTurn = 3
+	turnTime       = objstore.Patience + time.Second
+	// A broker allows itself peerTimes as long as the others took to be answered, on top of the usual patience.
+	peerTimes = 3
 )
 
 // awaitCutOff returns once the store answers another broker and not this one. It
 // fails only if ctx ends.
 func (r *Router) awaitCutOff(ctx context.Context) error {
 	for r.cfg.Store.AwaitSilence(ctx, doubtAfter) == nil {
-		if r.doubt(ctx) == nil && !r.cfg.Store.Answers(ctx, objstore.Patience) {
+		asked := time.Now()
+		if r.doubt(ctx) != nil {
+			continue
+		}
+		// Where answers take seconds, it is luck who gets one first.
+		patience := min(objstore.Patience+peerTimes*time.Since(asked), objstore.MaxPatience)
+		if !r.cfg.Store.Answers(ctx, patience) {
 			break
 		}
 	}
@@ -66,18 +72,43 @@ func (r *Router) doubt(ctx context.Context) error {
 
 // settleDoubts answers every broker's doubts, this one's too, until ctx ends.
 func (r *Router) settleDoubts(ctx context.Context) {
+	var doubt catalog.Revision
+	var nextTurn time.Time
 	for ctx.Err() == nil {
 		latest := r.news.Load()
-		if latest.doubt == 0 {
-			select {
-			case <-latest.old:
-			case <-ctx.Done():
-			}
-			continue
+		first, turns := r.turnFor(latest)
+		if latest.doubt != doubt {
+			doubt = latest.doubt
+			nextTurn = time.Now().Add(time.Duration(first) * turnTime)
 		}
-		_ = backoff.Sleep(ctx, turnTime+rand.N(turnTime*time.Duration(1+len(latest.announced))))
-		if r.news.Load().doubt == latest.doubt && r.cfg.Store.Answers(ctx, objstore.Patience) {
-			_ = r.commit(ctx, []catalog.Cond{catalog.Unchanged(doubtKey, latest.doubt)}, catalog.Delete(catalog.Key(doubtKey)))
+		var due <-chan time.Time
+		if doubt != 0 {
+			due = time.After(time.Until(nextTurn))
+		}
+		select {
+		case <-due:
+			nextTurn = time.Now().Add(time.Duration(turns) * turnTime)
+			if r.cfg.Store.Answers(ctx, objstore.Patience) {
+				_ = r.commit(ctx, []catalog.Cond{catalog.Unchanged(doubtKey, doubt)}, catalog.Delete(catalog.Key(doubtKey)))
+			}
+		case <-latest.old:
+		case <-ctx.Done():
 		}
 	}
+}
+
+// turnFor returns which turn is this broker's for the present doubt, from 0, and how many
+// turns there are. The order differs for each doubt, so no broker is always waited for.
+func (r *Router) turnFor(latest *news) (own, turns int) {
+	if latest.doubt == 0 {
+		return 0, 1
+	}
+	rank := func(b Broker) uint64 { return mix(mix(uint64(latest.doubt)) ^ uint64(b.ID)) }
+	ahead := 0
+	for b := range latest.announced {
+		if rank(b) < rank(r.cfg.Self) {
+			ahead++
+		}
+	}
+	return ahead / brokersPerTurn, max((len(latest.announced)+brokersPerTurn-1)/brokersPerTurn, 1)
 }

@@ -2,14 +2,13 @@ package route
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestNobodyMovesWhenTheStoreIsUnevenlyLateForAll(t *testing.T) {
@@ -22,10 +21,28 @@ func TestNobodyMovesWhenTheStoreIsUnevenlyLateForAll(t *testing.T) {
 			p.noWrites.Store(&late)
 		}
 		time.Sleep(10 * time.Minute)
-		var verdict error
 		if n := left.Load(); n > 0 {
-			verdict = fmt.Errorf("brokers left the routing %d times", n)
+			t.Errorf("brokers left the routing %d times", n)
 		}
-		knownbug.MayShow(t, verdict)
+	})
+}
+
+func TestFewBrokersProbeAStoreThatIsDownForAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers, _ := startPeers(t, 60, 1, nil)
+		var puts atomic.Int64
+		hang := func(ctx context.Context) error {
+			puts.Add(1)
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		for _, p := range peers {
+			p.noWrites.Store(&hang)
+		}
+		const seconds = 60
+		time.Sleep(seconds * time.Second)
+		if got, most := puts.Load(), int64(2*brokersPerTurn*seconds); got == 0 || got > most {
+			t.Errorf("%d PUTs were sent, want at most %d", got, most)
+		}
 	})
 }
