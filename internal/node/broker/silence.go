@@ -3,17 +3,30 @@ package broker
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
-// silentAfter is how long a broker that has left the routing has to answer a ping.
-const silentAfter = 600 * time.Millisecond
+const (
+	// silentAfter is how long a broker that has left the routing has to answer a ping.
+	silentAfter = 600 * time.Millisecond
+	// maxPinged is how many of those that leave together are pinged. Every broker does so.
+	maxPinged = 3
+
+	// A warning costs each connection one request, on every broker at once. So after
+	// warningBurst of them, the writers that leave within warningEvery share one.
+	warningBurst = 3
+	warningEvery = 20 * time.Second
+)
 
 // warnOfSilence tells this broker's clients when a writer has left the routing without
 // being able to tell them itself in time. One that stops, is killed or is drained closes its connections.
@@ -21,6 +34,16 @@ func (p *parts) warnOfSilence(ctx context.Context) {
 	if p.cfg.DialPing == nil {
 		return
 	}
+	silences := make(chan struct{}, 1)
+	var warning sync.WaitGroup
+	defer warning.Wait()
+	warning.Go(func() {
+		paceWarnings(ctx, silences, func() {
+			p.cfg.Logger.Info("a broker is silent or slow; telling clients to ask for metadata")
+			p.kafka.WarnClients()
+		})
+	})
+
 	seen := p.router.Current()
 	silence := false
 	for ctx.Err() == nil {
@@ -33,12 +56,11 @@ func (p *parts) warnOfSilence(ctx context.Context) {
 		if len(gone) > 0 {
 			// Their lanes may have gone to a neighbour that is about to vanish too, so look
 			// again first. A client that has just asked for metadata is slow to ask again.
-			silence = slices.ContainsFunc(gone, p.isSlow) || p.anySilent(ctx, gone) || silence
+			silence = silence || slices.ContainsFunc(gone, p.isSlow) || p.anySilent(ctx, gone)
 			continue
 		}
 		if silence {
-			p.cfg.Logger.Info("a broker is silent or slow; telling clients to ask for metadata")
-			p.kafka.WarnClients()
+			wake.Notify(silences)
 			silence = false
 		}
 		select {
@@ -48,12 +70,34 @@ func (p *parts) warnOfSilence(ctx context.Context) {
 	}
 }
 
+// paceWarnings calls warn after each silence, at once or when its turn has come, until ctx ends.
+func paceWarnings(ctx context.Context, silences <-chan struct{}, warn func()) {
+	turns := rate.NewLimiter(rate.Every(warningEvery), warningBurst)
+	for {
+		select {
+		case <-silences:
+		case <-ctx.Done():
+			return
+		}
+		if turns.Wait(ctx) != nil {
+			return
+		}
+		select {
+		case <-silences: // it came during the wait, so this warning serves for it too
+		default:
+		}
+		warn()
+	}
+}
+
+// anySilent pings a few of the brokers, chosen at random. It changes their order.
 func (p *parts) anySilent(ctx context.Context, brokers []route.Broker) bool {
 	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
 	var silent atomic.Bool
 	var pings sync.WaitGroup
-	for _, b := range brokers {
+	rand.Shuffle(len(brokers), func(i, j int) { brokers[i], brokers[j] = brokers[j], brokers[i] })
+	for _, b := range brokers[:min(len(brokers), maxPinged)] {
 		pings.Go(func() {
 			pinger, err := p.dialBroker(ctx, b)
 			if err == nil {
