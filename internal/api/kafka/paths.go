@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -62,7 +61,7 @@ func (s *Server) ClientsGauge() checkup.Gauge {
 	return checkup.Gauge{
 		Signal:  clientsSignal,
 		Recent:  p.typical,
-		Examine: func(func(func(context.Context))) func() []checkup.Reading { return p.byHost },
+		Measure: func(*checkup.Turn) func() []checkup.Reading { return p.byHost },
 	}
 }
 

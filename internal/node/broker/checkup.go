@@ -29,7 +29,7 @@ func (p *parts) addCheckup(ctx context.Context) error {
 	self := nodeOf(cfg.Self)
 	gauges := append(p.gauges, p.kafka.ClientsGauge())
 	if cfg.DialPing != nil {
-		gauges = append(gauges, checkup.Peers(self, p.runningBrokers, p.dialPing))
+		gauges = append(gauges, checkup.Peers(p.dialPing))
 	}
 	p.checkup = checkup.New(checkup.Config{
 		Role: string(nodestats.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,

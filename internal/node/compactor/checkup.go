@@ -1,7 +1,6 @@
 package compactor
 
 import (
-	"context"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/checkup"
@@ -13,7 +12,7 @@ import (
 var foldSignal = health.Signal{Name: "fold", Ratio: 2, Floor: 1500 * time.Millisecond}
 
 // storeFloor is well above a broker's. A compactor makes few PUTs, in bursts and of
-// many sizes, and each needless doubt sets a dozen nodes probing the store for seconds.
+// many sizes, and each needless suspicion sets several nodes probing the store for seconds.
 const storeFloor = 400 * time.Millisecond
 
 // gauges fits the gauges of any node to a compactor.
@@ -39,6 +38,6 @@ func foldGauge(folder *fold.Folder) checkup.Gauge {
 	return checkup.Gauge{
 		Signal:  foldSignal,
 		Recent:  folder.CPUWait,
-		Examine: func(func(func(context.Context))) func() []checkup.Reading { return read },
+		Measure: func(*checkup.Turn) func() []checkup.Reading { return read },
 	}
 }

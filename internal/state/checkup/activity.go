@@ -17,14 +17,17 @@ const (
 	slowCall = 100 * time.Millisecond
 	// busyTick is the mean time between two readings of a busy node's scheduling delay.
 	busyTick = 100 * time.Millisecond
-	// A PUT of more than maxTimedBytes is slow because it is large.
+	// A call of more than maxTimedBytes is slow because it is large.
 	maxTimedBytes = 8 << 20
+	// A smaller one is allowed as long again as a probe for each doublingBytes, so that the two can be compared.
+	doublingBytes = 6 << 20
 )
 
 // An Activity times a node's ordinary work.
 type Activity struct {
-	uploads, commits window
-	stalls           stalls
+	uploads, downloads, commits window
+	stalls                      stalls
+	output                      output
 
 	lastSign atomic.Pointer[time.Time]
 	woken    chan struct{}
@@ -88,17 +91,42 @@ type timedStore struct {
 func (s timedStore) Put(ctx context.Context, name string, data []byte) error {
 	began := time.Now()
 	s.a.stir(began)
-	if len(data) > maxTimedBytes {
-		return s.Store.Put(ctx, name, data)
+	ticket := untimed
+	if len(data) <= maxTimedBytes {
+		ticket = s.a.uploads.begin(began)
 	}
-	ticket := s.a.uploads.begin(began)
-	defer func() { s.a.uploads.end(ticket, time.Since(began)) }()
-	return s.Store.Put(ctx, name, data)
+	err := s.Store.Put(ctx, name, data)
+	s.a.uploads.end(ticket, asIfSmall(time.Since(began), len(data)))
+	if err == nil {
+		s.a.output.add(len(data))
+	}
+	return err
 }
 
 func (s timedStore) Get(ctx context.Context, name string, r objstore.Range) ([]byte, error) {
-	s.a.stir(time.Now())
-	return s.Store.Get(ctx, name, r)
+	began := time.Now()
+	s.a.stir(began)
+	ticket := untimed
+	if r.Length <= maxTimedBytes {
+		ticket = s.a.downloads.begin(began)
+	}
+	data, err := s.Store.Get(ctx, name, r)
+	s.a.downloads.end(ticket, asIfSmall(time.Since(began), len(data)))
+	return data, err
+}
+
+// asIfSmall returns how long a call would have taken without its bytes.
+func asIfSmall(took time.Duration, bytes int) time.Duration {
+	return time.Duration(float64(took) / (1 + float64(bytes)/doublingBytes))
+}
+
+// storeDelay is that of the node's PUTs, or of its GETs if it makes too few of them. A compactor
+// that the store is slow for may not get as far as writing.
+func (a *Activity) storeDelay() (time.Duration, bool) {
+	if delay, known := a.uploads.current(fewestProbes); known {
+		return delay, true
+	}
+	return a.downloads.current(fewestProbes)
 }
 
 // TimeCatalog is for cluster.StartConfig.TimeCall.

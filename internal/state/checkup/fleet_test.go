@@ -2,24 +2,25 @@ package checkup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 const (
@@ -35,6 +36,8 @@ type condition struct {
 	answering          time.Duration // added only to others' pings of it
 	hides              bool          // its probes of the store take no time
 	accuses            bool          // its pings of half the others take long
+	full               bool          // it holds its producers back
+	throttled          bool          // its segments are a tenth of their usual size
 }
 
 // A fleet is real Monitors, in virtual time. The first node of each machine writes, and the rest are idle.
@@ -42,9 +45,27 @@ type fleet struct {
 	nodes      []health.Node
 	conditions []atomic.Pointer[condition]
 	monitors   []*Monitor
-	probes     atomic.Int64
-	moves      atomic.Int64 // changes of the standings
-	outage     atomic.Pointer[outage]
+	layout
+	metrics   []*prometheus.Registry
+	work      atomic.Int64 // calls to the store and the catalog that are no part of any health check
+	probes    atomic.Int64
+	moves     atomic.Int64 // changes of the standings
+	hungParts atomic.Int64 // the percentage of objects that the store answers nobody for
+	outage    atomic.Pointer[outage]
+}
+
+// A layout says which nodes of a fleet write, and whether the Monitors are told.
+type layout struct {
+	writerEvery int
+	tellsBusy   bool
+}
+
+func (f *fleet) busy() map[string]bool {
+	busy := map[string]bool{}
+	for i := 0; i < len(f.nodes) && f.tellsBusy; i += f.writerEvery {
+		busy[f.nodes[i].Name] = true
+	}
+	return busy
 }
 
 // An outage is a time in which the store answers nobody.
@@ -62,11 +83,14 @@ type slowStore struct {
 
 func (s slowStore) Put(ctx context.Context, name string, _ []byte) error {
 	c := s.f.conditions[s.node].Load()
-	if name == cluster.ProbeObject {
+	if strings.HasPrefix(name, objstore.ProbeFolder) {
 		s.f.probes.Add(1)
 		if c.hides {
 			return nil
 		}
+	}
+	if s.f.hungParts.Load() > rand.Int64N(100) {
+		return backoff.Sleep(ctx, 30*time.Second)
 	}
 	if o := s.f.outage.Load(); o != nil && time.Now().Before(o.ends) {
 		wait := time.Until(o.ends)
@@ -116,9 +140,13 @@ func (p pinger) Ping(ctx context.Context) error {
 }
 
 func withFleet(t *testing.T, size int, test func(*testing.T, *fleet)) {
+	withLayout(t, size, layout{writerEvery: perMachine}, test)
+}
+
+func withLayout(t *testing.T, size int, l layout, test func(*testing.T, *fleet)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fleet{conditions: make([]atomic.Pointer[condition], size)}
+		f := &fleet{layout: l, conditions: make([]atomic.Pointer[condition], size)}
 		for i := range size {
 			f.nodes = append(f.nodes, health.Node{Name: fmt.Sprint("broker-", i), Machine: fmt.Sprint("machine-", i/perMachine)})
 			f.conditions[i].Store(&condition{})
@@ -150,14 +178,17 @@ func (f *fleet) start(ctx context.Context, t *testing.T, running *sync.WaitGroup
 	dial := func(_ context.Context, to health.Node) (Pinger, error) {
 		return pinger{f, i, slices.Index(f.nodes, to)}, nil
 	}
+	metrics := prometheus.NewRegistry()
+	f.metrics = append(f.metrics, metrics)
 	m := New(Config{
 		Role: "broker", Self: f.nodes[i], Catalog: member.Catalog(), Cluster: member, Nodes: nodes, Activity: activity,
-		Gauges: append(activity.Gauges(store, keys), Peers(f.nodes[i], nodes, dial)), Logger: slog.New(slog.DiscardHandler),
+		Gauges: append(activity.Gauges(store, keys), Peers(dial)), Logger: slog.New(slog.DiscardHandler),
 		OnChange: func(*Standings) { f.moves.Add(1) },
+		Busy:     f.busy, Full: func() bool { return f.conditions[i].Load().full }, Registerer: metrics,
 	})
 	f.monitors = append(f.monitors, m)
 	running.Go(func() { m.Run(ctx) })
-	if i%perMachine != 0 {
+	if i%f.writerEvery != 0 {
 		return
 	}
 	running.Go(func() {
@@ -166,7 +197,12 @@ func (f *fleet) start(ctx context.Context, t *testing.T, running *sync.WaitGroup
 				continue
 			}
 			running.Go(func() {
-				_ = activity.Store(store).Put(ctx, "segment", nil)
+				segment := make([]byte, 100)
+				if f.conditions[i].Load().throttled {
+					segment = segment[:10]
+				}
+				f.work.Add(2)
+				_ = activity.Store(store).Put(ctx, "segment", segment)
 				_, _ = catalog.Get(ctx, member.Catalog(), "entry")
 			})
 		}
@@ -321,10 +357,6 @@ func TestANodeThatHasGotUsedToASlowStoreIsAvoidedWhenTheOthersRecover(t *testing
 		f.afflict(condition{}, 1, 3)
 		f.afflict(condition{toStore: 1500 * ms}, 0, 1)
 		time.Sleep(20 * time.Second)
-		var kept error
-		if len(f.avoided()) == 0 {
-			kept = errors.New("the slow node is not avoided")
-		}
-		knownbug.MayShow(t, kept) // a slow call may start an examination by chance
+		f.wantAvoided(t, 0, 1)
 	})
 }

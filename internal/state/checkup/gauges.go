@@ -3,12 +3,10 @@ package checkup
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -16,26 +14,22 @@ import (
 
 const (
 	// A gauge looks back on workSpan of ordinary calls, stallSpan of ordinary stalls, and probeSpan
-	// of probes. The first is short, because a needless doubt costs little and a late one much.
+	// of probes. The first is short, because a needless suspicion costs little and a late one much.
 	workSpan  = time.Second
 	stallSpan = 1200 * time.Millisecond
 	probeSpan = 1500 * time.Millisecond
 	// pauseSpan is how close together two pauses must be to count as repeated.
 	pauseSpan = 5 * time.Second
 
-	probePeriod = 150 * time.Millisecond
+	// A node in a round makes a probe every probePeriod, unless it has begun fewestProbes calls of that kind within workSpan.
+	probePeriod = 200 * time.Millisecond
 	// probesInFlight is about how many there are when they are slow.
 	probesInFlight = 5
 	// probeTimeout bounds the probes in flight, and is the delay of one that fails.
 	probeTimeout = 3 * time.Second
 	fewestProbes = 3
-	examTick     = 60 * time.Millisecond
-
-	// probeBytes of zeros are enough to meet packet loss.
-	probeBytes = 256 << 10
-
-	// wards is how many other nodes each one pings.
-	wards = 4
+	stallTick    = 60 * time.Millisecond
+	pingPeriod   = 500 * time.Millisecond
 )
 
 // StoreSignal names the gauge of a node's way to the store.
@@ -44,11 +38,11 @@ const StoreSignal = "store"
 // The floors are where a delay begins to cost an event its second. Below them nobody
 // is slow, however fast its peers are.
 var (
-	cpuSignal     = health.Signal{Name: "cpu", Ratio: 3, Floor: 20 * time.Millisecond}
+	cpuSignal     = health.Signal{Name: "cpu", Ratio: 3, Floor: 20 * time.Millisecond, PerMachine: true}
 	pausesSignal  = health.Signal{Name: "pauses", Ratio: 3, Floor: 150 * time.Millisecond}
-	storeSignal   = health.Signal{Name: StoreSignal, Ratio: 1.5, Floor: 80 * time.Millisecond}
-	catalogSignal = health.Signal{Name: "catalog", Ratio: 2, Floor: 80 * time.Millisecond}
-	peersSignal   = health.Signal{Name: "network", Ratio: 3, Floor: 80 * time.Millisecond}
+	storeSignal   = health.Signal{Name: StoreSignal, Ratio: 1.5, Floor: 80 * time.Millisecond, PerMachine: true}
+	catalogSignal = health.Signal{Name: "catalog", Ratio: 2, Floor: 80 * time.Millisecond, PerMachine: true}
+	peersSignal   = health.Signal{Name: "network", Ratio: 3, Floor: 80 * time.Millisecond, PerMachine: true}
 )
 
 func ownReading(delay time.Duration, known bool) []Reading {
@@ -65,84 +59,76 @@ func (a *Activity) Gauges(store objstore.Store, from catalog.Reader) []Gauge {
 	cpu := Gauge{
 		Signal: cpuSignal,
 		Recent: func() (time.Duration, bool) { return a.stalls.mean(stallSpan, mostStall) },
-		Examine: examineStalls(func(s *stalls) (time.Duration, bool) {
+		Measure: measureStalls(func(s *stalls) (time.Duration, bool) {
 			return s.mean(probeSpan, mostStall)
 		}),
 	}
-	// One pause raises a doubt, and two more during the examination confirm it.
+	// One pause raises a suspicion, and two more during the round confirm it.
 	pauses := Gauge{
 		Signal: pausesSignal,
 		Recent: func() (time.Duration, bool) { return a.stalls.longest(stallSpan, 1) },
-		Examine: examineStalls(func(s *stalls) (time.Duration, bool) {
+		Measure: measureStalls(func(s *stalls) (time.Duration, bool) {
 			return s.longest(pauseSpan, 2)
 		}),
 	}
-	zeros := sync.OnceValue(func() []byte { return make([]byte, probeBytes) })
 	uploads := Gauge{
-		Signal: storeSignal,
-		Usual:  100 * time.Millisecond,
-		Recent: func() (time.Duration, bool) { return a.uploads.typical(workSpan, fewestProbes) },
-		Examine: examineCalls(func(ctx context.Context) error {
-			return store.Put(objstore.Foreground(ctx), cluster.ProbeObject, zeros())
-		}),
-		Costly: true,
+		Signal:  storeSignal,
+		Usual:   100 * time.Millisecond,
+		Recent:  a.storeDelay,
+		Measure: measureCalls(&a.uploads, storeProbe, func(ctx context.Context) error { return objstore.ProbeWrite(ctx, store) }),
 	}
 	commits := Gauge{
 		Signal: catalogSignal,
 		Usual:  5 * time.Millisecond,
-		Recent: func() (time.Duration, bool) { return a.commits.typical(workSpan, 2) },
-		Examine: examineCalls(func(ctx context.Context) error {
+		Recent: func() (time.Duration, bool) { return a.commits.current(2) },
+		Measure: measureCalls(&a.commits, catalogProbe, func(ctx context.Context) error {
 			_, err := catalog.Get(ctx, from, "health/probe")
 			return err
 		}),
-		Costly: true,
 	}
 	return []Gauge{cpu, pauses, uploads, commits}
 }
 
-func examineStalls(measure func(*stalls) (time.Duration, bool)) func(func(func(context.Context))) func() []Reading {
-	return func(start func(func(context.Context))) func() []Reading {
+func measureStalls(measure func(*stalls) (time.Duration, bool)) func(*Turn) func() []Reading {
+	return func(turn *Turn) func() []Reading {
 		s := new(stalls)
-		start(func(ctx context.Context) {
-			for s.tick(ctx, examTick) == nil {
+		turn.start(func(ctx context.Context) {
+			for s.tick(ctx, stallTick) == nil {
 			}
 		})
 		return func() []Reading { return ownReading(measure(s)) }
 	}
 }
 
-// examineCalls makes probes at a steady rate, without waiting for earlier ones. The rate
-// falls when they are slow, or they would keep a store overloaded that is slow for everybody.
-func examineCalls(probe func(context.Context) error) func(func(func(context.Context))) func() []Reading {
-	return func(start func(func(context.Context))) func() []Reading {
-		w := new(window)
+// measureCalls reads the times of the node's own calls, in work, and fills the gaps between them with probes.
+// These get rarer when they are slow, or they would keep a store overloaded that is slow for everybody.
+func measureCalls(work *window, kind requestKind, probe func(context.Context) error) func(*Turn) func() []Reading {
+	return func(turn *Turn) func() []Reading {
+		probes := new(window)   // apart, so that they raise no suspicion
 		var latest atomic.Int64 // the time that the last probe to end took
 		once := func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 			defer cancel()
+			turn.count(kind)
 			began := time.Now()
-			ticket := w.begin(began)
+			ticket := probes.begin(began)
 			err := probe(ctx)
-			latest.Store(int64(time.Since(began)))
-			if err == nil {
-				w.end(ticket, time.Since(began))
-			} else {
-				w.end(ticket, probeTimeout)
+			took := time.Since(began)
+			latest.Store(int64(took))
+			if err != nil {
+				took = probeTimeout
 			}
+			probes.end(ticket, took)
 		}
-		start(func(ctx context.Context) {
+		turn.start(func(ctx context.Context) {
 			for ctx.Err() == nil {
-				start(once)
+				if work.begunWithin(workSpan) < fewestProbes {
+					turn.start(once)
+				}
 				_ = backoff.Sleep(ctx, max(probePeriod, time.Duration(latest.Load())/probesInFlight))
 			}
 		})
-		// With one more at the start there are enough for the first report.
-		start(func(ctx context.Context) {
-			if backoff.Sleep(ctx, probePeriod/2) == nil {
-				once(ctx)
-			}
-		})
-		return func() []Reading { return ownReading(w.typicalProbe(probeSpan, fewestProbes)) }
+		return func() []Reading { return ownReading(typicalOf(slices.Concat(work.recent(), probes.recent()))) }
 	}
 }
 
@@ -157,23 +143,38 @@ type Pinger interface {
 //
 // A node that cannot be reached gives no reading. If it is dead, its lease ends,
 // and otherwise its port may simply not be open to its peers.
-func Peers(self health.Node, nodes func() []health.Node, dial func(context.Context, health.Node) (Pinger, error)) Gauge {
-	return Gauge{Signal: peersSignal, Examine: func(start func(func(context.Context))) func() []Reading {
-		windows := map[string]*window{}
-		for _, ward := range wardsOf(self, nodes()) {
-			w := new(window)
-			windows[ward.Name] = w
-			start(func(ctx context.Context) {
-				for ctx.Err() == nil {
-					keepPinging(ctx, w, func(ctx context.Context) (Pinger, error) { return dial(ctx, ward) })
-					_ = backoff.Sleep(ctx, probePeriod)
+func Peers(dial func(context.Context, health.Node) (Pinger, error)) Gauge {
+	type pinged struct {
+		window
+		stop context.CancelFunc
+	}
+	return Gauge{Signal: peersSignal, Measure: func(turn *Turn) func() []Reading {
+		peers := map[health.Node]*pinged{}
+		begin := func(node health.Node) *pinged {
+			wanted, stop := context.WithCancel(context.Background())
+			p := &pinged{stop: stop}
+			turn.start(func(ctx context.Context) {
+				defer context.AfterFunc(ctx, stop)()
+				for wanted.Err() == nil {
+					keepPinging(wanted, turn, &p.window, func(ctx context.Context) (Pinger, error) { return dial(ctx, node) })
+					_ = backoff.Sleep(wanted, pingPeriod)
 				}
 			})
+			return p
 		}
 		return func() (readings []Reading) {
-			for name, w := range windows {
-				if delay, known := w.typical(probeSpan, 1); known {
-					readings = append(readings, Reading{Peer: name, Delay: delay})
+			for node, p := range peers {
+				if !slices.Contains(turn.peers, node) {
+					p.stop()
+					delete(peers, node)
+				}
+			}
+			for _, node := range turn.peers {
+				if peers[node] == nil {
+					peers[node] = begin(node)
+				}
+				if delay, known := peers[node].typical(probeSpan, 1); known {
+					readings = append(readings, Reading{Peer: node.Name, Delay: delay})
 				}
 			}
 			return readings
@@ -182,38 +183,20 @@ func Peers(self health.Node, nodes func() []health.Node, dial func(context.Conte
 }
 
 // keepPinging returns when its connection fails.
-func keepPinging(ctx context.Context, w *window, dial func(context.Context) (Pinger, error)) {
+func keepPinging(ctx context.Context, turn *Turn, w *window, dial func(context.Context) (Pinger, error)) {
 	dialing, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	pinger, err := dial(dialing)
 	if err != nil {
 		return
 	}
-	defer pinger.Close()
-	for err == nil {
+	defer func() { _ = pinger.Close() }() // nothing is left to send
+	for err == nil && ctx.Err() == nil {
+		turn.count(peerProbe)
 		began := time.Now()
 		ticket := w.begin(began)
 		err = pinger.Ping(ctx)
 		w.end(ticket, time.Since(began))
-		_ = backoff.Sleep(ctx, probePeriod-time.Since(began))
+		_ = backoff.Sleep(ctx, pingPeriod-time.Since(began))
 	}
-}
-
-// wardsOf returns the nodes that follow self in a ring, those of other machines first.
-func wardsOf(self health.Node, nodes []health.Node) []health.Node {
-	ring := shuffled(nodes)
-	at := slices.Index(ring, self)
-	if at < 0 {
-		return nil
-	}
-	var far, near []health.Node
-	for _, node := range slices.Concat(ring[at+1:], ring[:at]) {
-		if node.Machine == self.Machine {
-			near = append(near, node)
-		} else {
-			far = append(far, node)
-		}
-	}
-	all := append(far, near...)
-	return all[:min(len(all), wards)]
 }

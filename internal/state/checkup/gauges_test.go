@@ -19,11 +19,14 @@ func TestSlowProbesAreFewerAndStillGiveAReading(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var probes atomic.Int64
-			examine := examineCalls(func(ctx context.Context) error {
+			measure := measureCalls(new(window), storeProbe, func(ctx context.Context) error {
 				probes.Add(1)
 				return backoff.Sleep(ctx, took)
 			})
-			read := examine(func(task func(context.Context)) { running.Go(func() { task(ctx) }) })
+			read := measure(&Turn{
+				start: func(task func(context.Context)) { running.Go(func() { task(ctx) }) },
+				count: func(requestKind) {},
+			})
 
 			const watched = 30 * time.Second
 			time.Sleep(2 * probeTimeout)

@@ -18,7 +18,9 @@ const (
 	reportLife = 2500 * time.Millisecond
 	// firstReportTime is how long a healthy node may take to have something to report.
 	firstReportTime = 2 * reportPeriod
-	// restPeriod is how often a judge looks at the verdicts between examinations.
+	// sitPeriod is how often a judge looks at the reports.
+	sitPeriod = reportPeriod / 2
+	// restPeriod is how often a judge looks at the verdicts between rounds.
 	restPeriod = time.Second
 )
 
@@ -34,7 +36,7 @@ type judge struct {
 
 type received struct {
 	revision catalog.Revision
-	at       time.Time // zero for a report that was there before the examination
+	at       time.Time // zero for a report that was there before the round
 	samples  []health.Sample
 }
 
@@ -43,13 +45,16 @@ func (m *Monitor) judge(ctx context.Context) {
 	j := judge{Monitor: m}
 	for ctx.Err() == nil {
 		latest := m.news.Load()
-		if len(latest.doubts)+len(latest.Verdicts) == 0 || !m.isJudge(latest) {
+		if len(latest.suspicions)+len(latest.Verdicts) == 0 || !m.isJudge(latest) {
 			j = judge{Monitor: m}
+			if len(latest.suspicions) == 0 {
+				j.state = health.AfterQuiet(time.Now()) // an outage would have raised some
+			}
 			latest.await(ctx, j.watchPeriod(latest))
 			continue
 		}
-		if examining := j.sit(ctx, latest); examining {
-			_ = backoff.Sleep(ctx, lookPeriod)
+		if inRound := j.sit(ctx, latest); inRound {
+			_ = backoff.Sleep(ctx, sitPeriod)
 		} else {
 			latest.await(ctx, j.watchPeriod(latest))
 		}
@@ -58,39 +63,36 @@ func (m *Monitor) judge(ctx context.Context) {
 
 // watchPeriod is short while anything is pending, also for a node that may have to replace a judge.
 func (j *judge) watchPeriod(latest *news) time.Duration {
-	for _, verdict := range latest.Verdicts {
-		if verdict.Phase != health.Healthy {
-			return restPeriod
-		}
-	}
-	if len(latest.doubts) > 0 {
+	if latest.pending() {
 		return restPeriod
 	}
 	return idlePeriod
 }
 
 func (m *Monitor) isJudge(latest *news) bool {
-	panel := latest.panel(m.cfg.Nodes())
+	working := machinesFirst(shuffled(latest.working(m.cfg.Nodes())))
 	// If only avoided nodes are left, they must let each other back.
-	return len(panel) == 0 || slices.Contains(panel[:min(len(panel), judges)], m.cfg.Self)
+	return len(working) == 0 || slices.Contains(first(working, judges), m.cfg.Self)
 }
 
-// sit judges once, and reports whether an examination is going on.
-func (j *judge) sit(ctx context.Context, latest *news) (examining bool) {
+// sit judges once, and reports whether a round is going on.
+func (j *judge) sit(ctx context.Context, latest *news) (inRound bool) {
 	nodes := j.cfg.Nodes()
-	suspects := latest.suspects(nodes)
-	examining = len(suspects) > 0
+	r := j.round(latest)
+	suspects := r.suspects
+	inRound = len(suspects) > 0
 	var samples []health.Sample
-	if examining {
+	if inRound {
 		var ok bool
 		if samples, ok = j.readReports(ctx); !ok {
 			return true
 		}
 		samples = append(samples, j.silences(suspects)...)
+		samples = withoutFull(samples)
 	} else if j.reports != nil {
 		j.reports = nil
 		j.silent = nil
-		j.commit(ctx, nil, catalog.Delete(catalog.Prefix(j.keys.reports())))
+		j.commit(ctx, judgeRequest, nil, catalog.Delete(catalog.Prefix(j.keys.reports())))
 	}
 
 	now := time.Now()
@@ -110,27 +112,38 @@ func (j *judge) sit(ctx context.Context, latest *news) (examining bool) {
 		j.state = j.state.Pending(next)
 		j.store(ctx, latest, next.Verdicts)
 	}
-	j.doubtExcused(ctx, latest, nodes)
-	j.deleteOldDoubts(ctx, latest)
-	return examining
+	j.suspectExcused(ctx, latest, r.members())
+	j.deleteOldSuspicions(ctx, latest)
+	return inRound
 }
 
-// doubtExcused makes the examination outlast each excuse. The node itself will not: beside
+// suspectExcused makes the round outlast each excuse. The node itself will not: beside
 // the outage that it has just got used to, its work seems quick.
-func (j *judge) doubtExcused(ctx context.Context, latest *news, nodes []health.Node) {
+func (j *judge) suspectExcused(ctx context.Context, latest *news, nodes []health.Node) {
 	var ops []catalog.Op
 	for _, node := range nodes {
-		if j.state.Excused(node.Name) && !latest.hasFreshDoubt(node.Name) && len(ops) < catalog.MaxOps/2 {
-			ops = append(ops, catalog.Put(j.keys.doubts()+node.Name, nil))
+		if j.state.Excused(node.Name) && !latest.hasFreshSuspicion(node.Name) && len(ops) < catalog.MaxOps/2 {
+			ops = append(ops, catalog.Put(j.keys.suspicions()+node.Name, nil))
 		}
 	}
 	if len(ops) > 0 {
-		j.commit(ctx, nil, ops...)
+		j.commit(ctx, judgeRequest, nil, ops...)
 	}
 }
 
+// withoutFull leaves out all that is said of the nodes that are merely full, also by others.
+func withoutFull(samples []health.Sample) []health.Sample {
+	full := map[string]bool{}
+	for _, sample := range samples {
+		if sample.Signal == fullSignal && sample.Observer == "" {
+			full[sample.Subject] = true
+		}
+	}
+	return slices.DeleteFunc(samples, func(sample health.Sample) bool { return full[sample.Subject] })
+}
+
 // silences returns a sample for each suspect whose report is overdue. A node whose
-// network is clogged can often send its doubt, and then never hears of the examination.
+// network is clogged can often send its suspicion, and then never hears of the round.
 func (j *judge) silences(suspects []health.Node) (samples []health.Sample) {
 	silent := map[string]time.Time{}
 	for _, suspect := range suspects {
@@ -149,7 +162,7 @@ func (j *judge) silences(suspects []health.Node) (samples []health.Sample) {
 
 func (j *judge) store(ctx context.Context, latest *news, verdicts health.Verdicts) {
 	key := j.keys.verdicts()
-	if !j.commit(ctx, []catalog.Cond{catalog.Unchanged(key, latest.revision)}, catalog.Put(key, verdictsFormat.Marshal(verdicts))) {
+	if !j.commit(ctx, judgeRequest, []catalog.Cond{catalog.Unchanged(key, latest.revision)}, catalog.Put(key, verdictsFormat.Marshal(verdicts))) {
 		return
 	}
 	for name, verdict := range verdicts {
@@ -159,17 +172,17 @@ func (j *judge) store(ctx context.Context, latest *news, verdicts health.Verdict
 	}
 }
 
-func (j *judge) deleteOldDoubts(ctx context.Context, latest *news) {
+func (j *judge) deleteOldSuspicions(ctx context.Context, latest *news) {
 	var conds []catalog.Cond
 	var ops []catalog.Op
-	for name, written := range latest.doubted {
-		if key := j.keys.doubts() + name; time.Since(written) >= doubtLife && len(ops) < catalog.MaxOps/2 {
-			conds = append(conds, catalog.Unchanged(key, latest.doubts[name]))
+	for name, written := range latest.suspected {
+		if key := j.keys.suspicions() + name; time.Since(written) >= suspicionLife && len(ops) < catalog.MaxOps/2 {
+			conds = append(conds, catalog.Unchanged(key, latest.suspicions[name]))
 			ops = append(ops, catalog.Delete(catalog.Key(key)))
 		}
 	}
 	if len(ops) > 0 {
-		j.commit(ctx, conds, ops...)
+		j.commit(ctx, judgeRequest, conds, ops...)
 	}
 }
 
@@ -179,6 +192,7 @@ func (j *judge) readReports(ctx context.Context) (samples []health.Sample, ok bo
 	defer cancel()
 	// A report is dated by the asking, so that a judge that was paused finds it old.
 	asked := time.Now()
+	j.metrics.count(judgeRequest)
 	view, err := j.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Prefix(j.keys.reports()))
 	if err != nil {
 		return nil, false

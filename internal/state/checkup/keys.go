@@ -22,10 +22,10 @@ var (
 type keys string
 
 // followed is what every node of the role has a copy of.
-func (k keys) followed() string { return "health/" + string(k) + "/" }
-func (k keys) verdicts() string { return k.followed() + "verdicts" }
-func (k keys) drains() string   { return k.followed() + "drain/" }
-func (k keys) doubts() string   { return k.followed() + "doubt/" }
+func (k keys) followed() string   { return "health/" + string(k) + "/" }
+func (k keys) verdicts() string   { return k.followed() + "verdicts" }
+func (k keys) drains() string     { return k.followed() + "drain/" }
+func (k keys) suspicions() string { return k.followed() + "doubt/" }
 
 // reports are read by the judges alone.
 func (k keys) reports() string { return "health/reports/" + string(k) + "/" }
@@ -39,8 +39,8 @@ type Standings struct {
 	Verdicts health.Verdicts
 	Drained  map[string]bool
 
-	revision catalog.Revision            // of Verdicts
-	doubts   map[string]catalog.Revision // by the node in doubt
+	revision   catalog.Revision            // of Verdicts
+	suspicions map[string]catalog.Revision // by the node suspected
 }
 
 // Share returns how much of a healthy node's work a node should have, in percent.
@@ -71,7 +71,7 @@ func (s *Standings) Describe(name string) string {
 
 // decode finds everybody healthy if the verdicts are unreadable. The next ones replace them.
 func (k keys) decode(items []catalog.Item) *Standings {
-	s := &Standings{Drained: map[string]bool{}, doubts: map[string]catalog.Revision{}}
+	s := &Standings{Drained: map[string]bool{}, suspicions: map[string]catalog.Revision{}}
 	for _, item := range items {
 		if item.Key == k.verdicts() {
 			s.revision = item.Revision
@@ -82,8 +82,8 @@ func (k keys) decode(items []catalog.Item) *Standings {
 		if name, ok := strings.CutPrefix(item.Key, k.drains()); ok {
 			s.Drained[name] = true
 		}
-		if name, ok := strings.CutPrefix(item.Key, k.doubts()); ok {
-			s.doubts[name] = item.Revision
+		if name, ok := strings.CutPrefix(item.Key, k.suspicions()); ok {
+			s.suspicions[name] = item.Revision
 		}
 	}
 	return s
@@ -120,6 +120,9 @@ type reading struct {
 	Micros  int64  `json:"us"`
 	Suspect bool   `json:"suspect,omitempty"`
 }
+
+// fullSignal is the only reading of a node that is merely full.
+const fullSignal = "full"
 
 // maxReadings bounds one report.
 const maxReadings = 64

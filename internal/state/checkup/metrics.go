@@ -7,9 +7,37 @@ import (
 	"github.com/tarnhq/tarn/internal/state/health"
 )
 
+// A requestKind is what a health check has sent a request for.
+type requestKind string
+
+const (
+	storeProbe       requestKind = "store"
+	catalogProbe     requestKind = "catalog"
+	peerProbe        requestKind = "ping"
+	suspicionRequest requestKind = "suspicion"
+	reportRequest    requestKind = "report"
+	judgeRequest     requestKind = "judge"
+)
+
 type metrics struct {
-	doubts       *prometheus.CounterVec
-	examinations prometheus.Counter
+	requests *prometheus.CounterVec
+	// Each of these is exported under its present name and an earlier one, which dashboards may use.
+	suspicions []*prometheus.CounterVec
+	rounds     []prometheus.Counter
+}
+
+func (m *metrics) count(kind requestKind) { m.requests.WithLabelValues(string(kind)).Inc() }
+
+func (m *metrics) suspected(signal string) {
+	for _, counter := range m.suspicions {
+		counter.WithLabelValues(signal).Inc()
+	}
+}
+
+func (m *metrics) tookTurn() {
+	for _, counter := range m.rounds {
+		counter.Inc()
+	}
 }
 
 func newMetrics(m *Monitor) *metrics {
@@ -20,14 +48,21 @@ func newMetrics(m *Monitor) *metrics {
 	if m.cfg.Registerer != nil {
 		m.cfg.Registerer.MustRegister(avoidedNodes{m})
 	}
-	return &metrics{
-		doubts: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "tarn_node_doubts_total", Help: "Times that this node found its work slower than usual, and asked to be compared with its peers.",
-		}, []string{"signal"}),
-		examinations: with.NewCounter(prometheus.CounterOpts{
-			Name: "tarn_node_examinations_total", Help: "Comparisons of all nodes that this one has taken part in.",
-		}),
+	all := &metrics{requests: with.NewCounterVec(prometheus.CounterOpts{
+		Name: "tarn_health_requests_total",
+		Help: "Requests of probe rounds, by kind: probes of the store, the catalog and peers (ping), and suspicion, report and judge, which go to the catalog.",
+	}, []string{"kind"})}
+	for _, name := range []string{"tarn_node_suspicions_total", "tarn_node_doubts_total"} {
+		all.suspicions = append(all.suspicions, with.NewCounterVec(prometheus.CounterOpts{
+			Name: name, Help: "Times that this node found its work slower than usual, and asked to be compared with its peers.",
+		}, []string{"signal"}))
 	}
+	for _, name := range []string{"tarn_node_probe_rounds_total", "tarn_node_examinations_total"} {
+		all.rounds = append(all.rounds, with.NewCounter(prometheus.CounterOpts{
+			Name: name, Help: "Comparisons of suspects with their peers that this node has taken part in.",
+		}))
+	}
+	return all
 }
 
 var avoidedDesc = prometheus.NewDesc("tarn_node_avoided",

@@ -53,18 +53,60 @@ func (w *window) end(ticket int, took time.Duration) {
 	}
 }
 
-// delays returns, in ascending order, those of the calls that began within span or are still waiting.
+// recent returns the calls that have not ended, or ended within probeSpan. Like a probe, each counts as
+// ending after probeTimeout at the latest. Otherwise a few objects that hang would outweigh all the others.
+func (w *window) recent() (calls []call) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.calls[:min(w.count, windowCalls)] {
+		age := time.Since(c.began)
+		if !c.ended {
+			c.took = age
+		}
+		if c.took >= probeTimeout {
+			c.took = probeTimeout
+			c.ended = true
+		}
+		if !c.ended || age-c.took < probeSpan {
+			calls = append(calls, c)
+		}
+	}
+	return calls
+}
+
+// begunWithin counts the calls that began within span.
+func (w *window) begunWithin(span time.Duration) (count int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.calls[:min(w.count, windowCalls)] {
+		if time.Since(c.began) < span {
+			count++
+		}
+	}
+	return count
+}
+
+// delays returns, in ascending order, those of the calls that began within span. Unless
+// most of these have ended, older ones that are still waiting count too.
 func (w *window) delays(span time.Duration) (delays []time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := time.Now()
+	var older []time.Duration
+	ended := 0
 	for _, c := range w.calls[:min(w.count, windowCalls)] {
-		switch age := now.Sub(c.began); {
+		switch age := time.Since(c.began); {
 		case c.ended && age < span:
+			ended++
 			delays = append(delays, c.took)
-		case !c.ended && age >= youngCall:
+		case c.ended || age < youngCall:
+		case age < span:
 			delays = append(delays, age)
+		default:
+			older = append(older, age)
 		}
+	}
+	if 2*ended <= len(delays) {
+		delays = append(delays, older...)
 	}
 	slices.Sort(delays)
 	return delays
@@ -80,13 +122,26 @@ func (w *window) typical(span time.Duration, fewest int) (time.Duration, bool) {
 	return delays[len(delays)/3], true
 }
 
-// typicalProbe is typical for calls that are made at a steady rate, and may outlast the span.
+// current is the delay of a node's ordinary calls. The short span shows a new delay
+// at once, and the longer one shows all of a delay that outlasts the short.
+func (w *window) current(fewest int) (time.Duration, bool) {
+	soon, known := w.typical(workSpan, fewest)
+	whole, _ := typicalOf(w.recent())
+	return max(soon, whole), known
+}
+
+// typicalOf is typical for the calls that recent returns, in a form that can be compared between nodes.
 //
 // The age of a call that has not ended is only the least that it will take. If young
 // ones counted, nodes that are equally slow would differ by how many they have just begun.
-func (w *window) typicalProbe(span time.Duration, fewest int) (time.Duration, bool) {
-	ended, waiting := w.endedAndWaiting(span)
-	if len(ended)+len(waiting) < fewest {
+func typicalOf(calls []call) (time.Duration, bool) {
+	// A slow call stays for longer than a quick one. So where enough are quick, only those of the same span count.
+	young := slices.DeleteFunc(slices.Clone(calls), func(c call) bool { return time.Since(c.began) >= probeSpan })
+	if ended, _ := splitCalls(young); len(ended) >= fewestProbes {
+		calls = young
+	}
+	ended, waiting := splitCalls(calls)
+	if len(ended)+len(waiting) < fewestProbes {
 		return 0, false
 	}
 	if len(ended) == 0 {
@@ -94,22 +149,19 @@ func (w *window) typicalProbe(span time.Duration, fewest int) (time.Duration, bo
 	}
 	fastest := slices.Min(ended)
 	waiting = slices.DeleteFunc(waiting, func(age time.Duration) bool { return age < fastest })
-	delays := append(ended, waiting...)
+	delays := slices.Concat(ended, waiting)
 	slices.Sort(delays)
 	return delays[len(delays)/3], true
 }
 
-// endedAndWaiting returns the delays of the calls that ended within span, and the ages of those that have not.
-func (w *window) endedAndWaiting(span time.Duration) (ended, waiting []time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	now := time.Now()
-	for _, c := range w.calls[:min(w.count, windowCalls)] {
-		switch age := now.Sub(c.began); {
-		case c.ended && age-c.took < span:
+// splitCalls returns the delays of the calls that have ended, and the ages of those that have not.
+func splitCalls(calls []call) (ended, waiting []time.Duration) {
+	for _, c := range calls {
+		switch {
+		case c.ended:
 			ended = append(ended, c.took)
-		case !c.ended && age >= youngCall:
-			waiting = append(waiting, age)
+		case c.took >= youngCall:
+			waiting = append(waiting, c.took)
 		}
 	}
 	return ended, waiting

@@ -11,7 +11,7 @@ type Signal struct {
 	Name  string
 	Ratio float64
 	Floor time.Duration
-	// PerMachine says that the delay belongs to the machine. A node without a
+	// PerMachine says that the delay belongs to the machine. An idle node without a
 	// sample is then slow if all its neighbours that have one are.
 	PerMachine bool
 }
@@ -27,6 +27,9 @@ type Node struct {
 	Machine string // may be empty
 	// Busy says that it has work, where others may have none.
 	Busy bool
+
+	// retesting keeps its samples from counting against its neighbours, who have retests of their own.
+	retesting bool
 }
 
 // A Sample is how slow one node has lately been, as one observer sees it.
@@ -148,7 +151,7 @@ func lowerMedian(votes []Finding) Finding {
 func spreadToNeighbours(nodes []Node, ballots map[string][]Finding, found map[string]Finding) {
 	mildest := map[string]Finding{} // by machine; of no severity if one of its nodes is well
 	for _, node := range nodes {
-		if node.Machine == "" || ballots[node.Name] == nil {
+		if node.Machine == "" || ballots[node.Name] == nil || node.retesting {
 			continue
 		}
 		if before, seen := mildest[node.Machine]; !seen || found[node.Name].Severity < before.Severity {
@@ -156,7 +159,9 @@ func spreadToNeighbours(nodes []Node, ballots map[string][]Finding, found map[st
 		}
 	}
 	for _, node := range nodes {
-		if finding := mildest[node.Machine]; ballots[node.Name] == nil && finding.Severity > 1 {
+		// A busy node has its own work to tell by, and one that is retested has its probes.
+		unmeasured := ballots[node.Name] == nil && !node.Busy && !node.retesting
+		if finding := mildest[node.Machine]; unmeasured && finding.Severity > 1 {
 			found[node.Name] = finding
 		}
 	}

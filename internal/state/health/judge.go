@@ -71,6 +71,12 @@ const (
 	outageDelay = time.Second
 	afterOutage = 6 * time.Second
 	maxExcused  = 5 * time.Second
+	// A judge that has just begun may have missed an outage. For afterOutage it excuses
+	// delays from leftoverDelay, which are those of calls that got no answer at all.
+	leftoverDelay = 2 * outageDelay
+
+	// MaxRetests is how many nodes are retested at once. They have no work to be judged by, so each makes probes.
+	MaxRetests = 5
 
 	holdGrowth = 4
 	// blindClears is how many times Policy.Clear a retest waits for evidence.
@@ -132,7 +138,13 @@ type State struct {
 	Verdicts Verdicts
 	timers   map[string]timers
 	outages  map[string]time.Time // when each signal last had one, if that was within afterOutage
+	// watching is since when this judge would have seen an outage. It is zero before its first look.
+	watching time.Time
 }
+
+// AfterQuiet returns the State of a judge that knows that nobody has been slow lately. The zero
+// State does not know, and is slower to blame a node for what an outage may have left.
+func AfterQuiet(now time.Time) State { return State{watching: now.Add(-afterOutage)} }
 
 type timers struct {
 	entered   time.Time // its present verdict
@@ -153,7 +165,7 @@ func (s State) Excused(name string) bool { return s.timers[name].excused }
 
 // Adopt returns s with the verdicts that some judge has stored.
 func (s State) Adopt(stored Verdicts, now time.Time) State {
-	next := State{Verdicts: stored, timers: maps.Clone(s.timers), outages: s.outages}
+	next := State{Verdicts: stored, timers: maps.Clone(s.timers), outages: s.outages, watching: s.watching}
 	for name, t := range next.timers {
 		if stored[name] != s.Verdicts[name] {
 			t.entered = now
@@ -167,7 +179,7 @@ func (s State) Adopt(stored Verdicts, now time.Time) State {
 // Pending returns s with what next has seen, but without its verdicts. It is for
 // a judge that does not know yet whether they have been stored.
 func (s State) Pending(next State) State {
-	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers), outages: next.outages}
+	pending := State{Verdicts: s.Verdicts, timers: maps.Clone(next.timers), outages: next.outages, watching: next.watching}
 	for name, t := range pending.timers {
 		t.entered = cmp.Or(s.timers[name].entered, t.entered)
 		pending.timers[name] = t
@@ -190,9 +202,18 @@ func MaxAvoided(nodes int) int {
 func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) State {
 	// What an avoided node sees of others is not to be trusted.
 	samples = slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return s.Verdicts[sample.Observer].Share() == 0 })
+	nodes = slices.Clone(nodes)
+	for i, node := range nodes {
+		nodes[i].retesting = s.Verdicts[node.Name].Phase == Retesting
+	}
 	slow, compared := p.Compare(nodes, samples)
 
-	next := State{Verdicts: Verdicts{}, timers: map[string]timers{}, outages: p.noteOutages(s.outages, now, samples)}
+	next := State{
+		Verdicts: Verdicts{}, timers: map[string]timers{},
+		outages: p.noteOutages(s.outages, now, samples), watching: cmp.Or(s.watching, now),
+	}
+	justBegun := now.Sub(next.watching) < afterOutage
+	mayRetest := p.nextRetests(s, now, nodes)
 	var accused []string
 	for _, node := range nodes {
 		finding, isSlow := slow[node.Name]
@@ -200,17 +221,19 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		if node.Busy {
 			t.noteWork(now, s.timers[node.Name])
 		}
-		if len(next.outages) > 0 {
+		if len(next.outages) > 0 || justBegun {
 			_, hadOutage := next.outages[finding.Signal]
-			t.noteExcuse(now, s.timers[node.Name], isSlow && hadOutage)
+			mayHaveHadOne := justBegun && finding.Delay >= leftoverDelay
+			t.noteExcuse(now, s.timers[node.Name], isSlow && (hadOutage || mayHaveHadOne))
 		}
-		confirmed := isSlow && now.Sub(t.slowSince) >= p.Confirm && !t.catchingUp(now) && !t.excused
+		lasting := isSlow && now.Sub(t.slowSince) >= p.Confirm && !t.catchingUp(now)
+		confirmed := lasting && !t.excused
 
 		before := s.Verdicts[node.Name]
-		if confirmed && before.Share() > 0 {
+		if lasting && before.Share() > 0 {
 			accused = append(accused, node.Name)
 		}
-		after := p.advance(before, t, now)
+		after := p.advance(before, t, now, slices.Contains(mayRetest, node.Name))
 		if confirmed && before.Phase == Retesting {
 			after = avoid(finding, before.Strikes) // no strike, since no work moves
 			after.Failures = min(before.Failures+1, maxFailures)
@@ -234,6 +257,25 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		}
 	}
 	return next
+}
+
+// nextRetests returns the nodes whose hold is over and for which there is a place, those that have waited longest first.
+func (p Policy) nextRetests(s State, now time.Time, nodes []Node) []string {
+	room := MaxRetests
+	var due []string
+	for _, node := range nodes {
+		verdict, entered := s.Verdicts[node.Name], cmp.Or(s.timers[node.Name].entered, now)
+		switch {
+		case verdict.Phase == Retesting:
+			room--
+		case verdict.Phase == Avoided && now.Sub(entered) >= p.hold(verdict):
+			due = append(due, node.Name)
+		}
+	}
+	slices.SortFunc(due, func(a, b string) int {
+		return cmp.Or(s.timers[a].entered.Compare(s.timers[b].entered), cmp.Compare(a, b))
+	})
+	return due[:min(len(due), max(room, 0))]
 }
 
 // noteOutages returns the outages that samples show, and those of before that are still recent.
@@ -305,11 +347,11 @@ func (t timers) observe(now time.Time, slow, compared bool) timers {
 }
 
 // advance moves a node one phase on its way back, if that is due.
-func (p Policy) advance(v Verdict, t timers, now time.Time) Verdict {
+func (p Policy) advance(v Verdict, t timers, now time.Time, mayRetest bool) Verdict {
 	age := now.Sub(t.entered)
 	switch v.Phase {
 	case Avoided:
-		if age >= p.hold(v) {
+		if mayRetest {
 			v.Phase = Retesting
 		}
 	case Retesting:
@@ -377,6 +419,9 @@ func (s State) fitLimit(nodes []Node, accused []string, slow map[string]Finding,
 
 	slices.SortFunc(accused, func(a, b string) int { return cmp.Or(compareSeverity(slow[b], slow[a]), cmp.Compare(a, b)) })
 	for _, name := range accused[:min(max(room, 0), len(accused))] {
+		if s.Excused(name) {
+			continue // its place is kept, or a less slow node would take it
+		}
 		before := s.Verdicts[name]
 		s.set(name, before, avoid(slow[name], before.Strikes+1), now)
 	}

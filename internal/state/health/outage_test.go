@@ -1,11 +1,8 @@
 package health
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestNobodyIsAvoidedForWhatIsLeftOfAnOutage(t *testing.T) {
@@ -58,9 +55,15 @@ func TestAJudgeThatStartsJustAfterAnOutageAvoidsNobodyForIt(t *testing.T) {
 		state = state.Pending(next).Adopt(next.Verdicts, now)
 	}
 
-	var verdict error
 	if c := state.Verdicts["c"]; c.Phase == Avoided {
-		verdict = fmt.Errorf("a healthy node is avoided (%s)", c.Reason())
+		t.Fatalf("a healthy node is avoided (%s)", c.Reason())
 	}
-	knownbug.Shows(t, verdict)
+
+	for end := now.Add(2 * time.Second); now.Before(end); now = now.Add(250 * time.Millisecond) {
+		next := policy.Judge(state, now, nodes, samples)
+		state = state.Pending(next).Adopt(next.Verdicts, now)
+	}
+	if state.Verdicts["c"].Phase != Avoided {
+		t.Errorf("when c has stayed slow: %v", state.Verdicts)
+	}
 }
