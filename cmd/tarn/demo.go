@@ -20,7 +20,7 @@ func (c *demoCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	err = demo.Run(ctx, demo.Config{Cluster: up.Config{Dir: c.Dir, PortBase: c.PortBase, Logger: log}, SQL: sql, Out: os.Stdout})
+	err = demo.Run(ctx, demo.Config{Cluster: up.Config{Dir: c.Dir, PortBase: c.PortBase, Migrate: true, Logger: log}, SQL: sql, Out: os.Stdout})
 	if ctx.Err() != nil {
 		return nil
 	}

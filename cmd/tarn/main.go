@@ -33,7 +33,7 @@ type cli struct {
 	Quota   quotaCmd   `cmd:"" group:"everyday" help:"List, set or delete the limits on how fast clients may go."`
 	SQL     sqlCmd     `cmd:"" name:"sql" group:"everyday" passthrough:"" help:"Run SQL over topics."`
 	Check   checkCmd   `cmd:"" group:"everyday" help:"Audit the stream, index, tables and objects against each other."`
-	Upgrade upgradeCmd `cmd:"" group:"everyday" help:"Raise the cluster's format level, once every node can read it."`
+	Upgrade upgradeCmd `cmd:"" group:"everyday" help:"Migrate an earlier release's cluster to this one, with one short pause."`
 	Limits  limitsCmd  `cmd:"" group:"everyday" help:"Show what each user keeps in the catalog, and free it."`
 	Repair  repairCmd  `cmd:"" group:"everyday" help:"Mend the damage that check finds."`
 

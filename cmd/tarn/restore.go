@@ -13,6 +13,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/cli/command"
 	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/node/migrate"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -116,7 +117,15 @@ func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
 		switch {
 		case c.Accept != "":
-			return restore.Accept(ctx, cat, store, c.Accept)
+			if err := restore.Accept(ctx, cat, store, c.Accept); err != nil {
+				return err
+			}
+			// The backup may have been an earlier release's.
+			member, err := backup.VisitAnyLevel(ctx, cat, store)
+			if err != nil {
+				return err
+			}
+			return migrate.Finish(ctx, migrate.Config{Cluster: member, Store: store, Logger: log})
 		case c.ReleaseSegments:
 			return restore.Release(ctx, cat, store)
 		}

@@ -82,7 +82,7 @@ func (c *upCmd) Run(ctx context.Context, log *slog.Logger) error {
 	cluster, err := up.Start(ctx, up.Config{
 		Dir: c.Dir, SQL: sql, NodeBinary: c.nodeBinary,
 		Brokers: c.Brokers, Zones: c.Zones, Compactors: c.Compactors, Catalogs: c.Catalogs, Stores: c.Stores,
-		StoreProfile: c.StoreProfile, Seed: c.StoreSeed, PortBase: c.PortBase, Grace: c.Grace, Secure: c.Secure,
+		StoreProfile: c.StoreProfile, Seed: c.StoreSeed, PortBase: c.PortBase, Grace: c.Grace, Secure: c.Secure, Migrate: c.Servers == "",
 		Outside: up.Outside{Catalog: c.Catalog, Etcd: c.Etcd, S3: up.S3{
 			Bucket: c.S3Bucket, Endpoints: c.S3Endpoint, Region: c.S3Region,
 			AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/tarnhq/tarn/internal/cli/command"
-	"github.com/tarnhq/tarn/internal/node/upgrade"
+	"github.com/tarnhq/tarn/internal/node/migrate"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -37,57 +35,43 @@ func (*retiredLevel) UnmarshalText(text []byte) error {
 }
 
 type upgradeCmd struct {
-	// Shows whether an upgrade could go ahead; there is no measured gain. Off because the command's job is to upgrade.
-	// Turn it on first, since an upgrade cannot be undone. See journal/format-levels.md.
-	Status bool   `env:"-" help:"Change nothing: show the cluster's format level, and the highest that each running node can read."`
-	Format string `default:"table" enum:"table,json" env:"-" help:"How to print the status: table or json."`
+	// Shows how far the upgrade is; there is no measured gain. Off because the command's job is to upgrade.
+	// Turn it on first, since an upgrade cannot be undone. See journal/one-format-level.md.
+	Status bool `env:"-" help:"Change nothing: show the cluster's format level, how far its upgrade has got, and the running nodes."`
+	// Spares clients one change of the cluster's id; there is no measured gain. Off because tools that parse the id as
+	// Kafka's fail on the old one. Turn it on if something has stored the id. See journal/one-format-level.md.
+	KeepClusterID bool   `name:"keep-cluster-id" env:"-" help:"Go on showing clients the id of 16 hex digits that a cluster founded below format level 3 has, in place of one of Kafka's form."`
+	Format        string `default:"table" enum:"table,json" env:"-" help:"How to print the status: table or json."`
 	command.ClusterFile
 	durableFlags
 }
 
 func (c *upgradeCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Context) error {
+	if c.Status && c.KeepClusterID {
+		return errors.New("--status changes nothing, so it cannot be combined with --keep-cluster-id")
+	}
 	if err := c.find(parsed, c.Cluster); err != nil {
 		return err
 	}
 	return c.with(ctx, log, func(cat catalog.Catalog, store objstore.Store) error {
-		member, err := backup.Visit(ctx, cat, store)
+		member, err := backup.VisitAnyLevel(ctx, cat, store)
 		if err != nil {
 			return err
 		}
+		cfg := migrate.Config{Cluster: member, Store: store, KeepID: c.KeepClusterID, Logger: log}
 		if !c.Status {
-			before := member.Level()
-			if err := upgrade.Run(ctx, member, store, log); err != nil {
+			if err := migrate.Run(ctx, cfg); err != nil {
 				return err
 			}
-			if member.Level() > before {
-				log.Info("raised the format level; earlier releases can no longer run in this cluster", "from", before, "to", member.Level())
-			}
 		}
-		status, err := upgrade.ReadStatus(ctx, member)
+		status, err := migrate.ReadStatus(ctx, cfg)
 		if err != nil {
 			return err
 		}
 		if c.Format == "json" {
 			return json.NewEncoder(os.Stdout).Encode(status)
 		}
-		return printUpgradeStatus(status)
+		_, err = fmt.Print(status.Text())
+		return err
 	})
-}
-
-func printUpgradeStatus(status upgrade.Status) error {
-	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(out, "ROLE\tNODE\tREADS UP TO")
-	for _, n := range status.Nodes {
-		fmt.Fprintf(out, "%s\t%s\tlevel %d\n", n.Role, n.Name, n.MaxLevel)
-	}
-	fmt.Fprintf(out, "\nThe cluster is at format level %d", status.Level)
-	switch older := status.Older(); {
-	case status.Level == status.MaxLevel:
-		fmt.Fprintln(out, ", the highest that this release knows.")
-	case len(older) > 0:
-		fmt.Fprintf(out, ". For level %d, restart these with this release: %s.\n", status.MaxLevel, strings.Join(older, ", "))
-	default:
-		fmt.Fprintf(out, ". `tarn upgrade` raises it to %d, after which there is no going back.\n", status.MaxLevel)
-	}
-	return out.Flush()
 }

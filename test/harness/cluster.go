@@ -39,6 +39,8 @@ type Options struct {
 	Release string
 	// Prepare fills the cluster's folder before the first start.
 	Prepare func(dir string) error
+	// Unmigrated leaves an earlier release's data that Prepare has put there as it is. `tarn up` would migrate it.
+	Unmigrated bool
 
 	// Bucket and Catalog are as in up.Outside. Etcd runs the catalog's members with etcd's own program.
 	Bucket  up.S3
@@ -108,6 +110,7 @@ func Start(t testing.TB, o Options) *Cluster {
 		Binary: binary, Dir: dir, PortBase: portBase, Seed: 1,
 		Brokers: o.Brokers, Zones: o.Zones, Compactors: o.Compactors, Catalogs: o.Catalogs, Stores: o.Stores,
 		StoreProfile: o.StoreProfile, Grace: o.Grace, Flags: o.Flags, Env: o.Env, Secure: o.Secure, Detour: o.Detour,
+		Migrate: o.Prepare != nil && !o.Unmigrated,
 	}}
 	if earlier != nil {
 		c.earlier = earlier

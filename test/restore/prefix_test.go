@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"testing"
@@ -31,7 +30,7 @@ func TestNoClusterIsFoundedAmongTheKeysOfAnother(t *testing.T) {
 		harness.Must(t, err)
 		_, err = cluster.Await(t.Context(), cluster.StartConfig{
 			Catalog: cat, Store: objstore.NewMemory(), Logger: slog.New(slog.DiscardHandler),
-			CheckPlace: backup.CheckPlace, Check: func(context.Context, *cluster.Cluster) error { return nil },
+			CheckPlace: backup.CheckPlace,
 		})
 		if !errors.Is(err, try.want) {
 			t.Errorf("%s: %v, want %v", try.prefix, err, try.want)

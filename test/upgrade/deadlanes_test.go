@@ -52,7 +52,6 @@ func TestAClusterThatChurnOfTopicsHadSpoiltComesBack(t *testing.T) {
 		}
 	}
 	carryOn()
-	s.Run("upgrade")
 	s.Run("backup")
 	s.loseCatalog()
 	carryOn()

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -21,6 +20,7 @@ import (
 	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/dev/up"
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
@@ -40,7 +40,7 @@ var everyKind = strings.Fields(`
 
 	^s3:log/ ^s3:checkpoints/.*CP ^s3:checkpoints/.*SP ^s3:checkpoints/.*CI
 	/data/.*\.parquet /metadata/.*\.metadata\.json -list\.avro -m0\.avro /live/.*\.parquet
-	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|transcript) ^s3:restores/
+	\.head \.page \.starts ^s3:sweep/ ^s3:cluster/ \.backup \.(root|transcript) ^s3:restores/ ^s3:repairs/
 `)
 
 // TestRecord makes the test data of a release, in about nine minutes:
@@ -63,6 +63,7 @@ func TestRecord(t *testing.T) {
 	s.loseCatalog()
 	s.producer = s.Client(kgo.RecordPartitioner(kgo.ManualPartitioner()))
 
+	s.loseAnEvent("holed")
 	s.leaveHints()
 	s.produceRetry()
 	s.produceOddEvents()
@@ -124,6 +125,7 @@ func (s *scene) createTopics() {
 		{name: "framed", partitions: 1, format: larkfield.FramedJSON, typed: true},
 		{name: "clicks", partitions: 2, format: larkfield.JSON},
 		{name: "trimmed", partitions: 1, format: larkfield.Text, setting: "table.retention.ms=-1"},
+		{name: "holed", partitions: 1, format: larkfield.Text},
 		{name: "retried", partitions: 1, format: larkfield.Text},
 		{name: "slow", partitions: 1, format: larkfield.Text, setting: "table.lag.ms=900000"},
 		{name: "wide", partitions: 340, format: larkfield.Text},
@@ -149,6 +151,33 @@ func (s *scene) produceToAll(n int) {
 			s.produce(name, n)
 		}
 	}
+}
+
+// loseAnEvent leaves a hole in a topic: the store loses a segment, and the operator accepts that.
+func (s *scene) loseAnEvent(topic string) {
+	ctx, store := s.t.Context(), s.Store()
+	segments := func() map[string]bool {
+		names := map[string]bool{}
+		for object, err := range store.List(ctx, segment.Folder) {
+			names[must(object, err).Name] = true
+		}
+		return names
+	}
+	s.Kill("compactor-0")
+	earlier := segments()
+	harness.Must(s.t, s.producer.ProduceSync(ctx, &kgo.Record{Topic: topic, Value: []byte("lost")}).FirstErr())
+	// A broker has the block in its memory, and may still be storing a second copy.
+	for _, broker := range s.Info().Role(up.Broker) {
+		s.Restart(broker.Name)
+	}
+	for name := range segments() {
+		if !earlier[name] {
+			harness.Must(s.t, store.Delete(ctx, name))
+		}
+	}
+	s.Restart("compactor-0")
+	s.Run("repair", "--accept-loss")
+	s.produce(topic, 3)
 }
 
 // leaveHints loads a topic heavily enough for a weight, and deletes it.
@@ -287,8 +316,8 @@ func (s *scene) hasObject(kind *regexp.Regexp) bool {
 		if strings.HasPrefix(name, "s3:checkpoints/") && strings.Contains(kind.String(), "checkpoints") {
 			data, _ := store.Get(s.t.Context(), object.Name, objstore.Whole) // it may have been swept since
 			for _, tag := range []string{"CP", "SP", "CI"} {
-				// A tag is followed by its format's version. Only CP has a second, which depends on the level.
-				if bytes.Contains(data, []byte(tag+"\x01")) || tag == "CP" && bytes.Contains(data, []byte("CP\x02")) {
+				// A tag is followed by its format's version. Which one depends on the release.
+				if regexp.MustCompile(tag + `[\x01-\x04]`).Match(data) {
 					name += " " + tag
 				}
 			}

@@ -18,8 +18,6 @@ func TestAnEarlierReleasesRowsCatchUpAndCanBeDeleted(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	s := resume(t, "0abc5be")
-	s.awaitTable("tables", "clicks")
-	s.Run("upgrade")
 	s.await("the first rewrite", func() bool { return s.Sum(up.Compactor, "tarn_rewrite_files_total") > 0 })
 	s.Restart("compactor-0") // with SIGKILL, part of the way through
 

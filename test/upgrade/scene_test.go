@@ -1,6 +1,6 @@
 // Package upgrade runs this release on what earlier ones have stored. Each has a
-// small cluster in testdata: see record_test.go. The rolling upgrade under load
-// is in test/promises.
+// small cluster in testdata: see record_test.go. The tests of live_test.go run
+// the earlier releases themselves.
 package upgrade
 
 import (
@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/dev/larkfield"
 	"github.com/tarnhq/tarn/internal/dev/up"
-	"github.com/tarnhq/tarn/internal/node/upgrade"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/node/migrate"
 	"github.com/tarnhq/tarn/test/harness"
 )
 
@@ -73,18 +75,30 @@ func newScene(t *testing.T, c *harness.Cluster) *scene {
 	return s
 }
 
-// resume starts this release on an earlier one's folder.
+// resume starts this release on an earlier one's folder, which that migrates.
 func resume(t *testing.T, release string) *scene {
 	c := harness.Start(t, harness.Options{
 		Brokers: 1, Compactors: 1, Secure: true, Grace: 5 * time.Second, StoreProfile: "none",
 		Prepare: func(dir string) error { return unpack(archiveOf(release), dir) },
 	})
+	return recordedIn(t, c)
+}
+
+// serve gives a broker and a compactor to a recorded cluster that has had none.
+func serve(t *testing.T, c *harness.Cluster) *scene {
+	c.KillAll()
+	c.Resize(1, 1)
+	c.StartAgain()
+	return recordedIn(t, c)
+}
+
+func recordedIn(t *testing.T, c *harness.Cluster) *scene {
 	// The recorded brokers stay listed until their leases end, at ports that another test may have now.
 	harness.Eventually(t, func() error {
-		var status upgrade.Status
-		harness.Must(t, json.Unmarshal([]byte(c.Run("upgrade", "--status", "--format", "json")), &status))
-		if len(status.Nodes) != 2 || len(status.Older()) > 0 {
-			return fmt.Errorf("these nodes are listed: %v", status.Nodes)
+		nodes := statusOf(t, c).Nodes
+		isOlder := func(n migrate.Node) bool { return n.MaxLevel < level.Newest }
+		if len(nodes) != 2 || slices.ContainsFunc(nodes, isOlder) {
+			return fmt.Errorf("these nodes are listed: %v", nodes)
 		}
 		return nil
 	})

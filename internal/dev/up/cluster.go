@@ -150,21 +150,30 @@ func (c *Cluster) addNode(n Node, args []string, ports admin.Client) {
 }
 
 func (c *Cluster) start(ctx, lifetime context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	for _, roles := range tiers {
-		tier := c.tier(roles)
-		for _, p := range tier {
-			c.supervisors.Go(func() { p.supervise(lifetime) })
-		}
-		if err := awaitReady(ctx, tier, true); err != nil {
-			return err
-		}
+	storage, workers := tiers[0], tiers[1]
+	if err := c.startTier(ctx, lifetime, storage); err != nil {
+		return err
+	}
+	if err := c.migrate(ctx); err != nil {
+		return fmt.Errorf("upgrading the cluster in %s: %w", c.cfg.Dir, err)
+	}
+	if err := c.startTier(ctx, lifetime, workers); err != nil {
+		return err
 	}
 	c.publishing.Lock()
 	defer c.publishing.Unlock()
 	c.published = true
 	return writeJSON(filepath.Join(c.cfg.Dir, InfoFile), c.Info())
+}
+
+func (c *Cluster) startTier(ctx, lifetime context.Context, roles []Role) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	tier := c.tier(roles)
+	for _, p := range tier {
+		c.supervisors.Go(func() { p.supervise(lifetime) })
+	}
+	return awaitReady(ctx, tier, true)
 }
 
 func (c *Cluster) tier(roles []Role) []*process {

@@ -30,6 +30,10 @@ type Config struct {
 	// as Dir has, or one in a new Dir.
 	Catalogs, Stores int
 
+	// Migrate upgrades an earlier release's data in Dir before brokers and compactors start. An outside
+	// catalog is left alone all the same, since nodes elsewhere may be using it.
+	Migrate bool
+
 	Outside Outside
 	// Secure gives the cluster TLS, users and ACLs, from now on.
 	Secure bool

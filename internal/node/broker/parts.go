@@ -102,7 +102,7 @@ func (p *parts) openState(ctx context.Context) (err error) {
 	cfg := &p.cfg
 	p.activity = checkup.NewActivity()
 	p.member, err = cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, Check: index.CheckReadable,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace,
 		TimeCall: p.activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {
@@ -176,7 +176,7 @@ func (p *parts) openStream(ctx context.Context) error {
 func (p *parts) addKafka() {
 	cfg := &p.cfg
 	server := kafka.Config{
-		ClusterID: p.member.Identity().KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
+		ClusterID: p.member.KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
 		Router: p.router, Relay: p.relay, Turns: p.writer, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
 		AwaitTranscript:      p.recorder.AwaitSeen,
 		TranscriptOwes:       p.recorder.Owes,

@@ -104,7 +104,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	cfg := c.cfg
 	activity := checkup.NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, Check: index.CheckReadable,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace,
 		TimeCall: activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -22,7 +23,7 @@ func (p *page) say(format string, args ...any) { fmt.Fprintf(p, format+"\n", arg
 // account tells an operator what is back, and what accepting it means.
 func (b *builder) account() string {
 	p, id := new(page), b.epoch.Identity()
-	p.say("Cluster %s is restored from epoch %d as epoch %d, at format level %d. It is read-only.\n", id.ID, b.Root.Cluster.Epoch, id.Epoch, b.epoch.Level())
+	p.say("Cluster %s is restored from epoch %d as epoch %d, at format level %d. It is read-only.\n", id.ID, b.Root.Cluster.Epoch, id.Epoch, level.Newest)
 	p.say("  Topics, schemas and tables are as of    %s", moment(b.Root))
 	p.say("  Groups and unfolded events are as of    %s\n", moment(b.Tail))
 	b.sayEnds(p)

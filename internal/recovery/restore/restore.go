@@ -26,7 +26,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -106,7 +105,7 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 		return "", err
 	}
 	// Step 1 cannot be taken back, so first make sure that step 2 is possible.
-	if _, _, err := find(ctx, store, claim, slices.Concat(cfg.Backups, remains)); err != nil {
+	if _, err := find(ctx, store, claim, slices.Concat(cfg.Backups, remains)); err != nil {
 		return "", err
 	}
 	if err := awaitQuiet(ctx, cfg, claim); err != nil {
@@ -170,11 +169,13 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 	known := map[string]bool{}
 	isNews := func(loss string) bool { return !known[loss] }
 	for builds := 1; ; builds++ {
-		found, recorded, err := find(ctx, store, claim, cfg.Backups)
+		found, err := find(ctx, store, claim, cfg.Backups)
 		if err != nil {
 			return nil, err
 		}
-		epoch.AtLeast(recorded)
+		if err := epoch.Inherit(found.Root.In(cluster.Keys), time.Now().UnixMilli()); err != nil {
+			return nil, err
+		}
 		b, err := build(ctx, store, epoch, found, len(cfg.Backups) > 0)
 		if err != nil {
 			return nil, err
@@ -203,21 +204,21 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 	}
 }
 
-// find returns what there is to restore from, and the highest format level that it shows.
-func find(ctx context.Context, store objstore.Store, claim cluster.Claim, given []*backup.Image) (backup.Found, level.Level, error) {
+// find returns what there is to restore from.
+func find(ctx context.Context, store objstore.Store, claim cluster.Claim, given []*backup.Image) (backup.Found, error) {
 	found, err := backup.Find(ctx, store, claim.ID, given...)
 	if err != nil {
-		return found, 0, err
+		return found, err
 	}
 	if _, _, err := found.Root.Tables(); err != nil {
-		return found, 0, err
+		return found, err
 	}
 	identity := found.Root.In(catalog.Key(cluster.IdentityKey))
 	if len(identity) == 0 {
-		return found, 0, fmt.Errorf("%w: the newest image has no %s", envelope.ErrCorrupt, cluster.IdentityKey)
+		return found, fmt.Errorf("%w: the newest image has no %s", envelope.ErrCorrupt, cluster.IdentityKey)
 	}
-	recorded, err := cluster.DecodeLevel(identity[0])
-	return found, max(recorded, found.Level), err
+	_, err = cluster.DecodeLevel(identity[0])
+	return found, err
 }
 
 func accountName(id cluster.Identity) string {

@@ -168,7 +168,6 @@ func (f *fleet) start(ctx context.Context, t *testing.T, running *sync.WaitGroup
 	activity := NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
 		Catalog: keys, Store: objects, TimeCall: activity.TimeCatalog,
-		Check: func(context.Context, *cluster.Cluster) error { return nil },
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -55,6 +57,9 @@ const (
 	// verifyEvery bounds how long a node goes on with an old catalog that is
 	// still up after a restore into another.
 	verifyEvery = 10 * time.Second
+	// upgradePoll adds to an upgrade's pause. Each look is two small reads, which 240 waiting nodes can afford.
+	upgradePoll        = time.Second
+	upgradeRemarkEvery = 30 * time.Second
 )
 
 // ErrReplaced means that the catalog is no longer the one that this node
@@ -82,6 +87,7 @@ type Cluster struct {
 	readOnly  atomic.Bool
 	absences  absences
 	takeovers takeovers
+	upgrading upgrading
 	onCommit  atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
 	generation atomic.Uint32
@@ -94,10 +100,22 @@ type Cluster struct {
 // ErrUnreadable if the cluster's format level is too high for this program, and
 // ErrNeedsUpgrade, with nothing changed, if it is too low.
 func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
-	return JoinAt(ctx, cat, store, level.Newest)
+	// This comes first, since it also tells a node why it has to wait.
+	if err := checkUpgraded(ctx, cat); err != nil {
+		return nil, err
+	}
+	c, err := JoinAt(ctx, cat, store, level.Newest)
+	if err != nil {
+		return nil, err
+	}
+	// A node of an earlier release may have founded the cluster meanwhile.
+	if c.Level() < level.Newest {
+		return nil, Progress{Level: c.Level()}.needsUpgrade()
+	}
+	return c, nil
 }
 
-// JoinAt is Join for a cluster at the given format level or above. A new one gets that level.
+// JoinAt is Join for a cluster at any format level. A new one gets the given level.
 func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, first level.Level) (*Cluster, error) {
 	c := &Cluster{
 		catalog: cat, store: store, writer: randomHex(8),
@@ -124,27 +142,29 @@ type StartConfig struct {
 	Store   objstore.Store
 	// CheckPlace, if set, looks at the catalog before a cluster can be founded in it.
 	CheckPlace func(context.Context, catalog.Reader) error
-	// Check looks at the cluster before the node uses it.
-	Check func(context.Context, *Cluster) error
 	// TimeCall, if set, is called before each read and commit, and its result afterwards.
 	TimeCall func() (done func())
 	Logger   *slog.Logger
 }
 
-// Await is Join for a node that is starting. It keeps trying while the catalog
-// or the store cannot be reached, and says so.
+// Await is Join for a node that is starting. It keeps trying while the catalog or the
+// store cannot be reached, or the cluster has yet to be upgraded, and says so.
 func Await(ctx context.Context, cfg StartConfig) (*Cluster, error) {
 	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
+	remarks := rate.Sometimes{Interval: upgradeRemarkEvery}
 	for {
 		try, cancel := context.WithTimeout(ctx, joinTimeout)
 		c, err := cfg.join(try)
 		cancel()
+		if errors.Is(err, ErrNeedsUpgrade) {
+			remarks.Do(func() { cfg.Logger.Warn("waiting for the upgrade", "error", err) })
+			if backoff.Sleep(ctx, backoff.Jitter(upgradePoll)) != nil {
+				return nil, err
+			}
+			continue
+		}
 		if err == nil || isFinal(err) || retry.Wait(ctx) != nil {
 			return c, err
-		}
-		if errors.Is(err, ErrNeedsUpgrade) {
-			cfg.Logger.Warn("waiting for the upgrade", "error", err)
-			continue
 		}
 		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
 	}
@@ -159,11 +179,7 @@ func (cfg StartConfig) join(ctx context.Context) (*Cluster, error) {
 	if cfg.TimeCall != nil {
 		cfg.Catalog = timedCatalog{cfg.Catalog, cfg.TimeCall}
 	}
-	c, err := Join(ctx, cfg.Catalog, cfg.Store)
-	if err != nil {
-		return c, err
-	}
-	return c, cfg.Check(ctx, c)
+	return Join(ctx, cfg.Catalog, cfg.Store)
 }
 
 // isFinal reports whether err means that this node must not go on, however long it waits.
@@ -213,12 +229,14 @@ func (c *Cluster) Sync(ctx context.Context) error { return c.mirror.Sync(ctx) }
 
 func (c *Cluster) observe(items []catalog.Item) {
 	c.absences.hear()
-	var identity catalog.Item
+	var identity, upgrade catalog.Item
 	var seal string
 	for _, item := range items {
 		switch item.Key {
 		case IdentityKey:
 			identity = item
+		case upgradeKey:
+			upgrade = item
 		case SealKey:
 			seal = string(item.Value)
 		case stampKey:
@@ -232,6 +250,7 @@ func (c *Cluster) observe(items []catalog.Item) {
 			c.generation.Store(uint32(decodeGeneration(item.Value)))
 		}
 	}
+	c.upgrading.observe(upgrade) // first, so that no moment is writable between the seal and the pause
 	c.readOnly.Store(seal != "")
 	if err := c.follow(identity); err != nil {
 		c.stop(err)

@@ -74,14 +74,10 @@ func MarkAgain(ctx context.Context, cat catalog.Reader, store objstore.Store, cl
 // Visit is Join for a tool. It never founds a cluster, and its marks do not
 // make its bucket the cluster's own. A tool that may Mark uses backup.Visit.
 func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
-	return visit(ctx, cat, store, level.Newest)
-}
-
-func visit(ctx context.Context, cat catalog.Catalog, store objstore.Store, least level.Level) (*Cluster, error) {
 	if _, err := ReadClaim(ctx, store); err != nil {
 		return nil, err
 	}
-	c, err := JoinAt(ctx, cat, store, least)
+	c, err := Join(ctx, cat, store)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +121,10 @@ func DecodeFence(items []catalog.Item) (f Fence) {
 }
 
 // An Epoch is one that a restore has begun, and that has no catalog yet.
-type Epoch struct{ c *Cluster }
+type Epoch struct {
+	c       *Cluster
+	upgrade *Upgrade // see Inherit
+}
 
 // BeginEpoch marks the bucket with the epoch after the given one. From then on
 // no earlier catalog passes Verify, whatever becomes of the restore.
@@ -135,17 +134,8 @@ func BeginEpoch(ctx context.Context, store objstore.Store, after Claim) (Epoch, 
 	}
 	id := Identity{ID: after.ID, Epoch: after.Epoch + 1, Bound: true, Restore: randomHex(4)}
 	c := &Cluster{identity: id, writer: randomHex(8)}
-	c.stored.Store(&storedIdentity{Identity: id, Level: after.Level})
-	return Epoch{c}, store.Put(ctx, id.at(0, after.Level).name(), nil)
-}
-
-// Level returns the format level that the new catalog will have.
-func (e Epoch) Level() level.Level { return e.c.Level() }
-
-// AtLeast raises Level to that of an image which the new catalog is built from.
-// A catalog can be lost after an upgrade and before the bucket is marked with it.
-func (e Epoch) AtLeast(l level.Level) {
-	e.c.stored.Store(&storedIdentity{Identity: e.c.identity, Level: max(l, e.Level())})
+	c.stored.Store(&storedIdentity{Identity: id, Level: level.Newest})
+	return Epoch{c: c, upgrade: new(Upgrade)}, store.Put(ctx, id.at(0, level.Newest).name(), nil)
 }
 
 // Identity returns the one that the new catalog will have.
@@ -167,11 +157,15 @@ func (e Epoch) NewName() string { return e.c.NewName() }
 // ReadOnly, and that keeps all earlier segments. account names what was lost.
 func (e Epoch) Open(account string) []catalog.Op {
 	first := e.c.Generation().encode()
-	return []catalog.Op{
-		catalog.Put(IdentityKey, encodeIdentity(e.c.identity, e.Level())),
+	ops := []catalog.Op{
+		catalog.Put(IdentityKey, encodeIdentity(e.c.identity, level.Newest)),
 		catalog.Put(SealKey, []byte(account)),
 		catalog.Put(generationKey, first), catalog.Put(horizonKey, first), catalog.Put(keptKey, first),
 	}
+	if e.upgrade.From != 0 {
+		ops = append(ops, e.upgrade.put())
+	}
+	return ops
 }
 
 // Account returns what Open was given, or "" if the cluster takes writes.

@@ -87,6 +87,9 @@ func (c *Cluster) guard(identity *storedIdentity, takeover catalog.Revision, old
 	if oldest != NoObjects {
 		conds = append(conds, catalog.Below(horizonKey, (oldest+1).encode()))
 	}
+	if asRead := c.upgrading.asRead.Load(); asRead != nil {
+		conds = append(conds, *asRead)
+	}
 	return conds
 }
 

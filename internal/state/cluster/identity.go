@@ -37,21 +37,30 @@ type Identity struct {
 // idLength is what a mark's name has room for.
 const idLength = 16
 
-// newID draws the ID of a cluster that is founded at a level. Its alphabet is what tells
-// KafkaID, for the whole life of the cluster and through restores, which form to show.
+// firstWithKafkaID is the level from which every release shows a new cluster's id in Kafka's form.
+const firstWithKafkaID level.Level = 3
+
+// newID draws the ID of a cluster that is founded at a level. Its alphabet tells KafkaID,
+// for the whole life of the cluster and through restores, what earlier releases have shown.
 func newID(l level.Level) string {
-	if l < level.KafkaID {
+	if l < firstWithKafkaID {
 		return randomHex(idLength / 2)
 	}
 	return "K" + rand.Text()[:idLength-1]
 }
 
-// KafkaID returns the id that clients are shown. It never changes, since they take another
-// for another cluster's. So only clusters that were founded at level.KafkaID have Kafka's form.
-func (id Identity) KafkaID() string {
-	if !strings.HasPrefix(id.ID, "K") {
-		return id.ID
+// KafkaID returns the id that clients are shown. A cluster that was founded below level 3 had
+// shown its ID as it is, and goes on doing so if its Upgrade has KeepID.
+func (c *Cluster) KafkaID() string {
+	showedKafkaForm := strings.HasPrefix(c.identity.ID, "K")
+	if c.upgrading.keepsID.Load() && !showedKafkaForm {
+		return c.identity.ID
 	}
+	return c.identity.kafkaID()
+}
+
+// kafkaID derives 16 bytes in base64, which is what tools expect of a Kafka cluster's id.
+func (id Identity) kafkaID() string {
 	sum := sha256.Sum256([]byte(id.ID))
 	sum[0] &= 0x7f // Kafka's never begin with a dash, which a command would take for a flag
 	return base64.RawURLEncoding.EncodeToString(sum[:16])
@@ -85,9 +94,6 @@ func (c *Cluster) bind(ctx context.Context, first level.Level) error {
 			stored, err := decodeIdentity(item)
 			if err != nil {
 				return err
-			}
-			if stored.Level < first {
-				return fmt.Errorf("the cluster is at format level %d, and this release works at level %d: %w", stored.Level, level.Newest, ErrNeedsUpgrade)
 			}
 			c.identity = stored.Identity
 			if c.identity.Bound {

@@ -14,10 +14,6 @@ import (
 // read. The node must not serve it.
 var ErrUnreadable = errors.New("this release of Tarn cannot read this cluster (see docs/upgrading.md)")
 
-// ErrNeedsUpgrade means that the cluster's data is of an earlier release, and has not
-// been migrated. Nothing was changed.
-var ErrNeedsUpgrade = errors.New("run `tarn upgrade` of this release (see docs/upgrading.md)")
-
 // Version 2 adds the level. A program that knows only version 1 cannot open it,
 // which is what keeps that program from starting.
 var identityFormat = envelope.Format{Tag: "ID", Version: 2, Oldest: 1}
@@ -38,7 +34,7 @@ type storedIdentity struct {
 func (s *storedIdentity) holds() catalog.Cond { return catalog.Equal(IdentityKey, s.value) }
 
 func encodeIdentity(id Identity, l level.Level) []byte {
-	if l < level.Stored {
+	if l == level.Oldest {
 		return identityFormat.At(1).Marshal(id)
 	}
 	return identityFormat.Marshal(storedIdentity{Identity: id, Level: l})
@@ -63,8 +59,7 @@ func checkLevel(l level.Level) error {
 	return nil
 }
 
-// Level returns the cluster's format level, as far as this node knows. It never
-// falls, and may lag: what an older level allows, every later one allows too.
+// Level returns the cluster's format level. It is level.Newest, unless this is the member of VisitAnyLevel.
 func (c *Cluster) Level() level.Level { return c.stored.Load().Level }
 
 // follow takes note of an item of IdentityKey. It fails unless that differs from

@@ -19,7 +19,16 @@ const (
 
 // VisitAnyLevel is Visit for a tool that also works on a cluster which has yet to be upgraded.
 func VisitAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
-	return visit(ctx, cat, store, level.Oldest)
+	if _, err := ReadClaim(ctx, store); err != nil {
+		return nil, err
+	}
+	c, err := JoinAt(ctx, cat, store, level.Newest)
+	if err != nil {
+		return nil, err
+	}
+	c.visitor = true
+	c.upgrading.anyLevel = true
+	return c, nil
 }
 
 // reached returns the revision up to which a catalog of some level is known to have had its bucket's history.

@@ -42,8 +42,9 @@ func DamagedKeys(err error) (keys []string, isBehindDamage bool) {
 	return damage, errors.Is(err, ErrBehindDamage)
 }
 
-// ReadOnly reports whether the catalog was sealed when last seen.
-func (c *Cluster) ReadOnly() bool { return c.readOnly.Load() }
+// ReadOnly reports whether the catalog was sealed when last seen, or was
+// restored from an earlier release's backup and has yet to be migrated.
+func (c *Cluster) ReadOnly() bool { return c.readOnly.Load() || c.upgrading.waits() }
 
 // AwaitWritable returns once the cluster is no longer ReadOnly, or with Run's
 // errors. It is for use before Run.

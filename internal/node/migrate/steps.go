@@ -1,0 +1,74 @@
+package migrate
+
+import (
+	"context"
+
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/damage"
+)
+
+// A step must do no harm if it is cut short, repeated, or run twice at once.
+type step struct {
+	name string
+	upTo level.Level // the highest level whose data needs it
+	run  func(*migration, context.Context) error
+}
+
+// stepsBeforeThePause run beside the earlier release, so they write nothing that it cannot read.
+// One that fails refuses the upgrade. They are left out for a cluster that was restored.
+var stepsBeforeThePause = []step{
+	{"check that the tables are of a supported release", 1, (*migration).checkTables},
+	{"read the tables' indexes ahead", 1, (*migration).readIndexesAhead},
+	{"take a backup", 3, (*migration).takeBackup},
+}
+
+// stepsInThePause run while nobody serves. Together they have a few seconds at 20,000 partitions,
+// so only what would otherwise lose data or give a wrong answer belongs here. Damage must not
+// fail them, since no repair can run before the pause is over.
+var stepsInThePause = []step{
+	{"record the new level in the bucket", 3, (*migration).markBucket},
+	{"keep the rows that have left the stream", 1, (*migration).keepRowsBelowStarts},
+	{"store the first image of the new level", 3, (*migration).storeImage},
+}
+
+// stepsAfterThePause run beside this release's nodes. What those do by themselves needs no step:
+// compactors fold what the tables lack, and rewrite the files of the tables that gain from it.
+var stepsAfterThePause = []step{
+	{"put each table's log start offsets into its root", 2, (*migration).copyStarts},
+	{"copy the spills that tables lack", 3, (*migration).copySpills},
+	{"store an image of the result", 3, (*migration).storeImage},
+}
+
+// takeBackup fails if a value in the catalog is damaged. The earlier release can still repair that.
+func (m *migration) takeBackup(ctx context.Context) error {
+	_, object, err := backup.Save(ctx, m.Cluster, m.Store)
+	if err != nil {
+		return err
+	}
+	m.Logger.Info("backed up the catalog", "object", object)
+	return nil
+}
+
+// markBucket also ties catalog and bucket together, which level 1 never did. So from here
+// on a catalog that is put back is refused.
+func (m *migration) markBucket(ctx context.Context) error {
+	if err := m.Cluster.Mark(ctx); err != nil {
+		return err
+	}
+	return backup.StoreEnd(ctx, m.Cluster, m.Store)
+}
+
+// storeImage puts into the bucket what the images of earlier levels lack, such as level 1's unfolded events.
+func (m *migration) storeImage(ctx context.Context) error {
+	err := backup.Keep(ctx, m.Cluster, m.Store, m.Logger)
+	if damage.Is(err) {
+		m.Logger.Warn("a value in the catalog is damaged; run `tarn repair` after the upgrade", "error", err)
+		return nil
+	}
+	return err
+}
+
+func (m *migration) copySpills(ctx context.Context) error {
+	return backup.CopySpills(ctx, m.Cluster, m.Store)
+}

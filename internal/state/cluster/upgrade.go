@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// upgradeKey holds the last Upgrade. A cluster that was founded at the newest level has none.
+const upgradeKey = prefix + "upgrade"
+
+var upgradeFormat = envelope.Format{Tag: "UP", Version: 1}
+
+// ErrNeedsUpgrade means that the cluster's data is of an earlier release, and has not
+// been migrated. Nothing was changed.
+var ErrNeedsUpgrade = errors.New("run `tarn upgrade` of this release (see docs/upgrading.md)")
+
+// A Stage is how far an Upgrade has come. It never goes back.
+type Stage string
+
+const (
+	// Paused: the nodes of the earlier release are fenced, and those of this one wait.
+	Paused Stage = "paused"
+	// Finishing: the nodes serve, and the steps that need no pause are still to be done.
+	Finishing Stage = "finishing"
+	// Done: every step is.
+	Done Stage = "done"
+)
+
+// An Upgrade is the record of a migration. See docs/formats/levels.md.
+type Upgrade struct {
+	From    level.Level `json:"From"`
+	Stage   Stage       `json:"Stage"`
+	BeganMs int64       `json:"BeganMs"`
+	// KeepID has clients shown the id that the cluster had below level 3: see Cluster.KafkaID.
+	KeepID bool `json:"KeepID,omitempty"`
+}
+
+// decodeUpgrade takes an absent record for one that is Done. So it does a damaged one: that
+// is far more likely to be old than to be a migration's, and must not stop a cluster for good.
+func decodeUpgrade(item catalog.Item) Upgrade {
+	var u Upgrade
+	if item.Revision == 0 || upgradeFormat.Unmarshal(item.Value, &u) != nil {
+		return Upgrade{Stage: Done}
+	}
+	return u
+}
+
+func (u Upgrade) put() catalog.Op { return catalog.Put(upgradeKey, upgradeFormat.Marshal(u)) }
+
+// upgrading is what a member knows of the Upgrade.
+type upgrading struct {
+	paused, keepsID atomic.Bool
+	// anyLevel is set in the member of VisitAnyLevel, which may write during the pause.
+	anyLevel bool
+	// asRead, once ReadUpgrade has set it, is a condition of every commit. So a migration
+	// that was held up does no more work of the pause once another has ended that.
+	asRead atomic.Pointer[catalog.Cond]
+}
+
+func (u *upgrading) observe(item catalog.Item) {
+	record := decodeUpgrade(item)
+	u.paused.Store(record.Stage == Paused)
+	u.keepsID.Store(record.KeepID)
+}
+
+// waits reports whether this member must not write until the migration has got further.
+func (u *upgrading) waits() bool { return u.paused.Load() && !u.anyLevel }
+
+// Progress is what a catalog says of its format level.
+type Progress struct {
+	// Level is zero if the catalog holds no cluster.
+	Level   level.Level
+	Upgrade Upgrade
+	Sealed  bool
+
+	revision catalog.Revision // of upgradeKey
+}
+
+// ReadProgress reads it, and does not ask whether the catalog is its bucket's own.
+func ReadProgress(ctx context.Context, cat catalog.Reader) (Progress, error) {
+	view, err := cat.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(upgradeKey), catalog.Key(SealKey))
+	if err != nil {
+		return Progress{}, err
+	}
+	identity, record, seal := view.First(0), view.First(1), view.First(2)
+	p := Progress{Upgrade: decodeUpgrade(record), Sealed: seal.Revision != 0, revision: record.Revision}
+	if identity.Revision != 0 {
+		p.Level, err = DecodeLevel(identity)
+	}
+	return p, err
+}
+
+// IsOlder reports whether the cluster is still that of an earlier release.
+func (p Progress) IsOlder() bool { return p.Level != 0 && p.Level < level.Newest }
+
+// needsUpgrade returns ErrNeedsUpgrade unless this release may use the catalog. One that was restored
+// from an earlier release's backup may be read before it is accepted, and stays ReadOnly until it is migrated.
+func (p Progress) needsUpgrade() error {
+	switch {
+	case p.IsOlder():
+		return fmt.Errorf("the cluster is at format level %d, and this release works at level %d: %w", p.Level, level.Newest, ErrNeedsUpgrade)
+	case p.Upgrade.Stage == Paused && !p.Sealed:
+		return fmt.Errorf("the migration from format level %d is under way; if it was interrupted, %w", p.Upgrade.From, ErrNeedsUpgrade)
+	}
+	return nil
+}
+
+func checkUpgraded(ctx context.Context, cat catalog.Reader) error {
+	p, err := ReadProgress(ctx, cat)
+	if err != nil {
+		return err
+	}
+	return p.needsUpgrade()
+}
+
+// ReadUpgrade is for the migration. From now on this member's commits apply only while the Upgrade is as it was here.
+func (c *Cluster) ReadUpgrade(ctx context.Context) (Progress, error) {
+	p, err := ReadProgress(ctx, c.Catalog())
+	if err != nil {
+		return Progress{}, err
+	}
+	c.upgrading.asRead.Store(new(catalog.Unchanged(upgradeKey, p.revision)))
+	return p, c.Sync(ctx)
+}
+
+// BeginUpgrade raises the format level for good, which fences every node of an earlier
+// release, and stores u in the same commit. After any error, ReadUpgrade tells what became of it.
+func (c *Cluster) BeginUpgrade(ctx context.Context, u Upgrade) error {
+	raise := catalog.Put(IdentityKey, encodeIdentity(c.identity, level.Newest))
+	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{raise, u.put()}})
+	return err
+}
+
+// SetUpgrade replaces the Upgrade that ReadUpgrade last returned.
+func (c *Cluster) SetUpgrade(ctx context.Context, u Upgrade) error {
+	_, err := c.Commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{u.put()}})
+	return err
+}
+
+// Inherit has the new catalog go on from the items of Keys in the image that it is built from.
+// If an earlier release stored that, the catalog needs the migration once it is accepted.
+func (e Epoch) Inherit(items []catalog.Item, nowMs int64) error {
+	var identity, record catalog.Item
+	for _, item := range items {
+		switch item.Key {
+		case IdentityKey:
+			identity = item
+		case upgradeKey:
+			record = item
+		}
+	}
+	from, err := DecodeLevel(identity)
+	switch {
+	case err != nil:
+		return err
+	case from < level.Newest:
+		*e.upgrade = Upgrade{From: from, Stage: Paused, BeganMs: nowMs}
+	default:
+		*e.upgrade = decodeUpgrade(record)
+	}
+	return nil
+}
