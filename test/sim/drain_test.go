@@ -12,8 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -23,7 +23,7 @@ import (
 // drainByHand returns when every broker knows of the drain.
 func (w *world) drainByHand(t *testing.T, broker string) {
 	member := must(cluster.Join(t.Context(), w.catalog, w.store))
-	must(0, checkup.SetDrained(t.Context(), member, string(nodestats.Broker), broker, true))
+	must(0, health.SetDrained(t.Context(), member, string(nodestats.Broker), broker, true))
 	time.Sleep(time.Second / 2)
 }
 

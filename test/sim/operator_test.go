@@ -10,7 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/cli/wire"
 	"github.com/tarnhq/tarn/internal/lab/verify"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -46,7 +45,7 @@ func (w *world) settle() {
 func (w *world) awaitPardons() {
 	const firstHold, longestRetest = 15 * time.Second, 16 * time.Second
 	avoided := func() map[string]health.Verdict {
-		verdicts := must(checkup.Read(context.Background(), w.catalog, "broker")).Verdicts
+		verdicts := must(health.Read(context.Background(), w.catalog, "broker")).Verdicts
 		maps.DeleteFunc(verdicts, func(_ string, v health.Verdict) bool { return v.Share() > 0 })
 		return verdicts
 	}

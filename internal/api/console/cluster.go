@@ -9,7 +9,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 )
 
@@ -104,19 +104,19 @@ func (c *Console) askMembers(ctx context.Context) ([]member, error) {
 const avoided nodestats.Health = "avoided"
 
 // readStandings leaves out a role that cannot be read, since the page says when the catalog is down.
-func (c *Console) readStandings(ctx context.Context) (map[nodestats.Role]*checkup.Standings, error) {
+func (c *Console) readStandings(ctx context.Context) (map[nodestats.Role]*health.Standings, error) {
 	ctx, cancel := context.WithTimeout(ctx, standingsTimeout)
 	defer cancel()
-	all := map[nodestats.Role]*checkup.Standings{}
+	all := map[nodestats.Role]*health.Standings{}
 	for _, role := range []nodestats.Role{nodestats.Broker, nodestats.Compactor} {
-		if standings, err := checkup.Read(ctx, c.cfg.Catalog, string(role)); err == nil {
+		if standings, err := health.Read(ctx, c.cfg.Catalog, string(role)); err == nil {
 			all[role] = standings
 		}
 	}
 	return all, nil
 }
 
-func markAvoided(nodes []nodestats.Node, standings map[nodestats.Role]*checkup.Standings) []nodestats.Node {
+func markAvoided(nodes []nodestats.Node, standings map[nodestats.Role]*health.Standings) []nodestats.Node {
 	nodes = slices.Clone(nodes)
 	for i, node := range nodes {
 		if standings[node.Role] == nil || node.Health != nodestats.Up {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -63,7 +63,7 @@ type Console struct {
 	requests, streams chan struct{}
 	groups            groupCache
 	members           memo[struct{}, []member]
-	standings         memo[struct{}, map[nodestats.Role]*checkup.Standings]
+	standings         memo[struct{}, map[nodestats.Role]*health.Standings]
 	surveys           memo[topic.ID, *survey]
 	lags              memo[topic.ID, *lags]
 	layouts           memo[topic.ID, *layout]

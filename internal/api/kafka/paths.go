@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/health"
 )
 
@@ -47,7 +46,7 @@ type paths struct {
 	bytes func() float64 // sent and received so far
 
 	mu       sync.Mutex
-	readings []checkup.Reading
+	readings []health.Reading
 	read     time.Time
 	// Packets are counted since older, which is one to two generations old.
 	older, newer map[*conn]pathInfo
@@ -56,12 +55,12 @@ type paths struct {
 }
 
 // ClientsGauge returns the gauge of the ways to the Server's clients. It reads nothing except on Linux.
-func (s *Server) ClientsGauge() checkup.Gauge {
+func (s *Server) ClientsGauge() health.Gauge {
 	p := &paths{open: &s.open, bytes: s.metrics.bytes}
-	return checkup.Gauge{
+	return health.Gauge{
 		Signal:  clientsSignal,
 		Recent:  p.typical,
-		Measure: func(*checkup.Turn) func() []checkup.Reading { return p.byHost },
+		Measure: func(*health.Turn) func() []health.Reading { return p.byHost },
 	}
 }
 
@@ -81,7 +80,7 @@ func lowerMedian(delays []time.Duration) (time.Duration, bool) {
 	return delays[(len(delays)-1)/2], true
 }
 
-func (p *paths) byHost() []checkup.Reading {
+func (p *paths) byHost() []health.Reading {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.read) < pathsFreshFor {
@@ -101,7 +100,7 @@ func (p *paths) byHost() []checkup.Reading {
 			}
 		}
 		if delay, known := hostDelay(conns, p.older, infos); known {
-			p.readings = append(p.readings, checkup.Reading{Client: host, Delay: delay})
+			p.readings = append(p.readings, health.Reading{Client: host, Delay: delay})
 		}
 	}
 	if p.newer == nil {
@@ -152,7 +151,7 @@ func sampleConns(all []*conn) map[string][]*conn {
 			byHost[c.host] = append(byHost[c.host], c)
 		}
 	}
-	hosts := slices.SortedFunc(maps.Keys(byHost), func(a, b string) int { return cmp.Compare(checkup.Rank(a), checkup.Rank(b)) })
+	hosts := slices.SortedFunc(maps.Keys(byHost), func(a, b string) int { return cmp.Compare(health.Rank(a), health.Rank(b)) })
 	for _, host := range hosts[min(len(hosts), sampledHosts):] {
 		delete(byHost, host)
 	}

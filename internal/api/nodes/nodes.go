@@ -14,8 +14,8 @@ import (
 
 	"github.com/tarnhq/tarn/internal/api/gate"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/health"
 )
 
 const answerTimeout = 8 * time.Second
@@ -82,7 +82,7 @@ func (cfg Config) list(ctx context.Context) (all []Node, _ error) {
 		return nil, fmt.Errorf("listing the running nodes: %w", err)
 	}
 	for _, role := range slices.Sorted(maps.Keys(running)) {
-		standings, err := checkup.Read(ctx, cfg.Cluster.Catalog(), role)
+		standings, err := health.Read(ctx, cfg.Cluster.Catalog(), role)
 		if err != nil {
 			return nil, err
 		}
@@ -118,5 +118,5 @@ func (cfg Config) setDrained(ctx context.Context, name string, drained bool) err
 	if drained && !anotherWorks {
 		return fmt.Errorf("cannot drain %s: %w", name, errLast)
 	}
-	return checkup.SetDrained(ctx, cfg.Cluster, role, name, drained)
+	return health.SetDrained(ctx, cfg.Cluster, role, name, drained)
 }

@@ -22,9 +22,9 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/fanout"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/quota"
@@ -70,9 +70,9 @@ type parts struct {
 	relay   *relay.Relay
 	groups  *group.Coordinator
 
-	activity *checkup.Activity
-	gauges   []checkup.Gauge
-	checkup  *checkup.Monitor
+	activity *health.Activity
+	gauges   []health.Gauge
+	health   *health.Monitor
 
 	kafka   *kafka.Server
 	routes  *gate.Router
@@ -91,7 +91,7 @@ func assemble(ctx context.Context, cfg Config) (*parts, error) {
 		return nil, err
 	}
 	p.addKafka()
-	if err := p.addCheckup(ctx); err != nil {
+	if err := p.addHealth(ctx); err != nil {
 		return nil, err
 	}
 	p.addHTTP()
@@ -100,7 +100,7 @@ func assemble(ctx context.Context, cfg Config) (*parts, error) {
 
 func (p *parts) openState(ctx context.Context) (err error) {
 	cfg := &p.cfg
-	p.activity = checkup.NewActivity()
+	p.activity = health.NewActivity()
 	p.member, err = cluster.Await(ctx, cluster.StartConfig{
 		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace,
 		TimeCall: p.activity.TimeCatalog, Logger: cfg.Logger,
@@ -160,7 +160,7 @@ func (p *parts) openStream(ctx context.Context) error {
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
 		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Store: p.store, Dial: cfg.DialLookout,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,
-		SyncShares: func(ctx context.Context) error { return p.checkup.Sync(ctx) },
+		SyncShares: func(ctx context.Context) error { return p.health.Sync(ctx) },
 	})
 	if err := p.router.Await(ctx); err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 )
@@ -61,7 +60,7 @@ func assign(shares map[string]int, weights map[index.Band]int64) map[index.Band]
 
 // workingShares leaves out the members that are avoided or drained, unless that is
 // all of them: a slow compactor is better than none.
-func workingShares(members []string, standings *checkup.Standings) map[string]int {
+func workingShares(members []string, standings *health.Standings) map[string]int {
 	shares := map[string]int{}
 	for _, member := range members {
 		if share := standings.Share(member); share > 0 {

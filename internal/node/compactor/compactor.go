@@ -19,7 +19,6 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/recovery/scrub"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -102,7 +101,7 @@ func (c *Compactor) Run(ctx context.Context) error {
 
 func (c *Compactor) run(ctx context.Context) error {
 	cfg := c.cfg
-	activity := checkup.NewActivity()
+	activity := health.NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
 		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace,
 		TimeCall: activity.TimeCatalog, Logger: cfg.Logger,
@@ -140,7 +139,7 @@ func (c *Compactor) run(ctx context.Context) error {
 		Catalog: cat, Store: store, Cluster: member, Topics: topics, Schemas: schemas, LayoutRoom: room,
 		MemoryBytes: cfg.foldBytes(), Proposed: committer.Nudge, Damaged: damaged.Add, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
-	monitor := checkup.New(checkup.Config{
+	monitor := health.New(health.Config{
 		Role: string(nodestats.Compactor), Self: health.Node{Name: cfg.Name}, Catalog: cat, Cluster: member, Nodes: crew.nodes, Busy: crew.busy,
 		Activity: activity, Gauges: gauges(activity.Gauges(cfg.Store, cfg.RawCatalog), folder),
 		OnChange: crew.setStandings, Logger: cfg.Logger, Registerer: cfg.Registerer,

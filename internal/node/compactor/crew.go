@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -50,7 +49,7 @@ type crew struct {
 	mu        sync.Mutex
 	members   []string
 	lastSeen  map[string]time.Time // of those that were members before the last change
-	standings *checkup.Standings
+	standings *health.Standings
 	weights   map[index.Band]int64
 	paused    map[topic.ID]bool
 	set       *topic.Set // that owners is of, or nil if it is out of date
@@ -58,7 +57,7 @@ type crew struct {
 }
 
 func newCrew(name string, cat catalog.Reader, c *cluster.Cluster, topics *topic.Registry) *crew {
-	return &crew{name: name, catalog: cat, cluster: c, topics: topics, standings: new(checkup.Standings), lastSeen: map[string]time.Time{}}
+	return &crew{name: name, catalog: cat, cluster: c, topics: topics, standings: new(health.Standings), lastSeen: map[string]time.Time{}}
 }
 
 // Run follows the members and the weights until ctx ends.
@@ -87,14 +86,14 @@ func (c *crew) setMembers(items []catalog.Item) {
 	}
 }
 
-func (c *crew) setStandings(standings *checkup.Standings) {
+func (c *crew) setStandings(standings *health.Standings) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.standings = standings
 	c.set = nil
 }
 
-// nodes is for checkup.Config.
+// nodes is for health.Config.
 func (c *crew) nodes() (nodes []health.Node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -109,7 +108,7 @@ func (c *crew) nodes() (nodes []health.Node) {
 	return nodes
 }
 
-// busy is for checkup.Config.
+// busy is for health.Config.
 func (c *crew) busy() map[string]bool {
 	owners := map[string]bool{}
 	for _, owner := range c.assignment() {

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -34,7 +34,7 @@ func (f *Found) carryOver(newest *assembly) {
 	put(newest.sound(groupstore.Keys, 0))
 
 	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool { return isDrain(key) })
-	for _, drains := range checkup.DrainKeys {
+	for _, drains := range health.DrainKeys {
 		put(newest.sound(drains, 0))
 	}
 

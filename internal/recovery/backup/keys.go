@@ -8,9 +8,9 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/access"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/schema"
@@ -82,7 +82,7 @@ var (
 	// logs are too many for that, and never change, so it has each only when it is new.
 	listedRanges = without(recorded, append([]catalog.Range{entryKeys, groupstore.LogKeys}, unrecorded...))
 	// imageRanges are all the keys that an Image lists.
-	imageRanges = slices.Concat(listedRanges, checkup.DrainKeys)
+	imageRanges = slices.Concat(listedRanges, health.DrainKeys)
 	// newsRanges are the keys whose change calls for an Image. The fence moves every
 	// second, also in an idle cluster, and an older one is good enough for a restore.
 	newsRanges = append(without(imageRanges, keysOf(cluster.GenerationKeys)), entryKeys)
@@ -90,7 +90,7 @@ var (
 
 // isDrain reports whether a key says that a node is drained. It has no value, so an Image
 // that lists it needs no older one for it.
-func isDrain(key string) bool { return within(checkup.DrainKeys, key) }
+func isDrain(key string) bool { return within(health.DrainKeys, key) }
 
 // without returns what is left of ranges, which are in order and are not single keys.
 func without(ranges, cuts []catalog.Range) (left []catalog.Range) {

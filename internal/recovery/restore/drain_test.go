@@ -6,19 +6,19 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/state/checkup"
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 func (w *world) setDrained(role nodestats.Role, name string, drained bool) {
-	w.Must(checkup.SetDrained(w.ctx, w.Cluster, string(role), name, drained))
+	w.Must(health.SetDrained(w.ctx, w.Cluster, string(role), name, drained))
 }
 
 func (w *world) checkDrained(want ...string) error {
 	var got []string
 	for _, role := range []nodestats.Role{nodestats.Broker, nodestats.Compactor} {
-		standings := must(checkup.Read(w.ctx, w.Catalog, string(role)))
+		standings := must(health.Read(w.ctx, w.Catalog, string(role)))
 		got = append(got, slices.Sorted(maps.Keys(standings.Drained))...)
 	}
 	if !slices.Equal(got, want) {

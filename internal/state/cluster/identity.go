@@ -17,7 +17,7 @@ import (
 // deletes from it.
 const Folder = "cluster/"
 
-// ProbeObject is what nodes write to time their way to the store. Nobody reads it, and Mark deletes it.
+// ProbeObject is what earlier releases wrote to time their way to the store. Mark deletes it.
 const ProbeObject = Folder + "probe-large"
 
 // ErrMismatch means that the catalog does not describe this bucket. Seen from

@@ -1,14 +1,3 @@
-// Package health decides which nodes are so much slower than their peers that
-// work should avoid them, and when they get it back.
-//
-// It does no I/O and reads no clock. Its verdicts are hints: a wrong one costs
-// time, never an answer.
-//
-//	          slow for Confirm           Hold is over          well for Clear
-//	Healthy ───────────────────► Avoided ───────────► Retesting ─────────────► Returning ──► Healthy
-//	                                ▲ ▲      still slow   │                        │   (share doubles
-//	                                │ └───────────────────┘                        │    each Step)
-//	                                └────────────── slow again: a longer Hold ─────┘
 package health
 
 import (
@@ -19,7 +8,13 @@ import (
 	"time"
 )
 
-// A Policy says what is too slow, and how patient to be.
+// A Policy says what is too slow, and how patient to be. Its methods do no I/O and read no clock.
+//
+//	          slow for Confirm           Hold is over          well for Clear
+//	Healthy ───────────────────► Avoided ───────────► Retesting ─────────────► Returning ──► Healthy
+//	                                ▲ ▲      still slow   │                        │   (share doubles
+//	                                │ └───────────────────┘                        │    each Step)
+//	                                └────────────── slow again: a longer Hold ─────┘
 type Policy struct {
 	// Signals that nodes measure for themselves come first. See Compare.
 	Signals []Signal

@@ -270,8 +270,8 @@ func TestEachBrokerHasLookoutsOnOtherMachines(t *testing.T) {
 		all[i].Host = fmt.Sprint(i / 10)
 	}
 	for _, ward := range all {
-		got := slices.DeleteFunc(slices.Clone(all), func(b Broker) bool { return !isLookout(b, ward, all) })
-		if len(got) != lookouts || got[0].Host == ward.Host || got[1].Host == ward.Host {
+		got := slices.DeleteFunc(slices.Clone(all), func(b Broker) bool { return !isPeerMonitor(b, ward, all) })
+		if len(got) != peerMonitors || got[0].Host == ward.Host || got[1].Host == ward.Host {
 			t.Errorf("%v is watched by %v", ward, got)
 		}
 	}

@@ -12,13 +12,13 @@ import (
 	"time"
 )
 
-// The clients of a broker that is killed hear of it as soon as its lookouts do, and
+// The clients of a broker that is killed hear of it as soon as its peer monitors do, and
 // ask for metadata before those have taken it out. Some then keep the stale answer for
 // five seconds. So a broker can first knock at the brokers that it is about to name.
 const (
 	// knockTime is how long a knock waits. Silence proves nothing.
 	knockTime = 100 * time.Millisecond
-	// takeOutTime is how long the lookouts are given after a refusal.
+	// takeOutTime is how long the peer monitors are given after a refusal.
 	takeOutTime = 500 * time.Millisecond
 	// A knock that was answered stands for knockLife. One that only cost time stands for vainKnockLife.
 	knockLife     = 50 * time.Millisecond

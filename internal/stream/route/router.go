@@ -75,7 +75,7 @@ type Config struct {
 	Store *objstore.Watched
 	// SyncShares, if set, has SetShares called if the catalog holds newer shares.
 	SyncShares func(context.Context) error
-	// Dial connects to another broker. Without it, this one keeps no lookout.
+	// Dial connects to another broker. Without it, this one monitors no peers.
 	Dial       func(ctx context.Context, network, address string) (net.Conn, error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -182,10 +182,10 @@ func (r *Router) Run(ctx context.Context) {
 		wg.Go(func() { r.announce(present) })
 	} else {
 		wg.Go(func() { r.cfg.Store.While(present, r.cfg.Logger, r.announce, r.awaitCutOff) })
-		wg.Go(func() { r.settleDoubts(present) })
+		wg.Go(func() { r.answerStoreChecks(present) })
 	}
 	if r.cfg.Dial != nil {
-		wg.Go(func() { r.keepLookout(present) })
+		wg.Go(func() { r.monitorPeers(present) })
 	}
 	select {
 	case <-r.leaving:
@@ -239,7 +239,7 @@ func (r *Router) observe(items []catalog.Item) {
 	for _, item := range items {
 		var a announcement
 		var err error
-		if item.Key == doubtKey {
+		if item.Key == storeCheckKey {
 			latest.doubt = item.Revision
 		} else if strings.HasPrefix(item.Key, leavingPrefix) {
 			if err = brokerFormat.Unmarshal(item.Value, &a); err == nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/tarnhq/tarn/internal/api/kafka"
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/node/compactor"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -23,25 +22,25 @@ func nodeOf(b route.Broker) health.Node {
 	return health.Node{Name: nameOf(b.ID), Machine: cmp.Or(b.Machine, b.Host)}
 }
 
-// addCheckup makes the routing leave out brokers that are slow or drained.
-func (p *parts) addCheckup(ctx context.Context) error {
+// addHealth makes the routing leave out brokers that are slow or drained.
+func (p *parts) addHealth(ctx context.Context) error {
 	cfg := &p.cfg
 	self := nodeOf(cfg.Self)
 	gauges := append(p.gauges, p.kafka.ClientsGauge())
 	if cfg.DialPing != nil {
-		gauges = append(gauges, checkup.Peers(p.dialPing))
+		gauges = append(gauges, health.Peers(p.dialPing))
 	}
-	p.checkup = checkup.New(checkup.Config{
+	p.health = health.New(health.Config{
 		Role: string(nodestats.Broker), Self: self, Catalog: p.catalog, Cluster: p.member, Nodes: p.runningBrokers, Busy: p.writers,
 		Activity: p.activity, Gauges: gauges, Logger: cfg.Logger, Registerer: cfg.Registerer,
-		OnChange: func(standings *checkup.Standings) {
+		OnChange: func(standings *health.Standings) {
 			p.router.SetShares(
 				func(id int32) int { return standings.Share(nameOf(id)) },
 				func(id int32) bool { return standings.OnlyDrained(nameOf(id)) },
 			)
 		},
 	})
-	return p.checkup.Await(ctx)
+	return p.health.Await(ctx)
 }
 
 func (p *parts) runningBrokers() (nodes []health.Node) {
@@ -77,7 +76,7 @@ func (p *parts) runningNodes(ctx context.Context) (map[string][]string, error) {
 	return map[string][]string{string(nodestats.Broker): brokers, string(nodestats.Compactor): compactors}, nil
 }
 
-func (p *parts) dialPing(ctx context.Context, node health.Node) (checkup.Pinger, error) {
+func (p *parts) dialPing(ctx context.Context, node health.Node) (health.Pinger, error) {
 	for _, b := range p.router.Running() {
 		if nodeOf(b) == node {
 			return p.dialBroker(ctx, b)
@@ -86,13 +85,13 @@ func (p *parts) dialPing(ctx context.Context, node health.Node) (checkup.Pinger,
 	return nil, errors.New("the broker has gone")
 }
 
-func (p *parts) dialBroker(ctx context.Context, b route.Broker) (checkup.Pinger, error) {
+func (p *parts) dialBroker(ctx context.Context, b route.Broker) (health.Pinger, error) {
 	conn, err := p.cfg.DialPing(ctx, net.JoinHostPort(b.Host, strconv.Itoa(int(b.Port))))
 	return kafka.Pinger{Conn: conn}, err
 }
 
 func (p *parts) isSlow(b route.Broker) bool {
-	return p.checkup.Standings().Verdicts[nameOf(b.ID)].Share() == 0
+	return p.health.Standings().Verdicts[nameOf(b.ID)].Share() == 0
 }
 
 // dismissClients sends the broker's clients away each time that the routing begins to avoid it.

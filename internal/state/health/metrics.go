@@ -1,10 +1,8 @@
-package checkup
+package health
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/tarnhq/tarn/internal/state/health"
 )
 
 // A requestKind is what a health check has sent a request for.
@@ -89,7 +87,7 @@ func (a avoidedNodes) Collect(to chan<- prometheus.Metric) {
 	}
 }
 
-func (s *Standings) reason(node health.Node) string {
+func (s *Standings) reason(node Node) string {
 	if s.Drained[node.Name] {
 		return "drained"
 	}

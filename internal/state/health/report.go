@@ -1,4 +1,4 @@
-package checkup
+package health
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -20,7 +19,7 @@ const (
 
 // A Gauge measures one kind of delay.
 type Gauge struct {
-	Signal health.Signal
+	Signal Signal
 	// Recent returns the delay of the node's ordinary work, if it has had any. It may be nil.
 	Recent func() (time.Duration, bool)
 	// Usual is what Recent is expected to be, until the node knows better.
@@ -43,7 +42,7 @@ type Reading struct {
 type Turn struct {
 	start func(func(context.Context)) // what it is given runs until the turn ends
 	count func(requestKind)
-	peers []health.Node // to ping; it changes between reads
+	peers []Node // to ping; it changes between reads
 }
 
 // takeRounds takes part in each that includes this node, until ctx ends.
@@ -99,7 +98,7 @@ func (m *Monitor) report(r round, reads []func() []Reading) []reading {
 		return append(report, reading{Signal: fullSignal})
 	}
 	onPanel := func(name string) bool {
-		return slices.ContainsFunc(r.panel, func(node health.Node) bool { return node.Name == name })
+		return slices.ContainsFunc(r.panel, func(node Node) bool { return node.Name == name })
 	}
 	for i, g := range m.cfg.Gauges {
 		for _, got := range reads[i]() {

@@ -1,4 +1,4 @@
-package checkup
+package health
 
 import (
 	"context"
@@ -18,7 +18,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -42,7 +41,7 @@ type condition struct {
 
 // A fleet is real Monitors, in virtual time. The first node of each machine writes, and the rest are idle.
 type fleet struct {
-	nodes      []health.Node
+	nodes      []Node
 	conditions []atomic.Pointer[condition]
 	monitors   []*Monitor
 	layout
@@ -148,7 +147,7 @@ func withLayout(t *testing.T, size int, l layout, test func(*testing.T, *fleet))
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{layout: l, conditions: make([]atomic.Pointer[condition], size)}
 		for i := range size {
-			f.nodes = append(f.nodes, health.Node{Name: fmt.Sprint("broker-", i), Machine: fmt.Sprint("machine-", i/perMachine)})
+			f.nodes = append(f.nodes, Node{Name: fmt.Sprint("broker-", i), Machine: fmt.Sprint("machine-", i/perMachine)})
 			f.conditions[i].Store(&condition{})
 		}
 		var running sync.WaitGroup
@@ -173,8 +172,8 @@ func (f *fleet) start(ctx context.Context, t *testing.T, running *sync.WaitGroup
 		t.Fatal(err)
 	}
 	store := slowStore{objects, f, i}
-	nodes := func() []health.Node { return f.nodes }
-	dial := func(_ context.Context, to health.Node) (Pinger, error) {
+	nodes := func() []Node { return f.nodes }
+	dial := func(_ context.Context, to Node) (Pinger, error) {
 		return pinger{f, i, slices.Index(f.nodes, to)}, nil
 	}
 	metrics := prometheus.NewRegistry()

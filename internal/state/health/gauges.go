@@ -1,4 +1,4 @@
-package checkup
+package health
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -38,11 +37,11 @@ const StoreSignal = "store"
 // The floors are where a delay begins to cost an event its second. Below them nobody
 // is slow, however fast its peers are.
 var (
-	cpuSignal     = health.Signal{Name: "cpu", Ratio: 3, Floor: 20 * time.Millisecond, PerMachine: true}
-	pausesSignal  = health.Signal{Name: "pauses", Ratio: 3, Floor: 150 * time.Millisecond}
-	storeSignal   = health.Signal{Name: StoreSignal, Ratio: 1.5, Floor: 80 * time.Millisecond, PerMachine: true}
-	catalogSignal = health.Signal{Name: "catalog", Ratio: 2, Floor: 80 * time.Millisecond, PerMachine: true}
-	peersSignal   = health.Signal{Name: "network", Ratio: 3, Floor: 80 * time.Millisecond, PerMachine: true}
+	cpuSignal     = Signal{Name: "cpu", Ratio: 3, Floor: 20 * time.Millisecond, PerMachine: true}
+	pausesSignal  = Signal{Name: "pauses", Ratio: 3, Floor: 150 * time.Millisecond}
+	storeSignal   = Signal{Name: StoreSignal, Ratio: 1.5, Floor: 80 * time.Millisecond, PerMachine: true}
+	catalogSignal = Signal{Name: "catalog", Ratio: 2, Floor: 80 * time.Millisecond, PerMachine: true}
+	peersSignal   = Signal{Name: "network", Ratio: 3, Floor: 80 * time.Millisecond, PerMachine: true}
 )
 
 func ownReading(delay time.Duration, known bool) []Reading {
@@ -143,14 +142,14 @@ type Pinger interface {
 //
 // A node that cannot be reached gives no reading. If it is dead, its lease ends,
 // and otherwise its port may simply not be open to its peers.
-func Peers(dial func(context.Context, health.Node) (Pinger, error)) Gauge {
+func Peers(dial func(context.Context, Node) (Pinger, error)) Gauge {
 	type pinged struct {
 		window
 		stop context.CancelFunc
 	}
 	return Gauge{Signal: peersSignal, Measure: func(turn *Turn) func() []Reading {
-		peers := map[health.Node]*pinged{}
-		begin := func(node health.Node) *pinged {
+		peers := map[Node]*pinged{}
+		begin := func(node Node) *pinged {
 			wanted, stop := context.WithCancel(context.Background())
 			p := &pinged{stop: stop}
 			turn.start(func(ctx context.Context) {

@@ -1,4 +1,4 @@
-package checkup
+package health
 
 import (
 	"cmp"
@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -28,7 +27,7 @@ const (
 // be the slow node. They see the same reports, so whichever writes first will do.
 type judge struct {
 	*Monitor
-	state   health.State
+	state   State
 	reports map[string]received // by reporter
 	// silent has, for each suspect without a report that counts, since when that is so.
 	silent map[string]time.Time
@@ -37,7 +36,7 @@ type judge struct {
 type received struct {
 	revision catalog.Revision
 	at       time.Time // zero for a report that was there before the round
-	samples  []health.Sample
+	samples  []Sample
 }
 
 // judge keeps the verdicts whenever this node is one of the judges, until ctx ends.
@@ -48,7 +47,7 @@ func (m *Monitor) judge(ctx context.Context) {
 		if len(latest.suspicions)+len(latest.Verdicts) == 0 || !m.isJudge(latest) {
 			j = judge{Monitor: m}
 			if len(latest.suspicions) == 0 {
-				j.state = health.AfterQuiet(time.Now()) // an outage would have raised some
+				j.state = AfterQuiet(time.Now()) // an outage would have raised some
 			}
 			latest.await(ctx, j.watchPeriod(latest))
 			continue
@@ -81,7 +80,7 @@ func (j *judge) sit(ctx context.Context, latest *news) (inRound bool) {
 	r := j.round(latest)
 	suspects := r.suspects
 	inRound = len(suspects) > 0
-	var samples []health.Sample
+	var samples []Sample
 	if inRound {
 		var ok bool
 		if samples, ok = j.readReports(ctx); !ok {
@@ -96,7 +95,7 @@ func (j *judge) sit(ctx context.Context, latest *news) (inRound bool) {
 	}
 
 	now := time.Now()
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node health.Node) bool { return latest.Drained[node.Name] })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return latest.Drained[node.Name] })
 	if j.cfg.Busy != nil {
 		busy := j.cfg.Busy()
 		for i := range nodes {
@@ -119,7 +118,7 @@ func (j *judge) sit(ctx context.Context, latest *news) (inRound bool) {
 
 // suspectExcused makes the round outlast each excuse. The node itself will not: beside
 // the outage that it has just got used to, its work seems quick.
-func (j *judge) suspectExcused(ctx context.Context, latest *news, nodes []health.Node) {
+func (j *judge) suspectExcused(ctx context.Context, latest *news, nodes []Node) {
 	var ops []catalog.Op
 	for _, node := range nodes {
 		if j.state.Excused(node.Name) && !latest.hasFreshSuspicion(node.Name) && len(ops) < catalog.MaxOps/2 {
@@ -132,19 +131,19 @@ func (j *judge) suspectExcused(ctx context.Context, latest *news, nodes []health
 }
 
 // withoutFull leaves out all that is said of the nodes that are merely full, also by others.
-func withoutFull(samples []health.Sample) []health.Sample {
+func withoutFull(samples []Sample) []Sample {
 	full := map[string]bool{}
 	for _, sample := range samples {
 		if sample.Signal == fullSignal && sample.Observer == "" {
 			full[sample.Subject] = true
 		}
 	}
-	return slices.DeleteFunc(samples, func(sample health.Sample) bool { return full[sample.Subject] })
+	return slices.DeleteFunc(samples, func(sample Sample) bool { return full[sample.Subject] })
 }
 
 // silences returns a sample for each suspect whose report is overdue. A node whose
 // network is clogged can often send its suspicion, and then never hears of the round.
-func (j *judge) silences(suspects []health.Node) (samples []health.Sample) {
+func (j *judge) silences(suspects []Node) (samples []Sample) {
 	silent := map[string]time.Time{}
 	for _, suspect := range suspects {
 		if time.Since(j.reports[suspect.Name].at) < reportLife {
@@ -153,14 +152,14 @@ func (j *judge) silences(suspects []health.Node) (samples []health.Sample) {
 		since := cmp.Or(j.silent[suspect.Name], time.Now())
 		silent[suspect.Name] = since
 		if overdue := time.Since(since) - firstReportTime; overdue > 0 {
-			samples = append(samples, health.Sample{Signal: catalogSignal.Name, Subject: suspect.Name, Delay: overdue, Suspect: true})
+			samples = append(samples, Sample{Signal: catalogSignal.Name, Subject: suspect.Name, Delay: overdue, Suspect: true})
 		}
 	}
 	j.silent = silent
 	return samples
 }
 
-func (j *judge) store(ctx context.Context, latest *news, verdicts health.Verdicts) {
+func (j *judge) store(ctx context.Context, latest *news, verdicts Verdicts) {
 	key := j.keys.verdicts()
 	if !j.commit(ctx, judgeRequest, []catalog.Cond{catalog.Unchanged(key, latest.revision)}, catalog.Put(key, verdictsFormat.Marshal(verdicts))) {
 		return
@@ -187,7 +186,7 @@ func (j *judge) deleteOldSuspicions(ctx context.Context, latest *news) {
 }
 
 // readReports returns the samples of the reports that have lately been written.
-func (j *judge) readReports(ctx context.Context) (samples []health.Sample, ok bool) {
+func (j *judge) readReports(ctx context.Context) (samples []Sample, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	// A report is dated by the asking, so that a judge that was paused finds it old.

@@ -3,7 +3,6 @@ package compactor
 import (
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/table/fold"
 )
@@ -16,9 +15,9 @@ var foldSignal = health.Signal{Name: "fold", Ratio: 2, Floor: 1500 * time.Millis
 const storeFloor = 400 * time.Millisecond
 
 // gauges fits the gauges of any node to a compactor.
-func gauges(common []checkup.Gauge, folder *fold.Folder) []checkup.Gauge {
+func gauges(common []health.Gauge, folder *fold.Folder) []health.Gauge {
 	for i, g := range common {
-		if g.Signal.Name == checkup.StoreSignal {
+		if g.Signal.Name == health.StoreSignal {
 			common[i].Signal.Floor = storeFloor
 		}
 	}
@@ -27,17 +26,17 @@ func gauges(common []checkup.Gauge, folder *fold.Folder) []checkup.Gauge {
 
 // foldGauge watches the work itself. A compactor that shares its processors with too
 // many others still wakes on time, so the other gauges find nothing.
-func foldGauge(folder *fold.Folder) checkup.Gauge {
-	read := func() []checkup.Reading {
+func foldGauge(folder *fold.Folder) health.Gauge {
+	read := func() []health.Reading {
 		waited, known := folder.CPUWait()
 		if !known {
 			return nil
 		}
-		return []checkup.Reading{{Delay: waited}}
+		return []health.Reading{{Delay: waited}}
 	}
-	return checkup.Gauge{
+	return health.Gauge{
 		Signal:  foldSignal,
 		Recent:  folder.CPUWait,
-		Measure: func(*checkup.Turn) func() []checkup.Reading { return read },
+		Measure: func(*health.Turn) func() []health.Reading { return read },
 	}
 }

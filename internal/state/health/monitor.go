@@ -1,5 +1,9 @@
-// Package checkup gathers the evidence that package health judges, and keeps its
-// verdicts in the catalog for all nodes of one role.
+// Package health finds the nodes that are so much slower than their peers that work
+// should avoid them, and decides when they get it back. A verdict is a hint: a
+// wrong one costs time, never an answer.
+//
+// Policy (judge.go, compare.go) is the pure judge. A Monitor gathers the evidence for
+// it, and keeps its verdicts in the catalog for all nodes of one role.
 //
 // While all is well it sends nothing: each node only times the work that it does anyway.
 //
@@ -15,7 +19,7 @@
 //
 // Every write here is a hint, and safe to lose, repeat or delay. A late suspicion
 // causes a needless round, and late verdicts fail their comparison.
-package checkup
+package health
 
 import (
 	"cmp"
@@ -29,7 +33,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -45,18 +48,18 @@ const (
 // Config is what a Monitor needs.
 type Config struct {
 	Role    string
-	Self    health.Node
+	Self    Node
 	Catalog catalog.Reader
 	Cluster *cluster.Cluster
 	// Nodes returns the role's running nodes, avoided and drained ones too.
-	Nodes func() []health.Node
+	Nodes func() []Node
 	// Busy, if set, returns the names of the nodes that have work, in a role where some have none.
 	Busy func() map[string]bool
 	// Full, if set, reports whether this node is offered more than it takes.
 	Full func() bool
 	// Activity times the node's ordinary work.
 	Activity *Activity
-	// Gauges are in the order of health.Policy.Signals.
+	// Gauges are in the order of Policy.Signals.
 	Gauges []Gauge
 	// OnChange is called when any node's share may have changed. It must not call Sync.
 	OnChange   func(*Standings)
@@ -68,7 +71,7 @@ type Config struct {
 type Monitor struct {
 	cfg     Config
 	keys    keys
-	policy  health.Policy
+	policy  Policy
 	mirror  *catalog.Mirror
 	metrics *metrics
 	news    atomic.Pointer[news]
@@ -85,7 +88,7 @@ type news struct {
 
 // New returns a Monitor that finds everybody healthy until Run or Sync is called.
 func New(cfg Config) *Monitor {
-	m := &Monitor{cfg: cfg, keys: keys(cfg.Role), policy: health.NewPolicy()}
+	m := &Monitor{cfg: cfg, keys: keys(cfg.Role), policy: NewPolicy()}
 	for _, g := range cfg.Gauges {
 		m.policy.Signals = append(m.policy.Signals, g.Signal)
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/segment"
-	"github.com/tarnhq/tarn/internal/state/checkup"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -27,8 +26,8 @@ var slownesses = map[string]func(*node){
 	"catalog": func(n *node) { n.catalog.SetFaults(catalog.Faults{Latency: 1500 * time.Millisecond}) },
 }
 
-func (s *scene) standings() *checkup.Standings {
-	standings, err := checkup.Read(s.t.Context(), s.catalog, string(nodestats.Compactor))
+func (s *scene) standings() *health.Standings {
+	standings, err := health.Read(s.t.Context(), s.catalog, string(nodestats.Compactor))
 	s.must(err)
 	return standings
 }
@@ -139,7 +138,7 @@ func TestDrainedCompactorWorksOnlyIfNoOtherDoes(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		orders := s.create("orders", 3, nil)
 		owner, other := byRank()
-		s.must(checkup.SetDrained(s.t.Context(), s.member, string(nodestats.Compactor), owner, true))
+		s.must(health.SetDrained(s.t.Context(), s.member, string(nodestats.Compactor), owner, true))
 		healthy := s.start(other)
 		time.Sleep(time.Second)
 		drained := s.start(owner)

@@ -1,16 +1,14 @@
-package checkup
+package health
 
 import (
 	"cmp"
 	"hash/fnv"
 	"slices"
 	"time"
-
-	"github.com/tarnhq/tarn/internal/state/health"
 )
 
 // These bound what a round costs. However many nodes a role has, at most
-// maxSuspects + health.MaxRetests + panelSize of them measure and report.
+// maxSuspects + MaxRetests + panelSize of them measure and report.
 const (
 	// There is a place for one suspect in nodesPerSuspect, within these limits.
 	minSuspects, maxSuspects = 5, 12
@@ -25,9 +23,9 @@ const (
 // A round is who takes part in a probe round now. Every node works it out alike from the catalog's keys.
 type round struct {
 	// suspects are those that have a place, and those that are being retested. Without any there is no round.
-	suspects []health.Node
+	suspects []Node
 	// panel is the nodes that they are compared with. A node may be both.
-	panel []health.Node
+	panel []Node
 	// crowded says that every place is taken by a node that is not judged yet.
 	crowded bool
 }
@@ -46,20 +44,20 @@ func (m *Monitor) round(latest *news) round {
 // pending reports whether any node is suspected, or has less than its share.
 func (n *news) pending() bool {
 	for _, verdict := range n.Verdicts {
-		if verdict.Phase != health.Healthy {
+		if verdict.Phase != Healthy {
 			return true
 		}
 	}
 	return len(n.suspicions) > 0
 }
 
-func (n *news) round(nodes []health.Node, busy map[string]bool) round {
+func (n *news) round(nodes []Node, busy map[string]bool) round {
 	nodes = shuffled(nodes)
-	var open, judged, retested []health.Node
+	var open, judged, retested []Node
 	for _, node := range nodes {
 		written, suspected := n.suspected[node.Name]
 		switch {
-		case n.Verdicts[node.Name].Phase == health.Retesting && !n.Drained[node.Name]:
+		case n.Verdicts[node.Name].Phase == Retesting && !n.Drained[node.Name]:
 			retested = append(retested, node)
 		case !suspected || time.Since(written) >= suspicionLife:
 		case n.Share(node.Name) > 0:
@@ -71,7 +69,7 @@ func (n *news) round(nodes []health.Node, busy map[string]bool) round {
 	}
 	places := min(max(len(nodes)/nodesPerSuspect, minSuspects), maxSuspects)
 	r := round{
-		suspects: slices.Concat(first(slices.Concat(open, judged), places), first(retested, health.MaxRetests)),
+		suspects: slices.Concat(first(slices.Concat(open, judged), places), first(retested, MaxRetests)),
 		crowded:  len(open) >= places,
 	}
 	if len(r.suspects) == 0 {
@@ -80,14 +78,14 @@ func (n *news) round(nodes []health.Node, busy map[string]bool) round {
 
 	// Busy nodes come first. Their work is timed anyway, so they need no probes.
 	working := n.working(nodes)
-	idle := slices.DeleteFunc(slices.Clone(working), func(node health.Node) bool { return busy[node.Name] })
-	working = slices.DeleteFunc(working, func(node health.Node) bool { return !busy[node.Name] })
+	idle := slices.DeleteFunc(slices.Clone(working), func(node Node) bool { return busy[node.Name] })
+	working = slices.DeleteFunc(working, func(node Node) bool { return !busy[node.Name] })
 	r.panel = first(machinesFirst(slices.Concat(working, idle)), panelSize)
 	return r
 }
 
 // members returns each node of the round once.
-func (r round) members() []health.Node {
+func (r round) members() []Node {
 	members := slices.Clone(r.panel)
 	for _, node := range r.suspects {
 		if !slices.Contains(r.panel, node) {
@@ -97,26 +95,26 @@ func (r round) members() []health.Node {
 	return members
 }
 
-func (r round) includes(node health.Node) bool {
+func (r round) includes(node Node) bool {
 	return slices.Contains(r.suspects, node) || slices.Contains(r.panel, node)
 }
 
 // pingedBy returns the nodes whose answers self is to time. Several time each, so that a liar is outvoted.
-func (r round) pingedBy(self health.Node) []health.Node {
+func (r round) pingedBy(self Node) []Node {
 	if !slices.Contains(first(r.panel, pingers), self) {
 		return nil
 	}
-	return slices.DeleteFunc(r.members(), func(node health.Node) bool { return node == self })
+	return slices.DeleteFunc(r.members(), func(node Node) bool { return node == self })
 }
 
 // working returns the nodes that may have work.
-func (s *Standings) working(nodes []health.Node) []health.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node health.Node) bool { return s.Share(node.Name) == 0 })
+func (s *Standings) working(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return s.Share(node.Name) == 0 })
 }
 
 // machinesFirst moves the first node of each machine to the front.
-func machinesFirst(nodes []health.Node) []health.Node {
-	var firsts, others []health.Node
+func machinesFirst(nodes []Node) []Node {
+	var firsts, others []Node
 	seen := map[string]bool{}
 	for _, node := range nodes {
 		if node.Machine != "" && seen[node.Machine] {
@@ -129,15 +127,15 @@ func machinesFirst(nodes []health.Node) []health.Node {
 	return append(firsts, others...)
 }
 
-func first(nodes []health.Node, n int) []health.Node { return nodes[:min(len(nodes), n)] }
+func first(nodes []Node, n int) []Node { return nodes[:min(len(nodes), n)] }
 
 // shuffled returns nodes in an order that depends only on their names.
-func shuffled(nodes []health.Node) []health.Node {
+func shuffled(nodes []Node) []Node {
 	ranks := make(map[string]uint64, len(nodes))
 	for _, node := range nodes {
 		ranks[node.Name] = Rank(node.Name)
 	}
-	return slices.SortedFunc(slices.Values(nodes), func(a, b health.Node) int {
+	return slices.SortedFunc(slices.Values(nodes), func(a, b Node) int {
 		return cmp.Or(cmp.Compare(ranks[a.Name], ranks[b.Name]), cmp.Compare(a.Name, b.Name))
 	})
 }

@@ -1,4 +1,4 @@
-package checkup
+package health
 
 import (
 	"maps"
@@ -6,15 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/golden"
 )
 
 var (
-	sampleVerdicts = health.Verdicts{
-		"broker-3": {Phase: health.Avoided, Strikes: 1, Failures: 2, Signal: "store", DelayMs: 310, PeersMs: 95},
-		"broker-4": {Phase: health.Returning, Percent: 25, Strikes: 2, Signal: "cpu", DelayMs: 40},
+	sampleVerdicts = Verdicts{
+		"broker-3": {Phase: Avoided, Strikes: 1, Failures: 2, Signal: "store", DelayMs: 310, PeersMs: 95},
+		"broker-4": {Phase: Returning, Percent: 25, Strikes: 2, Signal: "cpu", DelayMs: 40},
 	}
 	sampleReport = []reading{
 		{Signal: "store", Micros: 310_000, Suspect: true},
@@ -34,7 +33,7 @@ func TestGolden(t *testing.T) {
 		t.Errorf("got %v", standings.Verdicts)
 	}
 	samples := decodeReport("broker-3", golden.File(t, "report.bin", reportFormat.Marshal(sampleReport)))
-	want := []health.Sample{
+	want := []Sample{
 		{Signal: "store", Subject: "broker-3", Delay: 310 * time.Millisecond, Suspect: true},
 		{Signal: "network", Subject: "broker-7", Observer: "broker-3", Delay: 900 * time.Microsecond},
 		{Signal: "clients", Subject: "broker-3", Observer: "client 10.0.3.9", Delay: 2100 * time.Microsecond},
@@ -55,14 +54,14 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		standings := decodeVerdicts(verdictsFormat.Seal(payload))
-		nodes := []health.Node{{Name: "broker-3"}, {Name: "broker-4"}, {Name: "broker-7"}}
-		state := health.State{}.Adopt(standings.Verdicts, time.Unix(1, 0))
-		state = health.NewPolicy(storeSignal, peersSignal).Judge(state, time.Unix(2, 0), nodes, decodeReport("broker-3", reportFormat.Seal(payload)))
+		nodes := []Node{{Name: "broker-3"}, {Name: "broker-4"}, {Name: "broker-7"}}
+		state := State{}.Adopt(standings.Verdicts, time.Unix(1, 0))
+		state = NewPolicy(storeSignal, peersSignal).Judge(state, time.Unix(2, 0), nodes, decodeReport("broker-3", reportFormat.Seal(payload)))
 
 		working := 0
 		for _, node := range nodes {
 			share := state.Verdicts[node.Name].Share()
-			if share < 0 || share > health.FullShare {
+			if share < 0 || share > FullShare {
 				t.Errorf("%s has a share of %d", node.Name, share)
 			}
 			working += min(share, 1)

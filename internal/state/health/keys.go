@@ -1,4 +1,4 @@
-package checkup
+package health
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -36,7 +35,7 @@ var DrainKeys = []catalog.Range{catalog.Prefix(keys("broker").drains()), catalog
 
 // Standings say which of a role's nodes should have work. They never change.
 type Standings struct {
-	Verdicts health.Verdicts
+	Verdicts Verdicts
 	Drained  map[string]bool
 
 	revision   catalog.Revision            // of Verdicts
@@ -63,7 +62,7 @@ func (s *Standings) Describe(name string) string {
 		return "drained by an operator"
 	case verdict.Share() == 0:
 		return "avoided for being slow (" + verdict.Reason() + ")"
-	case verdict.Share() < health.FullShare:
+	case verdict.Share() < FullShare:
 		return fmt.Sprintf("returning, with %d%% of its share (%s)", verdict.Share(), verdict.Reason())
 	}
 	return ""
@@ -110,7 +109,7 @@ func SetDrained(ctx context.Context, c *cluster.Cluster, role, name string, drai
 	return err
 }
 
-// A reading is a health.Sample as a report holds it.
+// A reading is a Sample as a report holds it.
 type reading struct {
 	Signal string `json:"signal"`
 	// Subject is empty if the reading is of the reporter.
@@ -128,13 +127,13 @@ const fullSignal = "full"
 const maxReadings = 64
 
 // decodeReport does not let a reporter speak for another observer.
-func decodeReport(reporter string, value []byte) (samples []health.Sample) {
+func decodeReport(reporter string, value []byte) (samples []Sample) {
 	var readings []reading
 	if reportFormat.Unmarshal(value, &readings) != nil {
 		return nil
 	}
 	for _, r := range readings[:min(len(readings), maxReadings)] {
-		sample := health.Sample{Signal: r.Signal, Subject: reporter, Delay: time.Duration(r.Micros) * time.Microsecond, Suspect: r.Suspect}
+		sample := Sample{Signal: r.Signal, Subject: reporter, Delay: time.Duration(r.Micros) * time.Microsecond, Suspect: r.Suspect}
 		switch {
 		case r.Subject != "":
 			sample.Subject = r.Subject

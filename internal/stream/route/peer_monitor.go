@@ -15,12 +15,12 @@ import (
 )
 
 // A lease cannot be shorter than two seconds, but a process that dies closes its
-// connections at once. So each broker has lookouts: others that hold a connection
+// connections at once. So each broker has peer monitors: others that hold a connection
 // to it and send nothing. One whose connection breaks, and whose next is refused,
 // takes the broker out of the routing. If that was a mistake, the broker finds its
 // key gone and puts it back. Silence proves nothing, and is left to the lease.
 const (
-	lookouts = 2
+	peerMonitors = 2
 
 	dialTimeout          = 2 * time.Second
 	takeOutTimeout       = 5 * time.Second
@@ -34,48 +34,48 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, network, address)
 }
 
-// isLookout reports whether self is one of the brokers that watch ward. Those on
+// isPeerMonitor reports whether self is one of the brokers that watch peer. Those on
 // other machines come first, since a machine's brokers tend to die together.
-func isLookout(self, ward Broker, all []Broker) bool {
+func isPeerMonitor(self, peer Broker, all []Broker) bool {
 	rank := func(b Broker) uint64 {
-		r := mix(mix(uint64(ward.ID))^uint64(b.ID)) >> 1
-		if b.Host != ward.Host {
+		r := mix(mix(uint64(peer.ID))^uint64(b.ID)) >> 1
+		if b.Host != peer.Host {
 			r |= 1 << 63
 		}
 		return r
 	}
 	ahead, own := 0, rank(self)
 	for _, b := range all {
-		if b != ward && rank(b) > own {
-			if ahead++; ahead == lookouts {
+		if b != peer && rank(b) > own {
+			if ahead++; ahead == peerMonitors {
 				return false
 			}
 		}
 	}
-	return self.ID != ward.ID
+	return self.ID != peer.ID
 }
 
-// A ward is one life of a broker: a restart announces it at a new revision.
-type ward struct {
+// A monitoredPeer is one life of a broker: a restart announces it at a new revision.
+type monitoredPeer struct {
 	Broker
 	revision catalog.Revision
 }
 
-// keepLookout watches this broker's wards until ctx ends.
-func (r *Router) keepLookout(ctx context.Context) {
+// monitorPeers watches this broker's share of the others until ctx ends.
+func (r *Router) monitorPeers(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	watching := map[ward]context.CancelFunc{}
+	watching := map[monitoredPeer]context.CancelFunc{}
 	for ctx.Err() == nil {
 		latest, all := r.news.Load(), r.view.Load().members
 		for w, stop := range watching {
-			if latest.announced[w.Broker] != w.revision || !isLookout(r.cfg.Self, w.Broker, all) {
+			if latest.announced[w.Broker] != w.revision || !isPeerMonitor(r.cfg.Self, w.Broker, all) {
 				stop()
 				delete(watching, w)
 			}
 		}
 		for b, revision := range latest.announced {
-			if w := (ward{b, revision}); watching[w] == nil && isLookout(r.cfg.Self, b, all) {
+			if w := (monitoredPeer{b, revision}); watching[w] == nil && isPeerMonitor(r.cfg.Self, b, all) {
 				ctx, stop := context.WithCancel(ctx)
 				watching[w] = stop
 				wg.Go(func() { r.watch(ctx, w) })
@@ -88,7 +88,7 @@ func (r *Router) keepLookout(ctx context.Context) {
 	}
 }
 
-func (r *Router) watch(ctx context.Context, w ward) {
+func (r *Router) watch(ctx context.Context, w monitoredPeer) {
 	retry := backoff.Backoff{Min: minRedial, Max: maxRedial}
 	// The address is for clients, and may always have been closed to brokers.
 	for reached := false; ; {
@@ -110,7 +110,7 @@ func (r *Router) watch(ctx context.Context, w ward) {
 
 // takeOut waits for its outcome even if ctx ends, because news of the deletion
 // ends the watch, and can come before the reply.
-func (r *Router) takeOut(ctx context.Context, w ward) {
+func (r *Router) takeOut(ctx context.Context, w monitoredPeer) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeOutTimeout)
 	defer cancel()
 	key := brokerKey(w.ID)

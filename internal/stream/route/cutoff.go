@@ -13,16 +13,16 @@ import (
 // store answers nobody. Then leaving would only herd all clients onto whichever
 // brokers notice last. So it asks:
 //
-//  1. It writes doubtKey.
+//  1. It writes storeCheckKey.
 //  2. A few brokers at a time try the store, and delete the key on an answer.
 //  3. It tries the store once more, in case that was the end of an outage.
 //
 // While the store is down for all, the key stays and nothing more is written.
 const (
-	doubtKey = prefix + "doubt"
+	storeCheckKey = prefix + "doubt"
 
-	// doubtAfter can be short, because a needless doubt moves nothing.
-	doubtAfter = time.Second
+	// askAfter can be short, because a needless check moves nothing.
+	askAfter = time.Second
 	// Brokers try the store in turns of so many, however many there are. A turn outlasts its probes.
 	brokersPerTurn = 3
 	turnTime       = objstore.Patience + time.Second
@@ -33,9 +33,9 @@ const (
 // awaitCutOff returns once the store answers another broker and not this one. It
 // fails only if ctx ends.
 func (r *Router) awaitCutOff(ctx context.Context) error {
-	for r.cfg.Store.AwaitSilence(ctx, doubtAfter) == nil {
+	for r.cfg.Store.AwaitSilence(ctx, askAfter) == nil {
 		asked := time.Now()
-		if r.doubt(ctx) != nil {
+		if r.askPeers(ctx) != nil {
 			continue
 		}
 		// Where answers take seconds, it is luck who gets one first.
@@ -47,9 +47,9 @@ func (r *Router) awaitCutOff(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// doubt returns nil once the store has answered some broker.
-func (r *Router) doubt(ctx context.Context) error {
-	err := r.commit(ctx, []catalog.Cond{catalog.Unchanged(doubtKey, 0)}, catalog.Put(doubtKey, nil))
+// askPeers returns nil once the store has answered some broker.
+func (r *Router) askPeers(ctx context.Context) error {
+	err := r.commit(ctx, []catalog.Cond{catalog.Unchanged(storeCheckKey, 0)}, catalog.Put(storeCheckKey, nil))
 	if errors.Is(err, catalog.ErrConflict) && !r.cfg.Cluster.ReadOnly() {
 		err = nil // somebody has asked already
 	}
@@ -70,8 +70,8 @@ func (r *Router) doubt(ctx context.Context) error {
 	return nil
 }
 
-// settleDoubts answers every broker's doubts, this one's too, until ctx ends.
-func (r *Router) settleDoubts(ctx context.Context) {
+// answerStoreChecks answers every broker's question, this one's too, until ctx ends.
+func (r *Router) answerStoreChecks(ctx context.Context) {
 	var doubt catalog.Revision
 	var nextTurn time.Time
 	for ctx.Err() == nil {
@@ -89,7 +89,7 @@ func (r *Router) settleDoubts(ctx context.Context) {
 		case <-due:
 			nextTurn = time.Now().Add(time.Duration(turns) * turnTime)
 			if r.cfg.Store.Answers(ctx, objstore.Patience) {
-				_ = r.commit(ctx, []catalog.Cond{catalog.Unchanged(doubtKey, doubt)}, catalog.Delete(catalog.Key(doubtKey)))
+				_ = r.commit(ctx, []catalog.Cond{catalog.Unchanged(storeCheckKey, doubt)}, catalog.Delete(catalog.Key(storeCheckKey)))
 			}
 		case <-latest.old:
 		case <-ctx.Done():
@@ -97,8 +97,8 @@ func (r *Router) settleDoubts(ctx context.Context) {
 	}
 }
 
-// turnFor returns which turn is this broker's for the present doubt, from 0, and how many
-// turns there are. The order differs for each doubt, so no broker is always waited for.
+// turnFor returns which turn is this broker's for the present check, from 0, and how many
+// turns there are. The order differs for each check, so no broker is always waited for.
 func (r *Router) turnFor(latest *news) (own, turns int) {
 	if latest.doubt == 0 {
 		return 0, 1
