@@ -231,7 +231,6 @@ func TestBucketEndsUpWithOnlyWhatIsNamed(t *testing.T) {
 			total += object.Size
 			switch name := object.Name; {
 			case slices.Contains(contents.Objects, name), strings.HasSuffix(table.Location, name), strings.HasPrefix(name, cluster.Folder), strings.HasPrefix(name, backup.Folder):
-			case name == backup.EndObject && object.Size == 0:
 			case strings.HasPrefix(name, snapshot.Root+table.Metadata.UUID+"/index/"):
 				heads += strings.Count(name, ".head")
 			case strings.HasPrefix(name, lane.Folder):

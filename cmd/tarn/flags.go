@@ -36,10 +36,13 @@ type storeFlags struct {
 	S3Bucket   string   `name:"s3-bucket" env:"TARN_S3_BUCKET" group:"Object store" default:"tarn" help:"Bucket that holds this cluster's objects."`
 	S3Region   string   `name:"s3-region" env:"TARN_S3_REGION,AWS_REGION" group:"Object store" default:"us-east-1" help:"Region of the bucket."`
 	S3CA       string   `name:"s3-ca" env:"TARN_S3_CA" group:"Object store" type:"path" placeholder:"FILE" help:"The store's authorities, if not the system's."`
+
+	// `tarn up` names its own store with this, so that other ports or a proxy do not make that a copy.
+	S3Aliases []string `name:"s3-aliases" env:"TARN_S3_ALIASES" hidden:""`
 }
 
 func (f storeFlags) settings() objstore.S3Config {
-	return up.S3{
+	cfg := up.S3{
 		Endpoints: f.S3Endpoint,
 		Bucket:    f.S3Bucket,
 		Region:    f.S3Region,
@@ -47,6 +50,8 @@ func (f storeFlags) settings() objstore.S3Config {
 		SecretKey: os.Getenv(secretKeyVariable),
 		CA:        f.S3CA,
 	}.Config()
+	cfg.Aliases = f.S3Aliases
+	return cfg
 }
 
 func (f storeFlags) open(ctx context.Context, log *slog.Logger, reg prometheus.Registerer) (*objstore.S3, error) {

@@ -46,6 +46,7 @@ type cli struct {
 	// The loss of the catalog.
 	Backup  backupCmd  `cmd:"" group:"recovery" help:"Back up the catalog now, into the bucket."`
 	Restore restoreCmd `cmd:"" group:"recovery" help:"Rebuild a lost catalog from its backups and the bucket."`
+	Move    moveCmd    `cmd:"" group:"recovery" help:"Make a copy of the bucket the cluster's own, if it has every object."`
 
 	// Testing a cluster.
 	Load  labCmd `cmd:"" group:"lab" passthrough:"" help:"Send the traffic of Larkfield, a made-up courier, measure it, and check every promise."`
@@ -66,7 +67,7 @@ func main() {
 			{Key: "local", Title: "A local cluster:"},
 			{Key: "everyday", Title: "Everyday use:"},
 			{Key: "nodes", Title: "One node, on any machine:"},
-			{Key: "recovery", Title: "Surviving the loss of the catalog:"},
+			{Key: "recovery", Title: "Surviving the loss of the catalog, and moving the bucket:"},
 			{Key: "lab", Title: "Testing a cluster:"},
 		}),
 	)

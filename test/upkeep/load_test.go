@@ -93,7 +93,6 @@ func TestEveryPromiseHoldsWhileEventsExpireAndThenTheBucketIsNearlyEmpty(t *test
 				seen[kind[1]+kind[2]] = true
 			case strings.HasPrefix(object.Name, lane.Folder):
 				checkpoints++
-			case object.Name == backup.EndObject && object.Size == 0:
 			case !strings.HasPrefix(object.Name, cluster.Folder):
 				return false
 			}

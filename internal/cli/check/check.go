@@ -183,7 +183,7 @@ func (a *audit) forgiveDeleted(ctx context.Context) error {
 }
 
 // ownFolders hold objects that the catalog never names.
-var ownFolders = []string{cluster.Folder, gc.Folder, backup.Folder, backup.SpillFolder, restore.Folder, repair.Folder, objstore.ProbeFolder, backup.EndObject}
+var ownFolders = []string{cluster.Folder, gc.Folder, backup.Folder, backup.SpillFolder, restore.Folder, repair.Folder, objstore.ProbeFolder}
 
 // weigh adds up the bucket. Under load the unnamed objects include all that are
 // newer than the audit's reading of the catalog.

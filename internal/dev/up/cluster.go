@@ -126,6 +126,7 @@ func (c *Cluster) addNode(n Node, args []string, ports admin.Client) {
 	if cfg.Outside.S3.Bucket == "" && !c.info.Secured() {
 		keys = append(keys, c.info.S3.engineKeys()...)
 	}
+	keys = append(keys, "TARN_S3_ALIASES="+strings.Join(c.storeAliases(), ","))
 	if c.info.Secured() {
 		keys = append(keys, admin.TokenVariable+"="+c.info.Security.AdminToken)
 	}
@@ -229,4 +230,14 @@ func (c *Cluster) end(sig os.Signal, order [][]Role) {
 			cleanup()
 		}
 	})
+}
+
+// storeAliases returns the names that the store has whichever way a node reaches it.
+// The stand-in is in the cluster's own folder, so on other ports it is still the same.
+func (c *Cluster) storeAliases() []string {
+	aliases := slices.Clone(c.info.S3.Endpoints)
+	if len(c.info.Role(Store)) > 0 {
+		aliases = append(aliases, "tarn-up")
+	}
+	return aliases
 }

@@ -53,10 +53,7 @@ func (m *migration) takeBackup(ctx context.Context) error {
 // markBucket also ties catalog and bucket together, which level 1 never did. So from here
 // on a catalog that is put back is refused.
 func (m *migration) markBucket(ctx context.Context) error {
-	if err := m.Cluster.Mark(ctx); err != nil {
-		return err
-	}
-	return backup.StoreEnd(ctx, m.Cluster, m.Store)
+	return m.Cluster.Mark(ctx)
 }
 
 // storeImage puts into the bucket what the images of earlier levels lack, such as level 1's unfolded events.

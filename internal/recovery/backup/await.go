@@ -33,12 +33,12 @@ type storedCursor struct {
 // readCursor takes a cursor that is absent, damaged or of an earlier level for the
 // first. That costs one Image with all values.
 func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
-	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cursorKey), catalog.Key(cluster.TakeoverKey))
+	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cursorKey), catalog.Key(cluster.MoveKey))
 	if err != nil {
 		return nil, err
 	}
 	// Otherwise the cursor may be that of another bucket, which lacks this node's segments.
-	if err := r.cfg.Cluster.VerifyAfterTakeover(ctx, view.First(1)); err != nil {
+	if err := r.cfg.Cluster.VerifyAfterMove(ctx, view.First(1)); err != nil {
 		return nil, err
 	}
 	item := view.First(0)

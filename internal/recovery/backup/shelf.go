@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
@@ -212,31 +211,6 @@ func IsUpToDate(ctx context.Context, cat catalog.Reader, store objstore.Store) (
 	}
 	all, err := list(ctx, store)
 	return len(all) > 0 && all[0].revision >= stored.previous, err
-}
-
-// A bucketCheck is verifyBucket and verifyEnd for a starting node or a tool. Its listing can be
-// long, and is not made again while the cursor stands still.
-type bucketCheck struct {
-	cluster *cluster.Cluster
-	store   objstore.Store
-	passed  atomic.Int64 // the revision of the cursor
-	hasEnd  atomic.Bool  // EndObject was found
-}
-
-// verify returns a condition that holds for as long as the bucket is known to have every acknowledged event.
-func (b *bucketCheck) verify(ctx context.Context) (catalog.Cond, error) {
-	item, err := catalog.Get(ctx, b.cluster.Catalog(), cursorKey)
-	if err == nil && int64(item.Revision) != b.passed.Load() {
-		err = verifyBucket(ctx, b.cluster, b.store)
-	}
-	if err == nil {
-		err = b.verifyEnd(ctx)
-	}
-	if err != nil {
-		return catalog.Cond{}, err
-	}
-	b.passed.Store(int64(item.Revision))
-	return catalog.Unchanged(cursorKey, item.Revision), nil
 }
 
 // verifyBucket returns cluster.ErrOldBucket for a copy that has the newest mark, but not the

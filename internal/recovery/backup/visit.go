@@ -26,8 +26,10 @@ func VerifyNoCopy(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 	if answered, err := c.AskNodes(ctx); answered {
 		return err
 	}
-	_, err := (&bucketCheck{cluster: c, store: store}).verify(ctx)
-	return err
+	if err := c.VerifyAddress(ctx); err != nil {
+		return err
+	}
+	return verifyBucket(ctx, c, store)
 }
 
 // Keep returns once the bucket has what a tool has changed. No node may be running to see to that.

@@ -5,7 +5,7 @@
 // stops a node from writing to a catalog other than the one that it joined, or
 // to one that it cannot read. The seal stops all writing to a catalog that has
 // lost something. The horizon stops a stalled writer from naming an object that
-// the sweep has since deleted. The last takeover stops a node whose bucket is no
+// the sweep has since deleted. The last move stops a node whose bucket is no
 // longer the cluster's.
 //
 // Other packages hold only a catalog.Reader, and write through Cluster.Commit,
@@ -50,7 +50,7 @@ var Keys = catalog.Prefix(prefix)
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
-var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey, TakeoverKey}
+var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey}
 
 const (
 	joinTimeout = 15 * time.Second
@@ -81,12 +81,16 @@ type Cluster struct {
 	visitor bool        // a tool, whose bucket no running node has vouched for
 	joined  atomic.Bool // this bucket has been seen to match this catalog
 
+	// verifiedMove is the revision of MoveKey as of the last Verify that passed.
+	verifiedMove atomic.Int64
+	// unlisted says that this is a node, and that the catalog has yet to take its store's addresses.
+	unlisted atomic.Bool
+
 	seen      atomic.Int64 // the highest revision that the catalog has answered with
 	stamped   atomic.Int64 // the newest revision that stampKey is known to have had
 	void      atomic.Bool  // the catalog has gone back
 	readOnly  atomic.Bool
 	absences  absences
-	takeovers takeovers
 	upgrading upgrading
 	onCommit  atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
@@ -120,7 +124,6 @@ func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, firs
 	c := &Cluster{
 		catalog: cat, store: store, writer: randomHex(8),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
-		takeovers: takeovers{busy: make(chan struct{}, 1)},
 	}
 	if err := checkLevel(first); err != nil {
 		return nil, err
@@ -203,8 +206,8 @@ func (c *Cluster) Run(ctx context.Context) error {
 		for pause := (backoff.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
 			// Without a limit, a catalog that is down would keep the next listing from being made.
 			try, cancel := context.WithTimeout(ctx, verifyEvery)
-			if err := c.Verify(try); isFinal(err) {
-				c.stop(err)
+			if c.stopIfFinal(c.Verify(try)) == nil && c.unlisted.Load() {
+				c.unlisted.Store(c.listAddresses(try, false) != nil)
 			}
 			cancel()
 		}
@@ -270,4 +273,11 @@ func randomHex(n int) string {
 	b := make([]byte, n)
 	rand.Read(b)
 	return hex.EncodeToString(b)
+}
+
+func (c *Cluster) stopIfFinal(err error) error {
+	if isFinal(err) {
+		c.stop(err)
+	}
+	return err
 }

@@ -195,8 +195,12 @@ func (c *Cluster) Unseal(ctx context.Context, account string) error {
 		return err
 	}
 	_, err = c.catalog.Commit(ctx, catalog.Txn{
-		If:   []catalog.Cond{c.stored.Load().holds(), catalog.Equal(SealKey, []byte(account))},
-		Then: []catalog.Op{catalog.Delete(catalog.Key(SealKey)), catalog.Put(markedKey, markedFormat.Marshal(accepted))},
+		If: []catalog.Cond{c.stored.Load().holds(), catalog.Equal(SealKey, []byte(account))},
+		Then: []catalog.Op{
+			catalog.Delete(catalog.Key(SealKey)),
+			catalog.Put(markedKey, markedFormat.Marshal(accepted)),
+			catalog.Put(MoveKey, nil), // for nodes that have started on a copy meanwhile
+		},
 	})
 	return err
 }

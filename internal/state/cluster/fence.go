@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -74,11 +75,11 @@ func GenerationOf(object string) (Generation, bool) {
 }
 
 // guard returns the conditions that Commit adds.
-func (c *Cluster) guard(identity *storedIdentity, takeover catalog.Revision, oldest Generation) []catalog.Cond {
+func (c *Cluster) guard(identity *storedIdentity, move catalog.Revision, oldest Generation) []catalog.Cond {
 	conds := append(make([]catalog.Cond, 0, 8),
 		identity.holds(),
 		catalog.Empty(catalog.Key(SealKey)),
-		catalog.Unchanged(TakeoverKey, takeover),
+		catalog.Unchanged(MoveKey, move),
 		// Generations never fall, so this fails in an earlier copy of the catalog.
 		catalog.Above(generationKey, (max(c.Generation(), 1)-1).encode()),
 		// So does this, also while no compactor moves the generation.
@@ -153,9 +154,6 @@ func decodeGeneration(b []byte) Generation {
 // cluster is ReadOnly.
 func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
 	if oldest != NoObjects {
-		if err := c.awaitVouched(ctx); err != nil {
-			return catalog.Result{}, err
-		}
 		// Consumers do not wait for a stamp. In a catalog that was put back they would read
 		// these events at offsets that others have.
 		if err := c.checkBriefly(ctx); err != nil {
@@ -167,8 +165,8 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 	}
 	own := txn.If
 	for {
-		identity, takeover := c.stored.Load(), catalog.Revision(c.takeovers.verified.Load())
-		txn.If = append(c.guard(identity, takeover, oldest), own...)
+		identity, move := c.stored.Load(), catalog.Revision(c.verifiedMove.Load())
+		txn.If = append(c.guard(identity, move, oldest), own...)
 		result, err := c.send(ctx, txn)
 		if observe := c.onCommit.Load(); observe != nil && err == nil {
 			(*observe)(txn, result)
@@ -176,13 +174,13 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 		if !errors.Is(err, catalog.ErrConflict) {
 			return result, err
 		}
-		// A takeover changes the fence, but must not fail the writes of a
+		// A move changes the fence, but must not fail the writes of a
 		// node that can follow it. Nothing was applied, so sending again is safe.
-		latest, unread := catalog.Get(ctx, c.catalog, TakeoverKey)
-		if unread != nil || latest.Revision <= takeover {
+		fence, unread := c.catalog.Read(ctx, catalog.Latest, catalog.Key(MoveKey), catalog.Key(IdentityKey))
+		if unread != nil || fence.First(0).Revision <= move || !bytes.Equal(fence.First(1).Value, identity.value) {
 			return result, err
 		}
-		if err := c.VerifyAfterTakeover(ctx, latest); err != nil {
+		if err := c.VerifyAfterMove(ctx, fence.First(0)); err != nil {
 			return catalog.Result{}, err
 		}
 	}

@@ -34,31 +34,45 @@ const (
 	answerSpread = 50 * time.Millisecond
 )
 
-// Introduce is Verify against a mark that is newer than the call. If no running node
-// makes one, this node takes over, and from then on any other copy of the bucket is refused.
+// Introduce is Verify against a mark that is newer than the call. If no running node makes
+// one, this node does, but only at a known address. Elsewhere it returns ErrUnknownAddress.
 //
 // A node calls it before it serves, and after every VerifyReached, whose evidence a
 // new stamp would cover up.
 func (c *Cluster) Introduce(ctx context.Context) error {
 	if c.ReadOnly() {
 		// A restored catalog names no mark until Unseal does, which is after this call.
-		c.takeovers.unvouchedAt.Store(beforeAnyMark)
+		c.unlisted.Store(true)
 		return nil
 	}
-	c.takeovers.unvouchedAt.Store(int64(c.Seen()))
-	if !c.knock(ctx) {
-		marking, cancel := context.WithTimeout(ctx, markPatience)
-		defer cancel()
-		// A store or a catalog that is full must not keep a node from serving reads.
-		if err := c.Mark(marking); isFinal(err) {
+	vouched, err := c.AskNodes(ctx)
+	if err != nil {
+		return err
+	}
+	if !vouched {
+		if err := c.VerifyAddress(ctx); err != nil {
 			return err
 		}
+	}
+
+	// A store or a catalog that is full must not keep a node from serving reads.
+	writing, cancel := context.WithTimeout(ctx, markPatience)
+	defer cancel()
+	err = c.listAddresses(writing, vouched)
+	if errors.Is(err, ErrUnknownAddress) || isFinal(err) {
+		return err // another node was first, at another address
+	}
+	c.unlisted.Store(err != nil)
+	if vouched {
+		return nil
+	}
+	if err := c.Mark(writing); isFinal(err) {
+		return err
 	}
 	return c.Verify(ctx)
 }
 
-// AskNodes has a running node make a mark, and is Verify against that. Unlike Introduce,
-// it never makes this bucket the cluster's own. Without an answer it proves nothing.
+// AskNodes has a running node make a mark, and is Verify against that. Without an answer it proves nothing.
 func (c *Cluster) AskNodes(ctx context.Context) (answered bool, _ error) {
 	if c.ReadOnly() || !c.knock(ctx) {
 		return false, nil

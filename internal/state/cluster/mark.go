@@ -189,36 +189,54 @@ func (c *Cluster) putMark(ctx context.Context, revision catalog.Revision) error 
 
 // markBothWays stamps the catalog, marks the bucket, and names that mark in the catalog.
 func (c *Cluster) markBothWays(ctx context.Context, seen evidence) error {
-	stamp, err := c.stamp(ctx)
-	if err != nil {
+	if c.visitor {
+		// A tool's bucket may be a copy, so its mark is never named.
+		_, err := c.stampAndMark(ctx)
 		return err
 	}
-	// No other mark has this revision, in any bucket.
-	if err := c.putMark(ctx, stamp); err != nil || c.visitor {
-		return err
+	naming, err := c.storeMark(ctx, seen)
+	if err == nil {
+		_, err = c.Commit(ctx, NoObjects, naming)
+		if errors.Is(err, catalog.ErrConflict) {
+			return nil // another node was first, and the next Verify looks for its mark
+		}
+	}
+	if errors.Is(err, errOvertaken) {
+		return nil
+	}
+	return err
+}
+
+var errOvertaken = fmt.Errorf("another node has marked its bucket meanwhile: %w", catalog.ErrConflict)
+
+// stampAndMark returns the revision of a new mark, which no other has, in any bucket.
+func (c *Cluster) stampAndMark(ctx context.Context) (catalog.Revision, error) {
+	stamp, err := c.stamp(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return stamp, c.putMark(ctx, stamp)
+}
+
+// storeMark stores a new mark, and returns the write that names it in place of the one that was seen.
+func (c *Cluster) storeMark(ctx context.Context, seen evidence) (naming catalog.Txn, _ error) {
+	stamp, err := c.stampAndMark(ctx)
+	if err != nil {
+		return naming, err
 	}
 	// The PUTs may have waited for so long that they landed in a bucket which was put back meanwhile.
 	after, err := c.verify(ctx)
 	switch {
 	case err != nil:
-		return err
+		return naming, err
 	case after.overtaken, after.marked.Revision != seen.marked.Revision:
-		return nil // another node was first, and may have deleted this mark already
+		return naming, errOvertaken // and it may have deleted this mark already
 	case !slices.ContainsFunc(after.marks, func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == stamp }):
 		// They went to some other bucket, and to name their mark would get this one refused.
-		return errors.New("the store took a new mark, but does not list it")
+		return naming, errors.New("the store took a new mark, but does not list it")
 	}
-	naming := catalog.Txn{
+	return catalog.Txn{
 		If:   []catalog.Cond{catalog.Unchanged(markedKey, seen.marked.Revision)},
 		Then: []catalog.Op{catalog.Put(markedKey, markedFormat.Marshal(stamp))},
-	}
-	if c.takeovers.isUnvouched() {
-		err = c.takeOver(ctx, naming)
-	} else {
-		_, err = c.Commit(ctx, NoObjects, naming)
-	}
-	if errors.Is(err, catalog.ErrConflict) {
-		return nil // another node was first, and the next Verify looks for its mark
-	}
-	return err
+	}, nil
 }

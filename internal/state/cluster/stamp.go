@@ -33,9 +33,6 @@ func decodeConfirmed(item catalog.Item) (stamp catalog.Revision) {
 // Stamp must succeed after a revision was read, and before an object that names it is
 // stored. See VerifyReached.
 func (c *Cluster) Stamp(ctx context.Context) error {
-	if err := c.awaitVouched(ctx); err != nil {
-		return err
-	}
 	_, err := c.stamp(ctx)
 	return err
 }

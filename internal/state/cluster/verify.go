@@ -29,7 +29,7 @@ type evidence struct {
 	marks []mark // listed before the rest was read
 
 	revision          catalog.Revision
-	stamp, takeover   catalog.Revision
+	stamp, move       catalog.Revision
 	identity, seal    catalog.Item
 	confirmed, marked catalog.Item
 
@@ -78,11 +78,11 @@ func (c *Cluster) verifyOnce(ctx context.Context) (evidence, error) {
 		isNamed := func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == named }
 		switch {
 		case named == 0, slices.ContainsFunc(e.marks, isNamed):
-			c.takeovers.passed(e)
+			c.verifiedMove.Store(int64(e.move))
 			return e, nil
 		case lacking != 0 && slices.ContainsFunc(e.marks, func(m mark) bool { return m.epoch == c.identity.Epoch && m.revision == lacking }):
 			// Nodes mark faster than this one can list. The bucket was right a moment ago.
-			c.takeovers.passed(before)
+			c.verifiedMove.Store(int64(before.move))
 			e.marked, e.overtaken = catalog.Item{}, true
 			return e, nil
 		case named == lacking:
@@ -138,13 +138,13 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 
 func readEvidence(ctx context.Context, cat catalog.Reader) (evidence, error) {
 	view, err := cat.Read(ctx, catalog.Latest,
-		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey), catalog.Key(TakeoverKey))
+		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey), catalog.Key(MoveKey))
 	if err != nil {
 		return evidence{}, err
 	}
 	return evidence{
 		revision: view.Revision, identity: view.First(0), seal: view.First(1),
-		stamp: view.First(2).Revision, confirmed: view.First(3), marked: view.First(4), takeover: view.First(5).Revision,
+		stamp: view.First(2).Revision, confirmed: view.First(3), marked: view.First(4), move: view.First(5).Revision,
 	}, nil
 }
 

@@ -92,11 +92,11 @@ func TestAFreshCopyOfTheBucketIsRefusedBesideARunningNode(t *testing.T) {
 	})
 }
 
-// Either may be the bucket from now on, as after a move, but never both.
+// No address is known yet, as after an upgrade or a restore. Either may be the bucket from now on, but never both.
 func TestOfNodesThatStartTogetherOnTwoCopiesOnlyOneCopysGoOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cat, store := catalog.NewMemory(), objstore.NewMemory()
-		must(0, must(Join(t.Context(), cat, store)).Introduce(t.Context()))
+		must(0, must(Join(t.Context(), cat, store)).Mark(t.Context()))
 		buckets := []*objstore.Memory{store, copyBucket(t.Context(), store)}
 		errs := make([]error, 6)
 		var nodes sync.WaitGroup
@@ -337,8 +337,8 @@ func TestANodeThatCannotMarkKeepsNoOtherFromStarting(t *testing.T) {
 			go func() { _ = running.Run(life) }()
 
 			began := time.Now()
-			c, _, err := start(t, cat, store)
-			if err != nil || time.Since(began) > scene.within || c.takeovers.isUnvouched() {
+			_, _, err := start(t, cat, store)
+			if err != nil || time.Since(began) > scene.within {
 				t.Errorf("%s: %v after %v", name, err, time.Since(began))
 			}
 		})

@@ -52,6 +52,8 @@ var contract = map[string]func(*testing.T, backend){
 			{Unchanged("k", rev), nil}, {Unchanged("k", rev-1), ErrConflict}, {Unchanged("k", 0), ErrConflict},
 			{WrittenSince("k", rev), nil}, {WrittenSince("k", rev-1), nil}, {WrittenSince("k", rev+1), ErrConflict},
 			{WrittenSince("absent", 0), nil}, {WrittenSince("absent", 1), ErrConflict},
+			{UnwrittenAfter(Range{Start: "a", End: "m"}, rev), nil}, {UnwrittenAfter(Range{Start: "a", End: "m"}, rev-1), ErrConflict},
+			{UnwrittenAfter(Prefix("absent/"), 1), nil},
 			{Unchanged("absent", 0), nil}, {Unchanged("absent", rev), ErrConflict},
 			{Empty(Range{Start: "lane/6", End: "lane0"}), nil}, {Empty(Range{Start: "lane/", End: "lane/5"}), nil},
 			{Empty(Range{Start: "lane/4", End: "lane0"}), ErrConflict}, {Empty(Key("lane/5")), ErrConflict},

@@ -50,11 +50,13 @@ func (p keyPrefix) compares(conds []Cond) []*pb.Compare {
 			cmp.Target, cmp.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: int64(c.revision)}
 		case condWrittenSince:
 			cmp.Target, cmp.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: int64(c.revision) - 1}
+		case condUnwrittenAfter:
+			cmp.Target, cmp.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: int64(c.revision) + 1}
 		case condEqual, condBelow, condAbove:
 			cmp.Target, cmp.TargetUnion = pb.Compare_VALUE, &pb.Compare_Value{Value: c.value}
 		}
 		switch c.kind {
-		case condBelow:
+		case condBelow, condUnwrittenAfter:
 			cmp.Result = pb.Compare_LESS
 		case condAbove, condWrittenSince:
 			cmp.Result = pb.Compare_GREATER

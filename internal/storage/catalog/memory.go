@@ -117,6 +117,8 @@ func (m *Memory) hold(conds []Cond) bool {
 			ok = exists && items[0].Revision == c.revision || !exists && c.revision == 0
 		case condWrittenSince:
 			ok = c.revision == 0 || exists && items[0].Revision >= c.revision
+		case condUnwrittenAfter:
+			ok = !slices.ContainsFunc(items, func(item *Item) bool { return item.Revision > c.revision })
 		case condEmpty:
 			ok = !exists
 		case condEqual:

@@ -47,6 +47,7 @@ const (
 	condBelow
 	condAbove
 	condWrittenSince
+	condUnwrittenAfter
 )
 
 // A Cond is a condition on the catalog's state.
@@ -65,6 +66,11 @@ func Unchanged(key string, rev Revision) Cond {
 // WrittenSince holds if key was last written at rev or later. An absent key has revision zero.
 func WrittenSince(key string, rev Revision) Cond {
 	return Cond{kind: condWrittenSince, keys: Key(key), revision: rev}
+}
+
+// UnwrittenAfter holds if no key that r has now was written after rev. It reads all of r.
+func UnwrittenAfter(r Range, rev Revision) Cond {
+	return Cond{kind: condUnwrittenAfter, keys: r, revision: rev}
 }
 
 // Empty holds if r has no key.

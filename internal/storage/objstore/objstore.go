@@ -30,6 +30,10 @@ type Store interface {
 
 	// Delete removes any number of objects. One that is absent is no error.
 	Delete(ctx context.Context, names ...string) error
+
+	// Addresses returns the names by which this Store reaches its bucket. They
+	// are all that tells a bucket from a complete copy of it.
+	Addresses() []string
 }
 
 // A Range is a part of an object.

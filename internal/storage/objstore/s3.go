@@ -32,8 +32,10 @@ type S3Config struct {
 	// Endpoints are URLs that each serve the whole bucket, in path style.
 	// None means Amazon S3.
 	Endpoints []string
-	Bucket    string
-	Region    string
+	// Aliases are further names for Endpoints, which are never dialled. See Store.Addresses.
+	Aliases []string
+	Bucket  string
+	Region  string
 
 	// Without keys, credentials come from the AWS SDK's standard chain.
 	AccessKey, SecretKey string
@@ -50,6 +52,7 @@ type S3Config struct {
 // half a minute (more for a large object) without a success.
 type S3 struct {
 	bucket    string
+	addresses []string
 	endpoints []*endpoint
 	hedger    *hedger
 
@@ -65,7 +68,7 @@ func NewS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &S3{bucket: cfg.Bucket, endpoints: endpoints, hedger: newHedger(defaultPolicy, newMetrics(cfg.Registerer))}
+	s := &S3{bucket: cfg.Bucket, addresses: cfg.addresses(), endpoints: endpoints, hedger: newHedger(defaultPolicy, newMetrics(cfg.Registerer))}
 	s.reportState(cfg.Registerer)
 	return s, nil
 }
