@@ -80,19 +80,17 @@ func (l *groupLink) ordered(request func(group.Connection) error) error {
 	return err
 }
 
-// confirmSeeks comes before the requests that follow a run of seeks: OffsetFetch before the
-// client reads on, and LeaveGroup before it reports success. They wait for the bucket, once for all partitions.
+// confirmSeeks waits until the bucket has the offsets of a run of seeks. It comes
+// before LeaveGroup, since an admin client that has joined only to seek then reports success.
 func (l *groupLink) confirmSeeks(ctx context.Context, groups *group.Coordinator) error {
 	name := l.seeksIn
 	if name == "" {
 		return nil
 	}
-	defer l.holdRun()()
-	err := groups.ConfirmSeeks(ctx, name)
-	if !errors.Is(err, group.ErrNotDurable) {
-		l.seeksIn = "" // after any other failure the client goes to look for the coordinator
-	}
-	return err
+	l.seeksIn = ""
+	release := l.holdRun()
+	defer release()
+	return groups.ConfirmSeeks(ctx, name)
 }
 
 // rewinding reports whether the client may be in the middle of a run of seeks.

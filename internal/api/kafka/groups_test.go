@@ -147,29 +147,6 @@ func TestAdminClientsOfAnyKindMayTakeTurnsAtAnOffset(t *testing.T) {
 	}
 }
 
-// KafkaJS reads on only after it has asked for its offsets.
-func TestTheOffsetFetchAfterARunOfSeeksWaitsForTheBucket(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	c := f.dial()
-	_, id := memberOfG(c)
-	for partition := range int32(2) {
-		reply := ask[*kmsg.OffsetCommitResponse](c, commitOf("g", kafkaJSOffsetCommit, 1, id, partition))
-		expect(t, "a seek", reply.Topics[0].Partitions[0].ErrorCode, 0)
-	}
-	fetch := func() int16 {
-		return ask[*kmsg.OffsetFetchResponse](c, &kmsg.OffsetFetchRequest{Version: 4, Group: "g"}).ErrorCode
-	}
-
-	f.transcript.stalled.Store(true)
-	expect(t, "without the bucket", fetch(), kerr.CoordinatorNotAvailable.Code)
-	expect(t, "once more", fetch(), kerr.CoordinatorNotAvailable.Code)
-	f.transcript.stalled.Store(false)
-	expect(t, "with the bucket", fetch(), 0)
-	f.transcript.stalled.Store(true)
-	expect(t, "after the run", fetch(), 0)
-}
-
 // startingAt is a Reader all of whose partitions begin at one offset.
 type startingAt struct {
 	Reader

@@ -7,7 +7,6 @@ package kafka
 // answered once.
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -34,11 +33,10 @@ func (c *conn) answerOffsetFetch(r *request, out *encoder) error {
 }
 
 func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
-	seeksErr := who.groups.confirmSeeks(ctx, s.cfg.Groups)
 	resp := new(kmsg.OffsetFetchResponse)
 	if req.Version >= 8 {
 		resp.Groups = forGroups(s.groupHelpers, mergeGroups(req.Groups), func(g kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
-			return s.groupOffsets(ctx, who, g, seeksErr)
+			return s.groupOffsets(ctx, who, g)
 		})
 		return resp
 	}
@@ -50,7 +48,7 @@ func (s *Server) offsetFetch(ctx context.Context, who *caller, req *kmsg.OffsetF
 	for _, t := range req.Topics {
 		asked.Topics = append(asked.Topics, kmsg.OffsetFetchRequestGroupTopic{Topic: t.Topic, Partitions: t.Partitions})
 	}
-	found := s.groupOffsets(ctx, who, asked, seeksErr)
+	found := s.groupOffsets(ctx, who, asked)
 	resp.ErrorCode = found.ErrorCode
 	for _, t := range found.Topics {
 		out := kmsg.OffsetFetchResponseTopic{Topic: t.Topic}
@@ -78,8 +76,8 @@ func mergeGroups(asked []kmsg.OffsetFetchRequestGroup) (merged []kmsg.OffsetFetc
 	return merged
 }
 
-// groupOffsets answers for one group, with the failure if there is one. Null topics ask for all.
-func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetFetchRequestGroup, failure error) kmsg.OffsetFetchResponseGroup {
+// groupOffsets answers for one group. Null topics ask for all.
+func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
 	var partitions []group.Partition
 	for _, t := range req.Topics {
 		for _, p := range t.Partitions {
@@ -88,7 +86,7 @@ func (s *Server) groupOffsets(ctx context.Context, who *caller, req kmsg.OffsetF
 	}
 	partitions = distinct(partitions)
 	var offsets []group.Offset
-	err := cmp.Or(who.onGroup(access.Describe, req.Group), failure)
+	err := who.onGroup(access.Describe, req.Group)
 	switch {
 	case err != nil:
 	case req.Topics == nil:

@@ -144,7 +144,7 @@ func (d *durability) noteStored(revision catalog.Revision) {
 
 // A Receipt says what a commit that has taken effect must wait for. The zero one waits for nothing.
 type Receipt struct {
-	// Seek says that the commit was one of a run of seeks. Call ConfirmSeeks before its client acts on those.
+	// Seek says that the commit was one of a run of seeks. Call ConfirmSeeks before its member leaves.
 	Seek bool
 
 	group     string

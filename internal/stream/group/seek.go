@@ -9,7 +9,7 @@ package group
 // It cannot wait for the bucket in each partition, and a rewind that a restore lost would skip events.
 // So the run's second rewind marks the topic in the group's head, and waits for that. While the mark
 // stands, a restore starts all partitions of the topic at their log start, and further rewinds need no wait.
-// Before the client acts on its seeks, the mark is taken away, and it waits until the bucket has the offsets themselves.
+// The mark goes with the end of the run, and a member that leaves waits until the bucket has the offsets themselves.
 
 import (
 	"context"
@@ -88,12 +88,11 @@ func (g *group) endSeeks() {
 	g.SetSeeks(groupstore.Seeks{})
 }
 
-// ConfirmSeeks returns once the bucket has all seeks so far, and no mark. More may follow in the same run.
+// ConfirmSeeks ends the group's run of seeks, and returns once the bucket has them all.
 func (c *Coordinator) ConfirmSeeks(ctx context.Context, name string) error {
 	deadline := time.Now().Add(seekTimeout)
 	k := &call{run: func(g *group, _ time.Time) error {
-		g.SetSeeks(groupstore.Seeks{Running: g.Head.Seeks.Running})
-		g.seeks.confirmed = false
+		g.endSeeks()
 		g.addMilestone()
 		return nil
 	}}
