@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -17,7 +18,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/nodestats"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // drainByHand returns when every broker knows of the drain.
@@ -60,58 +60,7 @@ func TestADrainedBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
 		expect("librdkafka", "one topic", false)
 		expect("kgo", "no topic", false)
 		expect("kgo", "all topics", false)
-
-		// One that was idle at the drain learns of it only now, and may be writing there.
-		time.Sleep(4*time.Minute + 38*time.Second)
-		expect("kgo", "one topic", true)
-		time.Sleep(20 * time.Second)
 		expect("kgo", "one topic", false)
-	})
-}
-
-// It connects again before it has heard where to go, and what it sent then would be overtaken.
-func TestADrainedBrokerKeepsAReturningLibrdkafkaWaiting(t *testing.T) {
-	script(t, calm, func(t *testing.T, w *world) {
-		drained, other := w.brokers()[0].name, w.brokers()[1].name
-		expect := func(software, broker string, waits bool) {
-			t.Helper()
-			client := w.clientNamed(software, broker)
-			defer client.Close()
-			began := time.Now()
-			must(0, client.Ping(t.Context()))
-			if took := time.Since(began); (took > time.Second) != waits { // in simulated time
-				t.Errorf("%s waits %v for %s", software, took, broker)
-			}
-		}
-		w.drainByHand(t, drained)
-		expect("librdkafka", drained, true)
-		expect("librdkafka", other, false)
-		expect("apache-kafka-java", drained, false)
-		time.Sleep(10 * time.Second)
-		expect("librdkafka", drained, false)
-	})
-}
-
-// The list would send a producer away before it has learnt which of its batches the old broker never read.
-func TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp(t *testing.T) {
-	script(t, calm, func(t *testing.T, w *world) {
-		w.create(topic.Spec{Name: "t", Partitions: 1})
-		expect := func(software string, topics []kmsg.MetadataRequestTopic, waits bool) {
-			t.Helper()
-			client := w.clientNamed(software, w.brokers()[1].name)
-			defer client.Close()
-			began := time.Now()
-			request := kmsg.MetadataRequest{Topics: topics}
-			must(request.RequestWith(t.Context(), client.SeedBrokers()[0]))
-			if took := time.Since(began); (took > time.Second) != waits { // in simulated time
-				t.Errorf("%s waits %v for the topics %v", software, took, topics)
-			}
-		}
-		w.drainByHand(t, w.brokers()[0].name)
-		expect("librdkafka", []kmsg.MetadataRequestTopic{{Topic: new("t")}}, false)
-		expect("kgo", nil, false)
-		expect("librdkafka", nil, true)
-		expect("librdkafka", nil, false)
 	})
 }
 
@@ -192,7 +141,6 @@ func TestAPingDoesNotMakeAFranzGoThatWasIdleHangUpOnADrainedBroker(t *testing.T)
 	})
 }
 
-// A ping waits for a stopping broker for closingTime at most.
 func TestAPingDoesNotMakeFranzGoHangUpOnABrokerThatIsSlowToStop(t *testing.T) {
 	script(t, calm, func(t *testing.T, w *world) {
 		producer, leader, other := w.plainFranzGo(t)
@@ -201,9 +149,75 @@ func TestAPingDoesNotMakeFranzGoHangUpOnABrokerThatIsSlowToStop(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			leader.process().store.SetFaults(objstore.Faults{MinDelay: 3 * time.Second, MaxDelay: 4 * time.Second})
 			leader.process().stop()
-			time.Sleep(200 * time.Millisecond)
-			must(0, producer.Ping(t.Context()))
+			for range 40 {
+				time.Sleep(200 * time.Millisecond)
+				must(0, producer.Ping(t.Context()))
+			}
 		})
-		knownbug.MayShow(t, w.storedOnce(t, other, sent))
+		if err := w.storedOnce(t, other, sent); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// It has been idle since the drain, and goes back to that broker: at once, just before it is unlisted, or much later.
+func TestAPingDoesNotMakeFranzGoHangUpOnADrainedBrokerAtAnyMoment(t *testing.T) {
+	for _, idle := range []time.Duration{0, 9 * time.Second, 10 * time.Minute} {
+		script(t, calm, func(t *testing.T, w *world) {
+			producer, leader, other := w.plainFranzGo(t)
+			defer producer.Close()
+			sent := produceDuring(t, producer, func() { time.Sleep(time.Second) })
+			w.drainByHand(t, leader.name)
+			time.Sleep(idle)
+			sent += produceDuring(t, producer, func() {
+				for range 40 {
+					time.Sleep(200 * time.Millisecond)
+					must(0, producer.Ping(t.Context()))
+				}
+			})
+			if err := w.storedOnce(t, other, sent); err != nil {
+				t.Errorf("after %v: %v", idle, err)
+			}
+		})
+	}
+}
+
+// It calls every broker that it is shown.
+func TestAnAdminClientListsGroupsWhileABrokerIsSlowToStop(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		producer, leader, other := w.plainFranzGo(t)
+		defer producer.Close()
+		produceDuring(t, producer, func() {
+			time.Sleep(5 * time.Second)
+			leader.process().store.SetFaults(objstore.Faults{MinDelay: 3 * time.Second, MaxDelay: 4 * time.Second})
+			leader.process().stop()
+			for range 80 {
+				time.Sleep(100 * time.Millisecond)
+				client := w.clientNamed("kgo", other.name)
+				if _, err := kadm.NewClient(client).ListGroups(t.Context()); err != nil {
+					t.Error(err)
+				}
+				client.Close()
+			}
+		})
+	})
+}
+
+// It cannot follow Metadata, as behind a load balancer.
+func TestADrainedBrokerServesAProducerThatStays(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		drained := w.brokers()[0].name
+		w.drainByHand(t, drained)
+		dial := func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return w.dial(ctx, network, drained+":"+kafkaPort)
+		}
+		producer := must(kgo.NewClient(kgo.SeedBrokers(drained+":"+kafkaPort), kgo.Dialer(dial), kgo.DisableIdempotentWrite(), kgo.DefaultProduceTopic("t")))
+		defer producer.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := producer.ProduceSync(ctx, &kgo.Record{}).FirstErr(); err != nil {
+			t.Error(err)
+		}
 	})
 }

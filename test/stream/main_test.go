@@ -69,6 +69,11 @@ func (p *producer) batch(sequence int32, records ...record.Record) (batch kmsg.R
 }
 
 func (p *producer) sendBatch(broker int, batch kmsg.RecordBatch, partitions int32) ([]int64, error) {
+	return p.sendBatchWhile(kerr.IsRetriable, broker, batch, partitions)
+}
+
+// sendBatchWhile sends a batch again after each error that is retriable.
+func (p *producer) sendBatchWhile(retriable func(error) bool, broker int, batch kmsg.RecordBatch, partitions int32) ([]int64, error) {
 	wire := batch.AppendTo(nil)
 	binary.BigEndian.PutUint32(wire[17:], crc32.Checksum(wire[21:], crc32.MakeTable(crc32.Castagnoli)))
 
@@ -88,7 +93,7 @@ retry:
 			switch err := kerr.ErrorForCode(answer.ErrorCode); {
 			case err != nil && answer.BaseOffset != -1:
 				return nil, fmt.Errorf("offset %d came with %v", answer.BaseOffset, err)
-			case kerr.IsRetriable(err):
+			case retriable(err):
 				continue retry
 			case err != nil:
 				return nil, err

@@ -97,6 +97,7 @@ func TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T)
 		batch.PartitionLeaderEpoch = leaderEpoch
 		return batch
 	}
+	refusedForNow := func(err error) bool { return errors.Is(err, kerr.NotLeaderForPartition) }
 	const franzGo, kafkaJS, batches = -1, 0, 7
 	for sequence := range int32(batches) {
 		must(p.sendBatch(0, ping(sequence, 1, franzGo), 1))
@@ -108,7 +109,7 @@ func TestTwinsAndNewTimestampsGetTheSameAnswersThroughEitherBroker(t *testing.T)
 		if got, err := p.sendBatch(broker, ping(6, 2, kafkaJS), 1); err != nil || got[0] != 6 {
 			t.Errorf("a retry that was stamped anew got %v and %v through broker %d", got, err, broker)
 		}
-		if got, err := p.sendBatch(broker, ping(6, 2, franzGo), 1); !errors.Is(err, kerr.RequestTimedOut) {
+		if got, err := p.sendBatchWhile(refusedForNow, broker, ping(6, 2, franzGo), 1); !errors.Is(err, kerr.RequestTimedOut) {
 			t.Errorf("a later event with a used number got %v and %v through broker %d", got, err, broker)
 		}
 	}

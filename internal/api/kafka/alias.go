@@ -105,13 +105,18 @@ func (a aliases) of(t *topic.Topic) aliasing {
 	return granted(a.grant, t)
 }
 
-// brokers returns the real ones, and then their aliases. The list does not depend on
-// which topics were asked about, since librdkafka closes the connections that one lacks.
-func (a aliases) brokers(routes *route.Table, topics *topic.Set) []route.Broker {
+// addTo returns brokers, and then their aliases. The list does not depend on which
+// topics were asked about, since librdkafka closes the connections that one lacks.
+func (a aliases) addTo(brokers []route.Broker, routes *route.Table, router Router, topics *topic.Set) []route.Broker {
 	ids := map[int32]route.Broker{}
 	if a.asked > 1 {
-		for _, b := range routes.Brokers {
-			for i := int32(1); i < a.asked && routes.Writes(b.ID); i++ {
+		for at, b := range brokers {
+			// One that has lost its lanes may still owe replies under each of its ids.
+			leaving := at >= len(routes.Brokers)
+			if !routes.Writes(b.ID) && !leaving && !router.WroteLately(b.ID) {
+				continue
+			}
+			for i := int32(1); i < a.asked; i++ {
 				ids[aliasID(b.ID, i)] = b
 			}
 		}
@@ -128,7 +133,7 @@ func (a aliases) brokers(routes *route.Table, topics *topic.Set) []route.Broker 
 		}
 	}
 
-	all := slices.Clip(routes.Brokers)
+	all := slices.Clip(brokers)
 	for _, id := range slices.Sorted(maps.Keys(ids)) {
 		if alias := ids[id]; alias.ID != id {
 			alias.ID = id

@@ -5,7 +5,6 @@ package kafka
 //   - A newer version is answered in version 0, with UNSUPPORTED_VERSION and the
 //     list, so that the client can try again (KIP-511).
 //   - No features are reported.
-//   - A broker that has just been drained is slow to answer librdkafka (dismiss.go).
 
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -32,7 +31,6 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	r.who.groups.notKafkaJS = c.notKafkaJS.Load()
 	r.who.groups.java = name == "apache-kafka-java"
 	c.steering.knownClient = outlivesReplicas(name, version)
-	c.holdBackReturningClient()
 
 	for _, a := range c.server.apis {
 		if a != nil {

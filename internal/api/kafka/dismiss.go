@@ -1,5 +1,12 @@
 package kafka
 
+// Sending clients away from a broker that stops, is drained or is slow.
+//
+// One that stops or is drained is leaving. It gives up its lanes, answers all that it has read on the
+// connections that it has, and closes those. Meanwhile it goes on listening, and stays in Metadata
+// under all its ids (route.Router.Linger), so no client has cause to hang up on a reply that it is
+// owed. Its new connections are owed none, since it refuses their batches. See journal/leaving-brokers.md.
+
 import (
 	"context"
 	"maps"
@@ -8,9 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/format/record"
 )
 
 const (
@@ -19,27 +24,25 @@ const (
 	cutAfter = 400 * time.Millisecond
 	// cloggedBytes is so much unsent that a client should not have to wait for it.
 	cloggedBytes = 64 << 10
-	// closingTime is longer than a stopping or drained broker usually takes to close a connection.
-	closingTime = 1500 * time.Millisecond
-	// returnDelay is several times what a reply to Metadata takes when it waits behind acknowledgements.
-	returnDelay = 2 * time.Second
 )
 
 // openConns are a Server's connections.
 type openConns struct {
 	mu    sync.Mutex
-	conns map[*conn]bool
+	conns map[*conn]chan struct{} // each is closed when its connection has ended
 }
 
 // serve is conn.serve for a connection that can be drained by itself.
 func (o *openConns) serve(draining context.Context, c *conn) {
 	draining, c.drain = context.WithCancel(draining)
 	defer c.drain()
+	ended := make(chan struct{})
+	defer close(ended)
 	o.mu.Lock()
 	if o.conns == nil {
-		o.conns = map[*conn]bool{}
+		o.conns = map[*conn]chan struct{}{}
 	}
-	o.conns[c] = true
+	o.conns[c] = ended
 	o.mu.Unlock()
 
 	c.serve(draining)
@@ -55,14 +58,66 @@ func (o *openConns) all() []*conn {
 	return slices.Collect(maps.Keys(o.conns))
 }
 
-// Dismiss drains the connections that are open now, as a stopping broker does, so that
+// await returns when some connections have ended, or ctx has.
+func (o *openConns) await(ctx context.Context, conns []*conn) {
+	for _, c := range conns {
+		o.mu.Lock()
+		ended, open := o.conns[c]
+		o.mu.Unlock()
+		if !open {
+			continue
+		}
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// BeginStop has the connections that are opened from now on refuse their batches. Call
+// it before the broker leaves the routing, and Dismiss afterwards.
+func (s *Server) BeginStop() { s.stopping.Store(new(time.Now())) }
+
+// refuseWhileLeaving refuses the batches of a connection that was opened after this broker began to leave.
+func (c *conn) refuseWhileLeaving(p *produceCall) {
+	stopping := c.server.stopping.Load()
+	afterStop := stopping != nil && c.opened.After(*stopping)
+	drained := c.server.cfg.Router.DrainedSince()
+	afterDrain := !drained.IsZero() && c.opened.After(drained)
+	if !afterStop && !afterDrain {
+		return
+	}
+
+	// A drain can last for ever. A client that stays for longer than any needs
+	// to ask for metadata cannot leave, behind a load balancer for instance.
+	m := &c.produceMoves
+	if m.turnedAway.IsZero() {
+		m.turnedAway = time.Now()
+	}
+	insists := time.Since(m.turnedAway) >= franzGoPatience || c.order.anyBroker.Load()
+	if insists && !afterStop {
+		return
+	}
+	for i := range p.Batches {
+		// With a sequence number a batch can safely be repeated, so it is refused only to let the process end.
+		b := &p.Batches[i]
+		if b.Err == nil && (afterStop || b.Producer == record.NoProducer) {
+			b.Err = errMoved
+		}
+	}
+}
+
+// Dismiss drains the connections that are open now, so that
 // their clients ask where to go. Call it once this broker is out of the routing. A client
 // that comes back is served. A KafkaJS may first finish its rewind.
 //
 // A slow broker may need many seconds for what it has read, and for replies that are on
 // their way. With hurry, its clients are not kept waiting for that: their connections are
 // cut short. But not those of producers without idempotence, whose retries would be copies.
-func (s *Server) Dismiss(hurry bool) {
+//
+// The function that it returns waits until those connections have ended.
+func (s *Server) Dismiss(hurry bool) (await func(context.Context)) {
 	dismissed := s.open.all()
 	for _, c := range dismissed {
 		if !hurry && c.rewinding() {
@@ -74,61 +129,15 @@ func (s *Server) Dismiss(hurry bool) {
 		}
 		c.drain()
 	}
-	if !hurry {
-		return
-	}
-	time.Sleep(cutAfter)
-	for _, c := range dismissed {
-		if !c.order.unsequenced.Load() {
-			c.cutShort()
+	if hurry {
+		time.Sleep(cutAfter)
+		for _, c := range dismissed {
+			if !c.order.unsequenced.Load() {
+				c.cutShort()
+			}
 		}
 	}
-}
-
-// holdBackReturningClient delays the start of a librdkafka's connection, if this broker has just been drained.
-//
-// A dismissed producer asks where to go, but also connects again at once. Without idempotence, what it
-// sent here until it had the answer would be overtaken by what it then sends to the new broker.
-func (c *conn) holdBackReturningClient() {
-	if client := c.clientSoftware(); client != librdkafka && client != oldLibrdkafka {
-		return
-	}
-	router := c.server.cfg.Router
-	if slices.Contains(router.Current().WithDrained(nil, drainedListed), router.Self()) {
-		select {
-		case <-time.After(returnDelay):
-		case <-c.reading.Done():
-		}
-	}
-}
-
-// holdBackListing delays librdkafka's request for all topics while a broker is closing its connections.
-//
-// The reply would send a producer to the new broker while it has batches that the old one will never read. It sends
-// those again only after the close, behind later ones. A producer asks so early only if its application lists the topics.
-func (c *conn) holdBackListing(req *kmsg.MetadataRequest) {
-	if c.clientSoftware() != librdkafka || req.Topics != nil {
-		return
-	}
-	router := c.server.cfg.Router
-	if closing := router.WithLeaving(router.Current().WithDrained(nil, closingTime)); len(closing) > 0 {
-		_ = backoff.Sleep(c.working, closingTime) // or this connection is ending too
-	}
-}
-
-// holdBackPing delays franz-go's request for the brokers alone while one is stopping.
-//
-// The reply cannot list that one (see withDeparting), so the client will hang up on it. Until it has
-// answered what it has read, a producer without idempotence would then send all that again.
-func (c *conn) holdBackPing(req *kmsg.MetadataRequest) {
-	if c.clientSoftware() != franzGo || !c.notKafkaJS.Load() || !asksForNoTopic(req) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(c.working, closingTime)
-	defer cancel()
-	for len(c.server.cfg.Router.WithLeaving(nil)) > 0 && ctx.Err() == nil {
-		_ = backoff.Sleep(ctx, closingTime/50)
-	}
+	return func(ctx context.Context) { s.open.await(ctx, dismissed) }
 }
 
 // cutShort tells the client that no more replies will come.

@@ -8,8 +8,8 @@ package kafka
 //   - A client id can ask for a zone, or for more connections (caller.go).
 //     A librdkafka producer that needs more is given them unasked (alias.go).
 //   - KafkaJS is shown one leader for all partitions (kafkajs.go).
-//   - A broker that is stopping or was just drained leads nothing, but stays listed for some clients (software.go).
-//     While it closes its connections, librdkafka waits for a list of all topics, and franz-go for a ping (dismiss.go).
+//   - A broker that is stopping or drained leads nothing. Until it has answered all that it has read,
+//     it stays listed for the clients that would hang up on it (dismiss.go).
 //   - One that has just gone is listed at a closed port for librdkafka's producers (produce_order.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
@@ -20,7 +20,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -30,15 +29,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
-const (
-	maxCreatedPerRequest = 16
-
-	// drainedListed is long enough for a client that was writing to a drained broker to have moved, and to have its replies.
-	drainedListed = 10 * time.Second
-	// drainedListedForFranzGo allows for one that was idle. It connects again without asking
-	// where to go, and is served until it next asks, which by default it does every five minutes.
-	drainedListedForFranzGo = 5*time.Minute + drainedListed
-)
+const maxCreatedPerRequest = 16
 
 // A described is one topic of a reply.
 type described struct {
@@ -54,8 +45,6 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		return err
 	}
 	s, version, req := c.server, r.version, decoded.(*kmsg.MetadataRequest)
-	c.holdBackListing(req)
-	c.holdBackPing(req)
 	topics := c.describe(r.who, req)
 	isKafkaJS := c.mayBeKafkaJS(r, kafkaJSMetadata)
 	if isKafkaJS {
@@ -74,10 +63,11 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	if version >= 3 {
 		out.int32(r.throttleMillis)
 	}
-	brokers := aliases.brokers(routes, s.cfg.Topics.Current())
+	brokers := routes.Brokers
 	if c.hangsUpOnUnlisted() {
-		brokers = c.withDeparting(brokers, routes, req)
+		brokers = s.cfg.Router.WithLeaving(brokers)
 	}
+	brokers = aliases.addTo(brokers, routes, s.cfg.Router, s.cfg.Topics.Current())
 	if c.needsStandIns(req) {
 		brokers = aliases.withStandIns(brokers, routes)
 	}
@@ -116,20 +106,6 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	out.noTags()
 	return nil
-}
-
-// withDeparting returns brokers, and after them those that lead nothing any more, but may still owe the
-// client a reply. One reply without them makes it hang up, even if its application asked for that one.
-func (c *conn) withDeparting(brokers []route.Broker, routes *route.Table, req *kmsg.MetadataRequest) []route.Broker {
-	// An admin client asks for the brokers alone, and then calls each. One that is stopping would refuse.
-	if asksForNoTopic(req) {
-		return routes.WithDrained(brokers, drainedListed)
-	}
-	brokers = c.server.cfg.Router.WithLeaving(brokers)
-	if c.clientSoftware() == franzGo && len(req.Topics) > 0 {
-		return routes.WithDrained(brokers, drainedListedForFranzGo)
-	}
-	return routes.WithDrained(brokers, drainedListed)
 }
 
 // confirmLeaders is for a client that would keep a dead leader for seconds. A dead broker's

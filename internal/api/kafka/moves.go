@@ -8,7 +8,6 @@ package kafka
 // partition. A client that stays is served as before. See journal/moving-clients.md.
 
 import (
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -34,6 +33,8 @@ type moves struct {
 	// closed is the partition that it was told of, if the batch had no sequence number.
 	closed   *topic.Topic
 	closedAt int32
+	// turnedAway is when it first sent to this broker while that was leaving. See refuseWhileLeaving.
+	turnedAway time.Time
 }
 
 // due reports whether a partition's lane has left since the client was last told, and at least patience ago.
@@ -51,7 +52,7 @@ func (c *conn) redirectProduce(r *request) {
 		return // it would not hear, or might take it badly
 	}
 	m.keepClosed(p.Batches)
-	c.turnAwayLateFranzGo(p)
+	c.refuseWhileLeaving(p)
 	c.warnProducer(p)
 	from := c.server.cfg.Router.From(r.who.zone)
 	departures := from.Departures()
@@ -72,33 +73,13 @@ func (c *conn) redirectProduce(r *request) {
 			continue
 		}
 		b.Err = errMoved
-		*m = moves{told: time.Now()}
+		m.told = time.Now()
+		m.closed = nil
 		if !sequenced {
 			m.closed, m.closedAt = b.Topic, b.Partition
 			m.keepClosed(p.Batches[i:])
 		}
 		return
-	}
-}
-
-// turnAwayLateFranzGo refuses the batches without a sequence number of a franz-go that was idle when this broker
-// was drained. A ping or a listing no longer shows this broker, so it would hang up and send them all again.
-// One that stays for longer than it needs to ask for metadata is served.
-func (c *conn) turnAwayLateFranzGo(p *produceCall) {
-	router := c.server.cfg.Router
-	if !router.Avoided() || c.clientSoftware() != franzGo || !c.notKafkaJS.Load() || time.Since(c.opened) >= franzGoPatience {
-		return
-	}
-	drainedWithin := func(d time.Duration) bool {
-		return slices.Contains(router.Current().WithDrained(nil, d), router.Self())
-	}
-	if drainedWithin(drainedListed) || !drainedWithin(drainedListedForFranzGo) {
-		return
-	}
-	for i := range p.Batches {
-		if b := &p.Batches[i]; b.Err == nil && b.Producer == record.NoProducer {
-			b.Err = errMoved
-		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -175,6 +176,7 @@ func besideAStoppingBroker(t *testing.T) *fixture {
 	running.Go(func() { stopping.Run(ctx) })
 	f.await("it has joined", stopping.Announced)
 
+	t.Cleanup(stopping.Linger(ctx))
 	stopping.Leave()
 	f.await("it has left the routing, and is announced as leaving", func() bool {
 		router := f.cfg.Router
@@ -191,14 +193,80 @@ func TestAStoppingBrokerStaysListedForClientsThatWouldHangUpOnIt(t *testing.T) {
 		expect(t, "the leader", reply.Topics[0].Partitions[0].Leader, f.cfg.Router.Self().ID)
 		reply = ask[*kmsg.MetadataResponse](f.dialWith(software, "4.4.0"), &kmsg.MetadataRequest{Version: 12})
 		expect(t, "the brokers that it is shown with all topics", len(reply.Brokers), want)
+		reply = ask[*kmsg.MetadataResponse](f.dialWith(software, "4.4.0"), &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}})
+		expect(t, "the brokers that it is shown with no topic", len(reply.Brokers), want)
 	}
+
+	c := f.dialWith("librdkafka", "2.16.0")
+	c.id = "billing,connections=3"
+	expect(t, "the ids of both brokers", len(ask[*kmsg.MetadataResponse](c, metadataFor(12, "t")).Brokers), 6)
 }
 
-// The list would send a producer away before it has learnt which of its batches the stopping broker never read.
-func TestLibrdkafkaWaitsForItsListOfTopicsWhileABrokerStops(t *testing.T) {
+func TestAStoppingBrokerAnswersItsOldConnectionsAndRefusesTheBatchesOfNewOnes(t *testing.T) {
 	t.Parallel()
-	c := besideAStoppingBroker(t).dialWith("librdkafka", "2.16.1")
-	began := time.Now()
-	ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 12})
-	expect(t, "it has waited", time.Since(began) >= closingTime, true)
+	f := newFixture(t)
+	f.log.locked(func() { f.log.paused = true })
+	old := f.dial()
+	must(old.Write(framed(f.produce(batchOf("x")), 1)))
+	f.await("its batch alone is held", func() (held bool) {
+		f.log.locked(func() {
+			held = len(f.log.held) == 1
+			f.log.paused = !held
+		})
+		return held
+	})
+
+	f.BeginStop()
+	awaitAnswers := f.Dismiss(false)
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		awaitAnswers(t.Context())
+	}()
+	time.Sleep(2 * longestTick) // a connection is dated by the kernel
+	late := f.dialWith("apache-kafka-java", "4.4.0")
+	for _, request := range []*kmsg.ProduceRequest{f.produce(batchOf("y")), f.sequenced(0, -1)} {
+		expect(t, "a new connection's write", produced(ask[*kmsg.ProduceResponse](late, request))[0].ErrorCode, kerr.NotLeaderForPartition.Code)
+	}
+	select {
+	case <-answered:
+		t.Error("it would be unlisted while it owes a reply")
+	default:
+	}
+
+	f.log.resume()
+	heard, _ := io.ReadAll(old)
+	expect(t, "the old connection was answered", len(heard) > 0, true)
+	<-answered
+}
+
+// longestTick is the coarsest clock that a kernel has.
+const longestTick = 10 * time.Millisecond
+
+func TestABrokerThatHasJustBecomeASpareKeepsItsIDs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	router := f.cfg.Router.(*route.Router)
+	f.announce(router.Self())
+	other := route.New(route.Config{Catalog: f.catalog, Cluster: f.member, Topics: f.others, Self: route.Broker{ID: 8}, Logger: slog.New(slog.DiscardHandler)})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { other.Run(t.Context()) })
+	f.await("it has joined", func() bool { return router.Sync(t.Context()) == nil && len(router.Current().Brokers) == 2 })
+
+	// The topic has one lane. The broker that has it is drained for a moment, so each has had it.
+	id, _ := f.topic.Place(0)
+	writer := router.Current().Lane(id).ID
+	router.SetShares(func(broker int32) int {
+		if broker == writer {
+			return 0
+		}
+		return health.FullShare
+	}, func(int32) bool { return true })
+	router.SetShares(nil, nil)
+	expect(t, "the writers", router.Current().Writers(), 1)
+
+	c := f.dialWith("librdkafka", "2.16.0")
+	c.id = "billing,connections=3"
+	expect(t, "the ids of both brokers", len(ask[*kmsg.MetadataResponse](c, metadataFor(12, "t")).Brokers), 6)
 }

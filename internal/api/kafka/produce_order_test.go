@@ -142,7 +142,7 @@ func TestEachIDOfALostBrokerHasAStandIn(t *testing.T) {
 	}
 }
 
-// The broker stays listed under its own id, so that its replies are waited for. See journal/bug-librdkafka-repeats-at-a-pause.md.
+// librdkafka would hang up on one that is left out, send its batches again, and report no error.
 func TestEachIDOfADrainedBrokerStaysListed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -165,12 +165,7 @@ func TestEachIDOfADrainedBrokerStaysListed(t *testing.T) {
 	f.announce(f.cfg.Router.Self())
 	expect(t, "a write with no sequence number", produced(ask[*kmsg.ProduceResponse](c, f.produce(batchOf("x"))))[0].ErrorCode, 0)
 	expect(t, "its own id is listed after the drain", listed(8), true)
-
-	var verdict error
-	if !listed(aliasID(8, 1)) {
-		verdict = errors.New("librdkafka will hang up on the drained broker's extra id, send its batches again, and report no error")
-	}
-	knownbug.Shows(t, verdict)
+	expect(t, "its extra id is listed after the drain", listed(aliasID(8, 1)), true)
 }
 
 func TestOnlyLibrdkafkasProducersAreShownStandIns(t *testing.T) {

@@ -95,6 +95,8 @@ type Router interface {
 	Confirm(context.Context, []route.Broker)
 	From(zone string) route.Viewpoint
 	WithLeaving([]route.Broker) []route.Broker
+	DrainedSince() time.Time
+	WroteLately(broker int32) bool
 }
 
 // Reader is the part of read.Reader that a Server uses.
@@ -139,6 +141,7 @@ type Server struct {
 	places    chan struct{} // one for each open connection
 	open      openConns
 	warned    atomic.Pointer[time.Time] // see WarnClients
+	stopping  atomic.Pointer[time.Time] // see BeginStop
 	strangers strangers
 	dropLog   rate.Sometimes
 

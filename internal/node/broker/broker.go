@@ -86,13 +86,26 @@ func (b *Broker) Run(ctx context.Context) error {
 	select {
 	case <-running.Done():
 	case <-ctx.Done():
-		p.kafka.AwaitRewinds(running)
-		p.router.Leave()
-		time.Sleep(leaveTime)
+		p.leave(running)
 	}
 	drain()
 	servers.Wait()
 	return context.Cause(running)
+}
+
+// leave sends the clients of a stopping broker elsewhere. The broker listens
+// for as long as it is listed, and is listed for as long as it owes a reply.
+func (p *parts) leave(ctx context.Context) {
+	p.kafka.AwaitRewinds(ctx)
+	unlist := p.router.Linger(ctx)
+	p.kafka.BeginStop()
+	p.router.Leave()
+	time.Sleep(leaveTime)
+
+	awaitAnswers := p.kafka.Dismiss(false)
+	awaitAnswers(ctx)
+	unlist()
+	time.Sleep(leaveTime)
 }
 
 func stopOnError(stop context.CancelCauseFunc, err error) {

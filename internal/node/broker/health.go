@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"strconv"
+	"sync"
 
 	"github.com/tarnhq/tarn/internal/api/kafka"
 	"github.com/tarnhq/tarn/internal/base/backoff"
@@ -96,7 +97,21 @@ func (p *parts) isSlow(b route.Broker) bool {
 
 // dismissClients sends the broker's clients away each time that the routing begins to avoid it.
 func (p *parts) dismissClients(ctx context.Context) {
-	whenAvoided(ctx, p.router, func() { p.kafka.Dismiss(p.isSlow(p.cfg.Self)) })
+	var lingering sync.WaitGroup
+	defer lingering.Wait()
+	whenAvoided(ctx, p.router, func() {
+		if p.isSlow(p.cfg.Self) {
+			p.kafka.Dismiss(true)
+			return
+		}
+		// It was drained, and stays listed for as long as it owes a reply.
+		unlist := p.router.Linger(ctx)
+		awaitAnswers := p.kafka.Dismiss(false)
+		lingering.Go(func() {
+			awaitAnswers(ctx)
+			unlist()
+		})
+	})
 }
 
 // A routing is the part of a route.Router that tells whether it leaves this broker out.

@@ -139,6 +139,9 @@ func (r *Router) remember(old, next *Table) {
 	if old == nil || len(old.from.members) == 0 {
 		return
 	}
+	if old.from != next.from {
+		r.rememberWriters(old)
+	}
 	now, self := time.Now(), r.cfg.Self
 	maps.DeleteFunc(r.past, func(id lane.ID, _ lanePast) bool { return next.topics.Dead(id) })
 	next.departures = map[string]Departures{}

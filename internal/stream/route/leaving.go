@@ -1,17 +1,18 @@
 package route
 
-// A broker that stops withdraws first, and then answers what it has read. Some clients
-// close their connection to a broker as soon as Metadata leaves it out. Without idempotence
-// they would store twice, or report as failed, what it was about to acknowledge. So until it
-// has ended it is announced as leaving: it has no lanes, and may still be listed.
+// A broker that stops or is drained gives up its lanes first, and then answers what it has read.
+// Some clients close their connection to a broker as soon as Metadata leaves it out. Without
+// idempotence they would store twice, or report as failed, what it was about to acknowledge.
+// So until it has answered it is announced as leaving: it has no lanes, and is still listed.
 //
-// A broker that an operator drains may stay listed for the same reason. One that is avoided for
-// being slow may not: its clients are better off if they hang up.
+// A broker that is avoided for being slow is not: its clients are better off if they hang up.
+// See journal/leaving-brokers.md.
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,21 +20,37 @@ import (
 
 const (
 	leavingPrefix = prefix + "leaving/"
-	// leavingPatience bounds how long a withdrawal waits to be announced.
+	// leavingPatience bounds how long Linger waits for its announcement.
 	leavingPatience = 200 * time.Millisecond
+	// drainNotice is how long a drained broker counts as leaving without saying so. Others
+	// hear of a drain as soon as it does itself, and so before its announcement.
+	drainNotice = 10 * time.Second
+	// longestAnswer is more than a broker takes to answer a batch, if only with a timeout.
+	longestAnswer = 30 * time.Second
 )
 
-// announceLeaving does so until ctx ends. It returns once the catalog has it, so that
-// there is no moment at which the broker is neither a member nor leaving.
-func (r *Router) announceLeaving(ctx context.Context, running *sync.WaitGroup) {
+// Linger announces this broker as leaving, until release is called or ctx ends. It returns once the
+// catalog has that, so if Leave follows, there is no moment at which the broker is not listed.
+func (r *Router) Linger(ctx context.Context) (release func()) {
 	// One that has left already, for want of the store, has sent its clients away on purpose.
 	if !r.Announced() {
-		return
+		return func() {}
 	}
-	key := fmt.Sprintf("%s%010d", leavingPrefix, r.cfg.Self.ID)
+	// A stop can overlap a drain, and each must end only its own announcement.
+	key := fmt.Sprintf("%s%010d-%d", leavingPrefix, r.cfg.Self.ID, r.lingerings.Add(1))
 	value := brokerFormat.Marshal(announcement{Broker: r.cfg.Self})
-	running.Go(func() { r.cfg.Cluster.Announce(ctx, key, value, brokerTTL) })
+	ctx, cancel := context.WithCancel(ctx)
+	var announcing sync.WaitGroup
+	announcing.Go(func() { r.cfg.Cluster.Announce(ctx, key, value, brokerTTL) })
 
+	r.awaitLeaving()
+	return func() {
+		cancel()
+		announcing.Wait()
+	}
+}
+
+func (r *Router) awaitLeaving() {
 	patience := time.After(leavingPatience)
 	for latest := r.news.Load(); !slices.Contains(latest.leaving, r.cfg.Self); latest = r.news.Load() {
 		select {
@@ -44,14 +61,39 @@ func (r *Router) announceLeaving(ctx context.Context, running *sync.WaitGroup) {
 	}
 }
 
-// WithLeaving returns brokers, and after them any others that are stopping.
+// WithLeaving returns brokers, and after them, by id, any others that lead nothing but may still owe a reply.
 func (r *Router) WithLeaving(brokers []Broker) []Broker {
+	given := len(brokers)
 	brokers = slices.Clip(brokers)
 	for _, leaving := range r.news.Load().leaving {
 		brokers = including(brokers, leaving)
 	}
+	brokers = r.Current().WithDrained(brokers, drainNotice)
+	slices.SortFunc(brokers[given:], func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
 	return brokers
 }
+
+// WithDrained returns brokers, and after them any others that were drained less than within ago.
+func (t *Table) WithDrained(brokers []Broker, within time.Duration) []Broker {
+	brokers = slices.Clip(brokers)
+	for drained, since := range t.from.drained {
+		if time.Since(since) < within {
+			brokers = including(brokers, drained)
+		}
+	}
+	return brokers
+}
+
+func including(brokers []Broker, extra Broker) []Broker {
+	if slices.ContainsFunc(brokers, func(b Broker) bool { return b.ID == extra.ID }) {
+		return brokers
+	}
+	return append(brokers, extra)
+}
+
+// DrainedSince returns when an operator's drain took this broker out of the routing. It
+// is the zero time if the broker is in it, or is left out for being slow.
+func (r *Router) DrainedSince() time.Time { return r.view.Load().drained[r.cfg.Self] }
 
 // noteDrains takes in which of the brokers that v avoids are drained.
 func (v *view) noteDrains(before *view, latest *news, drained func(broker int32) bool) {
@@ -63,22 +105,18 @@ func (v *view) noteDrains(before *view, latest *news, drained func(broker int32)
 	}
 }
 
-// WithDrained returns brokers, and after them any others that were drained less than within ago.
-func (t *Table) WithDrained(brokers []Broker, within time.Duration) []Broker {
-	given := len(brokers)
-	brokers = slices.Clip(brokers)
-	for drained, since := range t.from.drained {
-		if time.Since(since) < within {
-			brokers = including(brokers, drained)
-		}
-	}
-	slices.SortFunc(brokers[given:], func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })
-	return brokers
+// WroteLately reports whether a broker has had lanes so lately that it may still owe a producer a reply.
+func (r *Router) WroteLately(broker int32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last, known := r.lastWriter[broker]
+	return known && time.Since(last) < longestAnswer
 }
 
-func including(brokers []Broker, extra Broker) []Broker {
-	if slices.ContainsFunc(brokers, func(b Broker) bool { return b.ID == extra.ID }) {
-		return brokers
+// rememberWriters is for a table that is being replaced. The caller holds r.mu.
+func (r *Router) rememberWriters(old *Table) {
+	maps.DeleteFunc(r.lastWriter, func(_ int32, last time.Time) bool { return time.Since(last) >= longestAnswer })
+	for broker := range old.writing() {
+		r.lastWriter[broker] = time.Now()
 	}
-	return append(brokers, extra)
 }

@@ -11,6 +11,7 @@ func TestAStoppingBrokerHasNoLanesButCanStillBeListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peers, _ := startPeers(t, 3, 0, nil)
 		stopping, other := peers[0], peers[1]
+		release := stopping.Linger(t.Context())
 		stopping.Leave()
 		for range 1000 {
 			time.Sleep(time.Millisecond)
@@ -21,6 +22,12 @@ func TestAStoppingBrokerHasNoLanesButCanStillBeListed(t *testing.T) {
 		if slices.Contains(other.Current().Brokers, stopping.Self()) {
 			t.Error("it is still in the routing")
 		}
+
+		release()
+		synctest.Wait()
+		if listed := other.WithLeaving(other.Current().Brokers); len(listed) != 2 {
+			t.Errorf("once it has answered, the list is %v", listed)
+		}
 	})
 }
 
@@ -29,30 +36,39 @@ func TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone(t *testing.T) {
 		cfg := bigTopics(t)
 		r, stop := startRouter(t, cfg, 0)
 		defer stop()
-		_, stopOther := startRouter(t, cfg, 1)
+		other, stopOther := startRouter(t, cfg, 1)
 		defer stopOther()
 		avoidOther := func(drained bool) {
 			r.SetShares(func(id int32) int { return 100 * int(1-id) }, func(int32) bool { return drained })
 		}
-		expect := func(when string, within time.Duration, want int) {
+		expect := func(when string, want int) {
 			t.Helper()
 			table := r.Current()
-			if listed := table.WithDrained(table.Brokers, within); len(listed) != want || len(table.Brokers) != 1 {
+			if listed := r.WithLeaving(table.Brokers); len(listed) != want || len(table.Brokers) != 1 {
 				t.Errorf("%s, %v are listed, and %v have work", when, listed, table.Brokers)
 			}
 		}
 		avoidOther(true)
-		expect("just after the drain", time.Second, 2)
+		expect("just after the drain", 2)
 		time.Sleep(time.Minute)
 		avoidOther(true)
-		expect("a minute later", time.Second, 1)
-		expect("for a client that needs an hour", time.Hour, 2)
+		expect("a minute later", 1)
+
+		// A stop begins while it still owes replies from the drain.
+		drainEnds, stopEnds := other.Linger(t.Context()), other.Linger(t.Context())
+		time.Sleep(time.Minute)
+		drainEnds()
+		synctest.Wait()
+		expect("while it owes replies", 2)
+		stopEnds()
+		synctest.Wait()
+		expect("when it has answered", 1)
 
 		avoidOther(false)
-		expect("when it is slow", time.Hour, 1)
+		expect("when it is slow", 1)
 		avoidOther(true)
 		stopOther()
 		time.Sleep(2 * brokerTTL)
-		expect("when it has gone", time.Hour, 1)
+		expect("when it has gone", 1)
 	})
 }

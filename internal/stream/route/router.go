@@ -88,10 +88,11 @@ type Router struct {
 
 	overloaded atomic.Bool // in the last samplePeriod
 
-	leave   func()
-	leaving chan struct{}
-	view    atomic.Pointer[view]
-	news    atomic.Pointer[news]
+	leave      func()
+	leaving    chan struct{}
+	lingerings atomic.Int32 // calls of Linger
+	view       atomic.Pointer[view]
+	news       atomic.Pointer[news]
 
 	knocks      knocks
 	wakefulness atomic.Pointer[wakefulness] // nil unless Run runs
@@ -101,9 +102,11 @@ type Router struct {
 	shareOf   func(broker int32) int  // nil if all have a full share
 	drained   func(broker int32) bool // see SetShares
 
-	mu    sync.Mutex // held to replace table, and for past
+	mu    sync.Mutex // held to replace table, and for the next two
 	table atomic.Pointer[Table]
 	past  map[lane.ID]lanePast
+	// lastWriter says until when each broker had lanes in an earlier table, if that was lately.
+	lastWriter map[int32]time.Time
 }
 
 // A view is what the catalog said about routing at one moment.
@@ -146,7 +149,7 @@ type news struct {
 
 // New returns a Router.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, leaving: make(chan struct{}), past: presumedPast(cfg.Topics.Current())}
+	r := &Router{cfg: cfg, leaving: make(chan struct{}), past: presumedPast(cfg.Topics.Current()), lastWriter: map[int32]time.Time{}}
 	r.leave = sync.OnceFunc(func() { close(r.leaving) })
 	r.view.Store(&view{since: time.Now()})
 	r.news.Store(&news{old: make(chan struct{})})
@@ -189,7 +192,6 @@ func (r *Router) Run(ctx context.Context) {
 	}
 	select {
 	case <-r.leaving:
-		r.announceLeaving(ctx, &wg)
 	case <-ctx.Done():
 	}
 }
@@ -197,7 +199,7 @@ func (r *Router) Run(ctx context.Context) {
 // Changed returns a channel that is closed when the routing may next have changed.
 func (r *Router) Changed() <-chan struct{} { return r.news.Load().old }
 
-// Leave withdraws the broker, so that clients are sent elsewhere.
+// Leave withdraws the broker, so that clients are sent elsewhere. See Linger.
 func (r *Router) Leave() { r.leave() }
 
 // Self returns the broker that r announces.
