@@ -58,55 +58,53 @@ func (b binder) bind(tree any) test {
 		return func(stats []column.Stats) bool { return left(stats) || right(stats) }
 	}
 
-	name, _ := node["term"].(string)
-	found := b.find(b.columns, "", name)
-	if len(found) != 1 {
+	compared, ok := b.comparison(node)
+	if !ok || compared.transform != "" {
 		return always
 	}
-	c := found[0]
-	passes := predicate(c, operator, node)
+	c := compared.column
+	passes := compared.predicate()
 	return func(stats []column.Stats) bool {
 		i := slices.IndexFunc(stats, func(s column.Stats) bool { return s.ID == c.ID })
 		return i < 0 || stats[i].Values == 0 || passes(&stats[i])
 	}
 }
 
-// find returns the primitive columns outside of lists and maps that a name could mean.
-// There may be several, since a field's own name can have a dot.
-func (b binder) find(columns []column.Column, prefix, name string) (found []*column.Column) {
+// find returns the primitive columns outside of lists and maps that match.
+// A name may mean several, since a field's own name can have a dot.
+func (b binder) find(columns []column.Column, prefix string, matches func(path string, c *column.Column) bool) (found []*column.Column) {
 	for i := range columns {
 		c, path := &columns[i], prefix+columns[i].Name
 		switch {
 		case c.Kind == column.Struct:
-			found = append(found, b.find(c.Children, path+".", name)...)
+			found = append(found, b.find(c.Children, path+".", matches)...)
 		case c.Nested():
-		case path == name || b.ignoreCase && strings.EqualFold(path, name):
+		case matches(path, c):
 			found = append(found, c)
 		}
 	}
 	return found
 }
 
-func predicate(c *column.Column, operator string, node map[string]any) func(*column.Stats) bool {
+func (c comparison) predicate() func(*column.Stats) bool {
+	operator := c.operator
 	switch operator {
 	case "is-null":
 		return func(s *column.Stats) bool { return s.Nulls > 0 }
 	case "not-null":
 		return func(s *column.Stats) bool { return s.Nulls < s.Values }
-	case "eq", "lt", "lt-eq", "gt", "gt-eq":
-		value := parseValue(c, node["value"])
-		return func(s *column.Stats) bool { return value.mayMatch(operator, s) }
+	case "not-eq", "not-in":
+		return func(*column.Stats) bool { return true }
 	case "in":
-		list, isList := node["values"].([]any)
-		values := make([]value, len(list))
-		for i, item := range list {
-			values[i] = parseValue(c, item)
-		}
-		return func(s *column.Stats) bool {
-			return !isList || slices.ContainsFunc(values, func(v value) bool { return v.mayMatch("eq", s) })
-		}
+		operator = "eq"
 	}
-	return func(*column.Stats) bool { return true }
+	values := make([]value, len(c.constants))
+	for i, constant := range c.constants {
+		values[i] = parseValue(c.column, constant)
+	}
+	return func(s *column.Stats) bool {
+		return slices.ContainsFunc(values, func(v value) bool { return v.mayMatch(operator, s) })
+	}
 }
 
 // A value compares a column's bound with a constant. It is nil if the constant is not understood.
@@ -151,11 +149,8 @@ func parseValue(c *column.Column, constant any) value {
 			return integer(day.Unix() / (24 * 60 * 60))
 		}
 	case column.Timestamp, column.TimestampTZ:
-		// PyIceberg turns a datetime into UTC, and writes it with no zone.
-		for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04:05.999999999"} {
-			if t, err := time.Parse(layout, text); err == nil && t.Nanosecond()%1000 == 0 {
-				return integer(t.UnixMicro())
-			}
+		if micros, ok := parseTime(text); ok {
+			return integer(micros)
 		}
 	case column.String:
 		if isText {
@@ -163,6 +158,16 @@ func parseValue(c *column.Column, constant any) value {
 		}
 	}
 	return nil
+}
+
+func parseTime(text string) (micros int64, ok bool) {
+	// PyIceberg turns a datetime into UTC, and writes it with no zone.
+	for _, layout := range []string{time.RFC3339Nano, "2006-01-02T15:04:05.999999999"} {
+		if t, err := time.Parse(layout, text); err == nil && t.Nanosecond()%1000 == 0 {
+			return t.UnixMicro(), true
+		}
+	}
+	return 0, false
 }
 
 // integer also takes the bounds of a file from before its column was widened.

@@ -4,6 +4,7 @@ package scanplan
 // if it selects whole hours, so for those a needless file is a wrong answer, and a plan must be exact.
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -21,71 +22,110 @@ var (
 
 func (v verdict) not() verdict { return verdict{some: !v.all, all: !v.some} }
 
-// mayPassIn reports whether a row that was committed in an hour may pass.
-func (e *Expression) mayPassIn(hour int32, columns []column.Column, ignoreCase bool) bool {
-	return e == nil || binder{columns, ignoreCase}.judge(e.tree, int64(hour)).some
+// An hourTest judges the rows that were committed in an hour.
+type hourTest func(hour int64) verdict
+
+func fixed(v verdict) hourTest { return func(int64) verdict { return v } }
+
+// bindHours fails with ErrUnknownFilter if it cannot be exact.
+func (e *Expression) bindHours(columns []column.Column, ignoreCase bool) (hourTest, error) {
+	if e == nil {
+		return fixed(unknown), nil
+	}
+	return binder{columns, ignoreCase}.bindHours(e.tree)
 }
 
-func (b binder) judge(tree any, hour int64) verdict {
+func (b binder) bindHours(tree any) (hourTest, error) {
 	if constant, ok := tree.(bool); ok {
-		return verdict{constant, constant}
+		return fixed(verdict{constant, constant}), nil
 	}
 	node, _ := tree.(map[string]any)
-	operator, _ := node["type"].(string)
-	switch operator {
-	case "and":
-		left, right := b.judge(node["left"], hour), b.judge(node["right"], hour)
-		return verdict{some: left.some && right.some, all: left.all && right.all}
-	case "or":
-		left, right := b.judge(node["left"], hour), b.judge(node["right"], hour)
-		return verdict{some: left.some || right.some, all: left.all || right.all}
+	switch node["type"] {
+	case "and", "or":
+		left, leftErr := b.bindHours(node["left"])
+		right, rightErr := b.bindHours(node["right"])
+		both := node["type"] == "and"
+		return func(hour int64) verdict {
+			l, r := left(hour), right(hour)
+			if both {
+				return verdict{some: l.some && r.some, all: l.all && r.all}
+			}
+			return verdict{some: l.some || r.some, all: l.all || r.all}
+		}, cmp.Or(leftErr, rightErr)
 	case "not":
-		return b.judge(node["child"], hour).not()
+		child, err := b.bindHours(node["child"])
+		return func(hour int64) verdict { return child(hour).not() }, err
 	}
 
-	// The term's values in this hour lie from first to last.
-	const hourMicros = int64(time.Hour / time.Microsecond)
-	term, first, last := node["term"], hour*hourMicros, (hour+1)*hourMicros-1
-	if transform, ok := term.(map[string]any); ok && transform["transform"] == "hour" {
-		term, first, last = transform["term"], hour, hour
+	if !b.names(tree, column.CommitTimeID) {
+		return fixed(unknown), nil
 	}
-	name, _ := term.(string)
-	found := b.find(b.columns, "", name)
-	if len(found) != 1 || found[0].ID != column.CommitTimeID {
-		return unknown
+	c, ok := b.comparison(node)
+	if !ok || c.column.ID != column.CommitTimeID {
+		return nil, ErrUnknownFilter
 	}
-	if positive, ok := negation[operator]; ok {
-		return compareSpan(first, last, positive, node).not()
+	span, known := spans[c.transform]
+	values, numeric := c.numbers()
+	if !known || !numeric {
+		return nil, ErrUnknownFilter
 	}
-	return compareSpan(first, last, operator, node)
+	return func(hour int64) verdict {
+		first, last := span(hour)
+		if positive, negated := negation[c.operator]; negated {
+			return compareSpan(first, last, positive, values).not()
+		}
+		return compareSpan(first, last, c.operator, values)
+	}, nil
+}
+
+const hourMicros = int64(time.Hour / time.Microsecond)
+
+// spans give the least and the greatest value that each function of the commit time has in an hour.
+var spans = map[string]func(hour int64) (first, last int64){
+	"":      func(hour int64) (int64, int64) { return hour * hourMicros, (hour+1)*hourMicros - 1 },
+	"hour":  func(hour int64) (int64, int64) { return hour, hour },
+	"day":   func(hour int64) (int64, int64) { return hour / 24, hour / 24 },
+	"month": func(hour int64) (int64, int64) { return monthOf(hour), monthOf(hour) },
+	"year":  func(hour int64) (int64, int64) { return monthOf(hour) / 12, monthOf(hour) / 12 },
+}
+
+// monthOf counts from January 1970, as Iceberg does.
+func monthOf(hour int64) int64 {
+	year, month, _ := time.UnixMicro(hour * hourMicros).UTC().Date()
+	return int64(year-1970)*12 + int64(month-time.January)
+}
+
+// numbers returns the constants in the unit of the comparison's span.
+func (c comparison) numbers() (values []int64, ok bool) {
+	for _, constant := range c.constants {
+		// Java writes a time as its microseconds, and others as text.
+		number, _ := constant.(json.Number)
+		text, _ := constant.(string)
+		n, err := number.Int64()
+		if micros, isTime := parseTime(text); isTime && c.transform == "" {
+			n, err = micros, nil
+		}
+		if day, notDate := time.Parse(time.DateOnly, text); notDate == nil && c.transform == "day" {
+			n, err = day.Unix()/(24*60*60), nil
+		}
+		if err != nil {
+			return nil, false
+		}
+		values = append(values, n)
+	}
+	return values, true
 }
 
 // compareSpan judges a predicate on values that lie from first to last, and are never null.
-func compareSpan(first, last int64, operator string, node map[string]any) verdict {
-	constants, isList := node["values"].([]any)
-	if !isList {
-		constants = []any{node["value"]}
-	}
-	var values []int64
-	for _, constant := range constants {
-		// Java writes a time as its microseconds.
-		number, _ := constant.(json.Number)
-		if n, err := number.Int64(); err == nil {
-			values = append(values, n)
-		}
-	}
-	switch {
-	case operator == "is-null":
-		return verdict{}
-	case len(values) != len(constants):
-		return unknown
-	case operator == "eq", operator == "in":
+func compareSpan(first, last int64, operator string, values []int64) verdict {
+	switch operator {
+	case "eq", "in":
 		some := slices.ContainsFunc(values, func(v int64) bool { return first <= v && v <= last })
 		return verdict{some: some, all: some && first == last}
-	case operator == "lt" && !isList:
+	case "lt":
 		return verdict{some: first < values[0], all: last < values[0]}
-	case operator == "lt-eq" && !isList:
+	case "lt-eq":
 		return verdict{some: first <= values[0], all: last <= values[0]}
 	}
-	return unknown
+	return verdict{} // is-null
 }

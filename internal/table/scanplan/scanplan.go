@@ -28,17 +28,20 @@ const (
 
 // The failures that are the request's fault.
 var (
-	ErrNoSnapshot = errors.New("the table has no such snapshot")
-	ErrTooLarge   = errors.New("the query needs too many files to be planned by the catalog; narrow it, or let the engine plan it")
+	ErrNoSnapshot    = errors.New("the table has no such snapshot")
+	ErrUnknownFilter = errors.New("the catalog cannot plan this filter on _kafka_commit_time exactly; compare the column with constants, or let the engine plan it")
+	ErrTooLarge      = errors.New("the query needs too many files to be planned by the catalog; narrow it, or let the engine plan it")
 )
 
 // A Request is a scan of one snapshot.
 type Request struct {
 	User       string
 	SnapshotID int64 // zero for the current one
-	Filter     *Expression
-	IgnoreCase bool // in the filter's names
-	MaxFiles   int
+	// UseSnapshotSchema says that the filter has the names of the snapshot's time, and not the present ones.
+	UseSnapshotSchema bool
+	Filter            *Expression
+	IgnoreCase        bool // in the filter's names
+	MaxFiles          int
 }
 
 // A Planner is safe for concurrent use.
@@ -78,8 +81,15 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 	if s == nil {
 		return nil, nil
 	}
-	// Tarn never renames or drops a column, so the current schema serves for any snapshot.
+	// A name can move from one column to another.
+	if r.UseSnapshotSchema {
+		metadata.SchemaID = s.SchemaID
+	}
 	schema, err := metadata.CurrentSchema()
+	if err != nil {
+		return nil, err
+	}
+	judge, err := r.Filter.bindHours(schema.Columns, r.IgnoreCase)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +101,7 @@ func (p *Planner) Plan(ctx context.Context, metadataJSON []byte, r Request) ([]i
 	if err != nil {
 		return nil, err
 	}
-	inHour := func(hour int32) bool { return r.Filter.mayPassIn(hour, schema.Columns, r.IgnoreCase) }
+	inHour := func(hour int32) bool { return judge(int64(hour)).some }
 	return p.search(ctx, manifests, r.Filter.bind(schema.Columns, r.IgnoreCase), inHour, r.MaxFiles)
 }
 

@@ -174,6 +174,57 @@ func TestAPlanForWholeHoursHasExactlyTheirFiles(t *testing.T) {
 	}
 }
 
+func TestTheNewerFormOfAFilterGetsTheSamePlan(t *testing.T) {
+	planner, metadata, _ := fourHours(t)
+	const (
+		city      = `{"type": "reference", "name": "City"}`
+		n         = `{"type": "reference", "id": 34}`
+		time      = `{"type": "reference", "name": "_kafka_commit_time"}`
+		twoOClock = `{"type": "literal", "value": "2027-01-05T02:00:00+00:00", "data-type": "timestamptz"}`
+		refused   = "refused"
+	)
+	apply := func(function string) string {
+		return `{"type": "apply", "function": ` + function + `, "arguments": [` + time + `]}`
+	}
+	hour := fmt.Sprint(iceberg.HourOf(midnight.UnixMilli()) + 1)
+	for filter, want := range map[string]string{
+		both("eq", city, `"bern"`):                       "b",
+		both("gt", `{"type": "literal", "value": 0}`, n): "a",
+		both("eq", `"City"`, `"bern"`):                   "abcd", // two constants
+		both("eq", city, n):                              "abcd",
+		`{"type": "is-null", "child": ` + city + `}`:     "c",
+		`{"type": "in", "child": ` + n + `, "values": {"type": "literals", "values": [0, 2], "data-type": "long"}}`: "bd",
+
+		both("lt", time, twoOClock):                                                             "ab",
+		both("lt-eq", twoOClock, time):                                                          "cd",
+		`{"type": "not", "child": ` + both("lt", time, twoOClock) + `}`:                         "cd",
+		both("eq", apply(`"hour"`), hour):                                                       "b",
+		both("not-eq", apply(`{"catalog": "iceberg_functions", "identifier": ["hour"]}`), hour): "acd",
+		both("eq", apply(`["day"]`), `"2027-01-05"`):                                            "abcd",
+		both("gt", apply(`"day"`), `"2027-01-05"`):                                              "",
+		both("eq", apply(`"month"`), "684"):                                                     "abcd",
+		both("lt", apply(`"year"`), "57"):                                                       "",
+
+		both("eq", apply(`{"catalog": "mine", "identifier": ["hour"]}`), hour): refused,
+		both("lt", n, time): refused,
+		compare("_kafka_commit_time", "lt", `"teatime"`):                 refused,
+		both("or", "true", compare("_kafka_commit_time", "sounds", "5")): refused,
+	} {
+		request := scanplan.Request{MaxFiles: 4}
+		if err := json.Unmarshal([]byte(filter), &request.Filter); err != nil {
+			t.Fatal(filter, err)
+		}
+		files, err := planner.Plan(t.Context(), metadata, request)
+		got := names(files)
+		if errors.Is(err, scanplan.ErrUnknownFilter) {
+			got, err = refused, nil
+		}
+		if err != nil || got != want {
+			t.Errorf("%s gives %q (%v), want %q", filter, got, err, want)
+		}
+	}
+}
+
 func TestOnlyManifestsWithEventsOfTheHourAreRead(t *testing.T) {
 	planner, metadata, store := fourHours(t)
 	request := scanplan.Request{MaxFiles: 4, IgnoreCase: true}
@@ -209,7 +260,7 @@ func FuzzAnyFilterCanBePlanned(f *testing.F) {
 		if json.Unmarshal([]byte(filter), &request.Filter) != nil {
 			return
 		}
-		if _, err := planner.Plan(t.Context(), metadata, request); err != nil {
+		if _, err := planner.Plan(t.Context(), metadata, request); err != nil && !errors.Is(err, scanplan.ErrUnknownFilter) {
 			t.Error(err)
 		}
 	})
