@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/table/query"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 func TestEveryStatementThatHasRowsPrintsThem(t *testing.T) {
@@ -159,11 +157,11 @@ func TestAComputedNameFindsATopicThatIsNamedLikeABuiltInView(t *testing.T) {
 	harness.Must(t, c.Feed("pg_type", 1).Send(3))
 	s := open(t, c, query.Config{})
 	s.ask(`SET VARIABLE source = 'pg_' || 'type'`)
-	var verdict error
-	if _, _, err := s.try(`SELECT count(_kafka_offset) FROM query_table(getvariable('source'))`); err != nil {
-		verdict = fmt.Errorf("a name that was computed found DuckDB's view: %w", err)
+	s.ask(`CREATE MACRO rows_of(name) AS TABLE FROM query_table(name)`)
+	for _, source := range []string{`query_table(getvariable('source'))`, `query('FROM pg_' || 'type')`, `query_table(['pg_type'])`, `rows_of('pg_type')`} {
+		s.want(`SELECT count(*) FROM `+source, "3")
 	}
-	knownbug.Shows(t, verdict)
+	s.want(`SELECT count(name) > 3 FROM query_table('pg_' || 'settings')`, "true")
 }
 
 func TestAPivotFindsItsTopicsInAnyStatement(t *testing.T) {

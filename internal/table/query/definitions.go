@@ -103,6 +103,17 @@ func namesIn(text string) map[string]bool {
 
 var queryInString = regexp.MustCompile(`(?i)\bquery(?:_table)?\s*\(\s*'((?:[^']|'')*)'`)
 
+var (
+	anyQuery   = regexp.MustCompile(`(?i)\bquery(?:_table)?"?\s*\(`)
+	plainQuery = regexp.MustCompile(queryInString.String() + `\s*\)`)
+)
+
+// computesNames reports whether a text has DuckDB read as SQL anything but one plain string.
+func computesNames(text string) bool {
+	text = withQueries(text)
+	return len(anyQuery.FindAllStringIndex(text, -1)) > len(plainQuery.FindAllStringIndex(text, -1))
+}
+
 // withQueries adds to a text the strings that it has DuckDB read as SQL, as in query('FROM v').
 func withQueries(text string) string {
 	for _, match := range queryInString.FindAllStringSubmatch(text, -1) {

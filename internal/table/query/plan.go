@@ -243,7 +243,16 @@ func (e *Engine) standInForUnmissed(ctx context.Context, statement string) (tabl
 			candidates = append(candidates, c)
 		}
 	}
-	views, err := e.builtInViews(ctx, statement)
+	// A name that is computed could be any topic's.
+	named := statement
+	if computesNames(statement) {
+		all, err := e.catalog.list(ctx)
+		if err != nil {
+			return nil, err
+		}
+		named += betweenTexts + strings.Join(all, betweenTexts)
+	}
+	views, err := e.builtInViews(ctx, named)
 	if err != nil {
 		return nil, err
 	}
