@@ -1,4 +1,4 @@
-# Open: with Spark's default cache, `live` does not show new events
+# With Spark's default cache, `live` does not show new events
 
 **How it shows.** Ten events, a count, ten more events, and a second count gives ten. It stays so for as long as the table is queried at least every 30 s.
 
@@ -20,4 +20,4 @@ the client is Spark. So it would take right answers from everybody who follows t
 and `CachingCatalog.loadTable` keeps whatever table it gets, without looking at it. A first load is the same request with the cache on and off, and with it on there is no second.
 So Tarn could only refuse every client of Iceberg's Java library until it sends some header of ours, Trino and Flink on their defaults included.
 
-**Test.** `TestSparkWithItsDefaultCacheSeesNewEventsInLive`, expected to fail.
+**Later.** An honest error was to be had after all: see [engines-that-answer-wrongly.md](engines-that-answer-wrongly.md).

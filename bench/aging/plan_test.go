@@ -94,3 +94,8 @@ func upload(t *testing.T, store objstore.Store) (table dumped) {
 	must(t, puts.Wait())
 	return table
 }
+
+// Recall finds nothing: the dump has no union reads of its own.
+func (dumped) Recall(context.Context, topic.ID, int64) (live.Table, error) {
+	return live.Table{}, live.ErrStale
+}

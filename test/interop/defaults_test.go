@@ -2,33 +2,42 @@ package interop
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
 // These show what goes wrong without the settings in the documents' snippets.
 
-func TestSparkWithItsDefaultCacheSeesNewEventsInLive(t *testing.T) {
+// The cache hides new events for as long as the table is queried. That must end in an error that says what to set.
+func TestSparkWithItsDefaultCacheIsToldThatLiveIsStale(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
-	orders := c.Feed("orders", 1)
-	harness.Must(t, orders.Send(10))
+	feeds := map[string]*harness.Feed{"orders": c.Feed("orders", 1), "empty": c.Feed("empty", 1)}
+	harness.Must(t, feeds["orders"].Send(10))
 	spark := startEngine(t, c, "SparkWithItsCache")
 	spark.expect(harness.Digest{Rows: 10}, "count", "live.orders")
+	spark.expect(harness.Digest{}, "count", "live.empty")
 
-	harness.Must(t, orders.Send(10))
-	var verdict error
-	if rows := spark.do("count", "live.orders").Rows; rows != 20 {
-		verdict = fmt.Errorf("live has %d rows of 20 acknowledged events", rows)
-	}
-	// The cache expires if the machine is so busy that 30 s pass between the two queries.
-	knownbug.MayShow(t, verdict)
+	harness.Must(t, feeds["orders"].Send(10), feeds["empty"].Send(20))
+	harness.Eventually(t, func() (stale error) {
+		for name := range feeds {
+			got, err := spark.try("count", "live."+name)
+			switch {
+			case err != nil && !strings.Contains(err.Error(), "cache-enabled=false"):
+				t.Fatal(err)
+			// The cache does expire if the machine is so busy that 30 s pass between two queries.
+			case err == nil && got.Rows != 20:
+				stale = fmt.Errorf("live.%s has %d rows of 20 acknowledged events", name, got.Rows)
+			}
+		}
+		return stale
+	})
 }
 
 // Whether DuckDB renews its keys in time is a race within DuckDB. Either way its answer must not be wrong.

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
 )
@@ -30,22 +29,18 @@ var duckDBAgent = regexp.MustCompile(`\bduckdb/v(\d+)\.(\d+)\.(\d+)`)
 type duckDB []int
 
 // duckDBOf returns nil for any other client.
-func duckDBOf(r *http.Request) (version duckDB) {
-	match := duckDBAgent.FindStringSubmatch(r.UserAgent())
-	if match == nil {
-		return nil
-	}
-	for _, digits := range match[1:] {
-		n, _ := strconv.Atoi(digits) // too many digits give the largest number
-		version = append(version, n)
-	}
-	return version
-}
+func duckDBOf(r *http.Request) duckDB { return duckDB(versionIn(duckDBAgent, r.UserAgent())) }
 
-func (d duckDB) atLeast(version ...int) bool { return slices.Compare(d, version) >= 0 }
+func (d duckDB) atLeast(other ...int) bool { return version(d).atLeast(other...) }
+
+var errDuckDBCannotReadLive = &failure{http.StatusBadRequest, "BadRequestException",
+	"DuckDB 1.5.0 and 1.5.1 would give the present rows for an earlier time of live; use DuckDB 1.5.2 or later, or the namespace tables"}
 
 // amend changes the answer to a load, which has metadataJSON and settings.
 func (d duckDB) amend(answer object, metadataJSON []byte, settings map[string]string, hasHistory bool) error {
+	if !hasHistory && d.atLeast(1, 5) && !d.atLeast(1, 5, 2) {
+		return errDuckDBCannotReadLive
+	}
 	m, err := iceberg.DecodeMetadata(metadataJSON)
 	if err != nil {
 		return err
@@ -75,7 +70,7 @@ func (d duckDB) limitTimeTravel(m *iceberg.Metadata) {
 			guardTimeTravel(m, 1, id)
 		}
 	case d.atLeast(1, 5):
-		// These crash on the guard, and refuse even a plain query of a snapshot that is dated ahead.
+		// These crash on the guard, and refuse even a plain query of a snapshot that is dated ahead. So they get no live.
 	case m.NoHistory:
 		// A plain query takes the current snapshot whatever its date, and a time that has none is an error.
 		m.Snapshots[0].TimeMs = duskMs

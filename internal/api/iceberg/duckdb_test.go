@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
@@ -73,6 +74,19 @@ func TestAnOlderDuckDBIsKeptFromTimeTravelOnLive(t *testing.T) {
 		c.version.limitTimeTravel(&m)
 		if got := m.Current(); got.TimeMs != c.dateMs || got.SchemaID != c.schemaID {
 			t.Errorf("%+v gets %+v", c, got)
+		}
+	}
+}
+
+// Nothing can keep their time travel from the present rows.
+func TestTwoReleasesOfDuckDBAreRefusedLiveAndToldWhichToUse(t *testing.T) {
+	stored := iceberg.Metadata{UUID: "u", Location: "s3://b/t", Schemas: []json.RawMessage{[]byte(`{}`)}, Snapshots: []iceberg.Snapshot{{ID: 7}}}.Encode()
+	for _, d := range []duckDB{{1, 5, 0}, {1, 5, 1}} {
+		if err := d.amend(object{}, stored, nil, false); err == nil || !strings.Contains(err.Error(), "1.5.2 or later") {
+			t.Errorf("%v gets %v for live", d, err)
+		}
+		if err := d.amend(object{}, stored, nil, true); err != nil {
+			t.Errorf("%v gets %v for tables", d, err)
 		}
 	}
 }

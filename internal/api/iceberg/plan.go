@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,17 +13,20 @@ import (
 )
 
 const (
-	maxPlanRequestBytes = 64 << 10
+	maxPlanRequestBytes = 4 << 20
 	// maxPlanBytes bounds an answer, which has about taskBytes and the filter for each file.
 	maxPlanBytes = 16 << 20
 	taskBytes    = 320
+	// maxEchoToJava is the longest filter that Java's library gets back with each file. It uses that only to skip row groups.
+	maxEchoToJava = 512
 )
 
 type planRequest struct {
-	SnapshotID    int64           `json:"snapshot-id"`
-	Filter        json.RawMessage `json:"filter"`
-	CaseSensitive *bool           `json:"case-sensitive"`
-	EndSnapshotID int64           `json:"end-snapshot-id"`
+	SnapshotID        int64           `json:"snapshot-id"`
+	Filter            json.RawMessage `json:"filter"`
+	CaseSensitive     *bool           `json:"case-sensitive"`
+	UseSnapshotSchema bool            `json:"use-snapshot-schema"`
+	EndSnapshotID     int64           `json:"end-snapshot-id"`
 }
 
 type scanTask struct {
@@ -51,17 +55,27 @@ func (h *handler) planScan(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, badRequest(err)
 	}
+	scan.SnapshotID = cmp.Or(scan.SnapshotID, lastLoadedSnapshot(r))
 	if scan.SnapshotID == 0 && holdsAnother(r, t) { // another table's snapshot is not found
 		return nil, errMadeAgain
 	}
 	scan.User = h.gate.Account(r)
-	table, err := load(live.ForUser(r.Context(), scan.User), t.ID)
+	var table live.Table
+	if isLive(r) && scan.SnapshotID != 0 {
+		// All scans of one statement must see the same rows, so this is not the present.
+		table, err = h.Tables.Recall(r.Context(), t.ID, scan.SnapshotID)
+	} else {
+		table, err = load(live.ForUser(r.Context(), scan.User), t.ID)
+	}
+	if errors.Is(err, live.ErrStale) {
+		return nil, badRequest(err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	files, err := h.Planner.Plan(r.Context(), table.Metadata, scan)
 	switch {
-	case errors.Is(err, scanplan.ErrNoSnapshot), errors.Is(err, scanplan.ErrTooLarge):
+	case errors.Is(err, scanplan.ErrNoSnapshot), errors.Is(err, scanplan.ErrTooLarge), errors.Is(err, scanplan.ErrUnknownFilter):
 		return nil, badRequest(err)
 	case errors.Is(err, fair.ErrGreedy):
 		return nil, &failure{http.StatusTooManyRequests, "TooManyRequestsException", "too many plans at once; try again when some have ended"}
@@ -84,7 +98,7 @@ func parsePlanRequest(r *http.Request) (request planRequest, scan scanplan.Reque
 	if request.EndSnapshotID != 0 {
 		return request, scan, errors.New("this catalog does not plan incremental scans")
 	}
-	scan = scanplan.Request{SnapshotID: request.SnapshotID, IgnoreCase: request.CaseSensitive != nil && !*request.CaseSensitive}
+	scan = scanplan.Request{SnapshotID: request.SnapshotID, UseSnapshotSchema: request.UseSnapshotSchema, IgnoreCase: request.CaseSensitive != nil && !*request.CaseSensitive}
 	if request.Filter != nil {
 		if err := json.Unmarshal(request.Filter, &scan.Filter); err != nil {
 			return request, scan, err
@@ -92,6 +106,10 @@ func parsePlanRequest(r *http.Request) (request planRequest, scan scanplan.Reque
 	}
 	// Escaping can make the filter longer in the answer than it was in the request.
 	echoed, err := json.Marshal(request.Filter)
+	if _, isJava := javaLibraryOf(r); isJava && len(echoed) > maxEchoToJava {
+		request.Filter = json.RawMessage("true")
+		echoed = request.Filter
+	}
 	scan.MaxFiles = maxPlanBytes / (taskBytes + len(echoed))
 	return request, scan, err
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,6 +28,7 @@ const requestTimeout = 25 * time.Second
 type Tables interface {
 	Committed(context.Context, topic.ID) (live.Table, error)
 	Union(context.Context, topic.ID) (live.Table, error)
+	Recall(ctx context.Context, id topic.ID, snapshotID int64) (live.Table, error)
 }
 
 // Config is what the handler needs.
@@ -97,9 +99,11 @@ func (h *handler) serve(op operation) http.HandlerFunc {
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
 		body, err := op(r.WithContext(ctx))
-		if first, ok := body.(firstLoad); ok && err == nil {
-			http.SetCookie(w, first.cookie)
-			body = first.body
+		if l, ok := body.(*loaded); ok && err == nil {
+			for _, cookie := range l.cookies {
+				http.SetCookie(w, cookie)
+			}
+			body = l.body
 		}
 		if err != nil {
 			f := h.explain(r, err)
@@ -242,11 +246,21 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 		return nil, err
 	}
 	answer := object{"metadata-location": table.Location, "metadata": json.RawMessage(table.Metadata), "config": settings}
-	if version := duckDBOf(r); version != nil {
-		err = version.amend(answer, table.Metadata, settings, r.PathValue("namespace") != "live")
+	l := &loaded{body: answer}
+	l.noteIncarnation(r, t)
+	if duck := duckDBOf(r); duck != nil {
+		err = duck.amend(answer, table.Metadata, settings, !isLive(r))
+	} else if java, uses := javaLibraryOf(r); uses {
+		var toPlan int64
+		toPlan, err = java.amend(answer, table.Metadata, settings, isLive(r) && h.Planner != nil)
+		if toPlan != 0 {
+			l.setCookie(r, snapshotCookie, strconv.FormatInt(toPlan, 10))
+		}
 	}
-	return noteIncarnation(r, t, answer), err
+	return l, err
 }
+
+func isLive(r *http.Request) bool { return r.PathValue("namespace") == "live" }
 
 // A failure is an error in the protocol's form. Java picks its exception by Type.
 type failure struct {
@@ -288,7 +302,7 @@ func (h *handler) explain(r *http.Request, err error) *failure {
 		return &failure{http.StatusTooManyRequests, "TooManyRequestsException", err.Error()}
 	}
 	if r.Context().Err() == nil {
-		h.Logger.Warn("cannot answer a catalog request", "path", r.URL.Path, "error", err)
+		h.Logger.Warn("Iceberg REST request failed", "path", r.URL.Path, "error", err)
 	}
 	if live.Damaged(err) {
 		return &failure{http.StatusInternalServerError, "InternalServerError", err.Error()}

@@ -31,6 +31,10 @@ func (x tables) Union(_ context.Context, id topic.ID) (live.Table, error) {
 	return live.Table{Location: "union " + name, Metadata: []byte(`{}`)}, failures[name]
 }
 
+func (tables) Recall(context.Context, topic.ID, int64) (live.Table, error) {
+	return live.Table{}, live.ErrStale
+}
+
 func TestCatalogAnswersAsEnginesExpect(t *testing.T) {
 	w := tabletest.New(t, time.Hour)
 	// Another broker's view, which nothing but a request brings up to date.

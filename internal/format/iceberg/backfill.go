@@ -45,6 +45,8 @@ func (s Schema) Incomplete() (names []string) {
 
 // Properties are the table's properties that vary. Iceberg's are all strings.
 type Properties struct {
+	// Vectorized is never stored. It is set in the answers to readers that need it.
+	Vectorized *bool `json:"read.parquet.vectorization.enabled,string,omitempty"`
 	// PendingRows is Backfill.Rows, or nil for a table that gets no backfill.
 	PendingRows *int64 `json:"tarn.backfill.pending-rows,string,omitempty"`
 	// Incomplete is Schema.Incomplete as a JSON array, or empty.

@@ -61,6 +61,11 @@ func (c *Cluster) nameIn(g Generation) string {
 	return fmt.Sprintf("g%08x-%s-%x", uint32(g), c.writer, c.names.Add(1))
 }
 
+// NameOf is NewName for an object that other nodes must find from a number, which the caller has drawn at random.
+func NameOf(g Generation, unique uint64) string {
+	return fmt.Sprintf("g%08x-%016x-0", uint32(g), unique)
+}
+
 var namePattern = regexp.MustCompile(`g([0-9a-f]{8})-[0-9a-f]{16}-[0-9a-f]`)
 
 // GenerationOf returns the generation of an object that was named with

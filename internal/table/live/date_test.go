@@ -1,14 +1,15 @@
 package live_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/iceberg"
 	"github.com/tarnhq/tarn/internal/table/live"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // dates are what engines choose a snapshot by: DuckDB by its own date, and the others by the log's.
@@ -45,12 +46,37 @@ func TestTimeTravelOnLiveFindsNoSnapshot(t *testing.T) {
 	}
 }
 
-// DuckDB 1.5.0 and 1.5.1 get these dates. Other releases do not: see package rest.
-func TestAnOlderDuckDBsTimeTravelIntoTheLastMinutesOfLiveFindsNoSnapshot(t *testing.T) {
-	now := time.Now()
-	var verdict error
-	if datesOfANewTopic(t, now).Snapshots[0].Ms <= now.Add(-time.Minute).UnixMilli() {
-		verdict = errors.New("as of a minute ago, a topic that is seconds old has a row")
+func TestAnyBrokerRecallsASnapshotForAMinuteAfterEachLoad(t *testing.T) {
+	b, now := newBroker(t), time.Now()
+	config := live.Config{
+		Catalog: b.Catalog, Store: b.Store, Bucket: tabletest.Bucket, Cluster: b.Cluster, Topics: b.Topics,
+		MemoryBytes: 64 << 20, Now: func() time.Time { return now }, Logger: b.Logger,
 	}
-	knownbug.Shows(t, verdict)
+	one, other := live.New(config), live.New(config)
+	orders := b.Create("orders", 1)
+	load := func() (live.Table, int64) {
+		table, err := one.Union(t.Context(), orders.ID)
+		b.Must(err)
+		metadata, err := iceberg.DecodeMetadata(table.Metadata)
+		b.Must(err)
+		return table, metadata.Current().ID
+	}
+
+	_, first := load()
+	// The table does not change, so a load may get an answer that is older than itself.
+	for range 5 {
+		now = now.Add(17 * time.Second)
+		loaded, id := load()
+		now = now.Add(time.Minute)
+		recalled, err := other.Recall(t.Context(), orders.ID, id)
+		if err != nil || !bytes.Equal(recalled.Metadata, loaded.Metadata) {
+			t.Fatalf("a minute after its load, a snapshot gives %s, %v", recalled.Metadata, err)
+		}
+		now = now.Add(-time.Minute)
+	}
+	for _, id := range []int64{first, first + 1, -1} {
+		if _, err := other.Recall(t.Context(), orders.ID, id); !errors.Is(err, live.ErrStale) {
+			t.Errorf("the old or unknown snapshot %d gives %v", id, err)
+		}
+	}
 }

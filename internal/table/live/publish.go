@@ -20,7 +20,6 @@ import (
 // reason an answer has one snapshot only: given an older one, DuckDB would silently read that.
 const (
 	// backdate allows for a slow load, an open transaction and an engine's slow clock.
-	// It is no longer because an older DuckDB's time travel into it gets the present rows.
 	backdate = 5 * time.Minute
 	// undatedMs, the start of the year 2000, is for a broker that does not know the time.
 	undatedMs = 946_684_800_000
@@ -40,6 +39,7 @@ func folder(id topic.ID) string { return snapshot.Folder(id) + "live/" }
 
 // contents is what an answer says.
 type contents struct {
+	union     bool // or else a table that has had no commit
 	uuid      uuid.UUID
 	layout    tablefile.Layout
 	base      snapshot.State
@@ -61,24 +61,28 @@ type answer struct {
 	Table
 	contents   contents
 	generation cluster.Generation // of its own metadata
+	dateMs     int64
 }
 
 // publish makes last an answer with the given contents, unless it is one that
 // may still be used. Anything new gets new paths, since engines cache by path.
 func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c contents) error {
-	if last.contents.equal(&c) && last.generation >= m.fence.Horizon {
+	if last.contents.equal(&c) && last.generation >= m.fence.Horizon && !l.isOlder(last.dateMs, reuseFor) {
 		return nil
 	}
-	next := answer{contents: c, generation: l.cfg.Cluster.Generation()}
-	name, bucket, uploads := l.cfg.Cluster.NewName(), l.reader.Bucket, map[string][]byte{}
+	next := answer{contents: c, generation: l.cfg.Cluster.Generation(), dateMs: l.dateMs()}
+	snapshotID := newSnapshotID(next.generation)
+	name := cluster.NameOf(next.generation, uint64(snapshotID))
+	bucket, uploads := l.reader.Bucket, map[string][]byte{}
 	schema := c.base.Schema(c.layout, c.backfill, c.tail...)
-	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: l.dateMs(), NoHistory: true}
+	metadata := iceberg.Metadata{UUID: c.uuid.String(), Location: snapshot.Location(bucket, m.ID), UpdatedMs: next.dateMs, NoHistory: true}
 	metadata.SetSchema(schema)
-	// A table that was emptied has a snapshot too, or DuckDB would take it to have always been empty.
-	if c.base.List != "" || len(c.tail)+len(c.ranges) > 0 {
-		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, folder(m.ID)+name, metadata.UpdatedMs, uploads)}
+	// A union read without rows has a snapshot too. Otherwise DuckDB would take the table to have
+	// always been empty, and Spark would keep it in its cache without ever asking for a plan.
+	if c.union {
+		metadata.Snapshots = []iceberg.Snapshot{c.snapshot(bucket, schema, snapshotID, folder(m.ID)+name, metadata.UpdatedMs, uploads)}
 	}
-	object := folder(m.ID) + iceberg.MetadataName(c.base.Sequence+1, name)
+	object := metadataObject(m.ID, name)
 	next.Table = Table{bucket.URL(object), metadata.Encode()}
 	uploads[object] = next.Metadata
 
@@ -95,10 +99,10 @@ func (l *Loader) publish(ctx context.Context, last *answer, m *moment, c content
 
 // snapshot adds to uploads the manifest of the tail, and a list of it with the
 // committed manifests.
-func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, stem string, dateMs int64, uploads map[string][]byte) iceberg.Snapshot {
+func (c *contents) snapshot(bucket iceberg.Bucket, schema iceberg.Schema, id int64, stem string, dateMs int64, uploads map[string][]byte) iceberg.Snapshot {
 	list, manifests := stem+"-list.avro", c.manifests
 	s := iceberg.Snapshot{
-		ID: iceberg.NewSnapshotID(), Sequence: c.base.Sequence + 1, TimeMs: dateMs, SchemaID: schema.ID, ListURL: bucket.URL(list),
+		ID: id, Sequence: c.base.Sequence + 1, TimeMs: dateMs, SchemaID: schema.ID, ListURL: bucket.URL(list),
 		Summary: iceberg.Summary{Operation: iceberg.Append, BuiltMs: time.Now().UnixMilli()},
 	}
 	sum, entries := &s.Summary, make([]iceberg.Entry, len(c.tail))

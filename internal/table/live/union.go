@@ -47,7 +47,7 @@ func (u *union) load(ctx context.Context) (Table, error) {
 	}
 	u.pieces = t.usable(u.pieces)
 	// Engines tell tables apart by their UUID, and expect it never to change.
-	c := contents{uuid: uuid.NewSHA1(u.id, []byte("live")), base: m.Root.Iceberg}
+	c := contents{union: true, uuid: uuid.NewSHA1(u.id, []byte("live")), base: m.Root.Iceberg}
 
 	var grower *fold.Grower
 	manifests := u.manifests
