@@ -77,7 +77,8 @@ func (s *Shredder) mayBeUnframed(value, header []byte) bool {
 	switch {
 	case size > 0 && s.plans[name] != nil, len(header) > 0:
 		return false
-	case len(value) == 0: // as a message of zeros, it would fit by accident
+	case len(bytes.TrimLeft(value, "\x00")) == 0:
+		// An empty value, or a frame that is cut short, would pass for a record of zeros.
 		return false
 	case size > 0: // Avro often begins with a zero
 		return !slices.Contains(s.foreign, name)

@@ -68,6 +68,7 @@ func TestAValueWithoutASchemaIDFollowsTheNewestVersionThatReadsAllOfIt(t *testin
 		{"framed", string(frame(1)) + "\x0e\x08Oslo", "typed", row{"id": int64(7), "city": "Oslo"}},
 		{"another id", string(frame(9)) + "\x0e\x08Oslo", "unknown schema id 9", row{"id": nil}},
 		{"none of them", "\x0e\x08Oslo\x04\x04", noID, row{"id": nil, "city": nil}},
+		{"half a frame", "\x00\x00", noID, row{"id": nil}},
 		{"text", "hello", noID, row{"id": nil}},
 	} {
 		e.run(t, avro)
