@@ -233,7 +233,8 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 		next             = time.NewTimer(patience)
 		started, running int
 		hedges, retries  int
-		retryDue         bool // whether next is a back-off, rather than a hedge
+		retried          time.Time // when the last retry began
+		retryDue         bool      // whether next is a back-off, rather than a hedge
 		lastErr          = errors.New("no answer")
 	)
 	defer next.Stop()
@@ -266,7 +267,9 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 				h.retries.note(r.why, true)
 				return none, final.error
 			}
-			if ctx.Err() == nil {
+			// One fresh attempt stands in for all those of the call that are overdue.
+			replaced := errors.Is(r.err, errOverdue) && time.Since(retried) < attemptTimeout && running > 0
+			if ctx.Err() == nil && !replaced {
 				h.retries.note(r.why, false)
 				lastErr = r.err
 				retryDue = true
@@ -275,15 +278,17 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 			}
 		case <-next.C:
 			// An attempt is ended for being overdue only once its replacement is paid for.
-			paid := lastErr == errOverdue
+			paid := errors.Is(lastErr, errOverdue)
 			switch {
 			case retryDue && (paid || h.retries.spend(retries)):
 				retries++
+				retried = time.Now()
 				launch(whyRetry)
 			case retryDue:
 				h.metrics.retriesRefused.Inc()
 				next.Reset(overdueCheckEvery)
 			case running == maxRunning:
+				next.Reset(patience) // an overdue attempt may leave its place
 			case !h.longQueue() && h.hedges.spend(hedges):
 				hedges++
 				launch(whyHedge)

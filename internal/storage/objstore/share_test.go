@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -150,7 +151,12 @@ func TestAStoreNodeThatHangsGetsNoOtherEndpointAvoided(t *testing.T) {
 				}
 			}
 		}
-		t.Logf("%.2f requests a call", float64(requests.Load())/calls)
+		// Six calls in a hundred hang. Each has a few hedges, and a fresh attempt every eight seconds.
+		each := float64(requests.Load()) / calls
+		t.Logf("%.2f requests a call", each)
+		if each > 1.35 {
+			t.Error("want at most 1.35")
+		}
 	})
 }
 
@@ -181,7 +187,7 @@ func TestAnAvoidedEndpointIsUsedWhenTheOtherStops(t *testing.T) {
 func TestAProbeIsSentOnce(t *testing.T) {
 	for _, s := range []step{{after: 5 * time.Second}, {ms, errBroken}} {
 		synctest.Test(t, func(t *testing.T) {
-			if _, starts, err := playIn(asProbe(t.Context()), testHedger(), probeBytes, s); len(starts) != 1 || err != s.err {
+			if _, starts, err := playIn(asProbe(t.Context()), testHedger(), probeBytes, s); len(starts) != 1 || !errors.Is(err, s.err) {
 				t.Errorf("%d attempts ended with %v", len(starts), err)
 			}
 		})
