@@ -40,6 +40,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [routing-in-runs](routing-in-runs.md) | Brokers get runs of neighbouring lanes, by load, from a stored plan |
 | [few-writers](few-writers.md) | Writes go to as many brokers as the load needs, with a topic's lanes together, and the rest are spares |
 | [moving-clients](moving-clients.md) | A client learns that a lane has moved by having one partition refused, once, at the moment when that costs it least |
+| [bounded-health-checks](bounded-health-checks.md) | Nodes are judged by their real work, in rounds of at most 24, and hedges and retries are paid for by successes |
 | [sick-brokers](sick-brokers.md) | Nodes are compared only when one doubts itself, and each reading only with the same observer's others |
 | [silent-brokers](silent-brokers.md) | The other brokers tell clients when one has gone silent, and knock at leaders before naming them to franz-go |
 | [order-without-idempotence](order-without-idempotence.md) | After a move, the old broker refuses a batch without a sequence number if another broker has written to its partition |

@@ -5,6 +5,6 @@ Their clients had to move. No produce failed.
 
 **Cause.** A broker leaves if the store answers another's probes within 4 s, and then not its own. With such delays that happens by luck.
 
-**Still open.** No fix was tried. A longer wait would keep a broker that really is cut off from a slow store for longer, and that takes [9 to 12 s](bug-probes-keep-a-slow-store-slow.md) already.
+**Fixed later,** in [bounded-health-checks](bounded-health-checks.md). At first no fix was tried. A longer wait would keep a broker that really is cut off from a slow store for longer, and that takes [9 to 12 s](bug-probes-keep-a-slow-store-slow.md) already.
 
-**Test.** `TestNobodyMovesWhenTheStoreIsUnevenlyLateForAll`, which is expected to fail.
+**Test.** `TestNobodyMovesWhenTheStoreIsUnevenlyLateForAll`.

@@ -44,7 +44,7 @@ After, commits began again within 20 s, and their mean lag in any ten seconds wa
 
 **Cost.** None was found. In virtual time, with 2 to 200 brokers and four compactors of 16 to 128 callers, the segments' share of a store that becomes overloaded was within about a point of what it was.
 
-**Still open.** The cut is judged once in a slow spell, since repeating that could take an ever longer queue for the delay. A delay that rises again, or whose calls differ by much more than half,
+**Left open then,** and fixed in [bounded-health-checks](bounded-health-checks.md). The cut is judged once in a slow spell, since repeating that could take an ever longer queue for the delay. A delay that rises again, or whose calls differ by much more than half,
 is found in the slow way. `TestTablesKeepMovingWhenALateStoreBecomesLaterStill` is expected to fail: from 3.3 s to 5 s, a table stands for 145 s.
 
 ## Uploads of half a minute
