@@ -143,7 +143,7 @@ func (p *parts) openState(ctx context.Context) (err error) {
 func (p *parts) openStream(ctx context.Context) error {
 	cfg := &p.cfg
 	p.reader = read.New(read.Config{
-		Catalog: p.member.CheckedCatalog(), Store: cfg.Store, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Catalog: p.member.Catalog(), Store: cfg.Store, Topics: p.topics, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})

@@ -62,7 +62,10 @@ func TestMain(m *testing.M) {
 	}()
 	if p.Unguarded {
 		must(member.servePeers(check))
-		member.etcd.Store(must(startServer(member.cfg, must(member.disk.identity()).Cluster, member.log)))
+		etcd := must(startServer(member.cfg, must(member.disk.identity()).Cluster, member.log))
+		member.etcd.Store(etcd)
+		<-etcd.ReadyNotify()
+		close(etcd.open) // as an earlier release does, with no incarnation
 		<-ctx.Done()
 		return
 	}

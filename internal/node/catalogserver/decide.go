@@ -37,6 +37,7 @@ type report struct {
 	Damaged  bool // its disk holds something that cannot be read
 	Running  bool // its etcd is started, so it can give a copy
 	Led      bool // and knows of a leader; Last and Term are then left out
+	Serving  bool // and answers clients
 	Last     position
 	Term     uint64 // the latest that it has seen
 	Override bool   // an operator has accepted loss
@@ -61,6 +62,7 @@ type step struct {
 	term    uint64   // the member must never again vote in this term or an earlier one
 	donor   string   // for actCopy
 	fresh   position // the least that the copy must reach
+	serving bool     // the donor answers clients
 	lossy   bool     // only an override allows it
 }
 

@@ -74,13 +74,14 @@ type Member struct {
 	etcd     atomic.Pointer[server]
 	override atomic.Bool
 
-	own        *ownDisk // what this process found on the disk; only recover uses it
-	post       guardPost
-	receiving  sync.Mutex // held while a leader's snapshot is spooled and vetted
-	handOvers  rate.Sometimes
-	distrusted sync.Map     // the names of members that have offered a damaged database
-	lastDamage atomic.Int64 // when this disk was last found damaged, in Unix seconds
-	halted     sync.Once
+	own           *ownDisk // what this process found on the disk; only recover uses it
+	joinedServing bool     // recover has taken a copy from a member that was serving
+	post          guardPost
+	receiving     sync.Mutex // held while a leader's snapshot is spooled and vetted
+	handOvers     rate.Sometimes
+	distrusted    sync.Map     // the names of members that have offered a damaged database
+	lastDamage    atomic.Int64 // when this disk was last found damaged, in Unix seconds
+	halted        sync.Once
 
 	unreadable rate.Sometimes // spaces the complaints about its own log
 }
@@ -178,6 +179,11 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 
 	var background sync.WaitGroup
 	defer background.Wait()
+	background.Go(func() {
+		if err := m.openToClients(ctx, etcd, m.joinedServing); err != nil {
+			fail(err)
+		}
+	})
 	background.Go(func() { fail(m.scrub(ctx, etcd)) })
 	background.Go(func() { m.replaceSlowLeaders(ctx, etcd) })
 	err = m.maintain(ctx, etcd)
@@ -195,7 +201,7 @@ func (m *Member) Ready(ctx context.Context) error {
 		return errors.New(*m.waiting.Load())
 	}
 	select {
-	case <-etcd.ReadyNotify():
+	case <-etcd.open:
 		if etcd.led() {
 			return etcd.LinearizableReadNotify(ctx)
 		}

@@ -106,7 +106,7 @@ func (m *Member) report() (report, error) {
 	// A leader may send entries before it stores them, and remembers who
 	// acknowledged what. Only once it has stepped down does its disk tell all,
 	// so look for a leader first and read the log second.
-	self := report{Name: m.cfg.Name, Cluster: etcd.cluster, Stage: stageLogged, Running: true, Led: etcd.led()}
+	self := report{Name: m.cfg.Name, Cluster: etcd.cluster, Stage: stageLogged, Running: true, Led: etcd.led(), Serving: etcd.isOpen()}
 	if self.Led {
 		return self, nil
 	}

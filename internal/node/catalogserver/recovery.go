@@ -60,6 +60,7 @@ func (m *Member) recover(ctx context.Context) (cluster string, err error) {
 			size, err := m.fetchCopy(ctx, next)
 			if err == nil {
 				m.log.Info("recovered: caught up from another member", "from", next.donor, "bytes", size, "took", time.Since(began).Round(time.Millisecond))
+				m.joinedServing = next.serving
 				return next.cluster, m.disk.install()
 			}
 			next = wait("could not catch up from %s: %v", next.donor, errors.Join(err, os.RemoveAll(m.disk.incoming())))
@@ -113,7 +114,7 @@ func (m *Member) nextStep(ctx context.Context) (step, error) {
 		if self.Cluster != "" && self.Cluster != other.Cluster {
 			return foreign(self, other), err
 		}
-		return step{action: actCopy, cluster: other.Cluster, donor: other.Name}, err
+		return step{action: actCopy, cluster: other.Cluster, donor: other.Name, serving: other.Serving}, err
 	}
 
 	if m.evidence.Load() == nil {

@@ -39,7 +39,8 @@ type server struct {
 	recent    recentLog
 	onDisk    diskLog
 	stopping  atomic.Bool
-	closePort func() // nil until the client port is open
+	open      chan struct{} // closed once the client port may answer: see openToClients
+	closePort func()        // nil until the client port is open
 	// closing is locked for good before the database closes. An HTTP handler that reads
 	// the database holds it for reading, since closing a port does not wait for handlers.
 	closing sync.RWMutex
@@ -57,7 +58,7 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 	for name, peer := range cfg.peerURLs() {
 		members = append(members, name+"="+peer)
 	}
-	s := &server{cluster: cluster}
+	s := &server{cluster: cluster, open: make(chan struct{})}
 	logger := zap.New(etcdLog{log: log, stopping: &s.stopping})
 
 	c := embed.NewConfig()

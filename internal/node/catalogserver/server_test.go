@@ -19,6 +19,7 @@ func TestThePortIsNotClosedUntilItsCallsHaveEnded(t *testing.T) {
 	s := must(startServer(must(New(member.Config)).cfg, "test", slog.New(slog.DiscardHandler)))
 	defer s.stop()
 	<-s.ReadyNotify()
+	close(s.open)
 
 	database := s.Backend().ReadTx().(sync.Locker)
 	var released atomic.Bool

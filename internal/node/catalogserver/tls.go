@@ -119,7 +119,7 @@ func (s *server) serveNodes(cfg Config) (stop func(), _ error) {
 	})
 	running.Go(func() {
 		select {
-		case <-s.ReadyNotify():
+		case <-s.open:
 		case <-ctx.Done():
 		}
 		_ = split.Serve()

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,19 +15,19 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/catalogtest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // slowToList is a store whose listings take a given time.
 type slowToList struct {
 	objstore.Store
 	delay    atomic.Int64
-	underWay atomic.Int64
+	ofImages atomic.Int64 // counts the listings of Folder
 }
 
 func (s *slowToList) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
-	s.underWay.Add(1)
-	defer s.underWay.Add(-1)
+	if prefix == Folder {
+		s.ofImages.Add(1)
+	}
 	select {
 	case <-time.After(time.Duration(s.delay.Load())):
 		return s.Store.List(ctx, prefix)
@@ -34,127 +36,230 @@ func (s *slowToList) List(ctx context.Context, prefix string) iter.Seq2[objstore
 	}
 }
 
-func TestAnAbsenceCostsCommitsOneSecondHoweverSlowListingsAre(t *testing.T) {
-	for _, delay := range []time.Duration{1200 * time.Millisecond, time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newScene(t)
-			store := &slowToList{Store: s.store}
-			away := must(s.startOn(s.catalog, store)).cfg.Cluster
-			store.delay.Store(int64(delay))
-			time.Sleep(3 * time.Second)
+// restart does to a catalog what the bundled one's members do as they start without a leader.
+func (s *scene) restart(cat catalog.Catalog) {
+	must(cat.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(cluster.IncarnationKey, []byte(rand.Text()))}}))
+}
 
-			var waited time.Duration
-			for range 100 {
-				began := time.Now()
-				must(0, s.commitObject(away))
-				waited += time.Since(began)
-				if n := store.underWay.Load(); n > 2 {
-					t.Fatalf("%d listings are under way, and one check makes two", n)
+// A putBack is a node whose catalog is about to lose an acknowledged event.
+type putBack struct {
+	*scene
+	away  *cluster.Cluster
+	link  *interrupting
+	store *slowToList
+	// happen acknowledges the event through another node, and then puts the catalog back.
+	happen func()
+}
+
+// forEachCatalog plays a put-back of the bundled catalog, which may take no time, and one of an outside etcd.
+func forEachCatalog(t *testing.T, play func(*testing.T, putBack)) {
+	for name, bundled := range map[string]bool{"bundled": true, "outside": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newScene(t)
+				if bundled {
+					s.restart(s.catalog)
 				}
-				time.Sleep(cluster.Tick)
-			}
-			if waited != time.Second {
-				t.Errorf("with listings of %v, commits waited %v", delay, waited)
-			}
+				awake := s.node(false)
+				must(0, awake.Record(s.ctx))
+				address := &swappable{s.catalog}
+				p := putBack{scene: s, link: &interrupting{Catalog: address, key: "object"}, store: &slowToList{Store: s.store}}
+				p.away = must(s.startOn(p.link, p.store)).cfg.Cluster
+				old := catalogtest.Copy(t, s.catalog)
+				p.happen = func() {
+					s.append(s.member, 0)
+					must(0, awake.Record(s.ctx))
+					if bundled {
+						s.restart(old)
+					} else {
+						time.Sleep(3 * time.Second)
+					}
+					catalogtest.BusyNeighbour(t, old)
+					address.Catalog = old
+				}
+				play(t, p)
+			})
+		})
+	}
+}
 
-			ended, end := context.WithCancel(s.ctx)
-			end()
-			must(0, away.Run(ended))
-			if n := store.underWay.Load(); n > 0 {
-				t.Errorf("%d listings have outlived Run", n)
+func TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack(t *testing.T) {
+	forEachCatalog(t, func(t *testing.T, p putBack) {
+		p.happen()
+		if _, err := p.away.Catalog().Read(p.ctx, catalog.Latest, entryKeys); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("its read got %v", err)
+		}
+	})
+}
+
+func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
+	for _, delay := range []time.Duration{1200 * time.Millisecond, time.Hour} {
+		forEachCatalog(t, func(t *testing.T, p putBack) {
+			p.happen()
+			p.store.delay.Store(int64(delay))
+			if _, err := p.away.Catalog().Read(timeout(t, time.Minute), catalog.Latest, entryKeys); err == nil {
+				t.Errorf("with listings of %v it finds a lane without its acknowledged event", delay)
 			}
 		})
 	}
 }
 
-func TestASlowListingStillGivesAwayACatalogThatWasPutBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		awake := s.node(false)
-		must(0, awake.Record(s.ctx))
-		address := &swappable{s.catalog}
-		store := &slowToList{Store: s.store}
-		away := must(s.startOn(address, store)).cfg.Cluster
-
-		old := catalogtest.Copy(t, s.catalog)
-		s.append(s.member, 0)
-		must(0, awake.Record(s.ctx))
-		time.Sleep(3 * time.Second)
-		address.Catalog = old
-		store.delay.Store(int64(1200 * time.Millisecond))
-
-		_ = s.commitObject(away) // it does not wait for so long
-		time.Sleep(cluster.Tick)
-		if err := s.commitObject(away); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("its second commit got %v", err)
+func TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack(t *testing.T) {
+	forEachCatalog(t, func(t *testing.T, p putBack) {
+		p.happen()
+		p.store.delay.Store(int64(5 * time.Second))
+		if err := p.commitObject(p.away); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("its commit got %v", err)
 		}
-	})
-}
-
-// returnToSlowListings is returnToAnOldCatalog for a node whose listings then take longer than it waits for them.
-func (s *scene) returnToSlowListings() *cluster.Cluster {
-	awake := s.node(false)
-	must(0, awake.Record(s.ctx))
-	address := &swappable{s.catalog}
-	store := &slowToList{Store: s.store}
-	away := must(s.startOn(address, store)).cfg.Cluster
-
-	old := catalogtest.Copy(s.t, s.catalog)
-	s.append(s.member, 0)
-	must(0, awake.Record(s.ctx))
-	time.Sleep(3 * time.Second)
-	address.Catalog = old
-	store.delay.Store(int64(1200 * time.Millisecond))
-	return away
-}
-
-func TestSlowListingsLetNoConsumerBeToldOfACatalogThatWasPutBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		var verdict error
-		if view, err := s.returnToSlowListings().CheckedCatalog().Read(s.ctx, catalog.Latest, entryKeys); err == nil && len(view.Ranges[0]) == 0 {
-			verdict = errors.New("it finds a lane without its acknowledged event")
+		if must(catalog.Get(p.ctx, p.link, "object")).Revision != 0 {
+			t.Error("the commit was applied")
 		}
-		knownbug.Shows(t, verdict)
 	})
 }
 
 // The pause begins once the node has found that no check is due, so its commit is on its way already.
 func TestANodeThatIsPausedJustBeforeItsCommitGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) {
+	forEachCatalog(t, func(t *testing.T, p putBack) {
+		p.link.before = p.happen
+		for _, which := range []string{"first", "next"} {
+			if err := p.commitObject(p.away); !errors.Is(err, cluster.ErrMismatch) {
+				t.Errorf("its %s commit got %v", which, err)
+			}
+		}
+	})
+}
+
+// Such a commit does land in an outside etcd, and brokers learn of entries by watching.
+func TestAWatchTellsOfNoCommitInAnOutsideEtcdThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
 		awake := s.node(false)
 		must(0, awake.Record(s.ctx))
 		address := &swappable{s.catalog}
-		paused := &interrupting{Catalog: address, key: "object"}
-		away := must(s.startOn(paused, s.store)).cfg.Cluster
-
+		away := must(s.startOn(address, s.store)).cfg.Cluster
 		old := catalogtest.Copy(t, s.catalog)
-		paused.before = func() {
-			s.append(s.member, 0)
-			must(0, awake.Record(s.ctx))
-			time.Sleep(3 * time.Second)
-			address.Catalog = old
+		s.append(s.member, 0)
+		must(0, awake.Record(s.ctx))
+		time.Sleep(3 * time.Second)
+		address.Catalog = old
+
+		late := must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("object", nil)}}))
+		err := away.Catalog().Watch(timeout(t, time.Minute), catalog.Key("object"), late.Revision-1, func([]catalog.Change) { t.Error("it is told of the commit") })
+		if !errors.Is(err, cluster.ErrMismatch) {
+			t.Error(err)
 		}
-		var verdict error
-		if err := s.commitObject(away); err == nil {
-			verdict = errors.New("it commits to a catalog that lacks an acknowledged event")
-		}
-		if err := s.commitObject(away); !errors.Is(err, cluster.ErrMismatch) {
-			t.Errorf("its next commit got %v", err)
-		}
-		knownbug.Shows(t, verdict)
 	})
 }
 
-func TestSlowListingsLetNoOffsetBeGivenOutInACatalogThatWasPutBack(t *testing.T) {
+// runningNodes returns nodes that follow their cluster, each through the same link, and their store.
+func (s *scene) runningNodes(count int, link catalog.Catalog) (nodes []*cluster.Cluster, _ *slowToList) {
+	store := &slowToList{Store: s.store}
+	must(0, s.node(false).Record(s.ctx))
+	var running sync.WaitGroup
+	s.t.Cleanup(running.Wait)
+	for range count {
+		member := must(s.startOn(link, store)).cfg.Cluster
+		running.Go(func() {
+			if err := member.Run(s.ctx); err != nil {
+				s.t.Error(err)
+			}
+		})
+		nodes = append(nodes, member)
+	}
+	synctest.Wait()
+	store.ofImages.Store(0)
+	return nodes, store
+}
+
+// commitAll returns how long it takes until every node has committed.
+func (s *scene) commitAll(nodes []*cluster.Cluster) time.Duration {
+	began := time.Now()
+	var commits sync.WaitGroup
+	for _, member := range nodes {
+		commits.Go(func() {
+			if err := s.commitObject(member); err != nil {
+				s.t.Error(err)
+			}
+		})
+	}
+	commits.Wait()
+	return time.Since(began)
+}
+
+func TestOneCheckOfTheBucketServesAllNodes(t *testing.T) {
+	for _, bundled := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			const listing = 800 * time.Millisecond
+			s := newScene(t)
+			if bundled {
+				s.restart(s.catalog)
+			}
+			link := catalog.NewFaulty(s.catalog, 1, catalog.Faults{})
+			t.Cleanup(link.Close)
+			nodes, store := s.runningNodes(240, link)
+			store.delay.Store(int64(listing))
+			if bundled {
+				s.restart(s.catalog)
+			} else {
+				link.CutOff(true)
+				time.Sleep(5 * time.Second)
+				link.CutOff(false)
+			}
+
+			took := s.commitAll(nodes)
+			// One check lists twice. Nodes that come back only after its stamp need another.
+			if listings := store.ofImages.Load(); listings == 0 || listings > 6 || took > 4*listing {
+				t.Errorf("bundled: %v; %d listings, and all had committed after %v", bundled, listings, took)
+			}
+		})
+	}
+}
+
+func TestAnAbsenceFromTheBundledCatalogCostsNoListing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		var verdict error
-		if err := s.commitObject(s.returnToSlowListings()); err == nil {
-			verdict = errors.New("it commits to a catalog that lacks an acknowledged event")
+		s.restart(s.catalog)
+		link := catalog.NewFaulty(s.catalog, 1, catalog.Faults{})
+		t.Cleanup(link.Close)
+		nodes, store := s.runningNodes(3, link)
+		store.delay.Store(int64(time.Hour))
+		link.CutOff(true)
+		time.Sleep(5 * time.Second)
+		link.CutOff(false)
+		if took := s.commitAll(nodes); took > 0 || store.ofImages.Load() > 0 {
+			t.Errorf("commits waited %v, for %d listings", took, store.ofImages.Load())
 		}
-		time.Sleep(time.Minute) // for the check, which goes on in the background
-		knownbug.Shows(t, verdict)
+	})
+}
+
+func TestAnIdleNodeIsNotAbsentFromAnOutsideEtcd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		nodes, store := s.runningNodes(3, s.catalog)
+		time.Sleep(10 * time.Minute)
+		if took := s.commitAll(nodes); took > 0 || store.ofImages.Load() > 0 {
+			t.Errorf("commits waited %v, for %d listings", took, store.ofImages.Load())
+		}
+	})
+}
+
+func TestANodeThatCannotListHoldsUpNoOtherAndIsClearedByThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		s.restart(s.catalog)
+		blind, hanging := s.runningNodes(1, s.catalog)
+		sighted, _ := s.runningNodes(1, s.catalog)
+		hanging.delay.Store(int64(time.Hour))
+		s.restart(s.catalog)
+
+		var first sync.WaitGroup
+		first.Go(func() { s.commitAll(blind) })
+		synctest.Wait() // it has taken the check
+		began := time.Now()
+		s.commitAll(sighted)
+		first.Wait()
+		if took := time.Since(began); took > 4*time.Second {
+			t.Errorf("they took %v", took)
+		}
 	})
 }

@@ -43,7 +43,7 @@ func TestANodeThatWasAwayDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				address.Catalog = old
 
-				s.append(member, 1)
+				must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("schemas/late", value(1))}})) // news for an image
 				if err := stamp(s.ctx, away); !errors.Is(err, cluster.ErrMismatch) {
 					t.Errorf("the node carries on: %v", err)
 				}
@@ -82,7 +82,7 @@ func TestANodeThatWasAwayGivesOutNoOffsetInACatalogThatWasPutBack(t *testing.T) 
 func TestANodeThatWasAwayTellsNoConsumerOfACatalogThatWasPutBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		reader := s.returnToAnOldCatalog().CheckedCatalog()
+		reader := s.returnToAnOldCatalog().Catalog()
 		var reads sync.WaitGroup
 		for range 4 {
 			reads.Go(func() {
@@ -92,61 +92,6 @@ func TestANodeThatWasAwayTellsNoConsumerOfACatalogThatWasPutBack(t *testing.T) {
 			})
 		}
 		reads.Wait()
-	})
-}
-
-// unlisting is a store whose listings can be made to hang.
-type unlisting struct {
-	objstore.Store
-	hangs    atomic.Bool
-	listings atomic.Int64
-}
-
-func (s *unlisting) List(ctx context.Context, prefix string) iter.Seq2[objstore.Object, error] {
-	s.listings.Add(1)
-	if !s.hangs.Load() {
-		return s.Store.List(ctx, prefix)
-	}
-	return func(yield func(objstore.Object, error) bool) {
-		<-ctx.Done()
-		yield(objstore.Object{}, ctx.Err())
-	}
-}
-
-func TestListingsThatHangCostReadsOneSecondForEachAbsence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		store := &unlisting{Store: s.store}
-		reader := must(s.startOn(s.catalog, store)).cfg.Cluster.CheckedCatalog()
-		store.hangs.Store(true)
-		expect := func(when string, wait time.Duration, listings int64) {
-			store.listings.Store(0)
-			var waited time.Duration
-			for range 5 {
-				began := time.Now()
-				must(reader.Read(s.ctx, catalog.Latest, entryKeys))
-				waited += time.Since(began)
-				time.Sleep(cluster.Tick)
-			}
-			if waited != wait || store.listings.Load() != listings {
-				t.Errorf("%s, reads waited %v for %d listings", when, waited, store.listings.Load())
-			}
-		}
-		expect("with no absence", 0, 0)
-		time.Sleep(3 * time.Second)
-		expect("after one", time.Second, 2)
-	})
-}
-
-// Groups, topics and schemas are not read through CheckedCatalog.
-func TestANodeThatWasAwayReadsNothingFromACatalogThatWasPutBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScene(t)
-		var verdict error
-		if view, err := s.returnToAnOldCatalog().Catalog().Read(s.ctx, catalog.Latest, entryKeys); err == nil && len(view.Ranges[0]) == 0 {
-			verdict = errors.New("it finds a lane without its acknowledged event")
-		}
-		knownbug.Shows(t, verdict)
 	})
 }
 
@@ -207,7 +152,7 @@ func TestOneShortListingDoesNotCoverUpACatalogThatWasPutBack(t *testing.T) {
 			address.Catalog = old
 
 			store.which = store.listings.Load() + 1 + which
-			s.append(member, 1)
+			must(old.Commit(s.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put("schemas/late", value(1))}})) // news for an image
 			if err := away.Record(s.ctx); !errors.Is(err, cluster.ErrMismatch) {
 				t.Errorf("after a short listing %d the node carries on: %v", which, err)
 			}

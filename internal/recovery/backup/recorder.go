@@ -89,7 +89,7 @@ func NewRecorder(cfg Config) *Recorder {
 	r.registerMetrics()
 	r.cfg.Catalog = countReads(cfg.Catalog, cfg.Registerer)
 
-	verifyAfterAbsences(cfg.Cluster, cfg.Store)
+	verifyWhenInDoubt(cfg.Cluster, cfg.Store)
 
 	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
 		if txn.Revised(result) && slices.ContainsFunc(newsRanges, txn.Writes) {
@@ -103,7 +103,7 @@ func NewRecorder(cfg Config) *Recorder {
 // and bucket are each other's newest, and keeps trying while either cannot be reached,
 // or while the bucket may be a copy.
 func Open(ctx context.Context, cfg Config) (*Recorder, error) {
-	verifyAfterAbsences(cfg.Cluster, cfg.Store)
+	verifyWhenInDoubt(cfg.Cluster, cfg.Store)
 	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	var unknown error // what the node waits for, which a try that is cut short would not say
 	for {
@@ -208,7 +208,7 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	preferred := r.cfg.Preferred()
 	if _, due := r.turn.dueIn(preferred); due && !held {
 		// Done with the turn in hand, this would make the others lose patience.
-		if err := r.settleAbsences(ctx); err != nil {
+		if err := r.settleDoubts(ctx); err != nil {
 			_ = backoff.Sleep(ctx, pause)
 			return err
 		}
@@ -240,10 +240,10 @@ func (r *Recorder) takeTurn(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *Recorder) settleAbsences(ctx context.Context) error {
+func (r *Recorder) settleDoubts(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return r.cfg.Cluster.SettleAbsences(ctx)
+	return r.cfg.Cluster.SettleDoubts(ctx)
 }
 
 // handlePatiently is handle for work that is tried again at once. It only counts a timeout that has not gone on.

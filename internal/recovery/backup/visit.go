@@ -16,7 +16,7 @@ func Visit(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*clu
 	if err != nil {
 		return nil, err
 	}
-	verifyAfterAbsences(c, store)
+	verifyWhenInDoubt(c, store)
 	return c, VerifyCatalog(ctx, c, store)
 }
 
@@ -41,10 +41,10 @@ func Keep(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *sl
 	return nil
 }
 
-// verifyAfterAbsences comes before a node's or a tool's first VerifyCatalog, since
+// verifyWhenInDoubt comes before a node's or a tool's first VerifyCatalog, since
 // either may be paused at any time after that.
-func verifyAfterAbsences(c *cluster.Cluster, store objstore.Store) {
-	c.CheckAfterAbsence(func(ctx context.Context) error { return VerifyCatalog(ctx, c, store) })
+func verifyWhenInDoubt(c *cluster.Cluster, store objstore.Store) {
+	c.CheckWhenInDoubt(func(ctx context.Context) error { return VerifyCatalog(ctx, c, store) })
 }
 
 // VisitAnyLevel is Visit for a tool that also works on a cluster which has yet to be upgraded.
@@ -53,6 +53,6 @@ func VisitAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Stor
 	if err != nil {
 		return nil, err
 	}
-	verifyAfterAbsences(c, store)
+	verifyWhenInDoubt(c, store)
 	return c, VerifyCatalog(ctx, c, store)
 }

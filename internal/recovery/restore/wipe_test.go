@@ -188,6 +188,8 @@ func (b *broker) holdTranscript() (release func()) {
 func TestNeitherAnEventNorItsDuplicateIsAcknowledgedBeforeTheTranscriptHasIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cat, store := catalog.NewMemory(), objstore.NewMemory()
+		// The catalog is the bundled one. On an outside etcd an idle spell would have to be checked against the held images.
+		must(cat.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(cluster.IncarnationKey, []byte("first"))}}))
 		first := startBroker(t, cat, store, 1)
 		orders := must(first.topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1, Config: hasty}))
 		neighbour := must(first.topics.Create(t.Context(), topic.Spec{Name: "neighbour", Partitions: 1, Config: hasty}))

@@ -50,7 +50,7 @@ var Keys = catalog.Prefix(prefix)
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
-var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey}
+var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey, checkerKey}
 
 const (
 	joinTimeout = 15 * time.Second
@@ -81,6 +81,8 @@ type Cluster struct {
 	visitor bool        // a tool, whose bucket no running node has vouched for
 	joined  atomic.Bool // this bucket has been seen to match this catalog
 
+	// introduced says that this is a node, and that its bucket is the cluster's own.
+	introduced atomic.Bool
 	// verifiedMove is the revision of MoveKey as of the last Verify that passed.
 	verifiedMove atomic.Int64
 	// unlisted says that this is a node, and that the catalog has yet to take its store's addresses.
@@ -90,7 +92,7 @@ type Cluster struct {
 	stamped   atomic.Int64 // the newest revision that stampKey is known to have had
 	void      atomic.Bool  // the catalog has gone back
 	readOnly  atomic.Bool
-	absences  absences
+	doubts    *doubts
 	upgrading upgrading
 	onCommit  atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
@@ -122,7 +124,7 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 // JoinAt is Join for a cluster at any format level. A new one gets the given level.
 func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, first level.Level) (*Cluster, error) {
 	c := &Cluster{
-		catalog: cat, store: store, writer: randomHex(8),
+		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
 	}
 	if err := checkLevel(first); err != nil {
@@ -131,6 +133,12 @@ func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, firs
 	if err := c.bind(ctx, first); err != nil {
 		return nil, err
 	}
+	// This comes before all checks, so that a restart after any of them is noticed.
+	incarnation, err := catalog.Get(ctx, cat, IncarnationKey)
+	if err != nil {
+		return nil, err
+	}
+	c.doubts.meet(incarnation.Value)
 	if err := c.Verify(ctx); err != nil {
 		return nil, err
 	}
@@ -194,12 +202,12 @@ func (c *Cluster) Identity() Identity { return c.identity }
 // Run follows the current generation and format level until ctx ends, or until
 // it must return ErrReplaced, ErrMismatch or ErrUnreadable.
 func (c *Cluster) Run(ctx context.Context) error {
-	defer c.absences.endTries()
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()
 	wg.Go(func() { c.mirror.Run(ctx) })
+	wg.Go(func() { c.keepClear(ctx) })
 	wg.Go(func() { c.answerKnocks(ctx) })
 	wg.Go(func() { c.replaceLostCopies(ctx) })
 	wg.Go(func() {
@@ -231,7 +239,6 @@ func (c *Cluster) stop(reason error) {
 func (c *Cluster) Sync(ctx context.Context) error { return c.mirror.Sync(ctx) }
 
 func (c *Cluster) observe(items []catalog.Item) {
-	c.absences.hear()
 	var identity, upgrade catalog.Item
 	var seal string
 	for _, item := range items {

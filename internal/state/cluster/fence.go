@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -80,11 +81,11 @@ func GenerationOf(object string) (Generation, bool) {
 }
 
 // guard returns the conditions that Commit adds.
-func (c *Cluster) guard(identity *storedIdentity, move catalog.Revision, oldest Generation) []catalog.Cond {
+func (c *Cluster) guard(s standing, oldest Generation) []catalog.Cond {
 	conds := append(make([]catalog.Cond, 0, 8),
-		identity.holds(),
+		s.identity.holds(),
 		catalog.Empty(catalog.Key(SealKey)),
-		catalog.Unchanged(MoveKey, move),
+		catalog.Unchanged(MoveKey, s.move),
 		// Generations never fall, so this fails in an earlier copy of the catalog.
 		catalog.Above(generationKey, (max(c.Generation(), 1)-1).encode()),
 		// So does this, also while no compactor moves the generation.
@@ -95,6 +96,9 @@ func (c *Cluster) guard(identity *storedIdentity, move catalog.Revision, oldest 
 	}
 	if asRead := c.upgrading.asRead.Load(); asRead != nil {
 		conds = append(conds, *asRead)
+	}
+	if s.incarnation != nil {
+		conds = append(conds, catalog.Equal(IncarnationKey, s.incarnation))
 	}
 	return conds
 }
@@ -110,7 +114,7 @@ type Fence struct {
 
 // Fence reads the fence.
 func (c *Cluster) Fence(ctx context.Context) (Fence, error) {
-	view, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(generationKey), catalog.Key(horizonKey))
+	view, err := c.Catalog().Read(ctx, catalog.Latest, catalog.Key(generationKey), catalog.Key(horizonKey))
 	if err != nil {
 		return Fence{}, err
 	}
@@ -158,37 +162,72 @@ func decodeGeneration(b []byte) Generation {
 // sent. A fence that fails is an ErrConflict, and fails for ever, unless the
 // cluster is ReadOnly.
 func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
-	if oldest != NoObjects {
-		// Consumers do not wait for a stamp. In a catalog that was put back they would read
-		// these events at offsets that others have.
-		if err := c.checkBriefly(ctx); err != nil {
-			return catalog.Result{}, err
-		}
-	}
-	if err := vetoed(ctx); err != nil {
-		return catalog.Result{}, err
-	}
 	own := txn.If
 	for {
-		identity, move := c.stored.Load(), catalog.Revision(c.verifiedMove.Load())
-		txn.If = append(c.guard(identity, move, oldest), own...)
+		if err := c.settle(ctx, toServe); err != nil {
+			return catalog.Result{}, err
+		}
+		if err := vetoed(ctx); err != nil {
+			return catalog.Result{}, err
+		}
+		sent := standing{c.stored.Load(), catalog.Revision(c.verifiedMove.Load()), c.doubts.trusted()}
+		txn.If = append(c.guard(sent, oldest), own...)
 		result, err := c.send(ctx, txn)
-		if observe := c.onCommit.Load(); observe != nil && err == nil {
-			(*observe)(txn, result)
+		if err == nil {
+			return c.applied(ctx, sent, txn, result)
 		}
 		if !errors.Is(err, catalog.ErrConflict) {
 			return result, err
 		}
-		// A move changes the fence, but must not fail the writes of a
+		// A move or a restart changes the fence, but must not fail the writes of a
 		// node that can follow it. Nothing was applied, so sending again is safe.
-		fence, unread := c.catalog.Read(ctx, catalog.Latest, catalog.Key(MoveKey), catalog.Key(IdentityKey))
-		if unread != nil || fence.First(0).Revision <= move || !bytes.Equal(fence.First(1).Value, identity.value) {
-			return result, err
-		}
-		if err := c.VerifyAfterMove(ctx, fence.First(0)); err != nil {
-			return catalog.Result{}, err
+		followed, refusal := c.followFence(ctx, sent)
+		if !followed {
+			return catalog.Result{}, cmp.Or(refusal, err)
 		}
 	}
+}
+
+// A standing is what a node has checked, and a commit compares.
+type standing struct {
+	identity    *storedIdentity
+	move        catalog.Revision
+	incarnation []byte
+}
+
+// applied returns the result of a commit that the catalog has taken.
+func (c *Cluster) applied(ctx context.Context, sent standing, txn catalog.Txn, result catalog.Result) (catalog.Result, error) {
+	// With no incarnation to compare, a commit can be on its way while the catalog is put back.
+	// Nobody reads it there, since all nodes have been absent. So nobody must hear of it either.
+	if sent.incarnation == nil {
+		if err := c.settle(ctx, toServe); err != nil {
+			return catalog.Result{}, fmt.Errorf("%w: %w", catalog.ErrUnknown, err)
+		}
+	}
+	if observe := c.onCommit.Load(); observe != nil {
+		(*observe)(txn, result)
+	}
+	return result, nil
+}
+
+// followFence reports whether a commit has failed only for a move or a restart, and should be sent again.
+func (c *Cluster) followFence(ctx context.Context, sent standing) (followed bool, refusal error) {
+	fence, err := c.catalog.Read(ctx, catalog.Latest, catalog.Key(IdentityKey), catalog.Key(MoveKey), catalog.Key(IncarnationKey))
+	if err != nil {
+		return false, nil
+	}
+	c.doubts.hear()
+	switch incarnation := fence.First(2).Value; {
+	case !bytes.Equal(fence.First(0).Value, sent.identity.value):
+		return false, nil
+	case sent.incarnation != nil && !bytes.Equal(incarnation, sent.incarnation):
+		c.doubts.meet(incarnation)
+		return true, nil
+	case fence.First(1).Revision > sent.move:
+		refusal = c.VerifyAfterMove(ctx, fence.First(1))
+		return refusal == nil, refusal
+	}
+	return false, nil
 }
 
 // OnCommit has observe told of each Commit that succeeds, in place of any earlier

@@ -43,6 +43,7 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 	if c.ReadOnly() {
 		// A restored catalog names no mark until Unseal does, which is after this call.
 		c.unlisted.Store(true)
+		c.introduced.Store(true)
 		return nil
 	}
 	vouched, err := c.AskNodes(ctx)
@@ -63,6 +64,7 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 		return err // another node was first, at another address
 	}
 	c.unlisted.Store(err != nil)
+	c.introduced.Store(true)
 	if vouched {
 		return nil
 	}

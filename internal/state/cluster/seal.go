@@ -62,31 +62,6 @@ func (c *Cluster) AwaitWritable(ctx context.Context) error {
 	return nil
 }
 
-// Catalog returns what a node must read the catalog through. Like Commit, it
-// passes on no answer from a catalog that has gone back in time, and makes Run
-// return.
-//
-// The fence alone would not do: an earlier copy of the catalog has the same
-// identity, and within one generation it would take a write and confirm it.
-func (c *Cluster) Catalog() catalog.Reader { return watched{c.catalog, c} }
-
-type watched struct {
-	catalog.Reader
-	c *Cluster
-}
-
-func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
-	seen := w.c.seen.Load()
-	view, err := w.Reader.Read(ctx, at, ranges...)
-	if err == nil && at == catalog.Latest {
-		err = w.c.saw(ctx, view.Revision, catalog.Revision(seen))
-	}
-	if err != nil {
-		return catalog.View{}, err
-	}
-	return view, nil
-}
-
 // send commits txn as it is, and checks that the catalog has not gone back.
 func (c *Cluster) send(ctx context.Context, txn catalog.Txn) (catalog.Result, error) {
 	switch {
@@ -124,7 +99,7 @@ func (c *Cluster) saw(ctx context.Context, revision, least catalog.Revision) err
 		return c.wentBack(ctx, least)
 	}
 	raise(&c.seen, revision)
-	c.absences.hear()
+	c.doubts.hear()
 	return nil
 }
 

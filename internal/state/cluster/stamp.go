@@ -39,7 +39,7 @@ func (c *Cluster) Stamp(ctx context.Context) error {
 
 // stamp returns a revision that no other call returns, and that objects may now name.
 func (c *Cluster) stamp(ctx context.Context) (catalog.Revision, error) {
-	if err := c.SettleAbsences(ctx); err != nil {
+	if err := c.SettleDoubts(ctx); err != nil {
 		return 0, err
 	}
 	sent := time.Now()
@@ -61,7 +61,7 @@ func (c *Cluster) confirm(ctx context.Context, own catalog.Revision) error {
 	// and of nodes that stamp at once each helps the others.
 	for newest := own; ; {
 		// This comes after the answer that told of newest, so it covers any absence before that.
-		if err := c.SettleAbsences(ctx); err != nil {
+		if err := c.SettleDoubts(ctx); err != nil {
 			return err
 		}
 		_, refusal := c.Commit(ctx, NoObjects, catalog.Txn{

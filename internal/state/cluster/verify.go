@@ -32,6 +32,8 @@ type evidence struct {
 	stamp, move       catalog.Revision
 	identity, seal    catalog.Item
 	confirmed, marked catalog.Item
+	checker           catalog.Revision
+	incarnation       catalog.Item
 
 	// overtaken says that another mark was named during each listing. Then marked is left empty.
 	overtaken bool
@@ -107,7 +109,7 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 	if len(marks) > 0 && marks[len(marks)-1].epoch > c.identity.Epoch {
 		return evidence{}, c.superseded(ctx)
 	}
-	e, err := readEvidence(ctx, c.catalog)
+	e, err := c.hearEvidence(ctx)
 	if err != nil {
 		return evidence{}, err
 	}
@@ -138,20 +140,31 @@ func (c *Cluster) verifyCatalog(ctx context.Context) (evidence, error) {
 
 func readEvidence(ctx context.Context, cat catalog.Reader) (evidence, error) {
 	view, err := cat.Read(ctx, catalog.Latest,
-		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey), catalog.Key(MoveKey))
+		catalog.Key(IdentityKey), catalog.Key(SealKey), catalog.Key(stampKey), catalog.Key(confirmedKey), catalog.Key(markedKey),
+		catalog.Key(MoveKey), catalog.Key(checkerKey), catalog.Key(IncarnationKey))
 	if err != nil {
 		return evidence{}, err
 	}
 	return evidence{
 		revision: view.Revision, identity: view.First(0), seal: view.First(1),
 		stamp: view.First(2).Revision, confirmed: view.First(3), marked: view.First(4), move: view.First(5).Revision,
+		checker: view.First(6).Revision, incarnation: view.First(7),
 	}, nil
+}
+
+// hearEvidence is readEvidence that counts as word from the catalog, though it waits for no doubt.
+func (c *Cluster) hearEvidence(ctx context.Context) (evidence, error) {
+	e, err := readEvidence(ctx, c.catalog)
+	if err == nil {
+		c.doubts.hear()
+	}
+	return e, err
 }
 
 // VerifyReached is Verify for other evidence than a mark: before the call, the bucket
 // held an object of this epoch that names the given revision.
 func (c *Cluster) VerifyReached(ctx context.Context, known catalog.Revision) error {
-	e, err := readEvidence(ctx, c.catalog)
+	e, err := c.hearEvidence(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,63 @@
+package catalogserver
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	tarn "github.com/tarnhq/tarn/internal/state/cluster"
+)
+
+func TestDisksThatArePutBackNeverShowAnIncarnationTwice(t *testing.T) {
+	for _, n := range []int{1, 3} {
+		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, n)
+			shown := map[string]bool{string(c.get(tarn.IncarnationKey).Value): true}
+			if shown[""] {
+				t.Fatal("a new catalog has no incarnation")
+			}
+			for range 2 {
+				c.kill(c.members...)
+				var putBacks []func()
+				for _, p := range c.members {
+					putBacks = append(putBacks, c.backUp(p))
+				}
+				// The second start finds the very disks that the first did.
+				for _, isPutBack := range []bool{false, true} {
+					if isPutBack {
+						c.kill(c.members...)
+						for _, putBack := range putBacks {
+							putBack()
+						}
+					}
+					c.start(c.members...)
+					// This is the first answer that any member gives.
+					incarnation := string(c.get(tarn.IncarnationKey).Value)
+					if shown[incarnation] {
+						t.Errorf("the catalog answers as %s again", incarnation)
+					}
+					shown[incarnation] = true
+					c.awaitReady(c.members...)
+					shown[string(c.get(tarn.IncarnationKey).Value)] = true
+				}
+			}
+		})
+	}
+}
+
+// Otherwise every node would wait for a listing of the bucket, for each member.
+func TestRestartingMembersOneByOneKeepsTheIncarnation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	before := c.get(tarn.IncarnationKey).Value
+	for _, p := range c.members {
+		c.kill(p)
+		c.put("k", nil) // so the other two have a leader
+		c.start(p)
+		c.awaitReady(c.members...)
+	}
+	if after := c.get(tarn.IncarnationKey).Value; !bytes.Equal(before, after) {
+		t.Errorf("%s has become %s", before, after)
+	}
+}

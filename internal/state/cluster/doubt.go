@@ -1,0 +1,238 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/wake"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A catalog may be put back to a state that is older than its bucket's, and yet newer than any that
+// a node has seen. Only the bucket shows that, and only until the next stamp that counts. So a node
+// that has reason for doubt passes on no answer and sends no commit until the doubt is cleared.
+//
+// There are two reasons:
+//
+//   - A restart. Putting the bundled catalog back restarts all its members, and members that start
+//     without a leader rewrite IncarnationKey before they serve. Every read fetches that key, and
+//     every commit compares it.
+//   - An absence: a time in which the node heard nothing from the catalog. An outside etcd gives no
+//     other sign. With the bundled catalog an absence holds back only stamps, so overload stops nothing.
+//
+// See clear.go for how a doubt is cleared.
+
+// IncarnationKey holds random bytes, and only the bundled catalog has it. It is no key of the
+// cluster's: no backup has it, and a restore leaves it alone.
+const IncarnationKey = "~incarnation"
+
+// absentAfter is longer than the time between two generations, and shorter than it
+// takes to put a catalog back.
+const absentAfter = 2 * Tick
+
+// A purpose is what a node wants to do once it has no doubt.
+type purpose bool
+
+const (
+	toServe purpose = false
+	// toStamp is the stricter, since a stamp would cover up for good what the bucket shows.
+	toStamp purpose = true
+)
+
+// doubts is what a node knows of restarts and absences.
+type doubts struct {
+	mu sync.Mutex
+	// check holds the catalog against the bucket. Until it is set, nothing is in doubt.
+	check func(context.Context) error
+
+	incarnation []byte // the last that is known to be sound; nil for an outside etcd
+	restarted   bool   // an answer has had another
+
+	heardAt time.Time
+	// absences counts them, and those up to harmless are cleared.
+	absences, harmless int
+	// returnedAt is the revision of a read that began after absence number returnedFrom.
+	returnedAt   catalog.Revision
+	returnedFrom int
+
+	// While Run clears the doubts for serving, others only tell it by wanted, and wait for changed to be closed.
+	running bool
+	wanted  chan struct{}
+	changed chan struct{}
+
+	busy chan struct{} // held by whoever clears, and guards the next
+	turn checkTurn
+}
+
+func newDoubts() *doubts {
+	return &doubts{wanted: make(chan struct{}, 1), changed: make(chan struct{}), busy: make(chan struct{}, 1)}
+}
+
+// CheckWhenInDoubt gives c the means to clear a doubt. check must hold the catalog against the bucket, with
+// VerifyReached. Only the first call counts, and whatever happened before it is the caller's to check.
+func (c *Cluster) CheckWhenInDoubt(check func(context.Context) error) {
+	d := c.doubts
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.check == nil {
+		d.check = check
+		d.heardAt = time.Now()
+		d.harmless = d.absences
+	}
+}
+
+// hear notes word from the catalog.
+func (d *doubts) hear() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	if now.Sub(d.heardAt) > absentAfter {
+		d.absences++
+	}
+	d.heardAt = now
+}
+
+// trusted returns the incarnation that reads and commits must meet, or nil if there is none.
+func (d *doubts) trusted() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.incarnation
+}
+
+// meet notes the incarnation of an answer, and reports whether the answer may be used.
+func (d *doubts) meet(incarnation []byte) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.check == nil {
+		d.incarnation = incarnation
+	}
+	same := bytes.Equal(incarnation, d.incarnation)
+	d.restarted = d.restarted || !same
+	return same
+}
+
+// holdsBack reports whether a doubt stands in the way of p. changed is nil unless Run will see to that.
+func (d *doubts) holdsBack(p purpose) (held bool, changed <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.check == nil {
+		return false, nil
+	}
+	if d.running && p == toServe {
+		changed = d.changed
+	}
+	if p == toServe && d.incarnation != nil {
+		return d.restarted, changed
+	}
+	absent := d.harmless < d.absences || time.Since(d.heardAt) > absentAfter
+	return d.restarted || absent, changed
+}
+
+// notify wakes those who wait for Run. The caller holds mu.
+func (d *doubts) notify() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+}
+
+// SettleDoubts returns nil once a stamp would have nothing to wait for. A node
+// that expects to stamp saves time by calling it ahead.
+func (c *Cluster) SettleDoubts(ctx context.Context) error { return c.settle(ctx, toStamp) }
+
+// settle returns nil once no doubt stands in the way of p. It never gives the benefit of one.
+func (c *Cluster) settle(ctx context.Context, p purpose) error {
+	for {
+		if c.void.Load() {
+			return errLost
+		}
+		held, changed := c.doubts.holdsBack(p)
+		if !held {
+			return nil
+		}
+		if changed == nil {
+			if err := c.clear(ctx, p); err != nil {
+				return err
+			}
+			continue
+		}
+		// A caller's deadline may be shorter than a listing, so it must not be the one to list.
+		wake.Notify(c.doubts.wanted)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("the catalog has restarted or been silent, and has yet to be checked against the bucket: %w", ctx.Err())
+		}
+	}
+}
+
+// Catalog returns what a node must read the catalog through. Like Commit, it passes on no
+// answer from a catalog that has gone back in time, and makes Run return.
+//
+// The fence alone would not do: an earlier copy of the catalog has the same
+// identity, and within one generation it would take a write and confirm it.
+func (c *Cluster) Catalog() catalog.Reader { return watched{c} }
+
+type watched struct{ c *Cluster }
+
+func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
+	for {
+		view, trusted, err := w.read(ctx, at, ranges)
+		// The read comes first, since it may be what ends an absence.
+		if err == nil {
+			err = w.c.settle(ctx, toServe)
+		}
+		if err != nil {
+			return catalog.View{}, err
+		}
+		if trusted {
+			return view, nil
+		}
+	}
+}
+
+// read also reports whether the answer is of an incarnation that is known to be sound.
+func (w watched) read(ctx context.Context, at catalog.Revision, ranges []catalog.Range) (_ catalog.View, trusted bool, _ error) {
+	c := w.c
+	if at != catalog.Latest {
+		// Whoever knows this revision has it from an answer that was trusted.
+		view, err := c.catalog.Read(ctx, at, ranges...)
+		if err == nil {
+			c.doubts.hear()
+		}
+		return view, true, err
+	}
+	asked := len(ranges)
+	if c.doubts.trusted() != nil {
+		ranges = append(slices.Clip(ranges), catalog.Key(IncarnationKey))
+	}
+	seen := c.Seen()
+	view, err := c.catalog.Read(ctx, at, ranges...)
+	if err != nil {
+		return view, false, err
+	}
+	trusted = len(ranges) == asked || c.doubts.meet(view.First(asked).Value)
+	view.Ranges = view.Ranges[:asked]
+	return view, trusted, c.saw(ctx, view.Revision, seen)
+}
+
+// Watch holds changes back during a doubt. In an outside etcd they may be a paused node's, which it sent before the put-back.
+func (w watched) Watch(ctx context.Context, r catalog.Range, after catalog.Revision, deliver func([]catalog.Change)) error {
+	watching, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	err := w.c.catalog.Watch(watching, r, after, func(changes []catalog.Change) {
+		w.c.doubts.hear()
+		if err := w.c.settle(watching, toServe); err != nil {
+			fail(err)
+		}
+		if watching.Err() == nil {
+			deliver(changes)
+		}
+	})
+	if ctx.Err() == nil && watching.Err() != nil {
+		return context.Cause(watching)
+	}
+	return err
+}
