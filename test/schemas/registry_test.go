@@ -52,7 +52,7 @@ func TestFranzGoManagesSubjects(t *testing.T) {
 		t.Errorf("a change of type: %+v", verdict)
 	}
 	_, err = r.CreateSchema(ctx, "orders-value", order("string total = 1;"))
-	expectCode(t, err, 409, "Order.total")
+	expectCode(t, err, 40901, "Order.total")
 	harness.Must(t, r.SetCompatibility(ctx, sr.SetCompatibility{Level: sr.CompatNone}, "orders-value")[0].Err)
 	if got := r.Compatibility(ctx, sr.GlobalSubject, "orders-value"); got[0].Level != sr.CompatBackward || got[1].Level != sr.CompatNone {
 		t.Errorf("levels %+v", got)

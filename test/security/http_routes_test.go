@@ -30,6 +30,7 @@ var (
 		"GET /console/api/session", "POST /console/api/session", "POST /console/api/sql", "POST /query", "GET /console/api/topics",
 		"GET /v1/config", "GET /v1/namespaces", "GET /v1/namespaces/{namespace}", "HEAD /v1/namespaces/{namespace}", "GET /v1/namespaces/{namespace}/tables",
 		"GET /subjects", "GET /schemas", "GET /schemas/types", "GET /contexts", "GET /config", "GET /config/{$}", "GET /mode", "GET /mode/{$}",
+		"GET /subjects/{$}", "GET /schemas/{$}", "GET /schemas/types/{$}", "GET /contexts/{$}",
 	}
 )
 

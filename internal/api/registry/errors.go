@@ -36,7 +36,7 @@ var codes = []struct {
 	{schema.ErrSubjectNotDeleted, 40405},
 	{schema.ErrVersionDeleted, 40406},
 	{schema.ErrVersionNotDeleted, 40407},
-	{schema.ErrIncompatible, 409},
+	{schema.ErrIncompatible, 40901},
 	{shred.ErrInvalid, 42201},
 	{shred.ErrNotTable, 42201},
 	{schema.ErrInvalidLevel, 42203},

@@ -74,8 +74,13 @@ func Mount(routes *gate.Router, cfg Config) {
 	routes = routes.Refusing(func(w http.ResponseWriter, status int, message string) {
 		h.reply(w, status, &failure{status*100 + 1, message})
 	})
-	route := func(pattern string, rule gate.Rule, op operation) { routes.Handle(pattern, rule, h.serve(op, false)) }
-	change := func(pattern string, rule gate.Rule, op operation) { routes.Handle(pattern, rule, h.serve(op, true)) }
+	// Confluent's registry takes any path with a slash at its end too.
+	handle := func(pattern string, rule gate.Rule, serve http.HandlerFunc) {
+		routes.Handle(pattern, rule, serve)
+		routes.Handle(pattern+"/{$}", rule, serve)
+	}
+	route := func(pattern string, rule gate.Rule, op operation) { handle(pattern, rule, h.serve(op, false)) }
+	change := func(pattern string, rule gate.Rule, op operation) { handle(pattern, rule, h.serve(op, true)) }
 
 	// These look through all subjects, and see only those of readable.
 	route("GET /subjects", gate.User, h.latest(listSubjects))
@@ -96,7 +101,7 @@ func Mount(routes *gate.Router, cfg Config) {
 	change("POST /subjects/{subject}/versions", registerRule, h.register)
 	change("DELETE /subjects/{subject}", alterRule, h.deleteSubject)
 	change("DELETE /subjects/{subject}/versions/{version}", alterRule, h.deleteVersion)
-	for _, scope := range []string{"", "/{$}", "/{subject}"} {
+	for _, scope := range []string{"", "/{subject}"} {
 		route("GET /config"+scope, readSettingRule, h.latest(getLevel))
 		change("PUT /config"+scope, alterRule, h.setLevel)
 		change("DELETE /config"+scope, alterRule, h.resetLevel)
@@ -108,7 +113,7 @@ func Mount(routes *gate.Router, cfg Config) {
 	route("GET /schemas/types", gate.User, constant([]string{"JSON", "PROTOBUF", "AVRO"}))
 	route("GET /contexts", gate.User, constant([]string{"."}))
 	for _, prefix := range prefixes {
-		route(prefix, gate.User, func(r *http.Request) (any, error) { return nil, unknownRoute(r) })
+		routes.Handle(prefix, gate.User, h.serve(func(r *http.Request) (any, error) { return nil, unknownRoute(r) }, false))
 	}
 }
 

@@ -118,8 +118,12 @@ func TestEveryBrokerGivesTheAnswersAndCodesThatClientsExpect(t *testing.T) {
 		GET /schemas/ids/1 -> 200 {"id":1,"guid":"...","schema":"\"int\""}
 		POST /subjects/a%2Fb/versions {"schema":"{\"type\":\"int\"}"} -> 200 {..."id":1,"version":1}
 		GET /schemas/ids/1/versions -> 200 [{"subject":"a/b","version":1},{"subject":"s","version":1}]
+		GET /subjects/ -> 200 ["a/b","s"]
+		GET /subjects/s/versions/ -> 200 [1]
+		GET /schemas/ids/1/ -> 200 {"id":1,...
+		POST /compatibility/subjects/s/versions/ {"schema":"\"long\""} -> 200 {"is_compatible":true}
 		GET /subjects?offset=1&limit=5 -> 200 ["s"]
-		POST /subjects/s/versions {"schema":"\"string\""} -> 409 {"error_code":409,...BACKWARD...cannot read version 1...
+		POST /subjects/s/versions {"schema":"\"string\""} -> 409 {"error_code":40901,...BACKWARD...cannot read version 1...
 		POST /compatibility/subjects/s/versions/1?verbose=True {"schema":"\"string\""} -> 200 {"is_compatible":false,"messages":["..."]}
 		POST /subjects/s/versions {"schema":"\"long\""} -> 200 {..."id":2,"version":2}
 		GET /subjects/s/versions/latest/schema -> 200 "long"

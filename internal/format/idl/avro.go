@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
-	"github.com/twmb/avro"
-
+	"github.com/tarnhq/tarn/internal/format/avroschema"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -23,22 +21,14 @@ func (s *Schema) parseAvro(text string, references []shred.Reference) error {
 		return err
 	}
 
-	var cache avro.SchemaCache
-	var texts []string
+	var parser avroschema.Parser
 	for _, r := range references {
-		if _, err := cache.Parse(r.Text); err != nil {
+		if _, _, err := parser.Parse(r.Text); err != nil {
 			return fmt.Errorf("reference %s: %w", r.Name, err)
 		}
-		texts = append(texts, r.Text)
 	}
-	parsed, err := cache.Parse(compact)
-	if err != nil {
+	if _, s.parsed, err = parser.Parse(compact); err != nil {
 		return err
-	}
-	texts = append(texts, compact)
-	s.parsed = avroSchema{
-		asWriter: parsed,
-		asReader: sync.OnceValue(func() *avro.Schema { return withoutImpliedDefaults(parsed, texts) }),
 	}
 	s.Text = compact
 	s.Canonical, err = json.Marshal(respellAvro(tree, ""))
@@ -64,7 +54,7 @@ func respellAvro(node any, namespace string) any {
 	switch n := node.(type) {
 	case string:
 		if !slices.Contains(avroBuiltins, n) {
-			return fullName(n, namespace)
+			return avroschema.FullName(namespace, n)
 		}
 	case []any:
 		for i := range n {
@@ -92,7 +82,7 @@ func respellNamed(n map[string]any, namespace string) {
 		namespace = own
 	}
 	name, _ := n["name"].(string)
-	name = fullName(name, namespace)
+	name = avroschema.FullName(namespace, name)
 	n["name"], namespace = name, name[:max(0, strings.LastIndexByte(name, '.'))]
 	delete(n, "namespace")
 	fields, _ := n["fields"].([]any)
@@ -103,15 +93,8 @@ func respellNamed(n map[string]any, namespace string) {
 	}
 }
 
-func fullName(name, namespace string) string {
-	if namespace == "" || strings.Contains(name, ".") {
-		return name
-	}
-	return namespace + "." + name
-}
-
 func compareAvro(reader, writer *Schema) (p problems) {
-	if err := avro.CheckCompatibility(writer.parsed.(avroSchema).asWriter, reader.parsed.(avroSchema).asReader()); err != nil {
+	if err := reader.parsed.(*avroschema.Type).CanRead(writer.parsed.(*avroschema.Type)); err != nil {
 		p.add("", "%v", err)
 	}
 	return p

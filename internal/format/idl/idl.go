@@ -35,7 +35,7 @@ type Schema struct {
 	// Misprint is the other schema that earlier releases made of this Protobuf descriptor, or nil.
 	Misprint *Schema
 
-	parsed any // avroSchema, protoreflect.FileDescriptor or *jsonSchema
+	parsed any // *avroschema.Type, protoreflect.FileDescriptor or *jsonSchema
 }
 
 // Parse reads a schema. Each reference must come after those that it uses.

@@ -14,7 +14,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 type fataler interface {
@@ -108,11 +107,9 @@ func TestANullableAvroFieldHasNoDefaultBesideARecordsDefaultThatLeavesOneOut(t *
 		{"name":"x","type":{"type":"record","name":"X","fields":[{"name":"b","type":["null","int"]}]},"default":{}}%s]}`
 	old := parse(t, shred.Avro, fmt.Sprintf(record, ""))
 	next := parse(t, shred.Avro, fmt.Sprintf(record, `,{"name":"c","type":["null","int"]}`))
-	var verdict error
 	if len(next.CannotRead(old)) == 0 {
-		verdict = errors.New("a new field without a default passes for compatible")
+		t.Error("a new field without a default passes for compatible")
 	}
-	knownbug.Shows(t, verdict)
 }
 
 func TestAvroSchemasThatApacheAvroTakesAreTaken(t *testing.T) {
@@ -121,11 +118,16 @@ func TestAvroSchemasThatApacheAvroTakesAreTaken(t *testing.T) {
 		"a null namespace":             `"namespace":null,"fields":[]`,
 		"a name that is not ASCII":     `"fields":[{"name":"größe","type":"int"}]`,
 		"an alias that is also a name": `"fields":[{"name":"a","aliases":["a"],"type":"int"}]`,
+		"a hyphen in a namespace":      `"namespace":"team.order-service","fields":[]`,
+		"a null default of a string":   `"fields":[{"name":"a","type":"string","default":null}]`,
+		"a quoted default":             `"fields":[{"name":"a","type":"boolean","default":"false"}]`,
 		"an invalid decimal":           `"fields":[{"name":"a","type":{"type":"bytes","logicalType":"decimal","precision":2,"scale":5}}]`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := Parse(shred.Avro, `{"type":"record","name":"R",`+rest+`}`, nil)
-			knownbug.Shows(t, err)
+			if err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }
@@ -154,12 +156,16 @@ func TestProtobufChangesFollowTheWireFormat(t *testing.T) {
 
 func TestAJSONSchemasRefMayPointAnywhere(t *testing.T) {
 	for name, text := range map[string]string{
-		"under another keyword": `{"$ref":"#/components/schemas/A","components":{"schemas":{"A":{"type":"string"}}}}`,
-		"relative to an $id":    `{"$id":"https://example.com/schemas/order","$ref":"/schemas/a","$defs":{"a":{"$id":"https://example.com/schemas/a"}}}`,
+		"under another keyword":   `{"$ref":"#/components/schemas/A","components":{"schemas":{"A":{"type":"string"}}}}`,
+		"from there to another":   `{"$id":"https://example.com/o","$ref":"#/components/A","components":{"A":{"items":{"$ref":"#/components/B"}},"B":{"items":{"$ref":"#/components/A"}}}}`,
+		"within a bundled schema": `{"$id":"https://example.com/o","$ref":"a","$defs":{"a":{"$id":"a","$ref":"#/$defs/n","$defs":{"n":{}}}}}`,
+		"relative to an $id":      `{"$id":"https://example.com/schemas/order","$ref":"/schemas/a","$defs":{"a":{"$id":"https://example.com/schemas/a"}}}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := Parse(shred.JSON, text, nil)
-			knownbug.Shows(t, err)
+			if err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }

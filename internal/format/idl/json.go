@@ -32,6 +32,7 @@ type jsonSchema struct {
 	// "items" or "properties/city".
 	children map[string]*jsonSchema
 	ref      *jsonSchema
+	document string        // against which its $ref is resolved
 	tuple    []*jsonSchema // of an array's first items
 }
 
@@ -89,8 +90,10 @@ func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
 	if id := strings.TrimSuffix(n.text("$id"), "#"); strings.HasPrefix(id, "#") {
 		l.targets[document+id] = n
 	} else if id != "" {
-		document, addresses = id, []string{addresses[0], id + "#"}
+		document = shred.ResolveURI(document, id)
+		addresses = slices.Compact([]string{addresses[0], id + "#", document + "#"})
 	}
+	n.document = document
 	if anchor := n.text("$anchor"); anchor != "" {
 		l.targets[document+"#"+anchor] = n
 	}
@@ -128,7 +131,10 @@ func (l *jsonLinker) build(tree any, addresses []string) (*jsonSchema, error) {
 // square of its depth.
 const maxAddressBytes = 8 << 20
 
-var pointerEscaper = strings.NewReplacer("~", "~0", "/", "~1")
+var (
+	pointerEscaper   = strings.NewReplacer("~", "~0", "/", "~1")
+	pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
+)
 
 func (n *jsonSchema) subtrees() map[string]any {
 	found := map[string]any{}
@@ -158,20 +164,57 @@ func (n *jsonSchema) subtrees() map[string]any {
 }
 
 func (l *jsonLinker) link() error {
-	for _, r := range l.refs {
+	// A target that is built here may add further refs.
+	for i := 0; i < len(l.refs); i++ {
+		r := l.refs[i]
 		name, fragment, _ := strings.Cut(r.to, "#")
 		if plain, err := url.PathUnescape(fragment); err == nil {
 			fragment = plain
 		}
+		l.addressBytes += len(r.document)
+		if l.addressBytes > maxAddressBytes {
+			return errTooDeep
+		}
 		base, _ := path.Split(r.document)
-		for _, document := range []string{cmp.Or(name, r.document), base + name, path.Clean(name)} {
+		documents := []string{cmp.Or(name, r.document), base + name, path.Clean(name), shred.ResolveURI(r.document, name)}
+		for _, document := range documents {
 			r.from.ref = cmp.Or(r.from.ref, l.targets[document+"#"+fragment])
+		}
+		for i := 0; r.from.ref == nil && i < len(documents); i++ {
+			var err error
+			if r.from.ref, err = l.buildAt(documents[i], fragment); err != nil {
+				return err
+			}
 		}
 		if r.from.ref == nil {
 			return fmt.Errorf("$ref %q leads nowhere", r.to)
 		}
 	}
 	return nil
+}
+
+// buildAt builds what a pointer finds under a keyword that is not JSON Schema's, such as
+// OpenAPI's components. Only a $ref tells that a schema is there. It returns nil if nothing is.
+func (l *jsonLinker) buildAt(document, pointer string) (*jsonSchema, error) {
+	root := l.targets[document+"#"]
+	if root == nil || !strings.HasPrefix(pointer, "/") {
+		return nil, nil
+	}
+	var tree any = root.keywords
+	for step := range strings.SplitSeq(pointer[1:], "/") {
+		members, _ := tree.(map[string]any)
+		list, _ := tree.([]any)
+		tree = members[pointerUnescaper.Replace(step)]
+		if i, err := strconv.Atoi(step); err == nil && 0 <= i && i < len(list) {
+			tree = list[i]
+		}
+	}
+	if tree == nil {
+		return nil, nil
+	}
+	// Its own refs are relative to the document's $id, if that has one.
+	addresses := []string{document + "#" + pointer, root.document + "#" + pointer}
+	return l.build(tree, slices.Compact(addresses))
 }
 
 func (n *jsonSchema) text(keyword string) string {

@@ -9,7 +9,6 @@ import (
 	_ "go.etcd.io/etcd/api/v3/versionpb" // a node links its options
 
 	"github.com/tarnhq/tarn/internal/format/shred"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // wantSameAsADescriptor sends a schema as Python's serializer does, and returns the text that is kept.
@@ -60,7 +59,9 @@ func TestADescriptorsOwnOptionsAreNotTakenForEtcds(t *testing.T) {
 func TestAllFilesThatConfluentsSerializersShipAreBuiltIn(t *testing.T) {
 	for _, path := range []string{"confluent/types/decimal.proto", "confluent/type/variant.proto"} {
 		_, err := Parse(shred.Protobuf, fmt.Sprintf(`syntax = "proto3"; import %q; message M {}`, path), nil)
-		knownbug.Shows(t, err)
+		if err != nil {
+			t.Error(err)
+		}
 	}
 }
 
@@ -75,9 +76,11 @@ func TestADescriptorKeepsTheRulesOfAField(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var verdict error
 	if kept := parse(t, shred.Protobuf, descriptor).Text; !strings.Contains(kept, "positive") {
-		verdict = fmt.Errorf("it is kept as\n%s", kept)
+		t.Errorf("it is kept as\n%s", kept)
 	}
-	knownbug.Shows(t, verdict)
+	// A producer that only looks its schema up must find what an earlier release kept.
+	if earlier := parse(t, shred.Protobuf, descriptor).Misprint; earlier == nil || strings.Contains(earlier.Text, "positive") {
+		t.Errorf("its misprint is %+v", earlier)
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"cmp"
 
 	"github.com/twmb/avro"
+
+	"github.com/tarnhq/tarn/internal/format/avroschema"
 )
 
 // usesNamedType reports whether n names a type that is defined elsewhere.
@@ -28,10 +30,7 @@ func usesNamedType(n *avro.SchemaNode) bool {
 
 // namedType is typeOf for such a node.
 func (w *avroWalk) namedType(name, namespace string) (*Field, error) {
-	if name == "array" || name == "map" {
-		w.crashesEarlierReleases = name
-	}
-	full := fullName(namespace, name)
+	full := avroschema.FullName(namespace, name)
 	_, isKeyword := avroPrimitives[name]
 	if known := cmp.Or(w.named[full], w.named[name]); known != nil && !isKeyword {
 		return new(*known), nil
@@ -63,7 +62,7 @@ func (w *avroWalk) noteReferred(n *avro.SchemaNode) {
 	if n == nil {
 		return
 	}
-	if name := fullName(n.Namespace, n.Name); n.Name != "" && w.referred[name] == nil {
+	if name := avroschema.FullName(n.Namespace, n.Name); n.Name != "" && w.referred[name] == nil {
 		w.referred[name] = n
 	}
 	w.noteReferred(n.Items)

@@ -26,14 +26,11 @@ func TestAnAvroTypeMayBeNamedLikeAKeyword(t *testing.T) {
 	for _, name := range []string{"Item", "array", "map", "record", "error", "enum", "fixed", "union"} {
 		for _, namespace := range []string{"", "shop"} {
 			for how, s := range usingTwice(name, namespace) {
-				t.Run(fullName(namespace, name)+" "+how, func(t *testing.T) {
+				t.Run(namespace+"."+name+" "+how, func(t *testing.T) {
 					want := row{"a": row{"x": int64(1)}, "b": row{"x": int64(2)}, "c": row{"x": int64(3)}, "d": int64(4)}
 					example{"its value", string(frame(1)) + "\x02\x04\x02\x06\x08", "typed", want}.run(t, newTable(t, s))
 
-					err := Check(s)
-					if crashes := name == "array" || name == "map"; crashes != errors.Is(err, ErrInvalid) {
-						t.Errorf("Check gave %v", err)
-					}
+					check(t, Check(s))
 				})
 			}
 		}
@@ -57,7 +54,7 @@ func TestAReferredTypeThatIsNamedLikeAKeywordMayUseAnother(t *testing.T) {
 }
 
 func TestAValueSubjectTakesATypeThatIsNamedArray(t *testing.T) {
-	knownbug.Shows(t, Check(usingTwice("array", "")["defined"]))
+	check(t, Check(usingTwice("array", "")["defined"]))
 }
 
 // An earlier release planned a use of the type "error" as a record without fields.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/avro"
 
+	"github.com/tarnhq/tarn/internal/format/avroschema"
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
@@ -20,14 +21,14 @@ func (w *avroWalk) parse(s Schema) (_ []Plan, err error) {
 		}
 	}()
 
-	var cache avro.SchemaCache
+	var parser avroschema.Parser
 	// A reference parses only after those that it uses, so go round until none is left.
 	for waiting := slices.Clone(s.References); len(waiting) > 0; {
 		var err error
 		before := len(waiting)
 		waiting = slices.DeleteFunc(waiting, func(r Reference) bool {
 			var reference *avro.Schema
-			if reference, err = cache.Parse(r.Text); err == nil {
+			if reference, _, err = parser.Parse(r.Text); err == nil {
 				w.references = append(w.references, reference)
 			}
 			return err == nil
@@ -36,7 +37,7 @@ func (w *avroWalk) parse(s Schema) (_ []Plan, err error) {
 			return nil, invalid(err)
 		}
 	}
-	parsed, err := cache.Parse(s.Text)
+	parsed, _, err := parser.Parse(s.Text)
 	if err != nil {
 		return nil, invalid(err)
 	}
@@ -69,9 +70,8 @@ type avroWalk struct {
 	declares bool
 
 	// These are for avro_keywords.go.
-	references             []*avro.Schema
-	referred               map[string]*avro.SchemaNode // their named types, once one is needed
-	crashesEarlierReleases string                      // a type's name, on whose use those panic
+	references []*avro.Schema
+	referred   map[string]*avro.SchemaNode // their named types, once one is needed
 }
 
 var avroPrimitives = map[string]Field{
@@ -100,7 +100,7 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 	t := avroPrimitives[n.Type]
 	t.Name = n.Type
 	if n.Name != "" {
-		name := fullName(n.Namespace, n.Name)
+		name := avroschema.FullName(n.Namespace, n.Name)
 		dot := strings.LastIndexByte(name, '.')
 		namespace = name[:max(dot, 0)]
 		t.Name = name[dot+1:]
@@ -110,7 +110,7 @@ func (w *avroWalk) typeOf(n *avro.SchemaNode, namespace string) (*Field, error) 
 	if n.Name != "" && w.declares {
 		t.declared = &declaration{names: []string{t.fullName}}
 		for _, alias := range n.Aliases {
-			t.declared.names = append(t.declared.names, fullName(namespace, alias))
+			t.declared.names = append(t.declared.names, avroschema.FullName(namespace, alias))
 		}
 	}
 	t.shown = annotated(n, &t)
@@ -231,11 +231,4 @@ func (w *avroWalk) expandBranches(union, t *Field) {
 	if values <= 1 {
 		union.Kind, union.Wire = column.String, wireOptional // the Kind matters only if it is always null
 	}
-}
-
-func fullName(namespace, name string) string {
-	if namespace == "" || strings.Contains(name, ".") {
-		return name
-	}
-	return namespace + "." + name
 }

@@ -162,20 +162,10 @@ func evolve(old Layout, schemas []Schema) (Layout, error) {
 
 // Check returns ErrInvalid for a schema that no table could be given, and for one with a field
 // that is named like Tarn's own columns: a query for that would be answered from another column.
-//
-// It also refuses one that would crash the nodes of an earlier release, in an upgrade or after a rollback.
 func Check(s Schema) error {
-	var w avroWalk
-	parse := new(Layout).parse
-	if s.ID > 0 && cmp.Or(s.Type, Avro) == Avro {
-		parse = w.parse
-	}
-	plans, err := parse(s)
+	plans, err := new(Layout).parse(s)
 	if errors.Is(err, ErrInvalid) {
 		return err
-	}
-	if name := w.crashesEarlierReleases; name != "" {
-		return invalid(fmt.Errorf("it uses a type by the name %q; write that name with a namespace", name))
 	}
 	for _, p := range plans {
 		for _, f := range p.Root.Fields {

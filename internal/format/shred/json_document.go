@@ -20,6 +20,9 @@ type jsonNode struct {
 	scalar            any
 
 	document *jsonNode
+	// resource is the nearest node at or above it that has an $id, or else its document.
+	resource *jsonNode
+	uri      string // of a resource
 	name     string // of a document
 	label    string // made from the first $ref that led here
 }
@@ -35,11 +38,40 @@ func (w *jsonWalk) addDocument(name, text string) (*jsonNode, error) {
 	if err := root.decode(decoder, root); err != nil {
 		return nil, err
 	}
-	if id := root.get("$id").text(); id != "" {
-		w.documents[strings.TrimSuffix(id, "#")] = root
-	}
+	root.uri = name
+	w.noteResources(root, root)
 	w.documents[name] = root
 	return root, nil
+}
+
+// noteResources lets $ref find each node that has an $id, both as that is written and in full.
+func (w *jsonWalk) noteResources(n, resource *jsonNode) {
+	if id := strings.TrimSuffix(n.get("$id").text(), "#"); id != "" && id[0] != '#' && w.spend(uriWork*(len(id)+len(resource.uri))) {
+		n.uri = ResolveURI(resource.uri, id)
+		resource = n
+		w.documents[n.uri] = n
+		if n == n.document {
+			w.documents[id] = n
+		}
+	}
+	n.resource = resource
+	for _, child := range n.children {
+		w.noteResources(child, resource)
+	}
+}
+
+// ResolveURI returns what a JSON Schema's $id or $ref, without its fragment, means within the schema that has the $id base.
+// It returns ref itself unless base is an absolute URI.
+func ResolveURI(base, ref string) string {
+	baseURL, err := url.Parse(base)
+	if err != nil || !baseURL.IsAbs() {
+		return ref
+	}
+	refURL, err := url.Parse(ref)
+	if err != nil {
+		return ref
+	}
+	return baseURL.ResolveReference(refURL).String()
 }
 
 func (n *jsonNode) decode(d *json.Decoder, document *jsonNode) error {
@@ -80,14 +112,29 @@ var pointerUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
 // resolve follows a $ref that occurs in from.
 func (w *jsonWalk) resolve(from *jsonNode, ref string) *jsonNode {
 	name, fragment, _ := strings.Cut(ref, "#")
-	n := from.document
-	w.spend(len(ref) + len(n.keys))
-	if name != "" {
-		base, _ := path.Split(n.get("$id").text())
-		if n = cmp.Or(w.documents[name], w.documents[base+name], w.documents[path.Clean(name)]); n == nil {
-			n = w.find(from.document, "$id", name)
+	document := from.document
+	w.spend(len(ref) + len(document.keys))
+	if name == "" {
+		// A schema that is bundled into another has pointers of its own.
+		if n := w.within(from.resource, fragment); n != nil || from.resource == document {
+			return n
 		}
+		return w.within(document, fragment)
 	}
+	base, _ := path.Split(document.get("$id").text())
+	n := cmp.Or(w.documents[name], w.documents[base+name], w.documents[path.Clean(name)])
+	if n == nil {
+		w.spend(uriWork * (len(name) + len(from.resource.uri)))
+		n = w.documents[ResolveURI(from.resource.uri, name)]
+	}
+	if n == nil {
+		n = w.find(document, "$id", name)
+	}
+	return w.within(n, fragment)
+}
+
+// within follows the fragment of a $ref from n.
+func (w *jsonWalk) within(n *jsonNode, fragment string) *jsonNode {
 	fragment, err := url.PathUnescape(fragment)
 	if err != nil || fragment == "" {
 		return n

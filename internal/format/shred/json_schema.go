@@ -44,6 +44,7 @@ const maxJSONWork = 100_000_000
 const (
 	keywordLookups = 16 // for each keyword of a node
 	nodeWork       = 64
+	uriWork        = 8 // for each byte of a URI that is resolved
 	findWork       = 4 // for each node that the search for an anchor passes
 )
 

@@ -32,8 +32,8 @@ const (
 
 // A KeySchema is all that is needed to read the keys that name one schema.
 type KeySchema struct {
-	ID   int       `json:"id"`
-	GUID uuid.UUID `json:"guid,omitzero"`
+	ID    int         `json:"id"`
+	GUIDs []uuid.UUID `json:"guids,omitempty"`
 	// Layout is that of a table with only this schema. It is nil for JSON, which is text already.
 	Layout *Layout `json:"layout,omitempty"`
 	// Single says that the schema is no record, so that its layout has the one column "value".
@@ -46,14 +46,17 @@ func (l Layout) KnowsKey(schemaID int) bool {
 }
 
 // WithKey returns l with a schema for keys, and with the KeyColumn. It leaves the Version to its caller,
-// who must give the one that the result is to have.
-func (l Layout) WithKey(s Schema, version int) (Layout, error) {
-	key := KeySchema{ID: s.ID, GUID: s.GUID}
+// who must give the one that the result is to have. A header may name the schema by any of the GUIDs.
+func (l Layout) WithKey(s Schema, version int, guids ...uuid.UUID) (Layout, error) {
+	key := KeySchema{ID: s.ID, GUIDs: guids}
 	if s.Type != JSON {
 		s.NoGuesses = false // no key can add a plan
 		own, err := Evolve(Layout{Extra: true}, []Schema{s})
 		if err != nil {
 			return l, err
+		}
+		for _, guid := range guids {
+			own.Aliases = append(own.Aliases, SchemaName{ID: s.ID, GUID: guid})
 		}
 		key.Layout = &own
 	}
@@ -108,8 +111,8 @@ func newKeyReader(l Layout, tree *column.Tree, vectors []column.Vector) (*keyRea
 	for _, schema := range l.Keys {
 		compiled := &compiledKey{KeySchema: schema}
 		k.schemas[SchemaName{ID: schema.ID}] = compiled
-		if schema.GUID != uuid.Nil {
-			k.schemas[SchemaName{GUID: schema.GUID}] = compiled
+		for _, guid := range schema.GUIDs {
+			k.schemas[SchemaName{GUID: guid}] = compiled
 		}
 	}
 	return k, nil

@@ -9,7 +9,7 @@ import (
 func withKeys(t failer, l Layout, schemas ...Schema) Layout {
 	for _, s := range schemas {
 		var err error
-		l, err = l.WithKey(s, l.Version+1)
+		l, err = l.WithKey(s, l.Version+1, s.GUID)
 		check(t, err)
 	}
 	return l

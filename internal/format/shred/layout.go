@@ -32,6 +32,8 @@ type Layout struct {
 	Unframed []int `json:"unframed,omitempty"`
 	// Foreign are schemas that events have named, and that belong to other topics. They type no row.
 	Foreign []SchemaName `json:"foreign,omitempty"`
+	// Aliases are further GUIDs by which events name schemas that have Plans, each with that schema's id.
+	Aliases []SchemaName `json:"aliases,omitempty"`
 	// Keys are the schemas of the topic's keys: see key.go.
 	Keys []KeySchema `json:"keys,omitempty"`
 
@@ -83,6 +85,9 @@ func (l Layout) Knows(schemaID int) bool {
 
 // Lacks reports whether l has no plan that an event with this name would find.
 func (l Layout) Lacks(name SchemaName) bool {
+	if slices.ContainsFunc(l.Aliases, func(alias SchemaName) bool { return name == SchemaName{GUID: alias.GUID} }) {
+		return false
+	}
 	return !slices.ContainsFunc(l.Plans, func(p Plan) bool {
 		return name == SchemaName{ID: p.SchemaID} || name == SchemaName{GUID: p.GUID}
 	})

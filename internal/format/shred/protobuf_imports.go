@@ -26,15 +26,21 @@ import (
 	_ "google.golang.org/genproto/googleapis/type/timeofday"
 )
 
-// confluentFiles declare the two that Confluent's serializers take every registry to have.
+// confluentFiles declare those that Confluent's serializers take every registry to have.
 var confluentFiles = map[string]string{
 	"confluent/type/decimal.proto": `syntax = "proto3";
 		package confluent.type;
 		message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }`,
+	"confluent/types/decimal.proto": `syntax = "proto3";
+		import public "confluent/type/decimal.proto";`,
+	"confluent/type/variant.proto": `syntax = "proto3";
+		package confluent.type;
+		message Variant { bytes metadata = 1; bytes value = 2; }`,
 	"confluent/meta.proto": `syntax = "proto3";
 		package confluent;
 		import "google/protobuf/descriptor.proto";
-		message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
+		message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; repeated Rule rules = 4; }
+		message Rule { string name = 1; string doc = 2; string expr = 3; string sql = 4; }
 		extend google.protobuf.FileOptions { Meta file_meta = 1088; }
 		extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
 		extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
@@ -43,7 +49,6 @@ var confluentFiles = map[string]string{
 }
 
 // IsAddedImport reports whether a file is built in, and is not one of google/protobuf/*.
-// Releases of format level 1 have only those.
 func IsAddedImport(path string) bool {
 	return strings.HasPrefix(path, "google/type/") || confluentFiles[path] != ""
 }

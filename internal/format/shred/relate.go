@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/avro"
 
+	"github.com/tarnhq/tarn/internal/format/avroschema"
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
@@ -491,7 +492,7 @@ func (r *relater) encodeDefault(d *declaration) bool {
 	}
 	// The library writes a field's default where a record lacks the field.
 	alone := avro.SchemaNode{Type: "record", Name: "_TarnDefault", Fields: []avro.SchemaField{*field}}
-	schema, err := alone.Schema()
+	schema, err := alone.Schema(avroschema.LaxNames())
 	if err != nil {
 		return false
 	}

@@ -171,6 +171,11 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 			}
 		}
 	}
+	for _, alias := range layout.Aliases {
+		if plans := s.plans[SchemaName{ID: alias.ID}]; plans != nil {
+			s.plans[SchemaName{GUID: alias.GUID}] = plans
+		}
+	}
 	s.borrower = newBorrower(layout)
 	s.declines = layout.isWidened && layout.Extra
 	s.canInfer = layout.CanInfer()

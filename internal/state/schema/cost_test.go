@@ -42,11 +42,11 @@ func TestComparingEndsWithItsRequestAndIsNotRepeatedInTheTurn(t *testing.T) {
 
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
-	wantError[[]string](t, context.Canceled)(s.incompatibilities(ended, c, versions, FullTransitive))
+	wantError[[]string](t, context.Canceled)(s.incompatibilities(ended, c, "s", versions, FullTransitive))
 
-	before := must(s.incompatibilities(ctx, c, versions, FullTransitive))
+	before := must(s.incompatibilities(ctx, c, "s", versions, FullTransitive))
 	old.Text = "this does not parse"
-	again := must(s.incompatibilities(ctx, must(s.resolveAgain(record("b"), c)), versions, FullTransitive))
+	again := must(s.incompatibilities(ctx, must(s.resolveAgain(record("b"), c)), "s", versions, FullTransitive))
 	if len(before) == 0 || len(again) != len(before) {
 		t.Errorf("first %q, then %q", before, again)
 	}

@@ -30,12 +30,17 @@ func TestStoredFormatsDoNotChange(t *testing.T) {
 	} {
 		schema := *must(r.Register(ctx, name, d)).Schema
 		schema.ID = 2
+		if name == "protobuf" {
+			pin(t, "verified.bin", schemaFormat, schema)
+			golden.Equal(t, "verified.bin", schema.encode())
+			schema.Verified = false // as earlier releases stored it
+		}
 		pin(t, name+".bin", schemaFormat.At(1), schema)
 		golden.Equal(t, name+".bin", schema.encode())
 	}
 	tagged := Draft{Text: `"int"`, Metadata: &Metadata{Tags: map[string][]string{"a": {"PII"}}, Properties: map[string]string{"p": "q"}, Sensitive: []string{"p"}}}
 	schema := *must(r.Register(ctx, "tagged", tagged)).Schema
-	pin(t, "metadata.bin", schemaFormat, schema)
+	pin(t, "metadata.bin", schemaFormat.At(2), schema)
 	golden.Equal(t, "metadata.bin", schema.encode())
 	subject := Subject{
 		Name: "orders-value", Versions: []Version{{1, 7, Purged}, {2, 8, Deleted}, {3, 9, Live}},
@@ -44,8 +49,11 @@ func TestStoredFormatsDoNotChange(t *testing.T) {
 	pin(t, "subject.bin", subjectFormat.At(1), subject)
 	golden.Equal(t, "subject.bin", subject.encode())
 	subject.Erased = []Version{{1, 6, Purged}}
-	pin(t, "erased.bin", subjectFormat, subject)
+	pin(t, "erased.bin", subjectFormat.At(2), subject)
 	golden.Equal(t, "erased.bin", subject.encode())
+	subject.Mended = map[ID]ID{8: 9}
+	pin(t, "mended.bin", subjectFormat, subject)
+	golden.Equal(t, "mended.bin", subject.encode())
 	pin(t, "head.bin", headFormat, head{Changes: 2, Recent: []uint64{1 << 63, 5}})
 }
 

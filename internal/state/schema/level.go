@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/idl"
 )
 
 // A Level says which earlier versions a new one must agree with, and in which
@@ -25,7 +27,7 @@ const (
 var levels = []Level{None, Backward, Forward, Full, BackwardTransitive, ForwardTransitive, FullTransitive}
 
 // incompatibilities compares c with the versions that level picks from those given.
-func (s *Set) incompatibilities(ctx context.Context, c candidate, versions []Version, level Level) ([]string, error) {
+func (s *Set) incompatibilities(ctx context.Context, c candidate, subject string, versions []Version, level Level) ([]string, error) {
 	direction, transitive := strings.CutSuffix(string(level), "_TRANSITIVE")
 	if level == None {
 		return nil, nil
@@ -35,7 +37,7 @@ func (s *Set) incompatibilities(ctx context.Context, c candidate, versions []Ver
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		reasons, err := s.compare(c, comparison{v, Level(direction)})
+		reasons, err := s.compare(c, comparison{subject, v, Level(direction)})
 		if err != nil || len(reasons) > 0 || !transitive {
 			return reasons, err
 		}
@@ -45,6 +47,7 @@ func (s *Set) incompatibilities(ctx context.Context, c candidate, versions []Ver
 
 // A comparison is of a candidate with one version.
 type comparison struct {
+	subject   string
 	version   Version
 	direction Level // not transitive
 }
@@ -54,21 +57,33 @@ func (s *Set) compare(c candidate, with comparison) ([]string, error) {
 	if known {
 		return reasons, nil
 	}
-	v := with.version
-	old, err := s.Parse(s.byID[v.ID])
+	id := with.version.ID
+	old, err := s.parseAsMeant(with.subject, id)
 	if err != nil {
-		return nil, fmt.Errorf("version %d: %w", v.Number, err)
+		return nil, fmt.Errorf("version %d: %w", with.version.Number, err)
 	}
+	reasons = with.reasons(c.parsed, old)
+	// If the version may be a misprint, the candidate's own misprint is what it must agree with.
+	mayBeMisprint := !s.byID[id].Verified && s.Subject(with.subject).Mended[id] == 0
+	if len(reasons) > 0 && mayBeMisprint && c.parsed.Misprint != nil && len(with.reasons(c.parsed.Misprint, old)) == 0 {
+		reasons = nil
+	}
+	c.compared[with] = reasons
+	return reasons, nil
+}
+
+// reasons returns why next may not follow old, the comparison's version.
+func (with comparison) reasons(next, old *idl.Schema) (reasons []string) {
+	v := with.version
 	if with.direction != Forward {
-		for _, reason := range c.parsed.CannotRead(old) {
+		for _, reason := range next.CannotRead(old) {
 			reasons = append(reasons, fmt.Sprintf("the new schema cannot read version %d: %s", v.Number, reason))
 		}
 	}
 	if with.direction != Backward {
-		for _, reason := range old.CannotRead(c.parsed) {
+		for _, reason := range old.CannotRead(next) {
 			reasons = append(reasons, fmt.Sprintf("version %d cannot read the new schema: %s", v.Number, reason))
 		}
 	}
-	c.compared[with] = reasons
-	return reasons, nil
+	return reasons
 }

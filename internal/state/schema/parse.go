@@ -69,6 +69,7 @@ func (s *Set) resolve(d Draft, upto State) (candidate, error) {
 	}
 	schema.Text = parsed.Text
 	schema.Metadata = d.Metadata
+	schema.Verified = schema.Type == shred.Protobuf
 	c := candidate{Schema: schema, parsed: parsed, bare: bareGUID(parsed, schema.References), compared: map[comparison][]string{}}
 	if len(envelope.JSON(d.Metadata)) > maxMetadataBytes {
 		return candidate{}, fmt.Errorf("%w: its metadata has more than %d bytes", shred.ErrInvalid, maxMetadataBytes)
@@ -201,19 +202,26 @@ func (s *Set) Find(subject string, d Draft, upto State) (Version, error) {
 	if err != nil {
 		return Version{}, err
 	}
-	if v, ok := s.match(versions, c); ok {
+	if v, ok := s.matchGUID(versions, c); ok {
+		return v, nil
+	}
+	// A producer that may not register has no other id to use.
+	if v, ok := s.matchMisprint(versions, c); ok {
 		return v, nil
 	}
 	return Version{}, fmt.Errorf("%w under %s", ErrNoSchema, subject)
 }
 
-// match returns the version that is c, or else the one that an earlier release made of c's descriptor. Its producers
-// must keep their id, and so must those of the schemas that import it. See journal/bug-a-descriptor-was-stored-as-another-schema.md.
-func (s *Set) match(versions []Version, c candidate) (Version, bool) {
-	if v, ok := s.matchGUID(versions, c); ok || c.parsed.Misprint == nil {
-		return v, ok
+// findExactly is Find among the live versions, without their misprints.
+func (s *Set) findExactly(subject string, d Draft) (Version, bool) {
+	versions := s.Subject(subject).Upto(Live)
+	if len(versions) == 0 {
+		return Version{}, false
 	}
-	c.bare = bareGUID(c.parsed.Misprint, c.References)
+	c, err := s.resolve(d, Purged)
+	if err != nil {
+		return Version{}, false
+	}
 	return s.matchGUID(versions, c)
 }
 

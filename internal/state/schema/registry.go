@@ -90,7 +90,7 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 	if err != nil {
 		return Registered{}, err
 	}
-	if v, err := s.Find(subject, d, Live); err == nil && d.ID <= 0 {
+	if v, ok := s.findExactly(subject, d); ok && d.ID <= 0 {
 		return Registered{s.byID[v.ID], v.Number}, nil
 	}
 
@@ -100,7 +100,7 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 	if err != nil {
 		return Registered{}, cmp.Or(s.Damage(), err)
 	}
-	_, _ = s.incompatibilities(ctx, early, s.Subject(subject).Upto(Live), s.Level(subject))
+	_, _ = s.incompatibilities(ctx, early, subject, s.Subject(subject).Upto(Live), s.Level(subject))
 	earlyValuesErr := s.checkValues(subject, early)
 
 	return change(ctx, r, func(s *Set) (Registered, edit, error) {
@@ -118,6 +118,10 @@ func (r *Registry) Register(ctx context.Context, subject string, d Draft) (Regis
 		}
 		if err == nil && e.subject != nil {
 			err = r.charge(ctx, s, e)
+		}
+		if err == nil && e.subject != nil && len(e.subject.Mended) > len(s.Subject(subject).Mended) {
+			r.cfg.Logger.Warn("an earlier release stored this Protobuf descriptor as another schema; it gets a new id, "+
+				"and rows that name the old one may have wrong values", "subject", subject, "id", v.ID)
 		}
 		if e.schema != nil {
 			return Registered{e.schema, v.Number}, e, err
@@ -151,7 +155,7 @@ func (r *Registry) Check(ctx context.Context, subject string, number int, d Draf
 	if err != nil {
 		return nil, err
 	}
-	reasons, err := s.incompatibilities(ctx, c, versions, s.Level(subject))
+	reasons, err := s.incompatibilities(ctx, c, subject, versions, s.Level(subject))
 	if err != nil || len(reasons) > 0 {
 		return reasons, err
 	}

@@ -39,18 +39,25 @@ func (e edit) ops() (ops []catalog.Op) {
 	return ops
 }
 
+// encode uses the oldest version of the format that has all of s.
 func (s *Schema) encode() []byte {
-	if s.Metadata == nil {
-		return schemaFormat.At(1).Marshal(s)
+	switch {
+	case s.Verified:
+		return schemaFormat.Marshal(s)
+	case s.Metadata != nil:
+		return schemaFormat.At(2).Marshal(s)
 	}
-	return schemaFormat.Marshal(s)
+	return schemaFormat.At(1).Marshal(s)
 }
 
 func (s *Subject) encode() []byte {
-	if len(s.Erased) == 0 {
-		return subjectFormat.At(1).Marshal(s)
+	switch {
+	case len(s.Mended) > 0:
+		return subjectFormat.Marshal(s)
+	case len(s.Erased) > 0:
+		return subjectFormat.At(2).Marshal(s)
 	}
-	return subjectFormat.Marshal(s)
+	return subjectFormat.At(1).Marshal(s)
 }
 
 // copyOf returns a subject that may be changed.
@@ -80,8 +87,13 @@ func (s *Set) checkWritable(subject string) error {
 // register makes c a version of a subject, unless it is one already.
 func (s *Set) register(ctx context.Context, name string, d Draft, c candidate) (Version, edit, error) {
 	subject := s.copyOf(name)
-	if v, ok := s.match(subject.Upto(Live), c); ok && (d.ID <= 0 || d.ID == v.ID) {
+	if v, ok := s.matchGUID(subject.Upto(Live), c); ok && (d.ID <= 0 || d.ID == v.ID) {
 		return v, edit{}, nil
+	}
+	// Where no version can be added, the producers of a misprint keep its id.
+	misprint, isMisprinted := s.matchMisprint(subject.Upto(Live), c)
+	if isMisprinted && s.Mode(name) != ReadWrite && (d.ID <= 0 || d.ID == misprint.ID) {
+		return misprint, edit{}, nil
 	}
 	if err := s.checkWritable(name); err != nil {
 		return Version{}, edit{}, err
@@ -96,6 +108,8 @@ func (s *Set) register(ctx context.Context, name string, d Draft, c candidate) (
 	var err error
 	if s.Mode(name) == Import {
 		v, err = s.imported(subject, d, c, v)
+	} else if isMisprinted && d.ID <= 0 && d.Version <= 0 {
+		subject.noteMended(misprint.ID, v.ID) // its producers are at work already, so nothing is compared
 	} else {
 		err = s.admit(ctx, subject, d, c, v)
 	}
@@ -119,7 +133,7 @@ func (s *Set) admit(ctx context.Context, subject *Subject, d Draft, c candidate,
 		return fmt.Errorf("%w: %s must be in import mode to be given an id or a version number", ErrNotPermitted, subject.Name)
 	}
 	level := s.Level(subject.Name)
-	reasons, err := s.incompatibilities(ctx, c, subject.Upto(Live), level)
+	reasons, err := s.incompatibilities(ctx, c, subject.Name, subject.Upto(Live), level)
 	if len(reasons) > 0 {
 		return fmt.Errorf("%w for subject %q at level %s: %s", ErrIncompatible, subject.Name, level, strings.Join(reasons, "; "))
 	}

@@ -58,6 +58,12 @@ type Schema struct {
 	References []Reference `json:"references,omitempty"`
 	Metadata   *Metadata   `json:"metadata,omitempty"`
 	User       string      `json:"user,omitempty"` // who registered it first
+
+	// Verified says that a Protobuf schema cannot be a misprint: see misprint.go.
+	Verified bool `json:"verified,omitempty"`
+
+	// confluentGUID is set when the schema is read from the catalog.
+	confluentGUID uuid.UUID
 }
 
 // Metadata is what a schema's owner says about it. Tarn keeps it, and acts on none of it.
@@ -94,6 +100,9 @@ type Subject struct {
 	// Erased are the Protobuf versions that were deleted permanently, in their order. Each came
 	// before the Versions that have its Number or a higher one.
 	Erased []Version `json:"erased,omitempty"`
+
+	// Mended has, for each version that has turned out to be a misprint, the id of the schema that was meant.
+	Mended map[ID]ID `json:"mended,omitempty"`
 }
 
 // empty reports whether there is nothing of s to store.

@@ -25,8 +25,8 @@ const (
 )
 
 var (
-	schemaFormat  = envelope.Format{Tag: "SC", Version: 2, Oldest: 1} // version 2 has metadata
-	subjectFormat = envelope.Format{Tag: "SU", Version: 2, Oldest: 1} // version 2 has erased versions
+	schemaFormat  = envelope.Format{Tag: "SC", Version: 3, Oldest: 1} // version 2 has metadata, and 3 may be verified
+	subjectFormat = envelope.Format{Tag: "SU", Version: 3, Oldest: 1} // version 2 has erased versions, and 3 mended ones
 	headFormat    = envelope.Format{Tag: "SH", Version: 1}
 )
 
@@ -42,9 +42,11 @@ type Set struct {
 	lastID   ID
 	byID     map[ID]*Schema
 	byGUID   map[uuid.UUID]*Schema
-	subjects map[string]*Subject
-	usage    limit.Tally
-	damage   []error
+	// byConfluentGUID is only for finding a schema: see guid.go.
+	byConfluentGUID map[uuid.UUID]*Schema
+	subjects        map[string]*Subject
+	usage           limit.Tally
+	damage          []error
 }
 
 // Revision returns that of the last change which s has.
@@ -55,6 +57,7 @@ func (s *Set) Revision() catalog.Revision { return s.revision }
 // It leaves out what it cannot read, and the subjects that name such a schema.
 func (s *Set) next(items []catalog.Item) *Set {
 	next := &Set{byID: map[ID]*Schema{}, byGUID: map[uuid.UUID]*Schema{}, subjects: map[string]*Subject{}}
+	next.byConfluentGUID = map[uuid.UUID]*Schema{}
 	known := make(map[string]*Schema, len(s.byID))
 	for id, schema := range s.byID {
 		known[idKey(id)] = schema
@@ -113,11 +116,13 @@ func (s *Set) takeSchema(item catalog.Item, schema *Schema) error {
 		if err := schemaFormat.Unmarshal(item.Value, schema); err != nil {
 			return err
 		}
+		schema.confluentGUID = confluentGUID(schema)
 	}
 	s.byID[schema.ID] = schema
 	s.usage.Add(schema.User, cost(item.Value))
 	// An import can give one schema several ids. The lowest is its usual one.
 	s.byGUID[schema.GUID] = cmp.Or(s.byGUID[schema.GUID], schema)
+	s.byConfluentGUID[schema.confluentGUID] = cmp.Or(s.byConfluentGUID[schema.confluentGUID], schema)
 	s.lastID = max(s.lastID, schema.ID)
 	return nil
 }
@@ -140,8 +145,8 @@ func (s *Set) UnreadableKeys() int { return len(s.damage) }
 // ByID returns a schema, or nil.
 func (s *Set) ByID(id ID) *Schema { return s.byID[id] }
 
-// ByGUID returns a schema, or nil.
-func (s *Set) ByGUID(guid uuid.UUID) *Schema { return s.byGUID[guid] }
+// ByGUID returns the schema that has a GUID here, or would have it in Confluent's registry, or nil.
+func (s *Set) ByGUID(guid uuid.UUID) *Schema { return cmp.Or(s.byGUID[guid], s.byConfluentGUID[guid]) }
 
 // Subject returns an empty Subject for a name that is not in use.
 func (s *Set) Subject(name string) *Subject {

@@ -24,7 +24,7 @@ func namesOf(sighted []*shred.Sighted) (names []shred.SchemaName) {
 }
 
 func (s *Set) named(name shred.SchemaName) *Schema {
-	return cmp.Or(s.byID[ID(name.ID)], s.byGUID[name.GUID])
+	return cmp.Or(s.byID[ID(name.ID)], s.ByGUID(name.GUID))
 }
 
 // foreign returns the schemas that a table's events have named, and that are not for its topic. One

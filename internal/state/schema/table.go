@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/google/uuid"
+
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/idl"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -48,9 +50,11 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		return layout, err
 	}
 	layout.Foreign = r.foreign(s, topicName, old, sighted)
+	layout.Aliases = s.aliases(layout, sighted)
 	layout.Unframed = s.unframed(topicName+valueSuffix, layout)
 	layout = r.withKeys(s, topicName, owner, layout, old.Version+1)
-	if !slices.Equal(layout.Foreign, old.Foreign) || !slices.Equal(layout.Unframed, old.Unframed) || len(layout.Keys) > len(old.Keys) {
+	hasGrown := len(layout.Aliases) > len(old.Aliases) || len(layout.Keys) > len(old.Keys)
+	if hasGrown || !slices.Equal(layout.Foreign, old.Foreign) || !slices.Equal(layout.Unframed, old.Unframed) {
 		layout.Version = max(layout.Version, old.Version+1)
 	}
 	return layout, nil
@@ -77,10 +81,9 @@ func (r *Registry) withKeys(s *Set, topicName string, owner topic.ID, l shred.La
 			continue
 		}
 		given := s.forTable(v.ID, schema)
-		given.GUID = schema.GUID
 		grown, err := l, s.checkStored(given)
 		if err == nil {
-			grown, err = l.WithKey(given, version)
+			grown, err = l.WithKey(given, version, schema.GUID, schema.confluentGUID)
 		}
 		if err == nil && len(envelope.JSON(grown.Keys)) > maxKeyBytes {
 			err = fmt.Errorf("with its other versions, describing it takes more than %d bytes", maxKeyBytes)
@@ -137,6 +140,9 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 			var fits bool
 			named, fits = seen.Try(named)
 			wanted = wanted || fits
+		}
+		if named.GUID != found.GUID {
+			named.GUID = uuid.Nil // a plan has room for one, and Confluent's becomes an alias
 		}
 		if wanted {
 			schemas = append(schemas, named)

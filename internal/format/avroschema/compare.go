@@ -1,0 +1,174 @@
+package avroschema
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// promotions has the kinds that can read each kind, beside its own.
+var promotions = map[string][]string{
+	"int":    {"long", "float", "double"},
+	"long":   {"float", "double"},
+	"float":  {"double"},
+	"string": {"bytes"},
+	"bytes":  {"string"},
+}
+
+// CanRead returns the first reason why t cannot read every value of writer, or nil.
+//
+// It follows the specification's schema resolution, but lets a decimal change its precision, as Confluent's
+// registry does: the digits are read the same. Another scale would make them another number.
+func (t *Type) CanRead(writer *Type) error {
+	c := comparison{seen: map[[2]*Type]bool{}, branches: map[*Type]map[string][]*Type{}}
+	return c.compare(t, writer)
+}
+
+type comparison struct {
+	seen     map[[2]*Type]bool            // the pairs that agree, or are being compared
+	branches map[*Type]map[string][]*Type // see branchFor
+	path     []string
+}
+
+func (c *comparison) problem(format string, args ...any) error {
+	if len(c.path) == 0 {
+		return fmt.Errorf(format, args...)
+	}
+	return fmt.Errorf("%s: %s", strings.Join(c.path, "."), fmt.Sprintf(format, args...))
+}
+
+func (c *comparison) compareAt(step string, reader, writer *Type) error {
+	c.path = append(c.path, step)
+	err := c.compare(reader, writer)
+	c.path = c.path[:len(c.path)-1]
+	return err
+}
+
+func (c *comparison) compare(reader, writer *Type) error {
+	reader, writer = reader.resolved(), writer.resolved()
+	if c.seen[[2]*Type{reader, writer}] {
+		return nil
+	}
+	c.seen[[2]*Type{reader, writer}] = true
+
+	switch {
+	case writer.kind == "union":
+		for _, branch := range writer.branches {
+			if err := c.compare(reader, branch); err != nil {
+				return err
+			}
+		}
+		return nil
+	case reader.kind == "union":
+		branch := c.branchFor(reader, writer)
+		if branch == nil {
+			return c.problem("the reader's union has no branch for the writer's %v", writer)
+		}
+		return c.compare(branch, writer)
+	case slices.Contains(promotions[writer.kind], reader.kind):
+		return nil
+	case reader.kind != writer.kind || !reader.goesBy(writer.name):
+		return c.problem("the reader has %v, and the writer %v", reader, writer)
+	}
+	return c.compareAlike(reader, writer)
+}
+
+// compareAlike is compare for two types of one kind and name.
+func (c *comparison) compareAlike(reader, writer *Type) error {
+	switch {
+	case reader.size != writer.size:
+		return c.problem("the reader's fixed has %d bytes, and the writer's %d", reader.size, writer.size)
+	case reader.isDecimal && writer.isDecimal && reader.scale != writer.scale:
+		return c.problem("the reader's decimal has the scale %d, and the writer's %d", reader.scale, writer.scale)
+	case reader.kind == "array":
+		return c.compareAt("items", reader.items, writer.items)
+	case reader.kind == "map":
+		return c.compareAt("values", reader.items, writer.items)
+	case reader.kind == "record":
+		return c.compareFields(reader, writer)
+	case reader.kind == "enum" && !reader.hasDefaultSymbol:
+		known := map[string]bool{}
+		for _, symbol := range reader.symbols {
+			known[symbol] = true
+		}
+		for _, symbol := range writer.symbols {
+			if !known[symbol] {
+				return c.problem("the reader's enum lacks the symbol %s, and has no default", symbol)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *comparison) compareFields(reader, writer *Type) error {
+	written := map[string]*field{}
+	for _, f := range writer.fields {
+		written[f.name] = f
+	}
+	for _, f := range reader.fields {
+		var source *field
+		for _, name := range append([]string{f.name}, f.aliases...) {
+			if source != nil && written[name] != nil && written[name] != source {
+				return c.problem("the writer's fields %s and %s are both the reader's %s", source.name, name, f.name)
+			}
+			if source == nil {
+				source = written[name]
+			}
+		}
+		if source == nil && !f.hasDefault {
+			return c.problem("the reader's field %s has no default, and the writer lacks it", f.name)
+		}
+		if source == nil {
+			continue
+		}
+		if err := c.compareAt(f.name, f.typ, source.typ); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// branchFor returns the branch of a union that a reader picks for the writer's type, or nil.
+func (c *comparison) branchFor(union, writer *Type) *Type {
+	// A union may have thousands of branches, so they are found by their kinds, sizes and short names.
+	key := func(kind string, size int, name string) string {
+		return fmt.Sprint(kind, " ", size, " ", shortName(name))
+	}
+	index := c.branches[union]
+	if index == nil {
+		index = map[string][]*Type{}
+		for _, branch := range union.branches {
+			branch = branch.resolved()
+			for _, name := range append([]string{branch.name}, branch.aliases...) {
+				k := key(branch.kind, branch.size, name)
+				index[k] = append(index[k], branch)
+			}
+		}
+		c.branches[union] = index
+	}
+
+	alike := index[key(writer.kind, writer.size, writer.name)]
+	for _, matches := range []func(*Type) bool{
+		func(branch *Type) bool { return branch.name == writer.name },
+		func(branch *Type) bool { return slices.Contains(branch.aliases, writer.name) },
+		func(branch *Type) bool { return branch.goesBy(writer.name) },
+	} {
+		if i := slices.IndexFunc(alike, matches); i >= 0 {
+			return alike[i]
+		}
+	}
+	for _, kind := range promotions[writer.kind] {
+		if promoted := index[key(kind, 0, "")]; promoted != nil {
+			return promoted[0]
+		}
+	}
+	return nil
+}
+
+// goesBy reports whether t can stand for a type of some full name. A namespace matters only in an alias that has one.
+func (t *Type) goesBy(name string) bool {
+	return shortName(t.name) == shortName(name) || slices.Contains(t.aliases, name) || slices.Contains(t.aliases, shortName(name))
+}
+
+// String names t in a message.
+func (t *Type) String() string { return strings.TrimSpace(t.kind + " " + t.name) }
