@@ -109,6 +109,7 @@ type conn struct {
 	catchUp      catchUp
 	markers      markerHider
 	steering     steering
+	delivery     delivery
 	fetchMoves   moves
 	readable     permit
 	writerKeeps  int // of held

@@ -95,15 +95,22 @@ func (c *conn) take(r *request, size int) error {
 	defer func() {
 		if !queued { // and not recycled: after a panic, the Writer may have it
 			r.memory.release()
+			r.ticket.Release()
 			r.produce.deflate()
 		}
 	}()
+	began := time.Now()
 	frame, err := c.makeRoom(r, size)
 	if err != nil {
 		return err
 	}
 	if err := c.fill(frame); err != nil {
 		return err
+	}
+	if r.api.key == kmsg.Produce {
+		if err := c.awaitIntake(r, size, began); err != nil {
+			return err
+		}
 	}
 	if err := r.parseHeader(frame, c.who); err != nil {
 		return err
@@ -154,6 +161,7 @@ func (c *conn) take(r *request, size int) error {
 func (c *conn) waitAside(r *request) (err error) {
 	from, bytes := r.memory.budget, r.memory.bytes
 	r.memory.release()
+	r.ticket.Release()
 	c.held.Hold(bytes)
 	defer c.held.Free(bytes)
 	c.awaitUnmuted()

@@ -121,6 +121,7 @@ func (c *conn) flush() {
 		c.report(err)
 		c.abort()
 	}
+	c.endDelivery()
 }
 
 func (c *conn) write(out *encoder) error {

@@ -114,6 +114,7 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	paid := c.payForFetched(r, f)
 	c.bookmarks.note(f)
 	c.noteGuest(r, f)
+	c.beginDelivery(r, f)
 	for i := range f.wants {
 		w, part := &f.wants[i], &f.parts[i]
 		if w.Err != nil && replicaFor(w) == noReplica {

@@ -96,6 +96,7 @@ func (c *conn) startProduce(r *request) error {
 	}
 	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
 	p.place(&finder)
+	r.refuseIfStuck()
 	if err := c.dateBatches(r); err != nil {
 		return err
 	}
@@ -202,6 +203,7 @@ func (r *request) written() {
 	}
 	r.dropFrame()
 	p.deflate()
+	r.ticket.Release()
 	r.memory.resize(p.cost())
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/intake"
 )
 
 // maxListed bounds the topics, partitions, groups and the like in one request, all
@@ -28,6 +29,9 @@ type request struct {
 	working claim  // for decoding and answering it
 	window  int64  // its share of the connection's window
 	held    int    // what it has added to the connection's held
+
+	ticket intake.Ticket // of a Produce, until it is written
+	stuck  bool          // see awaitIntake
 
 	finished chan struct{} // if not nil, it is closed once the request is finished with
 

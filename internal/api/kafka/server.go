@@ -34,6 +34,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/group"
+	"github.com/tarnhq/tarn/internal/stream/intake"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/relay"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -54,8 +55,9 @@ type Config struct {
 	Topics      *topic.Registry
 	ProducerIDs ProducerIDs
 	Router      Router
-	Relay       *relay.Relay // the way to the Writer
-	Turns       Turns        // without it, every request is read as it arrives
+	Relay       *relay.Relay    // the way to the Writer
+	Turns       Turns           // without it, every request is read as it arrives
+	Intake      *intake.Limiter // without it, producers are held back only by memory
 	Reader      Reader
 	Deleter     *expire.Queue
 	Groups      *group.Coordinator
@@ -160,6 +162,7 @@ type Server struct {
 // NewServer returns a Server that is ready to Serve.
 func NewServer(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.Intake = cmp.Or(cfg.Intake, intake.New(nil, nil))
 	eighth := cmp.Or(cfg.Limits.RequestBytes, 1<<30) / 8
 	replies := cmp.Or(cfg.Limits.ResponseBytes, 512<<20)
 	connections := cmp.Or(cfg.Limits.Connections, 10_000)

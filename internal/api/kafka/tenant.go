@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/stream/intake"
 )
 
 // maxNamedBytes is how much of a client id tells clients apart.
@@ -27,7 +28,8 @@ type tenant struct {
 	readmitting chan struct{}
 	excess      excess
 	turnstile   chan struct{} // see pressure.go
-	conns       int           // guarded by the tenants' mutex
+	flow        intake.Flow
+	conns       int // guarded by the tenants' mutex
 }
 
 // tenants are those that have a connection.

@@ -35,6 +35,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/intake"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/relay"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -64,6 +65,7 @@ type parts struct {
 	users    *access.Registry // nil in an open cluster
 
 	reader  *read.Reader
+	intake  *intake.Limiter
 	writer  *ingest.Writer
 	damaged *repair.Suspects[lane.ID]
 	router  *route.Router
@@ -148,13 +150,14 @@ func (p *parts) openStream(ctx context.Context) error {
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
 	p.damaged = repair.NewSuspects[lane.ID]()
+	p.intake = intake.New(cfg.Logger, cfg.Registerer)
 	p.writer = ingest.New(ingest.Config{
 		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Stream: p.reader,
 		Transcript: p.recorder, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
 		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
 		Writers:           func() int { return p.router.Current().Writers() },
 		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
-		Damaged: p.damaged.Add,
+		Damaged: p.damaged.Add, Intake: p.intake,
 	})
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
@@ -177,7 +180,7 @@ func (p *parts) addKafka() {
 	cfg := &p.cfg
 	server := kafka.Config{
 		ClusterID: p.member.KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
-		Router: p.router, Relay: p.relay, Turns: p.writer, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
+		Router: p.router, Relay: p.relay, Turns: p.writer, Intake: p.intake, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
 		AwaitTranscript:      p.recorder.AwaitSeen,
 		TranscriptOwes:       p.recorder.Owes,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,

@@ -28,7 +28,9 @@ type upload struct {
 	bytes      int
 
 	done chan struct{}
-	err  error // set before done is closed
+	// These are set before done is closed.
+	err  error
+	took time.Duration
 }
 
 // An offer is one lane's block of an upload. Until the upload is done, only
@@ -39,6 +41,7 @@ type offer struct {
 	upload  *upload
 	batches []*Batch // parallel to Offer.Batches, once the block is built
 	slots   lane.SlotSet
+	bytes   int
 }
 
 func (o *offer) fail(err error) {
@@ -67,7 +70,7 @@ func (w *Writer) flush(ctx context.Context, began time.Time) {
 			}
 			u := uploads[len(uploads)-1]
 			n, size := w.nextOffer(l, rest)
-			o := &offer{lane: l.id, upload: u, batches: rest[:n:n]}
+			o := &offer{lane: l.id, upload: u, batches: rest[:n:n], bytes: size}
 			rest = rest[n:]
 			u.offers = append(u.offers, o)
 			u.bytes += size
@@ -81,7 +84,7 @@ func (w *Writer) flush(ctx context.Context, began time.Time) {
 			w.tasks.Go(func() { l.run(ctx) })
 		}
 	}
-	twins := w.pace.flushed(began, w.bytes, len(uploads), writers)
+	twins := w.pace.flushed(began, w.bytes, len(uploads), writers, w.cfg.Intake.Limited())
 	w.gathered = w.gathered[:0]
 	w.bytes = 0
 	for _, u := range uploads {
@@ -112,6 +115,7 @@ func (w *Writer) nextOffer(l *laneWriter, rest []*Batch) (n, size int) {
 // commit must wait for both. One that fails is named by nothing, and is swept.
 func (w *Writer) upload(ctx context.Context, u *upload) {
 	defer close(u.done)
+	defer func() { u.took = time.Since(u.flushed) }()
 	ctx, cancel := context.WithDeadline(ctx, u.flushed.Add(w.cfg.Timeout))
 	defer cancel()
 

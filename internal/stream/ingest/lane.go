@@ -13,6 +13,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/intake"
 )
 
 const (
@@ -159,7 +160,7 @@ func (l *laneWriter) retire() bool {
 
 // write commits offers and answers their batches.
 func (l *laneWriter) write(ctx context.Context, offers []*offer) {
-	first := offers[0].upload
+	first, began := offers[0].upload, time.Now()
 	running, deadline := ctx, first.flushed.Add(l.w.cfg.Timeout)
 	ctx, cancel := context.WithDeadline(running, deadline)
 	defer cancel()
@@ -174,6 +175,10 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 		l.putBack(offers)
 		return
 	}
+	newest := offers[len(offers)-1]
+	l.w.cfg.Intake.Committed(intake.Commit{
+		Bytes: newest.bytes, Submitted: newest.upload.submitted, Took: newest.upload.took + time.Since(began), Failed: err != nil,
+	})
 	if err != nil {
 		l.w.reportFailure(l.id, offers, err)
 		for _, o := range offers {

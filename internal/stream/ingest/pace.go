@@ -46,7 +46,7 @@ func newPace(cfg *Config) pace {
 
 // flushed takes in a flush, and reports whether its PUTs get twins. writers is
 // how many brokers share the cluster's allowance.
-func (p *pace) flushed(now time.Time, bytes, segments, writers int) (twins bool) {
+func (p *pace) flushed(now time.Time, bytes, segments, writers int, overloaded bool) (twins bool) {
 	elapsed := now.Sub(p.last)
 	p.last = now
 	kept := max(0, 1-float64(elapsed)/float64(rateMemory))
@@ -55,7 +55,8 @@ func (p *pace) flushed(now time.Time, bytes, segments, writers int) (twins bool)
 	allowance := clusterPutsPerSecond/float64(max(writers, 1)) + p.putsPerGiB*p.bytesPerSecond/(1<<30)
 	// A twin shortens the slowest waits more than a second flush does, so it is bought first.
 	affordable := allowance*p.longest.Seconds() >= 2
-	twins = affordable && p.medianPut >= fastPut
+	// To an overloaded broker, a twin costs the room of as many events again.
+	twins = affordable && p.medianPut >= fastPut && !overloaded
 	switch {
 	case twins:
 		p.interval = time.Duration(float64(2*segments) / allowance * float64(time.Second))

@@ -33,6 +33,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/stream/intake"
 )
 
 // Besides these, a batch can fail with topic.ErrNotFound or one of lane's
@@ -62,6 +63,8 @@ type Config struct {
 
 	// Damaged, if set, is told of a lane whose stored producers are missing or wrong. It must not wait.
 	Damaged func(lane.ID)
+	// Intake, if set, is told how long commits take.
+	Intake *intake.Limiter
 	// Writers says how many brokers write now. Without it, this one is alone.
 	Writers func() int
 	// Flushes are from MinFlushAfter to FlushAfter apart, which bound the load on
@@ -201,6 +204,7 @@ func New(cfg Config) *Writer {
 	cfg.FlushAfter = cmp.Or(cfg.FlushAfter, 200*time.Millisecond)
 	cfg.MinFlushAfter = min(cmp.Or(cfg.MinFlushAfter, 50*time.Millisecond), cfg.FlushAfter)
 	cfg.PutsPerGiB = cmp.Or(cfg.PutsPerGiB, DefaultPutsPerGiB)
+	cfg.Intake = cmp.Or(cfg.Intake, intake.New(nil, nil))
 	if cfg.Writers == nil {
 		cfg.Writers = func() int { return 1 }
 	}
@@ -293,7 +297,8 @@ func (w *Writer) gather(b *Batch) error {
 	}
 	l.gathered, l.gatheredBytes = append(l.gathered, b), l.gatheredBytes+b.BuiltBytes()
 	w.bytes += b.BuiltBytes()
-	l.work += eventBytes + len(b.Records)
+	// A backlog makes batches large. That saves work, but they still need the network.
+	l.work += max(eventBytes, len(b.Records)) + len(b.Records)
 	return nil
 }
 

@@ -1,0 +1,79 @@
+package intake
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// slowArrival is how long a request takes to come in, with its wait for memory, only if
+	// the broker or the client is short of something.
+	slowArrival = 500 * time.Millisecond
+	// minSlowSources is how many connections must be slow for the broker to be the likelier of the two.
+	minSlowSources = 3
+)
+
+// fullness is the evidence, since Full was last called, that producers have more than the broker takes.
+type fullness struct {
+	since time.Time
+
+	holdingSince time.Time // zero unless the limit holds somebody back now
+	held         time.Duration
+
+	// A full link can hold producers back before they reach the limit.
+	slowBytes, quickBytes int
+	slowSources           []any // up to minSlowSources
+}
+
+func (f *fullness) setHolding(now time.Time, holding bool) {
+	if !f.holdingSince.IsZero() {
+		f.held += now.Sub(f.holdingSince)
+	}
+	f.holdingSince = time.Time{}
+	if holding {
+		f.holdingSince = now
+	}
+}
+
+// Arrived takes in how long a request took from its first bytes to its last. source is its
+// connection, and must be comparable.
+func (l *Limiter) Arrived(source any, bytes int, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f := &l.fullness
+	if took < slowArrival {
+		f.quickBytes += bytes
+		return
+	}
+	f.slowBytes += bytes
+	if len(f.slowSources) < minSlowSources && !slices.Contains(f.slowSources, source) {
+		f.slowSources = append(f.slowSources, source)
+	}
+}
+
+// Full reports whether producers have mostly been waiting for this broker since the last call.
+func (l *Limiter) Full() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, f := time.Now(), &l.fullness
+	f.setHolding(now, !f.holdingSince.IsZero())
+	heldBack := f.held > now.Sub(f.since)/2
+	// While nothing is stored, memory fills up however many writers there are.
+	storing := now.Sub(l.lastStored) < harmfulDelay
+	cannotGetIn := storing && f.slowBytes > f.quickBytes && len(f.slowSources) == minSlowSources
+	*f = fullness{since: now, holdingSince: f.holdingSince}
+	if cannotGetIn {
+		l.lastCrowded = now
+	}
+	return heldBack || cannotGetIn
+}
+
+// Strained reports whether the broker's own traffic could explain its delays. It is true
+// before there is a limit, and for a while after.
+func (l *Limiter) Strained() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lately := func(t time.Time) bool { return time.Since(t) < calmTime }
+	w := &l.window
+	return lately(w.heldBack) || lately(l.lastCrowded) || lately(w.starved) && w.delay > targetDelay/2
+}

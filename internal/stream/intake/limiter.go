@@ -1,0 +1,286 @@
+// Package intake keeps a broker from taking in more than it can store and serve.
+//
+// Without a limit, producers crowd out consumers and uploads, work times out after it has
+// been paid for, and the more is offered the less gets through. So a Produce request passes
+// a Limiter, which bounds the bytes between there and their commit. A request that waits
+// keeps its connection from being read, so the backlog stays with the producer.
+//
+// There is no limit until commits are slow, and window.go then finds one. It goes by the
+// broker's own delays, which no client can set. Waiting clients get equal shares of the
+// bytes (queue.go). Whether more writers would help is told to the routing (full.go).
+// See journal/overload.md.
+package intake
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// stuckAfter is how long a request waits while no commit succeeds.
+	stuckAfter = 4 * time.Second
+	// A consumer is behind if its next event is older than behindAge, and replaying from replayAge.
+	behindAge, replayAge = time.Second, 2 * time.Minute
+	// slowReply is a wait that a consumer which is behind has only if something is full.
+	slowReply = 200 * time.Millisecond
+)
+
+// ErrStuck says that the broker stores nothing at present. The request is to be refused, so
+// that its client hears of that before its own timeout, and can look for another broker.
+var ErrStuck = errors.New("the object store or the catalog is too slow for the traffic")
+
+// A Limiter is one broker's limit.
+type Limiter struct {
+	logger *slog.Logger
+
+	mu          sync.Mutex
+	window      window
+	inFlight    int // bytes
+	queue       queue
+	pacer       pacer
+	timer       *time.Timer // for the first in the queue, if it waits only for the pacer
+	lastStored  time.Time
+	fullness    fullness
+	lastCrowded time.Time // when requests last could not get in
+
+	waitSeconds, refused prometheus.Counter
+}
+
+// New returns a Limiter that has no limit yet. Either argument may be nil.
+func New(logger *slog.Logger, registerer prometheus.Registerer) *Limiter {
+	l := &Limiter{logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), window: window{bytes: unlimited}, fullness: fullness{since: time.Now()}}
+	l.timer = time.AfterFunc(time.Hour, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.admitWaiting(time.Now())
+	})
+	l.timer.Stop()
+	metrics := promauto.With(registerer)
+	l.waitSeconds = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tarn_intake_wait_seconds_total", Help: "Time that Produce requests have waited because the broker was overloaded.",
+	})
+	l.refused = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tarn_intake_refused_requests_total", Help: "Produce requests that were refused after waiting, because nothing was being stored.",
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_intake_limit_bytes", Help: "Bytes of Produce requests that an overloaded broker works on at once. Zero if it has no limit.",
+	}, func() float64 { return float64(l.Limit()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tarn_intake_delay_seconds", Help: "Lower quartile of the time from flush to commit, by which the limit is set.",
+	}, func() float64 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.window.delay.Seconds()
+	})
+	return l
+}
+
+// A Ticket is a request's place in the window. The zero Ticket holds nothing.
+type Ticket struct {
+	limiter *Limiter
+	bytes   int
+}
+
+// Release gives the place back. A second call does nothing.
+func (t *Ticket) Release() {
+	l := t.limiter
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.inFlight -= t.bytes
+	*t = Ticket{}
+	l.admitWaiting(time.Now())
+}
+
+// Admit returns when a request may go on, or with ErrStuck or ctx's error. The request has
+// been read whole, so a client that sends slowly holds no place. beforeWait is called if it must wait.
+func (l *Limiter) Admit(ctx context.Context, from *Flow, bytes int, beforeWait func()) (Ticket, error) {
+	w := l.enter(from, bytes)
+	if w == nil {
+		return Ticket{l, bytes}, nil
+	}
+	beforeWait()
+	began := time.Now()
+	defer func() { l.waitSeconds.Add(time.Since(began).Seconds()) }()
+
+	check := time.NewTimer(stuckAfter)
+	defer check.Stop()
+	var err error
+	for err == nil {
+		select {
+		case <-w.admitted:
+			return Ticket{l, bytes}, nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-check.C:
+			if left := l.untilStuck(); left > 0 {
+				check.Reset(left)
+			} else {
+				err = ErrStuck
+			}
+		}
+	}
+	if !l.leave(w) {
+		return Ticket{l, bytes}, nil
+	}
+	if err == ErrStuck {
+		l.refused.Inc()
+	}
+	return Ticket{}, err
+}
+
+// enter admits a request and returns nil, or else queues it.
+func (l *Limiter) enter(from *Flow, bytes int) *waiter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.window.bytes != unlimited && l.queue.Len() == 0 && time.Since(l.window.heldBack) >= calmTime {
+		l.window.lift()
+		l.logger.Info("backpressure has ended")
+	}
+	if l.window.bytes == unlimited {
+		l.take(bytes)
+		return nil
+	}
+	w := &waiter{tag: l.queue.tag(from, bytes), bytes: bytes, admitted: make(chan struct{})}
+	heap.Push(&l.queue, w)
+	l.admitWaiting(time.Now())
+	if w.index < 0 {
+		return nil
+	}
+	return w
+}
+
+// leave takes w out of the queue. It returns false if w has been admitted meanwhile.
+func (l *Limiter) leave(w *waiter) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w.index < 0 {
+		return false
+	}
+	heap.Remove(&l.queue, w.index)
+	l.admitWaiting(time.Now())
+	return true
+}
+
+// fits lets a request overdraw the window rather than wait for all of it to be free.
+func (l *Limiter) fits(bytes int) bool {
+	return l.inFlight <= l.window.bytes-min(bytes, l.window.bytes/2)
+}
+
+// paceFor returns how long a request must wait for the pacer, or pays for it and returns zero.
+func (l *Limiter) paceFor(now time.Time, bytes int) time.Duration {
+	if l.window.bytes == unlimited {
+		return 0
+	}
+	return l.pacer.pay(now, min(bytes, l.window.bytes/2), l.window.pace(now))
+}
+
+func (l *Limiter) take(bytes int) {
+	l.inFlight += bytes
+	l.window.noteInFlight(l.inFlight)
+}
+
+// admitWaiting follows each change of the queue or of the room. The caller holds l.mu.
+func (l *Limiter) admitWaiting(now time.Time) {
+	for l.queue.Len() > 0 && l.fits(l.queue.waiters[0].bytes) {
+		w := l.queue.waiters[0]
+		if wait := l.paceFor(now, w.bytes); wait > 0 {
+			l.timer.Reset(wait)
+			break
+		}
+		heap.Pop(&l.queue)
+		l.queue.serve(w.tag)
+		l.take(w.bytes)
+		close(w.admitted)
+	}
+	if l.queue.Len() > 0 {
+		l.window.heldBack = now
+	}
+	l.fullness.setHolding(now, l.queue.Len() > 0 && l.window.saturated(now))
+}
+
+func (l *Limiter) untilStuck() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return stuckAfter - time.Since(l.lastStored)
+}
+
+// A Commit is the end of one lane's part of a flush.
+type Commit struct {
+	Bytes     int
+	Submitted time.Time // none of its batches was earlier
+	// Took is the time of the upload and of the commit. It leaves out the wait for earlier
+	// flushes, so that one slow PUT is one slow sample.
+	Took   time.Duration
+	Failed bool
+}
+
+// Committed is how a Limiter learns the broker's delays.
+func (l *Limiter) Committed(c Commit) {
+	now := time.Now()
+	if c.Failed && c.Took < harmfulDelay {
+		return // a quick refusal stood in no queue, and does not show that there is none
+	}
+	l.mu.Lock()
+	if !c.Failed {
+		l.lastStored = now
+	}
+	before := l.window.bytes
+	l.window.sample(now, c, l.inFlight)
+	l.admitWaiting(now)
+	after, delay := l.window.bytes, l.window.delay
+	l.mu.Unlock()
+
+	switch {
+	case before == after:
+	case before == unlimited:
+		l.logger.Warn("this broker may be overloaded; applying backpressure to producers", "commit_delay", delay)
+	case after == unlimited:
+		l.logger.Info("backpressure has ended, since it did not shorten commits", "commit_delay", delay)
+	default:
+		l.logger.Debug("the intake limit has changed", "bytes", after, "commit_delay", delay)
+	}
+}
+
+// Served takes in a reply to a consumer: the age of its first event, and how long the consumer
+// waited for the reply. One that is behind and kept waiting is starved, as one that is merely
+// slow is not. That alone limits nobody, since it may be far away or replaying. But if commits
+// are slow too, the two probably stand in one queue.
+func (l *Limiter) Served(age, took time.Duration) {
+	if age < behindAge || age > replayAge || took < slowReply {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// Slow commits come in bunches, which take any consumer a while to read.
+	if age >= behindAge+2*l.window.delay {
+		l.window.starved = time.Now()
+	}
+}
+
+// Limit returns the size of the window in bytes, or zero if there is no limit.
+func (l *Limiter) Limit() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.window.bytes == unlimited {
+		return 0
+	}
+	return l.window.bytes
+}
+
+// Limited reports whether producers are being held back, or lately were.
+func (l *Limiter) Limited() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.window.bytes != unlimited && time.Since(l.window.heldBack) < calmTime
+}
