@@ -161,7 +161,7 @@ func (p *parts) openStream(ctx context.Context) error {
 	})
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
-		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Store: p.store, Dial: cfg.DialLookout,
+		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Full: p.intake.Full, Store: p.store, Dial: cfg.DialLookout,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,
 		SyncShares: func(ctx context.Context) error { return p.health.Sync(ctx) },
 	})

@@ -16,6 +16,8 @@ import (
 const (
 	fleetCapacity = 64_000
 	fleetPeak     = 1_500_000
+	// stepsTime is how long it takes to move every lane in steps.
+	stepsTime = 15 * stepTime
 )
 
 // A fleet is 200 brokers on 40 machines in three zones, with 1,000 lanes. It runs their
@@ -34,14 +36,42 @@ type fleet struct {
 	reports map[int32][]byte
 	planner planner
 
+	// carries, if set, is the events a second that a broker can take. The rest waits in the producers.
+	carries func(broker int32) int
+	backlog map[zoneLane]int
+
 	loads map[int32]int // in the last second
 	moved int           // lanes, for the first of clients
 }
 
+type zoneLane struct {
+	zone string
+	id   int
+}
+
+// newFleet returns one that has seen its writers carry their capacity, and has then been quiet.
 func newFleet(t *testing.T, capacity int, clients ...string) *fleet {
+	f := newFreshFleet(t, capacity, clients...)
+	if capacity == 0 {
+		return f
+	}
+	f.view.plan = plan{Owners: map[string][]int32{}, Lanes: f.table.lanes}
+	f.planner.gauges = map[string]*gauge{}
+	for _, zone := range []string{anyZone, "a", "b", "c"} {
+		s := f.table.InZone(zone).clone()
+		s.release(s.fewestWriters())
+		f.view.plan.Owners[zone] = s.ids()
+		f.planner.gauges[zone] = &gauge{proven: capacity}
+	}
+	f.route()
+	return f
+}
+
+// newFreshFleet returns one with no history.
+func newFreshFleet(t *testing.T, capacity int, clients ...string) *fleet {
 	f := &fleet{
 		T: t, topics: bigTopics(t).Topics.Current(), random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1e9, 0),
-		clients: clients, meters: map[int32]*meter{}, reports: map[int32][]byte{},
+		clients: clients, meters: map[int32]*meter{}, reports: map[int32][]byte{}, backlog: map[zoneLane]int{},
 	}
 	for id := range 1000 {
 		f.shares = append(f.shares, (0.6+0.8*f.random.Float64())/1000)
@@ -88,8 +118,8 @@ func (f *fleet) run(rate int, span time.Duration) int {
 		for id, report := range f.reports {
 			reports = append(reports, catalog.Item{Key: trafficKey(id), Value: report})
 		}
-		byZone, _ := sumTraffic(f.table, reports)
-		if next, due := f.planner.next(f.table, byZone, f.now); due {
+		load, _ := sumTraffic(f.table, reports)
+		if next, due := f.planner.next(f.table, load, f.now); due {
 			f.view.plan = next
 			f.view.planned = f.now
 			f.route()
@@ -101,22 +131,32 @@ func (f *fleet) run(rate int, span time.Duration) int {
 func (f *fleet) produce(rate int) {
 	events := map[int32]map[lane.ID]int{}
 	f.loads = map[int32]int{}
+	offered := map[int32]int{}
 	for _, zone := range f.clients {
 		for id, share := range f.shares {
-			b := f.table.InZone(zone).Lane(lane.ID(id)).ID
-			n := int(share * float64(rate/len(f.clients)) * (0.9 + 0.2*f.random.Float64()))
-			if events[b] == nil {
-				events[b] = map[lane.ID]int{}
-			}
-			events[b][lane.ID(id)] += n
-			f.loads[b] += n
+			at := zoneLane{zone, id}
+			f.backlog[at] += int(share * float64(rate/len(f.clients)) * (0.9 + 0.2*f.random.Float64()))
+			offered[f.table.InZone(zone).Lane(lane.ID(id)).ID] += f.backlog[at]
 		}
+	}
+	full := func(b int32) bool { return f.carries != nil && offered[b] > f.carries(b) }
+	for at, n := range f.backlog {
+		b := f.table.InZone(at.zone).Lane(lane.ID(at.id)).ID
+		if full(b) {
+			n = n * f.carries(b) / offered[b]
+		}
+		f.backlog[at] -= n
+		if events[b] == nil {
+			events[b] = map[lane.ID]int{}
+		}
+		events[b][lane.ID(at.id)] += n
+		f.loads[b] += n
 	}
 	for _, b := range f.view.members {
 		if f.meters[b.ID] == nil {
 			f.meters[b.ID] = new(meter)
 		}
-		if report, due := f.meters[b.ID].add(events[b.ID], samplePeriod, f.view.capacity); due {
+		if report, due := f.meters[b.ID].add(events[b.ID], samplePeriod, f.view.writerCapacity(), full(b.ID)); due {
 			f.reports[b.ID] = trafficFormat.Marshal(report)
 		}
 	}
@@ -167,7 +207,7 @@ func TestWritersFollowTheLoad(t *testing.T) {
 			if moves := f.run(20_000, time.Minute); moves > 1000 {
 				t.Errorf("%d lanes moved in a quiet cluster", moves)
 			}
-			f.wantWriters("at night", 2, 3)
+			f.wantWriters("at night", 2, 2*min(len(clients), 3))
 
 			f.run(fleetPeak, 40*time.Second)
 			f.wantWriters("at the peak", 22, 28)
@@ -187,11 +227,11 @@ func TestWritersFollowTheLoad(t *testing.T) {
 				t.Errorf("%d more lanes moved during the surge", moves)
 			}
 
-			f.run(fleetPeak, releaseTime+reportPeriod)
+			f.run(fleetPeak, releaseTime+reportPeriod+stepsTime)
 			f.wantWriters("after the surge", 22, 28)
 			f.wantTopicsTogether("after the surge", 12)
-			f.run(20_000, releaseTime+reportPeriod)
-			f.wantWriters("the next night", 2, 3)
+			f.run(20_000, releaseTime+reportPeriod+stepsTime)
+			f.wantWriters("the next night", 2, 2*min(len(clients), 3))
 		})
 	}
 }

@@ -15,6 +15,8 @@ type plan struct {
 	Weights []int32            `json:"Weights"` // for each lane, its traffic when the plan was made
 	// Lanes says which lanes those are, in order. Without it they are all, from zero.
 	Lanes []lane.ID `json:"Lanes,omitempty"`
+	// Capacity is what full writers have shown that one should take, in events a second. Zero if none has.
+	Capacity int `json:"Capacity,omitempty"`
 }
 
 // valuesFor returns what one of p's lists has for each of lanes, or else missing.

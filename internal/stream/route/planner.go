@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,12 @@ const (
 
 // A gauge follows one pool's load, which it is given once in each samplePeriod.
 type gauge struct {
-	last   int
-	recent []int // the demands of the last releaseTime
+	last    int
+	recent  []int     // the demands of the last releaseTime
+	writers int       // through all of which there were this many
+	proven  int       // see outlook
+	crowded time.Time // when half of the writers were last full
+	goal    *goal     // nil unless a move is under way
 
 	lanes   []lane.ID
 	samples [][]int32 // the traffic of those lanes, for the last dropTime
@@ -65,18 +70,27 @@ func (g *gauge) highest(lanes []lane.ID, traffic []int32) []int32 {
 
 // add returns the load that has lasted for two samples. One alone may be only the
 // backlog from a slow second of the store's.
-func (g *gauge) add(load int) (demand, peak int, watched bool) {
+func (g *gauge) add(load, writers int) (demand, peak int, watched bool) {
 	const kept = int(releaseTime / samplePeriod)
 	demand = min(load, g.last)
 	g.last = load
+	if writers != g.writers || g.proven == 0 {
+		g.writers = writers
+		g.recent = nil
+	}
 	g.recent = append(g.recent[max(0, len(g.recent)+1-kept):], demand)
 	return demand, slices.Max(g.recent), len(g.recent) == kept
 }
 
 // A planner is what a broker remembers while it keeps the plan.
 type planner struct {
-	gauges map[string]*gauge // by zone
-	moved  time.Time         // when it last moved lanes
+	gauges    map[string]*gauge // by zone
+	moved     time.Time         // when it last moved lanes
+	recruited time.Time         // and when it last did so urgently
+
+	// See capacity.go.
+	full    map[int32]fullWriter // by id
+	learned time.Time            // when the plan's Capacity was last found or relaxed
 }
 
 // plan keeps the plan for as long as this broker has the lowest id. Two that both
@@ -117,10 +131,10 @@ func (r *Router) replan(ctx context.Context, p *planner) error {
 	if err != nil {
 		return fmt.Errorf("reading the brokers' traffic: %w", err)
 	}
-	byZone, outdated := sumTraffic(t, reports.Ranges[0])
+	load, outdated := sumTraffic(t, reports.Ranges[0])
 
 	var ops []catalog.Op
-	next, due := p.next(t, byZone, time.Now())
+	next, due := p.next(t, load, time.Now())
 	if due {
 		ops = append(ops, catalog.Put(planKey, planFormat.Marshal(next)))
 	}
@@ -151,65 +165,78 @@ func (r *Router) logMoves(t *Table, next plan) {
 	if moves > 0 {
 		r.cfg.Logger.Info("moving lanes", "moves", moves, "lanes", len(t.lanes), "writers_before", t.Writers(), "writers", len(writers))
 	}
+	if next.Capacity > 0 && next.Capacity < t.capacity {
+		r.cfg.Logger.Info("writers are full below --writer-events; planning for less", "events_per_second", next.Capacity)
+	}
 }
 
-// sumTraffic returns each lane's traffic at each zone's brokers and at all, and the keys of reports that do not count.
-func sumTraffic(t *Table, reports []catalog.Item) (byZone map[string][]int32, outdated []string) {
-	byZone = map[string][]int32{anyZone: make([]int32, len(t.lanes))}
-	zoneOf := map[string]string{}
+// A census is the sum of the brokers' reports.
+type census struct {
+	byZone map[string][]int32 // each lane's traffic at each zone's brokers, and at all
+	full   map[int32]traffic  // of each broker that is full
+}
+
+// sumTraffic adds up the reports, and returns the keys of those that do not count.
+func sumTraffic(t *Table, reports []catalog.Item) (c census, outdated []string) {
+	byZone := map[string][]int32{anyZone: make([]int32, len(t.lanes))}
+	c = census{byZone: byZone, full: map[int32]traffic{}}
+	senders := map[string]Broker{}
 	for _, b := range t.Brokers {
-		zoneOf[trafficKey(b.ID)] = b.Zone
+		senders[trafficKey(b.ID)] = b
 		if byZone[b.Zone] == nil {
 			byZone[b.Zone] = make([]int32, len(t.lanes))
 		}
 	}
 	for _, item := range reports {
-		var report traffic
-		zone, present := zoneOf[item.Key]
+		var report report
+		sender, present := senders[item.Key]
 		if !present || trafficFormat.Unmarshal(item.Value, &report) != nil {
 			outdated = append(outdated, item.Key)
 			continue
 		}
-		for id, events := range report {
+		if report.Full {
+			c.full[sender.ID] = report.Traffic
+		}
+		for id, events := range report.Traffic {
 			at, inUse := slices.BinarySearch(t.lanes, id)
 			if !inUse {
 				continue
 			}
 			events = min(max(events, 0), maxLaneTraffic)
 			byZone[anyZone][at] += events
-			if zone != anyZone {
-				byZone[zone][at] += events
+			if sender.Zone != anyZone {
+				byZone[sender.Zone][at] += events
 			}
 		}
 	}
-	return byZone, outdated
+	return c, outdated
 }
 
 // next returns the plan that follows t, and whether to store it. It is called once in each samplePeriod.
-func (p *planner) next(t *Table, byZone map[string][]int32, now time.Time) (_ plan, due bool) {
-	next := plan{Owners: map[string][]int32{}, Weights: byZone[anyZone], Lanes: t.lanes}
+func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
+	next := plan{Owners: map[string][]int32{}, Weights: c.byZone[anyZone], Lanes: t.lanes}
 	calm := outlook{settled: now.Sub(t.from.since) > settleTime, rested: now.Sub(p.moved) > restTime}
+	p.noteFull(c.full, now)
+
 	gauges := map[string]*gauge{}
 	moves, shortHanded := false, false
-	for zone, traffic := range byZone {
-		gauges[zone] = p.gauges[zone]
-		if gauges[zone] == nil {
-			gauges[zone] = new(gauge)
+	found := 0 // the least capacity that a shortage has shown
+	for zone, traffic := range c.byZone {
+		g := cmp.Or(p.gauges[zone], new(gauge))
+		gauges[zone] = g
+		pool := t.InZone(zone)
+		o := p.observe(g, pool, traffic, calm, now)
+		if o.short.capacity > 0 {
+			found = min(cmp.Or(found, o.short.capacity), o.short.capacity)
 		}
-		current := t.InZone(zone).spread
-		o := calm
-		if now.Sub(p.moved) <= replaceTime {
-			gauges[zone].samples = nil
-		}
-		o.traffic = gauges[zone].highest(t.lanes, traffic)
-		o.demand, o.peak, o.watched = gauges[zone].add(current.divisible(traffic))
 
-		better := current.replan(o)
+		better := p.move(g, pool, o, now)
 		next.Owners[zone] = better.ids()
-		moves = moves || better != current
-		shortHanded = shortHanded || current.shortHanded
+		moves = moves || better != pool.spread
+		shortHanded = shortHanded || pool.shortHanded
 	}
 	p.gauges = gauges
+	next.Capacity = p.learn(t.from, found, now)
 	if moves {
 		p.moved = now
 		return next, true
@@ -218,12 +245,54 @@ func (p *planner) next(t *Table, byZone map[string][]int32, now time.Time) (_ pl
 	// What is left is to store what every broker has worked out already. That must wait if all
 	// write, or for want of a spare: a broker that is only restarting would not get its lanes back.
 	mayStore := calm.settled || t.capacity > 0 && !shortHanded
-	differs := len(next.Owners) != len(t.from.plan.Owners)
+	differs := len(next.Owners) != len(t.from.plan.Owners) || next.Capacity != t.from.plan.Capacity
 	for zone, owners := range next.Owners {
 		differs = differs || !slices.Equal(owners, t.from.plan.ownersFor(zone, t.lanes))
 	}
 	replaced := t.from.since.After(t.from.planned)
 	return next, differs && mayStore && (replaced || now.Sub(t.from.planned) > storeTime)
+}
+
+// observe takes a sample of one pool's traffic, and adds what is known of that pool to o.
+func (p *planner) observe(g *gauge, pool *Table, traffic []int32, o outlook, now time.Time) outlook {
+	if now.Sub(p.moved) <= replaceTime {
+		g.samples = nil
+	}
+	o.traffic = g.highest(pool.lanes, traffic)
+	o.demand, o.peak, o.watched = g.add(pool.divisible(traffic), len(pool.writers))
+	if pool.capacity > 0 {
+		o.short = pool.shortage(p.full, pool.from.capacity)
+	}
+	// Full writers take what they can and not what is offered, so nothing is to be learned about balance.
+	if 2*pool.countFull(p.full) >= len(pool.writers) {
+		g.crowded = now
+		g.goal = nil
+	}
+	o.rested = o.rested && now.Sub(g.crowded) > restTime
+	if o.rested && len(p.full) == 0 {
+		g.proven = max(g.proven, (o.demand+len(pool.writers)-1)/len(pool.writers))
+	}
+	o.proven = g.proven
+	return o
+}
+
+// move returns where one pool's lanes go now, or its own spread if they stay.
+func (p *planner) move(g *gauge, pool *Table, o outlook, now time.Time) *spread {
+	better, urgent := pool.replan(o)
+	switch {
+	case urgent:
+		g.goal = nil
+		p.recruited = now
+		return better
+	case better != pool.spread:
+		g.goal = &goal{spread: better, traffic: o.traffic, members: pool.from.since}
+	case !g.goal.holdsFor(pool) || slices.Equal(g.goal.owners, pool.owners):
+		g.goal = nil
+		return pool.spread
+	case now.Sub(p.moved) < stepTime:
+		return pool.spread
+	}
+	return pool.stepTowards(g.goal)
 }
 
 // divisible returns the load that more writers could share. A lane needs one at most, however hot it is.

@@ -1,6 +1,9 @@
 package route
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// Spares are recruited when the writers have this many times their capacity. They are released
@@ -13,6 +16,12 @@ const (
 	// idleShare is how much of the writers' capacity all the idle lanes weigh together.
 	idleShare = 0.1
 
+	// A release gives a writer no more than trialGrowth times what one is known to carry, so
+	// a capacity that is set too high is found by a small overload. Any writer is taken to
+	// carry safeShare of its capacity.
+	trialGrowth = 4.0 / 3
+	safeShare   = 1.0 / 16
+
 	// Topics are packed anew when they lie on this many times the writers that they need,
 	repackAbove = 1.4
 	// and there are at least this many events a second to gain by it.
@@ -24,6 +33,10 @@ type outlook struct {
 	traffic []int32 // each lane's events a second, at their highest of late
 	// demand is the load that has lasted, and peak the highest of late. See gauge.
 	demand, peak int
+	// proven is the highest mean load that the writers have carried without being full.
+	proven int
+	// short is what full writers call for.
+	short shortage
 	// watched says that peak covers long enough for writers to be released.
 	watched bool
 	// settled says that the brokers have stayed the same for settleTime.
@@ -34,23 +47,24 @@ type outlook struct {
 
 // replan returns where lanes should go next, or s if they should stay. It is a pure function.
 // Only a lack of writers is urgent. All else waits for calm, so that lanes move seldom.
-func (s *spread) replan(o outlook) *spread {
+func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 	if len(s.lanes) == 0 {
-		return s
+		return s, false
 	}
 	next := s.clone()
-	overloaded := float64(o.demand) > recruitAbove*float64(s.capacity*len(s.writers))
+	needed, enough := s.writersNeeded(o), s.writersToKeep(o)
+	urgent = needed > len(s.writers)
 	switch {
-	case overloaded && s.writersFor(o.demand) > len(s.writers):
-		next.enlist(s.writersFor(o.demand))
+	case urgent:
+		next.enlist(needed)
 	case !o.settled || !o.rested:
-		return s
+		return s, false
 	case s.capacity == 0:
-	case len(s.writers) < s.writersFor(0):
-		next.enlist(s.writersFor(0))
-	case o.watched && float64(s.writersFor(o.peak)) <= releaseBelow*float64(len(s.writers)):
-		next.weigh(o.traffic, s.idleWeight(s.writersFor(o.peak)))
-		next.release(s.writersFor(o.peak))
+	case len(s.writers) < s.writersFor(min(o.demand, busyEvents, s.capacity)):
+		next.enlist(s.writersFor(o.demand))
+	case float64(enough) <= releaseBelow*float64(len(s.writers)):
+		next.weigh(o.traffic, s.idleWeight(enough))
+		next.release(enough)
 	default:
 		next.disperse()
 	}
@@ -60,13 +74,36 @@ func (s *spread) replan(o outlook) *spread {
 	if resized || float64(slices.Max(next.loads)) > balanceAbove*float64(s.capacity) {
 		next.balance()
 	}
+	next.scatter(s.owners, o.traffic)
 	if resized || o.demand >= repackEvents {
 		next = next.packedIfWorthIt(s.owners, o.traffic)
 	}
 	if slices.Equal(next.owners, s.owners) {
-		return s
+		return s, false
 	}
-	return next
+	return next, urgent
+}
+
+// writersNeeded returns how many writers an overload calls for, or zero if there is none.
+func (s *spread) writersNeeded(o outlook) int {
+	switch {
+	case o.short.capacity > 0:
+		atLearned := (o.demand + o.short.capacity - 1) / o.short.capacity
+		return min(max(o.short.writers, atLearned), len(s.lanes), len(s.candidates))
+	case float64(o.demand) > recruitAbove*float64(s.capacity*len(s.writers)):
+		return s.writersFor(o.demand)
+	}
+	return 0
+}
+
+// writersToKeep returns how few writers the next release may leave.
+func (s *spread) writersToKeep(o outlook) int {
+	// Writers that have never had traffic cost nothing, and nothing says how many it will need.
+	if !o.watched || o.proven == 0 || s.capacity == 0 {
+		return len(s.writers)
+	}
+	trusted := max(trialGrowth*float64(o.proven), safeShare*float64(s.capacity))
+	return max(s.writersFor(o.peak), int(math.Ceil(float64(o.peak)/trusted)))
 }
 
 // writersFor returns how many writers a load needs, in events a second.
@@ -75,6 +112,9 @@ func (s *spread) writersFor(load int) int {
 		return len(s.candidates)
 	}
 	needed := max(s.fewestWriters(), (load+s.capacity-1)/s.capacity)
+	if load >= busyEvents {
+		needed = max(needed, 2) // see scatter.go
+	}
 	return min(needed, len(s.lanes), len(s.candidates))
 }
 
@@ -94,6 +134,7 @@ func (s *spread) packedIfWorthIt(former []int, traffic []int32) *spread {
 	packed.weigh(traffic, s.idleWeight(len(s.writers)))
 	packed.repack()
 	packed.balance()
+	packed.scatter(former, traffic)
 
 	scattered := s.fanOut(traffic) > repackAbove*packed.fanOut(traffic)
 	// As when the writers double: half the lanes move either way.

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,12 +30,13 @@ func TestReplaysGoToHealthySparesAwayFromWriters(t *testing.T) {
 
 func TestSparesOnOneMachineShareANetworkUnlessItIsLoopback(t *testing.T) {
 	topics := bigTopics(t).Topics.Current()
+	twoWriters := plan{Owners: map[string][]int32{anyZone: slices.Repeat([]int32{0, 1}, 500)}}
 	for host, shared := range map[string]bool{"10.0.0.1": true, "127.0.0.1": false, "::1": false} {
 		members := brokers(3)
 		for i := range members {
 			members[i].Host = host
 		}
-		table := newTable(&view{members: members, capacity: 64_000}, members, topics)
+		table := newTable(&view{members: members, capacity: 64_000, plan: twoWriters}, members, topics)
 		if b, ok := table.Replayer(0); !ok || table.BesideAWriter(b) != shared {
 			t.Errorf("on %s the replayer is %+v (%v), and beside a writer: %v", host, b, ok, !shared)
 		}

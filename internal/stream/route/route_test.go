@@ -146,7 +146,8 @@ func TestStoredFormatsHaveNotChanged(t *testing.T) {
 	golden.Equal(t, "routes.golden", slices.Concat(
 		brokerFormat.Marshal(Broker{ID: 1, Host: "host", Port: 9092, Zone: "a"}),
 		planFormat.At(1).Marshal(plan{Owners: map[string][]int32{anyZone: {1, nobody}}, Weights: []int32{5, 0}}),
-		trafficFormat.Marshal(traffic{3: 1500})))
+		trafficFormat.At(1).Marshal(traffic{3: 1500})))
+	golden.Equal(t, "report-2.golden", trafficFormat.Marshal(report{Traffic: traffic{3: 1500}, Full: true}))
 	sparse := plan{Owners: map[string][]int32{anyZone: {1, 2}}, Weights: []int32{5, 0}, Lanes: []lane.ID{3, 70_000}}
 	golden.Equal(t, "plan-2.golden", planFormat.Marshal(sparse))
 	golden.Equal(t, "announcement.golden", brokerFormat.Marshal(announcement{Broker: Broker{ID: 1, Host: "host", Port: 9092, Zone: "a"}, MaxLevel: 2}))

@@ -8,7 +8,8 @@
 // move when they next ask for metadata, which a broker prompts them to do.
 //
 // Lanes go to as few brokers as the load needs (writers.go). Each broker reports its
-// traffic (traffic.go), and one of them (planner.go) decides what moves (replan.go).
+// traffic (traffic.go) and whether it is full (capacity.go), and one of them (planner.go)
+// decides what moves (replan.go).
 package route
 
 import (
@@ -70,6 +71,8 @@ type Config struct {
 	WriterEvents int
 	// Busy, if set, returns the share of its processors that this broker has used since the last call.
 	Busy func() float64
+	// Full, if set, reports whether producers have mostly been waiting for this broker since the last call.
+	Full func() bool
 	// Store is the one that the broker writes through. Without it, the broker
 	// stays in the routing when it cannot reach the store.
 	Store *objstore.Watched

@@ -61,7 +61,8 @@ func (p *plan) spread(from pool, topics *topic.Set) *spread {
 			n++
 		}
 		if n > 0 {
-			s.enlist(s.fewestWriters())
+			// Nobody knows yet what a new topic will bring, so a big one starts wide.
+			s.enlist(max(s.fewestWriters(), min(n, 2), len(s.writers)+n/minRun))
 			s.place(first, n)
 		}
 		first += max(n, 1)
@@ -117,6 +118,9 @@ func (s *spread) place(first, n int) {
 	runs := min(len(s.writers), n/max(1, min(minRun, n/16)))
 	for run := range runs {
 		to := s.lightest()
+		if run == 1 {
+			to = s.lightestApart(s.owners[first]) // see scatter.go
+		}
 		for id := first + n*run/runs; id < first+n*(run+1)/runs; id++ {
 			s.give(id, to)
 		}

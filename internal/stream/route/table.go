@@ -49,7 +49,7 @@ func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 // pool returns those of brokers that serve a zone's clients.
 func (v *view) pool(zone string, brokers []Broker) pool {
 	inZone := slices.DeleteFunc(slices.Clone(brokers), func(b Broker) bool { return zone != anyZone && b.Zone != zone })
-	return pool{zone: zone, candidates: inZone, capacity: v.capacity, shares: v.shares}
+	return pool{zone: zone, candidates: inZone, capacity: v.writerCapacity(), shares: v.shares}
 }
 
 func (t *Table) findWriting() map[int32]bool {

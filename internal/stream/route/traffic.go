@@ -28,16 +28,24 @@ const (
 	maxLaneTraffic = math.MaxInt32 / 1024
 )
 
-var trafficFormat = envelope.Format{Tag: "RT", Version: 1}
+var trafficFormat = envelope.Format{Tag: "RT", Version: 2, Oldest: 1}
 
 // traffic is one broker's events a second, by lane.
 type traffic map[lane.ID]int32
+
+// A report is what a broker tells the planner. Version 1 was the traffic alone. It reads as
+// an empty report, which is right, since its broker has stopped.
+type report struct {
+	Traffic traffic `json:"Traffic"`
+	Full    bool    `json:"Full,omitempty"` // see Config.Full
+}
 
 func trafficKey(id int32) string { return fmt.Sprintf("%s%010d", trafficPrefix, id) }
 
 // A meter turns a broker's samples into reports.
 type meter struct {
 	reported traffic // nil until the first report, and after one that failed
+	full     bool    // as reported
 	rate     float64 // the sum of reported
 	events   map[lane.ID]int
 	span     time.Duration // that events cover
@@ -51,8 +59,9 @@ func rateOf(events map[lane.ID]int, span time.Duration) (perSecond float64) {
 }
 
 // add takes the events of a span of time, and returns a report if one is due.
-func (m *meter) add(events map[lane.ID]int, span time.Duration, capacity int) (_ traffic, due bool) {
-	jumped := capacity > 0 && math.Abs(rateOf(events, span)-m.rate) > max(jumpShare*m.rate, jumpFloor*float64(capacity))
+func (m *meter) add(events map[lane.ID]int, span time.Duration, capacity int, full bool) (_ report, due bool) {
+	change := math.Abs(rateOf(events, span) - m.rate)
+	jumped := capacity > 0 && (change > max(jumpShare*m.rate, jumpFloor*float64(capacity)) || full != m.full)
 	if jumped || m.span == 0 {
 		m.events = map[lane.ID]int{}
 		m.span = 0
@@ -62,19 +71,20 @@ func (m *meter) add(events map[lane.ID]int, span time.Duration, capacity int) (_
 	}
 	m.span += span
 	if !jumped && m.span < reportPeriod-samplePeriod/2 {
-		return nil, false
+		return report{}, false
 	}
 
-	report := traffic{}
+	rates := traffic{}
 	m.rate = 0
 	for id, n := range m.events {
-		report[id] = int32(min(float64(n)/m.span.Seconds(), maxLaneTraffic))
-		m.rate += float64(report[id])
+		rates[id] = int32(min(float64(n)/m.span.Seconds(), maxLaneTraffic))
+		m.rate += float64(rates[id])
 	}
 	m.span = 0
-	due = m.reported == nil || !maps.Equal(report, m.reported)
-	m.reported = report
-	return report, due
+	due = m.reported == nil || !maps.Equal(rates, m.reported) || full != m.full
+	m.reported = rates
+	m.full = full
+	return report{Traffic: rates, Full: full}, due
 }
 
 // report keeps this broker's traffic in the catalog until ctx ends.
@@ -88,12 +98,13 @@ func (r *Router) report(ctx context.Context) {
 			continue // too short to tell a rate from
 		}
 		since = now
-		events, capacity := r.cfg.Traffic(), r.view.Load().capacity
+		events, capacity := r.cfg.Traffic(), r.view.Load().writerCapacity()
 		if r.cfg.Busy != nil {
 			s.weigh(events, rateOf(events, span), r.cfg.Busy(), capacity)
 		}
-		r.overloaded.Store(capacity > 0 && rateOf(events, span) > recruitAbove*float64(capacity))
-		report, due := m.add(events, span, capacity)
+		full := r.cfg.Full != nil && r.cfg.Full()
+		r.overloaded.Store(capacity > 0 && (full || rateOf(events, span) > recruitAbove*float64(capacity)))
+		report, due := m.add(events, span, capacity, full)
 		if !due {
 			continue
 		}

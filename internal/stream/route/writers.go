@@ -10,7 +10,7 @@ import (
 // the rest are spares. See journal/few-writers.md.
 
 // fewestWriters is how many a pool has however quiet it is. With two, no death stops
-// every lane. A zone needs only one, since the other zones have theirs.
+// every lane. A quiet zone needs only one, since the other zones have theirs.
 func (s *spread) fewestWriters() int {
 	if s.zone == anyZone {
 		return 2
