@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -63,7 +64,7 @@ func (l *Limiter) Full() bool {
 	cannotGetIn := storing && f.slowBytes > f.quickBytes && len(f.slowSources) == minSlowSources
 	*f = fullness{since: now, holdingSince: f.holdingSince}
 	if cannotGetIn {
-		l.lastCrowded = now
+		l.window.crowded = now
 	}
 	return heldBack || cannotGetIn
 }
@@ -75,5 +76,23 @@ func (l *Limiter) Strained() bool {
 	defer l.mu.Unlock()
 	lately := func(t time.Time) bool { return time.Since(t) < calmTime }
 	w := &l.window
-	return lately(w.heldBack) || lately(l.lastCrowded) || lately(w.starved) && w.delay > targetDelay/2
+	// A surge takes some seconds to bring a limit. A broker that has fallen sick has no surge.
+	surging := lately(l.lastBehind) && l.trend.rising()
+	return lately(w.heldBack) || lately(w.crowded) || surging
 }
+
+// A trend is the bytes a second that are committed, as two moving averages.
+type trend struct {
+	at            time.Time
+	recent, usual float64
+}
+
+func (t *trend) add(now time.Time, bytes int) {
+	const recentSeconds, usualSeconds = 2, 20
+	passed := now.Sub(t.at).Seconds()
+	t.at = now
+	t.recent = t.recent*math.Exp(-passed/recentSeconds) + float64(bytes)/recentSeconds
+	t.usual = t.usual*math.Exp(-passed/usualSeconds) + float64(bytes)/usualSeconds
+}
+
+func (t *trend) rising() bool { return t.recent > 1.5*t.usual }

@@ -41,15 +41,16 @@ var ErrStuck = errors.New("the object store or the catalog is too slow for the t
 type Limiter struct {
 	logger *slog.Logger
 
-	mu          sync.Mutex
-	window      window
-	inFlight    int // bytes
-	queue       queue
-	pacer       pacer
-	timer       *time.Timer // for the first in the queue, if it waits only for the pacer
-	lastStored  time.Time
-	fullness    fullness
-	lastCrowded time.Time // when requests last could not get in
+	mu         sync.Mutex
+	window     window
+	inFlight   int // bytes
+	queue      queue
+	pacer      pacer
+	timer      *time.Timer // for the first in the queue, if it waits only for the pacer
+	lastStored time.Time
+	fullness   fullness
+	trend      trend
+	lastBehind time.Time // when a consumer was last behind, and kept waiting
 
 	waitSeconds, refused prometheus.Counter
 }
@@ -235,6 +236,7 @@ func (l *Limiter) Committed(c Commit) {
 	if !c.Failed {
 		l.lastStored = now
 	}
+	l.trend.add(now, c.Bytes)
 	before := l.window.bytes
 	l.window.sample(now, c, l.inFlight)
 	l.admitWaiting(now)
@@ -262,6 +264,7 @@ func (l *Limiter) Served(age, took time.Duration) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.lastBehind = time.Now()
 	// Slow commits come in bunches, which take any consumer a while to read.
 	if age >= behindAge+2*l.window.delay {
 		l.window.starved = time.Now()

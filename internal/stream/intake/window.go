@@ -65,6 +65,7 @@ type window struct {
 	base  base
 
 	heldBack time.Time // when a request last had to wait
+	crowded  time.Time // when requests last could not get in: see Limiter.Full
 	starved  time.Time // when a consumer last was: see Limiter.Served
 }
 
@@ -73,6 +74,7 @@ type probe struct {
 	bytes    int
 	delay    time.Duration
 	timedOut bool
+	crowded  bool
 }
 
 // A base is the delay of the empty path.
@@ -191,7 +193,7 @@ func (w *window) yield(now time.Time) {
 }
 
 func (w *window) beginProbe(now time.Time, used int, timedOut bool) {
-	w.probe = &probe{bytes: used, delay: w.delay, timedOut: timedOut}
+	w.probe = &probe{bytes: used, delay: w.delay, timedOut: timedOut, crowded: now.Sub(w.crowded) < calmTime}
 	w.bytes = minWindowBytes
 	w.heldBack = now
 }
@@ -209,14 +211,19 @@ func (w *window) endProbe(now time.Time, timedOut bool) {
 	}
 	w.base = base{delay: w.delay, until: now.Add(life), life: life}
 
-	// Work that has timed out may still be queued ahead of the probe, which then proves nothing.
-	if before.delay <= 2*w.delay && !before.timedOut {
+	switch {
+	case before.crowded:
+		// The kernel goes on filling the producers' sockets, so the link was not empty.
+		w.base.delay = min(w.delay, yieldDelay)
+	case before.timedOut:
+		// That work may still have been queued ahead of the probe.
+	case before.delay <= 2*w.delay:
 		w.base.delay = before.delay // which was measured from more commits
 		w.lift()
 		return
 	}
 	// Producers took more than their part before, so this begins well below that, and doubles.
-	w.resize(float64(before.bytes) * scale(before.delay, w.delay) * deepestCut)
+	w.resize(float64(before.bytes) * scale(before.delay, w.base.delay) * deepestCut)
 	w.growth = 1
 }
 
