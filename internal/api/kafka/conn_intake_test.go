@@ -27,7 +27,7 @@ func (f *fixture) overload(took time.Duration) {
 func TestAnOverloadedBrokerHoldsProducersBackAndServesTheRest(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	large := batchOf(strings.Repeat("x", 200<<10))
+	large := batchOf(strings.Repeat("x", 300<<10))
 	ask[*kmsg.ProduceResponse](f.dial(), f.produce(large))
 
 	// Commits of this length set a limit only because a consumer is behind, and is kept waiting.

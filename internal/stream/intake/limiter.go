@@ -173,11 +173,6 @@ func (l *Limiter) leave(w *waiter) bool {
 	return true
 }
 
-// fits lets a request overdraw the window rather than wait for all of it to be free.
-func (l *Limiter) fits(bytes int) bool {
-	return l.inFlight <= l.window.bytes-min(bytes, l.window.bytes/2)
-}
-
 // paceFor returns how long a request must wait for the pacer, or pays for it and returns zero.
 func (l *Limiter) paceFor(now time.Time, bytes int) time.Duration {
 	if l.window.bytes == unlimited {
@@ -193,7 +188,7 @@ func (l *Limiter) take(bytes int) {
 
 // admitWaiting follows each change of the queue or of the room. The caller holds l.mu.
 func (l *Limiter) admitWaiting(now time.Time) {
-	for l.queue.Len() > 0 && l.fits(l.queue.waiters[0].bytes) {
+	for l.queue.Len() > 0 && l.window.fits(l.inFlight, l.queue.waiters[0].bytes) {
 		w := l.queue.waiters[0]
 		if wait := l.paceFor(now, w.bytes); wait > 0 {
 			l.timer.Reset(wait)

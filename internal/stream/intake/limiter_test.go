@@ -69,7 +69,7 @@ func TestARequestLargerThanTheWindowGetsThrough(t *testing.T) {
 func TestWaitersAreRefusedOnlyWhileNothingIsStored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := limitedTo(minWindowBytes)
-		l.inFlight = minWindowBytes
+		l.inFlight = 2 * minWindowBytes
 		began := time.Now()
 		l.lastStored = began.Add(10 * time.Second)
 		_, err := l.Admit(t.Context(), new(Flow), 1000, func() {})

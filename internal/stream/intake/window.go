@@ -32,8 +32,11 @@ const (
 	deepestCut, growthStep = 0.5, 0.1
 	// A window that has shrunk to this share of its widest may be chasing a delay that is no queue.
 	probeBelow = 0.25
-	// paceGain lets admissions run a little ahead of commits, so that the window is what binds.
-	paceGain = 1.25
+	// The pace keeps the window about full. It may be overfilled by this factor, so that one
+	// slow PUT does not leave the path idle.
+	overfill = 1.5
+	// queueMemory spans the rounds in which a window grows back to where the queue was.
+	queueMemory = 5 * time.Second
 	// calmTime is how long a limit that holds nobody back is kept, and how long a consumer
 	// that was starved is remembered.
 	calmTime = 10 * time.Second
@@ -65,6 +68,7 @@ type window struct {
 	base  base
 
 	heldBack time.Time // when a request last had to wait
+	queued   time.Time // see saturated
 	crowded  time.Time // when requests last could not get in: see Limiter.Full
 	starved  time.Time // when a consumer last was: see Limiter.Served
 }
@@ -99,21 +103,30 @@ func (w *window) target(now time.Time) time.Duration {
 	return target
 }
 
-// saturated reports whether there is a queue in spite of the limit. There is none while the
-// window opens again after a pause.
+// saturated reports whether there has lately been a queue in spite of the limit. There is none
+// while the window opens again after a pause.
 func (w *window) saturated(now time.Time) bool {
+	return w.bytes != unlimited && now.Sub(w.queued) < queueMemory
+}
+
+// showsQueue looks at a round under the limit.
+func (w *window) showsQueue(now time.Time) bool {
 	const queued = 1.5
 	queue := float64(w.delay) > queued*float64(w.base.delay) && w.delay > targetDelay/2
 	yielding := now.Sub(w.starved) < yieldTime && w.base.delay < targetDelay
 	// If commits take longer even now, the store is the trouble, and more writers are no help.
-	limitWorks := w.bytes != unlimited && w.probe == nil && w.delay < 3*targetDelay
-	return limitWorks && (queue || yielding)
+	return (queue || yielding) && w.delay < 3*targetDelay
+}
+
+// fits lets a large request overdraw the window, rather than wait for all of it to be free.
+func (w *window) fits(inFlight, bytes int) bool {
+	return float64(inFlight+min(bytes, w.bytes/2)) <= overfill*float64(w.bytes)
 }
 
 // pace returns the bytes a second at which requests are admitted. Without it the whole window
 // would travel as one flush, and each part of the path would idle while that is in another.
 func (w *window) pace(now time.Time) float64 {
-	return paceGain * float64(w.bytes) / (min(w.delay, w.target(now)) + gatherTime).Seconds()
+	return float64(w.bytes) / (min(w.delay, w.target(now)) + gatherTime).Seconds()
 }
 
 // sample takes in one commit, and resizes the window if that ends a round.
@@ -133,6 +146,9 @@ func (w *window) sample(now time.Time, c Commit, inFlight int) {
 	w.delay, timedOut = r.result()
 	if w.delay < w.base.delay/2 {
 		w.base.delay = w.delay // whatever was slow has recovered
+	}
+	if w.bytes != unlimited && w.probe == nil && w.showsQueue(now) {
+		w.queued = now
 	}
 	switch {
 	case w.probe != nil:
