@@ -71,7 +71,7 @@ func (s *scene) hoardedBy(run attack.Attack, kind string) {
 // hoardLimits are the limits that a hoarder must reach.
 func hoardLimits() []nodeFlag {
 	if raced() {
-		// Such nodes are too slow to be filled. `make test-bounds` runs the full sizes.
+		// Such nodes are too slow to be filled. The pass `bounds` runs the full sizes.
 		return []nodeFlag{
 			{up.Broker, "--max-schemas-mib=8"}, {up.Broker, "--max-subject-versions=50"}, {up.Broker, "--max-groups-mib=16"},
 			{up.Broker, "--max-partitions=20000"}, {up.Broker, "--max-new-producers=20000"}, {up.Compactor, "--max-layouts-mib=4"},

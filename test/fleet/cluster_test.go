@@ -143,6 +143,7 @@ func (f *fleet) drive(workload load.Workload, eventsPerS float64, duration time.
 		f.t.Errorf("%d violations, and %d events were never acknowledged", report.Violations, report.Refused)
 	}
 	f.keepTimeline(report)
+	f.requireLittleBackground()
 	return report
 }
 

@@ -3,6 +3,7 @@ package fleet
 import (
 	"time"
 
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/test/harness"
 )
@@ -98,4 +99,32 @@ func (f *fleet) requireRecovery(report *load.Report, faultEnd, duration time.Dur
 	}
 	f.t.Logf("the backlog ended %v after the fault", end-faultEnd)
 	f.requireOnTime(report, end+maxRecovery, duration)
+}
+
+// The nodes' requests to the store, beyond the first of each call, as shares of those first ones. The
+// standard store fails one request in a hundred and delays two, so some hedges and retries are needed.
+const (
+	maxProbeShare      = 0.03
+	maxBackgroundShare = 0.15
+)
+
+// requireLittleBackground holds the nodes' own counts, since they started, to their shares.
+func (f *fleet) requireLittleBackground() {
+	f.t.Helper()
+	pages, err := scrape(f.t.Context(), append(f.info.Role(up.Broker), f.info.Role(up.Compactor)...))
+	harness.Must(f.t, err)
+	for _, metric := range []string{"tarn_objstore_requests_total", "tarn_objstore_request_bytes_total"} {
+		byReason := map[string]float64{}
+		for _, page := range pages {
+			for _, why := range []string{"first", "probe", "hedge", "retry"} {
+				byReason[why] += page.Sum(metric, "why", why)
+			}
+		}
+		probes := byReason["probe"] / byReason["first"]
+		background := probes + (byReason["hedge"]+byReason["retry"])/byReason["first"]
+		f.t.Logf("%s: probes are %.1f%% of real work, and with hedges and retries %.1f%%", metric, 100*probes, 100*background)
+		if probes > maxProbeShare || background > maxBackgroundShare {
+			f.t.Errorf("%s has too much background: %v", metric, byReason)
+		}
+	}
 }

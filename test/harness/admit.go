@@ -58,23 +58,16 @@ func maxClusters() int {
 var waiting sync.Mutex
 
 // awaitSlot locks one of maxClusters files, until it is closed or this process dies.
-// The test programs of all packages share them if TARN_TEST_SLOTS names a folder.
+// That bounds a plain `go test`. test/suite gives each test a process, and bounds those.
 func awaitSlot() (*os.File, error) {
-	dir := os.Getenv("TARN_TEST_SLOTS")
-	if dir == "" {
-		dir = buildDir
-	}
-	if dir == "" {
+	if buildDir == "" {
 		return nil, errNoMain
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
 	}
 	waiting.Lock()
 	defer waiting.Unlock()
 	for ; ; time.Sleep(slotPoll) {
 		for i := range maxClusters() {
-			slot, err := lockFile(filepath.Join(dir, fmt.Sprint("slot-", i)))
+			slot, err := lockFile(filepath.Join(buildDir, fmt.Sprint("slot-", i)))
 			if !errors.Is(err, syscall.EWOULDBLOCK) {
 				return slot, err
 			}

@@ -5,9 +5,8 @@
 //
 //	func TestMain(m *testing.M) { harness.Main(m) }
 //
-// Five variables change it. TARN_TEST_RACE=1 builds the nodes with the race
+// Four variables change it. TARN_TEST_RACE=1 builds the nodes with the race
 // detector, TARN_TEST_BINARY names a program to use in place of building one,
-// TARN_TEST_SLOTS names a folder through which packages share the limit on clusters,
 // TARN_TEST_KEEP=1 keeps the folder of a test that fails, and
 // TARN_TEST_OUTSIDE=moto,etcd runs every cluster on outside servers: see WithOutside.
 package harness

@@ -1,5 +1,6 @@
 // Package knownbug marks the tests that are expected to fail, because they show a
-// bug that is still open. Each has a file in docs/reference/known-issues.
+// bug that is still open. Each has a file in docs/reference/known-issues, or else is a client's
+// own fault, which docs/use/compatibility.md describes.
 //
 // Such a test sets its scene like any other, and fails like any other if it cannot.
 // Only its verdict goes through this package.
@@ -16,14 +17,4 @@ func Shows(t testing.TB, verdict error) {
 		t.Fatal("this known bug did not show: make this an ordinary test, and delete the bug's file from docs/reference/known-issues")
 	}
 	t.Logf("failed as expected, on a known bug: %v", verdict)
-}
-
-// MayShow is Shows for a bug that depends on a race, where one good run proves nothing.
-func MayShow(t testing.TB, verdict error) {
-	t.Helper()
-	if verdict == nil {
-		t.Log("this known bug did not show in this run")
-		return
-	}
-	Shows(t, verdict)
 }

@@ -1,5 +1,5 @@
 // Package outside runs Tarn on servers that others wrote: moto for S3, and etcd's
-// own program. `make test-outside` does the same for most other end-to-end tests.
+// own program. `make test-all` does the same for most other end-to-end tests.
 package outside
 
 import (

@@ -23,7 +23,7 @@ func fakeKafka(t *testing.T, brokers int) (*kfake.Cluster, Config) {
 	}
 }
 
-// mustRun takes seconds of a core with the race detector, and has deadlines. `make test-virtual`
+// mustRun takes seconds of a core with the race detector, and has deadlines. test/suite
 // gives each test a single thread, so the runs of one test take turns.
 func mustRun(t *testing.T, config Config) *Report {
 	t.Helper()
