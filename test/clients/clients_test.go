@@ -136,13 +136,15 @@ func with848(command []string) []string {
 	return append([]string{"env", "GROUP_PROTOCOL=consumer"}, command...)
 }
 
-func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
-	tier.Outside(t)
-	for _, client := range []struct {
-		name       string
-		command    []string
-		idempotent bool
-	}{
+// A stockClient is a program that can both produce and consume.
+type stockClient struct {
+	name       string
+	command    []string
+	idempotent bool
+}
+
+func stockClients(t *testing.T) []stockClient {
+	return []stockClient{
 		{"java", java(t, "programs/Client.java"), true},
 		{"java-kip848", with848(java(t, "programs/Client.java")), true},
 		{"librdkafka-kip848", with848([]string{installed(t, "bin/python"), "programs/with_librdkafka.py"}), true},
@@ -155,7 +157,12 @@ func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
 		{"kafkajs-across-brokers", []string{"env", "ACROSS_BROKERS=1", "node", "programs/with_kafkajs.js"}, true},
 		{"sarama", []string{installed(t, "bin/go-clients"), "sarama"}, true},
 		{"kafka-go", []string{installed(t, "bin/go-clients"), "kafka-go"}, false},
-	} {
+	}
+}
+
+func TestClientsCarryOnThroughAKilledBroker(t *testing.T) {
+	tier.Outside(t)
+	for _, client := range stockClients(t) {
 		t.Run(client.name, func(t *testing.T) {
 			t.Parallel()
 			c := harness.Start(t, harness.Options{Brokers: 3})

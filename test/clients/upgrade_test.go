@@ -1,0 +1,62 @@
+package clients
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+
+	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/tier"
+)
+
+// Every broker goes away at once, with requests in flight. The programs end at the first event that fails.
+func TestClientsCarryOnThroughAnUpgrade(t *testing.T) {
+	tier.Outside(t)
+	for _, client := range stockClients(t) {
+		t.Run(client.name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, harness.Options{Release: "ed0a052", Brokers: 2})
+			c.CreateTopic(topic, partitions)
+			brokers := strings.Join(c.Info().Kafka, ",")
+			producer, consumer := start(t, client.command, "produce", brokers, topic), start(t, client.command, "consume", brokers, topic)
+			sent := 0
+			send := func() {
+				_, _ = fmt.Fprintf(producer.input, "k%d-%d\n", sent%keys, sent) // await tells if the program has ended
+				sent++
+				time.Sleep(10 * time.Millisecond)
+			}
+			for range 100 {
+				send()
+			}
+			consumer.await(t, sent)
+
+			c.Install("broker-0", "broker-1")
+			upgraded := make(chan error, 1)
+			go func() { upgraded <- c.Command("upgrade").Run() }()
+			for len(upgraded) == 0 {
+				send()
+			}
+			harness.Must(t, <-upgraded)
+			for range 100 {
+				send()
+			}
+			acked := producer.await(t, sent)
+			read := consumer.await(t, sent)
+
+			log := readLog(t, c)
+			for _, e := range append(acked[:len(acked):len(acked)], read...) {
+				if log[e.place] != e.value {
+					t.Fatalf("the client has %+v, and the log has %q there", e, log[e.place])
+				}
+			}
+			if client.idempotent {
+				expectOnceAndInOrder(t, log, sent)
+			}
+			admin := kadm.NewClient(c.Client())
+			harness.Eventually(t, func() error { return committedAll(patiently(t), admin, len(log)) })
+		})
+	}
+}
