@@ -48,7 +48,9 @@ func TestClientsCarryOnThroughAnUpgrade(t *testing.T) {
 
 			log := readLog(t, c)
 			for _, e := range append(acked[:len(acked):len(acked)], read...) {
-				if log[e.place] != e.value {
+				// That such an event is in the log, once, is checked below.
+				isImplicit := client.idempotent && e.offset == -1
+				if log[e.place] != e.value && !isImplicit {
 					t.Fatalf("the client has %+v, and the log has %q there", e, log[e.place])
 				}
 			}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -52,7 +55,14 @@ func TestAnUpgradeUnderLoadFailsNoProducerAndLosesNothing(t *testing.T) {
 				c.Drain(node)
 				harness.Must(t, c.Up.Release(node))
 				awaitLog(t, c, node, "run `tarn upgrade`")
+				readiness := must(c.HTTP().Get(c.Node(node).Admin + "/readyz"))
+				reason := string(must(io.ReadAll(readiness.Body)))
+				harness.Must(t, readiness.Body.Close())
+				if readiness.StatusCode == http.StatusOK || !strings.Contains(reason, "run `tarn upgrade`") {
+					t.Errorf("%s answers %s: %s", node, readiness.Status, reason)
+				}
 			}
+			wantTurnedAway(t, c.Node("broker-2").Address)
 			progress()
 
 			c.Install("broker-0", "broker-1", "compactor-0")
@@ -110,6 +120,17 @@ func consumeInAGroup(t *testing.T, c *harness.Cluster, topic string) *atomic.Int
 		}
 	}()
 	return &count
+}
+
+// wantTurnedAway checks that a broker which waits does not keep a client from asking another.
+func wantTurnedAway(t *testing.T, address string) {
+	t.Helper()
+	conn := must(net.Dial("tcp", address))
+	harness.Must(t, conn.SetReadDeadline(time.Now().Add(harness.Patience)))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("a connection to a broker that waits ended with %v", err)
+	}
+	harness.Must(t, conn.Close())
 }
 
 func awaitLog(t *testing.T, c *harness.Cluster, node, text string) {

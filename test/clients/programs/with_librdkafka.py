@@ -11,7 +11,9 @@ def show(error, message):
     if error:
         print(error, file=sys.stderr, flush=True)
         os._exit(1)
-    print(message.partition(), message.offset(), message.value().decode(), flush=True)
+    # It gives no offset for an event whose retry it spares itself because a later batch has been acknowledged.
+    offset = -1 if message.offset() is None else message.offset()
+    print(message.partition(), offset, message.value().decode(), flush=True)
 
 
 def produce(brokers, topic):
