@@ -25,6 +25,8 @@ const announceWait = time.Second
 type Broker struct {
 	cfg     Config
 	serving atomic.Pointer[parts]
+	// awaitedUpgrade is why the broker waits for `tarn upgrade`, or nil.
+	awaitedUpgrade atomic.Pointer[error]
 }
 
 // New returns a Broker that is ready to Run.
@@ -32,8 +34,10 @@ func New(cfg Config) *Broker { return &Broker{cfg: cfg} }
 
 // Ready returns nil once clients are sent to this broker.
 func (b *Broker) Ready(context.Context) error {
-	p := b.serving.Load()
+	p, upgrade := b.serving.Load(), b.awaitedUpgrade.Load()
 	switch {
+	case upgrade != nil:
+		return *upgrade
 	case p == nil:
 		return errors.New("waiting for the catalog and the object store")
 	case !p.router.Announced():
@@ -47,7 +51,7 @@ func (b *Broker) Ready(context.Context) error {
 func (b *Broker) Run(ctx context.Context) error {
 	defer b.cfg.Kafka.Close()
 	defer b.cfg.HTTP.Close()
-	p, err := assemble(ctx, b.cfg)
+	p, err := assemble(ctx, b.cfg, b.awaitUpgrade)
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil

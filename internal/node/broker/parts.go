@@ -84,9 +84,9 @@ type parts struct {
 }
 
 // assemble waits for the catalog and the store. Nothing runs yet when it returns.
-func assemble(ctx context.Context, cfg Config) (*parts, error) {
+func assemble(ctx context.Context, cfg Config, awaitingUpgrade func(error)) (*parts, error) {
 	p := &parts{cfg: cfg}
-	if err := p.openState(ctx); err != nil {
+	if err := p.openState(ctx, awaitingUpgrade); err != nil {
 		return nil, err
 	}
 	if err := p.openStream(ctx); err != nil {
@@ -100,11 +100,11 @@ func assemble(ctx context.Context, cfg Config) (*parts, error) {
 	return p, nil
 }
 
-func (p *parts) openState(ctx context.Context) (err error) {
+func (p *parts) openState(ctx context.Context, awaitingUpgrade func(error)) (err error) {
 	cfg := &p.cfg
 	p.activity = health.NewActivity()
 	p.member, err = cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, AwaitingUpgrade: awaitingUpgrade,
 		TimeCall: p.activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {

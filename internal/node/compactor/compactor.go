@@ -77,6 +77,8 @@ func (c *Config) MergeBytes() int64 { return fold.Lendable(c.foldBytes()) }
 type Compactor struct {
 	cfg     Config
 	working atomic.Bool
+	// awaitedUpgrade is why the compactor waits for `tarn upgrade`. It points to nil if it does not.
+	awaitedUpgrade atomic.Pointer[error]
 }
 
 // New returns a Compactor that does nothing until it is Run.
@@ -84,6 +86,9 @@ func New(cfg Config) *Compactor { return &Compactor{cfg: cfg} }
 
 // Ready returns nil once the compactor has joined its cluster.
 func (c *Compactor) Ready(context.Context) error {
+	if reason := c.awaitedUpgrade.Load(); reason != nil && *reason != nil {
+		return *reason
+	}
 	if !c.working.Load() {
 		return errors.New("waiting for the catalog and the store")
 	}
@@ -104,7 +109,8 @@ func (c *Compactor) run(ctx context.Context) error {
 	activity := health.NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
 		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace,
-		TimeCall: activity.TimeCatalog, Logger: cfg.Logger,
+		AwaitingUpgrade: func(reason error) { c.awaitedUpgrade.Store(&reason) },
+		TimeCall:        activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return err

@@ -153,6 +153,8 @@ type StartConfig struct {
 	Store   objstore.Store
 	// CheckPlace, if set, looks at the catalog before a cluster can be founded in it.
 	CheckPlace func(context.Context, catalog.Reader) error
+	// AwaitingUpgrade, if set, is told the reason each time that the node finds it must wait for the upgrade, and nil when that ends.
+	AwaitingUpgrade func(reason error)
 	// TimeCall, if set, is called before each read and commit, and its result afterwards.
 	TimeCall func() (done func())
 	Logger   *slog.Logger
@@ -167,6 +169,7 @@ func Await(ctx context.Context, cfg StartConfig) (*Cluster, error) {
 		try, cancel := context.WithTimeout(ctx, joinTimeout)
 		c, err := cfg.join(try)
 		cancel()
+		cfg.tellOfUpgrade(err)
 		if errors.Is(err, ErrNeedsUpgrade) {
 			remarks.Do(func() { cfg.Logger.Warn("waiting for the upgrade", "error", err) })
 			if backoff.Sleep(ctx, backoff.Jitter(upgradePoll)) != nil {
@@ -178,6 +181,16 @@ func Await(ctx context.Context, cfg StartConfig) (*Cluster, error) {
 			return c, err
 		}
 		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
+	}
+}
+
+func (cfg StartConfig) tellOfUpgrade(err error) {
+	switch {
+	case cfg.AwaitingUpgrade == nil:
+	case errors.Is(err, ErrNeedsUpgrade):
+		cfg.AwaitingUpgrade(err)
+	default:
+		cfg.AwaitingUpgrade(nil)
 	}
 }
 

@@ -20,6 +20,9 @@ var upgradeFormat = envelope.Format{Tag: "UP", Version: 1}
 // been migrated. Nothing was changed.
 var ErrNeedsUpgrade = errors.New("run `tarn upgrade` of this release (see docs/upgrading.md)")
 
+// ErrUpgradeNotBegun is the ErrNeedsUpgrade in which the earlier release may still be serving.
+var ErrUpgradeNotBegun = fmt.Errorf("%w", ErrNeedsUpgrade)
+
 // A Stage is how far an Upgrade has come. It never goes back.
 type Stage string
 
@@ -104,7 +107,7 @@ func (p Progress) IsOlder() bool { return p.Level != 0 && p.Level < level.Newest
 func (p Progress) needsUpgrade() error {
 	switch {
 	case p.IsOlder():
-		return fmt.Errorf("the cluster is at format level %d, and this release works at level %d: %w", p.Level, level.Newest, ErrNeedsUpgrade)
+		return fmt.Errorf("the cluster is at format level %d, and this release works at level %d: %w", p.Level, level.Newest, ErrUpgradeNotBegun)
 	case p.Upgrade.Stage == Paused && !p.Sealed:
 		return fmt.Errorf("the migration from format level %d is under way; if it was interrupted, %w", p.Upgrade.From, ErrNeedsUpgrade)
 	}
