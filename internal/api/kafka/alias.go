@@ -2,8 +2,8 @@ package kafka
 
 // Showing a client each broker under several ids.
 //
-// librdkafka puts one partition in a request, and with idempotence keeps five
-// requests in flight on a connection. That is some twenty requests a second to
+// A client that puts one partition in a request, and with idempotence keeps five
+// requests in flight on a connection, gets some twenty requests a second from
 // an object store. But it opens a connection for each broker id, and any broker
 // takes any partition, so more ids at the same address lift the limit.
 //
@@ -66,16 +66,16 @@ type aliases struct {
 
 // aliasesFor chooses them for a reply to Metadata.
 func (c *conn) aliasesFor(who *caller, req *kmsg.MetadataRequest, topics []described) aliases {
-	software := c.clientSoftware()
-	if software == oldLibrdkafka || software == unnamed {
+	habits := c.client.Profile()
+	if habits.ConfusedByAliases {
 		return aliases{}
 	}
 	if who.connections > 1 {
 		return aliases{asked: who.connections}
 	}
 	// Other clients may have the producer's host and id, and only an idempotent one may see aliases.
-	// When a reply lacks an id, librdkafka sends again what was in flight to it, whatever its retries.
-	if software != librdkafka || !c.starvation.produced.Load() {
+	// When a reply lacks an id, the client sends again what was in flight to it, whatever its retries.
+	if !habits.OnePartitionPerRequest || !c.starvation.produced.Load() {
 		return aliases{}
 	}
 
@@ -106,7 +106,7 @@ func (a aliases) of(t *topic.Topic) aliasing {
 }
 
 // addTo returns brokers, and then their aliases. The list does not depend on which
-// topics were asked about, since librdkafka closes the connections that one lacks.
+// topics were asked about, since such a client closes the connections that one lacks.
 func (a aliases) addTo(brokers []route.Broker, routes *route.Table, router Router, topics *topic.Set) []route.Broker {
 	ids := map[int32]route.Broker{}
 	if a.asked > 1 {

@@ -20,17 +20,11 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	} else {
 		resp.Version = r.version
 	}
-	// Newer versions begin with the same two fields, and franz-go does not ask again. Older ones are empty.
+	// Newer versions begin with the same two fields, and not every client asks again. Older ones are empty.
 	in := r.decoder()
 	name := string(in.string())
 	version := string(in.string())
-	c.software.Store(int32(softwareOf(name, version)))
-	c.order.storageErrors.Store(needsStorageErrors(name, version))
-	c.order.anyBroker.Store(name == labSoftware)
-	c.notKafkaJS.Store(r.version != kafkaJSAPIVersions)
-	r.who.groups.notKafkaJS = c.notKafkaJS.Load()
-	r.who.groups.java = name == "apache-kafka-java"
-	c.steering.knownClient = outlivesReplicas(name, version)
+	c.client.NoticeAPIVersions(r.version, name, version)
 
 	for _, a := range c.server.apis {
 		if a != nil {

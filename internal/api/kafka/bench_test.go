@@ -48,7 +48,7 @@ func wideFixture(b *testing.B, partitions int32, adjust ...func(*Config)) (*fixt
 }
 
 func BenchmarkProduceOf50Batches(b *testing.B) {
-	f, req := wideFixture(b, 50, func(cfg *Config) { cfg.Relay = relay.New(relay.Config{Writer: instantWriter{}}) })
+	f, req := wideFixture(b, 50, func(cfg *Config) { cfg.WritePath = relay.New(relay.Config{Writer: instantWriter{}}) })
 	pipelined(b, f.dial(), req)
 }
 

@@ -24,7 +24,7 @@ type caller struct {
 	// it carries the client's wishes: "billing,zone=eu-1a,connections=64".
 	zone        string
 	connections int32 // to each broker
-	// replaysOnSpares vouches for a client that outlivesReplicas does not know.
+	// replaysOnSpares vouches for a client that is not known to outlive its replica.
 	replaysOnSpares bool
 }
 

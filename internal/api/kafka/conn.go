@@ -15,14 +15,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/api/shed"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/quota"
-	"github.com/tarnhq/tarn/internal/stream/relay"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
 const (
-	// maxInFlight is high because librdkafka sends one partition in a request.
+	// maxInFlight is high because some clients send one partition in a request.
 	maxInFlight = 2048
 	// windowBytes bounds a connection's waiting requests other than Produce. One
 	// that is larger goes alone, so it cannot hoard memory behind a long poll.
@@ -66,12 +67,11 @@ type conn struct {
 	// unanswered counts the requests that are queued and have no reply yet.
 	unanswered atomic.Int32
 	order      orderGuard
-	setbacks   setbacks
+	gaps       sequenceGaps
 	starvation starvation
 	groups     *groupLink
 	zoneBytes  atomic.Pointer[prometheus.Counter] // for the client id of the last request
-	software   atomic.Int32                       // see clientSoftware
-	notKafkaJS atomic.Bool                        // by its ApiVersions
+	client     habit.Client
 
 	// These are for paths.go and dismiss.go.
 	tcp           *net.TCPConn // nil for another kind of socket
@@ -93,10 +93,9 @@ type conn struct {
 	who           *caller
 	parked        chan struct{} // see awaitParked
 	produceMoves  moves
-	kafkaJS       kafkaJSProducer
-	sender        *relay.Sender
+	appender      ingest.Appender
 	writable      permit
-	mayCompare    permit            // to read what it writes: see noticeAuthor
+	mayCompare    permit            // to read what it writes: see describeProducer
 	metered       [quota.Kinds]bool // see muteNewcomer
 	readerKeeps   int               // of held
 
@@ -130,17 +129,18 @@ func within(parent context.Context) *phase {
 func newConn(s *Server, socket net.Conn, groups *groupLink) *conn {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 	c := &conn{
-		server: s,
-		socket: socket,
-		tcp:    tcpOf(socket),
-		host:   host,
-		opened: groups.connection.Opened,
-		groups: groups,
-		sender: s.cfg.Relay.NewSender(),
-		queue:  make(chan *request, maxInFlight),
-		window: semaphore.NewWeighted(windowBytes),
-		who:    &caller{host: host, groups: groups},
+		server:   s,
+		socket:   socket,
+		tcp:      tcpOf(socket),
+		host:     host,
+		opened:   groups.connection.Opened,
+		groups:   groups,
+		appender: s.cfg.WritePath.Open(),
+		queue:    make(chan *request, maxInFlight),
+		window:   semaphore.NewWeighted(windowBytes),
+		who:      &caller{host: host, groups: groups},
 	}
+	groups.client = &c.client
 	// A client that an avoided broker has dismissed may come straight back, without asking for metadata.
 	if !s.cfg.Router.Avoided() {
 		c.produceMoves.told = c.opened

@@ -15,7 +15,7 @@ import (
 const (
 	connCost       = 64 << 10 // buffers, queue and stacks
 	tlsCost        = 32 << 10
-	mapEntryCost   = 96  // of a connection's bookmarks, setbacks or permits, beside any name
+	mapEntryCost   = 96  // of a connection's bookmarks, sequenceGaps or permits, beside any name
 	fetchWantCost  = 384 // a partition, while a Fetch reads it
 	sessionCost    = 256 // a partition of a fetch session
 	thingCost      = 256 // an element of a list in a request, decoded and answered
@@ -126,5 +126,5 @@ func (c *conn) keepReaderState() {
 }
 
 func (c *conn) keepWriterState() {
-	c.keep(&c.writerKeeps, c.session.cost()+len(c.bookmarks)*mapEntryCost+c.setbacks.cost()+c.readable.cost())
+	c.keep(&c.writerKeeps, c.session.cost()+len(c.bookmarks)*mapEntryCost+c.gaps.cost()+c.readable.cost())
 }

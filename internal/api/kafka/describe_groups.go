@@ -40,7 +40,7 @@ func (s *Server) describeGroups(ctx context.Context, who *caller, req *kmsg.Desc
 	})}
 }
 
-// describedHost writes an address as Java prints it, which is what tools expect.
+// describedHost writes an address as Kafka prints it, which is what tools expect.
 func describedHost(m membership.Member) string { return "/" + m.ClientHost }
 
 func (s *Server) describeGroup(ctx context.Context, who *caller, name string) (group.Description, error) {

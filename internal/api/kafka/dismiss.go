@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
@@ -95,7 +96,7 @@ func (c *conn) refuseWhileLeaving(p *produceCall) {
 	if m.turnedAway.IsZero() {
 		m.turnedAway = time.Now()
 	}
-	insists := time.Since(m.turnedAway) >= franzGoPatience || c.order.anyBroker.Load()
+	insists := time.Since(m.turnedAway) >= habit.LongestMetadataMinAge || c.client.Profile().IgnoresMetadata
 	if insists && !afterStop {
 		return
 	}
@@ -110,7 +111,7 @@ func (c *conn) refuseWhileLeaving(p *produceCall) {
 
 // Dismiss drains the connections that are open now, so that
 // their clients ask where to go. Call it once this broker is out of the routing. A client
-// that comes back is served. A KafkaJS may first finish its rewind.
+// that comes back is served. One that is in a run of seeks may first finish it.
 //
 // A slow broker may need many seconds for what it has read, and for replies that are on
 // their way. With hurry, its clients are not kept waiting for that: their connections are

@@ -20,6 +20,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/quota"
@@ -173,7 +174,10 @@ func (c *conn) payForFetched(r *request, f *fetchCall) (paid int) {
 		return 0
 	}
 	meters, limit := &c.server.meters, r.who.limits[quota.Fetch]
-	if meters.charge(quota.Fetch, limit, 0) > 0 && !f.mayBeByKafkaGo(r.who) {
+	inDebt := meters.charge(quota.Fetch, limit, 0) > 0
+	// A client that reconnects after an empty reply would lose every race for the quota.
+	needsEvents := f.limits.MarkAtOnce && habit.TakesEmptyFetchForFailure(r.who.clientID, c.groups.hasJoined)
+	if inDebt && !needsEvents {
 		for i := range f.wants {
 			f.wants[i].Batches = nil
 		}
@@ -181,15 +185,6 @@ func (c *conn) payForFetched(r *request, f *fetchCall) (paid int) {
 	paid = f.foundBytes()
 	meters.charge(quota.Fetch, limit, float64(paid))
 	return paid
-}
-
-// mayBeByKafkaGo reports whether a fetch must keep its events though its client is over its quota.
-// kafka-go takes an empty reply for a broken connection, and its new one loses every race for the quota.
-//
-// Sarama can fetch with the same version, but joins its group over a connection that fetches too.
-func (f *fetchCall) mayBeByKafkaGo(who *caller) bool {
-	joinedHere := who.groups.hasJoined
-	return f.limits.MarkAtOnce && !joinedHere && who.clientID != saramaClientID
 }
 
 func (f *fetchCall) foundBytes() (size int) {

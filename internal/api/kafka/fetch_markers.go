@@ -3,19 +3,17 @@ package kafka
 import (
 	"time"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
 )
 
-// kafkaGoFetch is the version with which kafka-go fetches. So does Sarama, if it is told to expect Kafka 2.1 or 2.2.
-const kafkaGoFetch = 10
-
-// A markerHider keeps kafka-go from handing a hole's marker to the application as an event.
+// A markerHider keeps a client from handing a hole's marker to the application as an event.
 //
-// Not every client can have such a marker: Sarama takes it for a step of one offset, and
-// would crawl through a hole. A client id is the user's to choose, so the two are told
-// apart by what they ask for next.
+// Not every client can have such a marker: another that fetches in the same version takes it for
+// a step of one offset, and would crawl through a hole. A client id is the user's to choose,
+// so the two are told apart by what they ask for next. See habit.MayDeliverMarkers.
 type markerHider struct {
 	crawls bool
 
@@ -26,9 +24,9 @@ type markerHider struct {
 }
 
 // observe reports whether a fetch's markers are to be hidden. It must then not wait in a
-// hole, since kafka-go follows a stretched batch only if that comes before its long poll is over.
+// hole, since such a client follows a stretched batch only if that comes before its long poll is over.
 func (h *markerHider) observe(f *fetchCall, version int16) (hides bool) {
-	if version != kafkaGoFetch {
+	if !habit.MayDeliverMarkers(version) {
 		return false
 	}
 	for i := range f.wants {

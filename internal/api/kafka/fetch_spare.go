@@ -11,7 +11,6 @@ package kafka
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -48,32 +47,14 @@ func replicaFor(w *read.Want) int32 {
 	return noReplica
 }
 
-// outlivesReplicas recognises the clients that go back to the leader when their replica fails.
-// Another might stay with it for as long as it trusts the hint, which can be half an hour.
-func outlivesReplicas(software, version string) bool {
-	switch software {
-	case "apache-kafka-java":
-		return atLeast(version, 3, 4, 0)
-	case "kgo":
-		return atLeast(version, 1, 22, 5)
-	}
-	return softwareOf(software, version) == librdkafka
-}
-
 // mayUseSpares reports whether a client is shown spares in Metadata, and sent to them.
-// Java and franz-go follow only a replica that Metadata lists.
-func (c *conn) mayUseSpares(who *caller) bool { return c.steering.knownClient || who.replaysOnSpares }
-
-// atLeast compares a version such as v1.2.3 with least. One that cannot be read counts as old.
-func atLeast(version string, least ...int) bool {
-	numbers := make([]int, 3)
-	fmt.Sscanf(strings.TrimPrefix(version, "v"), "%d.%d.%d", &numbers[0], &numbers[1], &numbers[2])
-	return slices.Compare(numbers, least) >= 0
+// Most clients follow only a replica that Metadata lists.
+func (c *conn) mayUseSpares(who *caller) bool {
+	return c.client.Profile().OutlivesReplicas || who.replaysOnSpares
 }
 
 // steering is one connection's part in this.
 type steering struct {
-	knownClient bool // see outlivesReplicas
 	// guest says that the consumer has read old events here, of another broker's lane.
 	guest bool
 

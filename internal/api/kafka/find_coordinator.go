@@ -41,8 +41,8 @@ func (s *Server) coordinators(ctx context.Context, who *caller, keyType int8, ke
 		return found
 	}
 	if keyType != groupKeyType {
-		// Java gives up at either code, but with the usual one it drops the message and blames the ACLs.
-		if who.groups.java {
+		// Such a client gives up at either code, and shows the message only with this one.
+		if who.groups.client.Profile().HidesAuthorizationMessages {
 			return refuse(kerr.InvalidRequest.Code, errTransactions.Error())
 		}
 		return refuse(kerr.TransactionalIDAuthorizationFailed.Code, errTransactions.Error())

@@ -73,7 +73,7 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 	t.Cleanup(coordinating.Wait)
 	cfg := Config{
 		ClusterID: "test", Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),
-		Router: router, Relay: relay.New(relay.Config{Writer: f.log}), Reader: f.log, Groups: groups,
+		Router: router, WritePath: relay.New(relay.Config{Writer: f.log}), Reader: f.log, Groups: groups,
 		Quotas: must(quota.Open(ctx, member, quiet)), Fanout: fanout.New(member),
 	}
 	for _, change := range adjust {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/group"
@@ -21,8 +22,7 @@ type groupLink struct {
 	// toldUnder is the rights by which the last assignment was filtered.
 	toldUnder *access.Rights
 
-	java       bool // the client is Kafka's own
-	notKafkaJS bool // by its ApiVersions
+	client *habit.Client
 
 	// These follow a client that seeks one partition after another. See group.Commit.
 	seeksIn   string // the group in which it has seeks that the bucket may lack
@@ -31,16 +31,11 @@ type groupLink struct {
 	lastSeek  atomic.Pointer[time.Time] // when the last was answered, or the first could follow
 }
 
-// seeksOneByOne reports whether a member that commits in this version may be KafkaJS.
-func (l *groupLink) seeksOneByOne(commitVersion int16) bool {
-	return commitVersion == kafkaJSOffsetCommit && !l.notKafkaJS
-}
-
 // joined notes a successful JoinGroup or SyncGroup, at which a run of seeks may begin.
 func (l *groupLink) joined() {
 	l.hasJoined = true
 	l.seeksIn = ""
-	l.seeking = !l.notKafkaJS
+	l.seeking = l.client.Profile().MaySeekAfterJoining()
 	if l.seeking {
 		l.lastSeek.Store(new(time.Now()))
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// The wait for the transcript lasts as long as the request says, within these bounds. Many requests
-	// say nothing, and franz-go gives those 10 s. No client should give up before it hears why.
+	// say nothing, and one client gives those 10 s. No client should give up before it hears why.
 	minLastingWait = 8 * time.Second
 	maxLastingWait = 20 * time.Second
 	// lastingGrace is how long the wait goes on in a broker that drains.

@@ -6,11 +6,11 @@ package kafka
 //     leader epoch is always -1. It is also the only replica, except for the spare
 //     to which the client may be sent for a replay (fetch_spare.go).
 //   - A client id can ask for a zone, or for more connections (caller.go).
-//     A librdkafka producer that needs more is given them unasked (alias.go).
-//   - KafkaJS is shown one leader for all partitions (kafkajs.go).
+//     A producer that needs more is given them unasked (alias.go).
+//   - A client that cannot cope with several leaders is shown one for all partitions (package habit).
 //   - A broker that is stopping or drained leads nothing. Until it has answered all that it has read,
 //     it stays listed for the clients that would hang up on it (dismiss.go).
-//   - One that has just gone is listed at a closed port for librdkafka's producers (produce_order.go).
+//   - One that has just gone is listed at a closed port for some producers (produce_order.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that
@@ -46,12 +46,10 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	}
 	s, version, req := c.server, r.version, decoded.(*kmsg.MetadataRequest)
 	topics := c.describe(r.who, req)
-	isKafkaJS := c.mayBeKafkaJS(r, kafkaJSMetadata)
-	if isKafkaJS {
-		c.software.Store(int32(unnamed))
-	}
+	needsSoleLeader := c.client.NoticeMetadata(version)
+	habits := c.client.Profile()
 	aliases := c.aliasesFor(r.who, req, topics)
-	if c.clientSoftware() == franzGo {
+	if habits.MetadataMinAge > 0 {
 		c.confirmLeaders(r.who, topics)
 	}
 	routes := s.routes(r.who)
@@ -64,7 +62,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		out.int32(r.throttleMillis)
 	}
 	brokers := routes.Brokers
-	if c.hangsUpOnUnlisted() {
+	if habits.HangsUpOnUnlisted {
 		brokers = s.cfg.Router.WithLeaving(brokers)
 	}
 	brokers = aliases.addTo(brokers, routes, s.cfg.Router, s.cfg.Topics.Current())
@@ -88,12 +86,13 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		out.int32(controller(routes))
 	}
 	layout := layoutKey{routes: routes, replayers: c.mayUseSpares(r.who)}
-	if isKafkaJS {
+	if needsSoleLeader {
 		layout.sole = chooseSoleLeader(r.who, topics, routes)
 	}
 	out.length(len(topics))
 	for _, d := range topics {
-		if d.operations = operationsNotGiven; d.err == nil {
+		d.operations = operationsNotGiven
+		if d.err == nil {
 			d.operations = r.who.operations(req.IncludeTopicAuthorizedOperations, access.Topic(d.topic.Name))
 		}
 		s.encodeDescribed(out, version, d, layout, aliases)

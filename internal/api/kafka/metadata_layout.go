@@ -80,3 +80,19 @@ func (k layoutKey) encode() []byte {
 	}
 	return out.buf
 }
+
+// A soleLeader, if it is chosen, is shown in place of every partition's own.
+// That broker hands on what is not its own (package relay).
+type soleLeader struct {
+	id     int32
+	chosen bool
+}
+
+// chooseSoleLeader spreads clients over the brokers that have some of their topics.
+func chooseSoleLeader(who *caller, topics []described, routes *route.Table) soleLeader {
+	leaders := leadersOf(topics, routes)
+	if len(leaders) < 2 {
+		return soleLeader{}
+	}
+	return soleLeader{id: route.Pick(leaders, who.host+" "+who.clientID).ID, chosen: true}
+}

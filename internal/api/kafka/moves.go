@@ -18,11 +18,6 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
-// franzGoPatience is how long a franz-go producer is left alone after a move. It asks for metadata
-// only once in five seconds, and holds a refused partition back until it has. But metadata from
-// after the move has taken it away already, and any from before is by then old enough.
-const franzGoPatience = 5*time.Second + 300*time.Millisecond
-
 var errMoved = refusal{kerr.NotLeaderForPartition, "this partition has moved; ask for metadata, or send it here again"}
 
 // moves is what one connection has been told.
@@ -48,11 +43,15 @@ func (m *moves) due(departures route.Departures, t *topic.Topic, partition int32
 // written here, or handed on (package relay).
 func (c *conn) redirectProduce(r *request) {
 	p, m := r.produce, &c.produceMoves
-	if p.acks == 0 || c.clientSoftware() == unnamed {
+	habits := c.client.Profile()
+	if p.acks == 0 || habits.DropsRefusedEvents {
 		return // it would not hear, or might take it badly
 	}
 	m.keepClosed(p.Batches)
 	c.refuseWhileLeaving(p)
+	if drained := c.server.cfg.Router.DrainedSince(); c.opened.Before(drained) {
+		return // it is about to be dismissed, and until then no batch of it need be sent twice
+	}
 	c.warnProducer(p)
 	from := c.server.cfg.Router.From(r.who.zone)
 	departures := from.Departures()
@@ -60,9 +59,11 @@ func (c *conn) redirectProduce(r *request) {
 		return
 	}
 	avoided := c.server.cfg.Router.Avoided()
-	var patience time.Duration
-	if c.clientSoftware() == franzGo && !avoided {
-		patience = franzGoPatience
+	// A refusal would stall a client that may not ask for metadata yet. But metadata from after
+	// the move has taken it away already, and any from before is old enough after this long.
+	patience := habits.MetadataMinAge
+	if avoided {
+		patience = 0
 	}
 	for i := range p.Batches {
 		b := &p.Batches[i]
@@ -76,7 +77,8 @@ func (c *conn) redirectProduce(r *request) {
 		m.told = time.Now()
 		m.closed = nil
 		if !sequenced {
-			m.closed, m.closedAt = b.Topic, b.Partition
+			m.closed = b.Topic
+			m.closedAt = b.Partition
 			m.keepClosed(p.Batches[i:])
 		}
 		return

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/route"
@@ -34,7 +35,7 @@ func TestAClientIsToldOnceThatItsLaneHasMoved(t *testing.T) {
 	stop()
 	began := time.Now()
 	f.announce(route.Broker{ID: 8})
-	if code := write(franz, numbered); code != 0 && time.Since(began) < franzGoPatience {
+	if code := write(franz, numbered); code != 0 && time.Since(began) < habit.LongestMetadataMinAge {
 		t.Error("franz-go was told while its metadata could be too young to be replaced")
 	}
 	expect(t, "a write from what may be KafkaJS", write(nameless, numbered), 0)

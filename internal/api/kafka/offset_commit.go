@@ -47,7 +47,7 @@ func (c *conn) answerOffsetCommit(r *request, out *encoder) error {
 
 	// Such a member drops a seek whose commit fails, and would undo that with its next commit.
 	// Once it has joined again, it goes by what is stored.
-	dropsSeeks := call.member.Generation >= 0 && c.groups.seeksOneByOne(r.version)
+	dropsSeeks := call.member.Generation >= 0 && c.client.Profile().SeeksOneByOne(r.version)
 	switch {
 	case !dropsSeeks:
 	case err != nil:
@@ -90,7 +90,7 @@ func (c *conn) beginCommit(r *request) error {
 		call.err = link.ordered(func(conn group.Connection) (err error) {
 			call.each, call.receipt, err = c.server.cfg.Groups.BeginCommit(c.charging(who), req.Group, group.Commit{
 				Caller: call.member, Offsets: offsets, Connection: conn, Arrived: r.arrived,
-				SeeksOneByOne: link.seeksOneByOne(r.version), Positioning: link.positioning(r.arrived),
+				SeeksOneByOne: c.client.Profile().SeeksOneByOne(r.version), Positioning: link.positioning(r.arrived),
 			})
 			return err
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -20,12 +21,10 @@ import (
 // is not, behind a load balancer for instance, would otherwise never be served.
 const insistFor = 5 * time.Second
 
-// An orderGuard asks the Writer to keep the order of a connection's batches that
+// An orderGuard asks the write path to keep the order of a connection's batches that
 // have no sequence number, when their lane moves. See ingest.ErrOvertaken.
 type orderGuard struct {
-	unsequenced   atomic.Bool // there has been such a batch
-	storageErrors atomic.Bool // see countRetry
-	anyBroker     atomic.Bool // the client does not go by Metadata
+	unsequenced atomic.Bool // there has been such a batch
 
 	mu      sync.Mutex
 	refused map[lane.ID]refusals
@@ -38,7 +37,7 @@ type refusals struct{ first, latest time.Time }
 func (c *conn) viewpoint(r *request) route.Viewpoint {
 	routing := c.server.cfg.Router.From(r.who.zone)
 	// Such a client would be refused for a lane that is elsewhere, and come straight back.
-	if c.order.anyBroker.Load() || c.mayHaveSoleLeader(r) {
+	if c.client.Profile().IgnoresMetadata || c.client.MayHaveSoleLeader(r.version) {
 		return routing.Astray()
 	}
 	return routing
@@ -104,13 +103,9 @@ func (g *orderGuard) review(b *ingest.Batch, arrived time.Time) {
 // firstWithStorageErrors is the version of Produce by which a client says that it knows KAFKA_STORAGE_ERROR (KIP-112).
 const firstWithStorageErrors = 4
 
-// countRetry keeps librdkafka to its limit on retries, if b was refused and has no sequence number.
-//
-// After NOT_LEADER_OR_FOLLOWER or LEADER_NOT_AVAILABLE it sends a batch again even with
-// retries=0, behind later ones, and reports no error. After KAFKA_STORAGE_ERROR it asks
-// for metadata just the same, but counts the retry.
-func (g *orderGuard) countRetry(b *ingest.Batch, produceVersion int16) {
-	if !g.storageErrors.Load() || produceVersion < firstWithStorageErrors || b.Producer != record.NoProducer {
+// countRetry keeps a client that CountsOnlyStorageErrors to its limit on retries, if b was refused and has no sequence number.
+func countRetry(b *ingest.Batch, produceVersion int16, habits *habit.Profile) {
+	if !habits.CountsOnlyStorageErrors || produceVersion < firstWithStorageErrors || b.Producer != record.NoProducer {
 		return
 	}
 	if kind := errorKind(b.Err); kind == kerr.NotLeaderForPartition || kind == kerr.LeaderNotAvailable {
@@ -119,13 +114,10 @@ func (g *orderGuard) countRetry(b *ingest.Batch, produceVersion int16) {
 }
 
 // needsStandIns reports whether a reply to Metadata must go on listing the brokers that have
-// just gone, at a closed port. That too keeps librdkafka to its limit on retries.
-//
-// It hangs up at once both on a broker that is left out and on one whose address changes. But
-// in the first case it takes what is unanswered for not written, and sends it again even with retries=0.
+// just gone, at a closed port. That keeps a client that ResendsAfterHangingUp to its limit on retries.
 func (c *conn) needsStandIns(req *kmsg.MetadataRequest) bool {
 	// Until it has written, a producer looks like an admin client, which would wait for every listed broker.
-	return c.clientSoftware() == librdkafka && len(req.Topics) > 0 && c.order.unsequenced.Load()
+	return c.client.Profile().ResendsAfterHangingUp && len(req.Topics) > 0 && c.order.unsequenced.Load()
 }
 
 // noteUnsequenced tells countRetry of a batch that was refused, perhaps before it was parsed.

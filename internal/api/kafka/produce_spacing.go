@@ -56,9 +56,9 @@ func (c *conn) spaceOut(r *request) {
 	p, s := r.produce, &c.spacing
 	// A refusal tells a client to go elsewhere or to start again, which it should hear at once.
 	refused := slices.ContainsFunc(p.Batches, func(b ingest.Batch) bool { return b.Err != nil })
-	// librdkafka sends one partition in a request, so it needs more requests and not evener
+	// A client that sends one partition in a request needs more requests and not evener
 	// ones: see produce_starved.go. A relay's replies are spaced by the broker that asked.
-	if refused || p.acks == 0 || r.who.relay() || c.clientSoftware() == librdkafka {
+	if refused || p.acks == 0 || r.who.relay() || c.client.Profile().OnePartitionPerRequest {
 		*s = spacing{}
 		return
 	}

@@ -1,6 +1,6 @@
 package kafka
 
-// Noticing a librdkafka producer that needs more connections. See alias.go.
+// Noticing a producer that needs more connections. See alias.go.
 //
 // A broker cannot tell at a client's first Metadata what it is for, or how much it will
 // send. But a producer that starves keeps all five of its requests in flight, and
@@ -40,7 +40,7 @@ const (
 
 // A starvation watches one connection.
 type starvation struct {
-	produced atomic.Bool // it has carried an idempotent batch of librdkafka's
+	produced atomic.Bool // it has carried an idempotent batch, of a client that sends one partition in a request
 
 	// The rest is the reading goroutine's.
 	reminders int // of the client's present grant, since it was last fed
@@ -68,7 +68,7 @@ func (s *starvation) starved() bool {
 
 // feedStarved is for a request that is about to be submitted.
 func (c *conn) feedStarved(r *request) {
-	if c.clientSoftware() != librdkafka || r.who.connections > 1 || len(r.produce.Batches) != 1 {
+	if !c.client.Profile().OnePartitionPerRequest || r.who.connections > 1 || len(r.produce.Batches) != 1 {
 		return
 	}
 	b, s := &r.produce.Batches[0], &c.starvation
@@ -145,7 +145,7 @@ func (c *conn) widen(who *caller) bool {
 		server.cfg.Logger.Debug("cannot give a producer more connections", "host", who.host, "error", err)
 		return false
 	}
-	server.cfg.Logger.Info("giving a librdkafka producer more connections",
+	server.cfg.Logger.Info("giving a producer more connections",
 		"host", who.host, "client_id", clipped(who.clientID), "partitions_per_connection", next.Run)
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -162,17 +163,23 @@ func TestProducerIDsAreDistinctAndTransactionsAreRefused(t *testing.T) {
 
 // The batch that failed may have gone to another broker, so this connection knows of no failure.
 func TestLibrdkafkaIsToldOfAGapOnlyIfItLasts(t *testing.T) {
-	var s setbacks
-	verdict := func(client software, err error) error {
+	profileOf := func(name, version string) *habit.Profile {
+		var client habit.Client
+		client.NoticeAPIVersions(3, name, version)
+		return client.Profile()
+	}
+	franzGo, librdkafka, oldLibrdkafka := profileOf("kgo", "1.22.5"), profileOf("librdkafka", "2.16.0"), profileOf("librdkafka", "2.6.1")
+	var s sequenceGaps
+	verdict := func(habits *habit.Profile, err error) error {
 		b := ingest.Batch{Err: err}
-		s.review(topicRef{}, &b, client)
+		s.review(topicRef{}, &b, habits)
 		return b.Err
 	}
 	expect(t, "another client's gap", verdict(franzGo, lane.ErrOutOfOrder), lane.ErrOutOfOrder)
 	expect(t, "a new gap", verdict(librdkafka, lane.ErrOutOfOrder), error(errFollowed))
 	expect(t, "an old release's gap", verdict(oldLibrdkafka, lane.ErrOutOfOrder), error(errFollowed))
 
-	s.open[partitionRef{}] = setback{gapSeen: time.Now().Add(-gapPatience)}
+	s.open[partitionRef{}] = gap{gapSeen: time.Now().Add(-gapPatience)}
 	expect(t, "a gap that has lasted", verdict(librdkafka, lane.ErrOutOfOrder), lane.ErrOutOfOrder)
 	expect(t, "a success", verdict(librdkafka, nil), nil)
 	expect(t, "the next gap", verdict(librdkafka, lane.ErrOutOfOrder), error(errFollowed))

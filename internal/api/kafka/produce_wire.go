@@ -23,7 +23,8 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 	in.Int32() // the timeout
 	for range in.count(3) {
 		named := produceTopic{in.topicRef(version >= 13, known), in.count(6)}
-		if room -= 1 + named.count; room < 0 {
+		room -= 1 + named.count
+		if room < 0 {
 			return errHollowProduce
 		}
 		p.topics = append(p.topics, named)
@@ -41,16 +42,14 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 }
 
 func (p *produceCall) encode(out *encoder, version int16, throttleMillis int32) {
-	rest := p.Batches
 	out.length(len(p.topics))
-	for _, named := range p.topics {
-		out.topicRef(named.ref)
-		out.length(named.count)
-		for i := range rest[:named.count] {
-			encodeProduced(out, version, &rest[i])
+	for ref, batches := range p.byTopic() {
+		out.topicRef(ref)
+		out.length(len(batches))
+		for i := range batches {
+			encodeProduced(out, version, &batches[i])
 		}
 		out.noTags()
-		rest = rest[named.count:]
 	}
 	if version >= 1 {
 		out.int32(throttleMillis)

@@ -34,9 +34,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/group"
+	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/intake"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/internal/table/expire"
 )
@@ -55,7 +55,7 @@ type Config struct {
 	Topics      *topic.Registry
 	ProducerIDs ProducerIDs
 	Router      Router
-	Relay       *relay.Relay    // the way to the Writer
+	WritePath   ingest.Path
 	Turns       Turns           // without it, every request is read as it arrives
 	Intake      *intake.Limiter // without it, producers are held back only by memory
 	Reader      Reader

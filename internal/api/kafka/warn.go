@@ -4,9 +4,9 @@ package kafka
 //
 // A client hears nothing from a machine that is cut off or has lost its power, and
 // waits for its own timeout, of 20 to 60 seconds. But most clients also talk to other
-// brokers, and one error from any of them makes it ask for metadata. franz-go and
-// librdkafka then close their connections to a broker that is not listed, and Java's
-// consumer turns to the new one. See journal/silent-brokers.md.
+// brokers, and one error from any of them makes it ask for metadata. Some
+// then close their connections to a broker that is not listed, and others'
+// consumers turn to the new one. See journal/silent-brokers.md.
 
 import (
 	"time"
@@ -56,8 +56,8 @@ func (c *conn) warnProducer(p *produceCall) {
 		}
 	}
 	// A refused batch without a sequence number would be overtaken. After a close the client
-	// sends all that was not read again, in order. But only librdkafka is like this by default.
-	if c.clientSoftware() == librdkafka {
+	// sends all that was not read again, in order. That is worth it only where it is the default.
+	if c.client.Profile().UnsequencedByDefault {
 		m.told = time.Now()
 		c.drain()
 	}

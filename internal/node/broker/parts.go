@@ -180,7 +180,7 @@ func (p *parts) addKafka() {
 	cfg := &p.cfg
 	server := kafka.Config{
 		ClusterID: p.member.KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
-		Router: p.router, Relay: p.relay, Turns: p.writer, Intake: p.intake, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
+		Router: p.router, WritePath: p.relay, Turns: p.writer, Intake: p.intake, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
 		AwaitTranscript:      p.recorder.AwaitSeen,
 		TranscriptOwes:       p.recorder.Owes,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,

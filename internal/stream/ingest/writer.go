@@ -5,6 +5,8 @@
 //	          (one)    (each      (each lane,   (many lanes in
 //	                   segment)   in order)     one transaction)
 //
+// path.go has all that its callers need to know.
+//
 // Uploads overlap and finish in any order. Each lane commits its blocks in the
 // order of their flushes, which is the order of Submit. Nothing is answered,
 // not even a duplicate, until the catalog has confirmed the state that the
@@ -14,7 +16,6 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -25,7 +26,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/fair"
@@ -36,14 +36,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/intake"
 )
 
-// Besides these, a batch can fail with topic.ErrNotFound or one of lane's
-// refusals, none of which wrote it.
 var (
-	// ErrRefused: this attempt wrote nothing, and never will. Try again.
-	ErrRefused = errors.New("not written")
-	// ErrUnknown: it may be written, now or later. An idempotent retry finds out.
-	ErrUnknown = errors.New("timed out; it may have been written")
-
 	errStopping = fmt.Errorf("%w: the broker is stopping", ErrRefused)
 	errBehind   = fmt.Errorf("%w: the topic's table is too far behind; check the compactors", ErrRefused)
 )
@@ -93,75 +86,6 @@ type Tail interface {
 	Committed([]*lane.Entry)
 	// EntriesAfter returns consecutive entries that the catalog holds after a position. It may know of none.
 	EntriesAfter(lane.ID, lane.Position) []*lane.Entry
-}
-
-// A Request is batches that are answered together.
-type Request struct {
-	Batches []Batch
-	// Done is called once, when every batch has its result. It must not block.
-	// Until then the Writer owns the batches, and their bytes unless Written has been called.
-	Done func()
-	// Written, if set, may be called once before Done, when no batch's Records are needed any more.
-	// Their results can take much longer, if they wait for the Transcript. It must not block.
-	Written func()
-	// SentAfter, if set, is how early the producer may have sent it. See order.go.
-	SentAfter time.Time
-
-	// These count batches, and Submit itself.
-	unwritten, waiting atomic.Int32
-}
-
-// A Batch is one partition's share of a Request.
-type Batch struct {
-	Topic     *topic.Topic
-	Partition int32
-	record.Batch
-	// Follows, if set, keeps the order of a batch that has no sequence number. See order.go.
-	Follows Routing
-	// Resumes lets a producer that the partition does not know start here. See lane.Batch.
-	Resumes bool
-	// Restamping is how the producer may change the timestamps of a retry. See retry.go.
-	Restamping Restamping
-	// WriteOnly says that the Author may not read the topic, so no answer may depend on others' events.
-	WriteOnly bool
-	Author    record.Author
-
-	// Offset is that of the first record, or -1 if Err is set. A batch that is
-	// submitted with Err set is left out.
-	Offset record.Offset
-	Err    error
-
-	request *Request
-	slot    lane.Slot
-}
-
-func (b *Batch) finish(offset record.Offset, err error) {
-	b.request.noteWritten()
-	b.answer(offset, err)
-}
-
-// answer is finish for a batch that has been noted as written.
-func (b *Batch) answer(offset record.Offset, err error) {
-	b.Offset, b.Err = offset, err
-	b.request.noteAnswered()
-}
-
-// release ends the hold that Submit has on r.
-func (r *Request) release() {
-	r.noteWritten()
-	r.noteAnswered()
-}
-
-func (r *Request) noteWritten() {
-	if r.unwritten.Add(-1) == 0 && r.Written != nil {
-		r.Written()
-	}
-}
-
-func (r *Request) noteAnswered() {
-	if r.waiting.Add(-1) == 0 {
-		r.Done()
-	}
 }
 
 // A Writer is one broker's write path.
@@ -232,6 +156,12 @@ func New(cfg Config) *Writer {
 	w.reportQueues()
 	return w
 }
+
+// Open returns w, whose one order serves all connections.
+func (w *Writer) Open() Appender { return w }
+
+// Append is Submit.
+func (w *Writer) Append(r *Request) { w.Submit(r) }
 
 // Submit queues r behind all that was submitted before. It never blocks: the
 // caller bounds the bytes that wait for an answer.

@@ -30,7 +30,7 @@ import (
 // A rig is broker 0's Relay, with a Writer and a broker 1 that do as they are told.
 type rig struct {
 	*testing.T
-	sender       *Sender
+	sender       ingest.Appender
 	topic        *topic.Topic
 	ours, theirs int32 // a partition of each broker
 
@@ -77,7 +77,7 @@ func withRig(t *testing.T, test func(*rig)) {
 			return near, nil
 		}})
 		parts.Go(func() { relay.Run(ctx) })
-		r.sender = relay.NewSender()
+		r.sender = relay.Open()
 		r.peerAnswers(func(*record.Batch) (int16, bool) { return 0, true })
 		test(r)
 	})
@@ -148,7 +148,7 @@ func (r *rig) batch(partition int32, producer record.ProducerID, sequence int32)
 // send returns a function that waits for the request's results.
 func (r *rig) send(batches ...ingest.Batch) func() []ingest.Batch {
 	done := make(chan struct{})
-	r.sender.Submit(&ingest.Request{Batches: batches, Done: func() { r.sender.Finished(); close(done) }})
+	r.sender.Append(&ingest.Request{Batches: batches, Done: func() { close(done) }})
 	time.Sleep(3 * gatherTime)
 	return func() []ingest.Batch { <-done; return batches }
 }

@@ -11,43 +11,52 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
-// A Sender submits the requests of one connection. One goroutine calls Submit.
-type Sender struct {
+// A sender chooses the path of one connection's requests.
+type sender struct {
 	r        *Relay
 	plan     *plan // of all that is in flight
 	inFlight sync.WaitGroup
 }
 
-// NewSender returns a Sender for a new connection.
-func (r *Relay) NewSender() *Sender { return &Sender{r: r} }
+// Open makes a Relay an ingest.Path.
+func (r *Relay) Open() ingest.Appender { return &sender{r: r} }
 
-// Submit is ingest.Writer.Submit, except that it waits for earlier requests
-// if a lane's path has changed. The request's Done must call Finished.
-func (s *Sender) Submit(req *ingest.Request) {
-	if next := s.r.currentPlan(); s.plan == nil {
+// Append waits for earlier requests if a lane's path has changed.
+func (s *sender) Append(req *ingest.Request) {
+	if req.Relayed {
+		s.r.cfg.Writer.Submit(req)
+		return
+	}
+
+	next := s.r.currentPlan()
+	if s.plan == nil {
 		s.plan = next
 	} else if next != s.plan && differ(req, s.plan, next) {
+		// On its new path this request could overtake them.
 		s.inFlight.Wait()
 		s.plan = s.r.currentPlan()
 	}
+
+	s.countUntilDone(req)
 	for i := range req.Batches {
 		if s.plan.pathOf(&req.Batches[i]) != nil {
-			s.inFlight.Add(1)
 			s.split(req)
 			return
 		}
 	}
-	s.SubmitHere(req)
-}
-
-// SubmitHere is Submit for a request that another broker has relayed.
-func (s *Sender) SubmitHere(req *ingest.Request) {
-	s.inFlight.Add(1)
 	s.r.cfg.Writer.Submit(req)
 }
 
-// Finished tells s that one of its requests is done.
-func (s *Sender) Finished() { s.inFlight.Done() }
+// countUntilDone adds req to what is in flight.
+func (s *sender) countUntilDone(req *ingest.Request) {
+	s.inFlight.Add(1)
+	done := req.Done
+	req.Done = func() {
+		req.Done = done // its owner may use it again
+		s.inFlight.Done()
+		done()
+	}
+}
 
 func (p *plan) pathOf(b *ingest.Batch) *link {
 	if b.Err != nil || b.Producer == record.NoProducer || !b.Topic.Has(b.Partition) {
@@ -81,7 +90,7 @@ type part struct {
 	sent    bool // the other broker may write it, whatever happens here
 }
 
-func (s *Sender) split(req *ingest.Request) {
+func (s *sender) split(req *ingest.Request) {
 	w := &whole{Request: req}
 	var parts []*part
 	for i := range req.Batches {

@@ -8,35 +8,36 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
 const (
-	// setbackLife is for a failed batch that is sent again to another broker. By
+	// gapLife is for a failed batch that is sent again to another broker. By
 	// then clients have given up on whatever they had sent behind it.
-	setbackLife = time.Minute
-	maxSetbacks = 20_000
-	// gapPatience is how long librdkafka is given to fill a gap that this connection cannot explain.
+	gapLife = time.Minute
+	maxGaps = 20_000
+	// gapPatience is how long a client that RenumbersAtGap is given to fill a gap that this connection cannot explain.
 	gapPatience = 5 * time.Second
-	// librdkafkaRefusals is how often librdkafka must have come back with one batch before it
-	// may resume there. Its threads can race, so that a batch gets ahead of an earlier one's retry.
-	librdkafkaRefusals = 4
+	// refusalsBeforeResuming is how often such a client must have come back with one batch
+	// before it may resume there, since the batch may have got ahead of an earlier one's retry.
+	refusalsBeforeResuming = 4
 )
 
 var (
-	errFollowed = refusal{kerr.NotLeaderForPartition, "an earlier batch failed; send this one again after it"}
-	errStranger = refusal{kerr.NotLeaderForPartition, "the partition does not know this producer; send this batch again, after any earlier one"}
+	errFollowed        = refusal{kerr.NotLeaderForPartition, "an earlier batch failed; send this one again after it"}
+	errUnknownProducer = refusal{kerr.NotLeaderForPartition, "the partition does not know this producer; send this batch again, after any earlier one"}
 )
 
-// setbacks spares a producer a verdict on its sequence when the gap is of our
+// sequenceGaps spares a producer a verdict on its sequence when the gap is of our
 // making: a batch before this one failed, and has not been sent again yet.
 //
-// Told that it is out of order, librdkafka starts a new epoch, in which a batch that
+// Told that it is out of order, a client may start a new epoch, in which a batch that
 // had only timed out would be written twice. So such a batch is told to try again.
 //
-// The failed batch may have been on another connection: if librdkafka has moved a
+// The failed batch may have been on another connection: if a client that RenumbersAtGap has moved a
 // partition by the time it hears of the failure, the next batch can go out before the
 // retry. So it is spared any gap at first. A true one is still there after gapPatience.
 //
@@ -47,19 +48,19 @@ var (
 // or renumber what it has in flight. So it is told to try again. Clients retry a partition's
 // batches in order, once all before them are settled. If this one is the first to come
 // back, there is no earlier one, and the producer resumes with it.
-type setbacks struct {
+type sequenceGaps struct {
 	mu   sync.Mutex // the reading goroutine marks, and the writing one reviews
-	open map[partitionRef]setback
+	open map[partitionRef]gap
 	// nameBytes is the length of all names in open, which a client may make up.
 	nameBytes int
 	full      time.Time // when open last overflowed, and was emptied
 }
 
-// A setback is the first of a partition's batches that failed since one succeeded.
-type setback struct {
+// A gap is the first of a partition's batches that failed since one succeeded.
+type gap struct {
 	sequence int32 // negative if the batch has none, or was never parsed
 	at       time.Time
-	gapSeen  time.Time // when librdkafka was first spared a gap that no failure explains
+	gapSeen  time.Time // when the client was first spared a gap that no failure explains
 
 	// These are set if the batch's producer was unknown.
 	producer record.ProducerID
@@ -68,29 +69,40 @@ type setback struct {
 	resumes  bool // when it comes again
 }
 
-func (s setback) isStranger(b *ingest.Batch) bool {
+func (s gap) isUnknownProducer(b *ingest.Batch) bool {
 	return s.refusals > 0 && s.producer == b.Producer && s.epoch == b.Epoch
 }
 
 // markResumers is for a request that is about to be submitted.
-func (s *setbacks) markResumers(p *produceCall) {
+func (s *sequenceGaps) markResumers(p *produceCall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	rest := p.Batches
-	for _, named := range p.topics {
-		for i := range rest[:named.count] {
-			rest[i].Resumes = len(s.open) > 0 && s.resumes(partitionRef{named.ref, rest[i].Partition}, &rest[i])
+	for ref, batches := range p.byTopic() {
+		for i := range batches {
+			b := &batches[i]
+			b.Resumes = len(s.open) > 0 && s.resumes(partitionRef{ref, b.Partition}, b)
 		}
-		rest = rest[named.count:]
 	}
 }
 
-func (s *setbacks) resumes(key partitionRef, b *ingest.Batch) bool {
+// resumeAtOnce spares an unknown producer its refusal, if it can have no earlier batch on its way.
+func (s *sequenceGaps) resumeAtOnce(p *produceCall, client *habit.Client) {
+	for ref, batches := range p.byTopic() {
+		for i := range batches {
+			b := &batches[i]
+			if client.HasOneRequestInFlight(b.Producer) && b.Sequence > 0 && !s.precede(ref, b) {
+				b.Resumes = true
+			}
+		}
+	}
+}
+
+func (s *sequenceGaps) resumes(key partitionRef, b *ingest.Batch) bool {
 	last := s.open[key]
 	if last.refusals == 0 || last.before(b.Sequence) && b.Err == nil {
 		return false
 	}
-	if b.Err == nil && last.isStranger(b) && last.sequence == b.Sequence {
+	if b.Err == nil && last.isUnknownProducer(b) && last.sequence == b.Sequence {
 		return last.resumes
 	}
 	// This may be the earlier batch. Should it fail, the one behind it must not get in.
@@ -99,15 +111,15 @@ func (s *setbacks) resumes(key partitionRef, b *ingest.Batch) bool {
 }
 
 // precede reports whether a batch before b is known to have failed, and has not come again.
-func (s *setbacks) precede(ref topicRef, b *ingest.Batch) bool {
+func (s *sequenceGaps) precede(ref topicRef, b *ingest.Batch) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.open[partitionRef{ref, b.Partition}]
-	return time.Since(last.at) < setbackLife && last.sequence >= 0 && last.before(b.Sequence)
+	return time.Since(last.at) < gapLife && last.sequence >= 0 && last.before(b.Sequence)
 }
 
 // review takes note of a batch's outcome, and may change its error.
-func (s *setbacks) review(ref topicRef, b *ingest.Batch, client software) {
+func (s *sequenceGaps) review(ref topicRef, b *ingest.Batch, habits *habit.Profile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b.Err == nil && len(s.open) == 0 {
@@ -115,7 +127,7 @@ func (s *setbacks) review(ref topicRef, b *ingest.Batch, client software) {
 	}
 	key := partitionRef{ref, b.Partition}
 	last := s.open[key]
-	recent := time.Since(last.at) < setbackLife
+	recent := time.Since(last.at) < gapLife
 	switch {
 	case b.Err == nil:
 		if _, known := s.open[key]; known {
@@ -123,12 +135,12 @@ func (s *setbacks) review(ref topicRef, b *ingest.Batch, client software) {
 		}
 		delete(s.open, key)
 	case errors.Is(b.Err, lane.ErrOutOfOrder), errors.Is(b.Err, lane.ErrUnknownProducer):
-		if recent && last.before(b.Sequence) || time.Since(s.full) < setbackLife {
+		if recent && last.before(b.Sequence) || time.Since(s.full) < gapLife {
 			b.Err = errFollowed
 		} else if errors.Is(b.Err, lane.ErrUnknownProducer) {
-			s.noteStranger(key, b, client)
-			b.Err = errStranger
-		} else if client == librdkafka || client == oldLibrdkafka {
+			s.noteUnknownProducer(key, b, habits)
+			b.Err = errUnknownProducer
+		} else if habits.RenumbersAtGap {
 			s.spareGap(key, b)
 		}
 	case errors.Is(b.Err, ingest.ErrRefused), errors.Is(b.Err, ingest.ErrUnknown), b.Err == errMoved:
@@ -141,31 +153,31 @@ func (s *setbacks) review(ref topicRef, b *ingest.Batch, client software) {
 	}
 }
 
-// noteStranger is for a batch of an unknown producer that has no failed batch before it.
-func (s *setbacks) noteStranger(key partitionRef, b *ingest.Batch, client software) {
+// noteUnknownProducer is for a batch of an unknown producer that has no failed batch before it.
+func (s *sequenceGaps) noteUnknownProducer(key partitionRef, b *ingest.Batch, habits *habit.Profile) {
 	last, known := s.open[key]
-	if !known && len(s.open) >= maxSetbacks {
+	if !known && len(s.open) >= maxGaps {
 		return // it gets its turn once others have resumed
 	}
-	next := setback{sequence: b.Sequence, at: time.Now(), producer: b.Producer, epoch: b.Epoch, refusals: 1}
-	if last.isStranger(b) && last.sequence == b.Sequence {
-		next.refusals = min(last.refusals+1, librdkafkaRefusals)
+	next := gap{sequence: b.Sequence, at: time.Now(), producer: b.Producer, epoch: b.Epoch, refusals: 1}
+	if last.isUnknownProducer(b) && last.sequence == b.Sequence {
+		next.refusals = min(last.refusals+1, refusalsBeforeResuming)
 	}
-	next.resumes = client != librdkafka && client != oldLibrdkafka || next.refusals == librdkafkaRefusals
+	next.resumes = !habits.RenumbersAtGap || next.refusals == refusalsBeforeResuming
 	s.put(key, next)
 }
 
 // cost is the memory that s takes.
-func (s *setbacks) cost() int {
+func (s *sequenceGaps) cost() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.open)*mapEntryCost + s.nameBytes
 }
 
 // spareGap has a batch tried again, unless its partition has had a gap for gapPatience.
-func (s *setbacks) spareGap(key partitionRef, b *ingest.Batch) {
+func (s *sequenceGaps) spareGap(key partitionRef, b *ingest.Batch) {
 	last := s.open[key]
-	if time.Since(last.gapSeen) >= setbackLife {
+	if time.Since(last.gapSeen) >= gapLife {
 		last.gapSeen = time.Now()
 		s.put(key, last)
 	}
@@ -174,15 +186,15 @@ func (s *setbacks) spareGap(key partitionRef, b *ingest.Batch) {
 	}
 }
 
-func (s *setbacks) record(key partitionRef, sequence int32) {
-	s.put(key, setback{sequence: sequence, at: time.Now()})
+func (s *sequenceGaps) record(key partitionRef, sequence int32) {
+	s.put(key, gap{sequence: sequence, at: time.Now()})
 }
 
-func (s *setbacks) put(key partitionRef, value setback) {
+func (s *sequenceGaps) put(key partitionRef, value gap) {
 	if s.open == nil {
-		s.open = map[partitionRef]setback{}
+		s.open = map[partitionRef]gap{}
 	}
-	if len(s.open) >= maxSetbacks {
+	if len(s.open) >= maxGaps {
 		clear(s.open)
 		s.nameBytes = 0
 		s.full = time.Now()
@@ -194,7 +206,7 @@ func (s *setbacks) put(key partitionRef, value setback) {
 }
 
 // before reports whether s comes before a sequence. Sequences wrap at 2³¹.
-func (s setback) before(sequence int32) bool {
+func (s gap) before(sequence int32) bool {
 	ahead := (sequence - s.sequence) & math.MaxInt32
 	return s.sequence < 0 || ahead > 0 && ahead < math.MaxInt32/2
 }

@@ -1,0 +1,138 @@
+// Package habit knows how Kafka's client libraries differ. It is the only part of the
+// Kafka server and the write path that names one: all others ask what a client does, not who it is.
+//
+// Clients name themselves in ApiVersions. One that lies is only served less well.
+// Add a habit only if it prevents a silent loss or a wrong answer, or if a stock client is unusable without it.
+package habit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Profile is the habits of one kind of client. It never changes.
+// The zero value is a client that needs no allowances.
+type Profile struct {
+	// HangsUpOnUnlisted: it closes its connection to a broker that Metadata leaves out. It then
+	// sends again, or reports as failed, what that broker is about to acknowledge.
+	HangsUpOnUnlisted bool
+	// ResendsAfterHangingUp: it then takes what was unanswered for not written, and sends it again
+	// even with retries=0. It does count the retry if the broker's address has changed instead.
+	ResendsAfterHangingUp bool
+	// MetadataMinAge is how long it goes without asking for metadata again, whatever it is told.
+	// It holds a refused partition back meanwhile, and keeps a leader that has died.
+	MetadataMinAge time.Duration
+	// IgnoresMetadata: it may write through any broker on purpose.
+	IgnoresMetadata bool
+	// ConfusedByAliases: it must not be shown two ids for one address.
+	ConfusedByAliases bool
+
+	// DropsRefusedEvents: it can drop events without an error if one of the brokers of
+	// a send refuses them. So it is left to find out about moves by itself.
+	DropsRefusedEvents bool
+	// OnePartitionPerRequest: it needs many requests in flight, and so many connections, to keep up.
+	OnePartitionPerRequest bool
+	// UnsequencedByDefault: it has no idempotence unless asked, but after
+	// a close it sends all that was not read again, in order.
+	UnsequencedByDefault bool
+	// RenumbersAtGap: told that it is out of order it starts a new epoch, in which a batch that had only timed
+	// out would be written twice. And its threads can race, so that a batch gets ahead of an earlier one's retry.
+	RenumbersAtGap bool
+	// CountsOnlyStorageErrors: after NOT_LEADER_OR_FOLLOWER or LEADER_NOT_AVAILABLE it sends a batch again
+	// even with retries=0, behind later ones, and reports no error. After KAFKA_STORAGE_ERROR it
+	// asks for metadata just the same, but counts the retry.
+	CountsOnlyStorageErrors bool
+
+	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
+	// might stay with that for as long as it trusts the hint, which can be half an hour.
+	OutlivesReplicas bool
+	// HidesAuthorizationMessages: it drops the message of an authorization error, and blames the ACLs.
+	HidesAuthorizationMessages bool
+
+	mayBeKafkaJS bool // nothing has ruled it out
+	mayRestamp   bool // it may be KafkaJS or Sarama
+	isSarama     bool
+}
+
+// LongestMetadataMinAge is franz-go's five seconds, with time for the reply.
+const LongestMetadataMinAge = 5*time.Second + 300*time.Millisecond
+
+// The names that clients give.
+const (
+	java        = "apache-kafka-java"
+	franzGo     = "kgo"
+	sarama      = "sarama" // its default client id too
+	kafkaPython = "kafka-python"
+	tarnsTools  = "tarn-wire"
+)
+
+var (
+	// unannounced has sent no ApiVersions. Older releases of franz-go send one only on
+	// their first connection to a broker, KafkaJS only to its first broker, and Sarama may send none.
+	unannounced = &Profile{HangsUpOnUnlisted: true, MetadataMinAge: LongestMetadataMinAge, mayBeKafkaJS: true, mayRestamp: true}
+
+	// kafkaJS gives no name, so whoever else gives none is treated alike. See journal/kafkajs-lost-events.md.
+	kafkaJS = &Profile{ConfusedByAliases: true, DropsRefusedEvents: true, mayBeKafkaJS: true, mayRestamp: true}
+)
+
+// profileOf recognises a client by the name and version in its ApiVersions.
+func profileOf(name, version string) Profile {
+	switch name {
+	case "":
+		return *kafkaJS
+	case franzGo:
+		p := *unannounced
+		p.OutlivesReplicas = atLeast(version, 1, 22, 5)
+		return p
+	case java:
+		return Profile{OutlivesReplicas: atLeast(version, 3, 4, 0), HidesAuthorizationMessages: true}
+	case sarama:
+		return Profile{mayRestamp: true, isSarama: true}
+	case kafkaPython:
+		return Profile{}
+	case tarnsTools:
+		return Profile{IgnoresMetadata: true}
+	}
+
+	// Applications can give librdkafka any name, so only those above rule it out. Up to 1.5.0 it never
+	// retries a storage error. Before 1.4 it gave no name, so a lower version is its binding's.
+	failsOnStorageErrors := librdkafkaSince(name, version, 1, 4) && !librdkafkaSince(name, version, 1, 6)
+	p := Profile{CountsOnlyStorageErrors: !failsOnStorageErrors}
+	switch {
+	case librdkafkaSince(name, version, 2, 10):
+		p.HangsUpOnUnlisted = true
+		p.ResendsAfterHangingUp = true
+		p.OnePartitionPerRequest = true
+		p.UnsequencedByDefault = true
+		p.RenumbersAtGap = true
+		p.OutlivesReplicas = true
+	case librdkafkaSince(name, version, 0, 0):
+		// It tells brokers apart by their address, and given two ids for one, renames it for ever.
+		p.ConfusedByAliases = true
+		p.RenumbersAtGap = true
+	}
+	return p
+}
+
+// librdkafkaSince reports whether a client is that release of librdkafka, or a later one.
+// A binding gives its own version, librdkafka's, or "OWN-rdkafka-VERSION".
+func librdkafkaSince(name, version string, major, minor uint) bool {
+	if !strings.Contains(name, "rdkafka") && !strings.HasPrefix(name, "confluent-kafka") {
+		return false
+	}
+	if _, inner, ok := strings.Cut(version, "rdkafka-"); ok {
+		version = inner
+	}
+	var itsMajor, itsMinor uint
+	_, _ = fmt.Sscanf(version, "%d.%d", &itsMajor, &itsMinor) // one that cannot be read counts as old
+	return itsMajor > major || itsMajor == major && itsMinor >= minor
+}
+
+// atLeast compares a version such as v1.2.3 with least.
+func atLeast(version string, least ...int) bool {
+	numbers := make([]int, 3)
+	_, _ = fmt.Sscanf(strings.TrimPrefix(version, "v"), "%d.%d.%d", &numbers[0], &numbers[1], &numbers[2]) // likewise
+	return slices.Compare(numbers, least) >= 0
+}

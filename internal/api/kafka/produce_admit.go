@@ -1,0 +1,151 @@
+package kafka
+
+// Admitting a Produce: deciding which of its batches go to the write path, and what that is told of them.
+//
+// A batch is refused by setting its Err. Later steps and the write path pass over it,
+// so the first refusal is the one that the client hears.
+
+import (
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/access"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/group"
+)
+
+var (
+	errAcks      = refusal{kerr.InvalidRequiredAcks, "acks must be 0, 1 or -1"}
+	errInternal  = refusal{kerr.InvalidTopicException, "only brokers write to this topic"}
+	errInflation = refusal{kerr.NotLeaderForPartition, "the request decompresses to too much; send this batch again"}
+)
+
+// admitProduce returns an error only if the connection must be closed.
+func (c *conn) admitProduce(r *request, finder *topicFinder) error {
+	p := r.produce
+
+	// May this user write these partitions, was there room for the request, and is it still wanted?
+	p.place(finder)
+	r.refuseIfStuck()
+	if err := c.dateBatches(r); err != nil {
+		return err
+	}
+
+	// The batches' headers tell of their client, and are gone once the batches are parsed.
+	if len(p.Batches) > 0 {
+		c.client.NoticeProduce(r.version, p.Batches[0].Records)
+	}
+	p.Relayed = r.who.relay()
+	if !p.Relayed {
+		c.describeProducer(r)
+	}
+
+	// Is each batch sound? A quota counts what it decompresses to.
+	grownBytes, err := c.checkBatches(r)
+	if err != nil {
+		return err
+	}
+	c.charge(r, len(r.body)+grownBytes)
+
+	// The rest needs the producer's own connection, so the broker that has it has done that.
+	if p.Relayed {
+		return nil
+	}
+
+	// May a producer that the partition does not know start here?
+	c.gaps.markResumers(p)
+	c.limitNewProducers(p)
+	c.gaps.resumeAtOnce(p, &c.client)
+
+	// Should the producer be elsewhere? A refusal makes it ask for Metadata.
+	c.redirectProduce(r)
+	c.feedStarved(r)
+
+	// A client that keeps its broker after a refusal would only send the batch here again.
+	if c.client.FollowsLeaderChanges(r.version, r.who.clientID) {
+		c.order.protect(p, c.viewpoint(r))
+	}
+	return nil
+}
+
+// describeProducer tells the write path how to judge a retry: whose each batch is,
+// whether that user may read its topic, and how its timestamps may have changed.
+func (c *conn) describeProducer(r *request) {
+	var author record.Author
+	if r.who.isUser {
+		author = record.AuthorOf(c.login.User())
+	}
+	readable := c.mayCompare.renew(r.who, access.Read)
+	habits := c.client.Profile()
+	for i := range r.produce.Batches {
+		b := &r.produce.Batches[i]
+		b.Author = author
+		b.WriteOnly = b.Err == nil && readable.check(b.Topic.Name) != nil
+		b.Restamping = habits.Restamping(b.Records)
+	}
+}
+
+// checkBatches parses the batches, and returns by how much decompressing made the request grow.
+func (c *conn) checkBatches(r *request) (grownBytes int, err error) {
+	p := r.produce
+	if p.compressed() {
+		return c.inflate(r)
+	}
+	began := r.startWork()
+	swell, _, err := p.check(maxInflatedBytes)
+	r.endWork(began, len(p.Batches))
+	if err == nil && swell > 0 {
+		p.inflated, err = c.claim(c.writing, c.server.inflated, swell)
+	}
+	return 0, err
+}
+
+// place finds each batch's topic, or says why the batch cannot go there.
+func (p *produceCall) place(finder *topicFinder) {
+	refused := p.refusal()
+	for ref, batches := range p.byTopic() {
+		var t *topic.Topic
+		var maxBytes int
+		for i := range batches {
+			b := &batches[i]
+			b.Err = refused
+			// The topic is looked up again for a partition that it lacks, since it may have grown.
+			if b.Err == nil && (t == nil || !t.Has(b.Partition)) {
+				t, maxBytes, b.Err = findWritable(finder, ref, b.Partition)
+			}
+			if b.Err != nil {
+				continue
+			}
+			b.Topic = t
+			if len(b.Records) > maxBytes {
+				b.Err = fmt.Errorf("%w: it has %d bytes, and the topic's %s is %d",
+					record.ErrTooLarge, len(b.Records), topic.MaxMessageBytes, maxBytes)
+			}
+		}
+	}
+}
+
+// refusal says why all of p's batches are refused, if they are.
+func (p *produceCall) refusal() error {
+	switch {
+	case p.acks < -1 || p.acks > 1:
+		return errAcks
+	case p.transactional:
+		return errTransactions
+	}
+	return nil
+}
+
+// findWritable returns a topic that clients may write to, and the size of its largest batch.
+func findWritable(finder *topicFinder, ref topicRef, partition int32) (_ *topic.Topic, maxBytes int, _ error) {
+	t, err := finder.find(ref, partition)
+	if err != nil {
+		return nil, 0, err
+	}
+	if t.Name == group.OffsetsTopic {
+		return nil, 0, errInternal
+	}
+	return t, t.Config.MaxBatchBytes(), nil
+}

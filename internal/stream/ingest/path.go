@@ -1,0 +1,113 @@
+package ingest
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+// A Path is a write path, as a protocol's server sees it. It knows no client: all that
+// it must know of a producer is in each Batch. Package pathtest checks that one keeps these promises:
+//
+//   - Every request is answered once, within 30 s, whatever fails.
+//   - A batch that gets an offset is durable, and any broker reads it there. A partition's offsets are dense.
+//   - A partition's batches from one Appender get their offsets in the order of Append.
+//   - An error other than ErrUnknown means that this attempt wrote nothing, and never will.
+//   - A batch with a producer is stored once, through whichever brokers it is sent. An identical retry gets
+//     its offset. Another batch with its numbers never does, but for timestamps that its Restamping explains.
+//   - A batch that Follows a Routing never lands behind a later one that went to its lane's next broker.
+type Path interface {
+	// Open returns the Appender of a new connection. It needs no closing.
+	Open() Appender
+}
+
+// An Appender takes the requests of one connection, from one goroutine.
+type Appender interface {
+	// Append queues a request behind the earlier ones. It may wait for
+	// those, but never for this one. The caller bounds the bytes in flight.
+	Append(*Request)
+}
+
+// Besides these, a batch can fail with topic.ErrNotFound, lane.ErrOutOfOrder,
+// lane.ErrStaleEpoch or lane.ErrUnknownProducer, none of which wrote it.
+var (
+	// ErrRefused: this attempt wrote nothing, and never will. Try again.
+	ErrRefused = errors.New("not written")
+	// ErrUnknown: it may be written, now or later. An idempotent retry finds out.
+	ErrUnknown = errors.New("timed out; it may have been written")
+)
+
+// A Request is batches that are answered together.
+type Request struct {
+	Batches []Batch
+	// Done is called once, when every batch has its result. It must not block.
+	// Until then the Path owns the batches, and their bytes unless Written has been called.
+	Done func()
+	// Written, if set, may be called once before Done, when no batch's Records are needed any more.
+	// Their results can take much longer, if they wait to be durable. It must not block.
+	Written func()
+	// SentAfter, if set, is how early the producer may have sent it. See order.go.
+	SentAfter time.Time
+	// Relayed says that another broker has handed it on, so it must not be handed on again.
+	Relayed bool
+
+	// These count batches, and Submit itself.
+	unwritten, waiting atomic.Int32
+}
+
+// A Batch is one partition's share of a Request.
+type Batch struct {
+	Topic     *topic.Topic
+	Partition int32
+	record.Batch
+	// Follows, if set, keeps the order of a batch that has no sequence number. See order.go.
+	Follows Routing
+	// Resumes lets a producer that the partition does not know start here. See lane.Batch.
+	Resumes bool
+	// Restamping is how the producer may change the timestamps of a retry. See retry.go.
+	Restamping Restamping
+	// WriteOnly says that the Author may not read the topic, so no answer may depend on others' events.
+	WriteOnly bool
+	Author    record.Author
+
+	// Offset is that of the first record, or -1 if Err is set. A batch that is
+	// submitted with Err set is left out.
+	Offset record.Offset
+	Err    error
+
+	request *Request
+	slot    lane.Slot
+}
+
+func (b *Batch) finish(offset record.Offset, err error) {
+	b.request.noteWritten()
+	b.answer(offset, err)
+}
+
+// answer is finish for a batch that has been noted as written.
+func (b *Batch) answer(offset record.Offset, err error) {
+	b.Offset, b.Err = offset, err
+	b.request.noteAnswered()
+}
+
+// release ends the hold that Submit has on r.
+func (r *Request) release() {
+	r.noteWritten()
+	r.noteAnswered()
+}
+
+func (r *Request) noteWritten() {
+	if r.unwritten.Add(-1) == 0 && r.Written != nil {
+		r.Written()
+	}
+}
+
+func (r *Request) noteAnswered() {
+	if r.waiting.Add(-1) == 0 {
+		r.Done()
+	}
+}
