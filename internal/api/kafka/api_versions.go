@@ -22,8 +22,8 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	}
 	// Newer versions begin with the same two fields, and not every client asks again. Older ones are empty.
 	in := r.decoder()
-	name := string(in.string())
-	version := string(in.string())
+	name := string(in.RawString())
+	version := string(in.RawString())
 	c.client.NoticeAPIVersions(r.version, name, version)
 
 	for _, a := range c.server.apis {
@@ -33,5 +33,5 @@ func (c *conn) answerAPIVersions(r *request, out *encoder) error {
 	}
 	c.charge(r, 0)
 	resp.ThrottleMillis = r.throttleMillis
-	return out.message(resp)
+	return out.Message(resp)
 }

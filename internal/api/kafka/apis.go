@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 )
 
 // served lists every request that Tarn answers, with its versions. ApiVersions
@@ -62,7 +64,7 @@ type api struct {
 	newest        int16
 	firstFlexible int16 // the version from which lengths are varints, and tags exist
 	appetite      appetite
-	outlines      []outlined // by version; Produce and Fetch are decoded by hand, and have none
+	outlines      []codec.Outline // by version; Produce and Fetch are decoded by hand, and have none
 
 	// answer encodes the body of the reply. An error closes the connection.
 	answer func(*conn, *request, *encoder) error
@@ -72,7 +74,7 @@ func newAPI(key kmsg.Key, oldest, newest int16, answer func(*conn, *request, *en
 	a := &api{key: key, oldest: oldest, newest: newest, answer: answer, appetite: appetites[key]}
 	if key != kmsg.Produce && key != kmsg.Fetch {
 		for version := range newest + 1 {
-			a.outlines = append(a.outlines, outlineOf(key, version))
+			a.outlines = append(a.outlines, codec.OutlineOf(key, version))
 		}
 	}
 	for probe := key.Request(); a.firstFlexible <= newest; a.firstFlexible++ {
@@ -107,7 +109,7 @@ func (c *conn) respond(r *request, resp kmsg.Response, out *encoder) error {
 	if err := c.claimReply(r, resp, out); err != nil {
 		return err
 	}
-	return out.message(resp)
+	return out.Message(resp)
 }
 
 // An apiTable finds an api by its key.

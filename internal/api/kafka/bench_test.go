@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -80,10 +81,10 @@ func BenchmarkProduceCodec(b *testing.B) {
 	f.cfg.Topics.Sync(b.Context())
 	b.Run("by hand", func(b *testing.B) {
 		var p produceCall
-		out := encoder{flexible: true}
+		out := encoder{Encoder: codec.Encoder{Flexible: true}}
 		for b.ReportAllocs(); b.Loop(); p.reset() {
-			p.decode(newDecoder(wire, true), req.Version, f.cfg.Topics.Current())
-			out.truncate(mark{})
+			p.decode(codec.NewDecoder(wire, true), req.Version, f.cfg.Topics.Current())
+			out.Truncate(codec.Mark{})
 			p.encode(&out, req.Version, 0)
 		}
 	})

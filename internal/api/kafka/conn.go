@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/api/kafka/habit"
 	"github.com/tarnhq/tarn/internal/api/shed"
 	"github.com/tarnhq/tarn/internal/state/access"
@@ -244,10 +245,17 @@ func (c *conn) guarded(work func() error) (err error) {
 // report says why the connection is being closed, unless the client did it.
 func (c *conn) report(err error) {
 	var reason drop
-	if errors.As(err, &reason) {
-		c.server.metrics.dropped.WithLabelValues(string(reason)).Inc()
-		c.server.dropLog.Do(func() {
-			c.server.cfg.Logger.Info("closing a Kafka connection", "client", c.socket.RemoteAddr(), "reason", err)
-		})
+	switch {
+	case errors.As(err, &reason):
+	case errors.Is(err, codec.ErrMalformed):
+		reason = dropMalformed
+	case errors.Is(err, codec.ErrOversized):
+		reason = dropOversized
+	default:
+		return
 	}
+	c.server.metrics.dropped.WithLabelValues(string(reason)).Inc()
+	c.server.dropLog.Do(func() {
+		c.server.cfg.Logger.Info("closing a Kafka connection", "client", c.socket.RemoteAddr(), "reason", err)
+	})
 }

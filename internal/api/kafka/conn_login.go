@@ -149,7 +149,7 @@ func (c *conn) answerStranger(ctx context.Context, talk *sasl, frame []byte) (er
 	switch r.api.key {
 	case kmsg.ApiVersions:
 		if err = c.answerAPIVersions(r, c.out); err == nil {
-			c.out.endFrame(start)
+			c.out.EndFrame(start)
 			return nil
 		}
 	case kmsg.SASLHandshake:
@@ -160,12 +160,12 @@ func (c *conn) answerStranger(ctx context.Context, talk *sasl, frame []byte) (er
 		err = fmt.Errorf("%w: it sent %s", dropStranger, r.api.key.Name())
 	}
 	if resp == nil {
-		c.out.truncate(start)
+		c.out.Truncate(start)
 		return err
 	}
 	resp.SetVersion(r.version)
-	err = errors.Join(err, c.out.message(resp))
-	c.out.endFrame(start)
+	err = errors.Join(err, c.out.Message(resp))
+	c.out.EndFrame(start)
 	return err
 }
 

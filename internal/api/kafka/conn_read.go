@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 )
 
 const (
-	sizeBytes       = 4
+	sizeBytes       = codec.SizeBytes
 	minRequestBytes = 10 // key, version, correlation id, and the length of a client id
 
 	maxProduceBytes = 100 << 20 // Kafka's limit, which clients count on
@@ -68,8 +70,8 @@ func (c *conn) awaitRequest() (*request, int, error) {
 	}
 	if c.tenant == nil {
 		const atClientID = sizeBytes + 8
-		in := newDecoder(head[atClientID:], false)
-		c.settle(string(in.string())) // parseHeader reports one that is malformed
+		in := codec.NewDecoder(head[atClientID:], false)
+		c.settle(string(in.RawString())) // parseHeader reports one that is malformed
 	}
 	c.in.Discard(sizeBytes)
 	r := requests.Get().(*request)
@@ -181,16 +183,16 @@ func (c *conn) makeRoom(r *request, size int) (frame []byte, err error) {
 		}
 	}
 	if r.api.key == kmsg.Produce {
-		r.memory, err = c.claim(c.reading, c.server.produced, frameCost(size)+requestCost)
+		r.memory, err = c.claim(c.reading, c.server.produced, codec.FrameCost(size)+requestCost)
 	} else {
 		r.window = int64(min(size+requestCost, windowBytes))
 		err = c.window.Acquire(c.reading, r.window)
 		switch {
 		case err != nil:
 		case size > readBufferBytes:
-			r.memory, err = c.claim(c.reading, c.server.control, frameCost(size))
+			r.memory, err = c.claim(c.reading, c.server.control, codec.FrameCost(size))
 		default:
-			c.hold(r, frameCost(size)+requestCost)
+			c.hold(r, codec.FrameCost(size)+requestCost)
 		}
 	}
 	if err != nil {
@@ -199,8 +201,8 @@ func (c *conn) makeRoom(r *request, size int) (frame []byte, err error) {
 	if r.api.key != kmsg.Produce && r.api.key != kmsg.Fetch {
 		return make([]byte, size), nil
 	}
-	r.frame = newFrame(size)
-	return r.frame.bytes, nil
+	r.frame = codec.NewFrame(size)
+	return r.frame.Bytes, nil
 }
 
 // awaitParked waits until no request is queued that can take as long as its client likes.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
 
@@ -46,7 +47,7 @@ func (c *conn) writeReplies() {
 		}
 		r.recycle()
 		c.keepWriterState()
-		if c.out != nil && c.out.size() > smallReplyBytes {
+		if c.out != nil && c.out.Size() > smallReplyBytes {
 			c.flush()
 		}
 	}
@@ -87,9 +88,9 @@ func (c *conn) reply(r *request) {
 	c.unanswered.Add(-1)
 	c.server.metrics.latency[r.api.key].Observe(time.Since(r.arrived).Seconds())
 	if err != nil || r.api.key == kmsg.Produce && r.produce.acks == 0 {
-		out.truncate(start)
+		out.Truncate(start)
 	} else {
-		out.endFrame(start)
+		out.EndFrame(start)
 	}
 	if c.groups.old {
 		c.closeGently(dropOld)
@@ -125,12 +126,12 @@ func (c *conn) flush() {
 }
 
 func (c *conn) write(out *encoder) error {
-	size := out.size()
+	size := out.Size()
 	if size == 0 {
 		return nil
 	}
 	// The client decides how long this takes.
-	if unclaimed := out.cost() - out.memory.bytes; unclaimed > keptBufferBytes {
+	if unclaimed := out.Cost() - out.memory.bytes; unclaimed > codec.KeptBufferBytes {
 		c.held.Hold(unclaimed)
 		defer c.held.Free(unclaimed)
 	}
@@ -138,7 +139,7 @@ func (c *conn) write(out *encoder) error {
 	if zoneBytes := c.zoneBytes.Load(); zoneBytes != nil {
 		(*zoneBytes).Add(float64(size))
 	}
-	pieces := out.pieces()
+	pieces := out.Pieces()
 	if c.sealed != nil {
 		return c.sealed.write(*pieces)
 	}

@@ -38,6 +38,7 @@ const (
 type fetchCall struct {
 	limits                  read.Limits
 	sessionID, sessionEpoch int32
+	incremental             bool        // it continues a session
 	byID                    bool        // its version names topics by id
 	named, forgotten        []fetchPart // as the request has them
 
@@ -65,41 +66,26 @@ func (f *fetchCall) recycle() {
 	fetchCalls.Put(f)
 }
 
+// answerFetch decodes, plans, reads and answers. It runs in the writing goroutine, so later requests wait behind a long poll.
 func (c *conn) answerFetch(r *request, out *encoder) error {
 	f := fetchCalls.Get().(*fetchCall)
 	defer f.recycle()
 	finder := c.server.topicFinder(c.working, c.readable.renew(r.who, access.Read))
-	began := r.startWork()
-	if err := f.decode(r.decoder(), r.version, finder.set); err != nil {
+	if err := c.decodeFetch(r, f, finder.set); err != nil {
 		return err
 	}
-	r.endWork(began, 0)
-	c.hold(r, len(r.body)) // for the names in it
-	r.dropFrame()
-	r.memory.release() // a long poll must not keep others' requests out
 
-	incremental := f.sessionEpoch > 0
-	if problem := c.session.apply(f); problem != nil {
-		f.sessionID = 0
+	problem := c.planFetch(r, f, &finder)
+	if problem != nil {
 		c.charge(r, 0)
 		f.encode(out, r, problem.Code)
 		return nil
 	}
-	f.dropSpare()
-	c.hold(r, (max(len(f.parts), len(f.named))+len(f.forgotten))*fetchWantCost)
 	if c.writing.Err() != nil {
-		return nil // that was too much, and nobody will hear the answer
+		return nil // nobody will hear the answer
 	}
-	f.fitQuota(r.who)
-	if f.place(&finder); c.session.endIfHoarding(f) && incremental {
-		c.charge(r, 0)
-		f.encode(out, r, kerr.FetchSessionIDNotFound.Code)
-		return nil
-	}
-	f.limits.MarkAtOnce = c.markers.observe(f, r.version)
-	c.bookmarks.confirmNames(f, &finder)
-	c.redirectFetch(r, f)
-	c.steer(r, f)
+
+	// One partition may get a large batch, if its consumer is distant and behind.
 	late := c.catchUp.widen(f)
 	if err := c.read(f, out); err != nil {
 		return err
@@ -107,6 +93,57 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	if err := c.withhold(r, f); err != nil {
 		return err
 	}
+
+	c.finishFetch(r, f, late)
+	f.encode(out, r, 0)
+	return nil
+}
+
+func (c *conn) decodeFetch(r *request, f *fetchCall, known *topic.Set) error {
+	began := r.startWork()
+	if err := f.decode(r.decoder(), r.version, known); err != nil {
+		return err
+	}
+	r.endWork(began, 0)
+
+	// A long poll must not keep others' requests out, so what it keeps is charged to its connection.
+	c.hold(r, len(r.body)) // for the names in it
+	r.dropFrame()
+	r.memory.release()
+	return nil
+}
+
+// planFetch decides which partitions are read, and how much of them. It returns an error of the whole request.
+func (c *conn) planFetch(r *request, f *fetchCall, finder *topicFinder) *kerr.Error {
+	// An incremental fetch names only what has changed. Its session has the rest.
+	f.incremental = f.sessionEpoch > 0
+	if problem := c.session.apply(f); problem != nil {
+		f.sessionID = 0
+		return problem
+	}
+	f.dropSpare()
+	c.hold(r, (max(len(f.parts), len(f.named))+len(f.forgotten))*fetchWantCost)
+	if c.writing.Err() != nil {
+		return nil // that was too much, and the connection has been closed
+	}
+
+	f.fitQuota(r.who)
+	f.place(finder)
+	sessionEnded := c.session.endIfHoarding(f)
+	if sessionEnded && f.incremental {
+		return kerr.FetchSessionIDNotFound
+	}
+	f.limits.MarkAtOnce = c.markers.observe(f, r.version)
+	c.bookmarks.confirmNames(f, finder)
+
+	// Should the consumer be elsewhere: at its lane's new broker, or for a replay at a spare?
+	c.redirectFetch(r, f)
+	c.steer(r, f)
+	return nil
+}
+
+// finishFetch turns what was read into what is sent. late is the partition that catchUp has widened, or nil.
+func (c *conn) finishFetch(r *request, f *fetchCall, late *read.Want) {
 	if late != nil {
 		began := r.startWork()
 		c.catchUp.join(late)
@@ -117,29 +154,41 @@ func (c *conn) answerFetch(r *request, out *encoder) error {
 	c.noteGuest(r, f)
 	c.beginDelivery(r, f)
 	for i := range f.wants {
-		w, part := &f.wants[i], &f.parts[i]
-		if w.Err != nil && replicaFor(w) == noReplica {
-			w.Batches, w.Err = nil, readError(w.Err)
+		// A preferred replica travels as an error, but the client sees none.
+		if w := &f.wants[i]; w.Err != nil && replicaFor(w) == noReplica {
+			w.Batches = nil
+			w.Err = readError(w.Err)
 			c.server.metrics.failed(r, w.Err)
 		}
-		_, start := offsetOrError(w.Start, w.Err)
-		_, end := offsetOrError(w.End, w.Err)
-		if !incremental || w.Err != nil || len(w.Batches) > 0 || start != part.toldStart || end != part.toldEnd {
-			f.shown = append(f.shown, i)
-			part.toldStart, part.toldEnd = start, end
-		}
 	}
+	f.chooseShown()
 	f.showFirst(late)
 	c.catchUp.note(f)
-	began, found := r.startWork(), f.foundBytes()
+
+	// A quota counts the bytes before they are compressed.
+	found := f.foundBytes()
+	began := r.startWork()
 	if f.limits.MarkAtOnce {
 		c.markers.hide(f)
 	}
 	f.compress(r.version, c.server.cfg.FetchCodec)
 	r.endWork(began, len(f.wants))
 	c.charge(r, max(found-paid, 0))
-	f.encode(out, r, 0)
-	return nil
+}
+
+// chooseShown leaves out of an incremental reply the partitions that have no news.
+func (f *fetchCall) chooseShown() {
+	for i := range f.wants {
+		w, part := &f.wants[i], &f.parts[i]
+		_, logStart := offsetOrError(w.Start, w.Err)
+		_, highWatermark := offsetOrError(w.End, w.Err)
+		hasNews := w.Err != nil || len(w.Batches) > 0 || logStart != part.toldStart || highWatermark != part.toldEnd
+		if hasNews || !f.incremental {
+			f.shown = append(f.shown, i)
+			part.toldStart = logStart
+			part.toldEnd = highWatermark
+		}
+	}
 }
 
 // dropSpare lets go of room that a much wider Fetch left in the pool, before this one waits with it.
@@ -147,13 +196,15 @@ func (f *fetchCall) dropSpare() {
 	const spare = 64
 	fitting := 2*len(f.parts) + spare
 	if cap(f.wants) > fitting {
-		f.wants, f.shown = nil, nil
+		f.wants = nil
+		f.shown = nil
 	}
 	if cap(f.named) > fitting+len(f.named) || cap(f.forgotten) > fitting+len(f.forgotten) {
 		if f.sessionID == 0 {
 			f.parts = slices.Clone(f.parts) // they were f.named
 		}
-		f.named, f.forgotten = nil, nil
+		f.named = nil
+		f.forgotten = nil
 	}
 }
 
@@ -217,12 +268,17 @@ func (f *fetchCall) place(finder *topicFinder) {
 		part := &f.parts[i]
 		var err error
 		if t == nil || part.ref != f.parts[i-1].ref || !t.Has(part.partition) {
-			if t, err = finder.find(part.ref, part.partition); err != nil {
-				f.limits.MaxWait = 0 // as in Kafka, errors do not wait
-			}
+			t, err = finder.find(part.ref, part.partition)
 		}
-		w := &f.wants[i]
-		w.Topic, w.Partition, w.Offset, w.MaxBytes, w.Err = t, part.partition, part.offset, int(max(part.maxBytes, 0)), err
+		if err != nil {
+			f.limits.MaxWait = 0 // as in Kafka, errors do not wait
+		}
+		w := &f.wants[i] // its Batches keep their room from an earlier fetch
+		w.Topic = t
+		w.Partition = part.partition
+		w.Offset = part.offset
+		w.MaxBytes = int(max(part.maxBytes, 0))
+		w.Err = err
 	}
 }
 
@@ -235,14 +291,16 @@ func (c *conn) read(f *fetchCall, out *encoder) (err error) {
 	if size <= smallReplyBytes {
 		return nil
 	}
-	var ok bool
-	if out.memory, ok = c.server.replies.tryClaim(c.tenant, size); ok {
+	var granted bool
+	out.memory, granted = c.server.replies.tryClaim(c.tenant, size)
+	if granted {
 		return nil
 	}
 	for i := range f.wants {
 		f.wants[i].Batches = nil
 	}
-	if out.memory, err = c.claim(c.writing, c.server.replies, size); err != nil {
+	out.memory, err = c.claim(c.writing, c.server.replies, size)
+	if err != nil {
 		return err
 	}
 	f.limits = read.Limits{MaxBytes: size}
@@ -261,7 +319,8 @@ func (c *conn) poll(f *fetchCall) {
 	}
 	if ctx.Err() != nil {
 		for i := range f.wants {
-			f.wants[i].Batches, f.wants[i].Err = nil, errLeaving
+			f.wants[i].Batches = nil
+			f.wants[i].Err = errLeaving
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -15,7 +16,7 @@ const neverTold = -2
 
 var errWideFetch = fmt.Errorf("%w: a Fetch names more than %d partitions", dropOversized, maxFetchPartitions)
 
-func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
+func (f *fetchCall) decode(in codec.Decoder, version int16, known *topic.Set) error {
 	if version <= 14 {
 		in.Int32() // replica id
 	}
@@ -29,8 +30,8 @@ func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
 	if version >= 7 {
 		f.sessionID, f.sessionEpoch = in.Int32(), in.Int32()
 	}
-	for range in.count(3) {
-		ref, count := in.topicRef(f.byID, known), in.count(16)
+	for range in.Count(3) {
+		ref, count := readTopicRef(&in, f.byID, known), in.Count(16)
 		if len(f.named)+count > maxFetchPartitions {
 			return errWideFetch
 		}
@@ -38,28 +39,28 @@ func (f *fetchCall) decode(in decoder, version int16, known *topic.Set) error {
 		for range count {
 			f.named = append(f.named, decodeFetchPart(&in, version, ref))
 		}
-		in.skipTags()
+		in.SkipTags()
 	}
 	if version >= 7 {
-		for range in.count(3) {
-			ref, count := in.topicRef(f.byID, known), in.count(4)
+		for range in.Count(3) {
+			ref, count := readTopicRef(&in, f.byID, known), in.Count(4)
 			if len(f.forgotten)+count > maxFetchPartitions {
 				return errWideFetch
 			}
 			for range count {
 				f.forgotten = append(f.forgotten, fetchPart{partitionRef: partitionRef{ref, in.Int32()}})
 			}
-			in.skipTags()
+			in.SkipTags()
 		}
 	}
 	if version >= 11 {
-		in.string() // rack
+		in.RawString() // rack
 	}
-	in.skipTags()
-	return in.err()
+	in.SkipTags()
+	return in.Err()
 }
 
-func decodeFetchPart(in *decoder, version int16, ref topicRef) fetchPart {
+func decodeFetchPart(in *codec.Decoder, version int16, ref topicRef) fetchPart {
 	part := fetchPart{partitionRef: partitionRef{ref, in.Int32()}, toldStart: neverTold, toldEnd: neverTold}
 	if version >= 9 {
 		in.Int32() // current leader epoch
@@ -72,7 +73,7 @@ func decodeFetchPart(in *decoder, version int16, ref topicRef) fetchPart {
 		in.Int64() // a follower's log start
 	}
 	part.maxBytes = in.Int32()
-	in.skipTags()
+	in.SkipTags()
 	return part
 }
 
@@ -83,7 +84,7 @@ func (f *fetchCall) copiedBytes() (size int) {
 		size += partitionHeadBytes
 		for _, b := range f.wants[i].Batches {
 			size += batchHeadBytes
-			if len(b.Built) < minSharedBytes+batchHeadBytes {
+			if len(b.Built) < codec.MinSharedBytes+batchHeadBytes {
 				size += len(b.Built)
 			}
 		}
@@ -93,28 +94,28 @@ func (f *fetchCall) copiedBytes() (size int) {
 
 func (f *fetchCall) encode(out *encoder, r *request, code int16) {
 	version := r.version
-	out.reserve(f.copiedBytes())
-	out.int32(r.throttleMillis)
+	out.Reserve(f.copiedBytes())
+	out.Int32(r.throttleMillis)
 	if version >= 7 {
-		out.int16(code)
-		out.int32(f.sessionID)
+		out.Int16(code)
+		out.Int32(f.sessionID)
 	}
 	topics := 0
 	for rest := f.shown; len(rest) > 0; rest = rest[f.sameTopic(rest):] {
 		topics++
 	}
-	out.length(topics)
+	out.Length(topics)
 	for rest := f.shown; len(rest) > 0; {
 		count := f.sameTopic(rest)
 		out.topicRef(f.parts[rest[0]].ref)
-		out.length(count)
+		out.Length(count)
 		for _, i := range rest[:count] {
 			encodeFetched(out, version, &f.wants[i])
 		}
-		out.noTags()
+		out.NoTags()
 		rest = rest[count:]
 	}
-	out.noTags()
+	out.NoTags()
 }
 
 // sameTopic counts the leading parts of shown that have one topic.
@@ -132,24 +133,24 @@ func encodeFetched(out *encoder, version int16, w *read.Want) {
 	if replica != noReplica {
 		code = 0
 	}
-	out.int32(w.Partition)
-	out.int16(code)
-	out.int64(end) // high watermark
-	out.int64(end) // last stable offset
+	out.Int32(w.Partition)
+	out.Int16(code)
+	out.Int64(end) // high watermark
+	out.Int64(end) // last stable offset
 	if version >= 5 {
 		_, start := offsetOrError(w.Start, w.Err)
-		out.int64(start)
+		out.Int64(start)
 	}
-	out.length(0) // aborted transactions
+	out.Length(0) // aborted transactions
 	if version >= 11 {
-		out.int32(replica)
+		out.Int32(replica)
 	}
-	out.length(batchBytes(w.Batches))
+	out.Length(batchBytes(w.Batches))
 	for i := range w.Batches {
 		// A batch begins with its first offset, which its checksum leaves out.
 		b := &w.Batches[i]
-		out.int64(int64(b.First() + b.Shift))
-		out.share(b.Built[8:])
+		out.Int64(int64(b.First() + b.Shift))
+		out.Share(b.Built[8:])
 	}
-	out.noTags()
+	out.NoTags()
 }

@@ -59,7 +59,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 
 	c.charge(r, 0)
 	if version >= 3 {
-		out.int32(r.throttleMillis)
+		out.Int32(r.throttleMillis)
 	}
 	brokers := routes.Brokers
 	if habits.HangsUpOnUnlisted {
@@ -69,27 +69,27 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 	if c.needsStandIns(req) {
 		brokers = aliases.withStandIns(brokers, routes)
 	}
-	out.length(len(brokers))
+	out.Length(len(brokers))
 	for _, b := range brokers {
-		out.int32(b.ID)
-		out.string(b.Host)
-		out.int32(b.Port)
+		out.Int32(b.ID)
+		out.String(b.Host)
+		out.Int32(b.Port)
 		if version >= 1 {
-			out.stringOrNull(b.Zone)
+			out.StringOrNull(b.Zone)
 		}
-		out.noTags()
+		out.NoTags()
 	}
 	if version >= 2 {
-		out.string(s.cfg.ClusterID)
+		out.String(s.cfg.ClusterID)
 	}
 	if version >= 1 {
-		out.int32(controller(routes))
+		out.Int32(controller(routes))
 	}
 	layout := layoutKey{routes: routes, replayers: c.mayUseSpares(r.who)}
 	if needsSoleLeader {
 		layout.sole = chooseSoleLeader(r.who, topics, routes)
 	}
-	out.length(len(topics))
+	out.Length(len(topics))
 	for _, d := range topics {
 		d.operations = operationsNotGiven
 		if d.err == nil {
@@ -98,12 +98,12 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		s.encodeDescribed(out, version, d, layout, aliases)
 	}
 	if version >= 8 && version <= 10 {
-		out.int32(r.who.operations(req.IncludeClusterAuthorizedOperations, access.Cluster))
+		out.Int32(r.who.operations(req.IncludeClusterAuthorizedOperations, access.Cluster))
 	}
 	if version >= 13 {
-		out.int16(0) // error
+		out.Int16(0) // error
 	}
-	out.noTags()
+	out.NoTags()
 	return nil
 }
 
@@ -205,11 +205,11 @@ func (s *Server) encodeDescribed(out *encoder, version int16, d described, layou
 	if d.err == nil {
 		d.ref = topicRef{name: d.topic.Name, id: d.topic.ID}
 	}
-	out.int16(errorCode(d.err))
+	out.Int16(errorCode(d.err))
 	if d.ref.byID && version >= 12 {
-		out.stringLength(-1)
+		out.StringLength(-1)
 	} else {
-		out.string(d.ref.name)
+		out.String(d.ref.name)
 	}
 	if version >= 10 {
 		out.topicRef(topicRef{id: d.ref.id, byID: true})
@@ -219,20 +219,20 @@ func (s *Server) encodeDescribed(out *encoder, version int16, d described, layou
 		if d.err == nil && d.topic.Name == group.OffsetsTopic {
 			internal = 1
 		}
-		out.int8(internal)
+		out.Int8(internal)
 	}
 	if d.err == nil {
 		layout.topic = d.topic
 		layout.aliases = aliases.of(d.topic)
 		layout.offline = version >= 5
 		layout.epochs = version >= 7
-		layout.flexible = out.flexible
-		out.share(s.layouts.get(layout))
+		layout.flexible = out.Flexible
+		out.Share(s.layouts.get(layout))
 	} else {
-		out.length(0)
+		out.Length(0)
 	}
 	if version >= 8 {
-		out.int32(d.operations)
+		out.Int32(d.operations)
 	}
-	out.noTags()
+	out.NoTags()
 }

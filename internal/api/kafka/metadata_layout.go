@@ -3,6 +3,7 @@ package kafka
 import (
 	"sync"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
@@ -47,18 +48,18 @@ func (c *layoutCache) get(key layoutKey) []byte {
 }
 
 func (k layoutKey) encode() []byte {
-	out := encoder{flexible: k.flexible}
-	out.length(int(k.topic.Partitions))
+	out := encoder{Encoder: codec.Encoder{Flexible: k.flexible}}
+	out.Length(int(k.topic.Partitions))
 	for partition := range k.topic.Partitions {
 		leader := k.aliases.leader(k.routes, k.topic, partition)
 		if k.sole.chosen {
 			leader = k.sole.id
 		}
-		out.int16(0) // error
-		out.int32(partition)
-		out.int32(leader)
+		out.Int16(0) // error
+		out.Int32(partition)
+		out.Int32(leader)
 		if k.epochs {
-			out.int32(noLeaderEpoch)
+			out.Int32(noLeaderEpoch)
 		}
 		replicas := []int32{leader}
 		if k.replayers {
@@ -68,17 +69,17 @@ func (k layoutKey) encode() []byte {
 			}
 		}
 		for range 2 { // all replicas, and those in sync
-			out.length(len(replicas))
+			out.Length(len(replicas))
 			for _, replica := range replicas {
-				out.int32(replica)
+				out.Int32(replica)
 			}
 		}
 		if k.offline {
-			out.length(0)
+			out.Length(0)
 		}
-		out.noTags()
+		out.NoTags()
 	}
-	return out.buf
+	return out.Unshared()
 }
 
 // A soleLeader, if it is chosen, is shown in place of every partition's own.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 )
 
 // fillLists gives every list two elements and every structure a tagged field.
@@ -28,15 +30,23 @@ func fillLists(v reflect.Value) {
 		v.Set(reflect.ValueOf(new("some")))
 	case reflect.String:
 		v.SetString("text")
+	case reflect.Bool:
+		v.SetBool(!v.Bool())
+	case reflect.Array:
+		fillLists(v.Index(0))
+	case reflect.Float64:
+		v.SetFloat(v.Float() + 1)
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32:
+		v.SetUint(v.Uint() + 1)
 	default:
-		changeFixed(v)
+		v.SetInt(v.Int() + 1)
 	}
 }
 
 func thingsIn(v reflect.Value) (things int) {
 	switch {
 	case v.Type() == reflect.TypeFor[kmsg.Tags]():
-		return tagThings * v.Addr().Interface().(*kmsg.Tags).Len()
+		return codec.TagThings * v.Addr().Interface().(*kmsg.Tags).Len()
 	case v.Kind() == reflect.Struct:
 		for _, part := range v.Fields() {
 			things += thingsIn(part)
@@ -59,8 +69,8 @@ func TestOutlinesCountWhatKmsgDecodes(t *testing.T) {
 					fillLists(reflect.ValueOf(req).Elem())
 				}
 				r := &request{api: a, version: version, body: req.AppendTo(nil)}
-				in, things := r.decoder(), 0
-				a.outlines[version].count(&in, &things)
+				in := r.decoder()
+				things := a.outlines[version].Count(&in, maxListed)
 				want := thingsIn(reflect.ValueOf(must(r.decode())).Elem())
 				if !in.Ok() || len(in.Src) > 0 || things != want {
 					t.Errorf("%s version %d: counted %d things of %d, with %d bytes left", a.key.Name(), version, things, want, len(in.Src))

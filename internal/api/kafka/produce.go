@@ -22,6 +22,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 )
@@ -35,7 +36,7 @@ func (c *conn) startProduce(r *request) error {
 		return err
 	}
 	// Only now is it known how many batches the request has.
-	r.memory.resize(frameCost(len(r.frame.bytes)) + p.cost())
+	r.memory.resize(codec.FrameCost(len(r.frame.Bytes)) + p.cost())
 
 	if err := c.admitProduce(r, &finder); err != nil {
 		return err

@@ -3,6 +3,7 @@ package kafka
 import (
 	"fmt"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
@@ -16,13 +17,13 @@ const spareProduceEntries = 64
 var errHollowProduce = fmt.Errorf("%w: a Produce names many partitions and has no records for them", dropMalformed)
 
 // decode leaves each partition's unchecked bytes in its batch's Records.
-func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error {
+func (p *produceCall) decode(in codec.Decoder, version int16, known *topic.Set) error {
 	room := min(2*len(in.Src)/record.HeaderBytes+spareProduceEntries, maxListed)
-	p.transactional = version >= 3 && len(in.string()) > 0
+	p.transactional = version >= 3 && len(in.RawString()) > 0
 	p.acks = in.Int16()
 	in.Int32() // the timeout
-	for range in.count(3) {
-		named := produceTopic{in.topicRef(version >= 13, known), in.count(6)}
+	for range in.Count(3) {
+		named := produceTopic{readTopicRef(&in, version >= 13, known), in.Count(6)}
 		room -= 1 + named.count
 		if room < 0 {
 			return errHollowProduce
@@ -30,47 +31,47 @@ func (p *produceCall) decode(in decoder, version int16, known *topic.Set) error 
 		p.topics = append(p.topics, named)
 		p.nameBytes += len(named.ref.name)
 		for range named.count {
-			b := ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.bytes()}}
+			b := ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.RawBytes()}}
 			// Only a relay's tags count. A client's are overwritten when its batches are admitted.
-			in.readTags(func(tag uint32, value []byte) { relay.ReadTag(&b, tag, value) })
+			in.ReadTags(func(tag uint32, value []byte) { relay.ReadTag(&b, tag, value) })
 			p.Batches = append(p.Batches, b)
 		}
-		in.skipTags()
+		in.SkipTags()
 	}
-	in.skipTags()
-	return in.err()
+	in.SkipTags()
+	return in.Err()
 }
 
 func (p *produceCall) encode(out *encoder, version int16, throttleMillis int32) {
-	out.length(len(p.topics))
+	out.Length(len(p.topics))
 	for ref, batches := range p.byTopic() {
 		out.topicRef(ref)
-		out.length(len(batches))
+		out.Length(len(batches))
 		for i := range batches {
 			encodeProduced(out, version, &batches[i])
 		}
-		out.noTags()
+		out.NoTags()
 	}
 	if version >= 1 {
-		out.int32(throttleMillis)
+		out.Int32(throttleMillis)
 	}
-	out.noTags()
+	out.NoTags()
 }
 
 func encodeProduced(out *encoder, version int16, b *ingest.Batch) {
 	code, offset := offsetOrError(b.Offset, b.Err)
-	out.int32(b.Partition)
-	out.int16(code)
-	out.int64(offset)
+	out.Int32(b.Partition)
+	out.Int16(code)
+	out.Int64(offset)
 	if version >= 2 {
-		out.int64(record.NoTimestamp) // log append time
+		out.Int64(record.NoTimestamp) // log append time
 	}
 	if version >= 5 {
-		out.int64(0) // log start offset
+		out.Int64(0) // log start offset
 	}
 	if version >= 8 {
-		out.length(0) // errors of single records
-		out.stringOrNull(errorMessage(b.Err))
+		out.Length(0) // errors of single records
+		out.StringOrNull(errorMessage(b.Err))
 	}
-	out.noTags()
+	out.NoTags()
 }

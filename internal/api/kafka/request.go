@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/intake"
 )
@@ -24,11 +25,11 @@ type request struct {
 	arrived     time.Time
 
 	body    []byte
-	frame   *frame // holds body, unless a handler may keep parts of that
-	memory  claim  // for the frame
-	working claim  // for decoding and answering it
-	window  int64  // its share of the connection's window
-	held    int    // what it has added to the connection's held
+	frame   *codec.Frame // holds body, unless a handler may keep parts of that
+	memory  claim        // for the frame
+	working claim        // for decoding and answering it
+	window  int64        // its share of the connection's window
+	held    int          // what it has added to the connection's held
 
 	ticket intake.Ticket // of a Produce, until it is written
 	stuck  bool          // see awaitIntake
@@ -55,19 +56,19 @@ func (r *request) flexible() bool { return r.version >= r.api.firstFlexible }
 
 // parseHeader reads what comes before the body in a frame.
 func (r *request) parseHeader(frame []byte, last *caller) error {
-	in := newDecoder(frame[4:], false) // the key and version are known
+	in := codec.NewDecoder(frame[4:], false) // the key and version are known
 	r.correlation = in.Int32()
 	r.who = last
-	if id := in.string(); string(id) != last.clientID {
+	if id := in.RawString(); string(id) != last.clientID {
 		r.who = last.named(string(id))
 	}
-	in.flexible = r.flexible() // the client id keeps its old form in all versions
-	in.skipTags()
+	in.Flexible = r.flexible() // the client id keeps its old form in all versions
+	in.SkipTags()
 	r.body = in.Src
-	return in.err()
+	return in.Err()
 }
 
-func (r *request) decoder() decoder { return newDecoder(r.body, r.flexible()) }
+func (r *request) decoder() codec.Decoder { return codec.NewDecoder(r.body, r.flexible()) }
 
 func (r *request) decode() (kmsg.Request, error) {
 	req := r.api.key.Request()
@@ -78,9 +79,19 @@ func (r *request) decode() (kmsg.Request, error) {
 	return req, nil
 }
 
+// countThings returns how many things a request lists, at any depth.
+func (r *request) countThings() (int, error) {
+	in := r.decoder()
+	things := r.api.outlines[r.version].Count(&in, maxListed)
+	if things > maxListed {
+		return 0, fmt.Errorf("%w: a %s lists more than %d things", dropOversized, r.api.key.Name(), maxListed)
+	}
+	return things, in.Err()
+}
+
 func (r *request) dropFrame() {
 	if r.frame != nil {
-		r.frame.recycle()
+		r.frame.Recycle()
 	}
 	r.frame, r.body = nil, nil
 }

@@ -100,8 +100,8 @@ func (c *conn) authenticate(ctx context.Context, talk *sasl, r *request) (kmsg.R
 func (c *conn) answerBareToken(ctx context.Context, talk *sasl, token []byte) error {
 	reply, err := c.advance(ctx, talk, token)
 	if err == nil {
-		c.out.int32(int32(len(reply)))
-		c.out.share(reply)
+		c.out.Int32(int32(len(reply)))
+		c.out.Share(reply)
 	}
 	return err
 }

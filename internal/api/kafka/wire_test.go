@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"pgregory.net/rapid"
 
+	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -51,7 +52,7 @@ func TestProduceDecodesAsKmsgEncodes(t *testing.T) {
 		}
 		wire := req.AppendTo(nil)
 		var p produceCall
-		if err := p.decode(newDecoder(wire, req.IsFlexible()), req.Version, new(topic.Set)); err != nil {
+		if err := p.decode(codec.NewDecoder(wire, req.IsFlexible()), req.Version, new(topic.Set)); err != nil {
 			t.Fatal(err)
 		}
 		if p.acks != req.Acks || !slices.Equal(p.topics, topics) ||
@@ -60,7 +61,7 @@ func TestProduceDecodesAsKmsgEncodes(t *testing.T) {
 			}) {
 			t.Fatalf("got %+v and %+v", p.topics, p.Batches)
 		}
-		if new(produceCall).decode(newDecoder(wire[:upTo(t, len(wire)-1)], req.IsFlexible()), req.Version, new(topic.Set)) == nil {
+		if new(produceCall).decode(codec.NewDecoder(wire[:upTo(t, len(wire)-1)], req.IsFlexible()), req.Version, new(topic.Set)) == nil {
 			t.Fatal("a part of the request was accepted")
 		}
 	})
@@ -96,7 +97,7 @@ func TestFetchDecodesAsKmsgEncodes(t *testing.T) {
 		}
 		wire := req.AppendTo(nil)
 		var f fetchCall
-		if err := f.decode(newDecoder(wire, req.IsFlexible()), req.Version, new(topic.Set)); err != nil {
+		if err := f.decode(codec.NewDecoder(wire, req.IsFlexible()), req.Version, new(topic.Set)); err != nil {
 			t.Fatal(err)
 		}
 		limits := read.Limits{MinBytes: int(req.MinBytes), MaxBytes: int(req.MaxBytes), MaxWait: time.Duration(req.MaxWaitMillis) * time.Millisecond}
@@ -104,7 +105,7 @@ func TestFetchDecodesAsKmsgEncodes(t *testing.T) {
 			!slices.Equal(f.named, named) || !slices.Equal(f.forgotten, forgotten) {
 			t.Fatalf("got %+v", f)
 		}
-		if new(fetchCall).decode(newDecoder(wire[:upTo(t, len(wire)-1)], req.IsFlexible()), req.Version, new(topic.Set)) == nil {
+		if new(fetchCall).decode(codec.NewDecoder(wire[:upTo(t, len(wire)-1)], req.IsFlexible()), req.Version, new(topic.Set)) == nil {
 			t.Fatal("a part of the request was accepted")
 		}
 	})

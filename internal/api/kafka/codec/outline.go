@@ -1,24 +1,20 @@
-package kafka
+package codec
 
 import (
 	"bytes"
-	"fmt"
 	"reflect"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// An outline is enough of a structure's wire form to count the things in a request
+// An Outline is enough of a request's wire form, or of a part of it, to count the things in it
 // without decoding it. kmsg allocates for a list as soon as it has read the length,
 // and an element of two bytes can take hundreds, so the size of a frame says little.
-type outline []outlined
-
-// An outlined is one field, or the element of a list.
-type outlined struct {
+type Outline struct {
 	form    form
 	bytes   int       // of a fixed field
-	element *outlined // of a list
-	fields  outline   // of a structure
+	element *Outline  // of a list
+	fields  []Outline // of a structure
 }
 
 type form int
@@ -31,9 +27,9 @@ const (
 	structForm
 )
 
-// outlineOf learns a version's fields from kmsg, which has no table of them: a field
+// OutlineOf learns a version's fields from kmsg, which has no table of them: a field
 // is part of the version if changing it changes the encoding. A test checks the result.
-func outlineOf(key kmsg.Key, version int16) outlined {
+func OutlineOf(key kmsg.Key, version int16) Outline {
 	req := key.Request()
 	req.SetVersion(version)
 	root, _ := probe(req, reflect.ValueOf(req).Elem())
@@ -41,7 +37,7 @@ func outlineOf(key kmsg.Key, version int16) outlined {
 }
 
 // probe changes value, which is a part of req, and reports whether req's version has it.
-func probe(req kmsg.Request, value reflect.Value) (o outlined, present bool) {
+func probe(req kmsg.Request, value reflect.Value) (o Outline, present bool) {
 	before := req.AppendTo(nil)
 	switch t := value.Type(); t.Kind() {
 	case reflect.Struct:
@@ -89,39 +85,35 @@ func changeFixed(value reflect.Value) {
 	}
 }
 
-// tagThings is what a tagged field counts for. kmsg keeps it in a map.
-const tagThings = 2
+// TagThings is what a tagged field counts for. kmsg keeps it in a map.
+const TagThings = 2
+
+// Count skips a request, and returns how many things it lists, at any depth. It stops once those are more than most.
+func (o *Outline) Count(in *Decoder, most int) (things int) {
+	o.count(in, &things, most)
+	return things
+}
 
 // count skips one value, and adds its elements and tagged fields to things.
 // It stops early once there are too many, or the input has failed.
-func (o *outlined) count(in *decoder, things *int) {
+func (o *Outline) count(in *Decoder, things *int, most int) {
 	switch o.form {
 	case fixedForm:
 		in.take(o.bytes)
 	case stringForm:
-		in.string()
+		in.RawString()
 	case bytesForm:
-		in.bytes()
+		in.RawBytes()
 	case listForm:
-		n := in.count(1)
+		n := in.Count(1)
 		*things += n
-		for ; n > 0 && in.Ok() && *things <= maxListed; n-- {
-			o.element.count(in, things)
+		for ; n > 0 && in.Ok() && *things <= most; n-- {
+			o.element.count(in, things, most)
 		}
 	case structForm:
 		for i := range o.fields {
-			o.fields[i].count(in, things)
+			o.fields[i].count(in, things, most)
 		}
-		*things += tagThings * in.skipTags()
+		*things += TagThings * in.SkipTags()
 	}
-}
-
-// countThings returns how many things a request lists, at any depth.
-func (r *request) countThings() (things int, _ error) {
-	in := r.decoder()
-	r.api.outlines[r.version].count(&in, &things)
-	if things > maxListed {
-		return 0, fmt.Errorf("%w: a %s lists more than %d things", dropOversized, r.api.key.Name(), maxListed)
-	}
-	return things, in.err()
 }
