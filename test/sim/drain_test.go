@@ -221,3 +221,26 @@ func TestADrainedBrokerServesAProducerThatStays(t *testing.T) {
 		}
 	})
 }
+
+// The list would send a producer away before it has learnt which of its batches the old broker never read.
+func TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp(t *testing.T) {
+	script(t, calm, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		expect := func(software string, topics []kmsg.MetadataRequestTopic, waits bool) {
+			t.Helper()
+			client := w.clientNamed(software, w.brokers()[1].name)
+			defer client.Close()
+			began := time.Now()
+			request := kmsg.MetadataRequest{Topics: topics}
+			must(request.RequestWith(t.Context(), client.SeedBrokers()[0]))
+			if took := time.Since(began); (took > time.Second/4) != waits { // in simulated time
+				t.Errorf("%s waits %v for the topics %v", software, took, topics)
+			}
+		}
+		w.drainByHand(t, w.brokers()[0].name)
+		expect("librdkafka", []kmsg.MetadataRequestTopic{{Topic: new("t")}}, false)
+		expect("kgo", nil, false)
+		expect("librdkafka", nil, true)
+		expect("librdkafka", nil, false)
+	})
+}

@@ -15,7 +15,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"github.com/tarnhq/tarn/internal/api/kafka/habit"
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
@@ -25,6 +28,8 @@ const (
 	cutAfter = 400 * time.Millisecond
 	// cloggedBytes is so much unsent that a client should not have to wait for it.
 	cloggedBytes = 64 << 10
+	// maxListingDelay is longer than a leaving broker usually takes to close a connection.
+	maxListingDelay = 1500 * time.Millisecond
 )
 
 // openConns are a Server's connections.
@@ -73,6 +78,21 @@ func (o *openConns) await(ctx context.Context, conns []*conn) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// awaitDismissals delays a listing of all topics until no leaving broker is closing its connections.
+//
+// The reply would send a producer to the new broker while it has batches that the old one will never read, and
+// that it sends again only after the close, behind later ones. Its own requests for Metadata come after that close.
+func (c *conn) awaitDismissals(req *kmsg.MetadataRequest) {
+	if req.Topics != nil || !c.client.Profile().UnsequencedByDefault {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.working, maxListingDelay)
+	defer cancel()
+	for c.server.cfg.Router.AnyDismissing() && ctx.Err() == nil {
+		_ = backoff.Sleep(ctx, maxListingDelay/50) // the loop ends with ctx
 	}
 }
 

@@ -45,6 +45,7 @@ func (c *conn) answerMetadata(r *request, out *encoder) error {
 		return err
 	}
 	s, version, req := c.server, r.version, decoded.(*kmsg.MetadataRequest)
+	c.awaitDismissals(req)
 	topics := c.describe(r.who, req)
 	needsSoleLeader := c.client.NoticeMetadata(version)
 	habits := c.client.Profile()

@@ -271,3 +271,12 @@ func TestABrokerThatHasJustBecomeASpareKeepsItsIDs(t *testing.T) {
 	c.id = "billing,connections=3"
 	expect(t, "the ids of both brokers", len(ask[*kmsg.MetadataResponse](c, metadataFor(12, "t")).Brokers), 6)
 }
+
+// The list would send a producer away before it has learnt which of its batches the stopping broker never read.
+func TestLibrdkafkaWaitsForItsListOfTopicsWhileABrokerStops(t *testing.T) {
+	t.Parallel()
+	c := besideAStoppingBroker(t).dialWith("librdkafka", "2.16.1")
+	began := time.Now()
+	ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 12})
+	expect(t, "it has waited", time.Since(began) >= maxListingDelay, true)
+}

@@ -98,6 +98,7 @@ type Router interface {
 	From(zone string) route.Viewpoint
 	WithLeaving([]route.Broker) []route.Broker
 	DrainedSince() time.Time
+	AnyDismissing() bool
 	WroteLately(broker int32) bool
 }
 

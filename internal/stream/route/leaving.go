@@ -73,6 +73,13 @@ func (r *Router) WithLeaving(brokers []Broker) []Broker {
 	return brokers
 }
 
+// AnyDismissing reports whether some broker has lost its lanes, and has yet to close the connections that it had.
+func (r *Router) AnyDismissing() bool {
+	// A drained broker says so well within this time.
+	const announcedWithin = time.Second
+	return len(r.news.Load().leaving) > 0 || len(r.Current().WithDrained(nil, announcedWithin)) > 0
+}
+
 // WithDrained returns brokers, and after them any others that were drained less than within ago.
 func (t *Table) WithDrained(brokers []Broker, within time.Duration) []Broker {
 	brokers = slices.Clip(brokers)
