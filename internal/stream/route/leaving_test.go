@@ -24,7 +24,7 @@ func TestAStoppingBrokerHasNoLanesButCanStillBeListed(t *testing.T) {
 		}
 
 		release()
-		synctest.Wait()
+		time.Sleep(time.Second)
 		if listed := other.WithLeaving(other.Current().Brokers); len(listed) != 2 {
 			t.Errorf("once it has answered, the list is %v", listed)
 		}
@@ -58,10 +58,10 @@ func TestADrainedBrokerCanBeListedForAWhileUnlessItIsSlowOrGone(t *testing.T) {
 		drainEnds, stopEnds := other.Linger(t.Context()), other.Linger(t.Context())
 		time.Sleep(time.Minute)
 		drainEnds()
-		synctest.Wait()
+		time.Sleep(time.Second)
 		expect("while it owes replies", 2)
 		stopEnds()
-		synctest.Wait()
+		time.Sleep(time.Second)
 		expect("when it has answered", 1)
 
 		avoidOther(false)
