@@ -29,10 +29,10 @@ func served() []*api {
 		decoded(0, 5, (*Server).leaveGroup),
 		newAPI(kmsg.OffsetCommit, 0, 9, (*conn).answerOffsetCommit),
 		newAPI(kmsg.OffsetFetch, 0, 9, (*conn).answerOffsetFetch),
-		decoded(0, 0, lasting((*Server).offsetDelete)),
+		decoded(0, 0, awaitDurable((*Server).offsetDelete)),
 		decoded(0, 6, (*Server).describeGroups),
 		decoded(0, 5, (*Server).listGroups),
-		decoded(0, 2, lasting((*Server).deleteGroups)),
+		decoded(0, 2, awaitDurable((*Server).deleteGroups)),
 		decoded(0, 1, (*Server).consumerGroupHeartbeat),
 		decoded(0, 1, (*Server).consumerGroupDescribe),
 

@@ -74,7 +74,7 @@ type conn struct {
 	zoneBytes  atomic.Pointer[prometheus.Counter] // for the client id of the last request
 	client     habit.Client
 
-	// These are for paths.go and dismiss.go.
+	// These are for conn_paths.go and conn_dismiss.go.
 	tcp           *net.TCPConn // nil for another kind of socket
 	host          string
 	opened        time.Time

@@ -3,7 +3,7 @@ package kafka
 // All that a client can make a broker allocate is counted in one of two ways.
 //
 // What is about to be allocated is claimed from a budget first, and the client waits
-// (budget.go). What is allocated already, or may be kept for as long as the client
+// (conn_budget.go). What is allocated already, or may be kept for as long as the client
 // likes, is held in its connection's name, and if that comes to too much, the
 // tenant that holds the most loses connections (package shed).
 

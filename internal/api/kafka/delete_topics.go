@@ -3,7 +3,7 @@ package kafka
 // DeleteTopics, versions 0 to 6.
 //
 //   - A topic's table goes with it.
-//   - The request's timeout bears only on the wait for the transcript: see lasting.
+//   - The request's timeout bears only on the wait for the transcript: see awaitDurable.
 
 import (
 	"context"

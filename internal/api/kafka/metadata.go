@@ -6,15 +6,15 @@ package kafka
 //     leader epoch is always -1. It is also the only replica, except for the spare
 //     to which the client may be sent for a replay (fetch_spare.go).
 //   - A client id can ask for a zone, or for more connections (caller.go).
-//     A producer that needs more is given them unasked (alias.go).
+//     A producer that needs more is given them unasked (metadata_alias.go).
 //   - A client that cannot cope with several leaders is shown one for all partitions (package habit).
 //   - A broker that is stopping or drained leads nothing. Until it has answered all that it has read,
-//     it stays listed for the clients that would hang up on it (dismiss.go).
+//     it stays listed for the clients that would hang up on it (conn_dismiss.go).
 //   - One that has just gone is listed at a closed port for some producers (produce_order.go).
 //   - Any broker will do as the controller.
 //   - If the catalog cannot be read, the answer comes from what was last seen, and
 //     a topic that is not there is LEADER_NOT_AVAILABLE rather than unknown. If that
-//     goes on, the broker leaves itself out (contact.go).
+//     goes on, the broker leaves itself out (metadata_contact.go).
 
 import (
 	"errors"

@@ -2,7 +2,7 @@ package kafka
 
 // Produce, versions 0 to 13: decode, admit, append, answer.
 //
-//   - Any broker takes any partition, but for refusals after a move (moves.go, produce_order.go).
+//   - Any broker takes any partition, but for refusals after a move (redirect.go, produce_order.go).
 //     It may have the partition's usual broker write the batch (package relay).
 //   - acks=1 is acks=all. With acks=0 a failure closes the connection, as in Kafka.
 //   - Versions 0 to 2 take only the record format of Kafka 0.11 and later. They are

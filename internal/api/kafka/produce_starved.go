@@ -1,6 +1,6 @@
 package kafka
 
-// Noticing a producer that needs more connections. See alias.go.
+// Noticing a producer that needs more connections. See metadata_alias.go.
 //
 // A broker cannot tell at a client's first Metadata what it is for, or how much it will
 // send. But a producer that starves keeps all five of its requests in flight, and

@@ -1,14 +1,21 @@
-// Package kafka serves the Kafka protocol. It turns requests into plain calls
-// on the floors below, and their results into replies. It decides nothing.
+// Package kafka serves the Kafka protocol. It has three parts, and two packages below it.
 //
-// apis.go lists the requests, and each has a file of its own. A connection has
-// two goroutines. One reads (conn_read.go), and starts each Produce at once, so
-// that a producer's requests wait for the store together. The other
-// (conn_write.go) takes the requests in order: it waits for a Produce, carries
-// out any other, and writes the reply.
+// The connection (server.go, conn*.go) has two goroutines. One reads (conn_read.go), and starts
+// each Produce at once, so that a producer's requests wait for the store together. The other
+// (conn_write.go) takes the requests in order: it waits for a Produce, carries out any other, and
+// writes the reply. One client must not harm another: conn_memory.go says how memory is bounded and
+// shared, conn_pressure.go how processors are, conn_intake.go holds producers back under overload,
+// and conn_throttle.go enforces quotas. conn_stale.go and conn_dismiss.go say when a connection must end.
 //
-// One client must not harm another. conn_memory.go says how memory is bounded and shared,
-// pressure.go and produce_inflate.go how processors are, and throttle.go enforces quotas.
+// The requests are listed in apis.go. Each has a file under Kafka's name for it, and further files that
+// begin with that name. They turn requests into plain calls on the floors below. Produce is decode,
+// admit (produce_admit.go), append to an ingest.Path, and answer.
+//
+// Redirection (redirect*.go) tells producers and consumers that the routing has changed. Any broker
+// serves any partition, so all that this package decides about where a client goes is a hint.
+//
+// Package codec has the wire's frames and primitive types. Package habit knows how client
+// libraries differ, and is the only one to name any.
 package kafka
 
 import (

@@ -16,27 +16,27 @@ import (
 const (
 	// The wait for the transcript lasts as long as the request says, within these bounds. Many requests
 	// say nothing, and one client gives those 10 s. No client should give up before it hears why.
-	minLastingWait = 8 * time.Second
-	maxLastingWait = 20 * time.Second
-	// lastingGrace is how long the wait goes on in a broker that drains.
-	lastingGrace = 3 * time.Second
+	minDurableWait = 8 * time.Second
+	maxDurableWait = 20 * time.Second
+	// durableGrace is how long the wait goes on in a broker that drains.
+	durableGrace = 3 * time.Second
 )
 
-var errNotLasting = refusal{kerr.RequestTimedOut, "any change is in effect, but the bucket has no copy of it yet, " +
+var errNotDurable = refusal{kerr.RequestTimedOut, "any change is in effect, but the bucket has no copy of it yet, " +
 	"so losing the whole catalog would undo it; send it again to find out when it is safe"}
 
-// lasting makes a handler confirm a change only once that would outlive the loss of the catalog.
+// awaitDurable makes a handler confirm a change only once that would outlive the loss of the catalog.
 //
 // The change itself does not wait. So a right can be withdrawn, and a topic deleted to
 // make room, while the store is full or away. The client is then told of a timeout.
-func lasting[Req, Resp any](handle func(*Server, context.Context, *caller, Req) Resp) func(*Server, context.Context, *caller, Req) Resp {
+func awaitDurable[Req, Resp any](handle func(*Server, context.Context, *caller, Req) Resp) func(*Server, context.Context, *caller, Req) Resp {
 	return func(s *Server, ctx context.Context, who *caller, req Req) Resp {
 		resp := handle(s, ctx, who, req)
 		confirmed := confirmationsIn(resp)
 		if len(confirmed) == 0 || onlyValidates(req) {
 			return resp
 		}
-		err := s.awaitTranscript(ctx, lastingWait(req))
+		err := s.awaitTranscript(ctx, durableWait(req))
 		if err == nil {
 			s.withdrawOwedStarts(ctx, confirmed)
 			s.withdrawOwedOffsets(req, confirmed)
@@ -60,7 +60,7 @@ func (s *Server) withdrawOwedStarts(ctx context.Context, confirmed []confirmatio
 	if s.cfg.TranscriptOwes == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, minLastingWait)
+	ctx, cancel := context.WithTimeout(ctx, minDurableWait)
 	defer cancel()
 	for _, c := range confirmed {
 		if t := s.cfg.Topics.Current().ByName(c.startsOf); t != nil && s.cfg.TranscriptOwes(ctx, index.RootKey(t.ID)) {
@@ -78,11 +78,11 @@ func (s *Server) withdrawOwedOffsets(req any, confirmed []confirmation) {
 	}
 }
 
-func lastingWait(req any) time.Duration {
+func durableWait(req any) time.Duration {
 	if timed, ok := req.(kmsg.TimeoutRequest); ok {
-		return min(max(millis(timed.Timeout()), minLastingWait), maxLastingWait)
+		return min(max(millis(timed.Timeout()), minDurableWait), maxDurableWait)
 	}
-	return minLastingWait
+	return minDurableWait
 }
 
 func (s *Server) awaitTranscript(request context.Context, wait time.Duration) error {
@@ -91,7 +91,7 @@ func (s *Server) awaitTranscript(request context.Context, wait time.Duration) er
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(request), wait)
 	defer cancel()
-	stop := context.AfterFunc(request, func() { time.AfterFunc(lastingGrace, cancel) })
+	stop := context.AfterFunc(request, func() { time.AfterFunc(durableGrace, cancel) })
 	defer stop()
 	return s.cfg.AwaitTranscript(ctx)
 }
@@ -107,7 +107,7 @@ type confirmation struct {
 }
 
 func (c confirmation) withdraw() {
-	code, message := explained(errNotLasting)
+	code, message := explained(errNotDurable)
 	*c.code = code
 	if c.message != nil {
 		*c.message = message
@@ -192,7 +192,7 @@ func confirmationsIn(resp any) (found []confirmation) {
 			}
 		}
 	default:
-		panic("a lasting request's reply is not known to confirmationsIn")
+		panic("a durable request's reply is not known to confirmationsIn")
 	}
 	return found
 }

@@ -143,7 +143,7 @@ func TestDeleteRecordsIsNotConfirmedWhileTheBucketLacksItsTablesRoot(t *testing.
 		}}
 	}
 	deleteRecords := func() int16 {
-		return lasting(succeed)(f.Server, t.Context(), nil, new(kmsg.DeleteRecordsRequest)).Topics[0].Partitions[0].ErrorCode
+		return awaitDurable(succeed)(f.Server, t.Context(), nil, new(kmsg.DeleteRecordsRequest)).Topics[0].Partitions[0].ErrorCode
 	}
 	damaged.Store(true)
 	expect(t, "with a damaged root", deleteRecords(), kerr.RequestTimedOut.Code)
@@ -161,7 +161,7 @@ func TestOffsetDeleteIsNotConfirmedWhileTheBucketLacksItsGroup(t *testing.T) {
 		}}
 	}
 	deleteOffset := func() int16 {
-		return lasting(succeed)(f.Server, t.Context(), nil, &kmsg.OffsetDeleteRequest{Group: "g"}).Topics[0].Partitions[0].ErrorCode
+		return awaitDurable(succeed)(f.Server, t.Context(), nil, &kmsg.OffsetDeleteRequest{Group: "g"}).Topics[0].Partitions[0].ErrorCode
 	}
 	f.transcript.stalled.Store(true)
 	expect(t, "without the group", deleteOffset(), kerr.RequestTimedOut.Code)
@@ -185,7 +185,7 @@ func TestOffsetDeleteFindsNoGroupOnlyOnceTheTranscriptMoves(t *testing.T) {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: kerr.GroupIDNotFound.Code}
 	}
 	deleteOffset := func() int16 {
-		return lasting(findNone)(f.Server, t.Context(), nil, &kmsg.OffsetDeleteRequest{Group: "g"}).ErrorCode
+		return awaitDurable(findNone)(f.Server, t.Context(), nil, &kmsg.OffsetDeleteRequest{Group: "g"}).ErrorCode
 	}
 	expect(t, "while it stands still", deleteOffset(), kerr.RequestTimedOut.Code)
 	moving.Store(true)

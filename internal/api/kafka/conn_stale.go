@@ -132,7 +132,7 @@ func (c *conn) dateBatches(r *request) error {
 // sends it over a new connection, which no error would make most of them do.
 func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle func(*Server, context.Context, *caller, Req) Resp) *api {
 	var none Req
-	handle = lasting(handle)
+	handle = awaitDurable(handle)
 	return newAPI(kmsg.Key(none.Key()), oldest, newest, func(c *conn, r *request, out *encoder) error {
 		req, err := c.decode(r)
 		if err != nil {

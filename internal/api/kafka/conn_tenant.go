@@ -27,7 +27,7 @@ type tenant struct {
 	shedAt      atomic.Int64
 	readmitting chan struct{}
 	excess      excess
-	turnstile   chan struct{} // see pressure.go
+	turnstile   chan struct{} // see conn_pressure.go
 	flow        intake.Flow
 	conns       int // guarded by the tenants' mutex
 }
