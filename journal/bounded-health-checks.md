@@ -6,6 +6,17 @@ and slow segments raised more doubts. On one machine, 40 brokers and a store wit
 
 The rule since: what a node sends beside its work is either paid for by its own successes, or has a fixed limit for the whole cluster.
 
+On real processes, one run each, with all of the changes below. One broker is stopped for 0.4 s every two seconds, for 40 s:
+
+| Brokers | PUT MB/s, quiet and at worst | p99 45 s after the last stall |
+|---|---|---|
+| 20 | 2.1, 2.2 | 0.6 s |
+| 40 | 3.5, 3.7 | 0.7 s |
+| 40, with the store at twice their quiet rate | 3.6, 3.7 | 0.8 s |
+| 65 | 5.1, 5.5 | 1.0 s |
+
+With one store node of 20 hung, five nodes avoided up to 20 endpoints each before, and none after. Nothing was acknowledged in either run, since every acknowledgement waits for a listing.
+
 ## Probe rounds
 
 | Option | |
