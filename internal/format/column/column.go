@@ -59,6 +59,10 @@ func (c *Column) Type() string {
 // Holds reports whether c has the type of other, or the one that Iceberg lets
 // that type widen to. Children are not compared.
 func (c *Column) Holds(other *Column) bool {
+	if c.Kind == Decimal && other.Kind == Decimal {
+		// Iceberg allows any higher precision, but merges copy a decimal as it is stored.
+		return c.Scale == other.Scale && c.Precision >= other.Precision && DecimalBytes(c.Precision) == DecimalBytes(other.Precision)
+	}
 	return c.Type() == other.Type() || c.Kind == Long && other.Kind == Int || c.Kind == Double && other.Kind == Float
 }
 

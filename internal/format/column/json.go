@@ -21,6 +21,13 @@ func AppendJSON(dst []byte, columns []*Node, vectors []Vector, maxBytes int) []b
 	return p.out
 }
 
+// AppendScalarJSON appends one of a vector's values as AppendJSON spells it.
+func AppendScalarJSON(dst []byte, v *Vector, value int) []byte {
+	p := printer{out: dst}
+	p.primitive(v, value)
+	return p.out
+}
+
 type printer struct {
 	out      []byte
 	maxBytes int

@@ -61,8 +61,7 @@ func (t *Tree) index(n *Node, depth int) error {
 	if !n.Nested() {
 		t.Leaves = append(t.Leaves, n)
 		if n.Kind == Decimal && n.Precision > maxInt64Digits {
-			limit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(n.Precision)), nil)
-			n.Width = limit.BitLen()/8 + 1
+			n.Width = DecimalBytes(n.Precision)
 		}
 		n.HoldsBytes = n.Kind == String || n.Kind == Binary || n.Width > 0
 	}
@@ -88,7 +87,22 @@ func (t *Tree) index(n *Node, depth int) error {
 	return nil
 }
 
-const maxInt64Digits = 18
+const (
+	maxInt32Digits = 9
+	maxInt64Digits = 18
+)
+
+// DecimalBytes returns the size in which Parquet stores a decimal.
+func DecimalBytes(precision int) int {
+	switch {
+	case precision <= maxInt32Digits:
+		return 4
+	case precision <= maxInt64Digits:
+		return 8
+	}
+	limit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(precision, MaxPrecision))), nil)
+	return limit.BitLen()/8 + 1
+}
 
 func (c *Column) sound() bool {
 	switch c.Kind {

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -14,6 +15,16 @@ type Backfill struct {
 	Rows int64 `json:"rows"`
 	// Complete is the field id up to which those rows have all their columns.
 	Complete int `json:"complete"`
+	// Settled is the newest version of the layout of which they have nothing left to gain.
+	Settled int `json:"settled,omitempty"`
+}
+
+// SettledVersion returns Settled, or more than any version if the rows have caught up.
+func (b Backfill) SettledVersion() int {
+	if b.Rows == 0 {
+		return math.MaxInt32
+	}
+	return b.Settled
 }
 
 // Plus returns the Backfill of two sets of files together.
@@ -24,7 +35,7 @@ func (b Backfill) Plus(other Backfill) Backfill {
 	case b.Rows == 0:
 		return other
 	}
-	return Backfill{Rows: b.Rows + other.Rows, Complete: min(b.Complete, other.Complete)}
+	return Backfill{Rows: b.Rows + other.Rows, Complete: min(b.Complete, other.Complete), Settled: min(b.Settled, other.Settled)}
 }
 
 // Incomplete returns the names of the top-level columns that some rows may lack,
@@ -51,6 +62,8 @@ type Properties struct {
 	PendingRows *int64 `json:"tarn.backfill.pending-rows,string,omitempty"`
 	// Incomplete is Schema.Incomplete as a JSON array, or empty.
 	Incomplete string `json:"tarn.backfill.incomplete-columns,omitempty"`
+	// Withheld is Schema.Withheld as a JSON object, or empty.
+	Withheld string `json:"tarn.withheld-columns,omitempty"`
 }
 
 func propertiesOf(s Schema) (p Properties) {
@@ -61,7 +74,16 @@ func propertiesOf(s Schema) (p Properties) {
 	if names := s.Incomplete(); len(names) > 0 {
 		p.Incomplete = string(mustMarshal(names))
 	}
+	if len(s.Withheld) > 0 {
+		p.Withheld = string(mustMarshal(s.Withheld))
+	}
 	return p
+}
+
+// WithheldNames returns Schema.Withheld.
+func (p Properties) WithheldNames() (reasons map[string]string) {
+	_ = json.Unmarshal([]byte(p.Withheld), &reasons) // the empty string names none
+	return reasons
 }
 
 // Pending returns the columns that are incomplete, and in how many rows at most.

@@ -95,12 +95,13 @@ func (m *Metadata) Current() *Snapshot {
 const maxSchemasBytes = 512 << 10
 
 // SetSchema makes s the current schema, and forgets those that no snapshot
-// has. Schema ids only rise. It does not change the slices that m had.
+// has. It does not change the slices that m had.
 //
 // Past maxSchemasBytes the oldest are forgotten too, and their snapshots take the
-// oldest that is left. Tables only gain columns, so that one reads the same rows.
+// oldest that is left. That one reads the same rows, with more columns.
 func (m *Metadata) SetSchema(s Schema) {
 	kept, oldestID, size := []json.RawMessage{s.JSON()}, s.ID, 0
+	keptIDs := map[int]bool{s.ID: true}
 	for _, raw := range slices.Backward(m.Schemas) {
 		var old struct {
 			ID int `json:"schema-id"`
@@ -113,11 +114,14 @@ func (m *Metadata) SetSchema(s Schema) {
 		if size > maxSchemasBytes {
 			m.Snapshots = slices.Clone(m.Snapshots)
 			for i := range m.Snapshots {
-				m.Snapshots[i].SchemaID = max(m.Snapshots[i].SchemaID, oldestID)
+				if !keptIDs[m.Snapshots[i].SchemaID] {
+					m.Snapshots[i].SchemaID = oldestID
+				}
 			}
 			break
 		}
 		kept = append(kept, raw)
+		keptIDs[old.ID] = true
 		oldestID = old.ID
 	}
 	slices.Reverse(kept)

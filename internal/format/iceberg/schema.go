@@ -14,6 +14,10 @@ type Schema struct {
 
 	// Backfill changes while the ID stays. Engines see it in the table's properties.
 	Backfill Backfill
+	// Withheld tells, for each field whose name no column has, why that is.
+	Withheld map[string]string
+	// Outgrown is shred.Progress's. Engines do not see it.
+	Outgrown int
 }
 
 // schemaJSON is a schema or a nested type in Iceberg's JSON.

@@ -36,7 +36,8 @@ func (l Layout) widened() Layout {
 	l, _ = l.unpacked() // if they are malformed, NewShredder says so
 	members := newJSONMembers(l)
 	plans := slices.Clone(l.Plans)
-	fills := slices.Clip(l.Fills)
+	fills := slices.Clone(l.Fills)
+	var lent []Fill
 	borrowed := 0
 	for i, p := range slices.Backward(l.Plans) {
 		switch {
@@ -51,14 +52,15 @@ func (l Layout) widened() Layout {
 			}
 			plans[i].Root = widenMessage(p.Root, roots, l.filledIn(i), false)
 			theirs := l.borrowedFills(i, plans[i].Root, versions)
-			fills = append(fills, theirs...)
+			withdraw(fills, i, theirs)
+			lent = append(lent, theirs...)
 			borrowed += len(theirs)
 		default: // an Avro value has no more than its schema says
 		}
 		borrowed += plans[i].Root.size() - p.Root.size()
 	}
 	l.Plans = plans
-	l.Fills = fills
+	l.Fills = append(fills, lent...)
 	l.isWidened = true
 	return l
 }
@@ -82,12 +84,26 @@ func (l Layout) borrowedFills(plan int, wide *Field, versions []int) (fills []Fi
 			}
 		})
 	}
+	filled := l.filledIn(plan)
 	for _, f := range l.Fills {
-		if lender, ok := lenders[f.From]; ok && slices.Contains(f.Plans, lender) {
-			fills = append(fills, Fill{Column: f.Column, From: f.From, Plans: []int{plan}})
+		if lender, ok := lenders[f.From]; ok && !copiesOwn(filled, f.Column) && slices.Contains(f.Plans, lender) {
+			fills = append(fills, Fill{Column: f.Column, From: f.From, Plans: []int{plan}, Cast: f.Cast})
 		}
 	}
 	return fills
+}
+
+// withdraw takes a plan out of the Fills that would give a zero where theirs give a borrowed value.
+func withdraw(fills []Fill, plan int, theirs []Fill) {
+	taken := map[int]bool{}
+	for _, f := range theirs {
+		taken[f.Column] = true
+	}
+	for i, f := range fills {
+		if taken[f.Column] && slices.Contains(f.Plans, plan) {
+			fills[i].Plans = slices.DeleteFunc(slices.Clone(f.Plans), func(p int) bool { return p == plan })
+		}
+	}
 }
 
 // each visits all the fields under f.
@@ -98,12 +114,12 @@ func (f *Field) each(visit func(*Field)) {
 	}
 }
 
-// filledIn returns the columns that a plan has Fills for.
-func (l Layout) filledIn(plan int) map[int]bool {
-	filled := map[int]bool{}
-	for _, f := range l.Fills {
+// filledIn returns the Fills of a plan, by their columns.
+func (l Layout) filledIn(plan int) map[int]*Fill {
+	filled := map[int]*Fill{}
+	for i, f := range l.Fills {
 		if slices.Contains(f.Plans, plan) {
-			filled[f.Column] = true
+			filled[f.Column] = &l.Fills[i]
 		}
 	}
 	return filled
@@ -168,7 +184,7 @@ func numberedAlike(a, b *Field) (alike bool) {
 // Of two fields that a value could not tell apart, the earlier wins. One whose column is
 // filled from another stays out: it would displace that cell, and the row could never gain again.
 // inBorrowed says that f is a borrowed field, or a part of one.
-func widenMessage(f *Field, others []*Field, filled map[int]bool, inBorrowed bool) *Field {
+func widenMessage(f *Field, others []*Field, filled map[int]*Fill, inBorrowed bool) *Field {
 	wide := *f
 	others = slices.DeleteFunc(slices.Clone(others), func(other *Field) bool {
 		return other.Column != f.Column || other.Kind != f.Kind || other.Wire != f.Wire
@@ -185,13 +201,14 @@ func widenMessage(f *Field, others []*Field, filled map[int]bool, inBorrowed boo
 		clashes := func(have *Field) bool {
 			return have.Column == field.Column || have.Name == field.Name || have.Number == field.Number
 		}
-		if f.Kind == column.Struct && !filled[field.Column] && !slices.ContainsFunc(fields, clashes) {
+		if f.Kind == column.Struct && !copiesOwn(filled, field.Column) && !slices.ContainsFunc(fields, clashes) {
 			borrowed := *withoutSpares(field)
 			borrowed.Oneof = 0
-			// The value's own schema lacks this field, so its absence is not a zero or an empty list. But
-			// a borrowed message has shown those for all its fields, and keeps them when one is dropped.
+			// The value's own schema lacks this field, so its absence is a zero or an empty list only if a later version
+			// adds it. But a borrowed message has shown those for all its fields, and keeps them when one is dropped.
 			if !inBorrowed {
-				borrowed.Implicit = false
+				borrowed.defaulted = filled[field.Column] != nil
+				borrowed.Implicit = field.Implicit && borrowed.defaulted
 				borrowed.borrowed = true
 			}
 			fields = append(fields, &borrowed)
@@ -202,6 +219,18 @@ func widenMessage(f *Field, others []*Field, filled map[int]bool, inBorrowed boo
 		wide.Fields = append(wide.Fields, widenMessage(field, theirs, filled, inBorrowed || field.borrowed))
 	}
 	return &wide
+}
+
+// copiesOwn reports whether a column is filled from one of the plan's own, and not with a zero or a copy of that.
+func copiesOwn(filled map[int]*Fill, id int) bool {
+	f := filled[id]
+	for range len(filled) { // bounded, as a stored layout could have a circle
+		if f == nil || filled[f.From] == nil {
+			break
+		}
+		f = filled[f.From]
+	}
+	return f != nil && f.From != 0
 }
 
 func withoutSpares(f *Field) *Field {

@@ -63,13 +63,17 @@ func TestAnEarlierReleasesPlanForATypeThatIsNamedLikeAKeywordIsMended(t *testing
 		{"name":"a","type":{"type":"record","name":"error","fields":[{"name":"x","type":"int"}]}},{"name":"b","type":%s}]}`
 	old, err := Evolve(Layout{Extra: true}, []Schema{{ID: 1, Text: fmt.Sprintf(order, `{"type":"record","name":"Empty","fields":[]}`)}})
 	check(t, err)
+	old.Edition = 0
 	s := Schema{ID: 1, Text: fmt.Sprintf(order, `"error"`)}
-	l, err := Evolve(old, []Schema{s})
-	check(t, err)
 
-	var verdict error
-	if b := Relate(old, l, map[int]Schema{1: s}).Plans[0].Root.Fields[1]; len(b.Fields) == 0 {
-		verdict = errors.New("b is still read as a record without fields")
+	l := Relate(old, old, map[int]Schema{1: s})
+	if b := l.Plans[0].Root.Fields[1]; len(b.Fields) == 0 || !l.ReplacesSince(0) {
+		t.Errorf("b is still read as a record without fields, or old rows stay as they are: %+v", l)
 	}
-	knownbug.Shows(t, verdict)
+	if shown, _ := l.Shown(Naming{}); describe(shown) != "a struct<x int>, b struct<x int>" {
+		t.Errorf("after the backfill the table has %s", describe(shown))
+	}
+	if _, away := l.Shown(l.Naming(Progress{Settled: old.Version})); len(away) != 2 {
+		t.Errorf("until then only %v are away", away)
+	}
 }

@@ -30,15 +30,16 @@ type binder struct {
 
 func newBinder(l *Layout, h *history) *binder {
 	b := &binder{layout: l, history: h, lastID: max(column.LastID(l.Typed), column.FirstTypedID-1), paths: map[string]bool{}}
-	b.notePaths(l.Typed, "")
+	notePaths(b.paths, l.Typed, "")
 	return b
 }
 
-func (b *binder) notePaths(columns []column.Column, parent string) {
+// notePaths adds the columns' names to paths, as a binder has them.
+func notePaths(paths map[string]bool, columns []column.Column, parent string) {
 	for _, c := range columns {
 		path := join(parent, c.Name)
-		b.paths[path] = true
-		b.notePaths(c.Children, path)
+		paths[path] = true
+		notePaths(paths, c.Children, path)
 	}
 }
 
@@ -158,7 +159,7 @@ func (b *binder) columnFor(f *Field, columns []column.Column, taken map[string]u
 	index = -1
 	for i := range columns {
 		c := &columns[i]
-		// Of several that fit, the oldest counts. That is the first, unless NameDoubles has moved it.
+		// Of several that fit, the oldest counts. That is the first, unless an earlier release has moved it.
 		if index >= 0 && c.ID > columns[index].ID {
 			continue
 		}
@@ -220,6 +221,7 @@ func (b *binder) bind(outer *Field, c *column.Column, parent string) error {
 	switch {
 	case f.columnType().Holds(c):
 		c.Kind = f.Kind
+		c.Precision = f.precision
 	case c.Kind == column.Double && f.Kind == column.Long:
 		f.Kind = column.Double // to JSON, an integer is a number like any other
 		f.Exact = b.layout.Extra

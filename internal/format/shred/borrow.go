@@ -20,23 +20,12 @@ type borrower struct {
 	shredder *Shredder    // of the widened layout, if any has
 }
 
-// newBorrower returns nil before level.Fills, where an older release may fold a row
-// that `live` has shown, and would take its borrowed cells away.
+// newBorrower returns nil for a layout that Relate has not seen, or that has borrowed already.
 func newBorrower(l Layout) *borrower {
 	if l.Related == 0 || l.isWidened {
 		return nil
 	}
 	return &borrower{layout: l}
-}
-
-// mayBorrow reports whether a row that names p's schema may have borrowed cells.
-//
-// A Protobuf number is read as the newest version has it, so the next version may change or move a cell.
-// A Provisional row must not show one that its fold could take away. Letting the oldest version lend
-// would keep cells still, but cut an int64 down to the int32 that it once was, and name no new symbol of an enum.
-// A JSON member is in every column that can hold it, whatever comes later.
-func (s *Shredder) mayBorrow(p *Plan) bool {
-	return s.borrower != nil && !(s.Provisional && p.Type == Protobuf)
 }
 
 func (b *borrower) build(tree *column.Tree, vectors []column.Vector) {
@@ -92,6 +81,7 @@ func (s *Shredder) shredDeclining(value, header []byte) Row {
 	for s.culprit != nil && !row.OverBound && len(declined) < maxDeclinedFields {
 		declined = append(declined, s.culprit)
 		s.culprit.parent.setNumbered(s.culprit.Number, nil)
+		s.culprit.declined = true
 		s.undoRow()
 		spent := row.Entries
 		row, _ = s.shredOnce(value, header)
@@ -99,6 +89,7 @@ func (s *Shredder) shredDeclining(value, header []byte) Row {
 	}
 	for _, f := range declined {
 		f.parent.setNumbered(f.Number, f)
+		f.declined = false
 	}
 	s.survey = survey
 	return row

@@ -18,9 +18,6 @@ import (
 //
 // Following the latest schema alone is simpler, but removing or retyping a property
 // then empties cells that queries have seen.
-//
-// This holds at every format level: the first release fills no echoes, but reads
-// them, since their shapes only skip a value.
 
 // wholeValue stands in for the id of the struct above a bare root's field.
 const wholeValue = -1
@@ -55,6 +52,16 @@ func newJSONMembers(l Layout) *jsonMembers {
 	}
 	all := &jsonMembers{names: map[int][]string{}, columns: map[jsonMember][]*Field{}, rounding: map[int]bool{}}
 	all.merge(roots)
+	for _, e := range l.Echoes {
+		if e.Field == nil {
+			continue
+		}
+		member := jsonMember{e.Parent, e.Field.Name}
+		isBound := slices.ContainsFunc(all.columns[member], func(f *Field) bool { return f.Column == e.Field.Column })
+		if !isBound && len(all.columns[member]) > 0 {
+			all.columns[member] = append(all.columns[member], e.Field)
+		}
+	}
 	return all
 }
 
@@ -158,6 +165,19 @@ func (s *Shredder) compilePlain(latest *Field) error {
 		s.plain = s.plainObject
 	}
 	return nil
+}
+
+// compileObject returns the root for the objects that name a schema without properties, if other
+// versions have columns for their members. Otherwise it returns nil. All such plans share one.
+func (s *Shredder) compileObject(p Plan) (_ *field, err error) {
+	if p.Type != JSON || p.Root.Wire != wireBare || len(s.members.names[0]) == 0 {
+		return nil, nil
+	}
+	if s.anyObject == nil {
+		object := s.members.widen(&Field{Kind: column.Struct})
+		s.anyObject, err = s.compileJSON(object, s.members.columns[jsonMember{wholeValue, bareName}])
+	}
+	return s.anyObject, err
 }
 
 // compileJSON is compileRoot with echoes. whole are those of the root itself.

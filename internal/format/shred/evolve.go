@@ -89,8 +89,7 @@ var reservedNames = []string{
 // The Version rises by one if anything changed. old is left as it was.
 func Evolve(old Layout, schemas []Schema) (Layout, error) {
 	l, err := evolve(old, schemas)
-	derived := len(old.Plans) == 0 && old.Inferred == nil && len(old.Typed) > 0
-	if err != nil || !derived || l.oddities(old) == 0 {
+	if err != nil || !old.isDerived() || l.oddities(old) == 0 {
 		return l, err
 	}
 	// A repair has derived old from table files, which do not tell whether city is text and city_json is
@@ -157,6 +156,9 @@ func evolve(old Layout, schemas []Schema) (Layout, error) {
 		return old, nil
 	}
 	l.Version++
+	if len(old.Typed) == 0 && l.Extra {
+		l.Edition = Edition
+	}
 	return l, nil
 }
 
@@ -184,32 +186,41 @@ func (l *Layout) add(s Schema, h *history) error {
 	}
 	limitFields(plans)
 	b := newBinder(l, h)
-	b.isJSON = s.Type == JSON
 	for _, p := range plans {
-		if l.Inferred != nil && p.Type == JSON && p.Root.Wire != wireBare {
-			adopt(p.Root, l.Inferred)
-		}
-		_ = b.bindStruct(p.Root, &l.Typed, "") // a root needs no column
-		if p.Root.Wire == wireBare && len(p.Root.Fields) == 0 {
-			// The whole value is no member, so it cannot be left over.
-			p.Root = bare(jsonText(), wireBare)
-			if err := b.bindMember(p.Root.Fields[0], &l.Typed, "", map[string]use{}); err != nil {
-				return err
-			}
-		}
-		h.note(p.Root)
 		p.SchemaID = s.ID
-		if !l.Extra {
-			p.Name = ""
-		}
-		p.Records = b.keepRecords(p.Root, p.Records)
-		if b.planBytes > maxPlanBytes {
-			return notTable("describing it takes more than %d bytes", maxPlanBytes)
+		if err := b.bindPlan(&p); err != nil {
+			return err
 		}
 		l.Plans = append(l.Plans, p)
 	}
 	if !l.Extra {
 		return b.awkward
+	}
+	return nil
+}
+
+// bindPlan ties a plan that has just been parsed to columns.
+func (b *binder) bindPlan(p *Plan) error {
+	l := b.layout
+	b.isJSON = p.Type == JSON
+	if l.Inferred != nil && p.Type == JSON && p.Root.Wire != wireBare {
+		adopt(p.Root, l.Inferred)
+	}
+	_ = b.bindStruct(p.Root, &l.Typed, "") // a root needs no column
+	if p.Root.Wire == wireBare && len(p.Root.Fields) == 0 {
+		// The whole value is no member, so it cannot be left over.
+		p.Root = bare(jsonText(), wireBare)
+		if err := b.bindMember(p.Root.Fields[0], &l.Typed, "", map[string]use{}); err != nil {
+			return err
+		}
+	}
+	b.history.note(p.Root)
+	if !l.Extra {
+		p.Name = ""
+	}
+	p.Records = b.keepRecords(p.Root, p.Records)
+	if b.planBytes > maxPlanBytes {
+		return notTable("describing it takes more than %d bytes", maxPlanBytes)
 	}
 	return nil
 }

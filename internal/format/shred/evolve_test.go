@@ -196,7 +196,8 @@ func TestAnOlderTableLosesTheColumnThatAnEngineRefuses(t *testing.T) {
 	for _, name := range []string{"$path", "__filename"} {
 		layout, err := Evolve(withReserved(t, name), []Schema{record(2, `{"name":"id","type":"int"}`)})
 		check(t, err)
-		knownbug.Shows(t, checkNames(layout.Typed, "", map[string]string{}))
+		shown, _ := layout.Shown(Naming{})
+		check(t, checkNames(shown, "", map[string]string{}))
 	}
 }
 

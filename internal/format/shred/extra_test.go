@@ -18,9 +18,9 @@ var jsonExtraExamples = []example{
 	{"unknown members", `{"x": {"y":[1,"}\\"]}, "id": 1, "tip" : 5 }`, "typed", row{"id": int64(1), extra: `{"x": {"y":[1,"}\\"]},"tip" : 5}`}},
 	{"at any depth", `{"place":{"lat":1,"alt":2},"stops":[{"lat":1},null,{"x":[]},{}],"t":true}`, "typed",
 		row{"place": row{"lat": 1.0}, extra: `{"place":{"alt":2},"stops":[null,null,{"x":[]}],"t":true}`}},
-	{"wrong types", `{"id":12.5,"ok":true,"day":"soon","place":[1],"grid":[[1],[2,"3"],{}],"scores":{"a":1,"b\"":"x"}}`, "typed", row{
+	{"wrong types", `{"id":12.5,"ok":true,"day":"soon","place":[1],"grid":[[1],[2,"c"],{}],"scores":{"a":1,"b\"":"x"}}`, "id: not a 64-bit integer", row{
 		"id": nil, "ok": true, "grid": []any{[]any{int64(1)}, []any{int64(2), nil}, nil}, "scores": row{"a": 1.0, `b"`: nil},
-		extra: `{"id":12.5,"day":"soon","place":[1],"grid":[null,[null,"3"],{}],"scores":{"b\"":"x"}}`}},
+		extra: `{"id":12.5,"day":"soon","place":[1],"grid":[null,[null,"c"],{}],"scores":{"b\"":"x"}}`}},
 
 	{"replaced by a later member", `{"place":{"x":1},"id":"7","place":{"y":2},"id":7}`, "raw", row{"id": int64(7), extra: `{"place":{"y":2}}`}},
 	{"half a surrogate pair", `{"x":"\\ud83d\ud83d\ude00\ud83d!"}`, "raw", row{extra: `{"x":"\\ud83d\ud83d\ude00\ufffd!"}`}},
@@ -28,7 +28,7 @@ var jsonExtraExamples = []example{
 	{"beside a breach of the schema", `{"ok":null,"x":1}`, "ok: must not be null", row{extra: `{"x":1}`}},
 	{"only what is JSON", "{\"x\":\"\\q\",\"y\":1,\"id\":[\"\xff\"],\"\xff\":1}", notJSON, row{extra: `{"y":1}`}},
 	{"a repeated map key", `{"scores":{"a":"x","a":"y"}}`, "scores: a key is repeated", row{extra: `{"scores":{"a":"x"}}`}},
-	{"cut short", `{"x":1,"id":"7"`, "id: not a 64-bit integer", row{extra: nil}},
+	{"cut short", `{"x":1,"id":"a"`, "id: not a 64-bit integer", row{extra: nil}},
 	{"not an object", `[1]`, "not an object", row{extra: nil}},
 	{"endless leftovers", `{"grid":[0` + strings.Repeat(",0", maxRowEntries/placeEntries) + `]}`, "too many entries", row{extra: nil}},
 }
@@ -63,9 +63,9 @@ func TestExtraHoldsWhatColumnsDoNot(t *testing.T) {
 
 func TestLeftoversAreStoredOnceAndLeaveShapesAlike(t *testing.T) {
 	tb := evolvedTable(t, Layout{Extra: true}, schemaFile(t, 1, JSON, "all.json"))
-	first, _ := tb.shred(t, []byte(`{"id":"seven","note":"short"}`))
+	first, _ := tb.shred(t, []byte(`{"x":"seven","note":"short"}`))
 	shape := bytes.Clone(first.Shape)
-	second, _ := tb.shred(t, []byte(`{"id":[7,8],"remark":"a good deal longer"}`))
+	second, _ := tb.shred(t, []byte(`{"y":[7,8],"remark":"a good deal longer"}`))
 	if shape == nil || !bytes.Equal(shape, second.Shape) {
 		t.Errorf("the shapes are %q and %q", shape, second.Shape)
 	}

@@ -25,10 +25,12 @@ type field struct {
 	names       [4]pattern // from prefixName on, unless the column has another name
 	prefixes    [prefixByte]string
 	byName      map[string]*field
-	echoes      []*field // the other columns of this member: see echo.go
-	echoed      bool     // one of them holds the whole of its latest value
+	foreign     map[string]bool // see noteForeign
+	echoes      []*field        // the other columns of this member: see echo.go
+	echoed      bool            // one of them holds the whole of its latest value
 
 	// For Protobuf.
+	declined bool // it is borrowed, and the row has a value for it that does not fit
 	byNumber map[int32]*field
 	byTag    []*field // byNumber for the low numbers
 

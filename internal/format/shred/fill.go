@@ -26,8 +26,12 @@ type Fill struct {
 	// instances and the keys: the columns under those have Fills of their own. A
 	// boolean and a struct give each other their instances: a record without fields is a boolean.
 	From int `json:"from,omitempty"`
+	// Cast lets the two be of any types that mix.holds allows: see cast.go. Factor turns a number into a time.
+	Cast   bool  `json:"cast,omitempty"`
+	Factor int64 `json:"factor,omitempty"`
 
 	// Without From, Default is a value in Avro's encoding, of the type that Column has in plan DefaultOf.
+	// If that is a Protobuf plan there is none, and the column gets what its field has there when it is absent.
 	Default   []byte `json:"default,omitempty"`
 	DefaultOf int    `json:"default_of,omitempty"`
 }
@@ -59,8 +63,13 @@ func (o origins) lacks(n, parent *column.Node) bool {
 
 // admitCopy adds to, and reports true, if it can take its cells from a column that the rows have.
 func (o origins) admitCopy(to, from *column.Node) bool {
+	return converts(to.Column, from.Column) && o.admitCast(to, from)
+}
+
+// admitCast is admitCopy for columns of any types.
+func (o origins) admitCast(to, from *column.Node) bool {
 	origin, filled := o[from.ID]
-	if !filled || !o.lacks(to, from.Parent) || to.Def != from.Def || !converts(to.Column, from.Column) {
+	if !filled || !o.lacks(to, from.Parent) || to.Def != from.Def {
 		return false
 	}
 	o[to.ID] = origin
@@ -139,6 +148,7 @@ type fill struct {
 	*Fill
 	to, from *column.Node
 	declared *field   // for a default
+	source   *field   // for a Cast
 	records  []*Field // of its plan
 }
 
@@ -155,7 +165,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	known := make([]origins, len(l.Plans))
 	for i := range l.Fills {
 		f := &fill{Fill: &l.Fills[i], to: typedNode(s.tree, l.Fills[i].Column), from: typedNode(s.tree, l.Fills[i].From)}
-		if f.to != nil && f.From == 0 && uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type == Avro {
+		if f.to != nil && f.From == 0 && uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type != JSON {
 			f.declared = roots[f.DefaultOf].find(f.to)
 			f.records = l.Plans[f.DefaultOf].Records
 		}
@@ -166,7 +176,14 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 			if known[p] == nil {
 				known[p] = originsOf(l.Plans[p].Root)
 			}
-			if f.from != nil && known[p].admitCopy(f.to, f.from) || f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field) {
+			switch {
+			case f.from != nil && f.Cast:
+				cast := *f
+				cast.source = findIn(f.from, roots[p:p+1], roots)
+				if cast.source != nil && f.castsSoundly() && known[p].admitCast(f.to, f.from) {
+					completions[p].add(&cast)
+				}
+			case f.from != nil && known[p].admitCopy(f.to, f.from), f.declared != nil && known[p].admitDefault(f.to, f.to.Parent, &f.declared.Field):
 				completions[p].add(f)
 			}
 		}
@@ -192,6 +209,16 @@ func typedNode(tree *column.Tree, id int) *column.Node {
 	return tree.Node(id)
 }
 
+// findIn returns the field that fills n under the first of some roots that has one, or nil.
+func findIn(n *column.Node, roots ...[]*field) *field {
+	for _, root := range slices.Concat(roots...) {
+		if found := root.find(n); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
 // find returns the outermost field under f that fills n, or nil.
 func (f *field) find(n *column.Node) *field {
 	for _, child := range f.children {
@@ -215,12 +242,17 @@ func (s *Shredder) complete(c completion) {
 		case s.overBound:
 		case f.declared != nil:
 			s.fillDefault(f)
+		case f.Cast && f.to.Kind == column.String:
+			s.copyAsText(&s.vectors[f.to.Lo], f.source)
 		case f.to.Nested():
 			s.copyInstances(f.to, f.from)
 		case f.from.Nested():
 			s.markInstances(&s.vectors[f.to.Lo], f.from)
 		default:
-			s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo])
+			heldAll := s.copyCells(&s.vectors[f.to.Lo], &s.vectors[f.from.Lo], f.Factor)
+			if !heldAll && f.Cast {
+				s.noteLack(f.source.path, "out of the range of its latest type")
+			}
 		}
 	}
 	// A shape must take every value of its row.
@@ -240,6 +272,9 @@ func lastRow(v *column.Vector) column.Position {
 	}
 	return column.Position{Entry: entry, Value: v.Values() - column.Count(v.Def[entry:], v.Leaf.Def)}
 }
+
+// neverSeen is an instance of a struct that no walk reaches.
+const neverSeen = math.MaxUint64
 
 // levels are those of one entry of a Vector.
 type levels struct{ rep, def uint8 }
@@ -273,7 +308,7 @@ func (s *Shredder) copyInstances(to, from *column.Node) {
 	for leaf := to.Lo; leaf < to.Hi; leaf++ {
 		v := &s.vectors[leaf]
 		if to.Kind == column.Map && leaf == to.Lo {
-			s.copyCells(v, &s.vectors[from.Lo])
+			s.copyCells(v, &s.vectors[from.Lo], 0)
 			continue
 		}
 		v.Undo(0)
@@ -298,8 +333,9 @@ func (s *Shredder) markInstances(to *column.Vector, from *column.Node) {
 	s.charge(nil, len(instances))
 }
 
-// copyCells gives a leaf the row's cells of another. One that it cannot hold is null.
-func (s *Shredder) copyCells(to, from *column.Vector) {
+// copyCells gives a leaf the row's cells of another. One that it cannot hold is null. factor is a Fill's.
+func (s *Shredder) copyCells(to, from *column.Vector, factor int64) (heldAll bool) {
+	heldAll = true
 	to.Undo(0)
 	start, bytesBefore := lastRow(from), len(to.Bytes)
 	value := start.Value
@@ -309,12 +345,14 @@ func (s *Shredder) copyCells(to, from *column.Vector) {
 			to.AddLevels(l.rep, l.def)
 			continue
 		}
-		if !addConverted(to, l.rep, from, value) {
+		if !addCast(to, l.rep, from, value, factor) {
 			to.AddLevels(l.rep, l.def-1)
+			heldAll = false
 		}
 		value++
 	}
 	s.charge(nil, len(from.Def)-start.Entry+(len(to.Bytes)-bytesBefore)/echoBytesPerEntry)
+	return heldAll
 }
 
 func addConverted(to *column.Vector, rep uint8, from *column.Vector, value int) (fits bool) {
@@ -358,7 +396,7 @@ func (s *Shredder) fillDefault(f *fill) {
 	}
 }
 
-// walkDefault is avroValue without any effect but on the fill's columns. It returns the entries that it cost.
+// walkDefault is avroValue, or endField for an absent field, without any effect but on the fill's columns. It returns the entries that it cost.
 func (s *Shredder) walkDefault(f *fill, rep uint8) int {
 	in, at, shaped, shapeBytes, unfitBytes := s.in, s.at, s.shaped, len(s.shape), len(s.unfit)
 	inexact, extra, records, entries, maxEntries := s.inexact, s.extra, s.records, s.entries, s.maxEntries
@@ -366,7 +404,11 @@ func (s *Shredder) walkDefault(f *fill, rep uint8) int {
 	s.in, s.at, s.shaped = f.Default, 0, 0
 	s.extra, s.records = extras{}, f.records
 	s.entries, s.maxEntries = 0, entriesPerDefaultByte*max(len(f.Default), smallDefaultBytes)
-	s.avroValue(f.declared, rep)
+	if f.declared.Number != 0 {
+		s.endField(f.declared, neverSeen, 0, rep)
+	} else {
+		s.avroValue(f.declared, rep)
+	}
 	cost := 1 + s.entries + len(f.Default)/echoBytesPerEntry
 
 	s.in, s.at, s.shaped, s.shape, s.unfit = in, at, shaped, s.shape[:shapeBytes], s.unfit[:unfitBytes]

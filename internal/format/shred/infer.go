@@ -11,9 +11,9 @@ import (
 
 // Inference gives plain JSON objects columns without a schema.
 //
-// A column's name and type are for ever, because Iceberg cannot convert the files
-// that are already written. So each choice here must stay right whatever comes
-// later, or else fail visibly: what no column holds is in _kafka_extra.
+// A column's type is for ever, because Iceberg cannot convert the files that are already
+// written, and giving a field another column costs a backfill. So each choice here should
+// stay right whatever comes later, or else fail visibly: see drift.go.
 
 // No producer can take a table beyond these. Each growth adds a column, so they
 // bound the number of layouts too.
@@ -54,7 +54,30 @@ func (l Layout) CanInfer() bool { return l.Extra && !l.Whole && len(l.Plans) == 
 // taken under an earlier layout. The Version rises by one if anything changed, and
 // old is left as it was.
 func Infer(old Layout, v *Survey) Layout {
-	if !old.CanInfer() || len(v.root.members) == 0 {
+	if !old.CanInfer() {
+		return old
+	}
+	l := inferMembers(old, v)
+	if !l.addStrays(v) {
+		return l
+	}
+	l.Version = old.Version + 1
+	if len(l.Drifted) == len(old.Drifted) {
+		return l
+	}
+	// The members that came with this survey are no news to relate.
+	before := l
+	before.Version = old.Version
+	named, err := relate(before, l, nil)
+	if err != nil { // it is malformed, which NewShredder reports
+		return old
+	}
+	return named
+}
+
+// inferMembers is Infer for the members that have no column.
+func inferMembers(old Layout, v *Survey) Layout {
+	if len(v.root.members) == 0 {
 		return old
 	}
 	root := &Field{Kind: column.Struct}
@@ -75,6 +98,13 @@ func Infer(old Layout, v *Survey) Layout {
 	b := newBinder(&l, newHistory(old, nil))
 	b.isJSON = true
 	_ = b.bindStruct(root, &l.Typed, "") // a root needs no column
+	if len(old.Typed) == 0 {
+		l.Edition = Edition
+	}
+	// Any other member would have got its column with the first event that had it.
+	if old.Inferred == nil || v.OldRows {
+		l.addGain(l.Version, addedColumns(l.Typed, column.LastID(old.Typed)))
+	}
 	return l
 }
 
@@ -185,7 +215,7 @@ func (in *inference) list(parent *candidate, name string, seen *sighting) {
 	in.listed = append(in.listed, c)
 
 	switch {
-	case usual == typeString:
+	case usual == typeString, seen.isMixed(usual):
 		c.Kind = column.String
 	case usual == typeBoolean:
 		c.Kind = column.Boolean

@@ -108,13 +108,13 @@ func TestInferredRows(t *testing.T) {
 	for _, e := range []example{
 		{"an integer turns out to be a fraction", `{"total":12.5}`, "typed", row{"total": 12.5, extra: nil}},
 		{"a wide integer that a double keeps", `{"total":9007199254740994}`, "typed", row{"total": 9007199254740994.0, extra: nil}},
-		{"one that it would round", `{"total":9007199254740993}`, "typed", row{"total": nil, extra: `{"total":9007199254740993}`}},
-		{"the last long", `{"total":9223372036854775807}`, "typed", row{"total": nil}},
+		{"one that it would round", `{"total":9007199254740993}`, "total: not a number that fits a double", row{"total": nil, extra: `{"total":9007199254740993}`}},
+		{"the last long", `{"total":9223372036854775807}`, "total: not a number that fits a double", row{"total": nil}},
 		{"JavaScript's 1e20", `{"total":100000000000000000000}`, "typed", row{"total": 1e20}},
 		{"a wide integer that looks like a double", `{"total":12345678901234567000}`, "typed", row{"total": 12345678901234567000.0, extra: `{"total":12345678901234567000}`}},
 		{"a round amount", `{"total":-10000000000000000000000000}`, "typed", row{"total": -1e25, extra: `{"total":-10000000000000000000000000}`}},
 		{"a round amount that a double keeps", `{"total":10000000000000000000000}`, "typed", row{"total": 1e22, extra: nil}},
-		{"mixed types", `{"id":1.5,"city":7,"total":1}`, "typed", row{"total": 1.0, extra: `{"id":1.5,"city":7}`}},
+		{"mixed types", `{"id":1.5,"city":7,"total":1}`, "id: not a 64-bit integer", row{"total": 1.0, "city": "7", extra: `{"id":1.5}`}},
 		{"a twin", `{"City":"x"}`, "typed", row{"city": nil, extra: `{"City":"x"}`}},
 		{"not an object", `[1]`, "raw", nil},
 		{"not JSON", "\xff", "raw", nil},
@@ -264,6 +264,27 @@ func decodeJSON(t failer, text []byte) (v any) {
 	return v
 }
 
+// textsAsJSON returns cells with each text decoded that stands for a value which is no string.
+func textsAsJSON(t failer, value, cells any) any {
+	switch c := cells.(type) {
+	case string:
+		if _, isString := value.(string); !isString {
+			return decodeJSON(t, []byte(c))
+		}
+	case row:
+		members, _ := value.(row)
+		for name := range c {
+			c[name] = textsAsJSON(t, members[name], c[name])
+		}
+	case []any:
+		elements, _ := value.([]any)
+		for i := range min(len(c), len(elements)) {
+			c[i] = textsAsJSON(t, elements[i], c[i])
+		}
+	}
+	return cells
+}
+
 func TestEveryValueIsOnceInAColumnOrInExtra(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := inferred(t, oneByOne(`{"z":1}`)...)
@@ -278,11 +299,11 @@ func TestEveryValueIsOnceInAColumnOrInExtra(t *testing.T) {
 				result, columns := tb.shred(t, []byte(value))
 				got, want := map[string]string{}, map[string]string{}
 				addValues(t, want, "", decodeJSON(t, []byte(value)))
-				addValues(t, got, "", columns)
+				addValues(t, got, "", textsAsJSON(t, decodeJSON(t, []byte(value)), columns))
 				if result.Extra != nil {
 					addValues(t, got, "", decodeJSON(t, result.Extra))
 				}
-				if result.Shape == nil || !reflect.DeepEqual(got, want) {
+				if result.Shape == nil && !result.Lacks || !reflect.DeepEqual(got, want) {
 					t.Fatalf("%s has the columns %v and the extra %s (unfit: %q)", value, columns, result.Extra, result.Unfit)
 				}
 			}

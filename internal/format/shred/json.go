@@ -59,7 +59,9 @@ func (s *Shredder) jsonValue(f *field, rep uint8) {
 	case f.Kind == column.Double && s.at == start && s.jsonNonFinite(f, rep):
 	default:
 		s.at = start
-		s.leftoverValue(f, rep)
+		if !s.jsonDrifted(f, rep) {
+			s.leftoverValue(f, rep)
+		}
 	}
 }
 

@@ -38,7 +38,11 @@ func (s *Shredder) jsonObject(f *field, rep uint8) {
 			}
 			s.peek()
 			start, misfits := s.at, s.misfits
-			member = f.byName[string(s.memberName())]
+			name := s.memberName()
+			member = f.byName[string(name)]
+			if member == nil && f.foreign[string(name)] && s.peek() != 'n' {
+				s.noteLack(dotted(f.path, string(name)), "only values that name a schema fill this column")
+			}
 			if member == nil || s.broken {
 				s.leftoverMember(f, start, misfits)
 				continue

@@ -38,7 +38,7 @@ var (
 		{"half a surrogate pair", `{"name":"\ud83d!"}`, "raw", row{"name": "\ufffd!"}},
 		{"a repeated member", `{"stops":[{"lat":1}],"id":1,"stops":[null]}`, "raw", row{"stops": []any{nil}, "id": int64(1)}},
 
-		{"wrong type", `{"id":"7","ok":true}`, "id: not a 64-bit integer", row{"id": nil, "ok": true}},
+		{"wrong type", `{"id":"seven","ok":true}`, "id: not a 64-bit integer", row{"id": nil, "ok": true}},
 		{"too large", `{"id":9223372036854775808,"price":1e999}`, "id: not a 64-bit integer", row{"id": nil, "price": nil}},
 		{"null", `{"ok":null,"id":1}`, "ok: must not be null", row{"id": int64(1)}},
 		{"no such day", `{"day":"2027-02-29"}`, "day: not a date", row{"day": nil}},
@@ -90,7 +90,7 @@ func jsonColumns(t failer, n *column.Node, text json.RawMessage) any {
 	switch {
 	case text == nil || string(text) == "null":
 		return nil
-	case n.Name == "extra":
+	case n.Name == "extra", n.Kind == column.String && text[0] != '"':
 		return string(text)
 	case n.Kind == column.Struct || n.Kind == column.Map:
 		check(t, json.Unmarshal(text, &members))
@@ -111,9 +111,9 @@ func jsonColumns(t failer, n *column.Node, text json.RawMessage) any {
 		}
 		return list
 	case n.Kind == column.Boolean:
-		return string(text) == "true"
+		return strings.Trim(string(text), `"`) == "true"
 	case n.Kind == column.Long:
-		f, _, err := big.ParseFloat(string(text), 10, 200, big.ToNearestEven)
+		f, _, err := big.ParseFloat(strings.Trim(string(text), `"`), 10, 200, big.ToNearestEven)
 		check(t, err)
 		v, _ := f.Int64()
 		return v

@@ -70,6 +70,10 @@ func (l Layout) WithKey(s Schema, version int, guids ...uuid.UUID) (Layout, erro
 		if id > column.MaxID {
 			return l, notTable("the table has no room for the column %s", KeyColumn)
 		}
+		if len(l.Typed) == 0 {
+			l.Edition = Edition
+		}
+		l.addGain(version, []int{id})
 		l.Typed = append(slices.Clip(l.Typed), column.Column{ID: id, Name: KeyColumn, Kind: column.String})
 		// Older rows have keys too, whether they have leftovers or not.
 		l.Refills = append(slices.Clip(l.Refills), Refill{Version: version, Complete: id - 1})

@@ -37,21 +37,21 @@ type Layout struct {
 	// Keys are the schemas of the topic's keys: see key.go.
 	Keys []KeySchema `json:"keys,omitempty"`
 
-	// Extra says that the table has _kafka_extra. It needs level.Extra, and is never unset.
+	// Extra says that the table has _kafka_extra. It is never unset.
 	Extra bool `json:"extra,omitempty"`
 	// Inferred is the plan for plain JSON objects while PlainJSON is 0. See Infer.
 	Inferred *Field `json:"inferred,omitempty"`
 	// Whole keeps new values whole, and leaves the typed columns null.
 	Whole bool `json:"whole,omitempty"`
 	// FilledUntil is the commit time, in milliseconds, before which a Whole layout's rows
-	// get their cells all the same, since `live` may have shown them. It needs level.Fills.
+	// get their cells all the same, since `live` may have shown them.
 	FilledUntil int64 `json:"filled_until,omitempty"`
 
 	// IsJSON tells of some string columns, by id, whether they hold JSON text. Plans tell that too, so
-	// only a layout that a repair has derived from table files has it. It needs level.Fills.
+	// only a layout that a repair has derived from table files has it.
 	IsJSON map[int]bool `json:"is_json,omitempty"`
 
-	// These need level.Fills, and only grow. Related counts the Plans that Relate has seen.
+	// Related counts the Plans that Relate has seen.
 	Related int      `json:"related,omitempty"`
 	Fills   []Fill   `json:"fills,omitempty"`
 	Refills []Refill `json:"refills,omitempty"`
@@ -59,6 +59,23 @@ type Layout struct {
 	PackedFills []byte `json:"packed_fills,omitempty"`
 	// Outlines spare Relate the parsing of a long history: see outline.go.
 	Outlines []byte `json:"outlines,omitempty"`
+
+	// Edition is that of the release whose plans it has: see replan.go.
+	Edition int `json:"edition,omitempty"`
+
+	// These decide the names that engines see: see names.go.
+	Claims []Claim `json:"claims,omitempty"`
+	Gains  []Gain  `json:"gains,omitempty"` // by their Version
+	// Lacking are the columns that some plan should fill, and there was no room to describe how.
+	Lacking []int `json:"lacking,omitempty"`
+	// Retired are the columns that only the plans of an earlier Edition filled.
+	Retired []int  `json:"retired,omitempty"`
+	Echoes  []Echo `json:"echoes,omitempty"`
+
+	// Drifted are the inferred columns that many values did not fit, and Strays
+	// has the few such events of some others, by id: see drift.go.
+	Drifted []int             `json:"drifted,omitempty"`
+	Strays  map[int][]EventID `json:"strays,omitempty"`
 
 	// isWidened is set only on a Shredder's copy, whose plans have borrowed all that they can.
 	isWidened bool
@@ -133,6 +150,8 @@ type Field struct {
 	Rest     bool  `json:"rest,omitempty"`      // Avro: bytes without a length, up to the value's end
 	OrNumber bool  `json:"or_number,omitempty"` // JSON: a string that takes a number too, as its text
 	Sole     bool  `json:"sole,omitempty"`      // Protobuf: the root of the message that a value without an index is
+	// Default is what an Implicit field has in place of zero, as it would be on the wire after its tag.
+	Default []byte `json:"default,omitempty"`
 
 	// Spare is the type of a field that has no column. In such a type, Record counts
 	// from 1 among the plan's Records, and Symbols names an enum's numbers.
@@ -155,6 +174,8 @@ type Field struct {
 
 	// borrowed is set only on a Shredder's copies: the value's own schema does not ask for this field.
 	borrowed bool
+	// defaulted is set on such a field if the value's own plan has a Fill that gives it its zero.
+	defaulted bool
 
 	// Evolve moves these into the Layout's columns and Enums.
 	precision, scale int

@@ -298,7 +298,7 @@ func newOwners(fields [][]occurrence) owners {
 		for _, o := range field {
 			all.tenures[o.stored.Column] = append(all.tenures[o.stored.Column], tenure{i, o.rank})
 			all.has[tenure{i, o.rank}] = true
-			if o.parsed != nil && o.parsed.declared.hasDefault() {
+			if o.hasDefault() {
 				all.defaultedUntil[i] = max(all.defaultedUntil[i], o.rank)
 			}
 		}

@@ -76,30 +76,16 @@ func TestAJSONMemberFillsEveryColumnThatItHasHad(t *testing.T) {
 		object(3, `"city":{"type":["string","integer"]},"price":{"type":"boolean"},"to":{}`))
 	for _, e := range []example{
 		{"a string that may now be anything", `{"city":"Oslo"}`, "typed", row{"city": "Oslo", "city_json": `"Oslo"`, "_kafka_extra": nil}},
-		{"and is", `{"city":7}`, "typed", row{"city": nil, "city_json": "7", "_kafka_extra": nil}},
+		{"and is", `{"city":7}`, "typed", row{"city": "7", "city_json": "7", "_kafka_extra": nil}},
 		{"under the schema that it names", string(frame(2)) + `{"city":"Oslo","price":5}`, "typed", row{"city": "Oslo", "price": int64(5), "price_double": 5.0}},
 		{"a fraction", string(frame(2)) + `{"price":5.5}`, "typed", row{"price": nil, "price_double": 5.5, "_kafka_extra": nil}},
 		{"an earlier type", `{"price":5}`, "typed", row{"price": int64(5), "price_double": 5.0, "price_boolean": nil, "_kafka_extra": nil}},
-		{"a type that it never had", `{"price":"5"}`, "typed", row{"price": nil, "_kafka_extra": `{"price":"5"}`}},
+		{"a type that it never had", `{"price":"a"}`, "typed", row{"price": nil, "_kafka_extra": `{"price":"a"}`}},
 		{"a removed member", `{"tip":5}`, "typed", row{"tip": int64(5), "_kafka_extra": nil}},
-		{"of another type", `{"tip":"5"}`, "typed", row{"tip": nil, "_kafka_extra": `{"tip":"5"}`}},
+		{"of another type", `{"tip":"a"}`, "tip: not a 64-bit integer", row{"tip": nil, "_kafka_extra": `{"tip":"a"}`}},
 		{"an object", `{"to":{"zip":1,"x":2}}`, "typed", row{"to": row{"zip": int64(1)}, "to_json": `{"zip":1,"x":2}`, "_kafka_extra": nil}},
-		{"a member twice", `{"city":"Oslo","city":7}`, "raw", row{"city": nil, "city_json": "7"}},
+		{"a member twice", `{"city":"Oslo","city":7}`, "raw", row{"city": "7", "city_json": "7"}},
 		{"cut short", `{"tip":5,"to":{"zip":1,`, notJSON, row{"tip": int64(5)}},
-	} {
-		e.run(t, tb)
-	}
-}
-
-func TestAtLevel1AJSONMemberFillsItsColumnsToo(t *testing.T) {
-	tb := newTable(t,
-		object(1, `"city":{"type":"string"},"price":{"type":"integer"},"tip":{"type":"integer"},"to":{"properties":{"zip":{"type":"integer"}}}`),
-		object(2, `"city":{"type":["string","integer"]},"price":{"type":"boolean"}`))
-	for _, e := range []example{
-		{"a string that may now be anything", `{"city":"Oslo"}`, "typed", row{"city": "Oslo", "city_json": `"Oslo"`}},
-		{"removed members", `{"tip":5,"to":{"zip":1}}`, "typed", row{"tip": int64(5), "to": row{"zip": int64(1)}}},
-		{"of another type, which the schema now allows", `{"tip":"5","to":{"zip":[]}}`, "raw", row{"tip": nil}},
-		{"an earlier type, which it forbids", `{"price":5}`, "price: not a boolean", row{"price": int64(5)}},
 	} {
 		e.run(t, tb)
 	}
@@ -132,8 +118,12 @@ func TestAListMayBeTheWholeValueInOneVersionAndAMemberInAnother(t *testing.T) {
 	schemas := []Schema{
 		{ID: 1, Type: JSON, Text: list("integer")}, object(2, `"value":`+list("number")), {ID: 3, Type: JSON, Text: list("string")}, object(4, `"tip":{}`),
 	}
-	want := row{"value": []any{row{"n": int64(5), "n_double": 5.0}}}
+	cells := row{"n": int64(5), "n_double": 5.0}
+	want := row{"value": []any{cells}}
 	for latest := 2; latest <= len(schemas); latest++ {
+		if latest > 2 {
+			cells["n_string"] = "5"
+		}
 		tb := evolvedTable(t, Layout{Extra: true}, schemas[:latest]...)
 		example{"whole", `[{"n":5}]`, "typed", want}.run(t, tb)
 		example{"a member", `{"value":[{"n":5}]}`, "typed", want}.run(t, tb)
@@ -218,11 +208,11 @@ func TestWhatAColumnRoundsOrLacksIsInExtra(t *testing.T) {
 	for _, e := range []example{
 		{"a number", `{"a":` + big + `,"l":[1,` + big + `,2]}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": `{"a":` + big + `,"l":[null,` + big + `]}`}},
 		{"one that it keeps", `{"a":9007199254740992}`, "typed", row{"a": float64(1 << 53), "_kafka_extra": nil}},
-		{"an integer in a double", string(frame(2)) + `{"was":` + big + `}`, "typed", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
+		{"an integer in a double", string(frame(2)) + `{"was":` + big + `}`, "was: not a number that fits a double", row{"was": nil, "_kafka_extra": `{"was":` + big + `}`}},
 		{"plain JSON, which the first version may have shown", `{"was":` + big + `}`, "typed", row{"was": float64(1 << 53), "_kafka_extra": `{"was":` + big + `}`}},
-		{"an echo that rounds", `{"text":` + big + `}`, "typed", row{"_kafka_extra": `{"text":` + big + `}`}},
+		{"an echo that rounds", `{"text":` + big + `}`, "typed", row{"text": float64(1 << 53), "text_string": big}},
 		{"under then", `{"b":1}`, "typed", row{"_kafka_extra": `{"b":1}`}},
-		{"a time before the year 1", `{"at":"0001-01-01T00:00:00+01:00"}`, "typed", row{"at": nil, "_kafka_extra": `{"at":"0001-01-01T00:00:00+01:00"}`}},
+		{"a time before the year 1", `{"at":"0001-01-01T00:00:00+01:00"}`, "at: not a date and time", row{"at": nil, "_kafka_extra": `{"at":"0001-01-01T00:00:00+01:00"}`}},
 	} {
 		e.run(t, tb)
 	}

@@ -81,6 +81,9 @@ func (s *Shredder) message(f *field, rep uint8) {
 // unknownField passes a field that f lacks, or whose wire type is not that of known.
 func (s *Shredder) unknownField(f, known *field, number protowire.Number, wireType protowire.Type) {
 	s.metUnknownField = true
+	if known == nil {
+		s.noteUnknown(f, number)
+	}
 	// Parsers keep such fields too, except in a map's entry.
 	if s.extra.column != nil && f.Kind != column.Map {
 		s.leftoverField(f, number, wireType)
@@ -175,9 +178,11 @@ func (s *Shredder) endField(f *field, instance uint64, start int, rep uint8) {
 		if f.split && !s.broken {
 			s.joinParts(f, start, rep)
 		}
-	case s.broken:
+	case s.broken, f.declined:
 		f.addNull(rep)
-	case f.repeated && (!f.borrowed || s.EmptyBorrowedLists):
+	case f.Default != nil && f.Implicit:
+		s.declaredDefault(f, rep)
+	case f.repeated && (!f.borrowed || f.defaulted || s.EmptyBorrowedLists):
 		f.addLevels(rep, f.node.Def)
 	case f.Implicit && f.Kind == column.Struct: // a map's value
 		s.message(f, rep)

@@ -145,6 +145,9 @@ func (w *protobufWalk) addFields(parent *Field, m protoreflect.MessageDescriptor
 		if oneof := d.ContainingOneof(); oneof != nil && !oneof.IsSynthetic() {
 			f.Oneof = oneof.Index() + 1
 		}
+		if d.HasDefault() && f.Oneof == 0 {
+			f.Implicit, f.Default = true, encodeDefault(d)
+		}
 		f.spare = w.typeOf(d)
 		parent.Fields = append(parent.Fields, f)
 	}

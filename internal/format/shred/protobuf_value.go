@@ -2,7 +2,6 @@ package shred
 
 import (
 	"bytes"
-	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -34,8 +33,7 @@ func (s *Shredder) protobufNumber(f *field, rep uint8) {
 		s.require(s.shortest(start) && uint64(int32(n)) == raw)
 		return
 	case f.Wire == wireEnum: // from a newer schema, so it is not an error
-		s.scratch = strconv.AppendInt(s.scratch[:0], int64(int32(n)), 10)
-		f.vector.AddBytes(rep, s.scratch)
+		f.vector.AddBytes(rep, s.foreignSymbol(f, int32(n)))
 		s.emit(opSkip, f, start, start)
 		return
 	case f.Wire == wireZigzag:

@@ -16,11 +16,10 @@ import (
 // Relate finds the columns that are one field in different versions of a schema, and the
 // defaults of fields that earlier versions lack. See fill.go for what a Shredder does with them.
 //
-// Invariant: a plan keeps every Fill that it has. So a cell that `live` has shown is the
+// Invariant: within an Edition, a plan keeps every Fill that it has. So a cell that `live` has shown is the
 // same when its row is folded, whatever has been registered or deleted since.
 //
-// Renaming the column in Iceberg would need no copy and no rewrite. But it would stop
-// every query of the old name, and shapes render a JSON member by its column's name.
+// It then decides which column is to have each field's name: see claim.go.
 
 const (
 	// A default is added to every row, so it must be small beside a page of them. Those of a table
@@ -37,6 +36,8 @@ type Refill struct {
 	Version int `json:"version"` // of the Layout that it came with
 	// Complete is the field id up to which it changed nothing for them.
 	Complete int `json:"complete"`
+	// Replaces says that it came with an Edition, so that cells may change too.
+	Replaces bool `json:"replaces,omitempty"`
 }
 
 // Refilled returns the Version of l's last Refill, or 0.
@@ -58,51 +59,185 @@ func (l Layout) CompleteSince(refilled int) int {
 	return complete
 }
 
-// Unrelated reports whether Relate has anything to look at in l.
-func (l Layout) Unrelated() bool {
-	several := len(l.Plans) > 1 || l.Inferred != nil
-	return l.Extra && several && l.Related < len(l.Plans)
+// SettledSince returns the last version before the Refill that follows the given one.
+func (l Layout) SettledSince(refilled int) int {
+	for _, r := range l.Refills {
+		if r.Version > refilled {
+			return r.Version - 1
+		}
+	}
+	return l.Version
 }
 
-// Relate returns l with the Fills that its plans call for. l is old, the table's stored layout, or
+// ReplacesSince reports whether any Refill since the given one Replaces.
+func (l Layout) ReplacesSince(refilled int) bool {
+	return slices.ContainsFunc(l.Refills, func(r Refill) bool { return r.Replaces && r.Version > refilled })
+}
+
+// Unrelated reports whether Relate has anything to look at in l.
+func (l Layout) Unrelated() bool { return l.Extra && (l.Related < len(l.Plans) || l.isOutdated()) }
+
+// Relate returns l with the Fills and Claims that its plans call for. l is old, the table's stored layout, or
 // has been evolved from it. schemas are, by id, those of its plans, and the other versions of
-// the Protobuf ones: one without a plan may tell that a number was dropped. It needs level.Fills.
+// the Protobuf ones: one without a plan may tell that a number was dropped.
 // The Fills are not packed, even if l's were.
 func Relate(old, l Layout, schemas map[int]Schema) Layout {
 	if !l.Unrelated() {
 		return l
 	}
-	var gaining []int
-	if l.Related == 0 {
-		l, gaining = replan(l, len(old.Plans), schemas)
-	}
-	tree, err := column.NewTree(l.Columns())
-	if err != nil {
+	related, err := relate(old, l, schemas)
+	if err != nil { // it is malformed, which NewShredder reports
 		return l
+	}
+	return related
+}
+
+func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
+	if old, err = old.unpacked(); err != nil {
+		return l, err
 	}
 	if l, err = l.unpacked(); err != nil {
-		return l
+		return l, err
 	}
+	l.Version = old.Version + 1
+	var changed []int
+	if old.isOutdated() {
+		l, changed = replan(l, len(old.Plans), schemas)
+	}
+	l.Edition = Edition
+	tree, err := column.NewTree(l.Columns())
+	if err != nil {
+		return l, err
+	}
+
 	r := newRelater(l, tree, schemas)
 	for _, family := range r.families() {
 		r.relate(family)
 	}
+	r.layout.Outlines = r.packedOutlines()
+	echoed, err := r.claimNames(old)
+	if err != nil {
+		return l, err
+	}
+	r.noteGains(old, slices.Concat(changed, echoed))
+	r.layout.Fills = joinFills(r.layout.Fills, r.added)
+	r.layout.Related = len(l.Plans)
+	return r.layout, nil
+}
 
-	// Rows can have been written only under the plans that old has, or that a repair has lost.
-	lostPlans := len(old.Plans) == 0 && len(old.Typed) > 0
-	gaining = append(gaining, newEchoes(old, l)...)
-	for _, f := range r.added {
-		if lostPlans || slices.Min(f.Plans) < len(old.Plans) {
-			gaining = append(gaining, f.Column)
+// noteGains adds the Refill and the Gain that rows under old need. changed are columns
+// that any such row may gain, beside those that new Fills and echoes give it.
+func (r *relater) noteGains(old Layout, changed []int) {
+	l := &r.layout
+	filled := r.newlyFilled(old)
+	refilled := slices.Concat(changed, filled, newEchoes(old, *l))
+	if len(refilled) > 0 || old.isOutdated() {
+		complete := slices.Min(append(refilled, column.LastID(l.Typed)+1)) - 1
+		// A repair's layout has lost the plans that some rows were written under, and those must keep their cells.
+		replaces := old.isOutdated() && !old.isDerived()
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: complete, Replaces: replaces})
+	}
+	if old.isOutdated() && old.Refilled() > 0 { // the earlier release may not have finished that
+		l.addGain(old.Refilled(), r.membersOf(l.filledColumns(old)))
+	}
+	l.addGain(l.Version, r.membersOf(slices.Concat(refilled, r.describedLate(old))))
+
+	// A column stays Lacking until it gets Fills, since the schema that tells of its default may not be read again.
+	isFilled := setOf(r.membersOf(filled))
+	still := slices.DeleteFunc(slices.Clone(l.Lacking), func(id int) bool { return isFilled[id] })
+	l.Lacking = sortedSet(append(still, r.membersOf(r.lacking)...))
+}
+
+// filledColumns returns those of old's columns that Fills fill, or that have a Claim in l.
+func (l Layout) filledColumns(old Layout) (ids []int) {
+	for _, f := range old.Fills {
+		ids = append(ids, f.Column)
+	}
+	for _, c := range l.Claims {
+		ids = append(ids, c.Column)
+	}
+	// A Refill changed nothing for the columns up to its Complete, such as one that has been renamed since.
+	complete := old.CompleteSince(0)
+	return slices.DeleteFunc(ids, func(id int) bool { return id <= complete })
+}
+
+// isDerived reports whether a repair has made l from table files, which have columns and no plans.
+func (l Layout) isDerived() bool {
+	return len(l.Plans)+len(l.Keys) == 0 && l.Inferred == nil && len(l.Typed) > 0
+}
+
+// newlyFilled returns the columns that get a Fill for a plan under which rows can have been written.
+func (r *relater) newlyFilled(old Layout) (ids []int) {
+	had := map[[2]int]bool{}
+	for _, f := range old.Fills {
+		for _, p := range f.Plans {
+			had[[2]int{f.Column, p}] = true
 		}
 	}
-	l.Version = old.Version + 1
-	if len(gaining) > 0 {
-		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: slices.Min(gaining) - 1})
+	for _, f := range r.added {
+		isNew := func(p int) bool { return p < len(old.Plans) && !had[[2]int{f.Column, p}] }
+		if old.isDerived() || slices.ContainsFunc(f.Plans, isNew) {
+			ids = append(ids, f.Column)
+		}
 	}
-	l.Fills = joinFills(l.Fills, r.added)
-	l.Outlines = r.packedOutlines()
-	l.Related = len(l.Plans)
+	return ids
+}
+
+// describedLate returns the new columns whose values older rows may have among their leftovers.
+// An Avro value has none that a later version could describe.
+func (r *relater) describedLate(old Layout) (ids []int) {
+	isAvro := func(p Plan) bool { return p.Type == Avro }
+	added := r.layout.Plans[len(old.Plans):]
+	if len(old.Plans) > 0 && !slices.ContainsFunc(added, func(p Plan) bool { return !isAvro(p) }) {
+		return nil
+	}
+	return append(addedColumns(r.layout.Typed, column.LastID(old.Typed)), r.retold...)
+}
+
+// addedColumns returns the outermost of the columns whose ids are above lastID.
+func addedColumns(columns []column.Column, lastID int) (ids []int) {
+	for _, c := range columns {
+		if c.ID > lastID {
+			ids = append(ids, c.ID)
+		} else {
+			ids = append(ids, addedColumns(c.Children, lastID)...)
+		}
+	}
+	return ids
+}
+
+// membersOf returns memberOf for some columns, but for those that lie in another of them.
+func (r *relater) membersOf(ids []int) (members []int) {
+	listed := setOf(ids)
+	for _, id := range ids {
+		n := typedNode(r.tree, id)
+		if n == nil {
+			continue
+		}
+		for above := n.Parent; above != nil; above = above.Parent {
+			if listed[above.ID] {
+				n = above
+			}
+		}
+		members = append(members, memberOf(n))
+	}
+	return members
+}
+
+// WithoutNewFills returns l, which Relate has made of old, for a table that has no room for its Fills.
+// The columns that those were for are Lacking.
+func (l Layout) WithoutNewFills(old Layout) Layout {
+	l, _ = l.unpacked()
+	before, _ := old.unpacked()
+	tree, err := column.NewTree(l.Columns())
+	if err != nil {
+		return old
+	}
+	// A plan that was made again may not suit its former Fills. A Shredder then leaves those out.
+	r := relater{tree: tree, added: l.Fills}
+	before.Plans = l.Plans
+	l.Lacking = sortedSet(slices.Concat(l.Lacking, r.membersOf(r.newlyFilled(before))))
+	l.Fills, l.PackedFills = old.Fills, old.PackedFills
 	return l
 }
 
@@ -112,8 +247,9 @@ func joinFills(old, added []Fill) []Fill {
 	type effect struct {
 		column, from, defaultOf int
 		value                   string
+		cast                    bool
 	}
-	effectOf := func(f Fill) effect { return effect{f.Column, f.From, f.DefaultOf, string(f.Default)} }
+	effectOf := func(f Fill) effect { return effect{f.Column, f.From, f.DefaultOf, string(f.Default), f.Cast} }
 	var fills []Fill
 	latest := map[effect]int{} // the index of the last Fill that has it
 	next := map[int]int{}      // by plan, the index that follows its last Fill
@@ -148,9 +284,10 @@ func newEchoes(old, l Layout) (ids []int) {
 	if len(old.Typed) == 0 {
 		return nil
 	}
+	// Before a table's first Refill, the rows of the first release may lack their echoes.
 	known := &jsonMembers{}
-	if l.Related > 0 {
-		known = newJSONMembers(Layout{Plans: l.Plans[:l.Related], Inferred: l.Inferred})
+	if old.Related > 0 || old.Edition > 0 {
+		known = newJSONMembers(old)
 	}
 	for member, columns := range newJSONMembers(l).columns {
 		for _, f := range columns {
@@ -191,9 +328,12 @@ type occurrence struct {
 type relater struct {
 	layout  Layout
 	tree    *column.Tree
-	schemas map[int]Schema // by id
-	origins []origins      // by plan
-	added   []Fill         // each after those that it depends on
+	schemas map[int]Schema          // by id
+	origins []origins               // by plan
+	added   []Fill                  // each after those that it depends on
+	retold  []int                   // the columns with the text of a struct that has gained members
+	lacking []int                   // the columns of defaults that cannot be described
+	bearers map[jsonMember][]bearer // by a name in one case
 
 	// What is left of each bound.
 	bytesLeft int // of schemas
@@ -209,6 +349,7 @@ type relater struct {
 
 func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	r := &relater{layout: l, tree: tree, schemas: schemas, bytesLeft: maxRelatedBytes, typesLeft: maxRelatedBytes, largeLeft: largeDefaultBytes}
+	r.bearers = map[jsonMember][]bearer{}
 	r.protobufSchemas = protobufHistory(schemas)
 	if len(l.Outlines) == 0 || unpack(l.Outlines, &r.outlines) != nil || r.outlines == nil {
 		r.outlines = map[int]outline{} // the schemas tell the same
@@ -391,6 +532,7 @@ func (r *relater) relate(parents []occurrence) {
 		field = append(field, r.addDefaults(field, parents, owns)...)
 		slices.SortStableFunc(field, func(a, b occurrence) int { return cmp.Compare(a.rank, b.rank) })
 		field = slices.DeleteFunc(field, func(o occurrence) bool { return typedNode(r.tree, o.stored.Column) == nil })
+		fields[i] = slices.Clone(field)
 		r.addCopies(field, owns)
 
 		nested := slices.DeleteFunc(field, func(o occurrence) bool { return nestingOf(o.stored) == "" })
@@ -398,6 +540,7 @@ func (r *relater) relate(parents []occurrence) {
 			r.relate(alike)
 		}
 	}
+	r.noteBearers(fields, parents)
 }
 
 // nestingOf is the same for fields whose members can be related, and empty for one that can have none.
@@ -425,7 +568,7 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 			continue
 		}
 		has[o.within] = true
-		if hasColumn && o.parsed != nil && o.parsed.declared.hasDefault() {
+		if hasColumn && o.hasDefault() {
 			declaring = append(declaring, o)
 		}
 	}
@@ -440,13 +583,8 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 			if !owns(to.ID, i) { // what is in it there is no default of this field
 				continue
 			}
-			// All uses of a record share a declaration, but each has a Fill, which holds the default again.
-			d, isNew := o.parsed.declared, fills[j].Plans == nil
-			if known.lacks(to, record) && r.encodeDefault(d) && (!isNew || r.hasRoomFor(d.value)) && known.admitDefault(to, record, o.stored) {
-				if isNew {
-					r.chargeDefault(d.value)
-				}
-				fills[j] = Fill{Column: to.ID, Plans: append(fills[j].Plans, parent.plan), Default: d.value, DefaultOf: o.plan}
+			if known.lacks(to, record) {
+				r.addDefault(&fills[j], o, parent.plan, record)
 			}
 			o.plan, o.within = parent.plan, i
 			o.lent = true
@@ -456,6 +594,36 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 	}
 	r.added = append(r.added, slices.DeleteFunc(fills, func(f Fill) bool { return f.Plans == nil })...)
 	return added
+}
+
+// hasDefault reports whether a reader gives o a value where an event lacks it. In Protobuf that is its zero.
+func (o occurrence) hasDefault() bool {
+	isRepeated := o.stored.Kind == column.List || o.stored.Kind == column.Map
+	isProtobuf := o.stored.Number != 0
+	return isProtobuf && (o.stored.Implicit || isRepeated) || o.parsed != nil && o.parsed.declared.hasDefault()
+}
+
+// addDefault makes f give o's default to one more plan, in which o's parent has the instances of record.
+func (r *relater) addDefault(f *Fill, o occurrence, plan int, record *column.Node) {
+	to := r.tree.Node(o.stored.Column)
+	// All uses of a record share a declaration, but each has a Fill, which holds the default again.
+	isNew := f.Plans == nil
+	value := f.Default
+	if isNew && o.parsed != nil {
+		d := o.parsed.declared
+		if !r.encodeDefault(d) || !r.hasRoomFor(d.value) {
+			r.lacking = append(r.lacking, to.ID)
+			return
+		}
+		value = d.value
+	}
+	if !r.origins[plan].admitDefault(to, record, o.stored) {
+		return
+	}
+	if isNew {
+		r.chargeDefault(value)
+	}
+	*f = Fill{Column: to.ID, Plans: append(f.Plans, plan), Default: value, DefaultOf: o.plan}
 }
 
 // takesEarlierDefault reports whether o's column is sure to get a value from the defaults that a parent has been lent.

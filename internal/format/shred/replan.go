@@ -1,63 +1,76 @@
 package shred
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 )
 
-// Earlier releases left a field spare if its name had changed only in case, and a whole union if a branch was
-// named like a member. The column that SQL reads for that field is then null. Such a plan is made again, once,
-// when its table reaches level.Fills: from then on no node of those releases folds, and old rows can be refilled.
+// Edition counts the releases that have changed what a schema or a value puts into columns. Raise it with
+// any such change. Relate then plans each schema of an older Layout again, and has all rows shredded again.
+// A field that gets another type gets another column, which takes its name once it is filled.
+const Edition = 1
 
-// replan returns l with those of its first count plans made again that gain by it, and the columns that they gain.
-// Invariant: every field that had a column has the same one.
-func replan(l Layout, count int, schemas map[int]Schema) (_ Layout, gaining []int) {
+// isOutdated reports whether l has columns from an earlier Edition, or from a repair.
+func (l Layout) isOutdated() bool { return l.Edition < Edition && len(l.Typed) > 0 }
+
+// replan returns l with its first count plans made again, and the columns whose values may change by that.
+// A plan stays as it is if its schema is gone, or lies beyond maxRelatedBytes.
+func replan(l Layout, count int, schemas map[int]Schema) (_ Layout, changed []int) {
+	wasBound := l.boundColumns()
+	h := newHistory(l, slices.Collect(maps.Values(schemas)))
 	bytesLeft := maxRelatedBytes
-	for i, stored := range l.Plans[:count] {
+	for i, stored := range slices.Backward(l.Plans[:count]) {
 		s := schemas[stored.SchemaID]
-		if stored.Type == JSON || !neglectsColumn(stored.Root, l.Typed) {
-			continue
-		}
 		bytesLeft -= s.textBytes() + compileCostBytes
 		if bytesLeft < 0 || !s.isParsable() {
 			continue
 		}
-		trial, ok := withPlanAgain(l, i, s, newHistory(l, slices.Collect(maps.Values(schemas))))
-		if !ok {
-			continue
-		}
-		keepBoundFields(stored.Root, trial.Plans[i].Root)
-		if gained, keeps := gainedColumns(stored.Root, trial.Plans[i].Root); keeps && len(gained) > 0 {
-			l = trial
-			gaining = append(gaining, gained...)
+		if again, ok := withPlanAgain(l, i, s, h); ok {
+			l = again
+			changed = append(changed, changedColumns(stored.Root, l.Plans[i].Root)...)
 		}
 	}
-	return l, gaining
+	if len(changed) == 0 {
+		return l, nil
+	}
+
+	// Both describe the plans as they were.
+	l.Fills = nil
+	l.Outlines = nil
+	isBound := l.boundColumns()
+	for id := range wasBound {
+		if !isBound[id] {
+			l.Retired = append(slices.Clip(l.Retired), id)
+		}
+	}
+	slices.Sort(l.Retired)
+	return l, changed
 }
 
-// neglectsColumn reports whether a spare field under parent is named like a column that no field fills.
-func neglectsColumn(parent *Field, columns []column.Column) bool {
-	fields := parent.value().Fields
-	hasSpare := slices.ContainsFunc(fields, func(f *Field) bool { return f.Wire == wireSpare })
-	for _, c := range columns {
-		i := slices.IndexFunc(fields, func(f *Field) bool { return f.Column == c.ID })
-		isNamesake := func(f *Field) bool { return f.Wire == wireSpare && sameInSQL(f.Name, c.Name) }
-		if i < 0 && hasSpare && slices.ContainsFunc(fields, isNamesake) || i >= 0 && neglectsColumn(fields[i], c.Children) {
-			return true
-		}
+// boundColumns returns those that some plan fills.
+func (l Layout) boundColumns() map[int]bool {
+	bound := map[int]bool{}
+	note := func(f *Field) { bound[f.Column] = true }
+	for _, p := range l.Plans {
+		p.Root.each(note)
 	}
-	return false
+	if l.Inferred != nil {
+		l.Inferred.each(note)
+	}
+	delete(bound, 0)
+	return bound
 }
 
 // withPlanAgain binds the schema of one of l's plans anew. It leaves its argument as it was.
 func withPlanAgain(l Layout, plan int, s Schema, h *history) (_ Layout, ok bool) {
-	message := l.Plans[plan].Message
-	s.Messages = [][]int{message}
+	stored := l.Plans[plan]
+	s.Messages = [][]int{stored.Message}
 	parsed, _ := (&Layout{Extra: true}).parse(s) // without plans, the stored one stays
-	i := slices.IndexFunc(parsed, func(p Plan) bool { return slices.Equal(p.Message, message) })
-	if i < 0 {
+	i := slices.IndexFunc(parsed, func(p Plan) bool { return slices.Equal(p.Message, stored.Message) })
+	if i < 0 || stored.Type == Protobuf && stored.Message == nil {
 		return l, false
 	}
 	limitFields(parsed[i : i+1])
@@ -65,46 +78,41 @@ func withPlanAgain(l Layout, plan int, s Schema, h *history) (_ Layout, ok bool)
 	l.Typed = column.Clone(l.Typed)
 	l.Enums = slices.Clip(l.Enums)
 	l.Plans = slices.Clone(l.Plans)
-	b := newBinder(&l, h)
-	_ = b.bindStruct(parsed[i].Root, &l.Typed, "") // a root needs no column
-	l.Plans[plan].Root = parsed[i].Root
-	l.Plans[plan].Records = b.keepRecords(parsed[i].Root, parsed[i].Records)
-	return l, b.planBytes <= maxPlanBytes
+	p := parsed[i]
+	p.SchemaID, p.GUID = stored.SchemaID, stored.GUID
+	err := newBinder(&l, h).bindPlan(&p)
+	l.Plans[plan] = p
+	return l, err == nil
 }
 
-// keepBoundFields puts back into after those of before's fields that have the same column and nothing to gain.
-// This release may bind their parts otherwise, as for a union's branch that was given a member's column.
-func keepBoundFields(before, after *Field) {
-	if before.Wire != after.Wire || len(before.Fields) != len(after.Fields) {
-		return
+// changedColumns returns the columns that after fills, and before did not fill in the same way.
+func changedColumns(before, after *Field) (changed []int) {
+	old := map[int]*Field{}
+	before.each(func(f *Field) { old[f.Column] = f.value() })
+	now := map[int]*Field{}
+	after.each(func(f *Field) { now[f.Column] = f.value() })
+	delete(old, 0)
+	delete(now, 0)
+
+	// Avro has no tags, so all that came after a value of the wrong size was misread too.
+	misread := false
+	for id, f := range old {
+		takesNoBytes := f.Wire == wireEmpty || f.Wire == wireFixed && f.Size == 0 || f.Wire == wireOptional && len(f.Fields) == 0
+		misread = misread || takesNoBytes && !f.fillsLike(now[id])
 	}
-	for i, f := range before.Fields {
-		hasSpare := false
-		f.each(func(part *Field) { hasSpare = hasSpare || part.Wire == wireSpare })
-		switch {
-		case f.Column != after.Fields[i].Column:
-		case hasSpare:
-			keepBoundFields(f, after.Fields[i])
-		case f.Column != 0:
-			after.Fields[i] = f
+	for id, f := range now {
+		if misread || !f.fillsLike(old[id]) {
+			changed = append(changed, id)
 		}
 	}
+	return changed
 }
 
-// gainedColumns returns the columns of the fields that are spare in before and not in after, and whether all others keep theirs.
-func gainedColumns(before, after *Field) (gained []int, keeps bool) {
-	if before.Wire == wireSpare && after.Wire != wireSpare {
-		return []int{after.Column}, true
+// fillsLike reports whether two fields of one column give it the same values. other may be nil.
+func (f *Field) fillsLike(other *Field) bool {
+	if other == nil {
+		return false
 	}
-	if before.Column != after.Column || before.Wire != after.Wire || before.Kind != after.Kind || len(before.Fields) != len(after.Fields) {
-		return nil, false
-	}
-	for i := range before.Fields {
-		under, keeps := gainedColumns(before.Fields[i], after.Fields[i])
-		if !keeps {
-			return nil, false
-		}
-		gained = append(gained, under...)
-	}
-	return gained, true
+	sameEncoding := f.Wire == other.Wire && f.Size == other.Size && f.Enum == other.Enum && f.Decimals == other.Decimals && f.Rest == other.Rest
+	return sameEncoding && f.Implicit == other.Implicit && bytes.Equal(f.Default, other.Default)
 }

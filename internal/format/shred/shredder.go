@@ -31,8 +31,8 @@ type Shredder struct {
 	// version lacks it. It is only for a row that already shows one so, and must keep it. Any other
 	// has null there, as when it was folded. See journal/bug-empty-default-never-backfilled.md.
 	EmptyBorrowedLists bool
-	// Provisional is for rows that `live` shows, and a compactor will shred again: see mayBorrow.
-	Provisional bool
+	// Event is the one whose value comes next. Only a Survey needs it.
+	Event EventID
 
 	tree    *column.Tree
 	vectors []column.Vector
@@ -42,6 +42,7 @@ type Shredder struct {
 	plain   *field   // the JSON Schema for values that are not framed
 	// plainObject takes the place of plain for objects. It may be nil.
 	plainObject *field
+	anyObject   *field // see compileObject
 	inferred    *field // for JSON objects, if plain is nil
 	members     *jsonMembers
 	echoes      map[int]*field // by column
@@ -57,6 +58,11 @@ type Shredder struct {
 	sighted     *Survey    // of schemas
 	renderer    *Renderer
 	symbols     map[int]map[int32][]byte // see symbolsOf
+	enums       map[numberedColumn][]int // see foreignSymbol
+	versions    []Plan                   // see noteUnknown
+	numbers     map[string]*numbering    // likewise, by message
+	messageName string                   // of the Protobuf plan that is being followed
+	unnamed     map[int]bool             // see unnamedColumns
 	instance    uint64                   // counts the structs walked
 
 	// The value being walked. A walk that cannot go on sets at to the end, so
@@ -68,6 +74,7 @@ type Shredder struct {
 	shaped     int // the shape accounts for in[:shaped]
 	shape      []byte
 	unfit      []byte
+	lack       []byte // see noteLack
 	broken     bool   // the walk ended early
 	inexact    bool   // the shape would not render the value
 	misfits    int    // counts them all, where unfit has only the first
@@ -94,6 +101,7 @@ type Shredder struct {
 type plan struct {
 	Plan
 	root       *field
+	object     *field // takes the place of root for a JSON object, if it is set: see compileObject
 	completion completion
 }
 
@@ -109,6 +117,10 @@ type Row struct {
 	Entries int
 	// OverBound means that the walk was stopped because it was too much work for the value's size.
 	OverBound bool
+	// Planned means that the layout has a plan for the value.
+	Planned bool
+	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value.
+	Lacks bool
 	// AuditFailed means that the walk made a wrong shape, which is a bug.
 	AuditFailed bool
 }
@@ -145,6 +157,9 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	}
 	s.foreign = layout.Foreign
 	s.members = newJSONMembers(layout)
+	s.unnamed = unnamedColumns(layout, s.members)
+	s.enums = enumsOf(layout.Plans)
+	s.versions = layout.Plans
 	s.echoes = map[int]*field{}
 	var roots []*field
 	for _, p := range layout.Plans {
@@ -156,7 +171,10 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	}
 	completions := s.compileFills(layout, roots)
 	for i, p := range layout.Plans {
-		compiled := plan{p, roots[i], completions[i]}
+		compiled := plan{Plan: p, root: roots[i], completion: completions[i]}
+		if compiled.object, err = s.compileObject(p); err != nil {
+			return nil, fmt.Errorf("schema %d: %w", p.SchemaID, err)
+		}
 		byID, byGUID := SchemaName{ID: p.SchemaID}, SchemaName{GUID: p.GUID}
 		if slices.Contains(s.foreign, byID) {
 			continue // an earlier release has planned it
@@ -181,8 +199,11 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 	s.canInfer = layout.CanInfer()
 	if s.plain == nil && (layout.Inferred != nil || s.canInfer) {
 		var err error
-		if s.inferred, err = s.compileRoot(cmp.Or(layout.Inferred, &Field{Kind: column.Struct})); err != nil {
+		if s.inferred, err = s.compileJSON(cmp.Or(layout.Inferred, &Field{Kind: column.Struct}), nil); err != nil {
 			return nil, fmt.Errorf("inferred columns: %w", err)
+		}
+		if len(layout.Plans) > 0 {
+			s.inferred.noteForeign()
 		}
 	}
 	return s, nil
@@ -243,7 +264,7 @@ func (s *Shredder) shredAsNamed(value, header []byte) Row {
 		return s.shredDeclining(value, header)
 	}
 	row, named := s.shredOnce(value, header)
-	if row.Extra != nil && named != nil && s.mayBorrow(named) {
+	if row.Extra != nil && named != nil && s.borrower != nil {
 		return s.shredBorrowing(row, named.SchemaID, value, header)
 	}
 	return row
@@ -262,6 +283,7 @@ func (s *Shredder) shredOnce(value, header []byte) (row Row, named *Plan) {
 	s.shaped = 0
 	s.shape = append(s.shape[:0], shapeVersion)
 	s.unfit = s.unfit[:0]
+	s.lack = s.lack[:0]
 	s.broken = false
 	s.inexact = false
 	s.overBound = false
@@ -315,11 +337,16 @@ func (s *Shredder) fillColumns() Row {
 	if !s.SkipAudit {
 		s.renderer.skipAll()
 	}
-	if !s.walk() {
+	planned := s.walk()
+	if !planned {
 		s.inexact = true
 		s.addNullRow()
 	}
-	row := Row{Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
+	lacks := len(s.unfit) == 0 && len(s.lack) > 0
+	if lacks {
+		s.unfit = append(s.unfit, s.lack...)
+	}
+	row := Row{Planned: planned, Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
 	if len(s.unfit) > 0 {
 		row.Unfit = s.unfit
 		row.Entries += len(s.unfit) / 8 // its path may be far longer than the value
@@ -418,7 +445,11 @@ func (s *Shredder) followPlans() bool {
 	switch plans[0].Type {
 	case JSON:
 		s.skipByteOrderMark()
-		s.jsonRoot(plans[0].root)
+		root := plans[0].root
+		if plans[0].object != nil && s.peek() == '{' {
+			root = plans[0].object
+		}
+		s.jsonRoot(root)
 	case Avro:
 		s.chargeSpares(plans[0].root)
 		s.avroRoot(plans[0].root)
@@ -441,6 +472,7 @@ func (s *Shredder) followMessage() bool {
 	}
 	hadNoIndex := s.named.header == nil && s.at == start
 	s.records = p.Records
+	s.messageName = p.Name
 	s.chargeSpares(p.root)
 	s.message(p.root, 0)
 	s.complete(p.completion)

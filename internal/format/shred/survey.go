@@ -38,9 +38,13 @@ const (
 type Survey struct {
 	// OnlySchemas leaves members alone.
 	OnlySchemas bool
+	// OldRows says that its rows are in the table already, so that others there may have the same members.
+	OldRows bool
 
 	schemas     []*Sighted
 	sampleBytes int
+
+	mismatches map[int]*tally // by the id of a column
 
 	root      sighting
 	rows      int // that were shredded, with or without leftovers
@@ -48,15 +52,18 @@ type Survey struct {
 	overdraft int // the sightings that the current row has added beyond the first bounds
 }
 
-// Empty reports whether no member was left over, and no schema sighted.
-func (v *Survey) Empty() bool { return len(v.root.members) == 0 && len(v.schemas) == 0 }
+// Empty reports whether no member was left over, no schema sighted, and no column has mismatches to count.
+func (v *Survey) Empty() bool {
+	return len(v.root.members) == 0 && len(v.schemas) == 0 && !v.hasStrays()
+}
 
 // A sighting sums up the values that were seen at one path.
 type sighting struct {
 	name string
 	// votes counts the values of each type. An empty object or array says too little to have one.
 	votes             [jsonTypes]int
-	rows              int // how many had the path
+	quoted            [jsonTypes]int // the strings that can be read as each other type
+	rows              int            // how many had the path
 	firstRow, lastRow int
 
 	fraction bool // a number was not spelled as an integer
@@ -237,7 +244,9 @@ func (s *Shredder) surveyValue(seen *sighting) {
 		}
 	case '"':
 		seen.votes[typeString]++
+		start := s.at
 		s.skipValue(0)
+		seen.addString(s.in[start+1 : max(s.at-1, start+1)])
 	case 't', 'f':
 		seen.votes[typeBoolean]++
 		s.skipValue(0)
@@ -251,8 +260,24 @@ func (s *Shredder) surveyValue(seen *sighting) {
 	}
 }
 
+// addString notes whether a string has another reading: see jsonDrifted.
+func (seen *sighting) addString(text []byte) {
+	var n number
+	switch {
+	case string(text) == "true" || string(text) == "false":
+		seen.quoted[typeBoolean]++
+	case n.scan(text) && len(n.text) == len(text):
+		seen.quoted[typeNumber]++
+		seen.addMagnitude(&n)
+	}
+}
+
 func (seen *sighting) addNumber(n *number) {
 	seen.votes[typeNumber]++
+	seen.addMagnitude(n)
+}
+
+func (seen *sighting) addMagnitude(n *number) {
 	v, _, fits := n.integer()
 	switch magnitude := max(v, -v); {
 	case n.decimals > 0 || n.exponent:
@@ -269,6 +294,7 @@ func (seen *sighting) addNumber(n *number) {
 func (seen *sighting) absorb(other *sighting) {
 	for t, n := range other.votes {
 		seen.votes[t] += n
+		seen.quoted[t] += other.quoted[t]
 	}
 	if seen.rows == 0 {
 		seen.firstRow = other.firstRow
@@ -291,6 +317,16 @@ func (seen *sighting) absorb(other *sighting) {
 		}
 		seen.element.absorb(other.element)
 	}
+}
+
+// isMixed reports whether more than stray values do not fit a column of the usual type.
+func (seen *sighting) isMixed(usual jsonType) bool {
+	all := 0
+	for _, n := range seen.votes {
+		all += n
+	}
+	mismatches := all - seen.votes[usual] - seen.quoted[usual]
+	return mismatches >= maxStrays && mismatches*strayShare >= all
 }
 
 // usualType returns the type that most values had. It reports false if none had any.

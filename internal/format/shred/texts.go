@@ -15,7 +15,7 @@ type TextSurvey struct {
 
 // textSigns are what rows have shown of one column.
 type textSigns struct {
-	verbatim bool // a shape renders a cell as it is, which it does only with JSON text
+	verbatim bool // a shape renders a cell as it is, which it does with JSON text, and with what is no string
 	encoded  bool // a shape quotes a cell, or renders it in Avro or Protobuf
 	notJSON  bool // a cell is none
 	quoting  bool // in some rows, each cell is a sibling's in quotes
@@ -111,8 +111,8 @@ func (v *TextSurvey) IsJSON() map[int]bool {
 	isJSON := map[int]bool{}
 	for id, signs := range v.signs {
 		switch {
-		case signs.verbatim != signs.encoded:
-			isJSON[id] = signs.verbatim
+		case signs.verbatim != signs.encoded, signs.encoded && signs.notJSON:
+			isJSON[id] = !signs.encoded
 		case !signs.verbatim && signs.notJSON:
 			// Shapes only skip an echo, which is all that is left of a version whose own rows have expired.
 			isJSON[id] = false
@@ -142,4 +142,12 @@ func hasUntoldPair(columns []column.Column, isJSON map[int]bool) bool {
 		}
 	}
 	return false
+}
+
+// innermost returns what a list or a map holds, at any depth, or else c.
+func innermost(c column.Column) column.Column {
+	for c.Kind == column.List || c.Kind == column.Map {
+		c = c.Children[len(c.Children)-1]
+	}
+	return c
 }

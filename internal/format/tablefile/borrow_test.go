@@ -23,7 +23,7 @@ func wantCellsWheneverFolded(t *testing.T, versions []shred.Schema, body, want s
 		for _, later := range layouts[i+1:] {
 			data, info, _ = rewrite(t, later, data, RewriteOptions{Refill: info.Refilled < later.Refilled()})
 		}
-		if got := cellsOf(t, data, value); got != want {
+		if got := boundCellsOf(t, layouts[len(layouts)-1], data, value); got != want {
 			t.Errorf("a row that was folded under version %d has %s; want %s", i+1, got, want)
 		}
 	}
@@ -49,7 +49,7 @@ func TestAFieldThatTheNamedVersionLacksIsInItsColumn(t *testing.T) {
 	wantCellsWheneverFolded(t, nested, "\x00\x08\x01\x12\x02\x08\x07", "id=1 at.x=7 to.x=7")
 }
 
-func TestBorrowingDoesNotChangeWhetherAValueFits(t *testing.T) {
+func TestBorrowingKeepsTheFieldsOfAValuesOwnVersion(t *testing.T) {
 	const id = "int32 id = 1;"
 	for name, c := range map[string]struct {
 		first, second shred.Schema
@@ -57,9 +57,9 @@ func TestBorrowingDoesNotChangeWhetherAValueFits(t *testing.T) {
 		cells         int
 		unfit         int64
 	}{
-		"no message": {protobufVersion(id), protobufVersion(id + "message P { int32 x = 1; } P at = 2;"), "\x00\x12\x01\x08\x08\x01", `{"2":["\b"]}`, 1, 0},
-		"no text":    {protobufVersion(id), protobufVersion(id + "string note = 2;"), "\x00\x12\x01\xff\x08\x01", `{"2":[{"base64":"/w=="}]}`, 1, 0},
-		"no integer": {jsonVersion(""), jsonVersion(`,"tip":{"type":"integer"}`), `{"id":1,"tip":"a"}`, `{"tip":"a"}`, 1, 0},
+		"no message": {protobufVersion(id), protobufVersion(id + "message P { int32 x = 1; } P at = 2;"), "\x00\x12\x01\x08\x08\x01", `{"2":["\b"]}`, 1, 1},
+		"no text":    {protobufVersion(id), protobufVersion(id + "string note = 2;"), "\x00\x12\x01\xff\x08\x01", `{"2":[{"base64":"/w=="}]}`, 1, 1},
+		"no integer": {jsonVersion(""), jsonVersion(`,"tip":{"type":"integer"}`), `{"id":1,"tip":"a"}`, `{"tip":"a"}`, 1, 1},
 		"no id":      {jsonVersion(""), jsonVersion(`,"tip":{"type":"integer"}`), `{"tip":2}`, "", 1, 1},
 	} {
 		value := "\x00\x00\x00\x00\x01" + c.body
@@ -82,7 +82,7 @@ func TestABorrowedFieldThatDoesNotFitKeepsNoOtherFromItsColumn(t *testing.T) {
 	data, info := write(t, layout, events, len(events))
 	wantEvents(t, data, nil, events)
 	rows := readRows(t, data)
-	if len(rows[0].cells) != 2 || rows[0].extra != `{"70":["\b"],"3":[{"base64":"/w=="}]}` || info.Counts.Typed != 2 {
+	if len(rows[0].cells) != 2 || rows[0].extra != `{"70":["\b"],"3":[{"base64":"/w=="}]}` || info.Counts.Typed != 1 || !rows[0].unfit {
 		t.Errorf("the row with two misfits is %+v, among %+v", rows[0], info.Counts)
 	}
 	if len(rows[1].cells) != 4 || rows[1].extra != "" {
@@ -100,7 +100,7 @@ func TestABorrowedNumberIsNotCutDown(t *testing.T) {
 		backfilled, _, _ := rewrite(t, second, old, RewriteOptions{})
 		for _, data := range [][]byte{folded, backfilled} {
 			wantEvents(t, data, nil, eventsOf(value))
-			if row := readRows(t, data)[0]; len(row.cells) != 2 || row.extra != `{"2":[34359738368]}` || row.whole {
+			if row := readRows(t, data)[0]; len(row.cells) != 2 || row.extra != `{"2":[34359738368]}` || !row.unfit {
 				t.Errorf("%s: got %+v", narrow, row)
 			}
 		}

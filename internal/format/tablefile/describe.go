@@ -100,7 +100,11 @@ func (f *Footer) parquetGroups(footer []byte, tree *column.Tree) (_ []format.Row
 		}
 		left = left[1:]
 	}
-	if len(left) > 0 || !bytes.Equal(footer, appendParquetFooter(nil, tree, meta.RowGroups, rowsOf(f.Groups))) {
+	isWrittenWith := func(nameOf func(*column.Node) string) bool {
+		return bytes.Equal(footer, appendParquetFooter(nil, tree, nameOf, meta.RowGroups, rowsOf(f.Groups)))
+	}
+	// Earlier releases wrote a reserved name as it is.
+	if len(left) > 0 || !isWrittenWith(parquetName) && !isWrittenWith(func(n *column.Node) string { return n.Name }) {
 		return nil, errParquetFooter
 	}
 	return meta.RowGroups, nil

@@ -47,8 +47,8 @@ func TestOldRowsGainEmptyListsAndStructsOfNulls(t *testing.T) {
 		"a renamed Protobuf list": {
 			[]shred.Schema{protobufVersion("repeated int32 a = 1;"), protobufVersion("repeated int32 b = 1;")}, "\x00", "a b",
 		},
-		"not a Protobuf list that the row's version lacks": {
-			[]shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1; repeated int32 later = 2;")}, "\x00\x08\x07", "a b",
+		"a Protobuf list that the row's version lacks": {
+			[]shred.Schema{protobufVersion("int32 a = 1;"), protobufVersion("int32 b = 1; repeated int32 later = 2;")}, "\x00\x08\x07", "a b later",
 		},
 	} {
 		events := eventsOf("\x00\x00\x00\x00\x01" + c.body)

@@ -3,7 +3,9 @@ package tablefile
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -19,22 +21,30 @@ func firstTyped(data []byte) *parquet.Column {
 	return columns[slices.IndexFunc(columns, func(c *parquet.Column) bool { return c.ID() == column.FirstTypedID })]
 }
 
-// Every release takes a file for damaged unless Parquet's footer is just what it would write itself.
-func TestParquetsFooterKeepsANameThatPyArrowRefuses(t *testing.T) {
-	layout := layoutOf(t, shred.Schema{ID: 1, Type: shred.JSON, Text: `{"properties":{"file":{"type":"string"}}}`})
-	// An earlier release gave such a field a column.
-	layout.Typed[0].Name = "__filename"
-	layout.Plans[0].Root.Fields[0].Name = "__filename"
-	events := eventsOf(`{"__filename":"a.txt"}`)
-	data, info := write(t, layout, events, 1)
+// The golden file is from a release that gave such a field a column, and wrote its name as it is.
+func TestAFileWithANameThatPyArrowRefusesIsSoundAndIsReplaced(t *testing.T) {
+	schema := shred.Schema{ID: 1, Type: shred.JSON, Text: `{"properties":{"file":{"type":"string"}}}`}
+	old := withExtra(layoutOf(t, schema))
+	old.Typed[0].Name = "__filename"
+	old.Plans[0].Root.Fields[0].Name = "__filename"
+	schema.Text = strings.Replace(schema.Text, "file", "__filename", 1)
+	layout := related(old, schema)
 
-	if name := firstTyped(data).Name(); name != "__filename" || info.Counts.Typed != 1 {
-		t.Errorf("Parquet's footer has %s, and the rows are %+v", name, info.Counts)
+	events := eventsOf(`{"__filename":"a.txt"}`)
+	before := must(os.ReadFile("testdata/reserved-v2.parquet"))
+	after, info, gained := rewrite(t, layout, before, RewriteOptions{Refill: true, Replace: layout.ReplacesSince(0)})
+	if was, is := firstTyped(before).Name(), firstTyped(after).Name(); was != "__filename" || is != "filename_32" || gained == 0 {
+		t.Errorf("Parquet's footer had %s, and has %s; %d rows gained", was, is, gained)
 	}
-	wantEvents(t, data, nil, events)
-	clear(info.Footer.Of(data))
-	if got := scavenged(t, data, layout, nil); len(got) != 1 || !isPrefix(got, events) {
-		t.Errorf("without Tarn's footer the file gives %v", got)
+	if shown, _ := layout.Shown(shred.Naming{}); shown[0].Name != "filename_32" || column.Filled(info.Stats, shown[0].ID) != 1 {
+		t.Errorf("the table has %+v, and the file %+v", shown, info.Stats)
+	}
+	for _, data := range [][]byte{before, after} {
+		wantEvents(t, data, nil, events)
+		clear(must(Describe(data, int64(len(data)))).Footer.Of(data))
+		if got := scavenged(t, data, layout, nil); len(got) != 1 || !isPrefix(got, events) {
+			t.Errorf("without Tarn's footer the file gives %v", got)
+		}
 	}
 }
 

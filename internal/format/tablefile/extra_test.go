@@ -41,7 +41,7 @@ func TestGoldenFileWithExtraStillGivesItsEvents(t *testing.T) {
 	var layout Layout
 	check(t, json.Unmarshal(golden(t, "extra-v2.layout", must(json.Marshal(extraLayout(t)))), &layout))
 	fresh, info := write(t, layout, events, 50)
-	if info.Counts != (Counts{Typed: 60, Extra: 40}) {
+	if info.Counts != (Counts{Typed: 40, Unfit: 20, Extra: 40}) {
 		t.Fatalf("%+v", info.Counts)
 	}
 	wantEvents(t, fresh, nil, events)
@@ -65,7 +65,7 @@ func TestFilesFromBeforeExtraMergeWithLaterOnes(t *testing.T) {
 	merged, info, err := merge(t, layout, [][]byte{first, second}, maxWindowMemory)
 	check(t, err)
 	wantEvents(t, merged, nil, append(before, after...))
-	if info.Counts != (Counts{Typed: 50, Unfit: 10, Extra: 20}) {
+	if info.Counts != (Counts{Typed: 40, Unfit: 20, Extra: 20}) {
 		t.Errorf("%+v", info.Counts)
 	}
 }

@@ -201,7 +201,7 @@ func (f *file) finish(storeSums bool) (Info, error) {
 	footer := &Footer{Layout: f.version, Groups: f.groups, schema: f.schema}
 	f.appendAppendix(footer)
 	info := f.describe(footer)
-	parquetFooter := appendParquetFooter(nil, f.tree, f.rowGroups, info.Rows)
+	parquetFooter := appendParquetFooter(nil, f.tree, parquetName, f.rowGroups, info.Rows)
 	if storeSums {
 		footer.sums = &fileSums{cells: f.cells, parquet: crc32.Checksum(parquetFooter, castagnoli)}
 	}

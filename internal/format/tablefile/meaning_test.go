@@ -24,6 +24,7 @@ import (
 //   - every cell holds a scalar of its event, from the place that its column stands for;
 //   - a column always stands for the same field, spelled the same way;
 //   - a cell that has been seen is still there;
+//   - a field's name is only on a column that has all its values: see checkNames;
 //   - a scalar that is in no column is in _kafka_extra or _kafka_value, from format level 2.
 //
 // Some stories rename fields and give them defaults. From format level 3, a row that is new or
@@ -40,8 +41,8 @@ type story struct {
 
 	events    []*storyEvent
 	folded    int // events
-	files     [][]byte
-	refilled  []int                       // each file's
+	files     []typedFile
+	outgrown  int
 	resolvers map[[2]int]func([]byte) any // by the writer's and the reader's id
 	meanings  map[string]string           // by a column's id, and what about it
 }
@@ -56,6 +57,7 @@ type version struct {
 type storyEvent struct {
 	Event
 	planted map[int][]string
+	body    []byte
 	writer  version
 	ahead   bool // it has fields that the schema which it names lacks
 	seen    []cell
@@ -88,7 +90,9 @@ func tellUpTo(t *testing.T, last level.Level, seed uint64, language shred.Type, 
 		}
 		s.fold()
 		s.produce()
-		s.inspectCaughtUp(s.write())
+		tail := s.write()
+		s.inspectCaughtUp(tail)
+		s.checkLive(tail)
 		if s.oneIn(2) {
 			s.fold()
 		}
@@ -179,7 +183,7 @@ func (s *story) produce() {
 		}
 		s.checkPlanted(v.decode(body))
 
-		e := &storyEvent{Event: Event{Offset: record.Offset(len(s.events)), CommitMillis: 1.8e12}, planted: s.planted, writer: v, ahead: i != named}
+		e := &storyEvent{Event: Event{Offset: record.Offset(len(s.events)), CommitMillis: 1.8e12}, planted: s.planted, body: body, writer: v, ahead: i != named}
 		e.Value = body
 		if named >= 0 && (s.language != shred.JSON || s.oneIn(3)) {
 			e.Value = slices.Concat(s.versions[named].frame, body)
@@ -233,7 +237,7 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 			schemas = append(schemas, named)
 		}
 	}
-	next := shred.Infer(must(shred.Evolve(s.layout, schemas)), survey)
+	next := must(shred.Evolve(s.layout, schemas))
 	if s.level >= level.Fills {
 		byID := map[int]shred.Schema{}
 		for _, schema := range s.schemas {
@@ -242,6 +246,7 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 		}
 		next = shred.Relate(s.layout, next, byID)
 	}
+	next = shred.Infer(next, survey)
 	grown = next.Version != s.layout.Version
 	// A layout reaches its writers through the catalog.
 	s.layout = Layout{}
@@ -253,8 +258,8 @@ func (s *story) fold() {
 	if s.folded < len(s.events) {
 		data := s.write()
 		s.inspectCaughtUp(data)
-		s.files = append(s.files, data)
-		s.refilled = append(s.refilled, s.layout.Refilled())
+		s.files = append(s.files, typedFile{data, s.layout.Version, s.layout.Refilled()})
+		s.commit(data)
 		s.folded = len(s.events)
 	}
 }
@@ -262,18 +267,27 @@ func (s *story) fold() {
 // upkeep backfills each file, and may merge them.
 func (s *story) upkeep(merging bool) {
 	for i := 0; i < len(s.files) && s.layout.Extra; i++ {
-		hidden := !readRows(s.t, s.files[i])[0].hasExtra
-		var info Info
-		s.files[i], info, _ = rewrite(s.t, s.layout, s.files[i], RewriteOptions{Hidden: hidden, Refill: s.refilled[i] < s.layout.Refilled()})
-		s.refilled[i] = info.Refilled
-		s.inspectCaughtUp(s.files[i])
+		f := s.files[i]
+		data, info, _ := rewrite(s.t, s.layout, f.data, RewriteOptions{
+			Hidden: !readRows(s.t, f.data)[0].hasExtra, Refill: f.refilled < s.layout.Refilled(), Replace: s.layout.ReplacesSince(f.refilled),
+		})
+		s.files[i] = typedFile{data, info.Layout, info.Refilled}
+		s.inspectCaughtUp(data)
+		s.commit(data)
 	}
 	if merging && len(s.files) > 1 {
-		merged, _, err := merge(s.t, s.layout, s.files, 1<<20)
+		merged := s.files[0]
+		var inputs [][]byte
+		for _, f := range s.files {
+			inputs = append(inputs, f.data)
+			merged.version, merged.refilled = min(merged.version, f.version), min(merged.refilled, f.refilled)
+		}
+		var err error
+		merged.data, _, err = merge(s.t, s.layout, inputs, 1<<20)
 		check(s.t, err)
-		s.inspectCaughtUp(merged)
-		s.files = [][]byte{merged}
-		s.refilled = []int{slices.Min(s.refilled)}
+		s.inspectCaughtUp(merged.data)
+		s.files = []typedFile{merged}
+		s.commit(merged.data)
 	}
 }
 
@@ -294,13 +308,10 @@ func (s *story) inspectCaughtUp(data []byte) {
 
 // compareWithReader holds the cells in one version's columns against what a stock library with that version gets.
 func (s *story) compareWithReader(e *storyEvent, reader version) {
-	ids := [2]int{e.writer.schema.ID, reader.schema.ID}
-	if _, ok := s.resolvers[ids]; !ok {
-		s.resolvers[ids] = resolverFor(s.t, e.writer, reader)
-	}
+	resolve := s.resolver(e.writer, reader)
 	i := s.planOf(reader)
 	// A message gets its plan from the survey of a tail, and a story's backfill makes none.
-	if s.resolvers[ids] == nil || i < 0 || s.planOf(e.writer) < 0 {
+	if resolve == nil || i < 0 || s.planOf(e.writer) < 0 {
 		return
 	}
 	got, want := map[int]int{}, map[int]int{}
@@ -312,7 +323,7 @@ func (s *story) compareWithReader(e *storyEvent, reader version) {
 			}
 		}
 	}
-	eachScalar(s.resolvers[ids](e.Value[len(e.writer.frame):]), nil, count(want))
+	eachScalar(resolve(e.body), nil, count(want))
 	for _, c := range e.seen {
 		if fillsColumn(s.layout.Plans[i].Root, c.steps[len(c.steps)-1].column.ID) {
 			eachScalar(c.value, nil, count(got))
@@ -323,8 +334,16 @@ func (s *story) compareWithReader(e *storyEvent, reader version) {
 		maps.DeleteFunc(got, func(n, _ int) bool { return want[n] == 0 })
 	}
 	if !maps.Equal(got, want) {
-		s.t.Fatalf("in an event of version %d, a reader of version %d finds %v, and its columns have %v\ncells %v", ids[0], ids[1], want, got, e.seen)
+		s.t.Fatalf("in an event of version %d, a reader of version %d finds %v, and its columns have %v\ncells %v", e.writer.schema.ID, reader.schema.ID, want, got, e.seen)
 	}
+}
+
+func (s *story) resolver(writer, reader version) func([]byte) any {
+	ids := [2]int{writer.schema.ID, reader.schema.ID}
+	if _, ok := s.resolvers[ids]; !ok {
+		s.resolvers[ids] = resolverFor(s.t, writer, reader)
+	}
+	return s.resolvers[ids]
 }
 
 // planOf returns the index of the plan for a version's values, or -1.
@@ -389,7 +408,11 @@ func (s *story) checkCell(c cell, planted map[int][]string, fail func(string, ..
 	}
 	value, steps, leaf := c.value, c.steps, c.steps[len(c.steps)-1].column
 	if text, ok := value.(string); ok && text != "" {
-		means(leaf, "spelling as JSON", fmt.Sprint(json.Unmarshal([]byte(text), &value) == nil))
+		// A column of text has any other value as JSON spells it, so only a string tells which it is.
+		isJSON := json.Unmarshal([]byte(text), &value) == nil
+		if _, isString := value.(string); isString {
+			means(leaf, "spelling as JSON", fmt.Sprint(isJSON))
+		}
 	}
 	if steps[0].column.Name == "value" || strings.HasPrefix(steps[0].column.Name, "value_") {
 		steps = steps[1:] // the whole value
@@ -404,8 +427,13 @@ func (s *story) checkCell(c cell, planted map[int][]string, fail func(string, ..
 		}
 		path, ok := planted[n]
 		if ok && len(path) > 0 && isNuance(path[len(path)-1]) {
-			means(leaf, "unit", path[len(path)-1])
+			if len(within) == 0 {
+				means(leaf, "unit", path[len(path)-1])
+			}
 			path = path[:len(path)-1]
+		}
+		if ok && leaf.Kind == column.String { // the text of a union is that of its branch
+			path = slices.Concat(path[:min(len(steps), len(path))], slices.DeleteFunc(slices.Clone(path[min(len(steps), len(path)):]), isNuance))
 		}
 		if !ok || len(path) != len(steps)+len(within) || !slices.Equal(path[len(steps):], within) {
 			fail("the cell %v has the scalar of %v", c, path)
@@ -453,6 +481,7 @@ type shownRow struct {
 	cells    []cell // that are not null
 	extra    string
 	whole    bool // it has a _kafka_value
+	unfit    bool // it has a _kafka_error
 	hasExtra bool // its file has that column
 }
 
@@ -490,6 +519,8 @@ func readRows(t failer, data []byte) (rows []shownRow) {
 					row.cells = append(row.cells, a.read(t, n, nil, "")...)
 				case n.ID == column.ValueID:
 					row.whole = a.read(t, n, nil, "") != nil
+				case n.ID == column.ErrorID:
+					row.unfit = a.read(t, n, nil, "") != nil
 				case n.ID == column.ExtraID:
 					for _, c := range a.read(t, n, nil, "") {
 						row.extra = c.value.(string)

@@ -9,6 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 const (
@@ -22,11 +23,11 @@ var (
 	compact thrift.CompactProtocol
 )
 
-func appendParquetFooter(dst []byte, tree *column.Tree, groups []format.RowGroup, rows int64) []byte {
+func appendParquetFooter(dst []byte, tree *column.Tree, nameOf func(*column.Node) string, groups []format.RowGroup, rows int64) []byte {
 	meta := format.FileMetaData{Version: 1, NumRows: rows, RowGroups: groups, CreatedBy: createdBy}
 	meta.Schema = []format.SchemaElement{{Name: "table", NumChildren: thrift.New(int32(len(tree.Root.Children)))}}
 	for _, n := range tree.Root.Children {
-		meta.Schema = appendElements(meta.Schema, n)
+		meta.Schema = appendElements(meta.Schema, n, nameOf)
 	}
 	for range tree.Leaves {
 		meta.ColumnOrders = append(meta.ColumnOrders, format.ColumnOrder{Value: &format.TypeDefinedOrder{}})
@@ -37,8 +38,8 @@ func appendParquetFooter(dst []byte, tree *column.Tree, groups []format.RowGroup
 
 // appendElements follows Iceberg's mapping: a field id on every column, and
 // lists and maps of three levels.
-func appendElements(dst []format.SchemaElement, n *column.Node) []format.SchemaElement {
-	e := format.SchemaElement{Name: n.Name, FieldID: int32(n.ID), RepetitionType: thrift.New(format.Optional)}
+func appendElements(dst []format.SchemaElement, n *column.Node, nameOf func(*column.Node) string) []format.SchemaElement {
+	e := format.SchemaElement{Name: nameOf(n), FieldID: int32(n.ID), RepetitionType: thrift.New(format.Optional)}
 	if n.Required {
 		e.RepetitionType.Set(format.Required)
 	}
@@ -58,7 +59,7 @@ func appendElements(dst []format.SchemaElement, n *column.Node) []format.SchemaE
 	}
 	dst = append(dst, e)
 	for _, child := range n.Children {
-		dst = appendElements(dst, child)
+		dst = appendElements(dst, child, nameOf)
 	}
 	return dst
 }
@@ -121,7 +122,15 @@ func pathOf(n *column.Node) []string {
 	if n.Parent.Kind != column.Struct {
 		path = append(path, repeatedName(n.Parent))
 	}
-	return append(path, n.Name)
+	return append(path, parquetName(n))
+}
+
+// parquetName keeps out of the file a name that makes an engine refuse it. Tarn's own footer has the real one.
+func parquetName(n *column.Node) string {
+	if n.Parent.Parent != nil {
+		return n.Name
+	}
+	return shred.SafeName(n.Name, n.ID)
 }
 
 // must is for encoders, which fail only for arguments that we never pass.

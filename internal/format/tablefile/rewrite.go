@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/hole"
@@ -24,6 +25,10 @@ type RewriteOptions struct {
 	// Refill says that some rows may be older than the layout's last shred.Refill,
 	// so that they can gain though they have no leftovers.
 	Refill bool
+	// Replace says that they may be older than one that Replaces, so that their cells may be wrong.
+	Replace bool
+	// KeepCells shreds no row again. With the input's own layout, the rows then cost no more than they did.
+	KeepCells bool
 	// Survey, if set, hears of the members for which the layout has no column.
 	Survey *shred.Survey
 	// Pause, if set, is called every few milliseconds of work. Its error ends the rewrite.
@@ -36,7 +41,7 @@ const PauseWork = 1 << 20
 // A Rewriter writes one file again, under a layout that has grown since. Events,
 // offsets, commit times and holes stay as they are.
 //
-// Invariant: no value in a typed column leaves it or changes. A row is shredded again only
+// Invariant: but for Replace, no value in a typed column leaves it or changes. A row is shredded again only
 // if it can gain, and keeps its old cells unless that fills more and disturbs none.
 // Shredding every row as if it were new would be simpler, but a field that a later
 // schema drops or retypes would then turn null in rows that queries have seen.
@@ -125,7 +130,7 @@ func (r *Rewriter) Add(f *Footer, group int, data []byte) error {
 		if e.Offset < r.start(e.Partition) {
 			return nil
 		}
-		if r.writer.file.tooWide() || r.addedNulls() > maxAddedNulls {
+		if !r.KeepCells && (r.writer.file.tooWide() || r.addedNulls() > maxAddedNulls) {
 			return ErrTooWide
 		}
 		if err := r.writer.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record); err != nil {
@@ -163,6 +168,9 @@ func (r *Rewriter) open(b *batch) error {
 	tree := r.writer.file.tree
 	if err := b.checkFits(tree, r.enums); err != nil {
 		return err
+	}
+	if r.Replace && slices.ContainsFunc(b.tree.Root.Children, func(n *column.Node) bool { return parquetName(n) != n.Name }) {
+		r.gained++ // the input may have the name that an engine refuses
 	}
 	r.old = b
 	r.from = make([]column.Position, len(b.vectors))
@@ -235,7 +243,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		old.Extra = r.oldBytes(extra.Lo)
 	}
 	hasLeftovers := old.Shape == nil || old.Extra != nil || r.Hidden
-	if !hasLeftovers && !r.Refill {
+	if r.KeepCells || !hasLeftovers && !r.Refill {
 		old.Entries = r.keepCells()
 		return old
 	}
@@ -247,6 +255,9 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 	shredder := r.writer.shredder
 	row := shredder.ShredNamed(value, schemaHeader)
 	filled, lost := r.compareCells()
+	if r.Replace && (row.Planned || value == nil) {
+		return r.replace(old, row, filled || lost)
+	}
 	if lost { // perhaps only an empty list that the release of format level 2 gave it
 		r.undo(row)
 		shredder.EmptyBorrowedLists = true
@@ -258,6 +269,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 	if !hasLeftovers { // its columns had everything, so it must stay typed
 		better = filled && row.Shape != nil
 	}
+	better = better || row.Lacks && old.Unfit == nil
 	if !lost && better {
 		r.gained++
 		return row
@@ -269,8 +281,28 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		old.Shape = nil
 		r.gained++
 	}
+	// The columns that it would have filled get their fields' names all the same.
+	if filled && r.Refill && old.Unfit == nil {
+		old.Shape, old.Unfit = nil, []byte(notCaughtUp)
+		r.gained++
+	}
 	old.Entries = r.keepCells()
 	return old
+}
+
+// notCaughtUp is the error of a row that keeps its cells, and lacks others by that.
+const notCaughtUp = "the row does not fit the table's newer columns"
+
+// replace returns the row that was just shredded, whose cells have changed or not.
+func (r *Rewriter) replace(old, row shred.Row, changed bool) shred.Row {
+	// Old rows are shredded leniently, and must not lose the error of a missing member by that.
+	if !changed && old.Unfit != nil && row.Unfit == nil {
+		row.Shape, row.Unfit = nil, old.Unfit
+	}
+	if changed || !bytes.Equal(old.Extra, row.Extra) || !bytes.Equal(old.Unfit, row.Unfit) || (old.Shape == nil) != (row.Shape == nil) {
+		r.gained++
+	}
+	return row
 }
 
 // undo takes back the cells of the row that was just shredded. Its work is spent all the same.

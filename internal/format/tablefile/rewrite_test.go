@@ -99,7 +99,7 @@ func TestWhatOldRowsGain(t *testing.T) {
 		"a framed value":                {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"a":int,"b":int`)}, 1, framed + `{"a":1,"b":2}`, "a b"},
 		"beside a dropped field":        {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"b":int`)}, 1, `{"a":1,"b":2}`, "a b"},
 		"beside a retyped field":        {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"a":num,"b":int`)}, 1, `{"a":1,"b":2}`, "a a_double b"},
-		"a value of a type in between":  {[]shred.Schema{jsonSchema(`"a":{"type":"boolean"}`), jsonSchema(`"a":int`), jsonSchema(`"a":str,"b":int`)}, 2, `{"a":1,"b":2}`, "a_long b"},
+		"a value of a type in between":  {[]shred.Schema{jsonSchema(`"a":{"type":"boolean"}`), jsonSchema(`"a":int`), jsonSchema(`"a":str,"b":int`)}, 2, `{"a":1,"b":2}`, "a_long a_string b"},
 		"a value of the later type":     {[]shred.Schema{jsonSchema(`"a":int`), jsonSchema(`"a":num`)}, 1, `{"a":1.5}`, "a_double"},
 		"a Protobuf field": {
 			[]shred.Schema{protobuf(`int32 a = 1;`), protobuf(`int32 a = 1; int32 b = 2; int32 c = 3;`)}, 1, framed + "\x00\x08\x01\x10\x02", "a b",

@@ -111,7 +111,7 @@ func parquetLeaves(file []byte, layout Layout) (leaves []Leaf) {
 		if !e.Type.Valid {
 			continue
 		}
-		if n := tree.Node(int(e.FieldID)); n == nil || n.Name != e.Name {
+		if n := tree.Node(int(e.FieldID)); n == nil || n.Name != e.Name && parquetName(n) != e.Name {
 			return nil
 		}
 		leaf := Leaf{ID: int(e.FieldID), Bytes: 8}

@@ -96,6 +96,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	addNullable(&v[keyLeaf], 0, r.Key)
 	w.addHeaders(r.Headers)
 	w.setKey(r)
+	w.shredder.Event = shred.EventID{CommitMs: commitMillis, Partition: partition, Offset: int64(offset)}
 	w.addValue(r.Value, SchemaHeader(r.Headers), commitMillis)
 
 	w.file.addRun(run)
@@ -134,15 +135,6 @@ func (w *Writer) Work() Work { return w.work }
 // renders them all. A wrong shape then fails the file, where it would have kept
 // one value whole: the caller must be able to write the file again, with the audit.
 func (w *Writer) SkipAudit() { w.shredder.SkipAudit = true }
-
-// SetProvisional says whether a compactor will write the same events again, perhaps under a later layout.
-// Their rows then have only cells that no later layout can change.
-func (w *Writer) SetProvisional(provisional bool) {
-	w.shredder.Provisional = provisional
-	if w.earlier != nil {
-		w.earlier.Provisional = provisional
-	}
-}
 
 func (w *Writer) sumNewCells() {
 	for i := range w.file.vectors {

@@ -130,14 +130,14 @@ func TestBackfillCountsExactlyTheRowsThatAreBehind(t *testing.T) {
 	_, err := m.edit.Replace(ctx, merged)
 	must(t, err)
 	m.files[0] = slices.Replace(m.files[0], 0, 2, merged)
-	want(3, iceberg.Backfill{Rows: files * leftovers, Complete: 42})
+	want(3, iceberg.Backfill{Rows: files * leftovers, Complete: 42, Settled: 2})
 
 	for i := len(m.files[0]) - 1; i > 0; i-- {
 		p := shredded(m.merged(0, i, i+1), 3, leftovers)
 		p.Rewrite = []Rewrite{Examined, Refilled}[i%2]
 		_, err := m.edit.Rewrite(ctx, p)
 		must(t, err)
-		want(3, iceberg.Backfill{Rows: int64(i+1) * leftovers, Complete: 42})
+		want(3, iceberg.Backfill{Rows: int64(i+1) * leftovers, Complete: 42, Settled: 2})
 	}
 
 	old := m.next(1, threeEach) // as at level 1
@@ -173,7 +173,7 @@ func TestAfterARefillRowsWithoutLeftoversAreBehindToo(t *testing.T) {
 	m.files[0] = slices.Replace(m.files[0], 0, 2, merged)
 
 	for i := range m.files[0] {
-		want(iceberg.Backfill{Rows: rows, Complete: 41})
+		want(iceberg.Backfill{Rows: rows, Complete: 41, Settled: 3})
 		p := shredded(m.merged(0, i, i+1), 5, 0)
 		p.Info.Refilled = 4
 		p.Rewrite = []Rewrite{Examined, Refilled}[i%2]

@@ -9,6 +9,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 )
 
@@ -83,10 +84,10 @@ func (t Typing) Backfill(rows int64, layout tablefile.Layout) iceberg.Backfill {
 		return b
 	}
 	if t.Oldest < layout.Version && t.Done < rows {
-		b = iceberg.Backfill{Rows: rows - t.Done, Complete: t.Columns}
+		b = iceberg.Backfill{Rows: rows - t.Done, Complete: t.Columns, Settled: t.Oldest}
 	}
 	if t.OldestRefill < layout.Refilled() {
-		b = b.Plus(iceberg.Backfill{Rows: rows, Complete: layout.CompleteSince(t.OldestRefill)})
+		b = b.Plus(iceberg.Backfill{Rows: rows, Complete: layout.CompleteSince(t.OldestRefill), Settled: layout.SettledSince(t.OldestRefill)})
 		b.Rows = rows // those with leftovers are among them
 	}
 	return b
@@ -95,6 +96,12 @@ func (t Typing) Backfill(rows int64, layout tablefile.Layout) iceberg.Backfill {
 // Behind reports whether n has rows that are yet to be shredded under layout.
 func (n *Node) Behind(layout tablefile.Layout) bool {
 	return n.Typing.Backfill(n.Rows(), layout).Rows > 0
+}
+
+// Withholds reports whether, for the sake of some rows of this Typing, a field's name is away or on an earlier column.
+func (t Typing) Withholds(rows int64, layout tablefile.Layout) bool {
+	settled := t.Backfill(rows, layout).SettledVersion()
+	return layout.Naming(shred.Progress{Settled: settled}).Pending > 0
 }
 
 // Backfill returns how far root's rows are behind layout.

@@ -87,7 +87,8 @@ func TestANewTableHasEveryNumberInTheColumnOfItsFieldsName(t *testing.T) {
 		for value, want := range c.filled {
 			framed := []byte("\x00\x00\x00\x00" + value)
 			layout, filled := foldOrders(r, shred.Layout{Extra: true}, framed)
-			if got := typesOf(layout.Typed); got != c.columns || strings.Join(filled, " ") != want {
+			shown, _ := layout.Shown(shred.Naming{})
+			if got := typesOf(shown); got != c.columns || strings.Join(filled, " ") != want {
 				t.Errorf("%s: %q is in %v of %s; want %s of %s", name, value, filled, got, want, c.columns)
 			}
 
@@ -100,32 +101,33 @@ func TestANewTableHasEveryNumberInTheColumnOfItsFieldsName(t *testing.T) {
 	}
 }
 
-func TestADoubleTakesNoNameThatWouldLoseAValue(t *testing.T) {
+func TestADoubleTakesAFieldsNameWithTheIntegersOfAllItsRecords(t *testing.T) {
 	integer, double := avroPrice("R", `"int"`), avroPrice("R", `"double"`)
-	const kept = "price:int price_double:double"
+	const moved = "price:double price_int:int"
 	want := func(why string, r *Registry, old shred.Layout, columns string) shred.Layout {
 		t.Helper()
 		layout, filled := foldOrders(r, old, []byte{0, 0, 0, 0, 1, 14})
-		if got := typesOf(layout.Typed); got != columns || len(filled) == 0 || filled[0] != "price" {
+		shown, _ := layout.Shown(shred.Naming{})
+		if got := typesOf(shown); got != columns || len(filled) == 0 || filled[0] != "price" {
 			t.Errorf("%s: an integer is in %v of %s", why, filled, got)
 		}
 		return layout
 	}
 	empty := shred.Layout{Extra: true}
 
-	want("the double is another record's", ordersWith(integer, avroPrice("Refund", `"double"`)), empty, kept)
-	want("another record has integers too", ordersWith(integer, double, avroPrice("Refund", `"int"`)), empty, kept)
-	want("the double is JSON's", ordersWith(integer, jsonPrice(`{"type":"number"}`)), empty, kept)
+	want("the double is another record's", ordersWith(integer, avroPrice("Refund", `"double"`)), empty, moved)
+	want("another record has integers too", ordersWith(integer, double, avroPrice("Refund", `"int"`)), empty, moved)
+	want("the double is JSON's", ordersWith(integer, jsonPrice(`{"type":"number"}`)), empty, moved)
 
 	hasTheName := Draft{Text: `{"type":"record","name":"R","fields":[{"name":"price","type":"double"},{"name":"PRICE_INT","type":"string"}]}`}
-	want("the other name is taken", ordersWith(integer, hasTheName), empty, kept+" PRICE_INT:string")
+	want("the other name is taken", ordersWith(integer, hasTheName), empty, "price:double price_int_2:int PRICE_INT:string")
 
 	r := ordersWith(integer, double)
 	must(r.DeleteVersion(ctx, "orders-value", 2, false))
-	want("the double was rolled back", r, empty, kept)
+	want("the double was rolled back, and events may name it", r, empty, moved)
 
 	r = ordersWith(integer)
 	shown := want("there is one version", r, empty, "price:int")
 	must(r.Register(ctx, "orders-value", double))
-	want("the column has been shown", r, shown, kept)
+	want("the column has been shown", r, shown, moved)
 }

@@ -12,10 +12,10 @@ import (
 
 // orderVersions are the fields of a message, by a short name.
 var orderVersions = map[string]string{
-	"retries": "int32 id = 1; int32 retries = 2;",
-	"noted":   "int32 id = 1; int32 retries = 2; optional int32 note = 3;",
+	"retries": "int32 id = 1; optional int32 retries = 2;",
+	"noted":   "int32 id = 1; optional int32 retries = 2; optional int32 note = 3;",
 	"without": "int32 id = 1;",
-	"cents":   "int32 id = 1; int32 cents = 2;",
+	"cents":   "int32 id = 1; optional int32 cents = 2;",
 	"other":   "int32 id = 1; optional int32 other = 4;",
 }
 

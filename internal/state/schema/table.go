@@ -154,25 +154,14 @@ func (r *Registry) evolveValues(s *Set, topicName string, owner topic.ID, old sh
 		return layout, err
 	}
 	related := shred.Relate(old, layout, s.relatable(layout, topicName+valueSuffix))
-	related = shred.NameDoubles(old, related, s.Subject(topicName+valueSuffix).hasDeleted)
 	if fillBytes(related) > maxFillBytes {
 		related, _ = related.Packed()
 	}
 	if fillBytes(related) > maxFillBytes {
-		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns", "topic", topicName)
-		layout.Version = related.Version
-		layout.Related = related.Related
-		layout.Outlines = related.Outlines
-		return layout, nil
+		r.cfg.Logger.Error("a topic has too many schemas; the newest aliases and defaults fill no columns, and those lose their names", "topic", topicName)
+		return related.WithoutNewFills(old), nil
 	}
 	return related, nil
-}
-
-// hasDeleted reports whether a schema has been a version of s, and is none now.
-func (s *Subject) hasDeleted(schemaID int) bool {
-	id := ID(schemaID)
-	isLive := slices.ContainsFunc(s.Versions, func(v Version) bool { return v.ID == id && v.State == Live })
-	return !isLive && slices.Contains(s.Retired, id)
 }
 
 func fillBytes(l shred.Layout) int {

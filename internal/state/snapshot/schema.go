@@ -12,14 +12,18 @@ import (
 // Engines cache schemas by id, so an id must never get a second meaning. Each is
 // therefore a function of what the schema is made from:
 //
-//	layout version                                       all columns, in the files' order
-//	userFirstID + 2 × layout version                     column.Shown
-//	userFirstID + 2 × layout version + rawTimestampsBit  and _kafka_raw_timestamp
+//	layout version                   all columns, in the files' order: only format level 1 wrote these
+//	userFirstID + 2 × layout version  column.Shown
+//	    + rawTimestampsBit            and _kafka_raw_timestamp
+//	    + namingStep × n              while a backfill holds up names: n is twice Naming.Pending, plus one if it Keeps
 //
-// A table only ever moves down that list or to a later layout, so its ids rise.
+// A table never goes back to an earlier layout, but it does to a lower id when its names return.
 const (
 	userFirstID      = 1_000_000 // no layout has had that many versions
 	rawTimestampsBit = 1
+	namingStep       = 2 * userFirstID
+	// maxPendingGains keeps an id within 31 bits. With that many, all of a layout's count as pending.
+	maxPendingGains = 500
 
 	// maxSurveyedFiles bounds the manifest entries that one commit reads to learn
 	// whether an upgraded table has raw timestamps.
@@ -27,11 +31,13 @@ const (
 )
 
 // LayoutVersion returns the version of the layout that s's schema was made from.
-func (s State) LayoutVersion() int {
-	if s.userFirst() {
-		return (s.SchemaID - userFirstID) / 2
+func (s State) LayoutVersion() int { return layoutVersionOf(s.SchemaID) }
+
+func layoutVersionOf(schemaID int) int {
+	if schemaID < userFirstID {
+		return schemaID
 	}
-	return s.SchemaID
+	return (schemaID - userFirstID) % namingStep / 2
 }
 
 func (s State) userFirst() bool { return s.SchemaID >= userFirstID }
@@ -50,10 +56,33 @@ func (s State) Schema(layout shred.Layout, backfill iceberg.Backfill, added ...i
 }
 
 func (s State) schema(layout shred.Layout, backfill iceberg.Backfill, added []iceberg.DataFile, hadRaw bool) iceberg.Schema {
+	stats := make([][]column.Stats, len(added))
+	for i, f := range added {
+		stats[i] = f.Stats
+	}
+	progress := shred.Progress{Settled: backfill.SettledVersion(), Outgrown: s.Outgrown}
+	progress.Outgrown = layout.Outgrown(progress, stats)
+	naming := layout.Naming(progress)
+
+	id := userFirstID + 2*layout.Version + 2*namingStep*min(naming.Pending, maxPendingGains)
+	if naming.Pending >= maxPendingGains {
+		naming = shred.Naming{Pending: len(layout.Gains)}
+	}
+	if naming.Keeps {
+		id += namingStep
+	}
 	rawTimestamps := hadRaw || slices.ContainsFunc(added, hasRawTimestamps)
-	schema := iceberg.Schema{ID: userFirstID + 2*layout.Version, Columns: column.Shown(layout.Columns(), rawTimestamps), Backfill: backfill}
 	if rawTimestamps {
-		schema.ID += rawTimestampsBit
+		id += rawTimestampsBit
+	}
+
+	typed, away := layout.Shown(naming)
+	schema := iceberg.Schema{ID: id, Columns: column.Shown(append(layout.Own(), typed...), rawTimestamps), Backfill: backfill, Outgrown: progress.Outgrown}
+	for _, a := range away {
+		if schema.Withheld == nil {
+			schema.Withheld = map[string]string{}
+		}
+		schema.Withheld[a.Name] = a.Reason
 	}
 	return schema
 }

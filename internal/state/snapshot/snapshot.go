@@ -53,6 +53,8 @@ type State struct {
 	ExtraRows int64 `json:"ExtraRows,omitempty"`
 	// Backfill is how far the rows are behind that schema's columns.
 	Backfill iceberg.Backfill `json:"Backfill,omitzero"`
+	// Outgrown is shred.Progress's, for all the files that the table has had.
+	Outgrown int `json:"Outgrown,omitempty"`
 
 	// NewestMs is the latest commit time of any row that the table has had.
 	NewestMs int64 `json:"NewestMs,omitempty"`

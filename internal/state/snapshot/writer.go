@@ -99,7 +99,7 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 	if err != nil {
 		return State{}, err
 	}
-	if schema.ID < prev.SchemaID {
+	if layoutVersionOf(schema.ID) < prev.LayoutVersion() {
 		return State{}, fmt.Errorf("table %s has schema %d, and cannot go back to %d", w.table, prev.SchemaID, schema.ID)
 	}
 	w.versions = [...]version{base, {}}
@@ -131,6 +131,7 @@ func (d *draft) upload(ctx context.Context) error {
 	d.Checksum = checksum(data)
 	d.SchemaID = d.schema.ID
 	d.Backfill = d.schema.Backfill
+	d.Outgrown = d.schema.Outgrown
 	d.uploads[d.Metadata] = data
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -32,8 +32,6 @@ type Job struct {
 
 	// Grower, if it is not nil, replaces Layout with one that grows by the fields of the events.
 	Grower *Grower
-	// Provisional says that the files are for `live`, and that a compactor will fold the same events again.
-	Provisional bool
 
 	// MaxExcess, unless it is zero, bounds the column entries that are out of
 	// proportion to the events' bytes. Beyond it, folding fails with ErrCostly.

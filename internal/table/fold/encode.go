@@ -157,7 +157,6 @@ func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) 
 			return err
 		}
 		f.writer.SetOptions(tablefile.Options{Level: f.job.Level})
-		f.writer.SetProvisional(f.job.Provisional)
 		if !f.careful {
 			f.writer.SkipAudit()
 		}

@@ -84,6 +84,9 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 	case !old.Whole && len(old.Typed) > 0:
 		next.FilledUntil = time.Now().Add(wholeSlack).UnixMilli()
 	}
+	if old.Whole && !next.Whole {
+		next = next.Reopened(old.Version + 1)
+	}
 	changed := next.Extra != old.Extra || next.Whole != old.Whole
 
 	if survey != nil && !next.Whole {
@@ -94,6 +97,9 @@ func (l Layouts) grown(t *topic.Topic, old tablefile.Layout, survey *shred.Surve
 			next = evolved
 		}
 	}
+	// Each step counts a version, and what it notes must be of the one that is stored.
+	changed = changed || next.Version != old.Version
+	next.Version = old.Version
 	if survey != nil && columns == topic.ColumnsAuto {
 		next = shred.Infer(next, survey)
 	}

@@ -12,21 +12,19 @@ import (
 	"github.com/tarnhq/tarn/internal/table/tabletest"
 )
 
-// The next version may read a Protobuf number otherwise, so only the fold gives it a column.
-func TestLiveShowsOnlyBorrowedCellsThatNoVersionCanTakeAway(t *testing.T) {
+func TestLiveShowsAFieldThatTheNamedVersionLacks(t *testing.T) {
 	for name, c := range map[string]struct {
-		kind       shred.Type
-		versions   []string
-		body       string
-		tipsInLive int64
+		kind     shred.Type
+		versions []string
+		body     string
 	}{
 		"Protobuf": {
 			shred.Protobuf, []string{`syntax = "proto3"; message M { int32 id = 1; }`, `syntax = "proto3"; message M { int32 id = 1; int64 tip = 2; }`},
-			"\x00\x08\x01\x10\x07", 0,
+			"\x00\x08\x01\x10\x07",
 		},
 		"JSON": {
 			shred.JSON, []string{`{"type":"object","properties":{"id":{"type":"integer"}}}`, `{"type":"object","properties":{"tip":{"type":"integer"}}}`},
-			`{"id":1,"tip":7}`, 1,
+			`{"id":1,"tip":7}`,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -48,8 +46,8 @@ func TestLiveShowsOnlyBorrowedCellsThatNoVersionCanTakeAway(t *testing.T) {
 			b.expect(x, 1)
 			b.Propose(x)
 
-			if shown, folded := b.tipsIn("/live/"), b.tipsIn("/data/"); shown != c.tipsInLive || folded != 1 {
-				t.Errorf("live has %d tips, and the fold %d; want %d and 1", shown, folded, c.tipsInLive)
+			if shown, folded := b.tipsIn("/live/"), b.tipsIn("/data/"); shown != 1 || folded != 1 {
+				t.Errorf("live has %d tips, and the fold %d; want 1 and 1", shown, folded)
 			}
 		})
 	}

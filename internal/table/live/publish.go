@@ -50,7 +50,7 @@ type contents struct {
 }
 
 func (c *contents) equal(other *contents) bool {
-	sameSchema := c.layout.Version == other.layout.Version && c.base.SchemaID == other.base.SchemaID
+	sameSchema := c.layout.Version == other.layout.Version && c.base.SchemaID == other.base.SchemaID && c.base.Outgrown == other.base.Outgrown
 	sameSchema = sameSchema && c.backfill == other.backfill
 	sameTail := slices.EqualFunc(c.tail, other.tail, func(a, b iceberg.DataFile) bool { return a.Object == b.Object })
 	return c.uuid == other.uuid && sameSchema && c.base.List == other.base.List && sameTail && slices.Equal(c.ranges, other.ranges)

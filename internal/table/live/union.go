@@ -69,11 +69,11 @@ func (u *union) load(ctx context.Context) (Table, error) {
 	u.list = c.base.List
 	u.manifests = manifests
 	c.manifests = manifests
-	c.tail = u.files(t)
 
-	if c.layout, err = u.layoutOfAll(ctx, t, grower.Layout()); err != nil {
+	if c.layout, err = u.renewPieces(ctx, t, grower.Layout()); err != nil {
 		return Table{}, err
 	}
+	c.tail = u.files(t)
 	if c.ranges, err = u.rangesIfHoles(ctx, t); err != nil {
 		return Table{}, err
 	}
@@ -183,6 +183,25 @@ func (u *union) files(t *tail) (files []iceberg.DataFile) {
 		}
 	}
 	return files
+}
+
+// renewPieces folds again the pieces that would keep a field's name from its column, since they
+// are older than that. It returns the layout that the answer is to have.
+func (u *union) renewPieces(ctx context.Context, t *tail, known tablefile.Layout) (tablefile.Layout, error) {
+	layout, err := u.layoutOfAll(ctx, t, known)
+	if err != nil {
+		return layout, err
+	}
+	withholds := func(f file) bool { return index.TypingOf(&f.Info).Withholds(f.Info.Rows, layout) }
+	count := len(u.pieces)
+	u.pieces = slices.DeleteFunc(u.pieces, func(p *piece) bool { return slices.ContainsFunc(p.Files, withholds) })
+	if len(u.pieces) == count {
+		return layout, nil
+	}
+	if err := u.cover(ctx, t); err != nil {
+		return layout, err
+	}
+	return u.layoutOfAll(ctx, t, layout)
 }
 
 // layoutOfAll returns known, or the newer layout that the tail's events have brought.

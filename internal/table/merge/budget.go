@@ -10,6 +10,10 @@ import (
 const (
 	// DefaultRewriteBytesPerS of events keeps well under one core busy.
 	DefaultRewriteBytesPerS = 32 << 20
+	// namingSpeedup is how much faster a backfill may go while queries of a field fail for the lack of
+	// it. maxNamingRewrites of its files run side by side, whatever their size. See journal/column-names.md.
+	namingSpeedup     = 8
+	maxNamingRewrites = 4
 	// Off, as a rate, stops one kind of rewriting.
 	Off = -1
 
@@ -27,8 +31,9 @@ const (
 // until the debt is gone. Slowing the file itself down would hold its memory, and
 // keep its chain from merging, for that much longer.
 type budget struct {
-	bytesPerS int64
-	running   *semaphore.Weighted
+	bytesPerS   int64
+	running     *semaphore.Weighted
+	largeWeight int64 // in running, of a file that is not small
 
 	mu     sync.Mutex
 	paidAt time.Time // when all that was spent is paid for
@@ -38,7 +43,12 @@ func newBudget(bytesPerS int64) *budget {
 	if bytesPerS == 0 {
 		bytesPerS = DefaultRewriteBytesPerS
 	}
-	return &budget{bytesPerS: bytesPerS, running: semaphore.NewWeighted(maxSmallRewrites)}
+	return &budget{bytesPerS: bytesPerS, running: semaphore.NewWeighted(maxSmallRewrites), largeWeight: maxSmallRewrites}
+}
+
+// forNames returns the budget for the backfills that give fields their names back.
+func (b *budget) forNames() *budget {
+	return &budget{bytesPerS: namingSpeedup * b.bytesPerS, running: semaphore.NewWeighted(maxNamingRewrites), largeWeight: 1}
 }
 
 func (b *budget) off() bool { return b.bytesPerS < 0 }
@@ -48,7 +58,7 @@ func (b *budget) off() bool { return b.bytesPerS < 0 }
 func (b *budget) admit(fileBytes int64) (done func(spent int64), ok bool) {
 	weight := int64(1)
 	if fileBytes > smallFileBytes {
-		weight = maxSmallRewrites
+		weight = b.largeWeight
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -75,8 +75,8 @@ type Merger struct {
 	memory   *semaphore.Weighted
 	overdue  *semaphore.Weighted // held by the one merge that goes on while Busy
 
-	backfilling, trimming *budget
-	maxDecodedBytes       int64 // of one merge
+	backfilling, naming, trimming *budget
+	maxDecodedBytes               int64 // of one merge
 
 	inputs, files, fileBytes, failures prometheus.Counter
 	rewrites, rewrittenBytes           *prometheus.CounterVec
@@ -101,6 +101,7 @@ func New(cfg Config) *Merger {
 
 		maxDecodedBytes: maxDecodedBytes,
 		backfilling:     newBudget(cfg.BackfillBytesPerS),
+		naming:          newBudget(cfg.BackfillBytesPerS).forNames(),
 		trimming:        newBudget(cfg.TrimBytesPerS),
 		rewrites:        byOutcome("files_total", "Files that were read for backfill or DeleteRecords, by outcome: refilled, examined (and left as they are) or trimmed."),
 		rewrittenBytes:  byOutcome("event_bytes_total", "Bytes of the events in those files."),

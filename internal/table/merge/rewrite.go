@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -45,7 +48,7 @@ type trim struct {
 	outlived time.Duration // the table's own retention, if that is why
 }
 
-// rewriteAll does a plan's rewrites one after another, for one pass at most.
+// rewriteAll does a plan's rewrites in their order, for one pass at most.
 func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, grower *fold.Grower, p plan) error {
 	deadline := time.Now().Add(m.passEvery())
 	run := func(file *index.Node, trim trim, b *budget) error {
@@ -65,13 +68,16 @@ func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, growe
 		}
 		c.settled = min(c.settled, file.From) // it may now be small enough to merge
 	}
-	for _, file := range p.backfills {
-		err := run(file, trim{}, m.backfilling)
+	b, atOnce := m.backfilling, 1
+	if slices.ContainsFunc(p.backfills, func(n *index.Node) bool { return withholds(n, grower.Layout()) }) {
+		b, atOnce = m.naming, maxNamingRewrites
+	}
+	for i, err := range inOrder(p.backfills, atOnce, func(file *index.Node) error { return run(file, trim{}, b) }) {
 		if errors.Is(err, errNotNow) {
 			break
 		}
 		// A file that fails waits for the next round, and holds up no other.
-		c.backfill.next = file.To
+		c.backfill.next = p.backfills[i].To
 		if err != nil {
 			failures = append(failures, err)
 			c.backfill.failed = true
@@ -79,6 +85,28 @@ func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, growe
 		}
 	}
 	return errors.Join(slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, errNotNow) })...)
+}
+
+// inOrder rewrites files, so many at once, and returns the error of each. It begins none after an errNotNow.
+func inOrder(files []*index.Node, atOnce int, rewrite func(*index.Node) error) []error {
+	errs := make([]error, len(files))
+	var stopped atomic.Bool
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, file := range files {
+		group.Go(func() error {
+			errs[i] = errNotNow
+			if !stopped.Load() {
+				errs[i] = rewrite(file)
+			}
+			if errors.Is(errs[i], errNotNow) {
+				stopped.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // the errors are in errs
+	return errs
 }
 
 func (r *rewrite) run(ctx context.Context, b *budget) error {
@@ -110,6 +138,10 @@ func (r *rewrite) run(ctx context.Context, b *budget) error {
 	defer release()
 
 	rewriter, err := r.write(ctx)
+	// Deleted rows must leave, even if the others cannot have the table's newer columns.
+	if trimming && errors.Is(err, tablefile.ErrTooWide) {
+		return r.trimOnly(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("rewriting %s: %w", r.file.Object, err)
 	}
@@ -128,6 +160,30 @@ func (r *rewrite) run(ctx context.Context, b *budget) error {
 	return r.propose(ctx, index.Examined, nil, tablefile.Info{Layout: info.Layout, Refilled: info.Refilled, Rows: info.Rows, Stats: info.Stats})
 }
 
+// trimOnly proposes the file without its trimmed rows, and with the columns and cells that it has.
+func (r *rewrite) trimOnly(ctx context.Context) error {
+	layout, err := r.in.footers[0].Columns()
+	if err != nil {
+		return fmt.Errorf("trimming %s: %w", r.file.Object, err)
+	}
+	rewriter, err := r.copy(ctx, layout, tablefile.RewriteOptions{KeepCells: true})
+	if err != nil {
+		return fmt.Errorf("trimming %s: %w", r.file.Object, err)
+	}
+	_, info, err := rewriter.Finish()
+	if err != nil {
+		r.checker.Report(err)
+		return fmt.Errorf("trimming %s: %w", r.file.Object, err)
+	}
+	// Its rows are as far behind as they were. The layout of a merged file does not tell that.
+	typing := r.file.Typing
+	info.Refilled = typing.OldestRefill
+	if typing.Done < r.file.Rows() {
+		info.Layout = typing.Oldest
+	}
+	return r.propose(ctx, index.Trimmed, r.in.out, info)
+}
+
 // write puts the file's rows into a Rewriter. If they have members that should be
 // columns, it adds those to the table and begins again.
 func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
@@ -137,7 +193,14 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 		if try < maxWrites {
 			survey = r.grower.NewSurvey()
 		}
-		rewriter, err := r.copy(ctx, layout, survey)
+		if survey != nil {
+			survey.OldRows = true
+		}
+		typing := r.file.Typing
+		rewriter, err := r.copy(ctx, layout, tablefile.RewriteOptions{
+			Survey: survey, Hidden: typing.Oldest == 0 && typing.Done < r.file.Rows(),
+			Refill: typing.OldestRefill < layout.Refilled(), Replace: layout.Backfills() && layout.ReplacesSince(typing.OldestRefill),
+		})
 		if err != nil || survey == nil || survey.Empty() {
 			return rewriter, err
 		}
@@ -148,19 +211,16 @@ func (r *rewrite) write(ctx context.Context) (*tablefile.Rewriter, error) {
 	}
 }
 
-func (r *rewrite) copy(ctx context.Context, layout tablefile.Layout, survey *shred.Survey) (*tablefile.Rewriter, error) {
+func (r *rewrite) copy(ctx context.Context, layout tablefile.Layout, options tablefile.RewriteOptions) (*tablefile.Rewriter, error) {
 	r.in = nil // its memory is needed again
 	in, err := r.open(ctx, []*index.Node{r.file})
 	if err != nil {
 		return nil, err
 	}
 	r.in = in
-	typing := r.file.Typing
-	rewriter, err := tablefile.NewRewriter(layout, tablefile.RewriteOptions{
-		Options: r.optionsOf(r.topic), Out: in,
-		Start: r.starts.At, Survey: survey, Hidden: typing.Oldest == 0 && typing.Done < r.file.Rows(),
-		Refill: typing.OldestRefill < layout.Refilled(), Pause: ctx.Err,
-	})
+	options.Options, options.Out = r.optionsOf(r.topic), in
+	options.Start, options.Pause = r.starts.At, ctx.Err
+	rewriter, err := tablefile.NewRewriter(layout, options)
 	if err != nil {
 		return nil, err
 	}

@@ -115,6 +115,10 @@ func (r *trimRound) plan(ctx context.Context, v chainView, every time.Duration) 
 	return files, true, nil
 }
 
+func withholds(n *index.Node, layout tablefile.Layout) bool {
+	return n.Typing.Withholds(n.Rows(), layout)
+}
+
 // A backfillRound shreds again the files that are behind the layout, of those that
 // the chain had when it began.
 type backfillRound struct {
@@ -141,7 +145,9 @@ func (r *backfillRound) plan(ctx context.Context, v chainView, layout tablefile.
 	}
 
 	behind, err := v.first(ctx, func(n *index.Node) bool { return n.Behind(layout) })
-	if err != nil || len(behind) == 0 || v.now.Before(r.nextAt) {
+	// Queries fail while a name is away, so that gets no rest, unless the last round could not end it.
+	urgent := !r.failedBefore && slices.ContainsFunc(behind, func(n *index.Node) bool { return withholds(n, layout) })
+	if err != nil || len(behind) == 0 || v.now.Before(r.nextAt) && !urgent {
 		return nil, len(behind) > 0, err
 	}
 	if v.now.Sub(r.nextAt) > calmAfter {

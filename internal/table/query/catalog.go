@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -81,6 +82,20 @@ func (t *table) incomplete() string {
 	}
 	return fmt.Sprintf("in %s, %s incomplete until the backfill of %s is done",
 		t.name, subject, humanize.Comma(rows)+" "+english.PluralWord(int(rows), "older row", ""))
+}
+
+// explainWithheld adds to an error that quotes a field's name why no column has that name.
+func explainWithheld(err error, tables []*table) error {
+	for _, t := range tables {
+		reasons := t.properties.WithheldNames()
+		for _, path := range slices.Sorted(maps.Keys(reasons)) {
+			name := path[strings.LastIndexByte(path, '.')+1:]
+			if strings.Contains(strings.ToLower(err.Error()), `"`+strings.ToLower(name)+`"`) {
+				return fmt.Errorf("in %s, no column has all values of %s: %s\n%w", t.name, path, reasons[path], err)
+			}
+		}
+	}
+	return err
 }
 
 type restCatalog struct {

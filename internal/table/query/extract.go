@@ -23,7 +23,7 @@ type extract struct {
 	*local
 	rows   int64
 	schema uint64         // a hash
-	names  map[int]string // of the top-level columns, by field id
+	names  map[int]string // of its columns at any depth, by field id
 }
 
 // These are the parts of Parquet's footer that DuckDB needs. The library's own types

@@ -25,7 +25,7 @@ type footer struct {
 
 	read   []int                  // the places of those that the statement reads
 	schema []format.SchemaElement // with those alone
-	names  map[int]string         // of its top-level columns, by field id
+	names  map[int]string         // of the columns in schema, by field id
 }
 
 // parseFooter checks that the file has so many rows, and that all it describes lies
@@ -109,7 +109,7 @@ func (w *schemaWalk) visit(depth int, read bool) error {
 
 	if len(w.read) == leavesBefore {
 		w.schema = w.schema[:place]
-	} else if depth == 1 {
+	} else if id != 0 {
 		w.names[id] = node.Name
 	}
 	return nil

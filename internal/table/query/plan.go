@@ -126,7 +126,7 @@ func (e *Engine) plan(ctx context.Context, statement string, missed []string) ([
 		}
 		// A pivot's columns come from its rows, so a stand-in lacks them.
 		if err != nil && !pivot.MatchString(statement) {
-			return nil, err
+			return nil, explainWithheld(err, tables)
 		}
 		for _, t := range tables {
 			t.scans = []scan{t.wholeScan()}

@@ -2,6 +2,8 @@ package query
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/column"
@@ -68,19 +70,64 @@ func (t *table) view(extracts []extract) string {
 
 // convert selects t's columns from an extract that has the given names for its
 // field ids. A column or a field is null if the extract lacks it: the file is older, or
-// the plan does not read it. Within a struct a cast goes by name, which is the same as
-// by id, because Tarn never renames or drops a field.
+// the plan does not read it.
 func (t *table) convert(names map[int]string) string {
 	return "SELECT " + join(t.columns, func(c column.Column) string {
 		source := "NULL"
 		if name, found := names[c.ID]; found {
-			source = identifier(name)
+			source = renamed(identifier(name), c, names)
 		}
 		if c.ID == originalID && names != nil && t.reads(c.ID) {
 			source = originalCall
 		}
 		return source + "::" + sqlType(c) + " AS " + identifier(c.Name)
 	})
+}
+
+// renamed returns an expression for c, which the extract has as source, in which each member of a struct
+// has its name in the table. A cast goes by name, and a field's name can move to another column.
+func renamed(source string, c column.Column, names map[int]string) string {
+	if hasSameNames(c, names) {
+		return source
+	}
+	item := fmt.Sprint("item", c.ID)
+	switch c.Kind {
+	case column.List:
+		return fmt.Sprintf("list_transform(%s, lambda %s: %s)", source, item, renamed(item, c.Children[0], names))
+	case column.Map:
+		entry := fmt.Sprintf("struct_pack(key := %s.key, value := %s)", item, renamed(item+".value", c.Children[1], names))
+		return fmt.Sprintf("map_from_entries(list_transform(map_entries(%s), lambda %s: %s))", source, item, entry)
+	}
+	members := join(c.Children, func(member column.Column) string {
+		value := "NULL"
+		if name, found := names[member.ID]; found {
+			value = renamed("struct_extract("+source+", "+literal(name)+")", member, names)
+		}
+		return identifier(member.Name) + " := " + value + "::" + sqlType(member)
+	})
+	return "(CASE WHEN " + source + " IS NOT NULL THEN struct_pack(" + members + ") END)"
+}
+
+// hasSameNames reports whether a cast by name finds each of the extract's columns under c.
+func hasSameNames(c column.Column, names map[int]string) bool {
+	for _, child := range c.Children {
+		name, found := names[child.ID]
+		// The extract may have the name of a column that it lacks on another, which the table no longer shows.
+		isMisleading := !found && c.Kind == column.Struct && hasName(names, child.Name)
+		if isMisleading || found && (name != child.Name || !hasSameNames(child, names)) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasName(names map[int]string, name string) bool {
+	for other := range maps.Values(names) {
+		if other == name {
+			return true
+		}
+	}
+	return false
 }
 
 func identifier(s string) string { return `"` + strings.ReplaceAll(s, `"`, `""`) + `"` }

@@ -1,0 +1,203 @@
+package shred
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// The type of a JSON member can drift. A number in quotes is read as the number, and a text column takes
+// any value as its text. A value that has no such reading is a mismatch: it goes to _kafka_extra, and
+// its row gets an error that names the field.
+//
+// An inferred type is only a guess. So once a column's mismatches are more than stray, it is marked
+// as Drifted, and its name moves to a column of text: see claim.go.
+
+// Mismatches are more than stray if there are maxStrays within strayWindowMs, not counting those that
+// are fewer than one in strayShare of the rows that were folded with them.
+const (
+	maxStrays     = 10
+	strayWindowMs = 24 * 60 * 60 * 1000
+	strayShare    = 100
+	// maxStrayColumns bounds the columns whose strays a Layout remembers.
+	maxStrayColumns = 32
+)
+
+// An EventID tells one event of a table from all others. Counting would not do for mismatches:
+// `live`, a fold and each backfill all meet the same event.
+type EventID struct {
+	CommitMs  int64 `json:"commit_ms"`
+	Partition int32 `json:"partition"`
+	Offset    int64 `json:"offset"`
+}
+
+func compareEvents(a, b EventID) int {
+	return cmp.Or(cmp.Compare(a.CommitMs, b.CommitMs), cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Offset, b.Offset))
+}
+
+// A tally is what a Survey has seen of one column's mismatches.
+type tally struct {
+	rows, lastRow int
+	events        []EventID // the first maxStrays
+}
+
+// noteMismatch gives the row an error, unless it turns out to have another. A column that does not have
+// its field's name may lack any value, so there it does nothing.
+func (s *Shredder) noteMismatch(f *field, reason string) {
+	for n := f.node; n != nil; n = n.Parent {
+		if s.unnamed[n.ID] {
+			return
+		}
+	}
+	s.noteLack(f.path, reason)
+	if s.survey != nil {
+		s.survey.addMismatch(f.node.ID, s.Event)
+	}
+}
+
+// noteLack keeps the first reason why the column of a field's name is null, though the row has a value for it.
+func (s *Shredder) noteLack(path, reason string) {
+	if len(s.lack) == 0 {
+		s.lack = append(append(append(s.lack, path...), ": "...), reason...)
+	}
+}
+
+// unnamedColumns returns those that a JSON member fills beside the one that has its name.
+func unnamedColumns(l Layout, members *jsonMembers) map[int]bool {
+	unnamed := map[int]bool{}
+	hasObjects := len(members.names[0]) > 0
+	for member, columns := range members.columns {
+		for _, f := range columns {
+			if len(columns) > 1 || member.parent == wholeValue && hasObjects {
+				unnamed[f.Column] = true
+			}
+		}
+	}
+	for _, c := range l.Claims {
+		delete(unnamed, c.Column)
+	}
+	return unnamed
+}
+
+// noteForeign records under inferred fields the names of the columns that only schemas fill. Inference has
+// ended by then, so a plain value with such a member would leave the column of its name null without a word.
+func (f *field) noteForeign() {
+	f.foreign = map[string]bool{}
+	for _, n := range f.others {
+		f.foreign[n.Name] = true
+	}
+	for _, child := range f.children {
+		child.noteForeign()
+	}
+}
+
+func (v *Survey) addMismatch(id int, event EventID) {
+	if v.mismatches == nil {
+		v.mismatches = map[int]*tally{}
+	}
+	t := cmp.Or(v.mismatches[id], new(tally))
+	v.mismatches[id] = t
+	row := v.rows + 1 // it is counted when it ends
+	if t.lastRow == row {
+		return
+	}
+	t.lastRow = row
+	t.rows++
+	if len(t.events) < maxStrays {
+		t.events = append(t.events, event)
+	}
+}
+
+// hasStrays reports whether any column's mismatches count towards its drift.
+func (v *Survey) hasStrays() bool {
+	for _, t := range v.mismatches {
+		if t.rows*strayShare >= v.rows {
+			return true
+		}
+	}
+	return false
+}
+
+// addStrays takes in a survey's mismatches, and reports whether that changed l. It changes no map or slice that l had.
+func (l *Layout) addStrays(v *Survey) (changed bool) {
+	strays := map[int][]EventID{}
+	maps.Copy(strays, l.Strays)
+	for _, id := range slices.Sorted(maps.Keys(v.mismatches)) {
+		t := v.mismatches[id]
+		if t.rows*strayShare < v.rows || slices.Contains(l.Drifted, id) {
+			continue
+		}
+		events := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(strays[id], t.events)), compareEvents))
+		newestMs := events[len(events)-1].CommitMs
+		events = slices.DeleteFunc(events, func(e EventID) bool { return e.CommitMs < newestMs-strayWindowMs })
+		if t.rows >= maxStrays || len(events) >= maxStrays {
+			l.Drifted = append(slices.Clip(l.Drifted), id)
+			delete(strays, id)
+			changed = true
+			continue
+		}
+		if _, known := strays[id]; known || makeRoom(strays, newestMs) {
+			changed = changed || !slices.Equal(events, strays[id])
+			strays[id] = events
+		}
+	}
+	if changed {
+		l.Strays = strays
+	}
+	return changed
+}
+
+// makeRoom forgets the columns whose strays no longer count, and reports whether there is room for another.
+func makeRoom(strays map[int][]EventID, nowMs int64) bool {
+	maps.DeleteFunc(strays, func(_ int, events []EventID) bool {
+		return len(events) == 0 || events[len(events)-1].CommitMs < nowMs-strayWindowMs
+	})
+	return len(strays) < maxStrayColumns
+}
+
+// jsonDrifted reads a value that is not of f's type as one that is. It reports false, having added
+// nothing, if there is no such reading. What the column does not spell is left to the shape.
+func (s *Shredder) jsonDrifted(f *field, rep uint8) bool {
+	start := s.at
+	if f.Kind == column.String {
+		return s.jsonAsText(f, rep)
+	}
+	if start == len(s.in) || s.in[start] != '"' {
+		return false
+	}
+	end := skipPlain(s.in, start+1)
+	if end >= len(s.in) || s.in[end] != '"' {
+		return false
+	}
+	quoted := s.in[start+1 : end]
+	var n number
+	s.at = start + 1
+	switch {
+	case f.Kind == column.Boolean && (string(quoted) == "true" || string(quoted) == "false"):
+		f.vector.AddNumber(rep, int64(len("false")-len(quoted)))
+		s.emitJSON(opBoolean, f, start+1, end)
+	case n.scan(quoted) && len(n.text) == len(quoted) && s.jsonNumber(f, rep):
+	default:
+		s.at = start
+		return false
+	}
+	s.at = end + 1
+	return true
+}
+
+// jsonAsText gives a string column a value that is no string, as it is spelled.
+func (s *Shredder) jsonAsText(f *field, rep uint8) bool {
+	start, misfits := s.at, s.misfits
+	s.skipValue(0)
+	mayBeCutShort := s.at == len(s.in) && start > s.begin
+	if s.misfits != misfits || mayBeCutShort {
+		s.reject(f, rep, jsonExpectations[f.Kind])
+		return true
+	}
+	if s.addBytes(f, rep, s.in[start:s.at]) {
+		s.emitJSON(opVerbatim, f, start, s.at)
+	}
+	return true
+}

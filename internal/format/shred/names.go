@@ -1,0 +1,300 @@
+package shred
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tarnhq/tarn/internal/format/column"
+)
+
+// A column has two names. The one in a Layout is that of the table's files, and never changes, since
+// shapes render JSON members by it. Engines find columns by field id, and see the names that Shown gives.
+//
+// Invariant: Shown puts a field's name only on a column that has every value of that field, in all
+// the table's rows. While there is none, no column has the name, so a query fails and is never short.
+//
+// Leaving each name on its first column is simpler, but after a change from integer to number
+// sum(price) of 5 and 5.5 is then 5. See journal/column-names.md.
+
+// incompleteSuffix marks a column that some rows lack.
+const incompleteSuffix = "_incomplete"
+
+// A Claim tells which column is to have the name of a field that has several, or whose column
+// has another name in the files. See claim.go.
+type Claim struct {
+	Parent int    `json:"parent,omitempty"` // the id of the struct, or 0
+	Name   string `json:"name"`
+	// Column has every value once its Gain is done. It is 0 if no type can hold them all.
+	Column int `json:"column,omitempty"`
+
+	// Was had the name before the Layout of version Since. It may keep it until Column has caught up, for
+	// as long as no row has a value that it lacks. It is 0 if files' statistics could not tell that.
+	Was   int `json:"was,omitempty"`
+	Since int `json:"since,omitempty"`
+}
+
+// A Gain lists columns that may lack values in rows which were last shredded before the Layout of some version.
+type Gain struct {
+	Version int   `json:"version"`
+	Columns []int `json:"columns"` // each is a member of a struct, and is in no other Gain
+}
+
+// Progress is how far a table's files have caught up with its Layout.
+type Progress struct {
+	// Settled is the newest version of which no row has anything left to gain.
+	Settled int
+	// Outgrown is the Since of the newest Claim whose Was has lost its name: see Layout.Outgrown.
+	Outgrown int
+}
+
+// A Naming is all of a Progress that matters to the names of one Layout's columns.
+type Naming struct {
+	// Pending counts the last Gains, which are not done.
+	Pending int
+	// Keeps says that each Claim among those leaves its name on its Was.
+	Keeps bool
+}
+
+// An Absence is a field's name that no column has.
+type Absence struct {
+	Name   string // with those of the structs around it, and dots between
+	Reason string
+}
+
+// The reasons for an Absence.
+const (
+	reasonBackfill = "older rows are being backfilled, and the name returns when that is done"
+	reasonNoType   = "no one type holds all its values, or they are in different units"
+	reasonNoRoom   = "the table cannot fill it in for other versions of the schema"
+)
+
+// Outgrown returns p.Outgrown for a table that gains files with the given statistics.
+func (l Layout) Outgrown(p Progress, added [][]column.Stats) int {
+	outgrown := p.Outgrown
+	for _, c := range l.Claims {
+		if c.Was == 0 || c.Since <= outgrown {
+			continue
+		}
+		lacksValue := func(stats []column.Stats) bool { return column.Filled(stats, c.Column) > column.Filled(stats, c.Was) }
+		// A late file can unsettle a table again, and the name must not go back then.
+		if c.Since <= p.Settled || slices.ContainsFunc(added, lacksValue) {
+			outgrown = c.Since
+		}
+	}
+	return outgrown
+}
+
+// Naming returns what p means for l's names.
+func (l Layout) Naming(p Progress) Naming {
+	var n Naming
+	for _, g := range l.Gains {
+		if g.Version > p.Settled {
+			n.Pending++
+		}
+	}
+	for _, c := range l.Claims {
+		if c.Was == 0 || c.Since <= p.Settled {
+			continue
+		}
+		if c.Since <= p.Outgrown {
+			return Naming{Pending: n.Pending}
+		}
+		n.Keeps = true
+	}
+	return n
+}
+
+// Shown returns l's typed columns under the names that engines are to see, and the names that are away.
+func (l Layout) Shown(n Naming) ([]column.Column, []Absence) {
+	v := &view{keeps: n.Keeps, claims: map[int][]Claim{}, pending: map[int]int{}, lacking: setOf(l.Lacking), retired: setOf(l.Retired), paths: map[string]bool{}}
+	for _, g := range l.Gains[max(len(l.Gains)-n.Pending, 0):] {
+		for _, id := range g.Columns {
+			v.pending[id] = g.Version
+		}
+	}
+	for _, c := range l.Claims {
+		v.claims[c.Parent] = append(v.claims[c.Parent], c)
+	}
+	notePaths(v.paths, l.Typed, "")
+	return v.members(l.Typed, 0, ""), v.away
+}
+
+// A view holds the state of one Shown.
+type view struct {
+	keeps            bool
+	claims           map[int][]Claim // by Parent
+	pending          map[int]int     // the version of each column's Gain, if that is not done
+	lacking, retired map[int]bool
+	paths            map[string]bool // that are in use, as in a binder
+	away             []Absence
+}
+
+// flaw returns why a column cannot have a field's name, or "".
+func (v *view) flaw(id int) string {
+	switch {
+	case id == 0:
+		return reasonNoType
+	case v.lacking[id]:
+		return reasonNoRoom
+	case v.pending[id] > 0:
+		return reasonBackfill
+	}
+	return ""
+}
+
+// members names the columns of one struct.
+func (v *view) members(columns []column.Column, parentID int, path string) (shown []column.Column) {
+	names := map[int]string{}
+	claimed := map[string]int{} // by the name in one case: the column that has it, or 0
+	for _, c := range columns {
+		if slices.ContainsFunc(v.claims[parentID], func(claim Claim) bool { return claim.Column == c.ID }) {
+			delete(v.paths, foldCase(dotted(path, c.Name))) // its name in the files is free for another
+		}
+	}
+	for _, c := range v.claims[parentID] {
+		v.paths[foldCase(dotted(path, c.Name))] = true
+	}
+	for _, c := range v.claims[parentID] {
+		claimed[foldCase(c.Name)] = v.grant(c, names, path)
+	}
+
+	for _, c := range columns {
+		_, isClaimed := claimed[foldCase(c.Name)]
+		switch {
+		case names[c.ID] != "":
+			c.Name = names[c.ID]
+		case v.retired[c.ID]:
+			continue
+		case isClaimed:
+			c.Name = v.makeUp(path, c.Name+"_"+string(c.Kind))
+		case v.flaw(c.ID) != "":
+			v.away = append(v.away, Absence{dotted(path, c.Name), v.flaw(c.ID)})
+			c.Name = v.makeUp(path, c.Name+incompleteSuffix)
+		}
+		if parentID == 0 {
+			c.Name = SafeName(c.Name, c.ID)
+		}
+		shown = append(shown, v.within(c, dotted(path, c.Name)))
+	}
+	if len(shown) == 0 { // a struct needs a member, even if all have been retired
+		return columns
+	}
+
+	// A name that has moved keeps its place among the others.
+	for _, c := range columns {
+		holder := claimed[foldCase(c.Name)]
+		from := slices.IndexFunc(shown, func(s column.Column) bool { return s.ID == holder })
+		to := slices.IndexFunc(shown, func(s column.Column) bool { return s.ID >= c.ID })
+		if holder != 0 && to >= 0 && from > to {
+			moved := shown[from]
+			shown = slices.Insert(slices.Delete(shown, from, from+1), to, moved)
+		}
+	}
+	return shown
+}
+
+// grant adds a Claim's columns to names, and returns the one that has its name, or 0.
+func (v *view) grant(c Claim, names map[int]string, path string) (holder int) {
+	flaw := v.flaw(c.Column)
+	if flaw == "" {
+		names[c.Column] = c.Name
+		return c.Column
+	}
+	if c.Column != 0 {
+		names[c.Column] = v.makeUp(path, c.Name+incompleteSuffix)
+	}
+	if v.keeps && flaw == reasonBackfill && v.pending[c.Column] == c.Since && v.flaw(c.Was) == "" {
+		names[c.Was] = c.Name
+		return c.Was
+	}
+	v.away = append(v.away, Absence{dotted(path, c.Name), flaw})
+	return 0
+}
+
+// within names the columns under c.
+func (v *view) within(c column.Column, path string) column.Column {
+	if c.Kind == column.Struct {
+		c.Children = v.members(c.Children, c.ID, path)
+		return c
+	}
+	c.Children = slices.Clone(c.Children)
+	for i, child := range c.Children {
+		c.Children[i] = v.within(child, dotted(path, child.Name))
+	}
+	return c
+}
+
+// makeUp returns a name that no other column has.
+func (v *view) makeUp(path, wanted string) string {
+	name := wanted
+	for n := 2; v.paths[foldCase(dotted(path, name))]; n++ {
+		name = fmt.Sprint(wanted, "_", n)
+	}
+	v.paths[foldCase(dotted(path, name))] = true
+	return name
+}
+
+func dotted(path, name string) string {
+	if path == "" {
+		return name
+	}
+	return path + "." + name
+}
+
+// SafeName returns the name under which engines can take a top-level column, in Iceberg and in
+// Parquet. It differs only for one that an earlier release gave a name which some engine reserves.
+func SafeName(name string, id int) string {
+	if id < column.FirstTypedID || !slices.Contains(reservedNames, foldCase(name)) {
+		return name
+	}
+	return fmt.Sprint(strings.TrimLeft(name, "_$"), "_", id)
+}
+
+// Reopened returns l for a table whose columns are filled again, after a time in which values were kept whole.
+func (l Layout) Reopened(version int) Layout {
+	var ids []int
+	for _, c := range l.Typed {
+		ids = append(ids, c.ID)
+	}
+	l.addGain(version, ids)
+	return l
+}
+
+// addGain notes that some members of structs are complete only from a version on. It changes no slice that l had.
+func (l *Layout) addGain(version int, ids []int) {
+	if len(ids) == 0 {
+		return
+	}
+	moved := setOf(ids)
+	var gains []Gain
+	for _, g := range l.Gains {
+		if g.Version == version {
+			ids = slices.Concat(ids, g.Columns)
+			continue
+		}
+		g.Columns = slices.DeleteFunc(slices.Clone(g.Columns), func(id int) bool { return moved[id] })
+		if len(g.Columns) > 0 {
+			gains = append(gains, g)
+		}
+	}
+	l.Gains = append(gains, Gain{version, sortedSet(ids)})
+}
+
+func setOf(ids []int) map[int]bool {
+	set := make(map[int]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+func sortedSet(ids []int) []int { return slices.Compact(slices.Sorted(slices.Values(ids))) }
+
+// memberOf returns the id of the member of a struct that n is, or is an element, key or value of.
+func memberOf(n *column.Node) int {
+	for n.Parent.Kind != column.Struct {
+		n = n.Parent
+	}
+	return n.ID
+}
