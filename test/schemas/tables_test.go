@@ -155,15 +155,8 @@ func TestOldRowsGainARenamedFieldAndADefault(t *testing.T) {
 	send(first, 4)
 	send(second, 6, 8)
 
-	const rows = "SELECT price, cost, tip FROM %s.fares WHERE _kafka_value IS NULL AND _kafka_offset >= %d ORDER BY 1"
-	s.expect(fmt.Sprintf(rows, "live", 1), "2,2,7", "3,3,4")
-	s.awaitFolded("fares")
-	harness.Eventually(t, func() error {
-		if got := s.Run("sql", "--format", "csv", fmt.Sprintf(rows, "tables", 0)); got != "price,cost,tip\n1,1,7\n2,2,7\n3,3,4\n" {
-			return fmt.Errorf("the table has %q", got)
-		}
-		return nil
-	})
+	s.awaitRight("live", change{topic: "fares", columns: "price, cost, tip", want: []string{"1,1,7", "2,2,7", "3,3,4"}})
+	s.awaitRight("tables", change{topic: "fares", columns: "price, cost, tip", want: []string{"1,1,7", "2,2,7", "3,3,4"}})
 	s.expectStreamFromTables("fares")
 }
 
@@ -177,9 +170,7 @@ func TestASchemaMayArriveAfterTheFirstEvents(t *testing.T) {
 	s.awaitFolded("late")
 	s.register("late-value", sr.TypeJSON, formats[2].versions[0])
 	send(`{"n": 2}`)
-	// The old row is filled in at some moment. Until then its value is whole, and never in both places.
-	s.expect("SELECT _kafka_offset, concat(n, decode(_kafka_value)->>'n') FROM live.late ORDER BY 1", "0,1", "1,2")
-	s.expect("SELECT n FROM live.late WHERE _kafka_offset = 1", "2")
+	s.awaitRight("live", change{topic: "late", columns: "n", want: []string{"1", "2"}})
 	harness.Eventually(t, func() error {
 		if filled := s.Run("sql", "--format", "csv", "SELECT count(*) AS typed FROM tables.late WHERE _kafka_value IS NULL"); filled != "typed\n2\n" {
 			return fmt.Errorf("the table has %q", filled)

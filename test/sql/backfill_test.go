@@ -71,14 +71,23 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 
 	c.Kill("compactor-0")
 	register(`"total":{"type":"integer"},"tip":{"type":"integer"},"note":{"type":"string"}`)
-	want := "in drift, column note is incomplete until the backfill of 2 older rows is done"
-	if got := s.warnings("SELECT count(note), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
+	wantAway := func(name string) {
+		t.Helper()
+		_, _, err := s.try("SELECT count(" + name + ") FROM drift")
+		if want := "in drift, no column has all values of " + name + ": older rows are being backfilled"; err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("a query of %s gives %v", name, err)
+		}
+	}
+	wantAway("note")
+	want := "in drift, column note_incomplete is incomplete until the backfill of 2 older rows is done"
+	if got := s.warnings("SELECT count(note_incomplete), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
 		t.Errorf("got the warnings %q", got)
 	}
-	// Rows without leftovers gain from a change of type too.
+	// Rows without leftovers gain from a change of type too. The integers keep their name, since the row that they lack has an error.
 	register(`"total":{"type":"number"},"tip":{"type":"integer"},"note":{"type":"string"}`)
-	want = "in drift, column total_double is incomplete until the backfill of 4 older rows is done"
-	if got := s.warnings("SELECT sum(total_double), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
+	s.want("SELECT sum(total), max(_kafka_error) FROM drift", "60|total: not a 64-bit integer")
+	want = "in drift, column total_incomplete is incomplete until the backfill of 4 older rows is done"
+	if got := s.warnings("SELECT sum(total_incomplete), sum(tip) FROM drift"); !slices.Equal(got, []string{want}) {
 		t.Errorf("got the warnings %q", got)
 	}
 	if got := s.warnings("SELECT sum(tip) FROM drift"); got != nil {
@@ -86,7 +95,7 @@ func TestOldRowsCatchUpAndSQLSaysSoUntilThen(t *testing.T) {
 	}
 	c.Restart("compactor-0")
 	for _, table := range []string{"tables.drift", "live.drift"} {
-		caughtUp("SELECT count(*), sum(tip), sum(coalesce(total, total_double)), sum(total_double), max(note), count(_kafka_extra) FROM "+table, "4|13|72.5|72.5|late|0")
+		caughtUp("SELECT count(*), sum(tip), sum(total), sum(total_long), max(note), count(_kafka_extra), count(_kafka_error) FROM "+table, "4|13|72.5|60|late|0|0")
 	}
 
 	s.want(places, before)

@@ -30,14 +30,14 @@ type draft struct {
 }
 
 // apply adds one snapshot.
-func (d *draft) apply(ctx context.Context, c Change) error {
+func (d *draft) apply(ctx context.Context, c Change, schemaID int) error {
 	if c.IsZero() {
 		return nil
 	}
 	d.List, d.written = d.folder()+d.cfg.Cluster.NewName()+listSuffix, nil
 	d.next = iceberg.Snapshot{
 		ID: iceberg.NewSnapshotID(), ParentID: d.SnapshotID, Sequence: d.Sequence + 1,
-		SchemaID: d.schema.ID, ListURL: d.reader.Bucket.URL(d.List),
+		SchemaID: schemaID, ListURL: d.reader.Bucket.URL(d.List),
 	}
 	d.next.Summary.Damaged = c.Damaged
 	NameRanges(&d.next, d.reader.Bucket, d.List, c.Ranges, d.uploads)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -88,6 +89,8 @@ type Change struct {
 // IsZero reports whether c changes nothing.
 func (c Change) IsZero() bool { return len(c.Add)+len(c.Remove) == 0 && !c.Fileless }
 
+func (c Change) removes() bool { return len(c.Remove) > 0 }
+
 // Commit uploads the metadata of the table that prev becomes by the changes,
 // and returns its State. With no changes it only sets the schema and expires
 // snapshots.
@@ -105,8 +108,13 @@ func (w *Writer) Commit(ctx context.Context, prev State, schema iceberg.Schema, 
 	w.versions = [...]version{base, {}}
 	defer w.forget()
 	d := draft{Writer: w, version: base, schema: schema, uploads: map[string][]byte{}}
-	for _, change := range changes {
-		if err := d.apply(ctx, change); err != nil {
+	for i, change := range changes {
+		// The schema's names may hold only once a later change has replaced the files that were behind.
+		schemaID := schema.ID
+		if prev.Metadata != "" && len(change.Add) <= len(change.Remove) && slices.ContainsFunc(changes[i+1:], Change.removes) {
+			schemaID = prev.SchemaID
+		}
+		if err := d.apply(ctx, change, schemaID); err != nil {
 			return State{}, fmt.Errorf("table %s: %w", w.table, err)
 		}
 	}
