@@ -391,7 +391,8 @@ func (s *story) inspect(data []byte) {
 		if row.hasExtra && len(missing) > 0 && !row.whole && !underNumbers {
 			fail("SQL cannot reach %v", missing)
 		}
-		if isTail := int(got.Offset) >= s.folded; isTail && row.hasExtra && row.whole && s.language != shred.JSON {
+		// One with fields that its version lacks has an error if their columns cannot take them.
+		if isTail := int(got.Offset) >= s.folded; isTail && row.hasExtra && row.whole && s.language != shred.JSON && !(underNumbers && row.unfit) {
 			fail("a value that follows its schema is not typed")
 		}
 	}
