@@ -224,11 +224,13 @@ func TestTheConsoleSaysWhichColumnsAreIncomplete(t *testing.T) {
 
 	c.Kill("compactor-0")
 	register(t, c, "orders", orderSchema)
-	p.await("#backfill", "^Backfill: 30 older rows to go. Incomplete until then: city.$")
+	p.await("#backfill", "^Backfill: 30 older rows to go. Incomplete until then: city_incomplete.$")
 	p.picture("backfill")
 	p.click("nav a", "SQL")
 	p.ask("SELECT count(city) AS cities FROM orders")
-	p.await(".answer", "^Warning: in orders, column city is incomplete .* cities 0$")
+	p.await(".answer", "in orders, no column has all values of city: older rows are being backfilled")
+	p.ask("SELECT count(city_incomplete) AS cities FROM orders")
+	p.await(".answer", "^Warning: in orders, column city_incomplete is incomplete .* cities 0$")
 
 	c.Restart("compactor-0")
 	p.open("#/topics/orders")

@@ -84,7 +84,7 @@ func TestEnginesFindAFieldsNameOnlyOnAColumnWithAllItsValues(t *testing.T) {
 			for _, q := range []struct{ table, columns, where, want string }{
 				{"orders", "price,tip", "price < 5.2", "[map[price:5 tip:7]]"},
 				{"orders", "price,tip", "price > 5.2", "[map[price:5.5 tip:8]]"},
-				{"orders", "place", "place.lat > 5.2", "[map[place:map[lat:5.5 lat_int:<nil>]]]"},
+				{"orders", "place", "place.lat > 5.2", "[map[place:map[lat:5.5]]]"},
 				{"orders", "place", "place.lat < 5.2", "[map[place:map[lat:5 lat_int:5]]]"},
 				{"notes", "tip", "id = 2", "[map[tip:3]]"},
 			} {

@@ -61,7 +61,7 @@ func TestSQLSeesEveryValueWithOrWithoutASchema(t *testing.T) {
 		s.expect("SELECT count(*), sum(tip), sum(total), count(_kafka_extra), count(_kafka_value) FROM tables."+topic+" WHERE city = 'oslo'", "4,13.0,72.5,0,0")
 	}
 	s.expect(`SELECT count(*), sum((_kafka_extra->>'tip')::int), sum(coalesce(total, (_kafka_extra->>'total')::double)),
-		count(_kafka_extra), count(_kafka_value) FROM tables.described WHERE city = 'oslo'`, "4,13,72.5,3,0")
+		count(_kafka_extra), max(_kafka_error) FROM tables.described WHERE city = 'oslo'`, "4,13,72.5,3,total: not a 64-bit integer")
 	for _, topic := range []string{"unwanted", "whole"} {
 		s.expect("SELECT sum((decode(_kafka_value)->>'total')::double) FROM tables."+topic, "72.5")
 		s.expect("SELECT count(*) FROM (DESCRIBE tables."+topic+") WHERE NOT starts_with(column_name, '_kafka_')", "0")

@@ -2,6 +2,7 @@ package schemas
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -128,8 +129,15 @@ func TestASchemaEvolvesAndIsDeletedWhileTrafficFlows(t *testing.T) {
 
 	expectTyped := func(namespace string) {
 		for _, f := range formats {
-			s.expect(`SELECT count(*) FILTER (`+agrees+` AND _kafka_value IS NULL), count(city) > 0, count(city) < count(*) FROM `+namespace+f.topic,
-				fmt.Sprint(s.acked[f.topic].Rows, ",true,true"))
+			// Protobuf's older rows get an empty city, and the name is away until they have it.
+			query := `SELECT count(*) FILTER (` + agrees + ` AND _kafka_value IS NULL), count(nullif(city, '')) > 0, count(nullif(city, '')) < count(*) FROM ` + namespace + f.topic
+			harness.Eventually(t, func() error {
+				if _, failure := s.ask(query); strings.Contains(failure, "being backfilled") {
+					return errors.New(failure)
+				}
+				return nil
+			})
+			s.expect(query, fmt.Sprint(s.acked[f.topic].Rows, ",true,true"))
 		}
 	}
 	expectTyped("live.")

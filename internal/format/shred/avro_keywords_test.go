@@ -1,11 +1,8 @@
 package shred
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // usingTwice returns schemas whose fields a and b have a record of some name. One defines it, and the other has it from a reference.
