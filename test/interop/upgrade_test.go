@@ -46,12 +46,12 @@ func TestEnginesFollowATableThroughAnUpgradeABackfillAndDeleteRecords(t *testing
 			return nil
 		})
 	}
-	// expect gives every engine SELECT *, and wants the columns' names and the sum of order_id.
-	expect := func(table string, columns []any, rows, sum int) {
+	// expect gives every engine SELECT *, and wants the columns' names and the sum of one of them.
+	expect := func(table, summed string, columns []any, rows, sum int) {
 		t.Helper()
 		want := row{"columns": columns, "rows": float64(rows), "sum": float64(sum)}
 		for _, e := range engines {
-			if got := e.do("star", table, "order_id").Values[0]; !reflect.DeepEqual(got, map[string]any(want)) {
+			if got := e.do("star", table, summed).Values[0]; !reflect.DeepEqual(got, map[string]any(want)) {
 				t.Errorf("%s finds in %s\n%v, want\n%v", e.name, table, got, want)
 			}
 		}
@@ -62,13 +62,14 @@ func TestEnginesFollowATableThroughAnUpgradeABackfillAndDeleteRecords(t *testing
 
 	send(100)
 	await(100, false)
-	expect("tables.orders", append(own[:len(own):len(own)], "_kafka_shape", "_kafka_raw_timestamp"), 100, 0)
+	expect("tables.orders", "order_id", append(own[:len(own):len(own)], "_kafka_shape", "_kafka_raw_timestamp"), 100, 0)
 
 	// Files of both levels, side by side. The table cannot tell yet that it has no raw timestamps.
 	c.Kill("compactor-0")
 	c.Upgrade()
 	send(100)
-	expect("live.orders", append(append([]any{"order_id", "place"}, own...), "_kafka_raw_timestamp", "_kafka_extra"), 200, sum(100, 200))
+	incomplete := []any{"order_id_incomplete", "place_incomplete"} // the older rows lack them
+	expect("live.orders", "order_id_incomplete", append(append(incomplete, own...), "_kafka_raw_timestamp", "_kafka_extra"), 200, sum(100, 200))
 	for _, e := range engines[1:3] {
 		if got := e.do("properties", "live.orders").Values[0]; got["tarn.backfill.pending-rows"] != "100" {
 			t.Errorf("%s finds the properties %v", e.name, got)
@@ -77,13 +78,13 @@ func TestEnginesFollowATableThroughAnUpgradeABackfillAndDeleteRecords(t *testing
 
 	c.Restart("compactor-0")
 	await(200, true)
-	expect("tables.orders", shown, 200, sum(0, 200))
+	expect("tables.orders", "order_id", shown, 200, sum(0, 200))
 
 	var offsets kadm.Offsets
 	offsets.AddOffset("orders", 0, 150, -1)
 	deleted, err := kadm.NewClient(client).DeleteRecords(t.Context(), offsets)
 	harness.Must(t, err, deleted.Error())
 	await(50, true)
-	expect("tables.orders", shown, 50, sum(150, 200))
-	expect("live.orders", shown, 50, sum(150, 200))
+	expect("tables.orders", "order_id", shown, 50, sum(150, 200))
+	expect("live.orders", "order_id", shown, 50, sum(150, 200))
 }
