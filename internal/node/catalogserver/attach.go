@@ -1,6 +1,7 @@
 package catalogserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 // compactionWait bounds one wait for a compaction that runs without a guard.
 const compactionWait = time.Second
 
-// A guardPost keeps a guard on etcd's database. etcd starts without one, and
+// A guardPost keeps a guard on etcd's database. etcd
 // drops it when it takes in a leader's snapshot.
 type guardPost struct {
 	mu       sync.Mutex
@@ -38,6 +39,24 @@ func (p *guardPost) current() *guard {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.guard
+}
+
+// openGuarded is openServer with a guard, and with a bookmark on the disk. So no entry is applied without
+// a bookmark, also on the disk of an earlier release, and however soon the process is killed.
+func (m *Member) openGuarded(ctx context.Context, cluster string) (*server, error) {
+	etcd, err := openServer(m.cfg, cluster, m.log)
+	if err != nil {
+		return nil, err
+	}
+	// This waits only for a compaction that the last process had left unfinished.
+	for m.post.current() == nil {
+		if err := cmp.Or(m.ensureGuard(ctx, etcd), context.Cause(ctx)); err != nil {
+			etcd.Cleanup()
+			return nil, err
+		}
+	}
+	etcd.Backend().ForceCommit()
+	return etcd, nil
 }
 
 // ensureGuard attaches a guard if etcd's database has none. If a compaction is in
@@ -90,7 +109,7 @@ func (m *Member) ensureGuard(ctx context.Context, etcd *server) error {
 // storeFields are private fields of etcd's key-value store.
 //
 // Its only public way to take another database is Restore, which deadlocks with any
-// write or lease that is applied meanwhile, and an embedded etcd applies from the start.
+// write or lease that is applied meanwhile.
 type storeFields struct {
 	mu        *sync.RWMutex // held, shared, by every transaction
 	revMu     *sync.RWMutex // held, shared, by watches while they read the database

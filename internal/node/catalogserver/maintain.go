@@ -3,7 +3,6 @@ package catalogserver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -35,8 +34,6 @@ func (m *Member) maintain(ctx context.Context, etcd *server) error {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case err := <-etcd.embedded.Err():
-			return fmt.Errorf("etcd failed: %w", err)
 		case <-etcd.StopNotify():
 			return errors.New("etcd has stopped")
 		case <-tick.C:

@@ -166,14 +166,14 @@ func (m *Member) run(ctx context.Context, fail func(error)) error {
 	m.evidence.Store(nil)
 	m.own = nil
 	m.waiting.Store(new("starting etcd"))
-	etcd, err := startServer(m.cfg, cluster, m.log)
+	etcd, err := m.openGuarded(ctx, cluster)
 	if err != nil {
 		return err
 	}
-	defer etcd.stop()
-	if err := m.ensureGuard(ctx, etcd); err != nil {
+	if err := etcd.start(m.cfg); err != nil {
 		return err
 	}
+	defer etcd.stop()
 	m.etcd.Store(etcd)
 	defer m.etcd.Store(nil)
 

@@ -288,6 +288,32 @@ func TestNoWriteThatAnAlarmMayHaveRefusedIsAppliedWithoutIt(t *testing.T) {
 	}
 }
 
+// With a bookmark no guess is needed, whatever alarms and twins the log has.
+func TestAnEarlierReleasesDiskHasABookmarkBeforeEtcdAppliesAnEntry(t *testing.T) {
+	t.Parallel()
+	c, p := startSettled(t)
+	c.putPrecious()
+	c.killWithLaggingDatabase(p, func() {
+		c.put("skipped", nil)
+		liftAlarm(c, p)
+	})
+	p.dropBookmark()
+	before := p.disk().examine().database.applied
+
+	// The member dies as soon as it has opened its disk, and then its position goes wrong.
+	etcd := must(must(New(p.Config)).openGuarded(t.Context(), must(p.disk().identity()).Cluster))
+	killed := must(os.ReadFile(p.database()))
+	etcd.Cleanup()
+	check(os.WriteFile(p.database(), killed, 0o600))
+	p.setPosition(func(uint64) uint64 { return must(readLog(p.disk().member())).last().Index })
+
+	own := p.disk().examine()
+	check(own.fault)
+	if at, fits := own.database.bookmarked(own.log); !fits || at != before || own.database.settled(own.log) != before {
+		t.Errorf("the bookmark is at %v, and fits: %v; the database has applied up to %v", at, fits, before)
+	}
+}
+
 // A sound disk has the same bytes if the alarm stood since before the log, and refused both writes.
 func TestAnEarlierReleasesPositionThatHasRisenPastAnAlarmThatWasNotThereSkipsNoWrite(t *testing.T) {
 	var verdict error

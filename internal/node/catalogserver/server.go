@@ -30,12 +30,11 @@ const (
 	handOverTimeout = time.Second
 )
 
-// A server is a started etcd.
+// A server is this member's etcd.
 type server struct {
 	*etcdserver.EtcdServer
 	cluster   string
 	peers     http.Handler
-	embedded  *embed.Etcd
 	recent    recentLog
 	onDisk    diskLog
 	stopping  atomic.Bool
@@ -46,7 +45,7 @@ type server struct {
 	closing sync.RWMutex
 }
 
-func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
+func embedConfig(cfg Config, cluster string, logger *zap.Logger) (*embed.Config, error) {
 	listen, err := net.ResolveTCPAddr("tcp", cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("client port: %w", err)
@@ -58,8 +57,6 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 	for name, peer := range cfg.peerURLs() {
 		members = append(members, name+"="+peer)
 	}
-	s := &server{cluster: cluster, open: make(chan struct{})}
-	logger := zap.New(etcdLog{log: log, stopping: &s.stopping})
 
 	c := embed.NewConfig()
 	c.Name, c.Dir = cfg.Name, cfg.Dir
@@ -76,20 +73,37 @@ func startServer(cfg Config, cluster string, log *slog.Logger) (*server, error) 
 	c.MaxWalFiles = 1
 	c.EnableGRPCGateway = false
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
+	return c, nil
+}
 
-	if s.embedded, err = embed.StartEtcd(c); err != nil {
+// openServer opens etcd's log and database, but applies no entry yet. Either start or Cleanup must follow.
+func openServer(cfg Config, cluster string, log *slog.Logger) (*server, error) {
+	s := &server{cluster: cluster, open: make(chan struct{})}
+	c, err := embedConfig(cfg, cluster, zap.New(etcdLog{log: log, stopping: &s.stopping}))
+	if err != nil {
+		return nil, err
+	}
+	settings, err := serverConfig(c)
+	if err != nil {
+		return nil, fmt.Errorf("etcd's settings: %w", err)
+	}
+	if s.EtcdServer, err = etcdserver.NewServer(settings); err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	s.EtcdServer = s.embedded.Server
-	s.peers = etcdhttp.NewPeerHandler(logger, s.EtcdServer)
+	return s, nil
+}
+
+// start lets etcd run. If it fails, etcd is stopped again.
+func (s *server) start(cfg Config) (err error) {
+	s.Start()
+	s.peers = etcdhttp.NewPeerHandler(s.Logger(), s.EtcdServer)
 	if s.recent, err = recentLogOf(s.EtcdServer); err == nil {
 		s.closePort, err = s.serveNodes(cfg)
 	}
 	if err != nil {
 		s.stop()
-		return nil, err
 	}
-	return s, nil
+	return err
 }
 
 func (s *server) led() bool   { return s.Lead() != 0 }
@@ -115,6 +129,6 @@ func (s *server) stop() {
 	}
 	s.closing.Lock()
 	s.HardStop()
-	s.embedded.Close()
+	s.Stop()
 	<-handedOver
 }
