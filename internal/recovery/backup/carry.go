@@ -2,8 +2,10 @@ package backup
 
 import (
 	"maps"
+	"math"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/health"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -13,7 +15,7 @@ import (
 )
 
 // carryOver brings a Root that has fallen back forward again, as far as the newest Image could be
-// completed: its topics with their tables, its schemas, checkpoints, groups and drains. Events, offset commits,
+// completed: its topics with their tables, its schemas, users, checkpoints, groups and drains. Events, offset commits,
 // new topics and new schemas are confirmed even beside a damaged value, which must not stop them all.
 //
 // Taking each key from the newest Image that has it would be simpler. But keys depend on each
@@ -37,6 +39,11 @@ func (f *Found) carryOver(newest *assembly) {
 	for _, drains := range health.DrainKeys {
 		put(newest.sound(drains, 0))
 	}
+
+	maps.DeleteFunc(items, func(key string, _ catalog.Item) bool { return access.Keys.Contains(key) })
+	rights, shutOut := newest.rightsAfter(f.Root)
+	put(rights)
+	f.ShutOut = shutOut
 
 	f.EarlierCheckpoints = f.Root.In(checkpointKeys)
 	put(newest.sound(checkpointKeys, f.Root.Revision))
@@ -100,4 +107,25 @@ func (a *assembly) tableOf(t *topic.Topic) (items []catalog.Item) {
 		}
 	}
 	return items
+}
+
+// rightsAfter returns the users and ACLs that take the place of root's. They fail closed, since a
+// right that was withdrawn must not come back with a restore.
+func (a *assembly) rightsAfter(root *Image) (items []catalog.Item, shutOut []string) {
+	earlier := root.In(access.Keys)
+	var lost []catalog.Item
+	for _, item := range a.unmet() {
+		// This may be an account whose name is damaged, and which so seems to be deleted with all its denials.
+		for _, before := range earlier {
+			_, listed := a.items[before.Key]
+			seemsDeleted := !listed && a.lacking[before.Key] == nil
+			if seemsDeleted && before.Revision == item.Revision {
+				lost = append(lost, before)
+			}
+		}
+		if access.Keys.Contains(item.Key) {
+			lost = append(lost, item)
+		}
+	}
+	return access.CarryOver(earlier, a.sound(access.Keys, math.MaxInt64), lost)
 }

@@ -47,6 +47,8 @@ type Found struct {
 	// Undone are the keys of topics, schemas and the like that the newest readable Image
 	// has at a later revision than Root has them.
 	Undone []string
+	// ShutOut are the principals whose newest ACLs are lost, and who are denied everything in their place.
+	ShutOut []string
 	// Settled is nil unless Root has fallen back, and then has its topics without those that were
 	// carried over. A slot that was free in it, and has no topic in Root, may be of one that is lost.
 	Settled *topic.Set
@@ -64,7 +66,7 @@ type Found struct {
 // It falls back past what is damaged or missing. A table, a checkpoint or a group
 // goes back by itself, since nothing else depends on it. Other keys do depend on
 // each other, so for want of one value all go back to before it was written.
-// What is sound of later topics, tables and schemas is then carried over.
+// What is sound of later topics, tables, schemas and users is then carried over.
 func Find(ctx context.Context, store objstore.Store, clusterID string, given ...*Image) (Found, error) {
 	all, err := list(ctx, store)
 	if err != nil {
@@ -103,7 +105,7 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 			return found, nil
 		}
 		oldest := unmet[0]
-		found.note(fmt.Errorf("no image has a sound value of %s (revision %d), or of %d other keys; users, quotas and deletions go back to before it, and so does whatever needs it",
+		found.note(fmt.Errorf("no image has a sound value of %s (revision %d), or of %d other keys; quotas and deletions of topics go back to before it, and so does whatever needs it",
 			oldest.Key, oldest.Revision, len(unmet)-1))
 		if candidates, err = found.passOver(ctx, candidates[1:], unmet); err != nil {
 			return Found{}, err

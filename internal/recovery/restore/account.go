@@ -111,6 +111,10 @@ func (b *builder) sayDamage(p *page) {
 	if damage := b.damage(); len(damage) > 0 {
 		p.say("\nDAMAGE in the bucket, which the restore has fallen back past:\n  %s", strings.Join(damage, "\n  "))
 	}
+	if len(b.ShutOut) > 0 {
+		p.say("\nThe newest passwords and ACLs of these principals are lost, so they are DENIED EVERYTHING. A super")
+		p.say("user must set them again, and then delete those denials:\n  %s", strings.Join(b.ShutOut, "\n  "))
+	}
 	if len(b.Undone) > 0 {
 		p.say("\nFalling back undoes changes to these keys. ACCEPTING DELETES THE TABLE OF ANY TOPIC")
 		p.say("that is among them and is not listed above:\n  %s", strings.Join(b.Undone, "\n  "))
