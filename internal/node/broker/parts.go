@@ -104,7 +104,7 @@ func (p *parts) openState(ctx context.Context, awaitingUpgrade func(error)) (err
 	cfg := &p.cfg
 	p.activity = health.NewActivity()
 	p.member, err = cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, AwaitingUpgrade: awaitingUpgrade,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, IsDeclared: backup.IsDeclared, AwaitingUpgrade: awaitingUpgrade,
 		TimeCall: p.activity.TimeCatalog, Logger: cfg.Logger,
 	})
 	if err != nil {

@@ -108,7 +108,7 @@ func (c *Compactor) run(ctx context.Context) error {
 	cfg := c.cfg
 	activity := health.NewActivity()
 	member, err := cluster.Await(ctx, cluster.StartConfig{
-		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace,
+		Catalog: cfg.RawCatalog, Store: cfg.Store, CheckPlace: backup.CheckPlace, IsDeclared: backup.IsDeclared,
 		AwaitingUpgrade: func(reason error) { c.awaitedUpgrade.Store(&reason) },
 		TimeCall:        activity.TimeCatalog, Logger: cfg.Logger,
 	})

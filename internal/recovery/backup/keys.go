@@ -21,6 +21,9 @@ import (
 // ownPrefix holds the transcript's own keys.
 const ownPrefix = "transcript/"
 
+// This is the one registry of the catalog's keys. A node refuses to commit a key that is
+// in neither list, so a new kind cannot be left out of backups by mistake: see IsDeclared.
+//
 // A key is the cluster's only if it is of one of these families. Others under the same
 // prefix may be a neighbour's: /tarn-eu begins with /tarn, and /tarn/staging/ with /tarn/.
 // So no backup reads them, and no restore deletes them.
@@ -62,6 +65,12 @@ func RecordedKeys() []catalog.Range { return slices.Clone(recorded) }
 
 // OwnKeys returns every family of keys that a cluster writes.
 func OwnKeys() []catalog.Range { return slices.Concat(recorded, transient) }
+
+// IsDeclared reports whether a key is of one of OwnKeys, and so is either restored or known to be a hint.
+func IsDeclared(key string) bool {
+	// Most of what is committed is entries.
+	return entryKeys.Contains(key) || within(recorded, key) || within(transient, key)
+}
 
 // unrecorded are the keys of recorded families that belong to one catalog only.
 var unrecorded = append(keysOf(cluster.VouchingKeys), catalog.Key(access.TokenKey), groupstore.TombstoneKeys)

@@ -130,7 +130,7 @@ func (b *builder) survey(ctx context.Context) (err error) {
 func (b *builder) copyKeys(ctx context.Context) error {
 	var copied, remade []catalog.Item
 	for _, item := range b.Root.Items {
-		if cluster.Keys.Contains(item.Key) || groupstore.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix) {
+		if b.epoch.Remakes(item.Key) || groupstore.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix) {
 			remade = append(remade, item)
 		} else {
 			copied = append(copied, item)

@@ -81,6 +81,8 @@ type Cluster struct {
 	visitor bool        // a tool, whose bucket no running node has vouched for
 	joined  atomic.Bool // this bucket has been seen to match this catalog
 
+	isDeclared func(key string) bool // nil if all are
+
 	// introduced says that this is a node, and that its bucket is the cluster's own.
 	introduced atomic.Bool
 	// verifiedMove is the revision of MoveKey as of the last Verify that passed.
@@ -155,6 +157,8 @@ type StartConfig struct {
 	CheckPlace func(context.Context, catalog.Reader) error
 	// AwaitingUpgrade, if set, is told the reason each time that the node finds it must wait for the upgrade, and nil when that ends.
 	AwaitingUpgrade func(reason error)
+	// IsDeclared, if set, tells which keys the node may commit. See ErrUndeclaredKey.
+	IsDeclared func(key string) bool
 	// TimeCall, if set, is called before each read and commit, and its result afterwards.
 	TimeCall func() (done func())
 	Logger   *slog.Logger
@@ -203,7 +207,12 @@ func (cfg StartConfig) join(ctx context.Context) (*Cluster, error) {
 	if cfg.TimeCall != nil {
 		cfg.Catalog = timedCatalog{cfg.Catalog, cfg.TimeCall}
 	}
-	return Join(ctx, cfg.Catalog, cfg.Store)
+	c, err := Join(ctx, cfg.Catalog, cfg.Store)
+	if err != nil {
+		return c, err
+	}
+	c.isDeclared = cfg.IsDeclared
+	return c, nil
 }
 
 // isFinal reports whether err means that this node must not go on, however long it waits.

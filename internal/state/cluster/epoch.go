@@ -153,6 +153,11 @@ func (e Epoch) Clock() time.Time { return e.c.Clock() }
 // NewName is Cluster.NewName. Call StartAt first.
 func (e Epoch) NewName() string { return e.c.NewName() }
 
+// Remakes reports whether a key is one that Open writes or leaves out, whatever an image has.
+func (Epoch) Remakes(key string) bool {
+	return key == IdentityKey || key == KeptFilesKey || key == upgradeKey || slices.Contains(GenerationKeys, key)
+}
+
 // Open returns the writes that turn restored keys into a cluster that is
 // ReadOnly, and that keeps all earlier segments. account names what was lost.
 func (e Epoch) Open(account string) []catalog.Op {

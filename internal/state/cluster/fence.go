@@ -162,6 +162,9 @@ func decodeGeneration(b []byte) Generation {
 // sent. A fence that fails is an ErrConflict, and fails for ever, unless the
 // cluster is ReadOnly.
 func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
+	if err := c.checkKeys(txn); err != nil {
+		return catalog.Result{}, err
+	}
 	own := txn.If
 	for {
 		if err := c.settle(ctx, toServe); err != nil {
@@ -186,6 +189,21 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 			return catalog.Result{}, cmp.Or(refusal, err)
 		}
 	}
+}
+
+// ErrUndeclaredKey refuses a write that a restore would silently forget. It is a bug in Tarn.
+var ErrUndeclaredKey = errors.New("this kind of key is neither backed up nor declared a hint (see internal/recovery/backup/keys.go)")
+
+func (c *Cluster) checkKeys(txn catalog.Txn) error {
+	if c.isDeclared == nil {
+		return nil
+	}
+	for key := range txn.Puts() {
+		if !c.isDeclared(key) {
+			return fmt.Errorf("catalog key %q: %w", key, ErrUndeclaredKey)
+		}
+	}
+	return nil
 }
 
 // A standing is what a node has checked, and a commit compares.

@@ -114,6 +114,17 @@ func (t Txn) Writes(r Range) bool {
 	return false
 }
 
+// Puts yields the keys that txn may set.
+func (t Txn) Puts() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for op := range t.ops() {
+			if !op.delete && !yield(op.keys.Start) {
+				return
+			}
+		}
+	}
+}
+
 // Revised reports whether txn, with this result, is sure to have made a new revision.
 func (t Txn) Revised(result Result) bool {
 	puts := func(ops []Op) bool { return slices.ContainsFunc(ops, func(op Op) bool { return !op.delete }) }
