@@ -164,7 +164,9 @@ func (c *Compactor) run(ctx context.Context) error {
 	})
 	recorder, err := backup.Open(ctx, backup.Config{
 		Catalog: cat, Store: store, Cluster: member, BackupEvery: cfg.BackupEvery,
-		Preferred: func() bool { return crew.Owns("sweep") }, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		// One that is catching up is slow with images too, and every acknowledgement would wait for it.
+		Preferred: func() bool { return crew.Owns("sweep") && !bands.Behind() },
+		Logger:    cfg.Logger, Registerer: cfg.Registerer,
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,10 @@ const (
 	maxDoublings = 4
 	// retakeAfter keeps a compactor that cannot record from taking the turn back at once.
 	retakeAfter = 5 * time.Second
+	// That wait doubles, this many times, while the node keeps losing the turn within keptWell.
+	// Each loss has held up all acknowledgements.
+	maxRetakeDoublings = 5
+	keptWell           = time.Minute
 )
 
 var (
@@ -86,6 +90,8 @@ type turn struct {
 	// beyond hints.through ever since wantedSince.
 	wanted      catalog.Revision
 	wantedSince time.Time
+	// losses counts how often in a row this node has lost the turn within keptWell.
+	losses int
 }
 
 func newTurn(cat catalog.Reader, c *cluster.Cluster) *turn {
@@ -117,12 +123,30 @@ func (t *turn) observe(items []catalog.Item) {
 	next.taken, next.advanced = old.taken, old.advanced
 	if next.holderRevision != old.holderRevision {
 		next.taken = time.Now()
+		if old.holder.Node == t.node {
+			t.noteLoss(time.Since(old.taken))
+		}
 	}
 	if next.through != old.through {
 		next.advanced = time.Now()
 	}
 	t.hints = next
 	close(old.outdated)
+}
+
+// noteLoss is for when another node has taken the turn from this one. The caller holds mu.
+func (t *turn) noteLoss(heldFor time.Duration) {
+	if heldFor >= keptWell {
+		t.losses = 0
+	}
+	t.losses++
+}
+
+// retakeWait returns how long another node keeps the turn before a preferred one takes it unasked.
+func (t *turn) retakeWait() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return retakeAfter << min(max(t.losses-1, 0), maxRetakeDoublings)
 }
 
 func (t *turn) current() hints {
@@ -168,7 +192,7 @@ func (t *turn) lag() (catalog.Revision, time.Duration) {
 func (t *turn) dueIn(preferred bool) (time.Duration, bool) {
 	h := t.current()
 	wanted, lag := t.lag()
-	wait := retakeAfter - time.Since(h.taken)
+	wait := t.retakeWait() - time.Since(h.taken)
 	if wanted == 0 {
 		return wait, preferred
 	}

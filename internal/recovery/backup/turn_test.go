@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
 
@@ -49,5 +50,39 @@ func TestTheTurnSeldomPassesWhileTheCatalogIsSlowForAll(t *testing.T) {
 			verdict = fmt.Errorf("%d holders made only %d steps", holders, steps)
 		}
 		knownbug.Shows(t, verdict)
+	})
+}
+
+// Each time that it has the turn, acknowledgements wait until a broker has taken that back.
+func TestACompactorThatKeepsLosingTheTurnTakesItEverMoreSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		compactor, broker := s.node(true), s.node(false)
+		compactor.store.SetFaults(objstore.Faults{MinDelay: 1500 * time.Millisecond, MaxDelay: 1500 * time.Millisecond})
+		s.run(compactor)
+		s.run(broker)
+		takings := func(span time.Duration) (n int) {
+			had := false
+			for began := time.Now(); time.Since(began) < span; time.Sleep(100 * time.Millisecond) {
+				s.append(broker.member, 0)
+				has := broker.turn.current().holder.Node == compactor.turn.node
+				if has && !had {
+					n++
+				}
+				had = has
+			}
+			return n
+		}
+		n := takings(2 * time.Minute)
+		t.Logf("it took the turn %d times in two minutes", n)
+		if n == 0 || n > 6 {
+			t.Fail()
+		}
+
+		compactor.store.SetFaults(objstore.Faults{})
+		takings(3 * time.Minute)
+		if held, _ := compactor.turn.held(); !held {
+			t.Error("it does not get the turn back once it is well")
+		}
 	})
 }
