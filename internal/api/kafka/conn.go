@@ -21,6 +21,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/quota"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/intake"
 )
 
 const (
@@ -48,6 +49,7 @@ const (
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than a change to its group's offsets"
 	dropStale       drop = "opened before this broker was last away"
+	dropOverdue     drop = "the broker is overloaded, and its requests would time out"
 	dropPanic       drop = "panic"
 )
 
@@ -93,6 +95,8 @@ type conn struct {
 	newestTopicMs int64        // see dateBatches
 	who           *caller
 	parked        chan struct{} // see awaitParked
+	pipeline      intake.Pipeline
+	overdue       bool // see awaitIntake
 	produceMoves  moves
 	appender      ingest.Appender
 	writable      permit
@@ -226,6 +230,10 @@ func (c *conn) abort() {
 // unread input resets it, and a reset destroys what is still on its way.
 func (c *conn) linger() {
 	if tcp, ok := c.socket.(interface{ CloseWrite() error }); ok && tcp.CloseWrite() == nil {
+		if c.overdue { // reading would let all the requests that are shed cross the network
+			time.Sleep(lingerLimit)
+			return
+		}
 		c.socket.SetReadDeadline(time.Now().Add(lingerLimit))
 		io.Copy(io.Discard, c.socket)
 	}

@@ -16,7 +16,7 @@ import (
 // one large request fits.
 func (f *fixture) overload(took time.Duration) {
 	limiter := f.cfg.Intake
-	ticket := must(limiter.Admit(f.Context(), new(intake.Flow), 1<<20, func() {}))
+	ticket := must(limiter.Admit(f.Context(), intake.Request{From: new(intake.Flow), Bytes: 1 << 20}))
 	defer ticket.Release()
 	f.await("there is a limit", func() bool {
 		limiter.Committed(intake.Commit{Bytes: 1, Submitted: time.Now(), Took: took})

@@ -109,13 +109,13 @@ func (c *conn) take(r *request, size int) error {
 	if err := c.fill(frame); err != nil {
 		return err
 	}
+	if err := r.parseHeader(frame, c.who); err != nil {
+		return err
+	}
 	if r.api.key == kmsg.Produce {
 		if err := c.awaitIntake(r, size, began); err != nil {
 			return err
 		}
-	}
-	if err := r.parseHeader(frame, c.who); err != nil {
-		return err
 	}
 	if r.who, err = c.authorised(r.who); err != nil {
 		return err

@@ -118,11 +118,12 @@ func (c *conn) flush() {
 	}
 	c.out = nil
 	defer out.recycle()
+	written := c.watchDelivery(out.Size())
+	defer written()
 	if err := c.write(out); err != nil {
 		c.report(err)
 		c.abort()
 	}
-	c.endDelivery()
 }
 
 func (c *conn) write(out *encoder) error {

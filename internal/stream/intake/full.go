@@ -12,6 +12,8 @@ const (
 	slowArrival = 500 * time.Millisecond
 	// minSlowSources is how many connections must be slow for the broker to be the likelier of the two.
 	minSlowSources = 3
+	// busyBytes is the least that a full broker has in flight.
+	busyBytes = 4 * minWindowBytes
 )
 
 // fullness is the evidence, since Full was last called, that producers have more than the broker takes.
@@ -76,9 +78,11 @@ func (l *Limiter) Strained() bool {
 	defer l.mu.Unlock()
 	lately := func(t time.Time) bool { return time.Since(t) < calmTime }
 	w := &l.window
-	// A surge takes some seconds to bring a limit. A broker that has fallen sick has no surge.
+	// A limit takes some seconds to come. A broker that has fallen sick meanwhile has no surge,
+	// or has too little to do to be full, or has found by a probe that the delay is no queue.
 	surging := lately(l.lastBehind) && l.trend.rising()
-	return lately(w.heldBack) || lately(w.crowded) || surging
+	starving := lately(w.starved) && w.round.peakBytes > busyBytes && time.Now().After(w.base.until)
+	return lately(w.heldBack) || lately(w.crowded) || surging || starving
 }
 
 // A trend is the bytes a second that are committed, as two moving averages.

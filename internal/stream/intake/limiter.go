@@ -29,6 +29,9 @@ const (
 	stuckAfter = 4 * time.Second
 	// A consumer is behind if its next event is older than behindAge, and replaying from replayAge.
 	behindAge, replayAge = time.Second, 2 * time.Minute
+	// From tailAge its events must be read back from the store, which costs several times as
+	// much. So from slippingAge a limit is set for less delay than otherwise.
+	slippingAge, tailAge = 4 * time.Second, 20 * time.Second
 	// slowReply is a wait that a consumer which is behind has only if something is full.
 	slowReply = 200 * time.Millisecond
 )
@@ -36,6 +39,10 @@ const (
 // ErrStuck says that the broker stores nothing at present. The request is to be refused, so
 // that its client hears of that before its own timeout, and can look for another broker.
 var ErrStuck = errors.New("the object store or the catalog is too slow for the traffic")
+
+// ErrOverdue says that a request could not be admitted by its Deadline. Its connection is to be
+// closed, since the requests behind it are as old, and reading them would cost the network.
+var ErrOverdue = errors.New("the broker is overloaded, and the client is about to time out")
 
 // A Limiter is one broker's limit.
 type Limiter struct {
@@ -52,7 +59,7 @@ type Limiter struct {
 	trend      trend
 	lastBehind time.Time // when a consumer was last behind, and kept waiting
 
-	waitSeconds, refused prometheus.Counter
+	waitSeconds, shed prometheus.Counter
 }
 
 // New returns a Limiter that has no limit yet. Either argument may be nil.
@@ -68,8 +75,8 @@ func New(logger *slog.Logger, registerer prometheus.Registerer) *Limiter {
 	l.waitSeconds = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "tarn_intake_wait_seconds_total", Help: "Time that Produce requests have waited because the broker was overloaded.",
 	})
-	l.refused = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "tarn_intake_refused_requests_total", Help: "Produce requests that were refused after waiting, because nothing was being stored.",
+	l.shed = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tarn_intake_shed_requests_total", Help: "Produce requests that were given up after waiting: nothing was being stored, or their clients were about to time out.",
 	})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tarn_intake_limit_bytes", Help: "Bytes of Produce requests that an overloaded broker works on at once. Zero if it has no limit.",
@@ -103,41 +110,52 @@ func (t *Ticket) Release() {
 	l.admitWaiting(time.Now())
 }
 
-// Admit returns when a request may go on, or with ErrStuck or ctx's error. The request has
-// been read whole, so a client that sends slowly holds no place. beforeWait is called if it must wait.
-func (l *Limiter) Admit(ctx context.Context, from *Flow, bytes int, beforeWait func()) (Ticket, error) {
-	w := l.enter(from, bytes)
-	if w == nil {
-		return Ticket{l, bytes}, nil
-	}
-	beforeWait()
-	began := time.Now()
-	defer func() { l.waitSeconds.Add(time.Since(began).Seconds()) }()
+// A Request is a Produce that has been read whole, so a client that sends slowly holds no place.
+type Request struct {
+	From       *Flow
+	Bytes      int
+	Deadline   time.Time // zero if it may wait for ever; see Pipeline
+	BeforeWait func()    // if set, it is called if the request must wait
+}
 
-	check := time.NewTimer(stuckAfter)
-	defer check.Stop()
-	var err error
-	for err == nil {
-		select {
-		case <-w.admitted:
-			return Ticket{l, bytes}, nil
-		case <-ctx.Done():
-			err = ctx.Err()
-		case <-check.C:
-			if left := l.untilStuck(); left > 0 {
-				check.Reset(left)
-			} else {
-				err = ErrStuck
-			}
-		}
+// Admit returns when r may go on, or with ErrStuck, ErrOverdue or ctx's error.
+func (l *Limiter) Admit(ctx context.Context, r Request) (Ticket, error) {
+	w := l.enter(r.From, r.Bytes)
+	if w == nil {
+		return Ticket{l, r.Bytes}, nil
 	}
-	if !l.leave(w) {
-		return Ticket{l, bytes}, nil
+	if r.BeforeWait != nil {
+		r.BeforeWait()
 	}
-	if err == ErrStuck {
-		l.refused.Inc()
+	began := time.Now()
+	err := l.await(ctx, w, r.Deadline)
+	l.waitSeconds.Add(time.Since(began).Seconds())
+	if err == nil || !l.leave(w, r.From) {
+		return Ticket{l, r.Bytes}, nil
+	}
+	if ctx.Err() == nil {
+		l.shed.Inc()
 	}
 	return Ticket{}, err
+}
+
+func (l *Limiter) await(ctx context.Context, w *waiter, deadline time.Time) error {
+	var overdue <-chan time.Time
+	if !deadline.IsZero() {
+		overdue = time.After(time.Until(deadline))
+	}
+	for patience := stuckAfter; patience > 0; patience = l.untilStuck() {
+		select {
+		case <-w.admitted:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-overdue:
+			return ErrOverdue
+		case <-time.After(patience):
+		}
+	}
+	return ErrStuck
 }
 
 // enter admits a request and returns nil, or else queues it.
@@ -162,13 +180,14 @@ func (l *Limiter) enter(from *Flow, bytes int) *waiter {
 }
 
 // leave takes w out of the queue. It returns false if w has been admitted meanwhile.
-func (l *Limiter) leave(w *waiter) bool {
+func (l *Limiter) leave(w *waiter, from *Flow) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if w.index < 0 {
 		return false
 	}
 	heap.Remove(&l.queue, w.index)
+	from.finish -= int64(w.bytes)
 	l.admitWaiting(time.Now())
 	return true
 }
@@ -263,6 +282,9 @@ func (l *Limiter) Served(age, took time.Duration) {
 	// Slow commits come in bunches, which take any consumer a while to read.
 	if age >= behindAge+2*l.window.delay {
 		l.window.starved = time.Now()
+	}
+	if age >= slippingAge+2*l.window.delay && age < tailAge {
+		l.window.slipping = time.Now()
 	}
 }
 

@@ -31,7 +31,7 @@ func TestTenantsGetEqualBytesHoweverTheySend(t *testing.T) {
 			for range tenant.conns {
 				running.Go(func() {
 					for {
-						ticket, err := l.Admit(ctx, flow, tenant.requestBytes, func() {})
+						ticket, err := l.Admit(ctx, Request{From: flow, Bytes: tenant.requestBytes})
 						if err != nil {
 							return
 						}
@@ -58,7 +58,7 @@ func TestTenantsGetEqualBytesHoweverTheySend(t *testing.T) {
 
 func TestARequestLargerThanTheWindowGetsThrough(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ticket, err := limitedTo(minWindowBytes).Admit(t.Context(), new(Flow), 100<<20, func() {})
+		ticket, err := limitedTo(minWindowBytes).Admit(t.Context(), Request{From: new(Flow), Bytes: 100 << 20})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -72,7 +72,7 @@ func TestWaitersAreRefusedOnlyWhileNothingIsStored(t *testing.T) {
 		l.inFlight = 2 * minWindowBytes
 		began := time.Now()
 		l.lastStored = began.Add(10 * time.Second)
-		_, err := l.Admit(t.Context(), new(Flow), 1000, func() {})
+		_, err := l.Admit(t.Context(), Request{From: new(Flow), Bytes: 1000})
 		if waited := time.Since(began); !errors.Is(err, ErrStuck) || waited != 10*time.Second+stuckAfter {
 			t.Errorf("%v after %v", err, waited)
 		}
@@ -96,4 +96,32 @@ func TestSlowSendersMakeABrokerFullOnlyIfTheyAreSeveralAndMost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARequestIsGivenUpBeforeItsClientTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 30 * time.Second
+		var p Pipeline
+		// Three were sent together, and each waits for ten seconds at the front.
+		sent := time.Now()
+		for range 2 {
+			if deadline := p.Deadline(time.Now(), timeout); time.Until(deadline) < 10*time.Second {
+				t.Errorf("only %v are left after %v", time.Until(deadline), time.Since(sent))
+			}
+			time.Sleep(10 * time.Second)
+			p.Admitted(time.Now())
+		}
+		l := limitedTo(minWindowBytes)
+		l.inFlight = 2 * minWindowBytes
+		_, err := l.Admit(t.Context(), Request{From: new(Flow), Bytes: 1000, Deadline: p.Deadline(time.Now(), timeout)})
+		if !errors.Is(err, ErrOverdue) || time.Since(sent) != timeout*3/4 {
+			t.Errorf("%v after %v", err, time.Since(sent))
+		}
+
+		// One that comes after a pause waited behind none.
+		time.Sleep(time.Second)
+		if left := time.Until(p.Deadline(time.Now(), timeout)); left != timeout*3/4 {
+			t.Errorf("%v are left", left)
+		}
+	})
 }

@@ -182,7 +182,7 @@ func (m *model) serve(id int, socket <-chan *modelRequest) {
 		if !m.bypass {
 			var err error
 			began = time.Now()
-			r.ticket, err = m.limiter.Admit(m.ctx, &flow, r.bytes, func() {})
+			r.ticket, err = m.limiter.Admit(m.ctx, Request{From: &flow, Bytes: r.bytes})
 			m.locked(func() { m.waited += time.Since(began) })
 			if err != nil {
 				r.answer(false)

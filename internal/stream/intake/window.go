@@ -70,6 +70,7 @@ type window struct {
 	heldBack time.Time // when a request last had to wait
 	queued   time.Time // see saturated
 	crowded  time.Time // when requests last could not get in: see Limiter.Full
+	slipping time.Time // and when one was about to lose the events in memory
 	starved  time.Time // when a consumer last was: see Limiter.Served
 }
 
@@ -96,6 +97,9 @@ func (w *window) target(now time.Time) time.Duration {
 	target := targetDelay
 	if w.bytes == unlimited && now.Sub(w.starved) >= calmTime {
 		target = harmfulDelay
+	}
+	if w.bytes == unlimited && now.Sub(w.slipping) < yieldTime {
+		target = yieldDelay
 	}
 	if now.Before(w.base.until) {
 		target = max(target, w.base.delay+min(w.base.delay, maxQueueDelay))
@@ -235,6 +239,7 @@ func (w *window) endProbe(now time.Time, timedOut bool) {
 		// That work may still have been queued ahead of the probe.
 	case before.delay <= 2*w.delay:
 		w.base.delay = before.delay // which was measured from more commits
+		w.heldBack = time.Time{}    // so that nobody takes this broker for merely full
 		w.lift()
 		return
 	}
