@@ -37,8 +37,8 @@ type brokerCmd struct {
 
 	// "all" spreads writes over every broker, so a dead one takes fewer lanes along; that gain was not measured. Off
 	// because it gave 29,600 to 34,000 events a core-second where auto gave 32,500 to 37,500, and made 160 to 174 PUTs
-	// a second for 114 to 122. Turn it on if the load rises faster than auto recruits writers. See
-	// journal/few-writers.md.
+	// a second for 114 to 122. Turn it on if a sudden load cannot wait the seconds that auto takes to recruit.
+	// See journal/few-writers.md and journal/enough-writers.md.
 	Writers        string        `default:"auto" enum:"auto,all" help:"Which brokers are sent writes: auto is as many as the load needs, and the rest stand ready; all is every one, which costs more PUTs and CPU. If any broker says all, all write."`
 	MemoryMib      int           `default:"2560" help:"MiB of memory that the process stays within."`
 	GroupRetention time.Duration `default:"168h" help:"How long a consumer group with no members and no commits keeps its offsets."`
@@ -51,7 +51,7 @@ type brokerCmd struct {
 	// codec. See journal/late-consumers.md.
 	FetchCodec string `default:"uncompressed" enum:"uncompressed,gzip,snappy,lz4,zstd" help:"How to compress what consumers fetch from topics with no compression.type: uncompressed, gzip, snappy, lz4 or zstd."`
 
-	WriterEvents  int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts. Default: 32000 for each core, up to 64000."`
+	WriterEvents  int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts, and less is planned for once writers have been full below it. Default: 32000 for each core, up to 64000."`
 	FlushAfter    time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
 	MinFlushAfter time.Duration `group:"Tuning" default:"50ms" help:"Shortest time between segments, for a fast store or an idle broker. Shorter costs more commits."`
 	PutsPerGib    int           `group:"Tuning" default:"512" help:"PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
