@@ -86,7 +86,7 @@ func (l Layout) borrowedFills(plan int, wide *Field, versions []int) (fills []Fi
 	}
 	filled := l.filledIn(plan)
 	for _, f := range l.Fills {
-		if lender, ok := lenders[f.From]; ok && !copiesOwn(filled, f.Column) && slices.Contains(f.Plans, lender) {
+		if lender, ok := lenders[f.From]; ok && filled[f.Column] != fromOwn && slices.Contains(f.Plans, lender) {
 			fills = append(fills, Fill{Column: f.Column, From: f.From, Plans: []int{plan}, Cast: f.Cast})
 		}
 	}
@@ -114,12 +114,26 @@ func (f *Field) each(visit func(*Field)) {
 	}
 }
 
-// filledIn returns the Fills of a plan, by their columns.
-func (l Layout) filledIn(plan int) map[int]*Fill {
-	filled := map[int]*Fill{}
-	for i, f := range l.Fills {
-		if slices.Contains(f.Plans, plan) {
-			filled[f.Column] = &l.Fills[i]
+// A filling is where one plan's rows get a column from that the plan lacks.
+type filling uint8
+
+const (
+	unfilled    filling = iota
+	fromOwn             // a copy of one of the plan's fields
+	fromDefault         // the zero of a later field, or a copy of that
+)
+
+// filledIn returns the fillings of a plan, by column.
+func (l Layout) filledIn(plan int) map[int]filling {
+	own := originsOf(l.Plans[plan].Root)
+	filled := map[int]filling{}
+	for _, f := range l.Fills { // each comes after that of its source
+		if !slices.Contains(f.Plans, plan) {
+			continue
+		}
+		filled[f.Column] = fromDefault
+		if _, isOwn := own[f.From]; f.From != 0 && isOwn || filled[f.From] == fromOwn {
+			filled[f.Column] = fromOwn
 		}
 	}
 	return filled
@@ -184,7 +198,7 @@ func numberedAlike(a, b *Field) (alike bool) {
 // Of two fields that a value could not tell apart, the earlier wins. One whose column is
 // filled from another stays out: it would displace that cell, and the row could never gain again.
 // inBorrowed says that f is a borrowed field, or a part of one.
-func widenMessage(f *Field, others []*Field, filled map[int]*Fill, inBorrowed bool) *Field {
+func widenMessage(f *Field, others []*Field, filled map[int]filling, inBorrowed bool) *Field {
 	wide := *f
 	others = slices.DeleteFunc(slices.Clone(others), func(other *Field) bool {
 		return other.Column != f.Column || other.Kind != f.Kind || other.Wire != f.Wire
@@ -201,13 +215,13 @@ func widenMessage(f *Field, others []*Field, filled map[int]*Fill, inBorrowed bo
 		clashes := func(have *Field) bool {
 			return have.Column == field.Column || have.Name == field.Name || have.Number == field.Number
 		}
-		if f.Kind == column.Struct && !copiesOwn(filled, field.Column) && !slices.ContainsFunc(fields, clashes) {
+		if f.Kind == column.Struct && filled[field.Column] != fromOwn && !slices.ContainsFunc(fields, clashes) {
 			borrowed := *withoutSpares(field)
 			borrowed.Oneof = 0
 			// The value's own schema lacks this field, so its absence is a zero or an empty list only if a later version
 			// adds it. But a borrowed message has shown those for all its fields, and keeps them when one is dropped.
 			if !inBorrowed {
-				borrowed.defaulted = filled[field.Column] != nil
+				borrowed.defaulted = filled[field.Column] == fromDefault
 				borrowed.Implicit = field.Implicit && borrowed.defaulted
 				borrowed.borrowed = true
 			}
@@ -219,18 +233,6 @@ func widenMessage(f *Field, others []*Field, filled map[int]*Fill, inBorrowed bo
 		wide.Fields = append(wide.Fields, widenMessage(field, theirs, filled, inBorrowed || field.borrowed))
 	}
 	return &wide
-}
-
-// copiesOwn reports whether a column is filled from one of the plan's own, and not with a zero or a copy of that.
-func copiesOwn(filled map[int]*Fill, id int) bool {
-	f := filled[id]
-	for range len(filled) { // bounded, as a stored layout could have a circle
-		if f == nil || filled[f.From] == nil {
-			break
-		}
-		f = filled[f.From]
-	}
-	return f != nil && f.From != 0
 }
 
 func withoutSpares(f *Field) *Field {

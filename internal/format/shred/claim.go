@@ -244,7 +244,9 @@ func (c *claimer) mayKeep(g *group, was, next int) bool {
 	if to := c.tree.Node(next); to != nil && to.Nested() {
 		return false
 	}
-	return c.old.Edition == Edition && g.contested == nil && !c.drifted[was]
+	// An older Protobuf row may have the new version's field among its leftovers, and no error that says so.
+	hasProtobuf := slices.ContainsFunc(g.sources, func(s binding) bool { return c.languageOf(s.plan) == Protobuf })
+	return !hasProtobuf && c.old.Edition == Edition && g.contested == nil && !c.drifted[was]
 }
 
 // holderFor returns the column that can have all of g's values, or 0. It prefers the present one, and then the newest.
@@ -367,6 +369,9 @@ func (c *claimer) addColumn(g *group, of *sort) int {
 		added.Name = fmt.Sprint(wanted, "_", n)
 	}
 	*siblings = append(*siblings, added)
+	made := map[int]string{added.ID: g.member.name}
+	maps.Copy(made, c.layout.Made)
+	c.layout.Made = made
 	return added.ID
 }
 
@@ -399,8 +404,8 @@ func (c *claimer) feed(holder *column.Node, g *group, members *jsonMembers) {
 	}
 	for _, s := range g.sources {
 		from := c.tree.Node(s.field.Column)
-		hasGrown := column.LastID(from.Column.Children) > column.LastID(c.old.Typed)
-		if hasGrown && from != holder && c.languageOf(s.plan) == Protobuf && innermost(*holder.Column).Kind == column.String {
+		hasGrown := max(from.ID, column.LastID(from.Column.Children)) > column.LastID(c.old.Typed)
+		if hasGrown && from != holder && c.languageOf(s.plan) == Protobuf && innermost(*holder.Column).Kind != column.Struct {
 			c.retold = append(c.retold, holder.ID)
 		}
 	}

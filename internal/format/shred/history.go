@@ -70,6 +70,9 @@ func newHistory(l Layout, schemas []Schema) *history {
 			h.meanings[id] = meaning{text: textOfJSON}
 		}
 	}
+	for id, name := range l.Made {
+		h.meanings[id] = meaning{fields: []string{name}, text: plainText}
+	}
 	if l.Inferred != nil {
 		h.note(l.Inferred)
 	}

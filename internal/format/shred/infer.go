@@ -58,11 +58,11 @@ func Infer(old Layout, v *Survey) Layout {
 		return old
 	}
 	l := inferMembers(old, v)
-	if !l.addStrays(v) {
-		return l
+	if l.addStrays(v) {
+		l.Version = old.Version + 1
 	}
-	l.Version = old.Version + 1
-	if len(l.Drifted) == len(old.Drifted) {
+	// Only drift gives a field a second column, whose name another field may then want.
+	if l.Version == old.Version || len(l.Drifted) == 0 {
 		return l
 	}
 	// The members that came with this survey are no news to relate.

@@ -71,6 +71,8 @@ type Layout struct {
 	// Retired are the columns that only the plans of an earlier Edition filled.
 	Retired []int  `json:"retired,omitempty"`
 	Echoes  []Echo `json:"echoes,omitempty"`
+	// Made has the field's name for each column that was made to take that, by id. No plan tells whose it is.
+	Made map[int]string `json:"made,omitempty"`
 
 	// Drifted are the inferred columns that many values did not fit, and Strays
 	// has the few such events of some others, by id: see drift.go.

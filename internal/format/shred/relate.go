@@ -331,7 +331,7 @@ type relater struct {
 	schemas map[int]Schema          // by id
 	origins []origins               // by plan
 	added   []Fill                  // each after those that it depends on
-	retold  []int                   // the columns with the text of a struct that has gained members
+	retold  []int                   // the columns that copy a new one, which rows with leftovers may gain
 	lacking []int                   // the columns of defaults that cannot be described
 	bearers map[jsonMember][]bearer // by a name in one case
 

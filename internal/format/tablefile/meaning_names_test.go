@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tarnhq/tarn/internal/format/column"
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -61,7 +62,7 @@ func (s *story) checkLive(tail []byte) {
 // checkNames holds what engines find under each field's name against what stock libraries decode. A
 // scalar must be there, unless the name is on no column, or its row has an error.
 func (s *story) checkNames(files []typedFile, progress shred.Progress) {
-	if !s.layout.Extra || s.layout.Unrelated() {
+	if s.level < level.Newest || s.layout.Unrelated() {
 		return
 	}
 	shown, away := s.layout.Shown(s.layout.Naming(progress))
@@ -73,7 +74,7 @@ func (s *story) checkNames(files []typedFile, progress shred.Progress) {
 	names := namesByID(map[int]string{}, shown)
 	for _, f := range files {
 		rows := readRows(s.t, f.data)
-		if !rows[0].hasExtra { // a file of format level 1 has the answers that it had, until its backfill
+		if f.version < s.upgraded { // a file of an earlier release has the answers that it had, until its backfill
 			continue
 		}
 		for i, got := range must(read(f.data, nil)) {
@@ -81,7 +82,7 @@ func (s *story) checkNames(files []typedFile, progress shred.Progress) {
 			for _, decoded := range s.readings(e) {
 				eachScalar(decoded, nil, func(n int, path []string) {
 					_, isPlanted := e.planted[n]
-					wanted := (isPlanted || s.renaming) && isColumnPath(shown, path) && !rows[i].unfit
+					wanted := (isPlanted || s.renaming) && isColumnPath(shown, path) && !s.isMadeUp(shown, path) && !rows[i].unfit
 					if wanted && !found[fmt.Sprint(path, n)] {
 						s.t.Fatalf("%v is %d in %q of version %d, and SQL finds %v\nrow %v\naway %+v, %+v", path, n, e.Value, e.writer.schema.ID, found, rows[i], away, progress)
 					}
@@ -105,6 +106,32 @@ func (s *story) readings(e *storyEvent) (decoded []any) {
 		decoded = append(decoded, resolve(e.body))
 	}
 	return decoded
+}
+
+// isMadeUp reports whether a path has a name that no schema has a field for there, and that Tarn has made up for another field's column.
+func (s *story) isMadeUp(shown []column.Column, path []string) bool {
+	for _, step := range path {
+		i := slices.IndexFunc(shown, func(c column.Column) bool { return c.Name == step || c.Name == "element" || c.Name == "value" })
+		if i < 0 {
+			return false
+		}
+		c := shown[i]
+		isClaimed := slices.ContainsFunc(s.layout.Claims, func(claim shred.Claim) bool { return claim.Column == c.ID && claim.Name == step })
+		if c.Name == step && strings.Contains(step, "_") && !isClaimed && !s.hasField(step, c.ID) {
+			return true
+		}
+		shown = c.Children
+	}
+	return false
+}
+
+// hasField reports whether any plan binds a field of some name to a column.
+func (s *story) hasField(name string, id int) bool {
+	var has func(f *shred.Field) bool
+	has = func(f *shred.Field) bool {
+		return f != nil && (f.Name == name && f.Column == id || slices.ContainsFunc(f.Fields, has))
+	}
+	return has(s.layout.Inferred) || slices.ContainsFunc(s.layout.Plans, func(p shred.Plan) bool { return has(p.Root) })
 }
 
 // isBranch knows the names of a story's unions' branches.

@@ -42,6 +42,7 @@ type story struct {
 	events    []*storyEvent
 	folded    int // events
 	files     []typedFile
+	upgraded  int // the version of the first layout at the newest level
 	outgrown  int
 	resolvers map[[2]int]func([]byte) any // by the writer's and the reader's id
 	meanings  map[string]string           // by a column's id, and what about it
@@ -245,6 +246,9 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 			byID[schema.ID] = schema
 		}
 		next = shred.Relate(s.layout, next, byID)
+		if s.upgraded == 0 {
+			s.upgraded = next.Version
+		}
 	}
 	next = shred.Infer(next, survey)
 	grown = next.Version != s.layout.Version

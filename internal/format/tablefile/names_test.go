@@ -337,6 +337,10 @@ func TestMoreThanStrayValuesMoveANameToText(t *testing.T) {
 	trickle.fold(slices.Repeat([]string{`{"at":{"n":3}}`}, 10)...).backfill().
 		want("at.n", "string: [2]"+strings.Repeat(` [1,"b"]`, 10)+strings.Repeat(" 3", 10))
 
+	// A field that is named like the column which was made for the text is another.
+	newNamedTable(t).fold(first).fold(drifted...).fold(`{"id":"A","id_string":"B"}`).backfill().
+		want("id", ids+" A").want("id_string", "string:"+strings.Repeat(" null", 11)+" B")
+
 	mixed := slices.Concat(slices.Repeat([]string{`{"id":17}`}, 11), drifted)
 	newNamedTable(t).fold(mixed...).want("id", "string:"+strings.Repeat(" 17", 11)+strings.Repeat(" A", 10))
 }

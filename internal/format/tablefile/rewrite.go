@@ -282,7 +282,7 @@ func (r *Rewriter) shredAgain(value, schemaHeader []byte) shred.Row {
 		r.gained++
 	}
 	// The columns that it would have filled get their fields' names all the same.
-	if filled && r.Refill && old.Unfit == nil {
+	if (filled || row.Lacks) && old.Unfit == nil {
 		old.Shape, old.Unfit = nil, []byte(notCaughtUp)
 		r.gained++
 	}
