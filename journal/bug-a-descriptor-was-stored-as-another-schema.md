@@ -20,10 +20,16 @@ At first the right schema was added behind its misprint, without a comparison. T
 
 **Tests.** `TestAProducerGoesOnThoughItsDescriptorWasMisprinted`, and those beside it.
 
-## Still open
+## Giving the descriptor its own id
 
-- A subject that has a misprint gives wrong columns, as before, until an operator deletes that version. The rows that name it stay wrong. A real change whose only difference is that a field goes
-  from the nested type to the hidden one cannot be told from that, and gets the old id, also as before: `TestADescriptorIsNotGivenTheIDOfItsMisprint`.
-- A changed descriptor that is compared with a misprint is refused if they differ in a message's type, though `d8df9b6` took it, wrongly. Delete the misprint then.
-  Comparing the new one's misprint instead would let real changes of type through: `TestAChangedDescriptorMayFollowTheMisprintOfTheOneBefore`.
-- A broker of an earlier release goes on storing misprints. After a rollback it can refuse a descriptor whose misprint is not there.
+Keeping the old id left the rows of such a producer wrong for good, and gave a real change of type the old id too. The text cannot tell the two apart, but the release that stored it can.
+
+**Marking.** A migration could have marked the old versions. Marking the new ones as `verified` needs no migration, and says the same.
+
+**Fix.** A descriptor that matches an unverified misprint is registered as a new version, without a comparison. The subject notes which schema was meant, and later comparisons use that in the misprint's place,
+also among the references of another schema. That is what the first attempt lacked, and why it stopped the importers. Against a version that may be a misprint and is not yet mended, a changed descriptor may also
+pass by its own misprint. A look-up, and a read-only subject, still give the old id, since they can give no other.
+
+Descriptors that lost their `rules` go the same way.
+
+**What it costs.** A real change from the nested type to the hidden one passes unchecked if the version before it is of an earlier release. Rows that name a misprint stay wrong; the broker logs the subject.
