@@ -71,6 +71,9 @@ figures are from when it was made, and it says where an option was only argued a
 | Entry | What was decided |
 |---|---|
 | [schema-registry](schema-registry.md) | One head key orders all changes and settles lost replies, and an id is never removed |
+| [annotated-values](annotated-values.md) | Debezium's times, wide decimals, Structs and keys are shown as what they mean, and still stored once |
+| [values-without-a-frame](values-without-a-frame.md) | Another topic's schema types no row; a value without an id or an index is read if it fits exactly |
+| [lenient-avro](lenient-avro.md) | Harmless mistakes in Avro schemas are mended for the library, and compatibility is decided on what is written |
 | [awkward-schemas](awkward-schemas.md) | No limit of a table refuses a schema: fields without a column are JSON in `_kafka_extra`, and rows are typed by the id that they name |
 | [shapes](shapes.md) | The bytes between typed fields are a small program in each row, not a table of templates |
 | [exact-shapes](exact-shapes.md) | Each step of a shape is proven, and every row is still rendered back and compared |

@@ -34,3 +34,8 @@ of its own and printed from that, so its decimals and times read as a value's do
 
 A fraction goes to `_kafka_extra` if its digits are not those of its double's shortest spelling. Numbers of up to 15 digits, and those that a serializer printed from a double, are known to
 be so from the op that spells them, and cost nothing more. A producer that prints `%.17g` now has an extra in most rows.
+
+## What it costs the fold
+
+`BenchmarkFold`, typed, summed over Larkfield's four topics, five alternating runs on one core: at best 18,253 ns before and 18,434 after, with medians of 22,579 and 19,911. That is within the noise. Its files have the same size.
+The changes were measured together, with those of [values-without-a-frame](values-without-a-frame.md). Larkfield has no annotated type and no key schema, so what those cost where they occur was not measured.

@@ -10,6 +10,8 @@ Secured clusters already kept one topic's schemas out of another's table. Now al
 - *An error for every value that begins like a frame.* It needs no state. But every big-endian long from 2²⁴ on begins so, and a changelog topic of timestamps would have had an error in each row.
 - **The layout lists the ids that exist and are foreign.** Chosen. An id leaves the list when it is registered for the topic, and the backfill then types its rows.
 
+A table that an earlier release gave such columns loses them in the upgrade. Leaving them, all null, would have made a sum silently empty.
+
 It costs a dead-letter topic one registration. An id that collides with one of the topic's own schemas, or with one under a record's name, still cannot be told.
 
 ## No index

@@ -18,12 +18,13 @@ func avroLong(n int64) []byte { return binary.AppendVarint(nil, n) }
 
 func avroBytes(b string) []byte { return append(avroLong(int64(len(b))), b...) }
 
-// await is expect for rows that a backfill is yet to reach.
+// await is expect for one row, which a backfill is yet to reach.
 func (s *scene) await(query, want string) {
 	s.t.Helper()
+	harness.NeedSQL(s.t)
 	harness.Eventually(s.t, func() error {
-		if got := s.Run("sql", "--format", "csv", query); got != want {
-			return fmt.Errorf("%s gives %q, want %q", query, got, want)
+		if rows, failure := s.ask(query); !slices.Equal(rows, []string{want}) {
+			return fmt.Errorf("%s gives %q (%s), want %q", query, rows, failure, want)
 		}
 		return nil
 	})
@@ -89,7 +90,54 @@ func TestRowsCatchUpWithSchemasThatComeAfterThem(t *testing.T) {
 
 	s.register("retries-key", sr.TypeAvro, keyText)
 	s.register("retries-value", sr.TypeAvro, valueText)
-	s.await(`SELECT count(_kafka_error) AS errors FROM tables.retries`, "errors\n1\n")
-	s.await(`SELECT count(*) AS n, sum(cents) AS cents FROM tables.retries WHERE _kafka_key_text = 'drv_17'`, "n,cents\n2,500\n")
+	s.await(`SELECT count(_kafka_error) FROM tables.retries`, "1")
+	s.await(`SELECT count(*), sum(cents) FROM tables.retries WHERE _kafka_key_text = 'drv_17'`, "2,500")
 	s.expectStreamFromTables("retries")
+}
+
+func TestThePreviousReleasesRowsGetTheirRightValuesInAnUpgrade(t *testing.T) {
+	tier.Slow(t)
+	harness.NeedSQL(t)
+	t.Parallel()
+	s := start(t, harness.Options{Release: "ed0a052", Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second})
+	all := []string{"changes", "refunds", "blobs", "readings", "shared"}
+	for _, topic := range all {
+		s.CreateTopic(topic, 1)
+	}
+	const tipText = `{"type":"record","name":"Tip","fields":[{"name":"tip_cents","type":"long"}]}`
+	key := frame(s.register("changes-key", sr.TypeAvro, `"int"`), avroLong(1042)...)
+	change := s.register("changes-value", sr.TypeAvro, `{"type":"record","name":"Row","fields":[
+		{"name":"seen","type":{"type":"long","connect.name":"io.debezium.time.Timestamp"}},
+		{"name":"amount","type":{"type":"bytes","logicalType":"decimal","precision":64,"scale":2}}]}`)
+	tip := s.register("tips-value", sr.TypeAvro, tipText)
+	fee := s.register("shop.Fee", sr.TypeAvro, `{"type":"record","name":"shop.Fee","fields":[{"name":"fee_cents","type":"long"}]}`)
+	harness.Must(t, s.produce(
+		&kgo.Record{Topic: "changes", Key: key, Value: frame(change, slices.Concat(avroLong(1709288130123), avroBytes("\x04\xe2"))...)},
+		&kgo.Record{Topic: "changes", Key: key},
+		&kgo.Record{Topic: "refunds", Value: frame(tip, avroLong(500)...)},
+		&kgo.Record{Topic: "shared", Value: frame(tip, avroLong(500)...)},
+		&kgo.Record{Topic: "shared", Value: frame(fee, avroLong(7)...)},
+		&kgo.Record{Topic: "blobs", Value: frame(s.register("blobs-value", sr.TypeAvro, `"bytes"`), []byte("\nHello")...)},
+		&kgo.Record{Topic: "readings", Value: []byte(`{"load":169299987.35345112}`)},
+		&kgo.Record{Topic: "readings", Value: []byte("\xef\xbb\xbf" + `{"load":20}`)},
+		&kgo.Record{Topic: "readings", Value: []byte(`{"load":NaN}`)},
+		&kgo.Record{Topic: "readings"},
+	))
+	for _, topic := range all {
+		s.awaitFolded(topic)
+	}
+
+	s.Upgrade()
+	s.await(`SELECT max(seen)::VARCHAR, sum(amount), count(_kafka_key_text) FROM tables.changes`, "2024-03-01 10:15:30.123,12.50,2")
+	s.await(`SELECT octet_length(value) FROM tables.blobs`, "6")
+	s.await(`SELECT count(load), count(_kafka_extra), max(_kafka_error) FROM tables.readings`, "3,1,the value is null")
+	s.await(`SELECT count(_kafka_error) FROM tables.refunds`, "1")
+	s.await(`SELECT count(_kafka_error), sum(fee_cents) FROM tables.shared`, "1,7")
+	for _, topic := range []string{"refunds", "shared"} {
+		s.expect(`SELECT count(*) FROM (DESCRIBE FROM tables.`+topic+`) WHERE column_name LIKE 'tip%'`, "0")
+	}
+
+	s.register("refunds-value", sr.TypeAvro, tipText)
+	s.await(`SELECT count(_kafka_error), sum(tip_cents) FROM tables.refunds`, "0,500")
+	s.expectStreamFromTables(all...)
 }

@@ -177,7 +177,7 @@ func (v *view) members(columns []column.Column, parentID int, path string) (show
 		}
 		shown = append(shown, v.within(c, dotted(path, c.Name)))
 	}
-	if len(shown) == 0 { // a struct needs a member, even if all have been retired
+	if len(shown) == 0 && parentID != 0 { // a struct needs a member, even if all have been retired
 		return columns
 	}
 

@@ -104,6 +104,7 @@ func relate(old, l Layout, schemas map[int]Schema) (_ Layout, err error) {
 	if old.isOutdated() {
 		l, changed = replan(l, len(old.Plans), schemas)
 	}
+	changed = append(changed, l.reinstate()...)
 	l.Edition = Edition
 	tree, err := column.NewTree(l.Columns())
 	if err != nil {
@@ -163,7 +164,7 @@ func (l Layout) filledColumns(old Layout) (ids []int) {
 
 // isDerived reports whether a repair has made l from table files, which have columns and no plans.
 func (l Layout) isDerived() bool {
-	return len(l.Plans)+len(l.Keys) == 0 && l.Inferred == nil && len(l.Typed) > 0
+	return len(l.Plans)+len(l.Keys)+len(l.Retired) == 0 && l.Inferred == nil && len(l.Typed) > 0
 }
 
 // newlyFilled returns the columns that get a Fill for a plan under which rows can have been written.

@@ -40,6 +40,12 @@ func replan(l Layout, count int, schemas map[int]Schema) (_ Layout, changed []in
 	// Both describe the plans as they were.
 	l.Fills = nil
 	l.Outlines = nil
+	l.retireUnbound(wasBound)
+	return l, changed
+}
+
+// retireUnbound adds to Retired those of some columns that no plan fills any more.
+func (l *Layout) retireUnbound(wasBound map[int]bool) {
 	isBound := l.boundColumns()
 	for id := range wasBound {
 		if !isBound[id] {
@@ -47,7 +53,6 @@ func replan(l Layout, count int, schemas map[int]Schema) (_ Layout, changed []in
 		}
 	}
 	slices.Sort(l.Retired)
-	return l, changed
 }
 
 // boundColumns returns those that some plan fills.

@@ -117,7 +117,7 @@ type Row struct {
 	Entries int
 	// OverBound means that the walk was stopped because it was too much work for the value's size.
 	OverBound bool
-	// Planned means that the layout has a plan for the value.
+	// Planned means that the layout has a plan for the value, or knows that it is to have none.
 	Planned bool
 	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value.
 	Lacks bool
@@ -176,9 +176,6 @@ func NewShredder(layout Layout, tree *column.Tree, vectors []column.Vector) (*Sh
 			return nil, fmt.Errorf("schema %d: %w", p.SchemaID, err)
 		}
 		byID, byGUID := SchemaName{ID: p.SchemaID}, SchemaName{GUID: p.GUID}
-		if slices.Contains(s.foreign, byID) {
-			continue // an earlier release has planned it
-		}
 		s.plans[byID] = append(s.plans[byID], compiled)
 		if p.GUID != uuid.Nil {
 			s.plans[byGUID] = append(s.plans[byGUID], compiled)
@@ -346,7 +343,7 @@ func (s *Shredder) fillColumns() Row {
 	if lacks {
 		s.unfit = append(s.unfit, s.lack...)
 	}
-	row := Row{Planned: planned, Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
+	row := Row{Planned: planned || s.namesForeign(), Lacks: lacks, Entries: s.entries, OverBound: s.overBound, Extra: s.finishExtra()}
 	if len(s.unfit) > 0 {
 		row.Unfit = s.unfit
 		row.Entries += len(s.unfit) / 8 // its path may be far longer than the value
@@ -415,6 +412,10 @@ func (s *Shredder) walk() bool {
 	return false
 }
 
+func (s *Shredder) namesForeign() bool {
+	return s.named.found && slices.Contains(s.foreign, s.named.name)
+}
+
 // explainUntyped notes why no plan is for the value, if the value is at fault.
 func (s *Shredder) explainUntyped() {
 	switch {
@@ -422,7 +423,7 @@ func (s *Shredder) explainUntyped() {
 	case s.in == nil && (s.extra.column != nil || len(s.plans) > 0):
 		// Even before the table has a column, or a tombstone's row could come to look like that of {}.
 		s.misfit(nil, "the value is null")
-	case s.named.found && slices.Contains(s.foreign, s.named.name):
+	case s.namesForeign():
 		s.unfit = fmt.Appendf(s.unfit, "schema id %v belongs to another topic; if it is right, register that schema for this one too", s.named.name)
 	case len(s.plans) == 0 && !s.hasColumns: // any bytes may begin as a frame does
 	case s.named.found:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // orderVersions are the fields of a message, by a short name.
@@ -36,6 +37,8 @@ func columnsAfter(file, body, steps string) string {
 		switch verb {
 		case "topic":
 			must(r.cfg.Topics.Create(ctx, topic.Spec{Name: "orders", Partitions: 1}))
+		case "free":
+			must(0, r.Purge(ctx, must(r.PlanPurge(ctx, Selection{}))))
 		case "under":
 			subject = version
 		case "elsewhere":
@@ -129,6 +132,16 @@ func TestADeletedVersionHidesNoRenameThatItWasNotBetween(t *testing.T) {
 		"register without, register retries, register cents, DELETE without, topic, fold retries, fold cents",
 		"register retries, register cents, register without, DELETE without, topic, fold retries, fold cents",
 		"topic, elsewhere retries, register without, DELETE without, register retries, fold retries, register cents")
+}
+
+// Once its schema has been freed, nothing tells this history from a rename.
+func TestAFreedVersionTellsThatAProtobufNumberWasDropped(t *testing.T) {
+	const steps = "register retries, register without, register cents, erase without, free, topic, fold cents"
+	var verdict error
+	if got := columnsAfter(loneOrder, orderBody, steps); got != "id retries" {
+		verdict = fmt.Errorf("the event fills %s", got)
+	}
+	knownbug.Shows(t, verdict)
 }
 
 func TestASubjectKeepsNoNeedlessPlaceOfAnErasedSchemaAndNoneOnceItStartsAfresh(t *testing.T) {

@@ -45,6 +45,24 @@ func (r *Registry) foreign(s *Set, topicName string, old shred.Layout, sighted [
 	return foreign
 }
 
+// plannedForOthers returns the schemas of other topics that an earlier release has given a table.
+// One that is under no subject any more may have been the table's own, and stays.
+func (r *Registry) plannedForOthers(s *Set, topicName string, l shred.Layout) (ids []int) {
+	var schemas []*Schema
+	for _, id := range l.EarlierSchemas() {
+		if s.byID[ID(id)] != nil && l.Extra && !s.Subject(topicName+valueSuffix).hasHad(ID(id)) {
+			schemas = append(schemas, s.byID[ID(id)])
+		}
+	}
+	standings := r.standings(s, schemas, topicName)
+	for _, schema := range schemas {
+		if standing := standings[schema.ID]; (standing == others || standing == ownKey) && len(ids) < maxForeign {
+			ids = append(ids, int(schema.ID))
+		}
+	}
+	return ids
+}
+
 // usable returns the named schemas, in their order. One is nil if it does not exist, or is not for the topic.
 // On a secured cluster, so is a shared one that would show the fields of another topic's by referring to it.
 func (r *Registry) usable(s *Set, names []shred.SchemaName, topicName string) []*Schema {
@@ -59,7 +77,7 @@ func (r *Registry) usable(s *Set, names []shred.SchemaName, topicName string) []
 		}
 		mayUse := standings[schema.ID] == shared
 		if r.cfg.Secured {
-			s.eachNeeded(schema, func(needed Reference, _ *Schema) { mayUse = mayUse && standings[needed.ID] != hidden })
+			s.eachNeeded(schema, func(needed Reference, _ *Schema) { mayUse = mayUse && standings[needed.ID] > others })
 		}
 		if !mayUse {
 			schemas[i] = nil
@@ -72,7 +90,8 @@ func (r *Registry) usable(s *Set, names []shred.SchemaName, topicName string) []
 type standing int
 
 const (
-	hidden standing = iota // in other topics' subjects, or in none
+	orphan standing = iota // in no subject
+	others                 // in other topics' subjects
 	ownKey                 // no secret, but not for values
 	shared                 // in a subject of no topic
 	own
@@ -84,8 +103,8 @@ func (r *Registry) standings(s *Set, schemas []*Schema, topicName string) map[ID
 	standings := map[ID]standing{}
 	for _, schema := range schemas {
 		if schema != nil {
-			standings[schema.ID] = hidden
-			s.eachNeeded(schema, func(needed Reference, _ *Schema) { standings[needed.ID] = hidden })
+			standings[schema.ID] = orphan
+			s.eachNeeded(schema, func(needed Reference, _ *Schema) { standings[needed.ID] = orphan })
 		}
 	}
 	if len(standings) == 0 {
@@ -114,16 +133,16 @@ func (r *Registry) standingOf(subject, topicName string, topics *topic.Set) stan
 	case subject == topicName+valueSuffix:
 		return own
 	case strings.HasSuffix(subject, valueSuffix), strings.HasSuffix(subject, keySuffix):
-		return hidden
+		return others
 	case subject == topicName:
 		return own
 	case r.cfg.Secured && topics.ByName(subject) != nil:
 		// That topic's ACLs guard it. Without those, it is only a record after which a topic is named.
-		return hidden
+		return others
 	case prefix == topicName:
 		return own
 	case topics.ByName(prefix) != nil:
-		return hidden
+		return others
 	}
 	return shared
 }

@@ -45,6 +45,7 @@ func (r *Registry) Evolve(topicName string, old shred.Layout, sighted []*shred.S
 		owner = t.ID
 	}
 	s := r.Current()
+	old = old.WithoutSchemas(r.plannedForOthers(s, topicName, old))
 	layout, err := r.evolveValues(s, topicName, owner, old, sighted)
 	if err != nil || !layout.Extra {
 		return layout, err
