@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/test/harness"
@@ -110,16 +109,6 @@ func wantRefused(t *testing.T, c *harness.Cluster, topic string) {
 	if client.ProduceSync(t.Context(), &kgo.Record{Topic: topic}).FirstErr() == nil {
 		t.Fatal("an event was acknowledged")
 	}
-}
-
-func register(t *testing.T, c *harness.Cluster, subject, field string) (id int) {
-	text := fmt.Sprintf(`{"type":"record","name":"r","fields":[{"name":%q,"type":"long"}]}`, field)
-	harness.Eventually(t, func() error {
-		registered, err := must(sr.NewClient(sr.URLs(c.Info().Registry))).CreateSchema(t.Context(), subject, sr.Schema{Schema: text})
-		id = registered.ID
-		return err
-	})
-	return id
 }
 
 func TestACatalogThatIsPutBackUnderRunningNodesTakesNoWrite(t *testing.T) {

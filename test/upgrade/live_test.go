@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -15,7 +14,11 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/cli/wire"
+	"github.com/tarnhq/tarn/internal/dev/larkfield"
+	"github.com/tarnhq/tarn/internal/node/admin"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -55,11 +58,9 @@ func TestAnUpgradeUnderLoadFailsNoProducerAndLosesNothing(t *testing.T) {
 				c.Drain(node)
 				harness.Must(t, c.Up.Release(node))
 				awaitLog(t, c, node, "run `tarn upgrade`")
-				readiness := must(c.HTTP().Get(c.Node(node).Admin + "/readyz"))
-				reason := string(must(io.ReadAll(readiness.Body)))
-				harness.Must(t, readiness.Body.Close())
-				if readiness.StatusCode == http.StatusOK || !strings.Contains(reason, "run `tarn upgrade`") {
-					t.Errorf("%s answers %s: %s", node, readiness.Status, reason)
+				err := admin.Client{HTTP: c.HTTP()}.Ready(t.Context(), c.Node(node).Admin)
+				if err == nil || !strings.Contains(err.Error(), "run `tarn upgrade`") {
+					t.Errorf("asked whether it is ready, %s answers: %v", node, err)
 				}
 			}
 			wantTurnedAway(t, c.Node("broker-2").Address)
@@ -150,14 +151,14 @@ func TestAnEarlierReleasesNodesNeitherCommitNorAcknowledgeAfterTheUpgrade(t *tes
 		t.Run(release, func(t *testing.T) {
 			c := harness.Start(t, harness.Options{Release: release, Brokers: 1, Compactors: 1, StoreProfile: "none"})
 			c.CreateTopic("orders", 1)
-			producer, admin := c.Client(), kadm.NewClient(c.Client())
+			producer, groups := c.Client(), kadm.NewClient(c.Client())
 			produce := func(ctx context.Context) error {
 				return producer.ProduceSync(ctx, &kgo.Record{Topic: "orders", Value: []byte("v")}).FirstErr()
 			}
 			commit := func(ctx context.Context, at int64) error {
 				var offsets kadm.Offsets
 				offsets.AddOffset("orders", 0, at, -1)
-				return admin.CommitAllOffsets(ctx, "billing", offsets)
+				return groups.CommitAllOffsets(ctx, "billing", offsets)
 			}
 			harness.Must(t, produce(t.Context()), commit(t.Context(), 0))
 
@@ -202,6 +203,87 @@ func TestAnEarlierReleasesNodesNeitherCommitNorAcknowledgeAfterTheUpgrade(t *tes
 				}
 			}
 		})
+	}
+}
+
+// A recording's producers are forgotten after a day, so these are made by the release itself.
+func TestARetryOfAnEarlierReleasesBatchIsConfirmedOnlyIfItIsTheSame(t *testing.T) {
+	t.Parallel()
+	for _, release := range runnable {
+		t.Run(release, func(t *testing.T) {
+			s := newScene(t, harness.Start(t, harness.Options{Release: release, Brokers: 1, Compactors: 1, StoreProfile: "none"}))
+			s.CreateTopic("retried", 1)
+			batchesOfOneProducer := func() (sent, other []byte) {
+				reply := must(kmsg.NewPtrInitProducerIDRequest().RequestWith(t.Context(), s.producer))
+				encode := func(value string) []byte {
+					var batch wire.Batch
+					batch.Add(&larkfield.Event{TimestampMs: 1000, Value: []byte(value)})
+					return batch.AppendTo(nil, wire.Identity{ID: reply.ProducerID, Epoch: reply.ProducerEpoch}, 0)
+				}
+				return encode("sent"), encode("other")
+			}
+			deleted, inPlaceOfDeleted := batchesOfOneProducer()
+			kept, inPlaceOfKept := batchesOfOneProducer()
+			must(s.sendBatch(deleted))
+			offset := must(s.sendBatch(kept))
+			var starts kadm.Offsets
+			starts.AddOffset("retried", 0, offset, -1)
+			harness.Must(t, must(kadm.NewClient(s.producer).DeleteRecords(t.Context(), starts)).Error())
+
+			s.Upgrade()
+			if got, err := s.sendBatch(kept); err != nil || got != offset {
+				t.Errorf("a retry got offset %d and %v, want %d", got, err, offset)
+			}
+			for what, batch := range map[string][]byte{"a stored": inPlaceOfKept, "a deleted": inPlaceOfDeleted} {
+				if got, err := s.sendBatch(batch); err == nil {
+					t.Errorf("another event with the numbers of %s one was confirmed at offset %d", what, got)
+				}
+			}
+			if end, _ := must(kadm.NewClient(s.producer).ListEndOffsets(t.Context(), "retried")).Lookup("retried", 0); end.Offset != offset+1 {
+				t.Errorf("the partition ends at %d", end.Offset)
+			}
+		})
+	}
+}
+
+// The recording of this release has no hole, and level 1 can have none.
+func TestAHoleOfLevelTwoOutlivesTheUpgrade(t *testing.T) {
+	t.Parallel()
+	const release = "ea5e78b"
+	s := newScene(t, harness.Start(t, harness.Options{Release: release, Brokers: 1, Compactors: 1, StoreProfile: "none"}))
+	s.CreateTopic("holed", 1)
+	s.Topics["holed"] = &topicRecord{Format: larkfield.Text, Partitions: 1}
+	s.produce("holed", 2)
+	repair := s.Command("repair", "--accept-loss")
+	repair.Path = harness.Tool(t, "tarn-"+release)
+	s.loseAnEvent("holed", repair)
+
+	s.Upgrade()
+	s.produce("holed", 2)
+	var streamed harness.Digest
+	s.Stream("holed", streamed.Add)
+	if want := s.Topics["holed"].Stream; streamed != want {
+		t.Errorf("a consumer got %+v, want %+v", streamed, want)
+	}
+	s.awaitTable("tables", "holed")
+	must(s.Check())
+}
+
+func TestRowsThatLevelOneHasKeptBelowADeleteRecordsStayInTheTable(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, harness.Start(t, harness.Options{Release: "0abc5be", Brokers: 1, Compactors: 1, StoreProfile: "none"}))
+	s.CreateTopic("trimmed", 1)
+	s.Topics["trimmed"] = &topicRecord{Format: larkfield.Text, Partitions: 1}
+	s.produce("trimmed", 5)
+	s.awaitTable("tables", "trimmed")
+	s.deleteRecords()
+
+	s.Upgrade()
+	// The commit that takes these would drop the file with the others.
+	s.produce("trimmed", 5)
+	s.awaitTable("tables", "trimmed")
+	if described := s.Run("topic", "describe", "trimmed"); !strings.Contains(described, "table.retention.ms") {
+		t.Errorf("the topic has no retention for its table:\n%s", described)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"syscall"
@@ -63,7 +64,7 @@ func TestRecord(t *testing.T) {
 	s.loseCatalog()
 	s.producer = s.Client(kgo.RecordPartitioner(kgo.ManualPartitioner()))
 
-	s.loseAnEvent("holed")
+	s.loseAnEvent("holed", s.Command("repair", "--accept-loss"))
 	s.leaveHints()
 	s.produceRetry()
 	s.produceOddEvents()
@@ -154,7 +155,7 @@ func (s *scene) produceToAll(n int) {
 }
 
 // loseAnEvent leaves a hole in a topic: the store loses a segment, and the operator accepts that.
-func (s *scene) loseAnEvent(topic string) {
+func (s *scene) loseAnEvent(topic string, repair *exec.Cmd) {
 	ctx, store := s.t.Context(), s.Store()
 	segments := func() map[string]bool {
 		names := map[string]bool{}
@@ -176,7 +177,7 @@ func (s *scene) loseAnEvent(topic string) {
 		}
 	}
 	s.Restart("compactor-0")
-	s.Run("repair", "--accept-loss")
+	harness.Output(s.t, repair)
 	s.produce(topic, 3)
 }
 

@@ -35,7 +35,7 @@ const (
 	Plain Codec = iota
 	// MinLZ leaves a block of over 8 MiB plain, since that is the most that it takes.
 	MinLZ
-	// MinLZPieces is MinLZ that cuts such a block into pieces. It needs level.BlocksInPieces.
+	// MinLZPieces is MinLZ that cuts such a block into pieces.
 	MinLZPieces
 )
 

@@ -112,7 +112,7 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 	if err := checkUpgraded(ctx, cat); err != nil {
 		return nil, err
 	}
-	c, err := JoinAt(ctx, cat, store, level.Newest)
+	c, err := joinAnyLevel(ctx, cat, store)
 	if err != nil {
 		return nil, err
 	}
@@ -123,16 +123,13 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 	return c, nil
 }
 
-// JoinAt is Join for a cluster at any format level. A new one gets the given level.
-func JoinAt(ctx context.Context, cat catalog.Catalog, store objstore.Store, first level.Level) (*Cluster, error) {
+// joinAnyLevel is Join without its demand for the newest format level.
+func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
 	c := &Cluster{
 		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
 	}
-	if err := checkLevel(first); err != nil {
-		return nil, err
-	}
-	if err := c.bind(ctx, first); err != nil {
+	if err := c.bind(ctx); err != nil {
 		return nil, err
 	}
 	// This comes before all checks, so that a restart after any of them is noticed.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -35,7 +34,7 @@ func FuzzOnlyTheBucketsOwnIdentityJoins(f *testing.F) {
 		} else if id.ID != own.ID || id.Epoch < own.Epoch {
 			want = ErrMismatch
 		}
-		if _, err := JoinAt(ctx, cat, store, level.Oldest); !errors.Is(err, want) {
+		if _, err := joinAnyLevel(ctx, cat, store); !errors.Is(err, want) {
 			t.Fatalf("joining as %+v: got %v, want %v", id, err, want)
 		}
 		if marks := store.Objects(Folder); id.ID != own.ID && len(marks) != 1 {

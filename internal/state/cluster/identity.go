@@ -37,15 +37,9 @@ type Identity struct {
 // idLength is what a mark's name has room for.
 const idLength = 16
 
-// firstWithKafkaID is the level from which every release shows a new cluster's id in Kafka's form.
-const firstWithKafkaID level.Level = 3
-
-// newID draws the ID of a cluster that is founded at a level. Its alphabet tells KafkaID,
-// for the whole life of the cluster and through restores, what earlier releases have shown.
-func newID(l level.Level) string {
-	if l < firstWithKafkaID {
-		return randomHex(idLength / 2)
-	}
+// newID draws the ID of a new cluster. One that was founded below format level 3 has hex digits instead.
+// So the alphabet tells KafkaID, for the whole life of the cluster, what earlier releases have shown.
+func newID() string {
 	return "K" + rand.Text()[:idLength-1]
 }
 
@@ -68,7 +62,7 @@ func (id Identity) kafkaID() string {
 
 // bind takes three steps, any of which any node may repeat: name the cluster
 // in the catalog, mark the bucket, and record that it is marked.
-func (c *Cluster) bind(ctx context.Context, first level.Level) error {
+func (c *Cluster) bind(ctx context.Context) error {
 	for {
 		// Marks first: whoever wrote one had named the cluster before.
 		marks, err := readMarks(ctx, c.store)
@@ -85,7 +79,7 @@ func (c *Cluster) bind(ctx context.Context, first level.Level) error {
 				return fmt.Errorf("the bucket belongs to cluster %s, but this catalog is empty: %w", marks[0].cluster, ErrMismatch)
 			}
 			txn.Then = []catalog.Op{
-				catalog.Put(IdentityKey, encodeIdentity(Identity{ID: newID(first)}, first)),
+				catalog.Put(IdentityKey, encodeIdentity(Identity{ID: newID()}, level.Newest)),
 				catalog.Put(generationKey, Generation(1).encode()),
 				catalog.Put(horizonKey, Generation(0).encode()),
 				catalog.Delete(catalog.Key(SealKey)), // there was nothing to lose

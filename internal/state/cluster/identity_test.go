@@ -14,7 +14,7 @@ func TestAnUpgradedClustersIDIsOfKafkasFormUnlessItIsKept(t *testing.T) {
 			cat, store := upgradedFrom(t, from, Upgrade{From: from, Stage: Done, KeepID: keep})
 			node := must(Join(t.Context(), cat, store))
 			shown := node.KafkaID()
-			if keep && from < firstWithKafkaID {
+			if keep && from < 3 {
 				if shown != node.Identity().ID {
 					t.Errorf("level %d: earlier releases showed %s, and this one shows %s", from, node.Identity().ID, shown)
 				}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -83,25 +82,4 @@ func (c *Cluster) follow(item catalog.Item) error {
 			return nil
 		}
 	}
-}
-
-// RaiseLevel raises the cluster's format level, for good. Every node that cannot
-// read the new level is fenced by it, and stops. It may be called again after any error.
-func (c *Cluster) RaiseLevel(ctx context.Context, to level.Level) error {
-	if err := checkLevel(to); err != nil {
-		return err
-	}
-	if from := c.stored.Load(); from.Level < to {
-		// Commit compares the newest identity that it knows, and under that this could lower the level.
-		_, err := c.Commit(ctx, NoObjects, catalog.Txn{
-			If:   []catalog.Cond{from.holds()},
-			Then: []catalog.Op{catalog.Put(IdentityKey, encodeIdentity(c.identity, to))},
-		})
-		raisedByAnother := errors.Is(err, catalog.ErrConflict) && c.Sync(ctx) == nil && c.Level() >= to
-		if err != nil && !raisedByAnother {
-			return fmt.Errorf("raising the format level to %d: %w", to, err)
-		}
-	}
-	// This reads the new level back, and records it in the bucket for a restore.
-	return c.Mark(ctx)
 }

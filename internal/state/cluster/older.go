@@ -22,7 +22,7 @@ func VisitAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Stor
 	if _, err := ReadClaim(ctx, store); err != nil {
 		return nil, err
 	}
-	c, err := JoinAt(ctx, cat, store, level.Newest)
+	c, err := joinAnyLevel(ctx, cat, store)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,16 @@ import (
 // foundedAt returns a cluster as an earlier release has left it.
 func foundedAt(t *testing.T, l level.Level) (*catalog.Memory, *objstore.Memory) {
 	cat, store := catalog.NewMemory(), objstore.NewMemory()
-	must(JoinAt(t.Context(), cat, store, l))
+	id := Identity{ID: "0123456789abcdef"}
+	if l >= 3 {
+		id.ID = newID()
+	}
+	must(cat.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{
+		catalog.Put(IdentityKey, encodeIdentity(id, l)),
+		catalog.Put(generationKey, Generation(1).encode()),
+		catalog.Put(horizonKey, Generation(0).encode()),
+	}}))
+	must(joinAnyLevel(t.Context(), cat, store)) // which marks the bucket
 	return cat, store
 }
 

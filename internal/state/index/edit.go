@@ -240,8 +240,8 @@ func (e *Edit) LimitStarts(ctx context.Context, ends Offsets) (bool, error) {
 	return e.starts != nil, err
 }
 
-// CopyStarts makes the root hold a copy of the starts from now on, which takes
-// level.StartsInRoot. Starts that have none yet are written again, as if they had moved.
+// CopyStarts makes the root hold a copy of the starts from now on.
+// Starts that have none yet are written again, as if they had moved.
 func (e *Edit) CopyStarts(ctx context.Context) error {
 	e.copyStarts = true
 	if e.starts != nil || e.base.Starts == "" || e.base.startsCopy != nil {

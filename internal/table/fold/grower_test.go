@@ -13,7 +13,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -40,7 +39,6 @@ type growth struct {
 	t       *testing.T
 	catalog *catalog.Memory
 	store   *objstore.Memory
-	level   level.Level
 	topic   *topic.Topic
 }
 
@@ -49,8 +47,8 @@ type growthNode struct {
 	faulty *catalog.Faulty
 }
 
-func newGrowth(t *testing.T, at level.Level) *growth {
-	g := &growth{t: t, catalog: catalog.NewMemory(), store: objstore.NewMemory(), level: at}
+func newGrowth(t *testing.T) *growth {
+	g := &growth{t: t, catalog: catalog.NewMemory(), store: objstore.NewMemory()}
 	var err error
 	g.topic, err = g.node().Topics.Create(t.Context(), topic.Spec{Name: "orders", Partitions: 1})
 	g.must(err)
@@ -67,7 +65,7 @@ func (g *growth) must(err error) {
 func (g *growth) node() growthNode {
 	ctx, logger := g.t.Context(), slog.New(slog.DiscardHandler)
 	faulty := catalog.NewFaulty(g.catalog, 1, catalog.Faults{})
-	member, err := cluster.JoinAt(ctx, faulty, g.store, g.level)
+	member, err := cluster.Join(ctx, faulty, g.store)
 	g.must(err)
 	topics, err := topic.Open(ctx, faulty, member, logger)
 	g.must(err)
@@ -118,7 +116,7 @@ func (g *growth) expectTyped(info tablefile.Info, field string) {
 }
 
 func TestRivalsThatSeeOtherFieldsAllGetTheirColumns(t *testing.T) {
-	g := newGrowth(t, level.Newest)
+	g := newGrowth(t)
 	var jobs []Job
 	for i := range maxLayoutTries {
 		jobs = append(jobs, g.job(g.node(), fmt.Sprintf(`{"shared":1,"own%d":1}`, i)))
@@ -137,7 +135,7 @@ func TestRivalsThatSeeOtherFieldsAllGetTheirColumns(t *testing.T) {
 }
 
 func TestAGrowthWhoseReplyIsLostHappensOnce(t *testing.T) {
-	g := newGrowth(t, level.Newest)
+	g := newGrowth(t)
 	n := g.node()
 	job := g.job(n, `{"tip":5}`)
 	n.faulty.SetHook(func(_ context.Context, _ catalog.Txn, send func() (catalog.Result, error)) (catalog.Result, error) {
@@ -154,7 +152,7 @@ func TestAGrowthWhoseReplyIsLostHappensOnce(t *testing.T) {
 }
 
 func TestNoFileIsMadeWhileItsColumnsCannotBeAdded(t *testing.T) {
-	g := newGrowth(t, level.Newest)
+	g := newGrowth(t)
 	n := g.node()
 	job := g.job(n, `{"tip":5}`)
 	n.faulty.SetHook(func(context.Context, catalog.Txn, func() (catalog.Result, error)) (catalog.Result, error) {
@@ -166,7 +164,7 @@ func TestNoFileIsMadeWhileItsColumnsCannotBeAdded(t *testing.T) {
 }
 
 func TestANodeThatMissedANewSettingDoesNotUndoIt(t *testing.T) {
-	g := newGrowth(t, level.Newest)
+	g := newGrowth(t)
 	current, stale := g.node(), g.node()
 	g.must(current.Topics.Configure(t.Context(), g.topic.ID, func(c topic.Config) error {
 		c[topic.TableColumns] = topic.ColumnsNone
@@ -184,7 +182,7 @@ func TestANodeThatMissedANewSettingDoesNotUndoIt(t *testing.T) {
 
 func TestACellThatLiveMayHaveShownStaysThoughColumnsAreSwitchedOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGrowth(t, level.Newest)
+		g := newGrowth(t)
 		n := g.node()
 		shown := g.job(n, `{"tip":5}`)
 		info, err := g.fold(shown)
@@ -208,7 +206,7 @@ func TestACellThatLiveMayHaveShownStaysThoughColumnsAreSwitchedOff(t *testing.T)
 }
 
 func TestFoldingGoesOnWhenLayoutsHaveNoRoom(t *testing.T) {
-	g := newGrowth(t, level.Newest)
+	g := newGrowth(t)
 	n := g.node()
 	n.Room = &LayoutRoom{Catalog: g.catalog, Limits: limit.New(limit.Config{LayoutBytes: 2 * freeLayoutBytes, Logger: n.Logger})}
 	for round := range 20 {

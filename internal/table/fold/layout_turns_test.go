@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -25,7 +24,7 @@ func (slowSchemas) Evolve(name string, l tablefile.Layout, _ []*shred.Sighted) (
 
 func TestSlowLayoutsTakeTurnsAndHoldUpNoOtherTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGrowth(t, level.Newest)
+		g := newGrowth(t)
 		n := g.node()
 		g.job(n, "{}") // gives "orders" its layout
 		var topics []*topic.Topic

@@ -55,15 +55,9 @@ type World struct {
 }
 
 // New returns a World with no topics.
-func New(t testing.TB, grace time.Duration) *World { return NewAt(t, grace, level.Newest) }
-
-// NewAt is New for a cluster at a format level.
-func NewAt(t testing.TB, grace time.Duration, at level.Level) *World {
+func New(t testing.TB, grace time.Duration) *World {
 	w := &World{Store: objstore.NewMemory(), Grace: grace, Logger: slog.New(slog.DiscardHandler), t: t, ctx: t.Context()}
-	cat := catalog.NewMemory()
-	_, err := cluster.JoinAt(w.ctx, cat, w.Store, at)
-	w.Must(err)
-	w.MoveTo(cat)
+	w.MoveTo(catalog.NewMemory())
 	return w
 }
 
