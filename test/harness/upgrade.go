@@ -1,8 +1,11 @@
 package harness
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
 )
@@ -37,6 +40,18 @@ func (c *Cluster) Upgrade() {
 	for _, node := range c.Info().Role(up.Catalog) {
 		c.Restart(node.Name)
 	}
+	running := slices.DeleteFunc(slices.Concat(c.Info().Role(up.Broker), c.Info().Role(up.Compactor)), func(node up.Node) bool {
+		return c.Up.Signal(node.Name, syscall.Signal(0)) != nil
+	})
 	c.Run("upgrade")
+	// A node that is fenced goes on saying that it is ready until it has exited.
+	for _, old := range running {
+		Eventually(c.t, func() error {
+			if c.Node(old.Name).PID == old.PID {
+				return errors.New(old.Name + " has not exited")
+			}
+			return nil
+		})
+	}
 	Must(c.t, c.Up.WaitReady(c.context()))
 }
