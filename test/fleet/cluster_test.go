@@ -71,6 +71,7 @@ func startFleet(t *testing.T) *fleet {
 			up.Broker:    {"--memory-mib", strconv.Itoa(brokerMiB)},
 			up.Compactor: {"--memory-mib", strconv.Itoa(compactorMiB)},
 		},
+		Env:     map[up.Role][]string{up.Catalog: {"GOMAXPROCS=6"}}, // as on the fleet's machines
 		NodeEnv: placeBroker,
 	})
 	harness.Must(t, err)
