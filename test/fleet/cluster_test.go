@@ -1,3 +1,5 @@
+//go:build linux
+
 package fleet
 
 import (
@@ -38,9 +40,14 @@ const (
 var zones = []string{"a", "b", "c"}
 
 // launcher starts a node. `tarn up` has one machine, so this tells each broker that it is on another.
+// The others would have machines of their own. So the catalog gets its cores, and the 240 give way to the store and the clients.
 const launcher = `#!/bin/sh
-[ -n "$FLEET_MACHINE" ] || exec %[1]q "$@"
-exec setpriv --pdeathsig keep --regid "$FLEET_GROUP" --keep-groups %[1]q "$@" --machine "$FLEET_MACHINE"
+case $1 in
+broker) exec nice -n 10 setpriv --pdeathsig keep --regid "$FLEET_GROUP" --keep-groups %[1]q "$@" --machine "$FLEET_MACHINE" ;;
+compactor) exec nice -n 10 %[1]q "$@" ;;
+catalog) exec taskset --cpu-list %[2]s %[1]q "$@" ;;
+*) exec %[1]q "$@" ;;
+esac
 `
 
 // A fleet is a cluster that has never had any traffic.
@@ -62,7 +69,7 @@ func startFleet(t *testing.T) *fleet {
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	program, err := filepath.Abs(cmp.Or(*servers, harness.Binary(t)))
 	script := filepath.Join(t.TempDir(), "node")
-	harness.Must(t, err, os.WriteFile(script, fmt.Appendf(nil, launcher, program), 0o755))
+	harness.Must(t, err, os.WriteFile(script, fmt.Appendf(nil, launcher, program, os.Getenv(catalogCoresVariable)), 0o755))
 
 	cluster, err := up.Start(t.Context(), up.Config{
 		Binary: script, Dir: dir, PortBase: firstPort, Seed: *seed, Grace: grace, Zones: zones,
@@ -119,7 +126,7 @@ func (f *fleet) drive(workload load.Workload, eventsPerS float64, duration time.
 	config.Grace = grace
 	config.Untimed = true
 	config.Progress = f.t.Output()
-	if *noWait {
+	if !*wait {
 		config.TopicSettings = map[string]string{"ack.after.transcript": "false"}
 	}
 	config.During = func(ctx context.Context) {

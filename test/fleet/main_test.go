@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package fleet runs the whole fleet of the main job as processes on one machine: `make test-fleet`.
 //
 // Fixes that each pass on a few nodes can bring down 240, because what every node does at once is
@@ -5,7 +7,7 @@
 // zones, and send only as much traffic as fits. They assert times, and need the machine to themselves.
 //
 // They need Linux and root, for a network namespace in which links can be capped, and the programs
-// unshare, setpriv, ip, tc and nft.
+// unshare, taskset, setpriv, ip, tc and nft.
 package fleet
 
 import (
@@ -13,8 +15,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -27,13 +33,13 @@ var (
 	servers   = flag.String("servers", "", "the tarn program that the nodes run, such as an earlier release's; default: this tree's")
 	seed      = flag.Uint64("seed", 1, "seed of the events and of the store's delays")
 	keep      = flag.String("keep", "", "a folder for each test's timeline and logs")
-	// Without the wait an acknowledgement needs no listing of the bucket, and is about 0.3 s sooner. Off because
-	// the wait is the default. Turn it on to tell the wait's cost from any other. See journal/fleet-on-one-machine.md.
-	noWait = flag.Bool("no-wait", false, "set ack.after.transcript=false on every topic")
+	// Runs the topics on their defaults. Off because one node cannot copy this fleet's commits into the bucket in
+	// time, which hides every other fault. Turn it on after a change to that. See journal/fleet-on-one-machine.md.
+	wait = flag.Bool("wait", false, "let acknowledgements wait for the transcript, as they do by default")
 )
 
-// isolatedVariable tells this program that it has been started again, in a network of its own.
-const isolatedVariable = "TARN_TEST_FLEET_ISOLATED"
+// catalogCoresVariable lists the cores that are the catalog's alone. It is set once this program has been started again.
+const catalogCoresVariable = "TARN_TEST_FLEET_CATALOG_CORES"
 
 func TestMain(m *testing.M) {
 	if tier.FleetIsWanted() {
@@ -45,9 +51,9 @@ func TestMain(m *testing.M) {
 	harness.Main(m)
 }
 
-// isolate returns only in a process whose network is a loopback of its own.
+// isolate returns only in a process whose network is a loopback of its own, and which keeps off the catalog's cores.
 func isolate() error {
-	if os.Getenv(isolatedVariable) != "" {
+	if os.Getenv(catalogCoresVariable) != "" {
 		// Packets of the usual 64 KiB would each fill the queue of a capped link.
 		return run("ip", "link set lo up mtu 9000 gso_max_size 9000\n", "-batch", "-")
 	}
@@ -55,5 +61,17 @@ func isolate() error {
 	if err != nil {
 		return err
 	}
-	return syscall.Exec(unshare, append([]string{"unshare", "--net"}, os.Args...), append(os.Environ(), isolatedVariable+"=1"))
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	catalogs := max(len(cores)/5, 1)
+	command := append([]string{"unshare", "--net", "taskset", "--cpu-list", strings.Join(cores[catalogs:], ",")}, os.Args...)
+	return syscall.Exec(unshare, command, append(os.Environ(), catalogCoresVariable+"="+strings.Join(cores[:catalogs], ",")))
 }
