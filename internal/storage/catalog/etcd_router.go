@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,6 +60,8 @@ type router struct {
 	prompt  chan struct{}
 	space   space
 	roll    roll // only run uses it
+	// answered is when a call last succeeded.
+	answered atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	route  *route
@@ -96,9 +99,17 @@ func (r *router) pick(ctx context.Context) (*route, error) {
 func (r *router) call(ctx, until context.Context, fn func(context.Context) error) error {
 	ctx, cancel := bind(ctx, until)
 	defer cancel()
-	slow := time.AfterFunc(slowCall, func() { wake.Notify(r.prompt) })
+	slow := time.AfterFunc(slowCall, func() {
+		// A member that answers other calls is busy and not gone. Probes from every node would only add to its queue.
+		if !r.answeredWithin(slowCall) {
+			wake.Notify(r.prompt)
+		}
+	})
 	defer slow.Stop()
 	err := fn(ctx)
+	if err == nil {
+		r.answered.Store(new(time.Now()))
+	}
 	if status.Code(err) == codes.Unavailable {
 		// Holding calls until the next probe spares them a certain failure.
 		r.hold()
@@ -108,6 +119,21 @@ func (r *router) call(ctx, until context.Context, fn func(context.Context) error
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+func (r *router) answeredWithin(d time.Duration) bool {
+	last := r.answered.Load()
+	return last != nil && time.Since(*last) < d
+}
+
+// staysWithLeader reports whether the member in use should be kept, though only a follower has
+// answered a probe in time. A move ends all of this node's watches and reads, which then begin again.
+func (r *router) staysWithLeader(found probeAnswer) bool {
+	r.mu.Lock()
+	inUse := r.route
+	r.mu.Unlock()
+	sameLeader := inUse != nil && inUse.term == found.status.RaftTerm && inUse.etcdID == found.etcdID()
+	return sameLeader && !found.leads() && r.answeredWithin(probeTimeout+slowCall)
 }
 
 // noteTerm looks for the new leader if a reply shows that there is one. A member
@@ -190,7 +216,9 @@ func (r *router) run() {
 		case best.member != nil:
 			r.space.used.Store(best.status.DbSizeInUse)
 			r.space.quota.Store(best.status.DbSizeQuota)
-			r.use(best.member, best.status.RaftTerm, best.etcdID())
+			if !r.staysWithLeader(best) {
+				r.use(best.member, best.status.RaftTerm, best.etcdID())
+			}
 			r.promptRecount(best)
 			timeout, lastWell = probeTimeout, time.Now()
 			if wait = backoff.Jitter(probeEvery); !best.leads() {
