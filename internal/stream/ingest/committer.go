@@ -137,6 +137,13 @@ func (c *committer) take() []*step {
 	return steps
 }
 
+func (w *Writer) noteTransaction(took time.Duration) {
+	w.metrics.commitSeconds.Observe(took.Seconds())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pace.catalog.committed(time.Now(), took)
+}
+
 func (c *committer) commit(ctx context.Context, steps []*step) {
 	cfg := &c.w.cfg
 	ctx, cancel := context.WithTimeout(ctx, cfg.Timeout)
@@ -150,7 +157,7 @@ func (c *committer) commit(ctx context.Context, steps []*step) {
 
 	began := time.Now()
 	result, err := cfg.Cluster.Commit(ctx, oldest, txn)
-	c.w.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+	c.w.noteTransaction(time.Since(began))
 
 	var fence cluster.Fence
 	if errors.Is(err, catalog.ErrConflict) {

@@ -34,6 +34,7 @@ type pace struct {
 	shortest, longest time.Duration // between flushes
 	putsPerGiB        float64
 
+	catalog        congestion
 	medianPut      time.Duration
 	bytesPerSecond float64
 	last           time.Time     // when the last flush was cut
@@ -104,7 +105,7 @@ func (p *pace) due(b backlog) time.Time {
 	case b.full:
 		gap = soonest
 	}
-	due := p.last.Add(gap)
+	due := p.last.Add(max(gap, p.catalog.gap()))
 	if burstEnds := b.since.Add(burstTime); due.Before(burstEnds) {
 		return burstEnds
 	}

@@ -1,0 +1,60 @@
+package ingest
+
+import "time"
+
+// A flush costs the catalog a key for each lane, however few events it has, and where zones share
+// lanes each key is a race that may have to be run again. Taking in fewer events saves none of
+// that. So when transactions queue, every broker flushes less often, until they no longer do.
+// journal/fleet-on-one-machine.md has the numbers.
+const (
+	// queueFactor is the time between flushes, as a multiple of a transaction's time in queues. A
+	// lane has a writer in each of three zones, so most commits then meet no other.
+	queueFactor = 5
+	// maxCongestedGap leaves most of a batch's Timeout for its upload and its commit.
+	maxCongestedGap = 1500 * time.Millisecond
+
+	// delayMemory is how long a change of the transactions' times takes to show.
+	delayMemory = time.Second
+	// floorMemory is how long the quickest transaction stands for the catalog's own speed. One that
+	// is far away or has slow disks is not congested, and would gain nothing from fewer flushes.
+	floorMemory = 10 * time.Minute
+)
+
+// congestion estimates how long this broker's transactions wait in queues. It reads no clock.
+type congestion struct {
+	last     time.Time // when a transaction last ended
+	previous time.Duration
+	usual    time.Duration
+
+	// The quickest transactions since floorSince, and in the period before. Zero if there was none.
+	floor, earlierFloor time.Duration
+	floorSince          time.Time
+}
+
+// committed takes in the time of one transaction that got an answer, or timed out.
+func (c *congestion) committed(now time.Time, took time.Duration) {
+	if now.Sub(c.floorSince) > floorMemory {
+		c.earlierFloor = c.floor
+		c.floor = 0
+		c.floorSince = now
+	}
+	if c.floor == 0 || took < c.floor {
+		c.floor = took
+	}
+
+	// One slow transaction is a change of leader, or this broker's own pause. Two in a row are a queue.
+	sample := min(took, c.previous)
+	c.previous = took
+	weight := min(float64(now.Sub(c.last))/float64(delayMemory), 1)
+	c.usual += time.Duration(weight * float64(sample-c.usual))
+	c.last = now
+}
+
+// gap returns the least time between flushes that the catalog can bear.
+func (c *congestion) gap() time.Duration {
+	floor := c.floor
+	if c.earlierFloor != 0 {
+		floor = min(floor, c.earlierFloor)
+	}
+	return min(queueFactor*max(c.usual-floor, 0), maxCongestedGap)
+}
