@@ -83,7 +83,7 @@ func BenchmarkProduceCodec(b *testing.B) {
 		var p produceCall
 		out := encoder{Encoder: codec.Encoder{Flexible: true}}
 		for b.ReportAllocs(); b.Loop(); p.reset() {
-			p.decode(codec.NewDecoder(wire, true), req.Version, f.cfg.Topics.Current())
+			must(0, p.decode(codec.NewDecoder(wire, true), req.Version, f.cfg.Topics.Current()))
 			out.Truncate(codec.Mark{})
 			p.encode(&out, req.Version, 0)
 		}

@@ -75,7 +75,8 @@ func (c *conn) awaitRequest() (*request, int, error) {
 	}
 	c.in.Discard(sizeBytes)
 	r := requests.Get().(*request)
-	r.api, r.version = a, version
+	r.api = a
+	r.version = version
 	return r, size, nil
 }
 
@@ -117,6 +118,8 @@ func (c *conn) take(r *request, size int) error {
 			return err
 		}
 	}
+
+	// Rights and quotas are looked up again for each request, since either may have changed.
 	if r.who, err = c.authorised(r.who); err != nil {
 		return err
 	}
@@ -133,7 +136,8 @@ func (c *conn) take(r *request, size int) error {
 	if err := c.refuseStale(r); err != nil {
 		return err
 	}
-	c.who, r.arrived = r.who, time.Now()
+	c.who = r.who
+	r.arrived = time.Now()
 	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) && !r.who.relay() {
 		c.carriesEvents.Store(true)
 	}
@@ -141,6 +145,8 @@ func (c *conn) take(r *request, size int) error {
 	zoneBytes := c.server.zoneBytes(r.who)
 	c.zoneBytes.Store(zoneBytes)
 	(*zoneBytes).Add(float64(sizeBytes + size))
+
+	// A Produce begins here, beside those before it. Any other request waits for its turn in the writing goroutine.
 	c.paced.producing = r.api.key == kmsg.Produce
 	if r.api.key == kmsg.Produce {
 		r.turn = c.paced.turn

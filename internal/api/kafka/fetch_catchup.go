@@ -79,7 +79,8 @@ func (c *catchUp) note(f *fetchCall) {
 	for _, i := range f.shown {
 		w := &f.wants[i]
 		if behind := w.End - w.Next(); len(w.Batches) > 0 && behind > mostBehind {
-			latest, mostBehind = w, behind
+			latest = w
+			mostBehind = behind
 		}
 	}
 	if latest == nil {

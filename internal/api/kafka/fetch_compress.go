@@ -18,7 +18,8 @@ func (f *fetchCall) compress(version int16, brokers record.Codec) {
 			continue
 		}
 		if w.Topic != last {
-			last, codec = w.Topic, w.Topic.Config.FetchCodec(brokers)
+			last = w.Topic
+			codec = w.Topic.Config.FetchCodec(brokers)
 		}
 		if codec == record.Uncompressed || codec == record.Zstd && version < firstFetchWithZstd {
 			continue

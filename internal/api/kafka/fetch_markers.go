@@ -46,7 +46,9 @@ func (h *markerHider) hide(f *fetchCall) {
 		}
 		hidden := record.MarkerBehind(w.Offset, w.Next(), time.Now().UnixMilli())
 		if step := w.Offset + 1; step < w.Next() {
-			h.topic, h.partition, h.step = w.Topic.ID, w.Partition, step
+			h.topic = w.Topic.ID
+			h.partition = w.Partition
+			h.step = step
 		}
 		w.Batches[0] = read.Shifted{Built: hidden}
 	}

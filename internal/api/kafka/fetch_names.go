@@ -39,7 +39,8 @@ func (b bookmarks) confirmNames(f *fetchCall, finder *topicFinder) {
 	f.place(finder)
 	for i := range f.wants {
 		if finder.stale != nil && needsFresh(i) {
-			f.wants[i].Err, f.limits.MaxWait = finder.stale, 0
+			f.wants[i].Err = finder.stale
+			f.limits.MaxWait = 0
 		}
 	}
 }

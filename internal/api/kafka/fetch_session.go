@@ -50,7 +50,8 @@ func (s *fetchSession) apply(f *fetchCall) *kerr.Error {
 		if f.sessionID == s.id {
 			*s = fetchSession{}
 		}
-		f.sessionID, f.parts = 0, withoutRepeats(f.named)
+		f.sessionID = 0
+		f.parts = withoutRepeats(f.named)
 		return nil
 	case f.sessionEpoch == newSession:
 		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), byID: f.byID, index: make(map[partitionRef]int, len(f.named))}
@@ -68,7 +69,8 @@ func (s *fetchSession) apply(f *fetchCall) *kerr.Error {
 		return kerr.FetchSessionIDNotFound
 	}
 	s.nextEpoch = s.nextEpoch%math.MaxInt32 + 1
-	f.sessionID, f.parts = s.id, s.parts
+	f.sessionID = s.id
+	f.parts = s.parts
 	return nil
 }
 
@@ -92,8 +94,10 @@ func (s *fetchSession) endIfHoarding(f *fetchCall) (ended bool) {
 		}
 	}
 	s.unreadableBytes = unreadable
-	if ended = unreadable > maxUnreadableBytes; ended {
-		*s, f.sessionID = fetchSession{}, 0
+	ended = unreadable > maxUnreadableBytes
+	if ended {
+		*s = fetchSession{}
+		f.sessionID = 0
 	}
 	return ended
 }
@@ -101,7 +105,8 @@ func (s *fetchSession) endIfHoarding(f *fetchCall) (ended bool) {
 func (s *fetchSession) update(named []fetchPart) {
 	for _, part := range named {
 		if i, ok := s.index[part.partitionRef]; ok {
-			s.parts[i].offset, s.parts[i].maxBytes = part.offset, part.maxBytes
+			s.parts[i].offset = part.offset
+			s.parts[i].maxBytes = part.maxBytes
 		} else {
 			s.index[part.partitionRef] = len(s.parts)
 			s.parts = append(s.parts, part)

@@ -28,7 +28,8 @@ func (f *fetchCall) decode(in codec.Decoder, version int16, known *topic.Set) er
 	f.byID = version >= 13
 	f.sessionEpoch = noSession
 	if version >= 7 {
-		f.sessionID, f.sessionEpoch = in.Int32(), in.Int32()
+		f.sessionID = in.Int32()
+		f.sessionEpoch = in.Int32()
 	}
 	for range in.Count(3) {
 		ref, count := readTopicRef(&in, f.byID, known), in.Count(16)

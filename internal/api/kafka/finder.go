@@ -57,7 +57,8 @@ func (f *topicFinder) syncWithin(limit time.Duration) {
 	if err := f.registry.Sync(ctx); err != nil {
 		f.stale = fmt.Errorf("%w: %v", errStaleTopics, err)
 	}
-	f.synced, f.set = true, f.registry.Current()
+	f.synced = true
+	f.set = f.registry.Current()
 }
 
 func (f *topicFinder) byName(name string) (*topic.Topic, error) {
@@ -82,9 +83,11 @@ func (f *topicFinder) find(ref topicRef, partition int32) (*topic.Topic, error) 
 // lookUp refuses a name that is not permitted whether or not it exists.
 func (f *topicFinder) lookUp(ref topicRef, partition int32) (t *topic.Topic, err error) {
 	if ref.byID {
-		t, err = f.set.ByID(ref.id), errUnknownTopicID
+		t = f.set.ByID(ref.id)
+		err = errUnknownTopicID
 	} else {
-		t, err = f.set.ByName(ref.name), topic.ErrNotFound
+		t = f.set.ByName(ref.name)
+		err = topic.ErrNotFound
 	}
 	if t != nil {
 		ref = topicRef{name: t.Name}

@@ -126,7 +126,8 @@ func (p *produceCall) deflate() {
 	case bytes > 0:
 		t.excess.remove(bytes)
 	}
-	p.tenant, p.excessBytes = nil, 0
+	p.tenant = nil
+	p.excessBytes = 0
 }
 
 func (p *produceCall) compressed() bool {
@@ -158,6 +159,7 @@ func (p *produceCall) check(maxBytes int) (inflatedBytes, grownBytes int, _ erro
 			b.Batch, b.Err = record.Parse(wire, left)
 			tooLarge := errors.Is(b.Err, record.ErrTooLarge)
 			if tooLarge && trial {
+				// Put every batch back as it came, to be parsed again in its tenant's turn.
 				b.Err = nil
 				for i, wire := range p.sent {
 					p.Batches[i].Batch = record.Batch{Records: wire}
@@ -179,6 +181,8 @@ func (p *produceCall) check(maxBytes int) (inflatedBytes, grownBytes int, _ erro
 			inflatedBytes += cap(b.Records)
 			left -= len(b.Records)
 		}
+
+		// Joining its records to others' can make a batch larger, which takes from the same room.
 		switch {
 		case b.Err != nil || b.Swell == 0:
 		case inflatedBytes-before+b.Swell > maxInflatedBytes:

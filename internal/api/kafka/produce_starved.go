@@ -83,7 +83,8 @@ func (c *conn) feedStarved(r *request) {
 		s.prompting = s.starved() && c.widen(r.who)
 		s.began = time.Now()
 		s.grant = c.server.cfg.Fanout.Of(c.fanoutClient(r.who))
-		s.requests, s.filled = 0, 0
+		s.requests = 0
+		s.filled = 0
 		s.sampled = s.sampled[:0]
 	}
 

@@ -48,7 +48,8 @@ type request struct {
 
 var requests = sync.Pool{New: func() any {
 	r := &request{produce: &produceCall{done: make(chan struct{}, 1)}}
-	r.produce.Written, r.produce.Done = r.written, r.produced
+	r.produce.Written = r.written
+	r.produce.Done = r.produced
 	return r
 }}
 
@@ -93,7 +94,8 @@ func (r *request) dropFrame() {
 	if r.frame != nil {
 		r.frame.Recycle()
 	}
-	r.frame, r.body = nil, nil
+	r.frame = nil
+	r.body = nil
 }
 
 func (r *request) recycle() {

@@ -80,7 +80,8 @@ const AllFolded Position = math.MaxUint64
 // others are of no interest.
 func FoldedTo(slots SlotSet, p Position) (f Folded) {
 	for slot := range f {
-		if f[slot] = AllFolded; slots.Has(Slot(slot)) {
+		f[slot] = AllFolded
+		if slots.Has(Slot(slot)) {
 			f[slot] = p
 		}
 	}
@@ -195,7 +196,8 @@ func SpillsIn(items []catalog.Item, id ID) ([]Spill, error) {
 // ahead of s.
 func (s *State) Adopt(c *Checkpoint) {
 	if c.Position <= s.Head {
-		s.cold, s.hold = c.Cold, c.Hold
+		s.cold = c.Cold
+		s.hold = c.Hold
 		maps.DeleteFunc(s.hot, func(_ record.ProducerID, p *Producer) bool { return p.last.BusyMs < c.ColdMs })
 		s.countPairs()
 	}
@@ -264,7 +266,8 @@ func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Fol
 			break
 		}
 		trimmed = append(trimmed, e)
-		if trim = e.Position; lacked {
+		trim = e.Position
+		if lacked {
 			spilled = append(spilled, e)
 		}
 	}

@@ -71,7 +71,8 @@ func (e *Entry) Filled() (set SlotSet) {
 // ForReading returns a copy of e that is smaller, but cannot be applied.
 func (e *Entry) ForReading() *Entry {
 	lean := *e
-	lean.progress, lean.fingerprints = nil, nil
+	lean.progress = nil
+	lean.fingerprints = nil
 	return &lean
 }
 
@@ -202,7 +203,8 @@ func DecodeEntry(data []byte) (*Entry, error) {
 	for slot := range e.Runs {
 		run := &e.Runs[slot]
 		run.First = record.Offset(r.AtMost(math.MaxInt64 - math.MaxInt32))
-		if run.End = run.First + record.Offset(r.AtMost(math.MaxInt32)); run.End > run.First {
+		run.End = run.First + record.Offset(r.AtMost(math.MaxInt32))
+		if run.End > run.First {
 			run.MaxTimestamp = r.Varint() + e.TimeMs
 		}
 	}

@@ -95,9 +95,13 @@ func (p *pair) known() bool { return p != nil && p.counts[0] > 0 }
 
 func (p *pair) accept(offset record.Offset, b *Batch) {
 	for i := remembered - 1; i > 0; i-- {
-		p.offsets[i], p.counts[i], p.fingerprints[i] = p.offsets[i-1], p.counts[i-1], p.fingerprints[i-1]
+		p.offsets[i] = p.offsets[i-1]
+		p.counts[i] = p.counts[i-1]
+		p.fingerprints[i] = p.fingerprints[i-1]
 	}
-	p.offsets[0], p.counts[0], p.fingerprints[0] = offset, b.Count, b.Fingerprint
+	p.offsets[0] = offset
+	p.counts[0] = b.Count
+	p.fingerprints[0] = b.Fingerprint
 	p.next = (p.next + b.Count) & math.MaxInt32 // sequence numbers wrap to zero
 }
 
@@ -142,7 +146,8 @@ func (p *Producer) reset(slot Slot) *pair {
 		grown := make([]pair, len(p.pairs)+1)
 		copy(grown, p.pairs[:i])
 		copy(grown[i+1:], p.pairs[i:])
-		p.pairs, p.slots = grown, p.slots|1<<slot
+		p.pairs = grown
+		p.slots |= 1 << slot
 	}
 	p.pairs[i] = pair{}
 	return &p.pairs[i]
@@ -196,7 +201,8 @@ func (p *Producer) appendTo(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(pair.next))
 		var newer record.Offset
 		for j, count := range pair.counts {
-			if b = binary.AppendUvarint(b, uint64(count)); count == 0 {
+			b = binary.AppendUvarint(b, uint64(count))
+			if count == 0 {
 				break
 			}
 			b = binary.AppendVarint(b, int64(pair.offsets[j]-newer))
@@ -220,7 +226,8 @@ func readProducer(r *envelope.Reader) *Producer {
 		pair.next = int32(r.AtMost(math.MaxInt32))
 		var newer record.Offset
 		for j := range pair.counts {
-			if pair.counts[j] = int32(r.AtMost(math.MaxInt32)); pair.counts[j] == 0 {
+			pair.counts[j] = int32(r.AtMost(math.MaxInt32))
+			if pair.counts[j] == 0 {
 				break
 			}
 			newer += record.Offset(r.Varint())

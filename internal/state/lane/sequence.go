@@ -80,8 +80,11 @@ type Recalled map[record.ProducerID]*Producer
 func (s *State) Sequence(offers []Offer, recalled Recalled, nowMs int64) ([]*Entry, []Outcome) {
 	d := drafts.Get().(*draft)
 	defer d.release()
-	d.state, d.recalled = s, recalled
-	d.head, d.ends, d.clock = s.Head, s.Ends, s.at(nowMs)
+	d.state = s
+	d.recalled = recalled
+	d.head = s.Head
+	d.ends = s.Ends
+	d.clock = s.at(nowMs)
 
 	total := 0
 	for i := range offers {
@@ -136,9 +139,11 @@ func (d *draft) release() {
 	clear(d.returned)
 	clear(d.resuming)
 	d.returnedBytes = 0
-	d.rationsTaken, d.expected = 0, 0
+	d.rationsTaken = 0
+	d.expected = 0
 	clear(d.owners[:cap(d.owners)])
-	d.state, d.recalled = nil, nil
+	d.state = nil
+	d.recalled = nil
 	drafts.Put(d)
 }
 
@@ -175,8 +180,11 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 	for slot, end := range d.ends {
 		e.Runs[slot] = Run{First: end, End: end}
 	}
-	d.returns, d.items, d.returnCount = d.returns[:0], d.items[:0], 0
-	d.fingerprints, d.fingerprinted = d.fingerprints[:0], false
+	d.returns = d.returns[:0]
+	d.items = d.items[:0]
+	d.returnCount = 0
+	d.fingerprints = d.fingerprints[:0]
+	d.fingerprinted = false
 
 	d.owners = d.state.owners(d.owners[:0], offer.Batches)
 
@@ -194,7 +202,8 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 			run.End += count
 			run.MaxTimestamp = max(run.MaxTimestamp, b.MaxTimestamp)
 			d.ends[b.Slot] = run.End
-			d.items, previous = appendItem(d.items, previous, b, v), b.Producer
+			d.items = appendItem(d.items, previous, b, v)
+			previous = b.Producer
 			if b.Producer != record.NoProducer {
 				d.fingerprints = appendFingerprint(d.fingerprints, b.Fingerprint)
 				d.fingerprinted = d.fingerprinted || b.Fingerprint != 0
@@ -230,7 +239,8 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 		producer = d.recalled[b.Producer]
 	}
 	if resuming := d.resuming[b.Producer]; resuming != nil {
-		producer, hot = resuming, false
+		producer = resuming
+		hot = false
 	}
 	if producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs) {
 		return refuse, refused(ErrHeld)
@@ -301,7 +311,8 @@ type change struct {
 
 func (c *changes) reset(most int) {
 	size := 2 << bits.Len(uint(most))
-	c.table, c.pairs = slices.Grow(c.table[:0], size)[:size], c.pairs[:0]
+	c.table = slices.Grow(c.table[:0], size)[:size]
+	c.pairs = c.pairs[:0]
 	clear(c.table)
 }
 

@@ -166,9 +166,11 @@ func readItems(batches []Batch, r *envelope.Reader, e *Entry) []Batch {
 				b.Count = int32(r.AtMost(math.MaxInt32))
 			}
 			if item&itemRestarts != 0 && id != record.NoProducer {
-				b.Sequence, b.Epoch = 0, int16(r.AtMost(math.MaxInt16))
+				b.Sequence = 0
+				b.Epoch = int16(r.AtMost(math.MaxInt16))
 			}
-			batches, offset = append(batches, b), offset+record.Offset(b.Count)
+			batches = append(batches, b)
+			offset += record.Offset(b.Count)
 		}
 	}
 	return batches
@@ -191,7 +193,8 @@ func (e *Entry) giveFingerprints(batches []Batch) error {
 // accept adds b to the end of its slot, and reports whether it can be there.
 func (s *State) accept(b *Batch, producer *Producer) bool {
 	offset := s.Ends[b.Slot]
-	if s.Ends[b.Slot] += record.Offset(b.Count); b.Producer == record.NoProducer {
+	s.Ends[b.Slot] += record.Offset(b.Count)
+	if b.Producer == record.NoProducer {
 		return true
 	}
 	if producer == nil && s.partial {

@@ -43,8 +43,12 @@ func (l *laneWriter) sequence(ctx context.Context, offers []*offer) (*attempt, [
 	a := &attempt{oldest: cluster.NoObjects}
 	blocks := make([]lane.Offer, len(offers))
 	for i, o := range offers {
-		blocks[i], a.oldest, a.slots = o.Offer, min(a.oldest, o.upload.generation), a.slots|o.slots
+		blocks[i] = o.Offer
+		a.oldest = min(a.oldest, o.upload.generation)
+		a.slots |= o.slots
 	}
+
+	// Bring the state as near to the catalog's as is known, with every producer of these offers in memory.
 	l.applyOthers()
 	if err := l.prepare(ctx, blocks); err != nil {
 		return nil, nil, err
@@ -121,10 +125,12 @@ func (l *laneWriter) settle(ctx context.Context, a *attempt) error {
 			l.apply(a.entries)
 			return nil
 		case err == nil:
+			// The position is taken: by another broker, or by an earlier send of these very entries.
 			return l.catchUp(a, result.Else, inDoubt)
 		case errors.Is(err, ErrRefused):
 			return giveUp(err)
 		case errors.Is(err, catalog.ErrUnknown):
+			// An attempt without entries only confirms the head, so it cannot have written anything.
 			inDoubt = inDoubt || len(a.entries) > 0
 			l.w.metrics.unknowns.Inc()
 		}
@@ -137,7 +143,8 @@ func (l *laneWriter) settle(ctx context.Context, a *attempt) error {
 func (l *laneWriter) catchUp(a *attempt, items []catalog.Item, inDoubt bool) error {
 	found, err := lane.DecodeEntries(items)
 	if err != nil || len(found) == 0 || found[0].Position != a.head+1 {
-		if l.state = nil; inDoubt {
+		l.state = nil
+		if inDoubt {
 			return fmt.Errorf("%w: the entries that would tell are gone", ErrUnknown)
 		}
 		return errLost

@@ -58,7 +58,8 @@ func (l *laneWriter) noteCheckpoint(c *lane.Checkpoint) {
 	if c.Position != l.checkpointed || c.Position == 0 {
 		l.earliness = rand.IntN(64)
 	}
-	l.checkpointed, l.stateBytes = c.Position, int(c.Hot.Range.Length)
+	l.checkpointed = c.Position
+	l.stateBytes = int(c.Hot.Range.Length)
 	l.spills = len(c.Spills)
 	l.backlogged = l.backlogged || len(c.Spills) >= l.w.cfg.MaxBacklog
 }
@@ -98,7 +99,8 @@ func (l *laneWriter) maintain(ctx context.Context) {
 		return
 	}
 	// Only watchBacklog ends a refusal, so a checkpoint must leave it due.
-	l.busy, l.backlogged = true, l.backlogged && due
+	l.busy = true
+	l.backlogged = l.backlogged && due
 	l.w.tasks.Go(func() {
 		defer l.chore(ctx, func() {
 			l.busy = false
@@ -155,7 +157,8 @@ func (l *laneWriter) checkpoint(running context.Context) error {
 	var image *lane.Image
 	if !l.chore(running, func() {
 		// Another broker may have done it already.
-		if l.adopt(base); l.checkpointDue() {
+		l.adopt(base)
+		if l.checkpointDue() {
 			image = l.state.Image(base)
 		}
 		l.remake.Store(false)

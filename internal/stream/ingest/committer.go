@@ -98,7 +98,8 @@ func (c *committer) run(ctx context.Context) {
 				c.commit(ctx, steps)
 				c.mu.Lock()
 				defer c.mu.Unlock()
-				if c.inFlight--; len(c.waiting) > 0 {
+				c.inFlight--
+				if len(c.waiting) > 0 {
 					nudge(c.wake)
 				}
 			})
@@ -124,7 +125,8 @@ func (c *committer) take() []*step {
 	defer c.mu.Unlock()
 	n := 0
 	for bytes := 0; n < min(len(c.waiting), maxTxnParts); n++ {
-		if bytes += c.waiting[n].bytes; bytes > maxTxnBytes {
+		bytes += c.waiting[n].bytes
+		if bytes > maxTxnBytes {
 			break
 		}
 	}
@@ -151,7 +153,8 @@ func (c *committer) commit(ctx context.Context, steps []*step) {
 
 	txn, oldest := catalog.Txn{Parts: make([]catalog.Part, len(steps))}, cluster.NoObjects
 	for i, s := range steps {
-		txn.Parts[i], oldest = s.part, min(oldest, s.oldest)
+		txn.Parts[i] = s.part
+		oldest = min(oldest, s.oldest)
 	}
 	txn.If = []catalog.Cond{cfg.Topics.Current().Guard()}
 

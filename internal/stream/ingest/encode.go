@@ -105,12 +105,15 @@ func (w *Writer) stage(u *upload, name string, e *encoding) error {
 // build sorts the batches by slot, and joins each slot's records into the very
 // batches that consumers will get.
 func (o *offer) build(dst []byte) *segment.Block {
+	// A counting sort, which keeps each slot's batches in their order.
 	var ends [lane.Slots]int
 	for _, b := range o.batches {
 		ends[b.slot]++
 	}
 	for slot, at := 0, 0; slot < lane.Slots; slot++ {
-		ends[slot], at = at, at+ends[slot]
+		count := ends[slot]
+		ends[slot] = at
+		at += count
 	}
 	sorted := make([]*Batch, len(o.batches))
 	for _, b := range o.batches {
@@ -120,7 +123,8 @@ func (o *offer) build(dst []byte) *segment.Block {
 	warm(sorted)
 
 	block := &segment.Block{Lane: uint32(o.lane), Data: dst, Ends: make([]int, lane.Slots)}
-	o.batches, o.Batches = sorted, make([]lane.Batch, len(sorted))
+	o.batches = sorted
+	o.Batches = make([]lane.Batch, len(sorted))
 	i := 0
 	for slot, end := range ends {
 		builder := record.NewBuilder(block.Data, 0)

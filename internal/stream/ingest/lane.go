@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -65,6 +66,7 @@ func (l *laneWriter) run(ctx context.Context) {
 	defer idle.Stop()
 	for {
 		if front := l.front(); front != nil {
+			// The lane waits for its oldest upload even if later ones are done, which keeps the order.
 			if l.state == nil {
 				l.preload(ctx, front.upload)
 			}
@@ -111,12 +113,14 @@ func (l *laneWriter) take() []*offer {
 	defer l.w.mu.Unlock()
 	n, batches := 1, len(l.queue[0].batches)
 	for ; l.queue[0].upload.err == nil && n < min(len(l.queue), maxOffers) && l.queue[n].uploaded(); n++ {
-		if batches += len(l.queue[n].batches); batches > maxOfferBatches {
+		batches += len(l.queue[n].batches)
+		if batches > maxOfferBatches {
 			break
 		}
 	}
 	offers := slices.Clone(l.queue[:n])
-	if l.queue = slices.Delete(l.queue, 0, n); len(l.queue) > 0 {
+	l.queue = slices.Delete(l.queue, 0, n)
+	if len(l.queue) > 0 {
 		nudge(l.wake)
 	}
 	return offers
@@ -171,7 +175,8 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 	if err == nil {
 		outcomes, head, err = l.commit(ctx, offers)
 	}
-	if l.recalled = nil; err == errLost {
+	l.recalled = nil
+	if errors.Is(err, errLost) {
 		l.putBack(offers)
 		return
 	}
@@ -215,6 +220,7 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 		outcomes = outcomes[len(o.batches):]
 	}
 	l.w.ackLater(running, delayed, l.id, head)
+	// Their originals must be read, which must not hold up the lane.
 	if len(retries) > 0 {
 		l.w.tasks.Go(func() { l.w.answerRetries(running, retries, l.id, head) })
 	}

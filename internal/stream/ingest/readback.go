@@ -37,7 +37,8 @@ func (o *offer) readBack(encoded []byte) (*segment.Block, error) {
 			if digest != rest[0].Digest {
 				return errOtherRecords
 			}
-			digest, count = 0, 0
+			digest = 0
+			count = 0
 			rest = rest[1:]
 			return nil
 		})

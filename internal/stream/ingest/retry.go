@@ -179,7 +179,7 @@ func (w *Writer) originalOffset(ctx context.Context, r retry) (record.Offset, er
 	}
 
 	err = r.judge(c, w.signatureOf(r.Author))
-	if err == errOtherEvents || err == errOtherTimestamps {
+	if errors.Is(err, errOtherEvents) || errors.Is(err, errOtherTimestamps) {
 		w.metrics.falseRetries.Inc()
 	}
 	if err != nil {

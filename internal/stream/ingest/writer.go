@@ -225,7 +225,8 @@ func (w *Writer) gather(b *Batch) error {
 	if len(l.gathered) == 0 {
 		w.gathered = append(w.gathered, l)
 	}
-	l.gathered, l.gatheredBytes = append(l.gathered, b), l.gatheredBytes+b.BuiltBytes()
+	l.gathered = append(l.gathered, b)
+	l.gatheredBytes += b.BuiltBytes()
 	w.bytes += b.BuiltBytes()
 	// A backlog makes batches large. That saves work, but they still need the network.
 	l.work += max(eventBytes, len(b.Records)) + len(b.Records)

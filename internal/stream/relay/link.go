@@ -67,7 +67,8 @@ func (l *link) send(p *part) {
 		ctx, l.stop = context.WithCancel(context.Background())
 		l.r.tasks.Go(func() { l.fail(l.run(ctx)) })
 	}
-	if l.waiting = append(l.waiting, p); len(l.waiting) == 1 {
+	l.waiting = append(l.waiting, p)
+	if len(l.waiting) == 1 {
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -88,7 +89,8 @@ func (l *link) fail(reason error) {
 	if !l.failed.IsZero() {
 		return
 	}
-	if l.failed = time.Now(); l.stop != nil {
+	l.failed = time.Now()
+	if l.stop != nil {
 		l.stop()
 	}
 	l.r.breaks.Add(1)
@@ -97,11 +99,13 @@ func (l *link) fail(reason error) {
 		f.timeout.Stop()
 		parts = append(parts, f.parts...)
 	}
-	if parts = append(parts, l.waiting...); len(parts) > 0 {
+	parts = append(parts, l.waiting...)
+	if len(parts) > 0 {
 		l.r.failures.Inc()
 		l.r.cfg.Logger.Info("writing another broker's lanes here for now", "broker", l.peer.ID, "reason", reason)
 	}
-	l.flights, l.waiting = nil, nil
+	l.flights = nil
+	l.waiting = nil
 	for _, p := range parts {
 		l.r.cfg.Writer.Submit(&p.Request)
 	}
@@ -111,7 +115,8 @@ func (l *link) fail(reason error) {
 func (l *link) run(ctx context.Context) error {
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	socket, err := l.r.cfg.Dial(dialing, net.JoinHostPort(l.peer.Host, strconv.Itoa(int(l.peer.Port))))
-	if cancel(); err != nil {
+	cancel()
+	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -119,7 +124,8 @@ func (l *link) run(ctx context.Context) error {
 
 	var request []byte
 	for id := int32(0); ; id++ {
-		if request = l.takeOff(request[:0], id); len(request) > 0 {
+		request = l.takeOff(request[:0], id)
+		if len(request) > 0 {
 			if _, err := socket.Write(request); err != nil {
 				return err
 			}
@@ -146,7 +152,8 @@ func (l *link) takeOff(dst []byte, id int32) []byte {
 	n, batches := 0, 0
 	for bytes := 0; n < len(l.waiting) && bytes < requestBytes; n++ {
 		p := l.waiting[n]
-		p.sent, batches = true, batches+len(p.Batches)
+		p.sent = true
+		batches += len(p.Batches)
 		for i := range p.Batches {
 			bytes += len(p.Batches[i].Records)
 		}
@@ -155,7 +162,8 @@ func (l *link) takeOff(dst []byte, id int32) []byte {
 		return dst
 	}
 	f := &flight{id: id, parts: slices.Clone(l.waiting[:n]), timeout: time.AfterFunc(answerTimeout, func() { l.fail(errSilent) })}
-	l.waiting, l.flights = slices.Delete(l.waiting, 0, n), append(l.flights, f)
+	l.waiting = slices.Delete(l.waiting, 0, n)
+	l.flights = append(l.flights, f)
 	l.r.batches.Add(float64(batches))
 	return f.appendRequest(dst, batches)
 }
@@ -187,7 +195,8 @@ func (l *link) land(reply []byte) error {
 		p.sent = false
 		p.finish()
 	}
-	if f.parts = f.parts[decided:]; err == nil {
+	f.parts = f.parts[decided:]
+	if err == nil {
 		f.timeout.Stop()
 		l.flights = slices.Delete(l.flights, 0, 1)
 	}

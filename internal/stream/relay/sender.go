@@ -109,7 +109,8 @@ func (s *sender) split(req *ingest.Request) {
 		for _, i := range p.origins {
 			copies = append(copies, req.Batches[i])
 		}
-		p.Batches, p.Done = copies[len(copies)-len(p.origins):], p.finish
+		p.Batches = copies[len(copies)-len(p.origins):]
+		p.Done = p.finish
 		p.SentAfter = req.SentAfter
 		if p.link == nil {
 			s.r.cfg.Writer.Submit(&p.Request)

@@ -158,7 +158,8 @@ func (f *flight) readResults(reply []byte) (decided int, _ error) {
 		}
 		for i := range p.Batches {
 			r := &results[i].Partitions[0]
-			p.Batches[i].Offset, p.Batches[i].Err = record.Offset(r.BaseOffset), verdicts[r.ErrorCode]
+			p.Batches[i].Offset = record.Offset(r.BaseOffset)
+			p.Batches[i].Err = verdicts[r.ErrorCode]
 		}
 		results = results[len(p.Batches):]
 	}
