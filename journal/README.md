@@ -44,6 +44,9 @@ figures are from when it was made, and it says where an option was only argued a
 | [sick-brokers](sick-brokers.md) | Nodes are compared only when one doubts itself, and each reading only with the same observer's others |
 | [silent-brokers](silent-brokers.md) | The other brokers tell clients when one has gone silent, and knock at leaders before naming them to franz-go |
 | [order-without-idempotence](order-without-idempotence.md) | After a move, the old broker refuses a batch without a sequence number if another broker has written to its partition |
+| [leaving-brokers](leaving-brokers.md) | A broker that stops or is drained listens, and stays listed, until it has answered what it has read |
+| [retries](retries.md) | A batch with used sequence numbers gets its offset, a refusal, or "unknown", and no client is guessed at |
+| [write-path-interface](write-path-interface.md) | One interface with a contract test lies before the write path, and one package names clients |
 | [leaving-the-routing](leaving-the-routing.md) | Two lookouts notice a dead broker, and one that has lost the store leaves only if another has not |
 | [zones](zones.md) | A client names its zone in its id, and each zone has a broker for every lane |
 

@@ -28,7 +28,7 @@ No batch is acknowledged that was not before.
 
 - "Unknown" for a doubtful timestamp ends the first two bugs, and with them the reading of timeouts, client ids and KafkaJS's clock.
 - "Unknown" where events and fingerprint are both gone ends the fourth.
-- The search is deleted, and with it `DUPLICATE_SEQUENCE_NUMBER`. An old retry is found only through the lane's entries, which say whose each batch is. They are now kept for the grace period, and not a sixth of it. `retry.go` went from 470 lines to about 310.
+- An old retry is found through the lane's entries, which say whose each batch is. They are now kept for the grace period, and not a sixth of it. The search is only a last resort, in one pass, and gives a certain offset or "unknown". That ends the third, and `DUPLICATE_SEQUENCE_NUMBER`.
 - The author in a fingerprint is masked by a secret in the catalog, which backups hold. That ends the fifth. It costs a secured cluster one SHA-256 block for each batch, and one read for each start of a broker. An open cluster has no secret.
 
 ## Batches of earlier releases
@@ -41,7 +41,7 @@ Level 3's unmasked fingerprints are recognised for as long.
 ## What it costs
 
 - A Sarama of 2025 or later that sends no ApiVersions, and makes a batch anew with several timestamps, times out where it used to be confirmed if it had kept its default timeout or client id.
-- So does KafkaJS's partly stamped retry once its events are gone, and a retry that is older than the grace period, 256 checkpoints or a hole, and than its producer's last five batches.
+- So does KafkaJS's partly stamped retry once its events are gone, and a retry that is older than the grace period, 256 checkpoints or a hole, and than its producer's last five batches, unless the search is certain of it.
 - A producer whose numbers somebody else has used is told to try again until it gives up, if those events are gone. It used to be refused.
 - For those 15 minutes a fingerprint is tried in four ways and not two, on a secured cluster.
 - Checkpoints' objects stay in the bucket six times as long.
@@ -49,4 +49,6 @@ Level 3's unmasked fingerprints are recognised for as long.
 **Still open.** In those 15 minutes a writer can check a guess at a batch from level 1 or 2: the owner's retry is the same bytes. A retry of such a batch times out while its table's root is damaged.
 Reading the lane's entries directly would answer that one, with code that is dead minutes after any upgrade. And KafkaJS's reused numbers still pass if one timestamp has become one other, as on Kafka.
 
-**A wrong guess.** That "unknown" is harmless to whoever asks. It is retriable, so a test's client that retried every retriable error waited for ever, and so would a producer without a limit.
+**Wrong guesses.** That the search could go altogether. With a short `--grace` the entries are swept within seconds, and `TestRetriesOfOddEventsKeepTheirOffsetsFromLogToTable` showed an identical retry that had lost its offset.
+
+That "unknown" is harmless to whoever asks. It is retriable, so a test's client that retried every retriable error waited for ever, and so would a producer without a limit.
