@@ -24,3 +24,35 @@ func (e *Events) Next() *Record {
 	e.record.Timestamp += e.batch.BaseTimestamp
 	return &e.record
 }
+
+// A Window is the Digest of the last few records of a series.
+type Window struct {
+	digest Digest
+	hashes []Digest // a ring, with zeros for records that have yet to come
+	oldest int
+	weight Digest // that a hash would have once it has left
+}
+
+// NewWindow returns an empty Window of size records.
+func NewWindow(size int) *Window {
+	w := &Window{hashes: make([]Digest, size), weight: 1}
+	for range size {
+		w.weight *= digestFactor
+	}
+	return w
+}
+
+// Add moves the window on by one record, and returns its Digest.
+func (w *Window) Add(r *Record) Digest {
+	hash := Digest(r.Hash())
+	w.digest = w.digest*digestFactor + hash - w.hashes[w.oldest]*w.weight
+	w.hashes[w.oldest] = hash
+	w.oldest = (w.oldest + 1) % len(w.hashes)
+	return w.digest
+}
+
+// Clear empties the window.
+func (w *Window) Clear() {
+	w.digest = 0
+	clear(w.hashes)
+}

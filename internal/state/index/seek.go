@@ -85,6 +85,15 @@ func (r *Reader) LocateTime(ctx context.Context, root *Root, partition int32, fr
 	return pieces[0], true, nil
 }
 
+// LocateHole returns the first file that holds a partition's offsets at or after from, and has holes in it.
+func (r *Reader) LocateHole(ctx context.Context, root *Root, partition int32, from record.Offset) (Piece, bool, error) {
+	pieces, err := r.find(ctx, root, partition, 1, func(run Run) bool { return run.End > from && !run.Holes.IsZero() })
+	if len(pieces) == 0 {
+		return Piece{}, false, err
+	}
+	return pieces[0], true, nil
+}
+
 // MaxTimestamp returns the largest timestamp in the files that hold a
 // partition's offsets at or after from, or false if they have no row of it.
 func (r *Reader) MaxTimestamp(ctx context.Context, root *Root, partition int32, from record.Offset) (largest int64, found bool, err error) {

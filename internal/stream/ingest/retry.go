@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/read"
@@ -36,7 +37,7 @@ import (
 const (
 	// maxComparisons is how many retries of one commit are read at once.
 	maxComparisons = 16
-	// maxTraces is how many lanes' entries a broker reads for old retries at once.
+	// maxTraces is how many traces and searches for old retries a broker makes at once.
 	// One topic gets half of them.
 	maxTraces = 4
 	// maxWaitingTraces is how many more one topic may have waiting. The rest are sent again.
@@ -69,6 +70,7 @@ const (
 // A Stream reads what has been committed.
 type Stream interface {
 	Fetch(context.Context, []read.Want, read.Limits)
+	ListOffsets(context.Context, []read.Seek)
 }
 
 // A retry is a batch whose sequence numbers have all been used.
@@ -114,12 +116,16 @@ func (w *Writer) answerRetries(running context.Context, retries []retry, id lane
 	var comparisons errgroup.Group
 	comparisons.SetLimit(maxComparisons)
 	for _, r := range retries {
-		if r.original.Count == 0 {
-			r.Offset, r.Err = -1, cmp.Or(traceErr, errEntriesGone)
-			continue
-		}
 		comparisons.Go(func() error {
-			r.Offset, r.Err = w.originalOffset(ctx, r)
+			switch {
+			case r.original.Count > 0:
+				r.Offset, r.Err = w.originalOffset(ctx, r)
+			case r.WriteOnly, traceErr != nil:
+				// A search would compare it with other users' events, or the trace may succeed next time.
+				r.Offset, r.Err = -1, cmp.Or(traceErr, errEntriesGone)
+			default:
+				r.Offset, r.Err = w.search(ctx, r)
+			}
 			return nil
 		})
 	}
@@ -133,7 +139,7 @@ func (w *Writer) answerRetries(running context.Context, retries []retry, id lane
 }
 
 // traceOriginals looks in the lane's entries for the originals that it no longer remembers.
-// Some may have been found even if it fails.
+// Some may have been found even if it fails. Entries that are missing or damaged are no failure.
 func (w *Writer) traceOriginals(ctx context.Context, retries []retry, id lane.ID) error {
 	var traces []*lane.Trace
 	var topicName string
@@ -158,7 +164,7 @@ func (w *Writer) traceOriginals(ctx context.Context, retries []retry, id lane.ID
 			retries[i].original = r.trace.Found
 		}
 	}
-	if err != nil {
+	if err != nil && !damage.Is(err) {
 		return fmt.Errorf("%w: cannot read which events had this sequence number: %v", ErrUnknown, err)
 	}
 	return nil
@@ -247,7 +253,9 @@ type comparison struct {
 func (w *Writer) compare(ctx context.Context, r retry) (comparison, error) {
 	var c comparison
 	sent, next := r.Events(), r.first()
-	err := w.scan(ctx, r, func(offset record.Offset, stored *record.Record) error {
+	// Many small retries come at once after a failure, and each should read only its own events.
+	maxBytes := min(readBackLimits.MaxBytes, record.HeaderBytes+len(r.Records))
+	err := w.scan(ctx, r, next, next+record.Offset(r.Count), maxBytes, func(offset record.Offset, stored *record.Record) error {
 		for ; next < offset; next++ {
 			sent.Next() // its original is in a hole
 		}
@@ -298,12 +306,9 @@ func (c timestampChanges) explainedBy(restamping Restamping) bool {
 	return !c.any
 }
 
-// scan visits the events that are left at the offsets which r's sequence numbers got.
-func (w *Writer) scan(ctx context.Context, r retry, visit func(record.Offset, *record.Record) error) error {
-	// Many small retries come at once after a failure, and each should read only its own events.
-	maxBytes := min(readBackLimits.MaxBytes, record.HeaderBytes+len(r.Records))
-	end := r.first() + record.Offset(r.Count)
-	for from := r.first(); from < end; {
+// scan visits the events that are left in r's partition from one offset up to another, which must exist.
+func (w *Writer) scan(ctx context.Context, r retry, from, end record.Offset, maxBytes int, visit func(record.Offset, *record.Record) error) error {
+	for from < end {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

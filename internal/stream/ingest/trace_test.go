@@ -71,8 +71,7 @@ func TestARetryGetsItsOffsetThoughItsUsersRightsHaveChanged(t *testing.T) {
 	}
 }
 
-// Stored events do not say whose they are, so any offset would be a guess.
-func TestAnOldRetryWhoseEntriesAreLostIsLeftInDoubt(t *testing.T) {
+func TestAnOldRetryWhoseEntriesAreLostIsSearchedForIfItsUserMayRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		orders, checkpoint := trimAnnsFirstBatches(r)
@@ -81,9 +80,44 @@ func TestAnOldRetryWhoseEntriesAreLostIsLeftInDoubt(t *testing.T) {
 		b, retry := r.start(2, nil), anns(orders, 1)
 		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
 		retry.WriteOnly = false
-		expect(t, b.produce(retry), -1, ingest.ErrUnknown)
-		if end := b.end(orders, 0); end != sentByAnn {
-			t.Errorf("the partition ends at %d", end)
+		expect(t, b.produce(retry), 1, nil)
+		expect(t, b.produce(batchOf(orders, 1, said("other", 1))), -1, ingest.ErrUnknown)
+	})
+}
+
+// startsLater is a Stream whose first offset has been deleted.
+type startsLater struct{ ingest.Stream }
+
+func (s *startsLater) ListOffsets(ctx context.Context, seeks []read.Seek) {
+	s.Stream.ListOffsets(ctx, seeks)
+	for i := range seeks {
+		if seeks[i].Offset == 0 {
+			seeks[i].Offset = 1
 		}
+	}
+}
+
+// Stored events do not say whose they are, so an offset would be a guess.
+func TestASearchGivesNoOffsetIfATwinCouldBeTheOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		first := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 })
+		pings := first.create("pings", 1)
+		sent, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))
+		anothers.Producer = 2
+		expect(t, first.produce(sent), 0, nil)
+		expect(t, first.produce(anothers), 1, nil)
+		for sequence := int32(1); sequence < 20; sequence++ {
+			expect(t, first.produce(event(pings, 0, 1, sequence)), record.Offset(1+sequence), nil)
+		}
+		first.stop()
+		id, _ := pings.Place(0)
+		must(0, r.store.Delete(t.Context(), must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Trimmed))
+
+		expect(t, r.start(2, nil).produce(sent), -1, ingest.ErrUnknown)
+		stream := new(startsLater)
+		b := r.start(3, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		stream.Stream = b.reader
+		expect(t, b.produce(sent), -1, ingest.ErrUnknown)
 	})
 }

@@ -22,6 +22,10 @@ const (
 	Newest   = -3 // the first event with the largest timestamp
 )
 
+// Unbroken is a timestamp that is not Kafka's. It asks for an offset before which the partition
+// has no hole, and gets -1 if it has none at all.
+const Unbroken = -100
+
 // A Seek asks for a partition's first offset whose timestamp is at least
 // Timestamp, and gets that event's Offset and Timestamp, or -1 for both if
 // there is none. Earliest and Latest give the partition's bounds, even if there
@@ -108,6 +112,9 @@ func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
 		answer.Offset = s.from
 		return nil
 	}
+	if target == Unbroken {
+		return s.findHole(ctx, answer)
+	}
 	if target == Newest {
 		var err error
 		if target, err = s.largest(ctx); err != nil {
@@ -134,6 +141,24 @@ func (s *search) run(ctx context.Context, target int64, answer *Seek) error {
 		}
 		from = found.End
 	}
+}
+
+// findHole answers with the start of the first file or entry that has a hole.
+func (s *search) findHole(ctx context.Context, answer *Seek) error {
+	found, ok, err := s.r.archive.index.LocateHole(ctx, s.root, s.partition, s.from)
+	if err != nil {
+		return err
+	}
+	if ok {
+		answer.Offset = found.First
+		return nil
+	}
+	return s.walkTail(ctx, func(p piece) (done bool, _ error) {
+		if p.empty {
+			answer.Offset = p.First
+		}
+		return p.empty, nil
+	})
 }
 
 // walkTail visits the pieces between the table's end and the partition's, until visit is done or fails.

@@ -91,6 +91,13 @@ func (s *scene) checkSeeks(r *read.Reader, partition int32) {
 			s.t.Fatalf("partition %d: a seek to %d gives %d, %v; want %d", partition, timestamp, seeks[0].Offset, seeks[0].Err, offset)
 		}
 	}
+
+	firstHole := record.Offset(slices.IndexFunc(l, func(c cell) bool { return c.cause != hole.None }))
+	seeks := []read.Seek{{Topic: s.topic, Partition: partition, Timestamp: read.Unbroken}}
+	r.ListOffsets(s.ctx, seeks)
+	if got := seeks[0]; got.Err != nil || got.Offset > firstHole || got.Offset < 0 && firstHole >= 0 {
+		s.t.Fatalf("partition %d is said to be unbroken up to %d, %v; its first hole is at %d", partition, got.Offset, got.Err, firstHole)
+	}
 }
 
 func (s *scene) snapshots() snapshot.Reader { return snapshot.NewReader(s.Store, tabletest.Bucket) }
