@@ -108,7 +108,7 @@ func newWriter(tb testing.TB, layout tablefile.Layout) *tablefile.Writer {
 func (s *sample) fold(tb testing.TB, w *tablefile.Writer) (files [][]byte, size, typed int64) {
 	for _, events := range s.folds {
 		w.SkipAudit()
-		w.SetOptions(tablefile.Options{Level: s.level})
+		w.SetOptions(tablefile.Options{FirstForm: s.level == level.Oldest})
 		s.survey = new(shred.Survey) // a layout with a schema ignores it
 		w.Survey(s.survey)
 		for i := range events {
@@ -118,7 +118,7 @@ func (s *sample) fold(tb testing.TB, w *tablefile.Writer) (files [][]byte, size,
 			}
 			check(tb, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		}
-		data, info, err := w.Finish(s.level)
+		data, info, err := w.Finish()
 		check(tb, err)
 		files, size, typed = append(files, data), size+info.Size, typed+info.Counts.Typed
 	}
@@ -144,7 +144,7 @@ func (s *sample) merge(tb testing.TB, files [][]byte, out io.Writer) tablefile.I
 	}
 	m, err := tablefile.PlanMerge(s.layout, footers)
 	check(tb, err)
-	info, err := m.Run(out, tablefile.Options{Level: s.level}, func(r tablefile.Read) ([]byte, error) { return r.Of(files[r.File]), nil })
+	info, err := m.Run(out, tablefile.Options{FirstForm: s.level == level.Oldest}, func(r tablefile.Read) ([]byte, error) { return r.Of(files[r.File]), nil })
 	check(tb, err)
 	return info
 }

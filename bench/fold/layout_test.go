@@ -18,7 +18,7 @@ var layoutFolds = flag.Int("folds", 44, "how many folded files BenchmarkLayout m
 // page group (level 1) and with large row groups (level 2).
 func BenchmarkLayout(b *testing.B) {
 	for _, s := range samples(b, *layoutFolds) {
-		for _, at := range []level.Level{level.Oldest, level.PageGroups} {
+		for _, at := range []level.Level{level.Oldest, level.Newest} {
 			s.level = at
 			name := s.name + "/level" + string(rune('0'+at))
 			w := newWriter(b, s.layout)

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -83,7 +82,7 @@ func TestTheWorkForAValueIsBoundedByItsBytes(t *testing.T) {
 			if work, most := w.Work(), int64(65*len(c.body)+16*len(w.file.vectors)+1000); work.Entries > most {
 				t.Errorf("%d bytes gave %d entries", len(c.body), work.Entries)
 			}
-			data, info := finish(t, w, level.Newest)
+			data, info := finish(t, w)
 			if info.OverBound != 1 || info.Counts.Unfit != 1 {
 				t.Errorf("%d rows are over the bound, and the counts are %+v", info.OverBound, info.Counts)
 			}
@@ -128,7 +127,7 @@ func TestEmptyHeadersMakeNoLargerColumnsThanOtherEvents(t *testing.T) {
 	if held := w.Memory(); held > 2*maxGroupBytes {
 		t.Errorf("the writer holds %d MiB", held>>20)
 	}
-	data, _ := finish(t, w, level.Newest)
+	data, _ := finish(t, w)
 	wantEvents(t, data, nil, events)
 }
 

@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	_ "github.com/duckdb/duckdb-go/v2"
-
-	"github.com/tarnhq/tarn/internal/format/level"
 )
 
 // wantSQL checks that DuckDB finds each condition true for the given number of rows.
@@ -92,14 +90,14 @@ func TestDuckDBSkipsByBloomFiltersAndMissesNoRow(t *testing.T) {
 		values = append(values, fmt.Sprintf(`{"n":%d,"s":"id-%d"}`, int64(i-rows/2)<<33, 2*i))
 	}
 	w := must(NewWriter(layoutOf(t, versions...)))
-	w.SetOptions(Options{Level: level.PageGroups, Blooms: []string{"n", "s", "absent", "f"}})
+	w.SetOptions(Options{Blooms: []string{"n", "s", "absent", "f"}})
 	for i, e := range eventsOf(values...) {
 		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		if i == rows/2 {
 			w.endGroup()
 		}
 	}
-	data, _ := finish(t, w, level.PageGroups)
+	data, _ := finish(t, w)
 	present := map[string]int{}
 	for i := range rows {
 		present[fmt.Sprintf("s = 'id-%d'", 2*i)] = 1

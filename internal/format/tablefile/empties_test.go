@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/column"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
@@ -92,7 +91,7 @@ func TestARowKeepsAnEmptyListThatItsVersionLacksAndStillGains(t *testing.T) {
 	w.shredder.EmptyBorrowedLists = true
 	e := eventsOf("\x00\x00\x00\x00\x01\x00\x08\x07")[0]
 	check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
-	data, _ := finish(t, w, level.Newest)
+	data, _ := finish(t, w)
 
 	data, _, _ = rewrite(t, related(layout, versions...), data, RewriteOptions{Refill: true})
 	if got := notNull(t, data); got != "a list b" {

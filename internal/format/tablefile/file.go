@@ -9,7 +9,6 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tarnhq/tarn/internal/format/column"
-	"github.com/tarnhq/tarn/internal/format/level"
 )
 
 // habitGroups is for how many page groups a habit lasts. None outlasts its file.
@@ -86,7 +85,7 @@ func newFile(layout Layout) (*file, error) {
 
 // setOptions must come before the first row.
 func (f *file) setOptions(options Options) {
-	if options.Level < level.PageGroups {
+	if options.FirstForm {
 		options.Blooms = nil
 	}
 	f.options = options
@@ -185,7 +184,7 @@ func (f *file) encodeGroup() (data []byte, memory int64) {
 }
 
 // finish fails only with ErrMismatch, or as the sink does. The sums are checked even if they are not stored.
-func (f *file) finish(storeSums bool) (Info, error) {
+func (f *file) finish() (Info, error) {
 	f.endGroup()
 	f.endRowGroup()
 	if len(f.runs) > 0 && len(f.groups) == 0 {
@@ -202,7 +201,7 @@ func (f *file) finish(storeSums bool) (Info, error) {
 	f.appendAppendix(footer)
 	info := f.describe(footer)
 	parquetFooter := appendParquetFooter(nil, f.tree, parquetName, f.rowGroups, info.Rows)
-	if storeSums {
+	if !f.options.FirstForm {
 		footer.sums = &fileSums{cells: f.cells, parquet: crc32.Checksum(parquetFooter, castagnoli)}
 	}
 	info.Footer.Offset = f.end()

@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
@@ -92,7 +91,7 @@ func TestReusedWriterWritesTheSameFile(t *testing.T) {
 		for _, e := range events {
 			check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		}
-		if data, info := finish(t, w, level.Newest); !slices.Equal(data, first) || !reflect.DeepEqual(info, firstInfo) {
+		if data, info := finish(t, w); !slices.Equal(data, first) || !reflect.DeepEqual(info, firstInfo) {
 			t.Fatal("the file differs from a new writer's")
 		}
 	}
@@ -107,7 +106,7 @@ func TestRowGroupsAreBoundedAndSmallCutsIgnored(t *testing.T) {
 			w.Cut()
 		}
 	}
-	data, _ := finish(t, w, level.Newest)
+	data, _ := finish(t, w)
 	var rows []int
 	for _, g := range must(Open(data)).Groups {
 		rows = append(rows, g.Rows())

@@ -37,7 +37,7 @@ func writeAt(t failer, at level.Level, layout Layout, events []Event, groupRows 
 	t.Helper()
 	w, err := NewWriter(layout)
 	check(t, err)
-	w.SetOptions(Options{Level: at})
+	w.SetOptions(optionsAt(at))
 	w.file.maxPageGroups = testPageGroups
 	for i, e := range events {
 		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
@@ -45,12 +45,15 @@ func writeAt(t failer, at level.Level, layout Layout, events []Event, groupRows 
 			w.endGroup()
 		}
 	}
-	return finish(t, w, at)
+	return finish(t, w)
 }
 
-func finish(t failer, w *Writer, at level.Level) ([]byte, Info) {
+// optionsAt returns those with which a release of some level wrote.
+func optionsAt(at level.Level) Options { return Options{FirstForm: at == level.Oldest} }
+
+func finish(t failer, w *Writer) ([]byte, Info) {
 	t.Helper()
-	data, info, err := w.Finish(at)
+	data, info, err := w.Finish()
 	check(t, err)
 	return data, info
 }
@@ -120,7 +123,7 @@ func drawEvents(t *rapid.T, values *rapid.Generator[[]byte]) []Event {
 
 func merge(t failer, layout Layout, files [][]byte, windowMemory int64) ([]byte, Info, error) {
 	t.Helper()
-	return mergeWith(t, Options{Level: level.Newest}, layout, files, windowMemory)
+	return mergeWith(t, Options{}, layout, files, windowMemory)
 }
 
 func mergeWith(t failer, options Options, layout Layout, files [][]byte, windowMemory int64) ([]byte, Info, error) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 )
 
@@ -20,7 +19,6 @@ func writeWithHoles(t failer, layout Layout, events []Event, causeOf func(*Event
 	t.Helper()
 	w, err := NewWriter(layout)
 	check(t, err)
-	w.SetOptions(Options{Level: level.Newest})
 	w.file.maxPageGroups = testPageGroups
 	for i, e := range events {
 		if cause := causeOf(&e); cause != hole.None {
@@ -32,7 +30,7 @@ func writeWithHoles(t failer, layout Layout, events []Event, causeOf func(*Event
 			w.endGroup()
 		}
 	}
-	return finish(t, w, level.Newest)
+	return finish(t, w)
 }
 
 func rowsLeft(events []Event, causeOf func(*Event) hole.Cause) []Event {
@@ -118,7 +116,7 @@ func TestHolesSurviveWritingMergingAndCopying(t *testing.T) {
 		m, err := planMerge(Layout{}, footers, rapid.SampledFrom([]int64{1, 2000, maxWindowMemory}).Draw(t, "window"))
 		check(t, err)
 		var out bytes.Buffer
-		info, err := m.Run(&out, Options{Level: level.Newest}, func(r Read) ([]byte, error) { return r.Of(files[r.File]), nil })
+		info, err := m.Run(&out, Options{}, func(r Read) ([]byte, error) { return r.Of(files[r.File]), nil })
 		check(t, err)
 		merged := out.Bytes()
 		wantFile(t, merged, info, events, causeOf)
@@ -131,7 +129,7 @@ func TestHolesSurviveWritingMergingAndCopying(t *testing.T) {
 		for i, g := range footer.Groups {
 			check(t, w.Copy(footer, i, g.Of(merged), more))
 		}
-		copied, info := finish(t, w, level.Newest)
+		copied, info := finish(t, w)
 		wantFile(t, copied, info, events, func(e *Event) hole.Cause {
 			if cause := causeOf(e); cause != hole.None {
 				return cause

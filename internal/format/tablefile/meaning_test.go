@@ -64,6 +64,9 @@ type storyEvent struct {
 	seen    []cell
 }
 
+// secondLevel had _kafka_extra, and no fills.
+const secondLevel level.Level = 2
+
 func tell(t *testing.T, seed uint64, language shred.Type, renaming bool) {
 	tellUpTo(t, level.Newest, seed, language, renaming)
 }
@@ -80,7 +83,7 @@ func tellUpTo(t *testing.T, last level.Level, seed uint64, language shred.Type, 
 		if s.level < last && (s.oneIn(2) || step == 5) {
 			s.level, s.layout = last, withExtra(s.layout)
 			if renaming && step < 5 && s.oneIn(3) {
-				s.level = level.Extra
+				s.level = secondLevel
 			}
 		}
 		// Plain JSON may come before any schema does.
@@ -214,14 +217,14 @@ func (s *story) write() []byte {
 	for again := false; ; again = true {
 		survey := new(shred.Survey)
 		w := must(NewWriter(s.layout))
-		w.SetOptions(Options{Level: s.level})
+		w.SetOptions(optionsAt(s.level))
 		if s.layout.Extra {
 			w.Survey(survey)
 		}
 		for _, e := range s.events[s.folded:] {
 			check(s.t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		}
-		data, info := finish(s.t, w, s.level)
+		data, info := finish(s.t, w)
 		if info.BadShapes > 0 {
 			s.t.Fatalf("%d shapes failed their audit", info.BadShapes)
 		}
@@ -239,7 +242,7 @@ func (s *story) grow(survey *shred.Survey) (grown bool) {
 		}
 	}
 	next := must(shred.Evolve(s.layout, schemas))
-	if s.level >= level.Fills {
+	if s.level >= level.Newest {
 		byID := map[int]shred.Schema{}
 		for _, schema := range s.schemas {
 			schema.Version = schema.ID
@@ -298,7 +301,7 @@ func (s *story) upkeep(merging bool) {
 // inspectCaughtUp is inspect for a file that waits for no backfill.
 func (s *story) inspectCaughtUp(data []byte) {
 	s.inspect(data)
-	if !s.renaming || s.level < level.Fills || s.layout.Unrelated() {
+	if !s.renaming || s.level < level.Newest || s.layout.Unrelated() {
 		return
 	}
 	for _, got := range must(read(data, nil)) {
@@ -459,7 +462,7 @@ func TestColumnsKeepTheirMeaningThroughCompatibleChanges(t *testing.T) {
 	for _, language := range []shred.Type{shred.JSON, shred.Avro, shred.Protobuf} {
 		for seed := range uint64(40) {
 			t.Run(fmt.Sprint(language, "/", seed), func(t *testing.T) { tell(t, seed, language, false) })
-			t.Run(fmt.Sprint(language, "/", seed, " at level 2"), func(t *testing.T) { tellUpTo(t, level.Extra, seed, language, false) })
+			t.Run(fmt.Sprint(language, "/", seed, " at level 2"), func(t *testing.T) { tellUpTo(t, secondLevel, seed, language, false) })
 		}
 	}
 }

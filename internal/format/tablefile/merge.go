@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/column"
-	"github.com/tarnhq/tarn/internal/format/level"
 )
 
 // maxWindowMemory bounds the decoded rows that a merge holds at once. A page
@@ -163,12 +162,9 @@ func (m *Merge) Run(out io.Writer, options Options, fetch func(Read) ([]byte, er
 	shelf := shelves.Get().(*shelf)
 	defer shelves.Put(shelf)
 
-	// An input may know of a higher level before this node does.
-	storeSums := options.Level >= level.Sums
 	for _, input := range m.footers {
 		if input.sums != nil {
 			f.cells += input.sums.cells
-			storeSums = true
 		}
 	}
 	// Inputs without sums get theirs from their rows, as soon as those are read.
@@ -215,7 +211,7 @@ func (m *Merge) Run(out io.Writer, options Options, fetch func(Read) ([]byte, er
 			p.chunks, p.at = nil, nil
 		}
 	}
-	return f.finish(storeSums)
+	return f.finish()
 }
 
 // absorb copies the open group's spans into its vectors, so that it can outlast their window.

@@ -27,7 +27,7 @@ import (
 )
 
 // A Group is a page group: the least that can be fetched and decoded. A stored one
-// has at least one row, though some of its runs may have none. Below level.PageGroups
+// has at least one row, though some of its runs may have none. In the first form
 // each is a row group by itself.
 type Group struct {
 	Offset int64 // tells it from the file's other groups

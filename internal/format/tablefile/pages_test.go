@@ -81,7 +81,7 @@ func TestBothLayoutsGiveTarnAndEnginesTheSameRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		events, groupRows := drawRepeatingEvents(t)
 		old, oldInfo := writeAt(t, level.Oldest, layout, events, groupRows)
-		paged, info := writeAt(t, level.PageGroups, layout, events, groupRows)
+		paged, info := writeAt(t, level.Newest, layout, events, groupRows)
 		wantEvents(t, paged, nil, events)
 		if !reflect.DeepEqual(withoutSizes(info.Stats), withoutSizes(oldInfo.Stats)) || !slices.Equal(info.Runs, oldInfo.Runs) {
 			t.Fatalf("got %+v, want %+v", info, oldInfo)
@@ -127,7 +127,7 @@ func TestMergesTakeAndMakeEitherLayout(t *testing.T) {
 			data, _ := writeAt(t, levels.Draw(t, "input"), layout, some, groupRows/2+1)
 			files = append(files, data)
 		}
-		options := Options{Level: levels.Draw(t, "output")}
+		options := optionsAt(levels.Draw(t, "output"))
 		data, _, err := mergeWith(t, options, layout, files, rapid.SampledFrom([]int64{1, 100_000, maxWindowMemory}).Draw(t, "window"))
 		check(t, err)
 		wantEvents(t, data, nil, events)
@@ -141,7 +141,7 @@ func TestMergesTakeAndMakeEitherLayout(t *testing.T) {
 // Arrow gives wrong values for a dictionary that has a string twice, if it is asked for a categorical column.
 func TestNoDictionaryHasAStringTwice(t *testing.T) {
 	events := repeatingEvents(1, 3000, []int{1000, -1000, 1000, 1200})
-	data, _ := writeAt(t, level.PageGroups, layoutOf(t, versions...), events, 3000)
+	data, _ := writeAt(t, level.Newest, layoutOf(t, versions...), events, 3000)
 	wantEvents(t, data, nil, events)
 	file := must(parquet.OpenFile(bytes.NewReader(data), int64(len(data))))
 	pages := file.RowGroups()[0].ColumnChunks()[keyLeaf].Pages()
@@ -158,14 +158,14 @@ func TestNoDictionaryHasAStringTwice(t *testing.T) {
 
 func TestLevelOneGetsNothingNew(t *testing.T) {
 	w := must(NewWriter(layoutOf(t, versions...)))
-	w.SetOptions(Options{Level: level.Oldest, Blooms: []string{"s"}})
+	w.SetOptions(Options{FirstForm: true, Blooms: []string{"s"}})
 	for i, e := range repeatingEvents(1, 50, []int{3, 3, 3}) {
 		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 		if i%50 == 49 {
 			w.endGroup()
 		}
 	}
-	data, info := finish(t, w, level.Oldest)
+	data, info := finish(t, w)
 	footer := info.Footer.Of(data)
 	_, version, err := footerFormat.OpenVersion(footer[:len(footer)-lengthBytes])
 	if err != nil || version != 1 || len(info.Splits) != 3 {
@@ -180,7 +180,7 @@ func pagedFile(t failer) ([]byte, Info, []Event) {
 		events[i].Key = events[i].Key[:min(len(events[i].Key), 4)]
 	}
 	w := must(NewWriter(layoutOf(t, versions...)))
-	w.SetOptions(Options{Level: level.PageGroups, Blooms: []string{"s"}})
+	w.SetOptions(Options{Blooms: []string{"s"}})
 	w.file.maxPageGroups = 4
 	for _, e := range events {
 		if e.Offset == 0 {
@@ -188,7 +188,7 @@ func pagedFile(t failer) ([]byte, Info, []Event) {
 		}
 		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 	}
-	data, info := finish(t, w, level.PageGroups)
+	data, info := finish(t, w)
 	return data, info, events
 }
 
@@ -264,7 +264,6 @@ func TestABitThatFlipsBeforeARowGroupEndsFailsTheFile(t *testing.T) {
 		"a chunk's bounds":      func(r *openRowGroup) { r.chunks[offsetLeaf].high-- },
 	} {
 		w := must(NewWriter(layout))
-		w.SetOptions(Options{Level: level.PageGroups})
 		for _, e := range events {
 			check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 			if e.Offset == 23 {
@@ -272,7 +271,7 @@ func TestABitThatFlipsBeforeARowGroupEndsFailsTheFile(t *testing.T) {
 			}
 		}
 		spoil(&w.file.open)
-		if _, _, err := w.Finish(level.PageGroups); !errors.Is(err, ErrMismatch) {
+		if _, _, err := w.Finish(); !errors.Is(err, ErrMismatch) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -282,12 +281,11 @@ func TestAPageGroupFetchesLittleMoreThanARowGroupOfItsOwn(t *testing.T) {
 	layout, events := layoutOf(t, versions...), repeatingEvents(1, 2000, slices.Repeat([]int{-400}, 12))
 	old, _ := writeAt(t, level.Oldest, layout, events, 2000)
 	w := must(NewWriter(layout))
-	w.SetOptions(Options{Level: level.PageGroups})
 	for i, g := range must(Open(old)).Groups {
 		check(t, w.Copy(must(Open(old)), i, g.Of(old), nil))
 		w.endGroup()
 	}
-	paged, info := finish(t, w, level.PageGroups)
+	paged, info := finish(t, w)
 	got, want := must(Open(paged)).Groups[11].Length, must(Open(old)).Groups[11].Length
 	if len(info.Splits) != 1 || got > want*3/2 {
 		t.Errorf("%d bytes against %d, in %d row groups", got, want, len(info.Splits))

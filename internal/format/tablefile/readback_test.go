@@ -16,7 +16,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
-var bothLevels = []level.Level{level.Oldest, level.Sums}
+var bothLevels = []level.Level{level.Oldest, level.Newest}
 
 // payments has typed rows, and one whose typed columns only SQL reads.
 func payments(t failer, first record.Offset) (Layout, []Event) {
@@ -69,8 +69,9 @@ func TestABitThatFlipsInAnyColumnFailsTheFile(t *testing.T) {
 	for _, at := range bothLevels {
 		for _, flip := range flips(filled(t, layout, events).file.vectors) {
 			w := filled(t, layout, events)
+			w.file.options = optionsAt(at)
 			what := flip(w.file.vectors)
-			if data, _, err := w.Finish(at); !errors.Is(err, ErrMismatch) || errors.Is(err, envelope.ErrCorrupt) || data != nil {
+			if data, _, err := w.Finish(); !errors.Is(err, ErrMismatch) || errors.Is(err, envelope.ErrCorrupt) || data != nil {
 				t.Fatalf("level %d, %s: %v", at, what, err)
 			}
 		}
@@ -87,9 +88,10 @@ func TestWrongStatisticsOrSumsFailTheFile(t *testing.T) {
 		"the sum of cells":      func(f *file) { f.cells++ },
 	} {
 		w := filled(t, layout, events)
+		w.file.options.FirstForm = true // so that the row group ends here
 		w.endGroup()
 		spoil(w.file)
-		if _, _, err := w.Finish(level.Oldest); !errors.Is(err, ErrMismatch) {
+		if _, _, err := w.Finish(); !errors.Is(err, ErrMismatch) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -97,19 +99,19 @@ func TestWrongStatisticsOrSumsFailTheFile(t *testing.T) {
 
 func TestAWriterIsAsGoodAsNewAfterAMismatch(t *testing.T) {
 	layout, events := payments(t, 0)
-	want, wantInfo := finish(t, filled(t, layout, events), level.Sums)
+	want, wantInfo := finish(t, filled(t, layout, events))
 	if crc32.Checksum(want, castagnoli) != wantInfo.Checksum {
 		t.Error("Checksum is not that of the file")
 	}
 	w := filled(t, layout, events)
 	w.file.vectors[keyLeaf].Bytes[0] ^= 1
-	if _, _, err := w.Finish(level.Sums); err == nil {
+	if _, _, err := w.Finish(); err == nil {
 		t.Fatal("the flip passed")
 	}
 	for _, e := range events {
 		check(t, w.Add(e.Partition, e.Offset, e.CommitMillis, &e.Record))
 	}
-	if got, info := finish(t, w, level.Sums); !bytes.Equal(got, want) || !reflect.DeepEqual(info, wantInfo) {
+	if got, info := finish(t, w); !bytes.Equal(got, want) || !reflect.DeepEqual(info, wantInfo) {
 		t.Error("it wrote another file")
 	}
 }
@@ -130,7 +132,7 @@ func TestAWrongShapeFailsAFileThatSkipsTheAudit(t *testing.T) {
 	w := wrongShapes(t, layout)
 	w.SkipAudit()
 	check(t, w.Add(0, 0, 0, &events[0].Record))
-	if _, _, err := w.Finish(level.Oldest); !errors.Is(err, ErrMismatch) {
+	if _, _, err := w.Finish(); !errors.Is(err, ErrMismatch) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -143,7 +145,7 @@ func TestAShapeThatLeavesAValueBehindFailsTheFile(t *testing.T) {
 	n := &w.file.vectors[w.file.tree.Node(layout.Typed[2].ID).Lo]
 	n.Reset()
 	n.AddNumber(0, 7)
-	if _, _, err := w.Finish(level.Oldest); !errors.Is(err, ErrMismatch) {
+	if _, _, err := w.Finish(); !errors.Is(err, ErrMismatch) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -153,7 +155,7 @@ func TestAShapeThatLeavesAValueBehindFailsTheFile(t *testing.T) {
 func spoiled(t failer, layout Layout, events []Event, flip func([]column.Vector) string) ([]byte, string) {
 	w := filled(t, layout, events)
 	what := flip(w.file.vectors)
-	_, _ = w.file.finish(true) // it fails, but leaves the bytes
+	_, _ = w.file.finish() // it fails, but leaves the bytes
 	return w.file.out, what
 }
 
@@ -195,7 +197,7 @@ func TestABitThatFlipsDuringAMergeFailsIt(t *testing.T) {
 		for leaf := range must(column.NewTree(layout.Columns())).Leaves {
 			m := must(PlanMerge(layout, []*Footer{must(Open(first)), must(Open(second))}))
 			flipped := false
-			_, err := m.Run(new(bytes.Buffer), Options{Level: at}, func(r Read) ([]byte, error) {
+			_, err := m.Run(new(bytes.Buffer), optionsAt(at), func(r Read) ([]byte, error) {
 				// When the second is fetched, the first waits in memory.
 				if r.File == 1 {
 					held := []column.Vector{m.windows[0].parts[0].chunks[leaf].Vector}
@@ -215,9 +217,9 @@ func TestABitThatFlipsDuringAMergeFailsIt(t *testing.T) {
 
 func TestSumsAreStoredFromTheirLevelOnAndMergesAddThemUp(t *testing.T) {
 	layout, events := payments(t, 0)
-	whole, _ := writeAt(t, level.Sums, layout, events, 1000)
+	whole, _ := writeAt(t, level.Newest, layout, events, 1000)
 	want := must(Open(whole))
-	for _, levels := range [][3]level.Level{{1, 1, 1}, {1, 1, 2}, {1, 2, 1}, {2, 2, 2}} {
+	for _, levels := range [][3]level.Level{{1, 1, 2}, {1, 2, 2}, {2, 2, 2}} {
 		first, info := writeAt(t, levels[0], layout, events[:20], 7)
 		second, _ := writeAt(t, levels[1], layout, events[20:], 30)
 		footer := info.Footer.Of(first)
@@ -227,14 +229,10 @@ func TestSumsAreStoredFromTheirLevelOnAndMergesAddThemUp(t *testing.T) {
 
 		var out bytes.Buffer
 		m := must(PlanMerge(layout, []*Footer{must(Open(first)), must(Open(second))}))
-		must(m.Run(&out, Options{Level: levels[2]}, func(r Read) ([]byte, error) { return r.Of([][]byte{first, second}[r.File]), nil }))
+		must(m.Run(&out, optionsAt(levels[2]), func(r Read) ([]byte, error) { return r.Of([][]byte{first, second}[r.File]), nil }))
 		wantEvents(t, out.Bytes(), nil, events)
 		got := must(Open(out.Bytes()))
-		if slices.Max(levels[:]) < level.Sums {
-			if got.sums != nil {
-				t.Errorf("levels %v: it has sums", levels)
-			}
-		} else if got.sums == nil || got.sums.cells != want.sums.cells || got.Groups[0].Runs[0] != want.Groups[0].Runs[0] {
+		if got.sums == nil || got.sums.cells != want.sums.cells || got.Groups[0].Runs[0] != want.Groups[0].Runs[0] {
 			t.Errorf("levels %v: got %+v, want %+v", levels, got, want)
 		}
 	}

@@ -160,7 +160,7 @@ func (r *Rewriter) Finish() ([]byte, Info, error) {
 	if r.writer.last.End == 0 {
 		return nil, Info{}, nil
 	}
-	return r.writer.finish(r.Level)
+	return r.writer.finish()
 }
 
 // open makes b the input's page group.

@@ -12,14 +12,12 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
 
 func rewrite(t failer, layout Layout, data []byte, options RewriteOptions) (_ []byte, _ Info, gained int64) {
 	t.Helper()
-	options.Level = level.Newest
 	r, err := NewRewriter(layout, options)
 	check(t, err)
 	footer := must(Open(data))
@@ -187,7 +185,7 @@ func TestATrimKeepsTheRowsAndHolesFromEachStartOn(t *testing.T) {
 				w.endGroup()
 			}
 		}
-		data, _, err := w.Finish(level.Newest)
+		data, _, err := w.Finish()
 		check(t, err)
 		if len(data) == 0 {
 			t.Skip()

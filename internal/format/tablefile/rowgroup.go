@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
-
-	"github.com/tarnhq/tarn/internal/format/level"
 )
 
 // A row group ends with the page group that takes it to one of these. They are what
@@ -64,7 +62,7 @@ func (r *openRowGroup) add(data []byte, rows int) []storedColumn {
 // rowGroupIsFull reports whether the open row group may take no more page groups.
 func (f *file) rowGroupIsFull() bool {
 	r := &f.open
-	if f.options.Level < level.PageGroups || len(r.groups) >= f.maxPageGroups {
+	if f.options.FirstForm || len(r.groups) >= f.maxPageGroups {
 		return true
 	}
 	largeDictionary := slices.ContainsFunc(r.chunks, func(c openChunk) bool { return c.dictionaryBytes >= maxDictionaryBytes })

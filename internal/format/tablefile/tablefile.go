@@ -10,7 +10,6 @@ import (
 	"errors"
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -29,11 +28,13 @@ func (r Range) Of(file []byte) []byte { return file[r.Offset : r.Offset+r.Length
 
 func (r Range) end() int64 { return r.Offset + r.Length }
 
-// Options say how a file is laid out. With the zero Options, every release reads it.
+// Options say how a file is laid out.
 type Options struct {
-	Level level.Level
-	// Blooms names the columns that get bloom filters, from level.PageGroups on. A dot
-	// parts a struct from its field.
+	// FirstForm writes a file as the first release did: without sums, and with a row group for each page group.
+	// It gains nothing, and is off since engines read such files slowly. Turn it on only to test what
+	// reads them. See journal/page-groups.md.
+	FirstForm bool
+	// Blooms names the columns that get bloom filters. A dot parts a struct from its field.
 	Blooms []string
 }
 

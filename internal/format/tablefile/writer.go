@@ -7,7 +7,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/hole"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 )
@@ -297,19 +296,19 @@ func (w *Writer) Memory() int64 {
 }
 
 // Finish returns the file, which the caller owns, and begins the next. If all that
-// was added is holes, the file has no bytes. The level says whether the file may
-// store its sums. Finish fails only with ErrMismatch.
-func (w *Writer) Finish(at level.Level) ([]byte, Info, error) {
+// was added is holes, the file has no bytes.
+// Finish fails only with ErrMismatch.
+func (w *Writer) Finish() ([]byte, Info, error) {
 	defer w.Reset()
-	data, info, err := w.finish(at)
+	data, info, err := w.finish()
 	w.file.out = nil
 	return data, info, err
 }
 
 // finish returns the file in w's own buffer.
-func (w *Writer) finish(at level.Level) ([]byte, Info, error) {
+func (w *Writer) finish() ([]byte, Info, error) {
 	w.endGroup()
-	info, err := w.file.finish(at >= level.Sums)
+	info, err := w.file.finish()
 	if err != nil {
 		return nil, Info{}, err
 	}

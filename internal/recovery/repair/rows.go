@@ -178,7 +178,7 @@ func (t *tableLook) assemble(ctx context.Context, want *index.Node, room int, so
 		tried = len(all)
 		a = newAssembly(want, t.table.Layout, all)
 		a.room = room
-		a.options = tablefile.Options{Level: t.cluster.Level()}
+		a.options = tablefile.Options{}
 		for _, run := range want.Runs {
 			if err := a.addRun(ctx, run); err != nil {
 				return nil, err
@@ -202,7 +202,7 @@ func (t *tableLook) finishRewrite(ctx context.Context, o order, a *assembly) (*r
 	w.generation = t.cluster.Generation().After(lasting)
 	upload := !t.DryRun && (len(w.lost) == 0 || t.AcceptLoss)
 	for _, hour := range slices.Sorted(maps.Keys(a.writers)) {
-		data, info, err := a.writers[hour].Finish(t.cluster.Level())
+		data, info, err := a.writers[hour].Finish()
 		if err != nil {
 			return nil, err
 		}

@@ -107,7 +107,7 @@ func (s *scene) merge(from, to int) string {
 		change.Remove = append(change.Remove, (&index.Proposal{Object: n.Object, Info: tablefile.Info{MinCommit: n.MinCommit}}).DataFile())
 	}
 	var out bytes.Buffer
-	p.Info = must(must(tablefile.PlanMerge(table.Layout, footers)).Run(&out, tablefile.Options{Level: s.Cluster.Level()}, func(r tablefile.Read) ([]byte, error) {
+	p.Info = must(must(tablefile.PlanMerge(table.Layout, footers)).Run(&out, tablefile.Options{}, func(r tablefile.Read) ([]byte, error) {
 		return r.Of(s.get(inputs[r.File].Object)), nil
 	}))
 	s.Must(s.Store.Put(s.ctx, p.Object, out.Bytes()))

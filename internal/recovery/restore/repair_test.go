@@ -51,7 +51,7 @@ func (w *world) fillAPage() {
 // proposeTogether is Propose with all of a's lanes in one file, as compactors have them.
 func (w *world) proposeTogether(a *topic.Topic) (files []string) {
 	table := w.Table(a)
-	job := fold.Job{Topic: a.ID, Layout: table.Layout, Level: w.Cluster.Level()}
+	job := fold.Job{Topic: a.ID, Layout: table.Layout}
 	for _, share := range a.Shares() {
 		after := table.Root.Folded(share.Lane)
 		query := lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), after)}

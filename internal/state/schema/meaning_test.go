@@ -30,7 +30,7 @@ func foldOrders(r *Registry, layout shred.Layout, value []byte) (_ shred.Layout,
 		writer.Survey(survey)
 		must(0, writer.Add(0, 0, 0, &kafka.Record{Value: value}))
 		var err error
-		_, info, err = writer.Finish(r.cfg.Cluster.Level())
+		_, info, err = writer.Finish()
 		must(0, err)
 	}
 	shown, _ := layout.Shown(shred.Naming{})

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -23,7 +22,7 @@ func (x *table) storeFile(hour int32) iceberg.DataFile {
 	w, err := tablefile.NewWriter(tablefile.Layout{})
 	must(x.t, err)
 	must(x.t, w.Add(0, 7, int64(hour)*3_600_000, &record.Record{Timestamp: 1, Value: []byte("v")}))
-	data, info, err := w.Finish(level.Oldest)
+	data, info, err := w.Finish()
 	must(x.t, err)
 	f := x.files(1, hour, 1)[0]
 	f.Size, f.Splits, f.Stats = info.Size, info.Splits, info.Stats

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -35,7 +34,6 @@ func newPagedStore(t *testing.T, partitions int32) *pagedStore {
 	}
 	w, err := tablefile.NewWriter(tablefile.Layout{})
 	check(err)
-	w.SetOptions(tablefile.Options{Level: level.PageGroups})
 	random := rand.NewChaCha8([32]byte{})
 	for partition := range partitions {
 		for offset := range record.Offset(9) {
@@ -47,7 +45,7 @@ func newPagedStore(t *testing.T, partitions int32) *pagedStore {
 		w.Cut()
 	}
 	s := &pagedStore{file: &file{object: "file"}}
-	s.data, _, err = w.Finish(level.PageGroups)
+	s.data, _, err = w.Finish()
 	check(err)
 	s.file.footer, err = tablefile.Open(s.data)
 	check(err)

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -25,9 +24,10 @@ import (
 
 // A Job is entries to be folded for one table.
 type Job struct {
-	Topic   topic.ID
-	Layout  tablefile.Layout
-	Level   level.Level // of the cluster; zero is as the oldest
+	Options tablefile.Options // the zero value, but in tests
+	Topic  topic.ID
+	Layout tablefile.Layout
+
 	Sources []Source
 
 	// Grower, if it is not nil, replaces Layout with one that grows by the fields of the events.

@@ -156,10 +156,10 @@ func (e *Encoder) add(f *file, pieces batch, records []slotBatches) (err error) 
 		if f.writer, err = e.writers.take(f.job.Topic, layout); err != nil {
 			return err
 		}
-		f.writer.SetOptions(tablefile.Options{Level: f.job.Level})
 		if !f.careful {
 			f.writer.SkipAudit()
 		}
+		f.writer.SetOptions(f.job.Options)
 		f.layout = layout.Version
 		if f.job.Grower != nil {
 			f.survey = f.job.Grower.NewSurvey()
@@ -216,7 +216,7 @@ func (e *Encoder) finish(f *file) (err error) {
 	if err := f.meter.charge(f.writer.Work()); err != nil {
 		return err
 	}
-	if f.data, f.info, err = f.writer.Finish(f.job.Level); err != nil {
+	if f.data, f.info, err = f.writer.Finish(); err != nil {
 		return err
 	}
 	if !f.info.Holes().IsZero() {

@@ -255,7 +255,7 @@ func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err erro
 			b.giveUp(ctx, t, err)
 			continue
 		}
-		jobs = append(jobs, &Job{Topic: t.ID, Grower: grower, Level: b.Cluster.Level(), Sources: t.sources})
+		jobs = append(jobs, &Job{Topic: t.ID, Grower: grower, Sources: t.sources})
 	}
 	return jobs, nil
 }

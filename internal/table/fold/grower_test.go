@@ -93,7 +93,7 @@ func (g *growth) job(n growthNode, value string) Job {
 		Block: segment.Ref{Segment: name, Length: int64(len(data))}, BlockBytes: len(block.Data),
 		Batches: []lane.Batch{{Producer: record.NoProducer, MaxTimestamp: 1, Count: 1, Slot: share.FirstSlot}},
 	}}, nil, time.Now().UnixMilli())
-	return Job{Topic: g.topic.ID, Level: n.Cluster.Level(), Grower: grower, Sources: []Source{{Share: share, Entries: entries}}}
+	return Job{Topic: g.topic.ID, Grower: grower, Sources: []Source{{Share: share, Entries: entries}}}
 }
 
 func (g *growth) fold(job Job) (info tablefile.Info, err error) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -44,7 +43,7 @@ func TestABatchOfLongTextsReservesWhatItsBuffersTake(t *testing.T) {
 		t.Fatal(err)
 	}
 	encoder := NewEncoder(EncoderConfig{Store: store, MemoryBytes: 1 << 30})
-	batch := encoder.cut([]*Job{{Layout: layout, Level: level.Newest, Sources: []Source{{Share: topic.Share{Count: 1}, Entries: []*lane.Entry{entry}}}}})[0]
+	batch := encoder.cut([]*Job{{Layout: layout, Sources: []Source{{Share: topic.Share{Count: 1}, Entries: []*lane.Entry{entry}}}}})[0]
 
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // a pool keeps spares for each core
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/shred"
@@ -72,7 +71,7 @@ func newUploadScene(t *testing.T, memoryBytes int64, eventBytes int) *uploadScen
 		Catalog: cat, Store: s.store, Cluster: member, Topics: topics, Logger: log,
 		MemoryBytes: memoryBytes, Proposed: func(topic.ID) {},
 	})
-	s.job = Job{Layout: s.layout(), Level: level.Newest}
+	s.job = Job{Layout: s.layout()}
 	for id := range lane.ID(lanes) {
 		s.job.Sources = append(s.job.Sources, s.storeBlock(id, eventBytes/lanes))
 	}

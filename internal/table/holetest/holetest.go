@@ -101,7 +101,7 @@ func (m *Maker) LoseBlocks(ctx context.Context, lost func(*lane.Entry) bool) err
 			}
 			source.Entries = append(source.Entries, e)
 		}
-		for file, err := range encoder.Files(ctx, fold.Job{Topic: m.Topic.ID, Layout: table.Layout, Level: m.cluster.Level(), Sources: []fold.Source{source}}) {
+		for file, err := range encoder.Files(ctx, fold.Job{Topic: m.Topic.ID, Layout: table.Layout, Sources: []fold.Source{source}}) {
 			if err != nil {
 				return err
 			}
@@ -158,13 +158,12 @@ func (m *Maker) copy(ctx context.Context, layout tablefile.Layout, file *index.N
 	if err != nil {
 		return nil, tablefile.Info{}, err
 	}
-	w.SetOptions(tablefile.Options{Level: m.cluster.Level()})
 	for i, group := range footer.Groups {
 		if err := w.Copy(footer, i, group.Of(data), drop); err != nil {
 			return nil, tablefile.Info{}, err
 		}
 	}
-	return w.Finish(m.cluster.Level())
+	return w.Finish()
 }
 
 func (m *Maker) propose(ctx context.Context, p *index.Proposal, data []byte) error {

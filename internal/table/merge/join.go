@@ -82,7 +82,7 @@ func workingBytes(size int64) int64 {
 }
 
 func (m *Merger) optionsOf(t *topic.Topic) tablefile.Options {
-	return tablefile.Options{Level: m.Cluster.Level(), Blooms: t.Config.BloomColumns()}
+	return tablefile.Options{Blooms: t.Config.BloomColumns()}
 }
 
 // Reserve lends out of the merges' memory, so that all borrowers together leave folding its own.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -23,7 +22,7 @@ import (
 
 const partitions = 6
 
-var newest = tablefile.Options{Level: level.Newest}
+var newest = tablefile.Options{}
 
 func valueOf(partition int32, offset record.Offset) []byte {
 	value := make([]byte, 8<<10)
@@ -44,7 +43,7 @@ func write(t *testing.T, store objstore.Store, spoil func([]byte), counts ...rec
 			}
 			w.Cut()
 		}
-		data, info, err := w.Finish(level.Newest)
+		data, info, err := w.Finish()
 		must(t, err)
 		if i == 1 {
 			spoil(data)

@@ -79,7 +79,7 @@ func (d *damageable) expectNoLie(statement string, where span, mask byte) {
 func TestAFlippedBoundInParquetsFooterHidesNoRow(t *testing.T) {
 	t.Parallel()
 	for _, at := range []level.Level{level.Oldest, level.Newest} {
-		d := newDamageable(t, tablefile.Options{Level: at})
+		d := newDamageable(t, tablefile.Options{FirstForm: at == level.Oldest})
 		largest := int64(bytes.LastIndex(d.data, binary.LittleEndian.AppendUint64(nil, 2*(tripRows-1))))
 		d.expectNoLie("SELECT count(*) FROM trips WHERE n > 4000", span{largest, largest + 2}, 0xff)
 	}
@@ -88,7 +88,7 @@ func TestAFlippedBoundInParquetsFooterHidesNoRow(t *testing.T) {
 // Nothing vouches for a bound that is not the whole file's, so the manifest cannot tell.
 func TestAFlippedInnerBoundOfALevelOneFileHidesNoRow(t *testing.T) {
 	t.Parallel()
-	d := newDamageable(t, tablefile.Options{Level: level.Oldest})
+	d := newDamageable(t, tablefile.Options{FirstForm: true})
 	bound := d.chunk(0, "n").MetaData.Statistics.MaxValue
 	largest := binary.LittleEndian.Uint64(bound)
 	damaged := bytes.Clone(d.data)
@@ -106,7 +106,7 @@ func TestAFlippedInnerBoundOfALevelOneFileHidesNoRow(t *testing.T) {
 func TestAWrongBoundInAManifestWithoutAChecksumHidesNoRow(t *testing.T) {
 	t.Parallel()
 	const bucket iceberg.Bucket = "b"
-	d := newDamageable(t, tablefile.Options{Level: level.Oldest})
+	d := newDamageable(t, tablefile.Options{FirstForm: true})
 	table, err := d.engine.catalog.load(t.Context(), live, "trips")
 	must(t, err)
 	info, err := tablefile.Describe(d.data[int64(len(d.data))-tablefile.FootersLength(d.data):], int64(len(d.data)))
@@ -142,7 +142,7 @@ func TestAWrongBoundInAManifestWithoutAChecksumHidesNoRow(t *testing.T) {
 
 func TestAFlippedPageIndexOrBloomFilterHidesNoRow(t *testing.T) {
 	t.Parallel()
-	d := newDamageable(t, tablefile.Options{Level: level.Newest, Blooms: []string{"rare"}})
+	d := newDamageable(t, tablefile.Options{Blooms: []string{"rare"}})
 	d.expectNoLie("SELECT count(n) FROM trips WHERE _kafka_partition = 7", columnIndexSpan(d.chunk(0, "_kafka_partition")), 0x04)
 	filter := bloomSpan(d.chunk(0, "rare"))
 	d.expectNoLie("SELECT count(*) FROM trips WHERE rare = 1", span{filter.end - 8, filter.end}, 0xff)
@@ -153,7 +153,7 @@ func TestAFlippedPageHeaderChangesNoValue(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	const headerBytes = 28
-	d := newDamageable(t, tablefile.Options{Level: level.Newest})
+	d := newDamageable(t, tablefile.Options{})
 	for _, name := range []string{"n", "_kafka_key", "stops", "note"} {
 		c := d.chunk(0, name)
 		for _, page := range []int64{chunkSpan(c).start, c.MetaData.DataPageOffset} {

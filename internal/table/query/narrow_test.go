@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tarnhq/tarn/internal/format/iceberg"
-	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -65,7 +64,7 @@ func tripFile(t *testing.T, layout shred.Layout, options tablefile.Options) ([]b
 			uint32(n)*2654435761, 2*n, noise(), rare, -n, noise(), []string{"", "1", "2,3,4"}[n%3])
 		must(t, w.Add(int32(partition), record.Offset(offset), 0, &record.Record{Key: []byte(key), Value: []byte(value), Headers: padding}))
 	}
-	data, info, err := w.Finish(options.Level)
+	data, info, err := w.Finish()
 	must(t, err)
 	return data, info
 }
@@ -145,7 +144,7 @@ const summary = "SELECT count(*), count(rare), sum(hash(n, note, stops, _kafka_k
 func TestOnlyTheRowsThatMayMatchAreFetched(t *testing.T) {
 	for name, options := range map[string]tablefile.Options{
 		"many row groups":             {},
-		"one row group of many pages": {Level: level.Newest},
+		"one row group of many pages": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -200,7 +199,7 @@ func TestOnlyTheRowsThatMayMatchAreFetched(t *testing.T) {
 
 func TestABloomFilterSavesReadingItsColumn(t *testing.T) {
 	t.Parallel()
-	e := trips(t, tablefile.Options{Level: level.Newest, Blooms: []string{"id", "n", "_kafka_key"}})()
+	e := trips(t, tablefile.Options{Blooms: []string{"id", "n", "_kafka_key"}})()
 	// Only the filtered column is read, so nothing but a bloom filter can skip these.
 	for _, absent := range []string{"id = '9e3779b2'", "n = 1001", "_kafka_key IN ('a', 'b')"} {
 		if work := askBoth(t, e, "SELECT count(*) FROM trips WHERE "+absent); work.SkippedRowGroups != 1 {

@@ -45,7 +45,7 @@ type World struct {
 	Value string
 	// Headers are those of every event.
 	Headers record.Headers
-	// FileLevel, if set, makes Propose write files as they were at that level.
+	// FileLevel, if it is level.Oldest, makes Propose write files as the first release did.
 	FileLevel level.Level
 
 	t     testing.TB
@@ -205,7 +205,7 @@ func (w *World) Propose(t *topic.Topic) (files []string) {
 		after := table.Frontier().Folded(share.Lane)
 		tails, err := w.log.Tails(w.ctx, catalog.Latest, lane.Query{Lane: share.Lane, Folded: lane.FoldedTo(share.Slots(), after)})
 		w.Must(err)
-		job := fold.Job{Topic: t.ID, Layout: table.Layout, Level: cmp.Or(w.FileLevel, w.Cluster.Level()), Sources: []fold.Source{{Share: share, After: after, Entries: tails[0].Entries}}}
+		job := fold.Job{Topic: t.ID, Layout: table.Layout, Options: tablefile.Options{FirstForm: w.FileLevel == level.Oldest}, Sources: []fold.Source{{Share: share, After: after, Entries: tails[0].Entries}}}
 		// There are two if the test runs across the turn of an hour.
 		for file, err := range encoder.Files(w.ctx, job) {
 			w.Must(err)
