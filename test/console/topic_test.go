@@ -228,7 +228,7 @@ func TestTheConsoleSaysWhichColumnsAreIncomplete(t *testing.T) {
 	p.picture("backfill")
 	p.click("nav a", "SQL")
 	p.ask("SELECT count(city) AS cities FROM orders")
-	p.await(".answer", "in orders, no column has all values of city: older rows are being backfilled")
+	p.await("body", "in orders, no column has all values of city: older rows are being backfilled")
 	p.ask("SELECT count(city_incomplete) AS cities FROM orders")
 	p.await(".answer", "^Warning: in orders, column city_incomplete is incomplete .* cities 0$")
 

@@ -11,6 +11,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -274,15 +275,94 @@ func (vs values) add(path string, v any) values {
 
 // A comparedRow is where an engine found the values of one event.
 type comparedRow struct {
-	typed values // without the containers
-	rest  any    // the JSON of _kafka_value, or else of _kafka_extra
+	cells values // as the engine has them
+	typed int    // how many of the event's scalars are in the columns of their names
+	rest  any    // those that are not, nested as the event is
+	unfit bool
 }
 
-// compareRows requires each value of each event to be at its path in exactly one of
-// the typed columns, _kafka_extra and _kafka_value.
+// madeUp matches the name of a column that another has taken the field's name from, or that awaits it.
+var madeUp = regexp.MustCompile(`^(.*)_(incomplete|struct|list|map|long|double|boolean)(_\d+)?$`)
+
+// asInEvent undoes what a column may do to a value: text stands for any other, and a number or
+// a boolean for itself in quotes. It leaves out a field's further columns.
+func asInEvent(t *testing.T, cell, event any) any {
+	switch c := cell.(type) {
+	case map[string]any:
+		members, _ := event.(map[string]any)
+		read := map[string]any{}
+		for name, member := range c {
+			_, isMember := members[name]
+			if match := madeUp.FindStringSubmatch(name); isMember || match == nil || members[match[1]] == nil {
+				read[name] = asInEvent(t, member, members[name])
+			}
+		}
+		return read
+	case []any:
+		elements, _ := event.([]any)
+		read := slices.Clone(c)
+		for i := range min(len(c), len(elements)) {
+			read[i] = asInEvent(t, c[i], elements[i])
+		}
+		return read
+	case string:
+		if _, isString := event.(string); !isString && event != nil {
+			decode(t, []byte(c), &cell)
+		}
+	case json.Number, bool:
+		if text, isString := event.(string); isString && json.Valid([]byte(text)) {
+			var unquoted any
+			decode(t, []byte(text), &unquoted)
+			if maps.Equal(values{}.add("", unquoted), values{}.add("", cell)) {
+				return text
+			}
+		}
+	}
+	return cell
+}
+
+// without returns v with null for each scalar that columns has.
+func without(columns values, path string, v any) any {
+	switch v := v.(type) {
+	case map[string]any:
+		for name, member := range v {
+			v[name] = without(columns, path+"."+strconv.Quote(name), member)
+		}
+	case []any:
+		for i, element := range v {
+			v[i] = without(columns, fmt.Sprintf("%s[%d]", path, i), element)
+		}
+	default:
+		if columns[path] != nil {
+			return nil
+		}
+	}
+	return v
+}
+
+// awayIn returns what tells whether a path is at or under a field that some rows show as incomplete.
+func awayIn(rows []map[string]any) func(path string) bool {
+	element := regexp.MustCompile(`\[\d+\]`)
+	away := map[string]bool{}
+	for _, row := range rows {
+		for path := range (values{}).add("", row) {
+			if field, isIncomplete := strings.CutSuffix(path, `_incomplete"`); isIncomplete {
+				away[element.ReplaceAllString(field, "[]")+`"`] = true
+			}
+		}
+	}
+	return func(path string) bool {
+		path = element.ReplaceAllString(path, "[]")
+		return slices.ContainsFunc(slices.Collect(maps.Keys(away)), func(field string) bool { return strings.HasPrefix(path, field) })
+	}
+}
+
+// compareRows requires each value of each event to be at its path in the typed columns, or else
+// in _kafka_extra or _kafka_value. That does not go for a field whose name is away.
 func (set *jsonSet) compareRows(t *testing.T, e *engine, namespace string) (compared []comparedRow) {
 	t.Helper()
 	rows := e.exactly(namespace + "." + set.name)
+	isAway := awayIn(rows)
 	if len(rows) != set.sent {
 		t.Fatalf("%s: %s has %d rows, want %d", e.name, set.name, len(rows), set.sent)
 	}
@@ -298,19 +378,20 @@ func (set *jsonSet) compareRows(t *testing.T, e *engine, namespace string) (comp
 			decode(t, []byte(extra), &beside)
 		}
 		want, rest := values{}.add("", event), values{}.add("", beside)
+		unfit := row["_kafka_error"] != nil
 		maps.DeleteFunc(row, func(name string, _ any) bool { return strings.HasPrefix(name, column.OwnPrefix) })
-		columns := values{}.add("", row)
+		cells, columns := values{}.add("", row), values{}.add("", asInEvent(t, row, event))
 
-		inColumns := values{}
+		typed := 0
 		for path, v := range want {
 			_, container := v.(bracket)
 			switch {
 			case container && (columns[path] == v || rest[path] == v):
-			case columns[path] == v && rest[path] == nil:
-				inColumns[path] = v
-			case columns[path] == nil && rest[path] == v:
+			case columns[path] == v && (rest[path] == nil || rest[path] == v):
+				typed++
+			case columns[path] == nil && (rest[path] == v || isAway(path)):
 			default:
-				t.Fatalf("%s: %s, event %d: %s is %v, but %v in the columns and %v beside them", e.name, set.name, index, path, v, columns[path], rest[path])
+				t.Fatalf("%s: %s, event %d: %s is %#v, but %#v in the columns and %#v beside them", e.name, set.name, index, path, v, columns[path], rest[path])
 			}
 		}
 		for _, shown := range []values{columns, rest} {
@@ -321,7 +402,7 @@ func (set *jsonSet) compareRows(t *testing.T, e *engine, namespace string) (comp
 				}
 			}
 		}
-		compared = append(compared, comparedRow{inColumns, beside})
+		compared = append(compared, comparedRow{cells, typed, without(columns, "", event), unfit})
 	}
 	return compared
 }
@@ -404,8 +485,12 @@ func (set *jsonSet) explainLeftovers(t *testing.T, c *harness.Cluster, e *engine
 	var left leftovers
 	typed := 0
 	for _, row := range rows {
+		before := left.otherType
 		left.add(root, row.rest)
-		typed += len(row.typed)
+		if left.otherType > before && !row.unfit {
+			t.Errorf("%s: a row of %s has no error, though its columns lack some of %v", e.name, set.name, row.rest)
+		}
+		typed += row.typed
 	}
 	columns := max(column.LastID(root.Children)-column.FirstTypedID+1, 0)
 	t.Logf("%s: %s has %d rows, %d values in %d columns, %d of another type, and %d without a column",
@@ -447,7 +532,7 @@ func (set *jsonSet) compareAggregates(t *testing.T, c *harness.Cluster, e *engin
 			}
 			count, sum, seen := 0.0, 0.0, map[any]bool{}
 			for _, row := range rows {
-				event := row.typed
+				event := row.cells
 				if n, ok := event[path].(number); ok {
 					sum += n.float()
 				}

@@ -111,7 +111,7 @@ var formats = []format{{
 	},
 }, {
 	topic: "protobuf_trips", typ: sr.TypeProtobuf, extra: ",meters,mode",
-	versions: [2]string{protobufSchema("int32", "", ""), protobufSchema("int64", "double lon = 2;", "int32 tip = 11;")},
+	versions: [2]string{protobufSchema("int32", "", ""), protobufSchema("int64", "optional double lon = 2;", "optional int32 tip = 11;")},
 	encoder: func(t *testing.T, text string) func(int, row) []byte {
 		source := &protocompile.SourceResolver{Accessor: protocompile.SourceAccessorFromMap(map[string]string{"trip.proto": text})}
 		files, err := (&protocompile.Compiler{Resolver: protocompile.WithStandardImports(source)}).Compile(t.Context(), "trip.proto")

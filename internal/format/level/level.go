@@ -23,15 +23,3 @@ const (
 	// Newest is the level at which this program serves, and the highest that it can read.
 	Newest Level = 4
 )
-
-// The level from which table files have each feature. Only tests write the earlier forms, to read them.
-const (
-	// Sums are a footer's checksums of its events and its columns.
-	Sums Level = 2
-	// PageGroups are large row groups of many pages, and bloom filters.
-	PageGroups Level = 2
-	// Extra is _kafka_extra, and with it inferred columns.
-	Extra Level = 2
-	// Fills put a field into the columns that other versions of its schema have for it.
-	Fills Level = 3
-)

@@ -25,8 +25,8 @@ import (
 // A Job is entries to be folded for one table.
 type Job struct {
 	Options tablefile.Options // the zero value, but in tests
-	Topic  topic.ID
-	Layout tablefile.Layout
+	Topic   topic.ID
+	Layout  tablefile.Layout
 
 	Sources []Source
 
