@@ -63,7 +63,7 @@ func TestPackagesImportOnlyFromFloorsBelow(t *testing.T) {
 // the fence: the fence itself, what hands a connection to it, and a restore, whose
 // catalog holds no cluster yet.
 var unfenced = []string{
-	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalogserver/", "dev/up/", "cli/check/", "lab/", "table/tabletest/",
+	"state/cluster/", "node/broker/config.go", "node/compactor/compactor.go", "node/catalogserver/", "dev/up/", "cli/check/", "lab/", "table/tabletest/", "ingest/pathtest/",
 	"/restore/", "recovery/backup/visit.go", "recovery/repair/repair.go", "state/groupstore/restore.go",
 }
 

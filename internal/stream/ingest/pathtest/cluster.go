@@ -29,7 +29,7 @@ const answerLimit = 30 * time.Second
 // Parts are all of one broker but its write path.
 type Parts struct {
 	ID      int32
-	Catalog catalog.Catalog
+	Catalog catalog.Reader
 	Store   objstore.Store
 	Cluster *cluster.Cluster
 	Topics  *topic.Registry
