@@ -268,7 +268,7 @@ func (e *Edit) Write(ctx context.Context) (*Root, error) {
 		}
 		uploads[root.Starts] = encodeStarts(e.starts)
 		uploads[root.SpareStarts()] = uploads[root.Starts]
-		e.reader.cache.put(cacheKey{object: root.Starts}, &page{ends: e.starts})
+		e.reader.cache.Put(cacheKey{object: root.Starts}, &page{ends: e.starts})
 	}
 	if e.chains != nil {
 		if err := e.writeHead(ctx, &root, uploads); err != nil {
@@ -285,7 +285,7 @@ func (e *Edit) Write(ctx context.Context) (*Root, error) {
 
 func (e *Edit) writeHead(ctx context.Context, root *Root, uploads map[string][]byte) error {
 	for _, s := range root.sections {
-		e.reader.cache.forget(cacheKey{object: root.head, offset: s.Offset})
+		e.reader.cache.Forget(cacheKey{object: root.head, offset: s.Offset})
 	}
 	root.head, root.sections = e.name("head"), nil
 	var head []byte
@@ -301,7 +301,7 @@ func (e *Edit) writeHead(ctx context.Context, root *Root, uploads map[string][]b
 		s := section{band: band, firstPartition: c.firstPartition}
 		s.Offset, s.Length = int64(len(head)), int64(len(c.stored))
 		root.sections, head = append(root.sections, s), append(head, c.stored...)
-		e.reader.cache.put(cacheKey{object: root.head, offset: s.Offset}, c.page)
+		e.reader.cache.Put(cacheKey{object: root.head, offset: s.Offset}, c.page)
 	}
 	if root.inline = head; len(head) > maxInlineBytes {
 		root.inline, uploads[root.head] = nil, head
@@ -315,7 +315,7 @@ func (e *Edit) collect(nodes []*Node, uploads map[string][]byte) {
 	for _, n := range nodes {
 		if p := e.written[n.Object]; p != nil {
 			uploads[n.Object] = p.stored
-			e.reader.cache.put(cacheKey{object: n.Object}, &page{nodes: p.nodes})
+			e.reader.cache.Put(cacheKey{object: n.Object}, &page{nodes: p.nodes})
 			e.collect(p.nodes, uploads)
 		}
 	}

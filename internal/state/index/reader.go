@@ -6,20 +6,29 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/tarnhq/tarn/internal/base/loading"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
+
+// A cacheKey names a page or a section. Objects never change, so nothing that
+// is cached can be out of date.
+type cacheKey struct {
+	object    string
+	offset    int64
+	namesOnly bool
+}
 
 // A Reader reads file indexes through a cache. It loads only the band that it
 // is asked about, and is safe for concurrent use.
 type Reader struct {
 	store objstore.Store
-	cache *cache
+	cache *loading.Cache[cacheKey, *page]
 }
 
 // NewReader returns a Reader that caches about cacheBytes.
 func NewReader(store objstore.Store, cacheBytes int) *Reader {
-	return &Reader{store: store, cache: newCache(cacheBytes)}
+	return &Reader{store: store, cache: loading.NewCache[cacheKey](cacheBytes, (*page).memory)}
 }
 
 // Walk yields a band's chain in order. It goes into the pages for which enter
@@ -113,7 +122,7 @@ func (r *Reader) objects(ctx context.Context, nodes []*Node, visit func(string))
 		if n.IsFile() {
 			continue
 		}
-		p, err := r.cache.get(ctx, cacheKey{object: n.Object, namesOnly: true}, func() (*page, error) {
+		p, err := r.cache.Get(ctx, cacheKey{object: n.Object, namesOnly: true}, func() (*page, error) {
 			p, err := r.loadPage(ctx, n)
 			if err == nil {
 				for _, child := range p.nodes {
@@ -133,7 +142,7 @@ func (r *Reader) objects(ctx context.Context, nodes []*Node, visit func(string))
 }
 
 func (r *Reader) page(ctx context.Context, n *Node) (*page, error) {
-	return r.cache.get(ctx, cacheKey{object: n.Object}, func() (*page, error) { return r.loadPage(ctx, n) })
+	return r.cache.Get(ctx, cacheKey{object: n.Object}, func() (*page, error) { return r.loadPage(ctx, n) })
 }
 
 func (r *Reader) loadPage(ctx context.Context, n *Node) (*page, error) {
@@ -164,7 +173,7 @@ func (n *Node) sums(children []*Node) bool {
 }
 
 func (r *Reader) section(ctx context.Context, root *Root, s section) (*page, error) {
-	return r.cache.get(ctx, cacheKey{object: root.head, offset: s.Offset}, func() (*page, error) {
+	return r.cache.Get(ctx, cacheKey{object: root.head, offset: s.Offset}, func() (*page, error) {
 		data, err := r.head(ctx, root, s.Range)
 		if err != nil {
 			return nil, err
@@ -185,13 +194,13 @@ func (r *Reader) sections(ctx context.Context, root *Root) (pages []*page, err e
 	var head []byte
 	for _, s := range root.sections {
 		key := cacheKey{object: root.head, offset: s.Offset}
-		p, cached := r.cache.find(key)
+		p, cached := r.cache.Find(key)
 		if !cached && head == nil {
 			last := root.sections[len(root.sections)-1]
 			head, err = r.head(ctx, root, objstore.Range{Length: last.Offset + last.Length})
 		}
 		if !cached && err == nil {
-			p, err = r.cache.get(ctx, key, func() (*page, error) {
+			p, err = r.cache.Get(ctx, key, func() (*page, error) {
 				return decodeSection(root.head, bytes.Clone(head[s.Offset:s.Offset+s.Length]))
 			})
 		}

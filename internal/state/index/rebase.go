@@ -43,7 +43,7 @@ func (r *Reader) Rebase(ctx context.Context, id topic.ID, base, next, current *R
 		return &rebased, nil
 	}
 	rebased.Starts = objectName(id, newName(), "starts")
-	r.cache.put(cacheKey{object: rebased.Starts}, &page{ends: starts})
+	r.cache.Put(cacheKey{object: rebased.Starts}, &page{ends: starts})
 	data := encodeStarts(starts)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, object := range []string{rebased.Starts, rebased.SpareStarts()} {

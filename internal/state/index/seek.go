@@ -33,7 +33,7 @@ func (r *Reader) Starts(ctx context.Context, root *Root) (Offsets, error) {
 	if root.Starts == "" {
 		return nil, nil
 	}
-	p, err := r.cache.get(ctx, cacheKey{object: root.Starts}, func() (*page, error) {
+	p, err := r.cache.Get(ctx, cacheKey{object: root.Starts}, func() (*page, error) {
 		data, err := r.store.Get(ctx, root.Starts, objstore.Whole)
 		if err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tarnhq/tarn/internal/base/loading"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
@@ -42,8 +43,8 @@ var errGap = fmt.Errorf("%w: neither the table nor the log has it", envelope.Err
 type archive struct {
 	r       *Reader
 	index   *index.Reader
-	footers *memo[string, *file]
-	pages   *memo[pageKey, lane.Tail]
+	footers *loading.Cache[string, *file]
+	pages   *loading.Cache[pageKey, lane.Tail]
 
 	mu     sync.Mutex
 	tables map[topic.ID]*table
@@ -59,8 +60,8 @@ func newArchive(r *Reader) *archive {
 	return &archive{
 		r:       r,
 		index:   index.NewReader(r.cfg.Store, indexCacheBytes),
-		footers: newMemo[string](footerCacheBytes, func(f *file) int { return f.footer.Size() }),
-		pages:   newMemo[pageKey](pageCacheBytes, func(t lane.Tail) int { return entryBytes * (1 + len(t.Entries)) }),
+		footers: loading.NewCache[string](footerCacheBytes, func(f *file) int { return f.footer.Size() }),
+		pages:   loading.NewCache[pageKey](pageCacheBytes, func(t lane.Tail) int { return entryBytes * (1 + len(t.Entries)) }),
 		tables:  map[topic.ID]*table{},
 	}
 }
@@ -189,7 +190,7 @@ func (a *archive) piecesIn(ctx context.Context, found index.Piece, offset record
 }
 
 func (a *archive) open(ctx context.Context, f index.Piece) (*file, error) {
-	return a.footers.get(ctx, f.Object, func() (*file, error) {
+	return a.footers.Get(ctx, f.Object, func() (*file, error) {
 		data, err := a.r.cfg.Store.Get(ctx, f.Object, f.Footer)
 		if err != nil {
 			return nil, err
@@ -213,7 +214,7 @@ func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position
 		// A kept page may end before the lane does, so only a page that was
 		// read for this walk can tell that there is no more.
 		key, fresh := pageKey{at.lane, after}, false
-		page, err := a.pages.get(ctx, key, func() (lane.Tail, error) {
+		page, err := a.pages.Get(ctx, key, func() (lane.Tail, error) {
 			fresh = true
 			tails, err := a.r.log.Tails(ctx, 0, lane.Query{Lane: at.lane, Folded: lane.FoldedTo(1<<lane.Slots-1, after), Limit: limit})
 			if err != nil {
@@ -230,7 +231,7 @@ func (a *archive) walkEntries(ctx context.Context, at place, after lane.Position
 			}
 		}
 		if page.Through == after {
-			a.pages.forget(key)
+			a.pages.Forget(key)
 		}
 		if enough() || fresh && !page.More {
 			return nil

@@ -222,8 +222,8 @@ func (a *archive) takeStarts(ctx context.Context, t *table, stored catalog.Item)
 }
 
 func (a *archive) tidy(now time.Time) {
-	a.footers.tidy(now.Add(-tableLife))
-	a.pages.tidy(now.Add(-tableLife))
+	a.footers.Tidy(now.Add(-tableLife))
+	a.pages.Tidy(now.Add(-tableLife))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, t := range a.tables {
