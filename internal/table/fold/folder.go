@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -108,18 +107,12 @@ type Progress struct {
 // A band is what a Folder remembers of one between rounds. It only saves work.
 type band struct {
 	*Folder
-	id          index.Band
-	wanted      func() bool
-	progress    *Progress
-	paces       map[topic.ID]pace
-	measuredAt  time.Duration // by the clock: see noticeGrowth
-	marks       map[place]mark
-	known       map[topic.ID]*index.Table // only their IDs and layouts
-	slowLayouts slowLayouts
-	begun       bool // it has had a round with something to fold
-	stride      stride
-	// quickBatches is how many the last round had, if it was quick. So many may start at once.
-	quickBatches int
+	id       index.Band
+	wanted   func() bool
+	progress *Progress
+	pacer    *pacer
+	marks    map[place]mark
+	known    map[topic.ID]*index.Table // only their IDs and layouts
 	// tables is how many the band had in the last round, and heldEntries what that took of Folder.entries.
 	tables      int
 	heldEntries int64
@@ -158,14 +151,14 @@ func (f *Folder) Run(ctx context.Context, id index.Band, wanted func() bool, pro
 func (f *Folder) newBand(id index.Band, wanted func() bool, progress *Progress) *band {
 	return &band{
 		Folder: f, id: id, wanted: wanted, progress: progress,
-		paces: map[topic.ID]pace{}, marks: map[place]mark{}, known: map[topic.ID]*index.Table{}, asides: map[topic.ID]*aside{},
+		pacer: newPacer(id, f.began), marks: map[place]mark{}, known: map[topic.ID]*index.Table{}, asides: map[topic.ID]*aside{},
 	}
 }
 
 func (b *band) run(ctx context.Context) {
 	for ctx.Err() == nil && b.wanted() && !b.calm() {
 		b.tendAsides()
-		began := b.clock()
+		began := b.pacer.clock()
 		overdue := time.AfterFunc(Period, func() { b.setBehind(true) })
 		more, err := b.round(ctx)
 		overdue.Stop()
@@ -174,18 +167,11 @@ func (b *band) run(ctx context.Context) {
 		if b.patience.Exhausted(err) && !deleted && ctx.Err() == nil {
 			b.Logger.Warn("cannot fold now; will try again", "band", b.id, "error", err)
 		}
-		b.setBehind(more || b.clock()-began > Period || b.asidesBehind())
+		b.setBehind(more || b.pacer.clock()-began > Period || b.asidesBehind())
 		if !more || err != nil {
-			_ = backoff.Sleep(ctx, began.Truncate(Period)+Period-b.clock()) // the loop sees if ctx has ended
+			_ = backoff.Sleep(ctx, b.pacer.untilNextRound(began)) // the loop sees if ctx has ended
 		}
 	}
-}
-
-// clock is shifted for each band, so that bands take turns and do not all want
-// memory, cores and the store at the same moment.
-func (b *band) clock() time.Duration {
-	_, phase := math.Modf(float64(b.id) * math.Phi)
-	return time.Since(b.began) + time.Duration(phase*float64(Period)) + time.Duration(b.id)*Period
 }
 
 func (b *band) round(ctx context.Context) (more bool, err error) {
@@ -217,7 +203,7 @@ func (b *band) round(ctx context.Context) (more bool, err error) {
 		case t.more:
 			more = true
 		case !t.failed && !b.stumbled(t):
-			b.paces[t.ID] = pace{t.dueAt, fillTime(t.sources)}
+			b.pacer.caughtUp(t)
 		}
 	}
 	return more, nil
@@ -235,11 +221,11 @@ func (b *band) stumbled(t *table) bool {
 // jobs settles the layout of each table that has something to fold.
 func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err error) {
 	var spent time.Duration
-	for _, t := range b.slowLayouts.inTurn(tables) {
+	for _, t := range b.pacer.slowLayouts.inTurn(tables) {
 		if len(t.sources) == 0 {
 			continue
 		}
-		if spent > maxLayoutTime && b.slowLayouts.doubts(t) {
+		if spent > maxLayoutTime && b.pacer.slowLayouts.doubts(t) {
 			t.more = true
 			continue
 		}
@@ -250,7 +236,7 @@ func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err erro
 		}
 		began := time.Now()
 		grower, err := b.layouts.Current(ctx, t.Topic, t.state)
-		spent += b.slowLayouts.note(t, began)
+		spent += b.pacer.slowLayouts.note(t, began)
 		if err != nil {
 			b.giveUp(ctx, t, err)
 			continue

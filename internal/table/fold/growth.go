@@ -24,16 +24,14 @@ const maxTailSpills = 60
 // growthTimeout bounds how long the band's other tables wait for noticeGrowth.
 const growthTimeout = time.Second
 
-// noticeGrowth makes due the tables whose tail has outgrown what their pace expected.
+// noticeGrowth makes due the tables whose tail has outgrown what the pacer expected.
 // It looks once in a defaultLag, and only at tables with a longer one.
 //
 // It is a hint. If it cannot tell, the tables' next rounds meet the error and report it.
 func (b *band) noticeGrowth(ctx context.Context) {
-	now := b.clock()
-	if now < b.measuredAt+defaultLag {
+	if !b.pacer.takeTurnToMeasure() {
 		return
 	}
-	b.measuredAt = now
 
 	var queries []lane.Query
 	var owners []*topic.Topic
@@ -41,7 +39,7 @@ func (b *band) noticeGrowth(ctx context.Context) {
 	for i := range lane.ID(index.BandLanes) {
 		for _, tenant := range set.Tenants(b.id.FirstLane() + i) {
 			t := tenant.Topic
-			if _, paced := b.paces[t.ID]; paced && t.Config.TableLag() > defaultLag {
+			if b.pacer.restsLong(t) {
 				seen := b.marks[place{t.ID, tenant.Lane}].clear
 				queries = append(queries, lane.Query{Lane: tenant.Lane, Folded: lane.FoldedTo(tenant.Slots(), seen)})
 				owners = append(owners, t)
@@ -61,7 +59,7 @@ func (b *band) noticeGrowth(ctx context.Context) {
 	tails := map[*topic.Topic]struct{ lanes, entries, bytes int64 }{}
 	for i, backlog := range backlogs {
 		if backlog.Spills >= maxTailSpills {
-			delete(b.paces, owners[i].ID)
+			b.pacer.makeDue(owners[i].ID)
 		}
 		tail := tails[owners[i]]
 		tail.lanes++
@@ -72,7 +70,7 @@ func (b *band) noticeGrowth(ctx context.Context) {
 	for t, tail := range tails {
 		entriesInAllBands := tail.entries * int64(len(t.Shares())) / tail.lanes
 		if tail.bytes > maxTailBytes || entriesInAllBands > maxTailEntries {
-			delete(b.paces, t.ID)
+			b.pacer.makeDue(t.ID)
 		}
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// A stride keeps a band's batches small while its compactor is so short of cores that
+// A batchSizer keeps a band's batches small while its compactor is so short of cores that
 // whole ones take minutes. Its tables would stand still meanwhile, and a kill would throw
 // the work away. Only encoding counts: a slow store is no faster with smaller batches.
-type stride struct {
+type batchSizer struct {
 	mu       sync.Mutex
 	halvings int // of a whole batch
 }
@@ -17,20 +17,20 @@ type stride struct {
 const maxHalvings = 4
 
 // bytes returns how large a batch should be now.
-func (s *stride) bytes(whole int) int {
+func (s *batchSizer) bytes(whole int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return whole >> s.halvings
 }
 
 // allows reports whether a batch that was cut earlier is still worth beginning.
-func (s *stride) allows(bytes, whole int) bool {
+func (s *batchSizer) allows(bytes, whole int) bool {
 	most := s.bytes(whole)
 	return most == whole || bytes <= 2*most
 }
 
 // note takes the time that a batch took to encode.
-func (s *stride) note(bytes, whole int, took time.Duration) {
+func (s *batchSizer) note(bytes, whole int, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	projected := func(halvings int) time.Duration {

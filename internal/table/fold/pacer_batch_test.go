@@ -39,7 +39,7 @@ func TestAStarvedBandTakesSmallStepsUntilItHasCoresAgain(t *testing.T) {
 			MemoryBytes: 8 * wholeBlocks * blockBytes, Proposed: func(topic.ID) {},
 		})
 		b := folder.newBand(0, nil, new(Progress))
-		b.begun = true
+		b.pacer.beginRound()
 		round := func() (blocks int64, more bool) {
 			job := jobOf(entries, 0, 2)
 			job.Topic = orders.ID

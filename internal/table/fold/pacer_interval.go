@@ -29,14 +29,14 @@ const (
 	entryBytes      = 800 // in memory, with its place in a batch
 )
 
-// A pace is how a table's last round in a band went.
-type pace struct {
+// An interval is how a table's last round in a band went.
+type interval struct {
 	servedAt time.Duration // by the band's clock
 	fill     time.Duration // about how long its events take to fill a batch
 }
 
 // due reports whether an interval has begun since the table was caught up.
-func (p pace) due(t *topic.Topic, topics int, now time.Duration) bool {
+func (p interval) due(t *topic.Topic, topics int, now time.Duration) bool {
 	every := defaultInterval(t, topics)
 	if lag := t.Config.TableLag(); lag > defaultLag {
 		// Waiting for more than a batch saves no file, and makes a burst of work.

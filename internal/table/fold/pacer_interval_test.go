@@ -28,7 +28,7 @@ func TestRoundsInAnHour(t *testing.T) {
 		for second := range int64(60) {
 			minute.Entries = append(minute.Entries, &lane.Entry{TimeMs: second * 1000, BlockBytes: c.bytesPerSecond})
 		}
-		p, rounds := pace{fill: fillTime([]Source{minute})}, 0
+		p, rounds := interval{fill: fillTime([]Source{minute})}, 0
 		for now := Period; now <= time.Hour; now += Period {
 			if p.due(tp, c.topics, now) {
 				p.servedAt, rounds = now, rounds+1

@@ -16,18 +16,6 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// Batches that share too few cores all finish late and together, and the table
-// stands still until then. So a round starts with few, and each one that is
-// quick makes room for two.
-const (
-	firstBatches = 2
-	quick        = 4 * Period
-)
-
-// Nothing is known of a band's speed before its first round, and where cores are scarce
-// one whole batch can take minutes. So that round's first batch is this fraction of one.
-const firstBatchShare = 16
-
 // An outcome is what became of one batch.
 type outcome struct {
 	offers []index.Offer
@@ -46,27 +34,25 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 	defer wg.Wait()
 	defer cancel()
 
-	batches, more := b.cut(jobs)
-	firstRound := !b.begun
-	b.begun = true
+	whole := b.encoder.batchBytes()
+	first := b.pacer.beginRound()
+	batches, more := b.pacer.cut(jobs, whole, b.isCostly())
 	outcomes := make([]chan outcome, len(batches))
 	for i := range outcomes {
 		outcomes[i] = make(chan outcome, 1)
 	}
-	began, first := time.Now(), max(firstBatches, b.quickBatches)
-	b.quickBatches = 0
+	began := time.Now()
 	turns := make(chan struct{}, first+2*len(batches))
 	for range first {
 		turns <- struct{}{}
 	}
-	whole := b.encoder.batchBytes()
 	var cutShort atomic.Bool // the next round cuts the rest anew
 	wg.Go(func() {
 		for i, batch := range batches {
 			<-turns // every batch gives its turn back, even if ctx has ended
 			batch = slices.DeleteFunc(slices.Clone(batch), func(p piece) bool { return p.job.costly() || p.job.large() })
-			// The first always runs, since one block can be larger than any stride.
-			if _, bytes := batch.sizes(); i > 0 && !b.stride.allows(int(bytes), whole) {
+			// The first always runs, since one block can be larger than any batch should be.
+			if _, bytes := batch.sizes(); i > 0 && !b.pacer.sizer.allows(int(bytes), whole) {
 				cutShort.Store(true)
 			}
 			if len(batch) == 0 || cutShort.Load() {
@@ -84,16 +70,11 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 				started := time.Now()
 				o := b.upload(ctx, batch, reserved)
 				if !b.isCostly() { // whose batches are small already, and wait for their turns
-					b.stride.note(int(o.bytes), whole, o.encoding)
+					b.pacer.sizer.note(int(o.bytes), whole, o.encoding)
 				}
 				outcomes[i] <- o
 				turns <- struct{}{}
-				took := time.Since(started)
-				if share := firstBatchShare >> i; firstRound && share > 1 {
-					// A small batch can be quick on any machine, so it is judged as if it were whole.
-					took += o.encoding * time.Duration(share-1)
-				}
-				if took < quick {
+				if b.pacer.isQuick(i, time.Since(started), o.encoding) {
 					turns <- struct{}{}
 				}
 			})
@@ -117,31 +98,12 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 		b.progress.Bytes.Add(o.bytes)
 		failure = cmp.Or(failure, o.err)
 	}
-	if time.Since(began) < quick {
-		b.quickBatches = len(batches)
-	}
+	b.pacer.endRound(len(batches), time.Since(began))
 	// Not sooner, or the first batch would commit alone and make the rest wait.
 	for _, job := range jobs {
 		b.Proposed(job.Topic)
 	}
 	return more || cutShort.Load(), failure
-}
-
-// cut divides a round's work. The small batches of a costly table or a starved compactor
-// could be thousands, so such a round takes only as many as may wait for a commit.
-func (b *band) cut(jobs []*Job) (batches []batch, more bool) {
-	whole := b.encoder.batchBytes()
-	switch most := b.stride.bytes(whole); {
-	case b.isCostly():
-		batches = cut(jobs, costlyBatchBytes)
-	case most < whole:
-		batches = cut(jobs, most+1)
-	case b.begun:
-		return b.encoder.cut(jobs), false
-	default:
-		return cutRising(jobs, whole/firstBatchShare+1, whole), false
-	}
-	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
 }
 
 func (b *band) upload(ctx context.Context, batch batch, reserved *reservation) (o outcome) {

@@ -76,8 +76,8 @@ func (b *band) survey(ctx context.Context) ([]*table, error) {
 
 // due returns the band's tables that were not caught up in their current interval.
 func (b *band) due() (tables []*table) {
-	set, now := b.Topics.Current(), b.clock()
-	maps.DeleteFunc(b.paces, func(id topic.ID, _ pace) bool { return set.ByID(id) == nil })
+	set, now := b.Topics.Current(), b.pacer.clock()
+	b.pacer.forgetDeleted(set)
 	maps.DeleteFunc(b.known, func(id topic.ID, _ *index.Table) bool { return set.ByID(id) == nil })
 	maps.DeleteFunc(b.marks, func(at place, _ mark) bool { return set.ByID(at.topic) == nil })
 	byID := map[topic.ID]*table{}
@@ -87,8 +87,7 @@ func (b *band) due() (tables []*table) {
 			if t == nil {
 				t = &table{Topic: tenant.Topic, dueAt: now}
 				byID[t.ID] = t
-				p, known := b.paces[t.ID]
-				if b.folds(t.ID) && (!known || p.due(t.Topic, len(set.All()), now)) {
+				if b.folds(t.ID) && b.pacer.isDue(t.Topic, len(set.All()), now) {
 					tables = append(tables, t)
 				}
 			}
@@ -125,7 +124,7 @@ func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
 	}
 	return slices.DeleteFunc(tables, func(t *table) bool {
 		if !active[t] {
-			b.paces[t.ID] = pace{t.dueAt, fillTime(nil)}
+			b.pacer.caughtUp(t)
 		}
 		return !active[t]
 	}), nil

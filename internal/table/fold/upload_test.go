@@ -124,7 +124,7 @@ func (s *uploadScene) storeBlock(id lane.ID, eventBytes int) Source {
 func (s *uploadScene) fold(ctx context.Context, bands int, want error) {
 	for range bands {
 		b := s.folder.newBand(0, nil, new(Progress))
-		b.begun = true // so that its batches are whole
+		b.pacer.beginRound() // so that its batches are whole
 		job := s.job
 		s.bands.Go(func() {
 			if _, err := b.fold(ctx, []*Job{&job}); !errors.Is(err, want) {

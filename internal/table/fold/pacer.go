@@ -1,0 +1,136 @@
+package fold
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/topic"
+)
+
+const (
+	// Batches that share too few cores all finish late and together, and the table
+	// stands still until then. So a round starts with few, and each one that is
+	// quick makes room for two.
+	firstBatches = 2
+	quick        = 4 * Period
+
+	// Nothing is known of a band's speed before its first round, and where cores are scarce
+	// one whole batch can take minutes. So that round's first batch is this fraction of one.
+	firstBatchShare = 16
+)
+
+// A pacer makes all of a band's decisions about when to fold, and how much at once. It does no
+// I/O, and only speed depends on it.
+//
+//	When does the next round begin?     untilNextRound
+//	Is a table due in it?               isDue, by its interval (pacer_interval.go)
+//	Is there time for its layout?       slowLayouts (pacer_layouts.go)
+//	How large is a batch?               cut, by the batchSizer (pacer_batch.go)
+//	How many batches run at once?       beginRound and isQuick
+//
+// A table that is too much work to share a round leaves it, and gets a pacer of its own: see aside.go.
+type pacer struct {
+	origin time.Time // of the band's clock
+
+	intervals   map[topic.ID]interval // of the tables that were caught up when they were last folded
+	measuredAt  time.Duration         // when tails were last measured, by the clock
+	slowLayouts slowLayouts
+	sizer       batchSizer
+
+	rounds int // that had something to fold, this one included
+	// quickBatches is how many the last round had, if it was quick. So many may start at once.
+	quickBatches int
+}
+
+// newPacer shifts each band's clock, so that bands take turns and do not all want
+// memory, cores and the store at the same moment. began is the same for all bands.
+func newPacer(id index.Band, began time.Time) *pacer {
+	_, phase := math.Modf(float64(id) * math.Phi)
+	shift := time.Duration(phase*float64(Period)) + time.Duration(id)*Period
+	return &pacer{origin: began.Add(-shift), intervals: map[topic.ID]interval{}}
+}
+
+func (p *pacer) clock() time.Duration { return time.Since(p.origin) }
+
+// untilNextRound takes the clock at which the last one began.
+func (p *pacer) untilNextRound(began time.Duration) time.Duration {
+	return began.Truncate(Period) + Period - p.clock()
+}
+
+// isDue reports whether a table has not been caught up in its current interval.
+func (p *pacer) isDue(t *topic.Topic, topics int, now time.Duration) bool {
+	last, known := p.intervals[t.ID]
+	return !known || last.due(t, topics, now)
+}
+
+// caughtUp lets a table rest until its next interval.
+func (p *pacer) caughtUp(t *table) {
+	p.intervals[t.ID] = interval{servedAt: t.dueAt, fill: fillTime(t.sources)}
+}
+
+// restsLong reports whether a table is resting, and may do so for longer than the default lag.
+func (p *pacer) restsLong(t *topic.Topic) bool {
+	_, rests := p.intervals[t.ID]
+	return rests && t.Config.TableLag() > defaultLag
+}
+
+// takeTurnToMeasure reports true once in a defaultLag.
+func (p *pacer) takeTurnToMeasure() bool {
+	now := p.clock()
+	if now < p.measuredAt+defaultLag {
+		return false
+	}
+	p.measuredAt = now
+	return true
+}
+
+// makeDue ends a table's rest.
+func (p *pacer) makeDue(id topic.ID) { delete(p.intervals, id) }
+
+func (p *pacer) forgetDeleted(topics *topic.Set) {
+	maps.DeleteFunc(p.intervals, func(id topic.ID, _ interval) bool { return topics.ByID(id) == nil })
+}
+
+// beginRound returns how many batches may start at once.
+func (p *pacer) beginRound() (atOnce int) {
+	atOnce = max(firstBatches, p.quickBatches)
+	p.quickBatches = 0
+	p.rounds++
+	return atOnce
+}
+
+// endRound takes a round that has proposed all of its batches.
+func (p *pacer) endRound(batches int, took time.Duration) {
+	if took < quick {
+		p.quickBatches = batches
+	}
+}
+
+// cut divides a round's work into batches of up to whole bytes. The small batches of a costly table or
+// a starved compactor could be thousands, so such a round takes only as many as may wait for a commit.
+func (p *pacer) cut(jobs []*Job, whole int, costly bool) (batches []batch, more bool) {
+	most := p.sizer.bytes(whole)
+	switch {
+	case costly:
+		batches = cut(jobs, costlyBatchBytes)
+	case most < whole:
+		batches = cut(jobs, most+1)
+	case p.rounds == 1:
+		return cutRising(jobs, whole/firstBatchShare+1, whole), false
+	default:
+		return cut(jobs, whole), false
+	}
+	return batches[:min(len(batches), maxPending)], len(batches) > maxPending
+}
+
+// isQuick reports whether the round's ith batch makes room for two. encoding is the part of took that it computed.
+func (p *pacer) isQuick(i int, took, encoding time.Duration) bool {
+	share := firstBatchShare >> i
+	if p.rounds == 1 && share > 1 {
+		// A small batch can be quick on any machine, so it is judged as if it were whole.
+		took += encoding * time.Duration(share-1)
+	}
+	return took < quick
+}
