@@ -148,6 +148,20 @@ func TestACostlyTableHoldsUpNoOtherAndComesBack(t *testing.T) {
 	})
 }
 
+// Every commit compares the set of topics, and a round drops out when one of its topics is deleted.
+func TestChangingTopicsWithoutRestMakesNoTableLate(t *testing.T) {
+	play(t, 1, func(s *scene) {
+		g := newSiege(s, nulls(0, 0))
+		g.begin(0)
+		for i := range 100 {
+			fleeting := s.create(fmt.Sprint("fleeting", i%3), 1, nil)
+			s.send(fleeting)
+			s.must(s.topics.Delete(s.t.Context(), fleeting.ID))
+			g.keepUp(time.Millisecond)
+		}
+	})
+}
+
 func TestDeletingACostlyTopicEndsItsFold(t *testing.T) {
 	play(t, 1, func(s *scene) {
 		g := newSiege(s, nulls(32<<10, 1_500_000))
