@@ -13,6 +13,10 @@ import (
 // maxFilesToPlan keeps the plan of a whole table well within maxPlanBytes, beside any filter that is echoed.
 const maxFilesToPlan = maxPlanBytes / (taskBytes + maxEchoToJava) * 9 / 10
 
+// knowsPlansHeader is sent by a client that has been told of this catalog's plans. One whose session
+// began before an upgrade has not, and would fail every query of a table that must be planned here.
+const knowsPlansHeader = "X-Tarn-Knows-Plans"
+
 var javaVersion = regexp.MustCompile(`^Apache Iceberg (\d+)\.(\d+)`)
 
 // A javaLibrary is a client's version of it.
@@ -24,7 +28,7 @@ func javaLibraryOf(r *http.Request) (_ javaLibrary, uses bool) {
 }
 
 // amend changes the answer to a load, which has metadataJSON and settings. plansLive says that it is
-// of live, and that this catalog can plan. It returns the snapshot that the client must have planned here, if any.
+// of live, and that the client can ask for plans. It returns the snapshot that the client must have planned here, if any.
 func (j javaLibrary) amend(answer object, metadataJSON []byte, settings map[string]string, plansLive bool) (toPlan int64, _ error) {
 	if j.atLeast(1, 11) && !plansLive {
 		return 0, nil

@@ -126,8 +126,12 @@ func reply(w http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(w).Encode(body) // only a client that has left can fail it
 }
 
-func (h *handler) config(*http.Request) (any, error) {
-	return object{"defaults": object{}, "overrides": object{}, "endpoints": h.endpoints}, nil
+func (h *handler) config(r *http.Request) (any, error) {
+	overrides := object{}
+	if _, isJava := javaLibraryOf(r); isJava && h.Planner != nil {
+		overrides["header."+knowsPlansHeader] = "true"
+	}
+	return object{"defaults": object{}, "overrides": overrides, "endpoints": h.endpoints}, nil
 }
 
 func (h *handler) listNamespaces(r *http.Request) (any, error) {
@@ -252,7 +256,7 @@ func (h *handler) answerLoad(r *http.Request, t *topic.Topic, load loadFunc) (an
 		err = duck.amend(answer, table.Metadata, settings, !isLive(r))
 	} else if java, uses := javaLibraryOf(r); uses {
 		var toPlan int64
-		toPlan, err = java.amend(answer, table.Metadata, settings, isLive(r) && h.Planner != nil)
+		toPlan, err = java.amend(answer, table.Metadata, settings, isLive(r) && r.Header.Get(knowsPlansHeader) != "")
 		if toPlan != 0 {
 			l.setCookie(r, snapshotCookie, strconv.FormatInt(toPlan, 10))
 		}
