@@ -108,7 +108,7 @@ type restoreCmd struct {
 	Accept string `xor:"step" env:"-" placeholder:"TOKEN" help:"Accept the account that a restore printed, and let the cluster take writes."`
 	// Frees the room of the segments from before a restore; that gain was not measured. Off because they may be the
 	// only copy of lost events. Turn it on when you have all that you want from them. See journal/catalog-restore.md.
-	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments from before the restore, and the lost events in them."`
+	ReleaseSegments bool          `xor:"step" env:"-" help:"Let the sweep delete the segments and table files from before the restore, and the lost events in them."`
 	QuietFor        time.Duration `default:"20s" help:"How long the bucket must show no sign of a working catalog before it is taken over, and how long an object must be missing before it is given up."`
 	durableFlags
 }
@@ -129,7 +129,7 @@ func (c *restoreCmd) Run(ctx context.Context, log *slog.Logger) error {
 		case c.ReleaseSegments:
 			return restore.Release(ctx, cat, store)
 		}
-		cfg := restore.Config{Catalog: cat, Store: store, Quiet: c.QuietFor, Logger: log}
+		cfg := restore.Config{Catalog: cat, Store: store, Bucket: c.S3Bucket, Quiet: c.QuietFor, Logger: log}
 		if c.From != "" {
 			data, err := os.ReadFile(c.From)
 			if err != nil {

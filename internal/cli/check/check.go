@@ -26,7 +26,6 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
-	"github.com/tarnhq/tarn/internal/recovery/restore"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
@@ -183,7 +182,7 @@ func (a *audit) forgiveDeleted(ctx context.Context) error {
 }
 
 // ownFolders hold objects that the catalog never names.
-var ownFolders = []string{cluster.Folder, gc.Folder, backup.Folder, backup.SpillFolder, restore.Folder, repair.Folder, objstore.ProbeFolder}
+var ownFolders = []string{cluster.Folder, gc.Folder, backup.Folder, backup.SpillFolder, backup.RestoreFolder, repair.Folder, objstore.ProbeFolder}
 
 // weigh adds up the bucket. Under load the unnamed objects include all that are
 // newer than the audit's reading of the catalog.

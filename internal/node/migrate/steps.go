@@ -37,6 +37,7 @@ var stepsInThePause = []step{
 var stepsAfterThePause = []step{
 	{"put each table's log start offsets into its root", 2, (*migration).copyStarts},
 	{"copy the spills that tables lack", 3, (*migration).copySpills},
+	{"record where earlier restores left the history", 3, (*migration).recordForks},
 	{"store an image of the result", 3, (*migration).storeImage},
 }
 
@@ -68,4 +69,9 @@ func (m *migration) storeImage(ctx context.Context) error {
 
 func (m *migration) copySpills(ctx context.Context) error {
 	return backup.CopySpills(ctx, m.Cluster, m.Store)
+}
+
+// recordForks needs no pause: what nodes repair by themselves takes no row from an unnamed file.
+func (m *migration) recordForks(ctx context.Context) error {
+	return backup.RecordForks(ctx, m.Cluster, m.Store)
 }

@@ -268,7 +268,8 @@ func (im *Image) horizon() cluster.Generation {
 
 // standsAlone reports whether a key may go back while all others stay.
 func standsAlone(key string) bool {
-	return tableKeys.Contains(key) || checkpointKeys.Contains(key) || groupstore.Keys.Contains(key) || slices.Contains(cluster.GenerationKeys, key)
+	return tableKeys.Contains(key) || checkpointKeys.Contains(key) || groupstore.Keys.Contains(key) ||
+		ForkKeys.Contains(key) || slices.Contains(cluster.GenerationKeys, key)
 }
 
 // unmet returns the lacking values that the first Image cannot do without, oldest first.
@@ -391,4 +392,17 @@ func Search(ctx context.Context, store objstore.Store, id cluster.Identity, keys
 		return err
 	})
 	return slices.SortedFunc(maps.Values(newest), byKey), err
+}
+
+// EverHad returns the topics that any Image of Root's epoch has.
+func (f *Found) EverHad(ctx context.Context) (map[topic.ID]bool, error) {
+	had := map[topic.ID]bool{}
+	err := f.walk(ctx, topic.Keys, func(item catalog.Item) error {
+		// A value that is damaged has been noted already, and tells of no topic.
+		if one, err := topic.NewSet([]catalog.Item{item}); err == nil && len(one.All()) > 0 {
+			had[one.All()[0].ID] = true
+		}
+		return nil
+	})
+	return had, err
 }

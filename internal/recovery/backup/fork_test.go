@@ -8,6 +8,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/test/golden"
 )
 
@@ -22,10 +23,30 @@ func TestStoredForksStayReadable(t *testing.T) {
 	}
 }
 
+func TestForksComeBackFromTheCatalogHoweverLarge(t *testing.T) {
+	small := []Fork{{Objects: []string{"tables/a", "tables/b"}}, {Generation: 400, Ends: sampleForks[0].Ends, Holes: map[topic.ID][]Hole{{1}: {{Partition: 1, First: 2, End: 5}}}}}
+	stored := golden.File(t, "fork-piece.golden", ForkItems(small)[0].Value)
+	if got := must(joinForks([]catalog.Item{{Value: stored}})); !reflect.DeepEqual(got, small) {
+		t.Errorf("got %+v", got)
+	}
+
+	large := []Fork{{Ends: map[topic.ID]index.Offsets{{1}: make(index.Offsets, 2*forkPieceBytes)}}}
+	items := ForkItems(large)
+	if got := must(joinForks(items)); len(items) < 2 || !reflect.DeepEqual(got, large) {
+		t.Errorf("%d pieces give other forks", len(items))
+	}
+	if _, err := joinForks(items[:len(items)-1]); !errors.Is(err, envelope.ErrCorrupt) {
+		t.Errorf("without the last piece: %v", err)
+	}
+}
+
 func FuzzDecodeForks(f *testing.F) {
 	f.Add(envelope.JSON(sampleForks))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if _, err := DecodeForks(forksFormat.Seal(payload)); err != nil && !errors.Is(err, envelope.ErrCorrupt) {
+			t.Fatal(err)
+		}
+		if _, err := joinForks([]catalog.Item{{Value: forkPieceFormat.Seal(payload)}}); err != nil && !errors.Is(err, envelope.ErrCorrupt) && !errors.Is(err, envelope.ErrVersion) {
 			t.Fatal(err)
 		}
 	})

@@ -34,6 +34,7 @@ var (
 		checkpointKeys,
 		cluster.Keys,
 		entryKeys,
+		ForkKeys,
 		groupstore.Keys,
 		catalog.Prefix(index.LayoutPrefix),
 		catalog.Prefix("quotas/"),

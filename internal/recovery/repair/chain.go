@@ -205,6 +205,9 @@ func (t *tableLook) fillIndex(ctx context.Context, startsLost bool) (rebuilt map
 	for _, chain := range t.chains {
 		dateGaps(chain, t.table.Root.Iceberg.NewestMs)
 	}
+	if err := t.markRestoredHoles(ctx, slices.Concat(slices.Collect(maps.Values(t.chains))...)); err != nil {
+		return nil, err
+	}
 	t.recallHoles(ranges, rangesDamage == nil)
 	return rebuilt, nil
 }
@@ -338,7 +341,7 @@ func markHoles(stretches []stretch, holes map[int32]hole.Counts) {
 		// With a lost file among the gaps as well, there is no telling which is which.
 		if left := holes[partition]; left.Total() == missing[partition] {
 			for _, run := range runs {
-				run.Holes = takeHoles(&left, run.Rows())
+				run.Holes = run.Holes.Plus(takeHoles(&left, run.Rows()))
 			}
 		}
 	}
@@ -380,8 +383,15 @@ func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node
 		return nil, false, err
 	}
 
+	files, err = t.describe(ctx, slices.Sorted(maps.Keys(objects)))
+	files = slices.DeleteFunc(files, func(n *index.Node) bool { return t.listed[n.Object] == nil && t.passesFork(forks, n.Object, n.Runs) })
+	return files, t.allRead && len(files) == wanted, err
+}
+
+// describe returns the nodes of those files whose footers can be read, newest first.
+func (t *tableLook) describe(ctx context.Context, objects []string) (files []*index.Node, _ error) {
 	var mu sync.Mutex
-	err = each(slices.Sorted(maps.Keys(objects)), maxParallelReads, func(object string) error {
+	err := each(objects, maxParallelReads, func(object string) error {
 		// Steadily, because Parquet's footer may have no checksum.
 		tail, err := t.readFooters(inspect.Steadily(ctx), object, t.sizes[object])
 		var info tablefile.Info
@@ -394,19 +404,19 @@ func (t *tableLook) describeCandidates(ctx context.Context) (files []*index.Node
 			return err
 		}
 		n := index.FileNode(object, info)
-		if t.listed[object] == nil && t.passesFork(forks, object, n.Runs) {
-			return nil
-		}
 		mu.Lock()
 		defer mu.Unlock()
 		n.Typing = index.Typing{} // a merged file has a newer layout than its rows were shredded under
 		files = append(files, n)
 		return nil
 	})
-	slices.SortFunc(files, func(a, b *index.Node) int {
-		return cmp.Or(cmp.Compare(b.MaxCommit, a.MaxCommit), cmp.Compare(b.Rows(), a.Rows()), cmp.Compare(a.Object, b.Object))
-	})
-	return files, t.allRead && len(files) == wanted, err
+	slices.SortFunc(files, newestFirst)
+	return files, err
+}
+
+// newestFirst puts a merged file before its inputs, and a rewritten one before its original.
+func newestFirst(a, b *index.Node) int {
+	return cmp.Or(cmp.Compare(b.MaxCommit, a.MaxCommit), cmp.Compare(b.Rows(), a.Rows()), cmp.Compare(b.Object, a.Object))
 }
 
 // A space is the offsets that a lost part of a chain must cover.

@@ -4,10 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/index"
-	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
 // readForks returns where restores have left the history of earlier table files.
@@ -17,28 +18,53 @@ func (t *tableLook) readForks(ctx context.Context) ([]backup.Fork, error) {
 		return nil, err
 	}
 	defer t.findingDonors.Release(1)
-	id := t.cluster.Identity()
-	if t.forks != nil || id.Restore == "" {
+	if t.forks != nil {
 		return t.forks, nil
 	}
-	damage, err := confirm(ctx, func(ctx context.Context) error {
-		data, err := t.store.Get(ctx, backup.ForksObject(id), objstore.Whole)
-		if err == nil {
-			t.forks, err = backup.DecodeForks(data)
-		}
-		return err
-	})
-	if damage == nil {
-		return t.forks, err
-	}
-	// Any row of a kept file may then lie beyond the fork.
-	kept, _, err := t.cluster.KeptFiles(ctx)
+	forks, guessed, err := backup.ReadForks(inspect.Steadily(ctx), t.cluster, t.store)
 	if err != nil {
-		return nil, err
+		return nil, inspect.UnreachableError{Err: err}
 	}
-	t.forks = []backup.Fork{{Generation: kept}}
-	t.forksGuessed = kept > 0
+	t.forks = append([]backup.Fork{}, forks...)
+	t.forksGuessed = guessed && len(forks) > 0
 	return t.forks, nil
+}
+
+// restoredHoles returns a source that has no rows, and covers the holes that restores have made in the table.
+func (t *tableLook) restoredHoles(ctx context.Context) (*source, error) {
+	forks, err := t.readForks(ctx)
+	s := &source{load: func(context.Context) (rows, error) { return rows{}, nil }}
+	for _, fork := range forks {
+		for _, h := range fork.Holes[t.topic.ID] {
+			s.runs = append(s.runs, index.Run{Partition: h.Partition, First: h.First, End: h.End})
+		}
+	}
+	return s, err
+}
+
+// markRestoredHoles gives the gaps among some stretches those holes, unless they have some already.
+func (t *tableLook) markRestoredHoles(ctx context.Context, stretches []stretch) error {
+	holes, err := t.restoredHoles(ctx)
+	if err != nil {
+		return err
+	}
+	byPartition := map[int32][]index.Run{}
+	for _, h := range holes.runs {
+		byPartition[h.Partition] = append(byPartition[h.Partition], h)
+	}
+	for _, s := range stretches {
+		for i, run := range s.node.Runs {
+			if !s.isGap() || !run.Holes.IsZero() {
+				continue
+			}
+			var count int64
+			for _, h := range byPartition[run.Partition] {
+				count += int64(max(0, min(h.End, run.End)-max(h.First, run.First)))
+			}
+			s.node.Runs[i].Holes = hole.Count(hole.LostCatalog, count)
+		}
+	}
+	return nil
 }
 
 // sharedEnd returns up to where a run of an object's rows lies before the forks that follow the object.

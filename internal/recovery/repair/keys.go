@@ -99,10 +99,8 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 	if past, found := t.pastLayoutFor(layout, values); found {
 		layout = past
 		action = "put back an earlier layout from a backup; no table file is newer than that"
-	} else if layout.Extra {
-		if layout.IsJSON, err = t.surveyTexts(ctx, layout, files); err != nil {
-			return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
-		}
+	} else if layout, err = t.completeLayout(ctx, layout, files); err != nil {
+		return fmt.Errorf("catalog key %s is damaged, and cannot be derived: %w", item.Key, err)
 	}
 	// The lost layout may have been newer than every file, and a compactor may
 	// still have it. Its version must not be given to other columns.
@@ -177,6 +175,14 @@ func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ lay
 		newest = slices.MaxFunc([]tablefile.Layout{newest, layout}, func(a, b tablefile.Layout) int { return cmp.Compare(a.Version, b.Version) })
 	}
 	return newest, layoutFiles{samples: append(files, oldest...), others: others}, nil
+}
+
+// completeLayout adds to a derived layout what only the files' rows can tell.
+func (t *tableLook) completeLayout(ctx context.Context, layout tablefile.Layout, files layoutFiles) (_ tablefile.Layout, err error) {
+	if layout.Extra {
+		layout.IsJSON, err = t.surveyTexts(ctx, layout, files)
+	}
+	return layout, err
 }
 
 // surveyTexts finds out which of a derived layout's columns hold JSON text, from the first page group of each

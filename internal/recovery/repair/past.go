@@ -96,8 +96,8 @@ func (t *tableLook) pastBlocks(ctx context.Context, band index.Band) (sources []
 		}
 		inTail := t.tails[share].entries
 		trimmed := slices.DeleteFunc(slices.Clone(entries[share.Lane]), func(e *lane.Entry) bool {
-			_, known := slices.BinarySearchFunc(inTail, e.Position, func(e *lane.Entry, p lane.Position) int { return cmp.Compare(e.Position, p) })
-			return known
+			i, found := slices.BinarySearchFunc(inTail, e.Position, func(e *lane.Entry, p lane.Position) int { return cmp.Compare(e.Position, p) })
+			return found && inTail[i].Block == e.Block // a restore gives positions anew
 		})
 		sources = append(sources, t.blocksOf(share, trimmed)...)
 	}
@@ -124,16 +124,31 @@ func (t *tableLook) unsweptEntries(ctx context.Context) (map[lane.ID][]*lane.Ent
 		}
 		segments[object.Name] = true
 	}
+	earlier, err := t.earlierEntries.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
 	unswept := map[lane.ID][]*lane.Entry{}
 	for _, share := range t.topic.Shares() {
 		entries, err := entriesOf(share.Lane, items)
 		if err != nil {
 			return nil, err
 		}
+		entries = append(entries, earlier[share.Lane]...)
 		unswept[share.Lane] = slices.DeleteFunc(entries, func(e *lane.Entry) bool { return !segments[e.Block.Segment] })
 	}
 	t.memory.unswept = unswept
 	return unswept, nil
+}
+
+// readEarlierEntries returns those that the last restore has kept, by lane.
+func (r *run) readEarlierEntries(ctx context.Context) (map[lane.ID][]*lane.Entry, error) {
+	entries, err := backup.EarlierEntries(ctx, envelopes{r.store}, r.cluster.Identity())
+	byLane := map[lane.ID][]*lane.Entry{}
+	for _, e := range entries {
+		byLane[e.Lane] = append(byLane[e.Lane], e)
+	}
+	return byLane, err
 }
 
 // entriesOf decodes a lane's entries among items, which are in key order.

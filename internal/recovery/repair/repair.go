@@ -35,6 +35,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/hole"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/inspect"
 	"github.com/tarnhq/tarn/internal/state/cluster"
@@ -95,18 +96,20 @@ type Config struct {
 // A run is one call of Run.
 type run struct {
 	Config
-	cluster     *cluster.Cluster
-	catalog     catalog.Reader
-	store       inspect.Store
-	index       *index.Reader
-	snapshots   snapshot.Reader
-	log         lane.Log
-	entrySearch *catalog.Fresh[[]catalog.Item]
-	uploader    *readback.Checker
-	held        *semaphore.Weighted // bytes of the table files that are being checked
-	allTopics   *topic.Set          // as of the beginning
-	rewriting   *semaphore.Weighted // bytes of the sources of the files that are being made
-	onlyIndexes bool                // see Indexes
+	cluster        *cluster.Cluster
+	catalog        catalog.Reader
+	store          inspect.Store
+	index          *index.Reader
+	snapshots      snapshot.Reader
+	log            lane.Log
+	entrySearch    *catalog.Fresh[[]catalog.Item]
+	earlierEntries *catalog.Fresh[map[lane.ID][]*lane.Entry]
+	lossCause      hole.Cause // of the holes that it makes
+	uploader       *readback.Checker
+	held           *semaphore.Weighted // bytes of the table files that are being checked
+	allTopics      *topic.Set          // as of the beginning
+	rewriting      *semaphore.Weighted // bytes of the sources of the files that are being made
+	onlyIndexes    bool                // see Indexes
 
 	// turn, unless nil, is held by the one table whose index is in memory. That
 	// passes it on while it waits for a second look, so that all wait together.
@@ -148,6 +151,8 @@ func newRun(cfg Config) *run {
 		Config: cfg, store: store, index: index.NewReader(store, indexCacheBytes), snapshots: snapshot.NewReader(store, cfg.Bucket),
 		held: semaphore.NewWeighted(maxHeldBytes), rewriting: semaphore.NewWeighted(maxLoadedBytes), neededSpills: map[string]lane.ID{},
 	}
+	r.lossCause = hole.LostObject
+	r.earlierEntries = catalog.NewFresh(r.readEarlierEntries)
 	r.uploader = readback.New("repair", store, cfg.Logger, nil)
 	r.entrySearch = catalog.NewFresh(func(ctx context.Context) ([]catalog.Item, error) {
 		return r.past(ctx, catalog.Prefix(lane.EntryPrefix))
@@ -429,6 +434,9 @@ func (r *run) awaitSecondLook(ctx context.Context, s subject) error {
 
 // sync learns the generation for new names.
 func (r *run) sync(ctx context.Context) error {
+	if r.Catalog == nil {
+		return nil // it is part of a restore, whose generation stands still
+	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	if err := r.cluster.Sync(ctx); err != nil {

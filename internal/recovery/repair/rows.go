@@ -99,10 +99,11 @@ func nodeOf(f *index.Proposal) *index.Node {
 // An assembly is a rewrite in the making.
 type assembly struct {
 	rewrite
-	want    *index.Node
-	layout  tablefile.Layout
-	options tablefile.Options
-	sources map[int32][]*source // by partition, the most trusted first
+	want      *index.Node
+	lossCause hole.Cause
+	layout    tablefile.Layout
+	options   tablefile.Options
+	sources   map[int32][]*source // by partition, the most trusted first
 
 	loaded      *simplelru.LRU[*source, rows]
 	loadedBytes int
@@ -179,6 +180,7 @@ func (t *tableLook) assemble(ctx context.Context, want *index.Node, room int, so
 		a = newAssembly(want, t.table.Layout, all)
 		a.room = room
 		a.options = tablefile.Options{}
+		a.lossCause = t.lossCause
 		for _, run := range want.Runs {
 			if err := a.addRun(ctx, run); err != nil {
 				return nil, err
@@ -405,7 +407,7 @@ func (a *assembly) writer() (w *tablefile.Writer, err error) {
 }
 
 // addHoles writes a gap. Holes are counted by cause and not placed, so the old
-// ones are used up first, and the rest are lost objects.
+// ones are used up first, and the rest are new losses.
 func (a *assembly) addHoles(partition int32, g gap, old *hole.Counts) error {
 	w, err := a.writer()
 	if err != nil {
@@ -414,7 +416,7 @@ func (a *assembly) addHoles(partition int32, g gap, old *hole.Counts) error {
 	length := int64(g.end - g.first)
 	holes := takeHoles(old, length)
 	at := g.first
-	for cause, n := range holes.Plus(hole.Count(hole.LostObject, length-holes.Total())).All() {
+	for cause, n := range holes.Plus(hole.Count(a.lossCause, length-holes.Total())).All() {
 		if err := w.AddHole(partition, at, at+record.Offset(n), cause); err != nil {
 			return err
 		}

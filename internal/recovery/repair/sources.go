@@ -54,7 +54,11 @@ func (t *tableLook) rewriteFile(ctx context.Context, band index.Band, n *index.N
 			sources = append(sources, blocks...)
 		}
 		donors, err := t.donorsFor(ctx, n.Object)
-		return append(sources, donors...), err
+		if err != nil {
+			return nil, err
+		}
+		holes, err := t.restoredHoles(ctx)
+		return append(append(sources, donors...), holes), err
 	})
 }
 
@@ -70,7 +74,7 @@ func (t *tableLook) donorsFor(ctx context.Context, object string) (donors []*sou
 		return nil, err
 	}
 	// A restore gave up none of the offsets of a file that it left in the table.
-	forks = slices.DeleteFunc(slices.Clone(forks), func(f backup.Fork) bool { return f.Follows(object) })
+	forks = slices.DeleteFunc(slices.Clone(forks), func(f backup.Fork) bool { return len(f.Objects) == 0 && f.Follows(object) })
 	for _, s := range all {
 		donors = append(donors, t.beforeForks(forks, s))
 	}

@@ -97,7 +97,7 @@ type tableLook struct {
 	findingDonors *semaphore.Weighted // guards donors, forks, and the memory's unswept
 	donors        []*source           // nil until they are needed
 	forks         []backup.Fork       // likewise
-	forksGuessed  bool                // their object is lost, so kept files are left out
+	forksGuessed  bool                // they are lost, so earlier files are left out
 
 	outdated bool // see settled
 	// A loss that is not accepted holds up the index, or one of the lanes.
@@ -110,17 +110,24 @@ type tableLook struct {
 	strays  []stray
 }
 
-func (r *run) mendTable(ctx context.Context, of *topic.Topic, reads func(object string) bool) error {
-	memory := &tableMemory{
+func newTableMemory(reads func(object string) bool) *tableMemory {
+	return &tableMemory{
 		reads: reads, began: time.Now(), rewrites: map[string]*rewrite{}, kept: map[string]bool{},
 		doubted: map[string]bool{}, unconfirmed: map[string]*rewrite{}, drafts: map[string]bool{},
 		recovered: map[string][]*lane.Entry{}, spills: map[lane.Extent][]*lane.Entry{}, damaged: map[string]error{}, footers: map[string]*tablefile.Footer{},
 	}
-	look := func(ctx context.Context, a *attempt) error {
-		t := &tableLook{run: r, attempt: a, memory: memory, chains: map[index.Band][]stretch{}, oldest: cluster.NoObjects}
-		t.findingDonors = semaphore.NewWeighted(1)
-		return t.look(ctx, of)
+}
+
+func (r *run) newTableLook(a *attempt, memory *tableMemory) *tableLook {
+	return &tableLook{
+		run: r, attempt: a, memory: memory, chains: map[index.Band][]stretch{}, oldest: cluster.NoObjects,
+		findingDonors: semaphore.NewWeighted(1),
 	}
+}
+
+func (r *run) mendTable(ctx context.Context, of *topic.Topic, reads func(object string) bool) error {
+	memory := newTableMemory(reads)
+	look := func(ctx context.Context, a *attempt) error { return r.newTableLook(a, memory).look(ctx, of) }
 	// A busy table commits every few seconds, and mending a large one takes longer.
 	var resume func()
 	pause := func() {

@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // endsPerLine is how many partitions one line of an account has.
@@ -29,23 +31,10 @@ func (b *builder) account() string {
 	b.sayEnds(p)
 	b.sayDamage(p)
 	b.sayLostEvents(p)
-	if b.LacksDrains() {
-		p.say("  - Which nodes were drained. Drain them again after accepting.")
-	}
-	b.sayHolds(p)
-	p.say(`  - Later changes to topics and schemas. Repeat any deletion of a topic or of records,
-    and any change of a retention, that was made after the time above. Schema ids
-    %d to %d will not be given out, so an event that carries one stays untyped
-    unless it is imported again.
-  - Later changes to users and ACLs. Withdraw again any right that was just withdrawn.
-  - Later commits of groups (%d are back), and their members. They will read some
-    events again. Repeat any reset or deletion of offsets that was made after the time
-    above, or the group may skip events.
-  - The sequence numbers of the producers that are said above to be forgotten. A batch
-    that one of them was retrying may be stored twice.
-
-To accept this, and let the cluster take writes:
-  tarn restore --accept %s`, b.firstSchema, b.lastSchema, len(b.groups), id.Restore)
+	b.sayLostChanges(p)
+	b.sayProducers(p)
+	b.sayKept(p)
+	p.say("\nTo accept this, and let the cluster take writes:\n  tarn restore --accept %s", id.Restore)
 	return p.String()
 }
 
@@ -62,6 +51,14 @@ func (b *builder) sayEnds(p *page) {
 			folded += end
 		}
 		p.say("  %s: %d events in its table, and %d more in its tail", t.Name, folded, t.tail)
+		if t.revived == t.Partitions {
+			p.say("    only its table files told of it, and not of its name or settings; delete it if it had been deleted")
+		} else if t.revived > 0 {
+			p.say("    only its table files told of its last %d partitions; it may have had more", t.revived)
+		}
+		if t.advanced {
+			p.say("    its table has the files that came after the time above; \"tarn repair\" reads them all")
+		}
 		if t.skipped > 0 {
 			p.say("    %d offsets are skipped", t.skipped)
 		}
@@ -97,7 +94,11 @@ func (b *builder) sayEnds(p *page) {
 // damage returns a line for each thing that the restore has fallen back past.
 func (b *builder) damage() (damage []string) {
 	for _, stored := range b.topics.All() {
-		if t := b.tables[stored.ID]; len(t.missing) > 0 {
+		t := b.tables[stored.ID]
+		if t.indexDamage != nil {
+			damage = append(damage, t.indexDamage.Error())
+		}
+		if len(t.missing) > 0 {
 			damage = append(damage, fmt.Sprintf("%s names %d objects that are not in the bucket, such as %s", t.Name, len(t.missing), t.missing[0]))
 		}
 	}
@@ -116,51 +117,95 @@ func (b *builder) sayDamage(p *page) {
 		p.say("user must set them again, and then delete those denials:\n  %s", strings.Join(b.ShutOut, "\n  "))
 	}
 	if len(b.Undone) > 0 {
-		p.say("\nFalling back undoes changes to these keys. ACCEPTING DELETES THE TABLE OF ANY TOPIC")
-		p.say("that is among them and is not listed above:\n  %s", strings.Join(b.Undone, "\n  "))
+		p.say("\nFalling back undoes changes to these keys. ACCEPTING DELETES ANY TOPIC that is")
+		p.say("among them and is not listed above, by its name or as %s...:\n  %s", RecoveredPrefix, strings.Join(b.Undone, "\n  "))
 	}
+}
+
+// lacksImages reports whether confirmed changes may be in none of the images that were used.
+func (b *builder) lacksImages() bool {
+	return b.mayLackImages() || b.anyTable(func(t *table) bool { return t.advanced })
+}
+
+func (b *builder) anyTable(is func(*table) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(b.tables)), is)
+}
+
+// mayHaveLostAcknowledged reports whether t has skipped offsets that producers may have been told of.
+func (b *builder) mayHaveLostAcknowledged(t *table) bool {
+	waited := t.Config.AcksAfterTranscript() && !b.unawaited(t.ID)
+	return t.skipped > 0 && (!waited || b.lacksImages() || len(b.trouble) > 0)
 }
 
 func (b *builder) sayLostEvents(p *page) {
 	p.say("\nWhat is lost:")
-	p.say(`  - Any event at a skipped offset, even if it was acknowledged and consumed. No
+	switch {
+	case b.anyTable(b.mayHaveLostAcknowledged):
+		p.say(`  - Any event at a skipped offset, even if it was acknowledged and consumed. No
     offset is given out twice, so consumers can carry on from where they are.`)
+		if !b.lacksImages() && len(b.trouble) == 0 {
+			p.say("    Only topics with %s=false can have lost an acknowledged one.", topic.AckAfterTranscript)
+		}
+	case b.lacksImages() || len(b.damage()) > 0:
+		p.say("  - No event that the bucket still tells of in the topics above.")
+	default:
+		p.say(`  - NO ACKNOWLEDGED EVENT, unless the newest objects under %s have vanished too.`, backup.Folder)
+		if b.anyTable(func(t *table) bool { return t.skipped > 0 }) {
+			p.say(`    The skipped offsets had only events that were never acknowledged, though a consumer
+    may have read them. Producers that are still running send those again.`)
+		}
+	}
 	if s := &b.salvage; s.topic != nil {
 		p.say(`    Topic %s has the %d events that were found without an offset, each
-    with its topic and partition in its headers. Some may never have been
-    acknowledged, or may be in their own topic as well.`, s.topic.Name, s.events)
-		if s.fromFiles > 0 {
-			p.say("    %d of them are from table files. One that a segment has too is there twice.", s.fromFiles)
-		}
-		if s.bytesFromFiles >= maxSalvageFromFiles {
-			p.say("    SALVAGING FROM TABLE FILES STOPPED at its limit of %d MiB.", maxSalvageFromFiles>>20)
-		}
+    with its topic and partition in its headers. Some may never have been acknowledged,
+    or may be in their own topic as well, so to produce them again may double them.`, s.topic.Name, s.events)
 		if s.unknown > 0 {
-			p.say("    %d of them are of partitions that were created later, and are lost too.", s.unknown)
-		}
-	}
-	segments, bytes := b.segments()
-	p.say(`    The %d segments (%d MiB) under %s are kept until "tarn restore --release-segments".`, segments, (bytes+1<<20-1)>>20, segment.Folder)
-	if b.keepsFiles {
-		p.say(`    SO ARE THE TABLE FILES under tables/*/data/, since some may have events that are
-    neither back nor salvaged. Any Parquet reader gets them, with their offsets. Run
-    "tarn repair" after accepting: it finds those of the files that a table lacks.`)
-	}
-	if len(b.unknownTopics) > 0 {
-		p.say("    These are of topics that the restore does not know, and are NOT SALVAGED:")
-		for _, id := range b.unknownTopics {
-			p.say("      tables/%s/data/", id)
+			p.say("    %d of them are of partitions that were created later, and have no such headers.", s.unknown)
 		}
 	}
 }
 
-func (b *builder) sayHolds(p *page) {
-	for _, t := range b.tables {
-		if t.holding {
-			p.say(`  - The sequence numbers of the producers that are said above to be held. They are
+func (b *builder) sayLostChanges(p *page) {
+	if b.lacksImages() {
+		p.say(`  - Later changes to topics and schemas. Repeat any deletion of a topic or of records,
+    and any change of a retention, that was made after the time above.
+  - Later changes to users and ACLs. Withdraw again any right that was withdrawn since.
+  - Later commits of groups (%d are back), and their members. They will read some
+    events again. Repeat any reset or deletion of offsets that was made after the time
+    above, or the group may skip events.`, len(b.groups))
+	} else {
+		p.say(`  - No confirmed change to topics, schemas, users or ACLs, and no confirmed reset of a group.
+  - The last moment's commits of groups (%d are back), and their members. They may read
+    some events again.`, len(b.groups))
+	}
+	p.say(`  - Schema ids %d to %d will not be given out, so an event that carries one stays
+    untyped unless it is imported again.`, b.firstSchema, b.lastSchema)
+	if b.LacksDrains() {
+		p.say("  - Which nodes were drained. Drain them again after accepting.")
+	}
+}
+
+func (b *builder) sayProducers(p *page) {
+	if b.anyTable(func(t *table) bool { return t.holding }) {
+		p.say(`  - The sequence numbers of the producers that are said above to be held. They are
     refused until they restart, or for 25 hours. "tarn repair --accept-loss" lets them
     go on, and a batch that one of them was retrying may then be stored twice.`)
-			return
+	}
+	if b.anyTable(func(t *table) bool { return t.forgetful }) {
+		p.say(`  - The sequence numbers of the producers that are said above to be forgotten. A batch
+    that one of them was retrying may be stored twice.`)
+	}
+}
+
+func (b *builder) sayKept(p *page) {
+	segments, bytes := b.segments()
+	p.say(`
+The %d segments (%d MiB) under %s and all table files are kept, for "tarn repair" to use,
+until "tarn restore --release-segments".`, segments, (bytes+1<<20-1)>>20, segment.Folder)
+	if len(b.unknownTopics) > 0 {
+		p.say("So are these, which seem to be of deleted topics. Any Parquet reader gets their events:")
+		for _, id := range b.unknownTopics {
+			p.say("  tables/%s/data/", id)
 		}
 	}
 }

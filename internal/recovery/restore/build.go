@@ -39,6 +39,7 @@ const (
 // A builder makes a new catalog's keys, and notes what an operator must know.
 type builder struct {
 	backup.Found
+	cfg   Config
 	store objstore.Store
 	epoch cluster.Epoch
 	index *index.Reader
@@ -46,20 +47,25 @@ type builder struct {
 	old, keys *catalog.Memory // what was found of groups and checkpoints, and the result
 	objects   map[string]int64
 	unawaited func(topic.ID) bool // its wait for the transcript was switched off after the last Image
-	topics    *topic.Set
-	tables    map[topic.ID]*table
-	lanes     map[lane.ID]*laneTail // those that have topics
-	newestMs  int64                 // the time of the newest event that is known
+	// imaged are the topics as the images have them, and topics also has what is revived.
+	imaged, topics *topic.Set
+	stored         map[topic.ID]*index.Table // also of deleted topics that the sweep had yet to drop
+	tables         map[topic.ID]*table
+	lanes          map[lane.ID]*laneTail // those that have topics
+	newestMs       int64                 // the time of the newest event that is known
 
 	mu      sync.Mutex           // guards the next two while lanes or tables are read
 	named   map[segment.Ref]bool // the blocks that are known to have been committed
 	trouble []error
 
-	keepsFiles              bool              // table files that no table names may have events that are neither back nor salvaged
-	fromFile                bool              // a backup was given, so the bucket may be any distance ahead of what is known
-	unknownTopics           []topic.ID        // whose table files are kept
-	strayFiles              map[string]*table // those whose footers can be read
-	forks                   []backup.Fork
+	fromFile                bool       // a backup was given, so the bucket may be any distance ahead of what is known
+	filesAreFar             bool       // see noteFarFiles
+	unknownTopics           []topic.ID // whose table files are kept
+	strayFiles              map[topic.ID][]strayFile
+	unplaced                map[laneSlot]record.Offset // the stray records of slots that no image knows of
+	forks, passedOver       []backup.Fork
+	forksGuessed            bool
+	earlierEntries          int // how many the lanes have withSegments
 	salvage                 salvage
 	firstSchema, lastSchema schema.ID // the ids that are skipped
 	groups                  []group
@@ -71,7 +77,11 @@ type table struct {
 	// Where each partition ends: in the table, after the last event that is back, and
 	// after the hole that follows that.
 	folded, kept, ends index.Offsets
-	unbroken           index.Offsets // where each ends before the first hole that the restore makes
+	filed              index.Offsets // where the stray files end
+	holes              []backup.Hole // that the restore makes
+	advanced           bool          // to where its files end
+	revived            int32         // how many partitions only files told of
+	indexDamage        error
 	tail, skipped      record.Offset // events after folded, and holes that the restore makes
 	newestMs           int64
 	named              map[string]bool
@@ -87,15 +97,20 @@ type group struct {
 	lowered int
 }
 
-func build(ctx context.Context, store objstore.Store, epoch cluster.Epoch, found backup.Found, fromFile bool) (*builder, error) {
+func build(ctx context.Context, cfg Config, store objstore.Store, epoch cluster.Epoch, found backup.Found) (*builder, error) {
 	b := &builder{
-		Found: found, fromFile: fromFile, store: store, epoch: epoch, index: index.NewReader(store, indexCacheBytes),
+		Found: found, cfg: cfg, fromFile: len(cfg.Backups) > 0, store: store, epoch: epoch, index: index.NewReader(store, indexCacheBytes),
 		old: catalog.NewMemory(), keys: catalog.NewMemory(),
-		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{}, strayFiles: map[string]*table{},
+		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{},
+		strayFiles: map[topic.ID][]strayFile{}, unplaced: map[laneSlot]record.Offset{},
 	}
 	for _, step := range []func(context.Context) error{
-		b.survey, b.copyKeys, b.readTables, b.readEntries, b.inferEnds, b.readStrayFiles, b.readStrayBlocks, b.buildLanes, b.keepFiles,
-		b.addFork, b.salvageFiles, b.finishSalvage, b.limitStarts, b.carryGroups,
+		// What the images say.
+		b.survey, b.copyKeys, b.readForks, b.readTables, b.readEntries, b.readEarlierEntries, b.inferEnds,
+		// What the bucket has beyond that.
+		b.readStrayFiles, b.noteFarFiles, b.revive, b.noteFiledEnds, b.readStrayBlocks,
+		// The result.
+		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -116,13 +131,15 @@ func (b *builder) survey(ctx context.Context) (err error) {
 	if b.objects, err = sizes(ctx, b.store, ""); err != nil {
 		return err
 	}
+	// An earlier build may have had to do without objects that are back by now.
+	maps.DeleteFunc(b.objects, func(object string, _ int64) bool { return b.epoch.Namer().HasNamed(object) })
 	b.unawaited = b.Root.Unawaited(maps.Keys(b.objects))
 	newest := cluster.DecodeFence(b.Root.In(cluster.Keys)).Generation
 	for object := range b.objects {
 		g, _ := cluster.GenerationOf(object)
 		newest = max(newest, g)
 	}
-	b.epoch.StartAt(newest + generationSlack)
+	b.epoch.StartAt(max(newest+generationSlack, b.epoch.Generation()+1))
 	return nil
 }
 
@@ -130,7 +147,7 @@ func (b *builder) survey(ctx context.Context) (err error) {
 func (b *builder) copyKeys(ctx context.Context) error {
 	var copied, remade []catalog.Item
 	for _, item := range b.Root.Items {
-		if b.epoch.Remakes(item.Key) || groupstore.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix) {
+		if b.epoch.Remakes(item.Key) || backup.ForkKeys.Contains(item.Key) || groupstore.Keys.Contains(item.Key) || strings.HasPrefix(item.Key, lane.CheckpointPrefix) {
 			remade = append(remade, item)
 		} else {
 			copied = append(copied, item)
@@ -179,7 +196,7 @@ func (b *builder) readTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.topics = topics
+	b.imaged, b.topics, b.stored = topics, topics, stored
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(maxParallel)
 	for _, t := range topics.All() {
@@ -218,7 +235,6 @@ func (b *builder) readTable(ctx context.Context, t *table) (err error) {
 	t.folded = make(index.Offsets, t.Partitions)
 	t.kept = make(index.Offsets, t.Partitions)
 	t.ends = make(index.Offsets, t.Partitions)
-	t.unbroken = make(index.Offsets, t.Partitions)
 	err = backup.Insist(ctx, func() error { return b.readHead(ctx, t) })
 	if damage.Is(err) {
 		t.headless = true
@@ -247,7 +263,7 @@ func (b *builder) readHead(ctx context.Context, t *table) (err error) {
 // leaveToRepair reports damage that a restore can pass over. A repair needs a
 // catalog, so to stop at it would leave the whole cluster without either.
 func (b *builder) leaveToRepair(t *table, damage error) {
-	b.report(fmt.Errorf("the index of %s is damaged; run `tarn repair` after accepting: %w", t.Name, damage))
+	t.indexDamage = fmt.Errorf("the index of %s is damaged; run `tarn repair` after accepting: %w", t.Name, damage)
 }
 
 func (b *builder) limitStarts(ctx context.Context) error {

@@ -215,7 +215,7 @@ var changesOfA = map[string]func(*world) string{
 }
 
 // loseChangeAfterAPause restores without a value that was written while the transcript stood still.
-// It returns an error if that costs events of the partitions which there were before.
+// It returns an error if that costs events.
 func loseChangeAfterAPause(w *world, change func(*world) string) error {
 	key := change(w)
 	a := w.Topics.Current().ByID(w.a.ID)
@@ -230,12 +230,10 @@ func loseChangeAfterAPause(w *world, change func(*world) string) error {
 
 	w.restoreDespiteDamage()
 	after := w.consume()
-	lost := slices.DeleteFunc(after.lost(w.t, before.events), func(at place) bool { return !w.a.Has(at.partition) })
-	if len(lost) > 0 {
-		after.wantSalvaged(w.t, before.events, lost)
+	if lost := after.lost(w.t, before.events); len(lost) > 0 {
 		return fmt.Errorf("%v are lost", lost)
 	}
-	w.wantEvents(w.a, 7)
+	w.wantAllBack(before)
 	return nil
 }
 

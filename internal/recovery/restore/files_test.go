@@ -3,21 +3,25 @@ package restore
 import (
 	"fmt"
 	"path"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/cli/check"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/table/gc"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // fileThatTheSweepOvertakes takes a backup with events that are not folded yet. Then it
@@ -55,62 +59,202 @@ func (s *stream) nowhere(t *testing.T, before stream) error {
 	return nil
 }
 
+// wantAllBack checks that every event from before is at its offset, under its topic's name or its id,
+// that the cluster passes its audit, and that each table can go on.
+func (w *world) wantAllBack(before stream, renamed ...*topic.Topic) {
+	w.t.Helper()
+	after := w.consume()
+	for at, value := range before.events {
+		for _, t := range renamed {
+			if at.topic == t.Name {
+				at.topic = RecoveredPrefix + t.ID.String()
+			}
+		}
+		if after.events[at] != value {
+			w.t.Fatalf("%v had %q, and now has %q", at, value, after.events[at])
+		}
+	}
+	w.wantSound()
+	w.dropSalvage()
+	for _, t := range w.Topics.Current().All() {
+		w.Produce(t)
+		w.fold(t)
+	}
+	if lost := new(w.consume()).lost(w.t, after.events); len(lost) > 0 {
+		w.t.Errorf("after another fold %v are lost", lost)
+	}
+	w.wantSound()
+}
+
+func (w *world) wantSound() {
+	w.t.Helper()
+	if audit := must(check.Run(w.ctx, check.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Depth: check.Files})); audit.Violations > 0 {
+		w.t.Fatal(audit.Summary())
+	}
+}
+
+func (w *world) filesOf(t *topic.Topic) (names []string) {
+	for _, object := range w.Store.Objects(path.Dir(index.FileName(t.ID, ""))) {
+		names = append(names, object.Name)
+	}
+	return names
+}
+
 func TestARestoreFromAFileBringsBackTheEventsBeforeIt(t *testing.T) {
 	w := newWorld(t)
 	file, covered := w.fileThatTheSweepOvertakes()
 	w.restoreFromFile(file)
-	after := w.consume()
-	var verdict error
-	if lost := after.lost(t, covered.events); len(lost) > 0 {
-		verdict = fmt.Errorf("%d events from before the file are not at their offsets", len(lost))
+	w.wantAllBack(covered)
+}
+
+func TestARestoreFromAFilePutsLaterFilesIntoTheTableAsTheyAre(t *testing.T) {
+	w := newWorld(t)
+	file, _ := w.fileThatTheSweepOvertakes()
+	before, files := w.consume(), w.filesOf(w.a)
+	account := w.restoreFromFile(file)
+	if after := w.consume(); !reflect.DeepEqual(before, after) || !slices.Equal(files, w.filesOf(w.a)) || strings.Contains(account, "DAMAGE") {
+		t.Errorf("there was %v in %v, and there is %v in %v:\n%s", before, files, after, w.filesOf(w.a), account)
 	}
-	knownbug.Shows(t, verdict)
+	w.wantEvents(w.a, 3)
 }
 
-func TestARestoreFromAFileSalvagesWhatOnlyTableFilesHave(t *testing.T) {
+// All that the backup names has been replaced and swept since.
+func TestATableIsAdvancedThoughItsOldFilesAndIndexAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.fillAPage()
+		file := must(backup.Take(w.ctx, w.Catalog))
+		old := w.Store.Objects(snapshot.Folder(w.a.ID))
+		w.fillAPage()
+		before := w.consume()
+		for _, object := range old {
+			if slices.Contains(w.filesOf(w.a), object.Name) {
+				w.Must(w.Store.Put(w.ctx, index.FileName(w.a.ID, w.Cluster.NewName()), must(w.Store.Get(w.ctx, object.Name, objstore.Whole))))
+			}
+			w.Must(w.Store.Delete(w.ctx, object.Name))
+		}
+		w.deleteSegments()
+		w.restoreFromFile(file)
+		w.wantAllBack(before)
+	})
+}
+
+func TestOnlyWhatNeitherAFileNorASegmentHasBecomesAHole(t *testing.T) {
 	w := newWorld(t)
-	file, _ := w.fileThatTheSweepOvertakes()
-	before := w.consume()
+	withSegment := w.Produce(w.a)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	var files []string
+	for range 3 {
+		files = append(files, w.Propose(w.a)...)
+		w.Commit(w.a)
+		w.Produce(w.a)
+	}
+	w.fold(w.a)
+	before, kept := w.consume(), must(w.Store.Get(w.ctx, withSegment, objstore.Whole))
+	w.deleteSegments()
+	w.Must(w.Store.Put(w.ctx, withSegment, kept))
+	w.Must(w.Store.Delete(w.ctx, files[0], files[2]))
+
+	account := w.restoreFromFile(file)
+	lost := new(w.consume()).lost(t, before.events)
+	if len(lost) != 2 || lost[0].offset != 3 || lost[1].offset != 3 || !strings.Contains(account, "2 offsets are skipped") {
+		t.Errorf("%v are lost:\n%s", lost, account)
+	}
+	w.wantSound()
+}
+
+func TestFilesWithColumnsThatCameAfterTheBackupAreAdvancedTo(t *testing.T) {
+	w := newWorld(t)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	changesOfA["columns"](w)
+	w.Value = `{"tip":3}`
+	w.fileThatTheSweepOvertakes()
+	before, columns := w.consume(), w.Table(w.a).Layout.Typed
 	w.restoreFromFile(file)
-	after := w.consume()
-	w.Must(after.nowhere(t, before))
+	if got := w.Table(w.a).Layout.Typed; len(got) == 0 || !reflect.DeepEqual(got, columns) {
+		t.Errorf("the columns were %v, and are %v", columns, got)
+	}
+	w.wantAllBack(before)
 }
 
-func TestAnOffsetIsSalvagedOnceFromAnyFileThatCanBeRead(t *testing.T) {
-	w := newWorld(t)
-	folder := path.Dir(index.FileName(w.a.ID, ""))
-	known := w.Store.Objects(folder)
-	file, _ := w.fileThatTheSweepOvertakes()
-	before := w.consume()
-	for _, object := range w.Store.Objects(folder) {
-		if slices.ContainsFunc(known, func(o objstore.Object) bool { return o.Name == object.Name }) {
-			continue
-		}
-		data := must(w.Store.Get(w.ctx, object.Name, objstore.Whole))
-		for range 2 {
-			w.Must(w.Store.Put(w.ctx, index.FileName(w.a.ID, w.Cluster.NewName()), data))
-		}
-		w.replace(object.Name, func(data []byte) []byte {
-			data = slices.Clone(data)
-			flip(must(tablefile.Open(data)).Groups[0].Ranges()[0].Of(data))
-			return data
+func TestPartitionsThatAreNewerThanTheFileComeBackAndGiveOutNoOffsetTwice(t *testing.T) {
+	// With many topics between, the added partitions lie in another band than their first files.
+	for _, between := range []int32{1, 40 * lane.Slots} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.growA()
+			w.Create("between", between)
+			file := must(backup.Take(w.ctx, w.Catalog))
+			w.Must(w.Topics.Grow(w.ctx, w.a.ID, 5))
+			w.a = w.Topics.Current().ByID(w.a.ID)
+			w.produceLater(3)
+			w.foldA(w.Propose)
+			folded := w.consume()
+			w.Produce(w.a)
+			before := w.consume()
+
+			w.restoreFromFile(file)
+			if lost := new(w.consume()).lost(t, before.events); len(lost) != 5 {
+				t.Errorf("only each partition's unfolded event has no offset, but %v are lost", lost)
+			}
+			w.dropSalvage()
+			w.wantAllBack(folded)
 		})
 	}
-	account := w.restoreFromFile(file)
-	after := w.consume()
-	w.Must(after.nowhere(t, before))
-	if got, want := after.ends[place{SalvagePrefix + "1", 0, 0}], len(after.lost(t, before.events)); int(got) != want {
-		t.Errorf("%d events are salvaged, and %d were lost", got, want)
+}
+
+// The topic had grown, so its bands did not begin at multiples of a lane's slots.
+func TestAFileWhosePartitionsEndUpInTwoBandsIsWrittenAgain(t *testing.T) {
+	w := newWorld(t)
+	file := must(backup.Take(w.ctx, w.Catalog))
+	late := w.Create("late", 5)
+	w.Must(w.Topics.Grow(w.ctx, late.ID, 5+20*lane.Slots))
+	late = w.Topics.Current().ByID(late.ID)
+	w.Produce(late)
+	w.fold(late)
+	w.deleteSegments()
+	before, files := w.consume(), w.filesOf(late)
+	w.restoreFromFile(file)
+	if written := len(w.filesOf(late)) - len(files); written != 2 {
+		t.Errorf("%d files are written, for the one that lies in two bands", written)
 	}
-	if !strings.Contains(account, "cannot be salvaged from") {
-		t.Errorf("the account does not tell of the damage:\n%s", account)
+	w.wantAllBack(before, late)
+}
+
+// A restore reads only footers, and its account says that a repair reads the rest.
+func TestAnOffsetComesBackFromAnyFileThatCanBeRead(t *testing.T) {
+	for spoilt := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			known := w.filesOf(w.a)
+			file, _ := w.fileThatTheSweepOvertakes()
+			before := w.consume()
+			rivals := slices.DeleteFunc(w.filesOf(w.a), func(name string) bool { return slices.Contains(known, name) })
+			for range 2 {
+				rivals = append(rivals, index.FileName(w.a.ID, w.Cluster.NewName()))
+				w.Must(w.Store.Put(w.ctx, rivals[len(rivals)-1], must(w.Store.Get(w.ctx, rivals[0], objstore.Whole))))
+			}
+			w.replace(rivals[spoilt], func(data []byte) []byte {
+				flip(must(tablefile.Open(data)).Groups[0].Ranges()[0].Of(data))
+				return data
+			})
+
+			if account := w.restoreFromFile(file); !strings.Contains(account, `"tarn repair" reads them all`) {
+				t.Error(account)
+			}
+			if report := must(repair.Run(w.ctx, repair.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Topics: []string{w.a.Name}})); len(report.Lost) > 0 {
+				t.Fatal(report.Summary())
+			}
+			w.wantAllBack(before)
+		})
 	}
 }
 
 // A segment has no offsets, so the later events must not pass for those in the table files.
-func TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents(t *testing.T) {
+func TestTableFilesComeBackThoughSegmentsHaveMoreEvents(t *testing.T) {
 	w := newWorld(t)
 	file, _ := w.fileThatTheSweepOvertakes()
+	folded := w.consume()
 	for range 5 {
 		w.Produce(w.a)
 	}
@@ -118,6 +262,7 @@ func TestTableFilesAreSalvagedThoughSegmentsHaveMoreEvents(t *testing.T) {
 	w.restoreFromFile(file)
 	after := w.consume()
 	w.Must(after.nowhere(t, before))
+	w.wantAllBack(folded)
 }
 
 func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.T) {
@@ -127,6 +272,8 @@ func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.
 	w.Produce(late)
 	w.fold(late)
 	w.fileThatTheSweepOvertakes()
+	// Without a footer that can be read, the topic cannot be made again.
+	w.replace(w.filesOf(late)[0], func(data []byte) []byte { return data[:len(data)-1] })
 	for range 5 {
 		w.Produce(w.a)
 	}
@@ -145,7 +292,7 @@ func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.
 	if account := w.restoreFromFile(file); !strings.Contains(account, late.ID.String()) {
 		t.Errorf("the account does not say where the new topic's files are:\n%s", account)
 	}
-	w.restore() // a second one, from the bucket, must not forget them
+	w.restoreDespiteDamage() // a second one, from the bucket, must not forget them
 	sweepTables()
 	if count(w.a) != ofKnown || count(late) != ofLate {
 		t.Errorf("%d of the known topic's %d files are left, and %d of the new one's %d", count(w.a), ofKnown, count(late), ofLate)
@@ -163,24 +310,35 @@ func TestAfterARestoreFromAFileTableFilesAreKeptUntilTheyAreReleased(t *testing.
 	}
 }
 
-func TestTableFilesOfATopicThatIsNewerThanTheFileAreSalvaged(t *testing.T) {
-	w := newWorld(t)
-	file := must(backup.Take(w.ctx, w.Catalog))
-	late := w.Create("late", 1)
-	w.Produce(late)
-	w.fold(late)
-	w.fileThatTheSweepOvertakes()
-	before := w.consume()
-	w.restoreFromFile(file)
-	after := w.consume()
-	var verdict error
-	for _, at := range after.lost(t, before.events) {
-		// Such an event would be salvaged without its topic and partition.
-		if at.topic == late.Name && !after.salvaged[before.events[at]] {
-			verdict = fmt.Errorf("%v is neither back nor salvaged", at)
+func TestATopicThatIsNewerThanTheFileIsMadeAgainFromItsTableFiles(t *testing.T) {
+	for _, partitions := range []int32{1, 20 * lane.Slots} {
+		w := newWorld(t)
+		file := must(backup.Take(w.ctx, w.Catalog))
+		late := w.Create("late", partitions)
+		w.Produce(late)
+		w.fold(late)
+		w.fileThatTheSweepOvertakes()
+		before, files := w.consume(), w.filesOf(late)
+		if account := w.restoreFromFile(file); !strings.Contains(account, RecoveredPrefix+late.ID.String()) || !slices.Equal(files, w.filesOf(late)) {
+			t.Errorf("its %d files became %d:\n%s", len(files), len(w.filesOf(late)), account)
 		}
+		w.wantAllBack(before, late)
 	}
-	knownbug.Shows(t, verdict)
+}
+
+// Its files are still there, and are as young as a lost topic's.
+func TestATopicThatWasJustDeletedIsNotMadeAgain(t *testing.T) {
+	w := newWorld(t)
+	brief := w.Create("brief", 1)
+	w.Produce(brief)
+	w.fold(brief)
+	w.record()
+	w.Must(w.Topics.Delete(w.ctx, brief.ID))
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(catalog.Key(index.RootKey(brief.ID)))}})) // as the sweep does
+	w.record()
+	if account := w.restore(); w.Topics.Current().ByID(brief.ID) != nil {
+		t.Error(account)
+	}
 }
 
 func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept(t *testing.T) {
@@ -188,9 +346,9 @@ func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKept(t *testing.T) {
 	w.Must(w.loseImagesOfATopic(100))
 }
 
-// The restore cannot tell such a topic from one that was just deleted.
 func TestTableFilesOfATopicThatOnlyLostImagesHaveAreKeptThoughThoseWereFew(t *testing.T) {
-	knownbug.Shows(t, newWorld(t).loseImagesOfATopic(0))
+	w := newWorld(t)
+	w.Must(w.loseImagesOfATopic(0))
 }
 
 // loseImagesOfATopic makes a topic some generations after the last image that a
@@ -203,6 +361,7 @@ func (w *world) loseImagesOfATopic(generations int) error {
 	w.Produce(late)
 	w.fold(late)
 	w.record()
+	before := w.consume()
 	count := func() int { return len(w.Store.Objects(path.Dir(index.FileName(late.ID, "")))) }
 	files := count()
 	if files == 0 {
@@ -220,29 +379,8 @@ func (w *world) loseImagesOfATopic(generations int) error {
 	if left := count(); left < files {
 		return fmt.Errorf("%d of the topic's %d files are left", left, files)
 	}
+	w.wantAllBack(before, late)
 	return nil
-}
-
-// Here the kept rows would only fill a hole. In a partition that was added again they would replace other events.
-func TestARepairTakesNoKeptRowForANewerFile(t *testing.T) {
-	w := newWorld(t)
-	file := must(backup.Take(w.ctx, w.Catalog))
-	skipped := w.consume().ends[place{topic: w.a.Name}]
-	w.Produce(w.a)
-	w.fold(w.a)
-	w.deleteSegments()
-	w.restoreFromFile(file)
-
-	w.Produce(w.a)
-	newer := w.Propose(w.a)
-	w.Commit(w.a)
-	w.deleteSegments()
-	w.Must(w.Store.Delete(w.ctx, newer...))
-
-	report := must(repair.Run(w.ctx, repair.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, DryRun: true, Topics: []string{w.a.Name}}))
-	if len(report.Lost) == 0 || report.Lost[0].First != skipped {
-		t.Errorf("only kept files have rows from offset %d on, but the repair finds all except %v", skipped, report.Lost)
-	}
 }
 
 func (w *world) deleteSegments() {

@@ -26,8 +26,11 @@ type laneTail struct {
 	// offsets it may have given out after that.
 	given, stray [lane.Slots]record.Offset
 	producers    producerTrail
-	// unsalvaged are the offsets that this restore skips, and has not salvaged from a table file.
-	unsalvaged [lane.Slots]spans
+	// imaged is given without what only table files tell of.
+	imaged [lane.Slots]record.Offset
+	// withSegments are the entries, folded or not, whose segments are in the bucket. noted has the positions of this epoch's.
+	withSegments []*lane.Entry
+	noted        map[lane.Position]bool
 	// next has, for each slot, the earliest known entry that is not before its table's position.
 	next [lane.Slots]*lane.Entry
 }
@@ -41,7 +44,7 @@ func (b *builder) readEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		b.lanes[id].producers = producerTrail{checkpoint: checkpoint, base: checkpoint, entries: map[lane.Position]*lane.Entry{}}
+		b.lanes[id].producers = newProducerTrail(checkpoint)
 	}
 	if err := b.chooseBases(ctx); err != nil {
 		return err
@@ -64,6 +67,7 @@ func (b *builder) readEntries(ctx context.Context) error {
 
 func (b *builder) newLaneTail(id lane.ID) *laneTail {
 	l := &laneTail{Rebuild: lane.Rebuild{Lane: id, Folded: lane.FoldedTo(0, 0)}, entries: map[lane.Position]*lane.Entry{}, known: b.vacated(id)}
+	l.noted = map[lane.Position]bool{}
 	for _, tenant := range b.topics.Tenants(id) {
 		t := b.tables[tenant.Topic.ID]
 		l.known |= tenant.Slots()
@@ -77,7 +81,7 @@ func (b *builder) newLaneTail(id lane.ID) *laneTail {
 }
 
 // vacated returns the slots of a lane whose topics are known to have been deleted.
-func (b *builder) vacated(id lane.ID) lane.SlotSet { return cmp.Or(b.Settled, b.topics).Vacated(id) }
+func (b *builder) vacated(id lane.ID) lane.SlotSet { return cmp.Or(b.Settled, b.imaged).Vacated(id) }
 
 func (b *builder) addEntry(e *lane.Entry) {
 	b.mu.Lock()
@@ -89,6 +93,7 @@ func (b *builder) addEntry(e *lane.Entry) {
 	l.producers.add(e)
 	e = e.ForReading()
 	b.newestMs = max(b.newestMs, e.TimeMs)
+	b.noteSegment(l, e)
 	// The events of a topic that the restore does not know can only be salvaged.
 	if e.Filled()&^l.known == 0 && b.mayBeStray(e.Block.Segment) {
 		b.named[e.Block] = true
@@ -202,6 +207,30 @@ func (l *laneTail) completeTo() lane.Position {
 	return complete
 }
 
+// reach returns where each slot ends if the usable entries are applied up to its first gap.
+func (l *laneTail) reach(usable func(*lane.Entry) bool) [lane.Slots]record.Offset {
+	ends := l.Ends
+	for _, position := range slices.Sorted(maps.Keys(l.entries)) {
+		e := l.entries[position]
+		for slot, run := range e.Runs {
+			if position > l.Folded[slot] && run.First == ends[slot] && usable(e) {
+				ends[slot] = run.End
+			}
+		}
+	}
+	return ends
+}
+
+// reachesFurther reports whether e has records beyond the end of a slot that has a table.
+func (l *laneTail) reachesFurther(e *lane.Entry) bool {
+	for slot, run := range e.Runs {
+		if e.Position > l.Folded[slot] && run.End > max(run.First, l.Ends[slot]) {
+			return true
+		}
+	}
+	return false
+}
+
 // inferEnds finds where a table ends whose index has lost its head. Every entry has a run
 // for every slot, and of those after a table's position the Images leave out only some
 // that have no records for it.
@@ -245,6 +274,9 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	kept, gone := l.Ends, 0
 	for _, position := range slices.Sorted(maps.Keys(l.entries)) {
 		e := l.entries[position]
+		if !l.reachesFurther(e) {
+			continue // a table that was advanced has its events
+		}
 		if !e.IsHole() {
 			isGone, err := b.isGone(ctx, e.Block.Segment)
 			if err != nil {
@@ -269,11 +301,9 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	}
 
 	var unknown [lane.Slots]record.Offset
-	onlyInFiles := false
 	for _, tenant := range b.topics.Tenants(l.Lane) {
 		for _, slot := range tenant.Partitions() {
 			unknown[slot] = max(0, l.given[slot]-l.Ends[slot]) + l.stray[slot]
-			onlyInFiles = onlyInFiles || l.given[slot]-l.Ends[slot] > l.stray[slot]
 		}
 	}
 	hasProducers := false
@@ -293,14 +323,9 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		t := b.tables[tenant.Topic.ID]
 		for partition, slot := range tenant.Partitions() {
 			t.tail += events[slot]
-			b.keepsFiles = b.keepsFiles || onlyInFiles
 			t.holding = t.holding || l.producers.held
 			t.forgetful = t.forgetful || !l.producers.held && !l.producers.kept.Has(slot)
 			t.kept[partition], t.ends[partition] = kept[slot], l.Ends[slot]
-			t.unbroken[partition] = l.Ends[slot]
-			if holes := l.unsalvaged[slot]; len(holes) > 0 {
-				t.unbroken[partition] = holes[0].first
-			}
 		}
 	}
 	b.mu.Unlock()
@@ -312,17 +337,17 @@ func (b *builder) skip(l *laneTail, lengths [lane.Slots]record.Offset, atMs int6
 	if lengths == [lane.Slots]record.Offset{} {
 		return
 	}
-	for slot, length := range lengths {
-		if length > 0 {
-			l.unsalvaged[slot] = append(l.unsalvaged[slot], span{l.Ends[slot], l.Ends[slot] + length})
-		}
-	}
+	before := l.Ends
 	l.Skip(lengths, hole.LostCatalog, atMs)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, tenant := range b.topics.Tenants(l.Lane) {
-		for _, slot := range tenant.Partitions() {
-			b.tables[tenant.Topic.ID].skipped += lengths[slot]
+		t := b.tables[tenant.Topic.ID]
+		for partition, slot := range tenant.Partitions() {
+			if lengths[slot] > 0 {
+				t.skipped += lengths[slot]
+				t.holes = append(t.holes, backup.Hole{Partition: partition, First: before[slot], End: l.Ends[slot]})
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"path"
 	"reflect"
 	"slices"
@@ -306,7 +307,7 @@ func TestARestoreFallsBackPastBadImagesAndNeverReusesAnOffset(t *testing.T) {
 	}
 }
 
-func TestOffsetsThatOnlyATableFileTellsOfAreSkipped(t *testing.T) {
+func TestProducersOfEventsThatOnlyATableFileTellsOfAreHeld(t *testing.T) {
 	w := newWorld(t)
 	known := w.images()
 	for range 3 {
@@ -321,10 +322,10 @@ func TestOffsetsThatOnlyATableFileTellsOfAreSkipped(t *testing.T) {
 		t.Fatal(left)
 	}
 
-	if account := w.restore(); !strings.Contains(account, "its producers are forgotten") {
-		t.Errorf("acknowledged events are lost, but their producers are kept:\n%s", account)
+	if account := w.restore(); !strings.Contains(account, "PRODUCERS ARE HELD") {
+		t.Errorf("a retry of those events would be stored twice:\n%s", account)
 	}
-	if after := w.consume(); len(after.lost(t, before.events)) != 6 {
+	if after := w.consume(); len(after.lost(t, before.events)) != 0 {
 		t.Error(after)
 	}
 }
@@ -336,7 +337,7 @@ func TestAFileThatIsAheadOfTheTranscriptCostsNoProducerItsState(t *testing.T) {
 	w.record()
 	w.Produce(w.a)
 	w.Propose(w.a)
-	if account := w.restore(); strings.Contains(account, "its producers are forgotten") {
+	if account := w.restore(); strings.Contains(account, "its producers are forgotten") || strings.Contains(account, "HELD") {
 		t.Error(account)
 	}
 }
@@ -541,8 +542,10 @@ func (w *world) restoreWithEventsOnlyInFiles() (before stream, files []objstore.
 	return before, files
 }
 
-func TestTableFilesWithEventsThatARestoreLacksAreKeptUntilTheyAreReleased(t *testing.T) {
+func TestTableFilesFromBeforeARestoreAreKeptUntilTheyAreReleased(t *testing.T) {
 	w := newWorld(t)
+	// The table takes only one of two rivals.
+	w.Must(w.Store.Put(w.ctx, index.FileName(w.a.ID, w.Cluster.NewName()), must(w.Store.Get(w.ctx, w.filesOf(w.a)[0], objstore.Whole))))
 	_, files := w.restoreWithEventsOnlyInFiles()
 	w.restore() // a second one must not forget them
 	sweepAndCount := func() int {
@@ -562,9 +565,48 @@ func TestTableFilesWithEventsThatARestoreLacksAreKeptUntilTheyAreReleased(t *tes
 	}
 }
 
-func TestEventsThatOnlyTableFilesHaveAreSalvaged(t *testing.T) {
+func TestEventsThatOnlyTableFilesHaveComeBack(t *testing.T) {
 	w := newWorld(t)
 	before, _ := w.restoreWithEventsOnlyInFiles()
-	after := w.consume()
-	after.wantSalvaged(t, before.events, after.lost(t, before.events))
+	w.wantAllBack(before)
+}
+
+func TestAnAccountTellsOfNoLossThatDidNotHappen(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose       func(*world)
+		says, omit []string
+	}{
+		"an event that was never acknowledged": {
+			lose: func(w *world) { w.Produce(w.a) },
+			says: []string{"NO ACKNOWLEDGED EVENT", "never acknowledged, though", "may double them"},
+			omit: []string{"even if it was acknowledged", "Repeat any", "Withdraw again", "forgotten", "held"},
+		},
+		"an event of a topic that does not wait": {
+			lose: func(w *world) {
+				w.Must(w.Topics.Configure(w.ctx, w.a.ID, func(c topic.Config) error { maps.Copy(c, hasty); return nil }))
+				w.record()
+				w.Produce(w.a)
+			},
+			says: []string{"even if it was acknowledged", "Only topics with ack.after.transcript=false", "to be forgotten"},
+			omit: []string{"NO ACKNOWLEDGED EVENT", "Repeat any"},
+		},
+		"a damaged image": {
+			lose: func(w *world) {
+				w.Produce(w.a)
+				w.record()
+				w.replace(w.images()[len(w.images())-1], flip)
+			},
+			says: []string{"even if it was acknowledged", "Repeat any", "Withdraw again"},
+			omit: []string{"NO ACKNOWLEDGED EVENT", "No confirmed change"},
+		},
+	} {
+		w := newWorld(t)
+		c.lose(w)
+		account := w.restoreDespiteDamage()
+		for _, words := range slices.Concat(c.says, c.omit) {
+			if strings.Contains(account, words) != slices.Contains(c.says, words) {
+				t.Errorf("%s: the account is wrong about %q:\n%s", name, words, account)
+			}
+		}
+	}
 }

@@ -24,6 +24,10 @@ type producerTrail struct {
 	held       bool // none is kept, and the lane refuses them
 }
 
+func newProducerTrail(checkpoint *lane.Checkpoint) producerTrail {
+	return producerTrail{checkpoint: checkpoint, base: checkpoint, entries: map[lane.Position]*lane.Entry{}}
+}
+
 // add keeps the first entry of each position, or a later copy of it that says more.
 func (p *producerTrail) add(e *lane.Entry) {
 	first := p.entries[e.Position]
@@ -107,7 +111,7 @@ func (b *builder) holdProducers(l *laneTail) {
 		return
 	}
 	id := b.epoch.Identity()
-	l.HoldProducers(id.FirstProducerID(), b.nowMs(), accountName(id))
+	l.HoldProducers(id.FirstProducerID(), b.nowMs(), backup.AccountObject(id))
 	l.producers.held = true
 }
 

@@ -2,13 +2,15 @@ package restore
 
 import (
 	"context"
-	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/hole"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/recovery/repair"
@@ -19,9 +21,9 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
+	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/tabletest"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // produceLater adds some events to each partition of a, each a second after the one before.
@@ -86,12 +88,38 @@ func (w *world) giveOffsetsOutTwice(propose proposer) (newer []string) {
 	file := must(backup.Take(w.ctx, w.Catalog))
 	w.growA()
 	w.produceLater(3)
-	w.foldA(propose)
-	w.restoreFromFile(file)
+	w.withHidden(w.foldA(propose), func() { w.restoreFromFile(file) })
 	w.dropSalvage()
 	w.growA()
 	w.produceLater(3)
 	return w.foldA(propose)
+}
+
+// withHidden has the store deny some objects for a while, so that a restore gives their offsets out again.
+func (w *world) withHidden(objects []string, do func()) {
+	hidden := map[string][]byte{}
+	for _, object := range objects {
+		hidden[object] = must(w.Store.Get(w.ctx, object, objstore.Whole))
+	}
+	w.Must(w.Store.Delete(w.ctx, objects...))
+	do()
+	for object, data := range hidden {
+		w.Must(w.Store.Put(w.ctx, object, data))
+	}
+}
+
+func (w *world) loseForksObject() {
+	w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity())))
+}
+
+func (w *world) loseForkKeys() {
+	must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Delete(backup.ForkKeys)}}))
+}
+
+// loseForks leaves a restore as the earliest release's, which recorded none.
+func (w *world) loseForks() {
+	w.loseForksObject()
+	w.loseForkKeys()
 }
 
 // dropSalvage deletes the topics whose segments deleteSegments would take from under them.
@@ -136,9 +164,11 @@ func (w *world) wantNoOtherEvents(before stream) {
 
 func TestARepairTakesNoRowOfAHistoryThatARestoreGaveUp(t *testing.T) {
 	for name, then := range map[string]func(*world){
-		"after the release":      func(w *world) { w.Must(Release(w.ctx, w.Catalog, w.Store)) },
-		"after a second restore": func(w *world) { w.restore() },
-		"without the forks":      func(w *world) { w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity()))) },
+		"after the release":         func(w *world) { w.Must(Release(w.ctx, w.Catalog, w.Store)) },
+		"after a second restore":    func(w *world) { w.restore() },
+		"without the forks' object": (*world).loseForksObject,
+		"without their keys":        (*world).loseForkKeys,
+		"without both":              (*world).loseForks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -174,7 +204,7 @@ func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t)
 				w.produceLater(2)
-				file, covered := w.fileWhoseRowsMoveToALargerOne()
+				file, covered := w.fileWhoseRowsMoveToAnother()
 				w.restoreFromFile(file)
 				w.dropSalvage()
 				w.fillAPage()
@@ -191,31 +221,85 @@ func TestKeptFilesMendATableThatHasLostItsIndexToo(t *testing.T) {
 }
 
 func TestKeptFilesMendATableThoughTheRestoresForksAreLostToo(t *testing.T) {
+	for _, lose := range []func(*world){(*world).loseForksObject, (*world).loseForkKeys} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.produceLater(2)
+			file, _ := w.fileWhoseRowsMoveToAnother()
+			w.restoreFromFile(file)
+			w.fillAPage()
+			w.loseFromA(".page", ".avro")
+			lose(w)
+			if report := w.repairA(); len(report.Lost) > 0 {
+				t.Errorf("a kept file has these: %v", report.Lost)
+			}
+		})
+	}
+}
+
+func TestARepairTakesNoRowThatARestoreByAnEarlierReleaseGaveUp(t *testing.T) {
+	for name, then := range map[string]func(*world){
+		"with its segments kept": func(*world) {},
+		"after their release":    func(w *world) { w.Must(Release(w.ctx, w.Catalog, w.Store)) },
+		"before a restore that wrote only its own fork": func(w *world) {
+			w.restoreDespiteDamage()
+			forks, _, err := backup.ReadForks(w.ctx, w.Cluster, w.Store)
+			w.Must(err)
+			w.Must(w.Store.Put(w.ctx, backup.ForksObject(w.Cluster.Identity()), backup.EncodeForks(forks[len(forks)-1:])))
+			w.loseForkKeys()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				newer := w.giveOffsetsOutTwice(w.Propose)
+				w.fillAPage()
+				w.loseForks()
+				then(w)
+				for range 2 {
+					w.Must(backup.RecordForks(w.ctx, w.Cluster, w.Store))
+				}
+				if _, guessed, err := backup.ReadForks(w.ctx, w.Cluster, w.Store); err != nil || guessed {
+					t.Fatalf("the migration has recorded no fork: %v", err)
+				}
+
+				// With the index lost too, no commit time rules the earlier events out.
+				before := w.consume()
+				w.loseFromA(newer[1], ".page", ".avro")
+				if report := w.repairA(); report.LostEvents != 3 {
+					t.Errorf("no file has the last partition's events, but the repair finds all except %v", report.Lost)
+				}
+				w.wantNoOtherEvents(before)
+			})
+		})
+	}
+}
+
+// The deletion before the restore was of other events than those that have its offsets now.
+func TestLostStartsAreNotTakenFromAHistoryThatARestoreGaveUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		w.produceLater(2)
-		file, _ := w.fileWhoseRowsMoveToALargerOne()
-		w.restoreFromFile(file)
-		w.dropSalvage()
-		w.fillAPage()
-		w.loseFromA(".page", ".avro")
-		object := backup.ForksObject(w.Cluster.Identity())
-		forks := must(w.Store.Get(w.ctx, object, objstore.Whole))
-		w.Must(w.Store.Delete(w.ctx, object))
+		pages := index.NewReader(w.Store, 1<<20)
+		deleteBefore := func(offset record.Offset) {
+			deleter := expire.Deleter{Catalog: w.Catalog, Cluster: w.Cluster, Topics: w.Topics, Index: pages}
+			must(deleter.DeleteRecords(w.ctx, w.a.ID, map[int32]record.Offset{0: offset}))
+		}
+		file := must(backup.Take(w.ctx, w.Catalog))
+		w.produceLater(3)
+		given := w.foldA(w.Propose)
+		deleteBefore(4)
+		w.withHidden(given, func() { w.restoreFromFile(file) })
+		w.produceLater(3)
+		w.fold(w.a)
 
-		var verdict error
-		report := must(repair.Run(w.ctx, repair.Config{Catalog: w.Catalog, Store: w.Store, Bucket: tabletest.Bucket, Topics: []string{w.a.Name}}))
-		if len(report.Lost) > 0 {
-			verdict = fmt.Errorf("a kept file has these: %v", report.Lost)
-			if !strings.Contains(fmt.Sprint(report.Unmended), object) {
-				t.Errorf("the report does not say what to put back: %v", report.Unmended)
-			}
+		// The root is as an earlier release's after a DeleteRecords: it has no copy of the starts.
+		root := *w.Table(w.a).Root
+		root.Starts = snapshot.Folder(w.a.ID) + "index/" + w.Cluster.NewName() + ".starts"
+		must(w.Catalog.Commit(w.ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(index.RootKey(w.a.ID), root.Encode())}}))
+		w.repairA()
+		if start := must(pages.Starts(w.ctx, w.Table(w.a).Root)).At(0); start != 1 {
+			t.Errorf("the partition starts at %d, and the restore left the history at 1", start)
 		}
-		w.Must(w.Store.Put(w.ctx, object, forks))
-		if report := w.repairA(); len(report.Lost) > 0 {
-			t.Errorf("with the forks back, these are still lost: %v", report.Lost)
-		}
-		knownbug.Shows(t, verdict)
 	})
 }
 
@@ -224,7 +308,7 @@ func TestKeptFilesMendANewerFileWithEventsFromBeforeTheRestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.produceLater(2)
-		file, covered := w.fileWhoseRowsMoveToALargerOne()
+		file, covered := w.fileWhoseRowsMoveToAnother()
 		w.restoreFromFile(file)
 		w.dropSalvage()
 		w.repairA()
@@ -242,16 +326,15 @@ func TestKeptFilesMendANewerFileWithEventsFromBeforeTheRestore(t *testing.T) {
 	})
 }
 
-// fileWhoseRowsMoveToALargerOne folds the events of a that wait, and takes a backup. Then their
-// table file gives way to one that has later events too. It returns what the backup covers.
-func (w *world) fileWhoseRowsMoveToALargerOne() (file *backup.Image, covered stream) {
+// fileWhoseRowsMoveToAnother folds the events of a that wait, and takes a backup. Then their
+// table file gives way to another with the same rows, as in a merge. It returns what the backup covers.
+func (w *world) fileWhoseRowsMoveToAnother() (file *backup.Image, covered stream) {
 	unfolded := w.Table(w.a).Root
 	named := w.Propose(w.a)
 	w.Commit(w.a)
 	file, covered = must(backup.Take(w.ctx, w.Catalog)), w.consume()
 
 	must(w.Catalog.Commit(w.ctx, w.Table(w.a).Root.Swap(w.a.ID, unfolded, nil)))
-	w.produceLater(2)
 	w.foldA(w.Propose)
 	w.Must(w.Store.Delete(w.ctx, named...))
 	return file, covered
@@ -261,14 +344,14 @@ func (w *world) fileWhoseRowsMoveToALargerOne() (file *backup.Image, covered str
 func TestARepairTakesNoRowOfAnEpochThatARestorePassedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
-		early := must(backup.Take(w.ctx, w.Catalog))
+		early, known := must(backup.Take(w.ctx, w.Catalog)), w.filesOf(w.a)
 		w.growA()
 		w.produceLater(3)
 		first := w.foldA(w.proposeTogether)
 		w.fillAPage()
 		late, before := must(backup.Take(w.ctx, w.Catalog)), w.consume()
 
-		w.restoreFromFile(early)
+		w.withHidden(slices.DeleteFunc(w.filesOf(w.a), func(name string) bool { return slices.Contains(known, name) }), func() { w.restoreFromFile(early) })
 		w.dropSalvage()
 		w.growA()
 		w.produceLater(3)
@@ -298,7 +381,9 @@ func TestSegmentsFromBeforeARestoreMendAFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		files := w.foldWithSegments(3)
+		before := w.consume()
 		w.restore()
+		w.restore() // a second one must not forget their entries
 		w.Produce(w.b)
 		// A compactor's first seconds, in which it takes a backup and deletes the earlier transcript.
 		running, stop := context.WithTimeout(w.ctx, 5*time.Second)
@@ -306,11 +391,16 @@ func TestSegmentsFromBeforeARestoreMendAFile(t *testing.T) {
 		w.Must(backup.NewRecorder(backup.Config{Catalog: w.Catalog, Store: w.Store, Cluster: w.Cluster, Preferred: func() bool { return true }, Logger: quiet}).Run(running))
 
 		w.loseFromA(files...)
-		var verdict error
 		if report := w.repairA(); len(report.Lost) > 0 {
-			verdict = fmt.Errorf("kept segments have these: %v", report.Lost)
+			t.Errorf("kept segments have these: %v", report.Lost)
 		}
-		knownbug.Shows(t, verdict)
+		if lost := new(w.consume()).lost(t, before.events); len(lost) > 0 {
+			t.Errorf("these are not back: %v", lost)
+		}
+		w.Must(Release(w.ctx, w.Catalog, w.Store))
+		if left := w.Store.Objects(backup.EarlierEntriesObject(w.Cluster.Identity())); len(left) > 0 {
+			t.Errorf("%v outlives the release", left)
+		}
 	})
 }
 
@@ -319,9 +409,9 @@ func TestSegmentsFromBeforeARestoreMendAFile(t *testing.T) {
 func TestARepairTakesNoBlockOfAHistoryThatARestoreGaveUp(t *testing.T) {
 	for name, then := range map[string]func(*world){
 		"with the forks": func(*world) {},
-		"without them":   func(w *world) { w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity()))) },
+		"without them":   (*world).loseForks,
 		"without them, after the release": func(w *world) {
-			w.Must(w.Store.Delete(w.ctx, backup.ForksObject(w.Cluster.Identity())))
+			w.loseForks()
 			w.Must(Release(w.ctx, w.Catalog, w.Store))
 		},
 	} {
@@ -359,7 +449,6 @@ func TestARepairDoesNotCountARestoresHolesAsLostEvents(t *testing.T) {
 		w := newWorld(t)
 		file := must(backup.Take(w.ctx, w.Catalog))
 		w.produceLater(3)
-		w.foldA(w.Propose)
 		w.restoreFromFile(file)
 		w.dropSalvage()
 		w.produceLater(1)
@@ -368,10 +457,15 @@ func TestARepairDoesNotCountARestoresHolesAsLostEvents(t *testing.T) {
 		before := w.consume()
 		w.loseFromA(append(newer, ".page", ".avro")...)
 		report := w.repairA()
-		var verdict error
-		if lost := len(new(w.consume()).lost(t, before.events)); report.LostEvents != int64(lost) {
-			verdict = fmt.Errorf("%d events are lost, and the repair counts %d", lost, report.LostEvents)
+		if lost := len(new(w.consume()).lost(t, before.events)); lost != 2 || report.LostEvents != 2 {
+			t.Errorf("%d events are lost, and the repair counts %d", lost, report.LostEvents)
 		}
-		knownbug.Shows(t, verdict)
+		var holes hole.Counts
+		for n, err := range index.NewReader(w.Store, 1<<20).Files(w.ctx, w.Table(w.a).Root) {
+			holes = holes.Plus(must(n, err).Holes())
+		}
+		if want := hole.Count(hole.LostCatalog, 6).Plus(hole.Count(hole.LostObject, 2)); !reflect.DeepEqual(holes, want) {
+			t.Errorf("the holes are %v, and should be %v", holes, want)
+		}
 	})
 }

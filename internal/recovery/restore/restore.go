@@ -5,8 +5,8 @@
 //  1. Mark the bucket with a new epoch. No earlier catalog can now start a node
 //     or sweep, so what step 2 finds stays there.
 //  2. Put the backups and the transcript together, and build the new keys in memory.
-//     Leave a hole for the offsets that may have been given out since, and salvage
-//     the events that they may have gone to.
+//     Advance each table to where its files end. Leave a hole for the offsets that may
+//     have been given out besides, and salvage the events that they may have gone to.
 //  3. Claim the catalog and clear it. Every later write compares the claim, so a
 //     restore that was paused cannot disturb one that came after.
 //  4. Write the keys, and the identity last. Until then no node can join.
@@ -33,7 +33,7 @@ import (
 )
 
 // Folder is where accounts live in the bucket. Nothing deletes them.
-const Folder = "restores/"
+const Folder = backup.RestoreFolder
 
 // claimKey names the last restore to write. It
 // is never deleted, so that a stalled one fails however late it wakes.
@@ -61,6 +61,7 @@ var (
 type Config struct {
 	Catalog catalog.Catalog
 	Store   objstore.Store
+	Bucket  string // the Store's name, which Iceberg metadata has
 	// Backups are used besides those in the bucket.
 	Backups []*backup.Image
 	// Quiet is how long the bucket must show no sign of a working catalog, and how long
@@ -135,11 +136,11 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	account, name := b.account(), accountName(epoch.Identity())
-	if err := cfg.Store.Put(ctx, name, []byte(account)); err != nil {
+	if err := b.leaveForRepairs(ctx); err != nil {
 		return "", err
 	}
-	if err := cfg.Store.Put(ctx, backup.ForksObject(epoch.Identity()), backup.EncodeForks(b.forks)); err != nil {
+	account, name := b.account(), backup.AccountObject(epoch.Identity())
+	if err := cfg.Store.Put(ctx, name, []byte(account)); err != nil {
 		return "", err
 	}
 	if err := install(ctx, cfg.Catalog, before, b.keys, epoch, name); err != nil {
@@ -176,7 +177,7 @@ func buildPatiently(ctx context.Context, cfg Config, store *rememberingStore, cl
 		if err := epoch.Inherit(found.Root.In(cluster.Keys), time.Now().UnixMilli()); err != nil {
 			return nil, err
 		}
-		b, err := build(ctx, store, epoch, found, len(cfg.Backups) > 0)
+		b, err := build(ctx, cfg, store, epoch, found)
 		if err != nil {
 			return nil, err
 		}
@@ -219,10 +220,6 @@ func find(ctx context.Context, store objstore.Store, claim cluster.Claim, given 
 	}
 	_, err = cluster.DecodeLevel(identity[0])
 	return found, err
-}
-
-func accountName(id cluster.Identity) string {
-	return fmt.Sprintf("%s%04x-%s.txt", Folder, id.Epoch, id.Restore)
 }
 
 // checkEmpty refuses a catalog in which the restore would overwrite somebody else's keys.
@@ -400,14 +397,17 @@ func Accept(ctx context.Context, cat catalog.Catalog, store objstore.Store, toke
 	if err := backup.SaveAccepted(ctx, member, store); err != nil {
 		return err
 	}
-	return member.Unseal(ctx, accountName(id))
+	return member.Unseal(ctx, backup.AccountObject(id))
 }
 
-// Release lets the sweep delete the segments from before the last restore.
+// Release lets the sweep delete the segments and table files from before the last restore.
 func Release(ctx context.Context, cat catalog.Catalog, store objstore.Store) error {
 	member, err := backup.Visit(ctx, cat, store)
 	if err != nil {
 		return err
 	}
-	return member.Release(ctx)
+	if err := member.Release(ctx); err != nil {
+		return err
+	}
+	return backup.DeleteEarlierEntries(ctx, store, member.Identity())
 }

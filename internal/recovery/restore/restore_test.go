@@ -69,7 +69,7 @@ func (w *world) backUp() {
 }
 
 func (w *world) config(cat catalog.Catalog) Config {
-	return Config{Catalog: cat, Store: w.Store, Logger: w.Logger}
+	return Config{Catalog: cat, Store: w.Store, Bucket: tabletest.Bucket, Logger: w.Logger}
 }
 
 func token(account string) string {

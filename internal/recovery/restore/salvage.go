@@ -40,9 +40,6 @@ type salvage struct {
 	events  record.Offset
 	unknown record.Offset // of partitions that the restore does not know
 
-	fromFiles      record.Offset // those of events that came from table files
-	bytesFromFiles int
-
 	state   *lane.State
 	rebuild lane.Rebuild
 	uploads errgroup.Group
@@ -52,7 +49,7 @@ type salvage struct {
 	batch   lane.Batch
 }
 
-// salvageRecords adds one slot's batches, of a stray block or file, and returns how many records they have.
+// salvageRecords adds one slot's batches, of a stray block, and returns how many records they have.
 func (b *builder) salvageRecords(ctx context.Context, id lane.ID, slot lane.Slot, batches []byte) (count record.Offset, _ error) {
 	s := &b.salvage
 	if s.topic == nil {
@@ -88,7 +85,7 @@ func (b *builder) salvageRecords(ctx context.Context, id lane.ID, slot lane.Slot
 // origin returns the headers that say where a slot's events were sent to.
 func (b *builder) origin(id lane.ID, slot lane.Slot) (headers record.Headers, known bool) {
 	var name, partition []byte
-	for _, tenant := range b.topics.Tenants(id) {
+	for _, tenant := range b.imaged.Tenants(id) {
 		if tenant.Slots().Has(slot) {
 			name = []byte(tenant.Topic.Name)
 			partition = fmt.Append(nil, tenant.FirstPartition+int32(slot-tenant.FirstSlot))

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/format/tablefile"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
@@ -22,6 +23,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/snapshot"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
@@ -45,21 +47,80 @@ func (b *builder) mayBeStray(object string) bool {
 	return ours && g >= b.Horizon
 }
 
-// readStrayFiles learns offsets from the table files that no restored table names. They
-// matter only if the newest images are lost, but that cannot always be seen.
+// A strayFile is a table file that no restored table names, and whose footer can be read.
+type strayFile struct {
+	object string
+	ends   map[int32]record.Offset // by partition
+}
+
+// readStrayFiles reads their footers. They matter only if the newest images are lost, but that cannot always be seen.
 func (b *builder) readStrayFiles(ctx context.Context) error {
-	byFolder := map[string]*table{}
-	for id, t := range b.tables {
-		byFolder[path.Dir(index.FileName(id, ""))] = t
-	}
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(maxParallel)
 	for object := range b.objects {
-		if t := byFolder[path.Dir(object)]; t != nil && !t.named[object] && b.mayBeStray(object) {
-			work.Go(func() error { return b.readStrayFile(ctx, t, object) })
+		id, ok := topicOf(object)
+		if !ok || path.Dir(object) != path.Dir(index.FileName(id, "")) || !b.mayBeStray(object) {
+			continue
+		}
+		if t := b.tables[id]; t == nil || !t.named[object] {
+			work.Go(func() error { return b.readStrayFile(ctx, id, object) })
 		}
 	}
 	return work.Wait()
+}
+
+func (b *builder) readStrayFile(ctx context.Context, id topic.ID, object string) error {
+	footer, err := b.findFooter(ctx, object)
+	if footer == nil {
+		return err
+	}
+	file := strayFile{object: object, ends: map[int32]record.Offset{}}
+	for _, group := range footer.Groups {
+		for _, run := range group.Runs {
+			if run.Partition >= 0 && run.Partition < topic.MaxPartitions {
+				file.ends[run.Partition] = max(file.ends[run.Partition], run.End)
+			}
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.strayFiles[id] = append(b.strayFiles[id], file)
+	return nil
+}
+
+// filedEnds returns where some files end, in each partition up to the last that they have.
+func filedEnds(files []strayFile) (ends index.Offsets) {
+	for _, file := range files {
+		for partition, end := range file.ends {
+			if more := int(partition) + 1 - len(ends); more > 0 {
+				ends = append(ends, make(index.Offsets, more)...)
+			}
+			ends[partition] = max(ends[partition], end)
+		}
+	}
+	return ends
+}
+
+// noteFiledEnds learns from the stray files which offsets were given out.
+func (b *builder) noteFiledEnds(context.Context) error {
+	for _, l := range b.lanes {
+		l.imaged = l.given
+	}
+	for id, t := range b.tables {
+		t.filed = filedEnds(b.strayFiles[id])
+		for partition, end := range t.filed {
+			id, slot := t.Place(int32(partition))
+			b.lanes[id].given[slot] = max(b.lanes[id].given[slot], end)
+		}
+	}
+	return nil
+}
+
+// topicOf returns the topic in whose table's folder an object is.
+func topicOf(object string) (topic.ID, bool) {
+	folder, _, _ := strings.Cut(strings.TrimPrefix(object, snapshot.Root), "/")
+	id, err := uuid.Parse(folder)
+	return id, err == nil && strings.HasPrefix(object, snapshot.Folder(id))
 }
 
 // findFooter reports a damaged file, and returns neither a footer nor an error for it.
@@ -79,32 +140,11 @@ func (b *builder) findFooter(ctx context.Context, object string) (footer *tablef
 	return footer, nil
 }
 
-func (b *builder) readStrayFile(ctx context.Context, t *table, object string) error {
-	footer, err := b.findFooter(ctx, object)
-	if footer == nil {
-		return err
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.strayFiles[object] = t
-	for _, group := range footer.Groups {
-		for _, run := range group.Runs {
-			if t.Has(run.Partition) {
-				id, slot := t.Place(run.Partition)
-				b.lanes[id].given[slot] = max(b.lanes[id].given[slot], run.End)
-			}
-		}
-	}
-	return nil
-}
-
-// keepFiles has the sweep leave the table files from before the restore, if any may be the only copy of
-// events: it reaches further than the stray blocks explain, or a file that a table names was merged into it.
-// Counts cannot rule that out if the bucket may be far ahead of what is known, so they are then always kept.
+// keepFiles has the sweep leave the table files from before the restore, so that a repair can use them.
+// That includes those of a topic which may be lost, and could not be told from one that was deleted.
 func (b *builder) keepFiles(ctx context.Context) error {
 	unknown := map[topic.ID]bool{}
 	for _, item := range b.Root.In(catalog.Key(cluster.KeptFilesKey)) { // of an earlier restore
-		b.keepsFiles = true
 		ids, err := cluster.DecodeKeptTopics(item.Value)
 		if err != nil {
 			b.report(fmt.Errorf("%s: %w", item.Key, err))
@@ -113,21 +153,13 @@ func (b *builder) keepFiles(ctx context.Context) error {
 			unknown[id] = true
 		}
 	}
-	if b.fromFile || b.hasLostImages() {
-		b.keepsFiles = true
-		for object := range b.objects {
-			if id, ok := topicOfFile(object); ok && b.tables[id] == nil && b.mayBeStray(object) {
-				unknown[id] = true
-			}
+	for object := range b.objects {
+		if id, ok := topicOf(object); ok && b.mayLackImages() && b.mayBeStray(object) {
+			unknown[id] = true
 		}
 	}
-	for _, t := range b.tables {
-		b.keepsFiles = b.keepsFiles || len(t.missing) > 0
-	}
-	if !b.keepsFiles {
-		return nil
-	}
-	b.unknownTopics = slices.SortedFunc(maps.Keys(unknown), func(x, y topic.ID) int { return slices.Compare(x[:], y[:]) })
+	maps.DeleteFunc(unknown, func(id topic.ID, _ bool) bool { return b.tables[id] != nil })
+	b.unknownTopics = slices.SortedFunc(maps.Keys(unknown), compareIDs)
 	if len(b.unknownTopics) > maxUnknownTopics {
 		b.report(fmt.Errorf("%d unknown topics have table files, and only those of %d are kept", len(b.unknownTopics), maxUnknownTopics))
 		b.unknownTopics = b.unknownTopics[:maxUnknownTopics]
@@ -135,34 +167,8 @@ func (b *builder) keepFiles(ctx context.Context) error {
 	return b.write(ctx, cluster.KeepFiles(b.unknownTopics))
 }
 
-// lostImagesAfter is far more generations than pass between a commit and its image.
-const lostImagesAfter = 30
-
-// hasLostImages reports whether tables got files long after the last image that could be used.
-// Without a transcript that is so after every backup.
-func (b *builder) hasLostImages() bool {
-	if !b.HadTranscript() {
-		return false
-	}
-	known := cluster.DecodeFence(b.Root.In(cluster.Keys)).Generation
-	for object := range b.objects {
-		g, _ := cluster.GenerationOf(object)
-		if _, isFile := topicOfFile(object); isFile && g > known+lostImagesAfter {
-			return true
-		}
-	}
-	return false
-}
-
 // maxUnknownTopics is how many ids fit into half of a transaction.
 const maxUnknownTopics = catalog.MaxBytes / 2 / len(topic.ID{})
-
-// topicOfFile returns the topic of an object that is a table file.
-func topicOfFile(object string) (topic.ID, bool) {
-	folder := path.Dir(object)
-	id, err := uuid.Parse(path.Base(path.Dir(folder)))
-	return id, err == nil && folder == path.Dir(index.FileName(id, ""))
-}
 
 // A straySegment has bytes that no known entry names.
 type straySegment struct {
@@ -188,7 +194,25 @@ func (b *builder) readStrayBlocks(ctx context.Context) error {
 			s.blocks = nil
 		}
 	}
+
+	// Any slot that no image knows of may have been that of a partition which is revived.
+	var most record.Offset
+	for _, count := range b.unplaced {
+		most = max(most, count)
+	}
+	for _, l := range b.lanes {
+		for slot := range lane.Slot(lane.Slots) {
+			if !l.known.Has(slot) {
+				l.stray[slot] += most
+			}
+		}
+	}
 	return nil
+}
+
+type laneSlot struct {
+	lane lane.ID
+	slot lane.Slot
 }
 
 // straySegments returns them in the order in which each broker wrote its own.
@@ -267,8 +291,10 @@ func (b *builder) takeStrays(ctx context.Context, s *straySegment) error {
 			if err != nil {
 				return fmt.Errorf("%s: %w", s.name, err)
 			}
-			if l := b.lanes[id]; l != nil {
+			if l := b.lanes[id]; l != nil && l.known.Has(slot) {
 				l.stray[slot] += count
+			} else {
+				b.unplaced[laneSlot{id, slot}] += count
 			}
 		}
 	}

@@ -120,6 +120,16 @@ func DecodeFence(items []catalog.Item) (f Fence) {
 	return f
 }
 
+// DecodeKept finds Cluster.Kept among items of Keys.
+func DecodeKept(items []catalog.Item) Generation {
+	for _, item := range items {
+		if item.Key == keptKey {
+			return decodeGeneration(item.Value)
+		}
+	}
+	return 0
+}
+
 // An Epoch is one that a restore has begun, and that has no catalog yet.
 type Epoch struct {
 	c       *Cluster
@@ -152,6 +162,9 @@ func (e Epoch) Clock() time.Time { return e.c.Clock() }
 
 // NewName is Cluster.NewName. Call StartAt first.
 func (e Epoch) NewName() string { return e.c.NewName() }
+
+// Namer returns a Cluster that has no catalog. It is good only for its Identity, its Generation and new names.
+func (e Epoch) Namer() *Cluster { return e.c }
 
 // Remakes reports whether a key is one that Open writes or leaves out, whatever an image has.
 func (Epoch) Remakes(key string) bool {

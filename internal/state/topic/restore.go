@@ -1,8 +1,10 @@
 package topic
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -25,4 +27,17 @@ func (s *Set) CarryOver(later []catalog.Item) (topics []*Topic, items []catalog.
 		}
 	}
 	return after.all, append(items, catalog.Item{Key: freeKey, Revision: max(s.changed, after.changed), Value: freeFormat.Marshal(free)})
+}
+
+// Revive is for a restore that finds events of partitions which s lacks. It returns t with so many
+// partitions, and the writes that store it. t may be new to s, with no partitions yet.
+// The added ones begin at a lane, which must not be below Lanes.
+func (s *Set) Revive(t Topic, partitions int32, first lane.ID) (*Topic, []catalog.Op) {
+	span, free := allocate(Cell(first)*lane.Slots, partitions-t.Partitions, false)
+	if t.Partitions == 0 {
+		t.Table = s.tableName(t.Name)
+	}
+	t.Spans = append(slices.Clip(t.Spans), span)
+	t.Partitions = partitions
+	return &t, []catalog.Op{put(&t), catalog.Put(freeKey, freeFormat.Marshal(free.roundedUp()))}
 }

@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A restore keeps the earlier segments, but the Images that say which offsets their events have are
+// soon deleted. So it stores those entries in one object, and a repair can use the segments until their release.
+const earlierSuffix = ".entries"
+
+// EarlierEntriesObject names the entries that the restore which began an epoch has kept.
+func EarlierEntriesObject(id cluster.Identity) string { return restoreObject(id, earlierSuffix) }
+
+// PutEarlierEntries stores EarlierEntriesObject, in the format of a backup's part.
+func PutEarlierEntries(ctx context.Context, store objstore.Store, id cluster.Identity, entries []*lane.Entry) error {
+	items := make([]catalog.Item, len(entries))
+	for i, e := range entries {
+		items[i] = catalog.Item{Key: e.Lane.After(e.Position - 1).Start, Revision: emptyCatalog, Value: e.Encode()}
+	}
+	return store.Put(ctx, EarlierEntriesObject(id), encodePart(items))
+}
+
+// EarlierEntries returns none if their object is released or damaged. Their positions are of
+// an earlier epoch, so they tell only which block has which offsets.
+func EarlierEntries(ctx context.Context, store objstore.Store, id cluster.Identity) (entries []*lane.Entry, _ error) {
+	if id.Restore == "" {
+		return nil, nil
+	}
+	err := Insist(ctx, func() error {
+		data, err := store.Get(ctx, EarlierEntriesObject(id), objstore.Whole)
+		if err != nil {
+			return err
+		}
+		items, err := decodePart(data)
+		if err == nil {
+			entries, err = lane.DecodeEntries(items)
+		}
+		return err
+	})
+	if damage.Is(err) {
+		return nil, nil
+	}
+	return entries, err
+}
+
+// DeleteEarlierEntries deletes those of all restores up to the one that began an epoch.
+func DeleteEarlierEntries(ctx context.Context, store objstore.Store, upTo cluster.Identity) error {
+	var names []string
+	for object, err := range store.List(ctx, RestoreFolder) {
+		if err != nil {
+			return err
+		}
+		if epoch, ok := epochOf(object.Name, earlierSuffix); ok && epoch <= upTo.Epoch {
+			names = append(names, object.Name)
+		}
+	}
+	return store.Delete(ctx, names...)
+}
