@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // stored returns the layout that schemas give when each comes in a later fold than the last.
@@ -310,9 +308,9 @@ func TestAFieldTakesNoColumnThatOnlyLooksMadeUpInALayoutWithoutPlans(t *testing.
 }
 
 // cityAfterARepair reports if a version fills another column than it did before its table's plans were lost.
-func cityAfterARepair(t *testing.T, made, known []Schema) error {
+func cityAfterARepair(t *testing.T, made, known []Schema, inFooter func(Layout) map[int]bool) error {
 	lost := stored(t, Layout{Extra: true}, made...)
-	again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true}, known)
+	again, err := Evolve(Layout{Version: lost.Version, Typed: lost.Typed, Extra: true, IsJSON: inFooter(lost)}, known)
 	check(t, err)
 	for _, p := range again.Plans {
 		was := lost.Plans[slices.IndexFunc(lost.Plans, func(old Plan) bool { return old.SchemaID == p.SchemaID })]
@@ -334,7 +332,7 @@ func TestALayoutWithoutPlansTellsTextFromJSONText(t *testing.T) {
 		deleted.NamedOnly = true
 		// The deleted version came first, unless it was gone before the first fold.
 		for _, made := range [][]Schema{{deleted, kept}, {kept, deleted}} {
-			if err := cityAfterARepair(t, made, []Schema{kept, deleted}); err != nil {
+			if err := cityAfterARepair(t, made, []Schema{kept, deleted}, func(Layout) map[int]bool { return nil }); err != nil {
 				t.Errorf("%s, then %s: %v", cities[0], cities[1], err)
 			}
 		}
@@ -344,5 +342,5 @@ func TestALayoutWithoutPlansTellsTextFromJSONText(t *testing.T) {
 // A schema from outside the topic's subject is not known again until an event names it.
 func TestALayoutWithoutPlansTellsTextFromJSONTextWithoutTheEarlierSchema(t *testing.T) {
 	kept := object(2, cityAsJSON)
-	knownbug.Shows(t, cityAfterARepair(t, []Schema{object(1, cityAsText), kept}, []Schema{kept}))
+	check(t, cityAfterARepair(t, []Schema{object(1, cityAsText), kept}, []Schema{kept}, Layout.TextKinds))
 }

@@ -151,3 +151,19 @@ func innermost(c column.Column) column.Column {
 	}
 	return c
 }
+
+// TextKinds returns IsJSON as the plans have it, for a table file's footer. It is nil
+// if no column holds JSON text, which spares most files the room: any row then shows as much.
+func (l Layout) TextKinds() map[int]bool {
+	isJSON, some := map[int]bool{}, false
+	for id, m := range newHistory(l, nil).meanings {
+		if m.text != noText {
+			isJSON[id] = m.text == textOfJSON
+			some = some || isJSON[id]
+		}
+	}
+	if !some {
+		return nil
+	}
+	return isJSON
+}

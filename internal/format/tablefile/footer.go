@@ -296,10 +296,12 @@ type schema struct {
 	Typed []column.Column `json:"typed,omitempty"`
 	Enums []shred.Enum    `json:"enums,omitempty"`
 	Extra bool            `json:"extra,omitempty"`
+	// IsJSON is not needed for reading, but by a repair that has lost the Layout. Earlier releases wrote none.
+	IsJSON map[int]bool `json:"is_json,omitempty"`
 }
 
 func encodeSchema(layout Layout) []byte {
-	text := envelope.JSON(schema{layout.Typed, layout.Enums, layout.Extra})
+	text := envelope.JSON(schema{layout.Typed, layout.Enums, layout.Extra, layout.TextKinds()})
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	return e.zstd.EncodeAll(text, nil)

@@ -35,7 +35,7 @@ func (f *Footer) Columns() (Layout, error) {
 	if err != nil {
 		return Layout{}, corrupt("the footer's schema: %v", err)
 	}
-	return Layout{Version: f.Layout, Typed: s.Typed, Enums: s.Enums, Extra: s.Extra}, nil
+	return Layout{Version: f.Layout, Typed: s.Typed, Enums: s.Enums, Extra: s.Extra, IsJSON: s.IsJSON}, nil
 }
 
 // SurveyTexts shows a page group to v. data is as for Decode.

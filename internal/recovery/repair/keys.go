@@ -177,9 +177,9 @@ func (t *tableLook) deriveLayout(ctx context.Context) (_ tablefile.Layout, _ lay
 	return newest, layoutFiles{samples: append(files, oldest...), others: others}, nil
 }
 
-// completeLayout adds to a derived layout what only the files' rows can tell.
+// completeLayout adds to a derived layout what only the files' rows can tell, if their footers do not.
 func (t *tableLook) completeLayout(ctx context.Context, layout tablefile.Layout, files layoutFiles) (_ tablefile.Layout, err error) {
-	if layout.Extra {
+	if layout.Extra && layout.IsJSON == nil {
 		layout.IsJSON, err = t.surveyTexts(ctx, layout, files)
 	}
 	return layout, err

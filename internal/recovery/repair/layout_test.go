@@ -126,14 +126,7 @@ func TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft(t *testing.T) {
 func TestADerivedLayoutTellsJSONTextThatIsInNoneOfItsSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
-		table := s.Table(s.orders)
-		next := table.Layout
-		next.Extra = true
-		next = must(shred.Evolve(next, []shred.Schema{
-			{ID: 1, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + mixedType + `}}}`},
-			{ID: 2, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + textType + `}}}`},
-		}))
-		s.write(table.SetLayout(next).Then...)
+		want := s.giveTwoCities()
 		s.Value = `{}`
 		s.grow(33)
 		s.Value = `{"city":"Oslo"}`
@@ -143,9 +136,36 @@ func TestADerivedLayoutTellsJSONTextThatIsInNoneOfItsSamples(t *testing.T) {
 
 		s.write(catalog.Put(index.LayoutKey(s.orders.ID), []byte("?")))
 		s.repair()
-		want := map[int]bool{next.Typed[0].ID: true, next.Typed[1].ID: false}
 		if got := s.Table(s.orders).Layout.IsJSON; !maps.Equal(got, want) {
 			t.Errorf("the repair found %v; want %v", got, want)
 		}
 	})
+}
+
+// No row tells, so it takes the files' footers.
+func TestADerivedLayoutTellsJSONTextThoughTheFieldIsNullInEveryRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		want := s.giveTwoCities()
+		s.Value = `{}`
+		s.grow(2)
+		s.write(catalog.Put(index.LayoutKey(s.orders.ID), []byte("?")))
+		s.repair()
+		if got := s.Table(s.orders).Layout.IsJSON; !maps.Equal(got, want) {
+			t.Errorf("the repair found %v; want %v", got, want)
+		}
+	})
+}
+
+// giveTwoCities gives orders a column of JSON text and one of text, and returns the layout's IsJSON.
+func (s *scene) giveTwoCities() map[int]bool {
+	table := s.Table(s.orders)
+	next := table.Layout
+	next.Extra = true
+	next = must(shred.Evolve(next, []shred.Schema{
+		{ID: 1, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + mixedType + `}}}`},
+		{ID: 2, Type: shred.JSON, Text: `{"properties":{"city":{"type":` + textType + `}}}`},
+	}))
+	s.write(table.SetLayout(next).Then...)
+	return map[int]bool{next.Typed[0].ID: true, next.Typed[1].ID: false}
 }
