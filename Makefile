@@ -1,7 +1,7 @@
 # Needs Go, make and a C compiler; test-all also Python, Java, Maven and Node.js. What
 # it installs goes into .tools/. See test/README.md.
 
-.PHONY: build bench bench-analysts demo test test-all test-long test-fleet lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
+.PHONY: build bench bench-analysts demo docs test test-all test-long test-fleet lint lint-format lint-vet lint-static lint-new promises simulate planted fuzz modules tools all-tools clean
 .DELETE_ON_ERROR:
 
 build:
@@ -13,7 +13,7 @@ build:
 demo: build
 	@bin/tarn --log-level warn demo $(ARGS)
 
-# docs/benchmarks.md and benchmarks-kafka.md, in over an hour. At the default scale the largest runs fill 32 cores.
+# The runs of docs/reference/benchmarks.md, in over an hour. At the default scale the largest runs fill 32 cores.
 SCALE ?= 0.45
 RUN_SECONDS ?= 60
 KAFKA_SHARE ?= $(shell awk "BEGIN {print ($(SCALE) < 0.45 ? $(SCALE) / 0.45 : 1)}")
@@ -22,7 +22,7 @@ bench: build
 	@bench/kafka/all $(KAFKA_SHARE) 2>>bin/bench.log | tee bin/bench-kafka.csv
 	@$(MAKE) --no-print-directory bench-analysts
 
-# docs/benchmarks-analysts.md, in half an hour.
+# Its queries, in half an hour.
 bench-analysts: build .tools/engines/installed .tools/jvm/installed
 	@bench/analysts/run --topic-config order_events:table.bloom.columns=order_id $(ARGS) 2>>bin/bench.log | tee bin/bench-analysts.csv
 
@@ -34,6 +34,10 @@ test: modules
 test-all: modules
 	$(call twice,go list -deps -test github.com/twmb/franz-go/pkg/kgo >/dev/null && go list -deps tool >/dev/null)
 	go run ./test/suite $(ARGS)
+
+# The generated pages of docs/reference. Tests fail while one is out of date.
+docs:
+	TARN_WRITE_DOCS=1 go test -count 1 -run '^TestPageOf' ./cmd/... ./test/reference
 
 lint: lint-format lint-vet lint-static lint-new
 

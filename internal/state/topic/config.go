@@ -51,7 +51,7 @@ const unlimited = "9223372036854775807"
 
 // commonSettings are described for every topic. They are in the order of their names.
 var commonSettings = []Setting{
-	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a third of a second more, and needs format level 2.", isBool},
+	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a third of a second more.", isBool},
 	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
 	// A codec saves this topic's consumers bandwidth: three to four times by estimate, not measured. Off because it
 	// costs CPU for each reader, and some clients lack codecs. Set it where bandwidth is dear. See
@@ -76,7 +76,7 @@ var commonSettings = []Setting{
 	{TableLagMs, "15000", "How far the table may lag. Longer makes fewer, larger files.", between(15_000, 900_000)},
 	// Keeps rows for SQL after consumers are done with them; there is no measured gain. Off because it takes room, and
 	// DeleteRecords then deletes no rows. Set it if analysts need more history than consumers. No journal entry covers
-	// the choice; docs/retention.md does.
+	// the choice; docs/use/retention.md does.
 	{TableRetentionMs, "", "How long the table keeps an event: retention.ms, which empty stands for, or longer. If it is set, DeleteRecords does not reach the table.", between(-1, math.MaxInt64)},
 	{"unclean.leader.election.enable", "false", noEffect, isFlag},
 }
@@ -201,6 +201,12 @@ func between(low, high int64) func(string) error {
 }
 
 var allSettings = slices.Concat(commonSettings, rareSettings)
+
+// Settings returns every setting that a topic may be given.
+func Settings() []Setting { return slices.Clone(allSettings) }
+
+// HasNoEffect reports whether a setting is accepted only so that Kafka's tools work.
+func (s Setting) HasNoEffect() bool { return s.Doc == noEffect }
 
 func setting(name string) (Setting, bool) {
 	i := slices.IndexFunc(allSettings, func(s Setting) bool { return s.Name == name })
