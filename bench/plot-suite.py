@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plots bench/suite's larkfield runs. Needs matplotlib.
 
-    bench/plot-suite.py bench/results/one-machine.csv docs/plots/one-machine.png
+    bench/plot-suite.py bench/results/one-machine.csv journal/plots/one-machine.png
 """
 import csv
 import sys

@@ -2,7 +2,7 @@
 
 Each entry is one decision: the problem and how we knew, the options with their numbers, the choice, and the wrong guesses. Its
 figures are from when it was made, and it says where an option was only argued and not built. For Tarn as it is now, see the
-[architecture](../docs/architecture.md) and the [benchmarks](../docs/benchmarks.md).
+[architecture](../docs/concepts/architecture.md) and the [benchmarks](../docs/reference/benchmarks.md).
 
 ## The shape of the whole
 
@@ -181,3 +181,17 @@ figures are from when it was made, and it says where an option was only argued a
 | [stand-in-disk-layout](stand-in-disk-layout.md) | The stand-in store spreads its objects over 64 folders |
 | [fair-sharing](fair-sharing.md) | A broker waits for what it will allocate, sheds what is kept, and serves tenants in turn |
 | [dear-requests](dear-requests.md) | The work for a schema or a pattern is counted before it is done, and few are parsed at once |
+
+## Past runs
+
+These pages stood in the manual, and are kept whole. [the-manual](the-manual.md) says why they moved.
+
+| Entry | Holds |
+|---|---|
+| [runs-one-machine](runs-one-machine.md) | Throughput, latency and CPU on one 32-core machine |
+| [runs-fleet](runs-fleet.md) | 200 brokers and 40 compactors on separate machines |
+| [runs-kafka](runs-kafka.md) | The comparison with Kafka and the Iceberg sink |
+| [runs-analysts](runs-analysts.md) | Queries in DuckDB, Spark and Trino |
+| [runs-fault-checks](runs-fault-checks.md) | The checker in detail, its runs under faults, and the tests that guard against each known race |
+| [runs-promises](runs-promises.md) | How each promise is seen from outside, and its status before format level 4 |
+| [runs-other](runs-other.md) | Slow nodes, a week-old table, the console, and the README's earlier figures |

@@ -33,7 +33,7 @@ A profile shows nothing that a setting removes: 22% parses JSON into maps, 27% t
 
 ## The choice
 
-We report Kafka's cheapest setting as the comparison, and its fastest beside it. The [result](../docs/benchmarks-kafka.md) is 2.9 times
+We report Kafka's cheapest setting as the comparison, and its fastest beside it. The [result](runs-kafka.md) is 2.9 times
 where we had hoped for three. On Larkfield's own shape it is ten, but that would be choosing the ground.
 
 ## Wrong guesses, and what is left

@@ -6,7 +6,7 @@ Its highest rate over two minutes is **675,000 events/s** (scale 0.45), and that
 runs of four, and in the others its p99 was 4 and 5 s. Rates between 0.45 and 0.7, and below 0.45, were not tried.
 
 These are the first runs, on a 32-core machine with nothing else on it, alternating with 34c897d of the same day. The
-other three are in [benchmarks.md](../docs/benchmarks.md).
+other three are in [benchmarks.md](runs-one-machine.md).
 
 ```
 bench/run --brokers 8 --compactors 4 --grace 10s -- --scale S --duration 2m --retention 30s

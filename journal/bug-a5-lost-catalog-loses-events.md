@@ -64,7 +64,7 @@ STORE_IN=/dev/shm bench/run --no-sql --brokers 8 --compactors 4 --grace 10s -- -
 | `f9f87f1`, 45 s, `NICE=0` | 900,000 | 1,703 / 3,619 | 817 / **2,711** | 13.4 | | **late in all three.** One fell 25 s behind, with a table lag of 34 s |
 | `f9f87f1`, 45 s, `--scale 0.3` | 450,000 | 639 / 1,139 | 298 / 719 | 8.0 | | kept |
 
-No run lost, changed or refused an event. The wait is the likely cause of the lateness: [the code just before](../docs/benchmarks.md#one-machine-against-0abc5be) did as many events a core-second, and kept the second at that rate.
+No run lost, changed or refused an event. The wait is the likely cause of the lateness: [the code just before](runs-one-machine.md#one-machine-against-0abc5be) did as many events a core-second, and kept the second at that rate.
 It has not been run on separate machines.
 
 Waiting stays the default, because an event that was confirmed counts for more than time. [The lateness is less now, but still open](bug-transcript-delays-consumers.md).

@@ -1,7 +1,7 @@
 # Open: a schema's id confirms a guess at a hidden subject's schema
 
 **How it shows.** A user who may write one topic registers a text under its subject. The id is an old one if any subject has that text, and a new one otherwise.
-It takes the whole text, and tells no subject's name. Each wrong guess is stored, and counts towards the user's [limits](../docs/limits.md).
+It takes the whole text, and tells no subject's name. Each wrong guess is stored, and counts towards the user's [limits](../docs/operate/limits.md#limits).
 
 **Cause.** One text has one id in the whole registry.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A backup is one object. The node holds its values, their encoding and the compressed form at once, and grew the last two by appending.
 
-**What was done.** [Limits](../docs/limits.md) now keep groups, schemas and layouts to 512 MiB together, so those catalogs cannot be made with the defaults. Encoding allocates each of its two buffers once: 66 MiB for a catalog of 32, where it was 371.
+**What was done.** [Limits](../docs/operate/limits.md#limits) now keep groups, schemas and layouts to 512 MiB together, so those catalogs cannot be made with the defaults. Encoding allocates each of its two buffers once: 66 MiB for a catalog of 32, where it was 371.
 
 **Fix.** From level 3 a node stores groups, schemas and layouts in [parts of 8 MiB](../docs/formats/backup.md#parts), three at a time. Reading the parts at the backup's revision was rejected:
 the catalog keeps a revision for ten seconds, so a slow store would have stopped all backups. Instead the parts come first, and the backup itself has the values that have changed since.

@@ -16,6 +16,6 @@ A stack of the hung process shows where. The renewal itself succeeds. DuckDB the
 | Have it renew on an earlier request, through the `metadata-log` | In a new session that request [goes to Amazon](bug-duckdb-turns-to-amazon.md) |
 
 Keys that never expire would cure it, and would let a dismissed reader go on for ever.
-[The snippet](../docs/security-http.md#duckdb) turns the hang into an error, and says how to go on.
+[The snippet](../docs/use/tables-secured.md#duckdb) turns the hang into an error, and says how to go on.
 
 **Test.** `TestDuckDBWithItsDefaultsQueriesAgainAfterItsKeysHaveExpired`, expected to fail.

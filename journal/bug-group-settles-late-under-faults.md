@@ -10,6 +10,6 @@ When a member was last heard is not stored, so each coordinator that reads the g
 Kafka's coordinator also starts all sessions anew when it loads a group. That is from our knowledge of its source, and Kafka was not run.
 
 **Why it stays.** It costs time and no right answer, and ends one session after the last fault. A shorter session at the next coordinator would put out live members that are still waiting for the last one,
-against promise 4 of [groups.md](../docs/groups.md). Storing for how long a member has been silent would help, and was not built.
+against promise 4 of [groups.md](../docs/use/groups.md). Storing for how long a member has been silent would help, and was not built.
 
 **Test.** `TestAMemberThatIsGoneLosesItsSeatThoughCoordinatorsKeepChanging`, in `internal/stream/group`, is expected to fail. It also checks that the seat is free one session after the last change.

@@ -14,7 +14,7 @@ At first a member that reconnected before its first heartbeat was never seen to 
 
 **Cost.** A group rebalances when a KafkaJS member without TLS or SASL reconnects, or its coordinator has read the group anew. KafkaJS is known by its version of `Heartbeat`, which a Sarama that is set to Kafka 2.3 and sends no `ApiVersions` shares.
 
-That breaks promise 4 of [groups.md](../docs/groups.md) for KafkaJS, which with `ea5e78b` carried on in its generation after its coordinator's restart. `TestKafkaJSCarriesOnInItsGenerationAtItsNextCoordinator` shows it.
+That breaks promise 4 of [groups.md](../docs/use/groups.md) for KafkaJS, which with `ea5e78b` carried on in its generation after its coordinator's restart. `TestKafkaJSCarriesOnInItsGenerationAtItsNextCoordinator` shows it.
 A rebalance costs time, and a dropped seek is a wrong answer, so the fix stays.
 
 ## After a restart of the coordinator

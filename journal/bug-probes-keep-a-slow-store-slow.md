@@ -9,7 +9,7 @@ An acknowledgement waits for a segment, and then for up to two images and listin
 | Cause | Fix |
 |---|---|
 | A broker took a store that answers after 2 s for silent, and raised a doubt. Every broker then sent three probes each 0.7 s until one of each kind was answered, and the doubter did so once more. The longer the queue, the more probes joined it | While answers do come, but late, a broker waits 4 s in place of one before it probes. And it settles a doubt with probes that are 2.1 s apart |
-| Where CPU is short, some node always finds itself slower than usual, so the examination of [slow nodes](../docs/slow-nodes.md) never ends. Its PUTs of 256 KiB came at 10 to 17 a second for minutes, also with no traffic. Its reads load the catalog likewise | Undone: see below. A node saved up 40 probes of each kind, and made one a second beyond those |
+| Where CPU is short, some node always finds itself slower than usual, so the examination of [slow nodes](../docs/operate/nodes.md#slow-nodes) never ends. Its PUTs of 256 KiB came at 10 to 17 a second for minutes, also with no traffic. Its reads load the catalog likewise | Undone: see below. A node saved up 40 probes of each kind, and made one a second beyond those |
 
 These are two runs of the first test, side by side on five busy cores, the second with both fixes. The counts are of one minute, from about 35 s after the faults had ended.
 

@@ -17,5 +17,5 @@ chosen by the partitions in Tarn's own footer, which has a checksum, and by read
 `TestAFlippedPageHeaderChangesNoValue` tries what no checksum covers, and passed before too.
 
 **Cost.** A lookup fetches a file's bloom filters and page indexes whole, up to 1.4 MB for each filter, where it fetched 32 bytes of each. The lookups in
-[benchmarks-analysts.md](../docs/benchmarks-analysts.md) were not measured again.
+[benchmarks-analysts.md](runs-analysts.md) were not measured again.
 A range filter on a level 1 file of several row groups reads all of them. A manifest without a checksum costs two GETs for each of its files, once in a session of `tarn sql` or in a broker. Neither was timed.

@@ -11,7 +11,7 @@ They share the next image. Effects and replies keep their order.
 
 **Test.** `TestCommitsThatAreSentTogetherShareTheirWaitForTheBucket`, which fails without it.
 
-**Cost.** None measured. Commits still wait in turn over a [plain connection](../docs/groups.md), and if each names more than about a hundred partitions.
+**Cost.** None measured. Commits still wait in turn over a [plain connection](../docs/use/groups.md), and if each names more than about a hundred partitions.
 
 **Still open.** Another kind of request ends the sharing, since it must see no later commit. With an `OffsetFetch` after each commit, the refusals began after 30 to 33 commits in fifteen runs.
 `TestQueuedCommitsWithOtherRequestsBetweenThemAreConfirmed` shows that, and is expected to fail. No fix was tried.

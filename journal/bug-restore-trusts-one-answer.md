@@ -46,9 +46,9 @@ Images that no request shows, from the restore's first to its last, cannot be kn
 and gets the same answer to every request in both. It must finish in the first case, so it finishes in the second, with the same result. Waiting longer only moves the limit, and `--quiet-for` does that.
 
 That result need not give the offsets out again. Every restore could skip more of them, in every partition, than can ever have been given out. That was not built: a restore that has lost nothing would
-leave such a hole too, where [it promises](../docs/promises.md) a stream and a table without gaps.
+leave such a hole too, where [it promises](../docs/reference/promises.md) a stream and a table without gaps.
 
-A store might hide them from listings only, which [Tarn's requirements](../docs/s3.md) rule out as well. These ways to find them by name were weighed, and not built:
+A store might hide them from listings only, which [Tarn's requirements](../docs/operate/object-store.md) rule out as well. These ways to find them by name were weighed, and not built:
 
 | Way | Why it falls short |
 |---|---|

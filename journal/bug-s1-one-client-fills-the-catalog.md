@@ -9,4 +9,4 @@
 **Tests.** `TestASmallCatalogIsNotFilledAndAnOperatorFreesIt` in `test/bystander`, `TestAUserTakesOnlyAShareOfTheRegistry` and `TestAUsersGroupsAreLimitedAcrossBrokers`.
 Each fails if `limit.Guard.Admit` admits everything.
 
-**Cost.** A client that reaches a [limit](../docs/limits.md) is refused, though the catalog may have room.
+**Cost.** A client that reaches a [limit](../docs/operate/limits.md#limits) is refused, though the catalog may have room.

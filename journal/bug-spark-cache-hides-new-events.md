@@ -5,7 +5,7 @@
 **Cause.** Iceberg's Spark catalog keeps a loaded table until 30 s after its last use, and does not refresh it. The second query sends Tarn no request.
 
 **Why it is open.** The catalog takes `cache-enabled` from Spark's own settings, and not from what a server's `/v1/config` overrides. Tarn could only make the second
-query fail, by deleting files that it has promised to keep for the grace period, and a count reads no data file. Set `cache-enabled` to false, as [the snippet](../docs/tables.md#spark) does.
+query fail, by deleting files that it has promised to keep for the grace period, and a count reads no data file. Set `cache-enabled` to false, as [the snippet](../docs/use/tables.md#spark) does.
 
 **What was tried.** From Iceberg 1.11 a server can make the client ask it for every scan's plan (`scan-planning-mode` in a table's config), and a cached table does so too. A proxy set that for `live`, and
 planned the present whatever snapshot was named. Spark 4.1 with its cache then did see new events. But it gave two new wrong answers:

@@ -18,4 +18,4 @@ A member's first join, or a beat from before it took its partitions, can arrive 
 Now a member that has been heard over one connection gets `NOT_COORDINATOR` over older ones, which are closed. `TestBeatThatWasHeldBackGivesAwayNoPartition` shows both.
 
 A coordinator knows only its own connections. If the member has meanwhile spoken only to another, the old beat is still taken, and two members can read a partition until the first one's next beat.
-That is the moved group of [groups.md](../docs/groups.md#promises), where only commits are fenced.
+That is the moved group of [groups.md](../docs/use/groups.md), where only commits are fenced.

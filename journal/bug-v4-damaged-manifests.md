@@ -6,7 +6,7 @@ A lost manifest, list or `metadata.json` stopped the table for good.
 **Cause.** Lists and manifests had no checksum, and nothing rebuilt them.
 
 **Fix.** They have [checksums](../docs/formats/iceberg.md#checksums), older ones are held against what they describe, and compactors
-[rebuild damaged metadata](../docs/tables.md#damaged-metadata) from the file index. All four cases were played again on real processes, and the tables went on.
+[rebuild damaged metadata](../docs/operate/repair.md#tarn-repair) from the file index. All four cases were played again on real processes, and the tables went on.
 
 **Tests.** `TestEveryFlipAndTruncationIsRefused`, `TestNoFlipInAFileWithoutAChecksumIsCopiedForward`, `TestDamageToFilesWithoutAChecksumNeitherPanicsNorTakesMuchMemory` (P7),
 `TestDamagedIcebergMetadataIsRebuilt` and `TestIdleTableWithDamagedManifestsMendsItself` (P6).

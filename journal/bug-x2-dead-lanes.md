@@ -4,7 +4,7 @@
 
 **Cause.** Lanes are never used again, and the routing, the sweep, backups and restores all kept something for every lane that there had ever been. Nothing bounded a cluster's partitions.
 
-**Fix.** `2c366c1` had made most of it: all of those walk only the lanes in use, and partitions [have limits](../docs/limits.md) ([dear-requests.md](dear-requests.md)). Both first cases pass on it. Two things were left.
+**Fix.** `2c366c1` had made most of it: all of those walk only the lanes in use, and partitions [have limits](../docs/operate/limits.md#limits) ([dear-requests.md](dear-requests.md)). Both first cases pass on it. Two things were left.
 
 - **A cluster that was already spoilt** starts at format level 1, where the stored plan has a place for every lane. With ten million dead ones, planning allocated 700 MB in the first half minute, for a plan too large to store. Such a plan is no longer built.
 - **Lane ids have 32 bits**, and nothing stopped at the end. At 50 deletions a second, an open cluster gets there in ten hours, and a new topic would be given lane 0 with another's events (by reading). Creating and growing are now refused at 2³¹ lanes.

@@ -1,7 +1,7 @@
 # Checks that no longer fit the code
 
 **The problem.** Six bugs were first shown by scripts that ran against `0abc5be`. Their fixes changed what those scripts rely on, so a script now
-fails for the wrong reason, does not finish, or passes without setting its scene. The check from outside also leaves out four [promises](../docs/promises.md).
+fails for the wrong reason, does not finish, or passes without setting its scene. The check from outside also leaves out four [promises](../docs/reference/promises.md).
 
 **The choice.** Each is now a test in [test/long](../test/long), on real processes, at its first size and with its first verdict. The tests beside the fixes
 were not enough: they are smaller, or run in one process, where memory cannot be held to `--memory-mib`. These take minutes or gigabytes, so `make test-long` runs them and CI does not.
@@ -32,4 +32,4 @@ On the `standard` store it deletes about three topics a second, where `0abc5be` 
 | 49, a full catalog | The limits refuse the client that would fill it | `TestACatalogThatFillsUnderLoadLosesNothingAndRecovers` writes into the catalog directly, under producers. It restarts members, brokers and the compactor while the catalog fills and while it is full, reads, deletes, and holds stream and table to every acknowledgement |
 | 51, a wrong clock | It cannot set one | `TestEveryPromiseHoldsWhileClocksAreWrongAndNodesFail`, with a retention that is shorter than the clocks' error, and cut-offs. `TestOneClockADayAheadOrBehindExpiresNothingEarly` also has the store's clock |
 | 60, the console's SQL | It runs without `tarn-sql` | `TestSQLStaysInItsBoxUnderLoadWhileNodesFail` sends one attack of each kind while every role is restarted. [test/console](../test/console) has the full list, on a quiet cluster |
-| 52, the full scale | It needs a fleet | **None on one machine.** `bench/fleet` last ran on [earlier code](../docs/benchmarks-fleet.md) |
+| 52, the full scale | It needs a fleet | **None on one machine.** `bench/fleet` last ran on [earlier code](runs-fleet.md) |

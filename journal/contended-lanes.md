@@ -59,4 +59,4 @@ that to finish before it takes a plan that differs for one of its batches. A lan
 written there for 3 s, so clients that follow Metadata never wait.
 
 Racing remains for zones, for producers that are not idempotent, and with `--no-relay`. The simulator relays on even seeds
-and races on odd ones. The figures for both designs are in [the benchmarks](../docs/benchmarks.md).
+and races on odd ones. The figures for both designs are in [the benchmarks](runs-one-machine.md).

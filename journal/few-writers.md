@@ -33,7 +33,7 @@ The load average was about 30, 90 and 200 in the three rounds. The last run brok
 The broker's cost fell by more than half. But in all, `auto` is 1.2 to 1.5 times as efficient as `0abc5be`, and `all` 1.1 to 1.3 times. The targets were 2 and 1.4. Compactors now check what they write,
 and they and the catalog take 17 µs or more, of the 16 to 20 that twice would allow. Their work for 54 tables does not shrink with the run, so the ratio should be better at full size. That was not run.
 
-Longer runs on an idle machine, with more merging, gave [1.28 and 1.19 times](../docs/benchmarks.md#the-fleets-shape).
+Longer runs on an idle machine, with more merging, gave [1.28 and 1.19 times](runs-one-machine.md#the-fleets-shape).
 
 ## The planner
 

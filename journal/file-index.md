@@ -31,7 +31,7 @@ side, and the bytes are also decoded by every broker that reads a recent file.
 
 ## Seven days
 
-[docs/compactor.md](../docs/compactor.md#after-seven-days-simulated) has the figures. A cold seek reads 2.8 times the index that it does
+[docs/compactor.md](runs-other.md#after-seven-days-simulated) has the figures. A cold seek reads 2.8 times the index that it does
 after an hour, since there is a second level and its pages are full. We left that: at 10 ms a MiB it is 2 ms of 838, and the whole seek
 takes 1.57 times as long. A smaller fanout would save bytes and add a request, which costs fifty times as much.
 

@@ -66,7 +66,7 @@ The aim was $13,000 a month for the store at Larkfield's peak, from $21,630. No 
 | Half of Larkfield, doubled (c80e640) | 912 | 2,203 | $16,400 | high: 54 tables count twice, and so do the probes below |
 
 Segments are about 490 of the PUTs, or $6,400. The second run led us to a leak. Healthy compactors doubted their way to the store every few seconds, so their
-[checkup](../docs/slow-nodes.md) never ended: in a smaller run, eight of them made 42 probes a second. Their threshold is now higher, and the run has not been repeated.
+[checkup](../docs/operate/nodes.md#slow-nodes) never ended: in a smaller run, eight of them made 42 probes a second. Their threshold is now higher, and the run has not been repeated.
 
 ## What this does not show
 

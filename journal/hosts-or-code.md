@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two runs with [200 brokers](../docs/benchmarks-fleet.md), on different machines, differed by more than noise. From `18e663c` to `3b839bd` compactors went from 9.8 to 14.8 cores, brokers from
+Two runs with [200 brokers](runs-fleet.md), on different machines, differed by more than noise. From `18e663c` to `3b839bd` compactors went from 9.8 to 14.8 cores, brokers from
 38.7 to 46.8, a `live` load from 2.3 to 5.8 s, and GETs from 2,783 to 3,127 a second. There were 169 commits between them.
 
 ## Both on one machine

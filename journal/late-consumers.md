@@ -44,7 +44,7 @@ So we believe that it was those machines' network. **It is not proven**: the lat
 | Send a late consumer more than it asked for. The protocol lets the first batch of a reply exceed the limit, and Tarn joins batches itself | Not at first: somebody who sets a limit means it. [Built later](#one-large-batch), for the default alone |
 | Compress replies to a late consumer | Not built. Some clients lack the codecs, so it stays a topic's choice (`compression.type`) |
 | Give the load larger fetches by default | No. It should read as a stock consumer does |
-| **Tell users to raise the limit, and have the load say where a late consumer's time goes** | Chosen ([clients](../docs/clients.md), `lab/load/effort.go`) |
+| **Tell users to raise the limit, and have the load say where a late consumer's time goes** | Chosen ([clients](../docs/use/clients.md), `lab/load/effort.go`) |
 
 ## One large batch
 

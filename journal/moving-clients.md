@@ -28,7 +28,7 @@ That rest is by reasoning; it was not run without.
 | Blocks fetched for consumers at the tail, a second | about 1,300, the same way | 0.6 |
 
 The two runs had different seeds, and the first had fewer machines for its clients. The price is a retry for one batch on each connection, and
-moved partitions wait once for their requests in flight. [The rolling restart](../docs/benchmarks-fleet.md#failures) shows it at its worst.
+moved partitions wait once for their requests in flight. [The rolling restart](runs-fleet.md#failures) shows it at its worst.
 
 **A wrong guess.** That first run had a p99 of 8 s, and the hot broker got the blame. The cause was one of the clients' machines, whose network was
 saturated: its connections took 12 to 77 ms to open, against 1 to 12 on the others. A consumer takes 1 MiB of a partition in each round trip, so the one with

@@ -17,7 +17,7 @@ They were left out from the start. Nothing here was built or measured; these are
   - Consumers get [joined batches with no producer id](segments-hold-consumer-batches.md). A `read_committed` consumer tells aborted records by that id.
 - **Give offsets only at the commit.** A transaction's blocks would wait in the store, and all its lanes get their entries in one transaction of
   the catalog. Tables would stay exact. But Produce must answer with an offset before the commit, and a transaction of the catalog holds
-  [108 lanes](../docs/benchmarks.md#requests-follow-brokers-not-partitions), where Larkfield's largest topic has 400.
+  [108 lanes](runs-one-machine.md#requests-follow-brokers-not-partitions), where Larkfield's largest topic has 400.
 - **Accept the requests and ignore them.** More programs would start, and an aborted record would be delivered without a word.
 - **Refuse.**
 
@@ -33,4 +33,4 @@ A `read_committed` consumer works unchanged, since the last stable offset is alw
 ## What it costs
 
 A program that reads, computes and writes gets at-least-once between its output and its offsets. One of franz-go's own tests, `TestTxnEtl`,
-[cannot be run](../docs/compatibility.md#franz-gos-own-tests). The commonest use, an exact copy of a topic in a table, needs no transaction here.
+[cannot be run](../docs/use/compatibility.md). The commonest use, an exact copy of a topic in a table, needs no transaction here.

@@ -4,7 +4,7 @@
 
 A stream must give back the producer's bytes, by offset. A table must have typed columns. The usual answer keeps both, with a connector
 between them, and then two stores can disagree. It is also large: at 150,000 JSON events/s, Kafka kept 2,080 bytes an event in its replicas
-and the sink 78 in its table, which lacked the one event in 2,000 whose JSON is cut short ([the comparison](../docs/benchmarks-kafka.md)).
+and the sink 78 in its table, which lacked the one event in 2,000 whose JSON is cut short ([the comparison](runs-kafka.md)).
 
 ## Options
 

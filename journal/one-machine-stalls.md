@@ -28,7 +28,7 @@ withholding 6% of the cores, one table fell 223 s behind and the stream was late
 ## A flush of 200 ms
 
 At scales 0.7, 0.85 and 1 (45d3d01), always waiting 200 ms gave 7 to 12% more events a core-second and 26 to 40% fewer GETs. All six runs stalled, so they say nothing
-about latency, and the default stays. The rows are in [the benchmarks](../docs/benchmarks.md#the-highest-rate).
+about latency, and the default stays. The rows are in [the benchmarks](runs-one-machine.md#the-highest-rate).
 
 ## Ten minutes at half of the peak
 

@@ -33,4 +33,4 @@ each replay earns its own 2.25 times. The broker counts them by the paced fetche
 ## What it costs
 
 Where there is a spare broker, a long replay [goes there instead](replay-on-spares.md). Otherwise a backfill on a busy cluster is slower than it could be, unless `--replay-mib` is raised. Replays share the
-16 MiB/s, and many at once load a broker as that many more live consumers would, 2.25 times over. The effect on producers is in [the benchmarks](../docs/benchmarks.md).
+16 MiB/s, and many at once load a broker as that many more live consumers would, 2.25 times over. The effect on producers is in [the benchmarks](runs-one-machine.md).

@@ -10,7 +10,7 @@ one line of snapshots, and each is written from the one before. Ten files a seco
 This was settled before the first compactor (420c31d), so the first three were argued and not built.
 
 - **Each folder commits its own files,** and tries again if it loses, as Iceberg's writers usually do. A commit of that table moves 1.2 to 1.5 MiB
-  in 7 to 10 requests ([simulated](../docs/compactor.md#after-seven-days-simulated)), and a commit takes about 0.25 s when all is well
+  in 7 to 10 requests ([simulated](runs-other.md#after-seven-days-simulated)), and a commit takes about 0.25 s when all is well
   ([fold-pace.md](fold-pace.md)). So at most four a second could succeed where ten are needed, and each loser would upload again. At ten a
   second, the 2,048 snapshots that a table keeps would also cover under four minutes.
 - **One compactor for each table.** There is nothing to gather, but a table could then be no busier than one machine can fold. At about 150,000
@@ -31,7 +31,7 @@ the table ends, or it is dropped. Having one committer only avoids conflicts, an
 ## What it came to
 
 With 40 compactors at 1.5M events/s, tables lagged by 11.3 s at most, with 49 new files a second (18e663c, ten minutes, one run). When a
-machine of four compactors was killed, the lag was 9.9 s at most ([benchmarks-fleet.md](../docs/benchmarks-fleet.md)).
+machine of four compactors was killed, the lag was 9.9 s at most ([benchmarks-fleet.md](runs-fleet.md)).
 
 The price is a second wait in the lag. A committer looks for others' proposals once a second, since a watch would send every proposal to every
 compactor. And a table that cannot commit would fill the catalog, so a band stops folding it at 16 waiting files.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Kafka replayed 4.4M events/s in [our comparison](../docs/benchmarks-kafka.md), and Tarn 114,000. That was not its speed but [its pace](pacing-replay.md):
+Kafka replayed 4.4M events/s in [our comparison](runs-kafka.md), and Tarn 114,000. That was not its speed but [its pace](pacing-replay.md):
 a broker that writes must hold a replay back, and nothing that it can measure tells it by how much. Now that most brokers do not write, a replay can go where there is nobody to disturb.
 
 ## How to get a consumer there

@@ -25,7 +25,7 @@ and moves lanes when a broker is a quarter from the mean.
 ## What it gave
 
 With 200 brokers at the peak: 2,783 GETs a second, and the busiest broker at 1.4 times the median
-([benchmarks-fleet.md](../docs/benchmarks-fleet.md)). The hashed version was never run at that size.
+([benchmarks-fleet.md](runs-fleet.md)). The hashed version was never run at that size.
 
 ## The wrong guess
 

@@ -1,7 +1,7 @@
 # Finding a broker that is much slower than its peers
 
 **The problem.** With one machine of four 200 ms slower, the whole cluster's p99 was 3 to 10 s for as long as it lasted. Routing followed traffic alone.
-Results are in [slow-nodes.md](../docs/slow-nodes.md#measured).
+Results are in [slow-nodes.md](runs-other.md#slow-nodes).
 
 ## What to compare
 

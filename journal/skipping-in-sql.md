@@ -22,11 +22,11 @@ Requests may read across gaps, the smallest first, up to half of what the wanted
 | Have the compactors record, for each file, which hash its keys obey | Not built. It would be right and free at query time, but is a new field in files, proposals and manifests. It is the next step for large tables |
 | **Read the key's column first, and the other columns only around its matches** (`1fdf7f8`) | Right for any producer, and for ids that are not the key. It costs a round trip, and the key's column of the whole table |
 
-For those who know their partitioner, [the hash is a macro](../docs/lookups.md) in five engines.
+For those who know their partitioner, [the hash is a macro](../docs/use/lookups.md) in five engines.
 
 ## Measured
 
-[The analysts' benchmark](../docs/benchmarks-analysts.md) has every query. In megabytes:
+[The analysts' benchmark](runs-analysts.md) has every query. In megabytes:
 
 | Query | DuckDB | `tarn sql` | On the files of `0abc5be`: DuckDB | `tarn sql` then | `tarn sql` now |
 |---|---|---|---|---|---|

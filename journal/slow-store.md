@@ -21,7 +21,7 @@ In virtual time 96% of an overloaded store's work was then of use to compactors 
 ## The wrong guess: that those tests were enough
 
 On real processes nothing at all was acknowledged, for as long as the fault lasted. With the store held to 80 requests a second, the nodes sent it 114, and 74 of those were
-*probes*: 39 from the checkup of [slow nodes](../docs/slow-nodes.md), and 35 from nodes that asked whether the store still answered. Probes pass by the windows, and each
+*probes*: 39 from the checkup of [slow nodes](../docs/operate/nodes.md#slow-nodes), and 35 from nodes that asked whether the store still answered. Probes pass by the windows, and each
 kind grows when the store is slow. The checkup now makes at most about five at a time. That lets the queue drain, slowly.
 
 ## What is left: a deep overload is still bad

@@ -3,7 +3,7 @@
 ## The problem
 
 An entry is all that says which bytes are which offsets, until a table has its events. At 1.5M events/s the catalog is written at 5.6 MB/s
-([benchmarks-fleet.md](../docs/benchmarks-fleet.md)). If entries stayed until they were folded, six minutes without compactors would use up its
+([benchmarks-fleet.md](runs-fleet.md)). If entries stayed until they were folded, six minutes without compactors would use up its
 budget of 2 GB, and 26 its quota. A full catalog refuses every topic's producers, and every group's commits.
 
 ## Options

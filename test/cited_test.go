@@ -30,7 +30,7 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, page := range append(knownIssues, "docs/testing.md", "journal/bugs-found.md") {
+	for _, page := range append(knownIssues, "docs/use/compatibility.md", "journal/runs-fault-checks.md", "journal/bugs-found.md") {
 		text, err := fs.ReadFile(root, page)
 		cited := regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w*)`").FindAllSubmatch(text, -1)
 		if len(cited) == 0 {

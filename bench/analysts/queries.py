@@ -15,7 +15,7 @@ QUERIES = {
     "driver": "SELECT recorded_at_ms, lat, lon, status FROM {driver_positions} WHERE driver_id = '{driver}'",
     "order": "SELECT order_id, state, total, city, customer_id, items FROM {order_events} WHERE order_id = '{order}'",
     "request": "SELECT caller, callee, duration_us, status FROM {service_calls} WHERE request_id = '{request}'",
-    # The lookup that docs/lookups.md recommends.
+    # The lookup that docs/use/lookups.md recommends.
     "driver-key": """
         SELECT recorded_at_ms, lat, lon, status FROM {driver_positions}
         WHERE driver_id = '{driver}' AND _kafka_partition = {driver_partition}""",

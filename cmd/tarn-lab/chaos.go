@@ -19,7 +19,7 @@ import (
 type chaosCmd struct {
 	Duration time.Duration `default:"2m" help:"How long to send traffic and cause faults. Healing and the final checks come after."`
 	Seed     *uint64       `placeholder:"N" help:"Seed of the faults, the data and the store's delays. Default: a new one."`
-	Faults   []chaos.Kind  `placeholder:"KIND" help:"Kinds of fault to draw from; docs/testing.md lists them. Default: all but the attacks."`
+	Faults   []chaos.Kind  `placeholder:"KIND" help:"Kinds of fault to draw from; docs/internals/testing.md lists them. Default: all but the attacks."`
 	// Checks that no answer rests on one clock; what more that finds was not measured. Off because it needs Go and the
 	// repository. Turn it on after a change to leases, retention or time. See journal/agreed-time.md.
 	WrongClocks bool          `help:"Also set nodes' clocks a day wrong, and make the catalog's disks slow. This builds them anew, so it needs Go and must run in the repository."`
@@ -36,7 +36,7 @@ type chaosCmd struct {
 	// journal/damage-faults.md.
 	Damage      bool          `group:"Damage" help:"Also flip bits in, truncate and lose objects, the nodes' reads of them, and one catalog disk at a time. Run 'tarn repair' every few seconds."`
 	DamageEvery time.Duration `group:"Damage" default:"100ms" help:"Average time between two damaged objects, and between two damaged reads."`
-	DamageKinds []damage.Kind `group:"Damage" placeholder:"KIND" help:"Kinds of object to damage; docs/testing.md lists them. Default: all."`
+	DamageKinds []damage.Kind `group:"Damage" placeholder:"KIND" help:"Kinds of object to damage; docs/internals/testing.md lists them. Default: all."`
 	// Exercises holes; what more that finds was not measured. Off because the run then loses events on purpose. Turn
 	// it on with --damage after a change to holes or the repair. See journal/damage-faults.md.
 	AcceptLoss bool `group:"Damage" help:"Put back only some of the damaged segments and table files, and give up the events of the rest."`

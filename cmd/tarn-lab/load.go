@@ -55,7 +55,7 @@ type loadCmd struct {
 	Peers   []string `group:"Several processes" env:"-" placeholder:"HOST:PORT" help:"An address for each process of the run, in the same order everywhere. Each listens on its port, and prints the whole run's verdict."`
 	Process int      `group:"Several processes" placeholder:"N" help:"This process's place among the peers, from 0."`
 	// Lets generators on several machines meet; there is no measured gain. Off because anybody could reach the port.
-	// Turn it on in a closed network. No journal entry covers it; docs/benchmarks-fleet.md uses it.
+	// Turn it on in a closed network. No journal entry covers it; journal/runs-fleet.md uses it.
 	Insecure bool `group:"Several processes" help:"Allow a port beyond loopback. It has no authentication."`
 
 	Kafka    []string `group:"Another system" placeholder:"HOST:PORT" help:"Drive the Kafka cluster at these addresses instead, with no tables."`

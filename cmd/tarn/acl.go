@@ -26,7 +26,7 @@ type resourceFlags struct {
 	Topic []string `narrows:"" env:"-" placeholder:"NAME" help:"A topic and its table. NAME* is a prefix, and * is all."`
 	Group []string `narrows:"" env:"-" placeholder:"NAME" help:"A consumer group, in the same form."`
 	// Makes the ACL one on the cluster; there is no measured gain. Off because that can make a user an administrator.
-	// Turn it on for operators. No journal entry covers it; docs/security.md does.
+	// Turn it on for operators. No journal entry covers it; docs/operate/security.md does.
 	TheCluster bool   `env:"-" help:"The cluster itself. Whoever may alter it can change every user and ACL."`
 	Host       string `narrows:"" env:"-" placeholder:"IP" help:"Only for connections from this address."`
 }
@@ -63,7 +63,7 @@ type aclDeleteCmd struct {
 	Name       string   `arg:"" help:"Name of the user, or * for the ACLs that apply to all."`
 	Operations []string `arg:"" optional:"" help:"Only for these operations."`
 	// Lifts a denial; there is no measured gain. Off so that deleting an ACL never widens rights by accident. Turn it
-	// on to give access back. No journal entry covers it; docs/security.md does.
+	// on to give access back. No journal entry covers it; docs/operate/security.md does.
 	Denials bool `env:"-" help:"Delete ACLs that deny, and not those that allow."`
 	resourceFlags
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// limitFlags are the same on every broker and compactor. See docs/limits.md.
+// limitFlags are the same on every broker and compactor. See docs/operate/limits.md.
 type limitFlags struct {
 	SuperUser []string `group:"Security" default:"admin" placeholder:"NAME" help:"Users to whom neither ACLs nor --max-user-percent apply. The same on every node. Default: ${default}."`
 

@@ -54,7 +54,7 @@ func (c *quotaSetCmd) Run(ctx context.Context, brokers client.Brokers) error {
 type quotaDeleteCmd struct {
 	whomFlags
 	// These three choose what to delete, and have no gain to measure. With all off, all of the client's quotas go;
-	// turn one on to keep the others. No journal entry covers them; docs/quotas.md does.
+	// turn one on to keep the others. No journal entry covers them; docs/operate/limits.md does.
 	Produce        bool `env:"-" help:"The quota on producing."`
 	Fetch          bool `env:"-" help:"The quota on fetching."`
 	RequestPercent bool `env:"-" help:"The quota on request time."`

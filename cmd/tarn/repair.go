@@ -69,7 +69,7 @@ func (c *repairCmd) Run(ctx context.Context, log *slog.Logger, parsed *kong.Cont
 			return err
 		}
 		if report.Violations > 0 {
-			return errors.New("damage remains; docs/repair.md says what can be done")
+			return errors.New("damage remains; docs/operate/repair.md says what can be done")
 		}
 		return nil
 	})

@@ -19,7 +19,7 @@ type storeCmd struct {
 	Node    int      `placeholder:"N" help:"This node's place among the peers, from 0."`
 	// Makes an empty folder a store's; there is no measured gain. Off so that a lost or unmounted disk is refused, and
 	// not served as an empty bucket. Turn it on once for each new node. No journal entry covers it;
-	// docs/object-store.md does.
+	// docs/internals/stand-in-store.md does.
 	Format bool `env:"-" help:"Prepare the folder for a new store, and exit."`
 
 	Listen  string `default:"127.0.0.1:9000" help:"Address for S3 requests."`

@@ -5,7 +5,7 @@ metadata: {name: tarn}
 data:
   TARN_S3_BUCKET: CHANGE-ME
   TARN_S3_REGION: us-east-1
-  # A role that can read the bucket. Without it, ACLs do not bind query engines: see docs/s3.md.
+  # A role that can read the bucket. Without it, ACLs do not bind query engines: see docs/operate/object-store.md.
   TARN_ENGINE_ROLE: arn:aws:iam::CHANGE-ME:role/tarn-reader
   TARN_CATALOG: catalog-0.catalog.tarn.svc:2379,catalog-1.catalog.tarn.svc:2379,catalog-2.catalog.tarn.svc:2379
   TARN_MEMBERS: catalog-0=catalog-0.catalog.tarn.svc:2380,catalog-1=catalog-1.catalog.tarn.svc:2380,catalog-2=catalog-2.catalog.tarn.svc:2380
@@ -14,7 +14,7 @@ data:
   TARN_TLS_CA: /etc/tarn/tls/ca.crt
   TARN_LOG_FORMAT: json
 ---
-# Brokers and compactors run as this. Give it the role of docs/s3.md.
+# Brokers and compactors run as this. Give it the role of docs/operate/object-store.md.
 apiVersion: v1
 kind: ServiceAccount
 metadata: {name: tarn}

@@ -264,7 +264,7 @@ func commitsAcrossEpochs(s *subject) string {
 	return strings.Join(said, "; ")
 }
 
-// Each line that differs is in docs/compatibility.md.
+// Each line that differs is in docs/use/compatibility.md.
 func TestGroupAnswersAreKafkas(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()

@@ -178,7 +178,7 @@ func remove(name string) question {
 	}
 }
 
-// Each line that differs is in docs/compatibility.md.
+// Each line that differs is in docs/use/compatibility.md.
 func TestAnswersAreKafkas(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()

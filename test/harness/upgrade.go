@@ -30,7 +30,7 @@ func (c *Cluster) Install(nodes ...string) {
 	}
 }
 
-// Upgrade takes a cluster of Options.Release to this release, as docs/upgrading.md says.
+// Upgrade takes a cluster of Options.Release to this release, as docs/operate/upgrading.md says.
 // Brokers and compactors that were killed stay so.
 func (c *Cluster) Upgrade() {
 	c.t.Helper()

@@ -1,7 +1,7 @@
 """Drives one stock query engine for the Go tests: engine.py NAME CATALOG_URL.
 
-It connects by running the engine's snippet from docs/tables.md, or for https
-from docs/security-http.md. Then each line of input is a JSON request, and each line
+It connects by running the engine's snippet from docs/use/tables.md, or for https
+from docs/use/tables-secured.md. Then each line of input is a JSON request, and each line
 of output its answer.
 """
 
@@ -27,10 +27,10 @@ COLUMNS = ["_kafka_partition", "_kafka_offset", "_kafka_timestamp", "_kafka_key"
 
 def snippets(heading, url, page="tables.md"):
     if url.startswith("https:") and page == "tables.md":
-        secured = snippets(heading, url, "security-http.md")[0].replace("https://127.0.0.1:8181", url)
+        secured = snippets(heading, url, "tables-secured.md")[0].replace("https://127.0.0.1:8181", url)
         secured = secured.replace("PASSWORD", os.environ["TARN_PASSWORD"]).replace("/path/to/ca.pem", os.environ["TARN_CA"])
         return [secured, *snippets(heading, "")[1:]]
-    text = (Path(__file__).parents[2] / "docs" / page).read_text()
+    text = (Path(__file__).parents[2] / "docs" / "use" / page).read_text()
     section = text.split(f"## {heading}\n")[1].split("\n#")[0]
     return [code.replace("http://127.0.0.1:8181", url) for code in re.findall(r"```\w+\n(.*?)```", section, re.S)]
 
@@ -127,7 +127,7 @@ class DuckDB:
         self.db.execute(f"DROP TABLE tarn.{table}")
 
     def forget_keys(self):
-        """What docs/security-http.md says to do once keys have expired."""
+        """What docs/use/tables-secured.md says to do once keys have expired."""
         for (name,) in self.db.execute("SELECT name FROM duckdb_secrets() WHERE provider = 'iceberg'").fetchall():
             self.db.execute(f'DROP SECRET "{name}"')
 
@@ -210,7 +210,7 @@ class PyIcebergPlanned(PyIceberg):
 class Spark:
     def __init__(self, url):
         os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
-        # Four tries for a task, as on a cluster. docs/tables.md says why one is not enough.
+        # Four tries for a task, as on a cluster. docs/use/tables.md says why one is not enough.
         os.environ["PYSPARK_SUBMIT_ARGS"] = "--master local[2,4] --conf spark.ui.enabled=false --conf spark.sql.shuffle.partitions=2 pyspark-shell"
         connect, self.stream_snippet = snippets("Spark", url)
         # The same artifacts, as `make tools` has installed them.
@@ -435,7 +435,7 @@ def ten_attempts():
 
 
 def ask(question, args):
-    """Asks again, as docs/tables.md says to, after the one error of the store that PyArrow does not retry."""
+    """Asks again, as docs/use/tables.md says to, after the one error of the store that PyArrow does not retry."""
     for _ in range(2):
         try:
             return question(*args)

@@ -53,7 +53,7 @@ func TestAFieldThatComesLateAndAnIntegerThatTurnsOutAFractionAreSummed(t *testin
 				t.Errorf("%s: %s gives %v, want %v", e.name, table, got, want)
 			}
 		}
-		// As docs/schemas.md has it.
+		// As docs/use/schemas.md has it.
 		total := map[string]string{"DuckDB": "(_kafka_extra->>'$.total')::DOUBLE", "Spark": "double(get_json_object(_kafka_extra, '$.total'))"}[e.name]
 		if got := e.do("values", "live.described", "sum(coalesce(total, "+total+")) AS total", "city = 'oslo'").Values; got[0]["total"] != 72.5 {
 			t.Errorf("%s: with a schema that 12.5 does not fit, the total is %v", e.name, got)

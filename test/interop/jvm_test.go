@@ -75,7 +75,7 @@ func TestTrinoAndFlinkReadTablesAndEveryEngineFindsAKey(t *testing.T) {
 	}
 }
 
-// visitPartitions is the number in docs/lookups.md. They lie in four bands, and so in four files or more.
+// visitPartitions is the number in docs/use/lookups.md. They lie in four bands, and so in four files or more.
 const visitPartitions = 1000
 
 // A visit is where one key's events are.

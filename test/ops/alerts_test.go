@@ -44,7 +44,7 @@ func TestPromtoolAcceptsTheRulesAndTheirTestsPass(t *testing.T) {
 
 func TestEveryAlertIsTestedAndSaysWhatToDo(t *testing.T) {
 	t.Parallel()
-	cases, guide := string(read(t, monitoring+"alerts_test.yml")), string(read(t, "docs/operations.md"))
+	cases, guide := string(read(t, monitoring+"alerts_test.yml")), string(read(t, "docs/operate/alerts.md"))
 	var names []string
 	for _, r := range rules(t) {
 		names = append(names, r.Alert)
@@ -53,15 +53,15 @@ func TestEveryAlertIsTestedAndSaysWhatToDo(t *testing.T) {
 		}
 		_, section, _ := strings.Cut(guide, "\n### "+r.Alert+"\n")
 		if section, _, _ = strings.Cut(section, "\n#"); !strings.Contains(section, "**Means:**") || !strings.Contains(section, "**Do:**") {
-			t.Errorf("docs/operations.md does not say what %s means and what to do", r.Alert)
+			t.Errorf("docs/operate/alerts.md does not say what %s means and what to do", r.Alert)
 		}
-		if want := "docs/operations.md#" + strings.ToLower(r.Alert); r.Annotations["runbook"] != want {
+		if want := "docs/operate/alerts.md#" + strings.ToLower(r.Alert); r.Annotations["runbook"] != want {
 			t.Errorf("the runbook of %s is not %s", r.Alert, want)
 		}
 	}
 	for _, name := range regexp.MustCompile(`\bTarn[A-Z]\w+`).FindAllString(guide, -1) {
 		if !slices.Contains(names, name) {
-			t.Errorf("docs/operations.md speaks of %s, which is no alert", name)
+			t.Errorf("docs/operate/alerts.md speaks of %s, which is no alert", name)
 		}
 	}
 }

@@ -98,7 +98,7 @@ var selector = regexp.MustCompile(`\b(up\b|(tarn|process)_[a-z0-9_]+\b)(\{[^}]*\
 
 // selectors returns each metric, with its labels, that a rule or the guide names.
 func selectors(t *testing.T) []string {
-	text := strings.Join(regexp.MustCompile("`[^`]*(tarn|process)_[^`]*`").FindAllString(string(read(t, "docs/operations.md")), -1), " ")
+	text := strings.Join(regexp.MustCompile("`[^`]*(tarn|process)_[^`]*`").FindAllString(string(read(t, "docs/operate/alerts.md")), -1), " ")
 	for _, r := range rules(t) {
 		text += " " + r.Expr
 	}

@@ -1,4 +1,4 @@
-"""Sets up a moto server as docs/s3.md says, and then has it check signatures and policies.
+"""Sets up a moto server as docs/operate/object-store.md says, and then has it check signatures and policies.
 
 Prints the keys of a user that has the nodes' policy, as JSON.
 """

@@ -79,7 +79,7 @@ func TestAFullEtcdRefusesEventsAndRaisesTheAlarm(t *testing.T) {
 	}
 }
 
-// This is the hazard of docs/etcd.md. Members of `tarn catalog` would wait for catalog-0.
+// This is the hazard of docs/operate/etcd.md. Members of `tarn catalog` would wait for catalog-0.
 func TestEtcdLosesWritesToOneOldDiskAndTheNodesThenStop(t *testing.T) {
 	tier.Outside(t)
 	t.Parallel()
@@ -106,7 +106,7 @@ func TestEtcdLosesWritesToOneOldDiskAndTheNodesThenStop(t *testing.T) {
 	c.Client().Produce(ctx, &kgo.Record{Topic: "orders"}, func(_ *kgo.Record, err error) { answer <- err })
 	for _, n := range append(c.Info().Role(up.Broker), c.Info().Role(up.Compactor)...) {
 		harness.Eventually(t, func() error {
-			if log, _ := os.ReadFile(n.Log); !bytes.Contains(log, []byte("docs/recovery.md")) {
+			if log, _ := os.ReadFile(n.Log); !bytes.Contains(log, []byte("docs/operate/recovery.md")) {
 				return fmt.Errorf("%s has not stopped", n.Name)
 			}
 			return nil
@@ -122,11 +122,11 @@ func TestEtcdLosesWritesToOneOldDiskAndTheNodesThenStop(t *testing.T) {
 }
 
 func TestTheGuideHasTheFlagsThatAreTested(t *testing.T) {
-	guide, err := os.ReadFile(filepath.Join(harness.Root(t), "docs", "etcd.md"))
+	guide, err := os.ReadFile(filepath.Join(harness.Root(t), "docs", "operate", "etcd.md"))
 	harness.Must(t, err)
 	for _, flag := range up.EtcdFlags {
 		if !strings.Contains(string(guide), flag) {
-			t.Errorf("docs/etcd.md lacks %s", flag)
+			t.Errorf("docs/operate/etcd.md lacks %s", flag)
 		}
 	}
 }

@@ -82,7 +82,7 @@ func TestCertificatesAndTheCAChangeUnderTraffic(t *testing.T) {
 		t.Fatal("a node restarted")
 	}
 
-	// A new CA, in the steps of docs/security.md.
+	// A new CA, in the steps of docs/operate/security.md.
 	ca := must(certs.NewAuthority())
 	replace(t, s.CA, slices.Concat(oldCA.Cert, ca.Cert))
 	for _, member := range c.Info().Role(up.Catalog) {

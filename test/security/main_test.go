@@ -1,5 +1,5 @@
 // Package security tests a secured cluster from outside, as strangers, users
-// and operators meet it. See docs/security.md.
+// and operators meet it. See docs/operate/security.md.
 package security
 
 import (

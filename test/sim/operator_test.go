@@ -40,7 +40,7 @@ func (w *world) settle() {
 	}
 }
 
-// awaitPardons waits for the brokers that a fault has got avoided, for as long as docs/slow-nodes.md
+// awaitPardons waits for the brokers that a fault has got avoided, for as long as docs/operate/nodes.md
 // says that they may be. Meanwhile every broker must be announced, and all others listed.
 func (w *world) awaitPardons() {
 	const firstHold, longestRetest = 15 * time.Second, 16 * time.Second

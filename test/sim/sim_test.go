@@ -2,7 +2,7 @@
 // the clients and checker of `tarn load`, and a network, catalog and store in memory.
 //
 // A seed repeats the cluster, the events and the schedule of faults, but not the
-// order in which goroutines run. See docs/testing.md.
+// order in which goroutines run. See docs/internals/testing.md.
 package sim
 
 import (

@@ -1,5 +1,5 @@
 // Package bounded is an HTTP server that no client can make hold more than its
-// Limits, or wait for long. See docs/security.md.
+// Limits, or wait for long. See docs/operate/security.md.
 package bounded
 
 import (

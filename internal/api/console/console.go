@@ -1,6 +1,6 @@
 // Package console is the web console that every broker serves: the files in web/,
 // and the JSON that they ask for. It changes nothing in a cluster, and does no
-// work while nobody looks. See docs/console.md.
+// work while nobody looks. See docs/operate/console.md.
 package console
 
 import (

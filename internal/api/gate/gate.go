@@ -1,6 +1,6 @@
 // Package gate is the way in to every HTTP route. A route is added together with
 // its Rule, and its handler runs only for a caller whom the Rule admits.
-// See docs/security.md.
+// See docs/operate/security.md.
 package gate
 
 import (
@@ -143,7 +143,7 @@ func (g *Router) Account(r *http.Request) string {
 func (g *Router) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.mux.ServeHTTP(w, r) }
 
 var (
-	errNobody  = errors.New("this route needs a user name and password, or a token; see docs/security.md")
+	errNobody  = errors.New("this route needs a user name and password, or a token; see docs/operate/security.md")
 	errToken   = errors.New("the token is wrong or has expired")
 	errMonitor = errors.New("this token is for metrics only")
 )

@@ -1,5 +1,5 @@
 // Package iceberg serves the read-only part of the Iceberg REST catalog protocol.
-// See docs/tables.md.
+// See docs/use/tables.md.
 package iceberg
 
 import (

@@ -6,7 +6,7 @@ package kafka
 //   - Batches are not the ones that were produced: they are joined, without a producer,
 //     and compressed only if the topic or the broker asks. Each record is as it was.
 //   - A consumer gets past a hole by the batch before or after it. If there is neither,
-//     it gets a commit marker that ends no transaction. See docs/holes.md.
+//     it gets a commit marker that ends no transaction. See docs/concepts/holes.md.
 //   - There are no transactions, so both isolation levels read the same.
 //   - A distant consumer that is behind may get one large batch (fetch_catchup.go).
 //   - A replay is told to prefer a spare broker (fetch_spare.go).

@@ -15,7 +15,7 @@ const (
 var (
 	errTopicDenied   = refusal{kerr.TopicAuthorizationFailed, "no ACL allows this user to do that to the topic"}
 	errClusterDenied = refusal{kerr.ClusterAuthorizationFailed, "no ACL allows this user to do that to the cluster"}
-	errOpenCluster   = refusal{kerr.SecurityDisabled, "this cluster has no users or ACLs; see docs/security.md"}
+	errOpenCluster   = refusal{kerr.SecurityDisabled, "this cluster has no users or ACLs; see docs/operate/security.md"}
 )
 
 // The checks below return nil, or the error that Kafka gives.

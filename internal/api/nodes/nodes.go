@@ -1,5 +1,5 @@
 // Package nodes serves the HTTP routes that list a cluster's brokers and compactors,
-// and let an operator drain one. See docs/slow-nodes.md.
+// and let an operator drain one. See docs/operate/nodes.md.
 package nodes
 
 import (

@@ -97,5 +97,5 @@ func saysDeleted(err error) bool {
 }
 
 func unknownRoute(r *http.Request) error {
-	return fail(http.StatusNotFound, "Tarn's schema registry has no %s %s; see docs/registry.md", r.Method, r.URL.Path)
+	return fail(http.StatusNotFound, "Tarn's schema registry has no %s %s; see docs/use/registry.md", r.Method, r.URL.Path)
 }

@@ -1,5 +1,5 @@
 // Package registry serves the HTTP protocol of Confluent's schema registry.
-// See docs/registry.md.
+// See docs/use/registry.md.
 package registry
 
 import (

@@ -1,5 +1,5 @@
 // Package sqlbox answers the console's SQL for people who have no account on this
-// machine. It is `tarn-sql --serve`. See docs/console.md.
+// machine. It is `tarn-sql --serve`. See docs/operate/console.md.
 //
 // It has no login of its own, and each query gets a process and a folder of its own,
 // to which the kernel holds it (confine.go). So users share nothing, and whatever a
@@ -76,9 +76,9 @@ func Mount(routes *gate.Router, cfg Config) {
 	s := &server{Config: cfg, off: Check()}
 	s.removeAbandoned()
 	if s.off != nil {
-		cfg.Logger.Warn("the console's SQL page is off; see docs/console.md", "reason", s.off)
+		cfg.Logger.Warn("the console's SQL page is off; see docs/operate/console.md", "reason", s.off)
 	} else if err := CheckHiding(); err != nil {
-		cfg.Logger.Warn("the console's SQL page is on, but see docs/console.md", "reason", err)
+		cfg.Logger.Warn("the console's SQL page is on, but see docs/operate/console.md", "reason", err)
 	}
 	routes.HandleFunc("GET /readyz", gate.Public, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ready") })
 	routes.HandleFunc("POST /query", gate.User, func(w http.ResponseWriter, r *http.Request) {

@@ -128,7 +128,7 @@ var errRefused = errors.New("refused")
 func refused(err error, message string) error {
 	switch {
 	case errors.Is(err, kerr.SecurityDisabled):
-		return fmt.Errorf("%w: this cluster has no users or ACLs; start it with `tarn up --secure`, or see docs/security.md", errRefused)
+		return fmt.Errorf("%w: this cluster has no users or ACLs; start it with `tarn up --secure`, or see docs/operate/security.md", errRefused)
 	case errors.Is(err, kerr.ClusterAuthorizationFailed):
 		return fmt.Errorf("%w: that takes a super user, or rights on the cluster", errRefused)
 	case errors.Is(err, kerr.RequestTimedOut) && message != "":

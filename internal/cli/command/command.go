@@ -76,7 +76,7 @@ func Confine(insecure bool, remedy string, addresses ...string) error {
 			return err
 		}
 		if !resolved.IP.IsLoopback() {
-			return fmt.Errorf("refusing to listen on %s, beyond loopback, without authentication; %s, or else --insecure. See docs/security.md", address, remedy)
+			return fmt.Errorf("refusing to listen on %s, beyond loopback, without authentication; %s, or else --insecure. See docs/operate/security.md", address, remedy)
 		}
 	}
 	return nil
@@ -89,7 +89,7 @@ func PrintVerdict(summary string, report any, violations int) error {
 		return err
 	}
 	if violations > 0 {
-		return fmt.Errorf("%d violations; docs/testing.md explains each promise", violations)
+		return fmt.Errorf("%d violations; docs/internals/testing.md explains each promise", violations)
 	}
 	return nil
 }

@@ -105,7 +105,7 @@ func (t *tour) give(ctx context.Context) error {
    Console          %[5]s   (open it in a browser)
    Kafka            %[1]s
    Schema registry  %[2]s
-   Iceberg REST     %[3]s   (DuckDB, Spark, PyIceberg: see docs/tables.md)
+   Iceberg REST     %[3]s   (DuckDB, Spark, PyIceberg: see docs/use/tables.md)
 
    bin/tarn sql%[4]s
    bin/tarn consume%[4]s driver_positions --from end

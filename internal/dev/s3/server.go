@@ -1,5 +1,5 @@
 // Package s3 is the stand-in object store: an S3 server on real disks that is as
-// slow and as unreliable as a Profile says. docs/object-store.md describes it.
+// slow and as unreliable as a Profile says. docs/internals/stand-in-store.md describes it.
 //
 // It serves one bucket, in path style. A key belongs to one node, chosen by its
 // hash; any node accepts any request, and passes on what is not its own.

@@ -19,7 +19,7 @@ type Outside struct {
 	Etcd string
 }
 
-// EtcdFlags are what an etcd needs beyond its defaults. docs/etcd.md gives the reasons.
+// EtcdFlags are what an etcd needs beyond its defaults. docs/operate/etcd.md gives the reasons.
 var EtcdFlags = []string{
 	"--auto-compaction-mode=periodic", "--auto-compaction-retention=15s",
 	"--quota-backend-bytes=8589934592", "--snapshot-catchup-entries=15000",

@@ -1,6 +1,6 @@
 // Package idl parses Avro, Protobuf and JSON schemas, and answers the two
 // questions that a registry has about a pair of them: are they the same, and
-// can one read what the other wrote? See docs/registry.md.
+// can one read what the other wrote? See docs/use/registry.md.
 package idl
 
 import (

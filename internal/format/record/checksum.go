@@ -3,7 +3,7 @@ package record
 // Kafka's checksum covers a batch, and Tarn takes batches apart: to join them at
 // the door, to put them into columns, and to build them again for consumers. So
 // what is carried from one form to the next is a hash of each record.
-// See docs/checksums.md.
+// See docs/concepts/durability.md.
 
 import (
 	"encoding/binary"

@@ -7,7 +7,7 @@ import (
 
 // A consumer must get past offsets that have no record, and two of the seven
 // clients that we test cannot take an empty batch in any form. These are the two
-// ways that remain. See docs/holes.md.
+// ways that remain. See docs/concepts/holes.md.
 
 // Stretched returns a copy of b that also covers the offsets up to end, or as many
 // of them as a batch can. Kafka's own cleaner leaves such batches.

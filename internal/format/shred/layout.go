@@ -4,7 +4,7 @@
 // Evolve turns schemas into a Layout: columns, and a plan for each schema. Infer
 // does the same for JSON that has none, from a Survey of the values. A
 // Shredder follows the plans. A shape is a small program over the columns, so
-// a Renderer needs no schema at all. See docs/schemas.md for the types and
+// a Renderer needs no schema at all. See docs/use/schemas.md for the types and
 // docs/formats/shape.md for the shapes.
 package shred
 

@@ -2,7 +2,7 @@
 // then does what the documents tell an operator to do, and judges what `tarn
 // repair` says. Package verify judges what the clients get meanwhile.
 //
-// It serves both `tarn chaos --damage` and the simulation. See docs/testing.md.
+// It serves both `tarn chaos --damage` and the simulation. See docs/internals/testing.md.
 package damage
 
 import (

@@ -27,7 +27,7 @@ const (
 // underivable finds the names of spills and of starts.
 var underivable = regexp.MustCompile(`checkpoints/[\w-]+|tables/[\w/-]+\.starts`)
 
-// An outcome is what the run needs of a repair's line of JSON. See docs/repair.md.
+// An outcome is what the run needs of a repair's line of JSON. See docs/operate/repair.md.
 type outcome struct {
 	Violations int               `json:"violations"`
 	Mended     []json.RawMessage `json:"mended"`

@@ -4,7 +4,7 @@
 // Clients report to a Checker as things happen, in any order and from any
 // goroutine. It keeps no events: their seals (package larkfield) prove their
 // bytes, and two bytes for each offset remember which event belongs there.
-// docs/testing.md lists the promises and says what is sampled.
+// docs/internals/testing.md lists the promises and says what is sampled.
 package verify
 
 import (

@@ -117,7 +117,7 @@ func decide(names []string, self report, others map[string]report) step {
 	case len(missing) > 0 && logged.Name == "" && self.Stage < stageFounded:
 		return waitToFound("waiting for %s: no member that answers has a log, and a new catalog is founded only by all its members together", list(missing))
 	case len(missing) > 0 && (!override || len(all) < majority || logged.Name == ""):
-		return wait("waiting for %s: the other members have no quorum, and a missing member may hold the only copy of an acknowledged write. See docs/recovery.md", list(missing))
+		return wait("waiting for %s: the other members have no quorum, and a missing member may hold the only copy of an acknowledged write. See docs/operate/catalog.md", list(missing))
 	case logged.Name == "":
 		return found(self, all, cluster.Cluster)
 	}
@@ -150,7 +150,7 @@ func decide(names []string, self report, others map[string]report) step {
 func found(self report, all []report, cluster string) step {
 	for _, r := range all {
 		if r.Damaged {
-			return wait("no member has a readable log, and the disk of %s is damaged. See docs/recovery.md", r.Name)
+			return wait("no member has a readable log, and the disk of %s is damaged. See docs/operate/catalog.md", r.Name)
 		}
 	}
 	founded := len(below(stageFounded, all)) < len(all)
@@ -178,7 +178,7 @@ func below(s stage, all []report) (names []string) {
 }
 
 func tooManyLost(names []string) step {
-	return wait("the disks of %s are empty or damaged, and a majority may have held the only copies of an acknowledged write. Bring one of them back, or see docs/recovery.md", list(names))
+	return wait("the disks of %s are empty or damaged, and a majority may have held the only copies of an acknowledged write. Bring one of them back, or see docs/operate/catalog.md", list(names))
 }
 
 func foreign(a, b report) step {

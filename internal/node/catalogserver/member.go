@@ -5,7 +5,7 @@
 // acknowledged. One that comes back with an empty or an old disk has, and
 // cannot tell. So a process never starts etcd on its own evidence. It first
 // makes sure, with the help of the others, that its disk covers everything
-// that it could have promised before. See recovery.go and docs/recovery.md.
+// that it could have promised before. See recovery.go and docs/operate/catalog.md.
 //
 // Nor does it trust the bytes on any disk. It verifies a database before etcd
 // opens it (verify.go, vet.go), checks each record that etcd reads (guard.go),
@@ -219,7 +219,7 @@ func (m *Member) ServeOverride(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.FormValue("accept") != "data-loss" {
-		http.Error(w, "this can lose acknowledged writes; read docs/recovery.md, then add accept=data-loss", http.StatusBadRequest)
+		http.Error(w, "this can lose acknowledged writes; read docs/operate/catalog.md, then add accept=data-loss", http.StatusBadRequest)
 		return
 	}
 	m.log.Warn("an operator has accepted the loss of any write that the reachable members do not hold")

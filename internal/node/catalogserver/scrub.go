@@ -138,7 +138,7 @@ func (m *Member) compare(ctx context.Context, etcd *server, compared *int64) err
 		}
 	}
 	if len(differing) > 0 {
-		m.log.Error("other members hold different data; see docs/recovery.md", "members", list(differing), "agreeing", list(holders[own.Hash]), "revision", own.Revision)
+		m.log.Error("other members hold different data; see docs/operate/catalog.md", "members", list(differing), "agreeing", list(holders[own.Hash]), "revision", own.Revision)
 	}
 	return nil
 }

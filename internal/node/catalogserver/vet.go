@@ -59,7 +59,7 @@ func (m *Member) vet(ctx context.Context, o offer) (*contents, error) {
 	}
 	for _, name := range differ {
 		if _, distrusted := m.distrusted.Load(name); !distrusted {
-			return nil, fmt.Errorf("it and %s hold different data, and it is not yet known whose disk is damaged. See docs/recovery.md", name)
+			return nil, fmt.Errorf("it and %s hold different data, and it is not yet known whose disk is damaged. See docs/operate/catalog.md", name)
 		}
 	}
 	if o.witnessed && len(differ) == 0 {

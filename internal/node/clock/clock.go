@@ -6,7 +6,7 @@
 //
 // A node therefore asks witnesses, the store and the catalog's members, and counts
 // its own clock as one more. From a majority of them all that agrees it takes a fix,
-// and from there it counts on the monotonic clock. See docs/time.md.
+// and from there it counts on the monotonic clock. See docs/concepts/durability.md.
 package clock
 
 import (
@@ -162,7 +162,7 @@ func (c *Clock) report(votes []vote, offset time.Duration) {
 func (c *Clock) reportNoMajority(votes []vote, lasted time.Duration) {
 	switch {
 	case len(supporters(votes, 0)) < len(votes):
-		c.complain("the clocks do not agree on the time of day; see docs/time.md", "ahead_of_this_node", fmt.Sprint(votes))
+		c.complain("the clocks do not agree on the time of day; see docs/concepts/durability.md", "ahead_of_this_node", fmt.Sprint(votes))
 	case lasted > fixLife:
 		c.complain("too few clocks answer to confirm the time of day; check that this node reaches the catalog and the store", "answered", fmt.Sprint(votes))
 	}

@@ -19,7 +19,7 @@ func (c *Compactor) mendSpills(ctx context.Context, damaged *repair.Suspects[lan
 		if err != nil && ctx.Err() == nil {
 			log.Warn("cannot repair a damaged spill; will try again", "error", err)
 		} else if len(report.Mended)+report.Violations > 0 {
-			log.Error("a lane's spill was damaged; see docs/repair.md", "report", report.Summary())
+			log.Error("a lane's spill was damaged; see docs/operate/repair.md", "report", report.Summary())
 		}
 	})
 }
@@ -34,7 +34,7 @@ func (c *Compactor) mendIndexes(ctx context.Context, damaged *repair.Suspects[st
 			log.Warn("cannot repair a damaged index; will try again", "error", err)
 		}
 		if len(report.Mended)+report.Violations > 0 {
-			log.Error("a table's index was damaged; see docs/repair.md", "report", report.Summary())
+			log.Error("a table's index was damaged; see docs/operate/repair.md", "report", report.Summary())
 		}
 	})
 }

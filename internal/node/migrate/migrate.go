@@ -44,7 +44,7 @@ const (
 
 var (
 	// ErrSealed refuses a cluster that takes no writes. Nothing was changed.
-	ErrSealed = errors.New("the catalog has lost writes, or its restore waits to be accepted; finish that first (see docs/recovery.md)")
+	ErrSealed = errors.New("the catalog has lost writes, or its restore waits to be accepted; finish that first (see docs/operate/recovery.md)")
 
 	errOvertaken = errors.New("another `tarn upgrade` has got further")
 )

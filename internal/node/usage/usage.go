@@ -1,5 +1,5 @@
 // Package usage is `tarn limits`: it shows what each user keeps in the catalog, and
-// frees it. It needs no broker, so it works when clients are refused. See docs/limits.md.
+// frees it. It needs no broker, so it works when clients are refused. See docs/operate/limits.md.
 package usage
 
 import (

@@ -19,7 +19,7 @@ import (
 // lookTimeout bounds a read of the cursor for a caller whose own time may be up.
 const lookTimeout = time.Second
 
-var errNoWholeImage = errors.New("a value has been damaged since the transcript began, so a restore may have nothing to go back to (see docs/recovery.md)")
+var errNoWholeImage = errors.New("a value has been damaged since the transcript began, so a restore may have nothing to go back to (see docs/operate/recovery.md)")
 
 // A storedCursor is the cursor as the catalog held it at some revision.
 type storedCursor struct {

@@ -88,7 +88,7 @@ func (t *tableLook) mendKey(ctx context.Context, item catalog.Item) error {
 		}
 	}
 	if item.Key == index.RootKey(t.topic.ID) {
-		return fmt.Errorf("catalog key %s is damaged, and no backup has its value; see docs/recovery.md", item.Key)
+		return fmt.Errorf("catalog key %s is damaged, and no backup has its value; see docs/operate/recovery.md", item.Key)
 	}
 
 	layout, files, err := t.deriveLayout(ctx)

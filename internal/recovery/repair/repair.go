@@ -1,7 +1,7 @@
 // Package repair mends damaged and missing objects, on a running cluster.
 //
 // Goal: rebuild all that can be derived; say exactly what cannot; and give that
-// up only when told to. See docs/repair.md.
+// up only when told to. See docs/operate/repair.md.
 //
 // Invariants:
 //

@@ -63,7 +63,7 @@ func (r *run) lookAtSet(ctx context.Context, a *attempt, set sharedSet) error {
 		i := slices.IndexFunc(past, func(p catalog.Item) bool { return p.Key == item.Key && p.Revision == item.Revision })
 		switch {
 		case i < 0:
-			a.unmended("catalog key %s is damaged, and no backup has its value; see docs/recovery.md", item.Key)
+			a.unmended("catalog key %s is damaged, and no backup has its value; see docs/operate/recovery.md", item.Key)
 			continue
 		case mends == catalog.MaxOps/2:
 			continue // the next look finds it

@@ -11,7 +11,7 @@
 //     restore that was paused cannot disturb one that came after.
 //  4. Write the keys, and the identity last. Until then no node can join.
 //
-// The cluster is then read-only until Accept. See docs/recovery.md.
+// The cluster is then read-only until Accept. See docs/operate/recovery.md.
 package restore
 
 import (

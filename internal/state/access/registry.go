@@ -9,7 +9,7 @@
 // Invariant: no Session gives Rights that the catalog had withdrawn more than
 // Lease ago. A node that cannot tell says ErrStale, which is neither yes nor no.
 //
-// See docs/security.md and docs/formats/access.md.
+// See docs/operate/security.md and docs/formats/access.md.
 package access
 
 import (

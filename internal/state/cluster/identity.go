@@ -23,7 +23,7 @@ const ProbeObject = Folder + "probe-large"
 // ErrMismatch means that the catalog does not describe this bucket. Seen from
 // an empty or rolled-back catalog all data looks orphaned, so nothing may be
 // written or deleted.
-var ErrMismatch = errors.New("catalog and bucket do not belong together (see docs/recovery.md)")
+var ErrMismatch = errors.New("catalog and bucket do not belong together (see docs/operate/recovery.md)")
 
 // Identity names a cluster. See docs/formats/cluster.md.
 type Identity struct {

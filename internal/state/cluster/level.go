@@ -11,7 +11,7 @@ import (
 
 // ErrUnreadable means that the cluster holds formats which this program cannot
 // read. The node must not serve it.
-var ErrUnreadable = errors.New("this release of Tarn cannot read this cluster (see docs/upgrading.md)")
+var ErrUnreadable = errors.New("this release of Tarn cannot read this cluster (see docs/operate/upgrading.md)")
 
 // Version 2 adds the level. A program that knows only version 1 cannot open it,
 // which is what keeps that program from starting.

@@ -21,10 +21,10 @@ const (
 
 var (
 	// ErrReadOnly refuses a write, which was not applied.
-	ErrReadOnly = errors.New("the catalog was restored, and the cluster is read-only until an operator accepts what was lost (see docs/recovery.md)")
+	ErrReadOnly = errors.New("the catalog was restored, and the cluster is read-only until an operator accepts what was lost (see docs/operate/recovery.md)")
 
 	// ErrBehindDamage says that the bucket has a change, but that a restore would not get as far.
-	ErrBehindDamage = errors.New("a restore would go back to before a damaged value that no image has (see docs/recovery.md)")
+	ErrBehindDamage = errors.New("a restore would go back to before a damaged value that no image has (see docs/operate/recovery.md)")
 
 	errLost = fmt.Errorf("the catalog has lost writes, and needs `tarn restore`: %w", ErrMismatch)
 )

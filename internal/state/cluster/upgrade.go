@@ -18,7 +18,7 @@ var upgradeFormat = envelope.Format{Tag: "UP", Version: 1}
 
 // ErrNeedsUpgrade means that the cluster's data is of an earlier release, and has not
 // been migrated. Nothing was changed.
-var ErrNeedsUpgrade = errors.New("run `tarn upgrade` of this release (see docs/upgrading.md)")
+var ErrNeedsUpgrade = errors.New("run `tarn upgrade` of this release (see docs/operate/upgrading.md)")
 
 // ErrUpgradeNotBegun is the ErrNeedsUpgrade in which the earlier release may still be serving.
 var ErrUpgradeNotBegun = fmt.Errorf("%w", ErrNeedsUpgrade)

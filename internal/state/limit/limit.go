@@ -1,5 +1,5 @@
 // Package limit decides how much clients may keep in the catalog, and so in the
-// memory of nodes. See docs/limits.md.
+// memory of nodes. See docs/operate/limits.md.
 //
 // Goal: a client that never stops adding things is refused long before producing,
 // folding or deleting can fail. The etcd quota cannot do that, since it refuses everybody.

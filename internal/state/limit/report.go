@@ -67,9 +67,9 @@ func (r *reporter) refuse(kind Kind, user, what, why string) error {
 	}
 	r.refusals.WithLabelValues(string(kind), user).Inc()
 	logging.Do(func() {
-		r.logger.Warn("refusing a client that has reached a limit; see docs/limits.md", "limit", kind, "user", user, "for", what, "why", why)
+		r.logger.Warn("refusing a client that has reached a limit; see docs/operate/limits.md", "limit", kind, "user", user, "for", what, "why", why)
 	})
-	return fmt.Errorf("%w: %s: %s; see docs/limits.md", ErrExceeded, kind, why)
+	return fmt.Errorf("%w: %s: %s; see docs/operate/limits.md", ErrExceeded, kind, why)
 }
 
 // buckets hold what users have left of each rate.

@@ -225,7 +225,7 @@ func (r *router) run() {
 				wait = slowCall // its leader may be about to be replaced
 			}
 			if alarms := alarmsOf(best.status); len(alarms) > 0 {
-				warn("the catalog reports an alarm; see docs/catalog.md", "alarms", strings.Join(alarms, "; "))
+				warn("the catalog reports an alarm; see docs/operate/catalog.md", "alarms", strings.Join(alarms, "; "))
 			}
 		case answers > 0:
 			r.hold()

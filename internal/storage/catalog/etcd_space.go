@@ -14,7 +14,7 @@ import (
 // Shares of the quota, in percent.
 const (
 	// From recountPercent on a figure that is too high does harm, since the first
-	// refusals are near: see docs/limits.md.
+	// refusals are near: see docs/operate/limits.md.
 	recountPercent = 50
 	// fullPercent is where EtcdConfig.KeepRoom stops writes.
 	fullPercent = 85
@@ -91,7 +91,7 @@ func (e *Etcd) checkRoom(txn Txn) error {
 	}
 	if isOver(e.stopPercent, used, quota) && !deletes && !txn.Replaces && bytes > tinyBytes {
 		// Callers know how to wait this out, as it is what a full etcd gives them.
-		return fmt.Errorf("%w: the catalog uses %d MiB of %d, and takes only deletions; see docs/limits.md", ErrUnknown, used>>20, quota>>20)
+		return fmt.Errorf("%w: the catalog uses %d MiB of %d, and takes only deletions; see docs/operate/limits.md", ErrUnknown, used>>20, quota>>20)
 	}
 	if written := &e.router.space.written; written.Add(int64(bytes)) > quota/probeParts {
 		written.Store(0)

@@ -1,4 +1,4 @@
-// Package group coordinates consumer groups. See docs/groups.md.
+// Package group coordinates consumer groups. See docs/use/groups.md.
 //
 // A broker keeps each group that it is asked about in memory, decides there,
 // and answers only once the catalog has taken the result by compare-and-swap.

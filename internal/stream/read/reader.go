@@ -12,7 +12,7 @@
 // replay is paced while producers write to this broker.
 //
 // A hole is a piece too, so an offset that nothing accounts for is still an error.
-// No batch is ever empty: see docs/holes.md.
+// No batch is ever empty: see docs/concepts/holes.md.
 //
 // Everything cached here is immutable, so being out of date can only mean
 // knowing less. The catalog is read afresh before any answer that says "no":

@@ -1,6 +1,6 @@
 // Package query answers SQL over Tarn's tables with an embedded DuckDB. It is a
 // client of the REST catalog and the bucket, like any other engine, and it needs
-// cgo, so no node imports it. See docs/sql.md.
+// cgo, so no node imports it. See docs/use/sql.md.
 //
 // The embedded DuckDB has no Iceberg or S3 extension, and may not download one.
 // So each statement goes through three steps, in one transaction:
@@ -30,7 +30,7 @@ import (
 	"github.com/duckdb/duckdb-go/v2"
 )
 
-// partitionerMacros define kafka_partition(key, partitions), as docs/lookups.md has it.
+// partitionerMacros define kafka_partition(key, partitions), as docs/use/lookups.md has it.
 //
 //go:embed partitioner.sql
 var partitionerMacros string
@@ -264,7 +264,7 @@ func (e *Engine) admit(ctx context.Context, statement string) (string, error) {
 		return "SELECT unnest(" + list(names) + "::VARCHAR[]) AS name UNION FROM (SHOW TABLES) ORDER BY name", err
 	}
 	if download.MatchString(statement) {
-		return "", errors.New("no extensions are downloaded here; for those, connect your own DuckDB as docs/tables.md shows")
+		return "", errors.New("no extensions are downloaded here; for those, connect your own DuckDB as docs/use/tables.md shows")
 	}
 	if !e.sandbox {
 		return statement, nil

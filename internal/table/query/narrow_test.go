@@ -223,9 +223,9 @@ func TestKafkaPartitionIsJavasPartitionerAndTheDocumentedOne(t *testing.T) {
 			t.Errorf("%q is in partition %s, want %s", key, got, want)
 		}
 	}
-	page, err := os.ReadFile("../../../docs/lookups.md")
+	page, err := os.ReadFile("../../../docs/use/lookups.md")
 	must(t, err)
 	if !strings.Contains(string(page), strings.ReplaceAll(partitionerMacros, "TEMPORARY ", "")) {
-		t.Error("docs/lookups.md has other macros than partitioner.sql")
+		t.Error("docs/use/lookups.md has other macros than partitioner.sql")
 	}
 }

@@ -3,7 +3,7 @@
 //
 // tablefile has read a new file back from memory. What is left is to show that
 // the store holds those very bytes, before a proposal lets their source go.
-// See docs/checksums.md.
+// See docs/concepts/durability.md.
 package readback
 
 import (

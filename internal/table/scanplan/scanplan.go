@@ -1,5 +1,5 @@
 // Package scanplan chooses the files that a query needs, for an engine that asks the
-// REST catalog to do so. See docs/tables.md#planning-in-the-catalog.
+// REST catalog to do so. See docs/use/tables.md#planning-in-the-catalog.
 //
 // An engine must read every manifest of a table to filter on _kafka_timestamp. Tarn
 // need not, because its manifest lists say which hours of that each manifest has.

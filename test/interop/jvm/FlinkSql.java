@@ -49,7 +49,7 @@ public class FlinkSql {
             "table.exec.iceberg.infer-source-parallelism", "false",
             "table.local-time-zone", "UTC",
             "rest.bind-address", "127.0.0.1",
-            // Four tries for a task, as docs/tables.md advises: the store resets a connection now and then.
+            // Four tries for a task, as docs/use/tables.md advises: the store resets a connection now and then.
             "restart-strategy.type", "fixed-delay",
             "restart-strategy.fixed-delay.attempts", "3",
             // Without checkpoints, a streaming query could not give its rows once each after such a restart.

@@ -36,7 +36,7 @@ function tablesCard(signal, choose) {
 
 export function sqlPage({ signal, session, topic }) {
   if (!session.sql) {
-    return h("section.card", empty(["This page needs ", h("code", "tarn-sql --serve"), ", and brokers that are started with ", h("code", "--sql"), ". See docs/console.md."]));
+    return h("section.card", empty(["This page needs ", h("code", "tarn-sql --serve"), ", and brokers that are started with ", h("code", "--sql"), ". See docs/operate/console.md."]));
   }
   const problem = h("pre.notice", { role: "alert" }), summary = h("span.dim.small", { id: "summary" }), answer = h("section.card.answer", { hidden: true });
   const editor = h("textarea", {

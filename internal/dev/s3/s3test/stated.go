@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// StatedShare is the share of small requests that, by docs/object-store.md, take
+// StatedShare is the share of small requests that, by docs/internals/stand-in-store.md, take
 // at most limit. severity is 1 for the standard profile, and 5 for storm. It
 // shares no code with the store, so that tests can hold one against the other.
 func StatedShare(severity float64, limit time.Duration) float64 {
