@@ -11,6 +11,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [one-copy](one-copy.md) | The table's files are the stream's only copy: typed columns, and the bytes between them |
 | [no-transactions](no-transactions.md) | Transactions are refused, so that every offset is a row |
 | [format-levels](format-levels.md) | The cluster has a format level, kept in the bytes that every write compares, and there is one way to write the catalog |
+| [one-format-level](one-format-level.md) | Nodes serve only at the newest level, and `tarn upgrade` migrates older data in one short pause |
 
 ## Writing
 

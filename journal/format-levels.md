@@ -1,5 +1,7 @@
 # Changing formats on a running cluster
 
+The rolling upgrade that is described here has been replaced: see [one-format-level.md](one-format-level.md).
+
 ## The problem
 
 All 32 stored formats were at version 1, a reader took exactly one version, and nothing told a writer when the next was safe. One change had already
