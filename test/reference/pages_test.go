@@ -92,7 +92,7 @@ func TestPageOfKnownIssuesIsCurrent(t *testing.T) {
 			harness.Must(t, err)
 			title := issueTitle.FindSubmatch(text)
 			if title == nil {
-				title = [][]byte{nil, []byte(path.Base(file))}
+				t.Fatalf("%s does not begin with a heading; CONTRIBUTING.md describes these files", file)
 			}
 			promises := ""
 			if match := issuePromises.FindSubmatch(text); match != nil {
