@@ -64,44 +64,56 @@ func (r *request) refuseIfStuck() {
 // deliveryCheck is how often the limiter is reminded of a large reply that is still being written.
 const deliveryCheck = time.Second
 
-// A delivery is a reply to a Fetch that has events, until it is written.
+// lagSamples is how many of a fetch's partitions are looked at.
+const lagSamples = 4
+
+// A delivery is a reply to a consumer for which there are events, until it is written.
 type delivery struct {
-	age         time.Duration // of one partition's first event, when the reply was made
+	age         time.Duration // of the oldest event that it was found to lack, when the reply was made
 	asked, made time.Time
+	// incomplete says that the reply had room for that event, but the broker did not have it yet.
+	incomplete bool
 }
 
-func (d delivery) report(to *intake.Limiter) {
-	to.Served(d.age+time.Since(d.made), time.Since(d.asked))
+func (d delivery) report(c *conn) {
+	c.server.cfg.Intake.Served(intake.Reply{
+		Source: c, Age: d.age + time.Since(d.made), Took: time.Since(d.asked), Incomplete: d.incomplete,
+	})
 }
 
-// beginDelivery looks at one of the partitions for which a fetch has found events.
+// beginDelivery looks at a few of the partitions that have events for a fetch. A fetch does not
+// wait for those that must be read from the store, so a starved consumer can get quick replies.
 func (c *conn) beginDelivery(r *request, f *fetchCall) {
-	first := rand.IntN(max(len(f.wants), 1))
-	for i := range f.wants {
+	now, hasRoom := time.Now(), f.foundBytes() < f.limits.MaxBytes/2
+	first, samples := rand.IntN(max(len(f.wants), 1)), 0
+	for i := 0; i < len(f.wants) && samples < lagSamples; i++ {
 		w := &f.wants[(first+i)%len(f.wants)]
-		if w.Err == nil && len(w.Batches) > 0 {
-			lag, _ := c.server.cfg.Reader.Lag(w, time.Now()) // zero if it is not known
-			c.delivery = delivery{age: lag.Age, asked: r.arrived, made: time.Now()}
-			return
+		if w.Err != nil || w.Offset >= w.End {
+			continue
+		}
+		samples++
+		lag, _ := c.server.cfg.Reader.Lag(w, now) // zero if it is not known
+		if lag.Age >= c.delivery.age {
+			c.delivery = delivery{age: lag.Age, asked: r.arrived, made: now, incomplete: hasRoom && len(w.Batches) == 0}
 		}
 	}
 }
 
 // watchDelivery is called before a write, and returns what to call after it.
 func (c *conn) watchDelivery(size int) (written func()) {
-	d, limiter := c.delivery, c.server.cfg.Intake
+	d := c.delivery
 	c.delivery = delivery{}
 	if d.made.IsZero() {
 		return func() {}
 	}
 	if size <= smallReplyBytes {
-		return func() { d.report(limiter) }
+		return func() { d.report(c) }
 	}
 	// On a full link the write takes many seconds, and the limiter must hear of it sooner.
 	done := make(chan struct{})
 	timer := time.AfterFunc(deliveryCheck, func() {
 		for {
-			d.report(limiter)
+			d.report(c)
 			select {
 			case <-done:
 				return
@@ -112,6 +124,6 @@ func (c *conn) watchDelivery(size int) (written func()) {
 	return func() {
 		timer.Stop()
 		close(done)
-		d.report(limiter)
+		d.report(c)
 	}
 }

@@ -24,17 +24,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-const (
-	// stuckAfter is how long a request waits while no commit succeeds.
-	stuckAfter = 4 * time.Second
-	// A consumer is behind if its next event is older than behindAge, and replaying from replayAge.
-	behindAge, replayAge = time.Second, 2 * time.Minute
-	// From tailAge its events must be read back from the store, which costs several times as
-	// much. So from slippingAge a limit is set for less delay than otherwise.
-	slippingAge, tailAge = 4 * time.Second, 20 * time.Second
-	// slowReply is a wait that a consumer which is behind has only if something is full.
-	slowReply = 200 * time.Millisecond
-)
+// stuckAfter is how long a request waits while no commit succeeds.
+const stuckAfter = 4 * time.Second
 
 // ErrStuck says that the broker stores nothing at present. The request is to be refused, so
 // that its client hears of that before its own timeout, and can look for another broker.
@@ -56,6 +47,7 @@ type Limiter struct {
 	timer      *time.Timer // for the first in the queue, if it waits only for the pacer
 	lastStored time.Time
 	fullness   fullness
+	audience   audience
 	trend      trend
 	lastBehind time.Time // when a consumer was last behind, and kept waiting
 
@@ -265,26 +257,6 @@ func (l *Limiter) Committed(c Commit) {
 		l.logger.Info("backpressure has ended, since it did not shorten commits", "commit_delay", delay)
 	default:
 		l.logger.Debug("the intake limit has changed", "bytes", after, "commit_delay", delay)
-	}
-}
-
-// Served takes in a reply to a consumer: the age of its first event, and how long the consumer
-// waited for the reply. One that is behind and kept waiting is starved, as one that is merely
-// slow is not. That alone limits nobody, since it may be far away or replaying. But if commits
-// are slow too, the two probably stand in one queue.
-func (l *Limiter) Served(age, took time.Duration) {
-	if age < behindAge || age > replayAge || took < slowReply {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.lastBehind = time.Now()
-	// Slow commits come in bunches, which take any consumer a while to read.
-	if age >= behindAge+2*l.window.delay {
-		l.window.starved = time.Now()
-	}
-	if age >= slippingAge+2*l.window.delay && age < tailAge {
-		l.window.slipping = time.Now()
 	}
 }
 

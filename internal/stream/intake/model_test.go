@@ -283,7 +283,7 @@ func (m *model) consume(id int) {
 		}
 		m.processors.use(m.ctx, cost)
 		m.link.use(m.ctx, cost)
-		m.limiter.Served(age, time.Since(began))
+		m.limiter.Served(Reply{Source: id, Age: age, Took: time.Since(began)})
 		m.locked(func() { m.read += bytes })
 		_ = backoff.Sleep(m.ctx, rest)
 	}

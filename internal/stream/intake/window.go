@@ -15,6 +15,8 @@ const (
 	// Consumers have few connections, and get their part of a link or of the processors only if
 	// there is hardly a queue. So for yieldTime after one has been starved, the aim is yieldDelay.
 	yieldDelay, yieldTime = 250 * time.Millisecond, 3 * time.Second
+	// For famineTime after half of them have been, each round cuts by famineCut whatever the delay.
+	famineCut, famineTime = 0.8, 1500 * time.Millisecond
 	// Yielding leaves producers this share of the widest window, however consumers behave.
 	yieldFloor = 0.125
 	// While consumers keep up, a queue harms nobody until work times out in it. No limit is
@@ -67,11 +69,12 @@ type window struct {
 	probe *probe // nil unless one is under way
 	base  base
 
-	heldBack time.Time // when a request last had to wait
-	queued   time.Time // see saturated
-	crowded  time.Time // when requests last could not get in: see Limiter.Full
-	slipping time.Time // and when one was about to lose the events in memory
-	starved  time.Time // when a consumer last was: see Limiter.Served
+	heldBack   time.Time // when a request last had to wait
+	queued     time.Time // see saturated
+	crowded    time.Time // when requests last could not get in: see Limiter.Full
+	starved    time.Time // when a consumer last was: see Limiter.Served
+	catchingUp bool      // the lag of those that are starved is falling
+	famine     time.Time // and when half of all consumers last were
 }
 
 // A probe holds the last round before it.
@@ -98,7 +101,9 @@ func (w *window) target(now time.Time) time.Duration {
 	if w.bytes == unlimited && now.Sub(w.starved) >= calmTime {
 		target = harmfulDelay
 	}
-	if w.bytes == unlimited && now.Sub(w.slipping) < yieldTime {
+	// A busy broker's memory holds only seconds of events, and older ones cost several times
+	// as much to serve. So a limit cannot wait for commits to become slow as well.
+	if w.bytes == unlimited && now.Sub(w.famine) < yieldTime {
 		target = yieldDelay
 	}
 	if now.Before(w.base.until) {
@@ -203,13 +208,21 @@ func (w *window) yield(now time.Time) {
 	if w.base.delay < yieldDelay*3/2 {
 		target = yieldDelay
 	}
-	if w.delay <= target {
+	factor := scale(w.delay, target)
+	// Processors that are shared with other programs can starve consumers, and hardly delay a commit.
+	if now.Sub(w.famine) < famineTime {
+		factor = min(factor, famineCut)
+	}
+	if factor >= 1 {
 		w.grow(target)
 		return
 	}
 	w.slowRounds = 0
 	w.growth = growthStep
-	w.resize(max(float64(min(w.bytes, w.round.peakBytes))*scale(w.delay, target), yieldFloor*float64(w.widest)))
+	if w.catchingUp {
+		return // they have been given enough
+	}
+	w.resize(max(float64(min(w.bytes, w.round.peakBytes))*factor, yieldFloor*float64(w.widest)))
 }
 
 func (w *window) beginProbe(now time.Time, used int, timedOut bool) {
@@ -237,7 +250,7 @@ func (w *window) endProbe(now time.Time, timedOut bool) {
 		w.base.delay = min(w.delay, yieldDelay)
 	case before.timedOut:
 		// That work may still have been queued ahead of the probe.
-	case before.delay <= 2*w.delay:
+	case before.delay <= 2*w.delay && w.delay > targetDelay:
 		w.base.delay = before.delay // which was measured from more commits
 		w.heldBack = time.Time{}    // so that nobody takes this broker for merely full
 		w.lift()
