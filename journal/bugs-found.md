@@ -64,7 +64,7 @@ Each was then shown by the test that is named, which failed before the fix.
 - **A tiny JSON number was typed as the integer 0**, and 0.99999999999999999999e0 as 1, because its double was asked whether it is whole.
   The event's bytes were kept. `FuzzJSON` found it. `TestANumberThatOnlyRoundsToAnIntegerIsNotOne`.
 - **An old commit could create a deleted group again, or replace a newer offset if a proxy had held its connection back.** See
-  [group-fencing.md](group-fencing.md). `TestOldCommitCannotReviveADeletedGroupOrOverwriteItsNextLife`, `TestCommitThatAProxyHeldBackCannotOverwriteNewerOffsets`.
+  [group-fencing.md](group-fencing.md). `TestOldCommitCannotReviveADeletedGroupOrOverwriteItsNextLife`; its second test went with [that fence](stale-requests.md).
 - **A broker or a compactor that could read the store but not write it kept its work for ever.** See [leaving-the-routing.md](leaving-the-routing.md).
   `TestABrokerThatAloneCannotWriteLeavesUntilItCan`, `TestCompactorThatLosesCatalogOrStoreIsReplaced`. The fault `no-uploads` then showed that small writes which
   succeeded still hid large ones that hung. `TestSmallWritesThatSucceedDoNotHideLargeOnesThatHang`.

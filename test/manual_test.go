@@ -101,7 +101,7 @@ func TestTheReferenceHasEveryMetricThatNodesExportOrTheManualNames(t *testing.T)
 	listed := metricName.FindAllString(pages["docs/reference/metrics.md"], -1)
 	for page, text := range pages {
 		for _, name := range metricName.FindAllString(text, -1) {
-			isTopic := strings.HasPrefix(name, "tarn_salvage_")
+			isTopic := strings.HasPrefix(name, "tarn_salvage_") || strings.HasPrefix(name, "tarn_recovered_")
 			if !isTopic && !slices.Contains(listed, name) {
 				t.Errorf("%s names %s, which is no metric", page, name)
 			}
