@@ -68,13 +68,6 @@ func writerAndSpare(t *testing.T, c *harness.Cluster) (writer, spare string) {
 	return fmt.Sprint("broker-", leader), fmt.Sprint("broker-", 1-leader)
 }
 
-// needHealthy skips the test if this machine is so busy that a broker is avoided. There is then no spare.
-func needHealthy(t *testing.T, c *harness.Cluster) {
-	if c.Sum(up.Broker, "tarn_node_share_percent") < 200 {
-		t.Skip("a broker has been found slow")
-	}
-}
-
 func TestAReplayGoesToASpareAndBackAndOutlivesTheSpare(t *testing.T) {
 	tier.Outside(t)
 	for name, command := range map[string][]string{
@@ -107,7 +100,6 @@ func TestAReplayGoesToASpareAndBackAndOutlivesTheSpare(t *testing.T) {
 			writer, spare := writerAndSpare(t, c)
 			consumer := consume(calm)
 			harness.Eventually(t, func() error {
-				needHealthy(t, c)
 				calm.send(t, 1)
 				if moves("spare") == 0 || moves("writer") == 0 || served(spare) == 0 || served(writer) == 0 {
 					return fmt.Errorf("%v moves to the spare and %v back; it served %v bytes", moves("spare"), moves("writer"), served(spare))
@@ -120,7 +112,6 @@ func TestAReplayGoesToASpareAndBackAndOutlivesTheSpare(t *testing.T) {
 			before := moves("spare")
 			consumer = consume(stormy)
 			harness.Eventually(t, func() error {
-				needHealthy(t, c)
 				stormy.send(t, 1)
 				if moves("spare") == before {
 					return fmt.Errorf("it has not been sent to the spare")
