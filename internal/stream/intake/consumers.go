@@ -72,7 +72,7 @@ func (l *Limiter) Served(r Reply) {
 	}
 	// Slow commits come in bunches, which take any consumer a while to read.
 	var lag time.Duration
-	if behind && age >= behindAge+2*l.window.delay {
+	if behind && age >= behindAge+2*l.window.latestDelay() {
 		lag = age
 		l.window.starved = now
 	}

@@ -61,10 +61,12 @@ type window struct {
 	bytes  int // or unlimited
 	widest int // since the last probe
 
-	round      round
-	delay      time.Duration // of the last round
-	slowRounds int           // in a row
-	growth     float64       // the most that the next round may add, as a share
+	round         round
+	delay         time.Duration // of the last round
+	slowRounds    int           // in a row
+	lastSlow      time.Time
+	lastSlowBytes int     // in flight then
+	growth        float64 // the most that the next round may add, as a share
 
 	probe *probe // nil unless one is under way
 	base  base
@@ -132,6 +134,14 @@ func (w *window) fits(inFlight, bytes int) bool {
 	return float64(inFlight+min(bytes, w.bytes/2)) <= overfill*float64(w.bytes)
 }
 
+// latestDelay is the delay of the last round, or of the first commit since if that is longer.
+func (w *window) latestDelay() time.Duration {
+	if len(w.round.commits) == 0 {
+		return w.delay
+	}
+	return max(w.delay, w.round.commits[0].Took)
+}
+
 // pace returns the bytes a second at which requests are admitted. Without it the whole window
 // would travel as one flush, and each part of the path would idle while that is in another.
 func (w *window) pace(now time.Time) float64 {
@@ -187,7 +197,12 @@ func (w *window) shrink(now time.Time, timedOut bool) {
 	w.growth = growthStep
 	used := min(w.bytes, w.round.peakBytes)
 	if w.bytes == unlimited {
-		if w.slowRounds >= slowRoundsToLimit && used > minWindowBytes {
+		// A deep queue moves in waves, with quick rounds between. Unlike a slow store's, it grows.
+		growing := now.Sub(w.lastSlow) < 2*calmTime && used > w.lastSlowBytes*3/2
+		famine := now.Sub(w.famine) < famineTime && w.delay > targetDelay
+		w.lastSlow = now
+		w.lastSlowBytes = used
+		if (w.slowRounds >= slowRoundsToLimit || growing || famine) && used > minWindowBytes {
 			w.beginProbe(now, used, timedOut)
 		}
 		return
