@@ -35,6 +35,11 @@ It answers what it has begun, and closes them. To a client that is a restart. No
 - **Dating an absence from when the broker learns of it.** A franz-go client that connected just as a broker woke was hung up on at `ApiVersions`, which it takes for a missing TLS and does not retry.
   Half a second is now taken off an absence's end. And a connection that waits for a handshake (`ApiVersions`, TLS or SASL) counts from its acceptance, and not from when the kernel took it.
 - **Counting a stop as an absence.** A stopping broker withdraws while others stay, but it is awake and has clients to answer.
+- **That a restart is harmless to everybody.** A producer with `acks=0` never sends anything again. Through pauses of 1.5, 3 and 5 s, stock librdkafka lost 1,365 of 10,615 events. `ed0a052` lost 0, 0 and, on a starved machine, 1,121 of 5,935.
+  Such a producer gives up on nothing, so its connection now stays open, and the same three runs lost 0, 60 and 217. Changes and commits on it are still refused by their own looks, and so is a batch whose topic was made again.
+  A connection that has yet to carry such a batch is closed like any other, unless one is the first thing waiting there.
+- **That the doubt about Java's late changes could go with the other guesses.** Without it, a DeleteTopics that the network had held back deleted a newer topic that used to be spared.
+  It costs that client one reconnect, and fails no call, so it is back (`kafka/conn_remade.go`).
 
 ## What it gains, and costs
 
@@ -42,6 +47,5 @@ By itself it ends the failed admin calls (0 of 8, with the same two librdkafka c
 admin change, and once for each connection and topic that is newer than it.
 
 - A commit or deletion that a proxy or the network holds back, while the broker is never away, is carried out as in Kafka. Only a member's old connection is still refused.
-- Java's late DeleteTopics is no longer spared a newer topic in that case either.
-- After a pause of over two seconds all of a broker's clients reconnect. What a producer with `acks=0` sent meanwhile is dropped, as at a restart.
+- After a pause of over two seconds all of a broker's clients reconnect.
 - A cut-off that no other broker sat out is still not noticed.

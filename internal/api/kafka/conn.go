@@ -49,6 +49,7 @@ const (
 	dropUnheard     drop = "failed produce without acks"
 	dropOld         drop = "older than a change to its group's offsets"
 	dropStale       drop = "opened before this broker was last away"
+	dropRemade      drop = "a request that may be meant for an earlier topic of that name"
 	dropOverdue     drop = "the broker is overloaded, and its requests would time out"
 	dropPanic       drop = "panic"
 )
@@ -82,6 +83,8 @@ type conn struct {
 	opened        time.Time
 	drain         context.CancelFunc // answers what has been read, and closes
 	carriesEvents atomic.Bool        // a client has produced or fetched here
+	// unheard says that a Produce has had acks=0. See conn_stale.go.
+	unheard atomic.Bool
 
 	// Each of these ends no later than the next.
 	reading *phase // more requests will be taken
@@ -116,8 +119,9 @@ type conn struct {
 	delivery     delivery
 	fetchMoves   moves
 	readable     permit
-	writerKeeps  int // of held
-	offsetsAhead int // see maxOffsetsAhead
+	writerKeeps  int       // of held
+	offsetsAhead int       // see maxOffsetsAhead
+	ownTopics    time.Time // when it last made or deleted a topic: see conn_remade.go
 }
 
 // A phase is a part of a connection's life.

@@ -9,6 +9,9 @@ package kafka
 // An absence can also begin after a request was read, or be known only later. So each kind of write
 // looks again, at a routing that is no older than the state that it compares: a change here, a commit
 // in package group, and a batch without a sequence number in package ingest.
+//
+// A producer with acks=0 gives up on nothing and sends nothing again, so a close would lose its events.
+// Its connection stays open, and only those later looks apply to it.
 
 import (
 	"cmp"
@@ -20,6 +23,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 )
 
@@ -29,6 +33,8 @@ const (
 	// staleSweepPeriod is how soon an idle connection is closed after an absence. Many
 	// admin clients reconnect by themselves then, but fail a call that meets the close.
 	staleSweepPeriod = 250 * time.Millisecond
+	// staleSweepDelay lets a connection be read first, in case a batch with acks=0 is waiting there.
+	staleSweepDelay = 50 * time.Millisecond
 )
 
 var errStale = refusal{kerr.RequestTimedOut, "this broker has been away since the request was sent, so the change was not made; send it again"}
@@ -66,6 +72,14 @@ func (c *conn) refuseStale(r *request) error {
 	if c.sentAfter.IsZero() {
 		c.dateRequests(r)
 	}
+	// A Produce is judged once it is decoded, by dateBatches.
+	if r.api.key == kmsg.Produce || c.unheard.Load() {
+		return nil
+	}
+	return c.closeIfStale()
+}
+
+func (c *conn) closeIfStale() error {
 	if !c.server.cfg.Router.AwaySince(c.sentAfter) {
 		return nil
 	}
@@ -87,8 +101,9 @@ func (s *Server) closeStaleConns(ctx context.Context) {
 		now := time.Now()
 		// The news of an absence can be a moment late.
 		if s.cfg.Router.AwaySince(swept.Add(-shortestAbsence)) {
+			_ = backoff.Sleep(ctx, staleSweepDelay) // the loop ends with ctx
 			for _, c := range s.open.all() {
-				if s.cfg.Router.AwaySince(c.opened) {
+				if s.cfg.Router.AwaySince(c.opened) && !c.unheard.Load() {
 					c.closeGently(dropStale)
 				}
 			}
@@ -105,10 +120,15 @@ func (s *Server) closeStaleConns(ctx context.Context) {
 func (c *conn) dateBatches(r *request) error {
 	p := r.produce
 	router := c.server.cfg.Router
+	if p.acks == 0 {
+		c.unheard.Store(true)
+	}
 	newestMs := c.newestTopicMs
+	remade := false
 	for i := range p.Batches {
-		if t := p.Batches[i].Topic; t != nil {
+		if t := p.Batches[i].Topic; t != nil && t.CreatedMs > c.newestTopicMs {
 			newestMs = max(newestMs, t.CreatedMs)
+			remade = remade || c.server.cfg.Topics.DeletedSince(t.Name, c.sentAfter)
 		}
 	}
 	if newestMs > c.newestTopicMs {
@@ -123,7 +143,10 @@ func (c *conn) dateBatches(r *request) error {
 	if lapse := router.LastLapse(); lapse.After(c.sentAfter) {
 		p.SentAfter = lapse
 	}
-	return c.refuseStale(r)
+	if p.acks == 0 && !remade {
+		return nil
+	}
+	return c.closeIfStale()
 }
 
 // changing is decoded for a request that changes topics, users, ACLs or quotas.
@@ -149,7 +172,14 @@ func changing[Req kmsg.Request, Resp kmsg.Response](oldest, newest int16, handle
 			cancel()
 			ctx = checking // so that each change fails as it does without a catalog
 		}
-		return c.respond(r, handle(c.server, cluster.WithVeto(ctx, veto.check), r.who, req.(Req)), out)
+		if c.mayMeanOlderTopic(checking, r, req) {
+			return dropRemade
+		}
+		resp := handle(c.server, cluster.WithVeto(ctx, veto.check), r.who, req.(Req))
+		if madeOrDeletedTopic(resp) && !onlyValidates(req) {
+			c.ownTopics = time.Now()
+		}
+		return c.respond(r, resp, out)
 	})
 }
 

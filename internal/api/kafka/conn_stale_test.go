@@ -144,6 +144,61 @@ func TestAfterAnAbsenceEveryOlderConnectionIsClosedOnceWhatItHasBegunIsAnswered(
 	})
 }
 
+// sendUnheard sends an event with acks=0, and returns once the broker has taken it.
+func (f *fixture) sendUnheard(c *client) {
+	request := f.produce(batchOf("x"))
+	request.Acks = 0
+	must(c.Write(framed(request, 0)))
+	ask[*kmsg.MetadataResponse](c, metadataFor(12, "t"))
+}
+
+// awayAfterAnUnheardEvent returns a producer with acks=0 whose broker has since been away, and has closed its other connections.
+func awayAfterAnUnheardEvent(t *testing.T) (*fixture, *client) {
+	f := newFixture(t, awaitRouting)
+	f.announce(route.Broker{ID: 8})
+	lapse := f.beListed()
+	idle, producer := f.dialWith("librdkafka", "2.16.1"), f.dialWith("librdkafka", "2.16.1")
+	f.sendUnheard(producer)
+	lapse()
+	expect(t, "reading the routing", f.cfg.Router.Sync(t.Context()), nil)
+	idle.expectClosed()
+	return f, producer
+}
+
+func TestAnAbsenceLosesNoEventOfAProducerThatAwaitsNoReplies(t *testing.T) {
+	t.Parallel()
+	f, producer := awayAfterAnUnheardEvent(t)
+	f.sendUnheard(producer)
+	f.sendUnheard(producer)
+	f.log.locked(func() {
+		_, end := f.log.partition(f.topic, 0)
+		expect(t, "the events", end, 3)
+	})
+}
+
+func TestAConnectionThatIsKeptForItsUnheardEventsCarriesOutNothingStale(t *testing.T) {
+	t.Parallel()
+	for name, request := range map[string]func(*fixture) kmsg.Request{
+		"a deletion":        func(*fixture) kmsg.Request { return deletionOfT() },
+		"a batch with acks": func(f *fixture) kmsg.Request { return f.produce(batchOf("x")) },
+		"a batch without acks, for a topic that was made again": func(f *fixture) kmsg.Request {
+			f.remake()
+			expect(f, "reading the topics", f.cfg.Topics.Sync(f.Context()), nil)
+			request := f.produce(batchOf("x"))
+			request.Acks = 0
+			return request
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, producer := awayAfterAnUnheardEvent(t)
+			producer.send(request(f))
+			producer.expectClosed()
+			expect(t, "the topic is there", f.hasTopic("t"), true)
+		})
+	}
+}
+
 // sentAfter returns how early the Writer is told that a client's batch may have been sent.
 func (f *fixture) sentAfter(c *client) (told time.Time) {
 	f.log.pause()
@@ -213,6 +268,26 @@ func (f *fixture) remake() {
 	must(f.others.Create(f.Context(), topic.Spec{Name: "t", Partitions: 1}))
 }
 
+// The broker was never away, so only the topic's past tells that the request may be old.
+func TestJavasChangeThatTheNetworkHeldBackSparesANewerTopic(t *testing.T) {
+	t.Parallel()
+	for _, change := range []kmsg.Request{
+		deletionOfT(),
+		&kmsg.DeleteTopicsRequest{Version: 6, Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: new("t")}}},
+		&kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: "t"}}},
+		&kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}},
+		&kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "t"}}},
+	} {
+		f := newFixture(t)
+		held := f.dialWith("apache-kafka-java", "4.4.0")
+		f.remake()
+		held.send(change)
+		held.expectClosed()
+		expect(t, "the new topic is there", f.hasTopic("t"), true)
+		expect(t, "the error over a new connection", ask[*kmsg.DeleteTopicsResponse](f.dial(), deletionOfT()).Topics[0].ErrorCode, 0)
+	}
+}
+
 func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -234,7 +309,7 @@ func TestAnOlderConnectionIsKeptIfItsChangeCanMeanNoOtherTopic(t *testing.T) {
 // These would fail the call if they lost the connection, and so would franz-go's Broker.Request.
 func TestAnIdleClientThatDoesNotAskAgainMayChangeATopicThatWasMadeAgain(t *testing.T) {
 	t.Parallel()
-	for _, software := range []string{"apache-kafka-java", "librdkafka", "sarama", "kafka-python", "kgo", ""} {
+	for _, software := range []string{"librdkafka", "sarama", "kafka-python", "kgo", ""} {
 		f := newFixture(t)
 		idle := f.dial()
 		if software != "" {

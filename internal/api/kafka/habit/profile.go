@@ -45,6 +45,8 @@ type Profile struct {
 	// asks for metadata just the same, but counts the retry.
 	CountsOnlyStorageErrors bool
 
+	// ResendsChanges: it sends an admin request again if it loses the connection, and the call does not fail.
+	ResendsChanges bool
 	// OutlivesReplicas: it goes back to the leader when its preferred read replica fails. Another
 	// might stay with that for as long as it trusts the hint, which can be half an hour.
 	OutlivesReplicas bool
@@ -87,7 +89,7 @@ func profileOf(name, version string) Profile {
 		p.OutlivesReplicas = atLeast(version, 1, 22, 5)
 		return p
 	case java:
-		return Profile{OutlivesReplicas: atLeast(version, 3, 4, 0), HidesAuthorizationMessages: true}
+		return Profile{OutlivesReplicas: atLeast(version, 3, 4, 0), HidesAuthorizationMessages: true, ResendsChanges: true}
 	case sarama:
 		return Profile{mayRestamp: true, isSarama: true}
 	case kafkaPython:
