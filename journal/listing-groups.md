@@ -17,4 +17,12 @@ since a client may have asked its successor a moment too early.
 
 **Cost.** A listing that reaches both the old and the new senior has each group twice, unless its client removes repeats. A client that learned the brokers while one was away, and
 learns nothing while *all* the others restart, asks nobody who answers, and gets an empty list. Neither of the two clients did that, when left idle through the second restart.
-A listing that is retried across the kill and immediate restart of the senior can be empty too.
+
+**A senior that dies.** It stays listed until its lease ends. The others answered "none" meanwhile, and a client that went on asking the dead one got "none" from its next process too: an empty list, and no error.
+
+| Option | Outcome |
+|---|---|
+| A broker that has just started lists all | Not built. Every restart would double the listings of a minute |
+| **A broker says "none" only once it has seen one that is ahead of it alive** | Chosen. Each knocks at the next in line, and if that is silent, waits for its lease |
+
+That is one connection for each broker and listing. Where brokers cannot reach each other's ports, a broker's first listing takes 4 s. The gap that is left is a senior that dies between that knock and its own answer.

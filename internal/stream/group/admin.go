@@ -31,6 +31,9 @@ func (c *Coordinator) Describe(ctx context.Context, name string) (Description, e
 // List returns every group if this broker is the senior, and none otherwise. Clients ask the brokers that they
 // know of and join the answers, so a broker that listed only its own groups could be left out unnoticed.
 func (c *Coordinator) List(ctx context.Context) (map[string]membership.Summary, error) {
+	if c.cfg.Router.ConfirmSeniority(ctx) != nil {
+		return nil, kerr.CoordinatorNotAvailable
+	}
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	if c.cfg.Router.Sync(ctx) != nil {

@@ -50,6 +50,7 @@ type Router interface {
 	Sync(context.Context) error
 	Changed() <-chan struct{}
 	AwaySince(time.Time) bool
+	ConfirmSeniority(context.Context) error
 	Senior() bool
 }
 

@@ -98,7 +98,8 @@ type Router struct {
 	news       atomic.Pointer[news]
 
 	knocks      knocks
-	wakefulness atomic.Pointer[wakefulness] // nil unless Run runs
+	unreachable atomic.Pointer[monitoredPeer] // see ConfirmSeniority
+	wakefulness atomic.Pointer[wakefulness]   // nil unless Run runs
 
 	observing sync.Mutex // held for observe, and for what it is made from
 	items     []catalog.Item

@@ -7,8 +7,13 @@ package route
 // itself, by waiting for those that were listed before it to go. Where two might disagree, both answer.
 
 import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
@@ -18,6 +23,8 @@ const (
 	seniorHandover = 10 * time.Second
 	// surelySeen is more than two brokers' news differ by.
 	surelySeen = 5 * time.Second
+	// elderPatience is more than a broker stays in Metadata once it is silent.
+	elderPatience = 2 * brokerTTL
 )
 
 // A tenure is one unbroken stay of a broker in Metadata.
@@ -66,4 +73,51 @@ func (s seniority) next(self Broker, listed []Broker, announced map[Broker]catal
 func (r *Router) Senior() bool {
 	s := r.news.Load().seniority
 	return s.senior || len(s.tenures) == 0 || time.Since(s.retired) < seniorHandover
+}
+
+// elder returns the last to be listed of the brokers that are ahead of this one.
+func (s seniority) elder() (_ monitoredPeer, exists bool) {
+	if len(s.ahead) == 0 {
+		return monitoredPeer{}, false
+	}
+	b := slices.MaxFunc(slices.Collect(maps.Keys(s.ahead)), func(a, b Broker) int {
+		return cmp.Compare(s.ahead[a].revision, s.ahead[b].revision)
+	})
+	return monitoredPeer{b, s.ahead[b].revision}, true
+}
+
+// ConfirmSeniority returns once a broker that is ahead of this one has been seen alive, or none is left. Call it before Senior.
+//
+// A senior that has just died is still listed. If all others left the answer to it, a client
+// would ask it until it had restarted, as the most junior, and so hear nothing from anybody.
+func (r *Router) ConfirmSeniority(ctx context.Context) error {
+	if r.cfg.Dial == nil {
+		return nil
+	}
+	var silent monitoredPeer
+	var silentSince time.Time
+	for {
+		// Each asks the next in line, so that the senior is not asked by all.
+		elder, exists := r.news.Load().seniority.elder()
+		if !exists || r.isUnreachable(elder) || r.awaitHangUp(ctx, elder.Broker) == nil {
+			return nil
+		}
+		if elder != silent {
+			silent = elder
+			silentSince = time.Now()
+		}
+		// One that keeps its lease for so long is alive, and its port is not open to brokers.
+		if time.Since(silentSince) >= elderPatience {
+			r.unreachable.Store(&elder)
+			return nil
+		}
+		if err := backoff.Sleep(ctx, knockTime); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Router) isUnreachable(peer monitoredPeer) bool {
+	known := r.unreachable.Load()
+	return known != nil && *known == peer
 }

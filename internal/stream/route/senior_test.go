@@ -3,7 +3,9 @@ package route
 import (
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -57,4 +59,22 @@ func TestASeniorThatLeavesAnswersUntilItsSuccessorSurelyDoes(t *testing.T) {
 			t.Errorf("%v after it has left, it answers: %v", since, !want)
 		}
 	}
+}
+
+func TestASeniorWhosePortIsClosedToBrokersHoldsUpOneListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers, _ := startPeers(t, 2, 0, func(peers []*peer) {
+			for _, p := range peers {
+				p.closePort(syscall.ECONNREFUSED)
+			}
+		})
+		junior := peers[slices.IndexFunc(peers, func(p *peer) bool { return !p.Senior() })]
+		for _, want := range []time.Duration{elderPatience, 0} {
+			began := time.Now()
+			err := junior.ConfirmSeniority(t.Context())
+			if took := time.Since(began); err != nil || took != want || junior.Senior() {
+				t.Errorf("after %v, and not %v, it has %v, and is senior: %v", took, want, err, junior.Senior())
+			}
+		}
+	})
 }
