@@ -38,6 +38,12 @@ The plan was to fingerprint each remembered batch during the upgrade. That is up
 So nothing is migrated. Such a batch is compared with its stored events, and is "unknown" if they are gone. A user who may not read gets a true answer for 15 minutes after the secret was made, which covers the retries that span the upgrade, and afterwards learns nothing.
 Level 3's unmasked fingerprints are recognised for as long.
 
+## A damaged secret
+
+At first each broker read the secret once, and one that found it damaged made another. Two brokers then disagreed until the older restarted, and each *refused* a write-only user's true retry of the other's batches.
+Now a broker that writes reads it again each minute, and before it judges retries, and puts a damaged one back. If a new broker is quicker, the others follow it, and for 15 minutes such a retry is "unknown".
+Giving it its offset, as after an upgrade, was not built: every writer could check guesses meanwhile.
+
 ## What it costs
 
 - A Sarama of 2025 or later that sends no ApiVersions, and makes a batch anew with several timestamps, times out where it used to be confirmed if it had kept its default timeout or client id.

@@ -25,11 +25,13 @@ const (
 
 var secretFormat = envelope.Format{Tag: "FS", Version: 1}
 
-// A Secret hides from Kafka's clients how their names enter fingerprints. It never changes.
+// A Secret hides from Kafka's clients how their names enter fingerprints. It changes only if it is lost.
 // See docs/formats/entry.md.
 type Secret struct {
 	Key    []byte `json:"key"`
 	MadeMs int64  `json:"made_ms"`
+	// Replaces says that an earlier one was damaged, so older fingerprints no longer tell their authors.
+	Replaces bool `json:"replaces,omitempty"`
 }
 
 // Mask returns what stands for an author in fingerprints. Zero stays zero, and needs no Secret.
@@ -44,9 +46,9 @@ func (s *Secret) Mask(author record.Author) record.Author {
 	return record.Author(binary.BigEndian.Uint32(sum[:]))
 }
 
-// OpenSecret returns the cluster's Secret, and makes it if there is none. A damaged one is replaced too:
-// that can cost some retries their offsets, where waiting for a repair would stop every producer.
-func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Cluster, nowMs int64) (*Secret, error) {
+// OpenSecret returns the cluster's Secret, and makes it if there is none. A damaged one is put back from known, if the
+// caller has that. Otherwise it is replaced: that can cost some retries their offsets, where waiting would stop every producer.
+func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Cluster, known *Secret, nowMs int64) (*Secret, error) {
 	for range secretAttempts {
 		item, err := catalog.Get(ctx, reader, SecretKey)
 		if err != nil {
@@ -57,8 +59,11 @@ func OpenSecret(ctx context.Context, reader catalog.Reader, member *cluster.Clus
 			return stored, err
 		}
 
-		made := &Secret{Key: make([]byte, secretBytes), MadeMs: nowMs}
-		_, _ = rand.Read(made.Key) // it never fails
+		made := known
+		if made == nil {
+			made = &Secret{Key: make([]byte, secretBytes), MadeMs: nowMs, Replaces: item.Revision != 0}
+			_, _ = rand.Read(made.Key) // it never fails
+		}
 		_, err = member.Commit(ctx, cluster.NoObjects, catalog.Txn{
 			If:   []catalog.Cond{catalog.Unchanged(SecretKey, item.Revision)},
 			Then: []catalog.Op{catalog.Put(SecretKey, secretFormat.Marshal(made))},

@@ -19,22 +19,53 @@ import (
 // It is three times the longest for which a stock producer's defaults let a batch time out.
 const inheritedFor = 15 * time.Minute
 
+const (
+	// How old a Writer's copy of the secret may be, when it takes fingerprints and when it judges by them.
+	secretAgeForUploads = time.Minute
+	secretAgeForRetries = time.Second
+	// secretCheckTimeout bounds what a check adds to the one upload that makes it.
+	secretCheckTimeout = 200 * time.Millisecond
+)
+
 // loadSecret makes sure that the Writer has the secret, if any of u's batches has an author.
 // A cluster without users never makes one.
 func (w *Writer) loadSecret(ctx context.Context, u *upload) error {
-	if w.secret.Load() != nil || !slices.ContainsFunc(u.offers, (*offer).hasAuthors) {
+	if w.secret.Load() != nil {
+		w.recheckSecret(ctx, secretAgeForUploads)
+		return nil
+	}
+	if !slices.ContainsFunc(u.offers, (*offer).hasAuthors) {
 		return nil
 	}
 	nowMs, err := w.now(ctx)
 	if err != nil {
 		return err
 	}
-	secret, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, nowMs)
+	secret, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, nil, nowMs)
 	if err != nil {
 		return fmt.Errorf("%w: cannot read the secret of fingerprints: %v", ErrRefused, err)
 	}
+	w.secretChecked.Store(new(time.Now()))
 	w.secret.Store(secret)
 	return nil
+}
+
+// recheckSecret reads the secret again if the Writer's copy is older than maxAge. So a damaged one is
+// mended while brokers still have it, and if one broker has replaced it, the others follow.
+func (w *Writer) recheckSecret(ctx context.Context, maxAge time.Duration) {
+	known, checked := w.secret.Load(), w.secretChecked.Load()
+	if known == nil || time.Since(*checked) < maxAge {
+		return
+	}
+	if !w.secretChecked.CompareAndSwap(checked, new(time.Now())) {
+		return // another goroutine is at it
+	}
+	ctx, cancel := context.WithTimeout(ctx, secretCheckTimeout)
+	defer cancel()
+	secret, err := lane.OpenSecret(ctx, w.cfg.Catalog, w.cfg.Cluster, known, known.MadeMs)
+	if err == nil { // or else the copy serves until the next check
+		w.secret.Store(secret)
+	}
 }
 
 func (o *offer) hasAuthors() bool {
@@ -71,6 +102,8 @@ type signature struct {
 	masked, unmasked record.Author
 	// inherits says that the batches from before the secret may still be retried.
 	inherits bool
+	// lost says that those were taken with another secret, which is gone.
+	lost bool
 }
 
 // signatureOf is for the author of a batch that has been uploaded.
@@ -80,7 +113,8 @@ func (w *Writer) signatureOf(author record.Author) signature {
 	}
 	secret := w.secret.Load()
 	age := w.cfg.Now().Sub(time.UnixMilli(secret.MadeMs))
-	return signature{masked: secret.Mask(author), unmasked: author, inherits: age < inheritedFor}
+	inherits := age < inheritedFor
+	return signature{masked: secret.Mask(author), unmasked: author, inherits: inherits, lost: inherits && secret.Replaces}
 }
 
 // signed reports whether a fingerprint was taken of some events from this author.

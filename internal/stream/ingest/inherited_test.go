@@ -135,13 +135,72 @@ func TestBrokersThatStartTogetherAgreeOnTheSecret(t *testing.T) {
 	})
 }
 
+func (r *rig) damageSecret() {
+	must(r.catalog.Commit(r.t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(lane.SecretKey, []byte("damaged"))}}))
+}
+
 func TestADamagedSecretStopsNoProducer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		must(r.catalog.Commit(t.Context(), catalog.Txn{Then: []catalog.Op{catalog.Put(lane.SecretKey, []byte("damaged"))}}))
+		r.damageSecret()
 		b := r.start(1, nil)
 		sent := from("ann", vote(b.create("votes", 1), "yes"))
 		expect(t, b.produce(sent), 0, nil)
 		expect(t, r.start(2, withoutEvents).produce(sent), 0, nil)
+	})
+}
+
+// damageSecretUnder returns a broker that has taken ann's first batch, and whose secret has since been damaged in the catalog.
+func (r *rig) damageSecretUnder() (*broker, *topic.Topic) {
+	b := r.start(1, nil)
+	orders := b.create("orders", 1)
+	expect(r.t, b.produce(anns(orders, 0)), 0, nil)
+	r.damageSecret()
+	return b, orders
+}
+
+func TestARunningBrokerMendsADamagedSecret(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		first, orders := r.damageSecretUnder()
+		time.Sleep(time.Minute)
+		expect(t, first.produce(anns(orders, 1)), 1, nil)
+
+		second := r.start(2, nil)
+		expect(t, second.produce(anns(orders, 0)), 0, nil)
+		expect(t, second.produce(anns(orders, 1)), 1, nil)
+	})
+}
+
+func TestBrokersAgreeAgainAfterOneHasReplacedTheSecret(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		first, orders := r.damageSecretUnder()
+		second := r.start(2, nil)
+		expect(t, second.produce(anns(orders, 1)), 1, nil)
+		time.Sleep(time.Second)
+		expect(t, first.produce(anns(orders, 1)), 1, nil)
+
+		time.Sleep(time.Hour)
+		expect(t, first.produce(anns(orders, 2)), 2, nil)
+		expect(t, second.produce(anns(orders, 2)), 2, nil)
+	})
+}
+
+// Nothing says any more whose the batch is, so an offset would let another writer check a guess.
+func TestAWritersRetryGetsItsOffsetJustAfterTheSecretWasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, orders := r.damageSecretUnder()
+		second := r.start(2, nil)
+		reader := anns(orders, 0)
+		reader.WriteOnly = false
+		expect(t, second.produce(reader), 0, nil)
+
+		retried := second.produce(anns(orders, 0))
+		if retried.Err != nil {
+			expect(t, retried, -1, ingest.ErrUnknown)
+		}
+		knownbug.Shows(t, retried.Err)
 	})
 }

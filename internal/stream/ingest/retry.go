@@ -112,6 +112,7 @@ func (w *Writer) answerRetries(running context.Context, retries []retry, id lane
 	ctx, cancel := context.WithTimeout(running, w.cfg.Timeout)
 	defer cancel()
 
+	w.recheckSecret(ctx, secretAgeForRetries)
 	traceErr := w.traceOriginals(ctx, retries, id)
 	var comparisons errgroup.Group
 	comparisons.SetLimit(maxComparisons)
@@ -210,7 +211,7 @@ func (r retry) judge(c comparison, sender signature) error {
 		case own:
 		case fingerprint == 0 && sender.inherits:
 			// It is from before fingerprints, and its producer may be waiting for this answer.
-		case fingerprint == 0, r.Restamping != KeepsTimestamps:
+		case fingerprint == 0, sender.lost, r.Restamping != KeepsTimestamps:
 			// Earlier releases took the fingerprints of some restamped batches in a third way.
 			return errOtherAuthor
 		default:

@@ -2,6 +2,8 @@ package ingest_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -119,5 +121,37 @@ func TestASearchGivesNoOffsetIfATwinCouldBeTheOriginal(t *testing.T) {
 		b := r.start(3, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
 		stream.Stream = b.reader
 		expect(t, b.produce(sent), -1, ingest.ErrUnknown)
+	})
+}
+
+// searchAmongBallast sends a small batch at each of some sequence numbers, and one of a MiB at the
+// others. It loses their entries, and returns the answer to a retry of the last small one.
+func searchAmongBallast(t *testing.T, small ...int32) ingest.Batch {
+	r := newRig(t)
+	first := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 })
+	replay := first.create("replay", 1)
+	ballast, retried := said(strings.Repeat("x", 1<<20-100), 5), slices.Max(small)
+	for sequence := range retried + sentByAnn {
+		sent := said("later", 9)
+		if slices.Contains(small, sequence) {
+			sent = said("ping", 1)
+		} else if sequence < retried {
+			sent = ballast
+		}
+		expect(t, first.produce(batchOf(replay, sequence, sent)), record.Offset(sequence), nil)
+	}
+	first.stop()
+	id, _ := replay.Place(0)
+	must(0, r.store.Delete(t.Context(), must(lane.Log{Catalog: r.catalog}.ReadCheckpoint(t.Context(), id)).Trimmed))
+	return r.start(2, nil).produce(batchOf(replay, retried, said("ping", 1)))
+}
+
+func TestASearchFindsABatchFarFromItsTimestampButGuessesNothingBeyondItsReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expect(t, searchAmongBallast(t, 70), 70, nil)
+	})
+	// The search ends between the twin and the original.
+	synctest.Test(t, func(t *testing.T) {
+		expect(t, searchAmongBallast(t, 0, 100), -1, ingest.ErrUnknown)
 	})
 }

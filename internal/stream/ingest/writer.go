@@ -92,21 +92,22 @@ type Tail interface {
 type Writer struct {
 	began catalog.Revision // one from before its first batch was sent
 
-	cfg       Config
-	log       lane.Log
-	metrics   *metrics
-	committer *committer
-	loads     chan struct{}               // bounds the lanes that load or checkpoint at once
-	traces    *fair.Slots                 // bounds the old retries that are looked for at once
-	secret    atomic.Pointer[lane.Secret] // nil until a batch has had an author
-	tasks     sync.WaitGroup
-	producers atomic.Int64        // in the memory of all lanes
-	arriving  atomic.Int64        // the producers of lanes that are being loaded, by estimate
-	warned    atomic.Int64        // when the last warning was logged
-	kick      chan struct{}       // the gathered bytes went above zero, or above a segment
-	holding   chan struct{}       // a request is held
-	trickle   *rate.Limiter       // of new producers, once they have far outgrown their memory
-	visitors  *semaphore.Weighted // the producers of lanes that were loaded after that
+	cfg           Config
+	log           lane.Log
+	metrics       *metrics
+	committer     *committer
+	loads         chan struct{}               // bounds the lanes that load or checkpoint at once
+	traces        *fair.Slots                 // bounds the old retries that are looked for at once
+	secret        atomic.Pointer[lane.Secret] // nil until a batch has had an author
+	secretChecked atomic.Pointer[time.Time]   // set before secret
+	tasks         sync.WaitGroup
+	producers     atomic.Int64        // in the memory of all lanes
+	arriving      atomic.Int64        // the producers of lanes that are being loaded, by estimate
+	warned        atomic.Int64        // when the last warning was logged
+	kick          chan struct{}       // the gathered bytes went above zero, or above a segment
+	holding       chan struct{}       // a request is held
+	trickle       *rate.Limiter       // of new producers, once they have far outgrown their memory
+	visitors      *semaphore.Weighted // the producers of lanes that were loaded after that
 
 	mu       sync.Mutex
 	lanes    map[lane.ID]*laneWriter
