@@ -83,6 +83,8 @@ figures are from when it was made, and it says where an option was only argued a
 | [exact-shapes](exact-shapes.md) | Each step of a shape is proven, and every row is still rendered back and compared |
 | [kafka-extra](kafka-extra.md) | What no column holds is JSON that is nested as the event is, and the shape points into it |
 | [inferred-columns](inferred-columns.md) | Columns are inferred from what a layout leaves over, and numbers are doubles unless they are ids or times |
+| [column-names](column-names.md) | A field's name is only on a column that has all its values, and on none while a backfill fills that one |
+| [json-drift](json-drift.md) | Quoted numbers are numbers, any other mismatch is an error of its row, and ten in a day move an inferred name to text |
 | [table-file-writer](table-file-writer.md) | Parquet is written from column vectors, and a sample decides how each page is compressed |
 | [merging-table-files](merging-table-files.md) | A merge moves values between columns, and does not copy row groups |
 | [table-side-cpu](table-side-cpu.md) | Huge pages, merging by dictionary indexes and reused Huffman codes are kept; uncompressed folds and profile-guided builds are not |

@@ -51,7 +51,7 @@ func TestEnginesFollowATableThroughAnUpgradeABackfillAndDeleteRecords(t *testing
 		t.Helper()
 		want := row{"columns": columns, "rows": float64(rows), "sum": float64(sum)}
 		for _, e := range engines {
-			if got := e.do("star", table, summed).Values[0]; !reflect.DeepEqual(got, map[string]any(want)) {
+			if got := e.do("star", table, summed).Values[0]; !reflect.DeepEqual(got, want) {
 				t.Errorf("%s finds in %s\n%v, want\n%v", e.name, table, got, want)
 			}
 		}

@@ -34,6 +34,10 @@ const (
 	maxMerges = 8
 	// maxPlanFiles is how far into a backlog one pass looks.
 	maxPlanFiles = 2 * maxInputs
+	// A chain whose backfill holds up a name gets maxExtraTurns after each file that it
+	// has rewritten, extraTurnEvery apart. They cover the wait for that file's commit.
+	maxExtraTurns  = 5
+	extraTurnEvery = time.Second
 	// tablesPerS bounds how many of a cluster's tables are merged in a second.
 	// However small its files, a merge costs more requests than a fold and its commit.
 	tablesPerS = 32
@@ -125,6 +129,7 @@ type chain struct {
 	backfill   backfillRound
 	idleAt     basis // on which there was nothing to wait for
 	failed     bool
+	turnsLeft  int // that it gets before the next pass: see pressOn
 }
 
 // A basis is all that a chain's plan follows from, other than the time.
@@ -187,8 +192,22 @@ func (m *Merger) pass(ctx context.Context, chains map[chainID]*chain, work *errg
 		work.Go(func() error {
 			defer c.busy.Store(false)
 			m.report(ctx, c, m.tend(ctx, c, bases[i]))
+			m.pressOn(ctx, c, bases[i])
 			return nil
 		})
+	}
+}
+
+// pressOn gives a chain further turns for as long as they bring a field's name nearer.
+// Waiting for the next pass would leave it idle for about half of the time.
+func (m *Merger) pressOn(ctx context.Context, c *chain, b basis) {
+	for c.turnsLeft > 0 && m.Owns(c.band) && backoff.Sleep(ctx, extraTurnEvery) == nil {
+		c.turnsLeft--
+		b.topic = m.Topics.Current().ByID(c.topic)
+		if b.topic == nil {
+			return
+		}
+		m.report(ctx, c, m.tend(ctx, c, b))
 	}
 }
 

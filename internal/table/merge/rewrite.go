@@ -78,6 +78,9 @@ func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, growe
 		}
 		// A file that fails waits for the next round, and holds up no other.
 		c.backfill.next = p.backfills[i].To
+		if err == nil && b == m.naming {
+			c.turnsLeft = maxExtraTurns
+		}
 		if err != nil {
 			failures = append(failures, err)
 			c.backfill.failed = true
