@@ -11,6 +11,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	pinned "github.com/tarnhq/tarn/test/golden"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // A namedTable is folded and backfilled as a compactor would, and read by the names that engines see.
@@ -373,4 +374,15 @@ func TestAStoredLayoutKeepsItsNames(t *testing.T) {
 	if len(x.layout.Strays) != 1 {
 		t.Errorf("the layout has the strays %v", x.layout.Strays)
 	}
+}
+
+func TestAnEnumsNumberGetsTheSymbolThatALaterVersionGivesIt(t *testing.T) {
+	const state = "enum S { NEW = 0; %s } S state = 1;"
+	x := newNamedTable(t, protobufVersion(fmt.Sprintf(state, ""))).fold("\x01\x00\x08\x01").
+		register(protobufVersion(fmt.Sprintf(state, "PAID = 1;"))).backfill()
+	var verdict error
+	if got := spellColumn(readRows(t, x.files[0].data)[0], column.FirstTypedID); got != "PAID" {
+		verdict = fmt.Errorf("the row has %s", got)
+	}
+	knownbug.Shows(t, verdict)
 }
