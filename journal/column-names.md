@@ -26,11 +26,11 @@ and `live` each decide for their own files, and the name moves in the commit tha
 | | Large table | 1,000 rows | What the step gains |
 |---|---|---|---|
 | The ordinary backfill, of `ed0a052` | 139 s | 13 s | |
-| Eight times its budget, four files at once, and no rest between rounds | 52 s | 17 s | 87 s |
+| Eight times its budget, and four files at once | 52 s | 17 s | 87 s |
 | And further turns a second apart, in place of waiting for the next pass | **39 s** | 19 s | 13 s |
 
 About 14 s of that is the wait for a compactor's pass and the first commit, whatever the size. The rest is 82 MiB/s, which is what two cores do. The budget allows 256 MiB/s for each compactor,
-so a terabyte in one band would take about 70 minutes, and less in several. That is an estimate.
+so a terabyte in one band would take about 70 minutes, and less in several. That is an estimate. A `--backfill-mib-s` below its default bounds this backfill too; at first it did not, which a test of that flag caught.
 
 Three things keep a name from going away at all:
 
@@ -43,6 +43,7 @@ Three things keep a name from going away at all:
 - Each added Avro default, and each added Protobuf field without presence, rewrites the table, and its name is away meanwhile.
 - A version that was deleted still counts, since events may name it. One mistaken `string` turns a number's name into text for good. The numbers stay in `price_long`.
 - Some names never return: different units, bytes beside numbers, and defaults or renames beyond the layout's bounds.
+- Rounds of backfill still rest, longer each time that the schema changes again within ten minutes, and names wait with them. Skipping the rest was built, and undone: 40 schemas in a row then rewrote one file 39 times.
 - A schema's id no longer only rises. It still has one meaning.
 - An upgrade reads every file once.
 

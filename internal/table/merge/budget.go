@@ -10,9 +10,9 @@ import (
 const (
 	// DefaultRewriteBytesPerS of events keeps well under one core busy.
 	DefaultRewriteBytesPerS = 32 << 20
-	// namingSpeedup is how much faster a backfill may go while queries of a field fail for the lack of
-	// it. maxNamingRewrites of its files run side by side, whatever their size. See journal/column-names.md.
-	namingSpeedup     = 8
+	// namingBytesPerS is for a backfill without which queries of a field fail. maxNamingRewrites
+	// of its files run side by side, whatever their size. See journal/column-names.md.
+	namingBytesPerS   = 8 * DefaultRewriteBytesPerS
 	maxNamingRewrites = 4
 	// Off, as a rate, stops one kind of rewriting.
 	Off = -1
@@ -46,9 +46,13 @@ func newBudget(bytesPerS int64) *budget {
 	return &budget{bytesPerS: bytesPerS, running: semaphore.NewWeighted(maxSmallRewrites), largeWeight: maxSmallRewrites}
 }
 
-// forNames returns the budget for the backfills that give fields their names back.
+// forNames returns the budget for the backfills that give fields their names back. An operator
+// who has lowered the rate means it for those too.
 func (b *budget) forNames() *budget {
-	return &budget{bytesPerS: namingSpeedup * b.bytesPerS, running: semaphore.NewWeighted(maxNamingRewrites), largeWeight: 1}
+	if b.bytesPerS < DefaultRewriteBytesPerS {
+		return b
+	}
+	return &budget{bytesPerS: max(b.bytesPerS, namingBytesPerS), running: semaphore.NewWeighted(maxNamingRewrites), largeWeight: 1}
 }
 
 func (b *budget) off() bool { return b.bytesPerS < 0 }

@@ -94,6 +94,7 @@ func New(cfg Config) *Merger {
 	byOutcome := func(name, help string) *prometheus.CounterVec {
 		return promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{Name: "tarn_rewrite_" + name, Help: help}, []string{"outcome"})
 	}
+	backfilling := newBudget(cfg.BackfillBytesPerS)
 	return &Merger{
 		Config: cfg, memory: semaphore.NewWeighted(cfg.MemoryBytes), gatherer: objstore.NewGatherer(cfg.Store, maxGets, maxGetBytes),
 		overdue:   semaphore.NewWeighted(1),
@@ -104,8 +105,8 @@ func New(cfg Config) *Merger {
 		failures:  counter("failures_total", "Times that a chain could not be merged or rewritten."),
 
 		maxDecodedBytes: maxDecodedBytes,
-		backfilling:     newBudget(cfg.BackfillBytesPerS),
-		naming:          newBudget(cfg.BackfillBytesPerS).forNames(),
+		backfilling:     backfilling,
+		naming:          backfilling.forNames(),
 		trimming:        newBudget(cfg.TrimBytesPerS),
 		rewrites:        byOutcome("files_total", "Files that were read for backfill or DeleteRecords, by outcome: refilled, examined (and left as they are) or trimmed."),
 		rewrittenBytes:  byOutcome("event_bytes_total", "Bytes of the events in those files."),

@@ -69,7 +69,8 @@ func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, growe
 		c.settled = min(c.settled, file.From) // it may now be small enough to merge
 	}
 	b, atOnce := m.backfilling, 1
-	if slices.ContainsFunc(p.backfills, func(n *index.Node) bool { return withholds(n, grower.Layout()) }) {
+	forNames := slices.ContainsFunc(p.backfills, func(n *index.Node) bool { return withholds(n, grower.Layout()) })
+	if forNames {
 		b, atOnce = m.naming, maxNamingRewrites
 	}
 	for i, err := range inOrder(p.backfills, atOnce, func(file *index.Node) error { return run(file, trim{}, b) }) {
@@ -78,7 +79,7 @@ func (m *Merger) rewriteAll(ctx context.Context, t *topic.Topic, c *chain, growe
 		}
 		// A file that fails waits for the next round, and holds up no other.
 		c.backfill.next = p.backfills[i].To
-		if err == nil && b == m.naming {
+		if err == nil && forNames {
 			c.turnsLeft = maxExtraTurns
 		}
 		if err != nil {

@@ -145,9 +145,7 @@ func (r *backfillRound) plan(ctx context.Context, v chainView, layout tablefile.
 	}
 
 	behind, err := v.first(ctx, func(n *index.Node) bool { return n.Behind(layout) })
-	// Queries fail while a name is away, so that gets no rest, unless the last round could not end it.
-	urgent := !r.failedBefore && slices.ContainsFunc(behind, func(n *index.Node) bool { return withholds(n, layout) })
-	if err != nil || len(behind) == 0 || v.now.Before(r.nextAt) && !urgent {
+	if err != nil || len(behind) == 0 || v.now.Before(r.nextAt) {
 		return nil, len(behind) > 0, err
 	}
 	if v.now.Sub(r.nextAt) > calmAfter {
