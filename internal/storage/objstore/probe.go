@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 )
 
 const (
@@ -26,6 +27,11 @@ func asProbe(ctx context.Context) context.Context {
 }
 
 func probeName() string { return fmt.Sprintf("%s%02d", ProbeFolder, rand.N(probeNames)) }
+
+var probePattern = regexp.MustCompile(`^` + ProbeFolder + `\d\d$`)
+
+// IsProbe reports whether an object's name is one that probes write.
+func IsProbe(name string) bool { return probePattern.MatchString(name) }
 
 // ProbeWrite writes one small object. The caller bounds how often, and for how long.
 func ProbeWrite(ctx context.Context, s Store) error {

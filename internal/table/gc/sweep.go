@@ -116,6 +116,7 @@ func (s *Sweeper) Run(ctx context.Context) error {
 	group.Go(func() error { return s.repeat(ctx, "clock", cluster.Tick, clock.tick, nil) })
 	group.Go(func() error { return s.repeat(ctx, "log", min(pause, maxLogPause), s.SweepLog, nil) })
 	group.Go(func() error { return s.repeat(ctx, "tables", min(pause, maxTablePause), s.SweepTables, s.makeRoom) })
+	group.Go(func() error { return s.repeat(ctx, "probes", min(pause, maxTablePause), s.sweepProbes, nil) })
 	return group.Wait()
 }
 
@@ -149,7 +150,7 @@ func (s *Sweeper) repeat(ctx context.Context, kind string, pause time.Duration, 
 				wait = min(pause, 2*maxLogPause)
 				failures.Inc()
 				if worthReporting {
-					s.cfg.Logger.Warn("the sweep keeps what it cannot account for", "pass", kind, "error", err)
+					s.cfg.Logger.Warn("garbage collection pass failed; will retry", "pass", kind, "error", err)
 				}
 			default:
 				wait = pause
