@@ -39,7 +39,7 @@ func (c *Cluster) serveFront(urls ...string) error {
 	var servers sync.WaitGroup
 	c.cleanups = append(c.cleanups, f.transport.CloseIdleConnections, func() { stop(); servers.Wait() })
 	for _, url := range urls {
-		listener, err := net.Listen("tcp", hostPort(url))
+		listener, err := listenPatiently(ctx, hostPort(url))
 		if err != nil {
 			return err
 		}
@@ -47,6 +47,18 @@ func (c *Cluster) serveFront(urls ...string) error {
 		servers.Go(func() { _ = bounded.Serve(ctx, listener, f, bounded.Limits{Drain: time.Millisecond}) })
 	}
 	return nil
+}
+
+// listenPatiently allows for a port that this process has just checked: a child that was being
+// started at that moment holds a copy of the check's socket until it runs its own program.
+func listenPatiently(ctx context.Context, address string) (listener net.Listener, err error) {
+	ctx, cancel := context.WithTimeout(ctx, portPatience)
+	defer cancel()
+	err = poll(ctx, func() error {
+		listener, err = net.Listen("tcp", address)
+		return err
+	})
+	return listener, err
 }
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
