@@ -48,10 +48,14 @@ func TestARestoreFromAnOldFileBringsBackAllThatTheTablesHave(t *testing.T) {
 	for _, name := range []string{"broker-0", "compactor-0", "catalog-0"} {
 		c.Kill(name)
 	}
+	c.Restart("store-0") // or an image that a killed node had sent could land after the others are deleted
 	harness.Must(t, os.RemoveAll(c.Node("catalog-0").Dir))
 	harness.Must(t, c.Store().Delete(ctx, slices.Collect(maps.Keys(objects(c, backup.Folder)))...))
 	c.Restart("catalog-0")
 	harness.Must(t, c.Up.Release("broker-0"), c.Up.Release("compactor-0"))
+	if left := objects(c, backup.Folder); len(left) > 0 {
+		t.Fatalf("the file is not the only backup: the bucket has %v", left)
+	}
 	account, accept := restore(t, c, "--from", file)
 	recovered := "tarn_recovered_" + strings.Split(ofClicks, "/")[1]
 	if strings.Contains(account, "DAMAGE") || !strings.Contains(account, recovered) {
