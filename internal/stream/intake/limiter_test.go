@@ -50,6 +50,8 @@ func TestTenantsGetEqualBytesHoweverTheySend(t *testing.T) {
 				t.Errorf("%+v got %.0f%%", tenant, 100*share)
 			}
 		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		if l.inFlight != 0 || l.queue.Len() != 0 {
 			t.Errorf("%d bytes and %d requests are left", l.inFlight, l.queue.Len())
 		}

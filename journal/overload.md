@@ -1,0 +1,64 @@
+# Keeping goodput under overload
+
+## The problem
+
+Only memory and a very slow store limited what a broker read. Three brokers on links of 200 Mbit/s carried 24,000 events/s. Offered 72,000 at `ed0a052`, they acknowledged 30,071 and
+consumers got 1,857. Producers have many connections and consumers few, so producers took the link. Consumers then fell out of memory, and the broker read the store over the same link.
+
+Full cores did the same. On nine cores offered 750,000 events/s, a broker read 2.8 GB from the store to send 0.57 GB, and 9 to 13% of its time went to comparing retries with what it had
+stored after their clients had timed out.
+
+## The choice
+
+`stream/intake` keeps a window of bytes between a Produce that has been read and its commit. There is none until commits are slow. Then a probe empties the path for one round, to tell a queue
+from a slow store, and each round scales the window by target/delay. The signal is the broker's own, so no client can set it.
+
+## What was tried
+
+*Model* is `intake/model_test.go`: goodput as a share of capacity, at 1.33 and 3 times that. *Links* is the three brokers above: goodput at 36,000, 48,000 and 72,000 offered, one run each,
+on a machine whose load average was 60 to 250. Each row adds to the one before.
+
+| Step | Model | Links |
+|---|---|---|
+| No limit | 45% for the link or the cores, 21% and 0% for the catalog and the store (at 3 times) | 13,844 / 2,476 / 1,857 |
+| A window by delay, given up when two cuts do not help | 68 to 94% | 11,919 / 12,917 / 15,162, with the old health checks |
+| Admissions paced, with a target of 3 s while consumers keep up | 38 to 95%: it swung between an empty path and timeouts | |
+| One target of 0.4 s, and gentler cuts | 30 to 92%: in a deep queue, halving the window does not show in the delay | |
+| A probe that empties the path; a quartile of bytes, not of commits; 0.5 s | 81 to 90% | 10,024 / 8,797 / 6,883, with the old health checks |
+| The same, with bounded health checks | | 17,135 / 17,461 / 23,548 |
+| A target of 0.25 s while a consumer is starved | 83 to 93% | 31,088 / 16,708 / 19,428 |
+| No trust in a probe while producers fill the link | | 29,618 / 26,835 / 10,803 |
+| The pace leads, and the window may be overfilled by half | 85 to 97%, from 78 to 92% | 18,013 / 15,988 / 25,360 |
+| Shedding at 3/4 of a request's timeout; hearing of a starved consumer during the write | | 30,792 / 26,965 / 21,720 |
+| Cutting whatever the delay while half of the consumers fall behind | 81 to 97% | |
+
+Four of the five figures that fell below 20,000 in the last four rows of links came from runs in which the health checks avoided a full broker. Goodput above 24,000 is possible because an overloaded broker sends no twins.
+A target of 0.65 s gave the store and the catalog 94 to 96%, but came late enough for two runs in four at 78%.
+
+Eight modelled brokers that share one store get all of its capacity, each at least 11 of its 12.5%. With a store that takes 1.5 s for all, or a slow consumer, no request waits.
+
+## Full cores are better, and not solved
+
+Eight brokers, four compactors and the load on 32 cores, which carry about 1.1M events/s. Acknowledged / read a second, from 10 to 50 s, in alternating runs:
+
+| Offered | `ed0a052` | With the limit |
+|---|---|---|
+| 2M, before the last row above | 243k / 30k, 435k / 266k, 656k / 568k | 1,240k / 342k, 653k / 179k, 732k / 243k |
+| 1.5M, with it | 298k / 304k (its host took a sixth of the time), 782k / 574k | 1,092k / 718k, 911k / 852k |
+
+The first row's means are over uneven intervals, since the load itself stalled. Both sides include all other changes between the two commits.
+
+Cores that other programs share hardly delay a commit: it stayed near 0.25 s while consumers fell 20 s behind. The memory for the tail lasts two or three seconds at such rates. And a fetch does not wait for
+the partitions that are being read from the store, so a starved consumer got quick replies and looked healthy. Union reads took 17% of a broker's time meanwhile, and nothing holds them back.
+
+## What it costs
+
+A mutex, twice for each request and once for each lane's commit and each fetch; that was not timed. A store that takes over 3 s for all gets a probe now and then, which stops producers for two round trips.
+A shed connection's requests cross the network twice.
+
+## Wrong guesses
+
+- That a short delay is enough for consumers. At 0.5 s they still starved, since TCP shares a link by connections.
+- That a probe empties a link. The kernel goes on filling the producers' sockets, megabytes each.
+- That holding producers back is enough. Forty of them with 5 MB each wait longer than their timeout, and half of the work was then done twice.
+- That this could replace `ingest/hold.go`. That bounds the number of PUTs, which a window of bytes does not, so it stays. A store that is short of requests and not of bytes was not tried with both.
