@@ -30,3 +30,8 @@ A large move takes up to 40 s, and clients ask for metadata at each step.
 ## A wrong guess
 
 A full writer's load was first taken from the lanes that the routing gives it. It has lanes in its zone's routing and in the whole cluster's, so the capacity came out a third too low. It now comes from the writer's own report.
+
+## On real processes
+
+No run was clean: the machine's load average was 160 to 350. Sixteen brokers on 200 Mbit/s began with sixteen writers. In two runs they kept up for 48 s with 64,000 events/s and for 24 s with 96,000, and then collapsed,
+with three and five brokers avoided, while another cluster of 240 nodes was being run at a higher priority. Two more, on four cores each, never kept up. A silent writer and the delay of a step were not measured.

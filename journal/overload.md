@@ -62,3 +62,7 @@ A shed connection's requests cross the network twice.
 - That a probe empties a link. The kernel goes on filling the producers' sockets, megabytes each.
 - That holding producers back is enough. Forty of them with 5 MB each wait longer than their timeout, and half of the work was then done twice.
 - That this could replace `ingest/hold.go`. That bounds the number of PUTs, which a window of bytes does not, so it stays. A store that is short of requests and not of bytes was not tried with both.
+
+## Not yet measured
+
+The last row has no clean run on links. Its one run had five cores of a machine with a load average of 350, and failed: 19,018 at 24,000 offered, and then 8,238, 5,466 and 2,084, with five brokers avoided.
