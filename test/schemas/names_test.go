@@ -3,6 +3,7 @@ package schemas
 import (
 	"encoding/binary"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -82,10 +83,15 @@ var changes = []change{
 
 func (s *scene) play(topic string, steps []step) {
 	s.t.Helper()
+	// The library waits five seconds, which is a speed that busy cores may not have.
+	registry, err := sr.NewClient(sr.URLs(s.Info().Registry), sr.HTTPClient(&http.Client{Timeout: harness.Patience}))
+	harness.Must(s.t, err)
 	for _, step := range steps {
 		var prefix []byte
 		if step.schema != "" {
-			prefix = frame(s.register(topic+"-value", step.kind, step.schema))
+			id, err := registry.RegisterSchema(s.t.Context(), topic+"-value", sr.Schema{Type: step.kind, Schema: step.schema}, -1, -1)
+			harness.Must(s.t, err)
+			prefix = frame(id)
 		}
 		var records []*kgo.Record
 		for _, value := range step.values {
