@@ -231,7 +231,9 @@ func TestABadValueKeepsItsRowAndItsBytesAndIsCounted(t *testing.T) {
 	}
 	s.expect(`SELECT city FROM tables.in_json WHERE _kafka_key = 'null for a number'`, "Oslo")
 	// A fold that is done again counts its rows again.
-	if got := s.Sum(up.Compactor, "tarn_fold_rows_total", "value", "unfit"); got < float64(total) {
-		t.Errorf("the metric counts %v unfit values, want %d", got, total)
+	for kind, want := range map[string]int{"unfit": total - len(formats), "tombstone": len(formats)} {
+		if got := s.Sum(up.Compactor, "tarn_fold_rows_total", "value", kind); got < float64(want) {
+			t.Errorf("the metric counts %v values as %s, want %d", got, kind, want)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
@@ -71,7 +72,7 @@ func (e *Encoder) encode(ctx context.Context, b batch, fetched map[segment.Ref]f
 		faults = append(faults, moreFaults...)
 	}
 	for _, f := range files {
-		e.count(f.info.Counts)
+		e.count(&f.info)
 	}
 	return files, faults, err
 }
@@ -228,10 +229,16 @@ func (e *Encoder) finish(f *file) (err error) {
 	return nil
 }
 
-func (e *Encoder) count(rows tablefile.Counts) {
+func (e *Encoder) count(info *tablefile.Info) {
+	rows := info.Counts
+	// A tombstone's row has an error, which tells it from an empty object. But it is no fault, and must raise no alert.
+	// Only a table without columns gives it none, and there it is raw.
+	nullValues := info.Rows - rows.Typed - column.Filled(info.Stats, column.ValueID)
+	tombstones := min(nullValues, rows.Unfit)
 	e.rows.WithLabelValues("typed").Add(float64(rows.Typed))
 	e.rows.WithLabelValues("raw").Add(float64(rows.Raw))
-	e.rows.WithLabelValues("unfit").Add(float64(rows.Unfit))
+	e.rows.WithLabelValues("unfit").Add(float64(rows.Unfit - tombstones))
+	e.rows.WithLabelValues("tombstone").Add(float64(tombstones))
 	e.extraRows.Add(float64(rows.Extra))
 }
 

@@ -61,7 +61,7 @@ func NewEncoder(cfg EncoderConfig) *Encoder {
 		writers: writerPool{limitBytes: cfg.MemoryBytes / idleShare},
 		arenas:  sync.Pool{New: func() any { return new([]byte) }},
 		rows: promauto.With(cfg.Registerer).NewCounterVec(prometheus.CounterOpts{
-			Name: "tarn_fold_rows_total", Help: "Rows written to table files, by how the value is kept: typed, raw or unfit.",
+			Name: "tarn_fold_rows_total", Help: "Rows written to table files, by how the value is kept: typed, raw, unfit or tombstone.",
 		}, []string{"value"}),
 		extraRows: promauto.With(cfg.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "tarn_fold_extra_rows_total", Help: "Rows written to table files that have values in _kafka_extra, beyond their typed columns.",
