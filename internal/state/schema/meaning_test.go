@@ -97,8 +97,9 @@ func producesOnlyOrders(earlier string, extra bool) error {
 	layout, _ := foldOrders(r, shred.Layout{Extra: extra}, order(earlier))
 	layout.Extra = true
 	_, filled := foldOrders(r, layout, order("int64 id = 1;"))
-	if !slices.Contains(filled, "id") {
-		return fmt.Errorf("Order{id: 7} is in %v, and id is null", filled)
+	// Only where the Batch has got a column does the Order's id need a second one.
+	if !slices.Contains(filled, "id") || extra && len(filled) != 1 {
+		return fmt.Errorf("Order{id: 7} is in %v", filled)
 	}
 	return nil
 }

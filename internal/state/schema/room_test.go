@@ -96,3 +96,13 @@ func TestAPurgeLeavesWhatIsUsedAndReusesNoID(t *testing.T) {
 		t.Errorf("id %d was given out again", next.ID)
 	}
 }
+
+func TestAllUsersTogetherStayWithinTheLimit(t *testing.T) {
+	r, made := limited(), 0
+	for user := range 8 {
+		made += fill(t, r, fmt.Sprint("user", user, "_"))
+	}
+	if made < 50 || made > 64 {
+		t.Errorf("they made %d subjects", made)
+	}
+}
