@@ -55,9 +55,12 @@ Random histories, held against stock decoders in `live`, in `tables`, after each
 - That a later Protobuf field's zero is harmless. An event under a pinned id may have the real value as an unknown field, and showed 0 for 85. Such a field is now borrowed first, also in `live`, and if it cannot be the row has an error.
 - That the old column may always keep its name until a new file outgrows it. An *old* Protobuf row can have the new field among its leftovers.
 - That a table which has caught up stays so. A late file from before the change unsettles it, and the name must then go away, and not back.
+- That a field which takes another's name needs only that field's values kept out. Its default had then no column to go by, and older rows were null where every reader gets the default or the zero.
+  A test by hand found it, since the random histories look for no zeros. The default now goes straight into the column that has the name, and if their types differ no column has it.
 - That only the Iceberg schema needed the safe name for `__filename`. The name is in Parquet's footer too, which readers compare with what they would write, so they now take both.
 
 ## Still open
 
+- An engine that reads what old snapshots appended, as a stream that is behind does, takes the files from before a backfill under today's names. The catalog is not asked, and so cannot refuse.
 - A Protobuf enum's number that was folded before any version named it stays digits, and a renamed symbol keeps its old name in old rows. Mending those would rewrite a table for each new symbol.
 - Between a repair that derives a lost layout and the compactor's next look at the table, columns have the names of their files.

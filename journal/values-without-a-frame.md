@@ -26,8 +26,20 @@ Trying only the latest version would make each change of schema cost the produce
 
 **Wrong guess.** Exactness seemed enough. An existing test sent `00 00`, half a frame, which is also the record `{0, ""}`. A value of only zeros is now not tried.
 
-Bytes of an older version that fit a newer one too, as when one int is dropped and another added, are read as the newer. Only an id can tell those apart.
+**Second wrong guess.** Bytes that fit two versions were read as the newer, which seemed rare. A test with a producer that lagged showed it after three everyday changes: a symbol in the middle of an enum
+turned `SHIPPED` into `PAID`, fields that changed places gave a quantity of 600, and an address appeared as a city.
+
+| Option | Result |
+|---|---|
+| An error whenever two versions fit | Not built: a new symbol at an enum's end, or a wider number, would make every row unfit |
+| Compare the schemas once | Not built: whether two readings differ depends on the value, as with a symbol before or after the new one |
+| **Walk the value under the older versions too, and compare the cells** | Chosen. Only readings that differ give an error, which names both schemas |
+
+It costs an Avro value without an id up to five walks where it had one, and only in a subject with several live versions. That was not timed. A producer that has moved on gets errors too, until the old version is deleted.
+Protobuf needs none of this, since its fields have numbers. The same test found `{"a":123}` read as an int and a double, so a JSON object is no longer taken. Other text that fits cannot be told.
 
 ## Tombstones
 
 A tombstone now has an error even in a table without columns. Giving it only once there are columns would miss a file of only tombstones, which no backfill reads.
+
+That made the alert on unfit values pend on a healthy cluster with many tombstones. The metric now counts them apart.

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tarnhq/tarn/internal/format/shred"
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 type fataler interface {
@@ -390,4 +391,15 @@ func FuzzAnyTwoTextsCanBeCompared(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Apache Avro for Java reads the alias as shop.Order, and so finds no branch for the older record.
+func TestAnAliasWithoutANamespaceIsInItsTypesOwn(t *testing.T) {
+	old := parse(t, shred.Avro, `["null",{"type":"record","name":"Order","namespace":"legacy","fields":[]}]`)
+	next := parse(t, shred.Avro, `["null",{"type":"record","name":"Sale","namespace":"shop","aliases":["Order"],"fields":[]}]`)
+	var verdict error
+	if len(next.CannotRead(old)) == 0 {
+		verdict = errors.New("the change passes for compatible")
+	}
+	knownbug.Shows(t, verdict)
 }

@@ -29,19 +29,21 @@ type binding struct {
 
 // A bearer is the field that last had some name, among the versions of one record or message.
 type bearer struct {
-	sources  []binding    // under any of its names
-	defaults []binding    // in the plans that lack it: the field whose default they get
-	plans    map[int]bool // all those that have its parent
-	passed   bool         // another field has had the name
+	sources   []binding // under any of its names
+	defaults  []binding // in the plans that lack it: the field whose default they get
+	displaced []displacedDefault
+	plans     map[int]bool // all those that have its parent
+	passed    bool         // another field has had the name
 }
 
 // A group is all that one name has stood for in one struct.
 type group struct {
-	member   jsonMember // the name is spelled as it first was
-	sources  []binding
-	defaults []binding
-	columns  []int // that were bound under the name, the newest last
-	spare    bool  // some version has the field in no column
+	member    jsonMember // the name is spelled as it first was
+	sources   []binding
+	defaults  []binding
+	displaced []displacedDefault
+	columns   []int // that were bound under the name, the newest last
+	spare     bool  // some version has the field in no column
 	// contested are the plans in whose rows a column of the name may have another field.
 	contested map[int]bool
 }
@@ -147,6 +149,7 @@ func (g *group) follow(b bearer) {
 	g.sources = slices.DeleteFunc(g.sources, func(s binding) bool { return b.plans[s.plan] })
 	g.sources = append(g.sources, b.sources...)
 	g.defaults = append(g.defaults, b.defaults...)
+	g.displaced = append(g.displaced, b.displaced...)
 	slices.SortStableFunc(g.sources, func(x, y binding) int { return x.plan - y.plan })
 	if !b.passed {
 		return
@@ -158,7 +161,7 @@ func (g *group) follow(b bearer) {
 }
 
 // noteBearers records, for each name among one struct's fields, the field that had it last.
-func (r *relater) noteBearers(fields [][]occurrence, parents []occurrence) {
+func (r *relater) noteBearers(fields [][]occurrence, displaced [][]displacedDefault, parents []occurrence) {
 	if parent := parents[0].stored.value(); parent.Kind != column.Struct && parent.Wire != wireEmpty || parent.Wire == wireUnion {
 		return
 	}
@@ -189,7 +192,7 @@ func (r *relater) noteBearers(fields [][]occurrence, parents []occurrence) {
 		}
 	}
 	for key, h := range last {
-		r.bearers[key] = append(r.bearers[key], bearer{sources[h.field], defaults[h.field], plans, h.passed})
+		r.bearers[key] = append(r.bearers[key], bearer{sources[h.field], defaults[h.field], displaced[h.field], plans, h.passed})
 	}
 }
 
@@ -424,6 +427,28 @@ func (c *claimer) feed(holder *column.Node, g *group, members *jsonMembers) {
 	}
 	for _, plan := range slices.Sorted(maps.Keys(sourceOf)) {
 		c.castInto(holder, c.tree.Node(sourceOf[plan]), plan, factor)
+	}
+	for _, d := range g.displaced {
+		c.defaultInto(holder, d)
+	}
+}
+
+// defaultInto gives one plan's rows a default in the holder of its field's name, unless they have something there.
+func (c *claimer) defaultInto(holder *column.Node, d displacedDefault) {
+	if !c.origins[d.plan].lacks(holder, d.record) {
+		return
+	}
+	own := c.tree.Node(d.field.stored.Column)
+	d.field.stored = d.field.stored.movedTo(own, holder)
+	if d.field.stored == nil {
+		c.lacking = append(c.lacking, holder.ID)
+		return
+	}
+	var f Fill
+	c.addDefault(&f, d.field, d.plan, d.record)
+	if f.Plans != nil {
+		f.DeclaredIn = own.ID
+		c.added = append(c.added, f)
 	}
 }
 

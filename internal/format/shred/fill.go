@@ -34,6 +34,8 @@ type Fill struct {
 	// If that is a Protobuf plan there is none, and the column gets what its field has there when it is absent.
 	Default   []byte `json:"default,omitempty"`
 	DefaultOf int    `json:"default_of,omitempty"`
+	// DeclaredIn is the column that the default's field has in that plan, if that is not Column.
+	DeclaredIn int `json:"declared_in,omitempty"`
 }
 
 // origins has, for each column that one plan's rows have, the id of the column whose instances it shares.
@@ -50,6 +52,17 @@ func (o origins) addOwn(f *Field) {
 	o[f.Column] = f.Column
 	for _, child := range f.Fields {
 		o.addOwn(child)
+	}
+}
+
+// addColumn adds n, which may be nil, and all under it.
+func (o origins) addColumn(n *column.Node) {
+	if n == nil {
+		return
+	}
+	o[n.ID] = n.ID
+	for _, child := range n.Children {
+		o.addColumn(child)
 	}
 }
 
@@ -166,7 +179,7 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	for i := range l.Fills {
 		f := &fill{Fill: &l.Fills[i], to: typedNode(s.tree, l.Fills[i].Column), from: typedNode(s.tree, l.Fills[i].From)}
 		if f.to != nil && f.From == 0 && uint(f.DefaultOf) < uint(len(roots)) && l.Plans[f.DefaultOf].Type != JSON {
-			f.declared = roots[f.DefaultOf].find(f.to)
+			f.declared = s.compileDeclared(f, roots[f.DefaultOf])
 			f.records = l.Plans[f.DefaultOf].Records
 		}
 		for _, p := range f.Plans {
@@ -195,11 +208,67 @@ func (s *Shredder) compileFills(l Layout, roots []*field) []completion {
 	return completions
 }
 
+// compileDeclared returns the field under root that has f's default, such that it writes f's column, or nil.
+func (s *Shredder) compileDeclared(f *fill, root *field) *field {
+	if f.DeclaredIn == 0 {
+		return root.find(f.to)
+	}
+	own := typedNode(s.tree, f.DeclaredIn)
+	if own == nil {
+		return nil
+	}
+	declared := root.find(own)
+	if declared == nil {
+		return nil
+	}
+	moved := declared.movedTo(own, f.to)
+	compiled, _ := s.compile(moved, f.to, declared.path) // a Fill that does not suit its plan is left out
+	return compiled
+}
+
+// movedTo returns a copy of f, which fills from, that fills to. It returns nil unless they have the same type, with no struct in it.
+func (f *Field) movedTo(from, to *column.Node) *Field {
+	ids := map[int]int{}
+	if !pairColumns(ids, from.Column, to.Column) {
+		return nil
+	}
+	return f.withColumns(ids)
+}
+
+func pairColumns(ids map[int]int, from, to *column.Column) (alike bool) {
+	if from.Kind == column.Struct || from.Type() != to.Type() || len(from.Children) != len(to.Children) {
+		return false
+	}
+	ids[from.ID] = to.ID
+	for i := range from.Children {
+		if !pairColumns(ids, &from.Children[i], &to.Children[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *Field) withColumns(ids map[int]int) *Field {
+	moved := *f
+	moved.Column = ids[f.Column]
+	moved.Fields = nil
+	for _, child := range f.Fields {
+		moved.Fields = append(moved.Fields, child.withColumns(ids))
+	}
+	return &moved
+}
+
 func (c *completion) add(f *fill) {
 	c.fills = append(c.fills, f)
 	for leaf := f.to.Lo; leaf < f.to.Hi; leaf++ {
 		c.leaves = append(c.leaves, leaf)
 	}
+}
+
+// touches reports whether any fill writes a leaf, or copies it.
+func (c *completion) touches(leaf *column.Node) bool {
+	covers := func(n *column.Node) bool { return n != nil && n.Lo <= leaf.Lo && leaf.Lo < n.Hi }
+	return slices.ContainsFunc(c.fills, func(f *fill) bool { return covers(f.to) || covers(f.from) })
 }
 
 func typedNode(tree *column.Tree, id int) *column.Node {

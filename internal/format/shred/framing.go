@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tarnhq/tarn/internal/format/column"
 )
 
 // Confluent's serializers put a schema's id before a value, and for Protobuf a message index after that.
@@ -91,24 +94,109 @@ func (s *Shredder) mayBeUnframed(value, header []byte) bool {
 	return !isObject && (s.plain == nil || !json.Valid(text))
 }
 
-// shredUnframed adds the row under the newest version that reads every byte of the value as a field
-// of its own. If there is none, it adds nothing, and the Row has only the work that was spent.
+// shredUnframed adds the row under the newest version that reads every byte of the value as a field of its own. If there
+// is none, or an older one reads the bytes as other values, it adds nothing, and the Row has only the work that was spent.
 func (s *Shredder) shredUnframed(value []byte) (row Row, fits bool) {
 	name, size := parseSchemaName(value, false)
 	if size > 0 {
 		s.sighted.sight(name, value, nil) // it may well name a schema that the layout lacks
 	}
 	spent := 0
-	for _, header := range s.unframed {
-		row, _ = s.shredOnce(value, header)
-		row.Entries += spent
-		// Bytes without a length would take a frame for their own.
-		takesAnything := s.followed != nil && slices.ContainsFunc(s.followed.Root.Fields, func(f *Field) bool { return f.Rest })
-		if row.Unfit == nil && !s.metUnknownField && (size == 0 || !takesAnything) {
-			return row, true
+	for i, header := range s.unframed {
+		row, fits = s.tryUnframed(value, header)
+		spent += row.Entries
+		if !fits {
+			continue
 		}
-		spent = row.Entries
-		s.undoRow()
+		// Protobuf's tags mean the same in all versions. Avro has only the order of its fields.
+		older := s.unframed[i+1:]
+		if s.followed.Type == Avro && len(older) > 0 {
+			spent += s.findRival(value, older)
+			if s.rivals != nil {
+				break
+			}
+			row, _ = s.tryUnframed(value, header)
+			spent += row.Entries
+		}
+		row.Entries = spent
+		return row, true
 	}
 	return Row{Entries: spent}, false
+}
+
+// tryUnframed adds the row under the version that a header names, if that reads every byte of the value.
+func (s *Shredder) tryUnframed(value, header []byte) (row Row, fits bool) {
+	row, _ = s.shredOnce(value, header)
+	fits = row.Unfit == nil && !s.metUnknownField && s.followed != nil
+	if fits {
+		// Bytes without a length would take a frame for their own. In any other schema, JSON fits only by accident.
+		_, frameSize := parseSchemaName(value, false)
+		takesAnything := slices.ContainsFunc(s.followed.Root.Fields, func(f *Field) bool { return f.Rest })
+		isJSONObject := value[0] == '{' && json.Valid(value)
+		fits = takesAnything && frameSize == 0 || !takesAnything && !isJSONObject
+	}
+	if !fits {
+		s.undoRow()
+	}
+	return row, fits
+}
+
+// findRival takes back the row that was just added. It sets s.rivals if one of some older
+// versions gives the value other cells, and returns the work that it spent.
+func (s *Shredder) findRival(value []byte, older [][]byte) (spent int) {
+	newestID := s.followed.SchemaID
+	s.reading = slices.Grow(s.reading[:0], len(s.typed))[:len(s.typed)]
+	for i := range s.typed {
+		s.reading[i] = appendLastRow(s.reading[i][:0], &s.typed[i])
+	}
+	s.undoRow()
+	for _, header := range older {
+		row, fits := s.tryUnframed(value, header)
+		spent += row.Entries
+		if !fits {
+			continue
+		}
+		agrees := s.agreesWithReading()
+		s.undoRow()
+		if !agrees {
+			s.rivals = []int{s.followed.SchemaID, newestID}
+			break
+		}
+	}
+	return spent
+}
+
+// agreesWithReading reports whether the row that was just added says the same as s.reading, which is a newer version's.
+func (s *Shredder) agreesWithReading() bool {
+	for i := range s.typed {
+		v := &s.typed[i]
+		s.scratch = appendLastRow(s.scratch[:0], v)
+		if bytes.Equal(s.scratch, s.reading[i]) {
+			continue
+		}
+		// An older row may have more cells: a field under its former name or type, or a default that was dropped since.
+		hasValues := s.reading[i][0] != 0
+		if hasValues || !s.followed.completion.touches(v.Leaf) {
+			return false
+		}
+	}
+	return true
+}
+
+// appendLastRow spells the cells of v's last row, for comparing. The first byte is zero if they are all null.
+func appendLastRow(out []byte, v *column.Vector) []byte {
+	start := lastRow(v)
+	out = binary.AppendUvarint(out, uint64(v.Values()-start.Value))
+	for entry := start.Entry; entry < len(v.Def); entry++ {
+		l := levelsAt(v, entry)
+		out = append(out, l.rep, l.def)
+	}
+	for value := start.Value; value < v.Values(); value++ {
+		if v.Leaf.HoldsBytes {
+			out = protowire.AppendBytes(out, v.At(value))
+		} else {
+			out = binary.AppendVarint(out, v.Numbers[value])
+		}
+	}
+	return out
 }

@@ -1,8 +1,11 @@
 package shred
 
 import (
+	"errors"
 	"slices"
 	"testing"
+
+	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // unframedTable has the versions of a subject, the oldest first.
@@ -113,4 +116,21 @@ func TestATombstoneDiffersFromAnEmptyObject(t *testing.T) {
 func TestAFramedValueAmongInferredRowsHasAnError(t *testing.T) {
 	example{"with columns", string(frame(9, 2)), "unknown schema id 9", nil}.run(t, inferredFrom(t, `{"id":1}`))
 	example{"in a binary topic", string(frame(9, 2)), "raw", nil}.run(t, evolvedTable(t, Layout{Extra: true}))
+}
+
+// Any nine bytes whose first is below 128 are such a record.
+var reading = Schema{ID: 1, Text: `{"type":"record","name":"R","fields":[{"name":"sensor","type":"int"},{"name":"level","type":"double"}]}`}
+
+func TestAJSONObjectIsNotTakenForAvro(t *testing.T) {
+	example{"JSON", `{"a":123}`, noID, row{"sensor": nil}}.run(t, unframedTable(t, Layout{Extra: true}, reading))
+	example{"a brace", "{\x00\x00\x00\x00\x00\x00\x16\x40", "typed", row{"sensor": int64(-62), "level": 5.5}}.run(t, unframedTable(t, Layout{Extra: true}, reading))
+	example{"bytes", `{"a":123}`, "typed", row{"value": `{"a":123}`}}.run(t, unframedTable(t, Layout{Extra: true}, Schema{ID: 1, Text: `"bytes"`}))
+}
+
+func TestStrayBytesThatFitASchemaByAccidentHaveAnError(t *testing.T) {
+	var verdict error
+	if result, _ := unframedTable(t, Layout{Extra: true}, reading).shred(t, []byte("test test")); result.Unfit == nil {
+		verdict = errors.New("two words pass for a reading")
+	}
+	knownbug.Shows(t, verdict)
 }

@@ -246,11 +246,13 @@ func (l Layout) WithoutNewFills(old Layout) Layout {
 // one which the plan has. Otherwise each version would describe all the earlier renames again, and soon leave no room.
 func joinFills(old, added []Fill) []Fill {
 	type effect struct {
-		column, from, defaultOf int
-		value                   string
-		cast                    bool
+		column, from, defaultOf, declaredIn int
+		value                               string
+		cast                                bool
 	}
-	effectOf := func(f Fill) effect { return effect{f.Column, f.From, f.DefaultOf, string(f.Default), f.Cast} }
+	effectOf := func(f Fill) effect {
+		return effect{f.Column, f.From, f.DefaultOf, f.DeclaredIn, string(f.Default), f.Cast}
+	}
 	var fills []Fill
 	latest := map[effect]int{} // the index of the last Fill that has it
 	next := map[int]int{}      // by plan, the index that follows its last Fill
@@ -361,7 +363,9 @@ func newRelater(l Layout, tree *column.Tree, schemas map[int]Schema) *relater {
 	for _, f := range l.Fills {
 		r.chargeDefault(f.Default)
 		declared := origins{}
-		if f.From == 0 {
+		if f.DeclaredIn != 0 {
+			declared.addColumn(tree.Node(f.Column))
+		} else if f.From == 0 {
 			declared.addOwn(fieldOf(l.Plans[f.DefaultOf].Root, f.Column))
 		}
 		for _, p := range f.Plans {
@@ -528,9 +532,12 @@ func (r *relater) relate(parents []occurrence) {
 	}
 	fields := r.fieldsOf(members, parents)
 	owners := newOwners(fields)
+	displaced := make([][]displacedDefault, len(fields))
 	for i, field := range fields {
 		owns := func(id, parent int) bool { return owners.of(id, parents[parent].rank) == i }
-		field = append(field, r.addDefaults(field, parents, owns)...)
+		var lent []occurrence
+		lent, displaced[i] = r.addDefaults(field, parents, owns)
+		field = append(field, lent...)
 		slices.SortStableFunc(field, func(a, b occurrence) int { return cmp.Compare(a.rank, b.rank) })
 		field = slices.DeleteFunc(field, func(o occurrence) bool { return typedNode(r.tree, o.stored.Column) == nil })
 		fields[i] = slices.Clone(field)
@@ -541,7 +548,7 @@ func (r *relater) relate(parents []occurrence) {
 			r.relate(alike)
 		}
 	}
-	r.noteBearers(fields, parents)
+	r.noteBearers(fields, displaced, parents)
 }
 
 // nestingOf is the same for fields whose members can be related, and empty for one that can have none.
@@ -557,8 +564,8 @@ func nestingOf(f *Field) string {
 
 // addDefaults gives each parent that lacks a field the first default that a later version has for it, and
 // a later one in a column that may not hold that. A field that has been dropped stays null in newer rows.
-// It returns the field as those parents now have it.
-func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (added []occurrence) {
+// It returns the field as those parents now have it, and the defaults that it found no place for.
+func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (added []occurrence, displaced []displacedDefault) {
 	has := map[int]bool{}
 	lent := map[int][]occurrence{} // by parent, which may be a default itself
 	var declaring []occurrence
@@ -582,6 +589,7 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 				continue
 			}
 			if !owns(to.ID, i) { // what is in it there is no default of this field
+				displaced = append(displaced, displacedDefault{o, parent.plan, record})
 				continue
 			}
 			if known.lacks(to, record) {
@@ -594,7 +602,15 @@ func (r *relater) addDefaults(field, parents []occurrence, owns ownership) (adde
 		}
 	}
 	r.added = append(r.added, slices.DeleteFunc(fills, func(f Fill) bool { return f.Plans == nil })...)
-	return added
+	return added, displaced
+}
+
+// A displacedDefault is one that a plan's rows are to get, though its column has another field there.
+// It goes only into the column that takes the field's name.
+type displacedDefault struct {
+	field  occurrence
+	plan   int
+	record *column.Node // as for addDefault
 }
 
 // hasDefault reports whether a reader gives o a value where an event lacks it. In Protobuf that is its zero.

@@ -85,6 +85,7 @@ type Shredder struct {
 	extra      extras
 
 	followed        *plan // nil if the value names none
+	rivals          []int // two schemas that read it differently: see findRival
 	metUnknownField bool  // of Protobuf
 	metNonFinite    bool  // a NaN or an Infinity has been passed, and not put into a double
 
@@ -96,6 +97,7 @@ type Shredder struct {
 	scratch, rendered []byte
 	index, counts     []int
 	levels            []levels
+	reading           [][]byte // for each of typed: see findRival
 }
 
 type plan struct {
@@ -119,7 +121,7 @@ type Row struct {
 	OverBound bool
 	// Planned means that the layout has a plan for the value, or knows that it is to have none.
 	Planned bool
-	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value.
+	// Lacks means that it is Unfit only because the column of a field's name cannot hold its value, or two versions could.
 	Lacks bool
 	// AuditFailed means that the walk made a wrong shape, which is a bug.
 	AuditFailed bool
@@ -241,6 +243,7 @@ func (s *Shredder) Shred(value []byte) Row { return s.ShredNamed(value, nil) }
 func (s *Shredder) ShredNamed(value, header []byte) Row {
 	var row Row
 	isUnframed := false
+	s.rivals = nil
 	if len(s.unframed) > 0 && s.mayBeUnframed(value, header) {
 		row, isUnframed = s.shredUnframed(value)
 	}
@@ -248,6 +251,7 @@ func (s *Shredder) ShredNamed(value, header []byte) Row {
 		spent := row.Entries
 		row = s.shredAsNamed(value, header)
 		row.Entries += spent
+		row.Lacks = row.Lacks || s.rivals != nil
 	}
 	if s.keys != nil {
 		s.addKey(&row)
@@ -423,6 +427,8 @@ func (s *Shredder) explainUntyped() {
 	case s.in == nil && (s.extra.column != nil || len(s.plans) > 0):
 		// Even before the table has a column, or a tombstone's row could come to look like that of {}.
 		s.misfit(nil, "the value is null")
+	case s.rivals != nil:
+		s.unfit = fmt.Appendf(s.unfit, "the value names no schema, and schemas %d and %d read it differently; delete the version that no producer uses", s.rivals[0], s.rivals[1])
 	case s.namesForeign():
 		s.unfit = fmt.Appendf(s.unfit, "schema id %v belongs to another topic; if it is right, register that schema for this one too", s.named.name)
 	case len(s.plans) == 0 && !s.hasColumns: // any bytes may begin as a frame does

@@ -167,7 +167,12 @@ func TestAFieldThatAnEarlierReleaseLeftOutOfItsColumnCatchesUp(t *testing.T) {
 		folded, _ := write(t, layout, eventsOf(value), 1)
 		for _, data := range [][]byte{refilled, folded} {
 			row := readRows(t, data)[0]
-			if len(row.cells) == 0 || fmt.Sprint(row.cells[0].value) != c.want || row.extra != c.extra || string(must(read(data, nil))[0].Value) != value {
+			// A further cell has the same value, or JSON text with it.
+			isOther := func(found cell) bool {
+				text := fmt.Sprint(found.value)
+				return text != c.want && !strings.Contains(text, `"`+c.want+`"`)
+			}
+			if len(row.cells) == 0 || fmt.Sprint(row.cells[0].value) != c.want || slices.ContainsFunc(row.cells, isOther) || row.extra != c.extra || string(must(read(data, nil))[0].Value) != value {
 				t.Errorf("%s: got %+v", name, row)
 			}
 		}
@@ -669,10 +674,16 @@ func TestNoNameOfAFieldIsNullInOlderRowsThoughNamesPassBetweenFields(t *testing.
 				if isWrong || hasLost {
 					t.Fatalf("seed %d, %v: a row of version %d had %v, and has %v", seed, numbers[:n], w+1, shown, cells)
 				}
+				// Under each name, engines find what a reader with the latest version gets.
+				columns, _ := layout.Shown(shred.Naming{})
+				names := namesByID(map[int]string{}, columns)
+				named := strings.Fields(spellCells(t, data, string(value), func(n *column.Node) string { return names[n.ID] }))
 				for name, number := range numbers[n-1] {
-					isFilled := slices.ContainsFunc(cells, func(c string) bool { return strings.HasPrefix(c, name+"=") })
-					if slices.Contains(has, number) && !isFilled {
-						t.Fatalf("seed %d, %v: a row of version %d has %v, and lacks %s", seed, numbers[:n], w+1, cells, name)
+					if !slices.Contains(has, number) {
+						number = 0
+					}
+					if !slices.Contains(named, fmt.Sprint(name, "=", number)) {
+						t.Fatalf("seed %d, %v: a row of version %d has %v, and lacks %s=%d", seed, numbers[:n], w+1, named, name, number)
 					}
 				}
 			}

@@ -2,6 +2,7 @@ package tablefile
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,11 +39,18 @@ func (x *namedTable) register(versions ...shred.Schema) *namedTable {
 
 // fold makes one file. A value that begins with a small number is framed with that id.
 func (x *namedTable) fold(values ...string) *namedTable {
+	values = slices.Clone(values)
+	for i, value := range values {
+		if value[0] < ' ' {
+			values[i] = "\x00\x00\x00\x00" + value
+		}
+	}
+	return x.foldAsTheyAre(values...)
+}
+
+func (x *namedTable) foldAsTheyAre(values ...string) *namedTable {
 	first := len(x.events)
 	for _, value := range values {
-		if value[0] < ' ' {
-			value = "\x00\x00\x00\x00" + value
-		}
 		x.events = append(x.events, Event{Offset: record.Offset(len(x.events)), CommitMillis: x.nowMs, Record: record.Record{Value: []byte(value)}})
 	}
 	x.layout = shred.Infer(x.layout, x.survey(x.events[first:]))
@@ -269,6 +277,9 @@ func TestEachDefaultOfAVastHistoryIsInTheOldestRowsOrHasNoName(t *testing.T) {
 	}
 	x := newNamedTable(t, versions...).fold("\x01\x02")
 	_, away := x.layout.Shown(shred.Naming{})
+	if len(away) > 8 {
+		t.Errorf("most names are away: %v", away)
+	}
 	for i := range 16 {
 		if name := fmt.Sprint("d", i); !slices.ContainsFunc(away, func(a shred.Absence) bool { return a.Name == name }) {
 			x.want(name, fmt.Sprint("int: ", i))
@@ -383,6 +394,85 @@ func TestAnEnumsNumberGetsTheSymbolThatALaterVersionGivesIt(t *testing.T) {
 	var verdict error
 	if got := spellColumn(readRows(t, x.files[0].data)[0], column.FirstTypedID); got != "PAID" {
 		verdict = fmt.Errorf("the row has %s", got)
+	}
+	knownbug.Shows(t, verdict)
+}
+
+func TestANewFieldThatTakesAnothersNameHasItsDefaultInOlderRows(t *testing.T) {
+	versions := avroInts("a", "b<a", "b a=9")
+	newNamedTable(t, versions[0]).fold("\x01\x02").register(versions[1]).fold("\x02\x04").backfill().
+		register(versions[2]).fold("\x03\x06\x08").want("a", "away").
+		backfill().want("a", "int: 9 9 4").want("b", "int: 1 2 3")
+
+	for _, c := range []struct{ kind, older, newer, want string }{
+		{"string", "\x12\x01a", "\x22\x01b", "string:  b"},
+		{"S", "\x10\x01", "\x20\x01", "string: NEW PAID"},
+		{"optional int32", "\x10\x01", "\x20\x02", "int: null 2"},
+		{"repeated int32", "\x10\x01", "\x20\x02", "list: null 2"},
+	} {
+		const enum = "enum S { NEW = 0; PAID = 1; }"
+		newNamedTable(t, protobufVersion(enum+c.kind+" name = 2;")).fold("\x01\x00"+c.older).
+			register(protobufVersion(enum+c.kind+" title = 2;"+c.kind+" name = 4;")).fold("\x02\x00"+c.newer).
+			backfill().want("name", c.want)
+	}
+}
+
+func TestBytesThatTwoVersionsReadDifferentlyAreNotGuessedAt(t *testing.T) {
+	const enum = `{"name":"a","type":{"type":"enum","name":"S","symbols":[%s]}}`
+	symbols := []shred.Schema{avroVersion(fmt.Sprintf(enum, `"NEW","PAID","SENT"`)), avroVersion(fmt.Sprintf(enum, `"NEW","PAID","PACKED","SENT"`))}
+	toTime := []shred.Schema{avroField("a", `"long"`), avroField("a", `{"type":"long","logicalType":"timestamp-millis"}`)}
+	for name, c := range map[string]struct {
+		versions    []shred.Schema
+		value, want string
+	}{
+		"fields change places":      {avroInts("a b", "b a"), "\x02\x04", "int: null!"},
+		"one gives way to another":  {avroInts("a b", "a c=0"), "\x02\x04", "int: null!"},
+		"with a version in between": {avroInts("a b", "a", "a c=0"), "\x02\x04", "int: null!"},
+		"a symbol has moved":        {symbols, "\x04", "string: null!"},
+		"a symbol has stayed":       {symbols, "\x02", "string: PAID"},
+		"only one has the symbol":   {symbols, "\x06", "string: SENT"},
+		"both readings agree":       {avroInts("a b", "b a"), "\x02\x02", "int: 1"},
+		"a field is renamed":        {avroInts("b", "a<b"), "\x02", "int: 1"},
+		"a field comes and goes":    {avroInts("a", "a b=5", "a=0"), "\x02", "int: 1"},
+		"a number is widened":       {[]shred.Schema{avroField("a", `"int"`), avroField("a", `"long"`)}, "\x02", "long: 1"},
+		"a number becomes a time":   {toTime, "\x02", "timestamptz: 1000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x := newNamedTable(t, c.versions...)
+			for id := len(c.versions); id > 0; id-- {
+				x.layout.Unframed = append(x.layout.Unframed, id)
+			}
+			x.foldAsTheyAre(c.value).want("a", c.want).backfill().want("a", c.want)
+		})
+	}
+}
+
+func TestARowThatALaterVersionWouldReadDifferentlyKeepsItsCells(t *testing.T) {
+	versions := avroInts("a b", "a c=9")
+	x := newNamedTable(t, versions[0])
+	x.layout.Unframed = []int{1}
+	x.foldAsTheyAre("\x02\x04").register(versions[1])
+	x.layout.Unframed = []int{2, 1}
+	// The error says that it lacks the default.
+	x.backfill().want("b", "int: 2!").want("c", "int: null!")
+}
+
+func TestAKeyGetsItsTextWhenItsVersionIsRegisteredLate(t *testing.T) {
+	withKey := func(l Layout, id int, kind string) Layout {
+		l = must(l.WithKey(shred.Schema{ID: id, Type: shred.Avro, Text: kind}, l.Version+1))
+		l.Version++
+		return l
+	}
+	layout := withKey(related(Layout{Extra: true}, avroVersion(intPrice)), 2, `"int"`)
+	events := eventsOf("\x00\x00\x00\x00\x01\x0e")
+	events[0].Key = []byte("\x00\x00\x00\x00\x03\x22")
+	data, info := write(t, layout, events, 1)
+
+	layout = withKey(layout, 3, `"long"`)
+	data, _, _ = rewrite(t, layout, data, RewriteOptions{Refill: info.Refilled < layout.Refilled()})
+	var verdict error
+	if !strings.Contains(cellsOf(t, data, string(events[0].Value)), shred.KeyColumn+"=17") {
+		verdict = errors.New("the key's text stays null")
 	}
 	knownbug.Shows(t, verdict)
 }

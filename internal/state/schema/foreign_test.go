@@ -69,8 +69,8 @@ func TestValuesWithoutAnIDFollowTheLiveVersions(t *testing.T) {
 	must(r.Register(ctx, "orders-value", record("a")))
 	mistake := must(r.Register(ctx, "orders-value", record("b?")))
 	layout, filled := foldOrders(r, shred.Layout{Extra: true}, []byte{2})
-	if !slices.Equal(filled, []string{"b"}) {
-		t.Errorf("the value fills %v", filled)
+	if _, unfit := shredOrder(r, layout, []byte{2}); len(filled) > 0 || !strings.Contains(unfit, "schemas 1 and 2 read it differently") {
+		t.Errorf("the value fills %v, and has the error %q", filled, unfit)
 	}
 	must(r.DeleteVersion(ctx, "orders-value", mistake.Version, false))
 	if _, filled = foldOrders(r, layout, []byte{2}); !slices.Contains(filled, "a") {
