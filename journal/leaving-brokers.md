@@ -38,3 +38,12 @@ So that one wait stays. It now ends with the announcement, after 1.5 s at most.
 
 **What it costs.** A stop takes at least 0.3 s longer, and writes one more deletion to the catalog. A drain writes one key. A producer without idempotence that reconnects to the leaving broker is refused there, and if a refusal is on its way just as it moves, its retry lands behind a later event.
 That is probably the single events above. Kafka reorders such a producer at any change of leader. A producer that may not retry has its batches fail there, where it used to be kept waiting.
+
+## A stop during a drain
+
+Measured on a starved machine, with librdkafka over 60 partitions, three brokers, and each drained and then stopped within a second. No run had a copy, or lost an event without an error.
+Producers with `retries=0` had none of 110,000 events out of order, and 2.5 to 6.5% failed. Idempotent ones had neither.
+
+Producers that retry without idempotence were reordered in most runs, by up to 265 events of 17,000. So they were on `ed0a052`: 182 and 718 in one run of two.
+The wait of librdkafka's handshake at a leaving broker was put back to see if it helps. It does not: 708 events were out of order in three runs with it, and 699 without, so it stays out.
+The one case that was traced was a healthy broker's refusal of overtaken batches, as lanes went back to a broker that had been undrained. Kafka reorders those retries too.

@@ -244,3 +244,26 @@ func TestLibrdkafkaGetsItsListOfTopicsOnlyOnceADrainedBrokerHasHungUp(t *testing
 		expect("librdkafka", nil, false)
 	})
 }
+
+func TestAStopDuringADrainMakesNoCopies(t *testing.T) {
+	for _, after := range []time.Duration{0, time.Second, 9 * time.Second} {
+		script(t, calm, func(t *testing.T, w *world) {
+			producer, leader, other := w.plainFranzGo(t)
+			defer producer.Close()
+			sent := produceDuring(t, producer, func() {
+				time.Sleep(5 * time.Second)
+				leader.process().store.SetFaults(objstore.Faults{MinDelay: time.Second, MaxDelay: 2 * time.Second})
+				w.drainByHand(t, leader.name)
+				time.Sleep(after)
+				leader.process().stop()
+				for range 40 {
+					time.Sleep(200 * time.Millisecond)
+					must(0, producer.Ping(t.Context()))
+				}
+			})
+			if err := w.storedOnce(t, other, sent); err != nil {
+				t.Errorf("with the stop after %v: %v", after, err)
+			}
+		})
+	}
+}

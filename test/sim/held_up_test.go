@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -155,4 +157,61 @@ func TestAChangeIsDroppedForAsLongAsTCPMayHaveHeldItUp(t *testing.T) {
 			t.Error("a change over a new connection is dropped")
 		}
 	})
+}
+
+// The broker is cut off for little more than its lease, or for long. The network delivers as it comes back, or later.
+func TestNothingOldIsCarriedOutAfterACutOff(t *testing.T) {
+	for _, away := range []time.Duration{2100 * time.Millisecond, time.Minute} {
+		for _, late := range []time.Duration{0, 20 * time.Millisecond, time.Minute} {
+			t.Run(fmt.Sprint(away, ",", late), func(t *testing.T) {
+				script(t, calm, func(t *testing.T, w *world) { deliverAfterACutOff(t, w, away, late) })
+			})
+		}
+	}
+}
+
+func deliverAfterACutOff(t *testing.T, w *world, away, late time.Duration) {
+	w.create(topic.Spec{Name: "t", Partitions: 1})
+	found := ask[*kmsg.FindCoordinatorResponse](t, w, anyBroker, &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "g"})
+	cut, other := w.brokers()[found.NodeID], w.brokers()[1-found.NodeID]
+	deletion := &kmsg.DeleteTopicsRequest{Version: 1, TopicNames: []string{"t"}}
+	commitOf := func(at int64) *kmsg.OffsetCommitRequest {
+		partitions := []kmsg.OffsetCommitRequestTopicPartition{{Offset: at}}
+		return &kmsg.OffsetCommitRequest{Version: 7, Group: "g", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: partitions}}}
+	}
+	event := record.NewBuilder(nil, 0)
+	event.Add(&record.Record{Value: []byte("old")})
+	batches := []kmsg.ProduceRequestTopicPartition{{Records: event.Finish()}}
+	produce := &kmsg.ProduceRequest{Version: 7, Acks: -1, Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: batches}}}
+
+	held := map[kmsg.Request]net.Conn{}
+	for _, request := range []kmsg.Request{deletion, commitOf(5), produce} {
+		held[request] = must(w.dial(t.Context(), "tcp", cut.name+":"+kafkaPort))
+		defer held[request].Close()
+		must(askOver[*kmsg.ApiVersionsResponse](held[request], new(kmsg.ApiVersionsRequest)))
+	}
+	time.Sleep(time.Second)
+	resume := cut.process().pause()
+	time.Sleep(away)
+	must(0, kerr.ErrorForCode(ask[*kmsg.DeleteTopicsResponse](t, w, other.name, deletion).Topics[0].ErrorCode))
+	creation := &kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "t", NumPartitions: 1, ReplicationFactor: 1}}}
+	must(0, kerr.ErrorForCode(ask[*kmsg.CreateTopicsResponse](t, w, other.name, creation).Topics[0].ErrorCode))
+	must(0, kerr.ErrorForCode(ask[*kmsg.OffsetCommitResponse](t, w, other.name, commitOf(9)).Topics[0].Partitions[0].ErrorCode))
+
+	resume()
+	time.Sleep(late)
+	for request, conn := range held {
+		_, _ = conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, request, 1)) // the broker may have closed it
+	}
+	time.Sleep(30 * time.Second)
+
+	client := w.kafkaClient()
+	defer client.Close()
+	admin := kadm.NewClient(client)
+	if end, _ := must(admin.ListEndOffsets(t.Context(), "t")).Lookup("t", 0); end.Topic != "t" || end.Err != nil || end.Offset != 0 {
+		t.Errorf("the new topic ends at %+v", end)
+	}
+	if offset, _ := must(admin.FetchOffsets(t.Context(), "g")).Lookup("t", 0); offset.At != 9 {
+		t.Errorf("the group is at %d", offset.At)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"net"
 	"slices"
 	"testing"
@@ -13,7 +15,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/tarnhq/tarn/internal/state/groupstore"
 	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/knownbug"
 )
@@ -40,6 +44,7 @@ type seeker struct {
 	coordinator *node
 	conn        net.Conn
 	joined      *kmsg.JoinGroupResponse
+	partition   int32
 	at          int64
 }
 
@@ -69,7 +74,7 @@ func (s *seeker) seek() error {
 	s.at--
 	reply, err := askOver[*kmsg.OffsetCommitResponse](s.conn, &kmsg.OffsetCommitRequest{
 		Version: 5, Group: "g", Generation: s.joined.Generation, MemberID: s.joined.MemberID,
-		Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: s.at}}}},
+		Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: s.partition, Offset: s.at}}}},
 	})
 	if err != nil {
 		return err
@@ -228,6 +233,62 @@ func TestKafkaJSsSeekIsAnsweredWithinAShortTimeoutThoughTheStoreIsAway(t *testin
 		}
 		if took := time.Since(began); took > requestTimeout {
 			t.Errorf("it was answered after %v", took)
+		}
+	})
+}
+
+// restoredOffsets returns where "g" would start in each partition of "t", if the catalog were lost now. The log start is 0.
+func (w *world) restoredOffsets(t *testing.T) map[int32]int64 {
+	ctx, image := t.Context(), w.restorable(t.Context())
+	copied, restored := catalog.NewMemory(), catalog.NewMemory()
+	for _, item := range image.In(groupstore.Keys) {
+		must(copied.Commit(ctx, catalog.Txn{Then: []catalog.Op{catalog.Put(item.Key, item.Value)}}))
+	}
+	endless := func(groupstore.Partition) (int64, bool) { return math.MaxInt64, true }
+	must(groupstore.Carry(ctx, copied, restored, must(topic.NewSet(image.In(topic.Keys))), "g", 0, endless))
+
+	offsets := map[int32]int64{}
+	for p, offset := range must(groupstore.Read(ctx, restored, "g")).Offsets.All() {
+		offsets[p.Index] = offset.At
+		if offset == groupstore.LogStart {
+			offsets[p.Index] = 0
+		}
+	}
+	return offsets
+}
+
+// The seeks come in runs, with silences of about the length that ends one, and with outages of the bucket.
+func TestNoLossOfTheCatalogInTheMiddleOfARewindMakesAGroupSkipEvents(t *testing.T) {
+	const partitions = 12
+	script(t, calm, func(t *testing.T, w *world) {
+		s := w.beginRewind(t)
+		defer s.conn.Close()
+		grow := &kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "t", Count: partitions}}}
+		must(0, kerr.ErrorForCode(ask[*kmsg.CreatePartitionsResponse](t, w, anyBroker, grow).Topics[0].ErrorCode))
+
+		confirmed := map[int32]int64{}
+		for step := range 10 * partitions {
+			if step%7 == 0 {
+				time.Sleep(time.Duration(step) * 25 * time.Millisecond)
+			}
+			if step%31 == 30 {
+				w.setStoreFaults(objstore.Faults{FailBefore: 1})
+				time.AfterFunc(3*time.Second, func() { w.setStoreFaults(calmStore) })
+			}
+			s.partition = int32(step % partitions)
+			must(0, s.seek())
+			confirmed[s.partition] = s.at
+
+			restored := w.restoredOffsets(t)
+			for partition, at := range confirmed {
+				if got, has := restored[partition]; !has || got > at {
+					t.Fatalf("after seek %d, a restore gives %v, and these were confirmed: %v", step, restored, confirmed)
+				}
+			}
+		}
+		time.Sleep(10 * time.Second)
+		if restored := w.restoredOffsets(t); !maps.Equal(restored, confirmed) {
+			t.Errorf("in the end a restore gives %v, and these were confirmed: %v", restored, confirmed)
 		}
 	})
 }
