@@ -112,23 +112,14 @@ func (f *fleet) stop(dir string) {
 // drive sends Larkfield's traffic from a cold start, with faults beside it, and fails the test for
 // any broken promise about data. The test judges the times, by the report that is returned.
 func (f *fleet) drive(workload load.Workload, eventsPerS float64, duration time.Duration, faults func(context.Context, time.Time)) *load.Report {
-	config := load.For(f.info)
-	for _, broker := range f.info.Role(up.Broker) {
-		config.Icebergs = append(config.Icebergs, broker.HTTP)
-	}
-	config.Workload = workload
-	config.Rate = eventsPerS
-	config.Producers = int(share(fullProducers))
-	config.Partitions = int(share(fullPartitions))
-	config.Duration = duration
-	config.Seed = *seed
-	config.Zones = zones
-	config.Grace = grace
-	config.Untimed = true
+	// A cluster that has collapsed may never catch up.
+	ctx, cancel := context.WithTimeout(f.t.Context(), duration+4*time.Minute)
+	defer cancel()
+	config := f.startClients(ctx, clients{
+		Cluster: f.info, Workload: workload, EventsPerS: eventsPerS, Duration: duration, Seed: *seed, Wait: *wait,
+		Producers: int(share(fullProducers)), Partitions: int(share(fullPartitions)),
+	})
 	config.Progress = f.t.Output()
-	if !*wait {
-		config.TopicSettings = map[string]string{"ack.after.transcript": "false"}
-	}
 	config.During = func(ctx context.Context) {
 		began := time.Now()
 		faulted := make(chan struct{})
@@ -140,13 +131,11 @@ func (f *fleet) drive(workload load.Workload, eventsPerS float64, duration time.
 		<-faulted
 	}
 
-	// A cluster that has collapsed may never catch up.
-	ctx, cancel := context.WithTimeout(f.t.Context(), duration+4*time.Minute)
-	defer cancel()
 	report, err := load.Run(ctx, config)
 	f.t.Log("\n" + f.meter.table())
 	harness.Must(f.t, err)
 	f.t.Log("\n" + report.Summary())
+	f.requireEnoughDescriptors(report)
 	if report.Violations > 0 || report.Refused > 0 {
 		f.t.Errorf("%d violations, and %d events were never acknowledged", report.Violations, report.Refused)
 	}

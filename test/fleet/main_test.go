@@ -42,6 +42,13 @@ var (
 const catalogCoresVariable = "TARN_TEST_FLEET_CATALOG_CORES"
 
 func TestMain(m *testing.M) {
+	if path := os.Getenv(clientsVariable); path != "" {
+		if err := runClients(path); err != nil {
+			fmt.Fprintln(os.Stderr, "a process of clients failed:", err)
+			os.Exit(1)
+		}
+		return
+	}
 	if tier.FleetIsWanted() {
 		if err := isolate(); err != nil {
 			fmt.Fprintln(os.Stderr, "making a network namespace, which takes Linux and root:", err)
