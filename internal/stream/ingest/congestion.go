@@ -1,20 +1,23 @@
 package ingest
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A flush costs the catalog a key for each lane, however few events it has, and where zones share
 // lanes each key is a race that may have to be run again. Taking in fewer events saves none of
 // that. So when transactions queue, every broker flushes less often, until they no longer do.
 // journal/fleet-on-one-machine.md has the numbers.
 const (
-	// queueFactor is the time between flushes, as a multiple of a transaction's time in queues. A
-	// lane has a writer in each of three zones, so most commits then meet no other.
-	queueFactor = 5
+	// keyWeight sets how soon flushes give way. If each broker's flush together writes 3,000 keys, a
+	// queue of 10 ms spaces them 250 ms apart, and one of 100 ms 800. With 100 keys it is 45 and 140 ms.
+	keyWeight = 2 * time.Millisecond
 	// maxCongestedGap leaves most of a batch's Timeout for its upload and its commit.
 	maxCongestedGap = 1500 * time.Millisecond
 
 	// delayMemory is how long a change of the transactions' times takes to show.
-	delayMemory = time.Second
+	delayMemory = 2 * time.Second
 	// floorMemory is how long the quickest transaction stands for the catalog's own speed. One that
 	// is far away or has slow disks is not congested, and would gain nothing from fewer flushes.
 	floorMemory = 10 * time.Minute
@@ -25,6 +28,7 @@ type congestion struct {
 	last     time.Time // when a transaction last ended
 	previous time.Duration
 	usual    time.Duration
+	keys     int // that one flush of every broker writes, if theirs are like this one's last
 
 	// The quickest transactions since floorSince, and in the period before. Zero if there was none.
 	floor, earlierFloor time.Duration
@@ -50,11 +54,20 @@ func (c *congestion) committed(now time.Time, took time.Duration) {
 	c.last = now
 }
 
+// flushed takes in how many lanes a flush has, and how many brokers write.
+func (c *congestion) flushed(lanes, writers int) { c.keys = lanes * max(writers, 1) }
+
 // gap returns the least time between flushes that the catalog can bear.
+//
+// It depends only on what all brokers see alike, so they give way equally. It goes by the square
+// root, because a short queue must count already: a commit that waits loses races, which lengthens
+// the queue. And one hiccup must not make events late.
 func (c *congestion) gap() time.Duration {
 	floor := c.floor
 	if c.earlierFloor != 0 {
 		floor = min(floor, c.earlierFloor)
 	}
-	return min(queueFactor*max(c.usual-floor, 0), maxCongestedGap)
+	queue := max(c.usual-floor, 0)
+	work := time.Duration(c.keys) * keyWeight
+	return min(time.Duration(math.Sqrt(float64(queue)*float64(work))), maxCongestedGap)
 }

@@ -84,6 +84,7 @@ func (w *Writer) flush(ctx context.Context, began time.Time) {
 			w.tasks.Go(func() { l.run(ctx) })
 		}
 	}
+	w.pace.catalog.flushed(len(w.gathered), writers)
 	twins := w.pace.flushed(began, w.bytes, len(uploads), writers, w.cfg.Intake.Limited())
 	w.gathered = w.gathered[:0]
 	w.bytes = 0
