@@ -70,6 +70,15 @@ const (
 	// delays from leftoverDelay, which are those of calls that got no answer at all.
 	leftoverDelay = 2 * outageDelay
 
+	// A cluster is restless while nodes in restlessPlaces places have been slow, and well again by
+	// themselves, within restlessTime. Delays then come and go with the load, and among hundreds
+	// of nodes some are always slow for a second. Each verdict would add to that load, so a node must
+	// be slow for restlessConfirms times Confirm, unless it is at plainSeverity times its limit.
+	restlessPlaces   = 4
+	restlessTime     = 30 * time.Second
+	restlessConfirms = 6
+	plainSeverity    = 8
+
 	// MaxRetests is how many nodes are retested at once. They have no work to be judged by, so each makes probes.
 	MaxRetests = 5
 
@@ -146,6 +155,7 @@ type timers struct {
 	slowSince time.Time // zero unless it was slow at the last look
 	wellSince time.Time // the same, for being compared and not slow
 	lastSlow  time.Time
+	recovered time.Time // when it was last well just after being slow, with no work taken from it
 	lastBusy  time.Time
 	gotWork   time.Time // zero unless this judge has seen it go from idle to busy
 	seen      time.Time // when it was last among the nodes
@@ -209,10 +219,14 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 	}
 	justBegun := now.Sub(next.watching) < afterOutage
 	mayRetest := p.nextRetests(s, now, nodes)
+	restless := s.restless(nodes, now)
 	var accused []string
 	for _, node := range nodes {
 		finding, isSlow := slow[node.Name]
 		t := s.timers[node.Name].observe(now, isSlow, compared[node.Name])
+		if !s.timers[node.Name].slowSince.IsZero() && !t.wellSince.IsZero() && s.Verdicts[node.Name].Share() > 0 {
+			t.recovered = now
+		}
 		if node.Busy {
 			t.noteWork(now, s.timers[node.Name])
 		}
@@ -221,7 +235,11 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 			mayHaveHadOne := justBegun && finding.Delay >= leftoverDelay
 			t.noteExcuse(now, s.timers[node.Name], isSlow && (hadOutage || mayHaveHadOne))
 		}
-		lasting := isSlow && now.Sub(t.slowSince) >= p.Confirm && !t.catchingUp(now)
+		confirm := p.Confirm
+		if restless && finding.Severity < plainSeverity {
+			confirm *= restlessConfirms
+		}
+		lasting := isSlow && now.Sub(t.slowSince) >= confirm && !t.catchingUp(now)
 		confirmed := lasting && !t.excused
 
 		before := s.Verdicts[node.Name]
@@ -252,6 +270,23 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		}
 	}
 	return next
+}
+
+// restless counts machines, so that a sick one's nodes do not excuse each other. If there is only one, it counts nodes.
+func (s State) restless(nodes []Node, now time.Time) bool {
+	oneMachine := !slices.ContainsFunc(nodes, func(node Node) bool { return node.Machine != nodes[0].Machine })
+	places := map[string]bool{}
+	for _, node := range nodes {
+		if now.Sub(s.timers[node.Name].recovered) >= restlessTime {
+			continue
+		}
+		if oneMachine || node.Machine == "" {
+			places[node.Name] = true
+		} else {
+			places[node.Machine] = true
+		}
+	}
+	return len(places) >= restlessPlaces
 }
 
 // nextRetests returns the nodes whose hold is over and for which there is a place, those that have waited longest first.
@@ -331,7 +366,7 @@ func (t timers) catchingUp(now time.Time) bool {
 }
 
 func (t timers) observe(now time.Time, slow, compared bool) timers {
-	next := timers{entered: cmp.Or(t.entered, now), lastSlow: t.lastSlow, lastBusy: t.lastBusy, gotWork: t.gotWork, seen: now}
+	next := timers{entered: cmp.Or(t.entered, now), lastSlow: t.lastSlow, recovered: t.recovered, lastBusy: t.lastBusy, gotWork: t.gotWork, seen: now}
 	if slow {
 		next.lastSlow = now
 		next.slowSince = cmp.Or(t.slowSince, now)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -316,4 +317,32 @@ func TestAVerdictOutlastsAnAbsenceAndAChangeOfJudge(t *testing.T) {
 	if next = policy.Judge(next, f.now.Add(policy.Forget), f.nodes[:199], nil); len(next.Verdicts) != 0 {
 		t.Errorf("a broker that is long gone is remembered: %v", next.Verdicts)
 	}
+}
+
+func TestDelaysThatComeAndGoEverywhereMoveNothingButASickMachineIsStillAvoided(t *testing.T) {
+	f := newFleet(1)
+	// Every two seconds ten brokers are slow for a look, and five more for the whole two seconds.
+	restless := func(d time.Duration, sick map[int]bool) {
+		for end := f.now.Add(d); f.now.Before(end); {
+			some := slices.DeleteFunc(f.random.Perm(fleetSize), func(i int) bool { return sick[i] })
+			for _, i := range some[:15] {
+				f.conditions[i].toStore = 300 * ms
+			}
+			f.run(look)
+			for _, i := range some[:10] {
+				f.conditions[i].toStore = 0
+			}
+			f.run(3 * look)
+			for _, i := range some[10:15] {
+				f.conditions[i].toStore = 0
+			}
+		}
+	}
+	restless(2*time.Minute, nil)
+	if f.moves != 0 {
+		t.Errorf("%d moves", f.moves)
+	}
+	sick := f.afflict(1, condition{toStore: 300 * ms})
+	restless(8*time.Second, sick)
+	f.wantAvoided(t, sick)
 }

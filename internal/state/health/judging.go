@@ -69,7 +69,7 @@ func (j *judge) watchPeriod(latest *news) time.Duration {
 }
 
 func (m *Monitor) isJudge(latest *news) bool {
-	working := machinesFirst(shuffled(latest.working(m.cfg.Nodes())))
+	working := machinesFirst(latest.working(m.shuffledNodes()))
 	// If only avoided nodes are left, they must let each other back.
 	return len(working) == 0 || slices.Contains(first(working, judges), m.cfg.Self)
 }

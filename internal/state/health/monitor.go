@@ -75,6 +75,7 @@ type Monitor struct {
 	mirror  *catalog.Mirror
 	metrics *metrics
 	news    atomic.Pointer[news]
+	shuffle atomic.Pointer[shuffle]
 	// lastRound is when this node last heard of any suspicion, or started.
 	lastRound atomic.Pointer[time.Time]
 }

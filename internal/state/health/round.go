@@ -38,7 +38,7 @@ func (m *Monitor) round(latest *news) round {
 	if m.cfg.Busy != nil {
 		busy = m.cfg.Busy()
 	}
-	return latest.round(m.cfg.Nodes(), busy)
+	return latest.round(m.shuffledNodes(), busy)
 }
 
 // pending reports whether any node is suspected, or has less than its share.
@@ -51,8 +51,8 @@ func (n *news) pending() bool {
 	return len(n.suspicions) > 0
 }
 
+// round takes the nodes in shuffled order.
 func (n *news) round(nodes []Node, busy map[string]bool) round {
-	nodes = shuffled(nodes)
 	var open, judged, retested []Node
 	for _, node := range nodes {
 		written, suspected := n.suspected[node.Name]
@@ -128,6 +128,21 @@ func machinesFirst(nodes []Node) []Node {
 }
 
 func first(nodes []Node, n int) []Node { return nodes[:min(len(nodes), n)] }
+
+// A shuffle is some nodes, as they were given and as shuffled returns them.
+type shuffle struct{ given, shuffled []Node }
+
+// shuffledNodes sorts only when the nodes have changed, since every node asks at each suspicion.
+// The caller must not change the slice.
+func (m *Monitor) shuffledNodes() []Node {
+	nodes := m.cfg.Nodes()
+	last := m.shuffle.Load()
+	if last == nil || !slices.Equal(last.given, nodes) {
+		last = &shuffle{given: slices.Clone(nodes), shuffled: shuffled(nodes)}
+		m.shuffle.Store(last)
+	}
+	return last.shuffled
+}
 
 // shuffled returns nodes in an order that depends only on their names.
 func shuffled(nodes []Node) []Node {
