@@ -30,6 +30,7 @@ func (m *Member) maintain(ctx context.Context, etcd *server) error {
 	defer tick.Stop()
 	var history history
 	var due, compacted time.Time
+	var mayHold int64 // at least the bytes that trim would find
 	for {
 		select {
 		case <-ctx.Done():
@@ -38,8 +39,11 @@ func (m *Member) maintain(ctx context.Context, etcd *server) error {
 			return errors.New("etcd has stopped")
 		case <-tick.C:
 		}
-		etcd.onDisk.count(etcd.recent, m.cfg.CatchUpBytes)
-		etcd.recent.trim(m.cfg.CatchUpBytes)
+		mayHold += etcd.onDisk.count(etcd.recent, m.cfg.CatchUpBytes)
+		// Trimming measures every entry, and Raft stands still meanwhile.
+		if mayHold > m.cfg.CatchUpBytes {
+			mayHold = etcd.recent.trim(m.cfg.CatchUpBytes)
+		}
 		if err := m.ensureGuard(ctx, etcd); err != nil {
 			return err
 		}

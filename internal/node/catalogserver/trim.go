@@ -60,19 +60,21 @@ func (l recentLog) coveredAfter(index uint64) []*raftpb.Entry {
 }
 
 // trim forgets the oldest entries beyond maxBytes, but like etcd only those that a snapshot covers.
-func (l recentLog) trim(maxBytes int64) {
+// It returns how many bytes of those are left.
+func (l recentLog) trim(maxBytes int64) (kept int64) {
 	if l.sending.Load() != 0 {
 		maxBytes *= sendingSlack
 	}
 	entries := l.coveredAfter(0)
-	var bytes int64
 	for i := len(entries) - 1; i >= 0; i-- {
-		bytes += int64(len(entries[i].GetData()))
-		if bytes > maxBytes {
+		bytes := int64(len(entries[i].GetData()))
+		if kept+bytes > maxBytes {
 			_ = l.storage.Compact(entries[i].GetIndex())
-			return
+			break
 		}
+		kept += bytes
 	}
+	return kept
 }
 
 // A diskLog counts the bytes that the log on disk gains. A member that starts reads all
@@ -83,16 +85,18 @@ type diskLog struct {
 	due     atomic.Bool
 }
 
-// count must see the entries before they are trimmed.
-func (d *diskLog) count(l recentLog, maxBytes int64) {
+// count must see the entries before they are trimmed. It returns the bytes of those that are new.
+func (d *diskLog) count(l recentLog, maxBytes int64) (added int64) {
 	for _, entry := range l.coveredAfter(d.counted) {
-		d.bytes += int64(len(entry.GetData()))
+		added += int64(len(entry.GetData()))
 		d.counted = entry.GetIndex()
 	}
+	d.bytes += added
 	if d.bytes > maxBytes {
 		d.bytes = 0
 		d.due.Store(true)
 	}
+	return added
 }
 
 // snapshotIfDue may be called only by the goroutine that applies entries, which alone uses etcd's flag.
