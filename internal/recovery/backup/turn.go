@@ -30,11 +30,16 @@ const (
 	// askPreferredEvery is how soon a compactor that has nothing to record learns that it should.
 	askPreferredEvery = time.Second
 
-	// patience is for how many times transcriptEvery a node waits for a sign of progress.
-	patience = 2
+	// firstPatience is how long a node waits for a sign of progress.
+	firstPatience = 2 * transcriptEvery
 	// Patience doubles with each holder in a row that gets nowhere, this many times.
 	// Otherwise a slow catalog would be given more and more to do.
 	maxDoublings = 4
+	// Where every holder is slow, a new one is no help. The old one goes on with its Image, so
+	// each adds a copy of all its reads. So patience is at least this many usual waits.
+	usualWaits = 3
+	// A quick Image shortens the usual wait by this share.
+	usualWaitDecay = 0.1
 	// retakeAfter keeps a compactor that cannot record from taking the turn back at once.
 	retakeAfter = 5 * time.Second
 	// That wait doubles, this many times, while the node keeps losing the turn within keptWell.
@@ -90,6 +95,9 @@ type turn struct {
 	// beyond hints.through ever since wantedSince.
 	wanted      catalog.Revision
 	wantedSince time.Time
+	// usualWait is how long this node has lately waited for an Image, if that was beyond
+	// firstPatience. lastWait is how long it waited for the last.
+	usualWait, lastWait time.Duration
 	// losses counts how often in a row this node has lost the turn within keptWell.
 	losses int
 }
@@ -129,9 +137,31 @@ func (t *turn) observe(items []catalog.Item) {
 	}
 	if next.through != old.through {
 		next.advanced = time.Now()
+		if t.wanted > old.through {
+			t.noteWait(min(time.Since(t.wantedSince), time.Since(old.advanced)))
+		}
 	}
 	t.hints = next
 	close(old.outdated)
+}
+
+// noteWait is for when an Image has come that this node wanted. One long wait may have been a
+// holder's fault, so only two in a row count. The caller holds mu.
+func (t *turn) noteWait(wait time.Duration) {
+	decayed := time.Duration((1 - usualWaitDecay) * float64(t.usualWait))
+	t.usualWait = decayed
+	if both := min(wait, t.lastWait); both > firstPatience {
+		t.usualWait = max(both, decayed)
+	}
+	t.lastWait = wait
+}
+
+// allowance returns how long the holder may show no progress, after some in a row that made none.
+func (t *turn) allowance(stalls int) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	doubled := max(firstPatience, usualWaits*t.usualWait) << min(max(stalls-1, 0), maxDoublings)
+	return min(doubled, firstPatience<<maxDoublings)
 }
 
 // noteLoss is for when another node has taken the turn from this one. The caller holds mu.
@@ -199,8 +229,7 @@ func (t *turn) dueIn(preferred bool) (time.Duration, bool) {
 	if h.holderRevision == 0 {
 		return 0, true
 	}
-	allowed := patience * transcriptEvery << min(max(h.stalls()-1, 0), maxDoublings)
-	overdueIn := allowed - min(lag, time.Since(h.taken))
+	overdueIn := t.allowance(h.stalls()) - min(lag, time.Since(h.taken))
 	if preferred {
 		return min(wait, overdueIn), true
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // Each new holder would read the next Image again, from a catalog that is overloaded already.
@@ -45,11 +44,10 @@ func TestTheTurnSeldomPassesWhileTheCatalogIsSlowForAll(t *testing.T) {
 		if steps == 0 {
 			t.Fatal("the transcript stood still")
 		}
-		var verdict error
-		if holders > steps {
-			verdict = fmt.Errorf("%d holders made only %d steps", holders, steps)
+		t.Logf("%d holders made %d steps", holders, steps)
+		if holders > steps/10 {
+			t.Error("the turn passed too often")
 		}
-		knownbug.Shows(t, verdict)
 	})
 }
 
