@@ -63,9 +63,12 @@ const (
 	// up stay in their readings for a few seconds more, and leave each node's at another moment.
 	// So until afterOutage has passed, a node is excused for that signal. Outages may follow each
 	// other without end, so the excuse covers no more than maxExcused of being slow in all of them.
+	// It is renewed for a node that is quick for provenWell between two. That is longer than outageDelay,
+	// for which a slow node looks no worse than its peers as the next outage begins.
 	outageDelay = time.Second
 	afterOutage = 6 * time.Second
 	maxExcused  = 5 * time.Second
+	provenWell  = 1500 * time.Millisecond
 	// A judge that has just begun may have missed an outage. For afterOutage it excuses
 	// delays from leftoverDelay, which are those of calls that got no answer at all.
 	leftoverDelay = 2 * outageDelay
@@ -162,6 +165,7 @@ type timers struct {
 
 	excused    bool          // it is slow, and an outage may be the reason
 	excusedFor time.Duration // how long that has been so, since there was last no outage to remember
+	calmSince  time.Time     // zero unless it is well, after an outage and not during one
 }
 
 // Excused reports whether it is too soon after an outage to tell if a node is as slow as it looks.
@@ -218,6 +222,7 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		outages: p.noteOutages(s.outages, now, samples), watching: cmp.Or(s.watching, now),
 	}
 	justBegun := now.Sub(next.watching) < afterOutage
+	inOutage := slices.ContainsFunc(slices.Collect(maps.Values(next.outages)), now.Equal)
 	mayRetest := p.nextRetests(s, now, nodes)
 	restless := s.restless(nodes, now)
 	var accused []string
@@ -233,6 +238,9 @@ func (p Policy) Judge(s State, now time.Time, nodes []Node, samples []Sample) St
 		if len(next.outages) > 0 || justBegun {
 			_, hadOutage := next.outages[finding.Signal]
 			mayHaveHadOne := justBegun && finding.Delay >= leftoverDelay
+			if !inOutage && !t.wellSince.IsZero() {
+				t.calmSince = cmp.Or(s.timers[node.Name].calmSince, now)
+			}
 			t.noteExcuse(now, s.timers[node.Name], isSlow && (hadOutage || mayHaveHadOne))
 		}
 		confirm := p.Confirm
@@ -355,6 +363,9 @@ func (t *timers) noteExcuse(now time.Time, before timers, slowAfterOutage bool) 
 	t.excusedFor = before.excusedFor
 	if before.excused {
 		t.excusedFor += now.Sub(before.seen)
+	}
+	if !t.calmSince.IsZero() && now.Sub(t.calmSince) >= provenWell {
+		t.excusedFor = 0
 	}
 	t.excused = slowAfterOutage && t.excusedFor < maxExcused
 }

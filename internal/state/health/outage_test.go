@@ -67,3 +67,33 @@ func TestAJudgeThatStartsJustAfterAnOutageAvoidsNobodyForIt(t *testing.T) {
 		t.Errorf("when c has stayed slow: %v", state.Verdicts)
 	}
 }
+
+func TestANodeThatIsWellBetweenOutagesIsExcusedAfterEach(t *testing.T) {
+	const (
+		quick  = 90 * time.Millisecond
+		failed = 3 * time.Second
+	)
+	policy := NewPolicy(Signal{Name: "store", Ratio: 1.5, Floor: 80 * time.Millisecond})
+	nodes := []Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	var state State
+	now := time.Unix(1_000_000, 0)
+	measure := func(length time.Duration, delays ...time.Duration) {
+		var samples []Sample
+		for i, delay := range delays {
+			samples = append(samples, Sample{Signal: "store", Subject: nodes[i].Name, Delay: delay})
+		}
+		for end := now.Add(length); now.Before(end); now = now.Add(250 * time.Millisecond) {
+			next := policy.Judge(state, now, nodes, samples)
+			state = state.Pending(next).Adopt(next.Verdicts, now)
+		}
+	}
+
+	for outage := range 20 {
+		measure(3*time.Second, failed, failed, failed)
+		measure(2*time.Second, quick, quick, failed)
+		measure(2*time.Second, quick, quick, quick)
+		if len(state.Verdicts) > 0 {
+			t.Fatalf("after %d outages: %v", outage+1, state.Verdicts)
+		}
+	}
+}
