@@ -69,4 +69,4 @@ Twins are not counted: they are bought on purpose, and stop under strain. A stor
 | A new judge blamed a node for an outage's end | For its first 6 s it excuses delays from 2 s, unless it knows that there was no round | The excused node keeps its place among the third that may be avoided. At first a less slow one took it |
 | A node that was used to a slow store did not notice its peers recover | While it is slow by any standard it asks again, after 10 s without a round, or 60 s below a second | It is avoided within 20 s |
 
-A broker that really is cut off from a late store now leaves later, after up to about 25 s. A long row of outages, seconds apart, can still use up a node's excuse: that limit is what lets a sick node be avoided during one.
+A broker that really is cut off from a late store now leaves later, after up to about 25 s. A row of outages, seconds apart, used up a healthy node's excuse at the third. It is now renewed when the node is quick for 1.5 s between two, which a sick one never is.
