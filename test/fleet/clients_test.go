@@ -33,7 +33,7 @@ type clients struct {
 	Process               int
 	Cluster               up.Info
 	Workload              load.Workload
-	EventsPerS            float64
+	Rate, SurgeRate       float64
 	Producers, Partitions int
 	Duration              time.Duration
 	Seed                  uint64
@@ -47,7 +47,8 @@ func (c clients) config() (load.Config, error) {
 	}
 	config.Nodes = nil // to read every node's metrics every two seconds would take a core
 	config.Workload = c.Workload
-	config.Rate = c.EventsPerS
+	config.Rate = c.Rate
+	config.SurgeRate = c.SurgeRate
 	config.Producers = c.Producers
 	config.Partitions = c.Partitions
 	config.Duration = c.Duration

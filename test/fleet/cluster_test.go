@@ -111,14 +111,15 @@ func (f *fleet) stop(dir string) {
 
 // drive sends Larkfield's traffic from a cold start, with faults beside it, and fails the test for
 // any broken promise about data. The test judges the times, by the report that is returned.
-func (f *fleet) drive(workload load.Workload, eventsPerS float64, duration time.Duration, faults func(context.Context, time.Time)) *load.Report {
+func (f *fleet) drive(workload load.Workload, duration time.Duration, faults func(context.Context, time.Time)) *load.Report {
 	// A cluster that has collapsed may never catch up.
 	ctx, cancel := context.WithTimeout(f.t.Context(), duration+4*time.Minute)
 	defer cancel()
 	config := f.startClients(ctx, clients{
-		Cluster: f.info, Workload: workload, EventsPerS: eventsPerS, Duration: duration, Seed: *seed, Wait: *wait,
+		Cluster: f.info, Workload: workload, Rate: share(*rate), SurgeRate: share(*surgeRate), Duration: duration, Seed: *seed, Wait: *wait,
 		Producers: int(share(fullProducers)), Partitions: int(share(fullPartitions)),
 	})
+	f.t.Logf("the progress below is that of one of %d processes of clients", clientProcesses)
 	config.Progress = f.t.Output()
 	config.During = func(ctx context.Context) {
 		began := time.Now()

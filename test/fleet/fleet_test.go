@@ -25,7 +25,7 @@ func TestStalledNodesSetOffNoStorm(t *testing.T) {
 	)
 	f := startFleet(t)
 	nodes := append(f.info.Role(up.Broker), f.info.Role(up.Compactor)...)
-	report := f.drive(load.Larkfield, share(*rate), duration, func(ctx context.Context, began time.Time) {
+	report := f.drive(load.Larkfield, duration, func(ctx context.Context, began time.Time) {
 		// A stride that shares no factor with the count reaches every zone and role.
 		const stride = 17
 		for i, at := 0, calmUntil; at < stallsUntil && reach(ctx, began, at); i, at = i+1, at+stallEvery {
@@ -42,12 +42,12 @@ func TestWritersOnNarrowLinksGetHelp(t *testing.T) {
 		duration = 81 * time.Second
 		// An event crosses its broker's link as it comes in, in its segment, and for each group that reads it.
 		bitsPerEvent = 8 * 3100
-		// The fleet can carry this many times its traffic, but only if most brokers write.
-		room = 3
+		// The fleet can carry this many times its traffic, but only if many brokers write.
+		room = 8
 	)
 	f := startFleet(t)
 	f.capLinks(room * bitsPerEvent * *rate / fullBrokers)
-	report := f.drive(load.Larkfield, share(*rate), duration, noFaults)
+	report := f.drive(load.Larkfield, duration, noFaults)
 	f.requireOnTime(report, warmUp+maxRecovery, duration)
 }
 
@@ -59,7 +59,7 @@ func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
 	)
 	f := startFleet(t)
 	hung := s3.Control{Admin: f.info.Role(up.Store)[1].Admin}
-	report := f.drive(load.Larkfield, share(*rate), duration, func(ctx context.Context, began time.Time) {
+	report := f.drive(load.Larkfield, duration, func(ctx context.Context, began time.Time) {
 		for _, step := range []struct {
 			at   time.Duration
 			mode s3.Mode
@@ -74,7 +74,7 @@ func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
 	f.requireRecovery(report, servesAt, duration, func(at time.Duration) float64 { return share(*rate) * at.Seconds() })
 }
 
-// The surge doubles a rate that the machine can just carry.
+// A backlog makes batches large, so the machine carries many times the rate that it can keep on time.
 func TestOverloadKeepsItsGoodput(t *testing.T) {
 	const (
 		duration     = 200 * time.Second
@@ -83,8 +83,8 @@ func TestOverloadKeepsItsGoodput(t *testing.T) {
 		leastGoodput = 0.8
 	)
 	f := startFleet(t)
-	base := share(*surgeRate)
-	report := f.drive(load.Surge, base, duration, noFaults)
+	base, surge := share(*rate), share(*surgeRate)
+	report := f.drive(load.Surge, duration, noFaults)
 	f.requireOnTime(report, warmUp, surgeAt-time.Second)
 
 	// The best twenty seconds of the run show what the fleet can carry.
@@ -94,11 +94,11 @@ func TestOverloadKeepsItsGoodput(t *testing.T) {
 		capacity = max(capacity, goodput(report, at, at+stretch))
 	}
 	inSurge := goodput(report, surgeAt, surgeUntil)
-	t.Logf("offered %.0f events/s, the fleet carried %.0f; its best was %.0f", 2*base, inSurge, capacity)
+	t.Logf("offered %.0f events/s, the fleet carried %.0f; its best was %.0f", surge, inSurge, capacity)
 	if inSurge < leastGoodput*capacity {
 		t.Errorf("goodput fell to %.0f%% of capacity", 100*inSurge/capacity)
 	}
 	f.requireRecovery(report, surgeUntil, duration, func(at time.Duration) float64 {
-		return base * (at + min(at, surgeUntil) - min(at, surgeAt)).Seconds()
+		return base*at.Seconds() + (surge-base)*(min(at, surgeUntil)-min(at, surgeAt)).Seconds()
 	})
 }

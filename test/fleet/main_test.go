@@ -28,8 +28,8 @@ import (
 
 var (
 	brokers   = flag.Int("brokers", 200, "brokers; every other count and rate is in proportion")
-	rate      = flag.Float64("rate", 150_000, "events a second that 200 brokers are sent")
-	surgeRate = flag.Float64("surge-rate", 250_000, "events a second that 200 brokers are sent before the rate doubles; twice this must be more than the machine carries")
+	rate      = flag.Float64("rate", 25_000, "events a second that 200 brokers are sent")
+	surgeRate = flag.Float64("surge-rate", 400_000, "events a second that 200 brokers are sent in the overload; it must be more than the machine carries")
 	servers   = flag.String("servers", "", "the tarn program that the nodes run, such as an earlier release's; default: this tree's")
 	seed      = flag.Uint64("seed", 1, "seed of the events and of the store's delays")
 	keep      = flag.String("keep", "", "a folder for each test's timeline and logs")

@@ -34,11 +34,14 @@ func (f *fleet) requireOnTime(report *load.Report, from, to time.Duration) {
 	stretch := seconds(report, from, to)
 	var latePercent float64
 	var lag time.Duration
+	var worstMs int64
 	for _, s := range stretch {
 		latePercent += report.LatePercent(s) / float64(len(stretch))
 		lag = max(lag, s.TableLag)
+		worstMs = max(worstMs, s.P99Ms)
 	}
-	f.t.Logf("from %v to %v: %.2f%% of events took over a second, and tables lagged by %.1f s at most", from, to, latePercent, lag.Seconds())
+	f.t.Logf("from %v to %v: %.2f%% of events took over a second, and tables lagged by %.1f s at most; the worst second's p99 was %d ms",
+		from, to, latePercent, lag.Seconds(), worstMs)
 	if len(stretch) == 0 || latePercent > maxLatePercent || lag > maxTableLag {
 		f.t.Errorf("from %v to %v the promised times were not kept", from, to)
 	}
