@@ -61,6 +61,7 @@ type builder struct {
 	fromFile                bool       // a backup was given, so the bucket may be any distance ahead of what is known
 	filesAreFar             bool       // see noteFarFiles
 	unknownTopics           []topic.ID // whose table files are kept
+	presumedDeleted         []topic.ID // by the age of their files alone
 	strayFiles              map[topic.ID][]strayFile
 	unplaced                map[laneSlot]record.Offset // the stray records of slots that no image knows of
 	forks, passedOver       []backup.Fork
@@ -108,7 +109,7 @@ func build(ctx context.Context, cfg Config, store objstore.Store, epoch cluster.
 		// What the images say.
 		b.survey, b.copyKeys, b.readForks, b.readTables, b.readEntries, b.readEarlierEntries, b.inferEnds,
 		// What the bucket has beyond that.
-		b.readStrayFiles, b.noteFarFiles, b.revive, b.noteFiledEnds, b.readStrayBlocks,
+		b.readStrayFiles, b.noteFarFiles, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks,
 		// The result.
 		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.limitStarts, b.carryGroups,
 	} {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -64,7 +65,28 @@ func (b *builder) lostTopics(ctx context.Context) (map[topic.ID]bool, error) {
 	// Files that are this young were made while the images that are left were written.
 	had, err := b.EverHad(ctx)
 	maps.DeleteFunc(lost, func(id topic.ID, _ bool) bool { return had[id] })
+
+	// But a cluster that goes quiet soon renews its backups, and deletes the images before them.
+	for id := range lost {
+		if !b.mayLackImages() && b.predatesImage(b.strayFiles[id]) {
+			delete(lost, id)
+			b.presumedDeleted = append(b.presumedDeleted, id)
+		}
+	}
 	return lost, err
+}
+
+// namingLag is how many generations a compactor may be behind as it names a file. One that is
+// further behind loses nothing here: the files of a topic that is presumed deleted are kept.
+const namingLag = 5
+
+// predatesImage reports whether all of some files were named well before the newest image was taken.
+func (b *builder) predatesImage(files []strayFile) bool {
+	known := cluster.DecodeFence(b.Root.In(cluster.Keys)).Generation
+	return !slices.ContainsFunc(files, func(file strayFile) bool {
+		g, _ := cluster.GenerationOf(file.object)
+		return g+namingLag >= known
+	})
 }
 
 func (b *builder) reviveTopic(ctx context.Context, was topic.Topic, partitions int32) error {

@@ -34,8 +34,8 @@ import (
 // If no known entry names that block, its segment is no older than the last known
 // horizon. And the segment is swept only once the record is in a table file.
 //
-// So a partition never got further than the highest offset in any known entry or any
-// file, plus its records in the stray blocks: those that no known entry names.
+// So a partition never got further than the highest offset in any known entry, any
+// file or any log start offsets, plus its records in the stray blocks: those that no known entry names.
 
 // maxRecordsInSegment stands in for the count of a segment that cannot be read. A
 // record takes several bytes, and no segment is near the size of the largest block.
@@ -116,6 +116,45 @@ func (b *builder) noteFiledEnds(context.Context) error {
 	return nil
 }
 
+// readStrayStarts learns which offsets were given to events that have since expired or been deleted, and so are in no file.
+// It deletes nothing by them, since they may never have been committed.
+func (b *builder) readStrayStarts(ctx context.Context) error {
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for object := range b.objects {
+		id, ok := topicOf(object)
+		if !ok || !strings.HasSuffix(object, ".starts") || !b.mayBeStray(object) {
+			continue
+		}
+		if t := b.tables[id]; t != nil && object != t.root.Starts {
+			work.Go(func() error { return b.readStrayStart(ctx, t, object) })
+		}
+	}
+	return work.Wait()
+}
+
+func (b *builder) readStrayStart(ctx context.Context, t *table, object string) error {
+	var starts index.Offsets
+	err := backup.Insist(ctx, func() (err error) {
+		starts, err = b.index.Starts(ctx, &index.Root{Starts: object})
+		return err
+	})
+	if damage.Is(err) {
+		b.report(fmt.Errorf("%s, which no table names, cannot be read: %w", object, err))
+		return nil
+	} else if err != nil {
+		return err
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for partition := range t.Partitions {
+		id, slot := t.Place(partition)
+		b.lanes[id].given[slot] = max(b.lanes[id].given[slot], starts.At(partition))
+	}
+	return nil
+}
+
 // topicOf returns the topic in whose table's folder an object is.
 func topicOf(object string) (topic.ID, bool) {
 	folder, _, _ := strings.Cut(strings.TrimPrefix(object, snapshot.Root), "/")
@@ -157,6 +196,9 @@ func (b *builder) keepFiles(ctx context.Context) error {
 		if id, ok := topicOf(object); ok && b.mayLackImages() && b.mayBeStray(object) {
 			unknown[id] = true
 		}
+	}
+	for _, id := range b.presumedDeleted {
+		unknown[id] = true
 	}
 	maps.DeleteFunc(unknown, func(id topic.ID, _ bool) bool { return b.tables[id] != nil })
 	b.unknownTopics = slices.SortedFunc(maps.Keys(unknown), compareIDs)
