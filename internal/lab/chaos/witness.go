@@ -21,7 +21,7 @@ import (
 const (
 	Registry    verify.Promise = "registry"     // every broker knows a confirmed schema, under one id and one version
 	CommitFence verify.Promise = "commit-fence" // no earlier or refused commit replaces an acknowledged one
-	LateCommit  verify.Promise = "late-commit"  // nor does one that was held back with its connection, even if the group was deleted since
+	LateCommit  verify.Promise = "late-commit"  // nor across a deletion of the group; and one that a proxy held back counts as its answer says
 	Generation  verify.Promise = "generation"   // a generation is handed out once, and an old one cannot commit
 	FreshTopic  verify.Promise = "fresh-topic"  // a topic that is made again holds what was sent to it, and nothing older
 	SQL         verify.Promise = "sql"          // tarn sql shows each acknowledged event in the columns of its own schema

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -23,9 +22,9 @@ const (
 )
 
 // A latecomer plays both a client and a proxy that holds its connections back. For
-// each coordinator it keeps one commit, as a connection's first request. Once another
-// has acknowledged something newer and the group has come back, it lets that go again
-// and again. In between it commits as any client does, and deletes the group.
+// each coordinator it keeps one commit, and lets that go again and again on a new connection.
+// That is the same as a seek, so it must take effect if it is acknowledged, and must not if
+// it is refused. In between it commits as any client does, and deletes the group.
 //
 // In its history a deletion is a commit of a number below verify.NoOffset.
 type latecomer struct {
@@ -44,7 +43,7 @@ func (l *latecomer) round(ctx context.Context) error {
 	}
 	if l.held[address] == 0 {
 		l.last++
-		l.held[address], l.history.open[l.last] = l.last, address
+		l.held[address] = l.last
 	}
 	l.last++
 	var failed error
@@ -58,36 +57,40 @@ func (l *latecomer) round(ctx context.Context) error {
 	if errors.Is(failed, kerr.GroupIDNotFound) {
 		failed = nil
 	}
-	if late := l.held[address]; !l.history.allows(late) && l.sendFirst(ctx, address, late) == nil {
-		l.tally("overtaken-commit")
+	if err := l.judge(ctx, address); err != nil {
+		return errors.Join(failed, err)
 	}
 
+	if late := l.held[address]; !l.history.allows(late) {
+		err := l.sendFirst(ctx, address, late)
+		l.history.record(late, address, err)
+		if err == nil {
+			l.tally("overtaken-commit")
+		}
+		failed = errors.Join(failed, err, l.judge(ctx, address))
+	}
+	return failed
+}
+
+// judge holds the group's offset against its history.
+func (l *latecomer) judge(ctx context.Context, address string) error {
 	offset, err := committed(ctx, l.clients[address], address, l.group)
 	if err == nil && !l.history.allows(offset) && (offset != verify.NoOffset || !l.history.allowsDeleted()) {
 		l.checker.Violate(LateCommit, "group %s had %d acknowledged, with %v still open and %v held back, and then %s told it %d",
 			l.group, l.history.floor, slices.Sorted(maps.Keys(l.history.open)), l.held, address, offset)
 	}
-	return errors.Join(failed, err)
+	return err
 }
 
 func (h *commitHistory) allowsDeleted() bool {
 	return h.floor < 0 || slices.ContainsFunc(slices.Collect(maps.Keys(h.open)), func(n int64) bool { return n < 0 })
 }
 
-// sendFirst opens a connection with a commit, and waits until that has been answered.
+// sendFirst opens a connection with a commit, and returns its answer.
 func (l *latecomer) sendFirst(ctx context.Context, address string, offset int64) error {
-	conn, err := l.dial(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	request := commitRequest(l.group, "", -1, offset)
-	request.Version = 7
-	_ = conn.SetDeadline(time.Now().Add(witnessTimeout)) // fails only if the write does too
-	if _, err = conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, request, 1)); err == nil {
-		_, err = conn.Read(make([]byte, 1))
-	}
-	return err
+	client := l.wire.Client()
+	defer client.Close()
+	return commit(ctx, client, address, l.group, "", -1, offset)
 }
 
 func deleteGroup(ctx context.Context, client *wire.Client, address, group string) error {
