@@ -53,6 +53,9 @@ type Config struct {
 	Drill Drill
 	// DrillOn is the role of the node that a slow drill hits. It is a broker if this is empty.
 	DrillOn up.Role
+	// UpgradeFrom, if set, is the tarn program of an earlier release. The cluster
+	// starts on that, and is upgraded during the faults.
+	UpgradeFrom string
 	// Damage, if set, spoils objects, reads and catalog disks beside the other faults.
 	Damage *Damage
 	// MemoryMiB, if set, is the limit of each broker and compactor, and they are held to it.
@@ -82,6 +85,13 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		spoiler = newDamager(config)
 		defer spoiler.close()
 		config.Cluster.Detour = spoiler.detour(switchboard.detour)
+	}
+	var upgrade *upgrader
+	if config.UpgradeFrom != "" {
+		var err error
+		if upgrade, err = newUpgrader(&config); err != nil {
+			return nil, err
+		}
 	}
 	cluster, err := up.Start(ctx, config.Cluster)
 	if err != nil {
@@ -120,6 +130,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	traffic.During = func(during context.Context) {
 		var watching sync.WaitGroup
 		watching.Go(func() { stand.watch(during, witnesses) })
+		if upgrade != nil {
+			watching.Go(func() { upgrade.run(ctx, n) })
+		}
 		healed := make(chan struct{})
 		if spoiler != nil {
 			watching.Go(func() { spoiler.vandal.Load().Run(ctx, during, healed) })
@@ -139,6 +152,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	report := newReport(result, n.done, config.Load.Duration)
 	stand.conclude(ctx, witnesses)
 	stand.testify(report)
+	if upgrade != nil {
+		report.judgeUpgrade(upgrade)
+	}
 	depth := check.Names // the load has compared all events
 	if spoiler != nil {
 		spoiler.testify(ctx, report)

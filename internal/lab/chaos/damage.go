@@ -48,8 +48,8 @@ func (c *Config) checkDamage() error {
 	switch {
 	case c.Damage == nil:
 		return nil
-	case c.Cluster.Secure, c.Drill != "":
-		return errors.New("--damage cannot be combined with --secure or --drill")
+	case c.Cluster.Secure, c.UpgradeFrom != "", c.Drill != "":
+		return errors.New("--damage cannot be combined with --secure, --upgrade-from or --drill")
 	case c.Damage.AcceptLoss && c.Load.Retention > 0:
 		return errors.New("--accept-loss cannot be combined with --retention, which would hide holes")
 	}

@@ -32,6 +32,8 @@ type Report struct {
 	// DamageFaults counts those of Damage, and the catalog's damaged disks.
 	DamageFaults int            `json:"damage_faults,omitempty"`
 	Damage       *damage.Report `json:"damage,omitempty"`
+	// UpgradedAtS is how far into the run the format level had been raised.
+	UpgradedAtS *float64 `json:"upgraded_at_s,omitempty"`
 }
 
 func newReport(result *load.Report, done map[Kind]int, duration time.Duration) *Report {
@@ -72,6 +74,9 @@ func (r *Report) Summary() string {
 	}
 	if r.AvoidedS != nil {
 		summary += fmt.Sprintf("new events were on time again %.0f s after the node became slow\n", *r.AvoidedS)
+	}
+	if r.UpgradedAtS != nil {
+		summary += fmt.Sprintf("the upgrade was complete %.0f s into the run\n", *r.UpgradedAtS)
 	}
 	if r.Damage != nil {
 		summary += r.Damage.Summary()
