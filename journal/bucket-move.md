@@ -35,6 +35,8 @@ Gone: `zz-end`, the search for the last named object, the state of an unvouched 
   No event is lost by it: the missing objects fail loudly until they arrive. It is a known issue.
 - After an upgrade or a restore no address is known, and the first node's is believed. The tool's own address would not do, since an operator's machine often reaches the store another way.
 
+An address ignores case, the scheme, a final slash and the scheme's default port, and one known endpoint among several is enough. Another name for the same host is a new address.
+
 ## A wrong guess
 
 Accepting a restore now rewrites `cluster/takeover`, to fence nodes that started on a copy meanwhile. A node of the old epoch then took its failed commit for a move,

@@ -34,7 +34,8 @@ var addressesFormat = envelope.Format{Tag: "AD", Version: 1}
 // ErrUnknownAddress means that the bucket may be a copy. It ends when a node runs on this
 // very bucket under an address that is known, or when the cluster is moved here.
 var ErrUnknownAddress = errors.New("this may be a copy of the cluster's bucket, and no running node vouches for it; " +
-	"to use it from now on, stop all nodes, finish the copy, and run `tarn move` (see docs/operate/object-store.md)")
+	"to use it from now on, even if only its address is new, stop all nodes, finish any copy, " +
+	"and run `tarn move` with this --s3-endpoint and --s3-bucket (see docs/operate/object-store.md)")
 
 // decodeAddresses returns none for a damaged value, so that it vouches for no bucket.
 func decodeAddresses(item catalog.Item) (addresses []string) {

@@ -15,7 +15,11 @@ func (cfg S3Config) addresses() []string {
 	for _, endpoint := range slices.Concat(cfg.Endpoints, cfg.Aliases) {
 		// The scheme is left out, since a store that gains TLS is the same store.
 		place := strings.ToLower(strings.TrimRight(endpoint, "/"))
-		place = strings.TrimPrefix(strings.TrimPrefix(place, "http://"), "https://")
+		for scheme, defaultPort := range map[string]string{"http://": ":80", "https://": ":443"} {
+			if rest, found := strings.CutPrefix(place, scheme); found {
+				place = strings.TrimSuffix(rest, defaultPort)
+			}
+		}
 		all = append(all, place+"/"+cfg.Bucket)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(all)))
