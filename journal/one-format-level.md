@@ -67,6 +67,15 @@ builds etcd's server itself, attaches the guard, commits a bookmark, and then st
 A disk that has never had a bookmark stays undecidable in one case, since a sound disk can have the same bytes. Calling it damaged would stop a sound single
 member for good, which widens a loss. So it stays a known issue, for one start.
 
+## Under kills, and after mishaps
+
+The chaos run that the rolling upgrade had is back, with its seed, load, kills and witnesses. It starts nodes too early, rolls them back, and kills `tarn upgrade` at the fence.
+The kills now go on during the migration too. With 41 of them, all 60,000 events were acknowledged and none was lost.
+
+Its first run failed on the witness of commits that a proxy holds back, which still asked for [a promise that was withdrawn](stale-requests.md). That witness now judges such a commit by its answer.
+
+A catalog that is lost at the fence, after the new mark, or after the pause is restored whole. Disks from before the upgrade are refused by `tarn upgrade`, and by the compactors of all three earlier releases.
+
 ## Wrong guesses
 
 - librdkafka seemed to lose one to five events across the pause, in 4 of 18 runs. Its debug log showed them delivered, without an error and without an offset. The old broker had

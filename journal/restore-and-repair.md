@@ -42,6 +42,15 @@ Of the sixteen ways to lay those against bands, the one that splits the fewest f
 - A gap is written in memory. That is small unless a lost topic of over 320 partitions had grown.
 - Every restore keeps the old table files until their release.
 
+## What a second look found
+
+| Case | What happened | Now |
+|---|---|---|
+| A topic is made, filled and deleted within the horizon's 45 s, and the cluster goes quiet | After 30 s the backups were renewed, and no image had the topic. A restore with a whole transcript made it again, deleted events and all | With no sign of lost images, a topic whose files are all over five generations older than the image is presumed deleted. Its files are kept, and the account lists them |
+| After the file that is restored from, a partition's later events have all expired | No file or segment told of them, so their offsets were given out again | Log start offsets that no root names count as given. They delete nothing, since they may never have been committed |
+
+A second restore, before or after the first is accepted, and a file that straddles the backup's end lost nothing.
+
 ## Wrong guesses
 
 - *Every file that continues a partition should be taken.* A compactor does not wait for the transcript, so the newest file may have events that were never acknowledged. Their producers

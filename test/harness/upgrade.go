@@ -30,6 +30,9 @@ func (c *Cluster) Install(nodes ...string) {
 	}
 }
 
+// Uninstall undoes Install.
+func (c *Cluster) Uninstall(node string) { c.earlier.replaced.Delete(node) }
+
 // Upgrade takes a cluster of Options.Release to this release, as docs/operate/upgrading.md says.
 // Brokers and compactors that were killed stay so.
 func (c *Cluster) Upgrade() {

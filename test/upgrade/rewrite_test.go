@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -10,6 +11,8 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/format/column"
 	"github.com/tarnhq/tarn/internal/format/iceberg"
+	"github.com/tarnhq/tarn/internal/format/tablefile"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -64,6 +67,32 @@ func TestAnEarlierReleasesRowsCatchUpAndCanBeDeleted(t *testing.T) {
 		return err
 	})
 	must(s.Check())
+}
+
+func TestAFileOfLevelOneGetsLargeRowGroups(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	s := newScene(t, harness.Start(t, harness.Options{Release: "0abc5be", Brokers: 1, Compactors: 1, StoreProfile: "none"}))
+	s.CreateTopic("large", 1)
+	s.Topics["large"] = &topicRecord{Partitions: 1}
+	harness.StayInOneHour()
+	s.Kill("compactor-0") // so that one fold takes them all
+	for range 12 {
+		s.send(&kgo.Record{Topic: "large", Value: make([]byte, 900<<10), Timestamp: time.UnixMilli(1)}) // no column could hold it
+	}
+	s.Restart("compactor-0")
+	rowGroups := func() (count int) {
+		for _, file := range s.awaitTable("tables", "large").Files {
+			count += len(must(tablefile.Survey(must(s.Store().Get(t.Context(), file.Object, objstore.Whole)))).Splits)
+		}
+		return count
+	}
+	if files := s.awaitTable("tables", "large").Files; len(files) != 1 || rowGroups() < 2 {
+		t.Fatalf("the earlier release has written %d files with %d row groups", len(files), rowGroups())
+	}
+
+	s.Upgrade()
+	s.await("a file with one row group", func() bool { return rowGroups() == 1 })
 }
 
 func filled(files []iceberg.DataFile, id int) (rows int64) {

@@ -21,7 +21,8 @@ type file struct {
 	refilled int // the layout's
 	tree     *column.Tree
 	paths    [][]string // of each leaf
-	schema   string     // as the Footer holds it
+	columns  schema
+	schema   string // as the Footer holds it
 
 	options       Options
 	maxPageGroups int // in a row group
@@ -67,13 +68,15 @@ func newFile(layout Layout) (*file, error) {
 	if layout.Whole {
 		refilled = 0 // its rows get no fills, and need them if the columns come back
 	}
+	columns := schemaOf(layout)
 	return &file{
 		paths:    paths,
 		spans:    make([][]span, len(tree.Leaves)),
 		version:  layout.Version,
 		refilled: refilled,
 		tree:     tree,
-		schema:   string(encodeSchema(layout)),
+		columns:  columns,
+		schema:   string(columns.encode()),
 		vectors:  column.NewVectors(tree),
 		stats:    make([]summary, len(tree.Leaves)),
 		habits:   make([]habit, len(tree.Leaves)),
@@ -87,6 +90,13 @@ func newFile(layout Layout) (*file, error) {
 func (f *file) setOptions(options Options) {
 	if options.FirstForm {
 		options.Blooms = nil
+	}
+	if options.FirstForm != f.options.FirstForm {
+		stored := f.columns
+		if options.FirstForm {
+			stored.IsJSON = nil
+		}
+		f.schema = string(stored.encode())
 	}
 	f.options = options
 	f.blooms = newBlooms(f.tree, options.Blooms)

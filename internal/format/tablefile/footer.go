@@ -300,8 +300,14 @@ type schema struct {
 	IsJSON map[int]bool `json:"is_json,omitempty"`
 }
 
-func encodeSchema(layout Layout) []byte {
-	text := envelope.JSON(schema{layout.Typed, layout.Enums, layout.Extra, layout.TextKinds()})
+func schemaOf(layout Layout) schema {
+	return schema{layout.Typed, layout.Enums, layout.Extra, layout.TextKinds()}
+}
+
+func encodeSchema(layout Layout) []byte { return schemaOf(layout).encode() }
+
+func (s schema) encode() []byte {
+	text := envelope.JSON(s)
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	return e.zstd.EncodeAll(text, nil)

@@ -205,14 +205,16 @@ func TestOldRowsGainRenamedFieldsAndDefaultsWhileCompactorsFail(t *testing.T) {
 		}
 		nodes := []*node{s.startFlaky("c0"), s.startFlaky("c1"), nil}
 		const cost, tip = `{"name":"cost","type":"int","aliases":["price"]}`, `,{"name":"tip","type":"int","default":1}`
-		for _, fields := range []string{`{"name":"price","type":"int"}`, cost} {
-			register(fields)
-			s.flow(20*time.Second, orders)
-		}
+		register(`{"name":"price","type":"int"}`)
+		s.flow(40*time.Second, orders)
 		s.caughtUp(2*time.Minute, orders)
 
+		// Both backfills begin among the faults.
 		for step := range 8 {
-			if step == 4 {
+			switch step {
+			case 0:
+				register(cost)
+			case 4:
 				register(cost + tip)
 			}
 			s.harm(nodes)

@@ -330,6 +330,30 @@ func TestMigrationsMayOverlapAndLoseTheirReplies(t *testing.T) {
 	})
 }
 
+// With so many lost replies a run may give up, and its operator then runs it again.
+func TestEightMigrationsThatLoseHalfOfTheirRepliesAllEnd(t *testing.T) {
+	const maxRuns = 100
+	fromEachLevel(t, func(s *scene) {
+		var tools sync.WaitGroup
+		for seed := range uint64(8) {
+			link := catalog.NewFaulty(s.Catalog, seed, catalog.Faults{})
+			cfg := s.configWith(link, s.Store)
+			link.SetFaults(catalog.Faults{LoseReply: 0.5})
+			tools.Go(func() {
+				err := Run(s.t.Context(), cfg)
+				for runs := 1; err != nil && !isFinal(err) && runs < maxRuns; runs++ {
+					err = Run(s.t.Context(), cfg)
+				}
+				if err != nil {
+					s.t.Error(err)
+				}
+			})
+		}
+		tools.Wait()
+		s.wantMigrated()
+	})
+}
+
 func (s *scene) revision() catalog.Revision {
 	return must(s.Catalog.Read(s.t.Context(), catalog.Latest, cluster.Keys)).Revision
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/shred"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -79,6 +80,7 @@ func TestALostLayoutGetsItsPlansBackFromABackupUnlessAFileIsNewer(t *testing.T) 
 func cityAfterARepair(t *testing.T, types [2]string, files [2]int) (verdict error) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
+		s.FileLevel = level.Oldest // whose footers do not tell
 		s.Value = `{"city":"Oslo"}`
 		var schema shred.Schema
 		for i := range types {
@@ -126,11 +128,14 @@ func TestADerivedLayoutTellsJSONTextWhoseVersionHasNoRowsLeft(t *testing.T) {
 func TestADerivedLayoutTellsJSONTextThatIsInNoneOfItsSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
+		s.FileLevel = level.Oldest // whose footers do not tell
 		want := s.giveTwoCities()
 		s.Value = `{}`
 		s.grow(33)
 		s.Value = `{"city":"Oslo"}`
+		s.Pass(1) // only names of different generations sort by age
 		s.grow(1)
+		s.Pass(1)
 		s.Value = `{}`
 		s.grow(33)
 
