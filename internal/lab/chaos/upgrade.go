@@ -77,7 +77,7 @@ func (u *upgrader) run(ctx context.Context, n *nemesis) {
 
 	started := time.Now()
 	for _, step := range []struct {
-		percent time.Duration
+		percent int
 		what    string
 		do      func() error
 	}{
@@ -92,7 +92,7 @@ func (u *upgrader) run(ctx context.Context, n *nemesis) {
 		}},
 		{60, "upgrade those two", func() error { return u.roll(ctx, laggards, true) }},
 	} {
-		sleep(ctx, time.Until(started.Add(n.config.Load.Duration*step.percent/100)))
+		sleep(ctx, time.Until(started.Add(n.config.Load.Duration*time.Duration(step.percent)/100)))
 		fmt.Fprintf(n.config.Progress, "%6v %s\n", time.Since(started).Round(time.Second), step.what)
 		if err := step.do(); err != nil {
 			u.err = fmt.Errorf("%s: %w", step.what, err)
