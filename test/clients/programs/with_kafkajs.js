@@ -46,6 +46,8 @@ async function produce() {
 
 async function consume() {
   const consumer = kafka.consumer({ groupId: topic })
+  // After a crash that it does not restart from, the program would end without a word.
+  consumer.on(consumer.events.CRASH, ({ payload }) => console.error(`crash, restart=${payload.restart}: ${payload.error.stack}`))
   await consumer.connect()
   await consumer.subscribe({ topic, fromBeginning: true })
   await consumer.run({ eachMessage: async ({ partition, message }) => console.log(`${partition} ${message.offset} ${message.value}`) })
