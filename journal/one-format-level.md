@@ -76,6 +76,10 @@ Its first run failed on the witness of commits that a proxy holds back, which st
 
 A catalog that is lost at the fence, after the new mark, or after the pause is restored whole. Disks from before the upgrade are refused by `tarn upgrade`, and by the compactors of all three earlier releases.
 
+**Open: a KafkaJS consumer ended by itself during one upgrade**, with status 0 and no word. It did not recur with 240 consumers in six upgrades, so the cause is not known. KafkaJS's source has two ways to it.
+If every broker that it knows closes on its `FindCoordinator`, it does not restart. And it unreferences its sockets as it disconnects, so Node may run out of work before the restart is scheduled.
+Both would come as the earlier release's brokers exit, which this release cannot change. The test's program now prints every crash.
+
 ## Wrong guesses
 
 - librdkafka seemed to lose one to five events across the pause, in 4 of 18 runs. Its debug log showed them delivered, without an error and without an offset. The old broker had
