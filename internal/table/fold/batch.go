@@ -6,6 +6,10 @@
 // state that matters: any number may fold one band, and any may stop at any
 // point. The commit takes whichever proposal continues the table.
 //
+// A round (folder.go) finds the new entries (survey.go), cuts them into batches (batch.go),
+// fetches their blocks (fetch.go), encodes a file for each table (encode.go), and uploads and
+// proposes the files (propose.go). The pacer (pacer*.go) decides when, and how much at once.
+//
 // An entry whose block cannot be read stops its lane there, and nothing else.
 // An entry that is a hole has no block, and is folded like any other.
 // A table that is too much work to share a round gets rounds of its own: see aside.go.
@@ -68,7 +72,7 @@ type piece struct {
 }
 
 // A batch is pieces of one hour that are folded together, into one file for
-// each table. They are sorted by lane, slot and position.
+// each table. They are sorted by lane, slot and position. It is not a Kafka batch: each piece has many of those.
 type batch []piece
 
 // cut divides jobs into batches of about maxBytes at most. It cuts across time,
@@ -95,6 +99,7 @@ func cutRising(jobs []*Job, firstBytes, maxBytes int) (batches []batch) {
 			total += p.entry.BlockBytes
 		}
 	}
+	// Batches of equal size finish together.
 	even := total/(total/maxBytes+1) + 1
 	limit := even
 	if total > maxBytes/2 {
@@ -106,8 +111,11 @@ func cutRising(jobs []*Job, firstBytes, maxBytes int) (batches []batch) {
 		if !newBlock(i) {
 			continue
 		}
+		// Tables are partitioned by hour, so no file may span two.
 		if size >= limit || iceberg.HourOf(p.entry.TimeMs) != iceberg.HourOf(pieces[start].entry.TimeMs) {
-			batches, start, size = append(batches, pieces[start:i]), i, 0
+			batches = append(batches, pieces[start:i])
+			start = i
+			size = 0
 			limit = min(2*limit, even)
 		}
 		size += p.entry.BlockBytes
@@ -129,7 +137,8 @@ func piecesOf(jobs []*Job) (pieces []piece) {
 			after := source.After
 			for _, e := range source.Entries {
 				if e.Position > after && e.Filled()&source.Share.Slots() != 0 {
-					pieces, after = append(pieces, piece{job, source.Share, after, e}), e.Position
+					pieces = append(pieces, piece{job, source.Share, after, e})
+					after = e.Position
 				}
 			}
 		}
@@ -141,7 +150,8 @@ func piecesOf(jobs []*Job) (pieces []piece) {
 func split[K comparable](b batch, key func(piece) K) (parts []batch) {
 	for start, i := 0, 1; i <= len(b); i++ {
 		if i == len(b) || key(b[i]) != key(b[start]) {
-			parts, start = append(parts, b[start:i]), i
+			parts = append(parts, b[start:i])
+			start = i
 		}
 	}
 	return parts
@@ -158,7 +168,8 @@ func (b batch) sizes() (stored, plain int64) {
 		for _, p := range inLane {
 			if !seen[p.entry.Position] {
 				seen[p.entry.Position] = true
-				stored, plain = stored+p.entry.Block.Length, plain+int64(p.entry.BlockBytes)
+				stored += p.entry.Block.Length
+				plain += int64(p.entry.BlockBytes)
 			}
 		}
 	}

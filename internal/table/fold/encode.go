@@ -266,7 +266,8 @@ func (l *laneBlocks) begin(inLane batch, room *headroom) {
 		*l.arena = make([]byte, plain+plain/arenaSlack)
 		done()
 	}
-	l.free, l.decoded = (*l.arena)[:plain], map[segment.Ref]*segment.Block{}
+	l.free = (*l.arena)[:plain]
+	l.decoded = map[segment.Ref]*segment.Block{}
 }
 
 // records returns those of each piece of one share, up to the first that is
@@ -318,6 +319,7 @@ func (l *laneBlocks) block(e *lane.Entry) (*segment.Block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%v: %w", e.Block, err)
 	}
-	l.free, l.decoded[e.Block] = l.free[n:], block
+	l.free = l.free[n:]
+	l.decoded[e.Block] = block
 	return block, nil
 }

@@ -48,7 +48,8 @@ func planGets(b batch) (gets []get) {
 			gets = append(gets, get{Range: objstore.Range{Offset: ref.Offset}})
 		}
 		g := &gets[len(gets)-1]
-		g.Length, g.blocks = max(g.Length, ref.Offset+ref.Length-g.Offset), append(g.blocks, ref)
+		g.Length = max(g.Length, ref.Offset+ref.Length-g.Offset)
+		g.blocks = append(g.blocks, ref)
 	}
 	return gets
 }
@@ -69,7 +70,8 @@ func (e *Encoder) fetch(ctx context.Context, b batch) map[segment.Ref]fetched {
 		wg.Go(func() {
 			defer func() { <-turns }()
 			r := &results[i]
-			if r.err = e.gets.Acquire(ctx, 1); r.err == nil {
+			r.err = e.gets.Acquire(ctx, 1)
+			if r.err == nil {
 				r.data, r.err = e.store.Get(ctx, g.blocks[0].Segment, g.Range)
 				e.gets.Release(1)
 			}

@@ -111,7 +111,7 @@ type band struct {
 	wanted   func() bool
 	progress *Progress
 	pacer    *pacer
-	marks    map[place]mark
+	cursors  map[place]laneCursor
 	known    map[topic.ID]*index.Table // only their IDs and layouts
 	// tables is how many the band had in the last round, and heldEntries what that took of Folder.entries.
 	tables      int
@@ -119,7 +119,8 @@ type band struct {
 	// patience is with rounds that fail, and tablePatience with those in which single tables do.
 	patience, tablePatience catalog.Patience
 
-	// The shared loop has asides. Each of those has a band of its own, in which own is set.
+	// A table that is too much work to share a round is set aside, and gets a band of its
+	// own, in which own is set. Only the band that the other tables share has asides.
 	asides        map[topic.ID]*aside
 	asidesRunning sync.WaitGroup
 	own           *aside
@@ -131,14 +132,15 @@ type place struct {
 	lane  lane.ID
 }
 
-// A mark is what is known about the entries after a table's position in a lane.
-type mark struct {
-	after   lane.Position
-	clear   lane.Position // those up to here have nothing for the table
-	settled bool          // after is committed, not just proposed
-	stuck   lane.Position // this one could not be folded
-	missing bool          // because its segment was gone
-	lasting bool          // it has failed again, and that was reported
+// A laneCursor caches how far one table is folded in one lane. Losing it costs only extra reads.
+// Invariant: folded <= scanned.
+type laneCursor struct {
+	folded    lane.Position // the table's files and proposals end with this entry
+	scanned   lane.Position // the entries after folded, up to here, have nothing for the table
+	committed bool          // the table's files alone reach folded: no proposal is waiting
+	stuck     lane.Position // the entry that could not be folded, or zero
+	missing   bool          // because its segment was gone
+	reported  bool          // it has failed again, and that was logged
 }
 
 // Run folds a band until ctx ends. It asks wanted before each round, and returns at the first no.
@@ -151,7 +153,7 @@ func (f *Folder) Run(ctx context.Context, id index.Band, wanted func() bool, pro
 func (f *Folder) newBand(id index.Band, wanted func() bool, progress *Progress) *band {
 	return &band{
 		Folder: f, id: id, wanted: wanted, progress: progress,
-		pacer: newPacer(id, f.began), marks: map[place]mark{}, known: map[topic.ID]*index.Table{}, asides: map[topic.ID]*aside{},
+		pacer: newPacer(id, f.began), cursors: map[place]laneCursor{}, known: map[topic.ID]*index.Table{}, asides: map[topic.ID]*aside{},
 	}
 }
 
@@ -174,10 +176,12 @@ func (b *band) run(ctx context.Context) {
 	}
 }
 
+// round finds each table's new entries, folds them into files, and proposes those.
+// It reports whether entries are left, so that the next round should begin at once.
 func (b *band) round(ctx context.Context) (more bool, err error) {
 	began := time.Now()
 	defer b.releaseEntries()
-	tables, err := b.survey(ctx)
+	tables, err := b.findEntries(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -202,23 +206,23 @@ func (b *band) round(ctx context.Context) (more bool, err error) {
 		case !b.folds(t.ID): // it has just been set aside
 		case t.more:
 			more = true
-		case !t.failed && !b.stumbled(t):
+		case !t.failed && !b.mustRetry(t):
 			b.pacer.caughtUp(t)
 		}
 	}
 	return more, nil
 }
 
-// stumbled reports whether one of a table's lanes was cut short by a fault that may
+// mustRetry reports whether one of a table's lanes was cut short by a fault that may
 // have passed. The table is then not caught up, and must not rest for its interval.
-func (b *band) stumbled(t *table) bool {
+func (b *band) mustRetry(t *table) bool {
 	return slices.ContainsFunc(t.shares, func(s topic.Share) bool {
-		m := b.marks[place{t.ID, s.Lane}]
-		return m.stuck != 0 && !m.lasting
+		cursor := b.cursors[place{t.ID, s.Lane}]
+		return cursor.stuck != 0 && !cursor.reported
 	})
 }
 
-// jobs settles the layout of each table that has something to fold.
+// jobs makes a Job, with an up-to-date layout, for each table that has something to fold.
 func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err error) {
 	var spent time.Duration
 	for _, t := range b.pacer.slowLayouts.inTurn(tables) {
@@ -248,7 +252,8 @@ func (b *band) jobs(ctx context.Context, tables []*table) (jobs []*Job, err erro
 
 // giveUp leaves one table to the next round, and lets the others go on.
 func (b *band) giveUp(ctx context.Context, t *table, err error) {
-	t.failed, t.more = true, false
+	t.failed = true
+	t.more = false
 	if b.tablePatience.Exhausted(err) && ctx.Err() == nil && b.Topics.Current().ByID(t.ID) != nil {
 		b.Logger.Error("cannot fold a table", "topic", t.Name, "band", b.id, "error", err)
 	}

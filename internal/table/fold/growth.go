@@ -40,7 +40,7 @@ func (b *band) noticeGrowth(ctx context.Context) {
 		for _, tenant := range set.Tenants(b.id.FirstLane() + i) {
 			t := tenant.Topic
 			if b.pacer.restsLong(t) {
-				seen := b.marks[place{t.ID, tenant.Lane}].clear
+				seen := b.cursors[place{t.ID, tenant.Lane}].scanned
 				queries = append(queries, lane.Query{Lane: tenant.Lane, Folded: lane.FoldedTo(tenant.Slots(), seen)})
 				owners = append(owners, t)
 			}

@@ -45,7 +45,7 @@ func TestAStarvedBandTakesSmallStepsUntilItHasCoresAgain(t *testing.T) {
 			job.Topic = orders.ID
 			for i := range job.Sources {
 				source := &job.Sources[i]
-				source.After = b.marks[place{orders.ID, source.Share.Lane}].after
+				source.After = b.cursors[place{orders.ID, source.Share.Lane}].folded
 				source.Entries = source.Entries[source.After:]
 			}
 			more, err := b.fold(t.Context(), []*Job{job})

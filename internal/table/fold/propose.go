@@ -42,6 +42,7 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 		outcomes[i] = make(chan outcome, 1)
 	}
 	began := time.Now()
+	// A batch needs a turn to begin. A quick one gives back two, so more and more run at once.
 	turns := make(chan struct{}, first+2*len(batches))
 	for range first {
 		turns <- struct{}{}
@@ -81,6 +82,7 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 		}
 	})
 
+	// Batches end in any order, but each file must continue the one before.
 	var failure error
 	for _, next := range outcomes {
 		o := <-next
@@ -106,6 +108,7 @@ func (b *band) fold(ctx context.Context, jobs []*Job) (more bool, _ error) {
 	return more || cutShort.Load(), failure
 }
 
+// upload fetches a batch's blocks, encodes them, and stores and reads back each table's file.
 func (b *band) upload(ctx context.Context, batch batch, reserved *reservation) (o outcome) {
 	_, o.bytes = batch.sizes()
 	fetched := b.encoder.fetch(ctx, batch)
@@ -159,7 +162,7 @@ func (b *band) encodeTimed(ctx context.Context, batch batch, fetched map[segment
 // unknown outcome the round ends, and the next finds out from the catalog.
 func (b *band) propose(ctx context.Context, offers []index.Offer) error {
 	offers = slices.DeleteFunc(offers, func(o index.Offer) bool {
-		return slices.ContainsFunc(o.Moves, func(m index.Move) bool { return m.From != b.marks[place{o.Topic, m.Lane}].after })
+		return slices.ContainsFunc(o.Moves, func(m index.Move) bool { return m.From != b.cursors[place{o.Topic, m.Lane}].folded })
 	})
 	if err := index.Propose(ctx, b.Cluster, b.Topics, offers); err != nil {
 		return err
@@ -167,7 +170,7 @@ func (b *band) propose(ctx context.Context, offers []index.Offer) error {
 	for _, o := range offers {
 		for _, m := range o.Moves {
 			at := place{o.Topic, m.Lane}
-			b.marks[at] = mark{after: m.To, clear: m.To, stuck: b.marks[at].stuck}
+			b.cursors[at] = laneCursor{folded: m.To, scanned: m.To, stuck: b.cursors[at].stuck}
 		}
 	}
 	return nil
@@ -177,21 +180,22 @@ func (b *band) propose(ctx context.Context, offers []index.Offer) error {
 // entry, and its files for the other lanes do not depend on it.
 //
 // The first failure is not reported: a Folder that was paused finds segments
-// gone that others have folded since. An object is missing only if a survey still
-// names it after the store was seen without it.
+// gone that others have folded since. An object is missing only if a later round's entries still
+// name it after the store was seen without it.
 func (b *band) note(f fault) {
 	at := place{f.job.Topic, f.share.Lane}
-	m := b.marks[at]
+	cursor := b.cursors[at]
 	missing := errors.Is(f.err, objstore.ErrNotFound)
 	switch position := f.entry.Position; {
-	case m.stuck == position && (m.missing || !missing):
-		m.lasting = true
-		b.marks[at] = m
+	case cursor.stuck == position && (cursor.missing || !missing):
+		cursor.reported = true
+		b.cursors[at] = cursor
 		b.report(f)
-	case m.stuck == 0 || position <= m.stuck:
-		m.stuck, m.missing = position, missing
-		m.lasting = false
-		b.marks[at] = m
+	case cursor.stuck == 0 || position <= cursor.stuck:
+		cursor.stuck = position
+		cursor.missing = missing
+		cursor.reported = false
+		b.cursors[at] = cursor
 	}
 }
 

@@ -29,13 +29,15 @@ type table struct {
 	failed  bool
 }
 
-// survey finds what there is to fold for the tables whose turn it is.
-func (b *band) survey(ctx context.Context) ([]*table, error) {
+// findEntries finds what there is to fold for the tables whose turn it is.
+func (b *band) findEntries(ctx context.Context) ([]*table, error) {
 	b.noticeGrowth(ctx)
 	tables, err := b.awake(ctx, b.due())
 	if len(tables) == 0 {
 		return nil, err
 	}
+
+	// One read tells where each table's files and proposals end. The lanes are then read at its revision.
 	var ranges []catalog.Range
 	for _, t := range tables {
 		if b.known[t.ID] == nil {
@@ -50,25 +52,33 @@ func (b *band) survey(ctx context.Context) ([]*table, error) {
 	var readers []reader
 	each := len(ranges) / len(tables)
 	for i, t := range tables {
-		if t.state, err = b.known[t.ID].Redecode(ctx, b.Catalog, view.Revision, view.Ranges[i*each:][:each]); err != nil {
+		known := b.known[t.ID]
+		t.state, err = known.Redecode(ctx, b.Catalog, view.Revision, view.Ranges[i*each:][:each])
+		if err != nil {
 			b.giveUp(ctx, t, err)
 			continue
 		}
-		b.known[t.ID].Layout, b.known[t.ID].LayoutRevision = t.state.Layout, t.state.LayoutRevision
+		known.Layout = t.state.Layout
+		known.LayoutRevision = t.state.LayoutRevision
 		frontier := t.state.Frontier()
-		if t.failed = len(frontier.Pending) >= maxPending; t.failed {
+		t.failed = len(frontier.Pending) >= maxPending
+		if t.failed {
 			continue
 		}
 		for _, share := range t.shares {
 			at := place{t.ID, share.Lane}
-			m := b.marks[at]
-			if after := frontier.Folded(share.Lane); after != m.after {
-				m.after, m.clear = after, after
+			cursor := b.cursors[at]
+			// The catalog is believed, since another Folder may have gone on, or a proposal been dropped.
+			if folded := frontier.Folded(share.Lane); folded != cursor.folded {
+				cursor.folded = folded
+				cursor.scanned = folded
 			}
-			if m.settled = m.after == t.state.Root.Folded(share.Lane); m.stuck <= m.after {
-				m.stuck = 0
+			cursor.committed = cursor.folded == t.state.Root.Folded(share.Lane)
+			if cursor.stuck <= cursor.folded {
+				cursor.stuck = 0
 			}
-			b.marks[at], readers = m, append(readers, reader{t, share, m})
+			b.cursors[at] = cursor
+			readers = append(readers, reader{t, share, cursor})
 		}
 	}
 	return tables, b.readTails(ctx, view.Revision, readers)
@@ -79,7 +89,7 @@ func (b *band) due() (tables []*table) {
 	set, now := b.Topics.Current(), b.pacer.clock()
 	b.pacer.forgetDeleted(set)
 	maps.DeleteFunc(b.known, func(id topic.ID, _ *index.Table) bool { return set.ByID(id) == nil })
-	maps.DeleteFunc(b.marks, func(at place, _ mark) bool { return set.ByID(at.topic) == nil })
+	maps.DeleteFunc(b.cursors, func(at place, _ laneCursor) bool { return set.ByID(at.topic) == nil })
 	byID := map[topic.ID]*table{}
 	for i := range lane.ID(index.BandLanes) {
 		for _, tenant := range set.Tenants(b.id.FirstLane() + i) {
@@ -105,12 +115,13 @@ func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
 	var owners []*table
 	active := map[*table]bool{}
 	for _, t := range tables {
-		active[t] = slices.ContainsFunc(t.shares, func(s topic.Share) bool { return !b.marks[place{t.ID, s.Lane}].settled })
+		active[t] = slices.ContainsFunc(t.shares, func(s topic.Share) bool { return !b.cursors[place{t.ID, s.Lane}].committed })
 		for i := 0; i < len(t.shares) && !active[t]; i++ {
 			id := t.shares[i].Lane
-			probe := id.After(b.marks[place{t.ID, id}].clear)
+			probe := id.After(b.cursors[place{t.ID, id}].scanned)
 			probe.KeysOnly, probe.Limit = true, 1
-			probes, owners = append(probes, probe), append(owners, t)
+			probes = append(probes, probe)
+			owners = append(owners, t)
 		}
 	}
 	if len(probes) > 0 {
@@ -134,23 +145,24 @@ func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
 type reader struct {
 	table *table
 	share topic.Share
-	mark
+	laneCursor
 }
 
 // queries lets the readers of a lane share a query, unless one is so far behind
 // that the others would get nothing from it. No query asks for more than most entries.
 func queries(readers []reader, most int) (qs []lane.Query, served [][]reader) {
 	slices.SortFunc(readers, func(a, b reader) int {
-		return cmp.Or(cmp.Compare(a.share.Lane, b.share.Lane), cmp.Compare(a.clear, b.clear))
+		return cmp.Or(cmp.Compare(a.share.Lane, b.share.Lane), cmp.Compare(a.scanned, b.scanned))
 	})
 	reach := lane.Position(min(most, roundEntries) / 2)
 	for _, r := range readers {
-		if n := len(qs); n == 0 || qs[n-1].Lane != r.share.Lane || r.clear > served[n-1][0].clear+reach {
-			qs, served = append(qs, lane.Query{Lane: r.share.Lane, Folded: lane.FoldedTo(0, 0)}), append(served, nil)
+		if n := len(qs); n == 0 || qs[n-1].Lane != r.share.Lane || r.scanned > served[n-1][0].scanned+reach {
+			qs = append(qs, lane.Query{Lane: r.share.Lane, Folded: lane.FoldedTo(0, 0)})
+			served = append(served, nil)
 		}
 		q := &qs[len(qs)-1]
 		for _, slot := range r.share.Partitions() {
-			q.Folded[slot] = r.clear
+			q.Folded[slot] = r.scanned
 		}
 		q.Limit = max(q.Limit, min(entryLimit(r.table.Topic), most))
 		served[len(qs)-1] = append(served[len(qs)-1], r)
@@ -196,33 +208,36 @@ func (b *band) readTails(ctx context.Context, at catalog.Revision, readers []rea
 	if err != nil && !damaged(err) {
 		return err
 	}
+	// One lane's damage must not stop the others, so then each is read by itself.
 	oneByOne := err != nil
-	horizons := map[*table]int64{}
+	cutoffs := map[*table]int64{}
 	var held int64
 	for i, q := range qs {
 		if oneByOne {
-			if tails, err = log.Tails(ctx, at, q); damaged(err) {
+			tails, err = log.Tails(ctx, at, q)
+			if damaged(err) {
 				b.faults.Inc()
 				b.Logger.Error("cannot read a lane's entries; its tables stay behind", "lane", q.Lane, "error", err)
 				if b.Damaged != nil {
 					b.Damaged(q.Lane)
 				}
 				continue
-			} else if err != nil {
+			}
+			if err != nil {
 				return err
 			}
 		}
 		tail := cutTail(tails[min(i, len(tails)-1)], q.Limit)
 		held += int64(max(0, len(tail.Entries)-minRoundEntries))
 		for _, r := range served[i] {
-			b.take(r, tail, horizons)
+			b.take(r, tail, cutoffs)
 		}
 	}
 	b.keepEntries(held)
-	for t, horizonMs := range horizons {
+	for t, cutoffMs := range cutoffs {
 		for i := range t.sources {
 			s := &t.sources[i]
-			s.Entries = slices.DeleteFunc(s.Entries, func(e *lane.Entry) bool { return e.TimeMs > horizonMs })
+			s.Entries = slices.DeleteFunc(s.Entries, func(e *lane.Entry) bool { return e.TimeMs > cutoffMs })
 		}
 	}
 	return nil
@@ -239,27 +254,27 @@ func cutTail(tail lane.Tail, limit int) lane.Tail {
 }
 
 // take gives a reader its part of a tail. If the tail was cut short, the table's
-// other lanes must stop at the same time, its horizon, or the hours of a backlog
-// would be mixed in the chain, and could be neither merged nor expired.
-func (b *band) take(r reader, tail lane.Tail, horizons map[*table]int64) {
-	source := Source{Share: r.share, After: r.after}
+// other lanes must stop at the same time, its cutoff, or the hours of a backlog
+// would be mixed in the table's files, and could be neither merged nor expired.
+func (b *band) take(r reader, tail lane.Tail, cutoffs map[*table]int64) {
+	source := Source{Share: r.share, After: r.folded}
 	for _, e := range tail.Entries {
-		if e.Position > r.clear && e.Filled()&r.share.Slots() != 0 && (r.stuck == 0 || e.Position <= r.stuck) {
+		if e.Position > r.scanned && e.Filled()&r.share.Slots() != 0 && (r.stuck == 0 || e.Position <= r.stuck) {
 			source.Entries = append(source.Entries, e)
 		}
 	}
 	t := r.table
 	if len(source.Entries) == 0 {
-		t.more = t.more || tail.More && tail.Through > r.clear
-		r.clear = max(r.clear, tail.Through)
-		b.marks[place{t.ID, r.share.Lane}] = r.mark
+		t.more = t.more || tail.More && tail.Through > r.scanned
+		r.scanned = max(r.scanned, tail.Through)
+		b.cursors[place{t.ID, r.share.Lane}] = r.laneCursor
 		return
 	}
 	t.sources = append(t.sources, source)
 	if tail.More && r.stuck == 0 {
 		lastMs := tail.Entries[len(tail.Entries)-1].TimeMs
-		if horizonMs, set := horizons[t]; !set || lastMs < horizonMs {
-			horizons[t] = lastMs
+		if cutoffMs, set := cutoffs[t]; !set || lastMs < cutoffMs {
+			cutoffs[t] = lastMs
 		}
 		t.more = true
 	}
