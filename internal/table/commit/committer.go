@@ -141,6 +141,7 @@ func (c *Committer) Run(ctx context.Context) {
 		if damage != nil {
 			tb.damage.Store(&damage)
 		}
+		// The first wish starts the table's goroutine, which ends when it has served the last.
 		if tb.wishes.Add(1) == 1 {
 			wg.Go(func() { tb.serve(ctx) })
 		}
@@ -189,7 +190,8 @@ func (c *Committer) poll(ctx context.Context, hasTables bool) map[topic.ID]bool 
 	ctx, cancel := context.WithTimeout(ctx, Spacing)
 	defer cancel()
 	keys := catalog.Prefix(index.ProposalPrefix)
-	if keys.KeysOnly = true; !hasTables {
+	keys.KeysOnly = true
+	if !hasTables {
 		keys = catalog.Key(index.ProposalPrefix)
 	}
 	view, err := c.Catalog.Read(ctx, catalog.Latest, keys)

@@ -81,6 +81,7 @@ func (d *draft) empty() bool {
 	return len(d.done) == 0 && d.expired.IsZero() && !d.refresh && !d.edit.RaisedStarts()
 }
 
+// draft decides what the next commit takes, drops and expires. tidy says to apply retention too.
 func (tb *table) draft(ctx context.Context, t *topic.Topic, base *index.Table, tidy bool) (*draft, error) {
 	d := &draft{topic: t, base: base, oldest: tb.Cluster.Generation(), edit: tb.Index.Edit(t, base.Root, tb.Cluster.NewName)}
 	if tidy {
@@ -147,7 +148,8 @@ func (tb *table) consider(ctx context.Context, d *draft, p *index.Proposal) erro
 	case errors.Is(err, index.ErrStale):
 		fate = "stale"
 	case errors.Is(err, index.ErrMismatch):
-		fate, d.refused = "mismatched", err
+		fate = "mismatched"
+		d.refused = err
 	case err != nil && p.IsMerge() && ctx.Err() == nil:
 		fate = "stale"
 		tb.report(ctx, d.topic, "cannot apply a merge", err)
@@ -182,6 +184,7 @@ func (tb *table) tidy(ctx context.Context, d *draft) error {
 	return err
 }
 
+// take applies a proposal to the index, and adds its files to their snapshot.
 func (d *draft) take(ctx context.Context, p *index.Proposal) (fate string, err error) {
 	change := d.changeFor(p)
 	if p.Rewrite != "" {
@@ -245,10 +248,13 @@ func remove(change *snapshot.Change, files []*index.Node) {
 func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 	began := time.Now()
 	next, err := tb.upload(ctx, d)
-	if tb.lead = min(time.Since(began), maxLead); err == nil {
-		err = backoff.Sleep(ctx, time.Until(tb.readyAt))
-	}
+	tb.lead = min(time.Since(began), maxLead)
 	if err != nil {
+		return err
+	}
+
+	// The uploads began early, by lead. The swap itself keeps to Spacing.
+	if err := backoff.Sleep(ctx, time.Until(tb.readyAt)); err != nil {
 		return err
 	}
 	guards := slices.Concat(d.pins, []catalog.Cond{set.Unchanged(d.topic)})
@@ -256,7 +262,8 @@ func (tb *table) publish(ctx context.Context, set *topic.Set, d *draft) error {
 		return err
 	}
 	if next.Commits != tb.commits {
-		tb.commits, tb.readyAt = next.Commits, time.Now().Add(Spacing)
+		tb.commits = next.Commits
+		tb.readyAt = time.Now().Add(Spacing)
 		tb.attempts.WithLabelValues("applied").Inc()
 	}
 	for _, fate := range d.fates {

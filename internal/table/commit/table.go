@@ -84,7 +84,8 @@ func (tb *table) serve(ctx context.Context) {
 		served := tb.wishes.Load()
 		again := tb.attempt(ctx)
 		tb.keepWithinMemory()
-		if <-tb.turns; !again && tb.wishes.Add(-served) == 0 {
+		<-tb.turns
+		if !again && tb.wishes.Add(-served) == 0 {
 			return
 		}
 	}
@@ -109,7 +110,8 @@ func (tb *table) release() {
 
 // postpone never brings readyAt forward, since an attempt may fail before it.
 func (tb *table) postpone(wait time.Duration) {
-	if tb.lead = 0; time.Until(tb.readyAt) < wait {
+	tb.lead = 0
+	if time.Until(tb.readyAt) < wait {
 		tb.readyAt = time.Now().Add(wait)
 	}
 }
