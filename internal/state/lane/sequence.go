@@ -175,6 +175,7 @@ func (d *draft) expectResumers(batches []Batch) {
 	}
 }
 
+// sequence makes the entry for one block, and fills in its batches' outcomes.
 func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 	e := &Entry{Lane: d.state.Lane, Position: d.head + 1, TimeMs: d.clock.TimeMs, Block: offer.Block, BlockBytes: offer.BlockBytes}
 	for slot, end := range d.ends {
@@ -209,6 +210,7 @@ func (d *draft) sequence(offer *Offer, outcomes []Outcome) *Entry {
 				d.fingerprinted = d.fingerprinted || b.Fingerprint != 0
 			}
 		} else {
+			// Its records are in the block already, which is never rewritten. Readers pass over them.
 			e.addSkip(skip{b.Slot, inBlock[b.Slot], inBlock[b.Slot] + count})
 		}
 		inBlock[b.Slot] += count
@@ -233,6 +235,8 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	if b.Producer == record.NoProducer {
 		return extend, Outcome{}
 	}
+
+	// Find the producer's state: in memory ("hot"), recalled from the store, or made by expectResumers.
 	hot := producer != nil
 	rationed := !hot && d.state.rationed.Has(b.Slot) && !d.returned[b.Producer]
 	if !hot {
@@ -245,6 +249,8 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	if producer == nil && d.state.hold.holds(b.Producer, d.clock.TimeMs) {
 		return refuse, refused(ErrHeld)
 	}
+
+	// Judge the batch by the draft's copy of its producer's sequence numbers in this slot: their pair.
 	p, known := d.changed.at(b.Producer, b.Slot)
 	if stored := producer.find(b.Slot); !known && stored != nil {
 		*p = *stored
@@ -262,6 +268,8 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	if v == refuse || v == repeat {
 		return v, outcome
 	}
+
+	// The batch is in order. While memory is short, only so many producers may start in one commit.
 	if rationed || d.state.rationsPairs && !p.known() {
 		if d.rationsTaken >= d.state.ration {
 			return refuse, refused(ErrCrowded)
@@ -276,6 +284,7 @@ func (d *draft) decide(b *Batch, producer *Producer, offset record.Offset) (verd
 	}
 	p.accept(offset, b)
 
+	// The entry repeats a returning producer's state, so that applying it needs nothing from the store.
 	if returning {
 		before := len(d.returns)
 		d.returned[b.Producer] = true

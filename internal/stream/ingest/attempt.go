@@ -14,7 +14,8 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
-var errLost = errors.New("another entry took the position")
+// errLostRace loses no event: the offers are sequenced again, behind the entry that won.
+var errLostRace = errors.New("another entry took the position")
 
 // An attempt is one sequencing of some offers, at one head.
 type attempt struct {
@@ -27,7 +28,7 @@ type attempt struct {
 
 // commit sequences offers, and returns their outcomes if the catalog takes the
 // result, with the position up to which the lane's entries account for them. After
-// errLost they can be sequenced again: the segments are never
+// errLostRace they can be sequenced again: the segments are never
 // rewritten, only the entries.
 func (l *laneWriter) commit(ctx context.Context, offers []*offer) (_ []lane.Outcome, head lane.Position, _ error) {
 	l.w.committer.sequencing.Add(1)
@@ -97,7 +98,7 @@ func (w *Writer) now(ctx context.Context) (ms int64, _ error) {
 }
 
 // settle sends a until it knows its fate. It returns nil if a was taken, and
-// errLost if it never can be and the state has moved on.
+// errLostRace if it never can be and the state has moved on.
 //
 // After a send with an unknown outcome only the very same entries are sent
 // again. One read could not prove that the first send failed, as it may land
@@ -147,14 +148,14 @@ func (l *laneWriter) catchUp(a *attempt, items []catalog.Item, inDoubt bool) err
 		if inDoubt {
 			return fmt.Errorf("%w: the entries that would tell are gone", ErrUnknown)
 		}
-		return errLost
+		return errLostRace
 	}
 	l.apply(found)
 	l.noteOthers(found)
 	if inDoubt && bytes.Equal(items[0].Value, a.encoded[0]) {
 		return nil
 	}
-	return errLost
+	return errLostRace
 }
 
 func size(encoded [][]byte) int {

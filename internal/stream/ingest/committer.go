@@ -47,6 +47,7 @@ type committer struct {
 	inFlight int
 }
 
+// A step is one lane's append, from when it waits for a transaction until it has its result.
 type step struct {
 	part   catalog.Part
 	oldest cluster.Generation
@@ -79,6 +80,7 @@ func (c *committer) send(ctx context.Context, part catalog.Part, oldest cluster.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.Index(c.waiting, s); i >= 0 {
+		// No transaction has taken it, so it is certainly not applied.
 		c.waiting = slices.Delete(c.waiting, i, i+1)
 		return catalog.PartResult{}, catalog.ErrConflict
 	}
@@ -130,7 +132,9 @@ func (c *committer) take() []*step {
 			break
 		}
 	}
-	if full := n < len(c.waiting); n == 0 || c.inFlight > 0 && !full || c.inFlight == maxCommits {
+	full := n < len(c.waiting)
+	mayBegin := c.inFlight == 0 || full && c.inFlight < maxCommits
+	if n == 0 || !mayBegin {
 		return nil
 	}
 	steps := slices.Clone(c.waiting[:n])
@@ -151,7 +155,8 @@ func (c *committer) commit(ctx context.Context, steps []*step) {
 	ctx, cancel := context.WithTimeout(ctx, cfg.Timeout)
 	defer cancel()
 
-	txn, oldest := catalog.Txn{Parts: make([]catalog.Part, len(steps))}, cluster.NoObjects
+	txn := catalog.Txn{Parts: make([]catalog.Part, len(steps))}
+	oldest := cluster.NoObjects
 	for i, s := range steps {
 		txn.Parts[i] = s.part
 		oldest = min(oldest, s.oldest)
@@ -174,7 +179,8 @@ func (c *committer) commit(ctx context.Context, steps []*step) {
 		reads.Wait()
 	}
 	for i, s := range steps {
-		switch s.err = err; {
+		s.err = err
+		switch {
 		case err == nil:
 			s.result = result.Parts[i]
 		case s.oldest < fence.Horizon:

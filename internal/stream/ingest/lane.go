@@ -176,7 +176,7 @@ func (l *laneWriter) write(ctx context.Context, offers []*offer) {
 		outcomes, head, err = l.commit(ctx, offers)
 	}
 	l.recalled = nil
-	if errors.Is(err, errLost) {
+	if errors.Is(err, errLostRace) {
 		l.putBack(offers)
 		return
 	}

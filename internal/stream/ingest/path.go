@@ -48,6 +48,7 @@ type Request struct {
 	// Until then the Path owns the batches, and their bytes unless Written has been called.
 	Done func()
 	// Written, if set, may be called once before Done, when no batch's Records are needed any more.
+	// It says nothing of the outcome: a refused batch counts too.
 	// Their results can take much longer, if they wait to be durable. It must not block.
 	Written func()
 	// SentAfter, if set, is how early the producer may have sent it. See order.go.
@@ -83,6 +84,7 @@ type Batch struct {
 	slot    lane.Slot
 }
 
+// finish gives b its result, and lets go of its bytes.
 func (b *Batch) finish(offset record.Offset, err error) {
 	b.request.noteWritten()
 	b.answer(offset, err)
@@ -90,7 +92,8 @@ func (b *Batch) finish(offset record.Offset, err error) {
 
 // answer is finish for a batch that has been noted as written.
 func (b *Batch) answer(offset record.Offset, err error) {
-	b.Offset, b.Err = offset, err
+	b.Offset = offset
+	b.Err = err
 	b.request.noteAnswered()
 }
 

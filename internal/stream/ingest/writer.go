@@ -5,6 +5,7 @@
 //	          (one)    (each      (each lane,   (many lanes in
 //	                   segment)   in order)     one transaction)
 //
+// With a Transcript, Done also waits until the bucket has the entry (transcript.go).
 // path.go has all that its callers need to know.
 //
 // Uploads overlap and finish in any order. Each lane commits its blocks in the
@@ -167,10 +168,12 @@ func (w *Writer) Append(r *Request) { w.Submit(r) }
 // Submit queues r behind all that was submitted before. It never blocks: the
 // caller bounds the bytes that wait for an answer.
 func (w *Writer) Submit(r *Request) {
+	// Submit counts as one more batch, so that Done cannot be called before it has let go of r.
 	r.unwritten.Store(int32(len(r.Batches)) + 1)
 	r.waiting.Store(int32(len(r.Batches)) + 1)
 
 	w.mu.Lock()
+	// Once one request is held all later ones are, or they would overtake it.
 	if len(w.held) > 0 || !w.hasRoom() {
 		w.held = append(w.held, heldRequest{r, time.Now()})
 		w.mu.Unlock()
@@ -196,11 +199,14 @@ func (w *Writer) admit(r *Request, heldSince time.Time) {
 			b.finish(-1, err)
 		}
 	}
-	if before == 0 || before < w.cfg.SegmentBytes && w.bytes >= w.cfg.SegmentBytes {
+	// The first bytes set a time for the flush, and a full segment may bring it forward.
+	filledSegment := before < w.cfg.SegmentBytes && w.bytes >= w.cfg.SegmentBytes
+	if before == 0 || filledSegment {
 		nudge(w.kick)
 	}
 }
 
+// gather adds b to its lane's share of the next flush, or says why it is refused.
 func (w *Writer) gather(b *Batch) error {
 	switch {
 	case b.Err != nil:
@@ -245,7 +251,8 @@ func (w *Writer) Traffic() map[lane.ID]int {
 	traffic := map[lane.ID]int{}
 	for id, l := range w.lanes {
 		if l.work > 0 {
-			traffic[id], l.work = l.work/(2*eventBytes), 0
+			traffic[id] = l.work / (2 * eventBytes)
+			l.work = 0
 		}
 	}
 	return traffic

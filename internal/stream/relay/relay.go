@@ -1,5 +1,5 @@
-// Package relay hands batches that came to an unusual broker on to their lane's
-// usual one.
+// Package relay hands a batch on to its lane's usual broker, the one that Metadata
+// names as its leader, if the producer has sent it to another.
 //
 // Any broker can write any lane, but brokers that write one together race for
 // each commit, and its consumers must fetch from the store what the others
@@ -8,8 +8,8 @@
 //
 // Like routing, this is a hint. Only idempotent batches are relayed, so if the
 // other broker fails or is slow, this one writes them itself, and the lane
-// keeps one copy. So it does with a batch that only compression had kept within
-// its topic's limit: batches are relayed uncompressed, and the other refuses it.
+// keeps one copy. It also writes a batch that fits its topic's limit only while
+// compressed: batches are relayed uncompressed, so the other broker refuses that one.
 //
 // Invariant: all that a connection has in flight for one lane takes one path,
 // so a producer's batches reach the lane in the order in which they were sent.
@@ -151,12 +151,14 @@ func (r *Relay) dropLinks(p *plan) {
 	}
 }
 
+// choosePaths gives a link to each lane that is to be relayed. This broker writes the others.
 func (r *Relay) choosePaths(p *plan) {
 	self, now := r.cfg.Router.Self(), time.Now()
 	zone := p.routes.InZone(self.Zone)
 	p.links = map[lane.ID]*link{}
 	for _, id := range p.routes.Lanes() {
 		usual := zone.Lane(id)
+		// The lane is this broker's own, or the hop would leave the zone.
 		if usual.ID == self.ID || p.routes.Lane(id).ID == self.ID || usual.Zone != self.Zone {
 			continue
 		}

@@ -124,7 +124,9 @@ func (s *sender) split(req *ingest.Request) {
 func (p *part) finish() {
 	for i, origin := range p.origins {
 		b := &p.whole.Batches[origin]
-		b.Offset, b.Err = p.Batches[i].Offset, p.Batches[i].Err
+		b.Offset = p.Batches[i].Offset
+		b.Err = p.Batches[i].Err
+		// This broker's refusal does not prove that the other wrote nothing.
 		if p.sent && b.Err != nil && !errors.Is(b.Err, topic.ErrNotFound) {
 			b.Err = fmt.Errorf("%w: %v", ingest.ErrUnknown, b.Err)
 		}
