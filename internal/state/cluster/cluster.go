@@ -1,12 +1,16 @@
 // Package cluster ties one catalog to one bucket, and holds the fence that
 // every catalog write passes.
 //
-// The fence has four parts. The identity, with its epoch and format level,
-// stops a node from writing to a catalog other than the one that it joined, or
-// to one that it cannot read. The seal stops all writing to a catalog that has
-// lost something. The horizon stops a stalled writer from naming an object that
-// the sweep has since deleted. The last move stops a node whose bucket is no
-// longer the cluster's.
+// The fence is the conditions that guard (fence.go) adds to a transaction:
+//
+//   - The identity, with its epoch and format level, stops a node from writing to a
+//     catalog other than the one that it joined, or to one that it cannot read.
+//   - The seal stops all writing to a catalog that has lost something.
+//   - The last move stops a node whose bucket is no longer the cluster's.
+//   - The generation, the stamp and the catalog's incarnation stop a node from writing
+//     to an earlier copy of its catalog that has been put back (doubt.go).
+//   - The horizon stops a stalled writer from naming an object that garbage
+//     collection has since deleted.
 //
 // Other packages hold only a catalog.Reader, and write through Cluster.Commit,
 // which adds the fence. So it cannot be left out.

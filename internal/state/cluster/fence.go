@@ -103,8 +103,8 @@ func (c *Cluster) guard(s standing, oldest Generation) []catalog.Cond {
 	return conds
 }
 
-// A Fence is the generation and the horizon at one moment. Horizon is never
-// above Generation, and neither ever falls.
+// A Fence is the generation and the horizon at one moment: the part of the fence that
+// garbage collection moves. Horizon is never above Generation, and neither ever falls.
 type Fence struct {
 	Generation, Horizon Generation
 
@@ -167,6 +167,7 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 	}
 	own := txn.If
 	for {
+		// A node that doubts its catalog, having been away from it, waits until that is settled.
 		if err := c.settle(ctx, toServe); err != nil {
 			return catalog.Result{}, err
 		}
