@@ -29,6 +29,7 @@ func (c *conn) readRequests() error {
 		if err != nil {
 			return err
 		}
+		// Quotas and a shortage of processors hold a connection back here, before its request takes any memory.
 		c.awaitUnmuted()
 		c.passTurnstile()
 		if err := c.take(r, size); err != nil {
@@ -71,7 +72,7 @@ func (c *conn) awaitRequest() (*request, int, error) {
 	if c.tenant == nil {
 		const atClientID = sizeBytes + 8
 		in := codec.NewDecoder(head[atClientID:], false)
-		c.settle(string(in.RawString())) // parseHeader reports one that is malformed
+		c.joinTenant(string(in.RawString())) // parseHeader reports one that is malformed
 	}
 	c.in.Discard(sizeBytes)
 	r := requests.Get().(*request)
@@ -96,7 +97,7 @@ func (c *conn) peek(n int) ([]byte, error) {
 func (c *conn) take(r *request, size int) error {
 	queued := false
 	defer func() {
-		if !queued { // and not recycled: after a panic, the Writer may have it
+		if !queued { // and not recycled: after a panic, the write path may have it
 			r.memory.release()
 			r.ticket.Release()
 			r.produce.deflate()

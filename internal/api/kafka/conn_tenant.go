@@ -80,8 +80,8 @@ func (ts *tenants) leave(t *tenant) {
 	}
 }
 
-// settle makes the connection a tenant's, for good.
-func (c *conn) settle(clientID string) {
+// joinTenant makes the connection a tenant's, for good.
+func (c *conn) joinTenant(clientID string) {
 	name := tenantName{user: c.login.User()}
 	if name.user == access.Anonymous {
 		name.clientID, name.host = clipped(clientID), c.who.host

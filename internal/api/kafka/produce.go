@@ -45,8 +45,8 @@ func (c *conn) startProduce(r *request) error {
 	return nil
 }
 
-// written is the write path's Written. It frees the request's bytes at once, without waiting
-// for the acknowledgement, for earlier replies or for a client that does not read.
+// written is the ingest.Request's Written: the write path needs its bytes no more. It frees them
+// at once, without waiting for the acknowledgement, for earlier replies or for a client that does not read.
 func (r *request) written() {
 	p := r.produce
 	for i := range p.Batches {
@@ -58,7 +58,7 @@ func (r *request) written() {
 	r.memory.resize(p.cost())
 }
 
-// produced is the write path's Done. It wakes the writing goroutine.
+// produced is the ingest.Request's Done. It wakes the writing goroutine.
 func (r *request) produced() {
 	r.written() // again, or for the first time if a part of it was relayed
 	p := r.produce
