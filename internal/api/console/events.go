@@ -50,14 +50,14 @@ func (c *Console) tailEvents(r *http.Request, t *topic.Topic) (any, error) {
 		seeks[i] = read.Seek{Topic: t, Partition: reply.From + int32(i), Timestamp: read.Latest}
 	}
 	c.cfg.Reader.ListOffsets(ctx, seeks)
-	var wants []read.Want
+	var wants []read.PartitionFetch
 	for i, s := range seeks {
 		if s.Err != nil {
 			return nil, s.Err
 		}
 		// A topic that was made again may end before After.
 		if reply.After[i] = min(reply.After[i], s.Offset); reply.After[i] < s.Offset {
-			wants = append(wants, read.Want{Topic: t, Partition: s.Partition, MaxBytes: tailBytes})
+			wants = append(wants, read.PartitionFetch{Topic: t, Partition: s.Partition, MaxBytes: tailBytes})
 		}
 	}
 	if len(wants) == 0 {
@@ -117,13 +117,13 @@ func (c *Console) parseTail(r *http.Request, t *topic.Topic) (*tail, error) {
 }
 
 // fetch visits each want's events up to its end, for as long as tailPatience allows.
-func (c *Console) fetch(ctx context.Context, wants []read.Want, end func(int32) record.Offset, visit func(int32, record.Offset, *record.Record)) error {
+func (c *Console) fetch(ctx context.Context, wants []read.PartitionFetch, end func(int32) record.Offset, visit func(int32, record.Offset, *record.Record)) error {
 	for began := time.Now(); len(wants) > 0 && time.Since(began) < tailPatience && ctx.Err() == nil; {
 		c.cfg.Reader.Fetch(ctx, wants, read.Limits{MinBytes: 1, MaxBytes: len(wants) * tailBytes, MaxWait: tailPatience / 10})
 		for i := range wants {
 			w := &wants[i]
-			if errors.Is(w.Err, read.ErrOutOfRange) && w.Offset < w.Start {
-				w.Offset, w.Err = w.Start, nil
+			if errors.Is(w.Err, read.ErrOutOfRange) && w.Offset < w.LogStartOffset {
+				w.Offset, w.Err = w.LogStartOffset, nil
 			}
 			for _, batch := range w.Batches {
 				w.Err = cmp.Or(w.Err, record.Scan(batch.Built, func(offset record.Offset, r *record.Record) error {
@@ -140,7 +140,7 @@ func (c *Console) fetch(ctx context.Context, wants []read.Want, end func(int32) 
 				return w.Err
 			}
 		}
-		wants = slices.DeleteFunc(wants, func(w read.Want) bool { return w.Offset >= end(w.Partition) })
+		wants = slices.DeleteFunc(wants, func(w read.PartitionFetch) bool { return w.Offset >= end(w.Partition) })
 	}
 	return nil
 }

@@ -64,7 +64,7 @@ type sparseReader struct {
 	batch []byte
 }
 
-func (r sparseReader) Fetch(_ context.Context, wants []read.Want, _ read.Limits) {
+func (r sparseReader) Fetch(_ context.Context, wants []read.PartitionFetch, _ read.Limits) {
 	for i := 0; i < len(wants); i += 10 {
 		wants[i].Batches = append(wants[i].Batches, read.Shifted{Built: r.batch})
 	}

@@ -42,9 +42,9 @@ type fetchCall struct {
 	byID                    bool        // its version names topics by id
 	named, forgotten        []fetchPart // as the request has them
 
-	parts []fetchPart // what is read: named, or the session's
-	wants []read.Want // one for each of parts
-	shown []int       // which of parts the reply has
+	parts []fetchPart           // what is read: named, or the session's
+	wants []read.PartitionFetch // one for each of parts
+	shown []int                 // which of parts the reply has
 }
 
 // A fetchPart is a consumer's interest in one partition.
@@ -60,7 +60,7 @@ var fetchCalls = sync.Pool{New: func() any { return new(fetchCall) }}
 func (f *fetchCall) recycle() {
 	for i := range f.wants {
 		batches := f.wants[i].Batches
-		f.wants[i] = read.Want{Batches: emptied(batches[:cap(batches)])}
+		f.wants[i] = read.PartitionFetch{Batches: emptied(batches[:cap(batches)])}
 	}
 	*f = fetchCall{named: f.named[:0], forgotten: f.forgotten[:0], wants: f.wants[:0], shown: f.shown[:0]}
 	fetchCalls.Put(f)
@@ -121,7 +121,7 @@ func (c *conn) planFetch(r *request, f *fetchCall, finder *topicFinder) *kerr.Er
 		f.sessionID = 0
 		return problem
 	}
-	f.dropSpare()
+	f.shrink()
 	c.hold(r, (max(len(f.parts), len(f.named))+len(f.forgotten))*fetchWantCost)
 	if c.writing.Err() != nil {
 		return nil // that was too much, and the connection has been closed
@@ -143,7 +143,7 @@ func (c *conn) planFetch(r *request, f *fetchCall, finder *topicFinder) *kerr.Er
 }
 
 // finishFetch turns what was read into what is sent. late is the partition that catchUp has widened, or nil.
-func (c *conn) finishFetch(r *request, f *fetchCall, late *read.Want) {
+func (c *conn) finishFetch(r *request, f *fetchCall, late *read.PartitionFetch) {
 	if late != nil {
 		began := r.startWork()
 		c.catchUp.join(late)
@@ -180,8 +180,8 @@ func (c *conn) finishFetch(r *request, f *fetchCall, late *read.Want) {
 func (f *fetchCall) chooseShown() {
 	for i := range f.wants {
 		w, part := &f.wants[i], &f.parts[i]
-		_, logStart := offsetOrError(w.Start, w.Err)
-		_, highWatermark := offsetOrError(w.End, w.Err)
+		_, logStart := offsetOrError(w.LogStartOffset, w.Err)
+		_, highWatermark := offsetOrError(w.HighWatermark, w.Err)
 		hasNews := w.Err != nil || len(w.Batches) > 0 || logStart != part.toldStart || highWatermark != part.toldEnd
 		if hasNews || !f.incremental {
 			f.shown = append(f.shown, i)
@@ -191,10 +191,10 @@ func (f *fetchCall) chooseShown() {
 	}
 }
 
-// dropSpare lets go of room that a much wider Fetch left in the pool, before this one waits with it.
-func (f *fetchCall) dropSpare() {
-	const spare = 64
-	fitting := 2*len(f.parts) + spare
+// shrink lets go of room that a much wider Fetch left in the pool, before this one waits with it.
+func (f *fetchCall) shrink() {
+	const slack = 64
+	fitting := 2*len(f.parts) + slack
 	if cap(f.wants) > fitting {
 		f.wants = nil
 		f.shown = nil

@@ -41,12 +41,12 @@ type catchUp struct {
 }
 
 // widen raises the limit of the partition that has earned it, and returns its want, or nil.
-func (c *catchUp) widen(f *fetchCall) *read.Want {
+func (c *catchUp) widen(f *fetchCall) *read.PartitionFetch {
 	if c.next == 0 {
 		return nil
 	}
 	gap := time.Since(c.replied)
-	i := slices.IndexFunc(f.wants, func(w read.Want) bool {
+	i := slices.IndexFunc(f.wants, func(w read.PartitionFetch) bool {
 		return w.Err == nil && w.Offset == c.next && w.MaxBytes == defaultPartitionBytes && cellOf(&w) == c.cell
 	})
 	switch {
@@ -66,7 +66,7 @@ func (c *catchUp) widen(f *fetchCall) *read.Want {
 }
 
 // join makes one batch of what a widened want has got.
-func (c *catchUp) join(w *read.Want) {
+func (c *catchUp) join(w *read.PartitionFetch) {
 	if crowded := w.Join(defaultPartitionBytes); crowded {
 		c.earned = batchBytes(w.Batches) // more would be read only to be dropped
 	}
@@ -74,11 +74,11 @@ func (c *catchUp) join(w *read.Want) {
 
 // note remembers the partition that the reply leaves furthest behind.
 func (c *catchUp) note(f *fetchCall) {
-	var latest *read.Want
+	var latest *read.PartitionFetch
 	var mostBehind record.Offset
 	for _, i := range f.shown {
 		w := &f.wants[i]
-		if behind := w.End - w.Next(); len(w.Batches) > 0 && behind > mostBehind {
+		if behind := w.HighWatermark - w.Next(); len(w.Batches) > 0 && behind > mostBehind {
 			latest = w
 			mostBehind = behind
 		}
@@ -96,7 +96,7 @@ func (c *catchUp) note(f *fetchCall) {
 
 // showFirst moves w, if it is not nil, to the front of the reply. The partitions
 // of its topic follow it, since a reply names a topic once.
-func (f *fetchCall) showFirst(w *read.Want) {
+func (f *fetchCall) showFirst(w *read.PartitionFetch) {
 	if w == nil {
 		return
 	}

@@ -15,12 +15,12 @@ import (
 // topics are read afresh.
 type bookmarks map[topic.Cell]record.Offset
 
-func cellOf(w *read.Want) topic.Cell {
+func cellOf(w *read.PartitionFetch) topic.Cell {
 	id, slot := w.Topic.Place(w.Partition)
 	return topic.Cell(id)*lane.Slots + topic.Cell(slot)
 }
 
-func (b bookmarks) continues(w *read.Want) bool {
+func (b bookmarks) continues(w *read.PartitionFetch) bool {
 	offset, known := b[cellOf(w)]
 	return known && offset == w.Offset
 }

@@ -40,7 +40,7 @@ type preferredReplica int32
 func (p preferredReplica) Error() string { return fmt.Sprint("read from broker ", int32(p)) }
 
 // replicaFor returns what a reply says of w.
-func replicaFor(w *read.Want) int32 {
+func replicaFor(w *read.PartitionFetch) int32 {
 	if replica, sent := w.Err.(preferredReplica); sent {
 		return int32(replica)
 	}
@@ -113,7 +113,7 @@ func (c *conn) noteGuest(r *request, f *fetchCall) {
 }
 
 type move struct {
-	want *read.Want
+	want *read.PartitionFetch
 	to   int32
 	role string // of that broker
 }
@@ -128,7 +128,7 @@ type review struct {
 	bytes               int64 // that toSpares lack
 }
 
-func (v *review) consider(w *read.Want, lag read.Lag, known bool) {
+func (v *review) consider(w *read.PartitionFetch, lag read.Lag, known bool) {
 	id, _ := w.Topic.Place(w.Partition)
 	switch {
 	case !known:

@@ -75,7 +75,7 @@ func TestAConsumerThatStaysIsServedAndAskedLessOften(t *testing.T) {
 	f.await("it is served", func() bool { return f.steered(c) == noReplica })
 
 	var s steering
-	same := []move{{want: &read.Want{Topic: f.topic}}}
+	same := []move{{want: &read.PartitionFetch{Topic: f.topic}}}
 	for range 20 {
 		s.note(same, time.Now())
 	}

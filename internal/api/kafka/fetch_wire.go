@@ -128,8 +128,8 @@ func (f *fetchCall) sameTopic(shown []int) int {
 	return n
 }
 
-func encodeFetched(out *encoder, version int16, w *read.Want) {
-	code, end := offsetOrError(w.End, w.Err)
+func encodeFetched(out *encoder, version int16, w *read.PartitionFetch) {
+	code, end := offsetOrError(w.HighWatermark, w.Err)
 	replica := replicaFor(w)
 	if replica != noReplica {
 		code = 0
@@ -139,7 +139,7 @@ func encodeFetched(out *encoder, version int16, w *read.Want) {
 	out.Int64(end) // high watermark
 	out.Int64(end) // last stable offset
 	if version >= 5 {
-		_, start := offsetOrError(w.Start, w.Err)
+		_, start := offsetOrError(w.LogStartOffset, w.Err)
 		out.Int64(start)
 	}
 	out.Length(0) // aborted transactions

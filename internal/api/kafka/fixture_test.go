@@ -184,14 +184,14 @@ func (l *fakeLog) Submit(r *ingest.Request) {
 	}
 }
 
-func (l *fakeLog) Fetch(ctx context.Context, wants []read.Want, limits read.Limits) {
+func (l *fakeLog) Fetch(ctx context.Context, wants []read.PartitionFetch, limits read.Limits) {
 	size := 0
 	l.locked(func() {
 		l.polling++
 		for i := range wants {
 			if w := &wants[i]; w.Err == nil {
 				key, end := l.partition(w.Topic, w.Partition)
-				if w.End = end; w.Offset > end {
+				if w.HighWatermark = end; w.Offset > end {
 					w.Err = read.ErrOutOfRange
 				}
 				w.Old = l.lag.Age > 0
@@ -219,7 +219,7 @@ func (l *fakeLog) Fetch(ctx context.Context, wants []read.Want, limits read.Limi
 	l.locked(func() { l.polling-- })
 }
 
-func (l *fakeLog) Lag(*read.Want, time.Time) (lag read.Lag, known bool) {
+func (l *fakeLog) Lag(*read.PartitionFetch, time.Time) (lag read.Lag, known bool) {
 	l.locked(func() { lag = l.lag })
 	return lag, true
 }

@@ -111,8 +111,8 @@ type Router interface {
 
 // Reader is the part of read.Reader that a Server uses.
 type Reader interface {
-	Fetch(context.Context, []read.Want, read.Limits)
-	Lag(*read.Want, time.Time) (_ read.Lag, known bool)
+	Fetch(context.Context, []read.PartitionFetch, read.Limits)
+	Lag(*read.PartitionFetch, time.Time) (_ read.Lag, known bool)
 	ListOffsets(context.Context, []read.Seek)
 }
 

@@ -67,7 +67,7 @@ func consume(t *testing.T, cat *catalog.Memory, store objstore.Store) stream {
 			end := must(seeks[0].Offset, seeks[0].Err)
 			s.ends[place{of.Name, partition, 0}] = end
 			for next := must(seeks[1].Offset, seeks[1].Err); next < end; {
-				wants := []read.Want{{Topic: of, Partition: partition, Offset: next, MaxBytes: 1 << 20}}
+				wants := []read.PartitionFetch{{Topic: of, Partition: partition, Offset: next, MaxBytes: 1 << 20}}
 				reader.Fetch(ctx, wants, read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: time.Millisecond})
 				for _, batch := range must(wants[0].Batches, wants[0].Err) {
 					s.add(of.Name, partition, batch)

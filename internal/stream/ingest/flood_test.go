@@ -17,7 +17,7 @@ type slowTopic struct {
 	name string
 }
 
-func (s slowTopic) Fetch(ctx context.Context, wants []read.Want, limits read.Limits) {
+func (s slowTopic) Fetch(ctx context.Context, wants []read.PartitionFetch, limits read.Limits) {
 	if wants[0].Topic.Name == s.name {
 		time.Sleep(5 * time.Second)
 	}

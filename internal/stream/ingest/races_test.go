@@ -198,7 +198,7 @@ func TestAMissingSegmentIsALoudErrorAndNeverAGap(t *testing.T) {
 		a.produce(event(orders, 0, 1, 1))
 		must(0, r.store.Delete(t.Context(), lost))
 
-		wants := []read.Want{{Topic: orders, MaxBytes: 1 << 20}}
+		wants := []read.PartitionFetch{{Topic: orders, MaxBytes: 1 << 20}}
 		b.reader.Fetch(t.Context(), wants, roomy)
 		if w := wants[0]; len(w.Batches) > 0 || w.Err == nil || !strings.Contains(w.Err.Error(), lost) {
 			t.Errorf("got %d batches and %v", len(w.Batches), w.Err)
@@ -209,15 +209,15 @@ func TestAMissingSegmentIsALoudErrorAndNeverAGap(t *testing.T) {
 func TestASilentWatchCostsOnlyTime(t *testing.T) {
 	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
 		b.catalog.SetFaults(catalog.Faults{DropWatch: 1})
-		fetch := func(offset record.Offset, wait time.Duration) read.Want {
-			wants := []read.Want{{Topic: orders, Offset: offset, MaxBytes: 1 << 20}}
+		fetch := func(offset record.Offset, wait time.Duration) read.PartitionFetch {
+			wants := []read.PartitionFetch{{Topic: orders, Offset: offset, MaxBytes: 1 << 20}}
 			b.reader.Fetch(t.Context(), wants, read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: wait})
 			return wants[0]
 		}
 		fetch(0, 0)
 		a.produce(event(orders, 0, 1, 0))
-		if w := fetch(1, 0); w.Err != nil || w.End != 1 {
-			t.Errorf("at the end: %d, %v", w.End, w.Err)
+		if w := fetch(1, 0); w.Err != nil || w.HighWatermark != 1 {
+			t.Errorf("at the end: %d, %v", w.HighWatermark, w.Err)
 		}
 		if w := fetch(2, 0); w.Err != read.ErrOutOfRange {
 			t.Errorf("past the end: %v", w.Err)
@@ -238,25 +238,25 @@ func TestAFetchNeverGoesPastTheEndThatItReports(t *testing.T) {
 		for i := range int32(events) {
 			a.produce(event(orders, 0, 1, i))
 		}
-		b.reader.Fetch(t.Context(), []read.Want{{Topic: orders, Offset: events, MaxBytes: 1 << 20}}, read.Limits{})
+		b.reader.Fetch(t.Context(), []read.PartitionFetch{{Topic: orders, Offset: events, MaxBytes: 1 << 20}}, read.Limits{})
 		a.produce(event(orders, 0, 1, events))
 
-		wants := []read.Want{{Topic: orders, MaxBytes: 1 << 20}}
+		wants := []read.PartitionFetch{{Topic: orders, MaxBytes: 1 << 20}}
 		b.reader.Fetch(t.Context(), wants, read.Limits{MinBytes: 1 << 20, MaxBytes: 1 << 20, MaxWait: time.Second})
-		if w := wants[0]; len(w.Batches) != events+1 || w.End != events+1 {
-			t.Errorf("got %d events and an end of %d: %v", len(w.Batches), w.End, w.Err)
+		if w := wants[0]; len(w.Batches) != events+1 || w.HighWatermark != events+1 {
+			t.Errorf("got %d events and an end of %d: %v", len(w.Batches), w.HighWatermark, w.Err)
 		}
 	})
 }
 
 func TestABrokerThatIsCutOffDoesNotKeepAConsumerWaiting(t *testing.T) {
 	twoBrokers(t, func(t *testing.T, _ *rig, a, b *broker, orders *topic.Topic) {
-		fetch := func(offset record.Offset) read.Want {
-			wants := []read.Want{{Topic: orders, Offset: offset, MaxBytes: 1 << 20}}
+		fetch := func(offset record.Offset) read.PartitionFetch {
+			wants := []read.PartitionFetch{{Topic: orders, Offset: offset, MaxBytes: 1 << 20}}
 			b.reader.Fetch(t.Context(), wants, roomy)
 			return wants[0]
 		}
-		poll := func(offset record.Offset, until func(read.Want) bool) bool {
+		poll := func(offset record.Offset, until func(read.PartitionFetch) bool) bool {
 			for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 				if until(fetch(offset)) {
 					return true
@@ -265,19 +265,19 @@ func TestABrokerThatIsCutOffDoesNotKeepAConsumerWaiting(t *testing.T) {
 			return false
 		}
 		b.produce(event(orders, 0, 1, 0))
-		if poll(1, func(w read.Want) bool { return w.Err != nil }) {
+		if poll(1, func(w read.PartitionFetch) bool { return w.Err != nil }) {
 			t.Error("a quiet lane was taken for a lost one")
 		}
 		b.catalog.CutOff(true)
 		a.produce(event(orders, 0, 1, 1))
-		if !poll(1, func(w read.Want) bool { return w.Err != nil && w.Err != read.ErrOutOfRange }) {
+		if !poll(1, func(w read.PartitionFetch) bool { return w.Err != nil && w.Err != read.ErrOutOfRange }) {
 			t.Error("the consumer is still told that there is nothing new")
 		}
 		if w := fetch(0); len(w.Batches) != 1 {
 			t.Errorf("what the broker has is not served: %v", w.Err)
 		}
 		b.catalog.CutOff(false)
-		if !poll(1, func(w read.Want) bool { return len(w.Batches) == 1 }) || fetch(2).Err != nil {
+		if !poll(1, func(w read.PartitionFetch) bool { return len(w.Batches) == 1 }) || fetch(2).Err != nil {
 			t.Error("the broker does not recover")
 		}
 	})

@@ -21,8 +21,8 @@ import (
 	"github.com/tarnhq/tarn/internal/table/expire"
 )
 
-func (b *broker) fetchAt(t *testing.T, of *topic.Topic, offset record.Offset) read.Want {
-	wants := []read.Want{{Topic: of, Offset: offset, MaxBytes: 1 << 20}}
+func (b *broker) fetchAt(t *testing.T, of *topic.Topic, offset record.Offset) read.PartitionFetch {
+	wants := []read.PartitionFetch{{Topic: of, Offset: offset, MaxBytes: 1 << 20}}
 	b.reader.Fetch(t.Context(), wants, roomy)
 	return wants[0]
 }
@@ -61,9 +61,9 @@ func TestAFetchCollectsLittleMoreThanItsReply(t *testing.T) {
 		for i := range int32(events) {
 			a.produce(event(orders, 0, 1, i))
 		}
-		wants := make([]read.Want, 1000)
+		wants := make([]read.PartitionFetch, 1000)
 		for i := range wants {
-			wants[i] = read.Want{Topic: orders, MaxBytes: 1 << 30}
+			wants[i] = read.PartitionFetch{Topic: orders, MaxBytes: 1 << 30}
 		}
 		a.reader.Fetch(t.Context(), wants, read.Limits{MinBytes: 1, MaxBytes: replyBytes})
 		room := 0
@@ -94,7 +94,7 @@ func TestAConsumerFindsItsPlaceInALongBacklogWithoutReadingItAll(t *testing.T) {
 				}
 				return do()
 			})
-			wants := []read.Want{{Topic: orders, Offset: offset, MaxBytes: 1}}
+			wants := []read.PartitionFetch{{Topic: orders, Offset: offset, MaxBytes: 1}}
 			b.reader.Fetch(t.Context(), wants, roomy)
 			if w := wants[0]; w.Next() != offset+1 || spills.Load() > events/perSpill/2 {
 				t.Errorf("from %d it came to %d (%v), and read %d spills", offset, w.Next(), w.Err, spills.Load())
@@ -136,10 +136,10 @@ func TestAConsumerThatDoesNotMoveOnHoldsUpNoOther(t *testing.T) {
 		defer stuck.Wait()
 		defer stop()
 		stuck.Go(func() {
-			wants := make([]read.Want, partitions)
+			wants := make([]read.PartitionFetch, partitions)
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond * 100) {
 				for i := range wants {
-					wants[i] = read.Want{Topic: wide, Partition: int32(i), MaxBytes: 1}
+					wants[i] = read.PartitionFetch{Topic: wide, Partition: int32(i), MaxBytes: 1}
 				}
 				b.reader.Fetch(ctx, wants, read.Limits{MinBytes: 1, MaxBytes: 1})
 			}

@@ -69,7 +69,7 @@ const (
 
 // A Stream reads what has been committed.
 type Stream interface {
-	Fetch(context.Context, []read.Want, read.Limits)
+	Fetch(context.Context, []read.PartitionFetch, read.Limits)
 	ListOffsets(context.Context, []read.Seek)
 }
 
@@ -313,7 +313,7 @@ func (w *Writer) scan(ctx context.Context, r retry, from, end record.Offset, max
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		wants := []read.Want{{Topic: r.Topic, Partition: r.Partition, Offset: from, MaxBytes: maxBytes}}
+		wants := []read.PartitionFetch{{Topic: r.Topic, Partition: r.Partition, Offset: from, MaxBytes: maxBytes}}
 		w.cfg.Stream.Fetch(ctx, wants, readBackLimits)
 		if wants[0].Err != nil {
 			return wants[0].Err

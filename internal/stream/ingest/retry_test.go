@@ -133,7 +133,7 @@ func TestARetryOlderThanFiveBatchesIsFoundByItsEntry(t *testing.T) {
 // expired is a Stream of which nothing is left.
 type expired struct{ ingest.Stream }
 
-func (expired) Fetch(_ context.Context, wants []read.Want, _ read.Limits) {
+func (expired) Fetch(_ context.Context, wants []read.PartitionFetch, _ read.Limits) {
 	wants[0].Err = read.ErrOutOfRange
 }
 
@@ -495,7 +495,7 @@ type cut struct {
 	start record.Offset
 }
 
-func (c *cut) Fetch(ctx context.Context, wants []read.Want, limits read.Limits) {
+func (c *cut) Fetch(ctx context.Context, wants []read.PartitionFetch, limits read.Limits) {
 	if wants[0].Offset < c.start {
 		wants[0].Err = read.ErrOutOfRange
 		return

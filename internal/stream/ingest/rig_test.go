@@ -106,12 +106,12 @@ func (b *broker) produce(batch ingest.Batch) ingest.Batch { return b.submit(batc
 // retrying errors as a consumer does.
 func (b *broker) consume(t *testing.T, of *topic.Topic, counts []int, limits read.Limits) [][]string {
 	got := make([][]string, len(counts))
-	var wants []read.Want
+	var wants []read.PartitionFetch
 	for deadline := time.Now().Add(time.Hour); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		wants = nil
 		for p, count := range counts {
 			if len(got[p]) < count {
-				wants = append(wants, read.Want{Topic: of, Partition: int32(p), Offset: record.Offset(len(got[p])), MaxBytes: limits.MaxBytes})
+				wants = append(wants, read.PartitionFetch{Topic: of, Partition: int32(p), Offset: record.Offset(len(got[p])), MaxBytes: limits.MaxBytes})
 			}
 		}
 		if len(wants) == 0 {
@@ -136,7 +136,7 @@ func (b *broker) consume(t *testing.T, of *topic.Topic, counts []int, limits rea
 		}
 	}
 	for _, w := range wants {
-		t.Errorf("the consumer is stuck at offset %d of partition %d, which ends at %d: %v", w.Offset, w.Partition, w.End, w.Err)
+		t.Errorf("the consumer is stuck at offset %d of partition %d, which ends at %d: %v", w.Offset, w.Partition, w.HighWatermark, w.Err)
 	}
 	return got
 }

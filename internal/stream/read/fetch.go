@@ -28,27 +28,27 @@ const (
 	maxShutOut = 16
 )
 
-// errLost sends a consumer to look for another broker. Told that there is nothing
+// errCutOff sends a consumer to look for another broker. Told that there is nothing
 // new, it would stay with one that is cut off.
-var errLost = errors.New("cannot tell whether there are newer events: the catalog cannot be read")
+var errCutOff = errors.New("cannot tell whether there are newer events: the catalog cannot be read")
 
-// A Want is one partition of a fetch.
-type Want struct {
+// A PartitionFetch is what a fetch wants of one partition, and then what it has found there.
+type PartitionFetch struct {
 	Topic     *topic.Topic
 	Partition int32
 	Offset    record.Offset
 	MaxBytes  int
 
 	// Batches have every event from Offset to where the last of them ends. Their
-	// memory is shared, and never changes. A Want that comes with Err set is left out.
-	Batches    []Shifted
-	Start, End record.Offset
-	Old        bool // Offset is older than the entries in memory
-	Err        error
+	// memory is shared, and never changes. A PartitionFetch that comes with Err set is left out.
+	Batches                       []Shifted
+	LogStartOffset, HighWatermark record.Offset
+	Old                           bool // Offset is older than the entries in memory
+	Err                           error
 }
 
 // Next returns the offset at which the consumer goes on after this answer.
-func (w *Want) Next() record.Offset {
+func (w *PartitionFetch) Next() record.Offset {
 	if len(w.Batches) == 0 {
 		return w.Offset
 	}
@@ -95,9 +95,9 @@ func placeOf(t *topic.Topic, partition int32) place {
 
 func (p place) claimant() claimant { return claimant(p.lane)*lane.Slots + claimant(p.slot) }
 
-// Fetch fills wants, waiting until there are MinBytes, an error or MaxWait. What
-// a replay has paid the pace for is returned at once, or it would be paid for again.
-func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
+// Fetch fills wants, waiting until there are MinBytes, an error or MaxWait.
+// What a replay has been charged for (pace.go) is returned at once.
+func (r *Reader) Fetch(ctx context.Context, wants []PartitionFetch, limits Limits) {
 	began := time.Now()
 	f := r.newFetch(wants)
 	f.mostBytes = overCollection * max(limits.MaxBytes, limits.MinBytes)
@@ -107,6 +107,7 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 
 	var timer *time.Timer
 	for {
+		// This comes before collect, so that a load which ends during it is not missed.
 		loaded := r.loaded.next()
 		f.collect()
 		wait := limits.MaxWait
@@ -116,16 +117,25 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 		if (f.loading || f.expecting) && f.bytes == 0 {
 			wait = max(wait, loadPatience)
 		}
-		if wait -= time.Since(began); f.bytes >= max(limits.MinBytes, 1) || f.failed || wait <= 0 || ctx.Err() != nil ||
-			limits.MinBytes <= 0 && !f.loading && !f.expecting || f.paid > 0 {
+		wait -= time.Since(began)
+
+		enough := f.bytes >= max(limits.MinBytes, 1)
+		// A fetch that asks for no minimum waits only for events that are on their way.
+		nothingComing := limits.MinBytes <= 0 && !f.loading && !f.expecting
+		expired := wait <= 0 || ctx.Err() != nil
+		// Another pass would charge the replay's pace twice for the same bytes.
+		charged := f.paid > 0
+		if enough || nothingComing || expired || charged || f.failed {
 			break
 		}
+
 		if timer == nil {
 			timer = time.NewTimer(wait)
 			defer timer.Stop()
 		}
-		if timer.Reset(wait); !f.loading {
-			loaded = nil
+		timer.Reset(wait)
+		if !f.loading {
+			loaded = nil // other fetches' loads are no reason to look again
 		}
 		select {
 		case <-f.wake:
@@ -138,7 +148,8 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 	}
 	f.markHoles()
 	served := share(wants, limits.MaxBytes)
-	if r.servedBytes.Add(float64(served)); f.paid > served {
+	r.servedBytes.Add(float64(served))
+	if f.paid > served {
 		r.pace.refund(f.paid - served)
 	}
 	f.releaseRead()
@@ -147,7 +158,7 @@ func (r *Reader) Fetch(ctx context.Context, wants []Want, limits Limits) {
 // A fetch is the state of one call of Fetch.
 type fetch struct {
 	r       *Reader
-	wants   []Want
+	wants   []PartitionFetch
 	cursors []cursor // parallel to wants
 	lanes   map[lane.ID]*laneUse
 	wake    chan struct{}
@@ -198,12 +209,15 @@ type shutOut struct {
 	who   claimant
 }
 
-func (r *Reader) newFetch(wants []Want) *fetch {
+func (r *Reader) newFetch(wants []PartitionFetch) *fetch {
 	f := &fetch{r: r, wants: wants, cursors: make([]cursor, len(wants)), lanes: map[lane.ID]*laneUse{}, wake: make(chan struct{}, 1)}
 	var last *laneUse
 	for i := range wants {
 		w := &wants[i]
-		if w.Batches, w.Start, w.End = w.Batches[:0], -1, -1; w.Err == nil && !w.Topic.Has(w.Partition) {
+		w.Batches = w.Batches[:0]
+		w.LogStartOffset = -1
+		w.HighWatermark = -1
+		if w.Err == nil && !w.Topic.Has(w.Partition) {
 			w.Err = topic.ErrNotFound
 		}
 		if w.Err != nil {
@@ -252,7 +266,8 @@ func (f *fetch) confirm(ctx context.Context) {
 			continue
 		}
 		if (!c.follower.watched.Load() || w.Offset > c.follower.window.Load().end(c.slot)) && !isStale[c.follower] {
-			stale, isStale[c.follower] = append(stale, c.follower), true
+			stale = append(stale, c.follower)
+			isStale[c.follower] = true
 		}
 	}
 	if len(stale) == 0 {
@@ -308,17 +323,17 @@ func (f *fetch) collectOne(i int) {
 	w, c := &f.wants[i], &f.cursors[i]
 	window := *c.follower.window.Load()
 	w.Batches = w.Batches[:0]
-	w.End = window.end(c.slot)
+	w.HighWatermark = window.end(c.slot)
 	if c.from > w.Offset {
-		w.End = max(w.End, c.from) // a plan can know more than the window does
+		w.HighWatermark = max(w.HighWatermark, c.from) // a plan can know more than the window does
 	}
 	ready := c.follower.ready.Load()
 	switch {
-	case w.Offset < w.Start || w.Offset > w.End:
+	case w.Offset < w.LogStartOffset || w.Offset > w.HighWatermark:
 		w.Err = ErrOutOfRange
-	case w.Offset == w.End && c.follower.lost.Load():
-		w.Err = errLost
-	case c.from >= w.End:
+	case w.Offset == w.HighWatermark && c.follower.lost.Load():
+		w.Err = errCutOff
+	case c.from >= w.HighWatermark:
 		c.follower.noteTailed(c.slot)
 	case ready != nil && c.from == ready.Runs[c.slot].End:
 		c.follower.noteTailed(c.slot)

@@ -16,7 +16,7 @@ type Lag struct {
 
 // Lag estimates w's lag from the entries in memory. It knows nothing of a lane that
 // this broker has neither written nor served lately. It is a hint: no answer rests on it.
-func (r *Reader) Lag(w *Want, now time.Time) (_ Lag, known bool) {
+func (r *Reader) Lag(w *PartitionFetch, now time.Time) (_ Lag, known bool) {
 	if !w.Topic.Has(w.Partition) {
 		return Lag{}, false
 	}
@@ -59,9 +59,9 @@ func (e *recent) eventBytes() int64 {
 	return int64(e.BlockBytes) / int64(max(events, 1))
 }
 
-// stumbled reports whether a consumer that is older than the window is a live one all the same.
+// brieflyBehind reports whether a consumer that is older than the window is a live one all the same.
 // A broker that has just taken a lane over has only seconds of it, and the table may have the
 // rest already. The lane's last writer would have served that from memory, unpaced.
-func (f *follower) stumbled(w window, slot lane.Slot, offset record.Offset, now time.Time) bool {
+func (f *follower) brieflyBehind(w window, slot lane.Slot, offset record.Offset, now time.Time) bool {
 	return w.lag(slot, offset, now).Age < windowLife && f.replays.count(now) == 0
 }

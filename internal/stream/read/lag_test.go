@@ -29,11 +29,11 @@ func TestLagIsReadFromTheWindowOrEstimatedFromIt(t *testing.T) {
 	}
 
 	var f follower
-	if !f.stumbled(w, 0, 8500, now) || f.stumbled(w, 0, 7000, now) {
+	if !f.brieflyBehind(w, 0, 8500, now) || f.brieflyBehind(w, 0, 7000, now) {
 		t.Error("a consumer 15 s behind has stumbled, and one 30 s behind replays")
 	}
 	f.replays.join(0, now)
-	if f.stumbled(w, 0, 8500, now) {
+	if f.brieflyBehind(w, 0, 8500, now) {
 		t.Error("a replay lost its pace as it neared the tail")
 	}
 }

@@ -85,14 +85,14 @@ func TestEveryReplayGainsOnItsLane(t *testing.T) {
 				var consumers sync.WaitGroup
 				for range c.consumers {
 					consumers.Go(func() {
-						wants := []Want{{Topic: hot, MaxBytes: c.MaxBytes}}
+						wants := []PartitionFetch{{Topic: hot, MaxBytes: c.MaxBytes}}
 						for w, began := &wants[0], time.Now(); time.Since(began) < replayFor && w.Err == nil; {
 							if r.Fetch(r.ctx, wants, c.Limits); len(w.Batches) > 0 {
 								last := w.Batches[len(w.Batches)-1]
 								w.Offset = last.End() + last.Shift
 							}
 						}
-						if read, written := wants[0].Offset, wants[0].End-before; read <= written {
+						if read, written := wants[0].Offset, wants[0].HighWatermark-before; read <= written {
 							t.Errorf("it read %d events while %d were written (%v)", read, written, wants[0].Err)
 						} else if c.consumers == 1 && read > 3*written {
 							t.Errorf("it read %d events while %d were written, so it was not paced", read, written)

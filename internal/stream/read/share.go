@@ -24,7 +24,7 @@ const maxJoinedRecords = 50_000
 // As in Kafka, one record may be larger than its partition's limit. It need not
 // come first, unless it is also larger than what is left of the reply. So may one record of
 // each partition that has the default limit: Kafka would send them compressed, and within it.
-func share(wants []Want, maxBytes int) (total int) {
+func share(wants []PartitionFetch, maxBytes int) (total int) {
 	fits := true
 	for i := range wants {
 		bytes := 0
@@ -78,7 +78,7 @@ func share(wants []Want, maxBytes int) (total int) {
 }
 
 // drawFirst picks a want by the size of its first batch, since large ones are the least likely to fit later.
-func drawFirst(wants []Want) (first int) {
+func drawFirst(wants []PartitionFetch) (first int) {
 	total := 0
 	for i := range wants {
 		if batches := wants[i].Batches; len(batches) > 0 {
@@ -132,7 +132,7 @@ func clip(batch Shifted, offset record.Offset, maxBytes int) Shifted {
 // Join makes w's answer obey a smaller limit than it was read with, and keeps as much
 // of it as Kafka's rule allows: one batch may pass the limit, if it is the only one.
 // The answer does not grow. Join reports whether it had more records than one batch may.
-func (w *Want) Join(limit int) (crowded bool) {
+func (w *PartitionFetch) Join(limit int) (crowded bool) {
 	size, fitting := 0, 0
 	for _, b := range w.Batches {
 		size += len(b.Built)

@@ -7,14 +7,14 @@ import (
 )
 
 // wantOf returns a want that has collected one record of the given size.
-func wantOf(recordBytes, maxBytes int) Want {
+func wantOf(recordBytes, maxBytes int) PartitionFetch {
 	builder := record.NewBuilder(nil, 0)
 	builder.Add(&record.Record{Value: make([]byte, recordBytes)})
-	return Want{MaxBytes: maxBytes, Batches: []Shifted{{Built: builder.Finish()}}}
+	return PartitionFetch{MaxBytes: maxBytes, Batches: []Shifted{{Built: builder.Finish()}}}
 }
 
 // besideBusyPartitions shares a reply among the given wants and a hundred with small records.
-func besideBusyPartitions(maxBytes int, wants ...Want) ([]Want, int) {
+func besideBusyPartitions(maxBytes int, wants ...PartitionFetch) ([]PartitionFetch, int) {
 	for range 100 {
 		wants = append(wants, wantOf(100, 1000))
 	}
@@ -60,7 +60,7 @@ func TestLargeRecordDoesNotStarveBehindItsNeighbours(t *testing.T) {
 func TestEachPartitionWithTheDefaultLimitGetsALargeRecordWhileTheReplyHasRoom(t *testing.T) {
 	const large, partitions = DefaultPartitionBytes + 1000, 10
 	for _, room := range []int{partitions, 3} {
-		var wants []Want
+		var wants []PartitionFetch
 		for range partitions {
 			wants = append(wants, wantOf(large, DefaultPartitionBytes))
 		}
@@ -77,7 +77,7 @@ func TestAJoinedBatchHasNoMoreRecordsThanClientsCanTake(t *testing.T) {
 		for range 200_000 {
 			builder.Add(&record.Record{Value: make([]byte, valueBytes)})
 		}
-		var w Want
+		var w PartitionFetch
 		for rest := builder.Finish(); len(rest) > 0; {
 			built, after, err := record.Cut(rest)
 			if err != nil {

@@ -84,7 +84,7 @@ func (a *archive) starts(ctx context.Context, t *table, root *index.Root) (index
 
 // fillStarts sets each want's Start. It fails the wants whose topics are deleted, or
 // might have lost events without this broker having heard.
-func (a *archive) fillStarts(ctx context.Context, wants []Want) {
+func (a *archive) fillStarts(ctx context.Context, wants []PartitionFetch) {
 	tables := map[*topic.Topic]*table{}
 	var last *topic.Topic
 	for i := range wants {
@@ -121,7 +121,8 @@ func (a *archive) fillStarts(ctx context.Context, wants []Want) {
 				err = errStaleStarts
 			}
 		}
-		w.Start, w.Err = starts.At(w.Partition), err
+		w.LogStartOffset = starts.At(w.Partition)
+		w.Err = err
 	}
 }
 

@@ -30,10 +30,10 @@ type walk struct {
 	*fetch
 	place
 	index int
-	want  *Want
+	want  *PartitionFetch
 	ready *recent // the follower's
-	// stumbled exempts table files from the pace.
-	stumbled bool
+	// brieflyBehind exempts table files from the pace.
+	brieflyBehind bool
 
 	from    record.Offset // the offsets from the wanted one up to here are holes
 	covered record.Offset // the answer has every event up to here
@@ -54,7 +54,7 @@ func (w *walk) run(window window) {
 		}
 		// A plan can end before a hole does.
 		onlyHoles := w.from > began && w.from == w.next
-		again = onlyHoles && w.from < w.want.End && w.want.Err == nil
+		again = onlyHoles && w.from < w.want.HighWatermark && w.want.Err == nil
 	}
 	if n := len(w.want.Batches); n > 0 {
 		w.want.Batches[n-1].stretchTo(w.covered)
@@ -83,9 +83,10 @@ func (w *walk) throughWindow(entries window) bool {
 		}
 		cache := w.r.tail
 		if w.now.Sub(e.arrived) >= tailAge {
-			// A replay keeps its pace up to the tail. A consumer that only
-			// stumbled catches up as fast as it can.
-			cache, p.paced = w.r.replay, w.cursors[w.index].follower.replays.count(w.now) > 0
+			// A replay keeps its pace up to the tail. A consumer that is only
+			// briefly behind catches up as fast as it can.
+			cache = w.r.replay
+			p.paced = w.cursors[w.index].follower.replays.count(w.now) > 0
 		} else {
 			w.cursors[w.index].follower.noteTailed(w.slot)
 		}
@@ -103,9 +104,11 @@ func (w *walk) throughWindow(entries window) bool {
 	return true
 }
 
+// throughPlan serves what the lane's entries in memory, the window, do not reach. It never
+// waits: it requests a plan that is missing, and a later walk finds it.
 func (w *walk) throughPlan(window window) {
 	w.want.Old = true
-	w.stumbled = w.cursors[w.index].follower.stumbled(window, w.slot, w.from, w.now)
+	w.brieflyBehind = w.cursors[w.index].follower.brieflyBehind(window, w.slot, w.from, w.now)
 	plan := w.r.plans.find(w.place, w.from, w.now)
 	switch {
 	case plan == nil:
@@ -114,12 +117,13 @@ func (w *walk) throughPlan(window window) {
 		return
 	case plan.err != nil:
 		w.r.plans.drop(w.place, plan)
-		if w.want.Err = plan.err; plan.err == ErrOutOfRange {
-			w.want.Start = plan.start
+		w.want.Err = plan.err
+		if plan.err == ErrOutOfRange {
+			w.want.LogStartOffset = plan.start
 		}
 		return
 	}
-	for w.throughPieces(plan) && w.next < w.want.End {
+	for w.throughPieces(plan) && w.next < w.want.HighWatermark {
 		// A page group can end inside an entry's run, whose start must not be repeated.
 		if entries := window.from(w.slot, w.next); entries != nil && entries[0].Runs[w.slot].First == w.next {
 			w.throughWindow(entries)
@@ -146,7 +150,7 @@ func (w *walk) throughPieces(plan *plan) bool {
 	}
 	for i := range pieces {
 		p := new(pieces[i]) // plans are shared
-		p.paced = p.paced && !w.stumbled
+		p.paced = p.paced && !w.brieflyBehind
 		if p.empty {
 			w.pass(p, true)
 			continue
@@ -214,7 +218,8 @@ func (w *walk) joinReplays() {
 
 // pay reports whether the pace allows bytes that are in memory to be returned.
 func (w *walk) pay(bytes int) bool {
-	if w.joinReplays(); !w.r.pace.take(bytes, needed, w.now) {
+	w.joinReplays()
+	if !w.r.pace.take(bytes, needed, w.now) {
 		w.loading = true
 		return false
 	}
@@ -245,7 +250,9 @@ func (w *walk) visit(p *piece, c *cache) failure {
 		return failed
 	}
 	if data == nil {
-		w.loading, w.stopped = w.loading || !w.stopped, true
+		// The fetch waits only for the first piece that is missing. Later ones are read ahead.
+		w.loading = w.loading || !w.stopped
+		w.stopped = true
 	} else if !w.stopped {
 		w.claimed = append(w.claimed, claim{w.index, p.End, c, p.key(), w.claimant()})
 	}
@@ -291,7 +298,7 @@ func (w *walk) take(p *piece, data *content) {
 // events that are wanted.
 func (w *walk) pass(p *piece, whole bool) {
 	// A plan reads the catalog itself, so it can know more than the window does.
-	w.want.End = max(w.want.End, p.End)
+	w.want.HighWatermark = max(w.want.HighWatermark, p.End)
 	if whole && w.covered == w.next {
 		w.covered = p.End
 	}

@@ -33,10 +33,10 @@ func (s *scene) consume(r *read.Reader, partition int32, from record.Offset, max
 	l := s.logs[partition]
 	var got []record.Offset
 	for at := from; at < l.end(); {
-		wants := []read.Want{{Topic: s.topic, Partition: partition, Offset: at, MaxBytes: maxBytes}}
+		wants := []read.PartitionFetch{{Topic: s.topic, Partition: partition, Offset: at, MaxBytes: maxBytes}}
 		r.Fetch(s.ctx, wants, read.Limits{MinBytes: 1, MaxBytes: maxBytes, MaxWait: time.Second})
 		s.Must(wants[0].Err)
-		reply := kmsg.FetchResponseTopicPartition{HighWatermark: int64(wants[0].End)}
+		reply := kmsg.FetchResponseTopicPartition{HighWatermark: int64(wants[0].HighWatermark)}
 		for _, b := range wants[0].Batches {
 			reply.RecordBatches = b.AppendShifted(reply.RecordBatches, b.Shift)
 			if b.IsMarker() {
@@ -47,8 +47,8 @@ func (s *scene) consume(r *read.Reader, partition int32, from record.Offset, max
 		}
 		fetched, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: int64(at)}, &reply, kgo.DefaultDecompressor(), nil)
 		s.Must(fetched.Err)
-		if record.Offset(next) <= at || next > reply.HighWatermark || wants[0].End != l.end() {
-			s.t.Fatalf("partition %d: a fetch at %d moves on to %d, of %d; the log ends at %d", partition, at, next, wants[0].End, l.end())
+		if record.Offset(next) <= at || next > reply.HighWatermark || wants[0].HighWatermark != l.end() {
+			s.t.Fatalf("partition %d: a fetch at %d moves on to %d, of %d; the log ends at %d", partition, at, next, wants[0].HighWatermark, l.end())
 		}
 		for _, e := range fetched.Records {
 			offset := record.Offset(e.Offset)
@@ -366,7 +366,7 @@ func TestAConsumerGoesOnOnceTheLossOfItsBlockIsAccepted(t *testing.T) {
 			s.produce([partitions]int{3})
 			s.Must(s.Store.Delete(s.ctx, lost.Block.Segment))
 			r := s.reader()
-			wants := []read.Want{{Topic: s.topic, MaxBytes: 1 << 20}}
+			wants := []read.PartitionFetch{{Topic: s.topic, MaxBytes: 1 << 20}}
 			r.Fetch(s.ctx, wants, read.Limits{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: time.Second})
 			if !errors.Is(wants[0].Err, objstore.ErrNotFound) {
 				t.Fatalf("a lost block that is no hole gave %d batches and %v", len(wants[0].Batches), wants[0].Err)

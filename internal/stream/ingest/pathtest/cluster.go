@@ -188,7 +188,7 @@ func (w *world) log(t *topic.Topic, partition int32) (values []string) {
 		if time.Now().After(deadline) {
 			w.Fatalf("partition %d ends at %d, but only %d events can be read", partition, seeks[0].Offset, len(values))
 		}
-		wants := []read.Want{{Topic: t, Partition: partition, Offset: record.Offset(len(values)), MaxBytes: limits.MaxBytes}}
+		wants := []read.PartitionFetch{{Topic: t, Partition: partition, Offset: record.Offset(len(values)), MaxBytes: limits.MaxBytes}}
 		b.parts.Reader.Fetch(w.Context(), wants, limits)
 		w.must(wants[0].Err)
 		for _, batch := range wants[0].Batches {
