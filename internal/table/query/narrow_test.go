@@ -143,7 +143,7 @@ const summary = "SELECT count(*), count(rare), sum(hash(n, note, stops, _kafka_k
 
 func TestOnlyTheRowsThatMayMatchAreFetched(t *testing.T) {
 	for name, options := range map[string]tablefile.Options{
-		"many row groups":             {},
+		"many row groups":             {FirstForm: true},
 		"one row group of many pages": {},
 	} {
 		t.Run(name, func(t *testing.T) {
