@@ -10,6 +10,9 @@ import (
 	"github.com/tarnhq/tarn/test/harness"
 )
 
+// speedIssue is the one known issue that may cite a benchmark in place of a test.
+const speedIssue = "docs/reference/known-issues/stops-overload-of-shared-cores-starves-consumers.md"
+
 func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 	root := os.DirFS(harness.Root(t))
 	var source strings.Builder
@@ -33,7 +36,7 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 	for _, page := range append(knownIssues, "docs/use/compatibility.md", "journal/runs-fault-checks.md", "journal/bugs-found.md") {
 		text, err := fs.ReadFile(root, page)
 		cited := regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w*)`").FindAllSubmatch(text, -1)
-		if len(cited) == 0 && !citesBenchmark(root, text) {
+		if len(cited) == 0 && !(page == speedIssue && citesBenchmark(root, text)) {
 			t.Errorf("%s cites no test (%v)", page, err)
 		}
 		for _, name := range cited {
