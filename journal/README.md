@@ -62,6 +62,8 @@ figures are from when it was made, and it says where an option was only argued a
 | [replay-on-spares](replay-on-spares.md) | A long replay is sent to a spare broker as its preferred read replica, and back when it has caught up |
 | [late-consumers](late-consumers.md) | A consumer that is slowed by its round trips must ask for more; the broker does not send more than it is asked for |
 | [group-commits](group-commits.md) | A group is a log of changes with snapshots, and rests between writes |
+| [group-commits-and-the-bucket](group-commits-and-the-bucket.md) | A rewind of many partitions shares one wait for the bucket |
+| [listing-groups](listing-groups.md) | One broker lists all groups |
 | [group-fencing](group-fencing.md) | Every write compares a group's head, and offsets change only over a connection newer than another coordinator's last write |
 
 ## Kafka clients
@@ -70,6 +72,7 @@ figures are from when it was made, and it says where an option was only argued a
 |---|---|
 | [kafka-connections](kafka-connections.md) | Two goroutines serve a connection, only Produce runs ahead, and only Produce and Fetch are coded by hand |
 | [librdkafka-connections](librdkafka-connections.md) | A producer that starves is shown more broker ids, so that librdkafka is fast with idempotence on |
+| [stale-requests](stale-requests.md) | There is one rule for requests that their clients have given up on |
 | [kafkajs-lost-events](kafkajs-lost-events.md) | KafkaJS can resolve a send that it never finished; we warn of it, and give it no cause that we can avoid |
 
 ## Schemas and table files
@@ -110,6 +113,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [small-tables](small-tables.md) | Tarn writes Iceberg's Avro itself and gzips metadata.json from kept pieces, so that a small commit is cheap |
 | [union-reads](union-reads.md) | A broker folds only the part of the tail that no file has yet |
 | [large-tails](large-tails.md) | A broker asks the compactors to fold a large tail now, and waits for their proposals |
+| [engines-that-answer-wrongly](engines-that-answer-wrongly.md) | An engine is given only what it reads correctly, so that it gives the right answer or an error |
 | [embedded-sql](embedded-sql.md) | `tarn sql` fetches only the columns that DuckDB's plan reads |
 | [skipping-in-sql](skipping-in-sql.md) | `tarn sql` gives DuckDB a footer with only the pages that it fetched, and finds a key by reading, not by a hash |
 | [planning-by-event-time](planning-by-event-time.md) | Manifest lists hold the hours of each manifest's events, and a broker plans for an engine that asks |
@@ -177,6 +181,7 @@ figures are from when it was made, and it says where an option was only argued a
 | [outside-servers](outside-servers.md) | The tests also run on a stock etcd, moto and gofakes3 |
 | [test-tiers](test-tiers.md) | `make test` is `go test -short` on clusters that share the machine, and `make test-all` is the rest |
 | [checks-that-no-longer-fit](checks-that-no-longer-fit.md) | Bugs whose first scripts no longer set their scenes are played at full size by `make test-long`, outside CI |
+| [a-readers-way-through](a-readers-way-through.md) | No decision: where a model that knows Kafka stumbled as it followed one event through the code, and what was mended |
 | [bugs-found](bugs-found.md) | No decision: each bug, what found it, and the test that now guards against it |
 
 ## Measuring

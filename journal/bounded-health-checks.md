@@ -21,8 +21,8 @@ With one store node of 20 hung, five nodes avoided up to 20 endpoints each befor
 
 | Option | |
 |---|---|
-| Stop probing when no longer involved, with smaller probes | Tried by a reviewer: 8.4 MB/s at worst. But under overload every node is involved, and reports and pings were not bounded at all |
-| At most ten probers | Tried by a reviewer. Fifty slow nodes of 200 were not avoided in four seconds |
+| Stop probing when no longer involved, with smaller probes | Tried in a sketch: 8.4 MB/s at worst. But under overload every node is involved, and reports and pings were not bounded at all |
+| At most ten probers | Tried in a sketch. Fifty slow nodes of 200 were not avoided in four seconds |
 | A ration of probes for each node | Tried and undone earlier ([why](bug-probes-keep-a-slow-store-slow.md)). It also grows with the cluster |
 | **Judge by real work, infer idle nodes from their machine, and give suspects places** | Chosen |
 

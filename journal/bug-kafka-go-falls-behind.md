@@ -1,6 +1,6 @@
 # The kafka-go writer that we advised fell behind for ever (narrowed)
 
-**How it showed.** An independent tester of the clients ran the writer of [clients.md](../docs/use/clients.md#kafka-go) on a healthy cluster, with 50 events/s to one partition.
+**How it showed.** A separate test of the clients ran the writer of [clients.md](../docs/use/clients.md#kafka-go) on a healthy cluster, with 50 events/s to one partition.
 After 21 s, 168 of 1,000 were acknowledged, and the latest had taken 17 s. There was no error.
 
 **Cause.** kafka-go closes a batch after `BatchTimeout` or `BatchSize` events, has one of a partition in flight, and never joins those that wait. We advised 50 ms, and an acknowledgement takes about 400.

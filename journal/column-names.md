@@ -56,7 +56,7 @@ Random histories, held against stock decoders in `live`, in `tables`, after each
 - That the old column may always keep its name until a new file outgrows it. An *old* Protobuf row can have the new field among its leftovers.
 - That a table which has caught up stays so. A late file from before the change unsettles it, and the name must then go away, and not back.
 - That a field which takes another's name needs only that field's values kept out. Its default had then no column to go by, and older rows were null where every reader gets the default or the zero.
-  A test by hand found it, since the random histories look for no zeros. The default now goes straight into the column that has the name, and if their types differ no column has it.
+  A one-off test found it, since the random histories look for no zeros. The default now goes straight into the column that has the name, and if their types differ no column has it.
 - That only the Iceberg schema needed the safe name for `__filename`. The name is in Parquet's footer too, which readers compare with what they would write, so they now take both.
 
 ## Still open

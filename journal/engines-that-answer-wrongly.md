@@ -19,7 +19,7 @@ names itself in its requests, so one rule covers them: *give each client only wh
 - An unchanged answer is given out again, so a snapshot can be older than its load. It is now made anew after 20 s, and refused after 80. So each load is good for a minute.
 - Spark never plans a table without a snapshot, so an empty `live` table stayed empty. It now has a snapshot without files.
 - **Wrong guess:** that Spark names its snapshot. Spark 3.5 with Iceberg 1.11 does not. It got the present, and so the old fault of two answers in one statement.
-  Java's client keeps cookies, so a load now leaves the snapshot's id in one. Run by hand: 20,004 rows five times in 68 s, and then the error.
+  Java's client keeps cookies, so a load now leaves the snapshot's id in one. In a one-off run: 20,004 rows five times in 68 s, and then the error.
 - Spark's long `IN` lists passed the 64 KiB that a plan's request could have. It may now have 4 MiB, and Java gets `true` as each file's residual in place of a long filter.
 
 **Left.** The first 80 s, the namespace `tables`, libraries before 1.11, and tables of over 18,000 files, whose plans would not fit an answer.
@@ -27,7 +27,7 @@ names itself in its requests, so one rule covers them: *give each client only wh
 ## Spark with Iceberg 1.10
 
 Its vectorized reader lacks Parquet's delta encodings. Plain encodings would cost every reader bytes, so only those libraries get the table property that turns it off.
-Spark 3.5.7 with 1.10.1, `count(DISTINCT id)` of 20,000 UUIDs, by hand: `ed0a052` fails with "Cannot support vectorized reads", and this code gives 20,000.
+Spark 3.5.7 with 1.10.1, `count(DISTINCT id)` of 20,000 UUIDs, in a one-off run: `ed0a052` fails with "Cannot support vectorized reads", and this code gives 20,000.
 
 ## The newer form of a filter
 
