@@ -17,9 +17,9 @@ const (
 	keepCommand = "keep-binary"
 )
 
-// output runs a command at a low priority, and returns what it printed.
+// output runs a command, and returns what it printed.
 func output(ctx context.Context, command ...string) (string, error) {
-	cmd := exec.CommandContext(ctx, "nice", append([]string{"-n", "5"}, command...)...)
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	var complaint strings.Builder
 	cmd.Stderr = &complaint
 	text, err := cmd.Output()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,6 +10,10 @@ import (
 
 // testTimeout ends a test that is stuck, and has it print where.
 const testTimeout = "-test.timeout=20m"
+
+// maxThreads is for each test and each node that it starts. With one for every core, dozens of
+// processes would spend much of the machine on idle threads that spin.
+const maxThreads = 8
 
 // listTests names the tests, fuzz tests and examples of a test binary.
 func listTests(ctx context.Context, binary string) ([]string, error) {
@@ -65,7 +70,7 @@ func (pl planner) job(p pass, pkg testPackage, title string, tests []string, ifN
 		name: name, cost: pl.costs.or(name, ifNew), timed: !pkg.onlyComputes(),
 		dir:     filepath.Join(pl.root, pkg.dir),
 		command: append(command, p.flags...),
-		env:     append(slices.Clone(p.env), "TMPDIR="+pl.scratch, "TARN_TEST_BINARY="+filepath.Join(dir, "tarn")),
+		env:     append(slices.Clone(p.env), fmt.Sprint("GOMAXPROCS=", min(pl.cores, maxThreads)), "TMPDIR="+pl.scratch, "TARN_TEST_BINARY="+filepath.Join(dir, "tarn")),
 	}
 }
 

@@ -127,7 +127,7 @@ func prepare(ctx context.Context, pl planner, packages []testPackage, stages cha
 	}
 	// The linters would only hold up the builds, which everything else waits for.
 	all.Go(func() {
-		_ = build[false]() // its passes report a failure
+		_ = errors.Join(build[false](), build[true]()) // their passes report a failure
 		stages <- stage{name: "planning the linters", jobs: pl.lintJobs()}
 	})
 }
