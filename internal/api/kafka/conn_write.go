@@ -88,7 +88,7 @@ func (c *conn) reply(r *request) {
 	c.unanswered.Add(-1)
 	c.server.metrics.latency[r.api.key].Observe(time.Since(r.arrived).Seconds())
 	if err != nil || r.api.key == kmsg.Produce && r.produce.acks == 0 {
-		out.Truncate(start)
+		out.Truncate(start) // a failed request closes the connection, and acks=0 has no reply
 	} else {
 		out.EndFrame(start)
 	}

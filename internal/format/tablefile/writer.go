@@ -87,6 +87,7 @@ func (w *Writer) Add(partition int32, offset record.Offset, commitMillis int64, 
 	w.rows++
 	w.work.Bytes += run.Bytes + recordOverhead
 
+	// Tarn's own columns come first. The value then goes to the shredder, which fills the typed ones.
 	v := w.file.vectors
 	v[partitionLeaf].AddNumber(0, int64(partition))
 	v[offsetLeaf].AddNumber(0, int64(offset))
@@ -205,6 +206,7 @@ func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {
 	default:
 		row = w.shredder.ShredNamed(value, schemaHeader)
 	}
+	// The columns and the shape give the value back, so it is not stored a second time.
 	if row.Shape != nil {
 		value = nil
 	}
@@ -221,6 +223,7 @@ func (w *Writer) addValue(value, schemaHeader []byte, commitMillis int64) {
 	}
 }
 
+// addTimestamp keeps a timestamp that engines cannot show as a number, in a column of its own.
 func (w *Writer) addTimestamp(millis int64) {
 	shown, raw := &w.file.vectors[timestampLeaf], &w.file.vectors[rawTimestampLeaf]
 	switch {
@@ -242,7 +245,9 @@ func (w *Writer) addHeaders(headers record.Headers) {
 	for key, value := range headers.All() {
 		var rawKey []byte
 		if !utf8.Valid(key) {
-			rawKey, key = key, bytes.ToValidUTF8(key, []byte("\uFFFD"))
+			// Engines read the key as text, and consumers need its bytes.
+			rawKey = key
+			key = bytes.ToValidUTF8(key, []byte("\uFFFD"))
 		}
 		v[headerKeyLeaf].AddBytes(rep, key)
 		addNullable(&v[headerValueLeaf], rep, value)
@@ -321,9 +326,11 @@ func (w *Writer) finish() ([]byte, Info, error) {
 func (w *Writer) Reset() {
 	w.file.reset()
 	w.shredder.Survey(nil)
-	w.rows, w.last = 0, Run{}
+	w.rows = 0
+	w.last = Run{}
 	clear(w.summed)
-	w.badShapes, w.overBound = 0, 0
+	w.badShapes = 0
+	w.overBound = 0
 	w.work = Work{}
 	w.shredder.SkipAudit = false
 }
