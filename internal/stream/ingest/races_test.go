@@ -270,7 +270,7 @@ func TestABrokerThatIsCutOffDoesNotKeepAConsumerWaiting(t *testing.T) {
 		}
 		b.catalog.CutOff(true)
 		a.produce(event(orders, 0, 1, 1))
-		if !poll(1, func(w read.PartitionFetch) bool { return w.Err != nil && w.Err != read.ErrOutOfRange }) {
+		if !poll(1, func(w read.PartitionFetch) bool { return w.Err != nil && !errors.Is(w.Err, read.ErrOutOfRange) }) {
 			t.Error("the consumer is still told that there is nothing new")
 		}
 		if w := fetch(0); len(w.Batches) != 1 {

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"errors"
 	"iter"
 	"math/rand/v2"
 	"time"
@@ -118,7 +119,7 @@ func (w *walk) throughPlan(window window) {
 	case plan.err != nil:
 		w.r.plans.drop(w.place, plan)
 		w.want.Err = plan.err
-		if plan.err == ErrOutOfRange {
+		if errors.Is(plan.err, ErrOutOfRange) {
 			w.want.LogStartOffset = plan.start
 		}
 		return
