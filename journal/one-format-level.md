@@ -78,7 +78,8 @@ A catalog that is lost at the fence, after the new mark, or after the pause is r
 
 **Open: a KafkaJS consumer ended by itself during one upgrade**, with status 0 and no word. It did not recur with 240 consumers in six upgrades, so the cause is not known. KafkaJS's source has two ways to it.
 If every broker that it knows closes on its `FindCoordinator`, it does not restart. And it unreferences its sockets as it disconnects, so Node may run out of work before the restart is scheduled.
-Both would come as the earlier release's brokers exit, which this release cannot change. The test's program now prints every crash, and in this one test it restarts its consumer, as the manual tells users to.
+Both would come as the earlier release's brokers exit, which this release cannot change. The test's program now prints every crash.
+For a short while the test restarted that consumer. That was undone: it would have hidden an ending that Tarn causes, and the crash that would tell which this is.
 
 ## Wrong guesses
 

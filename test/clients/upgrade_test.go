@@ -21,8 +21,7 @@ func TestClientsCarryOnThroughAnUpgrade(t *testing.T) {
 			c := harness.Start(t, harness.Options{Release: "ed0a052", Brokers: 2})
 			c.CreateTopic(topic, partitions)
 			brokers := strings.Join(c.Info().Kafka, ",")
-			producer := start(t, client.command, "produce", brokers, topic)
-			consumer := start(t, append([]string{"env", "RESTART_KAFKAJS=1"}, client.command...), "consume", brokers, topic)
+			producer, consumer := start(t, client.command, "produce", brokers, topic), start(t, client.command, "consume", brokers, topic)
 			sent := 0
 			send := func() {
 				_, _ = fmt.Fprintf(producer.input, "k%d-%d\n", sent%keys, sent) // await tells if the program has ended

@@ -53,7 +53,4 @@ async function consume() {
   await consumer.run({ eachMessage: async ({ partition, message }) => console.log(`${partition} ${message.offset} ${message.value}`) })
 }
 
-// KafkaJS can give up when every broker goes away at once. docs/operate/upgrading.md says to restart it.
-if (action === 'consume' && process.env.RESTART_KAFKAJS) process.on('beforeExit', consume)
-
 ;({ produce, consume })[action]()
