@@ -54,7 +54,8 @@ type stand struct {
 	dial        wire.DialFunc // beneath TLS
 	http        *http.Client
 	checker     *verify.Checker
-	environment []string // for commands
+	environment []string   // for commands
+	evolving    *evolution // nil without the witness of SQL
 
 	mu     sync.Mutex
 	rounds map[verify.Promise]int // that were completed
@@ -114,8 +115,8 @@ func (s *stand) call(ctx context.Context, sqlProgram string) (all []witness, err
 		all = append(all, witness{"", users.change}, witness{Rights, users.judge}, witness{Rights, users.judge})
 	}
 	if sqlProgram != "" {
-		evolving := newEvolution(s, sqlProgram)
-		all = append(all, witness{"", evolving.write}, witness{SQL, evolving.query})
+		s.evolving = newEvolution(s, sqlProgram)
+		all = append(all, witness{"", s.evolving.write}, witness{SQL, s.evolving.query})
 	}
 	return all, nil
 }
@@ -147,7 +148,6 @@ func (s *stand) conclude(ctx context.Context, witnesses []witness) {
 	patient, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	var all sync.WaitGroup
-	defer all.Wait()
 	for _, w := range witnesses {
 		all.Go(func() {
 			var failure error
@@ -163,6 +163,10 @@ func (s *stand) conclude(ctx context.Context, witnesses []witness) {
 				}
 			}
 		})
+	}
+	all.Wait()
+	if s.evolving != nil {
+		s.evolving.awaitNames(ctx)
 	}
 }
 

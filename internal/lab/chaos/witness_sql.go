@@ -27,6 +27,10 @@ const (
 	maxEvolutions = 500
 	queryEvery    = time.Second
 	queryTimeout  = 10 * time.Second
+	// awaySuffix is on a column whose default the backfill has yet to give to older rows.
+	awaySuffix = "_incomplete"
+	// longestRest is the most that a compactor waits between two rounds of backfill.
+	longestRest = time.Hour
 )
 
 // evolution changes a topic's schema while it writes, and asks `tarn sql` for the rows.
@@ -34,6 +38,7 @@ const (
 type evolution struct {
 	*stand
 	program    string
+	began      time.Time
 	sent       int64
 	schema, id int // the last one that was confirmed
 
@@ -43,7 +48,7 @@ type evolution struct {
 }
 
 func newEvolution(s *stand, program string) *evolution {
-	return &evolution{stand: s, program: program, acked: map[int64]int64{}}
+	return &evolution{stand: s, program: program, began: time.Now(), acked: map[int64]int64{}}
 }
 
 func schemaOf(event int64) int { return 1 + int(event/eventsPerSchema)%maxEvolutions }
@@ -79,6 +84,32 @@ func (e *evolution) answered(event, offset int64, err error) {
 }
 
 func (e *evolution) query(ctx context.Context) error {
+	_, err := e.ask(ctx)
+	return err
+}
+
+// awaitNames is for a healed cluster whose schema has stopped changing: every column must get its name back.
+func (e *evolution) awaitNames(ctx context.Context) {
+	// Rests between rounds of backfill double, so the present one may be as long as all before it.
+	patient, cancel := context.WithTimeout(ctx, min(time.Since(e.began), longestRest)+healTimeout)
+	defer cancel()
+	var failure error
+	for patient.Err() == nil {
+		away, err := e.ask(patient)
+		switch {
+		case err == nil && len(away) == 0:
+			return
+		case err == nil:
+			failure = fmt.Errorf("%v are still away", away)
+		case patient.Err() == nil:
+			failure = err
+		}
+	}
+	e.checker.Violate(SQL, "columns did not get their names back after the faults had ended: %v", failure)
+}
+
+// ask judges one answer, and returns the names that were away in it.
+func (e *evolution) ask(ctx context.Context) (away []string, _ error) {
 	sleep(ctx, queryEvery)
 	e.mu.Lock()
 	acked, refused := maps.Clone(e.acked), slices.Clone(e.refused)
@@ -89,44 +120,81 @@ func (e *evolution) query(ctx context.Context) error {
 	broker := e.anyBroker()
 	var complaint bytes.Buffer
 	command := exec.CommandContext(ctx, e.program, "sql", "--iceberg", broker.HTTP, "--format", "json",
-		`SELECT COLUMNS('^(_kafka_offset|n|c[0-9]+)$') FROM `+evolvingTopic+` ORDER BY _kafka_offset`)
+		`SELECT COLUMNS('^(_kafka_offset|n|c[0-9]+(`+awaySuffix+`)?)$') FROM `+evolvingTopic+` ORDER BY _kafka_offset`)
 	command.Env = append(os.Environ(), e.environment...)
 	command.Stderr, command.SysProcAttr, command.WaitDelay = &complaint, dieWithParent(), time.Second
 	output, err := command.Output()
 	if err != nil {
-		return fmt.Errorf("%w: %s", err, &complaint)
+		return nil, fmt.Errorf("%w: %s", err, &complaint)
 	}
-	if err := checkRows(output, acked, refused); err != nil {
+	var rows []sqlRow
+	if err = json.Unmarshal(output, &rows); err == nil {
+		err = checkRows(rows, acked, refused)
+	}
+	if err != nil {
 		e.checker.Violate(SQL, "through %s: %v", broker.Name, err)
 	}
-	return nil
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	return rows[0].away(), nil
+}
+
+// An sqlRow has every column of an answer, with nil for null.
+type sqlRow map[string]*int64
+
+// away returns the names that no column has.
+func (r sqlRow) away() (names []string) {
+	for _, column := range slices.Sorted(maps.Keys(r)) {
+		if name, isAway := strings.CutSuffix(column, awaySuffix); isAway {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// values returns the cells that are not null.
+func (r sqlRow) values() map[string]int64 {
+	values := map[string]int64{}
+	for column, value := range r {
+		if value != nil {
+			values[column] = *value
+		}
+	}
+	return values
+}
+
+// wanted returns the values that r must have, if it is the row of an event.
+func (r sqlRow) wanted(offset, event int64) map[string]int64 {
+	own := fmt.Sprint("c", schemaOf(event))
+	if _, isNamed := r[own]; !isNamed {
+		own += awaySuffix
+	}
+	want := map[string]int64{"_kafka_offset": offset, "n": event, own: event}
+	for column, value := range r {
+		name, isAway := strings.CutSuffix(column, awaySuffix)
+		schema, err := strconv.Atoi(strings.TrimPrefix(name, "c"))
+		if err != nil || schema <= schemaOf(event) {
+			continue
+		}
+		// A later schema's column has its default. It may be null instead only while its name is away.
+		if !isAway || value != nil {
+			want[column] = noEvent
+		}
+	}
+	return want
 }
 
 // checkRows holds an answer against the events that were acknowledged or refused before it was asked for.
-func checkRows(output []byte, acked map[int64]int64, refused []int64) error {
-	var rows []map[string]*int64
-	if err := json.Unmarshal(output, &rows); err != nil {
-		return err
-	}
+func checkRows(rows []sqlRow, acked map[int64]int64, refused []int64) error {
 	seen := map[int64]bool{}
 	for offset, row := range rows {
-		got := map[string]int64{}
-		for column, value := range row {
-			if value != nil {
-				got[column] = *value
-			}
-		}
+		got := row.values()
 		event, known := acked[int64(offset)]
 		if !known {
 			event = got["n"]
 		}
-		// A later schema's column is null in this row until the backfill gives it the default.
-		maps.DeleteFunc(got, func(column string, value int64) bool {
-			schema, err := strconv.Atoi(strings.TrimPrefix(column, "c"))
-			return err == nil && schema > schemaOf(event) && value == noEvent
-		})
-		want := map[string]int64{"_kafka_offset": int64(offset), "n": event, fmt.Sprint("c", schemaOf(event)): event}
-		if !maps.Equal(got, want) {
+		if want := row.wanted(int64(offset), event); !maps.Equal(got, want) {
 			return fmt.Errorf("row %d is %v, and should be %v", offset, got, want)
 		}
 		if slices.Contains(refused, event) {
