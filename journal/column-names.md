@@ -46,6 +46,10 @@ Three things keep a name from going away at all:
 - Rounds of backfill still rest, longer each time that the schema changes again within ten minutes, and names wait with them. Skipping the rest was built, and undone: 40 schemas in a row then rewrote one file 39 times.
 - A schema's id no longer only rises. It still has one meaning.
 - An upgrade reads every file once.
+- After an upgrade, a table's inferred names are away until its rows with leftovers are read. The earlier release left `"20"` for a number in `_kafka_extra` with no error, so `sum(total)` was short until the backfill.
+  Waiting for all files would take the names from every table of plain JSON, so that refill has `keeps_names`. Giving the refill a later version than the gain would need no new member, but a layout's version may only rise by one.
+  One stray binary event is enough to make a table wait, since the index does not tell the two kinds of leftovers apart.
+- A union's branch that an upgrade retypes is `u.int_date`, where a new table has `u.int`. The old name is then on no column, so a query fails and is not misled.
 
 ## Wrong guesses
 

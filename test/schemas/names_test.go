@@ -207,6 +207,12 @@ func TestTheTablesOfThePreviousReleaseGiveTheRightAnswersAfterAnUpgrade(t *testi
 	}
 
 	s.Upgrade()
+	// Plain JSON whose type had drifted is right or away, whether or not the backfill has come to it.
+	for _, c := range all {
+		if c.topic == quoted.topic || c.topic == "drifted" {
+			s.awaitRight("live", c)
+		}
+	}
 	for _, c := range all {
 		// Until its files have been rewritten, a table may answer as it did.
 		harness.Eventually(t, func() error {

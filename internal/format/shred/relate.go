@@ -38,6 +38,8 @@ type Refill struct {
 	Complete int `json:"complete"`
 	// Replaces says that it came with an Edition, so that cells may change too.
 	Replaces bool `json:"replaces,omitempty"`
+	// KeepsNames says that it changes no typed column of rows without leftovers, so no name waits for those.
+	KeepsNames bool `json:"keeps_names,omitempty"`
 }
 
 // Refilled returns the Version of l's last Refill, or 0.
@@ -59,10 +61,10 @@ func (l Layout) CompleteSince(refilled int) int {
 	return complete
 }
 
-// SettledSince returns the last version before the Refill that follows the given one.
+// SettledSince returns the last version before the first Refill after the given one that names wait for.
 func (l Layout) SettledSince(refilled int) int {
 	for _, r := range l.Refills {
-		if r.Version > refilled {
+		if r.Version > refilled && !r.KeepsNames {
 			return r.Version - 1
 		}
 	}
@@ -136,17 +138,29 @@ func (r *relater) noteGains(old Layout, changed []int) {
 		complete := slices.Min(append(refilled, column.LastID(l.Typed)+1)) - 1
 		// A repair's layout has lost the plans that some rows were written under, and those must keep their cells.
 		replaces := old.isOutdated() && !old.isDerived()
-		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: complete, Replaces: replaces})
+		l.Refills = append(slices.Clip(l.Refills), Refill{Version: l.Version, Complete: complete, Replaces: replaces, KeepsNames: replaces && len(refilled) == 0})
 	}
 	if old.isOutdated() && old.Refilled() > 0 { // the earlier release may not have finished that
 		l.addGain(old.Refilled(), r.membersOf(l.filledColumns(old)))
 	}
-	l.addGain(l.Version, r.membersOf(slices.Concat(refilled, r.describedLate(old))))
+	l.addGain(l.Version, r.membersOf(slices.Concat(refilled, r.describedLate(old), old.mayHaveDrifted())))
 
 	// A column stays Lacking until it gets Fills, since the schema that tells of its default may not be read again.
 	isFilled := setOf(r.membersOf(filled))
 	still := slices.DeleteFunc(slices.Clone(l.Lacking), func(id int) bool { return isFilled[id] })
 	l.Lacking = sortedSet(append(still, r.membersOf(r.lacking)...))
+}
+
+// mayHaveDrifted returns the inferred columns of an earlier Edition. That left a value of another
+// type in _kafka_extra and gave its row no error, so any row with leftovers may hide one.
+func (l Layout) mayHaveDrifted() (ids []int) {
+	if !l.isOutdated() || l.Inferred == nil {
+		return nil
+	}
+	for _, f := range l.Inferred.Fields {
+		ids = append(ids, f.Column)
+	}
+	return ids
 }
 
 // filledColumns returns those of old's columns that Fills fill, or that have a Claim in l.

@@ -375,6 +375,33 @@ func TestATableOfAnEarlierEditionCatchesUp(t *testing.T) {
 	}
 }
 
+// That release also left a value of another type in _kafka_extra, with no error.
+func TestInferredNamesOfAnEarlierEditionWaitOnlyForRowsWithLeftovers(t *testing.T) {
+	upgraded := func(second string) *namedTable {
+		x := newNamedTable(t).fold(`{"id":17,"at":{"qty":1}}`).fold(second)
+		x.layout.Edition, x.layout.Claims, x.layout.Gains, x.layout.Strays = 0, nil, nil, nil
+		return x.register()
+	}
+	upgraded(`{"id":18}`).want("id", "long: 17 18").want("at.qty", "double: 1 null")
+	upgraded(`{"id":"A"}`).want("id", "away").want("at", "away").
+		backfill().want("id", "long: 17 null!").want("at.qty", "double: 1 null!")
+}
+
+// A new table has the branch as u.int. Here that name must fail, and not give the null of a column that nothing fills.
+func TestARetypedBranchOfAnEarlierEditionLeavesNoColumnUnderItsOldName(t *testing.T) {
+	version := func(branch string) []shred.Schema {
+		return []shred.Schema{avroVersion(`{"name":"u","type":[` + branch + `,"string"]}`)}
+	}
+	const date = `{"type":"int","connect.name":"io.debezium.time.Date"}`
+	newNamedTable(t, version(date)...).fold("\x01\x00\x0e").want("u.int", "date: 7")
+
+	x := newNamedTable(t, version(`"int"`)...).fold("\x01\x00\x0e")
+	x.layout.Edition, x.layout.Claims, x.layout.Gains = 0, nil, nil
+	x.versions = version(date)
+	x.register().want("u.int", "missing").want("u.int_date", "away")
+	x.backfill().fold("\x01\x00\x10").want("u.int", "missing").want("u.int_date", "date: 7 8")
+}
+
 func TestAStoredLayoutKeepsItsNames(t *testing.T) {
 	x := newNamedTable(t).fold(`{"id":17,"qty":1}`).fold(slices.Repeat([]string{`{"id":"A"}`}, 10)...).fold(`{"qty":[]}`).
 		register(avroVersion(`{"name":"id","type":"int"}`)).fold("\x01\x0e")
