@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sr"
 
 	"github.com/tarnhq/tarn/test/harness"
+	"github.com/tarnhq/tarn/test/knownbug"
 	"github.com/tarnhq/tarn/test/tier"
 )
 
@@ -230,6 +231,33 @@ func TestTheTablesOfThePreviousReleaseGiveTheRightAnswersAfterAnUpgrade(t *testi
 	}
 	s.expect("SELECT count(id), count(_kafka_error) FROM tables.drifted", "11,0")
 	s.expectStreamFromTables(topics...)
+}
+
+func TestAnUpgradedTableThatNoCompactorHasCommittedIsRightOrFails(t *testing.T) {
+	tier.Slow(t)
+	harness.NeedSQL(t)
+	t.Parallel()
+	s := start(t, harness.Options{Release: "ed0a052", Compactors: 1, StoreProfile: "none", Grace: 5 * time.Second})
+	s.CreateTopic("quoted", 1)
+	for _, value := range []string{`{"total":10}`, `{"total":"20"}`} {
+		s.play("quoted", []step{plainStep(value)})
+		s.awaitFolded("quoted")
+	}
+	s.Kill("compactor-0")
+	s.Upgrade()
+
+	rightOrAway := func(namespace string) error {
+		rows, failure := s.ask("SELECT sum(total)::INT FROM " + namespace + ".quoted")
+		if slices.Equal(rows, []string{"30"}) || strings.Contains(failure, "older rows are being backfilled") {
+			return nil
+		}
+		if failure != "" {
+			t.Fatal(failure)
+		}
+		return fmt.Errorf("the sum in %s is %q, want 30 or an error", namespace, rows)
+	}
+	harness.Must(t, rightOrAway("live"))
+	knownbug.Shows(t, rightOrAway("tables"))
 }
 
 // With the later version's columns, the long list would have 200 million nulls. So its file is never merged or backfilled.
