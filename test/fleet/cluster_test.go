@@ -5,6 +5,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
+	"github.com/tarnhq/tarn/internal/lab/verify"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
 )
@@ -111,7 +113,8 @@ func (f *fleet) stop(dir string) {
 
 // drive sends Larkfield's traffic from a cold start, with faults beside it, and fails the test for
 // any broken promise about data. The test judges the times, by the report that is returned.
-func (f *fleet) drive(workload load.Workload, duration time.Duration, faults func(context.Context, time.Time)) *load.Report {
+// The error says that the cluster never caught up.
+func (f *fleet) drive(workload load.Workload, duration time.Duration, faults func(context.Context, time.Time)) (*load.Report, error) {
 	// A cluster that has collapsed may never catch up.
 	ctx, cancel := context.WithTimeout(f.t.Context(), duration+4*time.Minute)
 	defer cancel()
@@ -120,6 +123,7 @@ func (f *fleet) drive(workload load.Workload, duration time.Duration, faults fun
 		Producers: int(share(fullProducers)), Partitions: int(share(fullPartitions)),
 	})
 	f.t.Logf("the progress below is that of one of %d processes of clients", clientProcesses)
+	config.OnViolation = func(v verify.Violation) { f.t.Errorf("a promise is broken: %+v", v) } // also in a run without a report
 	config.Progress = f.t.Output()
 	config.During = func(ctx context.Context) {
 		began := time.Now()
@@ -134,6 +138,9 @@ func (f *fleet) drive(workload load.Workload, duration time.Duration, faults fun
 
 	report, err := load.Run(ctx, config)
 	f.t.Log("\n" + f.meter.table())
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("the cluster never caught up: %w", err)
+	}
 	harness.Must(f.t, err)
 	f.t.Log("\n" + report.Summary())
 	f.requireEnoughDescriptors(report)
@@ -141,8 +148,7 @@ func (f *fleet) drive(workload load.Workload, duration time.Duration, faults fun
 		f.t.Errorf("%d violations, and %d events were never acknowledged", report.Violations, report.Refused)
 	}
 	f.keepTimeline(report)
-	f.requireLittleBackground()
-	return report
+	return report, nil
 }
 
 func (f *fleet) keepTimeline(report *load.Report) {

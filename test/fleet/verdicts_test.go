@@ -3,6 +3,8 @@
 package fleet
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/dev/up"
@@ -28,10 +30,14 @@ func seconds(report *load.Report, from, to time.Duration) []load.Second {
 	return within
 }
 
-// requireOnTime holds the events that were sent in a stretch of the run to the promised times.
-func (f *fleet) requireOnTime(report *load.Report, from, to time.Duration) {
+// lateness holds the events that were sent in a stretch of the run to the promised times. It
+// returns what was missed, for the events and for the tables.
+func (f *fleet) lateness(report *load.Report, from, to time.Duration) (events, tables error) {
 	f.t.Helper()
 	stretch := seconds(report, from, to)
+	if len(stretch) == 0 {
+		f.t.Fatalf("the run has no seconds from %v to %v", from, to)
+	}
 	var latePercent float64
 	var lag time.Duration
 	var worstMs int64
@@ -42,8 +48,29 @@ func (f *fleet) requireOnTime(report *load.Report, from, to time.Duration) {
 	}
 	f.t.Logf("from %v to %v: %.2f%% of events took over a second, and tables lagged by %.1f s at most; the worst second's p99 was %d ms",
 		from, to, latePercent, lag.Seconds(), worstMs)
-	if len(stretch) == 0 || latePercent > maxLatePercent || lag > maxTableLag {
-		f.t.Errorf("from %v to %v the promised times were not kept", from, to)
+	if latePercent > maxLatePercent {
+		events = fmt.Errorf("from %v to %v, %.2f%% of events took over a second", from, to, latePercent)
+	}
+	if lag > maxTableLag {
+		tables = fmt.Errorf("from %v to %v, tables lagged by %v", from, to, lag)
+	}
+	return events, tables
+}
+
+// require fails the test for each verdict that is not nil, and goes on.
+func (f *fleet) require(verdicts ...error) {
+	f.t.Helper()
+	if err := errors.Join(verdicts...); err != nil {
+		f.t.Error(err)
+	}
+}
+
+// requireKeepingUp fails if a backlog builds up in a stretch of steady traffic.
+func (f *fleet) requireKeepingUp(report *load.Report, from, to time.Duration) {
+	f.t.Helper()
+	const leastShare = 0.95 // the rest may be on its way
+	if carried := goodput(report, from, to); carried < leastShare*share(*rate) {
+		f.t.Errorf("from %v to %v the fleet carried %.0f of %.0f events/s", from, to, carried, share(*rate))
 	}
 }
 
@@ -93,17 +120,16 @@ func (f *fleet) storeRates(from, to time.Duration) traffic {
 	return rates
 }
 
-// requireRecovery fails unless the backlog of a fault ends, and all is on time soon after that.
-func (f *fleet) requireRecovery(report *load.Report, faultEnd, duration time.Duration, due func(time.Duration) float64) {
+// recovered returns the second from which all must be on time, or an error if the backlog of a fault does not end.
+func (f *fleet) recovered(report *load.Report, faultEnd, duration time.Duration, due func(time.Duration) float64) (time.Duration, error) {
 	f.t.Helper()
 	const leastProof = 10 * time.Second
 	end, ended := backlogEnd(report, faultEnd, due)
 	if !ended || end+maxRecovery+leastProof > duration {
-		f.t.Errorf("the backlog had not ended %v after the fault", duration-maxRecovery-leastProof-faultEnd)
-		return
+		return 0, fmt.Errorf("the backlog had not ended %v after the fault", duration-maxRecovery-leastProof-faultEnd)
 	}
 	f.t.Logf("the backlog ended %v after the fault", end-faultEnd)
-	f.requireOnTime(report, end+maxRecovery, duration)
+	return end + maxRecovery, nil
 }
 
 // The nodes' requests to the store, beyond the first of each call, as shares of those first ones. The
@@ -113,12 +139,12 @@ const (
 	maxBackgroundShare = 0.15
 )
 
-// requireLittleBackground holds the nodes' own counts, since they started, to their shares.
-func (f *fleet) requireLittleBackground() {
+// background holds the nodes' own counts, since they started, to their shares.
+func (f *fleet) background() (requests, bytes error) {
 	f.t.Helper()
 	pages, err := scrape(f.t.Context(), append(f.info.Role(up.Broker), f.info.Role(up.Compactor)...))
 	harness.Must(f.t, err)
-	for _, metric := range []string{"tarn_objstore_requests_total", "tarn_objstore_request_bytes_total"} {
+	judge := func(metric string) error {
 		byReason := map[string]float64{}
 		for _, page := range pages {
 			for _, why := range []string{"first", "probe", "hedge", "retry"} {
@@ -129,7 +155,9 @@ func (f *fleet) requireLittleBackground() {
 		background := probes + (byReason["hedge"]+byReason["retry"])/byReason["first"]
 		f.t.Logf("%s: probes are %.1f%% of real work, and with hedges and retries %.1f%%", metric, 100*probes, 100*background)
 		if probes > maxProbeShare || background > maxBackgroundShare {
-			f.t.Errorf("%s has too much background: %v", metric, byReason)
+			return fmt.Errorf("%s has too much background: %v", metric, byReason)
 		}
+		return nil
 	}
+	return judge("tarn_objstore_requests_total"), judge("tarn_objstore_request_bytes_total")
 }

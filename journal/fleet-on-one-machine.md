@@ -1,0 +1,60 @@
+# The whole fleet on one machine
+
+**The problem.** Fixes that each passed on a few nodes brought down 240. `make test-fleet` runs 200 brokers, 40 compactors, 20 store nodes, 20,000 partitions and 600 producers in three zones, on 32 cores.
+**It still shows three faults**, which are expected failures: late events, hedged bytes on narrow links, and a collapse when the brokers run out of CPU.
+
+Every figure is from one run. *Busy* runs shared the machine with other work, at a load of 100 to 400. *Quiet* ones had it to themselves.
+
+## The first runs (busy)
+
+| Setting | Acknowledged a second | |
+|---|---|---|
+| Default topics, 150,000 offered | None | Brokers fought over the transcript's turn. Reads of the catalog took 2 to 5 s, and nodes changed member 175 times a second |
+| Without the wait for the transcript, nodes niced | 20,000 to 45,000, falling | So the test turns that wait off |
+| The catalog on six cores of its own, 100,000 offered | 50,000 | 3,000 lane commits a second won and 3,850 lost. Transactions took 300 ms |
+| A busy leader is neither probed nor left, and flushes are five times the queue apart | 60,000 | 5,200 won and 4,000 lost, 130 ms. The two were not measured apart |
+
+**The wrong guess.** Some producers never caught up, and we blamed the relay, the fair share of memory and slow consumers. The clients had run out of descriptors: they need nearly 40,000 connections, and their process was allowed 20,000.
+The clue was a profile whose file could not be created. The clients are now four processes. All figures above had about half of the connections.
+
+## What changed
+
+| Change | By itself |
+|---|---|
+| The time between flushes is the root of the catalog's queue times the cluster's keys, and not five times the queue | Not measured apart from the next. Together, busy: 67% of lane commits were lost before, in a collapse, and 28% after. With 100 keys a queue of 100 ms now costs 140 ms, not 500 |
+| Patience with the transcript's holder follows how long Images take | In virtual time, with a catalog at 200 ms: more holders than steps became 7 for 159. On the fleet the keys read fell from seven times those written to three. Counting waits below 0.5 s too broke the test of a holder that fails |
+| While nodes on four machines have lately been slow and recovered by themselves, a mild finding must last 6 s and not 1 | In virtual time, no move in two minutes of wandering delays. Busy: 24 verdicts became 1, but at half the rate. Quiet, there are still 4 to 12 in a run. **Cost:** a sick node in a loaded cluster is avoided 5 s later |
+| Nodes do not sort the cluster at each suspicion | It was 5 to 6% of the brokers' profiles. Not measured afterwards |
+| A catalog member measures its log only when that may be too large | It was 10% of a follower's profile, under Raft's lock. Not measured afterwards |
+
+All five together, quiet, with four processes of clients on both sides:
+
+| Offered | Before | After |
+|---|---|---|
+| 25,000 | Kept up for 36 s, with a p50 of 1.2 to 2.9 s and a p99 of 5 to 11 s | p50 0.4 to 0.5 s, p99 0.8 to 2.5 s |
+| 60,000 | Fell to 3,000 to 15,000 within 45 s | All. p50 0.5 to 1.4 s; 17% late, and 34% with stalls. Tables lagged by up to 25 s |
+| 200,000, for 30 s | About 200,000 acknowledged and 110,000 read | About 175,000 and 145,000; both fall behind |
+| 400,000, for 30 s | | About 330,000 and 290,000, falling behind |
+
+## The rates
+
+`-rate` is 25,000. No rate that was tried keeps 99% of events within a second, and at 60,000 the tables are late too. Cores are 89 to 97% busy at either, because the cost follows the flushes and not the events:
+some 500 segments a second make 6,000 lane commits and 5,000 to 8,000 GETs. At 25,000, brokers take 13 cores, the store 5, the catalog 5 and compactors 3. The leader's one thread that applies transactions was about half busy.
+Fewer commits need one entry and one sequencer for a band.
+
+The links' `room` is 8. With 3, at 60,000 events/s, the p99 was 10 to 19 s: with one event in a request, an event takes far more than its 3,100 bytes. That cause is inferred.
+
+A backlog makes batches large, so no rate is both on time and half of the capacity. The surge therefore goes from `-rate` to `-surge-rate`, which is 400,000.
+
+## What the tests showed (quiet, 25,000)
+
+| Test | Held | Missed |
+|---|---|---|
+| A hung store node | No storm. Background was 10% of requests. The backlog ended 5 s after the fault, and tables then lagged by 8.4 s | 2.5% of events late |
+| Narrow links | All was carried. Background was 13% of requests | 10.7% late, tables 15.6 s, and hedges were 63% of the bytes |
+| Overload | | 60,000 events/s, 20 s into the surge, and no end within 310 s. Transactions took 400 ms, brokers read the catalog 3,300 times a second, and 40,000 relays failed |
+
+Two busy runs, at 12,000 and 25,000, collapsed in the same way and never recovered. **The chain, inferred from the logs:** a starved broker drops out of the routing, and closes its connections when it returns. Lanes move, batches are relayed,
+relays time out after 3 s, and each broker then loads and writes others' lanes, which multiplies the races. Not tried: a relay's patience, and that with the catalog's member in the zone, that follow the node's own delays; a limit on moves for the whole cluster.
+
+With the servers of `ed0a052` (busy, 25,000) the store's PUTs rose from 37 to 337 MB/s after the first stalls, and the run never caught up.
