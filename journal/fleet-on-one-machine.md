@@ -58,3 +58,6 @@ Two busy runs, at 12,000 and 25,000, collapsed in the same way and never recover
 relays time out after 3 s, and each broker then loads and writes others' lanes, which multiplies the races. Not tried: a relay's patience, and that with the catalog's member in the zone, that follow the node's own delays; a limit on moves for the whole cluster.
 
 With the servers of `ed0a052` (busy, 25,000) the store's PUTs rose from 37 to 337 MB/s after the first stalls, and the run never caught up.
+
+**The test of stalls fails outright**, in its one whole run at 25,000 (quiet, though the host took more of its time than in most runs). It carried the traffic, but 65% of events were late before the stalls and 33% during them.
+Tables lagged by 26 and 75 s, hedges were 27% of the bytes, and the store got 35% more requests in the last ten seconds than when calm. That is worse than the run at 60,000, and the cause is not known. So hedged bytes are no matter of narrow links alone.
