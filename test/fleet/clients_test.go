@@ -53,7 +53,7 @@ func (c clients) config() (load.Config, error) {
 	config.Partitions = c.Partitions
 	config.Duration = c.Duration
 	config.Seed = c.Seed
-	config.Zones = zones
+	config.Zones = zones()
 	config.Grace = grace
 	config.Untimed = true
 	if !c.Wait {

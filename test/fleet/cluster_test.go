@@ -39,8 +39,6 @@ const (
 	firstPort = 10000
 )
 
-var zones = []string{"a", "b", "c"}
-
 // launcher starts a node. `tarn up` has one machine, so this tells each broker that it is on another.
 // The others would have machines of their own. So the catalog gets its cores, and the 240 give way to the store and the clients.
 const launcher = `#!/bin/sh
@@ -74,8 +72,8 @@ func startFleet(t *testing.T) *fleet {
 	harness.Must(t, err, os.WriteFile(script, fmt.Appendf(nil, launcher, program, os.Getenv(catalogCoresVariable)), 0o755))
 
 	cluster, err := up.Start(t.Context(), up.Config{
-		Binary: script, Dir: dir, PortBase: firstPort, Seed: *seed, Grace: grace, Zones: zones,
-		Brokers: *brokers, Compactors: max(int(share(fullCompactors)), len(zones)), Stores: max(int(share(fullStores)), 4), Catalogs: 3,
+		Binary: script, Dir: dir, PortBase: firstPort, Seed: *seed, Grace: grace, Zones: zones(),
+		Brokers: *brokers, Compactors: max(int(share(fullCompactors)), len(zones())), Stores: max(int(share(fullStores)), 4), Catalogs: 3,
 		Flags: map[up.Role][]string{
 			up.Broker:    {"--memory-mib", strconv.Itoa(brokerMiB)},
 			up.Compactor: {"--memory-mib", strconv.Itoa(compactorMiB)},
@@ -95,7 +93,7 @@ func placeBroker(name string) []string {
 	if _, err := fmt.Sscanf(name, "broker-%d", &n); err != nil {
 		return nil
 	}
-	machine := fmt.Sprint(zones[n%len(zones)], n/len(zones)/brokersPerMachine)
+	machine := fmt.Sprint(zones()[n%len(zones())], n/len(zones())/brokersPerMachine)
 	return []string{"FLEET_MACHINE=" + machine, fmt.Sprint("FLEET_GROUP=", firstGroup+n)}
 }
 

@@ -30,6 +30,7 @@ var (
 	brokers   = flag.Int("brokers", 200, "brokers; every other count and rate is in proportion")
 	rate      = flag.Float64("rate", 25_000, "events a second that 200 brokers are sent")
 	surgeRate = flag.Float64("surge-rate", 400_000, "events a second that 200 brokers are sent in the overload; it must be more than the machine carries")
+	zoneNames = flag.String("zones", "a,b,c", "the zones; with one, no two brokers race for a lane")
 	servers   = flag.String("servers", "", "the tarn program that the nodes run, such as an earlier release's; default: this tree's")
 	seed      = flag.Uint64("seed", 1, "seed of the events and of the store's delays")
 	keep      = flag.String("keep", "", "a folder for each test's timeline and logs")
@@ -40,6 +41,8 @@ var (
 
 // catalogCoresVariable lists the cores that are the catalog's alone. It is set once this program has been started again.
 const catalogCoresVariable = "TARN_TEST_FLEET_CATALOG_CORES"
+
+func zones() []string { return strings.Split(*zoneNames, ",") }
 
 func TestMain(m *testing.M) {
 	if path := os.Getenv(clientsVariable); path != "" {
