@@ -1,7 +1,8 @@
 # The whole fleet on one machine
 
 **The problem.** Fixes that each passed on a few nodes brought down 240. `make test-fleet` runs 200 brokers, 40 compactors, 20 store nodes, 20,000 partitions and 600 producers in three zones, on 32 cores.
-**It still shows three faults**, which are expected failures: late events, hedged bytes on narrow links, and a collapse when the brokers run out of CPU.
+**It still fails, on three faults:** late events, hedged bytes on narrow links, and a collapse when the brokers run out of CPU.
+They were marked as expected failures for a while. That made a total collapse a green run, so the tests fail outright again.
 
 Every figure is from one run. *Busy* runs shared the machine with other work, at a load of 100 to 400. *Quiet* ones had it to themselves.
 

@@ -13,7 +13,6 @@ import (
 	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/test/harness"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // warmUp is how long a cold cluster may be late, while its producers connect and its lanes are loaded.
@@ -43,7 +42,7 @@ func TestStalledNodesSetOffNoStorm(t *testing.T) {
 	events, tables := f.lateness(report, calmUntil, duration)
 	f.require(calmTables, tables)
 	f.requireNoStorm(f.storeRates(warmUp, calmUntil), calmUntil, duration-time.Second)
-	knownbug.Shows(t, errors.Join(calmEvents, events))
+	f.require(calmEvents, events)
 }
 
 func TestWritersOnNarrowLinksGetHelp(t *testing.T) {
@@ -62,7 +61,7 @@ func TestWritersOnNarrowLinksGetHelp(t *testing.T) {
 	f.require(requests)
 	f.requireKeepingUp(report, warmUp+maxRecovery, duration)
 	events, tables := f.lateness(report, warmUp+maxRecovery, duration)
-	knownbug.Shows(t, errors.Join(bytes, events, tables))
+	f.require(bytes, events, tables)
 }
 
 func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
@@ -91,7 +90,7 @@ func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
 	harness.Must(t, err)
 	events, tables := f.lateness(report, from, duration)
 	f.require(tables)
-	knownbug.Shows(t, events)
+	f.require(events)
 }
 
 // A backlog makes batches large, so the machine carries many times the rate that it can keep on time.
@@ -105,10 +104,7 @@ func TestOverloadKeepsItsGoodput(t *testing.T) {
 	f := startFleet(t)
 	base, surge := share(*rate), share(*surgeRate)
 	report, err := f.drive(load.Surge, duration, noFaults)
-	if err != nil {
-		knownbug.Shows(t, err)
-		return
-	}
+	harness.Must(t, err)
 	f.requireKeepingUp(report, warmUp, surgeAt-time.Second)
 	eventsBefore, tablesBefore := f.lateness(report, warmUp, surgeAt-time.Second)
 	requests, bytes := f.background()
@@ -131,5 +127,5 @@ func TestOverloadKeepsItsGoodput(t *testing.T) {
 	if err == nil {
 		err = errors.Join(f.lateness(report, from, duration))
 	}
-	knownbug.Shows(t, errors.Join(append(misses, err)...))
+	f.require(append(misses, err)...)
 }
