@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -14,8 +15,6 @@ const (
 	stepShare = 0.08
 	// stepTime lets the clients follow one step before the next.
 	stepTime = 3 * time.Second
-	// A step gives a writer no more than stepOverload times the heaviest load, if there is another to make.
-	stepOverload = 1.1
 )
 
 // A goal is where a pool's lanes are being moved.
@@ -39,23 +38,29 @@ func (s *spread) stepTowards(g *goal) *spread {
 		total += load
 	}
 	left := int(stepShare * float64(total))
-	most := int(stepOverload * float64(max(slices.Max(next.loads), total/len(g.writers))))
 
-	moved := false
-	for _, careful := range []bool{true, false} {
-		for id, to := range g.owners {
-			weight := next.weights[id]
-			fits := weight <= left || !moved
-			room := next.loads[to]+weight <= most || !careful
-			if next.owners[id] != to && fits && room {
-				next.give(id, to)
-				left -= weight
-				moved = true
-			}
-		}
-		if moved {
-			break
-		}
+	id := next.evenestMove(g, math.MaxInt)
+	for id != nobody {
+		next.give(id, g.owners[id])
+		left -= next.weights[id]
+		id = next.evenestMove(g, max(left, 0))
 	}
 	return next
+}
+
+// evenestMove returns the lane, of no more than a weight, whose move towards g leaves the loads
+// most even, or nobody. So a writer that has given up a lane is the next to get one.
+func (s *spread) evenestMove(g *goal, mostWeight int) int {
+	best, bestGap := nobody, math.MinInt
+	for id, to := range g.owners {
+		from := s.owners[id]
+		if from == to || s.weights[id] > mostWeight {
+			continue
+		}
+		if gap := s.loads[from] - s.loads[to] - s.weights[id]; gap > bestGap {
+			best = id
+			bestGap = gap
+		}
+	}
+	return best
 }
