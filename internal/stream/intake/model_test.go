@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -17,8 +18,21 @@ const (
 	producers, consumers, groups  = 40, 6, 2
 	requestsInFlight, mostRequest = 5, 256 << 10
 	flushEvery, writeTimeout      = 200 * ms, 8 * time.Second
-	// tailLife is how long events stay in memory. Older ones are read back, over the link.
-	tailLife = 15 * time.Second
+)
+
+// A tail is how long events stay in memory, and how many times as much an older one costs to serve.
+type tail struct {
+	life         time.Duration
+	readBackCost int
+	// hearEvery, if set, is how often the Limiter hears of a consumer that waits for its events.
+	hearEvery time.Duration
+}
+
+var (
+	// Older events cross the link twice.
+	usualTail = tail{life: 15 * time.Second, readBackCost: 2}
+	// A broker whose cores are full takes in far more, and must decode what it reads back.
+	busyTail = tail{life: 2500 * ms, readBackCost: 4, hearEvery: 500 * ms}
 )
 
 // A part is something that a broker can run short of. Its users take turns, a chunk at a time.
@@ -44,6 +58,7 @@ func (p *part) use(ctx context.Context, bytes int) {
 // out is done all the same, and its producer sends it again.
 type model struct {
 	link, processors, store, catalog *part
+	tail                             tail // usualTail unless it is set
 	// bypass leaves the Limiter out.
 	bypass bool
 	id     uint64 // among brokers that share a part
@@ -89,6 +104,7 @@ func (m *model) start(ctx context.Context) (stop func()) {
 	m.limiter = New(nil, nil)
 	m.random = rand.New(rand.NewPCG(1, 2+m.id))
 	m.putTime = 100 * ms
+	m.tail = cmp.Or(m.tail, usualTail)
 	for id := range producers {
 		m.running.Go(func() { m.produce(id) })
 	}
@@ -278,11 +294,20 @@ func (m *model) consume(id int) {
 		})
 		began := time.Now()
 		cost := bytes
-		if age > tailLife {
-			cost *= 2
+		if age > m.tail.life {
+			cost *= m.tail.readBackCost
+		}
+		waiting, served := context.WithCancel(m.ctx)
+		if m.tail.hearEvery > 0 {
+			m.running.Go(func() {
+				for backoff.Sleep(waiting, m.tail.hearEvery) == nil {
+					m.limiter.Served(Reply{Source: id, Age: age + time.Since(began), Incomplete: true})
+				}
+			})
 		}
 		m.processors.use(m.ctx, cost)
 		m.link.use(m.ctx, cost)
+		served()
 		m.limiter.Served(Reply{Source: id, Age: age, Took: time.Since(began)})
 		m.locked(func() { m.read += bytes })
 		_ = backoff.Sleep(m.ctx, rest)
