@@ -50,7 +50,12 @@ type shortage struct {
 type fullWriter struct {
 	load, hottest int // the events a second that it takes, in all and in its busiest lane
 	samples       int // for how many in a row it has said so
+	sum           int // of the loads in those
 }
+
+// usualLoad is what the capacity is learned from. A full writer takes its events in waves, and
+// the plan would keep the lowest of them for hours.
+func (f fullWriter) usualLoad() int { return f.sum / f.samples }
 
 func (s *spread) countFull(full map[int32]fullWriter) (n int) {
 	for _, w := range s.writers {
@@ -73,10 +78,10 @@ func (s *spread) shortage(full map[int32]fullWriter, configured int) shortage {
 			continue
 		}
 		if f.samples >= crowdSamples {
-			crowd = append(crowd, f.load)
+			crowd = append(crowd, f.usualLoad())
 		}
 		if f.samples >= loneSamples {
-			lone = append(lone, f.load)
+			lone = append(lone, f.usualLoad())
 		}
 	}
 	plannedFor := func(loads []int) int {
@@ -105,6 +110,7 @@ func (p *planner) noteFull(full map[int32]traffic, now time.Time) {
 			f.load += int(events)
 			f.hottest = max(f.hottest, int(events))
 		}
+		f.sum = before[id].sum + f.load
 		p.full[id] = f
 	}
 }

@@ -107,6 +107,21 @@ func TestOneWeakWriterIsRelieved(t *testing.T) {
 	}
 }
 
+// A broker that holds producers back takes them in waves.
+func TestOneLeanSecondDoesNotLowerTheCapacity(t *testing.T) {
+	t.Parallel()
+	const carried = 25_000
+	f := newFleet(t, fleetCapacity, anyZone)
+	f.carries = each(carried)
+	f.run(6*fleetPeak, 20*time.Second)
+	learned := f.view.plan.Capacity
+	f.carries = each(carried / 5)
+	f.run(6*fleetPeak, time.Second)
+	if learned == 0 || f.view.plan.Capacity != learned {
+		t.Errorf("the capacity went from %d to %d", learned, f.view.plan.Capacity)
+	}
+}
+
 func TestAWriterThatOneLaneFillsRecruitsNobody(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, fleetCapacity, anyZone)
