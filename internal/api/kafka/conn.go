@@ -100,6 +100,7 @@ type conn struct {
 	parked        chan struct{} // see awaitParked
 	pipeline      intake.Pipeline
 	overdue       bool // see awaitIntake
+	narrow        bool // see fitReceiveBuffer
 	produceMoves  moves
 	appender      ingest.Appender
 	writable      permit

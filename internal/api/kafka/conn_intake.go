@@ -14,6 +14,25 @@ import (
 
 var errStuck = fmt.Errorf("%w: %w", ingest.ErrRefused, intake.ErrStuck)
 
+// narrowBufferBytes is a producer's receive buffer while the broker has a limit.
+const narrowBufferBytes = 64 << 10
+
+// fitReceiveBuffer is called before a Produce is read. A connection that is not read goes on
+// filling its socket, to megabytes. That takes the link from consumers and uploads, and is
+// wasted if the connection is then shed.
+func (c *conn) fitReceiveBuffer() {
+	narrow := c.server.cfg.Intake.Limit() > 0
+	if c.tcp == nil || narrow == c.narrow {
+		return
+	}
+	c.narrow = narrow
+	if narrow {
+		limitReceiveBuffer(c.tcp, narrowBufferBytes)
+	} else {
+		limitReceiveBuffer(c.tcp, 0)
+	}
+}
+
 // awaitIntake holds a Produce that has been read until the broker has room for it.
 // Its frame began to come in at began.
 func (c *conn) awaitIntake(r *request, size int, began time.Time) (err error) {

@@ -103,6 +103,9 @@ func (c *conn) take(r *request, size int) error {
 			r.produce.deflate()
 		}
 	}()
+	if r.api.key == kmsg.Produce {
+		c.fitReceiveBuffer()
+	}
 	began := time.Now()
 	frame, err := c.makeRoom(r, size)
 	if err != nil {

@@ -50,6 +50,22 @@ func (s *rawSocket) readNow(into []byte) int {
 	return n
 }
 
+// limitReceiveBuffer fixes the size of a socket's receive buffer, or with zero leaves it to the
+// kernel again. Before Linux 5.14 that cannot be undone, so there it does nothing.
+func limitReceiveBuffer(socket *net.TCPConn, bytes int) {
+	conn, err := socket.SyscallConn()
+	if err != nil {
+		return
+	}
+	// A socket that cannot be tuned works all the same.
+	_ = conn.Control(func(fd uintptr) {
+		err := unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
+		if err == nil && bytes > 0 {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, bytes)
+		}
+	})
+}
+
 func readPathInfo(socket *net.TCPConn) (path pathInfo, ok bool) {
 	conn, err := socket.SyscallConn()
 	if err != nil {

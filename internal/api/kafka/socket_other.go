@@ -13,3 +13,5 @@ func (*rawSocket) setLowWater(int) error { return nil }
 func (*rawSocket) readNow([]byte) int    { return -1 }
 
 func readPathInfo(*net.TCPConn) (pathInfo, bool) { return pathInfo{}, false }
+
+func limitReceiveBuffer(*net.TCPConn, int) {}
