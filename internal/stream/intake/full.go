@@ -43,6 +43,7 @@ func (f *fullness) setHolding(now time.Time, holding bool) {
 func (l *Limiter) Arrived(source any, bytes int, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.trend.add(time.Now(), bytes)
 	f := &l.fullness
 	if took < slowArrival {
 		f.quickBytes += bytes
@@ -85,7 +86,8 @@ func (l *Limiter) Strained() bool {
 	return lately(w.heldBack) || lately(w.crowded) || surging || starving
 }
 
-// A trend is the bytes a second that are committed, as two moving averages.
+// A trend is the bytes a second that arrive, as two moving averages. Those that are committed
+// would rise too late, since a surge first holds up the uploads.
 type trend struct {
 	at            time.Time
 	recent, usual float64

@@ -242,7 +242,6 @@ func (l *Limiter) Committed(c Commit) {
 	if !c.Failed {
 		l.lastStored = now
 	}
-	l.trend.add(now, c.Bytes)
 	before := l.window.bytes
 	l.window.sample(now, c, l.inFlight)
 	l.admitWaiting(now)
