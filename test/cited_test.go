@@ -10,9 +10,6 @@ import (
 	"github.com/tarnhq/tarn/test/harness"
 )
 
-// speedIssue is the one known issue that may cite a benchmark in place of a test.
-const speedIssue = "docs/reference/known-issues/stops-overload-of-shared-cores-starves-consumers.md"
-
 func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 	root := os.DirFS(harness.Root(t))
 	var source strings.Builder
@@ -36,7 +33,7 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 	for _, page := range append(knownIssues, "docs/use/compatibility.md", "journal/runs-fault-checks.md", "journal/bugs-found.md") {
 		text, err := fs.ReadFile(root, page)
 		cited := regexp.MustCompile("`((?:Test|Fuzz)[A-Z]\\w*)`").FindAllSubmatch(text, -1)
-		if len(cited) == 0 && !(page == speedIssue && citesBenchmark(root, text)) {
+		if len(cited) == 0 {
 			t.Errorf("%s cites no test (%v)", page, err)
 		}
 		for _, name := range cited {
@@ -45,15 +42,4 @@ func TestEveryTestThatTheDocumentsCiteExists(t *testing.T) {
 			}
 		}
 	}
-}
-
-// citesBenchmark reports whether a page is shown by a script of bench/. Tests assert
-// no speeds, so a bug that is only one of speed has no test to cite.
-func citesBenchmark(root fs.FS, text []byte) bool {
-	match := regexp.MustCompile("Shown by no test.* by `(bench/[\\w/-]+)").FindSubmatch(text)
-	if match == nil {
-		return false
-	}
-	_, err := fs.Stat(root, string(match[1]))
-	return err == nil
 }
