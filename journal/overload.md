@@ -63,6 +63,29 @@ A shed connection's requests cross the network twice.
 - That holding producers back is enough. Forty of them with 5 MB each wait longer than their timeout, and half of the work was then done twice.
 - That this could replace `ingest/hold.go`. That bounds the number of PUTs, which a window of bytes does not, so it stays. A store that is short of requests and not of bytes was not tried with both.
 
-## Not yet measured
+## On cores of its own
 
-The last row has no clean run on links. Its one run had five cores of a machine with a load average of 350, and failed: 19,018 at 24,000 offered, and then 8,238, 5,466 and 2,084, with five brokers avoided.
+The last row's first run on links had five cores of a machine with a load average of 350, and failed: 19,018 at 24,000 offered, and then 8,238, 5,466 and 2,084, with five brokers avoided.
+
+That was the machine. The runs below had eleven cores at the highest priority, on a machine that was otherwise full. Each cell is one cluster: acknowledged / read a second, from 30 to 90 s. All runs are listed.
+The links carry about 30,000 events/s, and not 24,000, so the usual check (80% of the goodput at 24,000) is an easy one.
+
+| Offered | The last row | With small sockets, and the surge taken from arrivals |
+|---|---|---|
+| 24,000 | 24,149 / 24,011; 23,913 / 23,905 | 25,067 / 24,059 |
+| 30,000 | 31,342 / 30,254; 30,640 / 29,287; 28,491 / 28,782; 29,850 / 30,612 | **25,236 / 22,635, with a broker avoided**; 31,791 / 29,942; 29,377 / 29,054 |
+| 36,000 | 31,131 / 30,865 | 30,404 / 28,677 |
+| 48,000 | 30,809 / 29,734 | 22,902 / 28,911 |
+| 72,000 | 20,953 / 24,888; 21,251 / 25,131 | 31,924 / 31,648; 22,663 / 29,402 |
+| 96,000 | 22,334 / 23,515 | |
+| 144,000 | 19,554 / 23,084; 21,649 / 22,710 | 30,635 / 32,531 |
+
+One more run had small sockets alone, beside 240 other nodes that stopped it for seconds: 15,546 / 14,963 at 30,000, with a broker avoided, then 24,510 / 20,579 at 48,000, 25,044 / 25,711 at 96,000 and 23,645 / 23,807 at 144,000.
+
+- **Small sockets.** In a deep overload a third of each link carried nothing that the broker counted. A connection that waits goes on filling its socket, and when it is shed that is lost. Under a limit a producer's socket now holds 128 KiB.
+  From 72,000 up, consumers got 29,400 to 32,500 where they had got 22,700 to 25,100. Acknowledgements still fell to 75% of capacity in two clusters of four from 48,000 up, while consumers caught up.
+  The price is that a distant producer sends at most that much in a round trip, until its first request after the limit.
+- **The surge.** The broker of the crowded run was avoided while a backlog filled its link, two seconds before its commits showed a surge. Arrivals show it at once. Only a unit test shows this by itself.
+- **Still open.** At 30,000 a broker with twice a peer's events had uploads of 289 ms against 116, and was avoided, before anybody waited for it. Excusing every broker whose traffic is a little above its usual would also excuse sick ones, and was not tried.
+- **Full cores, in the model.** With 2.5 s of memory and four times the cost for older events, goodput is 21 to 62% in nearly every overload. The limit comes some twenty seconds after the overload, when consumers have left memory.
+  Cutting while they catch up, a lower floor, and cutting in every round all left the first 50 s under 65%. The limit has to come sooner, perhaps from the age of what consumers read beside the age of the memory.
