@@ -13,6 +13,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/test/harness"
@@ -48,7 +49,9 @@ func TestARestoreFromAnOldFileBringsBackAllThatTheTablesHave(t *testing.T) {
 	for _, name := range []string{"broker-0", "compactor-0", "catalog-0"} {
 		c.Kill(name)
 	}
-	c.Restart("store-0") // or an image that a killed node had sent could land after the others are deleted
+	for _, store := range c.Info().Role(up.Store) { // an outside store has no nodes
+		c.Restart(store.Name) // or an image that a killed node had sent could land after the others are deleted
+	}
 	harness.Must(t, os.RemoveAll(c.Node("catalog-0").Dir))
 	harness.Must(t, c.Store().Delete(ctx, slices.Collect(maps.Keys(objects(c, backup.Folder)))...))
 	c.Restart("catalog-0")
