@@ -81,6 +81,11 @@ If every broker that it knows closes on its `FindCoordinator`, it does not resta
 Both would come as the earlier release's brokers exit, which this release cannot change. The test's program now prints every crash.
 For a short while the test restarted that consumer. That was undone: it would have hidden an ending that Tarn causes, and the crash that would tell which this is.
 
+**Sarama's producer failed in two of four runs on a busy machine**, under a second after the old brokers ended, with 25 s of retries configured. The guess was too few retries of the batch.
+Its source shows another way out: `retryBatch` fails an idempotent batch at once if the leader cannot be looked up, and that lookup has retries of its own, three in 750 ms.
+No broker answers between the old process's end and the new one's start, so Tarn cannot hide that. The manual's settings for Sarama now raise `Metadata.Retry`, and the test of the upgrade uses them.
+The tests of killed brokers keep the default. A Sarama program with the earlier manual's settings can get errors, for events that may or may not be stored, in this one pause.
+
 ## Wrong guesses
 
 - librdkafka seemed to lose one to five events across the pause, in 4 of 18 runs. Its debug log showed them delivered, without an error and without an offset. The old broker had

@@ -16,6 +16,9 @@ import (
 func TestClientsCarryOnThroughAnUpgrade(t *testing.T) {
 	tier.Outside(t)
 	for _, client := range stockClients(t) {
+		if client.name == "sarama" {
+			client.command = []string{installed(t, "bin/go-clients"), "sarama-through-a-pause"}
+		}
 		t.Run(client.name, func(t *testing.T) {
 			t.Parallel()
 			c := harness.Start(t, harness.Options{Release: "ed0a052", Brokers: 2})

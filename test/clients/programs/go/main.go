@@ -14,6 +14,7 @@ import (
 func main() {
 	actions := map[string]func(brokers []string, topic string){
 		"sarama produce": produceWithSarama, "sarama consume": consumeWithSarama,
+		"sarama-through-a-pause produce": produceThroughAPause, "sarama-through-a-pause consume": consumeWithSarama,
 		"kafka-go produce": produceWithKafkaGo, "kafka-go consume": consumeWithKafkaGo,
 	}
 	actions[os.Args[1]+" "+os.Args[2]](strings.Split(os.Args[3], ","), os.Args[4])

@@ -9,7 +9,18 @@ import (
 )
 
 func produceWithSarama(brokers []string, topic string) {
+	produce(sarama.NewConfig(), brokers, topic)
+}
+
+// produceThroughAPause outlasts a time in which no broker answers. Sarama fails an idempotent batch
+// when it finds no leader for it, however many retries the batch has left, and by default it looks for 750 ms.
+func produceThroughAPause(brokers []string, topic string) {
 	config := sarama.NewConfig()
+	config.Metadata.Retry.Max, config.Metadata.Retry.Backoff = 50, 500*time.Millisecond
+	produce(config, brokers, topic)
+}
+
+func produce(config *sarama.Config, brokers []string, topic string) {
 	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
 	// The default, three tries in 300 ms, is over before any cluster has noticed a death.
 	config.Producer.Retry.Max, config.Producer.Retry.Backoff = 50, 500*time.Millisecond
