@@ -7,7 +7,7 @@ import (
 
 const (
 	// timedShare of the cores goes to tests that have deadlines. Their load comes in bursts, which need the rest.
-	timedShare = 0.75
+	timedShare = 0.65
 	// fullShare is filled with the work that only computes. That runs at a low priority, and gives way.
 	fullShare = 1.1
 	// leastCores is counted for a cluster that only waits: it still holds ports and memory, and bursts as it starts.
