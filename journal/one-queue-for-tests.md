@@ -10,7 +10,7 @@ Half of it is the 280 tests on real processes with the race detector. It was mea
 |---|---|
 | Start the five stages at once | Not built: each `go test` would fill the machine by itself, and tests with deadlines fail on a starved one |
 | `go test -c -o DIR ./...` | Refuses two packages of one name. `go test -exec` hands over each binary in its place |
-| **One queue, longest first, admitting by each test's recorded cores** | Chosen (`test/suite`). Tests with deadlines get three quarters of the cores, and those that only compute fill the rest at the lowest priority |
+| **One queue, longest first, admitting by each test's recorded cores** | Chosen (`test/suite`). Tests with deadlines get 65% of the cores, and those that only compute fill the rest at the lowest priority |
 | Pin each cluster to cores | Not built: a cluster averages half a core and bursts to several |
 | A process for every test | Only to record costs. A binary with the race detector takes a second to exit, so short unit tests share a process |
 | Clusters' folders in memory | Chosen where there is room. No test cuts the power, so a sync to disk showed nothing. Its gain was not measured by itself |
@@ -20,6 +20,11 @@ Half of it is the 280 tests on real processes with the race detector. It was mea
 |---|---|
 | Before | 32 to 35 minutes |
 | The queue, recording costs with a process for each test, beside other work at a load of 200 to 330 | 27 minutes |
+| A fresh clone with its tools, 75% of the cores for tests with deadlines | 16 minutes, and 24,700 core-seconds. Four failed |
+
+Three of those four were faults of tests. In the other, compactors with the race detector lagged by 70 s and never merged. It had started in the first burst, and starvation is the inferred cause:
+costs that were recorded beside other work were 11% too low, since a test that waits for a core uses less of one. Each is now the higher of the two measures, and the share is 65%.
+That puts 15 minutes out of reach: 18,900 core-seconds on 20.8 cores are 15 minutes, after the tools and builds. Reaching it takes cheaper tests with the race detector, not a fuller machine.
 
 ## Checks that could not fail
 

@@ -301,3 +301,22 @@ violations for the stock consumer: it did not get every offset in order. That is
 A later run [was made to overtake it](bug-gaps-in-a-collapsed-run.md), and had one such violation for each "out of range", and no other.
 We also fetched at the very start of partitions while they expired, at a light load: 2,837 answers had no gap, and 745 were
 "out of range".
+
+## Level 4 against level 3, at 750,000 events/s
+
+`ed0a052` and `94483c0`, alternately on a fresh machine of 32 cores, with the command of the manual's first row. Each run drew its own seed, and each commit ran its own load.
+"Stolen" is the time that the machine's CPUs waited for its host, in a run of about 80 s.
+
+| run | commit | violations | acked/s | refused | ack p50 / p99 ms | consume p50 / p99 ms | table lag max s | events/core-s | records/batch | puts/s | stolen s | broker cores | seed |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | ed0a052 | 2: stream-timely, table-timely | 747,859 | 0 | 1,608 / 5,383 | 506 / 3,567 | 20.5 | 32,787 | 1.373 | 397.0 | 23.7 | 9.45 | 823916719 |
+| 2 | 94483c0 | 1: stream-timely | 750,000 | 0 | 962 / 1,956 | 347 / 1,139 | 12.4 | 34,152 | 1.213 | 393.5 | 1.7 | 8.10 | 676440334 |
+| 3 | ed0a052 | 0 | 750,000 | 0 | 817 / 2,023 | 316 / 907 | 10.3 | 35,402 | 1.187 | 409.8 | 1.2 | 7.47 | 445381105 |
+| 4 | 94483c0 | 2: stream-timely, table-timely | 733,728 | 0 | 1,803 / 4,415 | 500 / 2,431 | 21.4 | 33,505 | 1.372 | 398.4 | 76.3 | 8.15 | 567796572 |
+| 5 | ed0a052 | 1: stream-timely | 736,873 | 0 | 966 / 2,477 | 341 / 1,268 | 11.3 | 34,186 | 1.219 | 401.9 | 21.4 | 7.76 | 884619292 |
+| 6 | 94483c0 | 1: stream-timely | 749,044 | 0 | 909 / 2,010 | 343 / 1,054 | 13.0 | 33,923 | 1.206 | 403.6 | 3.3 | 8.16 | 312417830 |
+| median | ed0a052 | 1 of 3 runs clean | 747,859 | 0 | 966 / 2,477 | 341 / 1,268 | 11.3 | 34,186 | 1.219 | 401.9 | 21.4 | 7.76 | |
+| median | 94483c0 | 0 of 3 runs clean | 749,044 | 0 | 962 / 2,010 | 347 / 1,139 | 13.0 | 33,923 | 1.213 | 398.4 | 3.3 | 8.15 | |
+
+No gain is shown. The new code was late in all three runs, and the old in two. In the runs with little stolen time its brokers took 8 to 9% more CPU, and its p99 was 150 to 230 ms longer.
+The old code has only one such run, so that is a hint of a regression, and its cause was not looked for.
