@@ -21,6 +21,7 @@ Half of it is the 280 tests on real processes with the race detector. It was mea
 | Before | 32 to 35 minutes |
 | The queue, recording costs with a process for each test, beside other work at a load of 200 to 330 | 27 minutes |
 | A fresh clone with its tools, 75% of the cores for tests with deadlines | 16 minutes, and 24,700 core-seconds. Four failed |
+| The same with 65%, and the corrected costs | 17.6 minutes, and 25,200 core-seconds. All passed |
 
 Three of those four were faults of tests. In the other, compactors with the race detector lagged by 70 s and never merged. It had started in the first burst, and the cause is probably a lack of CPU, which is not confirmed. If it recurs, look at how merges are scheduled behind folds, and do not lower the share again.
 The costs that were recorded beside other work were 11% too low, since a test that waits for a core uses less of one. Each is now the higher of the two measures, and the share is 65%.
