@@ -51,19 +51,16 @@ type brokerCmd struct {
 	// codec. See journal/late-consumers.md.
 	FetchCodec string `default:"uncompressed" enum:"uncompressed,gzip,snappy,lz4,zstd" help:"How to compress what consumers fetch from topics with no compression.type: uncompressed, gzip, snappy, lz4 or zstd."`
 
-	WriterEvents  int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts, and less is planned for once writers have been full below it. Default: 32000 for each core, up to 64000."`
-	FlushAfter    time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
-	MinFlushAfter time.Duration `group:"Tuning" default:"50ms" help:"Shortest time between segments, for a fast store or an idle broker. Shorter costs more commits."`
-	PutsPerGib    int           `group:"Tuning" default:"512" help:"PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
-	SegmentCodec  string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
-	ReplayMib     int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit, unless it shares its machine with a writer."`
-	// --no-relay saves a hop between brokers; that gain was not measured. Off because brokers then race for lanes:
-	// with clients that ignore the routing, p99 was 6.4 s at 375,000 events/s. Turn it on only to test that path, or
-	// if brokers cannot reach each other. See journal/contended-lanes.md.
-	Relay             bool  `group:"Tuning" default:"true" negatable:"" help:"Hand batches for other brokers' partitions on to them, within the zone. Without it, brokers race for the partitions that they share."`
-	CheckpointEntries int   `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
-	MaxBacklog        int   `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
-	DelegateMib       int64 `group:"Tuning" placeholder:"N" help:"A union read delegates its tail to idle brokers in parts of about this many MiB, or more if the tail is long. Smaller parts are quicker, and cost more requests. Default: 12."`
+	WriterEvents      int           `group:"Tuning" placeholder:"N" help:"With --writers auto, the events a second that one writer should take, of 600 bytes each. The least of any broker's counts, and less is planned for once writers have been full below it. Default: 32000 for each core, up to 64000."`
+	FlushAfter        time.Duration `group:"Tuning" default:"200ms" help:"Longest time between segments. Shorter lowers latency, and costs more PUTs."`
+	MinFlushAfter     time.Duration `group:"Tuning" default:"50ms" help:"Shortest time between segments, for a fast store or an idle broker. Shorter costs more commits."`
+	PutsPerGib        int           `group:"Tuning" default:"512" help:"PUTs to spend on segments for each GiB that producers send. More buys shorter flushes and twin PUTs, and so lower latency."`
+	SegmentCodec      string        `group:"Tuning" default:"minlz" enum:"minlz,none" help:"Compression of segments: minlz or none."`
+	ReplayMib         int           `group:"Tuning" default:"16" help:"MiB a second that a busy broker replays from table files. Each replay may always go 2.25 times as fast as its partitions are written. An idle broker has no limit, unless it shares its machine with a writer."`
+	Relay             bool          `group:"Tuning" default:"true" negatable:"" hidden:"" help:"Accepted, and does nothing."`
+	CheckpointEntries int           `group:"Tuning" default:"256" help:"Most commits to a lane between two of its checkpoints."`
+	MaxBacklog        int           `group:"Tuning" default:"240" help:"Refuse a topic's producers once its table is this many checkpoints behind."`
+	DelegateMib       int64         `group:"Tuning" placeholder:"N" help:"A union read delegates its tail to idle brokers in parts of about this many MiB, or more if the tail is long. Smaller parts are quicker, and cost more requests. Default: 12."`
 
 	EngineEndpoint string `group:"Query engines" placeholder:"URL" help:"The store's address for query engines, if not the first --s3-endpoint."`
 	// Makes ACLs bind query engines; that gain is not a figure, and was not measured. Off because it needs STS and a
@@ -136,9 +133,7 @@ func (c *brokerCmd) config(ctx context.Context, log *slog.Logger, w worker) (cfg
 	cfg.Codec = map[string]segment.Codec{"minlz": segment.MinLZ, "none": segment.Plain}[c.SegmentCodec]
 	cfg.FetchCodec, _ = record.CodecNamed(c.FetchCodec)
 	cfg.DialPing = w.tls.DialAsNode
-	if c.Relay {
-		cfg.DialRelay = w.tls.DialAsNode
-	}
+	cfg.DialRelay = w.tls.DialAsNode
 	if w.tls != nil {
 		cfg.SQLTransport = &http.Transport{DialTLSContext: w.tls.Dial}
 		cfg.Security = &broker.Security{KafkaTLS: w.tls.Shared(), SuperUsers: c.SuperUser}

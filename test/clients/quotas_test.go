@@ -46,8 +46,7 @@ func TestClientsAreThrottled(t *testing.T) {
 
 	t.Run("clients", func(t *testing.T) {
 		for _, name := range []string{"java", "librdkafka", "franz-go"} {
-			// With five small requests in flight, a client that waits for the transcript stays below the quota.
-			c.CreateTopic(name, 1, "ack.after.transcript=false")
+			c.CreateTopic(name, 1)
 		}
 		t.Run("java", func(t *testing.T) {
 			t.Parallel()

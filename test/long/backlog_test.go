@@ -23,7 +23,7 @@ func startHurried(t *testing.T, brokers int, partitions int32) *harness.Cluster 
 		Brokers: brokers, StoreProfile: "none",
 		Flags: map[up.Role][]string{up.Broker: {"--flush-after=2ms", "--min-flush-after=2ms"}},
 	})
-	c.CreateTopic("orders", partitions, "ack.after.transcript=false")
+	c.CreateTopic("orders", partitions)
 	return c
 }
 

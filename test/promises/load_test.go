@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tarnhq/tarn/internal/dev/up"
 	"github.com/tarnhq/tarn/internal/lab/load"
 	"github.com/tarnhq/tarn/test/harness"
 	"github.com/tarnhq/tarn/test/tier"
@@ -67,18 +66,14 @@ func TestLoadEndsWithTheFiguresThatScriptsRelyOn(t *testing.T) {
 func TestProducersThatIgnoreMetadataGetEveryPromise(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for _, flag := range []string{"--relay", "--no-relay"} {
-		t.Run(flag, func(t *testing.T) {
-			c := harness.Start(t, harness.Options{Brokers: 8, Compactors: 1, Flags: map[up.Role][]string{up.Broker: {flag}}})
-			config := load.For(c.Info())
-			config.Workload, config.Seed, config.Untimed = load.Spray, 1, true
-			config.Rate, config.Producers, config.Partitions, config.Duration = 1000, 10, 100, 12*time.Second
-			report, err := load.Run(t.Context(), config)
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Log("\n" + report.Summary())
-			requireKept(t, report)
-		})
+	c := harness.Start(t, harness.Options{Brokers: 8, Compactors: 1})
+	config := load.For(c.Info())
+	config.Workload, config.Seed, config.Untimed = load.Spray, 1, true
+	config.Rate, config.Producers, config.Partitions, config.Duration = 1000, 10, 100, 12*time.Second
+	report, err := load.Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
 	}
+	t.Log("\n" + report.Summary())
+	requireKept(t, report)
 }

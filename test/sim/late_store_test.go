@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/test/knownbug"
 )
 
 // An acknowledgement waits for the transcript, which takes several requests to the store in a row.
@@ -32,34 +30,24 @@ func TestEventsAreAcknowledgedWhileEveryRequestToTheStoreIsLate(t *testing.T) {
 // A producer with its requests all in flight holds new events back, so what an acknowledgement waits
 // for delays consumers too. Here a slower store stands for a machine whose cores are full.
 func TestEventsReachConsumersWithinASecondThoughTheTranscriptIsSlow(t *testing.T) {
-	for _, waits := range []string{"false", "true"} {
-		t.Run("ack.after.transcript="+waits, func(t *testing.T) {
-			slow := func(p *process) {
-				p.store.SetFaults(objstore.Faults{MinDelay: 250 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
-			}
-			script(t, slow, func(t *testing.T, w *world) {
-				w.create(topic.Spec{Name: "t", Partitions: 1, Config: topic.Config{topic.AckAfterTranscript: waits}})
-				conn := w.connect(t, 0)
-				wantOffset(t, send(conn, 0)(), 0)
-
-				// With one request in flight, an event waits for the acknowledgement of the one before.
-				const requests = 20
-				began := time.Now()
-				for sequence := int32(1); sequence <= requests; sequence++ {
-					wantOffset(t, send(conn, sequence)(), int64(sequence))
-				}
-				var verdict error
-				if held := time.Since(began) / requests; held > 700*time.Millisecond {
-					verdict = fmt.Errorf("an event is held back for up to %v before its own write begins", held)
-				}
-				if waits == "true" {
-					knownbug.Shows(t, verdict)
-				} else if verdict != nil {
-					t.Error(verdict)
-				}
-			})
-		})
+	slow := func(p *process) {
+		p.store.SetFaults(objstore.Faults{MinDelay: 250 * time.Millisecond, MaxDelay: 300 * time.Millisecond})
 	}
+	script(t, slow, func(t *testing.T, w *world) {
+		w.create(topic.Spec{Name: "t", Partitions: 1})
+		conn := w.connect(t, 0)
+		wantOffset(t, send(conn, 0)(), 0)
+
+		// With one request in flight, an event waits for the acknowledgement of the one before.
+		const requests = 20
+		began := time.Now()
+		for sequence := int32(1); sequence <= requests; sequence++ {
+			wantOffset(t, send(conn, sequence)(), int64(sequence))
+		}
+		if held := time.Since(began) / requests; held > 700*time.Millisecond {
+			t.Errorf("an event is held back for up to %v before its own write begins", held)
+		}
+	})
 }
 
 // A stock producer has five requests in flight, and holds events back while none is answered.

@@ -125,7 +125,7 @@ func surge(t *testing.T, options []kgo.Opt) {
 	w.restartAll(w.nodes)
 	defer w.end()
 	time.Sleep(5 * time.Second)
-	w.create(topic.Spec{Name: "t", Partitions: surgePartitions, Config: topic.Config{topic.AckAfterTranscript: "false"}})
+	w.create(topic.Spec{Name: "t", Partitions: surgePartitions})
 	time.Sleep(time.Second)
 
 	ctx, stop := context.WithCancel(t.Context())

@@ -40,7 +40,7 @@ func TestRetryOnAnotherBrokerKeepsItsOffset(t *testing.T) {
 	}
 }
 
-// One of the two brokers relays. The producers have written nothing here, as after a quiet day.
+// The producers have written nothing here, as after a quiet day.
 func TestAProducerThatThePartitionDoesNotKnowCarriesOnThroughEitherBroker(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
@@ -60,22 +60,8 @@ func TestAProducerThatThePartitionDoesNotKnowCarriesOnThroughEitherBroker(t *tes
 
 func TestEightBrokersWriteTheSamePartitionsDenselyAndInOrder(t *testing.T) {
 	t.Parallel()
-	c := writeThroughEightBrokers(t, "--no-relay")
-	if c.Sum(up.Broker, "tarn_ingest_conflicts_total") == 0 || c.Sum(up.Broker, "tarn_ingest_checkpoints_total") == 0 {
-		t.Error("the brokers never raced, or never trimmed a lane")
-	}
-}
-
-func TestEightBrokersRelayTheSamePartitionsDenselyAndInOrder(t *testing.T) {
-	t.Parallel()
-	if writeThroughEightBrokers(t, "--relay").Sum(up.Broker, "tarn_relay_batches_total") == 0 {
-		t.Error("no batch was relayed")
-	}
-}
-
-func writeThroughEightBrokers(t *testing.T, flag string) *harness.Cluster {
 	const brokers, producers, partitions, rounds = 8, 32, 30, 24
-	c := harness.Start(t, harness.Options{Brokers: brokers, Flags: map[up.Role][]string{up.Broker: {"--checkpoint-entries=40", flag}}})
+	c := harness.Start(t, harness.Options{Brokers: brokers, Flags: map[up.Role][]string{up.Broker: {"--checkpoint-entries=40"}}})
 	c.CreateTopic("orders", partitions)
 
 	var all [producers]*producer
@@ -110,7 +96,9 @@ func writeThroughEightBrokers(t *testing.T, flag string) *harness.Cluster {
 			}
 		}
 	}
-	return c
+	if c.Sum(up.Broker, "tarn_ingest_checkpoints_total") == 0 {
+		t.Error("no band was trimmed")
+	}
 }
 
 func TestEveryAcknowledgedEventOutlivesEveryProcess(t *testing.T) {

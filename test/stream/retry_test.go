@@ -28,7 +28,6 @@ func gzipped(batch kmsg.RecordBatch) kmsg.RecordBatch {
 }
 
 // A retry is compared with what is stored, so whatever form that has taken must compare equal.
-// One of the two brokers relays.
 func TestRetriesOfOddEventsKeepTheirOffsetsFromLogToTable(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

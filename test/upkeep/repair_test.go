@@ -368,7 +368,7 @@ func TestALostSpillIsTakenFromTheTranscript(t *testing.T) {
 	t.Parallel()
 	c := startToDamage(t, harness.Options{Compactors: 1, Grace: time.Hour, Flags: brokerFlags("--checkpoint-entries=2")})
 	c.Kill("compactor-0")
-	feed, log := c.Feed("orders", 3, "ack.after.transcript=true"), lane.Log{Catalog: dialCatalog(t, c)}
+	feed, log := c.Feed("orders", 3), lane.Log{Catalog: dialCatalog(t, c)}
 	var spill string
 	harness.Eventually(t, func() error {
 		harness.Must(t, feed.Send(10))

@@ -14,13 +14,14 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
 // instantWriter accepts everything and keeps nothing.
 type instantWriter struct{}
 
-func (instantWriter) Submit(r *ingest.Request) { r.Done() }
+func (w instantWriter) Open() ingest.Appender { return w }
+
+func (instantWriter) Append(r *ingest.Request) { r.Done() }
 
 // pipelined sends b.N copies of req, a few at a time, and skips the replies.
 func pipelined(b *testing.B, c *client, req kmsg.Request) {
@@ -49,7 +50,7 @@ func wideFixture(b *testing.B, partitions int32, adjust ...func(*Config)) (*fixt
 }
 
 func BenchmarkProduceOf50Batches(b *testing.B) {
-	f, req := wideFixture(b, 50, func(cfg *Config) { cfg.WritePath = relay.New(relay.Config{Writer: instantWriter{}}) })
+	f, req := wideFixture(b, 50, func(cfg *Config) { cfg.WritePath = instantWriter{} })
 	pipelined(b, f.dial(), req)
 }
 

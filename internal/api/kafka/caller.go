@@ -6,7 +6,6 @@ import (
 
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/quota"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
 // A caller is who sent a request. It never changes once it is shared.
@@ -27,10 +26,6 @@ type caller struct {
 	// replaysOnSpares vouches for a client that is not known to outlive its replica.
 	replaysOnSpares bool
 }
-
-// relay reports whether the caller is another broker, with many producers'
-// batches. That broker has applied their users' limits, so no user's word is taken for it.
-func (who *caller) relay() bool { return who.clientID == relay.ClientID && !who.isUser }
 
 // named returns the caller with another client id.
 func (who caller) named(clientID string) *caller {

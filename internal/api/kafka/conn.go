@@ -111,7 +111,6 @@ type conn struct {
 	// Only the writing goroutine uses these.
 	out          *encoder   // replies that are not written yet, or nil
 	ahead        []*request // taken from the queue, and to be answered before it: see lookAhead
-	spacing      spacing
 	session      fetchSession
 	bookmarks    bookmarks
 	catchUp      catchUp

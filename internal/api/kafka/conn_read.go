@@ -142,7 +142,7 @@ func (c *conn) take(r *request, size int) error {
 	}
 	c.who = r.who
 	r.arrived = time.Now()
-	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) && !r.who.relay() {
+	if !c.carriesEvents.Load() && (r.api.key == kmsg.Produce || r.api.key == kmsg.Fetch) {
 		c.carriesEvents.Store(true)
 	}
 	c.server.metrics.receivedBytes.Add(float64(sizeBytes + size))

@@ -61,9 +61,7 @@ func (c *conn) withQuotas(who *caller) *caller {
 			found[kind].user = c.login.User()
 		}
 	}
-	// What another broker hands on was counted there.
-	broker := c.peer || who.relay()
-	if found != (limits{}) && !broker {
+	if found != (limits{}) && !c.peer {
 		renewed.limits = &found
 	}
 	return &renewed

@@ -32,9 +32,6 @@ func (c *conn) writeReplies() {
 			c.flush()
 			c.awaitUnmuted() // it may have been read before the one that went over a quota was answered
 		}
-		if r.api.key == kmsg.Produce {
-			c.spaceOut(r)
-		}
 		lastTurn = r.turn
 		if c.writing.Err() == nil {
 			c.reply(r)

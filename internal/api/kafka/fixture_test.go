@@ -23,7 +23,6 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/group"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 	"github.com/tarnhq/tarn/internal/stream/route"
 )
 
@@ -73,7 +72,7 @@ func newFixture(t testing.TB, adjust ...func(*Config)) *fixture {
 	t.Cleanup(coordinating.Wait)
 	cfg := Config{
 		ClusterID: "test", Topics: topics, ProducerIDs: cluster.NewProducerIDs(member),
-		Router: router, WritePath: relay.New(relay.Config{Writer: f.log}), Reader: f.log, Groups: groups,
+		Router: router, WritePath: f.log, Reader: f.log, Groups: groups,
 		Quotas: must(quota.Open(ctx, member, quiet)), Fanout: fanout.New(member),
 	}
 	for _, change := range adjust {
@@ -156,6 +155,10 @@ func (l *fakeLog) partition(t *topic.Topic, partition int32) (key partitionRef, 
 	}
 	return key, end
 }
+
+func (l *fakeLog) Open() ingest.Appender { return l }
+
+func (l *fakeLog) Append(r *ingest.Request) { l.Submit(r) }
 
 func (l *fakeLog) Submit(r *ingest.Request) {
 	l.mu.Lock()

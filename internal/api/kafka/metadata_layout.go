@@ -83,7 +83,6 @@ func (k layoutKey) encode() []byte {
 }
 
 // A soleLeader, if it is chosen, is shown in place of every partition's own.
-// That broker hands on what is not its own (package relay).
 type soleLeader struct {
 	id     int32
 	chosen bool

@@ -68,12 +68,12 @@ func (m *metrics) failed(r *request, err error) {
 	m.failures.WithLabelValues(r.api.key.Name(), errorKind(err).Message).Inc()
 }
 
-// zoneBytes returns the counter for a caller's traffic. A relay stays in its zone.
+// zoneBytes returns the counter for a caller's traffic.
 func (s *Server) zoneBytes(who *caller) *prometheus.Counter {
-	switch {
-	case who.zone == "" && !who.relay():
+	switch who.zone {
+	case "":
 		return &s.metrics.noZoneBytes
-	case who.zone == s.cfg.Router.Self().Zone || who.relay():
+	case s.cfg.Router.Self().Zone:
 		return &s.metrics.sameZoneBytes
 	}
 	return &s.metrics.otherZoneBytes

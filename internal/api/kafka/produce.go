@@ -3,7 +3,6 @@ package kafka
 // Produce, versions 0 to 13: decode, admit, append, answer.
 //
 //   - Any broker takes any partition, but for refusals after a move (redirect.go, produce_order.go).
-//     It may have the partition's usual broker write the batch (package relay).
 //   - acks=1 is acks=all. With acks=0 a failure closes the connection, as in Kafka.
 //   - Versions 0 to 2 take only the record format of Kafka 0.11 and later. They are
 //     advertised because some clients do not compress for a broker without them.
@@ -12,15 +11,13 @@ package kafka
 //     of order if it has others, and REQUEST_TIMED_OUT if that cannot be told (ingest/retry.go).
 //   - A batch behind one that failed is told to try again (produce_gaps.go).
 //   - So is an unknown producer, which may then start anywhere. It is never
-//     UNKNOWN_PRODUCER_ID, except to a relay.
-//   - A producer with a full window gets its replies evenly spaced (produce_spacing.go).
+//     UNKNOWN_PRODUCER_ID.
 //   - The log start offset of a reply is not looked up, and says 0.
 //   - Transactions are refused.
 
 import (
 	"fmt"
 	"iter"
-	"time"
 
 	"github.com/tarnhq/tarn/internal/api/kafka/codec"
 	"github.com/tarnhq/tarn/internal/state/access"
@@ -45,9 +42,9 @@ func (c *conn) startProduce(r *request) error {
 	return nil
 }
 
-// written is the ingest.Request's Written: the write path needs its bytes no more. It frees them
-// at once, without waiting for the acknowledgement, for earlier replies or for a client that does not read.
-func (r *request) written() {
+// produced is the ingest.Request's Done. It frees the request's bytes at once, without waiting for
+// earlier replies or for a client that does not read, and wakes the writing goroutine.
+func (r *request) produced() {
 	p := r.produce
 	for i := range p.Batches {
 		p.Batches[i].Records = nil
@@ -56,13 +53,6 @@ func (r *request) written() {
 	p.deflate()
 	r.ticket.Release()
 	r.memory.resize(p.cost())
-}
-
-// produced is the ingest.Request's Done. It wakes the writing goroutine.
-func (r *request) produced() {
-	r.written() // again, or for the first time if a part of it was relayed
-	p := r.produce
-	p.finished = time.Now()
 	p.done <- struct{}{}
 }
 
@@ -73,10 +63,7 @@ func (c *conn) answerProduce(r *request, out *encoder) error {
 	for ref, batches := range p.byTopic() {
 		for i := range batches {
 			b := &batches[i]
-			// A relay's gaps are for the broker that has the producer's connection to explain.
-			if !p.Relayed {
-				c.gaps.review(ref, b, habits)
-			}
+			c.gaps.review(ref, b, habits)
 			if b.Err == nil {
 				continue
 			}
@@ -112,7 +99,6 @@ type produceCall struct {
 	topics        []produceTopic
 	nameBytes     int // of topics
 	done          chan struct{}
-	finished      time.Time // when done was signalled
 
 	// See produce_inflate.go.
 	inflated    claim

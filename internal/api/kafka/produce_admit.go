@@ -37,10 +37,7 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 	if len(p.Batches) > 0 {
 		c.client.NoticeProduce(r.version, p.Batches[0].Records)
 	}
-	p.Relayed = r.who.relay()
-	if !p.Relayed {
-		c.describeProducer(r)
-	}
+	c.describeProducer(r)
 
 	// Is each batch sound? A quota counts what it decompresses to.
 	grownBytes, err := c.checkBatches(r)
@@ -48,11 +45,6 @@ func (c *conn) admitProduce(r *request, finder *topicFinder) error {
 		return err
 	}
 	c.charge(r, len(r.body)+grownBytes)
-
-	// The rest needs the producer's own connection, so the broker that has it has done that.
-	if p.Relayed {
-		return nil
-	}
 
 	// May a producer that the partition does not know start here?
 	c.gaps.markResumers(p)

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -10,7 +9,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
 // storedWithOtherTimestamps makes the log take each batch for a retry with new timestamps.
@@ -43,19 +41,6 @@ func TestOnlyKafkaJSAndSaramaMayGiveARetryNewTimestamps(t *testing.T) {
 	} {
 		got := produced(ask[*kmsg.ProduceResponse](c.conn, f.sequenced(0, c.leaderEpoch)))[0]
 		expect(t, "the error of "+c.software, got.ErrorCode, c.want)
-	}
-}
-
-func TestARelaySaysWhetherABatchIsRestamped(t *testing.T) {
-	f := newFixture(t)
-	f.storedWithOtherTimestamps()
-	for tagged, want := range map[bool]int16{true: 0, false: kerr.RequestTimedOut.Code} {
-		req := f.sequenced(0, 0)
-		if tagged {
-			req.Topics[0].Partitions[0].UnknownTags.Set(relay.RestampingTag, []byte{byte(ingest.RestampsTogether)})
-		}
-		got := produced(ask[*kmsg.ProduceResponse](f.dialAs(relay.ClientID), req))[0]
-		expect(t, fmt.Sprint("the error when tagged is ", tagged), got.ErrorCode, want)
 	}
 }
 
@@ -112,8 +97,6 @@ func TestABatchSaysWhoseItIsAndWhetherThatUserMayRead(t *testing.T) {
 	bob := s.bob()
 	send := func() ingest.Batch {
 		req := s.sequenced(0, -1)
-		// Only a relay may say so.
-		req.Topics[0].Partitions[0].UnknownTags.Set(relay.AuthorTag, be.AppendUint32(nil, uint32(record.AuthorOf("ann"))))
 		expect(t, "producing", produced(ask[*kmsg.ProduceResponse](bob, req))[0].ErrorCode, 0)
 		return <-seen
 	}

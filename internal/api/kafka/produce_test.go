@@ -184,19 +184,3 @@ func TestLibrdkafkaIsToldOfAGapOnlyIfItLasts(t *testing.T) {
 	expect(t, "a success", verdict(librdkafka, nil), nil)
 	expect(t, "the next gap", verdict(librdkafka, lane.ErrOutOfOrder), error(errFollowed))
 }
-
-func TestAProduceThatIsWrittenButNotAnsweredHoldsLittleMemory(t *testing.T) {
-	f := newFixture(t)
-	f.log.pause()
-	const size = 500 << 10
-	c := f.dial()
-	c.send(f.produce(batchOf(strings.Repeat("x", size))))
-	f.await("it is submitted", func() bool { return f.log.holding() == 1 })
-	f.log.locked(func() { f.log.held[0].Written() })
-
-	if used := f.Server.produced.used.Load(); used > size/10 {
-		t.Errorf("it holds %d bytes", used)
-	}
-	f.log.resume()
-	expect(t, "its offset", produced(c.receive())[0].BaseOffset, 0)
-}

@@ -7,7 +7,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
 // A request with many more topics and partitions than it has room for batches is
@@ -32,8 +31,7 @@ func (p *produceCall) decode(in codec.Decoder, version int16, known *topic.Set) 
 		p.nameBytes += len(named.ref.name)
 		for range named.count {
 			b := ingest.Batch{Partition: in.Int32(), Batch: record.Batch{Records: in.RawBytes()}}
-			// Only a relay's tags count. A client's are overwritten when its batches are admitted.
-			in.ReadTags(func(tag uint32, value []byte) { relay.ReadTag(&b, tag, value) })
+			in.SkipTags()
 			p.Batches = append(p.Batches, b)
 		}
 		in.SkipTags()

@@ -39,8 +39,7 @@ func (m *moves) due(departures route.Departures, t *topic.Topic, partition int32
 	return left.After(m.told) && time.Since(left) >= patience
 }
 
-// redirectProduce tells a producer when that costs it least. Meanwhile its batches are
-// written here, or handed on (package relay).
+// redirectProduce tells a producer when that costs it least. Meanwhile its batches are written here.
 func (c *conn) redirectProduce(r *request) {
 	p, m := r.produce, &c.produceMoves
 	habits := c.client.Profile()

@@ -48,7 +48,6 @@ type request struct {
 
 var requests = sync.Pool{New: func() any {
 	r := &request{produce: &produceCall{done: make(chan struct{}, 1)}}
-	r.produce.Written = r.written
 	r.produce.Done = r.produced
 	return r
 }}

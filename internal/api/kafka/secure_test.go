@@ -22,7 +22,6 @@ import (
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 )
 
 // A secured is a fixture with TLS and a user, bob, who may read and write "t".
@@ -330,13 +329,12 @@ func TestRequestCannotListMillionsOfEmptyNames(t *testing.T) {
 	c.expectClosed()
 }
 
-func TestARelaysClientIDSparesAUserNoLimit(t *testing.T) {
+func TestAUserStartsOnlySoManyProducers(t *testing.T) {
 	const most = 3
 	s := newSecured(t, func(cfg *Config) {
 		cfg.Guard = limit.New(limit.Config{NewProducers: most, Logger: slog.New(slog.DiscardHandler)})
 	})
 	c, accepted := s.bob(), 0
-	c.id = relay.ClientID
 	for id := range int64(10 * most) {
 		first := edited(batchOf("x"), func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = id+1, 0, 0 })
 		if produced(ask[kmsg.Response](c, s.produce(first)))[0].ErrorCode == 0 {

@@ -29,14 +29,9 @@ func TestDamageOutlivesEveryNewChecksum(t *testing.T) {
 	builder := NewBuilder(nil, 0)
 	builder.Add(&Record{Value: bytes.Repeat([]byte("800.00"), 100)})
 	built := Built(builder.Finish())
-	parsed, err := Parse(built, 1<<20)
-	if err != nil {
-		t.Fatal(err)
-	}
-	built[len(built)-7] ^= 1 // parsed.Records has the same memory
+	built[len(built)-7] ^= 1
 
 	for how, batch := range map[string]Built{
-		"relayed":    parsed.AppendTo(nil),
 		"compressed": built.Compress(Zstd),
 		"stretched":  built.Stretched(5),
 	} {

@@ -1,7 +1,7 @@
 package attack
 
-// Every node's writes are refused, and must be made again, after any topic is deleted
-// or is given ack.after.transcript. These attacks do that as often as they can.
+// Every node's writes are refused, and must be made again, after any topic is deleted. And every
+// node reads each change of a topic's settings. These attacks do those as often as they can.
 
 import (
 	"context"

@@ -34,7 +34,7 @@ type Config struct {
 	// Lender, if set, gets engines keys to one table at a time.
 	Lender iceberg.Lender
 
-	// These reach other brokers. See the Dial of relay.Config and of route.Config.
+	// These reach other brokers. See the Dial of route.Config.
 	DialRelay   func(ctx context.Context, address string) (net.Conn, error)
 	DialPing    func(ctx context.Context, address string) (net.Conn, error) // without it, no broker is pinged
 	DialLookout func(ctx context.Context, network, address string) (net.Conn, error)

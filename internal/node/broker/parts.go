@@ -37,7 +37,6 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/ingest"
 	"github.com/tarnhq/tarn/internal/stream/intake"
 	"github.com/tarnhq/tarn/internal/stream/read"
-	"github.com/tarnhq/tarn/internal/stream/relay"
 	"github.com/tarnhq/tarn/internal/stream/route"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
@@ -69,7 +68,6 @@ type parts struct {
 	writer  *ingest.Writer
 	damaged *repair.Suspects[lane.ID]
 	router  *route.Router
-	relay   *relay.Relay
 	groups  *group.Coordinator
 
 	activity *health.Activity
@@ -172,7 +170,6 @@ func (p *parts) openStream(ctx context.Context) error {
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Router: p.router, Writer: p.writer,
 		Transcript: p.recorder, Limits: cfg.Limits, Retention: cfg.GroupRetention, Now: p.member.Clock, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
-	p.relay = relay.New(relay.Config{Router: p.router, Writer: p.writer, Dial: cfg.DialRelay, Logger: cfg.Logger, Registerer: cfg.Registerer})
 	return nil
 }
 
@@ -180,7 +177,7 @@ func (p *parts) addKafka() {
 	cfg := &p.cfg
 	server := kafka.Config{
 		ClusterID: p.member.KafkaID(), Topics: p.topics, ProducerIDs: cluster.NewProducerIDs(p.member), Users: p.users,
-		Router: p.router, WritePath: p.relay, Turns: p.writer, Intake: p.intake, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
+		Router: p.router, WritePath: p.writer, Turns: p.writer, Intake: p.intake, Reader: p.reader, Groups: p.groups, Quotas: p.quotas, Fanout: p.fanout,
 		AwaitTranscript:      p.recorder.AwaitSeen,
 		TranscriptOwes:       p.recorder.Owes,
 		AutoCreatePartitions: cfg.AutoCreatePartitions, FetchCodec: cfg.FetchCodec, Guard: cfg.Limits,

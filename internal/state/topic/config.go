@@ -51,7 +51,7 @@ const unlimited = "9223372036854775807"
 
 // commonSettings are described for every topic. They are in the order of their names.
 var commonSettings = []Setting{
-	{AckAfterTranscript, "true", "Acknowledge an event only once it would outlive the loss of the whole catalog. That takes about a third of a second more.", isBool},
+	{AckAfterTranscript, "true", "Accepted, and does nothing: every acknowledged event outlives the loss of the whole catalog.", isBool},
 	{"cleanup.policy", "delete", "Only delete: compacted topics are not supported.", only("delete", "compacted topics are not supported")},
 	// A codec saves this topic's consumers bandwidth: three to four times by estimate, not measured. Off because it
 	// costs CPU for each reader, and some clients lack codecs. Set it where bandwidth is dear. See

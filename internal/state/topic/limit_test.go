@@ -32,13 +32,12 @@ func TestOneUserMovesTheGuardOnlySoOften(t *testing.T) {
 		churn := func(user string) time.Duration {
 			ctx := limit.For(t.Context(), limit.Client{User: user})
 			began := time.Now()
-			for range 20 {
-				topic, err := r.Create(ctx, Spec{Name: "a", Partitions: 1, Config: Config{AckAfterTranscript: "false"}})
+			for range 40 {
+				topic, err := r.Create(ctx, Spec{Name: "a", Partitions: 1})
 				if err != nil {
 					t.Fatal(err)
 				}
-				flip := func(c Config) error { c[AckAfterTranscript] = "true"; return nil }
-				if err := errors.Join(r.Configure(ctx, topic.ID, flip), r.Delete(ctx, topic.ID)); err != nil {
+				if err := r.Delete(ctx, topic.ID); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -215,12 +215,7 @@ func (r *Registry) update(ctx context.Context, id ID, edit func(s *Set, t *Topic
 		if err := edit(s, &t, free); err != nil {
 			return nil, err
 		}
-		ops := []catalog.Op{put(&t)}
-		if t.Config.AcksAfterTranscript() && !old.Config.AcksAfterTranscript() {
-			// No broker may acknowledge another event without knowing of it.
-			ops = append(ops, catalog.Put(deletedKey, nil))
-		}
-		return ops, nil
+		return []catalog.Op{put(&t)}, nil
 	})
 }
 

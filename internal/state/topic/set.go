@@ -21,8 +21,7 @@ const (
 	// freeKey holds the first free cell. Every change rewrites it, so it also
 	// orders all changes, and tells cheaply whether there was one.
 	freeKey = prefix + "free"
-	// deletedKey is rewritten by every deletion, and whenever a topic is given
-	// AckAfterTranscript. See Set.Guard.
+	// deletedKey is rewritten by every deletion. See Set.Guard.
 	deletedKey = prefix + "deleted"
 )
 
@@ -258,7 +257,6 @@ func (s *Set) Unclaimed(id lane.ID) (slots lane.SlotSet) {
 // Guard holds while every topic of s still exists. A write on behalf of a topic
 // carries it, or a stalled node could acknowledge events for a topic that was
 // deleted and created again, or bring a deleted topic's keys back.
-// It fails too once a topic of s has been given AckAfterTranscript.
 func (s *Set) Guard() catalog.Cond { return catalog.Unchanged(deletedKey, s.deletion) }
 
 // Unchanged holds while t, which is of s, stays as it is. Expiry carries it, or

@@ -53,8 +53,6 @@ type Request struct {
 	Written func()
 	// SentAfter, if set, is how early the producer may have sent it. See order.go.
 	SentAfter time.Time
-	// Relayed says that another broker has handed it on, so it must not be handed on again.
-	Relayed bool
 
 	// These count batches, and Submit itself.
 	unwritten, waiting atomic.Int32

@@ -96,14 +96,3 @@ func (d *Decoder) SkipTags() (skipped int) {
 	}
 	return skipped
 }
-
-// ReadTags is SkipTags, and visits each.
-func (d *Decoder) ReadTags(visit func(tag uint32, value []byte)) {
-	if !d.Flexible {
-		return
-	}
-	for n := d.Uvarint(); n > 0 && d.Ok(); n-- {
-		tag := d.Uvarint()
-		visit(tag, d.take(int(d.Uvarint())))
-	}
-}

@@ -11,7 +11,7 @@ import (
 func TestNoOtherPartOfTheWayInNamesAClient(t *testing.T) {
 	names := regexp.MustCompile(`(?i)kafkajs|sarama|rdkafka|franz-?go|kafka-?go\b|kafka-python|\bjava\b|\bkgo\b`)
 	links := regexp.MustCompile(`github\.com/\S+|journal/\S+`)
-	for _, folder := range []string{"..", "../codec", "../../../stream/ingest", "../../../stream/relay", "../../../state/lane"} {
+	for _, folder := range []string{"..", "../codec", "../../../stream/ingest", "../../../stream/sequence", "../../../state/lane"} {
 		files, _ := filepath.Glob(folder + "/*.go") // the pattern is sound
 		if len(files) == 0 {
 			t.Errorf("%s has no Go files", folder)
