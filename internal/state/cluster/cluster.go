@@ -54,7 +54,7 @@ var Keys = catalog.Prefix(prefix)
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
-var VouchingKeys = []string{SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey, checkerKey}
+var VouchingKeys = []string{CheckedHorizonKey, SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey, checkerKey}
 
 const (
 	joinTimeout = 15 * time.Second

@@ -179,6 +179,7 @@ func (e Epoch) Open(account string) []catalog.Op {
 		catalog.Put(IdentityKey, encodeIdentity(e.c.identity, level.Newest)),
 		catalog.Put(SealKey, []byte(account)),
 		catalog.Put(generationKey, first), catalog.Put(horizonKey, first), catalog.Put(keptKey, first),
+		putCheckedHorizon(e.c.Generation()),
 	}
 	if e.upgrade.From != 0 {
 		ops = append(ops, e.upgrade.put())

@@ -135,6 +135,7 @@ func (c *Cluster) Advance(ctx context.Context, from Fence, horizon Generation) (
 		Then: []catalog.Op{
 			catalog.Put(generationKey, next.Generation.encode()),
 			catalog.Put(horizonKey, next.Horizon.encode()),
+			putCheckedHorizon(next.Horizon),
 		},
 	})
 	if err != nil {
