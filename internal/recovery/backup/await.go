@@ -60,7 +60,16 @@ func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
 // AwaitEntry returns once the transcript has a lane's entries up to a position, and
 // with them a topic as of the given change. The Recorder must be running.
 func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Position, change topic.Change) error {
-	return r.await(ctx, func(c *cursor) bool { return c.has(id, position, change) })
+	return r.await(ctx, func(c *cursor) bool { return c.lanes[id] >= position && c.hasTopic(change) })
+}
+
+// HasTopic reports whether a restore is known to bring back a topic as of a change. It never blocks.
+func (r *Recorder) HasTopic(change topic.Change) bool { return r.known.Load().hasTopic(change) }
+
+// AwaitTopic returns once the transcript HasTopic. Until then the topic's slots must get no claim, since
+// a restore could not tell whose events it has. The Recorder must be running.
+func (r *Recorder) AwaitTopic(ctx context.Context, change topic.Change) error {
+	return r.await(ctx, func(c *cursor) bool { return c.hasTopic(change) })
 }
 
 // AwaitRevision returns once the transcript has reached a revision.

@@ -46,13 +46,14 @@ func firstCursor(l level.Level) cursor {
 // as a key is owed.
 func holdsBackRestore(key string) bool { return !groupstore.Keys.Contains(key) }
 
-// has reports whether a restore would bring back a lane's entries up to a position, for a topic
-// as of a change. For want of a value, a restore takes the topics from before that, and carries
-// over the later ones whose own values it has. It still takes every entry of all those.
-func (c *cursor) has(id lane.ID, position lane.Position, change topic.Change) bool {
+// hasTopic reports whether a restore would bring back a topic as of a change. For want of a value, a
+// restore takes the topics from before that, and carries over the later ones whose own values it has.
+func (c *cursor) hasTopic(change topic.Change) bool {
+	if change.Revision <= c.sound {
+		return true
+	}
 	isOwed := slices.ContainsFunc(c.owed, topic.Key(change.Name).Contains)
-	isCarriedOver := c.canGoBack() && change.Revision <= c.through && !isOwed
-	return c.lanes[id] >= position && (change.Revision <= c.sound || isCarriedOver)
+	return c.canGoBack() && change.Revision <= c.through && !isOwed
 }
 
 // canGoBack reports whether a restore is sure to find an Image for which no value is lacking.

@@ -99,43 +99,6 @@ func NewRecorder(cfg Config) *Recorder {
 	return r
 }
 
-// Open is NewRecorder for a node that is starting. It first makes sure that catalog
-// and bucket are each other's newest, and keeps trying while either cannot be reached,
-// or while the bucket may be a copy.
-func Open(ctx context.Context, cfg Config) (*Recorder, error) {
-	verifyWhenInDoubt(cfg.Cluster, cfg.Store)
-	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
-	var unknown error // what the node waits for, which a try that is cut short would not say
-	for {
-		// No deadline: the listing is long after compactors have been away for hours.
-		err := VerifyCatalog(ctx, cfg.Cluster, cfg.Store)
-		if err == nil {
-			err = verifyBucket(ctx, cfg.Cluster, cfg.Store)
-		}
-		if errors.Is(err, cluster.ErrOldBucket) && cfg.Cluster.Vouched(ctx) {
-			err = nil // it is no copy, but has lost those objects
-		}
-		if err == nil {
-			err = cfg.Cluster.Introduce(ctx)
-		}
-		if err == nil {
-			return NewRecorder(cfg), nil
-		}
-		if isFatal(err) {
-			return nil, err
-		}
-		if retry.Wait(ctx) != nil {
-			return nil, errors.Join(unknown, err)
-		}
-		if errors.Is(err, cluster.ErrUnknownAddress) {
-			unknown = err
-			cfg.Logger.Warn("waiting for a running node, or for `tarn move`", "error", err)
-			continue
-		}
-		cfg.Logger.Warn("waiting for the catalog and the object store", "error", err)
-	}
-}
-
 func isFatal(err error) bool {
 	return errors.Is(err, cluster.ErrMismatch) || errors.Is(err, cluster.ErrReplaced)
 }
