@@ -78,7 +78,8 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 	sum := crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum))
 	size := int64(len(data))
-	_, err := request(ctx, s, OpPut, name, size, func(ctx context.Context, c *s3.Client) (*s3.PutObjectOutput, error) {
+	choice := choiceOf(ctx, name)
+	stored, err := requestAny(ctx, s, OpPut, choice, size, func(ctx context.Context, c *s3.Client, name string) (string, error) {
 		out, err := c.PutObject(ctx, &s3.PutObjectInput{
 			Bucket:         &s.bucket,
 			Key:            &name,
@@ -87,13 +88,14 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 			ChecksumCRC32C: &checksum,
 		}, unsignedPayload)
 		if err != nil {
-			return nil, err
+			return "", err
 		}
-		return out, checkStored(out, checksum)
+		return name, checkStored(out, checksum)
 	})
 	if err != nil {
 		return fmt.Errorf("put %s: %w", name, err)
 	}
+	choice.stored = stored
 	s.hedger.metrics.bytes.WithLabelValues(string(OpPut)).Add(float64(size))
 	return nil
 }
@@ -210,12 +212,21 @@ func checkDeleted(out *s3.DeleteObjectsOutput, names int) error {
 
 // request races send over the endpoints.
 func request[T any](ctx context.Context, s *S3, op Op, name string, size int64, send func(context.Context, *s3.Client) (T, error)) (T, error) {
+	return requestAny(ctx, s, op, onlyName(name), size, func(ctx context.Context, c *s3.Client, _ string) (T, error) { return send(ctx, c) })
+}
+
+// requestAny is request for attempts that may each have another name.
+func requestAny[T any](ctx context.Context, s *S3, op Op, choice *nameChoice, size int64, send func(context.Context, *s3.Client, string) (T, error)) (T, error) {
 	s.callsSinceTrial.Add(1)
-	contest := &contest{s: s, home: home(name, len(s.endpoints))}
+	contest := &contest{s: s}
 	return race(ctx, s.hedger, op, size, func(ctx context.Context, a attempt) (T, error) {
 		growStack(0)
-		entry := contest.enter(a)
-		value, err := sendSigned(ctx, entry.endpoint, send)
+		name := choice.next(s.endpoints)
+		if len(choice.names) > 1 {
+			a.detours = 0 // the new name is its detour
+		}
+		entry := contest.enter(a, name)
+		value, err := sendSigned(ctx, entry.endpoint, func(ctx context.Context, c *s3.Client) (T, error) { return send(ctx, c, name) })
 		entry.endpoint.renewIfExpired(err)
 		err = classify(err)
 		_, final := errors.AsType[finalError](err)

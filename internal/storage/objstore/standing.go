@@ -83,8 +83,7 @@ func home(name string, endpoints int) int {
 
 // A contest is the attempts of one call, on their way through the endpoints.
 type contest struct {
-	s    *S3
-	home int
+	s *S3
 
 	mu      sync.Mutex
 	entries []*entry
@@ -100,11 +99,11 @@ type entry struct {
 
 // enter chooses the endpoint for an attempt. The first and its twin go to the
 // name's home, and each hedge or retry to the next endpoint that will do.
-func (c *contest) enter(a attempt) *entry {
+func (c *contest) enter(a attempt, name string) *entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	endpoints := c.s.endpoints
-	turn := c.home + a.detours
+	turn := home(name, len(endpoints)) + a.detours
 	chosen := endpoints[turn%len(endpoints)] // if none will do
 	for i := range endpoints {
 		e := endpoints[(turn+i)%len(endpoints)]
