@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // ErrRange means that the object exists but does not hold the range asked for.
@@ -19,12 +21,18 @@ var ErrRange = errors.New("objstore: range outside the object")
 type Memory struct {
 	mu      sync.RWMutex
 	objects map[string][]byte
+	ahead   atomic.Int64 // how far its clock is ahead of the process's
 }
 
 // NewMemory returns an empty store.
 func NewMemory() *Memory {
 	return &Memory{objects: make(map[string][]byte)}
 }
+
+// MoveClock moves the store's clock alone. To a caller, that is as if its own had stood still for so long.
+func (m *Memory) MoveClock(by time.Duration) { m.ahead.Add(int64(by)) }
+
+func (m *Memory) now() time.Time { return time.Now().Add(time.Duration(m.ahead.Load())) }
 
 // Put implements Store. Like S3 it overwrites, so a test can corrupt an object.
 func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
@@ -35,6 +43,7 @@ func (m *Memory) Put(ctx context.Context, name string, data []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.objects[name] = data
+	noteDate(ctx, m.now())
 	return nil
 }
 
@@ -43,11 +52,13 @@ func (m *Memory) Get(ctx context.Context, name string, r Range) ([]byte, error) 
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("get %s: %w", name, err)
 	}
+	asked := m.now()
 	m.mu.RLock()
 	data, ok := m.objects[name]
 	m.mu.RUnlock()
 	switch {
 	case !ok:
+		noteDate(ctx, asked)
 		return nil, fmt.Errorf("get %s: %w", name, ErrNotFound)
 	case r == Whole:
 		return bytes.Clone(data), nil

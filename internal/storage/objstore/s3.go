@@ -87,6 +87,7 @@ func (s *S3) Put(ctx context.Context, name string, data []byte) error {
 			ContentLength:  &size,
 			ChecksumCRC32C: &checksum,
 		}, unsignedPayload)
+		noteReply(ctx, out, err)
 		if err != nil {
 			return "", err
 		}
