@@ -131,7 +131,7 @@ func within(ranges []catalog.Range, key string) bool {
 func check(item catalog.Item) error {
 	var err error
 	switch {
-	case item.Key == topic.GuardKey, isDrain(item.Key):
+	case item.Key == topic.GuardKey, item.Key == cluster.EraKey, isDrain(item.Key):
 		// It has no value.
 	case slices.Contains(cluster.GenerationKeys, item.Key):
 		if len(item.Value) != 4 {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -109,6 +110,8 @@ func (c *Cluster) Move(ctx context.Context, unchanged []catalog.Cond) error {
 	}
 	naming.If = append(naming.If, unchanged...)
 	naming.Then = append(naming.Then, catalog.Put(MoveKey, nil), catalog.Put(addressesKey, addressesFormat.Marshal(c.store.Addresses())))
+	// The era ends, so that no claim is committed whose segment went to the old bucket.
+	naming.Then = append(naming.Then, catalog.Put(rollingKey, []byte(rand.Text())))
 	_, err = c.Commit(ctx, NoObjects, naming)
 	return err
 }

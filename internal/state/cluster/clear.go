@@ -61,12 +61,12 @@ func (d *doubts) weigh(e evidence, returnedFrom int) doubt {
 		d.restarted = false // if another answer differed, it is read again
 	case e.incarnation.Revision == 0:
 		// This is no longer the bundled catalog, and nothing says since when.
-		d.incarnation, d.restarted = nil, false
+		d.trust(nil)
 		d.absences++
 	case d.incarnation == nil:
 		// It has been taken for an outside etcd, so its absences are still to be cleared.
 	case confirmed > e.incarnation.Revision:
-		d.incarnation, d.restarted = e.incarnation.Value, false
+		d.trust(e.incarnation.Value)
 	default:
 		d.restarted = true
 	}
@@ -88,7 +88,7 @@ func (d *doubts) pass(checked doubt) {
 	d.harmless = max(d.harmless, checked.absences)
 	d.restarted = false
 	if checked.incarnation != "" {
-		d.incarnation = []byte(checked.incarnation)
+		d.trust([]byte(checked.incarnation))
 	}
 }
 
@@ -109,7 +109,7 @@ func (c *Cluster) clear(ctx context.Context, p purpose) error {
 	<-c.doubts.busy
 
 	if checked && c.introduced.Load() && !c.ReadOnly() {
-		stamping, cancel := context.WithTimeout(ctx, checkerPatience)
+		stamping, cancel := context.WithTimeout(despiteLapse(ctx), checkerPatience)
 		defer cancel()
 		_, _ = c.stamp(stamping) // without it another node checks as well
 	}

@@ -11,6 +11,9 @@
 //     to an earlier copy of its catalog that has been put back (doubt.go).
 //   - The horizon stops a stalled writer from naming an object that garbage
 //     collection has since deleted.
+//   - The era stops appends to a band whose newest entries may have been lost (era.go).
+//
+// The lease does for objects what the fence does for keys (lease.go).
 //
 // Other packages hold only a catalog.Reader, and write through Cluster.Commit,
 // which adds the fence. So it cannot be left out.
@@ -54,7 +57,7 @@ var Keys = catalog.Prefix(prefix)
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
-var VouchingKeys = []string{CheckedHorizonKey, SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey, checkerKey}
+var VouchingKeys = []string{CheckedHorizonKey, SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey, checkerKey, rollingKey, questionKey, answerKey}
 
 const (
 	joinTimeout = 15 * time.Second
@@ -85,6 +88,9 @@ type Cluster struct {
 	visitor bool        // a tool, whose bucket no running node has vouched for
 	joined  atomic.Bool // this bucket has been seen to match this catalog
 
+	joinedAt catalog.Revision
+	alone    atomic.Bool // it is starting, and no running node has answered its knock
+
 	isDeclared func(key string) bool // nil if all are
 
 	// introduced says that this is a node, and that its bucket is the cluster's own.
@@ -99,6 +105,8 @@ type Cluster struct {
 	void      atomic.Bool  // the catalog has gone back
 	readOnly  atomic.Bool
 	doubts    *doubts
+	eras      *eras
+	lease     *lease
 	upgrading upgrading
 	onCommit  atomic.Pointer[func(catalog.Txn, catalog.Result)]
 
@@ -130,9 +138,10 @@ func Join(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Clus
 // joinAnyLevel is Join without its demand for the newest format level.
 func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store) (*Cluster, error) {
 	c := &Cluster{
-		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(),
+		catalog: cat, store: store, writer: randomHex(8), doubts: newDoubts(), eras: newEras(),
 		stopped: make(chan error, 1), knocked: make(chan struct{}, 1), thinned: make(chan struct{}, 1),
 	}
+	c.lease = newLease(c.lookForEnd)
 	if err := c.bind(ctx); err != nil {
 		return nil, err
 	}
@@ -147,7 +156,9 @@ func joinAnyLevel(ctx context.Context, cat catalog.Catalog, store objstore.Store
 	}
 	c.joined.Store(true)
 	c.mirror = catalog.NewMirror(c.Catalog(), catalog.MirrorConfig{Range: Keys, Hint: true, OnChange: c.observe})
-	return c, c.Sync(ctx)
+	err = c.Sync(ctx)
+	c.joinedAt = c.Seen()
+	return c, err
 }
 
 // StartConfig is what a node that is starting needs to join its cluster.
@@ -231,6 +242,9 @@ func (c *Cluster) Run(ctx context.Context) error {
 	defer cancel()
 	wg.Go(func() { c.mirror.Run(ctx) })
 	wg.Go(func() { c.keepClear(ctx) })
+	wg.Go(func() { c.keepClearOfLapses(ctx) })
+	wg.Go(func() { c.followEras(ctx) })
+	wg.Go(func() { c.answerQuestions(ctx) })
 	wg.Go(func() { c.answerKnocks(ctx) })
 	wg.Go(func() { c.replaceLostCopies(ctx) })
 	wg.Go(func() {
@@ -283,6 +297,7 @@ func (c *Cluster) observe(items []catalog.Item) {
 			c.generation.Store(uint32(decodeGeneration(item.Value)))
 		}
 	}
+	c.eras.learn(decodeEraKeys(items))
 	c.upgrading.observe(upgrade) // first, so that no moment is writable between the seal and the pause
 	c.readOnly.Store(seal != "")
 	if err := c.follow(identity); err != nil {

@@ -59,6 +59,9 @@ type doubts struct {
 	returnedAt   catalog.Revision
 	returnedFrom int
 
+	lapses lapses
+	lapsed chan struct{} // tells Run of a new one
+
 	// While Run clears the doubts for serving, others only tell it by wanted, and wait for changed to be closed.
 	running bool
 	wanted  chan struct{}
@@ -69,7 +72,7 @@ type doubts struct {
 }
 
 func newDoubts() *doubts {
-	return &doubts{wanted: make(chan struct{}, 1), changed: make(chan struct{}), busy: make(chan struct{}, 1)}
+	return &doubts{lapsed: make(chan struct{}, 1), wanted: make(chan struct{}, 1), changed: make(chan struct{}), busy: make(chan struct{}, 1)}
 }
 
 // CheckWhenInDoubt gives c the means to clear a doubt. check must hold the catalog against the bucket, with
@@ -93,7 +96,19 @@ func (d *doubts) hear() {
 	if now.Sub(d.heardAt) > absentAfter {
 		d.absences++
 	}
+	if d.isLapse(now.Sub(d.heardAt)) {
+		d.lapse()
+	}
 	d.heardAt = now
+}
+
+// trust takes another incarnation for sound, as far as marks and images tell. The caller holds mu.
+func (d *doubts) trust(incarnation []byte) {
+	if !bytes.Equal(incarnation, d.incarnation) {
+		d.lapse()
+	}
+	d.incarnation = incarnation
+	d.restarted = false
 }
 
 // trusted returns the incarnation that reads and commits must meet, or nil if there is none.
@@ -150,7 +165,7 @@ func (c *Cluster) settle(ctx context.Context, p purpose) error {
 		}
 		held, changed := c.doubts.holdsBack(p)
 		if !held {
-			return nil
+			return c.settleLapses(ctx)
 		}
 		if changed == nil {
 			if err := c.clear(ctx, p); err != nil {
@@ -179,6 +194,7 @@ type watched struct{ c *Cluster }
 
 func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
 	for {
+		before, _ := w.c.eras.current()
 		view, trusted, err := w.read(ctx, at, ranges)
 		// The read comes first, since it may be what ends an absence.
 		if err == nil {
@@ -187,7 +203,9 @@ func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalo
 		if err != nil {
 			return catalog.View{}, err
 		}
-		if trusted {
+		// An answer from before a new era may lack what was rolled forward.
+		after, _ := w.c.eras.current()
+		if trusted && after.begun == before.begun {
 			return view, nil
 		}
 	}

@@ -132,12 +132,13 @@ func DecodeKept(items []catalog.Item) Generation {
 
 // An Epoch is one that a restore has begun, and that has no catalog yet.
 type Epoch struct {
-	c       *Cluster
-	upgrade *Upgrade // see Inherit
+	c        *Cluster
+	upgrade  *Upgrade // see Inherit
+	markedAt time.Time
 }
 
 // BeginEpoch marks the bucket with the epoch after the given one. From then on
-// no earlier catalog passes Verify, whatever becomes of the restore.
+// no earlier catalog passes Verify or renews a lease, whatever becomes of the restore. See AwaitLeases.
 func BeginEpoch(ctx context.Context, store objstore.Store, after Claim) (Epoch, error) {
 	if after.Epoch == math.MaxUint16 {
 		return Epoch{}, errors.New("the cluster's epochs are used up")
@@ -145,7 +146,13 @@ func BeginEpoch(ctx context.Context, store objstore.Store, after Claim) (Epoch, 
 	id := Identity{ID: after.ID, Epoch: after.Epoch + 1, Bound: true, Restore: randomHex(4)}
 	c := &Cluster{identity: id, writer: randomHex(8)}
 	c.stored.Store(&storedIdentity{Identity: id, Level: level.Newest})
-	return Epoch{c: c, upgrade: new(Upgrade)}, store.Put(ctx, id.at(0, level.Newest).name(), nil)
+	if err := store.Put(ctx, id.at(0, level.Newest).name(), nil); err != nil {
+		return Epoch{}, err
+	}
+	if err := endEpochs(ctx, store, id); err != nil {
+		return Epoch{}, err
+	}
+	return Epoch{c: c, upgrade: new(Upgrade), markedAt: time.Now()}, nil
 }
 
 // Identity returns the one that the new catalog will have.
@@ -168,7 +175,7 @@ func (e Epoch) Namer() *Cluster { return e.c }
 
 // Remakes reports whether a key is one that Open writes or leaves out, whatever an image has.
 func (Epoch) Remakes(key string) bool {
-	return key == IdentityKey || key == KeptFilesKey || key == upgradeKey || slices.Contains(GenerationKeys, key)
+	return key == IdentityKey || key == EraKey || key == KeptFilesKey || key == upgradeKey || slices.Contains(GenerationKeys, key)
 }
 
 // Open returns the writes that turn restored keys into a cluster that is

@@ -130,7 +130,8 @@ func (c *Cluster) Fence(ctx context.Context) (Fence, error) {
 // The caller must have had from for at least a Tick.
 func (c *Cluster) Advance(ctx context.Context, from Fence, horizon Generation) (Fence, error) {
 	next := Fence{Generation: from.Generation + 1, Horizon: max(from.Horizon, min(horizon, from.Generation+1))}
-	result, err := c.Commit(ctx, NoObjects, catalog.Txn{
+	// The horizon must not pass claims that have yet to be rolled forward.
+	result, err := c.Commit(c.unlessLapsed(ctx), NoObjects, catalog.Txn{
 		If: []catalog.Cond{catalog.Unchanged(generationKey, from.Revision)},
 		Then: []catalog.Op{
 			catalog.Put(generationKey, next.Generation.encode()),
@@ -172,10 +173,11 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 		if err := c.settle(ctx, toServe); err != nil {
 			return catalog.Result{}, err
 		}
+		// The veto comes second, so that it has the last word on the incarnation that is compared.
+		sent := standing{c.stored.Load(), catalog.Revision(c.verifiedMove.Load()), c.doubts.trusted()}
 		if err := vetoed(ctx); err != nil {
 			return catalog.Result{}, err
 		}
-		sent := standing{c.stored.Load(), catalog.Revision(c.verifiedMove.Load()), c.doubts.trusted()}
 		txn.If = append(c.guard(sent, oldest), own...)
 		result, err := c.send(ctx, txn)
 		if err == nil {

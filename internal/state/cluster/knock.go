@@ -44,7 +44,7 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 		// A restored catalog names no mark until Unseal does, which is after this call.
 		c.unlisted.Store(true)
 		c.introduced.Store(true)
-		return nil
+		return c.CatchUp(ctx, false)
 	}
 	vouched, err := c.AskNodes(ctx)
 	if err != nil {
@@ -65,10 +65,13 @@ func (c *Cluster) Introduce(ctx context.Context) error {
 	}
 	c.unlisted.Store(err != nil)
 	c.introduced.Store(true)
-	if vouched {
-		return nil
+	if err := c.CatchUp(ctx, !vouched); err != nil || vouched {
+		return err
 	}
-	if err := c.Mark(writing); isFinal(err) {
+
+	marking, cancel := context.WithTimeout(ctx, markPatience)
+	defer cancel()
+	if err := c.Mark(marking); isFinal(err) {
 		return err
 	}
 	return c.Verify(ctx)

@@ -1,0 +1,156 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
+)
+
+// Marks and images show a catalog that was put back to before the last of them (doubt.go). What was
+// acknowledged since is only in the claims of segments. A lapse is a doubt of that too. A node has one
+//
+//   - when it starts,
+//   - when the bundled catalog has restarted, or has been silent for longAbsence, and
+//   - after any absence from an outside etcd.
+//
+// It serves nothing until the lapse is cleared. See rollforward.go for how.
+
+// longAbsence is more than overload explains. Machines that are put back with their memory do not restart.
+const longAbsence = 30 * time.Second
+
+var errLapsed = errors.New("the catalog has restarted or been silent, and has yet to be checked against the newest segments")
+
+// lapses is a part of doubts, and guarded by its lock.
+type lapses struct {
+	counted bool // false in a tool that only reads, and in a node whose bucket may yet be a copy
+	// count is how many there have been. Those up to cleared are over, and those up to excused hold back only events.
+	count, cleared, excused int
+}
+
+// isLapse reports whether a silence of the catalog is one. The caller holds mu.
+func (d *doubts) isLapse(silence time.Duration) bool {
+	if d.incarnation == nil {
+		return silence > absentAfter
+	}
+	return silence > longAbsence
+}
+
+// lapsedBeyond reports whether there is a lapse after the given one. The caller holds mu.
+func (d *doubts) lapsedBeyond(number int) bool {
+	return d.lapses.counted && (d.lapses.count > number || d.isLapse(time.Since(d.heardAt)))
+}
+
+func (d *doubts) hasLapsed() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.lapsedBeyond(d.lapses.cleared)
+}
+
+// lapseHoldsBack is holdsBack for lapses.
+func (d *doubts) lapseHoldsBack() (held bool, changed <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.running {
+		changed = d.changed
+	}
+	return d.lapsedBeyond(max(d.lapses.cleared, d.lapses.excused)), changed
+}
+
+func (d *doubts) mayServe() bool {
+	held, _ := d.lapseHoldsBack()
+	return !held
+}
+
+// beginWithLapse counts the start of this process as the first.
+func (d *doubts) beginWithLapse() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.lapses.counted {
+		d.lapses.counted = true
+		d.lapse()
+	}
+}
+
+func (d *doubts) countLapses() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.lapses.count
+}
+
+func (d *doubts) clearLapses(upTo int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.lapses.cleared = max(d.lapses.cleared, upTo)
+	d.notify()
+}
+
+func (d *doubts) excuseLapses(upTo int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.lapses.excused = max(d.lapses.excused, upTo)
+	d.notify()
+}
+
+// lapse counts one more. The caller holds mu.
+func (d *doubts) lapse() {
+	d.lapses.count++
+	wake.Notify(d.lapsed)
+}
+
+type despiteLapseKey struct{}
+
+// despiteLapse returns a context for the reads and commits that clear a lapse, and so cannot wait for that.
+func despiteLapse(ctx context.Context) context.Context {
+	return context.WithValue(ctx, despiteLapseKey{}, true)
+}
+
+// unlessLapsed returns a context for the commits that even an excused lapse holds back.
+func (c *Cluster) unlessLapsed(outer context.Context) context.Context {
+	return WithVeto(outer, func(context.Context) error {
+		if c.doubts.hasLapsed() {
+			return errLapsed
+		}
+		return vetoed(outer)
+	})
+}
+
+// settleLapses returns nil once no lapse stands in the way of reads and ordinary commits.
+func (c *Cluster) settleLapses(ctx context.Context) error {
+	for {
+		held, changed := c.doubts.lapseHoldsBack()
+		switch {
+		case !held, ctx.Value(despiteLapseKey{}) != nil:
+			return nil
+		case c.void.Load():
+			return errLost
+		case changed == nil:
+			return c.secureEra(ctx, c.doubts.mayServe)
+		}
+		// As with doubts, a caller's deadline may be too short for the work.
+		wake.Notify(c.doubts.lapsed)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", errLapsed, ctx.Err())
+		}
+	}
+}
+
+// keepClearOfLapses runs until ctx ends.
+func (c *Cluster) keepClearOfLapses(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.doubts.lapsed:
+		}
+		if c.secureEra(ctx, func() bool { return !c.doubts.hasLapsed() }) != nil {
+			_ = backoff.Sleep(ctx, backoff.Jitter(maxEvidencePause))
+			wake.Notify(c.doubts.lapsed)
+		}
+	}
+}

@@ -1,0 +1,260 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A restore may run beside a cluster that is still alive. It must find every object for which that
+// cluster has told anybody anything. So it first stores end marks, then waits, and only then lists.
+// A node counts an object as stored only if a look found no end mark, and either
+//
+//   - the look began after the object was stored, which needs no clock, or
+//   - it was less than a lease before, on the node's clock and on the store's.
+//
+// The second is the usual case, and costs the PUT no time. A clock that is wrong, or a store
+// that has none, leads to the first. See journal/lease.md.
+const (
+	leaseTime = 5 * time.Second
+	// renewAfter leaves a renewal two seconds, and one more for the steps of the store's clock.
+	renewAfter = 2 * time.Second
+	// LeaseWait is how long a restore waits. What it has beyond a lease counts only if a node's own clock
+	// has stood still: a second for the steps of the store's, and six by which its servers may differ.
+	LeaseWait = leaseTime + 7*time.Second
+
+	// A restore stores all endMarks, so the absence of one would do. A look asks for absentMarks,
+	// in case the store loses or hides one. It can choose, so no part of the store is needed.
+	endMarks    = 8
+	absentMarks = 2
+	// lookPatience is when a look turns to all the other names.
+	lookPatience = 250 * time.Millisecond
+	// renewalTimeout ends a renewal that nobody waits for.
+	renewalTimeout = leaseTime
+)
+
+// endMark is the name of an empty object which says that a restore has ended an epoch.
+func endMark(cluster string, epoch uint16, number int) string {
+	return fmt.Sprintf("%sended/%s.%04x.%d", Folder, cluster, epoch, number)
+}
+
+// endEpochs ends all epochs before that of id. An earlier restore may have been killed before it did so.
+func endEpochs(ctx context.Context, store objstore.Store, id Identity) error {
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(4 * endMarks)
+	for epoch := range id.Epoch {
+		for number := range endMarks {
+			puts.Go(func() error { return store.Put(ctx, endMark(id.ID, epoch, number), nil) })
+		}
+	}
+	return puts.Wait()
+}
+
+// AwaitLeases returns once no node of an earlier epoch can count another object as stored.
+func (e Epoch) AwaitLeases(ctx context.Context) error {
+	return backoff.Sleep(ctx, LeaseWait-time.Since(e.markedAt))
+}
+
+// A moment is a time on both clocks.
+type moment struct {
+	own   time.Time
+	store time.Time // zero if the store did not tell
+}
+
+// covers reports whether a PUT was answered within the lease of a look.
+func (look moment) covers(put moment) bool {
+	if look.store.IsZero() || put.store.IsZero() {
+		return false
+	}
+	// A date that is far behind the look's is from a server whose clock proves nothing.
+	return put.own.Sub(look.own) < leaseTime && put.store.Sub(look.store).Abs() < leaseTime
+}
+
+// jumpedSince reports whether the two clocks disagree on how long ago an earlier look was.
+func (look moment) jumpedSince(earlier moment) bool {
+	if look.store.IsZero() || earlier.store.IsZero() {
+		return false
+	}
+	return look.store.Sub(earlier.store)-look.own.Sub(earlier.own) >= leaseTime
+}
+
+// A lease is what a node remembers of its looks.
+type lease struct {
+	looks *catalog.Fresh[struct{}]
+	// prompt has the end marks that answered the last look. Only the look under way uses it.
+	prompt []int
+
+	mu       sync.Mutex
+	last     moment // when the newest look began that found no end mark
+	renewing bool
+	renewed  chan struct{} // closed unless renewing
+}
+
+func (l *lease) covers(put moment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.last.covers(put)
+}
+
+// PutLeased is Leased for one PUT.
+func (c *Cluster) PutLeased(ctx context.Context, store objstore.Store, name string, data []byte) error {
+	return c.Leased(ctx, func(ctx context.Context) error { return store.Put(ctx, name, data) })
+}
+
+// Leased calls put, which stores objects in the cluster's bucket under the context that it is given.
+// It returns nil only if any restore will find them. After an error they may be stored all the same.
+func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) error {
+	renewed := c.renewLease(ctx)
+	date, err := objstore.Dated(ctx, put)
+	if err != nil {
+		return err
+	}
+	stored := moment{own: time.Now(), store: date}
+	if c.lease.covers(stored) {
+		return nil
+	}
+
+	// After an idle time the PUT may have been quicker than the look beside it.
+	select {
+	case <-renewed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if c.lease.covers(stored) {
+		return nil
+	}
+	_, err = c.lease.looks.Get(ctx)
+	return err
+}
+
+// renewLease begins a look if one is due. The result is closed once no renewal is under way.
+func (c *Cluster) renewLease(ctx context.Context) <-chan struct{} {
+	l := c.lease
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.renewing || time.Since(l.last.own) < renewAfter {
+		return l.renewed
+	}
+	renewed := make(chan struct{})
+	l.renewing = true
+	l.renewed = renewed
+	go func() {
+		// It outlives the PUT that began it, since later ones count on it.
+		renewal, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewalTimeout)
+		defer cancel()
+		_, _ = l.looks.Get(renewal) // whoever then lacks the lease looks again
+
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.renewing = false
+		close(renewed)
+	}()
+	return renewed
+}
+
+func newLease(look func(context.Context) error) *lease {
+	l := &lease{renewed: make(chan struct{})}
+	close(l.renewed)
+	l.looks = catalog.NewFresh(func(ctx context.Context) (struct{}, error) { return struct{}{}, look(ctx) })
+	l.prompt = rand.Perm(endMarks)[:absentMarks]
+	return l
+}
+
+// lookForEnd renews the lease, or stops the node if a restore has ended its epoch.
+func (c *Cluster) lookForEnd(ctx context.Context) error {
+	l := c.lease
+	began := time.Now()
+	date, err := c.findEndMarksAbsent(objstore.Foreground(ctx))
+	if errors.Is(err, errEnded) {
+		return c.superseded(ctx)
+	} else if err != nil {
+		return fmt.Errorf("making sure that no restore has begun: %w", err)
+	}
+	look := moment{own: began, store: date}
+
+	l.mu.Lock()
+	earlier := l.last
+	l.mu.Unlock()
+	// This machine may have been frozen, or put back to a snapshot together with the catalog's.
+	if look.jumpedSince(earlier) {
+		if err := c.stopIfFinal(c.Verify(ctx)); err != nil {
+			return err
+		}
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.last = look
+	return nil
+}
+
+var errEnded = errors.New("the bucket has an end mark")
+
+// findEndMarksAbsent returns the earliest of the dates at which the store had no end mark.
+func (c *Cluster) findEndMarksAbsent(ctx context.Context) (time.Time, error) {
+	type answer struct {
+		number int
+		date   time.Time
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer, endMarks)
+	var asked [endMarks]bool
+	ask := func(number int) {
+		if asked[number] {
+			return
+		}
+		asked[number] = true
+		go func() {
+			date, err := objstore.Dated(ctx, func(ctx context.Context) error {
+				_, err := c.store.Get(ctx, endMark(c.identity.ID, c.identity.Epoch, number), objstore.Whole)
+				return err
+			})
+			answers <- answer{number, date, err}
+		}()
+	}
+	for _, number := range c.lease.prompt {
+		ask(number)
+	}
+
+	widen := time.NewTimer(lookPatience)
+	defer widen.Stop()
+	var absent []int
+	var dates []time.Time
+	for failures := 0; len(absent) < absentMarks; {
+		select {
+		case <-ctx.Done():
+			return time.Time{}, ctx.Err()
+		case <-widen.C:
+			for number := range endMarks {
+				ask(number)
+			}
+		case a := <-answers:
+			switch {
+			case a.err == nil:
+				return time.Time{}, errEnded
+			case errors.Is(a.err, objstore.ErrNotFound):
+				absent = append(absent, a.number)
+				dates = append(dates, a.date)
+			case failures == endMarks-absentMarks:
+				return time.Time{}, a.err
+			default:
+				failures++
+				widen.Reset(0)
+			}
+		}
+	}
+	c.lease.prompt = absent
+	return slices.MinFunc(dates, time.Time.Compare), nil
+}

@@ -1,0 +1,312 @@
+package cluster
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/base/wake"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// A lapse is cleared in one of two ways.
+//
+// The cheap one: the node writes questionKey, and any node without a lapse writes answerKey. That one has
+// heard from the catalog all along, so nothing was put back. This is all that a start or a stall costs.
+//
+// If nobody answers, one node rolls forward for all. It ends the era by writing rollingKey, commits the claims
+// in the bucket that follow on from the catalog's entries, begins the next era, and answers the question. Whatever
+// was acknowledged had such a claim, so it has its offset again. See journal/eras.md.
+const (
+	// questionKey holds random bytes, so that an answer which was under way in a paused node fits no later question.
+	questionKey = prefix + "question"
+	answerKey   = prefix + "answer"
+)
+
+const (
+	// vouchPatience is how long a question waits for its answer, and rollerPatience how long the node that
+	// rolls forward may give no sign before another joins in. Both grow by slowCalls of the slowest call to the catalog.
+	vouchPatience  = time.Second
+	rollerPatience = 2 * time.Second
+	slowCalls      = 8
+	// rollerSignEvery is how often that node rewrites rollingKey.
+	rollerSignEvery = 500 * time.Millisecond
+	// vouchSpread lets the first answer reach the other nodes before most of them send theirs.
+	vouchSpread = 200 * time.Millisecond
+	// excuseAfter is how long a catalog may answer reads and fail writes before the node serves
+	// all but events. It is probably full, and only nodes that serve can make room in it.
+	excuseAfter = 5 * time.Second
+)
+
+// ErrLacksEntries is a RollForward's proof that the catalog was put back, and has lost more than claims can replace.
+var ErrLacksEntries = fmt.Errorf("the bucket proves entries that the catalog lacks, so it was put back, and needs `tarn restore`: %w", ErrMismatch)
+
+// A RollForward commits the stored claims of an era that follow on from the bands' newest entries. No sequencer commits
+// meanwhile, but another RollForward may. All its calls must be made under ctx: any other waits for it to end.
+type RollForward func(ctx context.Context, era Era, commit CommitFunc) error
+
+// A CommitFunc is Cluster.Commit with further conditions.
+type CommitFunc func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error)
+
+// RollForwardWith gives c the means to clear a lapse. It has none until Introduce or CatchUp.
+func (c *Cluster) RollForwardWith(roll RollForward) {
+	c.eras.mu.Lock()
+	defer c.eras.mu.Unlock()
+	c.eras.rollForward = roll
+}
+
+func (e *eras) means() RollForward {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.rollForward
+}
+
+// CatchUp returns once the catalog is known to have every event that was acknowledged. The caller's
+// bucket must be the cluster's own. alone says that AskNodes has just had no answer.
+func (c *Cluster) CatchUp(ctx context.Context, alone bool) error {
+	if c.eras.means() == nil {
+		return nil
+	}
+	c.alone.Store(alone)
+	defer c.alone.Store(false)
+	c.doubts.beginWithLapse()
+	return c.settleLapses(ctx)
+}
+
+// A quest is how far a node has got with its newest lapse, or with waiting for the next era.
+type quest struct {
+	lapse      int
+	returnedAt catalog.Revision // of a read that began after the lapse
+	question   catalog.Revision // of one that was asked after that
+
+	sign   catalog.Revision // the newest write of a node that answers or rolls forward
+	signAt time.Time
+	// slowest is the longest that a call has taken, with this node's own stalls.
+	slowest      time.Duration
+	failingSince time.Time // zero unless its last write failed
+}
+
+// secureEra works on this node's lapse, and on an era that has ended, until done.
+func (c *Cluster) secureEra(ctx context.Context, done func() bool) error {
+	ctx = despiteLapse(ctx)
+	for pause := minEvidencePause; !done(); pause = min(2*pause, vouchSpread) {
+		select {
+		case c.eras.busy <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		// The lock is held over the pause too, so that many callers read no more often than one.
+		err := c.stepUnless(ctx, done, pause)
+		<-c.eras.busy
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) stepUnless(ctx context.Context, done func() bool, pause time.Duration) error {
+	if done() {
+		return nil
+	}
+	if err := c.stepTowardsEra(ctx); err != nil || done() {
+		return err
+	}
+	return backoff.Sleep(ctx, backoff.Jitter(pause))
+}
+
+// stepTowardsEra reads the catalog, and does what is due. The caller holds busy.
+func (c *Cluster) stepTowardsEra(ctx context.Context) error {
+	q := &c.eras.quest
+	// Waiting for this is no sign of a slow catalog.
+	if err := c.settle(ctx, toServe); err != nil {
+		return err
+	}
+	lapse, began := c.doubts.countLapses(), time.Now()
+	keys, revision, err := c.readEraKeys(ctx)
+	if err != nil || c.doubts.countLapses() != lapse {
+		return err // the answer may be from before the newest lapse
+	}
+	if q.lapse != lapse {
+		*q = quest{lapse: lapse, returnedAt: revision, signAt: time.Now(), failingSince: q.failingSince}
+	}
+	q.slowest = max(q.slowest, min(time.Since(began), absentAfter))
+	if sign := max(keys.begun, keys.rolling.Revision, keys.answer); sign != q.sign {
+		q.sign = sign
+		q.signAt = time.Now()
+	}
+
+	answered := q.question != 0 && keys.answer > q.question
+	// A catalog that waits to be accepted has taken no events in its epoch.
+	if answered || keys.sealed {
+		c.doubts.clearLapses(lapse)
+		q.failingSince = time.Time{}
+	}
+	lapsed := c.doubts.hasLapsed()
+	patience := slowCalls * q.slowest
+	switch {
+	case lapsed && keys.isOpen() && c.nobodyCanAnswer(keys):
+		return c.rollForward(ctx, keys)
+	case lapsed && q.question == 0:
+		c.ask(ctx, keys)
+	case !keys.isOpen() && time.Since(q.signAt) > rollerPatience+patience,
+		keys.isOpen() && lapsed && time.Since(q.signAt) > vouchPatience+patience:
+		return c.rollForward(ctx, keys)
+	}
+	return nil
+}
+
+// nobodyCanAnswer reports whether a question would only lose time.
+func (c *Cluster) nobodyCanAnswer(keys eraKeys) bool {
+	lastSign := max(keys.begun, keys.answer, keys.foundedAt)
+	return lastSign < keys.restartedAt || c.alone.Load() && lastSign <= c.joinedAt
+}
+
+var eraRanges = []catalog.Range{
+	catalog.Key(EraKey), catalog.Key(rollingKey), catalog.Key(questionKey), catalog.Key(answerKey),
+	catalog.Key(MoveKey), catalog.Key(SealKey), catalog.Key(IncarnationKey), catalog.Key(IdentityKey),
+}
+
+func (c *Cluster) readEraKeys(ctx context.Context) (eraKeys, catalog.Revision, error) {
+	view, err := c.Catalog().Read(ctx, catalog.Latest, eraRanges...)
+	if err != nil {
+		return eraKeys{}, 0, err
+	}
+	keys := decodeEraKeys(slices.Concat(view.Ranges...))
+	c.eras.learn(keys)
+	return keys, view.Revision, nil
+}
+
+// ask sees to it that there is a question from after this node's return. Many nodes share one.
+func (c *Cluster) ask(ctx context.Context, keys eraKeys) {
+	q := &c.eras.quest
+	q.question = keys.question.Revision
+	if q.question <= q.returnedAt {
+		q.question = c.tryWrite(ctx, catalog.Put(questionKey, []byte(cryptorand.Text())), catalog.Unchanged(questionKey, q.question))
+	}
+	q.signAt = time.Now()
+}
+
+// tryWrite returns the revision of a write, or zero if another node was first or the catalog takes none.
+func (c *Cluster) tryWrite(ctx context.Context, write catalog.Op, conds ...catalog.Cond) catalog.Revision {
+	q := &c.eras.quest
+	result, err := c.Commit(ctx, NoObjects, catalog.Txn{If: conds, Then: []catalog.Op{write}, Replaces: true})
+	switch {
+	case err == nil, errors.Is(err, catalog.ErrConflict):
+		q.failingSince = time.Time{}
+	case errors.Is(err, ErrReadOnly), !q.failingSince.IsZero() && time.Since(q.failingSince) > excuseAfter:
+		c.doubts.excuseLapses(c.doubts.countLapses())
+	case q.failingSince.IsZero():
+		q.failingSince = time.Now()
+	}
+	return result.Revision
+}
+
+// rollForward ends the era, unless that has ended, and begins the next. It does nothing if another node is first.
+func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
+	if c.eras.means() == nil {
+		return nil // a tool whose bucket may be a copy leaves it to the nodes
+	}
+	lapse := c.eras.quest.lapse
+	// A catalog from before the newest image cannot be mended by claims.
+	if err := c.SettleDoubts(ctx); err != nil {
+		return err
+	}
+	token := keys.rolling.Value
+	if keys.isOpen() {
+		token = []byte(cryptorand.Text())
+	}
+	sign, sameEra := catalog.Put(rollingKey, token), catalog.Unchanged(EraKey, keys.begun)
+	if c.tryWrite(ctx, sign, sameEra, catalog.Unchanged(rollingKey, keys.rolling.Revision), catalog.Unchanged(answerKey, keys.answer)) == 0 {
+		return nil
+	}
+
+	// Nodes that roll forward side by side share the token. So none undoes another's work, however slow all are.
+	commit := func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
+		txn.If = append([]catalog.Cond{sameEra, catalog.Equal(rollingKey, token)}, txn.If...)
+		txn.Replaces = true // a catalog that is nearly full gets no room until nodes serve again
+		return c.Commit(WithVeto(ctx, func(context.Context) error { return c.noLapseAfter(lapse) }), oldest, txn)
+	}
+	err := c.commitClaims(ctx, eraOf(c.identity.Epoch, keys.begun), commit, sign)
+	if err == nil {
+		_, err = commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(EraKey, nil), catalog.Delete(catalog.Key(rollingKey))}})
+	}
+	switch {
+	case errors.Is(err, ErrLacksEntries):
+		c.void.Store(true)
+		err = errors.Join(err, c.seal(ctx))
+		c.stop(err)
+		return err
+	case errors.Is(err, catalog.ErrConflict), errors.Is(err, errLapsed):
+		return nil // the next read tells what is left to do
+	case err != nil:
+		return fmt.Errorf("committing the claims that the catalog lacks: %w", err)
+	}
+
+	// This comes first, so that nobody is let into the era that has ended.
+	if _, _, err := c.readEraKeys(ctx); err != nil {
+		return err
+	}
+	c.doubts.clearLapses(lapse)
+	_ = c.answer(ctx) // or Run does, which a node that is starting has yet to call
+	return nil
+}
+
+func (c *Cluster) noLapseAfter(lapse int) error {
+	if c.doubts.countLapses() != lapse {
+		return errLapsed
+	}
+	return nil
+}
+
+// commitClaims calls the RollForward, and meanwhile shows the other nodes that it is at work.
+func (c *Cluster) commitClaims(ctx context.Context, era Era, commit CommitFunc, sign catalog.Op) error {
+	var signs sync.WaitGroup
+	defer signs.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	signs.Go(func() {
+		for backoff.Sleep(ctx, rollerSignEvery) == nil {
+			_, _ = commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{sign}}) // without it another node joins in
+		}
+	})
+	return c.eras.means()(ctx, era, commit)
+}
+
+// answer vouches for the catalog, if a question waits and this node has no lapse.
+func (c *Cluster) answer(ctx context.Context) error {
+	known, _ := c.eras.current()
+	if known.question.Revision <= known.answer {
+		return nil
+	}
+	_, err := c.Commit(c.unlessLapsed(ctx), NoObjects, catalog.Txn{
+		If:   []catalog.Cond{catalog.Equal(questionKey, known.question.Value), catalog.Unchanged(answerKey, known.answer)},
+		Then: []catalog.Op{catalog.Put(answerKey, nil)},
+
+		Replaces: true,
+	})
+	if errors.Is(err, catalog.ErrConflict) {
+		return nil // the watch brings the other answer, or the next question
+	}
+	return err
+}
+
+// answerQuestions runs until ctx ends.
+func (c *Cluster) answerQuestions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.eras.asked:
+		}
+		if backoff.Sleep(ctx, rand.N(vouchSpread)) == nil && c.answer(ctx) != nil {
+			wake.Notify(c.eras.asked)
+		}
+	}
+}
