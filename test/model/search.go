@@ -1,0 +1,109 @@
+package model
+
+import (
+	"fmt"
+	"hash/maphash"
+	"slices"
+)
+
+// A successor is a state, and the step that has led to it.
+type successor struct {
+	state
+	what   string
+	number int8
+}
+
+// steps gathers the successors of one state.
+type steps struct {
+	from  *state
+	found *[]successor
+}
+
+// step returns a copy of the state, which the caller changes before it takes the next step.
+func (n steps) step(what string, number int8) *state {
+	*n.found = append(*n.found, successor{*n.from, what, number})
+	return &(*n.found)[len(*n.found)-1].state
+}
+
+// successors reuses the memory of found.
+func (m Model) successors(s *state, found []successor) []successor {
+	found = found[:0]
+	next := steps{s, &found}
+	m.storeSteps(s, next)
+	if !s.eras.sealed {
+		for i := range m.Sequencers {
+			m.sequencerSteps(s, i, next)
+		}
+		m.catalogSteps(s, next)
+		m.rollSteps(s, next)
+		if m.Sweep {
+			m.sweepSteps(s, next)
+		}
+		if m.PutBack {
+			m.putBackSteps(s, next)
+		}
+	}
+	if m.Restore {
+		m.restoreSteps(s, next)
+	}
+	for i := range found {
+		found[i].settle()
+	}
+	return found
+}
+
+// A Result is what a search has found.
+type Result struct {
+	States int
+	// Broken is nil if every promise holds in every state. Otherwise Trace is a shortest way to break it.
+	Broken error
+	Trace  []string
+}
+
+// Search visits every state, breadth first. It remembers each by a hash of 64 bits, so a
+// search of a hundred million has one chance in a few thousand of missing one.
+func (m Model) Search() Result {
+	seed := maphash.MakeSeed()
+	hash := func(s *state) uint64 { return maphash.Comparable(seed, *s) }
+	start := hash(new(state))
+	parents := map[uint64]uint64{start: start}
+
+	var found []successor
+	for level := []state{{}}; len(level) > 0; {
+		var deeper []state
+		for i := range level {
+			parent := hash(&level[i])
+			found = m.successors(&level[i], found)
+			for j := range found {
+				s := &found[j].state
+				h := hash(s)
+				if _, seen := parents[h]; seen {
+					continue
+				}
+				parents[h] = parent
+				if err := m.check(s); err != nil {
+					return Result{States: len(parents), Broken: err, Trace: m.trace(parents, h, hash)}
+				}
+				deeper = append(deeper, *s)
+			}
+		}
+		level = deeper
+	}
+	return Result{States: len(parents)}
+}
+
+// trace takes the steps again that have led to the state with the hash last.
+func (m Model) trace(parents map[uint64]uint64, last uint64, hash func(*state) uint64) (lines []string) {
+	var path []uint64
+	for h := last; parents[h] != h; h = parents[h] {
+		path = append(path, h)
+	}
+	var s state
+	for _, h := range slices.Backward(path) {
+		found := m.successors(&s, nil)
+		taken := found[slices.IndexFunc(found, func(t successor) bool { return hash(&t.state) == h })]
+		lines = append(lines, fmt.Sprintf("%s %d", taken.what, taken.number))
+		s = taken.state
+	}
+	return lines
+}
