@@ -57,13 +57,10 @@ var Keys = catalog.Prefix(prefix)
 var GenerationKeys = []string{generationKey, horizonKey, keptKey}
 
 // VouchingKeys are of use only to the catalog that has them, and are not backed up.
-var VouchingKeys = []string{CheckedHorizonKey, SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey, checkerKey, rollingKey, questionKey, answerKey}
+var VouchingKeys = []string{CheckedHorizonKey, SealKey, stampKey, confirmedKey, markedKey, knockKey, MoveKey, addressesKey, checkerKey, rollingKey, questionKey, answerKey, patrolKey}
 
 const (
 	joinTimeout = 15 * time.Second
-	// verifyEvery bounds how long a node goes on with an old catalog that is
-	// still up after a restore into another.
-	verifyEvery = 10 * time.Second
 	// upgradePoll adds to an upgrade's pause. Each look is two small reads, which 240 waiting nodes can afford.
 	upgradePoll        = time.Second
 	upgradeRemarkEvery = 30 * time.Second
@@ -247,16 +244,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	wg.Go(func() { c.answerQuestions(ctx) })
 	wg.Go(func() { c.answerKnocks(ctx) })
 	wg.Go(func() { c.replaceLostCopies(ctx) })
-	wg.Go(func() {
-		for pause := (backoff.Backoff{Min: verifyEvery, Max: verifyEvery}); pause.Wait(ctx) == nil; {
-			// Without a limit, a catalog that is down would keep the next listing from being made.
-			try, cancel := context.WithTimeout(ctx, verifyEvery)
-			if c.stopIfFinal(c.Verify(try)) == nil && c.unlisted.Load() {
-				c.unlisted.Store(c.listAddresses(try, false) != nil)
-			}
-			cancel()
-		}
-	})
+	wg.Go(func() { c.patrol(ctx) })
 	select {
 	case err := <-c.stopped:
 		return err

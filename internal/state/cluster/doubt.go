@@ -194,7 +194,7 @@ type watched struct{ c *Cluster }
 
 func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalog.Range) (catalog.View, error) {
 	for {
-		before, _ := w.c.eras.current()
+		before := w.c.eras.current()
 		view, trusted, err := w.read(ctx, at, ranges)
 		// The read comes first, since it may be what ends an absence.
 		if err == nil {
@@ -204,7 +204,7 @@ func (w watched) Read(ctx context.Context, at catalog.Revision, ranges ...catalo
 			return catalog.View{}, err
 		}
 		// An answer from before a new era may lack what was rolled forward.
-		after, _ := w.c.eras.current()
+		after := w.c.eras.current()
 		if trusted && after.begun == before.begun {
 			return view, nil
 		}

@@ -119,10 +119,16 @@ func (e *eras) learn(k eraKeys) {
 	}
 }
 
-func (e *eras) current() (_ eraKeys, recorded bool) {
+func (e *eras) current() eraKeys {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.known, e.awaitImage == nil || e.recorded >= e.known.begun
+	return e.known
+}
+
+func (e *eras) isRecorded(begun catalog.Revision) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.awaitImage == nil || e.recorded >= begun
 }
 
 // AwaitImagesWith gives c the means to wait until the transcript has reached a revision. A restore takes only
@@ -136,7 +142,8 @@ func (c *Cluster) AwaitImagesWith(await func(context.Context, catalog.Revision) 
 
 // CurrentEra returns the newest era that this node knows, and whether events may be claimed in it now. It never blocks.
 func (c *Cluster) CurrentEra() (era Era, open bool) {
-	known, recorded := c.eras.current()
+	known := c.eras.current()
+	recorded := c.eras.isRecorded(known.begun)
 	ownBucket := int64(known.move.Revision) <= c.verifiedMove.Load()
 	return eraOf(c.identity.Epoch, known.begun), known.isOpen() && recorded && ownBucket && !c.doubts.hasLapsed()
 }
@@ -144,25 +151,41 @@ func (c *Cluster) CurrentEra() (era Era, open bool) {
 // Era waits until events may be claimed, and returns the era to claim them in.
 func (c *Cluster) Era(ctx context.Context) (Era, error) {
 	for {
+		_, changed := c.doubts.lapseHoldsBack()
 		if era, open := c.CurrentEra(); open {
 			return era, nil
 		}
-		if err := c.secureEra(ctx, c.mayAppend); err != nil {
-			return 0, err
+		if changed == nil {
+			if err := c.prepareEra(ctx); err != nil {
+				return 0, err
+			}
+			continue
 		}
-		known, _ := c.eras.current()
-		if err := c.VerifyAfterMove(ctx, known.move); err != nil {
-			return 0, err
-		}
-		if err := c.eras.awaitRecorded(ctx, known.begun); err != nil {
-			return 0, fmt.Errorf("waiting for the transcript to have a new era: %w", err)
+		// Run does the work, for which the caller's deadline may be too short.
+		wake.Notify(c.eras.news)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0, fmt.Errorf("waiting for a new era to begin, and for the transcript to have it: %w", ctx.Err())
 		}
 	}
 }
 
+// prepareEra sees to all that keeps CurrentEra from being open.
+func (c *Cluster) prepareEra(ctx context.Context) error {
+	if err := c.secureEra(ctx, c.mayAppend); err != nil {
+		return err
+	}
+	known := c.eras.current()
+	if err := c.VerifyAfterMove(ctx, known.move); err != nil {
+		return err
+	}
+	return c.eras.awaitRecorded(ctx, known.begun)
+}
+
 // mayAppend reports whether an era is open, for all that this node knows, and the node has no lapse to clear.
 func (c *Cluster) mayAppend() bool {
-	known, _ := c.eras.current()
+	known := c.eras.current()
 	return known.isOpen() && !c.doubts.hasLapsed()
 }
 
@@ -190,16 +213,17 @@ func (c *Cluster) followEras(ctx context.Context) {
 			return
 		case <-c.eras.news:
 		}
-		if _, err := c.Era(ctx); err != nil {
+		if c.prepareEra(ctx) != nil {
 			_ = backoff.Sleep(ctx, backoff.Jitter(maxEvidencePause))
 			wake.Notify(c.eras.news)
 		}
+		c.doubts.wakeWaiters()
 	}
 }
 
 // CommitIn is Commit for a transaction that appends to bands. It applies only while era lasts.
 func (c *Cluster) CommitIn(ctx context.Context, era Era, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
-	if era.Epoch() != c.identity.Epoch {
+	if era.Epoch() != c.identity.Epoch || !c.eras.isRecorded(era.begun()) {
 		return catalog.Result{}, ErrEraOver
 	}
 	txn.If = append([]catalog.Cond{catalog.Unchanged(EraKey, era.begun()), catalog.Unchanged(rollingKey, 0)}, txn.If...)

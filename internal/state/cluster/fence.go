@@ -174,12 +174,15 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 			return catalog.Result{}, err
 		}
 		// The veto comes second, so that it has the last word on the incarnation that is compared.
-		sent := standing{c.stored.Load(), catalog.Revision(c.verifiedMove.Load()), c.doubts.trusted()}
+		sent := standing{c.stored.Load(), catalog.Revision(c.verifiedMove.Load()), c.doubts.trusted(), c.doubts.countAbsences()}
 		if err := vetoed(ctx); err != nil {
 			return catalog.Result{}, err
 		}
 		txn.If = append(c.guard(sent, oldest), own...)
-		result, err := c.send(ctx, txn)
+		result, err := c.sendInTime(ctx, sent, txn)
+		if errors.Is(err, errAbsent) {
+			continue
+		}
 		if err == nil {
 			return c.applied(ctx, sent, txn, result)
 		}
@@ -193,6 +196,25 @@ func (c *Cluster) Commit(ctx context.Context, oldest Generation, txn catalog.Txn
 			return catalog.Result{}, cmp.Or(refusal, err)
 		}
 	}
+}
+
+var errAbsent = errors.New("the catalog has been silent")
+
+// sendInTime is send with a deadline that was set while the node had no doubt. An outside etcd has no
+// incarnation to compare, so only that keeps a paused node's commit out of a catalog that was put back meanwhile.
+func (c *Cluster) sendInTime(ctx context.Context, sent standing, txn catalog.Txn) (catalog.Result, error) {
+	if sent.incarnation != nil {
+		return c.send(ctx, txn)
+	}
+	ctx, cancel := context.WithTimeout(ctx, absentAfter)
+	defer cancel()
+	if c.doubts.countAbsences() != sent.absences {
+		return catalog.Result{}, errAbsent
+	}
+	if held, _ := c.doubts.holdsBack(toServe); held {
+		return catalog.Result{}, errAbsent
+	}
+	return c.send(ctx, txn)
 }
 
 // ErrUndeclaredKey refuses a write that a restore would silently forget. It is a bug in Tarn.
@@ -215,6 +237,7 @@ type standing struct {
 	identity    *storedIdentity
 	move        catalog.Revision
 	incarnation []byte
+	absences    int
 }
 
 // applied returns the result of a commit that the catalog has taken.

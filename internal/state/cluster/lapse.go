@@ -95,6 +95,12 @@ func (d *doubts) excuseLapses(upTo int) {
 	d.notify()
 }
 
+func (d *doubts) wakeWaiters() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.notify()
+}
+
 // lapse counts one more. The caller holds mu.
 func (d *doubts) lapse() {
 	d.lapses.count++

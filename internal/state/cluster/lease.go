@@ -106,6 +106,12 @@ func (l *lease) covers(put moment) bool {
 	return l.last.covers(put)
 }
 
+func (l *lease) wasRenewedWithin(d time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.last.own) < d
+}
+
 // PutLeased is Leased for one PUT.
 func (c *Cluster) PutLeased(ctx context.Context, store objstore.Store, name string, data []byte) error {
 	return c.Leased(ctx, func(ctx context.Context) error { return store.Put(ctx, name, data) })
@@ -133,7 +139,12 @@ func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) e
 	if c.lease.covers(stored) {
 		return nil
 	}
-	_, err = c.lease.looks.Get(ctx)
+	return c.lease.lookNow(ctx)
+}
+
+// lookNow returns nil if a look that began after the call has found no end mark.
+func (l *lease) lookNow(ctx context.Context) error {
+	_, err := l.looks.Get(ctx)
 	return err
 }
 
@@ -152,7 +163,7 @@ func (c *Cluster) renewLease(ctx context.Context) <-chan struct{} {
 		// It outlives the PUT that began it, since later ones count on it.
 		renewal, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewalTimeout)
 		defer cancel()
-		_, _ = l.looks.Get(renewal) // whoever then lacks the lease looks again
+		_ = l.lookNow(renewal) // whoever then lacks the lease looks again
 
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/base/backoff"
@@ -48,7 +50,7 @@ const (
 var ErrLacksEntries = fmt.Errorf("the bucket proves entries that the catalog lacks, so it was put back, and needs `tarn restore`: %w", ErrMismatch)
 
 // A RollForward commits the stored claims of an era that follow on from the bands' newest entries. No sequencer commits
-// meanwhile, but another RollForward may. All its calls must be made under ctx: any other waits for it to end.
+// meanwhile, but another RollForward may. It must list before it commits, and make all calls under ctx: any other waits for it to end.
 type RollForward func(ctx context.Context, era Era, commit CommitFunc) error
 
 // A CommitFunc is Cluster.Commit with further conditions.
@@ -89,6 +91,7 @@ type quest struct {
 	signAt time.Time
 	// slowest is the longest that a call has taken, with this node's own stalls.
 	slowest      time.Duration
+	failedAt     time.Time // when it last failed to roll forward
 	failingSince time.Time // zero unless its last write failed
 }
 
@@ -155,6 +158,8 @@ func (c *Cluster) stepTowardsEra(ctx context.Context) error {
 		return c.rollForward(ctx, keys)
 	case lapsed && q.question == 0:
 		c.ask(ctx, keys)
+	case time.Since(q.failedAt) < rollerPatience+vouchPatience:
+		// Another node may fare better, so it gets the first try.
 	case !keys.isOpen() && time.Since(q.signAt) > rollerPatience+patience,
 		keys.isOpen() && lapsed && time.Since(q.signAt) > vouchPatience+patience:
 		return c.rollForward(ctx, keys)
@@ -246,6 +251,7 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	case errors.Is(err, catalog.ErrConflict), errors.Is(err, errLapsed):
 		return nil // the next read tells what is left to do
 	case err != nil:
+		c.eras.quest.failedAt = time.Now()
 		return fmt.Errorf("committing the claims that the catalog lacks: %w", err)
 	}
 
@@ -266,22 +272,43 @@ func (c *Cluster) noLapseAfter(lapse int) error {
 }
 
 // commitClaims calls the RollForward, and meanwhile shows the other nodes that it is at work.
+// It ends with ErrConflict if one of them has begun the next era.
 func (c *Cluster) commitClaims(ctx context.Context, era Era, commit CommitFunc, sign catalog.Op) error {
 	var signs sync.WaitGroup
 	defer signs.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	var canList atomic.Bool
 	signs.Go(func() {
 		for backoff.Sleep(ctx, rollerSignEvery) == nil {
-			_, _ = commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{sign}}) // without it another node joins in
+			if now, _, err := c.readEraKeys(ctx); err == nil && now.begun != era.begun() {
+				end(catalog.ErrConflict)
+			}
+			// A node that cannot reach the store must not keep the others from joining in.
+			if canList.Load() {
+				_, _ = commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{sign}})
+			}
 		}
 	})
-	return c.eras.means()(ctx, era, commit)
+	if err := c.stopIfFinal(c.Verify(ctx)); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	canList.Store(true)
+
+	// Nobody knows whether the claims were stored within a lease. A look after their listing shows as much.
+	look := sync.OnceValue(func() error { return c.lease.lookNow(ctx) })
+	err := c.eras.means()(ctx, era, func(ctx context.Context, oldest Generation, txn catalog.Txn) (catalog.Result, error) {
+		if err := look(); err != nil {
+			return catalog.Result{}, err
+		}
+		return commit(ctx, oldest, txn)
+	})
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // answer vouches for the catalog, if a question waits and this node has no lapse.
 func (c *Cluster) answer(ctx context.Context) error {
-	known, _ := c.eras.current()
+	known := c.eras.current()
 	if known.question.Revision <= known.answer {
 		return nil
 	}
