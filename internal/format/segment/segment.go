@@ -4,7 +4,7 @@
 // for each of the lane's slots, numbered from zero: offsets are decided later,
 // in the catalog, and the bytes are never rewritten. Each block is compressed
 // and checksummed by itself, so any run of blocks can be read with one ranged
-// GET. See docs/formats/segment.md.
+// GET. A trailer with claims follows the blocks. See docs/formats/segment.md.
 package segment
 
 import (
@@ -152,12 +152,12 @@ func unpack(packed []byte, size int, codec Codec, scratch []byte) (data []byte, 
 	return data, nil
 }
 
-// Cut splits the first block off a run of them, without checking it.
+// Cut splits the first block off a run of them, without checking it. A trailer is not left in rest.
 func Cut(blocks []byte) (first, rest []byte, _ error) {
 	atLength := len(format.Begin(nil))
 	if len(blocks) >= atLength+4 {
 		if size := envelope.Overhead + int64(binary.BigEndian.Uint32(blocks[atLength:])); size <= int64(len(blocks)) {
-			return blocks[:size], blocks[size:], nil
+			return blocks[:size], withoutTrailer(blocks[size:]), nil
 		}
 	}
 	return nil, nil, fmt.Errorf("%w: a block runs past the end of its segment", envelope.ErrCorrupt)

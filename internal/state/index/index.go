@@ -33,16 +33,13 @@ import (
 )
 
 // BandLanes is the number of lanes in a band. It is part of the stored format.
-const BandLanes = 16
+const BandLanes = lane.BandLanes
 
-// A Band is a run of lanes that are folded, merged and indexed together.
-type Band uint32
+// A Band is a run of lanes that are committed, folded, merged and indexed together.
+type Band = lane.Band
 
 // BandOf returns the band that a lane is in.
-func BandOf(id lane.ID) Band { return Band(id / BandLanes) }
-
-// FirstLane returns the lowest of the band's lanes.
-func (b Band) FirstLane() lane.ID { return lane.ID(b) * BandLanes }
+func BandOf(id lane.ID) Band { return id.Band() }
 
 // A Serial numbers the files of a chain as they were folded.
 type Serial uint64

@@ -145,17 +145,32 @@ func (e *Entry) Encode() []byte {
 			b = binary.AppendVarint(b, run.MaxTimestamp-e.TimeMs)
 		}
 	}
+	b = e.appendSkips(b)
+	if format.Version == 1 {
+		return format.End(append(b, e.progress...), 0)
+	}
+	b = envelope.AppendBytes(b, e.progress)
+	return format.End(append(b, sections...), 0)
+}
+
+func (e *Entry) appendSkips(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(e.skips)))
 	for _, s := range e.skips {
 		b = append(b, byte(s.slot))
 		b = binary.AppendUvarint(b, uint64(s.from))
 		b = binary.AppendUvarint(b, uint64(s.to))
 	}
-	if format.Version == 1 {
-		return format.End(append(b, e.progress...), 0)
+	return b
+}
+
+func (e *Entry) readSkips(r *envelope.Reader) {
+	for range r.Count() {
+		e.skips = append(e.skips, skip{
+			slot: Slot(r.AtMost(Slots - 1)),
+			from: record.Offset(r.AtMost(math.MaxInt32)),
+			to:   record.Offset(r.AtMost(math.MaxInt32)),
+		})
 	}
-	b = envelope.AppendBytes(b, e.progress)
-	return format.End(append(b, sections...), 0)
 }
 
 func (e *Entry) sections() (sections []byte) {
@@ -208,13 +223,7 @@ func DecodeEntry(data []byte) (*Entry, error) {
 			run.MaxTimestamp = r.Varint() + e.TimeMs
 		}
 	}
-	for range r.Count() {
-		e.skips = append(e.skips, skip{
-			slot: Slot(r.AtMost(Slots - 1)),
-			from: record.Offset(r.AtMost(math.MaxInt32)),
-			to:   record.Offset(r.AtMost(math.MaxInt32)),
-		})
-	}
+	e.readSkips(r)
 	// Progress is all the rest of version 1. From version 2 it has a length.
 	progressBytes := r.Len()
 	if version > 1 {

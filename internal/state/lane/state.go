@@ -32,6 +32,15 @@ func (c Clock) at(nowMs int64) Clock {
 	return Clock{c.TimeMs + gap, c.BusyMs + min(gap, longestBusyGapMs)}
 }
 
+// after returns the clock once e is applied. A lane is not busy before its first offset.
+// So until then it needs no checkpoint: any of its band's entries tells its whole state.
+func (c Clock) after(e *Entry) Clock {
+	if e.isUnused() {
+		return Clock{TimeMs: e.TimeMs, BusyMs: c.BusyMs}
+	}
+	return c.at(e.TimeMs)
+}
+
 // State is what a writer must know to extend a lane: the result of applying
 // every entry up to Head.
 //
@@ -109,7 +118,7 @@ func (s *State) Apply(e *Entry) error {
 			r.Fail()
 		}
 	}
-	s.Clock = s.at(e.TimeMs)
+	s.Clock = s.after(e)
 	if e.IsHole() {
 		s.Ends = e.ends()
 	} else {
