@@ -206,7 +206,7 @@ func (c *Cluster) sendInTime(ctx context.Context, sent standing, txn catalog.Txn
 	if sent.incarnation != nil {
 		return c.send(ctx, txn)
 	}
-	ctx, cancel := context.WithTimeout(ctx, absentAfter)
+	inTime, cancel := context.WithTimeout(ctx, absentAfter)
 	defer cancel()
 	if c.doubts.countAbsences() != sent.absences {
 		return catalog.Result{}, errAbsent
@@ -214,7 +214,12 @@ func (c *Cluster) sendInTime(ctx context.Context, sent standing, txn catalog.Txn
 	if held, _ := c.doubts.holdsBack(toServe); held {
 		return catalog.Result{}, errAbsent
 	}
-	return c.send(ctx, txn)
+	result, err := c.send(inTime, txn)
+	if errors.Is(err, catalog.ErrUnknown) && inTime.Err() != nil {
+		// If the catalog has indeed been put back, the caller should hear that.
+		err = errors.Join(err, c.settle(ctx, toServe))
+	}
+	return result, err
 }
 
 // ErrUndeclaredKey refuses a write that a restore would silently forget. It is a bug in Tarn.
