@@ -1,0 +1,165 @@
+package claims
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/damage"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+const (
+	// maxParallelReads is high because a whole cluster may be waiting. At the peak there are over 10,000 trailers.
+	maxParallelReads = 512
+	// readTries tells a trailer that is damaged from a read that went wrong.
+	readTries = 3
+)
+
+// A Result is what the bucket has beyond an Anchor.
+type Result struct {
+	// Bands lacks those that have no claim beyond their Head.
+	Bands map[lane.Band]*Sequel
+	// Unreadable has an error for each segment of which no copy has a sound trailer.
+	// While there is any, any band may have got further than Bands says.
+	Unreadable []error
+}
+
+// Follow applies the rule to every band. It finds each claim that was stored before the call.
+func Follow(ctx context.Context, store objstore.Store, from Anchor) (Result, error) {
+	copies, err := listSegments(ctx, store, from.Horizon)
+	if err != nil {
+		return Result{}, fmt.Errorf("listing the segments: %w", err)
+	}
+	r := &reading{store: store, from: from, claims: map[lane.Band][]*lane.BandEntry{}, sound: map[string]uint8{}}
+	reads, ctx := errgroup.WithContext(objstore.Foreground(ctx))
+	reads.SetLimit(maxParallelReads)
+	for _, ofOne := range copies {
+		reads.Go(func() error { return r.readSegment(ctx, ofOne) })
+	}
+	if err := reads.Wait(); err != nil {
+		return Result{}, err
+	}
+
+	slices.SortFunc(r.unreadable, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
+	result := Result{Bands: map[lane.Band]*Sequel{}, Unreadable: r.unreadable}
+	for band, claims := range r.claims {
+		result.Bands[band] = follow(uint64(from.Era), from.Heads[band], claims, r.usable)
+	}
+	return result, nil
+}
+
+// listSegments returns the copies of each segment that has a trailer.
+// One below the horizon is left out, since a sweep that has judged it may yet delete it.
+func listSegments(ctx context.Context, store objstore.Store, horizon cluster.Generation) (map[string][]objstore.Object, error) {
+	copies := map[string][]objstore.Object{}
+	for object, err := range store.List(ctx, segment.Folder) {
+		if err != nil {
+			return nil, err
+		}
+		generation, ours := cluster.GenerationOf(object.Name)
+		name, _, hasTrailer := segment.ParseName(object.Name)
+		if ours && hasTrailer && generation >= horizon {
+			copies[name] = append(copies[name], object)
+		}
+	}
+	return copies, nil
+}
+
+// A reading gathers the trailers for one call of Follow.
+type reading struct {
+	store objstore.Store
+	from  Anchor
+
+	mu         sync.Mutex
+	claims     map[lane.Band][]*lane.BandEntry // those beyond from
+	sound      map[string]uint8                // for each segment, a copy that is there
+	unreadable []error
+}
+
+// readSegment takes the claims from the first copy that can be read.
+func (r *reading) readSegment(ctx context.Context, copies []objstore.Object) error {
+	var damaged objstore.Object
+	var why error
+	for range readTries {
+		for _, object := range copies {
+			claims, err := readTrailer(ctx, r.store, object)
+			switch {
+			case err == nil:
+				r.add(object, claims, nil)
+				return nil
+			case errors.Is(err, objstore.ErrNotFound):
+				// It counts as never listed.
+			case damage.Is(err):
+				damaged = object
+				why = fmt.Errorf("%s: %w", object.Name, err)
+			default:
+				return fmt.Errorf("reading the claims of %s: %w", object.Name, err)
+			}
+		}
+	}
+	if why != nil {
+		r.add(damaged, nil, why)
+	}
+	return nil
+}
+
+// add notes an object that is there, with its claims or with why they cannot be read.
+func (r *reading) add(object objstore.Object, claims []*lane.BandEntry, unreadable error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	name, number, _ := segment.ParseName(object.Name)
+	r.sound[name] = number
+	if unreadable != nil {
+		r.unreadable = append(r.unreadable, unreadable)
+	}
+	for _, c := range claims {
+		band := c.Band
+		if cluster.Era(c.Era) > r.from.Era || c.Position > r.from.Heads[band].Position {
+			r.claims[band] = append(r.claims[band], c)
+		}
+	}
+}
+
+// usable needs a copy of the blocks. A late claim can be stored before those are, or without them.
+func (r *reading) usable(c *lane.BandEntry) *lane.BandEntry {
+	number, isStored := r.sound[c.Segment]
+	if !isStored {
+		return nil
+	}
+	return c.WithCopy(number)
+}
+
+func readTrailer(ctx context.Context, store objstore.Store, object objstore.Object) ([]*lane.BandEntry, error) {
+	readEnd := func(size int64) ([]byte, error) {
+		size = min(size, object.Size)
+		return store.Get(ctx, object.Name, objstore.Range{Offset: object.Size - size, Length: size})
+	}
+	end, err := readEnd(segment.TrailerGuess)
+	if size := segment.TrailerSize(end); err == nil && size > int64(len(end)) {
+		end, err = readEnd(size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := segment.DecodeTrailer(end)
+	if err != nil {
+		return nil, err
+	}
+	claims := make([]*lane.BandEntry, len(encoded))
+	for i, data := range encoded {
+		// A copy, or each claim would keep the end of its segment in memory.
+		if claims[i], err = lane.DecodeBandEntry(slices.Clone(data)); err != nil {
+			return nil, err
+		}
+	}
+	return claims, nil
+}
