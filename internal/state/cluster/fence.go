@@ -132,7 +132,7 @@ func (c *Cluster) Advance(ctx context.Context, from Fence, horizon Generation) (
 	next := Fence{Generation: from.Generation + 1, Horizon: max(from.Horizon, min(horizon, from.Generation+1))}
 	// The horizon must not pass claims that have yet to be rolled forward.
 	result, err := c.Commit(c.unlessLapsed(ctx), NoObjects, catalog.Txn{
-		If: []catalog.Cond{catalog.Unchanged(generationKey, from.Revision)},
+		If: []catalog.Cond{catalog.Unchanged(generationKey, from.Revision), catalog.Unchanged(rollingKey, 0)},
 		Then: []catalog.Op{
 			catalog.Put(generationKey, next.Generation.encode()),
 			catalog.Put(horizonKey, next.Horizon.encode()),

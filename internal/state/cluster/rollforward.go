@@ -242,6 +242,11 @@ func (c *Cluster) rollForward(ctx context.Context, keys eraKeys) error {
 	if err == nil {
 		_, err = commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(EraKey, nil), catalog.Delete(catalog.Key(rollingKey))}})
 	}
+	if errors.Is(err, ErrLacksEntries) {
+		// The bucket proves nothing if another node has begun the next era meanwhile.
+		_, overtaken := commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{sign}})
+		err = cmp.Or(overtaken, err)
+	}
 	switch {
 	case errors.Is(err, ErrLacksEntries):
 		c.void.Store(true)
