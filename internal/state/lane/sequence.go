@@ -30,7 +30,7 @@ type Batch struct {
 	Epoch        int16
 	Fingerprint  record.Fingerprint // zero in the entries of releases that took none
 	Slot         Slot
-	// Withdrawn refuses the batch, although it is in the block. Only one without a producer may be.
+	// Withdrawn refuses the batch, although it is in the block.
 	Withdrawn bool
 	// Resumes says that the producer will send no earlier batch. If the slot does not know
 	// the producer, it then starts at this batch's sequence number.
@@ -78,19 +78,12 @@ type Recalled map[record.ProducerID]*Producer
 // No outcome may be reported before the catalog has confirmed that s.Head is
 // the lane's newest entry, not even a refusal.
 func (s *State) Sequence(offers []Offer, recalled Recalled, nowMs int64) ([]*Entry, []Outcome) {
-	d := drafts.Get().(*draft)
-	defer d.release()
-	d.state = s
-	d.recalled = recalled
-	d.head = s.Head
-	d.ends = s.Ends
-	d.clock = s.at(nowMs)
-
 	total := 0
 	for i := range offers {
 		total += len(offers[i].Batches)
 	}
-	d.changed.reset(total)
+	d := s.newDraft(recalled, nowMs, total)
+	defer d.release()
 	for i := range offers {
 		d.expectResumers(offers[i].Batches)
 	}
@@ -135,6 +128,18 @@ var drafts = sync.Pool{New: func() any {
 	return &draft{changed: changes{seed: maphash.MakeSeed()}, returned: map[record.ProducerID]bool{}, resuming: producers{}}
 }}
 
+// newDraft returns one with room for so many batches.
+func (s *State) newDraft(recalled Recalled, nowMs int64, batches int) *draft {
+	d := drafts.Get().(*draft)
+	d.state = s
+	d.recalled = recalled
+	d.head = s.Head
+	d.ends = s.Ends
+	d.clock = s.at(nowMs)
+	d.changed.reset(batches)
+	return d
+}
+
 func (d *draft) release() {
 	clear(d.returned)
 	clear(d.resuming)
@@ -153,7 +158,7 @@ func (d *draft) release() {
 func (d *draft) expectResumers(batches []Batch) {
 	for i := range batches {
 		b := &batches[i]
-		if !b.Resumes {
+		if !b.Resumes || b.Withdrawn {
 			continue
 		}
 		producer := cmp.Or(d.resuming[b.Producer], d.state.hot[b.Producer], d.recalled[b.Producer])

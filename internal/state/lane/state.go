@@ -62,6 +62,8 @@ type State struct {
 
 	// partial makes Apply pass over the batches of producers that are not in hot.
 	partial bool
+	// tentative, if set, is told what Apply is about to change.
+	tentative *Tentative
 }
 
 // NewState returns the state of a lane that has no entries.
@@ -141,6 +143,7 @@ func (s *State) applyProgress(r *envelope.Reader, e *Entry) {
 	for range r.Count() {
 		id := record.ProducerID(r.Varint())
 		returning := readProducer(r)
+		s.tentative.noteReturn(s, id)
 		s.pairs += returning.width() - s.hot[id].width()
 		s.hot[id] = returning
 	}
@@ -210,6 +213,7 @@ func (s *State) accept(b *Batch, producer *Producer) bool {
 		return true
 	}
 	pair := producer.find(b.Slot)
+	s.tentative.notePair(producer, b.Slot, pair)
 	if producer != nil && b.Sequence == 0 {
 		if pair == nil {
 			s.pairs++
