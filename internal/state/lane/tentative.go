@@ -135,6 +135,13 @@ func WithoutProducers(e *Entry) *State {
 	return s
 }
 
+// DropProducers frees their memory, and leaves s like one from WithoutProducers.
+func (s *State) DropProducers() {
+	s.hot = producers{}
+	s.pairs = 0
+	s.partial = true
+}
+
 // ForRecall returns as much of s as Log.Recall needs, which may then run while s changes.
 func (s *State) ForRecall() *State { return &State{Lane: s.Lane, cold: s.cold} }
 
