@@ -17,6 +17,8 @@ type plan struct {
 	Lanes []lane.ID `json:"Lanes,omitempty"`
 	// Capacity is what full writers have shown that one should take, in events a second. Zero if none has.
 	Capacity int `json:"Capacity,omitempty"`
+	// Homes has the zone whose writer should sequence a band, if that is not the whole cluster's.
+	Homes map[lane.Band]string `json:"Homes,omitempty"`
 }
 
 // valuesFor returns what one of p's lists has for each of lanes, or else missing.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -87,6 +88,7 @@ type planner struct {
 	gauges    map[string]*gauge // by zone
 	moved     time.Time         // when it last moved lanes
 	recruited time.Time         // and when it last did so urgently
+	rehomed   time.Time         // when it last gave bands other sequencers
 
 	// See capacity.go.
 	full    map[int32]fullWriter // by id
@@ -174,12 +176,13 @@ func (r *Router) logMoves(t *Table, next plan) {
 type census struct {
 	byZone map[string][]int32 // each lane's traffic at each zone's brokers, and at all
 	full   map[int32]traffic  // of each broker that is full
+	writes map[bandWriter]bool
 }
 
 // sumTraffic adds up the reports, and returns the keys of those that do not count.
 func sumTraffic(t *Table, reports []catalog.Item) (c census, outdated []string) {
 	byZone := map[string][]int32{anyZone: make([]int32, len(t.lanes))}
-	c = census{byZone: byZone, full: map[int32]traffic{}}
+	c = census{byZone: byZone, full: map[int32]traffic{}, writes: map[bandWriter]bool{}}
 	senders := map[string]Broker{}
 	for _, b := range t.Brokers {
 		senders[trafficKey(b.ID)] = b
@@ -203,6 +206,9 @@ func sumTraffic(t *Table, reports []catalog.Item) (c census, outdated []string) 
 				continue
 			}
 			events = min(max(events, 0), maxLaneTraffic)
+			if events > 0 {
+				c.writes[bandWriter{id.Band(), sender.ID}] = true
+			}
 			byZone[anyZone][at] += events
 			if sender.Zone != anyZone {
 				byZone[sender.Zone][at] += events
@@ -214,7 +220,7 @@ func sumTraffic(t *Table, reports []catalog.Item) (c census, outdated []string) 
 
 // next returns the plan that follows t, and whether to store it. It is called once in each samplePeriod.
 func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
-	next := plan{Owners: map[string][]int32{}, Weights: c.byZone[anyZone], Lanes: t.lanes}
+	next := plan{Owners: map[string][]int32{}, Weights: c.byZone[anyZone], Lanes: t.lanes, Homes: t.keptHomes()}
 	calm := outlook{settled: now.Sub(t.from.since) > settleTime, rested: now.Sub(p.moved) > restTime}
 	p.noteFull(c.full, now)
 
@@ -241,11 +247,16 @@ func (p *planner) next(t *Table, c census, now time.Time) (_ plan, due bool) {
 		p.moved = now
 		return next, true
 	}
+	if calm.settled && calm.rested && len(p.full) == 0 && now.Sub(p.rehomed) >= stepTime {
+		p.rehomed = now
+		next.Homes = t.rehome(c.writes)
+	}
 
 	// What is left is to store what every broker has worked out already. That must wait if all
 	// write, or for want of a spare: a broker that is only restarting would not get its lanes back.
 	mayStore := calm.settled || t.capacity > 0 && !shortHanded
 	differs := len(next.Owners) != len(t.from.plan.Owners) || next.Capacity != t.from.plan.Capacity
+	differs = differs || !maps.Equal(next.Homes, t.from.plan.Homes)
 	for zone, owners := range next.Owners {
 		differs = differs || !slices.Equal(owners, t.from.plan.ownersFor(zone, t.lanes))
 	}

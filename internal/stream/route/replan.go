@@ -22,7 +22,7 @@ const (
 	trialGrowth = 4.0 / 3
 	safeShare   = 1.0 / 16
 
-	// Topics are packed anew when they lie on this many times the writers that they need,
+	// Topics are packed anew when they, or the bands, lie on this many times the writers that they need,
 	repackAbove = 1.4
 	// and there are at least this many events a second to gain by it.
 	repackEvents = 10_000
@@ -73,6 +73,10 @@ func (s *spread) replan(o outlook) (_ *spread, urgent bool) {
 	resized := len(next.writers) != len(s.writers)
 	if resized || float64(slices.Max(next.loads)) > balanceAbove*float64(s.capacity) {
 		next.balance()
+	}
+	// Lanes that lie still are not moved only to keep a band whole.
+	if !slices.Equal(next.owners, s.owners) {
+		next.gather()
 	}
 	next.scatter(s.owners, o.traffic)
 	if resized || o.demand >= repackEvents {
@@ -134,9 +138,10 @@ func (s *spread) packedIfWorthIt(former []int, traffic []int32) *spread {
 	packed.weigh(traffic, s.idleWeight(len(s.writers)))
 	packed.repack()
 	packed.balance()
+	packed.gather()
 	packed.scatter(former, traffic)
 
-	scattered := s.fanOut(traffic) > repackAbove*packed.fanOut(traffic)
+	scattered := s.fanOut(traffic) > repackAbove*packed.fanOut(traffic) || float64(s.entries()) > repackAbove*float64(packed.entries())
 	// As when the writers double: half the lanes move either way.
 	free := packed.movedFrom(former) <= s.movedFrom(former)*5/4
 	if scattered || free {

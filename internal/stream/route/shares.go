@@ -62,6 +62,17 @@ func (v *view) avoids(broker int32) bool {
 // Avoided reports whether this broker runs, but is left out of the routing.
 func (r *Router) Avoided() bool { return r.view.Load().avoids(r.cfg.Self.ID) }
 
+// Find returns the broker with an id, if it runs. It may be avoided, or on its way out.
+func (r *Router) Find(id int32) (_ Broker, running bool) {
+	latest := r.news.Load()
+	for _, b := range append(slices.Collect(maps.Keys(latest.announced)), latest.leaving...) {
+		if b.ID == id {
+			return b, true
+		}
+	}
+	return Broker{}, false
+}
+
 // Running returns the brokers that the catalog lists, avoided ones too, by id.
 func (r *Router) Running() []Broker {
 	return slices.SortedFunc(maps.Keys(r.news.Load().announced), func(a, b Broker) int { return cmp.Compare(a.ID, b.ID) })

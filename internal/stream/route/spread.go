@@ -15,13 +15,14 @@ const (
 	// idleWeight is what a lane weighs besides its traffic, in events a second.
 	// It spreads idle lanes by count, and drowns the noise of a quiet cluster.
 	idleWeight = 100
-	// minRun is the fewest neighbouring lanes of a new big topic that a broker gets.
+	// minRun is the fewest neighbouring lanes of a new big topic that a broker gets. See firstRun.
 	minRun = 4
 )
 
 // A pool is the brokers that may be given the lanes of one zone's clients.
 type pool struct {
 	zone       string
+	zones      int      // how many pools like this one share the events
 	candidates []Broker // by id; never empty
 	// capacity is the events a second that one writer should take. Zero means that all write.
 	capacity int
@@ -62,7 +63,7 @@ func (p *plan) spread(from pool, topics *topic.Set) *spread {
 		}
 		if n > 0 {
 			// Nobody knows yet what a new topic will bring, so a big one starts wide.
-			s.enlist(max(s.fewestWriters(), min(n, 2), len(s.writers)+n/minRun))
+			s.enlist(max(s.fewestWriters(), min(n, 2), len(s.writers)+n/s.firstRun()))
 			s.place(first, n)
 		}
 		first += max(n, 1)
@@ -115,13 +116,15 @@ func (s *spread) weigh(traffic []int32, idle int) {
 func (s *spread) place(first, n int) {
 	removeBallast := s.addBallast()
 	defer removeBallast()
-	runs := min(len(s.writers), n/max(1, min(minRun, n/16)))
-	for run := range runs {
+	runs := s.runs(stretch{first, first + n})
+	for i, run := range runs {
 		to := s.lightest()
-		if run == 1 {
+		if i == 0 {
+			to = s.writerFor(run)
+		} else if i == 1 {
 			to = s.lightestApart(s.owners[first]) // see scatter.go
 		}
-		for id := first + n*run/runs; id < first+n*(run+1)/runs; id++ {
+		for id := run.first; id < run.end; id++ {
 			s.give(id, to)
 		}
 	}

@@ -18,9 +18,10 @@ type Table struct {
 	zones  map[string]func() *Table
 	others func() *Table
 	// writing has the brokers that this routing, or any zone's, gives a lane.
-	writing   func() map[int32]bool
-	spares    func() []Broker
-	replayers func() []Broker
+	writing    func() map[int32]bool
+	sequencers func() map[lane.Band]Broker
+	spares     func() []Broker
+	replayers  func() []Broker
 	// departures are from the broker that made the table, for the clients of each zone that it serves.
 	departures map[string]Departures
 }
@@ -28,6 +29,7 @@ type Table struct {
 func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 	whole := &Table{Brokers: brokers, from: from, zones: map[string]func() *Table{}}
 	whole.writing = sync.OnceValue(whole.findWriting)
+	whole.sequencers = sync.OnceValue(whole.findSequencers)
 	complete := func(t *Table, zone string) *Table {
 		t.spread = from.plan.spread(from.pool(zone, brokers), topics)
 		t.spares = sync.OnceValue(func() []Broker {
@@ -39,7 +41,7 @@ func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 	for _, b := range brokers {
 		if b.Zone != anyZone {
 			whole.zones[b.Zone] = sync.OnceValue(func() *Table {
-				return complete(&Table{Brokers: brokers, from: from, writing: whole.writing}, b.Zone)
+				return complete(&Table{Brokers: brokers, from: from, writing: whole.writing, sequencers: whole.sequencers}, b.Zone)
 			})
 		}
 	}
@@ -49,7 +51,13 @@ func newTable(from *view, brokers []Broker, topics *topic.Set) *Table {
 // pool returns those of brokers that serve a zone's clients.
 func (v *view) pool(zone string, brokers []Broker) pool {
 	inZone := slices.DeleteFunc(slices.Clone(brokers), func(b Broker) bool { return zone != anyZone && b.Zone != zone })
-	return pool{zone: zone, candidates: inZone, capacity: v.writerCapacity(), shares: v.shares}
+	zones := map[string]bool{zone: true}
+	for _, b := range brokers {
+		if zone != anyZone && b.Zone != anyZone {
+			zones[b.Zone] = true
+		}
+	}
+	return pool{zone: zone, zones: len(zones), candidates: inZone, capacity: v.writerCapacity(), shares: v.shares}
 }
 
 func (t *Table) findWriting() map[int32]bool {
