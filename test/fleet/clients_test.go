@@ -33,11 +33,10 @@ type clients struct {
 	Process               int
 	Cluster               up.Info
 	Workload              load.Workload
-	Rate, SurgeRate       float64
+	Rate                  float64
 	Producers, Partitions int
 	Duration              time.Duration
 	Seed                  uint64
-	Wait                  bool
 }
 
 func (c clients) config() (load.Config, error) {
@@ -48,7 +47,6 @@ func (c clients) config() (load.Config, error) {
 	config.Nodes = nil // to read every node's metrics every two seconds would take a core
 	config.Workload = c.Workload
 	config.Rate = c.Rate
-	config.SurgeRate = c.SurgeRate
 	config.Producers = c.Producers
 	config.Partitions = c.Partitions
 	config.Duration = c.Duration
@@ -56,9 +54,6 @@ func (c clients) config() (load.Config, error) {
 	config.Zones = zones()
 	config.Grace = grace
 	config.Untimed = true
-	if !c.Wait {
-		config.TopicSettings = map[string]string{"ack.after.transcript": "false"}
-	}
 	for process := range clientProcesses {
 		config.Peers = append(config.Peers, fmt.Sprint("127.0.0.1:", firstClientPort+process))
 	}

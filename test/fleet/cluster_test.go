@@ -56,6 +56,7 @@ type fleet struct {
 	cluster *up.Cluster
 	info    up.Info
 	meter   meter
+	rate    float64 // the events a second that it is sent, but for a surge
 }
 
 // share scales one of the full fleet's figures to -brokers.
@@ -112,12 +113,13 @@ func (f *fleet) stop(dir string) {
 // drive sends Larkfield's traffic from a cold start, with faults beside it, and fails the test for
 // any broken promise about data. The test judges the times, by the report that is returned.
 // The error says that the cluster never caught up.
-func (f *fleet) drive(workload load.Workload, duration time.Duration, faults func(context.Context, time.Time)) (*load.Report, error) {
+func (f *fleet) drive(workload load.Workload, rate float64, duration time.Duration, faults func(context.Context, time.Time)) (*load.Report, error) {
+	f.rate = rate
 	// A cluster that has collapsed may never catch up.
 	ctx, cancel := context.WithTimeout(f.t.Context(), duration+4*time.Minute)
 	defer cancel()
 	config := f.startClients(ctx, clients{
-		Cluster: f.info, Workload: workload, Rate: share(*rate), SurgeRate: share(*surgeRate), Duration: duration, Seed: *seed, Wait: *wait,
+		Cluster: f.info, Workload: workload, Rate: rate, Duration: duration, Seed: *seed,
 		Producers: int(share(fullProducers)), Partitions: int(share(fullPartitions)),
 	})
 	f.t.Logf("the progress below is that of one of %d processes of clients", clientProcesses)

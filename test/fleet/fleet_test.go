@@ -28,7 +28,7 @@ func TestStalledNodesSetOffNoStorm(t *testing.T) {
 	)
 	f := startFleet(t)
 	nodes := append(f.info.Role(up.Broker), f.info.Role(up.Compactor)...)
-	report, err := f.drive(load.Larkfield, duration, func(ctx context.Context, began time.Time) {
+	report, err := f.drive(load.Larkfield, share(*rate), duration, func(ctx context.Context, began time.Time) {
 		// A stride that shares no factor with the count reaches every zone and role.
 		const stride = 17
 		for i, at := 0, calmUntil; at < stallsUntil && reach(ctx, began, at); i, at = i+1, at+stallEvery {
@@ -50,12 +50,12 @@ func TestWritersOnNarrowLinksGetHelp(t *testing.T) {
 		duration = 81 * time.Second
 		// An event crosses its broker's link as it comes in, in its segment, and for each group that reads it.
 		bitsPerEvent = 8 * 3100
-		// The fleet can carry this many times its traffic, but only if many brokers write.
-		room = 8
+		// The fleet can carry this many times its traffic, but only if most brokers write.
+		room = 3
 	)
 	f := startFleet(t)
 	f.capLinks(room * bitsPerEvent * *rate / fullBrokers)
-	report, err := f.drive(load.Larkfield, duration, noFaults)
+	report, err := f.drive(load.Larkfield, share(*rate), duration, noFaults)
 	harness.Must(t, err)
 	requests, bytes := f.background()
 	f.require(requests)
@@ -72,7 +72,7 @@ func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
 	)
 	f := startFleet(t)
 	hung := s3.Control{Admin: f.info.Role(up.Store)[1].Admin}
-	report, err := f.drive(load.Larkfield, duration, func(ctx context.Context, began time.Time) {
+	report, err := f.drive(load.Larkfield, share(*rate), duration, func(ctx context.Context, began time.Time) {
 		for _, step := range []struct {
 			at   time.Duration
 			mode s3.Mode
@@ -93,7 +93,7 @@ func TestAHungStoreNodeHarmsNoOther(t *testing.T) {
 	f.require(events)
 }
 
-// A backlog makes batches large, so the machine carries many times the rate that it can keep on time.
+// The surge doubles a rate that the machine can just carry.
 func TestOverloadKeepsItsGoodput(t *testing.T) {
 	const (
 		duration     = 200 * time.Second
@@ -102,8 +102,8 @@ func TestOverloadKeepsItsGoodput(t *testing.T) {
 		leastGoodput = 0.8
 	)
 	f := startFleet(t)
-	base, surge := share(*rate), share(*surgeRate)
-	report, err := f.drive(load.Surge, duration, noFaults)
+	base, surge := share(*surgeRate), 2*share(*surgeRate)
+	report, err := f.drive(load.Surge, base, duration, noFaults)
 	harness.Must(t, err)
 	f.requireKeepingUp(report, warmUp, surgeAt-time.Second)
 	eventsBefore, tablesBefore := f.lateness(report, warmUp, surgeAt-time.Second)

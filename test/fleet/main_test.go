@@ -28,15 +28,12 @@ import (
 
 var (
 	brokers   = flag.Int("brokers", 200, "brokers; every other count and rate is in proportion")
-	rate      = flag.Float64("rate", 25_000, "events a second that 200 brokers are sent")
-	surgeRate = flag.Float64("surge-rate", 400_000, "events a second that 200 brokers are sent in the overload; it must be more than the machine carries")
-	zoneNames = flag.String("zones", "a,b,c", "the zones; with one, no two brokers race for a lane")
+	rate      = flag.Float64("rate", 150_000, "events a second that 200 brokers are sent")
+	surgeRate = flag.Float64("surge-rate", 250_000, "events a second that 200 brokers are sent before the rate doubles; twice this must be more than the machine carries")
+	zoneNames = flag.String("zones", "a,b,c", "the zones")
 	servers   = flag.String("servers", "", "the tarn program that the nodes run, such as an earlier release's; default: this tree's")
 	seed      = flag.Uint64("seed", 1, "seed of the events and of the store's delays")
 	keep      = flag.String("keep", "", "a folder for each test's timeline and logs")
-	// Runs the topics on their defaults. Off because one node cannot copy this fleet's commits into the bucket in
-	// time, which hides every other fault. Turn it on after a change to that. See journal/fleet-on-one-machine.md.
-	wait = flag.Bool("wait", false, "let acknowledgements wait for the transcript, as they do by default")
 )
 
 // catalogCoresVariable lists the cores that are the catalog's alone. It is set once this program has been started again.

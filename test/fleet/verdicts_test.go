@@ -69,8 +69,8 @@ func (f *fleet) require(verdicts ...error) {
 func (f *fleet) requireKeepingUp(report *load.Report, from, to time.Duration) {
 	f.t.Helper()
 	const leastShare = 0.95 // the rest may be on its way
-	if carried := goodput(report, from, to); carried < leastShare*share(*rate) {
-		f.t.Errorf("from %v to %v the fleet carried %.0f of %.0f events/s", from, to, carried, share(*rate))
+	if carried := goodput(report, from, to); carried < leastShare*f.rate {
+		f.t.Errorf("from %v to %v the fleet carried %.0f of %.0f events/s", from, to, carried, f.rate)
 	}
 }
 
