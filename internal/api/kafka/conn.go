@@ -85,6 +85,8 @@ type conn struct {
 	carriesEvents atomic.Bool        // a client has produced or fetched here
 	// unheard says that a Produce has had acks=0. See conn_stale.go.
 	unheard atomic.Bool
+	// handedOver says that the socket is no longer this server's. See conn_peer.go.
+	handedOver atomic.Bool
 
 	// Each of these ends no later than the next.
 	reading *phase // more requests will be taken
@@ -200,13 +202,18 @@ func (c *conn) serve(draining context.Context) {
 
 	err := c.guarded(c.readRequests)
 	close(c.queue)
-	if c.reading.Err() == nil { // the client left, or is not worth waiting for
+	isPeerLink := errors.Is(err, errPeerLink)
+	if c.reading.Err() == nil && !isPeerLink { // the client left, or is not worth waiting for
 		c.report(err)
 		c.working.end()
 	}
 	<-written
 	if !forgetDrain() {
 		<-interrupted // or its deadline could replace linger's
+	}
+	if isPeerLink {
+		c.handOver()
+		return
 	}
 	c.linger()
 }
@@ -227,7 +234,9 @@ func (c *conn) hurry() {
 
 func (c *conn) abort() {
 	c.writing.end()
-	c.socket.Close()
+	if !c.handedOver.Load() {
+		_ = c.socket.Close()
+	}
 }
 
 // linger lets the client read its last replies. Closing a socket that has

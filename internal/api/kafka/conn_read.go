@@ -24,6 +24,9 @@ const (
 // readRequests queues requests until the input ends or the server drains.
 func (c *conn) readRequests() error {
 	defer c.paced.leaveTurn()
+	if err := c.awaitKafka(); err != nil {
+		return err
+	}
 	for {
 		r, size, err := c.awaitRequest()
 		if err != nil {

@@ -53,6 +53,9 @@ func (s patientSocket) Read(into []byte) (int, error) {
 
 // Write is called with the TLS layer's lock held, which guards the progress.
 func (s patientSocket) Write(record []byte) (written int, err error) {
+	if s.c.handedOver.Load() {
+		return s.Conn.Write(record)
+	}
 	p := s.c.sealed.reply.Load()
 	if p == nil {
 		p = &progress{began: time.Now()}

@@ -24,6 +24,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -74,6 +75,8 @@ type Config struct {
 	// certificate TLS has verified is another broker, and may do everything.
 	Users *access.Registry
 	TLS   *tls.Config
+	// ServePeer, if set, is given the connections of other brokers' writers. It must not block.
+	ServePeer func(io.ReadWriteCloser)
 
 	// AutoCreatePartitions is the size of a topic that is created because a
 	// client asked for its metadata. With zero, none is.
