@@ -2,7 +2,6 @@ package peer
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 )
@@ -85,7 +84,7 @@ func (c *coder) bytes(b *[]byte) {
 	if c.in == nil {
 		c.out = envelope.AppendBytes(c.out, *b)
 	} else {
-		*b = slices.Clone(c.in.Bytes())
+		*b = append([]byte(nil), c.in.Bytes()...)
 	}
 }
 
