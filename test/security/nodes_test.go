@@ -53,7 +53,7 @@ func argumentOf(n up.Node, flag string) string {
 	return value
 }
 
-// opensCatalog tries both ports of a member, and Kafka as a relay does.
+// opensCatalog tries both ports of a member, and Kafka as another broker does.
 func opensCatalog(t *testing.T, c *harness.Cluster, holder *certs.Source, member up.Node) (opened []string) {
 	web := http.Client{Transport: &http.Transport{DialTLSContext: holder.Dial, DisableKeepAlives: true}}
 	for port, url := range map[string]string{"client": member.Address + "/version", "peer": argumentOf(member, "--peer-listen") + "/tarn/v1/report"} {
@@ -73,7 +73,7 @@ func opensCatalog(t *testing.T, c *harness.Cluster, holder *certs.Source, member
 	}
 	if conn, err := holder.DialAsNode(t.Context(), c.Info().Kafka[0]); err == nil {
 		if _, _, err := (line{conn}).ask(&kmsg.InitProducerIDRequest{}); err == nil {
-			opened = append(opened, "relay")
+			opened = append(opened, "Kafka")
 		}
 		conn.Close()
 	}
@@ -166,23 +166,25 @@ func TestNodesRefuseToListenBeyondLoopbackWithoutAuthentication(t *testing.T) {
 	}
 }
 
-func TestBatchesAreRelayedBetweenSecuredBrokers(t *testing.T) {
+func TestAWriterReachesAnotherSecuredBrokersSequencer(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Secure: true})
-	c.CreateTopic("t", 400)
+	const partitions = 640 // a band for each broker
+	c.CreateTopic("t", partitions)
 	toFirst := func(ctx context.Context, network, _ string) (net.Conn, error) { // as through a load balancer
 		return c.Info().Security.Over(new(net.Dialer).DialContext)(ctx, network, c.Info().Kafka[0])
 	}
 	client := must(kgo.NewClient(kgo.SeedBrokers(c.Info().Kafka...), kgo.Dialer(toFirst), kgo.RecordPartitioner(kgo.RoundRobinPartitioner())))
 	defer client.Close()
 	harness.Eventually(t, func() error {
-		records := make([]*kgo.Record, 400)
+		records := make([]*kgo.Record, partitions)
 		for i := range records {
 			records[i] = &kgo.Record{Topic: "t"}
 		}
 		check(t, client.ProduceSync(t.Context(), records...).FirstErr())
-		if c.Metrics("broker-1").Sum("tarn_ingest_records_total") == 0 {
-			return fmt.Errorf("broker-1 has written nothing, and %v relays have failed", c.Metrics("broker-0").Sum("tarn_relay_failures_total"))
+		// Its own writer has had no events, so all that it commits is the other's.
+		if c.Metrics("broker-1").Sum("tarn_ingest_commit_seconds_count") < 10 {
+			return errors.New("broker-1 has committed little or nothing")
 		}
 		return nil
 	})
