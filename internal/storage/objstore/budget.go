@@ -97,3 +97,32 @@ func (r *retryBudget) note(why reason, answered bool) {
 	}
 	r.saved.earn(earned)
 }
+
+const (
+	// bulkBytes is the size from which a background call may be slow for want of bandwidth.
+	bulkBytes = 256 << 10
+	// A node may hedge firstBulkBytes of those before it has earned any, and save up maxSavedBytes.
+	firstBulkBytes = 2 << 20
+	maxSavedBytes  = 256 << 20
+)
+
+// A byteBudget is a budget that counts bytes, so that many small calls do not pay for hedging
+// a few large ones. The last hedge may overdraw it, since any may be larger than all savings.
+type byteBudget struct {
+	mu    sync.Mutex
+	saved float64
+}
+
+func (b *byteBudget) earn(bytes float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.saved = min(b.saved+bytes, maxSavedBytes)
+}
+
+func (b *byteBudget) spend(bytes int64) { b.earn(-float64(bytes)) }
+
+func (b *byteBudget) overdrawn() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.saved < -firstBulkBytes
+}

@@ -87,6 +87,7 @@ type hedger struct {
 	queue   *queue
 
 	hedges, replacements budget
+	bulkHedges           byteBudget
 	freeReplacements     *rate.Limiter
 	retries              *retryBudget
 
@@ -98,6 +99,17 @@ type hedger struct {
 func (h *hedger) longQueue() bool {
 	at := h.queuedAt.Load()
 	return at != nil && time.Since(*at) < attemptTimeout
+}
+
+// payForHedge reports whether a call that has had so many hedges may have one more.
+func (h *hedger) payForHedge(c *call, before int) bool {
+	if h.longQueue() || c.bulk && h.bulkHedges.overdrawn() || !h.hedges.spend(before) {
+		return false
+	}
+	if c.bulk {
+		h.bulkHedges.spend(c.bytes)
+	}
+	return true
 }
 
 func (h *hedger) mayReplace() bool {
@@ -161,6 +173,7 @@ type attempt struct {
 type call struct {
 	class
 	bytes    int64 // that an attempt is expected to move
+	bulk     bool  // its hedges are paid for in bytes too
 	began    time.Time
 	failures int
 }
@@ -183,7 +196,7 @@ func race[T any](ctx context.Context, h *hedger, op Op, size int64, send func(co
 	}
 	asked := time.Now()
 	defer func() { h.metrics.called(op, time.Since(asked), err) }()
-	c := &call{class: classOf(op, size), bytes: size, began: asked}
+	c := &call{class: classOf(op, size), bytes: size, bulk: size >= bulkBytes && priorityOf(ctx) == background, began: asked}
 
 	switch priority := priorityOf(ctx); {
 	case priority != background:
@@ -289,7 +302,7 @@ func runAttempts[T any](ctx context.Context, h *hedger, c *call, send func(conte
 				next.Reset(overdueCheckEvery)
 			case running == maxRunning:
 				next.Reset(patience) // an overdue attempt may leave its place
-			case !h.longQueue() && h.hedges.spend(hedges):
+			case h.payForHedge(c, hedges):
 				hedges++
 				launch(whyHedge)
 			default:
@@ -307,6 +320,10 @@ func (h *hedger) succeeded(c *call, winner reason) {
 	earned := hedgeEarned
 	if c.troubled() {
 		earned = troubledHedgeEarned
+	}
+	h.bulkHedges.earn(earned * float64(c.bytes))
+	if winner == whyHedge && c.bulk {
+		h.bulkHedges.earn(float64(c.bytes))
 	}
 	if winner == whyHedge {
 		earned++

@@ -193,3 +193,36 @@ func TestAProbeIsSentOnce(t *testing.T) {
 		})
 	}
 }
+
+// A replay's large reads are slow on such a link because of their size. Small calls must not pay for hedging them.
+func TestHedgesAddFewBytesOnANarrowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const small, large, perMiBOnLink = 50 << 10, 4 << 20, 300 * ms
+		h := newHedger(defaultPolicy, newMetrics(nil))
+		var first, hedged atomic.Int64
+		get := func(ctx context.Context, size int64) {
+			_, _ = race(ctx, h, OpGet, size, func(ctx context.Context, a attempt) (any, error) {
+				if a.why == whyFirst {
+					first.Add(size)
+				} else {
+					hedged.Add(size)
+				}
+				return nil, sleep(ctx, 100*ms+perMiB(perMiBOnLink, size))
+			})
+		}
+		var wg sync.WaitGroup
+		for i := range 800 {
+			wg.Go(func() { get(Foreground(t.Context()), small) })
+			if i%80 == 0 {
+				wg.Go(func() { get(t.Context(), large) })
+			}
+			time.Sleep(100 * ms)
+		}
+		wg.Wait()
+		share := float64(hedged.Load()) / float64(first.Load())
+		t.Logf("hedges were %.0f%% of the bytes", 100*share)
+		if share > 0.15 {
+			t.Error("want at most 15%")
+		}
+	})
+}
