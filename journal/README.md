@@ -18,6 +18,9 @@ figures are from when it was made, and it says where an option was only argued a
 | Entry | What was decided |
 |---|---|
 | [leaderless-lanes](leaderless-lanes.md) | Twenty partitions share one compare-and-swap in etcd, and no broker leads them |
+| [model-check](model-check.md) | The write path's rules are checked in every state of a small band, and each is left out in turn |
+| [lease](lease.md) | An upload counts only within 5 s of a look for a restore, on the node's clock and on the store's |
+| [eras](eras.md) | After a possible put-back, any node that heard the catalog all along vouches for it, or else one commits the stored claims for all |
 | [segments-hold-consumer-batches](segments-hold-consumer-batches.md) | Records are joined once, at the flush, into the batches that consumers get. Flushes are cut by lane, and compressed with MinLZ |
 | [lane-commit-shape](lane-commit-shape.md) | An append compares an empty range of keys, so a lane has no head key |
 | [producer-progress](producer-progress.md) | Who sent each batch is kept in the catalog's entry, not in the segment |

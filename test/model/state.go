@@ -145,6 +145,7 @@ type claim struct {
 type sequencer struct {
 	opener    entry // absent unless it has sent one
 	known     int8  // the last position that it knows to be committed
+	repair    int8  // the position of one before its opener
 	tentative band
 }
 

@@ -41,14 +41,13 @@ func (m Model) openTerm(s *state, i int8) {
 	e := entry{kind: opener, position: s.catalog.head + 1, base: s.catalog.last(claimed, repaired), era: s.catalog.era, of: s.openersMade}
 	s.openers[s.openersMade] = e
 	s.openersMade++
-	s.sequencers[i] = sequencer{opener: e, known: s.catalog.head, tentative: s.catalog.band()}
+	s.sequencers[i] = sequencer{opener: e, known: s.catalog.head, repair: s.catalog.last(repaired), tentative: s.catalog.band()}
 	s.sequencers[i].tentative.apply(e)
 }
 
 // mayClaim reports whether the transcript has all that a restore could not learn from claims.
 func (m Model) mayClaim(s *state, q *sequencer) bool {
-	before := s.catalog.upTo(min(q.opener.position, s.catalog.head))
-	hasRepair := s.image.head >= before.last(repaired) || !m.keeps(ImageAfterRepair)
+	hasRepair := s.image.head >= q.repair || !m.keeps(ImageAfterRepair)
 	return s.claimed < m.Claims && hasRepair
 }
 
