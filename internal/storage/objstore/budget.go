@@ -101,6 +101,8 @@ func (r *retryBudget) note(why reason, answered bool) {
 const (
 	// bulkBytes is the size from which a background call may be slow for want of bandwidth.
 	bulkBytes = 256 << 10
+	// bulkEarned is the most of its bytes that a success earns. It is twice what lost hedges cost on a healthy store.
+	bulkEarned = 0.1
 	// A node may hedge firstBulkBytes of those before it has earned any, and save up maxSavedBytes.
 	firstBulkBytes = 2 << 20
 	maxSavedBytes  = 256 << 20

@@ -321,7 +321,7 @@ func (h *hedger) succeeded(c *call, winner reason) {
 	if c.troubled() {
 		earned = troubledHedgeEarned
 	}
-	h.bulkHedges.earn(earned * float64(c.bytes))
+	h.bulkHedges.earn(min(earned, bulkEarned) * float64(c.bytes))
 	if winner == whyHedge && c.bulk {
 		h.bulkHedges.earn(float64(c.bytes))
 	}
