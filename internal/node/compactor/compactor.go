@@ -172,7 +172,7 @@ func (c *Compactor) run(ctx context.Context) error {
 		return err
 	}
 	sweeper := gc.New(gc.Config{
-		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record,
+		Catalog: cat, Store: store, Bucket: cfg.Bucket, Cluster: member, Grace: cfg.Grace, Record: recorder.Record, RecordHorizon: recorder.RecordHorizon,
 		Mine: func() bool { return crew.Owns("sweep") }, Unattended: crew.isEmpty, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 

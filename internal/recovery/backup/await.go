@@ -11,7 +11,6 @@ import (
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/cluster"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -26,23 +25,18 @@ type storedCursor struct {
 	cursor
 	revision catalog.Revision // of its key, or zero
 	readAt   catalog.Revision
-	// hintsOwing is set if it was stored at the newest level. An earlier one may have come without owingKey.
+	// hintsOwing is set if it was stored at the newest level. An earlier one may have come without owingHint.
 	hintsOwing bool
 }
 
 // readCursor takes a cursor that is absent, damaged or of an earlier level for the
 // first. That costs one Image with all values.
 func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
-	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(cursorKey), catalog.Key(cluster.MoveKey))
+	item, readAt, err := r.readOwnKey(ctx, cursorKey)
 	if err != nil {
 		return nil, err
 	}
-	// Otherwise the cursor may be that of another bucket, which lacks this node's segments.
-	if err := r.cfg.Cluster.VerifyAfterMove(ctx, view.First(1)); err != nil {
-		return nil, err
-	}
-	item := view.First(0)
-	stored := &storedCursor{revision: item.Revision, readAt: view.Revision}
+	stored := &storedCursor{revision: item.Revision, readAt: readAt}
 	stored.cursor, err = decodeCursor(item.Value)
 	if err != nil && !errors.Is(err, envelope.ErrCorrupt) {
 		return nil, fmt.Errorf("catalog key %s: %w", cursorKey, err)
@@ -57,10 +51,13 @@ func (r *Recorder) readCursor(ctx context.Context) (*storedCursor, error) {
 	return stored, nil
 }
 
-// AwaitEntry returns once the transcript has a lane's entries up to a position, and
-// with them a topic as of the given change. The Recorder must be running.
-func (r *Recorder) AwaitEntry(ctx context.Context, id lane.ID, position lane.Position, change topic.Change) error {
-	return r.await(ctx, func(c *cursor) bool { return c.lanes[id] >= position && c.hasTopic(change) })
+// readOwnKey reads a cursor, which must be that of this node's bucket.
+func (r *Recorder) readOwnKey(ctx context.Context, key string) (_ catalog.Item, readAt catalog.Revision, _ error) {
+	view, err := r.cfg.Catalog.Read(ctx, catalog.Latest, catalog.Key(key), catalog.Key(cluster.MoveKey))
+	if err != nil {
+		return catalog.Item{}, 0, err
+	}
+	return view.First(0), view.Revision, r.cfg.Cluster.VerifyAfterMove(ctx, view.First(1))
 }
 
 // HasTopic reports whether a restore is known to bring back a topic as of a change. It never blocks.
@@ -69,12 +66,26 @@ func (r *Recorder) HasTopic(change topic.Change) bool { return r.known.Load().ha
 // AwaitTopic returns once the transcript HasTopic. Until then the topic's slots must get no claim, since
 // a restore could not tell whose events it has. The Recorder must be running.
 func (r *Recorder) AwaitTopic(ctx context.Context, change topic.Change) error {
-	return r.await(ctx, func(c *cursor) bool { return c.hasTopic(change) })
+	return r.await(ctx, change.Revision, func(c *cursor) bool { return c.hasTopic(change) })
 }
 
-// AwaitRevision returns once the transcript has reached a revision.
+// AwaitRevision returns once the transcript has the keys, the entries and the era as of a revision.
 func (r *Recorder) AwaitRevision(ctx context.Context, revision catalog.Revision) error {
-	return r.await(ctx, func(*cursor) bool { return r.Reached(revision) })
+	turns := []*turn{r.turn, r.entriesTurn}
+	for _, t := range turns {
+		t.await(revision)
+	}
+	for _, t := range turns {
+		// The hint has a checksum, and is written with the cursor.
+		for hinted := t.current(); hinted.through < revision; hinted = t.current() {
+			select {
+			case <-hinted.outdated:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
 }
 
 // AwaitChange returns once a restore would bring back the catalog as of a revision.
@@ -86,7 +97,6 @@ func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) e
 			return nil
 		}
 	}
-	r.turn.want(revision)
 	if r.known.Load().undoes(revision) {
 		// The damage may be gone by now.
 		if _, err := r.cursors.Get(ctx); err != nil {
@@ -94,7 +104,7 @@ func (r *Recorder) AwaitChange(ctx context.Context, revision catalog.Revision) e
 		}
 	}
 	var reached *cursor
-	err := r.await(ctx, func(c *cursor) bool {
+	err := r.await(ctx, revision, func(c *cursor) bool {
 		reached = c
 		return c.through >= revision
 	})
@@ -143,18 +153,14 @@ func (r *Recorder) AwaitKeys(ctx context.Context, revision catalog.Revision, key
 		defer cancel()
 		_, _ = r.cursors.Get(look) // await tries again
 	}
-	return r.await(ctx, func(*cursor) bool { return r.Holds(revision, keys) })
+	return r.await(ctx, revision, func(*cursor) bool { return r.Holds(revision, keys) })
 }
 
-// Reached reports whether AwaitRevision would seem to have nothing to wait for. It
-// goes by hints, and never blocks.
-func (r *Recorder) Reached(revision catalog.Revision) bool {
-	return r.turn.current().through >= revision || r.known.Load().through >= revision
-}
-
-// await believes only a cursor that it has read. The hints say when to read again.
-func (r *Recorder) await(ctx context.Context, done func(*cursor) bool) error {
-	poll := time.NewTicker(transcriptEvery)
+// await has an Image of a revision written at once, and waits until done.
+// It believes only a cursor that it has read. The hints say when to read again.
+func (r *Recorder) await(ctx context.Context, revision catalog.Revision, done func(*cursor) bool) error {
+	r.turn.await(revision)
+	poll := time.NewTicker(retryPause)
 	defer poll.Stop()
 	for {
 		hinted, known := r.turn.current(), r.known.Load()
@@ -184,7 +190,7 @@ func (r *Recorder) await(ctx context.Context, done func(*cursor) bool) error {
 				// The cursor is lost or damaged, and the hints give nobody a reason to store another.
 				r.turn.want(stored.readAt)
 			}
-			if backoff.Sleep(ctx, transcriptEvery/10) != nil {
+			if backoff.Sleep(ctx, retryPause/10) != nil {
 				return errors.Join(ctx.Err(), err)
 			}
 		}

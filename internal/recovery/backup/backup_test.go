@@ -24,6 +24,7 @@ import (
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/lane"
@@ -52,16 +53,25 @@ var (
 		Cluster: sample.Cluster, Level: 2, Revision: 9, Since: 5, Follows: 7, TakenMs: sample.TakenMs,
 		Items: sample.Items, Log: []catalog.Item{{Key: "entry", Revision: 4, Value: []byte("logged")}},
 	}
-	sampleCursor = cursor{level: 2, through: 11, newest: 9, previous: 7, listed: 2, lanes: map[lane.ID]lane.Position{3: 300, 70: 1}, owed: []string{"bad"}, sound: 6}
+	sampleAnchor  = claims.Anchor{Era: 2<<48 | 6, Horizon: 300, Heads: map[lane.Band]claims.Head{3: {Position: 300, Term: 200}, 70: {Position: 1, Term: 1}}}
+	sampleEntries = &Image{
+		Cluster: sample.Cluster, Level: 4, Revision: 9, Since: 7, Follows: 7, TakenMs: sample.TakenMs,
+		Log: sampleTranscript.Log, Anchor: &sampleAnchor, OnlyEntries: true,
+	}
+	sampleEntriesCursor = entriesCursor{Anchor: sampleAnchor, newest: 9}
+	sampleCursor        = cursor{level: 2, through: 11, newest: 9, previous: 7, listed: 2, owed: []string{"bad"}, sound: 6}
 )
 
 func TestWhatIsStoredCanStillBeRead(t *testing.T) {
-	for name, want := range map[string]*Image{"image.golden": sample, "image-v2.golden": sampleTranscript} {
+	for name, want := range map[string]*Image{"image.golden": sample, "image-v2.golden": sampleTranscript, "image-v4.golden": sampleEntries} {
 		if got := must(Decode(golden.File(t, name, want.Encode()))); !reflect.DeepEqual(got, want) {
 			t.Errorf("%+v", got)
 		}
 	}
 	if got := must(decodeCursor(golden.File(t, "cursor.golden", sampleCursor.encode()))); !reflect.DeepEqual(got, sampleCursor) {
+		t.Errorf("%+v", got)
+	}
+	if got := must(decodeEntriesCursor(golden.File(t, "entries-cursor.golden", sampleEntriesCursor.encode()))); !reflect.DeepEqual(got, sampleEntriesCursor) {
 		t.Errorf("%+v", got)
 	}
 	golden.Equal(t, "holder.golden", holderFormat.Marshal(holder{Node: "n", Through: 11, Stalls: 1}))
@@ -71,15 +81,20 @@ func TestWhatIsStoredCanStillBeRead(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(sample.Encode())
 	f.Add(sampleTranscript.Encode())
+	f.Add(sampleEntries.Encode())
+	f.Add(must(entriesCursorFormat.Open(sampleEntriesCursor.encode())))
 	f.Add(encodePart(sampleTranscript.Log))
 	f.Add(must(cursorFormat.Open(sampleCursor.encode())))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = Decode(data)
 		_, _ = decodePart(data)
-		for version := range byte(3) {
+		for version := range byte(4) {
 			if im, err := decodePayload(data, version+1); err == nil && !reflect.DeepEqual(must(decode(im.Encode())), im) {
 				t.Errorf("%+v changes when it is stored", im)
 			}
+		}
+		if c, err := decodeEntriesCursor(entriesCursorFormat.Seal(data)); err == nil && !reflect.DeepEqual(must(decodeEntriesCursor(c.encode())), c) {
+			t.Errorf("%+v changes when it is stored", c)
 		}
 		if c, err := decodeCursor(cursorFormat.Seal(data)); err == nil && !reflect.DeepEqual(must(decodeCursor(c.encode())), c) {
 			t.Errorf("%+v changes when it is stored", c)
@@ -94,16 +109,17 @@ type scene struct {
 	catalog *catalog.Memory
 	store   *objstore.Memory
 	member  *cluster.Cluster
-	heads   map[lane.ID]lane.Position
+	heads   map[lane.Band]lane.Position
+	newest  map[lane.Band]*lane.BandEntry
 
 	mu     sync.Mutex
 	rotten map[string]bool // keys whose values are damaged when a node reads them
 }
 
 func newScene(t *testing.T) *scene {
-	s := &scene{t: t, ctx: t.Context(), catalog: catalog.NewMemory(), store: objstore.NewMemory(), heads: map[lane.ID]lane.Position{}, rotten: map[string]bool{}}
+	s := &scene{t: t, ctx: t.Context(), catalog: catalog.NewMemory(), store: objstore.NewMemory(), heads: map[lane.Band]lane.Position{}, newest: map[lane.Band]*lane.BandEntry{}, rotten: map[string]bool{}}
 	s.member = must(cluster.Join(s.ctx, s.catalog, s.store))
-	must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "t", Partitions: 3 * lane.Slots}))
+	must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "t", Partitions: 3 * lane.BandLanes * lane.Slots}))
 	return s
 }
 
@@ -170,20 +186,50 @@ func (s *scene) write(through *cluster.Cluster, ops ...catalog.Op) {
 	must(through.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Then: ops}))
 }
 
-// append adds an entry to a lane, and returns its key.
-func (s *scene) append(through *cluster.Cluster, id lane.ID) string {
-	head := s.heads[id]
-	e := lane.Entry{Lane: id, Position: head + 1, Block: segment.Ref{Segment: segment.Folder + s.member.NewName()}}
-	e.Runs[0] = lane.Run{First: record.Offset(head), End: record.Offset(head + 1)}
-	must(through.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Parts: []catalog.Part{id.Append(head, [][]byte{e.Encode()})}}))
-	s.heads[id]++
-	return id.After(head).Start
+// append adds an entry with one event to a band, and returns its key.
+func (s *scene) append(through *cluster.Cluster, band lane.Band) string {
+	return s.appendBatches(through, band, []lane.Batch{{Producer: record.NoProducer, Count: 1}})
+}
+
+// appendBatches commits the band's first entry together with an opener.
+func (s *scene) appendBatches(through *cluster.Cluster, band lane.Band, batches []lane.Batch) string {
+	var encoded [][]byte
+	previous := s.newest[band]
+	if previous == nil {
+		previous = band.Opener(nil, 0, 0)
+		encoded = append(encoded, previous.Encode())
+	}
+	state := lane.NewState(band.FirstLane())
+	state.Head = previous.Position
+	state.Ends = previous.Ends(state.Lane)
+	name := segment.Name(s.member.NewName())
+	entries, _ := state.Sequence([]lane.Offer{{Block: segment.Ref{Segment: name}, Batches: batches}}, nil, 0)
+	claim := must(previous.Claim(0, name, 0, entries))
+	must(through.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Parts: []catalog.Part{band.Append(s.heads[band], append(encoded, claim.Encode()))}}))
+	s.newest[band] = claim
+	s.heads[band] = claim.Position
+	return band.Key(claim.Position)
+}
+
+// change writes a key, as a group's commit does, and returns its revision.
+func (s *scene) change(through *cluster.Cluster) catalog.Revision {
+	return must(through.Commit(s.ctx, cluster.NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put(changedKey, value(time.Now()))}})).Revision
+}
+
+const changedKey = "quotas/changed"
+
+// recordedChange returns the last that a restore would have, or zero.
+func (s *scene) recordedChange() catalog.Revision {
+	if items := s.find().Root.In(catalog.Key(changedKey)); len(items) > 0 {
+		return items[0].Revision
+	}
+	return 0
 }
 
 func (s *scene) find() Found { return must(Find(s.ctx, s.store, s.member.Identity().ID)) }
 
-// recorded counts the entries of a lane that the bucket has.
-func (s *scene) recorded(id lane.ID) lane.Position {
+// recorded counts the entries of a band that the bucket has.
+func (s *scene) recorded(id lane.Band) lane.Position {
 	return lane.Position(len(must(Search(s.ctx, s.store, s.member.Identity(), id.After(0)))))
 }
 
@@ -211,7 +257,7 @@ func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
 	for step := range steps {
 		key := fmt.Sprint(watched.Start, random.IntN(30))
 		s.write(s.member, []catalog.Op{catalog.Put(key, value(step)), catalog.Delete(catalog.Key(key))}[random.IntN(2)])
-		id := lane.ID(random.IntN(3))
+		id := lane.Band(random.IntN(3))
 		if random.IntN(2) == 0 {
 			s.append(s.member, id)
 		}
@@ -225,8 +271,14 @@ func TestRecordersThatTakeTurnsAndOverlapAlwaysLeaveAWholeImage(t *testing.T) {
 			stored := must(n.readCursor(s.ctx))
 			if d := must(n.read(s.ctx, stored.cursor)); d.news {
 				stalled = append(stalled, func() {
-					must(0, n.storeDraft(s.ctx, d))
-					must(n.confirm(s.ctx, advance{next: d.next, replaces: stored.revision, stored: true}))
+					must(0, n.Recorder.store(s.ctx, d.image))
+					must(0, n.confirm(s.ctx, d.next, stored.revision))
+				})
+			}
+			if d := must(n.readEntries(s.ctx)); len(d.image.Log) > 0 {
+				stalled = append(stalled, func() {
+					must(0, n.storeEntries(s.ctx, d))
+					must(0, n.confirmEntries(s.ctx, d))
 				})
 			}
 			continue
@@ -296,7 +348,7 @@ func TestImagesGoOnWhileNoBackupCanBeTaken(t *testing.T) {
 	s := newScene(t)
 	file := must(Take(s.ctx, s.catalog))
 	must(must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Create(s.ctx, topic.Spec{Name: "late", Partitions: 1}))
-	must(s.catalog.Commit(s.ctx, catalog.Txn{Parts: []catalog.Part{lane.ID(0).Append(0, [][]byte{[]byte("damaged")})}}))
+	must(s.catalog.Commit(s.ctx, catalog.Txn{Parts: []catalog.Part{lane.Band(0).Append(0, [][]byte{[]byte("damaged")})}}))
 
 	n := s.node(true)
 	if err := n.backUp(s.ctx, false); !errors.Is(err, envelope.ErrCorrupt) {
@@ -314,29 +366,31 @@ func TestANewValueThatIsDamagedIsOwedUntilItCanBeRead(t *testing.T) {
 		s := newScene(t)
 		n := s.node(true)
 		s.run(n)
-		await := func(id lane.ID) error {
-			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
-			defer cancel()
-			return n.AwaitEntry(ctx, id, s.heads[id], topic.Change{})
+		await := func(band lane.Band) error {
+			time.Sleep(2 * slowEntriesEvery)
+			if got := s.recorded(band); got != s.heads[band] {
+				return fmt.Errorf("the bucket has %d of %d entries", got, s.heads[band])
+			}
+			return nil
 		}
 		s.append(n.member, 0)
 		must(0, await(0))
 
-		// A damaged entry holds up its own lane, and no other.
-		bad := lane.ID(0).After(s.heads[0]).Start
+		// A damaged entry holds up its own band, and no other.
+		bad := lane.Band(0).After(s.heads[0]).Start
 		s.rot(bad, true)
 		s.append(n.member, 0)
 		s.append(n.member, 0)
 		s.append(n.member, 1)
 		if await(0) == nil || await(1) != nil {
-			t.Error("the wrong lane is held up")
+			t.Error("the wrong band is held up")
 		}
 		before := s.store.Objects(Folder)
-		if time.Sleep(5 * time.Second); !slices.Equal(before, s.store.Objects(Folder)) {
+		if time.Sleep(2 * slowEntriesEvery); !slices.Equal(before, s.store.Objects(Folder)) {
 			t.Error("the damaged entry is news again and again")
 		}
 		s.rot(bad, false)
-		if must(0, await(0)); s.recorded(0) != 3 {
+		if must(0, await(0)); s.recorded(0) != s.heads[0] {
 			t.Errorf("%d entries", s.recorded(0))
 		}
 
@@ -379,7 +433,7 @@ func acknowledgedBesideDamage(t *testing.T) (acknowledged []string) {
 		for _, name := range []string{"t", "spoilt", "later"} {
 			change := topic.Change{Name: name, Revision: topics.Current().Revision(topics.Current().ByName(name))}
 			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
-			if n.AwaitEntry(ctx, 0, s.heads[0], change) == nil {
+			if n.AwaitTopic(ctx, change) == nil {
 				acknowledged = append(acknowledged, name)
 			}
 			cancel()
@@ -406,7 +460,7 @@ func TestNothingIsConfirmedWhileEveryImageLacksAValue(t *testing.T) {
 		await := func() error {
 			ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 			defer cancel()
-			return n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
+			return n.AwaitTopic(ctx, topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
 		}
 		if err := await(); err == nil {
 			_, err = Find(s.ctx, s.store, s.member.Identity().ID)
@@ -434,7 +488,7 @@ func TestAFirstImageThatMisreadsAValueHoldsEventsUpOnlyUntilItIsReadWell(t *test
 		s.rot("access/user/u", false)
 		ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 		defer cancel()
-		must(0, n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision}))
+		must(0, n.AwaitTopic(ctx, topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision}))
 	})
 }
 
@@ -455,7 +509,7 @@ func beginAfreshBesideDamage(s *scene, values ...int) error {
 
 	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 	defer cancel()
-	return n.AwaitEntry(ctx, 0, s.heads[0], topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
+	return n.AwaitTopic(ctx, topic.Change{Name: "t", Revision: must(catalog.Get(s.ctx, s.catalog, topic.Key("t").Start)).Revision})
 }
 
 func TestAValueThatOlderImagesHaveStopsNoTopicWhenTheTranscriptBeginsAfresh(t *testing.T) {
@@ -664,14 +718,13 @@ func TestTheTranscriptIsNeverASecondBehindWhateverBecomesOfTheHolder(t *testing.
 			s.run(n)
 		}
 		const step = 100 * time.Millisecond
-		var heads []lane.Position
+		var changes []catalog.Revision
 		load := func(what string, holder *node) {
 			for range 100 {
-				s.append(writer.member, 0)
-				heads = append(heads, s.heads[0])
+				changes = append(changes, s.change(writer.member))
 				time.Sleep(step)
-				if old := len(heads) - int(time.Second/step); old >= 0 && s.recorded(0) < heads[old] {
-					t.Fatalf("%s: the bucket has %d entries, and a second ago there were %d", what, s.recorded(0), heads[old])
+				if old := len(changes) - int(time.Second/step); old >= 0 && s.recordedChange() < changes[old] {
+					t.Fatalf("%s: the bucket has revision %d, and a second ago there was %d", what, s.recordedChange(), changes[old])
 				}
 			}
 			if held, _ := holder.turn.held(); !held {
@@ -684,11 +737,10 @@ func TestTheTranscriptIsNeverASecondBehindWhateverBecomesOfTheHolder(t *testing.
 		compactor.catalog.CutOff(false)
 		load("it is back", compactor)
 		compactor.store.SetFaults(objstore.Faults{FailBefore: 1})
-		heads = nil
 		for range 100 {
-			s.append(writer.member, 0)
+			s.change(writer.member)
 			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-			must(0, writer.AwaitEntry(ctx, 0, s.heads[0], topic.Change{}))
+			must(0, writer.AwaitSeen(ctx))
 			cancel()
 		}
 	})
@@ -699,15 +751,19 @@ func TestANodeThatStopsOrStartsRecordsWhatIsLeft(t *testing.T) {
 		s := newScene(t)
 		first := s.node(false)
 		stop := s.run(first)
-		time.Sleep(time.Second + transcriptEvery/2)
-		s.append(first.member, 0)
-		if stop(); s.recorded(0) != 1 {
+		time.Sleep(time.Second + keysEvery/4)
+		last := s.change(first.member)
+		if stop(); s.recordedChange() != last {
 			t.Error("a node that stopped left its last commit out")
 		}
 		s.append(s.member, 0) // by one that is killed
+		last = s.change(s.member)
 		s.run(s.node(false))
-		if time.Sleep(time.Second); s.recorded(0) != 2 {
+		if time.Sleep(time.Second); s.recordedChange() != last {
 			t.Error("a node that started left a dead one's commit out")
+		}
+		if time.Sleep(entriesPatience); s.recorded(0) != s.heads[0] {
+			t.Error("a node that started left a dead one's entry out")
 		}
 	})
 }
@@ -731,35 +787,37 @@ func TestANodeDoesNotStartOnACatalogThatIsOlderThanTheTranscript(t *testing.T) {
 	}
 }
 
-func TestTheCursorForgetsALaneThatIsDropped(t *testing.T) {
-	s := newScene(t)
-	s.append(s.member, 0)
-	s.append(s.member, 1)
-	must(0, s.node(false).Record(s.ctx))
-	s.write(s.member, lane.ID(0).Drop()...)
-	s.append(s.member, 1)
-	n := s.node(false)
-	must(0, n.Record(s.ctx))
-	if got := must(n.readCursor(s.ctx)).lanes; !maps.Equal(got, map[lane.ID]lane.Position{1: 2}) {
-		t.Error(got)
-	}
-}
-
-func TestABacklogOfManyLanesIsReadInPages(t *testing.T) {
-	const lanes = maxParallelPages*catalog.MaxOps + 10
+func TestABacklogOfManyBandsIsReadInPages(t *testing.T) {
+	const bands = maxParallelPages*catalog.MaxOps + 10
 	s := newScene(t)
 	n := s.node(false)
-	for _, longest := range []lane.ID{3, lanes - 3} { // the second time, the lanes are known
-		for id := range lane.ID(lanes) {
-			s.append(s.member, id)
+	for _, longest := range []lane.Band{3, bands - 3} { // the second time, the bands are known
+		for band := range lane.Band(bands) {
+			s.append(s.member, band)
 		}
 		for range 2 * pageEntries {
 			s.append(s.member, longest)
 		}
 		must(0, n.Record(s.ctx))
-		if got := must(n.readCursor(s.ctx)).lanes; !maps.Equal(got, s.heads) || s.recorded(longest) != s.heads[longest] {
+		got := must(n.readEntries(s.ctx)).after.Heads
+		isAt := func(head claims.Head, p lane.Position) bool { return head.Position == p }
+		if !maps.EqualFunc(got, s.heads, isAt) || s.recorded(longest) != s.heads[longest] {
 			t.Errorf("the transcript has got to %v, not to %v", got, s.heads)
 		}
+	}
+}
+
+func TestTheCursorForgetsABandThatIsDropped(t *testing.T) {
+	s := newScene(t)
+	s.append(s.member, 0)
+	s.append(s.member, 1)
+	must(0, s.node(false).Record(s.ctx))
+	s.write(s.member, catalog.Delete(lane.Band(0).After(0)))
+	s.append(s.member, 1)
+	n := s.node(false)
+	must(0, n.Record(s.ctx))
+	if got := must(n.readEntries(s.ctx)).after.Heads; !maps.Equal(got, map[lane.Band]claims.Head{1: {Position: 3, Term: 1}}) {
+		t.Error(got)
 	}
 }
 
@@ -806,7 +864,8 @@ func TestATranscriptThatTimesOutIsLoggedOnlyIfThatGoesOn(t *testing.T) {
 			time.Sleep(time.Minute)
 			timeouts.Store(failures)
 			for id, n := range nodes {
-				s.append(n.member, lane.ID(id))
+				s.append(n.member, lane.Band(id))
+				s.change(n.member)
 			}
 			time.Sleep(30 * time.Second)
 		}
@@ -834,5 +893,5 @@ func (c *lineCounter) Write(line []byte) (int, error) {
 func (s *scene) makeCursorOfLevelTwo() {
 	older := must(decodeCursor(must(catalog.Get(s.ctx, s.catalog, cursorKey)).Value))
 	older.level = 2
-	s.write(s.member, catalog.Put(cursorKey, older.encode()), catalog.Delete(catalog.Key(owingKey)))
+	s.write(s.member, catalog.Put(cursorKey, older.encode()), catalog.Delete(catalog.Key(keyHints+owingHint)))
 }

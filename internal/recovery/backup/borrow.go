@@ -29,7 +29,7 @@ func (d *draft) borrow(ctx context.Context, store objstore.Store) error {
 	if err != nil {
 		return err
 	}
-	sources = slices.DeleteFunc(sources, func(s source) bool { return s.epoch != d.image.Cluster.Epoch })
+	sources = slices.DeleteFunc(sources, func(s source) bool { return s.epoch != d.image.Cluster.Epoch || s.hasOnlyEntries() })
 	slices.SortStableFunc(sources, func(a, b source) int { return b.compare(a) })
 	// Backups are few, and have all values.
 	backups := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.isBackup() })

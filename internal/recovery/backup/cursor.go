@@ -2,14 +2,12 @@ package backup
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
 	"github.com/tarnhq/tarn/internal/state/groupstore"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
@@ -18,7 +16,7 @@ const cursorKey = ownPrefix + "cursor"
 
 var cursorFormat = envelope.Format{Tag: "TU", Version: 1}
 
-// A cursor says how far the bucket has followed the catalog. It is stored in the
+// A cursor says how far the bucket has followed the catalog's keys. It is stored in the
 // catalog, after the Image that it vouches for. The next Image depends on nothing
 // else, so any node can write it.
 type cursor struct {
@@ -29,8 +27,6 @@ type cursor struct {
 	newest, previous catalog.Revision
 	// listed counts the keys, which is all that shows a deletion.
 	listed int
-	// lanes has the position up to which no entry of each lane is lacking.
-	lanes map[lane.ID]lane.Position
 	// owed are keys whose values failed their check, and are to be read again.
 	owed []string
 	// sound is the last through at which nothing was owed that holds back a restore.
@@ -39,7 +35,7 @@ type cursor struct {
 
 // firstCursor comes before an Image with all values.
 func firstCursor(l level.Level) cursor {
-	return cursor{level: l, through: emptyCatalog, newest: emptyCatalog, previous: emptyCatalog, lanes: map[lane.ID]lane.Position{}}
+	return cursor{level: l, through: emptyCatalog, newest: emptyCatalog, previous: emptyCatalog}
 }
 
 // holdsBackRestore reports whether a restore needs older events' objects for as long
@@ -66,15 +62,10 @@ func (c *cursor) undoes(revision catalog.Revision) bool {
 
 func (c *cursor) encode() []byte {
 	b := cursorFormat.Begin(nil)
-	for _, n := range []int64{int64(c.level), int64(c.through), int64(c.newest), int64(c.previous), int64(c.listed), int64(len(c.lanes))} {
+	for _, n := range []int64{int64(c.level), int64(c.through), int64(c.newest), int64(c.previous), int64(c.listed)} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
-	var last lane.ID
-	for _, id := range slices.Sorted(maps.Keys(c.lanes)) {
-		b = binary.AppendUvarint(b, uint64(id-last))
-		b = binary.AppendUvarint(b, uint64(c.lanes[id]))
-		last = id
-	}
+	b = append(b, 0) // no lanes
 	b = binary.AppendUvarint(b, uint64(len(c.owed)))
 	for _, key := range c.owed {
 		b = envelope.AppendBytes(b, key)
@@ -94,10 +85,9 @@ func decodeCursor(data []byte) (cursor, error) {
 	c.newest = catalog.Revision(r.AtMost(int64(c.through)))
 	c.previous = catalog.Revision(r.AtMost(int64(c.newest)))
 	c.listed = int(r.AtMost(math.MaxInt32))
-	var id lane.ID
-	for range r.Count() {
-		id += lane.ID(r.AtMost(math.MaxUint32))
-		c.lanes[id] = lane.Position(r.Uvarint())
+	// Up to level 3 it had two numbers for each lane.
+	for range 2 * r.Count() {
+		r.Uvarint()
 	}
 	for range r.Count() {
 		c.owed = append(c.owed, string(r.Bytes()))

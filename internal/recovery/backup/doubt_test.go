@@ -224,7 +224,7 @@ func TestARunningNodeVouchesForABucketThatHasLostItsLastImageAndSegment(t *testi
 		must(0, n.Record(s.ctx))
 		s.append(s.member, 0)
 		must(0, n.Record(s.ctx))
-		must(0, s.store.Delete(s.ctx, must(list(s.ctx, s.store))[0].object))
+		must(0, s.store.Delete(s.ctx, must(list(s.ctx, s.store))[0].objects()...))
 		if err := startAndRecord(s, s.store); !errors.Is(err, cluster.ErrOldBucket) {
 			t.Fatalf("alone: %v", err)
 		}
@@ -288,7 +288,7 @@ func TestANodeStartsOnABucketThatHasLostItsNewestMarkOrImage(t *testing.T) {
 			}
 		},
 		"the image and its segment": func(s *scene) {
-			must(0, s.store.Delete(s.ctx, must(list(s.ctx, s.store))[0].object))
+			must(0, s.store.Delete(s.ctx, must(list(s.ctx, s.store))[0].objects()...))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

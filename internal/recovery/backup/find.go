@@ -73,6 +73,9 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 		return Found{}, err
 	}
 	for _, im := range given {
+		if im.OnlyEntries {
+			return Found{}, errors.New("this file is no backup, but an image that has only entries")
+		}
 		if im.Cluster.ID != clusterID {
 			return Found{}, fmt.Errorf("the backup is of cluster %s, but the bucket belongs to %s", im.Cluster.ID, clusterID)
 		}
@@ -87,7 +90,7 @@ func Find(ctx context.Context, store objstore.Store, clusterID string, given ...
 	found.GivenIgnored = slices.ContainsFunc(given, func(im *Image) bool { return im.source().epoch != epoch })
 
 	var newest *assembly
-	for candidates := found.sources; len(candidates) > 0; {
+	for candidates := slices.DeleteFunc(slices.Clone(found.sources), source.hasOnlyEntries); len(candidates) > 0; {
 		a := &assembly{found: &found, lacking: map[string]*want{}, items: map[string]catalog.Item{}, revisions: map[catalog.Revision]bool{}}
 		if err := a.gather(ctx, candidates); err != nil {
 			return Found{}, err
@@ -317,24 +320,6 @@ func (a *assembly) finish() {
 
 func byKey(a, b catalog.Item) int { return cmp.Compare(a.Key, b.Key) }
 
-// Entries visits the sound entries of all Images of Root's epoch, most of them more
-// than once. Those of Images that are newer than Root count too, since they tell of
-// offsets that were given out. One that CanBeApplied keeps its whole Image in memory.
-//
-// Of two at one position the first is right. So backups come last: one may be of a
-// catalog that went back, and took a few entries that nobody was told of.
-func (f *Found) Entries(ctx context.Context, visit func(*lane.Entry)) error {
-	backups := slices.DeleteFunc(slices.Clone(f.sources), func(s source) bool { return !s.isBackup() })
-	f.sources = append(slices.DeleteFunc(slices.Clone(f.sources), source.isBackup), backups...)
-	return f.walk(ctx, entryKeys, func(item catalog.Item) error {
-		e, err := decodeEntry(item)
-		if err == nil {
-			visit(e)
-		}
-		return err
-	})
-}
-
 // Checkpoints visits the sound checkpoints of all Images of Root's epoch, some more than once.
 func (f *Found) Checkpoints(ctx context.Context, visit func(lane.ID, *lane.Checkpoint)) error {
 	return f.walk(ctx, checkpointKeys, func(item catalog.Item) error {
@@ -348,29 +333,43 @@ func (f *Found) Checkpoints(ctx context.Context, visit func(lane.ID, *lane.Check
 
 // walk visits the values in a range. It notes those that visit finds damaged.
 func (f *Found) walk(ctx context.Context, keys catalog.Range, visit func(catalog.Item) error) error {
-	sources := slices.Clone(f.sources)
-	for i := range sources {
-		sources[i].noParts = !touchesBulk(keys)
-	}
-	for from := range fetch(ctx, f.store, sources) {
+	for from := range fetch(ctx, f.store, f.sourcesOf(keys)) {
 		if from.isLost() {
 			f.note(from.err)
 			continue
 		} else if from.err != nil {
 			return from.err
 		}
-		for item := range from.image.values() {
-			if !keys.Contains(item.Key) {
-				continue
-			}
-			if err := visit(item); errors.Is(err, envelope.ErrCorrupt) {
-				f.note(fmt.Errorf("%v: %w", from.source, err))
-			} else if err != nil {
-				return err
-			}
+		if err := f.walkImage(from.source, keys, visit); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (f *Found) walkImage(from source, keys catalog.Range, visit func(catalog.Item) error) error {
+	for item := range from.image.values() {
+		if !keys.Contains(item.Key) {
+			continue
+		}
+		if err := visit(item); errors.Is(err, envelope.ErrCorrupt) {
+			f.note(fmt.Errorf("%v: %w", from, err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sourcesOf returns those that may have values in a range, newest first.
+func (f *Found) sourcesOf(keys catalog.Range) (sources []source) {
+	for _, s := range f.sources {
+		s.noParts = !touches(keys, bulkRanges...)
+		if !s.hasOnlyEntries() || touches(keys, entryKeys) {
+			sources = append(sources, s)
+		}
+	}
+	return sources
 }
 
 // Search returns the newest sound value that any Image of a cluster's epoch has of

@@ -1,21 +1,21 @@
 // Package backup copies the catalog into the bucket, so that it can be lost.
 //
 // A backup has all that a restore can use, but is soon out of date. So backups
-// are followed by the transcript: up to ten times a second, an Image of what has
-// changed.
+// are followed by the transcript: Images of the keys that have changed, and Images
+// of new entries. Entries that are newer still are in segments, as claims.
 //
 // Invariants:
 //
-//   - An Image is read from the catalog at one revision, after the fact. So all
+//   - An Image of keys is read from the catalog at one revision, after the fact. So all
 //     in it is committed, and it is consistent across lanes and tables.
 //   - A value that fails its check is never stored.
 //   - The sweep acts on what it read only once an Image at least as new is stored.
 //     So the newest Image never names a deleted object.
-//   - An Image lists every key but those of logs, even where it leaves the value
+//   - An Image of keys lists every key but those of logs, even where it leaves the value
 //     out. So it can be completed from any older Images that reach back to a
 //     backup, whoever wrote them, and any number of nodes may write at once.
 //   - An entry that the newest Image's tables lack is in some Image, or in a spill
-//     that the newest Image names. So a pause in the transcript leaves no gap.
+//     that the newest Image names, or follows the newest Anchor. So a pause in the transcript leaves no gap.
 //
 // See docs/formats/backup.md.
 package backup
@@ -31,6 +31,7 @@ import (
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/format/level"
+	"github.com/tarnhq/tarn/internal/state/claims"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/topic"
@@ -40,13 +41,15 @@ import (
 // maxImageBytes is the largest catalog that etcd recommends.
 const maxImageBytes = 8 << 30
 
-var imageFormat = envelope.Format{Tag: "BK", Version: 3, Oldest: 1}
+var imageFormat = envelope.Format{Tag: "BK", Version: 4, Oldest: 1}
 
-// The sections of version 2, and the one that version 3 adds.
+// The sections of version 2, the one that version 3 adds, and those of version 4.
 const (
 	levelSection = iota + 1
 	logSection
 	partsSection
+	anchorSection
+	onlyEntriesSection
 )
 
 // emptyCatalog is the revision before any write, so an Image since then has all values.
@@ -71,7 +74,13 @@ type Image struct {
 	// new chunks of groups' logs, and values that earlier Images had to leave out.
 	Log []catalog.Item
 
-	lean bool // a backup that leaves the producers to another; only its name says so
+	// Anchor is nil below level 4, in an Image of keys, and in one of entries that has not caught up.
+	Anchor *claims.Anchor
+	// OnlyEntries marks an Image of entries. It has no Items.
+	OnlyEntries bool
+
+	newestSegment string // that Log's entries name; only the Image's own name tells of it
+	lean          bool   // a backup that leaves the producers to another; only its name says so
 	// parts hold those values of a large backup that Items has empty. Only the code
 	// that stores and fetches it sees such an Image.
 	parts parts
@@ -87,6 +96,9 @@ func (im *Image) isWhole() bool { return im.Since <= emptyCatalog }
 func (im *Image) kind() string {
 	if im.IsBackup() {
 		return backupKind
+	}
+	if im.OnlyEntries {
+		return entriesKind
 	}
 	return transcriptKind
 }
@@ -110,8 +122,16 @@ func (im *Image) Encode() []byte {
 		b = envelope.AppendSection(b, logSection, appendItems(binary.AppendUvarint(nil, uint64(im.Follows)), im.Log, 0))
 	}
 	if im.parts.count > 0 {
-		format = imageFormat
+		format = imageFormat.At(3)
 		b = envelope.AppendSection(b, partsSection, im.parts.encode())
+	}
+	if im.Anchor != nil {
+		format = imageFormat
+		b = envelope.AppendSection(b, anchorSection, appendAnchor(nil, im.Anchor))
+	}
+	if im.OnlyEntries {
+		format = imageFormat
+		b = envelope.AppendSection(b, onlyEntriesSection, nil)
 	}
 	return compress(format, b)
 }
@@ -126,6 +146,9 @@ const headerBytes = 384
 
 func (im *Image) maxEncodedBytes() int {
 	size := headerBytes
+	if im.Anchor != nil {
+		size += len(im.Anchor.Heads) * 3 * binary.MaxVarintLen64
+	}
 	for _, items := range [][]catalog.Item{im.Items, im.Log} {
 		for _, item := range items {
 			size += len(item.Key) + len(item.Value) + 3*binary.MaxVarintLen64
@@ -204,9 +227,15 @@ func decodePayload(payload []byte, version byte) (*Image, error) {
 			im.Log = readItems(section, 0, im.Revision)
 		case partsSection:
 			im.parts = readParts(section)
+		case anchorSection:
+			im.Anchor = decodeAnchor(section)
+		case onlyEntriesSection:
+			im.OnlyEntries = true
 		}
 	}
-	if im.Level < firstWithTranscript || (version == 3) != (im.parts.count > 0) {
+	needsFourth := im.Anchor != nil || im.OnlyEntries
+	needsThird := !needsFourth && im.parts.count > 0
+	if im.Level < firstWithTranscript || (version == 3) != needsThird || (version == 4) != needsFourth {
 		r.Fail()
 	}
 	return im, r.Close()

@@ -31,9 +31,10 @@ var (
 	// recorded are the families that Images have, in order. Their values must be envelopes.
 	recorded = []catalog.Range{
 		access.Keys,
+		entryKeys,
 		checkpointKeys,
 		cluster.Keys,
-		entryKeys,
+		laneEntryKeys,
 		ForkKeys,
 		groupstore.Keys,
 		catalog.Prefix(index.LayoutPrefix),
@@ -84,18 +85,19 @@ func keysOf(keys []string) (ranges []catalog.Range) {
 }
 
 var (
-	entryKeys      = catalog.Prefix(lane.EntryPrefix)
+	entryKeys      = catalog.Prefix(lane.BandPrefix)
+	laneEntryKeys  = catalog.Prefix(lane.EntryPrefix) // up to level 3
 	checkpointKeys = catalog.Prefix(lane.CheckpointPrefix)
 	tableKeys      = catalog.Prefix(index.RootPrefix)
 
 	// listedRanges are the keys that the transcript names in every Image. Those of
 	// logs are too many for that, and never change, so it has each only when it is new.
-	listedRanges = without(recorded, append([]catalog.Range{entryKeys, groupstore.LogKeys}, unrecorded...))
+	listedRanges = without(recorded, append([]catalog.Range{entryKeys, laneEntryKeys, groupstore.LogKeys}, unrecorded...))
 	// imageRanges are all the keys that an Image lists.
 	imageRanges = slices.Concat(listedRanges, health.DrainKeys)
-	// newsRanges are the keys whose change calls for an Image. The fence moves every
-	// second, also in an idle cluster, and an older one is good enough for a restore.
-	newsRanges = append(without(imageRanges, keysOf(cluster.GenerationKeys)), entryKeys)
+	// newsRanges are the keys whose change makes its node see to an Image. The fence moves every second,
+	// also in an idle cluster, and an older one is good enough for a restore. So is an older checkpoint.
+	newsRanges = without(imageRanges, append(keysOf(cluster.GenerationKeys), checkpointKeys))
 )
 
 // isDrain reports whether a key says that a node is drained. It has no value, so an Image
@@ -146,14 +148,18 @@ func check(item catalog.Item) error {
 	return nil
 }
 
-// decodeEntry is check for an entry, which must also be the one that its key names.
-func decodeEntry(item catalog.Item) (*lane.Entry, error) {
-	entries, err := lane.DecodeEntries([]catalog.Item{item})
-	switch {
-	case err == nil:
-		return entries[0], nil
-	case errors.Is(err, envelope.ErrCorrupt), errors.Is(err, envelope.ErrVersion):
-		return nil, err
+// decodeBandEntry is check for an entry, which must also be the one that its key names.
+func decodeBandEntry(item catalog.Item) (*lane.BandEntry, error) {
+	e, err := lane.DecodeBandItem(item)
+	if err != nil {
+		return nil, asDamage(err)
 	}
-	return nil, fmt.Errorf("%w: %v", envelope.ErrCorrupt, err) // the key itself is damaged
+	return e, nil
+}
+
+func asDamage(err error) error {
+	if errors.Is(err, envelope.ErrCorrupt) || errors.Is(err, envelope.ErrVersion) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", envelope.ErrCorrupt, err) // the key itself is damaged
 }

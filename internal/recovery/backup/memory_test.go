@@ -63,7 +63,7 @@ func TestAnUpgradeDoesNotMakeTheTranscriptCopyTheWholeCatalog(t *testing.T) {
 			t.Errorf("%s has all %d MiB", object.Name, object.Size>>20)
 		}
 	}
-	if found := s.find(); found.Level != level.Newest || len(found.Damaged) > 0 || s.recorded(0) != 4 {
+	if found := s.find(); found.Level != level.Newest || len(found.Damaged) > 0 || s.recorded(0) != s.heads[0] {
 		t.Errorf("a restore finds level %d and %d entries: %v", found.Level, s.recorded(0), found.Damaged)
 	}
 }

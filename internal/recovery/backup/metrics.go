@@ -12,7 +12,7 @@ import (
 func (r *Recorder) registerMetrics() {
 	auto := promauto.With(r.cfg.Registerer)
 	r.images = auto.NewCounterVec(prometheus.CounterOpts{
-		Name: "tarn_backup_images_total", Help: "Images of the catalog stored, by kind: backup or transcript.",
+		Name: "tarn_backup_images_total", Help: "Images of the catalog stored, by kind: backup, transcript (of keys) or entries.",
 	}, []string{"kind"})
 	r.images.WithLabelValues(backupKind) // so that rate() sees the first
 	r.bytes = auto.NewCounterVec(prometheus.CounterOpts{Name: "tarn_backup_bytes_total", Help: "Their size."}, []string{"kind"})

@@ -40,9 +40,9 @@ func Move(ctx context.Context, c *cluster.Cluster, store objstore.Store, find fu
 		return fmt.Errorf("backing up the catalog into the new bucket: %w", err)
 	}
 
-	// The cursor is among these because it vouches for Images, which a node would store in the old bucket.
+	// The cursors are among these because they vouch for Images, which a node would store in the old bucket.
 	unchanged := []catalog.Cond{catalog.UnwrittenAfter(catalog.Key(cursorKey), before.Revision)}
-	for _, naming := range []catalog.Range{entryKeys, checkpointKeys, tableKeys, catalog.Prefix(index.ProposalPrefix)} {
+	for _, naming := range []catalog.Range{catalog.Key(entriesCursorKey), entryKeys, checkpointKeys, tableKeys, catalog.Prefix(index.ProposalPrefix)} {
 		unchanged = append(unchanged, catalog.UnwrittenAfter(naming, before.Revision))
 	}
 	err = c.Move(ctx, unchanged)

@@ -88,7 +88,7 @@ func timeout(t *testing.T, d time.Duration) context.Context {
 
 // storeEvents gives the bucket a segment and a table's metadata, as far as asked for, and returns the last one's name.
 func (s *scene) storeEvents(n *node, withTable bool) string {
-	last := must(decodeEntry(must(catalog.Get(s.ctx, s.catalog, s.append(n.member, 0))))).Block.Segment
+	last := must(decodeBandEntry(must(catalog.Get(s.ctx, s.catalog, s.append(n.member, 0))))).Object()
 	must(0, s.store.Put(s.ctx, last, []byte("events")))
 	if withTable {
 		id := must(topic.Open(s.ctx, s.catalog, s.member, quiet)).Current().ByName("t").ID
@@ -223,8 +223,8 @@ func TestANodeWhoseBucketHasLostItsPlaceNeitherCommitsNorAcknowledges(t *testing
 		s.append(first.member, 0)
 		must(0, s.moveTo(s.catalog, copied))
 		must(0, must(s.startOn(s.catalog, copied)).Record(s.ctx))
-		if first.AwaitEntry(timeout(t, time.Minute), 0, 1, topic.Change{}) == nil {
-			t.Error("an event is acknowledged, and its segment is not in the copy")
+		if first.AwaitSeen(timeout(t, time.Minute)) == nil {
+			t.Error("a change is confirmed by the cursor of another bucket")
 		}
 		if err := s.commitObject(writer); !errors.Is(err, cluster.ErrOldBucket) {
 			t.Errorf("a commit of an object that is not in the copy: %v", err)
@@ -238,8 +238,9 @@ func TestANodeGoesOnAfterAMoveToItsOwnBucket(t *testing.T) {
 		first := s.node(false)
 		must(0, s.moveTo(s.catalog, s.store))
 		s.append(first.member, 0)
+		changed := s.change(first.member)
 		must(0, s.node(false).Record(s.ctx))
-		must(0, first.AwaitEntry(timeout(t, time.Minute), 0, 1, topic.Change{}))
+		must(0, first.AwaitChange(timeout(t, time.Minute), changed))
 	})
 }
 

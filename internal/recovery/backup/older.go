@@ -5,6 +5,7 @@ import (
 	"github.com/tarnhq/tarn/internal/state/access"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/schema"
 	"github.com/tarnhq/tarn/internal/state/topic"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -18,6 +19,9 @@ const (
 	firstWithTranscript level.Level = 2
 	// firstWithDrains is the first level whose Images list the drained nodes.
 	firstWithDrains level.Level = 3
+	// firstWithClaims is the first level at which a band has one commit order, and segments have its entries.
+	// Before it each lane had its own, and acknowledgements waited for the transcript.
+	firstWithClaims level.Level = 4
 )
 
 // rootRanges are the keys of a recovery root.
@@ -28,10 +32,22 @@ var rootRanges = without([]catalog.Range{
 // isRoot reports whether the Image has only rootRanges.
 func (im *Image) isRoot() bool { return !im.IsBackup() && im.Level < firstWithTranscript }
 
-// HadTranscript reports whether the lost cluster's acknowledgements could wait for an Image.
+// HadTranscript reports whether the lost cluster had one.
 func (f *Found) HadTranscript() bool { return f.Level >= firstWithTranscript }
 
 // LacksDrains reports whether the lost cluster may have had drained nodes that no Image tells of.
 func (f *Found) LacksDrains() bool {
 	return f.Root.Level >= firstWithTranscript && f.Root.Level < firstWithDrains
+}
+
+// HadClaims reports whether the lost cluster's segments have its newest entries.
+func (f *Found) HadClaims() bool { return f.Level >= firstWithClaims }
+
+// decodeLaneEntry is decodeBandEntry for an entry from before firstWithClaims.
+func decodeLaneEntry(item catalog.Item) (*lane.Entry, error) {
+	entries, err := lane.DecodeEntries([]catalog.Item{item})
+	if err != nil {
+		return nil, asDamage(err)
+	}
+	return entries[0], nil
 }

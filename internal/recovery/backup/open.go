@@ -101,11 +101,11 @@ func IsUpToDate(ctx context.Context, cat catalog.Reader, store objstore.Store) (
 // events that were acknowledged after it. A lost Image alone is no such proof, and nor is a
 // lost segment: neither may keep a cluster from starting.
 func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
-	item, err := catalog.Get(ctx, c.Catalog(), cursorKey)
+	item, err := catalog.Get(ctx, c.Catalog(), entriesCursorKey)
 	if err != nil {
 		return err
 	}
-	stored, err := decodeCursor(item.Value)
+	stored, err := decodeEntriesCursor(item.Value)
 	if err != nil {
 		return nil // it is absent or damaged, and will be written anew
 	}
@@ -114,20 +114,20 @@ func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 		return err
 	}
 	var last []catalog.Range
-	for id, position := range stored.lanes {
-		last = append(last, catalog.Key(id.After(position-1).Start))
+	for band, head := range stored.Heads {
+		last = append(last, catalog.Key(band.Key(head.Position)))
 	}
 	view, err := c.Catalog().Read(ctx, catalog.Latest, last...)
 	if err != nil {
 		return err
 	}
 	for _, item := range slices.Concat(view.Ranges...) {
-		e, err := decodeEntry(item)
-		if err != nil || item.Revision <= all[0].revision || e.Block.Segment == "" {
+		e, err := decodeBandEntry(item)
+		if err != nil || item.Revision <= all[0].revision || e.Object() == "" {
 			continue
 		}
 		err = Insist(ctx, func() error {
-			_, err := store.Get(ctx, e.Block.Segment, objstore.Range{Length: 1})
+			_, err := store.Get(ctx, e.Object(), objstore.Range{Length: 1})
 			return err
 		})
 		if errors.Is(err, objstore.ErrNotFound) {
@@ -135,7 +135,7 @@ func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 			if again, err := list(ctx, store); err != nil || len(again) > 0 && again[0].revision >= item.Revision {
 				return err
 			}
-			return fmt.Errorf("%s is missing, and so is the image that tells of it (if this is the right bucket, run `tarn backup` and then `tarn repair`): %w", e.Block.Segment, cluster.ErrOldBucket)
+			return fmt.Errorf("%s is missing, and so is the image that tells of it (if this is the right bucket, run `tarn backup` and then `tarn repair`): %w", e.Object(), cluster.ErrOldBucket)
 		} else if err != nil {
 			return err
 		}

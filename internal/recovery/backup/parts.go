@@ -44,9 +44,10 @@ var (
 	bulkRanges = without([]catalog.Range{groupstore.Keys, catalog.Prefix(index.LayoutPrefix), schema.Keys}, unrecorded)
 )
 
-func touchesBulk(keys catalog.Range) bool {
+// touches reports whether some keys overlap any of the families.
+func touches(keys catalog.Range, families ...catalog.Range) bool {
 	end := cmp.Or(keys.End, keys.Start+"\x00")
-	return slices.ContainsFunc(bulkRanges, func(r catalog.Range) bool { return keys.Start < r.End && r.Start < end })
+	return slices.ContainsFunc(families, func(r catalog.Range) bool { return keys.Start < r.End && r.Start < end })
 }
 
 // parts names those of one backup.

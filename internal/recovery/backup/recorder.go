@@ -7,15 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
@@ -25,14 +24,10 @@ import (
 const (
 	// stepTimeout bounds the writing of one Image.
 	stepTimeout = 2 * time.Minute
-	// claimTimeout bounds one attempt to take the turn.
-	claimTimeout = 5 * time.Second
 	// stopTimeout is how long a node that stops waits to see its last commits recorded.
 	stopTimeout = 2 * time.Second
-	// forgetEvery is how often the cursor is cleared of lanes that were dropped.
-	forgetEvery = time.Minute
-	// minImageGap is short because acknowledgements wait for the next Image.
-	minImageGap   = 100 * time.Millisecond
+	// keysEvery leaves time for a slow PUT within the second that a group's progress may take to reach the bucket.
+	keysEvery     = 400 * time.Millisecond
 	complainEvery = 30 * time.Second
 )
 
@@ -54,23 +49,16 @@ type Config struct {
 // A Recorder keeps a recent backup in the bucket, and the transcript that follows
 // it. Every broker and compactor has one, and they take turns.
 type Recorder struct {
-	cfg     Config
-	turn    *turn
-	cursors *catalog.Fresh[*storedCursor]
-	known   atomic.Pointer[storedCursor] // the last that cursors has read
+	cfg Config
+	// turn is for Images of keys. entriesTurn is for those of entries, and for backups and marks.
+	turn, entriesTurn *turn
+	cursors           *catalog.Fresh[*storedCursor]
+	known             atomic.Pointer[storedCursor] // the last that cursors has read
 
-	noted sync.Map // the name of the last note that was stored for each topic.ID
-
-	confirming *confirmation // only transcribe uses it
-
-	stepping chan struct{} // guards the next four
+	stepping *semaphore.Weighted // guards idleAt
 	idleAt   catalog.Revision
-	behind   bool      // the last attempt outlasted the catalog's history
-	forgotAt time.Time // see forgetEvery
-	last     struct {
-		revision catalog.Revision
-		entries  []catalog.Item
-	}
+	copying  *semaphore.Weighted // held while entries are copied, and guards forgotAt
+	forgotAt time.Time
 
 	complaints        rate.Sometimes
 	images, bytes     *prometheus.CounterVec
@@ -83,7 +71,14 @@ func NewRecorder(cfg Config) *Recorder {
 	if cfg.Preferred == nil {
 		cfg.Preferred = func() bool { return false }
 	}
-	r := &Recorder{cfg: cfg, turn: newTurn(cfg.Catalog, cfg.Cluster), stepping: make(chan struct{}, 1), complaints: rate.Sometimes{Interval: complainEvery}}
+	r := &Recorder{
+		cfg:         cfg,
+		turn:        newTurn(cfg.Catalog, cfg.Cluster, keyHints, keysPatience),
+		entriesTurn: newTurn(cfg.Catalog, cfg.Cluster, entryHints, entriesPatience),
+		stepping:    semaphore.NewWeighted(1),
+		copying:     semaphore.NewWeighted(1),
+		complaints:  rate.Sometimes{Interval: complainEvery},
+	}
 	r.cursors = catalog.NewFresh(r.learnCursor)
 	r.known.Store(new(storedCursor))
 	r.registerMetrics()
@@ -92,8 +87,15 @@ func NewRecorder(cfg Config) *Recorder {
 	verifyWhenInDoubt(cfg.Cluster, cfg.Store)
 
 	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
-		if txn.Revised(result) && slices.ContainsFunc(newsRanges, txn.Writes) {
+		if !txn.Revised(result) {
+			return
+		}
+		changesKeys := slices.ContainsFunc(newsRanges, txn.Writes)
+		if changesKeys {
 			r.turn.want(result.Revision)
+		}
+		if changesKeys || txn.Writes(entryKeys) {
+			r.entriesTurn.want(result.Revision)
 		}
 	})
 	return r
@@ -108,105 +110,21 @@ func isFatal(err error) bool {
 func (r *Recorder) Run(ctx context.Context) error {
 	parts, running := errgroup.WithContext(ctx)
 	parts.Go(func() error { r.turn.mirror.Run(running); return nil })
-	parts.Go(func() error { return r.transcribe(running) })
+	parts.Go(func() error { r.entriesTurn.mirror.Run(running); return nil })
+	parts.Go(func() error { return r.serve(running, duty{r.turn, r.keepKeys}) })
+	parts.Go(func() error { return r.serve(running, duty{r.entriesTurn, r.keepEntries}) })
 	parts.Go(func() error { return r.keepBackups(running) })
 	parts.Go(func() error { return r.keepMarks(running) })
 	if err := parts.Wait(); err != nil {
 		return err
 	}
-	// The whole cluster may be stopping.
+	// The whole cluster may be stopping. Its entries are in its segments.
 	if wanted, _ := r.turn.lag(); wanted != 0 {
 		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
 		defer cancel()
 		_, _ = r.step(last)
 	}
 	return nil
-}
-
-// transcribe takes the turn when that is due, and writes Images while it has it.
-func (r *Recorder) transcribe(ctx context.Context) error {
-	for r.cfg.Cluster.ReadOnly() {
-		if backoff.Sleep(ctx, transcriptEvery) != nil {
-			return nil
-		}
-	}
-	// Whoever made the last commits may have died together with the holder of the turn.
-	for retry := (backoff.Backoff{Min: transcriptEvery, Max: time.Second}); ; {
-		if stored, err := r.readCursor(ctx); err == nil && r.turn.mirror.Sync(ctx) == nil {
-			r.turn.want(stored.readAt)
-			break
-		}
-		if retry.Wait(ctx) != nil {
-			return nil
-		}
-	}
-	defer func() { _, _ = r.awaitConfirmation() }() // the node is stopping, or has failed already
-	var patience catalog.Patience
-	var lastThrough catalog.Revision
-	for ctx.Err() == nil {
-		held, _ := r.turn.held()
-		err := r.takeTurn(ctx)
-		through := r.turn.current().through
-		// A node whose step times out loses the turn. To wait for it, or to get it back, is no success,
-		// and nor is a step that has yet to be confirmed.
-		if err == nil && (!held || r.confirming != nil) && through == lastThrough {
-			continue
-		}
-		lastThrough = through
-		if err := r.handlePatiently(ctx, &patience, err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// takeTurn does whatever is next, and waits until there may be more to do.
-func (r *Recorder) takeTurn(ctx context.Context) (err error) {
-	began, pause := time.Now(), transcriptEvery
-	held, _ := r.turn.held()
-	if !held && r.confirming != nil {
-		_, err := r.awaitConfirmation()
-		return err
-	}
-	preferred := r.cfg.Preferred()
-	if _, due := r.turn.dueIn(preferred); due && !held {
-		// Done with the turn in hand, this would make the others lose patience.
-		if err := r.settleDoubts(ctx); err != nil {
-			_ = backoff.Sleep(ctx, pause)
-			return err
-		}
-	}
-	dueIn, due := r.turn.dueIn(preferred)
-	switch {
-	case held:
-		if err = r.stepAhead(ctx); err == nil {
-			pause = minImageGap
-		}
-	case due && dueIn <= 0:
-		claim, cancel := context.WithTimeout(ctx, claimTimeout)
-		defer cancel()
-		err = r.turn.take(claim, preferred)
-		if held, _ = r.turn.held(); held {
-			return err
-		}
-	case due:
-		pause = min(pause, dueIn)
-	default:
-		select {
-		case <-r.turn.wake:
-		case <-time.After(askPreferredEvery): // to ask Preferred again
-		case <-ctx.Done():
-		}
-		return nil
-	}
-	_ = backoff.Sleep(ctx, pause-time.Since(began))
-	return err
-}
-
-func (r *Recorder) settleDoubts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	return r.cfg.Cluster.SettleDoubts(ctx)
 }
 
 // handlePatiently is handle for work that is tried again at once. It only counts a timeout that has not gone on.
@@ -243,9 +161,13 @@ func (r *Recorder) reportDamage(err error) {
 	})
 }
 
-// Record returns once the bucket has an Image of the tables and lanes as of the call,
+// Record returns once the bucket has Images of the keys and entries as of the call,
 // or later. It does not wait for its turn.
 func (r *Recorder) Record(ctx context.Context) error {
+	// Entries come first, since a restore takes its format level from the keys.
+	if _, err := r.copyEntries(ctx, 0); err != nil {
+		return err
+	}
 	next, err := r.step(ctx)
 	if err != nil {
 		return err
@@ -256,146 +178,87 @@ func (r *Recorder) Record(ctx context.Context) error {
 	return nil
 }
 
-// step writes an Image if anything has changed, and returns how far the bucket is then.
+// keepKeys is the step of the duty for keys.
+func (r *Recorder) keepKeys(ctx context.Context) (time.Duration, error) {
+	_, err := r.step(ctx)
+	return keysEvery, err
+}
+
+// step writes an Image of the keys if any has changed, and returns how far the bucket is then.
 func (r *Recorder) step(ctx context.Context) (cursor, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	a, err := r.write(ctx, nil)
-	if err == nil && a.due {
-		_, err = r.confirm(ctx, a)
+	if err := r.stepping.Acquire(ctx, 1); err != nil {
+		return cursor{}, err
 	}
-	return a.next, err
-}
+	defer r.stepping.Release(1)
 
-// An advance is a cursor whose Images are in the bucket, but which is not in the catalog yet.
-type advance struct {
-	next     cursor
-	replaces catalog.Revision // of the stored cursor that it follows
-	// overlaps says that it follows the advance which was being confirmed meanwhile, and not a stored cursor.
-	overlaps bool
-	stored   bool // it has a new Image
-	due      bool // it is worth confirming
-}
-
-// write is the first half of a step. It goes on from the stored cursor, or from
-// unconfirmed if that is not nil and can still replace it.
-func (r *Recorder) write(ctx context.Context, unconfirmed *advance) (advance, error) {
-	select {
-	case r.stepping <- struct{}{}:
-		defer func() { <-r.stepping }()
-	case <-ctx.Done():
-		return advance{}, ctx.Err()
-	}
-	wanted, _ := r.turn.lag()
+	awaited := r.turn.isAwaited()
 	stored, err := r.readCursor(ctx)
 	if err != nil {
-		return advance{}, err
+		return cursor{}, err
 	}
-	awaited := wanted != 0
 	if stored.readAt == r.idleAt && !awaited && len(stored.owed) == 0 {
-		return advance{next: stored.cursor}, nil
+		return stored.cursor, nil
 	}
-	after := stored.cursor
-	// A new holder's first advance often loses to the last of the holder before. To build on it would waste a second one.
-	overlaps := unconfirmed != nil && unconfirmed.replaces == stored.revision
-	if overlaps {
-		after = unconfirmed.next
-	}
-	d, err := r.read(ctx, after)
+	d, err := r.read(ctx, stored.cursor)
 	if err != nil {
-		return advance{}, err
+		return cursor{}, err
 	}
 	if len(d.damaged) > 0 {
 		r.reportDamage(errors.Join(d.damaged...))
 	}
 	switch {
 	case d.news:
-		if err := r.storeDraft(ctx, d); err != nil {
-			return advance{}, err
+		if err := r.store(ctx, d.image); err != nil {
+			return cursor{}, err
 		}
-	case overlaps:
-		// A cursor without news can wait until the one before it is stored.
-		return advance{next: d.next}, nil
 	case !awaited:
 		if len(d.damaged) == 0 {
 			r.idleAt = d.next.through
 		}
-		return advance{next: d.next}, nil
+		return d.next, nil
 	}
-	return advance{next: d.next, replaces: stored.revision, overlaps: overlaps, stored: d.news, due: true}, nil
+	return d.next, r.confirm(ctx, d.next, stored.revision)
 }
 
-// confirm is the second half of a step. It returns the revision at which it has replaced the stored
-// cursor. That is zero if another node has been first, whose cursor is as true as this one.
-func (r *Recorder) confirm(ctx context.Context, a advance) (catalog.Revision, error) {
-	// A restore marks the bucket and then looks for Images. This node has stored an Image
-	// and now looks for that mark. One of them must see the other, so the cursor never
-	// vouches for an Image that a restore has missed, however long anybody was paused.
-	if a.stored {
-		if err := r.cfg.Cluster.Verify(objstore.Urgent(ctx)); err != nil {
-			return 0, err
-		}
+// confirm stores a cursor whose Images are in the bucket, in place of the one that it follows.
+func (r *Recorder) confirm(ctx context.Context, next cursor, replaces catalog.Revision) error {
+	through := throughFormat.Marshal(next.through)
+	puts := []catalog.Op{catalog.Put(cursorKey, next.encode()), catalog.Put(keyHints+throughHint, through)}
+	if len(next.owed) > 0 {
+		puts = slices.Insert(puts, 0, catalog.Put(keyHints+owingHint, through)) // so that no watcher sees it later
 	}
-	through := throughFormat.Marshal(a.next.through)
-	puts := []catalog.Op{catalog.Put(cursorKey, a.next.encode()), catalog.Put(throughKey, through)}
-	if len(a.next.owed) > 0 {
-		puts = slices.Insert(puts, 0, catalog.Put(owingKey, through)) // so that no watcher sees it later
-	}
-	result, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
-		If:   []catalog.Cond{catalog.Unchanged(cursorKey, a.replaces)},
-		Then: puts,
+	return r.replaceCursor(ctx, catalog.Unchanged(cursorKey, replaces), puts)
+}
 
-		Replaces: true,
-	})
+// replaceCursor does not mind if another node has been first, whose cursor is as true as this one.
+func (r *Recorder) replaceCursor(ctx context.Context, unchanged catalog.Cond, puts []catalog.Op) error {
+	_, err := r.cfg.Cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{If: []catalog.Cond{unchanged}, Then: puts, Replaces: true})
 	if errors.Is(err, catalog.ErrConflict) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
+		return nil
 	}
-	return result.Revision, nil
+	return err
 }
 
 // read drafts the Image that follows a cursor.
-func (r *Recorder) read(ctx context.Context, after cursor) (_ *draft, err error) {
-	defer func() { r.behind = errors.Is(err, catalog.ErrCompacted) }()
+func (r *Recorder) read(ctx context.Context, after cursor) (*draft, error) {
 	d := newDraft(r.cfg.Catalog, r.cfg.Cluster.Identity(), after)
-	if r.behind || after.through == emptyCatalog {
-		if err := d.readEntries(ctx, catalog.Latest); err != nil {
-			return nil, err
-		}
-	}
 	if err := d.take(ctx); err != nil {
 		return nil, err
 	}
 	if after.through == emptyCatalog {
-		if err := d.borrow(ctx, r.cfg.Store); err != nil {
-			return nil, err
-		}
-	}
-	if d.news && time.Since(r.forgotAt) > forgetEvery {
-		r.forgotAt = time.Now()
-		return d, d.forgetDropped(ctx)
+		return d, d.borrow(ctx, r.cfg.Store)
 	}
 	return d, nil
 }
 
-func (r *Recorder) storeDraft(ctx context.Context, d *draft) error {
-	// Like other values, entries go into two Images, unless the turn has passed between.
-	if r.last.revision == d.after.newest {
-		d.image.Log = append(d.image.Log, r.last.entries...)
-	}
-	if err := r.store(ctx, d.image); err != nil {
-		return err
-	}
-	r.last.revision, r.last.entries = d.image.Revision, d.entries
-	return nil
-}
-
+// store returns nil once any restore will find an Image.
 func (r *Recorder) store(ctx context.Context, im *Image) error {
 	if err := vouch(ctx, r.cfg.Cluster, im); err != nil {
 		return err
 	}
-	_, size, err := Put(ctx, r.cfg.Store, im)
+	size, err := putLeased(ctx, r.cfg.Cluster, r.cfg.Store, im)
 	if err != nil {
 		return err
 	}

@@ -20,18 +20,16 @@ const (
 	// settleIn is how long a broker has the turn before the backups are its job too.
 	// Mostly a compactor has it back by then.
 	settleIn = 2 * retakeAfter
-	// markEvery is how soon running nodes notice a bucket that has been put back.
-	markEvery = 2 * time.Second
+	// markEvery is how soon running nodes notice a bucket that has been put back. A mark takes nine requests.
+	markEvery = 10 * time.Second
 )
 
 // An occasion says how readily a backup is taken.
 type occasion int
 
 const (
-	// inPassing: only if it is long overdue, as when brokers keep passing the turn around.
-	inPassing occasion = iota
 	// onSchedule: if anything has changed since the last.
-	onSchedule
+	onSchedule occasion = iota
 	// whenQuiet: if anything has changed since any of those that are kept.
 	whenQuiet
 )
@@ -41,8 +39,8 @@ func (r *Recorder) keepMarks(ctx context.Context) error {
 	var marked catalog.Revision
 	var patience catalog.Patience
 	for backoff.Sleep(ctx, markEvery) == nil {
-		held, _ := r.turn.held()
-		through := r.turn.current().through
+		held, _ := r.entriesTurn.held()
+		through := r.entriesTurn.current().through
 		if !held || through == marked {
 			continue
 		}
@@ -64,15 +62,14 @@ func (r *Recorder) keepBackups(ctx context.Context) error {
 	var due [whenQuiet + 1]time.Time
 	var settled catalog.Revision // how far the transcript was when it last needed no backup
 	for backoff.Sleep(ctx, time.Second) == nil {
-		held, heldFor := r.turn.held()
-		h := r.turn.current()
+		held, heldFor := r.entriesTurn.held()
+		h := r.entriesTurn.current()
 		now := onSchedule
-		if !r.cfg.Preferred() && heldFor < settleIn {
-			now = inPassing
-		} else if time.Since(h.advanced) > r.cfg.BackupEvery/quietPart && settled != h.through {
+		if time.Since(h.advanced) > r.cfg.BackupEvery/quietPart && settled != h.through {
 			now = whenQuiet
 		}
-		if !held || r.cfg.Cluster.ReadOnly() || time.Now().Before(due[now]) {
+		standsIn := !r.cfg.Preferred() && heldFor < settleIn
+		if !held || standsIn || r.cfg.Cluster.ReadOnly() || time.Now().Before(due[now]) {
 			continue
 		}
 		wrote, err := r.backUpIfNeeded(ctx, now, h.through)
@@ -103,13 +100,10 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 	if err != nil {
 		return false, err
 	}
-	upToDate, sinceBackup := 0, len(all)
-	for i, s := range all {
-		if s.isBackup() && s.epoch == r.cfg.Cluster.Identity().Epoch {
-			sinceBackup = min(sinceBackup, i)
-			if s.revision >= through {
-				upToDate++
-			}
+	upToDate := 0
+	for _, s := range all {
+		if s.isBackup() && s.epoch == r.cfg.Cluster.Identity().Epoch && s.revision >= through {
+			upToDate++
 		}
 	}
 	// Only a new backup, with the new horizon, lets these go.
@@ -117,8 +111,6 @@ func (r *Recorder) backUpIfNeeded(ctx context.Context, now occasion, through cat
 
 	var needed bool
 	switch now {
-	case inPassing:
-		needed = sinceBackup > 2*int(r.cfg.BackupEvery/transcriptEvery)
 	case onSchedule:
 		needed = upToDate == 0 || leftOver
 	case whenQuiet:

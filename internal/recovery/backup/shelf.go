@@ -7,16 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"path"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/damage"
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -34,7 +36,11 @@ const (
 	// leanTag is in the name of a backup without producers.
 	leanTag = "lean-"
 
-	backupKind, transcriptKind = "backup", "transcript"
+	// An Image can be stored under imageNames, so no one part of the store can hold it up. All but the first have copyTag.
+	imageNames = 8
+	copyTag    = "_"
+
+	backupKind, transcriptKind, entriesKind = "backup", "transcript", "entries"
 
 	// maxParallelReads bounds the Images that are fetched, and in memory, at once.
 	maxParallelReads = 16
@@ -46,6 +52,7 @@ const (
 // A source is an Image in the bucket, or one at hand.
 type source struct {
 	object          string
+	copies          []string // of object
 	image           *Image
 	epoch           uint16
 	revision, since catalog.Revision
@@ -63,6 +70,11 @@ func (s source) compare(t source) int {
 
 func (s source) isBackup() bool { return s.since == 0 }
 
+func (s source) hasOnlyEntries() bool { return strings.HasSuffix(s.object, entriesKind) }
+
+// objects returns all that hold s.
+func (s source) objects() []string { return append([]string{s.object}, s.copies...) }
+
 func (s source) isLean() bool { return strings.Contains(s.object, "-"+leanTag) }
 
 func (s source) String() string { return cmp.Or(s.object, "the backup that was given") }
@@ -73,40 +85,51 @@ func (im *Image) source() source {
 
 // Put stores an Image under a new name, and returns that.
 func Put(ctx context.Context, store objstore.Store, im *Image) (object string, size int, err error) {
-	object = Folder + fmt.Sprintf(namePattern, im.Cluster.Epoch, im.Revision, im.Since)
-	if im.kind() == transcriptKind {
-		object += fmt.Sprintf(generationPattern, im.newestSegment())
+	names, data := im.newNames(), im.Encode()
+	chosen, err := objstore.PutAny(objstore.Foreground(ctx), store, names, data)
+	return names[chosen], len(data), err
+}
+
+// putLeased is Put for a node. It returns nil only if any restore will find the Image.
+//
+// Nothing repeats an Image of entries, so that is stored twice.
+func putLeased(ctx context.Context, c *cluster.Cluster, store objstore.Store, im *Image) (size int, _ error) {
+	copies, data := 1, im.Encode()
+	if im.OnlyEntries {
+		copies = 2
+	}
+	puts, ctx := errgroup.WithContext(objstore.Foreground(ctx))
+	for names := range slices.Chunk(im.newNames(), imageNames/copies) {
+		puts.Go(func() error {
+			return c.Leased(ctx, func(ctx context.Context) error {
+				_, err := objstore.PutAny(ctx, store, names, data)
+				return err
+			})
+		})
+	}
+	return copies * len(data), puts.Wait()
+}
+
+// newNames returns imageNames, any of which may hold the Image.
+func (im *Image) newNames() []string {
+	stem := Folder + fmt.Sprintf(namePattern, im.Cluster.Epoch, im.Revision, im.Since)
+	if !im.IsBackup() {
+		generation, _ := cluster.GenerationOf(im.newestSegment)
+		stem += fmt.Sprintf(generationPattern, generation)
 	}
 	if im.lean {
-		object += leanTag
+		stem += leanTag
 	}
-	object += cmp.Or(im.parts.token, newToken()) + "." + im.kind()
-	data := im.Encode()
-	// The next image waits for this one, and for the transcript so does every acknowledgement.
-	ctx = objstore.Foreground(ctx)
-	if im.kind() == transcriptKind {
-		ctx = objstore.Urgent(ctx)
+	stem += cmp.Or(im.parts.token, newToken())
+	names := []string{stem + "." + im.kind()}
+	for number := 1; number < imageNames; number++ {
+		names = append(names, fmt.Sprintf("%s%s%d.%s", stem, copyTag, number, im.kind()))
 	}
-	return object, len(data), store.Put(ctx, object, data)
+	return names
 }
 
 // newToken returns the random part of a name.
 func newToken() string { return strings.ToLower(rand.Text()[:12]) }
-
-func (im *Image) newestSegment() (newest cluster.Generation) {
-	var last string
-	for _, item := range im.Log {
-		if !entryKeys.Contains(item.Key) {
-			continue
-		}
-		// Names sort by generation.
-		if e, err := lane.DecodeEntry(item.Value); err == nil {
-			last = max(last, e.Block.Segment)
-		}
-	}
-	newest, _ = cluster.GenerationOf(last)
-	return newest
-}
 
 // Save takes a backup of a cluster's catalog, and stores it. It refuses while a restore
 // waits to be accepted: an Image of that epoch would hide all earlier ones from the next restore.
@@ -140,7 +163,7 @@ func vouch(ctx context.Context, c *cluster.Cluster, im *Image) error {
 	if im.Cluster != c.Identity() {
 		return cluster.ErrReplaced
 	}
-	if im.kind() == transcriptKind {
+	if !im.IsBackup() {
 		return c.Stamp(ctx)
 	}
 	return c.Mark(ctx)
@@ -168,18 +191,31 @@ func ReadClaim(ctx context.Context, store objstore.Store) (cluster.Claim, error)
 	return cluster.Claim{}, ErrNoBackup
 }
 
+// ImageOf returns what the names of all copies of an Image have in common.
+func ImageOf(object string) string {
+	stem, _, _ := strings.Cut(strings.TrimSuffix(object, path.Ext(object)), copyTag)
+	return stem
+}
+
 // list returns the Images in the bucket, newest first.
 func list(ctx context.Context, store objstore.Store) (all []source, _ error) {
+	indexOf := map[string]int{} // in all, by ImageOf
 	for object, err := range store.List(ctx, Folder) {
 		if err != nil {
 			return nil, err
 		}
+		stem := ImageOf(object.Name)
+		if i, isCopy := indexOf[stem]; isCopy {
+			all[i].copies = append(all[i].copies, object.Name)
+			continue
+		}
 		s := source{object: object.Name}
 		pattern, fields := namePattern, []any{&s.epoch, &s.revision, &s.since}
-		if strings.HasSuffix(s.object, transcriptKind) {
+		if strings.HasSuffix(s.object, transcriptKind) || s.hasOnlyEntries() {
 			pattern, fields = pattern+generationPattern, append(fields, &s.segments)
 		}
 		if _, err := fmt.Sscanf(strings.TrimPrefix(s.object, Folder), pattern, fields...); err == nil {
+			indexOf[stem] = len(all)
 			all = append(all, s)
 		}
 	}
@@ -191,7 +227,7 @@ func list(ctx context.Context, store objstore.Store) (all []source, _ error) {
 // backups beyond keptBackups, and other Images once two backups have followed them.
 //
 // But entries stay until the horizon has passed their segments, even if they are
-// folded. A restore takes any block from the horizon on that no entry names for lost.
+// folded. A restore that finds damage takes any block from the horizon on that no entry names for lost.
 func needless(all []source, horizon cluster.Generation) (objects []string) {
 	backups := 0
 	for _, s := range all {
@@ -199,10 +235,10 @@ func needless(all []source, horizon cluster.Generation) (objects []string) {
 		case s.isBackup():
 			backups++
 			if backups > keptBackups {
-				objects = append(objects, s.object)
+				objects = append(objects, s.objects()...)
 			}
 		case backups >= 2 && (s.segments == 0 || s.segments < horizon):
-			objects = append(objects, s.object)
+			objects = append(objects, s.objects()...)
 		}
 	}
 	return objects
@@ -257,9 +293,25 @@ func Insist(ctx context.Context, read func() error) error {
 	}
 }
 
+// read takes the first copy that is sound.
 func (s source) read(ctx context.Context, store objstore.Store) (im *Image, err error) {
+	for _, object := range s.objects() {
+		if im, err = s.readCopy(ctx, store, object); !damage.Is(err) {
+			break
+		}
+	}
+	if err == nil && !s.noParts {
+		err = im.fetchParts(ctx, store)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.object, err)
+	}
+	return im, nil
+}
+
+func (s source) readCopy(ctx context.Context, store objstore.Store, object string) (im *Image, err error) {
 	err = Insist(ctx, func() error {
-		data, err := store.Get(ctx, s.object, objstore.Whole)
+		data, err := store.Get(ctx, object, objstore.Whole)
 		if err != nil {
 			return err
 		}
@@ -269,11 +321,5 @@ func (s source) read(ctx context.Context, store objstore.Store) (im *Image, err 
 		}
 		return err
 	})
-	if err == nil && !s.noParts {
-		err = im.fetchParts(ctx, store)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", s.object, err)
-	}
-	return im, nil
+	return im, err
 }

@@ -3,35 +3,42 @@ package backup
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/wake"
 	"github.com/tarnhq/tarn/internal/format/envelope"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 )
 
 // Whose turn it is to record is a hint. Two nodes that both believe it is theirs
-// write some Images twice.
+// write some Images twice. Keys and entries have a turn each.
 //
-// A compactor takes the turn when it is told to. Any node takes it when one of its
-// own commits has waited too long for an Image. So nobody sends heartbeats, and a
-// recorder that is dead, paused or cut off is replaced within a second.
+// A compactor takes a turn when it is told to. Any node takes it when one of its
+// own commits has waited too long for an Image. So nobody sends heartbeats.
 const (
-	hintPrefix = ownPrefix + "hint/"
-	holderKey  = hintPrefix + "holder"
-	// throughKey repeats the cursor's through, which is all that most nodes follow.
-	throughKey = hintPrefix + "through"
-	// owingKey is written together with throughKey whenever the cursor owes a value.
-	owingKey = hintPrefix + "owing"
+	keyHints   = ownPrefix + "hint/"
+	entryHints = ownPrefix + "entries/hint/"
 
-	// transcriptEvery leaves time for a slow PUT within a second.
-	transcriptEvery = 250 * time.Millisecond
+	// These follow either prefix.
+	holderHint = "holder"
+	// throughHint repeats how far the cursor is, which is all that most nodes follow.
+	throughHint = "through"
+	// owingHint is written together with throughHint whenever the cursor owes a value.
+	owingHint = "owing"
+	// askedHint is written by a node that waits. While it is beyond through, the holder makes no pause.
+	askedHint = "asked"
+
+	// keysPatience is how long a node waits for a sign of progress. With it, a group's commit is in the
+	// bucket within a second even if the holder is dead, paused or cut off.
+	keysPatience = 600 * time.Millisecond
+	// entriesPatience is long, since segments have the entries too.
+	entriesPatience = 3 * slowEntriesEvery
 	// askPreferredEvery is how soon a compactor that has nothing to record learns that it should.
 	askPreferredEvery = time.Second
 
-	// firstPatience is how long a node waits for a sign of progress.
-	firstPatience = 2 * transcriptEvery
 	// Patience doubles with each holder in a row that gets nowhere, this many times.
 	// Otherwise a slow catalog would be given more and more to do.
 	maxDoublings = 4
@@ -43,7 +50,7 @@ const (
 	// retakeAfter keeps a compactor that cannot record from taking the turn back at once.
 	retakeAfter = 5 * time.Second
 	// That wait doubles, this many times, while the node keeps losing the turn within keptWell.
-	// Each loss has held up all acknowledgements.
+	// Each loss has held up all who wait.
 	maxRetakeDoublings = 5
 	keptWell           = time.Minute
 )
@@ -62,12 +69,13 @@ type holder struct {
 	Stalls  int              `json:"Stalls"`
 }
 
-// hints is what a node last saw under hintPrefix.
+// hints is what a node last saw of a turn's keys.
 type hints struct {
 	holder         holder
 	holderRevision catalog.Revision
 	through        catalog.Revision
 	owing          bool // the cursor with that through owes a value
+	asked          bool // somebody waits for more than through
 
 	// When this node saw them change. They are zero while the key is absent.
 	taken, advanced time.Time
@@ -84,10 +92,12 @@ func (h *hints) stalls() int {
 
 // A turn is one node's view of who records, and of whether they keep up with it.
 type turn struct {
-	node    string
-	cluster *cluster.Cluster
-	mirror  *catalog.Mirror
-	wake    chan struct{} // there is reason to look again
+	node     string
+	prefix   string
+	patience time.Duration
+	cluster  *cluster.Cluster
+	mirror   *catalog.Mirror
+	wake     chan struct{} // there is reason to look again
 
 	mu    sync.Mutex
 	hints hints
@@ -95,36 +105,41 @@ type turn struct {
 	// beyond hints.through ever since wantedSince.
 	wanted      catalog.Revision
 	wantedSince time.Time
+	// awaited is the newest revision that somebody on this node has waited for.
+	awaited catalog.Revision
 	// usualWait is how long this node has lately waited for an Image, if that was beyond
-	// firstPatience. lastWait is how long it waited for the last.
+	// patience. lastWait is how long it waited for the last.
 	usualWait, lastWait time.Duration
 	// losses counts how often in a row this node has lost the turn within keptWell.
 	losses int
 }
 
-func newTurn(cat catalog.Reader, c *cluster.Cluster) *turn {
-	t := &turn{node: c.NewName(), cluster: c, wake: make(chan struct{}, 1), hints: hints{outdated: make(chan struct{})}}
-	t.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(hintPrefix), Hint: true, OnChange: t.observe})
+func newTurn(cat catalog.Reader, c *cluster.Cluster, prefix string, patience time.Duration) *turn {
+	t := &turn{node: c.NewName(), prefix: prefix, patience: patience, cluster: c, wake: make(chan struct{}, 1), hints: hints{outdated: make(chan struct{})}}
+	t.mirror = catalog.NewMirror(cat, catalog.MirrorConfig{Range: catalog.Prefix(prefix), Hint: true, OnChange: t.observe})
 	return t
 }
 
 // observe takes a damaged hint for an empty one, which the next write replaces.
 func (t *turn) observe(items []catalog.Item) {
 	next := hints{outdated: make(chan struct{})}
-	var throughRevision, owingRevision catalog.Revision
+	var throughRevision, owingRevision, askedRevision catalog.Revision
 	for _, item := range items {
-		switch item.Key {
-		case holderKey:
+		switch strings.TrimPrefix(item.Key, t.prefix) {
+		case holderHint:
 			next.holderRevision = item.Revision
 			_ = holderFormat.Unmarshal(item.Value, &next.holder)
-		case throughKey:
+		case throughHint:
 			_ = throughFormat.Unmarshal(item.Value, &next.through)
 			throughRevision = item.Revision
-		case owingKey:
+		case askedHint:
+			askedRevision = item.Revision
+		case owingHint:
 			owingRevision = item.Revision
 		}
 	}
 	next.owing = owingRevision >= throughRevision
+	next.asked = askedRevision > next.through
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	old := t.hints
@@ -143,6 +158,9 @@ func (t *turn) observe(items []catalog.Item) {
 	}
 	t.hints = next
 	close(old.outdated)
+	if t.isUrgent() {
+		wake.Notify(t.wake)
+	}
 }
 
 // noteWait is for when an Image has come that this node wanted. One long wait may have been a
@@ -150,7 +168,7 @@ func (t *turn) observe(items []catalog.Item) {
 func (t *turn) noteWait(wait time.Duration) {
 	decayed := time.Duration((1 - usualWaitDecay) * float64(t.usualWait))
 	t.usualWait = decayed
-	if both := min(wait, t.lastWait); both > firstPatience {
+	if both := min(wait, t.lastWait); both > t.patience {
 		t.usualWait = max(both, decayed)
 	}
 	t.lastWait = wait
@@ -160,8 +178,8 @@ func (t *turn) noteWait(wait time.Duration) {
 func (t *turn) allowance(stalls int) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	doubled := max(firstPatience, usualWaits*t.usualWait) << min(max(stalls-1, 0), maxDoublings)
-	return min(doubled, firstPatience<<maxDoublings)
+	doubled := max(t.patience, usualWaits*t.usualWait) << min(max(stalls-1, 0), maxDoublings)
+	return min(doubled, t.patience<<maxDoublings)
 }
 
 // noteLoss is for when another node has taken the turn from this one. The caller holds mu.
@@ -198,12 +216,63 @@ func (t *turn) want(revision catalog.Revision) {
 	defer t.mu.Unlock()
 	if t.wanted <= t.hints.through && revision > t.hints.through {
 		t.wantedSince = time.Now()
-		select {
-		case t.wake <- struct{}{}:
-		default:
-		}
+		wake.Notify(t.wake)
 	}
 	t.wanted = max(t.wanted, revision)
+}
+
+// await is want for a revision that somebody waits for.
+func (t *turn) await(revision catalog.Revision) {
+	t.want(revision)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.awaited = max(t.awaited, revision)
+	if t.isUrgent() {
+		wake.Notify(t.wake)
+	}
+}
+
+// isUrgent reports whether this node should write an Image at once, or ask the holder to. The caller holds mu.
+func (t *turn) isUrgent() bool {
+	waits := t.awaited > t.hints.through
+	if t.hints.holder.Node == t.node {
+		return waits || t.hints.asked
+	}
+	return waits && !t.hints.asked
+}
+
+// urgent is isUrgent for a caller that does not hold mu.
+func (t *turn) urgent() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.isUrgent()
+}
+
+// isAwaited reports whether through should move on even if nothing has changed.
+func (t *turn) isAwaited() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.wanted > t.hints.through || t.hints.asked
+}
+
+// rest returns after a pause, or sooner if there is something urgent.
+func (t *turn) rest(ctx context.Context, pause time.Duration) {
+	over := time.After(pause)
+	for !t.urgent() {
+		select {
+		case <-t.wake:
+		case <-over:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// ask tells the holder that somebody waits. Of all nodes that do so at once, one gets through.
+func (t *turn) ask(ctx context.Context) error {
+	key := t.prefix + askedHint
+	return t.writeHint(ctx, catalog.UnwrittenAfter(catalog.Key(key), t.current().through), catalog.Put(key, nil))
 }
 
 // lag returns what this node wants, and how long it has seen no step towards that.
@@ -245,12 +314,13 @@ func (t *turn) take(ctx context.Context, preferred bool) error {
 		return nil
 	}
 	h := t.current()
-	_, err := t.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{
-		If:   []catalog.Cond{catalog.Unchanged(holderKey, h.holderRevision)},
-		Then: []catalog.Op{catalog.Put(holderKey, holderFormat.Marshal(holder{Node: t.node, Through: h.through, Stalls: h.stalls()}))},
+	key, taker := t.prefix+holderHint, holder{Node: t.node, Through: h.through, Stalls: h.stalls()}
+	return t.writeHint(ctx, catalog.Unchanged(key, h.holderRevision), catalog.Put(key, holderFormat.Marshal(taker)))
+}
 
-		Replaces: true,
-	})
+// writeHint returns once this node knows of its own write, or of the one that came first.
+func (t *turn) writeHint(ctx context.Context, isFirst catalog.Cond, put catalog.Op) error {
+	_, err := t.cluster.Commit(ctx, cluster.NoObjects, catalog.Txn{If: []catalog.Cond{isFirst}, Then: []catalog.Op{put}, Replaces: true})
 	if err != nil && !errors.Is(err, catalog.ErrConflict) {
 		return err
 	}

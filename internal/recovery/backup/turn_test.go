@@ -51,7 +51,7 @@ func TestTheTurnSeldomPassesWhileTheCatalogIsSlowForAll(t *testing.T) {
 	})
 }
 
-// Each time that it has the turn, acknowledgements wait until a broker has taken that back.
+// Each time that it has the turn, changes wait until a broker has taken that back.
 func TestACompactorThatKeepsLosingTheTurnTakesItEverMoreSeldom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)
@@ -62,7 +62,7 @@ func TestACompactorThatKeepsLosingTheTurnTakesItEverMoreSeldom(t *testing.T) {
 		takings := func(span time.Duration) (n int) {
 			had := false
 			for began := time.Now(); time.Since(began) < span; time.Sleep(100 * time.Millisecond) {
-				s.append(broker.member, 0)
+				s.change(broker.member)
 				has := broker.turn.current().holder.Node == compactor.turn.node
 				if has && !had {
 					n++

@@ -133,8 +133,7 @@ func (b *builder) anyTable(is func(*table) bool) bool {
 
 // mayHaveLostAcknowledged reports whether t has skipped offsets that producers may have been told of.
 func (b *builder) mayHaveLostAcknowledged(t *table) bool {
-	waited := t.Config.AcksAfterTranscript() && !b.unawaited(t.ID)
-	return t.skipped > 0 && (!waited || b.lacksImages() || len(b.trouble) > 0)
+	return t.skipped > 0 && (b.ackedEarly(t.Topic) || b.lacksImages() || len(b.trouble) > 0)
 }
 
 func (b *builder) sayLostEvents(p *page) {
@@ -148,6 +147,12 @@ func (b *builder) sayLostEvents(p *page) {
 		}
 	case b.lacksImages() || len(b.damage()) > 0:
 		p.say("  - No event that the bucket still tells of in the topics above.")
+	case b.HadClaims():
+		p.say(`  - NO ACKNOWLEDGED EVENT, unless some of the newest objects under %s have vanished too.`, segment.Folder)
+		if b.anyTable(func(t *table) bool { return t.skipped > 0 }) {
+			p.say(`    The skipped offsets follow a segment that is not there. If it was still on its way,
+    nobody was told of them. Producers that are still running send their events again.`)
+		}
 	default:
 		p.say(`  - NO ACKNOWLEDGED EVENT, unless the newest objects under %s have vanished too.`, backup.Folder)
 		if b.anyTable(func(t *table) bool { return t.skipped > 0 }) {

@@ -43,16 +43,17 @@ func (b *builder) mayLackImages() bool {
 
 // isBehind reports whether t's files have acknowledged events that its entries cannot bring back.
 //
-// A compactor does not wait for the transcript, so the newest file may have a moment's events that no
+// Up to level 3 only acknowledgements waited for the bucket, so the newest file may have a moment's events that no
 // image has. Those were never acknowledged, and their producers will send them again. To bring them
 // back would store them twice, so they become a hole and are salvaged, like all others in stray blocks.
 func (b *builder) isBehind(t *table) bool {
+	mayBeAhead := !b.HadClaims() && !b.mayLackImages()
 	for _, share := range t.Shares() {
 		l := b.lanes[share.Lane]
 		reach := l.reach(func(e *lane.Entry) bool { return e.IsHole() || b.exists(e.Block.Segment) })
 		for partition, slot := range share.Partitions() {
 			beyond := t.filed.At(partition) - reach[slot]
-			justFolded := l.known.Has(slot) && !b.mayLackImages() && reach[slot] >= l.imaged[slot] && beyond <= l.stray[slot]
+			justFolded := mayBeAhead && l.known.Has(slot) && reach[slot] >= l.imaged[slot] && beyond <= l.stray[slot]
 			if beyond > 0 && !justFolded {
 				return true
 			}

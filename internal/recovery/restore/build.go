@@ -46,7 +46,7 @@ type builder struct {
 
 	old, keys *catalog.Memory // what was found of groups and checkpoints, and the result
 	objects   map[string]int64
-	unawaited func(topic.ID) bool // its wait for the transcript was switched off after the last Image
+	unawaited func(topic.ID) bool // up to level 3: its wait for the transcript was switched off after the last Image
 	// imaged are the topics as the images have them, and topics also has what is revived.
 	imaged, topics *topic.Set
 	stored         map[topic.ID]*index.Table // also of deleted topics that the sweep had yet to drop
@@ -55,8 +55,14 @@ type builder struct {
 	newestMs       int64                 // the time of the newest event that is known
 
 	mu      sync.Mutex           // guards the next two while lanes or tables are read
-	named   map[segment.Ref]bool // the blocks that are known to have been committed
+	named   map[segment.Ref]bool // the blocks that are known to have been committed, each by its firstCopy
 	trouble []error
+
+	newest map[lane.Band]*lane.BandEntry
+	// unsettled are the blocks of stranded claims, and of entries for topics that are lost.
+	unsettled   map[segment.Ref]bool
+	lacksClaims bool // some that were committed may not have been read
+	uncounted   int  // segments that may have any number of lost events
 
 	fromFile                bool       // a backup was given, so the bucket may be any distance ahead of what is known
 	filesAreFar             bool       // see noteFarFiles
@@ -103,15 +109,16 @@ func build(ctx context.Context, cfg Config, store objstore.Store, epoch cluster.
 		Found: found, cfg: cfg, fromFile: len(cfg.Backups) > 0, store: store, epoch: epoch, index: index.NewReader(store, indexCacheBytes),
 		old: catalog.NewMemory(), keys: catalog.NewMemory(),
 		tables: map[topic.ID]*table{}, lanes: map[lane.ID]*laneTail{}, named: map[segment.Ref]bool{},
+		newest: map[lane.Band]*lane.BandEntry{}, unsettled: map[segment.Ref]bool{},
 		strayFiles: map[topic.ID][]strayFile{}, unplaced: map[laneSlot]record.Offset{},
 	}
 	for _, step := range []func(context.Context) error{
-		// What the images say.
+		// What the images and the claims say.
 		b.survey, b.copyKeys, b.readForks, b.readTables, b.readEntries, b.readEarlierEntries, b.inferEnds,
 		// What the bucket has beyond that.
 		b.readStrayFiles, b.noteFarFiles, b.revive, b.noteFiledEnds, b.readStrayStarts, b.readStrayBlocks,
 		// The result.
-		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.limitStarts, b.carryGroups,
+		b.advanceTables, b.buildLanes, b.keepFiles, b.addFork, b.finishSalvage, b.stageBands, b.limitStarts, b.carryGroups,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err

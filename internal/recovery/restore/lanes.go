@@ -25,7 +25,12 @@ type laneTail struct {
 	// given is where each slot is proven to have ended at some time, and stray how many
 	// offsets it may have given out after that.
 	given, stray [lane.Slots]record.Offset
-	producers    producerTrail
+	// claimed is where the stranded claims end, and lostCommits says that some entry before them is proven lost.
+	claimed     [lane.Slots]record.Offset
+	lostCommits bool
+	producers   producerTrail
+	// entered is given by entries alone.
+	entered [lane.Slots]record.Offset
 	// imaged is given without what only table files tell of.
 	imaged [lane.Slots]record.Offset
 	// withSegments are the entries, folded or not, whose segments are in the bucket. noted has the positions of this epoch's.
@@ -35,7 +40,7 @@ type laneTail struct {
 	next [lane.Slots]*lane.Entry
 }
 
-// readEntries gathers the lanes' entries from the images and the spills.
+// readEntries gathers the lanes' entries from the spills, the images and the claims.
 func (b *builder) readEntries(ctx context.Context) error {
 	for _, id := range b.topics.LanesInUse() {
 		b.lanes[id] = b.newLaneTail(id)
@@ -49,20 +54,60 @@ func (b *builder) readEntries(ctx context.Context) error {
 	if err := b.chooseBases(ctx); err != nil {
 		return err
 	}
-	if err := b.Entries(ctx, b.addEntry); err != nil {
+	if err := b.eachLane(ctx, b.readSpills); err != nil {
 		return err
 	}
+	anchor, err := b.Entries(ctx, backup.EntryVisitor{OfBand: b.addBandEntry, OfLane: b.addEntry, HasAll: b.hasAllEntries})
+	if err != nil {
+		return err
+	}
+	if err := b.readClaims(ctx, anchor); err != nil {
+		return err
+	}
+	return b.eachLane(ctx, b.readTrimmed)
+}
+
+func (b *builder) eachLane(ctx context.Context, do func(context.Context, *laneTail) error) error {
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(maxParallel)
 	for _, l := range b.lanes {
-		work.Go(func() error {
-			if err := b.readSpills(ctx, l); err != nil {
-				return err
-			}
-			return b.readTrimmed(ctx, l)
-		})
+		work.Go(func() error { return do(ctx, l) })
 	}
 	return work.Wait()
+}
+
+// hasAllEntries reports whether those so far leave no gap, for tables or for producers.
+func (b *builder) hasAllEntries() bool {
+	for _, l := range b.lanes {
+		if l.hasGap() || !l.producers.isWhole() {
+			return false
+		}
+	}
+	return true
+}
+
+// hasGap reports whether an entry that a table lacks is missing before one that is known.
+func (l *laneTail) hasGap() bool {
+	reach := l.reach(func(*lane.Entry) bool { return true })
+	for slot, end := range l.entered {
+		if l.Folded[slot] != lane.AllFolded && reach[slot] < end {
+			return true
+		}
+	}
+	return false
+}
+
+// isPast reports whether the lane's tables and its producers' checkpoint are all beyond a position.
+func (l *laneTail) isPast(p lane.Position) bool {
+	return p <= l.producers.base.Position && p < slices.Min(l.Folded[:])
+}
+
+// knownSlots returns those that had been given to a topic as of the restored topics.
+func (b *builder) knownSlots(id lane.ID) lane.SlotSet {
+	if l := b.lanes[id]; l != nil {
+		return l.known
+	}
+	return b.vacated(id)
 }
 
 func (b *builder) newLaneTail(id lane.ID) *laneTail {
@@ -95,11 +140,12 @@ func (b *builder) addEntry(e *lane.Entry) {
 	b.newestMs = max(b.newestMs, e.TimeMs)
 	b.noteSegment(l, e)
 	// The events of a topic that the restore does not know can only be salvaged.
-	if e.Filled()&^l.known == 0 && b.mayBeStray(e.Block.Segment) {
-		b.named[e.Block] = true
+	if e.Filled()&^l.known == 0 && b.exists(e.Block.Segment) {
+		b.named[firstCopy(e.Block)] = true
 	}
 	for slot, run := range e.Runs {
 		l.given[slot] = max(l.given[slot], run.End)
+		l.entered[slot] = max(l.entered[slot], run.End)
 		if e.Position >= l.Folded[slot] && (l.next[slot] == nil || e.Position < l.next[slot].Position) {
 			l.next[slot] = e
 		}
@@ -258,14 +304,7 @@ func (b *builder) inferEnds(context.Context) error {
 	return nil
 }
 
-func (b *builder) buildLanes(ctx context.Context) error {
-	work, ctx := errgroup.WithContext(ctx)
-	work.SetLimit(maxParallel)
-	for _, l := range b.lanes {
-		work.Go(func() error { return b.buildLane(ctx, l) })
-	}
-	return work.Wait()
-}
+func (b *builder) buildLanes(ctx context.Context) error { return b.eachLane(ctx, b.buildLane) }
 
 // buildLane continues a lane's tables with each entry that is known, at its own
 // offsets, and then skips all that may have been given out besides.
@@ -304,7 +343,12 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 	for _, tenant := range b.topics.Tenants(l.Lane) {
 		for _, slot := range tenant.Partitions() {
 			unknown[slot] = max(0, l.given[slot]-l.Ends[slot]) + l.stray[slot]
+			unknown[slot] = max(unknown[slot], l.claimed[slot]-l.Ends[slot])
+			unknown[slot] += record.Offset(b.uncounted) * maxRecordsInSegment
 		}
+	}
+	if l.lostCommits && !b.fromFile && unknown != [lane.Slots]record.Offset{} {
+		b.report(fmt.Errorf("claims prove entries of lane %d that no image or segment has", l.Lane))
 	}
 	hasProducers := false
 	if gone == 0 {
@@ -329,7 +373,7 @@ func (b *builder) buildLane(ctx context.Context, l *laneTail) error {
 		}
 	}
 	b.mu.Unlock()
-	return b.stage(ctx, &l.Rebuild)
+	return nil
 }
 
 // skip leaves holes.
@@ -352,12 +396,28 @@ func (b *builder) skip(l *laneTail, lengths [lane.Slots]record.Offset, atMs int6
 	}
 }
 
-func (b *builder) stage(ctx context.Context, r *lane.Rebuild) error {
-	ops, err := r.Stage(ctx, b.store, b.epoch.NewName())
-	if err != nil {
-		return err
+// stageBands stores the lanes that have been built, whatever order each had before.
+func (b *builder) stageBands(ctx context.Context) error {
+	bands := map[lane.Band][]*lane.Rebuild{}
+	for id, l := range b.lanes {
+		bands[id.Band()] = append(bands[id.Band()], &l.Rebuild)
 	}
-	return b.write(ctx, ops...)
+	if s := &b.salvage; s.topic != nil {
+		band := s.rebuild.Lane.Band()
+		bands[band] = append(bands[band], &s.rebuild)
+	}
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(maxParallel)
+	for band, lanes := range bands {
+		work.Go(func() error {
+			ops, err := lane.StageRebuilt(ctx, b.store, b.epoch.NewName(), band, lanes)
+			if err != nil {
+				return err
+			}
+			return b.write(ctx, ops...)
+		})
+	}
+	return work.Wait()
 }
 
 // nowMs is the time of the entries that a restore makes. It is not this machine's,

@@ -12,6 +12,7 @@ import (
 	"github.com/tarnhq/tarn/internal/recovery/backup"
 	"github.com/tarnhq/tarn/internal/state/damage"
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 // A producerTrail is what the Images tell of a lane's producers. Without those, a batch
@@ -39,6 +40,16 @@ func (p *producerTrail) add(e *lane.Entry) {
 	if copied, err := lane.DecodeEntry(e.Encode()); err == nil {
 		p.entries[e.Position] = copied
 	}
+}
+
+// isWhole reports whether the entries so far follow on from base, and all tell of their producers.
+func (p *producerTrail) isWhole() bool {
+	for position, e := range p.entries {
+		if !e.CanBeApplied() || position > p.base.Position+lane.Position(len(p.entries)) {
+			return false
+		}
+	}
+	return true
 }
 
 // chooseBases goes back to an earlier checkpoint in each lane whose newest has lost its producers.
@@ -175,9 +186,8 @@ func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]re
 		for _, slot := range tenant.Partitions() {
 			// A producer sends a lost batch again, unless it was acknowledged. Then its
 			// next one would be out of order for ever.
-			waited := b.HadTranscript() && tenant.Topic.Config.AcksAfterTranscript() && !b.unawaited(tenant.Topic.ID)
-			lostAcknowledged := lost[slot] > 0 && !waited
-			// A compactor may fold what no Image has yet. But if the segments of
+			lostAcknowledged := lost[slot] > 0 && (l.lostCommits || b.ackedEarly(tenant.Topic))
+			// Up to level 3 a compactor may fold what no Image has yet. But if the segments of
 			// those events are swept, or Images are damaged, one may have had them.
 			folded := l.given[slot] - l.Ends[slot]
 			lostImages := folded > l.stray[slot] || folded > 0 && len(b.Damaged) > 0
@@ -187,4 +197,12 @@ func (b *builder) staleSlots(l *laneTail, state *lane.State, lost [lane.Slots]re
 		}
 	}
 	return stale
+}
+
+// ackedEarly reports whether a topic's events were acknowledged before the bucket had their offsets.
+func (b *builder) ackedEarly(t *topic.Topic) bool {
+	if b.HadClaims() {
+		return false
+	}
+	return !b.HadTranscript() || !t.Config.AcksAfterTranscript() || b.unawaited(t.ID)
 }

@@ -3,8 +3,8 @@
 // A restore goes in this order, and may be killed and run again at any point:
 //
 //  1. Mark the bucket with a new epoch. No earlier catalog can now start a node
-//     or sweep, so what step 2 finds stays there.
-//  2. Put the backups and the transcript together, and build the new keys in memory.
+//     or sweep, so what step 2 finds stays there. Wait until the running nodes' leases are over.
+//  2. Put the backups, the transcript and the claims together, and build the new keys in memory.
 //     Advance each table to where its files end. Leave a hole for the offsets that may
 //     have been given out besides, and salvage the events that they may have gone to.
 //  3. Claim the catalog and clear it. Every later write compares the claim, so a
@@ -40,10 +40,7 @@ const Folder = backup.RestoreFolder
 const claimKey = "~restore"
 
 const (
-	// fenceWait is how long the nodes of a catalog that is still up take to notice a
-	// new epoch, with some slack. Until then they may give out offsets.
-	fenceWait = 12 * time.Second
-	// lateImages is how many PUTs of a catalog's last moments may land after it is gone.
+	// lateImages is how many images of a catalog's last moments may land after it is gone.
 	lateImages = 2
 	// maxBuilds bounds how often step 2 is done.
 	maxBuilds = 4
@@ -69,6 +66,8 @@ type Config struct {
 	Quiet time.Duration
 
 	Logger *slog.Logger
+
+	noNodeRuns bool // saves this package's tests the wait for the leases; nothing else can know it
 }
 
 // Run restores into a catalog that is empty, or that is the bucket's own and has
@@ -120,8 +119,11 @@ func Run(ctx context.Context, cfg Config) (account string, _ error) {
 	if err := keepRemains(ctx, cfg.Store, remains); err != nil {
 		return "", err
 	}
-	if err := backoff.Sleep(ctx, min(cfg.Quiet, fenceWait)); err != nil {
-		return "", err
+	if !cfg.noNodeRuns {
+		cfg.Logger.Info("waiting until no node of the old catalog can acknowledge an event", "for", cluster.LeaseWait)
+		if err := epoch.AwaitLeases(ctx); err != nil {
+			return "", err
+		}
 	}
 	// The restore that waited may have been accepted while this one was paused before step 1.
 	if waited := strings.HasPrefix(string(before.First(2).Value), Folder); waited {
@@ -310,10 +312,14 @@ func awaitQuiet(ctx context.Context, cfg Config, before cluster.Claim) error {
 	if err != nil {
 		return err
 	}
-	for name := range images {
-		delete(later, name)
+	added := map[string]bool{}
+	for name := range later {
+		added[backup.ImageOf(name)] = true
 	}
-	if after != before || len(later) > lateImages {
+	for name := range images {
+		delete(added, backup.ImageOf(name))
+	}
+	if after != before || len(added) > lateImages {
 		return ErrInUse
 	}
 	return nil

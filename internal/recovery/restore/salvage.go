@@ -148,8 +148,5 @@ func (b *builder) finishSalvage(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.uploads.Wait(); err != nil {
-		return err
-	}
-	return b.stage(ctx, &s.rebuild)
+	return s.uploads.Wait()
 }

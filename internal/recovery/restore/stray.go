@@ -29,7 +29,7 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
 
-// No image tells of the catalog's last moments, but the bucket bounds what happened in
+// Where neither images nor claims tell of the catalog's last moments, the bucket bounds what happened in
 // them. An offset is given out only to a record of a block that was uploaded before.
 // If no known entry names that block, its segment is no older than the last known
 // horizon. And the segment is swept only once the record is in a table file.
@@ -214,8 +214,9 @@ const maxUnknownTopics = catalog.MaxBytes / 2 / len(topic.ID{})
 
 // A straySegment has bytes that no known entry names.
 type straySegment struct {
-	name  string
-	named []segment.Ref
+	name   string // of its first copy
+	copies []string
+	named  []segment.Ref // in order
 
 	blocks []*segment.Block // the others, once they are read
 	err    error
@@ -226,7 +227,7 @@ func (b *builder) readStrayBlocks(ctx context.Context) error {
 	for batch := range slices.Chunk(b.straySegments(), maxParallel) {
 		var reads sync.WaitGroup
 		for _, s := range batch {
-			reads.Go(func() { s.err = backup.Insist(ctx, func() error { return s.read(ctx, b.store) }) })
+			reads.Go(func() { s.err = backup.Insist(ctx, func() error { return b.readStray(ctx, s) }) })
 		}
 		reads.Wait()
 		for _, s := range batch {
@@ -263,15 +264,15 @@ func (b *builder) straySegments() (strays []*straySegment) {
 	for ref := range b.named {
 		named[ref.Segment] = append(named[ref.Segment], ref)
 	}
-	for object, size := range b.objects {
-		if !strings.HasPrefix(object, segment.Folder) || strings.HasSuffix(object, salvageSuffix) || !b.mayBeStray(object) {
-			continue
-		}
-		for _, ref := range named[object] {
+	for name, copies := range b.suspectSegments() {
+		size := b.objects[copies[0]]
+		for _, ref := range named[name] {
 			size -= ref.Length
 		}
-		if size != 0 || len(named[object]) == 0 {
-			strays = append(strays, &straySegment{name: object, named: named[object]})
+		if size != 0 || len(named[name]) == 0 {
+			slices.Sort(copies)
+			slices.SortFunc(named[name], func(x, y segment.Ref) int { return cmp.Compare(x.Offset, y.Offset) })
+			strays = append(strays, &straySegment{name: name, copies: copies, named: named[name]})
 		}
 	}
 	// A name ends with a counter that has no leading zeros.
@@ -282,30 +283,90 @@ func (b *builder) straySegments() (strays []*straySegment) {
 	return strays
 }
 
-// read keeps the blocks that it can decode, even if it fails.
-func (s *straySegment) read(ctx context.Context, store objstore.Store) error {
-	data, err := store.Get(ctx, s.name, objstore.Whole)
-	if err != nil {
-		return err
+// trustsClaims reports whether a block that no claim names is sure not to have been committed.
+func (b *builder) trustsClaims() bool { return b.HadClaims() && !b.lacksClaims && !b.mayLackImages() }
+
+// suspectSegments returns the copies of each segment that may have a stray block.
+func (b *builder) suspectSegments() map[string][]string {
+	unsettled := map[string]bool{}
+	for block := range b.unsettled {
+		unsettled[block.Segment] = true
 	}
+	copies := map[string][]string{}
+	for object := range b.objects {
+		if !strings.HasPrefix(object, segment.Folder) || strings.HasSuffix(object, salvageSuffix) {
+			continue
+		}
+		if name, _, _ := segment.ParseName(object); unsettled[name] || !b.trustsClaims() && b.mayBeStray(object) {
+			copies[name] = append(copies[name], object)
+		}
+	}
+	return copies
+}
+
+// readStray takes the first copy that is sound. Failing that, it keeps the most blocks that it can decode from one.
+func (b *builder) readStray(ctx context.Context, s *straySegment) (worst error) {
 	s.blocks = nil
-	var damage error
-	for rest := data; len(rest) > 0 || len(data) == 0; {
-		offset := int64(len(data) - len(rest))
-		var stored []byte
-		if stored, rest, err = segment.Cut(rest); err != nil {
+	for _, object := range s.copies {
+		blocks, err := b.readStrayCopy(ctx, s, object)
+		if len(blocks) > len(s.blocks) {
+			s.blocks = blocks
+		}
+		if !damage.Is(err) {
 			return err
 		}
-		if slices.Contains(s.named, segment.Ref{Segment: s.name, Offset: offset, Length: int64(len(stored))}) {
+		if !errors.Is(worst, envelope.ErrCorrupt) {
+			worst = err
+		}
+	}
+	return worst
+}
+
+func (b *builder) readStrayCopy(ctx context.Context, s *straySegment, object string) (blocks []*segment.Block, _ error) {
+	// As a rule all but the trailer is named.
+	var offset int64
+	for _, ref := range s.named {
+		if ref.Offset == offset {
+			offset += ref.Length
+		}
+	}
+	rest, err := b.readBlocksFrom(ctx, object, offset)
+	if err != nil {
+		return nil, err
+	}
+	var damaged error
+	for len(rest) > 0 {
+		var stored []byte
+		if stored, rest, err = segment.Cut(rest); err != nil {
+			return blocks, err
+		}
+		ref := segment.Ref{Segment: s.name, Offset: offset, Length: int64(len(stored))}
+		offset += ref.Length
+		if b.named[ref] || b.trustsClaims() && !b.unsettled[ref] {
 			continue
 		}
 		if block, err := segment.Decode(stored, nil); err != nil {
-			damage = err
+			damaged = err
 		} else {
-			s.blocks = append(s.blocks, block)
+			blocks = append(blocks, block)
 		}
 	}
-	return damage
+	return blocks, damaged
+}
+
+// readBlocksFrom returns the rest of a segment, without its trailer if that is sound.
+func (b *builder) readBlocksFrom(ctx context.Context, object string, offset int64) ([]byte, error) {
+	if offset >= b.objects[object] {
+		return nil, fmt.Errorf("%w: the segment is cut short", envelope.ErrCorrupt)
+	}
+	data, err := b.store.Get(ctx, object, objstore.Range{Offset: offset, Length: b.objects[object] - offset})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := segment.DecodeTrailer(data); err == nil {
+		data = data[:int64(len(data))-segment.TrailerSize(data)]
+	}
+	return data, nil
 }
 
 func (b *builder) takeStrays(ctx context.Context, s *straySegment) error {
@@ -314,11 +375,7 @@ func (b *builder) takeStrays(ctx context.Context, s *straySegment) error {
 		// A sweep of the old epoch has finished its pass. It had left an image first.
 	case errors.Is(s.err, envelope.ErrCorrupt):
 		b.report(fmt.Errorf("%s may hold lost events of any partition, and cannot be read: %w", s.name, s.err))
-		for _, l := range b.lanes {
-			for slot := range l.stray {
-				l.stray[slot] += maxRecordsInSegment
-			}
-		}
+		b.uncounted++
 	case s.err != nil:
 		return s.err
 	}

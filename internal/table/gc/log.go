@@ -48,11 +48,28 @@ func (s *Sweeper) SweepLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.sweepFolder(ctx, "segments", segment.Folder, kept, fence.Horizon, needed); err != nil {
+	if err := s.sweepFolder(ctx, s.removeSegments, segment.Folder, kept, fence.Horizon, needed); err != nil {
 		return err
 	}
 	linger := cluster.Generation(min(s.cfg.Grace, maxCheckpointLinger) / cluster.Tick)
-	return s.sweepFolder(ctx, "checkpoints", lane.Folder, 0, max(fence.Horizon, linger)-linger, needed)
+	removeCheckpoints := func(ctx context.Context, doomed []string) error { return s.remove(ctx, "checkpoints", doomed) }
+	return s.sweepFolder(ctx, removeCheckpoints, lane.Folder, 0, max(fence.Horizon, linger)-linger, needed)
+}
+
+// removeSegments takes them in the order of their generations. One that was never committed may
+// have a claim, which a restore must not adopt while this node can still delete its blocks.
+func (s *Sweeper) removeSegments(ctx context.Context, doomed []string) error {
+	if len(doomed) > 0 && s.cfg.RecordHorizon != nil {
+		newest, _ := cluster.GenerationOf(doomed[len(doomed)-1])
+		if err := s.cfg.RecordHorizon(ctx, newest+1); err != nil {
+			return err
+		}
+		// That image may rest on a lease, and deleting must rest on no clock.
+		if err := s.cfg.Cluster.Verify(ctx); err != nil {
+			return err
+		}
+	}
+	return s.remove(ctx, "segments", doomed)
 }
 
 // neededByLanes returns the checkpoints' objects, and the segments with records
@@ -155,7 +172,7 @@ func (n *nameSet) has(name string) bool {
 // sweepFolder deletes what is not needed from a folder whose names sort by
 // generation, so that the listing can stop at the horizon. It keeps all that is
 // older than from.
-func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, from, horizon cluster.Generation, needed *nameSet) error {
+func (s *Sweeper) sweepFolder(ctx context.Context, remove func(context.Context, []string) error, folder string, from, horizon cluster.Generation, needed *nameSet) error {
 	var doomed []string
 	for object, err := range s.cfg.Store.List(ctx, folder) {
 		if err != nil {
@@ -167,13 +184,13 @@ func (s *Sweeper) sweepFolder(ctx context.Context, kind, folder string, from, ho
 			doomed = append(doomed, object.Name)
 		}
 		if len(doomed) == maxDoomed {
-			if err := s.remove(ctx, kind, doomed); err != nil {
+			if err := remove(ctx, doomed); err != nil {
 				return err
 			}
 			doomed = nil
 		}
 	}
-	return s.remove(ctx, kind, doomed)
+	return remove(ctx, doomed)
 }
 
 // dropKeys deletes the catalog keys of deleted topics' tables and of dead lanes.

@@ -71,6 +71,8 @@ type Config struct {
 	Unattended func() bool
 	// Record leaves a recovery root in the bucket. Without it there is none.
 	Record func(context.Context) error
+	// RecordHorizon keeps any restore from adopting a claim whose segment is below a horizon. It may be nil if Record is.
+	RecordHorizon func(context.Context, cluster.Generation) error
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

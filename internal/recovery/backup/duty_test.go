@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/base/backoff"
+	"github.com/tarnhq/tarn/internal/format/envelope"
+	"github.com/tarnhq/tarn/internal/format/record"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// busyPair returns a compactor that has both turns, and a broker. Each of their requests to the store first calls before.
+func (s *scene) busyPair(before func(context.Context, objstore.Call) error) (compactor, broker *node) {
+	compactor, broker = s.node(true), s.node(false)
+	for _, n := range []*node{compactor, broker} {
+		s.run(n)
+		time.Sleep(time.Second)
+	}
+	for _, n := range []*node{compactor, broker} {
+		n.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
+			if err := before(ctx, call); err != nil {
+				return err
+			}
+			return do()
+		})
+	}
+	return compactor, broker
+}
+
+// longestWait commits entries and changes for a minute, at all phases of the holder's pause, and waits for each change.
+func (s *scene) longestWait(broker *node) (longest time.Duration) {
+	for i, end := 0, time.Now().Add(time.Minute); time.Now().Before(end); i++ {
+		s.append(broker.member, 0)
+		began := time.Now()
+		must(0, broker.AwaitChange(timeout(s.t, time.Minute), s.change(broker.member)))
+		longest = max(longest, time.Since(began))
+		time.Sleep(time.Duration(i%10) * keysEvery / 9)
+	}
+	return longest
+}
+
+func TestAChangeThatIsAwaitedWaitsForNoPauseAndForNoEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const put = 100 * time.Millisecond
+		s := newScene(t)
+		_, broker := s.busyPair(func(ctx context.Context, call objstore.Call) error {
+			if strings.HasSuffix(call.Name, entriesKind) {
+				return backoff.Sleep(ctx, 3*time.Second)
+			}
+			return backoff.Sleep(ctx, put)
+		})
+		if longest := s.longestWait(broker); longest > 2*put {
+			t.Errorf("a change waited for %v", longest)
+		}
+	})
+}
+
+func TestTheTranscriptGoesOnWhileListingsAndSomeReadsHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		_, broker := s.busyPair(func(ctx context.Context, call objstore.Call) error {
+			// A PUT would take another name.
+			onHungNode := call.Op == objstore.OpGet && crc32.ChecksumIEEE([]byte(call.Name))%20 == 0
+			if call.Op == objstore.OpList || onHungNode {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		if longest := s.longestWait(broker); longest > time.Second/2 {
+			t.Errorf("a change waited for %v", longest)
+		}
+		if time.Sleep(2 * slowEntriesEvery); s.recorded(0) != s.heads[0] {
+			t.Errorf("the bucket has %d of %d entries", s.recorded(0), s.heads[0])
+		}
+	})
+}
+
+func TestATrickleOfEventsCostsFewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const span = 10 * time.Minute
+		s := newScene(t)
+		var dear atomic.Int64 // a GET costs a twelfth of the others
+		_, broker := s.busyPair(func(_ context.Context, call objstore.Call) error {
+			if call.Op != objstore.OpGet {
+				dear.Add(1)
+			}
+			return nil
+		})
+		for began := time.Now(); time.Since(began) < span; time.Sleep(100 * time.Millisecond) {
+			s.append(broker.member, 0)
+		}
+		if rate := float64(dear.Load()) / span.Seconds(); rate > 1.5 {
+			t.Errorf("%.2f requests a second", rate)
+		}
+	})
+}
+
+func TestNoChangeIsConfirmedOnceARestoreHasBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t)
+		n := s.node(false)
+		must(0, n.Record(s.ctx))
+		changed := s.change(n.member)
+		n.store.SetHook(func(ctx context.Context, call objstore.Call, do func() error) error {
+			if strings.HasSuffix(call.Name, transcriptKind) {
+				must(0, must(cluster.BeginEpoch(ctx, s.store, must(cluster.ReadClaim(ctx, s.store)))).AwaitLeases(ctx))
+			}
+			return do()
+		})
+		if err := n.Record(s.ctx); !errors.Is(err, cluster.ErrMismatch) {
+			t.Errorf("the node goes on: %v", err)
+		}
+		if stored := must(decodeCursor(must(catalog.Get(s.ctx, s.catalog, cursorKey)).Value)); stored.through >= changed {
+			t.Error("the cursor vouches for an image that the restore may have missed")
+		}
+	})
+}
+
+// manyProducers returns batches that make an entry of about six bytes for each.
+func manyProducers(count int) []lane.Batch {
+	batches := make([]lane.Batch, count)
+	for i := range batches {
+		batches[i] = lane.Batch{Producer: record.ProducerID(i + 1), Count: 1, Fingerprint: record.Fingerprint(crc32.ChecksumIEEE(value(i)))}
+	}
+	return batches
+}
+
+func TestABacklogOfAnySizeGoesIntoBoundedImagesWithItsProducers(t *testing.T) {
+	s := newScene(t)
+	batches := manyProducers(15000)
+	for bytes := 0; bytes < 2*maxEntriesBytes+1<<20; bytes += s.newest[0].Size() {
+		s.appendBatches(s.member, 0, batches)
+	}
+	must(0, s.node(false).Record(s.ctx))
+
+	var anchors, entries int
+	for from := range fetch(s.ctx, s.store, must(list(s.ctx, s.store))) {
+		im := must(from.image, from.err)
+		if im.maxEncodedBytes() > maxEntriesBytes+catalog.MaxBytes {
+			t.Errorf("%s has %d bytes", from.object, im.maxEncodedBytes())
+		}
+		if im.Anchor != nil {
+			anchors++
+		}
+		for _, item := range im.Log {
+			if must(decodeBandEntry(item)).Lane(0).CanBeApplied() {
+				entries++
+			}
+		}
+	}
+	if anchors != 1 || entries != int(s.heads[0]) {
+		t.Errorf("%d images say that they have caught up, and %d of %d entries are whole", anchors, entries, s.heads[0])
+	}
+}
+
+func (s *scene) anchoredHorizon() cluster.Generation {
+	found := s.find()
+	return must(found.Entries(s.ctx, EntryVisitor{OfBand: func(*lane.BandEntry) {}, HasAll: func() bool { return false }})).Horizon
+}
+
+func TestNoAnchorPassesAHorizonOrAnEntryThatIsDamaged(t *testing.T) {
+	for _, key := range []string{cluster.CheckedHorizonKey, lane.Band(0).Key(3)} {
+		s := newScene(t)
+		n := s.node(false)
+		s.append(s.member, 0)
+		must(0, n.Record(s.ctx))
+		s.rot(key, true)
+		s.append(s.member, 0)
+		s.append(s.member, 1)
+		for range 3 {
+			s.tick(0)
+		}
+		if err := n.RecordHorizon(s.ctx, 2); !errors.Is(err, envelope.ErrCorrupt) || s.anchoredHorizon() != 0 {
+			t.Errorf("beside %s the anchor is at %d, and the sweep is told: %v", key, s.anchoredHorizon(), err)
+		}
+		s.rot(key, false)
+		if must(0, n.RecordHorizon(s.ctx, 2)); s.anchoredHorizon() != must(s.member.Fence(s.ctx)).Horizon {
+			t.Errorf("once %s is sound, the anchor is at %d", key, s.anchoredHorizon())
+		}
+	}
+}

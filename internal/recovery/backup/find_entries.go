@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tarnhq/tarn/internal/state/claims"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+)
+
+// An EntryVisitor is shown the sound entries of Images, some more than once. Of two at one
+// position the first is right. Each keeps its whole Image in memory.
+type EntryVisitor struct {
+	OfBand func(*lane.BandEntry)
+	OfLane func(*lane.Entry) // from before level 4
+	// HasAll is asked after each backup. At the peak the Images before one have gigabytes.
+	HasAll func() bool
+}
+
+// Entries visits those in the Images of Root's epoch, and returns where the claims take over.
+// Images that are newer than Root count too, since they tell of offsets that were given out.
+// It lowers Horizon to cover the entries of Images that are lost.
+func (f *Found) Entries(ctx context.Context, visit EntryVisitor) (claims.Anchor, error) {
+	sources := f.sourcesOf(entryKeys)
+	if !f.HadClaims() {
+		// A backup may be of a catalog that went back, and took a few entries that nobody was told of.
+		backups := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.isBackup() })
+		sources = append(slices.DeleteFunc(sources, source.isBackup), backups...)
+	}
+
+	w := entryWalk{Found: f, visit: visit}
+	for from := range fetch(ctx, f.store, sources) {
+		done, err := w.take(from)
+		if err != nil {
+			return claims.Anchor{}, err
+		}
+		if done {
+			break
+		}
+	}
+	w.noteMissing()
+	if w.anchor == nil {
+		w.anchor = firstAnchor(f.Root.Cluster.Epoch)
+		// A restore has begun the generations above all earlier segments.
+		w.anchor.Horizon = min(f.Horizon, cluster.DecodeKept(f.Root.In(cluster.Keys)))
+	}
+	if f.HadClaims() {
+		f.Horizon = min(f.Horizon, w.anchor.Horizon)
+	}
+	return *w.anchor, nil
+}
+
+// An entryWalk goes through Images, newest first.
+type entryWalk struct {
+	*Found
+	visit EntryVisitor
+
+	anchor *claims.Anchor // the newest
+	// expected is the revision of the Image of entries that the last one follows.
+	expected catalog.Revision
+	// hasLoss says that one has been lost since the last Anchor, and hasBackup that a backup has what older ones do.
+	hasLoss, hasBackup bool
+	hasAll             bool
+}
+
+// take reports whether no older Image is needed.
+func (w *entryWalk) take(from fetched) (done bool, _ error) {
+	if from.revision < w.expected {
+		w.noteMissing()
+	}
+	if from.hasOnlyEntries() && !w.hasBackup && (w.expected == 0 || from.revision == w.expected) {
+		w.expected = from.since
+	}
+	if from.isLost() {
+		w.note(from.err)
+		w.hasLoss = w.hasLoss || from.hasOnlyEntries() && !w.hasBackup
+		return false, nil
+	} else if from.err != nil {
+		return false, from.err
+	}
+
+	if err := w.visitEntries(from.source); err != nil {
+		return false, err
+	}
+	if anchor := from.image.Anchor; anchor != nil {
+		w.anchor = cmp.Or(w.anchor, anchor)
+		if w.hasLoss {
+			w.Horizon = min(w.Horizon, anchor.Horizon)
+			w.hasLoss = false
+		}
+	}
+	if from.isBackup() && from.image.Anchor != nil && !w.hasAll {
+		w.hasBackup = true
+		w.expected = 0
+		w.hasAll = w.visit.HasAll()
+	}
+	// Until the horizon has passed a segment, its entries tell that its blocks are not lost.
+	isOld := from.hasOnlyEntries() && from.segments > 0 && from.segments+generationLag < w.Horizon
+	return w.hasAll && isOld && len(w.Damaged) == 0, nil
+}
+
+// generationLag is more than a segment's generation can be behind that of an earlier entry's.
+const generationLag = 60
+
+// noteMissing is for when the expected Image cannot come any more.
+func (w *entryWalk) noteMissing() {
+	if w.expected > emptyCatalog {
+		w.note(fmt.Errorf("the transcript lacks its image of the entries at revision %d", w.expected))
+		w.hasLoss = true
+	}
+	w.expected = 0
+}
+
+func (w *entryWalk) visitEntries(from source) error {
+	err := w.walkImage(from, entryKeys, func(item catalog.Item) error {
+		e, err := decodeBandEntry(item)
+		if err == nil {
+			w.visit.OfBand(e)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return w.walkImage(from, laneEntryKeys, func(item catalog.Item) error {
+		e, err := decodeLaneEntry(item)
+		if err == nil {
+			w.visit.OfLane(e)
+		}
+		return err
+	})
+}

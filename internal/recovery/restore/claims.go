@@ -1,0 +1,99 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/claims"
+	"github.com/tarnhq/tarn/internal/state/lane"
+)
+
+// readClaims goes on from the images' last entries with those in the segments' trailers.
+// Nobody can have seen more than that, so only damage leaves an offset to skip.
+func (b *builder) readClaims(ctx context.Context, anchor claims.Anchor) error {
+	if !b.HadClaims() {
+		return nil
+	}
+	found, err := claims.Follow(ctx, b.store, anchor)
+	if err != nil {
+		return err
+	}
+	for band, sequel := range found.Bands {
+		b.adopt(b.newest[band], anchor.Heads[band], sequel.Entries)
+		for _, e := range sequel.Stranded {
+			b.strand(e, sequel.Lost)
+		}
+	}
+	for _, err := range found.Unreadable {
+		b.report(fmt.Errorf("a segment may hold lost events of any partition, and its claims cannot be read: %w", err))
+		b.uncounted++
+		b.lacksClaims = true
+	}
+	return nil
+}
+
+// adopt adds the claims that follow a head. previous is the newest entry that the images have, or nil.
+func (b *builder) adopt(previous *lane.BandEntry, head claims.Head, adopted []*lane.BandEntry) {
+	// Producers' state is followed through every position, so stand-ins take those of the openers.
+	// If the head itself is lost, they would only hide that.
+	position := head.Position
+	hasHead := previous == nil && position == 0 || previous != nil && previous.Position >= position
+	if previous != nil {
+		position = max(position, previous.Position)
+	}
+	for _, claim := range adopted {
+		for ; hasHead && position+1 < claim.Position; position++ {
+			previous = claim.Band.Opener(previous, lane.Nobody, claim.TimeMs)
+			b.addBandEntry(previous)
+		}
+		b.addBandEntry(claim)
+		if claim.Position > position {
+			previous = claim
+			position = claim.Position
+			hasHead = true
+		}
+	}
+}
+
+// strand takes in a claim that follows a missing one. Its offsets may have been seen, so they are skipped, and its events salvaged.
+func (b *builder) strand(claim *lane.BandEntry, afterLoss bool) {
+	for _, id := range claim.Band.Lanes() {
+		l, e := b.lanes[id], claim.Lane(id)
+		if e.Filled()&^b.vacated(id) != 0 {
+			b.unsettled[firstCopy(e.Block)] = true
+			b.lacksClaims = b.lacksClaims || afterLoss
+		}
+		if l == nil {
+			continue
+		}
+		l.lostCommits = l.lostCommits || afterLoss
+		for slot, run := range e.Runs {
+			l.claimed[slot] = max(l.claimed[slot], run.End)
+		}
+	}
+}
+
+// addBandEntry adds it to each of its lanes.
+func (b *builder) addBandEntry(e *lane.BandEntry) {
+	if newest := b.newest[e.Band]; newest == nil || e.Position > newest.Position {
+		b.newest[e.Band] = e
+	}
+	isSwept := !b.exists(e.Object())
+	for _, id := range e.Band.Lanes() {
+		l := b.lanes[id]
+		// Most of the transcript is in tables and checkpoints by now, and is not worth decoding.
+		if l != nil && !(isSwept && l.isPast(e.Position)) {
+			b.addEntry(e.Lane(id))
+		}
+		if filled := e.Filled(id); filled != 0 && !isSwept && filled&^b.knownSlots(id) != 0 {
+			b.unsettled[firstCopy(e.Lane(id).Block)] = true
+		}
+	}
+}
+
+// firstCopy returns one Ref for a block, whichever copy of its segment is named.
+func firstCopy(block segment.Ref) segment.Ref {
+	block.Segment, _, _ = segment.ParseName(block.Segment)
+	return block
+}
