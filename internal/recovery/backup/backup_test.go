@@ -587,6 +587,9 @@ func TestAWaitForSomeKeysEndsOnceTheyAreSoundEvenIfItIsLate(t *testing.T) {
 		n, idle := s.node(true), s.node(false)
 		s.run(n)
 		s.run(idle)
+		// Otherwise they would not hear from the catalog, and would roll forward before each read.
+		go func() { _ = n.member.Run(s.ctx) }()
+		go func() { _ = idle.member.Run(s.ctx) }()
 		must(0, n.Record(s.ctx))
 		root := index.RootKey(topic.ID{1})
 		s.rot(root, true)
@@ -758,6 +761,7 @@ func TestANodeThatStopsOrStartsRecordsWhatIsLeft(t *testing.T) {
 		}
 		s.append(s.member, 0) // by one that is killed
 		last = s.change(s.member)
+		s.storeNewestSegments()
 		s.run(s.node(false))
 		if time.Sleep(time.Second); s.recordedChange() != last {
 			t.Error("a node that started left a dead one's commit out")
@@ -814,6 +818,7 @@ func TestTheCursorForgetsABandThatIsDropped(t *testing.T) {
 	must(0, s.node(false).Record(s.ctx))
 	s.write(s.member, catalog.Delete(lane.Band(0).After(0)))
 	s.append(s.member, 1)
+	s.storeNewestSegments()
 	n := s.node(false)
 	must(0, n.Record(s.ctx))
 	if got := must(n.readEntries(s.ctx)).after.Heads; !maps.Equal(got, map[lane.Band]claims.Head{1: {Position: 3, Term: 1}}) {

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/index"
 	"github.com/tarnhq/tarn/internal/state/snapshot"
@@ -57,6 +58,13 @@ func (s *scene) wantRefused(copied objstore.Store, first *node) {
 // moveTo moves the cluster to a bucket in which all objects are taken to be found.
 func (s *scene) moveTo(cat catalog.Catalog, store objstore.Store) error {
 	return Move(s.ctx, must(Visit(s.ctx, cat, store)), store, func(context.Context) error { return nil })
+}
+
+// storeNewestSegments keeps the bucket from passing for an old copy, as it does after append until the next image.
+func (s *scene) storeNewestSegments() {
+	for _, e := range must(claimsAfter(s.ctx, s.catalog, 0)) {
+		must(0, s.store.Put(s.ctx, e.Object(), segment.AppendTrailer(nil, nil)))
+	}
 }
 
 // commitObject is a commit that names a new object.
@@ -239,6 +247,7 @@ func TestANodeGoesOnAfterAMoveToItsOwnBucket(t *testing.T) {
 		must(0, s.moveTo(s.catalog, s.store))
 		s.append(first.member, 0)
 		changed := s.change(first.member)
+		s.storeNewestSegments()
 		must(0, s.node(false).Record(s.ctx))
 		must(0, first.AwaitChange(timeout(t, time.Minute), changed))
 	})

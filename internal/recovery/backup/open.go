@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 )
@@ -20,6 +23,7 @@ import (
 // or while the bucket may be a copy.
 func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	verifyWhenInDoubt(cfg.Cluster, cfg.Store)
+	cfg.Cluster.RollForwardWith(roller{cfg.Cluster, cfg.Store, cfg.Logger}.roll)
 	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 	var unknown error // what the node waits for, which a try that is cut short would not say
 	for {
@@ -35,7 +39,9 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 			err = cfg.Cluster.Introduce(ctx)
 		}
 		if err == nil {
-			return NewRecorder(cfg), nil
+			r := NewRecorder(cfg)
+			cfg.Cluster.AwaitImagesWith(r.AwaitRevision)
+			return r, nil
 		}
 		if isFatal(err) {
 			return nil, err
@@ -97,48 +103,107 @@ func IsUpToDate(ctx context.Context, cat catalog.Reader, store objstore.Store) (
 	return len(all) > 0 && all[0].revision >= stored.previous, err
 }
 
+// soughtSegments is how many of the newest a node looks for as it starts. An older bucket lacks the very newest.
+const soughtSegments = 8
+
 // verifyBucket returns cluster.ErrOldBucket for a copy that has the newest mark, but not the
 // events that were acknowledged after it. A lost Image alone is no such proof, and nor is a
-// lost segment: neither may keep a cluster from starting.
+// lost segment that an Image has followed: neither may keep a cluster from starting.
 func verifyBucket(ctx context.Context, c *cluster.Cluster, store objstore.Store) error {
-	item, err := catalog.Get(ctx, c.Catalog(), entriesCursorKey)
-	if err != nil {
-		return err
-	}
-	stored, err := decodeEntriesCursor(item.Value)
-	if err != nil {
-		return nil // it is absent or damaged, and will be written anew
-	}
 	all, err := list(ctx, store)
-	if err != nil || len(all) == 0 || all[0].revision >= stored.newest {
+	if err != nil || len(all) == 0 {
 		return err
 	}
-	var last []catalog.Range
-	for band, head := range stored.Heads {
-		last = append(last, catalog.Key(band.Key(head.Position)))
-	}
-	view, err := c.Catalog().Read(ctx, catalog.Latest, last...)
+	newest, err := claimsAfter(ctx, c.Catalog(), all[0].revision)
 	if err != nil {
 		return err
 	}
-	for _, item := range slices.Concat(view.Ranges...) {
-		e, err := decodeBandEntry(item)
-		if err != nil || item.Revision <= all[0].revision || e.Object() == "" {
-			continue
+	searches, ctx := errgroup.WithContext(ctx)
+	for _, e := range newest {
+		searches.Go(func() error { return verifySegment(ctx, store, e) })
+	}
+	return searches.Wait()
+}
+
+// claimsAfter returns the newest few that were committed after a revision.
+func claimsAfter(ctx context.Context, cat catalog.Reader, revision catalog.Revision) ([]*lane.BandEntry, error) {
+	items, err := lastOfEachBand(ctx, cat, soughtSegments, true)
+	if err != nil {
+		return nil, err
+	}
+	items = slices.DeleteFunc(items, func(item catalog.Item) bool { return item.Revision <= revision })
+	slices.SortFunc(items, func(a, b catalog.Item) int { return cmp.Compare(b.Revision, a.Revision) })
+
+	// The newest may all be openers.
+	for some := range slices.Chunk(items, soughtSegments) {
+		var keys []catalog.Range
+		for _, item := range some {
+			keys = append(keys, catalog.Key(item.Key))
 		}
-		err = Insist(ctx, func() error {
-			_, err := store.Get(ctx, e.Object(), objstore.Range{Length: 1})
-			return err
-		})
-		if errors.Is(err, objstore.ErrNotFound) {
-			// The segment may have been swept long ago, and the listing been short.
-			if again, err := list(ctx, store); err != nil || len(again) > 0 && again[0].revision >= item.Revision {
-				return err
+		view, err := cat.Read(ctx, catalog.Latest, keys...)
+		if err != nil {
+			return nil, err
+		}
+		var found []*lane.BandEntry
+		for _, item := range slices.Concat(view.Ranges...) {
+			if e, err := lane.DecodeBandItem(item); err == nil && e.Kind == lane.KindClaim {
+				found = append(found, e)
 			}
-			return fmt.Errorf("%s is missing, and so is the image that tells of it (if this is the right bucket, run `tarn backup` and then `tarn repair`): %w", e.Object(), cluster.ErrOldBucket)
-		} else if err != nil {
-			return err
+		}
+		if len(found) > 0 {
+			return found, nil
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// lastOfEachBand returns some of each band's newest entries. It reads no other keys, since all nodes may call it at once.
+func lastOfEachBand(ctx context.Context, cat catalog.Reader, count int, keysOnly bool) ([]catalog.Item, error) {
+	// Bands are given out in order, so those that follow one which has entries are likely to have some too.
+	const bandsAtOnce = 64
+	var items []catalog.Item
+	rest := catalog.Prefix(lane.BandPrefix)
+	rest.KeysOnly = true
+	rest.Limit = 1
+	for {
+		next, err := cat.Read(ctx, catalog.Latest, rest)
+		if err != nil || len(next.Ranges[0]) == 0 {
+			return items, err
+		}
+		first, _, err := lane.ParseBandKey(next.First(0).Key)
+		rest.Start = next.First(0).Key + "\x00"
+		if err != nil {
+			continue // the key is damaged
+		}
+
+		ranges := make([]catalog.Range, bandsAtOnce)
+		for i := range ranges {
+			ranges[i] = (first + lane.Band(i)).NewestEntry()
+			ranges[i].Limit = count
+			ranges[i].KeysOnly = keysOnly
+			rest.Start = max(rest.Start, ranges[i].End)
+		}
+		view, err := cat.Read(ctx, catalog.Latest, ranges...)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, slices.Concat(view.Ranges...)...)
+	}
+}
+
+// verifySegment is for an entry that was committed after the newest Image that was listed.
+func verifySegment(ctx context.Context, store objstore.Store, e *lane.BandEntry) error {
+	err := Insist(ctx, func() error {
+		_, err := store.Get(ctx, e.Object(), objstore.Range{Length: 1})
+		return err
+	})
+	if !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	// The segment may have been swept long ago, and the listing been short.
+	again, err := list(ctx, store)
+	if err != nil || len(again) > 0 && again[0].revision >= e.Revision {
+		return err
+	}
+	return fmt.Errorf("%s is missing, and so is any later image (if this is the right bucket, run `tarn backup` and then `tarn repair`): %w", e.Object(), cluster.ErrOldBucket)
 }

@@ -67,6 +67,26 @@ type Recorder struct {
 
 // NewRecorder returns a Recorder. It becomes the observer of the Cluster's commits.
 func NewRecorder(cfg Config) *Recorder {
+	r := newRecorder(cfg)
+	verifyWhenInDoubt(cfg.Cluster, cfg.Store)
+
+	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
+		if !txn.Revised(result) {
+			return
+		}
+		changesKeys := slices.ContainsFunc(newsRanges, txn.Writes)
+		if changesKeys {
+			r.turn.want(result.Revision)
+		}
+		if changesKeys || txn.Writes(entryKeys) {
+			r.entriesTurn.want(result.Revision)
+		}
+	})
+	return r
+}
+
+// newRecorder returns one that is good only for Record, and leaves the Cluster as it is.
+func newRecorder(cfg Config) *Recorder {
 	cfg.BackupEvery = cmp.Or(cfg.BackupEvery, defaultBackupEvery)
 	if cfg.Preferred == nil {
 		cfg.Preferred = func() bool { return false }
@@ -83,21 +103,6 @@ func NewRecorder(cfg Config) *Recorder {
 	r.known.Store(new(storedCursor))
 	r.registerMetrics()
 	r.cfg.Catalog = countReads(cfg.Catalog, cfg.Registerer)
-
-	verifyWhenInDoubt(cfg.Cluster, cfg.Store)
-
-	cfg.Cluster.OnCommit(func(txn catalog.Txn, result catalog.Result) {
-		if !txn.Revised(result) {
-			return
-		}
-		changesKeys := slices.ContainsFunc(newsRanges, txn.Writes)
-		if changesKeys {
-			r.turn.want(result.Revision)
-		}
-		if changesKeys || txn.Writes(entryKeys) {
-			r.entriesTurn.want(result.Revision)
-		}
-	})
 	return r
 }
 

@@ -32,6 +32,16 @@ func VerifyNoCopy(ctx context.Context, c *cluster.Cluster, store objstore.Store)
 	return verifyBucket(ctx, c, store)
 }
 
+// CatchUp is VerifyNoCopy for a tool that may append to bands. In a catalog that was put back,
+// its entries would take the positions of acknowledged events. So it has those rolled forward first.
+func CatchUp(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *slog.Logger) error {
+	if err := VerifyNoCopy(ctx, c, store); err != nil {
+		return err
+	}
+	c.RollForwardWith(roller{c, store, log}.roll)
+	return c.CatchUp(ctx, false)
+}
+
 // Keep returns once the bucket has what a tool has changed. No node may be running to see to that.
 // VerifyNoCopy must have passed, or the nodes could take an Image for stored that their bucket lacks.
 func Keep(ctx context.Context, c *cluster.Cluster, store objstore.Store, log *slog.Logger) error {

@@ -185,7 +185,7 @@ func (r *run) run(ctx context.Context) error {
 	}
 	// Whatever a copy lacks would pass for lost, and whatever is written to it would be.
 	if !r.DryRun {
-		if err := backup.VerifyNoCopy(ctx, r.cluster, r.Store); err != nil {
+		if err := backup.CatchUp(ctx, r.cluster, r.Store, r.Logger); err != nil {
 			return err
 		}
 	}

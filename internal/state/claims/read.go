@@ -60,14 +60,29 @@ func Follow(ctx context.Context, store objstore.Store, from Anchor) (Result, err
 // listSegments returns the copies of each segment that has a trailer.
 // One below the horizon is left out, since a sweep that has judged it may yet delete it.
 func listSegments(ctx context.Context, store objstore.Store, horizon cluster.Generation) (map[string][]objstore.Object, error) {
+	// There are two listings, since what a short one has missed would be lost for good.
+	var listed [2][]objstore.Object
+	listings, ctx := errgroup.WithContext(ctx)
+	for i := range listed {
+		listings.Go(func() error {
+			for object, err := range store.List(ctx, segment.Folder) {
+				if err != nil {
+					return err
+				}
+				listed[i] = append(listed[i], object)
+			}
+			return nil
+		})
+	}
+	if err := listings.Wait(); err != nil {
+		return nil, err
+	}
+
 	copies := map[string][]objstore.Object{}
-	for object, err := range store.List(ctx, segment.Folder) {
-		if err != nil {
-			return nil, err
-		}
+	for _, object := range slices.Concat(listed[:]...) {
 		generation, ours := cluster.GenerationOf(object.Name)
 		name, _, hasTrailer := segment.ParseName(object.Name)
-		if ours && hasTrailer && generation >= horizon {
+		if ours && hasTrailer && generation >= horizon && !slices.Contains(copies[name], object) {
 			copies[name] = append(copies[name], object)
 		}
 	}

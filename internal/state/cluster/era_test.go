@@ -254,6 +254,7 @@ func TestNoClaimIsRolledForwardOnceARestoreHasBegun(t *testing.T) {
 		m := f.start(1)
 		committed := make(chan error, 1)
 		m.RollForwardWith(func(ctx context.Context, _ Era, commit CommitFunc) error {
+			time.Sleep(time.Millisecond) // for its listing, after which the restore begins
 			succeeded(BeginEpoch(ctx, f.store, succeeded(ReadClaim(ctx, f.store))))
 			_, err := commit(ctx, NoObjects, catalog.Txn{Then: []catalog.Op{catalog.Put("entry", nil)}})
 			committed <- err

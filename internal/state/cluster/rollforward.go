@@ -295,10 +295,7 @@ func (c *Cluster) commitClaims(ctx context.Context, era Era, commit CommitFunc, 
 			}
 		}
 	})
-	if err := c.stopIfFinal(c.Verify(ctx)); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	canList.Store(true)
+	signs.Go(func() { canList.Store(c.stopIfFinal(c.Verify(ctx)) == nil) })
 
 	// Nobody knows whether the claims were stored within a lease. A look after their listing shows as much.
 	look := sync.OnceValue(func() error { return c.lease.lookNow(ctx) })
