@@ -39,7 +39,7 @@ const (
 	absentMarks = 2
 	// lookPatience is when a look turns to all the other names.
 	lookPatience = 250 * time.Millisecond
-	// renewalTimeout ends a renewal that nobody waits for.
+	// renewalTimeout ends a renewal that would come too late to cover anything.
 	renewalTimeout = leaseTime
 )
 
@@ -94,10 +94,11 @@ type lease struct {
 	// prompt has the end marks that answered the last look. Only the look under way uses it.
 	prompt []int
 
-	mu       sync.Mutex
-	last     moment // when the newest look began that found no end mark
-	renewing bool
-	renewed  chan struct{} // closed unless renewing
+	mu         sync.Mutex
+	last       moment             // when the newest look began that found no end mark
+	puts       int                // that are under way
+	endRenewal context.CancelFunc // nil unless one is under way
+	renewed    chan struct{}      // closed when that has ended
 }
 
 func (l *lease) covers(put moment) bool {
@@ -120,7 +121,8 @@ func (c *Cluster) PutLeased(ctx context.Context, store objstore.Store, name stri
 // Leased calls put, which stores objects in the cluster's bucket under the context that it is given.
 // It returns nil only if any restore will find them. After an error they may be stored all the same.
 func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) error {
-	renewed := c.renewLease(ctx)
+	renewed := c.lease.beginPut(ctx)
+	defer c.lease.endPut()
 	date, err := objstore.Dated(ctx, put)
 	if err != nil {
 		return err
@@ -148,29 +150,39 @@ func (l *lease) lookNow(ctx context.Context) error {
 	return err
 }
 
-// renewLease begins a look if one is due. The result is closed once no renewal is under way.
-func (c *Cluster) renewLease(ctx context.Context) <-chan struct{} {
-	l := c.lease
+// beginPut begins a look if one is due. The result is closed once no renewal is under way.
+func (l *lease) beginPut(ctx context.Context) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.renewing || time.Since(l.last.own) < renewAfter {
+	l.puts++
+	if l.endRenewal != nil || time.Since(l.last.own) < renewAfter {
 		return l.renewed
 	}
 	renewed := make(chan struct{})
-	l.renewing = true
+	// It may outlive the PUT that began it, since later ones count on it.
+	renewal, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewalTimeout)
+	l.endRenewal = cancel
 	l.renewed = renewed
 	go func() {
-		// It outlives the PUT that began it, since later ones count on it.
-		renewal, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewalTimeout)
 		defer cancel()
 		_ = l.lookNow(renewal) // whoever then lacks the lease looks again
 
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.renewing = false
+		l.endRenewal = nil
 		close(renewed)
 	}()
 	return renewed
+}
+
+// endPut ends the renewal together with the last PUT, so that nothing goes on in a node that has stopped.
+func (l *lease) endPut() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.puts--
+	if l.puts == 0 && l.endRenewal != nil {
+		l.endRenewal()
+	}
 }
 
 func newLease(look func(context.Context) error) *lease {

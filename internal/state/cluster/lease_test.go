@@ -55,7 +55,6 @@ func (s leaseScene) slowestPut() (slowest time.Duration) {
 		succeeded(0, s.put())
 		slowest = max(slowest, time.Since(began))
 	}
-	time.Sleep(renewalTimeout)
 	return slowest
 }
 
