@@ -237,6 +237,8 @@ func (c *Cluster) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()
+	c.lease.hold()
+	defer c.lease.release()
 	wg.Go(func() { c.mirror.Run(ctx) })
 	wg.Go(func() { c.keepClear(ctx) })
 	wg.Go(func() { c.keepClearOfLapses(ctx) })

@@ -96,7 +96,7 @@ type lease struct {
 
 	mu         sync.Mutex
 	last       moment             // when the newest look began that found no end mark
-	puts       int                // that are under way
+	holders    int                // Run, and the PUTs that are under way
 	endRenewal context.CancelFunc // nil unless one is under way
 	renewed    chan struct{}      // closed when that has ended
 }
@@ -121,8 +121,9 @@ func (c *Cluster) PutLeased(ctx context.Context, store objstore.Store, name stri
 // Leased calls put, which stores objects in the cluster's bucket under the context that it is given.
 // It returns nil only if any restore will find them. After an error they may be stored all the same.
 func (c *Cluster) Leased(ctx context.Context, put func(context.Context) error) error {
-	renewed := c.lease.beginPut(ctx)
-	defer c.lease.endPut()
+	c.lease.hold()
+	defer c.lease.release()
+	renewed := c.lease.renew(ctx)
 	date, err := objstore.Dated(ctx, put)
 	if err != nil {
 		return err
@@ -150,11 +151,10 @@ func (l *lease) lookNow(ctx context.Context) error {
 	return err
 }
 
-// beginPut begins a look if one is due. The result is closed once no renewal is under way.
-func (l *lease) beginPut(ctx context.Context) <-chan struct{} {
+// renew begins a look if one is due. The result is closed once no renewal is under way.
+func (l *lease) renew(ctx context.Context) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.puts++
 	if l.endRenewal != nil || time.Since(l.last.own) < renewAfter {
 		return l.renewed
 	}
@@ -175,12 +175,18 @@ func (l *lease) beginPut(ctx context.Context) <-chan struct{} {
 	return renewed
 }
 
-// endPut ends the renewal together with the last PUT, so that nothing goes on in a node that has stopped.
-func (l *lease) endPut() {
+func (l *lease) hold() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.puts--
-	if l.puts == 0 && l.endRenewal != nil {
+	l.holders++
+}
+
+// release ends the renewal together with its last holder, so that nothing goes on in a node that has stopped.
+func (l *lease) release() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holders--
+	if l.holders == 0 && l.endRenewal != nil {
 		l.endRenewal()
 	}
 }

@@ -32,6 +32,8 @@ func newLeaseScene(t *testing.T) leaseScene {
 	s.link = objstore.NewFaulty(s.bucket, 1)
 	s.Cluster = succeeded(Join(t.Context(), s.address, s.link))
 	s.link.SetFaults(objstore.Faults{MinDelay: storeTakes, MaxDelay: storeTakes})
+	s.lease.hold() // as Run does
+	t.Cleanup(s.lease.release)
 	return s
 }
 
