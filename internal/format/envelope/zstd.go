@@ -23,3 +23,21 @@ func AppendCompressed(dst, payload []byte) []byte {
 	defer compressors.Put(compressor)
 	return compressor.EncodeAll(payload, dst)
 }
+
+// maxDecompressed bounds what Decompress returns.
+const maxDecompressed = 64 << 20
+
+var decompressors = sync.Pool{New: func() any {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecompressed))
+	if err != nil {
+		panic(err) // the options are fixed
+	}
+	return decoder
+}}
+
+// Decompress reverses AppendCompressed, for a value of the catalog.
+func Decompress(frame []byte) ([]byte, error) {
+	decompressor := decompressors.Get().(*zstd.Decoder)
+	defer decompressors.Put(decompressor)
+	return decompressor.DecodeAll(frame, nil)
+}

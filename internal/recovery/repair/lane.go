@@ -37,6 +37,7 @@ type laneLook struct {
 
 	id         lane.ID
 	topics     *topic.Set
+	band       *lane.BandLog
 	checkpoint *lane.Checkpoint
 	entries    []*lane.Entry
 
@@ -57,7 +58,7 @@ func (l *laneLook) look(ctx context.Context) (err error) {
 	if l.topics = l.allTopics; len(l.topics.Tenants(l.id)) == 0 {
 		return nil
 	}
-	if l.checkpoint, l.entries, err = l.log.Read(ctx, l.id); err != nil {
+	if err := l.read(ctx); err != nil {
 		return err
 	}
 	damage, err := confirm(ctx, func(ctx context.Context) error { return inspect.History(ctx, l.log, l.id, l.checkpoint, l.entries) })
@@ -69,7 +70,7 @@ func (l *laneLook) look(ctx context.Context) (err error) {
 		return err
 	}
 
-	l.mend = lane.NewMend(l.id, l.checkpoint, l.entries)
+	l.mend = lane.NewMend(l.id, l.band)
 	found := 0
 	for _, part := range []func(context.Context) (int, error){l.planSpills, l.planCold, l.planHot} {
 		n, err := part(ctx)
@@ -87,6 +88,15 @@ func (l *laneLook) look(ctx context.Context) (err error) {
 		l.forgone = l.givenUp
 	}
 	return nil
+}
+
+func (l *laneLook) read(ctx context.Context) (err error) {
+	l.band, err = l.log.ReadBand(ctx, l.id.Band())
+	if err != nil {
+		return err
+	}
+	l.checkpoint, l.entries = l.band.Lane(l.id)
+	return l.band.Damaged[l.id.InBand()]
 }
 
 // nowMs is for telling an operator whether a hold is over. Brokers decide that.
@@ -248,7 +258,10 @@ func (l *laneLook) install(ctx context.Context) error {
 		return err
 	}
 	generation := l.cluster.Generation()
-	txn, err := l.mend.Stage(ctx, l.store, l.cluster.NewName())
+	if err := l.mend.Stage(ctx, l.store, l.cluster.NewName()); err != nil {
+		return err
+	}
+	txn, err := l.mend.Txn(ctx, l.catalog)
 	if err != nil {
 		return err
 	}

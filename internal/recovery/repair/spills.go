@@ -35,7 +35,7 @@ func (l *laneLook) lookAtSpills(ctx context.Context) (err error) {
 	if l.topics, err = l.readTopics(ctx); err != nil || len(l.topics.Tenants(l.id)) == 0 {
 		return err
 	}
-	if l.checkpoint, l.entries, err = l.log.Read(ctx, l.id); err != nil {
+	if err := l.read(ctx); err != nil {
 		return err
 	}
 	folded, ends, err := l.readProgress(ctx)
@@ -72,7 +72,7 @@ func (l *laneLook) lookAtSpills(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	l.mend = lane.NewMend(l.id, l.checkpoint, l.entries)
+	l.mend = lane.NewMend(l.id, l.band)
 	for _, spill := range lost {
 		if entries, copied := copies[spill]; copied {
 			l.mend.ReplaceSpill(spill, entries)

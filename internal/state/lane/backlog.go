@@ -83,50 +83,76 @@ func (b Backlog) Bytes() int64 {
 // Backlogs answers queries as Tails does, with the same condition on their Folded,
 // but reads only two entries for each, and at most one spill. It ignores their limits.
 func (l Log) Backlogs(ctx context.Context, at catalog.Revision, queries ...Query) ([]Backlog, error) {
-	const rangesEach = 3
-	ranges := make([]catalog.Range, 0, rangesEach*len(queries))
-	for _, q := range queries {
-		oldest := q.Lane.After(q.after())
-		oldest.Limit = 1
-		newest := oldest
-		newest.Reverse = true
-		ranges = append(ranges, catalog.Key(q.Lane.checkpointKey()), oldest, newest)
+	reads, readOf := byBand(queries)
+	var ranges []catalog.Range
+	starts := []int{0} // of each read among ranges
+	for _, read := range reads {
+		ranges = append(ranges, read.checkpointKeys())
+		ranges = append(ranges, read.endKeys()...)
+		starts = append(starts, len(ranges))
 	}
 	view, err := l.Catalog.Read(ctx, at, ranges...)
 	if err != nil {
 		return nil, err
 	}
+	for i, read := range reads {
+		read.take(view.Ranges[starts[i]], slices.Concat(view.Ranges[starts[i]+1:starts[i+1]]...))
+	}
 	backlogs := make([]Backlog, len(queries))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBacklogs)
 	for i, q := range queries {
-		ends := slices.Concat(view.Ranges[rangesEach*i+1], view.Ranges[rangesEach*i+2])
 		group.Go(func() (err error) {
-			backlogs[i], err = l.backlog(ctx, q, view.First(rangesEach*i), ends)
+			backlogs[i], err = l.backlog(ctx, q, readOf[q.Lane.Band()])
 			return err
 		})
 	}
 	return backlogs, group.Wait()
 }
 
-func (l Log) backlog(ctx context.Context, q Query, checkpoint catalog.Item, ends []catalog.Item) (b Backlog, _ error) {
+// endKeys returns, in order, the ranges of each query's oldest entry and of the band's newest.
+func (r *bandRead) endKeys() (ranges []catalog.Range) {
+	var afters []Position
+	for _, q := range r.queries {
+		afters = append(afters, q.after())
+	}
+	slices.Sort(afters)
+	for _, after := range slices.Compact(afters) {
+		oldest := r.band.After(after)
+		oldest.Limit = 1
+		ranges = append(ranges, oldest)
+	}
+	newest := ranges[0]
+	newest.Reverse = true
+	return append(ranges, newest)
+}
+
+func (l Log) backlog(ctx context.Context, q Query, read *bandRead) (b Backlog, _ error) {
 	for slot, folded := range q.Folded {
 		if folded != AllFolded {
 			b.Slots |= 1 << slot
 		}
 	}
-	entries, err := DecodeEntries(ends)
-	if err != nil || len(entries) == 0 {
-		return b, err // the newest entry is never trimmed, so no spill can have more
+	entries := read.after(q.after())
+	if len(entries) == 0 {
+		return b, nil // the newest entry is never trimmed, so no spill can have more
 	}
-	b.First = entries[0].ForReading()
-	b.Last = entries[len(entries)-1].ForReading()
+	oldest, err := entries[0]()
+	if err != nil {
+		return b, err
+	}
+	newest, err := entries[len(entries)-1]()
+	if err != nil {
+		return b, err
+	}
+	b.First = oldest.leanLane(q.Lane)
+	b.Last = newest.leanLane(q.Lane)
 	if b.First.Position == q.after()+1 {
 		return b, nil
 	}
 
 	// Some have left the catalog. Those that the slots lack are in spills.
-	c, err := decodeCheckpoint(checkpoint)
+	c, err := decodeCheckpoint(q.Lane.checkpointIn(read.checkpoints))
 	if err != nil {
 		return b, err
 	}

@@ -171,6 +171,14 @@ func (e *BandEntry) Lane(id ID) *Entry {
 	return view
 }
 
+// leanLane is Lane followed by Entry.ForReading.
+func (e *BandEntry) leanLane(id ID) *Entry {
+	view := e.Lane(id)
+	view.progress = nil
+	view.fingerprints = nil
+	return view
+}
+
 // In returns some of its band's entries as the lane's own.
 func (id ID) In(entries []*BandEntry) []*Entry {
 	views := make([]*Entry, len(entries))

@@ -3,6 +3,8 @@ package lane
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -20,7 +22,7 @@ import (
 const Folder = "checkpoints/"
 
 var (
-	checkpointFormat = envelope.Format{Tag: "CK", Version: 2, Oldest: 1}
+	checkpointFormat = envelope.Format{Tag: "CK", Version: 3, Oldest: 1}
 	spillFormat      = envelope.Format{Tag: "SP", Version: 1}
 )
 
@@ -44,15 +46,26 @@ type Checkpoint struct {
 	Hold Hold `json:"Hold,omitzero"`
 	// Trimmed is the object with the entries that left the catalog last.
 	// It is not among Objects, and is swept after a while. See Log.Trace.
-	Trimmed string `json:"trimmed,omitzero"`
+	Trimmed      string         `json:"trimmed,omitzero"`
+	TrimmedRange objstore.Range `json:"trimmed_range,omitzero"`
+	// Carried are entries up to Position that have yet to be applied to Hot, oldest first.
+	Carried []Extent `json:"carried,omitzero"`
 
 	revision catalog.Revision
 }
 
-// HasHot reports whether there is any producer in Hot.
+// Trail returns where the entries are that left the catalog last. See Log.ReadTrail.
+func (c *Checkpoint) Trail() Extent { return Extent{c.Trimmed, c.TrimmedRange} }
+
+func (c *Checkpoint) setTrail(at Extent) {
+	c.Trimmed = at.Object
+	c.TrimmedRange = at.Range
+}
+
+// HasHot reports whether there may be any producer in Hot and Carried.
 func (c *Checkpoint) HasHot() bool {
 	none, _ := appendProducers(nil, nil, nil, 0)
-	return c.Hot.Range.Length > int64(len(none))
+	return c.Hot.Range.Length > int64(len(none)) || len(c.Carried) > 0
 }
 
 // An Extent is a part of an object.
@@ -89,9 +102,12 @@ func FoldedTo(slots SlotSet, p Position) (f Folded) {
 }
 
 // Lacks reports whether e has records that are not folded.
-func (f *Folded) Lacks(e *Entry) bool {
-	for slot, run := range e.Runs {
-		if run.End > run.First && e.Position > f[slot] {
+func (f *Folded) Lacks(e *Entry) bool { return f.LacksAny(e.Filled(), e.Position) }
+
+// LacksAny reports whether any of some slots is not folded as far as p.
+func (f *Folded) LacksAny(slots SlotSet, p Position) bool {
+	for slot, folded := range f {
+		if slots.Has(Slot(slot)) && p > folded {
 			return true
 		}
 	}
@@ -112,6 +128,9 @@ func (f *Folded) LacksSpill(s Spill) bool {
 func (c *Checkpoint) Objects() (names []string) {
 	if c.Hot.Object != "" {
 		names = append(names, c.Hot.Object)
+	}
+	for _, carried := range c.Carried {
+		names = append(names, carried.Object)
 	}
 	for _, run := range c.Cold {
 		names = append(names, run.Object)
@@ -138,12 +157,13 @@ func (c *Checkpoint) Behind(folded *Folded, n int) (set SlotSet) {
 	return set
 }
 
-// encode writes version 2 only for a Hold, which an older broker would overlook.
+// encode compresses, so that a whole band's checkpoints fit one transaction when each has hundreds of spills.
 func (c *Checkpoint) encode() []byte {
-	if c.Hold == (Hold{}) {
-		return checkpointFormat.At(1).Marshal(c)
-	}
-	return checkpointFormat.Marshal(c)
+	return checkpointFormat.Seal(envelope.AppendCompressed(nil, envelope.JSON(c)))
+}
+
+func (id ID) putCheckpoint(c *Checkpoint) catalog.Op {
+	return catalog.Put(id.checkpointKey(), c.encode())
 }
 
 func decodeCheckpoint(item catalog.Item) (*Checkpoint, error) {
@@ -151,11 +171,40 @@ func decodeCheckpoint(item catalog.Item) (*Checkpoint, error) {
 	if item.Revision == 0 {
 		return c, nil
 	}
-	if err := checkpointFormat.Unmarshal(item.Value, c); err != nil {
+	if err := c.decode(item.Value); err != nil {
 		return nil, fmt.Errorf("catalog key %s: %w", item.Key, err)
 	}
 	return c, nil
 }
+
+func (c *Checkpoint) decode(value []byte) error {
+	text, version, err := checkpointFormat.OpenVersion(value)
+	if err != nil {
+		return err
+	}
+	const firstCompressed = 3
+	if version >= firstCompressed {
+		text, err = envelope.Decompress(text)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, c)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", envelope.ErrCorrupt, checkpointFormat.Tag, err)
+	}
+	return nil
+}
+
+// checkpointIn returns the lane's among items, which are in key order, or else the zero Item.
+func (id ID) checkpointIn(items []catalog.Item) catalog.Item {
+	i, found := slices.BinarySearchFunc(items, id.checkpointKey(), compareKey)
+	if !found {
+		return catalog.Item{}
+	}
+	return items[i]
+}
+
+func compareKey(item catalog.Item, key string) int { return strings.Compare(item.Key, key) }
 
 // CheckpointPositions returns a function that tells the position of a lane's checkpoint
 // among items. That is zero if the lane has none that can be read.
@@ -181,11 +230,7 @@ func CheckpointIn(item catalog.Item) (ID, *Checkpoint, error) {
 
 // SpillsIn returns the spills of a lane's checkpoint among items, which are in key order.
 func SpillsIn(items []catalog.Item, id ID) ([]Spill, error) {
-	i, found := slices.BinarySearchFunc(items, id.checkpointKey(), func(item catalog.Item, key string) int { return strings.Compare(item.Key, key) })
-	if !found {
-		return nil, nil
-	}
-	c, err := decodeCheckpoint(items[i])
+	c, err := decodeCheckpoint(id.checkpointIn(items))
 	if err != nil {
 		return nil, err
 	}
@@ -249,63 +294,13 @@ func idAbove(ids []record.ProducerID) record.ProducerID {
 	return min(ids[len(ids)-1], math.MaxInt64-1) + 1
 }
 
-// Stage uploads an Image, and returns the checkpoint with the transaction that
-// installs it and trims the catalog. The caller adds the conditions that guard
-// the names which newName gave.
-//
-// entries are those in the catalog, as read with the Image's base. Entries
-// since the base stay in the catalog until they are folded, so that spills are
-// written only when a table is well behind.
-func (l Log) Stage(ctx context.Context, im *Image, entries []*Entry, folded *Folded, newName func() string) (*Checkpoint, catalog.Txn, error) {
-	next := im.next
-	var trim Position
-	var trimmed, spilled []*Entry
-	for _, e := range entries {
-		lacked := folded.Lacks(e)
-		if e.Position >= next.Position || lacked && e.Position > im.base.Position {
-			break
-		}
-		trimmed = append(trimmed, e)
-		trim = e.Position
-		if lacked {
-			spilled = append(spilled, e)
-		}
-	}
-
-	object, data := Folder+newName(), im.hot
-	next.Hot = Extent{object, objstore.Range{Length: int64(len(data))}}
-	next.Spills = slices.DeleteFunc(slices.Clone(im.base.Spills), func(s Spill) bool { return !folded.LacksSpill(s) })
-	if len(spilled) > 0 {
-		var spill Spill
-		spill, data = appendSpill(data, object, spilled)
-		next.Spills = append(next.Spills, spill)
-	}
-	err := l.Store.Put(ctx, object, data)
-
-	next.Cold = slices.DeleteFunc(slices.Clone(im.base.Cold), func(r ColdRun) bool { return forgettable(r.NewestMs, next.TimeMs) })
-	if err == nil && im.idle != nil {
-		next.Cold, err = l.addCold(ctx, next.Cold, im.idle, Folder+newName(), next.TimeMs)
-	}
-
-	next.Trimmed = im.base.Trimmed
-	if err == nil && len(trimmed) > 0 {
-		next.Trimmed = Folder + newName()
-		err = l.Store.Put(ctx, next.Trimmed, encodeTrimmed(im.base.Trimmed, trimmed))
-	}
-
-	key := im.lane.checkpointKey()
-	return &next, catalog.Txn{
-		If: []catalog.Cond{catalog.Unchanged(key, im.base.revision)},
-		Then: []catalog.Op{
-			catalog.Put(key, next.encode()),
-			catalog.Delete(catalog.Range{Start: im.lane.entryKey(0), End: im.lane.entryKey(trim + 1)}),
-		},
-	}, err
+// Stage is gone: use StageBand.
+func (Log) Stage(context.Context, *Image, []*Entry, *Folded, func() string) (*Checkpoint, catalog.Txn, error) {
+	return nil, catalog.Txn{}, errors.ErrUnsupported
 }
 
-func appendSpill(data []byte, object string, entries []*Entry) (Spill, []byte) {
-	spill, start := Spill{}, len(data)
-	data = binary.AppendUvarint(spillFormat.Begin(data), uint64(len(entries)))
+func (u *upload) spill(entries []*Entry) (spill Spill) {
+	data := binary.AppendUvarint(spillFormat.Begin(nil), uint64(len(entries)))
 	for _, e := range entries {
 		data = envelope.AppendBytes(data, e.ForReading().Encode())
 		for slot, run := range e.Runs {
@@ -314,9 +309,8 @@ func appendSpill(data []byte, object string, entries []*Entry) (Spill, []byte) {
 			}
 		}
 	}
-	data = spillFormat.End(data, start)
-	spill.Extent = Extent{object, objstore.Range{Offset: int64(start), Length: int64(len(data) - start)}}
-	return spill, data
+	spill.Extent = u.add(spillFormat.End(data, 0))
+	return spill
 }
 
 func decodeSpill(data []byte) ([]*Entry, error) {

@@ -24,100 +24,6 @@ type Log struct {
 	Store   objstore.Store
 }
 
-// A Query asks for a lane's entries that have records beyond Folded.
-type Query struct {
-	Lane   ID
-	Folded Folded
-	Limit  int // if not zero, stop at about this many entries
-	// Until, if not zero, is the last position of interest.
-	Until Position
-	// SkipSpills leaves out what has left the catalog, for a caller that reads
-	// the spills of the Tail's Checkpoint one by one.
-	SkipSpills bool
-}
-
-// after returns the position up to which no slot lacks anything.
-func (q *Query) after() Position { return min(slices.Min(q.Folded[:]), 1<<(4*positionDigits)-2) }
-
-// A Tail answers a Query.
-type Tail struct {
-	Entries    []*Entry // in order, for reading only
-	Through    Position // nothing up to here is left out
-	More       bool     // the Limit cut it short
-	Checkpoint *Checkpoint
-}
-
-// Tails answers queries as of one catalog revision, spills included.
-//
-// An entry that its tables had by that revision may be gone. So an answer is
-// complete only if the query's Folded is no older than the tables' progress at
-// that revision; Run.First tells whether anything is missing.
-func (l Log) Tails(ctx context.Context, at catalog.Revision, queries ...Query) ([]Tail, error) {
-	ranges := make([]catalog.Range, 0, 2*len(queries))
-	for _, q := range queries {
-		entries := q.Lane.After(q.after())
-		entries.Limit = q.Limit
-		if q.Until != 0 {
-			entries.End = q.Lane.entryKey(q.Until + 1)
-		}
-		ranges = append(ranges, catalog.Key(q.Lane.checkpointKey()), entries)
-	}
-	view, err := l.Catalog.Read(ctx, at, ranges...)
-	if err != nil {
-		return nil, err
-	}
-	tails := make([]Tail, len(queries))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelSpills)
-	for i, q := range queries {
-		group.Go(func() (err error) {
-			tails[i], err = l.tail(ctx, q, view.First(2*i), view.Ranges[2*i+1])
-			return err
-		})
-	}
-	return tails, group.Wait()
-}
-
-func (l Log) tail(ctx context.Context, q Query, checkpoint catalog.Item, items []catalog.Item) (t Tail, err error) {
-	if t.Checkpoint, err = decodeCheckpoint(checkpoint); err != nil {
-		return Tail{}, err
-	}
-	t.Through = slices.Min(q.Folded[:])
-	take := func(entries []*Entry) {
-		for _, e := range entries {
-			if q.Until != 0 && e.Position > q.Until {
-				t.Through = q.Until
-				return
-			}
-			t.Through = max(t.Through, e.Position)
-			if q.Folded.Lacks(e) {
-				t.Entries = append(t.Entries, e.ForReading())
-			}
-		}
-	}
-	spills := slices.DeleteFunc(slices.Clone(t.Checkpoint.Spills), func(s Spill) bool { return q.SkipSpills || !q.Folded.LacksSpill(s) })
-	for width := 1; len(spills) > 0; width = min(2*width, maxParallelSpills) {
-		n := min(width, len(spills))
-		entries, err := l.readSpills(ctx, spills[:n])
-		if err != nil {
-			return Tail{}, err
-		}
-		take(entries)
-		if q.Until != 0 && t.Through >= q.Until {
-			return t, nil
-		}
-		spills = spills[n:]
-		if q.Limit > 0 && len(t.Entries) >= q.Limit {
-			t.More = true
-			return t, nil
-		}
-	}
-	entries, err := DecodeEntries(items)
-	take(entries)
-	t.More = q.Limit > 0 && len(items) == q.Limit && t.Through != q.Until
-	return t, err
-}
-
 func (l Log) readSpills(ctx context.Context, spills []Spill) ([]*Entry, error) {
 	entries := make([][]*Entry, len(spills))
 	group, ctx := errgroup.WithContext(ctx)
@@ -169,38 +75,20 @@ func (l Log) ReadSpill(ctx context.Context, spill Spill) ([]*Entry, error) {
 	return entries, nil
 }
 
-// Read returns a lane's checkpoint and all of its entries in the catalog.
+// Read returns a lane's checkpoint and all of its entries in the catalog. For several lanes of a band, use ReadBand.
 func (l Log) Read(ctx context.Context, id ID) (*Checkpoint, []*Entry, error) {
-	c, entries, _, err := l.ReadUntouched(ctx, id, 0)
-	return c, entries, err
+	b, err := l.ReadBand(ctx, id.Band())
+	if err != nil {
+		return nil, nil, err
+	}
+	c, entries := b.Lane(id)
+	return c, entries, b.Damaged[id.InBand()]
 }
 
-// ReadUntouched is Read, and also returns the slots that are known to have had no events since a revision.
-func (l Log) ReadUntouched(ctx context.Context, id ID, since catalog.Revision) (_ *Checkpoint, _ []*Entry, untouched SlotSet, _ error) {
-	view, err := l.Catalog.Read(ctx, catalog.Latest, catalog.Key(id.checkpointKey()), id.After(0))
-	if err != nil {
-		return nil, nil, 0, err
-	}
-	c, err := decodeCheckpoint(view.First(0))
-	if err != nil {
-		return nil, nil, 0, err
-	}
-	items := view.Ranges[1]
-	entries, err := DecodeEntries(items)
-	if err != nil {
-		return c, nil, 0, err
-	}
-	untouched = 1<<Slots - 1
-	for i, e := range entries {
-		if items[i].Revision <= since {
-			continue
-		}
-		if i == 0 && e.Position > 1 {
-			return c, entries, 0, nil // those that were trimmed may be as new
-		}
-		untouched &^= e.Filled()
-	}
-	return c, entries, untouched, nil
+// ReadUntouched is gone: see BandEntry.Revision.
+func (l Log) ReadUntouched(ctx context.Context, id ID, _ catalog.Revision) (*Checkpoint, []*Entry, SlotSet, error) {
+	c, entries, err := l.Read(ctx, id)
+	return c, entries, 0, err
 }
 
 // ReadCheckpoint returns a lane's checkpoint.
@@ -218,6 +106,9 @@ func (l Log) Restore(ctx context.Context, id ID, c *Checkpoint, entries []*Entry
 	s.Head, s.Clock, s.Ends, s.cold = c.Position, c.Clock, c.Ends, c.Cold
 	if c.Position > 0 && (len(entries) == 0 || entries[len(entries)-1].Position < c.Position) {
 		return nil, fmt.Errorf("%w: lane %d ends before its checkpoint", envelope.ErrCorrupt, id)
+	}
+	if c.Position == 0 && len(entries) > 0 && entries[0].isUnused() {
+		s.Head = entries[0].Position - 1 // the band may have been trimmed before the lane had a checkpoint
 	}
 	s.hold = c.Hold
 	if err := l.readHot(ctx, c, s.hot); err != nil {

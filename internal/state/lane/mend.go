@@ -37,15 +37,17 @@ type Mend struct {
 	entries []*Entry
 	next    Checkpoint
 
-	hot   []byte // replaces the base's, unless it is nil
-	fence *Entry // is appended, unless it is nil
+	newest *BandEntry
+	hot    []byte // replaces the base's, unless it is nil
+	fences bool   // an entry is appended after newest
 
 	respilled map[Spill][]*Entry // what is to be written in the place of each
 }
 
-// NewMend takes what Log.Read returned.
-func NewMend(id ID, c *Checkpoint, entries []*Entry) *Mend {
-	m := &Mend{lane: id, base: c, entries: entries, next: *c}
+// NewMend begins one for a lane of b.
+func NewMend(id ID, b *BandLog) *Mend {
+	c, entries := b.Lane(id)
+	m := &Mend{lane: id, base: c, entries: entries, next: *c, newest: b.Newest()}
 	m.next.Spills = slices.Clone(c.Spills)
 	return m
 }
@@ -60,7 +62,9 @@ func (m *Mend) DeriveHot() bool {
 	// The known producers are some of those that were stored, each in the very
 	// same state. So they take as many bytes only if they are all of them.
 	data := known.encodeHot()
-	if int64(len(data)) != m.base.Hot.Range.Length {
+	whole := m.entries[0].isUnused() && !slices.ContainsFunc(m.entries, (*Entry).mayForget)
+	asLong := len(m.base.Carried) == 0 && int64(len(data)) == m.base.Hot.Range.Length
+	if !whole && !asLong {
 		return false
 	}
 	m.hot = data
@@ -79,15 +83,9 @@ func (m *Mend) HoldHot(nextID record.ProducerID) error {
 	if err != nil {
 		return err
 	}
-	// A broker may still have the old state, and write entries that make no sense
-	// without it. It cannot apply an entry that has no progress, so this one makes
-	// it load the lane again.
-	m.fence = &Entry{Lane: m.lane, Position: newest.Position + 1, TimeMs: newest.TimeMs}
-	for slot, end := range known.Ends {
-		m.fence.Runs[slot] = Run{First: end, End: end}
-	}
+	m.fences = true
 	m.hot = known.encodeHot()
-	m.next.Position, m.next.Clock, m.next.Ends = m.fence.Position, known.Clock, known.Ends
+	m.next.Position, m.next.Clock, m.next.Ends = newest.Position, known.Clock, known.Ends
 	m.next.HotBelowID = 0 // it has newer producers than the base
 	m.next.Cold = nil     // any of them may have returned since it was written
 	m.next.Hold = m.next.Hold.widened(min(nextID, m.storedBelow()), newest.TimeMs, m.base.Hot.Object)
@@ -170,35 +168,69 @@ func (m *Mend) ReplaceSpill(lost Spill, entries []*Entry) {
 	m.respilled[lost] = entries
 }
 
-// Stage uploads what is new under a name from Cluster.NewName, and returns the
-// transaction that installs it. The caller adds the guard for that name.
-func (m *Mend) Stage(ctx context.Context, store objstore.Store, name string) (catalog.Txn, error) {
-	next, object, data := m.next, Folder+name, slices.Clip(m.hot)
+// Stage uploads what is new under a name from Cluster.NewName. Call it once, and then Txn.
+func (m *Mend) Stage(ctx context.Context, store objstore.Store, name string) error {
+	u := &upload{object: Folder + name}
 	if m.hot != nil {
-		next.Hot = Extent{object, objstore.Range{Length: int64(len(m.hot))}}
+		m.next.Hot = u.add(m.hot)
+		m.next.Carried = nil
 	}
-	next.Spills = slices.Clone(next.Spills)
-	for i, spill := range next.Spills {
+	for i, spill := range m.next.Spills {
 		if entries, ok := m.respilled[spill]; ok {
-			next.Spills[i], data = appendSpill(data, object, entries)
+			m.next.Spills[i] = u.spill(entries)
 		}
 	}
-	if data != nil {
-		if err := store.Put(ctx, object, data); err != nil {
-			return catalog.Txn{}, err
-		}
-	}
+	return u.put(ctx, store)
+}
 
-	key := m.lane.checkpointKey()
-	txn := catalog.Txn{
-		If:   []catalog.Cond{catalog.Unchanged(key, m.base.revision)},
-		Then: []catalog.Op{catalog.Put(key, next.encode())},
+// Txn returns the transaction that installs what was staged. The caller adds the guard for its name.
+// The band's other lanes may be busy, so after a conflict call it again. It fails with
+// catalog.ErrConflict once this lane has changed.
+func (m *Mend) Txn(ctx context.Context, cat catalog.Reader) (catalog.Txn, error) {
+	if err := m.catchUp(ctx, cat); err != nil {
+		return catalog.Txn{}, err
 	}
-	if m.fence != nil {
-		txn.If = append(txn.If, catalog.Empty(m.lane.After(m.fence.Position-1)))
-		txn.Then = append(txn.Then, catalog.Put(m.lane.entryKey(m.fence.Position), m.fence.Encode()))
+	next := m.next
+	var step catalog.Part
+	if m.fences {
+		// A sequencer may still have the old state, and claim entries that make no sense without
+		// it. This entry ends its term, and cannot be applied, so it loads the lane again.
+		fence := m.newest.Band.next(m.newest, KindRepair, 0)
+		fence.set(forgettingEntry(m.lane, next.Ends))
+		next.Position = fence.Position
+		step = fence.Band.Append(m.newest.Position, [][]byte{fence.Encode()})
 	}
-	return txn, nil
+	return catalog.Txn{
+		If:   append(step.If, catalog.Unchanged(m.lane.checkpointKey(), m.base.revision)),
+		Then: append(step.Then, m.lane.putCheckpoint(&next)),
+	}, nil
+}
+
+// catchUp moves a Mend that fences past the entries which the band's other lanes have had since.
+func (m *Mend) catchUp(ctx context.Context, cat catalog.Reader) error {
+	ranges := []catalog.Range{catalog.Key(m.lane.checkpointKey())}
+	if m.fences {
+		ranges = append(ranges, m.newest.Band.After(m.newest.Position))
+	}
+	view, err := cat.Read(ctx, catalog.Latest, ranges...)
+	if err != nil {
+		return err
+	}
+	if view.First(0).Revision != m.base.revision {
+		return catalog.ErrConflict
+	}
+	entries, err := DecodeBandEntries(slices.Concat(view.Ranges[1:]...))
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if e.Filled(m.lane) != 0 {
+			return catalog.ErrConflict
+		}
+		m.next.Clock = m.next.after(e.Lane(m.lane))
+		m.newest = e
+	}
+	return nil
 }
 
 // replay returns the lane's state at a position, with only those producers whose
@@ -218,7 +250,7 @@ func (m *Mend) replay(through Position) (*State, error) {
 	elapsed := Clock{TimeMs: first.TimeMs}
 	for _, e := range m.entries {
 		if e.Position <= m.base.Position {
-			elapsed = elapsed.at(e.TimeMs)
+			elapsed = elapsed.after(e)
 		}
 	}
 	s.Clock = Clock{TimeMs: first.TimeMs, BusyMs: m.base.BusyMs - elapsed.BusyMs}

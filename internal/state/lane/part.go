@@ -34,6 +34,11 @@ func emptyEntry(id ID, ends [Slots]record.Offset) *Entry {
 	return e
 }
 
+// forgettingEntry is an emptyEntry that cannot be applied. Whoever meets it must load the lane again.
+func forgettingEntry(id ID, ends [Slots]record.Offset) *Entry {
+	return emptyEntry(id, ends).ForReading()
+}
+
 func isEmptyPart(part []byte) bool { return len(part) == 0 || part[0] == partEmpty }
 
 func (e *Entry) firsts() (firsts [Slots]record.Offset) {

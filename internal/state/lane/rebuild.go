@@ -128,35 +128,46 @@ func (r *Rebuild) head() (head Position) {
 	return head
 }
 
-// Stage uploads the lane's checkpoint, with the tail in spills, and returns the
-// writes that install it. The one entry in the catalog has no events. It comes
-// after all that any table has, and tells where the partitions end.
+// Stage is gone: use StageRebuilt.
 func (r *Rebuild) Stage(ctx context.Context, store objstore.Store, name string) ([]catalog.Op, error) {
-	head := r.head()
-	if head == 0 {
+	return StageRebuilt(ctx, store, name, r.Lane.Band(), []*Rebuild{r})
+}
+
+// StageRebuilt uploads the checkpoints of a band's lanes, with their tails in spills, and returns
+// the writes that install them. The one entry in the catalog has no events. It comes after all
+// that any table has, and tells where the partitions end. A lane that is left out has no offsets.
+func StageRebuilt(ctx context.Context, store objstore.Store, name string, band Band, lanes []*Rebuild) ([]catalog.Op, error) {
+	lanes = slices.DeleteFunc(slices.Clone(lanes), func(r *Rebuild) bool { return r.head() == 0 })
+	if len(lanes) == 0 {
 		return nil, nil
 	}
-	last := &Entry{Lane: r.Lane, Position: head + 1, TimeMs: r.TimeMs}
-	for slot, end := range r.Ends {
-		last.Runs[slot] = Run{First: end, End: end}
+	var head Position
+	var timeMs int64
+	for _, r := range lanes {
+		head = max(head, r.head())
+		timeMs = max(timeMs, r.TimeMs)
 	}
+	last := band.first(head+1, KindRestore, timeMs)
+	u := &upload{object: Folder + name}
+	var ops []catalog.Op
+	for _, r := range lanes {
+		last.set(forgettingEntry(r.Lane, r.Ends))
+		ops = append(ops, r.Lane.putCheckpoint(r.checkpoint(u, last)))
+	}
+	return append(ops, catalog.Put(band.Key(last.Position), last.Encode())), u.put(ctx, store)
+}
 
-	object := Folder + name
-	data, _ := appendProducers(nil, nil, nil, 0)
-	c := Checkpoint{Position: last.Position, Clock: Clock{TimeMs: r.TimeMs}, Ends: r.Ends, Hold: r.hold}
+func (r *Rebuild) checkpoint(u *upload, last *BandEntry) *Checkpoint {
+	hot, _ := appendProducers(nil, nil, nil, 0)
+	c := &Checkpoint{Position: last.Position, Clock: Clock{TimeMs: last.TimeMs}, Ends: r.Ends, Hold: r.hold}
 	if r.producers != nil {
-		data = r.producers.encodeHot()
-		c.Clock = r.producers.at(r.TimeMs)
+		hot = r.producers.encodeHot()
+		c.Clock = r.producers.at(last.TimeMs)
 		c.Cold, c.ColdMs, c.Hold = r.base.Cold, r.base.ColdMs, r.base.Hold
 	}
-	c.Hot = Extent{object, objstore.Range{Length: int64(len(data))}}
+	c.Hot = u.add(hot)
 	for entries := range slices.Chunk(r.tail, rebuiltSpill) {
-		var spill Spill
-		spill, data = appendSpill(data, object, entries)
-		c.Spills = append(c.Spills, spill)
+		c.Spills = append(c.Spills, u.spill(entries))
 	}
-	return []catalog.Op{
-		catalog.Put(r.Lane.checkpointKey(), c.encode()),
-		catalog.Put(r.Lane.entryKey(last.Position), last.Encode()),
-	}, store.Put(ctx, object, data)
+	return c
 }

@@ -4,13 +4,15 @@ package lane
 // are. Entries do, so an older batch is found by counting its producer's batches backwards.
 //
 // Entries leave the catalog within a minute, which is sooner than a client may retry. So
-// each checkpoint stores those that it trims in an object, which names the one before.
+// each checkpoint stores those that it trims in its object, with the place of those before.
 // Nothing keeps these objects from the sweep. A restore turns to them only for entries that it lacks.
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tarnhq/tarn/internal/format/envelope"
@@ -21,7 +23,11 @@ import (
 // maxTraceReads bounds the objects that one call of Trace reads.
 const maxTraceReads = 256
 
-var trimmedFormat = envelope.Format{Tag: "TE", Version: 1}
+var (
+	trimmedBandFormat = envelope.Format{Tag: "TB", Version: 1}
+	// trimmedFormat holds a lane's entries from before level 4.
+	trimmedFormat = envelope.Format{Tag: "TE", Version: 1}
+)
 
 // A Trace asks which stored batch has a producer's sequence number.
 type Trace struct {
@@ -50,36 +56,42 @@ func (l Log) Trace(ctx context.Context, id ID, traces []*Trace) error {
 	if err != nil || len(entries) == 0 {
 		return err
 	}
-	t := tracer{open: map[record.ProducerID][]*openTrace{}, next: entries[len(entries)-1].Position}
+	t := tracer{open: map[record.ProducerID][]*openTrace{}, ends: entries[len(entries)-1].ends()}
 	for _, trace := range traces {
 		t.open[trace.Producer] = append(t.open[trace.Producer], &openTrace{trace, trace.Behind})
 	}
-	object := c.Trimmed
-	for reads := 0; t.goBack(entries) && object != "" && reads < maxTraceReads; reads++ {
-		if object, entries, err = l.ReadTrimmed(ctx, object); err != nil {
+	at := c.Trail()
+	for reads := 0; t.goBack(entries) && at.Object != "" && reads < maxTraceReads; reads++ {
+		if at, entries, err = l.ReadTrail(ctx, id, at); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// ReadTrimmed returns the entries of an object that a checkpoint names as Trimmed,
-// oldest first, and the object before it, if there is one.
-func (l Log) ReadTrimmed(ctx context.Context, object string) (previous string, entries []*Entry, _ error) {
-	data, err := l.Store.Get(ctx, object, objstore.Whole)
+// ReadTrail returns a lane's entries at a checkpoint's Trail, oldest first, and where those before them are.
+// That names no object if there are none.
+func (l Log) ReadTrail(ctx context.Context, id ID, at Extent) (previous Extent, entries []*Entry, _ error) {
+	data, err := l.Store.Get(ctx, at.Object, at.Range)
 	if err != nil {
-		return "", nil, err
+		return Extent{}, nil, err
 	}
-	if previous, entries, err = decodeTrimmed(data); err != nil {
-		return "", nil, fmt.Errorf("%s: %w", object, err)
+	if previous, entries, err = id.decodeTrail(data); err != nil {
+		return Extent{}, nil, fmt.Errorf("%s: %w", at.Object, err)
 	}
 	return previous, entries, nil
+}
+
+// ReadTrimmed is gone: use ReadTrail.
+func (l Log) ReadTrimmed(ctx context.Context, object string) (string, []*Entry, error) {
+	previous, entries, err := l.ReadTrail(ctx, 0, Extent{Object: object})
+	return previous.Object, entries, err
 }
 
 // A tracer goes through a lane's entries from the newest back, and leaves none out.
 type tracer struct {
 	open    map[record.ProducerID][]*openTrace
-	next    Position
+	ends    [Slots]record.Offset // of the entry that must come next; positions leap at an upgrade
 	batches []Batch
 }
 
@@ -91,10 +103,10 @@ type openTrace struct {
 // goBack passes entries, which are oldest first, and reports whether earlier ones could answer more.
 func (t *tracer) goBack(entries []*Entry) bool {
 	for _, e := range slices.Backward(entries) {
-		if e.Position != t.next || !e.CanBeApplied() || !t.pass(e) || len(t.open) == 0 {
+		if e.ends() != t.ends || !e.CanBeApplied() || !t.pass(e) || len(t.open) == 0 {
 			return false
 		}
-		t.next--
+		t.ends = e.firsts()
 	}
 	return true
 }
@@ -155,6 +167,49 @@ func (o *openTrace) pass(b *Batch, offset record.Offset) (over bool) {
 		return true
 	}
 	return b.Sequence == 0 // the batches before it are of another epoch
+}
+
+// addTrimmedBand stores the entries that leave the catalog, if there are any.
+func (u *upload) addTrimmedBand(b *BandLog, entries []*BandEntry) Extent {
+	if len(entries) == 0 {
+		return Extent{}
+	}
+	data := trimmedBandFormat.Begin(nil)
+	for _, c := range b.Checkpoints {
+		data = envelope.AppendBytes(data, c.Trimmed)
+		data = binary.AppendUvarint(data, uint64(c.TrimmedRange.Offset))
+		data = binary.AppendUvarint(data, uint64(c.TrimmedRange.Length))
+	}
+	for _, e := range entries {
+		data = envelope.AppendBytes(data, e.Encode())
+	}
+	return u.add(trimmedBandFormat.End(data, 0))
+}
+
+func (id ID) decodeTrail(data []byte) (previous Extent, entries []*Entry, err error) {
+	if bytes.HasPrefix(data, []byte(trimmedFormat.Tag)) {
+		previous.Object, entries, err = decodeTrimmed(data)
+		return previous, entries, err
+	}
+	payload, err := trimmedBandFormat.Open(data)
+	if err != nil {
+		return Extent{}, nil, err
+	}
+	r := envelope.NewReader(payload)
+	for i := range BandLanes {
+		at := Extent{string(r.Bytes()), objstore.Range{Offset: r.AtMost(math.MaxInt64), Length: r.AtMost(math.MaxInt32)}}
+		if i == id.InBand() {
+			previous = at
+		}
+	}
+	for r.Len() > 0 {
+		e, err := DecodeBandEntry(r.Bytes())
+		if err != nil {
+			return Extent{}, nil, err
+		}
+		entries = append(entries, e.Lane(id))
+	}
+	return previous, entries, r.Close()
 }
 
 func encodeTrimmed(previous string, entries []*Entry) []byte {

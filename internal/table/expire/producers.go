@@ -17,8 +17,8 @@ import (
 // Passes come once a grace period, within these bounds.
 const minProducersPause, maxProducersPause = 2 * time.Second, 10 * time.Minute
 
-// Producers forgets the producers of lanes that have been quiet for a day. In a
-// lane that is written, the broker's checkpoints do that.
+// Producers forgets the producers of bands that have been quiet for a day. In a
+// band that is written, the sequencer's checkpoints do that.
 type Producers struct {
 	Catalog catalog.Reader
 	Cluster *cluster.Cluster
@@ -45,10 +45,8 @@ func (p Producers) Run(ctx context.Context) {
 func (p Producers) Forget(ctx context.Context, past time.Time) error {
 	topics := p.Topics.Current()
 	var ranges []catalog.Range
-	for _, id := range topics.LanesInUse() {
-		newest := id.Newest()
-		newest.KeysOnly = false
-		ranges = append(ranges, newest)
+	for _, band := range index.BandsInUse(topics) {
+		ranges = append(ranges, band.NewestEntry())
 	}
 	if len(ranges) == 0 {
 		return nil
@@ -59,25 +57,25 @@ func (p Producers) Forget(ctx context.Context, past time.Time) error {
 	}
 	var errs []error
 	for _, items := range view.Ranges {
-		newest, err := lane.DecodeEntries(items)
+		newest, err := lane.DecodeBandEntries(items)
 		if len(newest) > 0 && newest[0].Rests(past.UnixMilli()) {
-			err = p.rest(ctx, topics, newest[0].Lane, past)
+			err = p.rest(ctx, topics, newest[0].Band, past)
 		}
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
 }
 
-func (p Producers) rest(ctx context.Context, topics *topic.Set, id lane.ID, past time.Time) error {
-	checkpoint, entries, err := lane.Log{Catalog: p.Catalog}.Read(ctx, id)
+func (p Producers) rest(ctx context.Context, topics *topic.Set, band lane.Band, past time.Time) error {
+	read, err := lane.Log{Catalog: p.Catalog}.ReadBand(ctx, band)
 	if err != nil {
 		return err
 	}
-	folded, err := index.ReadFolded(ctx, p.Catalog, topics, id)
+	folded, err := index.ReadBandFolded(ctx, p.Catalog, topics, band)
 	if err != nil {
 		return err
 	}
-	txn, ok := lane.Rest(checkpoint, entries, &folded, past.UnixMilli())
+	txn, ok := read.Rest(folded, past.UnixMilli())
 	if !ok {
 		return nil
 	}
