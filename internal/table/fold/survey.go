@@ -118,7 +118,7 @@ func (b *band) awake(ctx context.Context, tables []*table) ([]*table, error) {
 		active[t] = slices.ContainsFunc(t.shares, func(s topic.Share) bool { return !b.cursors[place{t.ID, s.Lane}].committed })
 		for i := 0; i < len(t.shares) && !active[t]; i++ {
 			id := t.shares[i].Lane
-			probe := id.After(b.cursors[place{t.ID, id}].scanned)
+			probe := id.Band().After(b.cursors[place{t.ID, id}].scanned)
 			probe.KeysOnly, probe.Limit = true, 1
 			probes = append(probes, probe)
 			owners = append(owners, t)
