@@ -65,10 +65,10 @@ func (r roller) roll(ctx context.Context, era cluster.Era, commit cluster.Commit
 			lacking = append(lacking, sequel.Entries)
 		}
 	}
+	r.log.Info("no running node could vouch for the catalog, so it was checked against the newest segments", "bands_behind", len(lacking))
 	if len(lacking) == 0 {
 		return nil
 	}
-	r.log.Info("committing segments that the bucket has and the catalog lacks", "bands", len(lacking))
 	err = commitClaims(ctx, lacking, func(ctx context.Context, part catalog.Part) error {
 		_, err := commit(ctx, anchor.Horizon, catalog.Txn{If: append(part.If, topics.Guard()), Then: part.Then})
 		return err
