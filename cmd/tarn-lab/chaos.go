@@ -61,7 +61,7 @@ type chaosCmd struct {
 	// Puts TLS, logins and lent keys under faults; what more that finds was not measured. Off because it costs about
 	// 15% of the events a core-second. Turn it on after a change to any of them. See journal/tls.md.
 	Secure      bool   `group:"Cluster" help:"Run with TLS, logins and lent keys, as 'tarn up --secure' does."`
-	BrokerFlags string `group:"Cluster" placeholder:"FLAGS" help:"More flags for each broker, as in --broker-flags=--no-relay."`
+	BrokerFlags string `group:"Cluster" placeholder:"FLAGS" help:"More flags for each broker, as in --broker-flags=--writers=all."`
 }
 
 func (c *chaosCmd) Run(ctx context.Context, log *slog.Logger) (err error) {

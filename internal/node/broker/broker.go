@@ -68,8 +68,8 @@ func (b *Broker) Run(ctx context.Context) error {
 	defer workers.Wait()
 	defer stop(nil)
 	for _, run := range []func(context.Context){
-		p.topics.Run, p.users.Run, p.quotas.Run, p.fanout.Run, p.router.Run, p.reader.Run, p.writer.Run, p.groups.Run, reporter.Run, p.monitor,
-		p.health.Run, p.dismissClients, p.warnOfSilence, p.mendLanes,
+		p.topics.Run, p.users.Run, p.quotas.Run, p.fanout.Run, p.router.Run, p.reader.Run, p.sequencer.Run, p.writer.Run, p.groups.Run,
+		reporter.Run, p.monitor, p.health.Run, p.dismissClients, p.warnOfSilence, p.mendLanes,
 	} {
 		workers.Go(func() { run(running) })
 	}
@@ -108,6 +108,7 @@ func (p *parts) leave(ctx context.Context) {
 
 	awaitAnswers := p.kafka.Dismiss(false)
 	awaitAnswers(ctx)
+	p.sequencer.Drain(ctx)
 	unlist()
 	time.Sleep(leaveTime)
 }

@@ -38,6 +38,7 @@ import (
 	"github.com/tarnhq/tarn/internal/stream/intake"
 	"github.com/tarnhq/tarn/internal/stream/read"
 	"github.com/tarnhq/tarn/internal/stream/route"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
 	"github.com/tarnhq/tarn/internal/table/expire"
 	"github.com/tarnhq/tarn/internal/table/fold"
 	"github.com/tarnhq/tarn/internal/table/live"
@@ -63,12 +64,13 @@ type parts struct {
 	fanout   *fanout.Registry
 	users    *access.Registry // nil in an open cluster
 
-	reader  *read.Reader
-	intake  *intake.Limiter
-	writer  *ingest.Writer
-	damaged *repair.Suspects[lane.ID]
-	router  *route.Router
-	groups  *group.Coordinator
+	reader    *read.Reader
+	intake    *intake.Limiter
+	writer    *ingest.Writer
+	sequencer *sequence.Sequencer
+	damaged   *repair.Suspects[lane.ID]
+	router    *route.Router
+	groups    *group.Coordinator
 
 	activity *health.Activity
 	gauges   []health.Gauge
@@ -110,7 +112,7 @@ func (p *parts) openState(ctx context.Context, awaitingUpgrade func(error)) (err
 	}
 	p.gauges = p.activity.Gauges(cfg.Store, cfg.RawCatalog)
 	p.store = objstore.Watch(p.activity.Store(cfg.Store))
-	p.store.WatchFolder(segment.Folder, func() (string, []byte) { return ingest.EmptySegment(p.member) })
+	p.store.WatchFolder(segment.Folder, ingest.Bucket{Cluster: p.member}.EmptySegment)
 	p.catalog = p.member.Catalog()
 	cfg.Store = p.store
 	if p.member.ReadOnly() {
@@ -147,16 +149,7 @@ func (p *parts) openStream(ctx context.Context) error {
 		TailBytes: cfg.share(2), ReplayBytes: cfg.share(2), ReplayBytesPerSecond: cfg.ReplayBytesPerSecond,
 		BesideAWriter: func() bool { return p.router.Current().BesideAWriter(cfg.Self) },
 	})
-	p.damaged = repair.NewSuspects[lane.ID]()
-	p.intake = intake.New(cfg.Logger, cfg.Registerer)
-	p.writer = ingest.New(ingest.Config{
-		Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Tail: p.reader, Stream: p.reader,
-		Transcript: p.recorder, Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
-		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
-		Writers:           func() int { return p.router.Current().Writers() },
-		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
-		Damaged: p.damaged.Add, Intake: p.intake,
-	})
+	p.addWritePath()
 	p.router = route.New(route.Config{
 		Catalog: p.catalog, Cluster: p.member, Topics: p.topics, Self: cfg.Self,
 		Traffic: p.writer.Traffic, WriterEvents: cfg.WriterEvents, Busy: cfg.Busy, Full: p.intake.Full, Store: p.store, Dial: cfg.DialLookout,
@@ -171,6 +164,28 @@ func (p *parts) openStream(ctx context.Context) error {
 		Transcript: p.recorder, Limits: cfg.Limits, Retention: cfg.GroupRetention, Now: p.member.Clock, Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	return nil
+}
+
+// addWritePath comes before the router, which is asked nothing until the parts run.
+func (p *parts) addWritePath() {
+	cfg := &p.cfg
+	hint := func(band lane.Band) int32 { return p.router.Current().Sequencer(band).ID }
+	p.damaged = repair.NewSuspects[lane.ID]()
+	p.sequencer = sequence.New(sequence.Config{
+		Broker: cfg.Self.ID, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics, Transcript: p.recorder,
+		Hint: hint, Committed: p.reader.Committed, Damaged: p.damaged.Add,
+		PutClaims:         ingest.Bucket{Cluster: p.member, Store: cfg.Store}.PutClaims,
+		CheckpointEntries: cfg.CheckpointEntries, MaxBacklog: cfg.MaxBacklog, ProducerBytes: cfg.share(2),
+		Now: cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
+	p.intake = intake.New(cfg.Logger, cfg.Registerer)
+	p.writer = ingest.New(ingest.Config{
+		Broker: cfg.Self.ID, Catalog: p.catalog, Store: cfg.Store, Cluster: p.member, Topics: p.topics,
+		Sequencers: p.sequencers(), Hint: hint, Tail: p.reader, Stream: p.reader, Intake: p.intake,
+		FlushAfter: cfg.FlushAfter, MinFlushAfter: cfg.MinFlushAfter, PutsPerGiB: cfg.PutsPerGiB, Codec: cfg.Codec,
+		Writers: func() int { return p.router.Current().Writers() },
+		Now:     cfg.Now, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
 }
 
 func (p *parts) addKafka() {

@@ -5,9 +5,8 @@ import (
 	"time"
 )
 
-// A flush costs the catalog a key for each lane, however few events it has, and where zones share
-// lanes each key is a race that may have to be run again. Taking in fewer events saves none of
-// that. So when transactions queue, every broker flushes less often, until they no longer do.
+// A flush costs the catalog a key for each band, however few events it has. Taking in fewer events
+// saves none of that. So when transactions queue, every broker flushes less often, until they no longer do.
 // journal/fleet-on-one-machine.md has the numbers.
 const (
 	// keyWeight sets how soon flushes give way. If each broker's flush together writes 3,000 keys, a
@@ -23,7 +22,7 @@ const (
 	floorMemory = 10 * time.Minute
 )
 
-// congestion estimates how long this broker's transactions wait in queues. It reads no clock.
+// congestion estimates how long the transactions of this broker's offers wait in queues. It reads no clock.
 type congestion struct {
 	last     time.Time // when a transaction last ended
 	previous time.Duration
@@ -54,14 +53,14 @@ func (c *congestion) committed(now time.Time, took time.Duration) {
 	c.last = now
 }
 
-// flushed takes in how many lanes a flush has, and how many brokers write.
-func (c *congestion) flushed(lanes, writers int) { c.keys = lanes * max(writers, 1) }
+// flushed takes in how many offers a flush has, and how many brokers write.
+func (c *congestion) flushed(offers, writers int) { c.keys = offers * max(writers, 1) }
 
 // gap returns the least time between flushes that the catalog can bear.
 //
 // It depends only on what all brokers see alike, so they give way equally. It goes by the square
-// root, because a short queue must count already: a commit that waits loses races, which lengthens
-// the queue. And one hiccup must not make events late.
+// root, because a short queue must count already: an overloaded catalog is slow for every
+// node. And one hiccup must not make events late.
 func (c *congestion) gap() time.Duration {
 	floor := c.floor
 	if c.earlierFloor != 0 {

@@ -13,10 +13,10 @@ import (
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
 
-// Every event of a segment waits while it is encoded, which takes one core about 3 ms
+// Every event of a segment waits while it is encoded and read back, which takes one core about 5 ms
 // for each MiB. So a segment gets a core for each bytesPerEncoder, up to maxEncoders.
 const (
-	bytesPerEncoder = 512 << 10
+	bytesPerEncoder = 256 << 10
 	maxEncoders     = 4
 )
 
@@ -28,36 +28,40 @@ type bench struct{ plain, encoded []byte }
 
 var benches = sync.Pool{New: func() any { return new(bench) }}
 
-// An encoding is the blocks of one segment, parallel to its offers.
+// An encoding is the blocks of one segment.
 type encoding struct {
-	blocks  [][]byte // they lie on the benches until release
-	benches []*bench
+	blocks   [][]byte // they lie on the benches until release
+	readBack []*segment.Block
+	benches  []*bench
 }
 
-// encode builds and compresses a block for each offer.
-func (w *Writer) encode(u *upload) *encoding {
-	e := &encoding{blocks: make([][]byte, len(u.offers))}
-	encoders := min(1+u.bytes/bytesPerEncoder, maxEncoders, len(u.offers), runtime.GOMAXPROCS(0))
+// encode builds, compresses and reads back each of u's blocks, and tells it where it is.
+// The check comes before any claim, since a restore takes a claimed block as it finds it.
+func (w *Writer) encode(u *upload) (*encoding, error) {
+	e := &encoding{blocks: make([][]byte, len(u.blocks)), readBack: make([]*segment.Block, len(u.blocks))}
+	encoders := min(1+u.bytes/bytesPerEncoder, maxEncoders, len(u.blocks), runtime.GOMAXPROCS(0))
 	for range encoders {
 		e.benches = append(e.benches, benches.Get().(*bench))
 	}
 
 	codec := w.codec()
 	secret := w.secret.Load()
+	errs := make([]error, len(u.blocks))
 	var taken atomic.Int64
 	work := func(b *bench) {
 		b.encoded = b.encoded[:0]
 		for {
 			i := int(taken.Add(1)) - 1
-			if i >= len(u.offers) {
+			if i >= len(u.blocks) {
 				return
 			}
-			block := u.offers[i].build(b.plain[:0])
-			u.offers[i].takeFingerprints(secret)
-			b.plain = block.Data
+			built := u.blocks[i].build(b.plain[:0])
+			u.blocks[i].takeFingerprints(secret)
+			b.plain = built.Data
 			start := len(b.encoded)
-			b.encoded = segment.Append(b.encoded, block, codec)
+			b.encoded = segment.Append(b.encoded, built, codec)
 			e.blocks[i] = b.encoded[start:]
+			e.readBack[i], errs[i] = u.blocks[i].readBack(e.blocks[i])
 		}
 	}
 	var others sync.WaitGroup
@@ -66,18 +70,27 @@ func (w *Writer) encode(u *upload) *encoding {
 	}
 	work(e.benches[0])
 	others.Wait()
-	return e
+
+	var offset int64
+	for i, b := range u.blocks {
+		if errs[i] != nil {
+			e.release()
+			return nil, fmt.Errorf("the block of lane %d: %w", b.lane.id, errs[i])
+		}
+		b.Block = segment.Ref{Segment: u.name, Offset: offset, Length: int64(len(e.blocks[i]))}
+		offset += b.Block.Length
+	}
+	return e, nil
 }
 
-// segment returns the blocks one after another, in new memory.
-func (e *encoding) segment() []byte { return bytes.Join(e.blocks, nil) }
-
-// checksum is what the segment's should be.
-func (e *encoding) checksum() (sum uint32) {
+// join returns the blocks one after another, in new memory with some room to spare, and what their checksum should be.
+func (e *encoding) join(spare int) (data []byte, checksum uint32) {
 	for _, block := range e.blocks {
-		sum = crc32.Update(sum, castagnoli, block)
+		checksum = crc32.Update(checksum, castagnoli, block)
 	}
-	return sum
+	// Unlike make, Join does not clear the memory first.
+	data = bytes.Join(append(e.blocks, make([]byte, spare)), nil)
+	return data[:len(data)-spare], checksum
 }
 
 func (e *encoding) release() {
@@ -86,28 +99,12 @@ func (e *encoding) release() {
 	}
 }
 
-// stage tells each offer where its block is, reads the block back, and offers what it
-// has read to consumers.
-func (w *Writer) stage(u *upload, name string, e *encoding) error {
-	var offset int64
-	for i, o := range u.offers {
-		o.Block = segment.Ref{Segment: name, Offset: offset, Length: int64(len(e.blocks[i]))}
-		offset += o.Block.Length
-		block, err := o.readBack(e.blocks[i])
-		if err != nil {
-			return fmt.Errorf("the block of lane %d: %w", o.lane, err)
-		}
-		w.cfg.Tail.Staged(o.Block, block)
-	}
-	return nil
-}
-
 // build sorts the batches by slot, and joins each slot's records into the very
 // batches that consumers will get.
-func (o *offer) build(dst []byte) *segment.Block {
+func (k *block) build(dst []byte) *segment.Block {
 	// A counting sort, which keeps each slot's batches in their order.
 	var ends [lane.Slots]int
-	for _, b := range o.batches {
+	for _, b := range k.batches {
 		ends[b.slot]++
 	}
 	for slot, at := 0, 0; slot < lane.Slots; slot++ {
@@ -115,34 +112,36 @@ func (o *offer) build(dst []byte) *segment.Block {
 		ends[slot] = at
 		at += count
 	}
-	sorted := make([]*Batch, len(o.batches))
-	for _, b := range o.batches {
+	sorted := make([]*Batch, len(k.batches))
+	for _, b := range k.batches {
 		sorted[ends[b.slot]] = b
 		ends[b.slot]++
 	}
 	warm(sorted)
 
-	block := &segment.Block{Lane: uint32(o.lane), Data: dst, Ends: make([]int, lane.Slots)}
-	o.batches = sorted
-	o.Batches = make([]lane.Batch, len(sorted))
+	built := &segment.Block{Lane: uint32(k.lane.id), Data: dst, Ends: make([]int, lane.Slots)}
+	k.batches = sorted
+	k.Batches = make([]lane.Batch, len(sorted))
 	i := 0
 	for slot, end := range ends {
-		builder := record.NewBuilder(block.Data, 0)
+		builder := record.NewBuilder(built.Data, 0)
 		for ; i < end; i++ {
 			b := sorted[i]
 			builder.AddBatch(&b.Batch)
-			o.slots |= 1 << slot
-			o.Batches[i] = lane.Batch{
+			if b.Follows != nil {
+				k.guarded = append(k.guarded, int32(i))
+			}
+			k.Batches[i] = lane.Batch{
 				Producer: b.Producer, Epoch: b.Epoch, Sequence: b.Sequence,
 				Count: b.Count, MaxTimestamp: b.MaxTimestamp, Slot: b.slot,
 				Resumes: b.Resumes,
 			}
 		}
-		block.Data = builder.Finish()
-		block.Ends[slot] = len(block.Data)
+		built.Data = builder.Finish()
+		built.Ends[slot] = len(built.Data)
 	}
-	o.BlockBytes = len(block.Data)
-	return block
+	k.BlockBytes = len(built.Data)
+	return built
 }
 
 // warm reads the batches into the processor's cache. They lie scattered over

@@ -31,8 +31,8 @@ func TestEveryAnswerIsTrueWhileEverythingFails(t *testing.T) {
 func runFaults(t *testing.T, seed uint64) {
 	const partitions, producers, rounds = 25, 6, 40
 	r := newRig(t)
-	small := func(w *ingest.Config, r *read.Config) {
-		w.CheckpointEntries, w.SegmentBytes, r.TailBytes, r.ReplayBytes = 8, 400, 8<<10, 16<<10
+	small := func(w *settings) {
+		w.sequencing.CheckpointEntries, w.SegmentBytes, w.reading.TailBytes, w.reading.ReplayBytes = 8, 400, 8<<10, 16<<10
 	}
 	brokers := []*broker{r.start(seed*10, small)}
 	orders := brokers[0].create("orders", partitions)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/record"
 	"github.com/tarnhq/tarn/internal/state/lane"
 )
@@ -34,7 +35,7 @@ func (w *Writer) loadSecret(ctx context.Context, u *upload) error {
 		w.recheckSecret(ctx, secretAgeForUploads)
 		return nil
 	}
-	if !slices.ContainsFunc(u.offers, (*offer).hasAuthors) {
+	if !slices.ContainsFunc(u.blocks, (*block).hasAuthors) {
 		return nil
 	}
 	nowMs, err := w.now(ctx)
@@ -48,6 +49,19 @@ func (w *Writer) loadSecret(ctx context.Context, u *upload) error {
 	w.secretChecked.Store(new(time.Now()))
 	w.secret.Store(secret)
 	return nil
+}
+
+// now waits for the time of day, since a wrong one could never be taken back.
+func (w *Writer) now(ctx context.Context) (ms int64, _ error) {
+	retry := backoff.Backoff{Min: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+	for {
+		if now := w.cfg.Now(); !now.IsZero() {
+			return now.UnixMilli(), nil
+		}
+		if retry.Wait(ctx) != nil {
+			return 0, fmt.Errorf("%w: the clocks do not agree on the time of day", ErrRefused)
+		}
+	}
 }
 
 // recheckSecret reads the secret again if the Writer's copy is older than maxAge. So a damaged one is
@@ -68,18 +82,18 @@ func (w *Writer) recheckSecret(ctx context.Context, maxAge time.Duration) {
 	}
 }
 
-func (o *offer) hasAuthors() bool {
-	return slices.ContainsFunc(o.batches, func(b *Batch) bool { return b.Author != 0 })
+func (k *block) hasAuthors() bool {
+	return slices.ContainsFunc(k.batches, func(b *Batch) bool { return b.Author != 0 })
 }
 
-// takeFingerprints is for an offer that has been built. secret may be nil if it has no authors.
-func (o *offer) takeFingerprints(secret *lane.Secret) {
-	for i, b := range o.batches {
+// takeFingerprints is for a block that has been built. secret may be nil if it has no authors.
+func (k *block) takeFingerprints(secret *lane.Secret) {
+	for i, b := range k.batches {
 		digest := b.Digest
 		if b.stampedByClock() {
 			digest = b.ContentDigest()
 		}
-		o.Batches[i].Fingerprint = digest.Fingerprint(secret.Mask(b.Author))
+		k.Batches[i].Fingerprint = digest.Fingerprint(secret.Mask(b.Author))
 	}
 }
 

@@ -41,7 +41,7 @@ func TestAFloodOfOldRetriesHoldsUpNoOtherTopics(t *testing.T) {
 		forgetFirstBatch(t, first, flooded)
 		forgetFirstBatch(t, first, orders)
 
-		b := r.start(2, func(cfg *ingest.Config, _ *read.Config) { cfg.Stream = slowTopic{first.reader, flooded.Name} })
+		b := r.start(2, func(cfg *settings) { cfg.Stream = slowTopic{first.reader, flooded.Name} })
 		var flood []ingest.Batch
 		for range 16 {
 			flood = append(flood, event(flooded, 0, 1, 0))

@@ -43,7 +43,7 @@ func plainly(b ingest.Batch) ingest.Batch { return b }
 func TestAWriterCannotCheckAGuessOfAnotherProducersEvent(t *testing.T) {
 	for _, later := range []int32{0, 6} {
 		for _, disguise := range []func(ingest.Batch) ingest.Batch{plainly, restamping} {
-			for _, edit := range []func(*ingest.Config, *read.Config){nil, withoutEvents} {
+			for _, edit := range []func(*settings){nil, withoutEvents} {
 				synctest.Test(t, func(t *testing.T) {
 					if err := guessWithAnothersID(newRig(t).start(1, edit), later, disguise); err != nil {
 						t.Errorf("after %d batches %v", later, err)
@@ -143,7 +143,7 @@ func TestAWriterCannotCheckAGuessAtADeletedEventByForgingAFingerprint(t *testing
 func TestEveryRetryOfAUserWhoMayOnlyWriteGetsItsOffset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		first := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 })
+		first := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 4 })
 		pings := first.create("pings", 1)
 		var batches []ingest.Batch
 		for i := range int32(40) {

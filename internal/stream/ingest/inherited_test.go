@@ -83,7 +83,7 @@ func TestUsedNumbersDoNotPassForARetryOfEventsThatLeftNoFingerprint(t *testing.T
 }
 
 // guessAtInheritedVote has eve guess some time after the first batch of a user's since the upgrade.
-func guessAtInheritedVote(r *rig, fingerprint record.Fingerprint, edit func(*ingest.Config, *read.Config), after time.Duration) (verdict error) {
+func guessAtInheritedVote(r *rig, fingerprint record.Fingerprint, edit func(*settings), after time.Duration) (verdict error) {
 	votes := r.inheritVote(fingerprint)
 	b := r.start(2, edit)
 	expect(r.t, b.produce(from("bob", event(votes, 0, 2, 0))), 1, nil)
@@ -93,7 +93,7 @@ func guessAtInheritedVote(r *rig, fingerprint record.Fingerprint, edit func(*ing
 
 func TestAWriterCannotCheckAGuessAtAnInheritedBatch(t *testing.T) {
 	for _, fingerprint := range []record.Fingerprint{noFingerprint, unmaskedFingerprint} {
-		for _, edit := range []func(*ingest.Config, *read.Config){nil, withoutEvents} {
+		for _, edit := range []func(*settings){nil, withoutEvents} {
 			synctest.Test(t, func(t *testing.T) {
 				if err := guessAtInheritedVote(newRig(t), fingerprint, edit, 15*time.Minute); err != nil {
 					t.Error(err)

@@ -7,18 +7,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tarnhq/tarn/internal/state/lane"
 	"github.com/tarnhq/tarn/internal/state/topic"
 )
 
 type metrics struct {
 	batches, records, segments, segmentBytes prometheus.Counter
-	conflicts, unknowns, loads, recalls      prometheus.Counter
-	checkpoints, checkpointErrors            prometheus.Counter
+	lateClaims, resent                       prometheus.Counter
 	mismatches, falseRetries                 prometheus.Counter
 	refused                                  *prometheus.CounterVec
 
-	uploadSeconds, commitSeconds, ackSeconds, transcriptSeconds prometheus.Histogram
+	claimSeconds, uploadSeconds, ackSeconds prometheus.Histogram
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -32,26 +30,20 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		})
 	}
 	m := &metrics{
-		batches:          counter("batches", "Batches acknowledged, retries included."),
-		records:          counter("records", "Records acknowledged, retries included."),
-		segments:         counter("segments", "Segments uploaded."),
-		segmentBytes:     counter("segment_bytes", "Bytes of segments uploaded."),
-		conflicts:        counter("conflicts", "Times that a lane had moved on, and was sequenced again."),
-		unknowns:         counter("unknown_commits", "Times that a lane's commit had an unknown outcome."),
-		loads:            counter("lane_loads", "Lane states rebuilt from a checkpoint and entries."),
-		recalls:          counter("producer_recalls", "Idle producers looked up in the store."),
-		checkpoints:      counter("checkpoints", "Lane checkpoints written."),
-		checkpointErrors: counter("checkpoint_failures", "Lane checkpoints that failed."),
-		mismatches:       counter("mismatches", "Segments that were refused because they did not read back as what producers sent."),
-		falseRetries:     counter("false_retries", "Batches that were refused because they had a stored batch's sequence numbers, and other events."),
+		batches:      counter("batches", "Batches acknowledged, retries included."),
+		records:      counter("records", "Records acknowledged, retries included."),
+		segments:     counter("segments", "Segments uploaded."),
+		segmentBytes: counter("segment_bytes", "Bytes of segments uploaded."),
+		lateClaims:   counter("late_claims", "Offers whose segment was uploaded without their claim, which the sequencer then had to store."),
+		resent:       counter("resent_offers", "Offers that were sent again, because their band had a new sequencer."),
+		mismatches:   counter("mismatches", "Segments that were refused because they did not read back as what producers sent."),
+		falseRetries: counter("false_retries", "Batches that were refused because they had a stored batch's sequence numbers, and other events."),
 		refused: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tarn_ingest_failed_batches_total", Help: "Batches that were not acknowledged, by reason.",
 		}, []string{"reason"}),
 		uploadSeconds: seconds("upload", "Time from a flush until its segment is in the store."),
-		commitSeconds: seconds("commit", "Time of one catalog transaction."),
-		ackSeconds:    seconds("ack", "Time from a flush until a lane's batches are answered."),
-
-		transcriptSeconds: seconds("transcript_wait", "Time that acknowledgements waited for the transcript besides, in topics that ask for that."),
+		claimSeconds:  seconds("claim", "Time that an encoded segment waited for its claims."),
+		ackSeconds:    seconds("ack", "Time from a flush until a band's batches are answered."),
 	}
 	for _, reason := range []string{"backlog", "held", "moved", "overloaded", "refused", "sequence", "unknown"} {
 		m.refused.WithLabelValues(reason)
@@ -59,55 +51,16 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) count(offers []*offer, outcomes []lane.Outcome) {
-	var batches, records, moved, held, crowded, refused int
-	for _, o := range offers {
-		for i := range o.Batches {
-			switch outcomes[i].Err {
-			case nil:
-				batches++
-				records += int(o.Batches[i].Count)
-			case lane.ErrWithdrawn:
-				moved++
-			case lane.ErrHeld:
-				held++
-			case lane.ErrCrowded:
-				crowded++
-			default:
-				refused++
-			}
-		}
-		outcomes = outcomes[len(o.Batches):]
-		m.ackSeconds.Observe(time.Since(o.upload.flushed).Seconds())
-	}
-	m.batches.Add(float64(batches))
-	m.records.Add(float64(records))
-	if moved > 0 {
-		m.refused.WithLabelValues("moved").Add(float64(moved))
-	}
-	if crowded > 0 {
-		m.refused.WithLabelValues("crowded").Add(float64(crowded))
-	}
-	if held > 0 {
-		m.refused.WithLabelValues("held").Add(float64(held))
-	}
-	if refused > 0 {
-		m.refused.WithLabelValues("sequence").Add(float64(refused))
-	}
-}
-
-func (w *Writer) reportFailure(id lane.ID, offers []*offer, err error) {
+func (w *Writer) reportFailure(o *offer) {
 	reason := "refused"
 	switch {
-	case errors.Is(err, topic.ErrNotFound):
+	case errors.Is(o.err, topic.ErrNotFound):
 		return
-	case errors.Is(err, ErrUnknown):
+	case errors.Is(o.err, ErrUnknown):
 		reason = "unknown"
 	}
-	for _, o := range offers {
-		w.metrics.refused.WithLabelValues(reason).Add(float64(len(o.batches)))
-	}
-	w.warn("cannot write batches", "lane", id, "error", err)
+	w.metrics.refused.WithLabelValues(reason).Add(float64(o.batches))
+	w.warn("cannot write batches", "band", o.band, "error", o.err)
 }
 
 // warn logs at most once a second, since an outage fails every lane alike.
@@ -128,6 +81,5 @@ func (w *Writer) reportQueues() {
 	}
 	gauge("gathered_bytes", "Bytes that wait for the next flush.", func() int { return w.bytes })
 	gauge("held_requests", "Requests that wait because the store is slower than the traffic.", func() int { return len(w.held) })
-	gauge("lanes", "Lanes in this broker's memory.", func() int { return len(w.lanes) })
-	gauge("lanes_loading", "Lanes that are being loaded or checkpointed.", func() int { return len(w.loads) })
+	gauge("lanes", "Lanes that this broker has written.", func() int { return len(w.lanes) })
 }

@@ -3,9 +3,12 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/catalog"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
 // A batch without a sequence number keeps its order only while its producer uses one
@@ -13,9 +16,8 @@ import (
 // batches in flight here, and the later ones can be committed first. So such a batch is
 // refused if its lane has left, and another broker has since written to its partition.
 //
-// No clock is involved. If the later batch is committed first, this broker loses the
-// lane's compare-and-swap and sees it. The routing that it reads after that is at
-// least as new as the one that sent the producer there.
+// No clock is involved. If the later batch is sequenced first, this one's claim says that it is
+// contested. The routing that is read after that is at least as new as the one that sent the producer there.
 //
 // A broker that was paused or cut off can have its lanes back before it reads what was
 // sent meanwhile. So a batch is also refused if, since it may have been sent, this broker
@@ -38,84 +40,145 @@ type Routing interface {
 	Lapsed(id lane.ID, since time.Time) bool
 }
 
-// uncontested are the slots of a lane that no other broker has written since a
-// Routing was read, and said that the lane had not left.
-type uncontested struct {
+// laneOrder is what a Writer knows of others' writes to one lane. It is guarded by sequencers.mu.
+type laneOrder struct {
+	// Nothing that others wrote up to cleared is a successor of a batch that follows routing.
 	routing Routing
-	slots   lane.SlotSet
+	cleared catalog.Revision
+	// began is the same for any other routing. It is from before the Writer's first batch was sent.
+	began catalog.Revision
+
+	othersFound [lane.Slots]time.Time // when another broker's write was last found
 }
 
-// noteOthers takes in entries that other brokers may have written.
-func (l *laneWriter) noteOthers(entries []*lane.Entry) {
-	var filled lane.SlotSet
-	for _, e := range entries {
-		l.uncontested.slots &^= e.Filled()
-		l.untouched &^= e.Filled()
-		// A catalog that stalls ends leases and leaves this broker's commits in doubt, though no producer has moved.
-		if !l.w.cfg.Cluster.HasNamed(e.Block.Segment) {
-			filled |= e.Filled()
+// A guard is what is needed of a batch that Follows a Routing. Unlike the batch, it outlives the answer.
+type guard struct {
+	index     int32 // among the offer's batches
+	block     int32
+	slot      lane.Slot
+	follows   Routing
+	sentAfter time.Time
+}
+
+// outlasted reports whether g's batch may have waited unread while its producer wrote elsewhere.
+// The routing must have been read since others' writes to its slot were found.
+func (l *laneWriter) outlasted(g guard) bool {
+	return !g.sentAfter.IsZero() && l.order.othersFound[g.slot].After(g.sentAfter) && g.follows.Lapsed(l.id, g.sentAfter)
+}
+
+// guardBlocks returns o's blocks as its sequencer gets them.
+func (o *offer) guardBlocks() []sequence.Block {
+	o.withdrawal = ErrOvertaken
+	blocks := make([]sequence.Block, len(o.blocks))
+	first := 0
+	for i, block := range o.blocks {
+		l := block.lane
+		blocks[i] = sequence.Block{Lane: l.id, Offer: block.Offer, Cleared: max(l.order.cleared, l.order.began)}
+		for _, at := range block.guarded {
+			b := block.batches[at]
+			g := guard{index: int32(first) + at, block: int32(i), slot: b.slot, follows: b.Follows, sentAfter: b.request.SentAfter}
+			// A fresh batch of another producer may have cleared the lane.
+			if l.outlasted(g) {
+				block.Batches[at].Withdrawn = true
+				continue
+			}
+			o.guards = append(o.guards, g)
+			// A lane is cleared as a whole, so writes to any of its slots must be found first.
+			blocks[i].Guarded = 1<<lane.Slots - 1
+			if g.follows != l.order.routing {
+				blocks[i].Cleared = l.order.began
+			}
 		}
+		first += len(block.batches)
 	}
-	l.noteOthersIn(filled)
+	return blocks
 }
 
-// noteLoaded takes in a state that has just been loaded.
-func (l *laneWriter) noteLoaded(untouched lane.SlotSet) {
-	l.uncontested = uncontested{} // anybody may have written
-	l.untouched = untouched
-	var grown lane.SlotSet
-	for slot, end := range l.state.Ends {
-		if end != l.knownEnds[slot] {
-			grown |= 1 << slot
+// review approves a contested claim, or withdraws the batches that could land behind their successors.
+func (s *sequencers) review(o *offer, c *sequence.Claim) {
+	if len(o.guards) == 0 {
+		return // no sequencer contests such an offer
+	}
+	found := time.Now()
+	err := syncUntil(o.done, o.guards[0].follows)
+
+	s.mu.Lock()
+	defer s.unlock()
+	if o.settled() {
+		return
+	}
+	if err != nil {
+		o.withdrawal = fmt.Errorf("%w: cannot read the routing: %v", ErrRefused, err)
+	}
+	for i, guards := 0, o.guards; len(guards) > 0; i++ {
+		n := 0
+		for n < len(guards) && int(guards[n].block) == i {
+			n++
 		}
+		if n > 0 && c.Contested[i] != 0 {
+			o.blocks[i].lane.order.noteOthers(c.Contested[i], found)
+			o.reviewBlock(guards[:n], c, err == nil)
+		}
+		guards = guards[n:]
 	}
-	l.noteOthersIn(grown)
-	l.knownEnds = l.state.Ends
+	if o.hasWithdrawals(c) {
+		o.report.Approved = max(o.report.Approved, c.Term)
+	}
+	s.sendReport(o)
+	nudge(o.upload.news)
 }
 
-func (l *laneWriter) noteOthersIn(slots lane.SlotSet) {
+// syncUntil reads a routing, unless done is closed first.
+func syncUntil(done <-chan struct{}, routing Routing) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-done:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return routing.Sync(ctx)
+}
+
+func (order *laneOrder) noteOthers(slots lane.SlotSet, found time.Time) {
 	for slot := range lane.Slot(lane.Slots) {
 		if slots.Has(slot) {
-			l.othersFound[slot] = time.Now()
+			order.othersFound[slot] = found
 		}
 	}
 }
 
-// outlasted reports whether b may have waited unread while its producer wrote elsewhere.
-// The routing must have been read since others' writes to its slot were found.
-func (l *laneWriter) outlasted(b *Batch) bool {
-	sent := b.request.SentAfter
-	return !sent.IsZero() && l.othersFound[b.slot].After(sent) && b.Follows.Lapsed(l.id, sent)
-}
-
-// withdrawOvertaken marks the batches that could land behind their successors.
-// The lane's state must be the one that they are then sequenced on.
-func (l *laneWriter) withdrawOvertaken(ctx context.Context, offers []*offer) error {
-	synced := false
-	for _, o := range offers {
-		for i, b := range o.batches {
-			if b.Follows == nil || l.untouched.Has(b.slot) {
-				continue
-			}
-			if b.Follows == l.uncontested.routing && l.uncontested.slots.Has(b.slot) {
-				// A fresh batch of another producer may have cleared the slot.
-				if l.outlasted(b) {
-					o.Batches[i].Withdrawn = true
-				}
-				continue
-			}
-			if !synced {
-				if err := b.Follows.Sync(ctx); err != nil {
-					return fmt.Errorf("%w: cannot read the routing: %v", ErrRefused, err)
-				}
-				synced = true
-			}
-			if b.Follows.Left(l.id, o.upload.submitted) || l.outlasted(b) {
-				o.Batches[i].Withdrawn = true
-			} else {
-				l.uncontested = uncontested{b.Follows, 1<<lane.Slots - 1}
+// reviewBlock is for the guards of one contested block. synced says that the routing has been read since c came.
+func (o *offer) reviewBlock(guards []guard, c *sequence.Claim, synced bool) {
+	at := guards[0].block
+	l := o.blocks[at].lane
+	var routing Routing
+	left := false
+	for _, g := range guards {
+		if g.follows != routing {
+			routing = g.follows
+			left = !synced || routing.Left(l.id, o.upload.submitted)
+			if !left && c.Revision >= l.order.cleared {
+				l.order.routing = routing
+				l.order.cleared = c.Revision
 			}
 		}
+		if c.Contested[at].Has(g.slot) && (left || l.outlasted(g)) {
+			o.withdraw(g.index)
+		}
 	}
-	return nil
+}
+
+// withdraw keeps the indexes sorted.
+func (o *offer) withdraw(index int32) {
+	if at, found := slices.BinarySearch(o.report.Withdrawn, index); !found {
+		o.report.Withdrawn = slices.Insert(o.report.Withdrawn, at, index)
+	}
+}
+
+// hasWithdrawals reports whether c refuses every batch that has been withdrawn.
+func (o *offer) hasWithdrawals(c *sequence.Claim) bool {
+	return !slices.ContainsFunc(o.report.Withdrawn, func(index int32) bool { return c.Outcomes[index].Err == nil })
 }

@@ -83,7 +83,7 @@ func TestARestartedBrokerRefusesABatchOnlyIfAnotherHasWrittenSinceItsStart(t *te
 func TestARestartedBrokerRefusesABatchWhoseSuccessorsEntryIsTrimmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		other := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 2 })
+		other := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 2 })
 		orders := other.create("orders", 2)
 		restarted := r.start(2, nil)
 		expect(t, other.produce(unsequenced(orders, 1, nil)), 0, nil)

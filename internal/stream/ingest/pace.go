@@ -7,8 +7,13 @@ import "time"
 // for the whole cluster, plus one that follows its traffic. So the bill follows the
 // traffic and not the number of brokers. journal/flush-pace.md has the numbers.
 const (
-	// clusterPutsPerSecond lets a small cluster be as quick as a large one.
-	clusterPutsPerSecond = 40
+	// The cluster's allowance lets a small one be as quick as a large one. It is putsPerBatch
+	// within these bounds, which are $65 and $520 a month on S3.
+	leastClusterPuts = 5
+	mostClusterPuts  = 40
+	putsPerBatch     = 0.2
+	// maxSavedPuts is how much of its allowance a broker can save, for twins and flushes at once.
+	maxSavedPuts = 200
 	// DefaultPutsPerGiB gives a broker with 60,000 events/s ten twinned flushes a second.
 	DefaultPutsPerGiB = 512
 
@@ -26,6 +31,11 @@ const (
 
 	// burstTime is how long an idle broker waits for the rest of a burst.
 	burstTime = 5 * time.Millisecond
+	// A request that comes within echoTime of an answer was probably waiting for it.
+	echoTime = 10 * time.Millisecond
+
+	// minClaimPatience is the least that a PUT waits for its claims.
+	minClaimPatience = 20 * time.Millisecond
 )
 
 // A pace decides how often a broker flushes, and whether its PUTs get twins.
@@ -34,40 +44,63 @@ type pace struct {
 	shortest, longest time.Duration // between flushes
 	putsPerGiB        float64
 
-	catalog        congestion
-	medianPut      time.Duration
-	bytesPerSecond float64
-	last           time.Time     // when the last flush was cut
-	interval       time.Duration // that pays for the last flush
+	catalog          congestion
+	medianPut        time.Duration
+	bytesPerSecond   float64
+	batchesPerSecond float64
+	saved            float64       // PUTs
+	answered         time.Time     // when producers last were
+	last             time.Time     // when the last flush was cut
+	interval         time.Duration // that pays for the last flush
 }
 
 func newPace(cfg *Config) pace {
-	return pace{shortest: cfg.MinFlushAfter, longest: cfg.FlushAfter, putsPerGiB: float64(cfg.PutsPerGiB), medianPut: usualPut}
+	return pace{shortest: cfg.MinFlushAfter, longest: cfg.FlushAfter, putsPerGiB: float64(cfg.PutsPerGiB), medianPut: usualPut, saved: maxSavedPuts}
 }
 
-// flushed takes in a flush, and reports whether its PUTs get twins. writers is
-// how many brokers share the cluster's allowance.
-func (p *pace) flushed(now time.Time, bytes, segments, writers int, overloaded bool) (twins bool) {
-	elapsed := now.Sub(p.last)
-	p.last = now
-	kept := max(0, 1-float64(elapsed)/float64(rateMemory))
-	p.bytesPerSecond = kept*p.bytesPerSecond + float64(bytes)/max(elapsed, rateMemory).Seconds()
+// flushed is what a pace is told of a flush.
+type flushed struct {
+	at                       time.Time
+	bytes, batches, segments int
+	writers                  int // that share the cluster's allowance
+	overloaded               bool
+}
 
-	allowance := clusterPutsPerSecond/float64(max(writers, 1)) + p.putsPerGiB*p.bytesPerSecond/(1<<30)
+// flushed takes in a flush, and reports whether its PUTs get twins.
+func (p *pace) flushed(f flushed) (twins bool) {
+	elapsed := f.at.Sub(p.last)
+	p.last = f.at
+	kept := max(0, 1-float64(elapsed)/float64(rateMemory))
+	span := max(elapsed, rateMemory).Seconds()
+	p.bytesPerSecond = kept*p.bytesPerSecond + float64(f.bytes)/span
+	p.batchesPerSecond = kept*p.batchesPerSecond + float64(f.batches)/span
+
+	writers := float64(max(f.writers, 1))
+	share := min(max(putsPerBatch*p.batchesPerSecond, leastClusterPuts/writers), mostClusterPuts/writers)
+	allowance := share + p.putsPerGiB*p.bytesPerSecond/(1<<30)
+	p.saved = min(p.saved+allowance*elapsed.Seconds(), maxSavedPuts)
+
 	// A twin shortens the slowest waits more than a second flush does, so it is bought first.
-	affordable := allowance*p.longest.Seconds() >= 2
+	// Half of the savings are left for flushes at once.
+	steady := allowance*p.longest.Seconds() >= 2
+	affordable := steady || p.saved > maxSavedPuts/2
 	// To an overloaded broker, a twin costs the room of as many events again.
-	twins = affordable && p.medianPut >= fastPut && !overloaded
-	switch {
-	case twins:
-		p.interval = time.Duration(float64(2*segments) / allowance * float64(time.Second))
-	case p.medianPut < fastPut:
-		p.interval = time.Duration(float64(segments) / allowance * float64(time.Second))
-	default:
-		p.interval = p.longest
+	twins = affordable && p.medianPut >= fastPut && !f.overloaded
+	puts := float64(f.segments)
+	if twins {
+		puts *= 2
+	}
+	p.saved = max(p.saved-puts, 0)
+	p.interval = p.longest
+	if twins || p.medianPut < fastPut {
+		p.interval = time.Duration(puts / allowance * float64(time.Second))
 	}
 	return twins
 }
+
+// claimPatience is how long a PUT waits for its claims. One that it goes without costs another PUT, and gains
+// its own band nothing. But the segment's other bands wait too. On a starved broker PUTs take longer, and so does this.
+func (p *pace) claimPatience() time.Duration { return max(p.medianPut*3/4, minClaimPatience) }
 
 // uploaded takes in the time of one PUT.
 func (p *pace) uploaded(took time.Duration) {
@@ -82,10 +115,8 @@ func (p *pace) uploaded(took time.Duration) {
 // A backlog is what waits for the next flush.
 type backlog struct {
 	since time.Time
-	// idle: nothing was being uploaded at that time. Its producers then probably wait for
-	// each answer before they send more, and no more would come if the flush waited.
-	idle bool
-	full bool // it makes a whole segment
+	idle  bool // nothing was being uploaded at that time
+	full  bool // it makes a whole segment
 }
 
 // worthwhileGap is the time between flushes below which events would gain little,
@@ -99,8 +130,10 @@ func (p *pace) worthwhileGap() time.Duration {
 func (p *pace) due(b backlog) time.Time {
 	soonest := min(max(p.worthwhileGap(), p.shortest), p.longest)
 	gap := min(max(p.interval, soonest), p.longest)
+	// Producers that wait for each answer would send no more if the flush waited.
+	awaited := b.since.Sub(p.answered) <= echoTime
 	switch {
-	case b.idle:
+	case b.idle && (awaited || p.saved >= 1):
 		gap = p.shortest
 	case b.full:
 		gap = soonest

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -65,9 +66,9 @@ func (s *timedStore) change(service time.Duration) (segments, twins int) {
 	return segments, twins
 }
 
-func startTimed(t *testing.T, latency time.Duration, edit func(*ingest.Config)) (*broker, *timedStore) {
+func startTimed(t *testing.T, latency time.Duration, edit func(*settings)) (*broker, *timedStore) {
 	store := &timedStore{latency: latency}
-	b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) {
+	b := newRig(t).start(1, func(c *settings) {
 		store.Store = c.Store
 		c.Store = store
 		edit(c)
@@ -112,7 +113,7 @@ func TestPutsFollowTheTrafficAndTheStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				b, store := startTimed(t, c.latency, func(cfg *ingest.Config) {
+				b, store := startTimed(t, c.latency, func(cfg *settings) {
 					cfg.Writers = func() int { return c.writers }
 					cfg.PutsPerGiB = putsPerGiB
 				})
@@ -132,7 +133,7 @@ func TestPutsFollowTheTrafficAndTheStore(t *testing.T) {
 
 func TestProducerThatWaitsForEachAnswerWaitsForNoFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, _ := startTimed(t, 100*ms, func(cfg *ingest.Config) { cfg.Writers = func() int { return 200 } })
+		b, _ := startTimed(t, 100*ms, func(cfg *settings) { cfg.Writers = func() int { return 200 } })
 		orders := b.create("orders", 1)
 		for i := range int32(20) {
 			began := time.Now()
@@ -143,11 +144,35 @@ func TestProducerThatWaitsForEachAnswerWaitsForNoFlush(t *testing.T) {
 	})
 }
 
+// Eight PUTs a second are $105 a month on S3.
+func TestTenEventsASecondCostFewPuts(t *testing.T) {
+	for _, writers := range []int{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			b, store := startTimed(t, 85*ms, func(cfg *settings) { cfg.Writers = func() int { return writers } })
+			orders := b.create("orders", 1)
+			random := rand.New(rand.NewPCG(1, 1))
+			sendFor := func(d time.Duration) {
+				for end := time.Now().Add(d); time.Now().Before(end); {
+					b.submit(sized(orders, 600))
+					time.Sleep(time.Duration(random.ExpFloat64() * float64(writers) * float64(100*ms)))
+				}
+			}
+			sendFor(5 * time.Minute) // which spends the savings
+			store.change(0)
+			sendFor(100 * time.Second)
+			segments, twins := store.change(0)
+			if perSecond := float64(writers*(segments+twins)) / 100; perSecond > 8 {
+				t.Errorf("%d writers make %.1f PUTs a second", writers, perSecond)
+			}
+		})
+	}
+}
+
 // Producers send ten segments a second. For two minutes the store can take four.
 func TestSlowStoreKeepsItsGoodputAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const batchBytes, perSegment, service, duration = 1000, 10, 250 * ms, 2 * time.Minute
-		b, store := startTimed(t, 100*ms, func(cfg *ingest.Config) { cfg.SegmentBytes = perSegment * batchBytes })
+		b, store := startTimed(t, 100*ms, func(cfg *settings) { cfg.SegmentBytes = perSegment * batchBytes })
 		orders := b.create("orders", 1)
 		var acked, refused, slowest atomic.Int64
 		count := func(err error, took time.Duration) {
@@ -185,7 +210,7 @@ func TestSlowStoreKeepsItsGoodputAndRecovers(t *testing.T) {
 
 func TestHeldBatchesKeepTheirOrderAndAreAnsweredAtAStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, _ := startTimed(t, time.Second, func(cfg *ingest.Config) { cfg.SegmentBytes = 1 })
+		b, _ := startTimed(t, time.Second, func(cfg *settings) { cfg.SegmentBytes = 1 })
 		orders := b.create("orders", 1)
 		var answers []func() []ingest.Batch
 		for i := range int32(400) {

@@ -45,17 +45,13 @@ var (
 type Request struct {
 	Batches []Batch
 	// Done is called once, when every batch has its result. It must not block.
-	// Until then the Path owns the batches, and their bytes unless Written has been called.
+	// Until then the Path owns the batches and their bytes.
 	Done func()
-	// Written, if set, may be called once before Done, when no batch's Records are needed any more.
-	// It says nothing of the outcome: a refused batch counts too.
-	// Their results can take much longer, if they wait to be durable. It must not block.
-	Written func()
 	// SentAfter, if set, is how early the producer may have sent it. See order.go.
 	SentAfter time.Time
 
-	// These count batches, and Submit itself.
-	unwritten, waiting atomic.Int32
+	// waiting counts batches, and Submit itself.
+	waiting atomic.Int32
 }
 
 // A Batch is one partition's share of a Request.
@@ -82,32 +78,15 @@ type Batch struct {
 	slot    lane.Slot
 }
 
-// finish gives b its result, and lets go of its bytes.
+// finish gives b its result, and lets go of it.
 func (b *Batch) finish(offset record.Offset, err error) {
-	b.request.noteWritten()
-	b.answer(offset, err)
-}
-
-// answer is finish for a batch that has been noted as written.
-func (b *Batch) answer(offset record.Offset, err error) {
 	b.Offset = offset
 	b.Err = err
-	b.request.noteAnswered()
+	b.request.release()
 }
 
-// release ends the hold that Submit has on r.
+// release ends the hold that a batch, or Submit, has on r.
 func (r *Request) release() {
-	r.noteWritten()
-	r.noteAnswered()
-}
-
-func (r *Request) noteWritten() {
-	if r.unwritten.Add(-1) == 0 && r.Written != nil {
-		r.Written()
-	}
-}
-
-func (r *Request) noteAnswered() {
 	if r.waiting.Add(-1) == 0 {
 		r.Done()
 	}

@@ -26,7 +26,7 @@ type send = func() (catalog.Result, error)
 func twoBrokers(t *testing.T, test func(t *testing.T, r *rig, a, b *broker, orders *topic.Topic)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		eager := func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 2 }
+		eager := func(c *settings) { c.sequencing.CheckpointEntries = 2 }
 		a := r.start(1, eager)
 		orders := a.create("orders", 1)
 		test(t, r, a, r.start(2, eager), orders)
@@ -169,7 +169,7 @@ func TestASlowUploadKeepsItsPlaceAndAFailedOneIsNeverNamed(t *testing.T) {
 func TestOnlyATopicWhoseTableIsFarBehindIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		a := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries, c.MaxBacklog = 4, 5 })
+		a := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries, c.sequencing.MaxBacklog = 4, 5 })
 		behind, neighbour := a.create("behind", 1), a.create("neighbour", 1)
 		var next int32
 		for ; a.produce(event(behind, 0, 1, next)).Err == nil; next++ {
@@ -286,7 +286,7 @@ func TestABrokerThatIsCutOffDoesNotKeepAConsumerWaiting(t *testing.T) {
 func TestALaneIsCheckpointedThoughOtherTopicsAreDeletedDuringEachUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		a, other := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 }), r.start(2, nil)
+		a, other := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 4 }), r.start(2, nil)
 		orders, turn := a.create("orders", lane.Slots), make(chan struct{}, 1)
 		a.store.SetHook(func(ctx context.Context, c objstore.Call, do func() error) error {
 			if c.Op == objstore.OpPut && strings.Contains(c.Name, "checkpoint") {

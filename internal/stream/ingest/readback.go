@@ -14,17 +14,17 @@ var errOtherRecords = errors.New("it has other records than producers sent")
 // readBack decodes the block that build made, and checks that it holds the
 // records that passed their producers' checksums. Since then they have waited in
 // memory, and been copied and compressed. The result does not alias encoded.
-func (o *offer) readBack(encoded []byte) (*segment.Block, error) {
-	block, err := segment.DecodeCopy(encoded)
+func (k *block) readBack(encoded []byte) (*segment.Block, error) {
+	decoded, err := segment.DecodeCopy(encoded)
 	if err != nil {
 		return nil, err
 	}
-	rest := o.batches
+	rest := k.batches
 	for slot := range lane.Slot(lane.Slots) {
 		var digest record.Digest // of the records of rest[0] so far
 		var count int32
 		var next record.Offset
-		err := record.Scan(block.Slot(int(slot)), func(offset record.Offset, r *record.Record) error {
+		err := record.Scan(decoded.Slot(int(slot)), func(offset record.Offset, r *record.Record) error {
 			if len(rest) == 0 || rest[0].slot != slot || offset != next {
 				return errOtherRecords
 			}
@@ -49,13 +49,13 @@ func (o *offer) readBack(encoded []byte) (*segment.Block, error) {
 	if len(rest) > 0 {
 		return nil, errOtherRecords
 	}
-	return block, nil
+	return decoded, nil
 }
 
 // mismatch reports a segment that is not what producers sent, and returns the
-// error for them. They send it again.
+// reason for them. They send it again.
 func (w *Writer) mismatch(err error) error {
 	w.metrics.mismatches.Inc()
 	w.cfg.Logger.Error("checksum mismatch: a segment is refused; this is bad memory or a bug", "error", err)
-	return fmt.Errorf("%w: the broker damaged the batch: %v", ErrRefused, err)
+	return fmt.Errorf("the broker damaged the batch: %w", err)
 }

@@ -31,7 +31,7 @@ func TestBatchThatChangesInMemoryIsRefusedAndCanBeSentAgain(t *testing.T) {
 		t.Run(when, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				armed := new(bool)
-				b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Store = flippingStore{c.Store, armed} })
+				b := newRig(t).start(1, func(c *settings) { c.Store = flippingStore{c.Store, armed} })
 				orders := b.create("orders", 1)
 				batch := event(orders, 0, 7, 0)
 				if when == "before the upload" {

@@ -80,7 +80,7 @@ func TestAConsumerFindsItsPlaceInALongBacklogWithoutReadingItAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const events, perSpill = 10_000, 50
 		r := newRig(t)
-		a := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries, c.MaxBacklog = perSpill, events })
+		a := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries, c.sequencing.MaxBacklog = perSpill, events })
 		orders := a.create("orders", 1)
 		for i := range int32(events) {
 			must(0, a.produce(event(orders, 0, 1, i)).Err)
@@ -129,7 +129,7 @@ func TestAConsumerThatDoesNotMoveOnHoldsUpNoOther(t *testing.T) {
 		for i := range int32(events) {
 			a.produce(event(other, 0, 1, i))
 		}
-		b := r.start(2, func(_ *ingest.Config, c *read.Config) { c.TailBytes, c.ReplayBytes = 1000, 1000 })
+		b := r.start(2, func(c *settings) { c.reading.TailBytes, c.reading.ReplayBytes = 1000, 1000 })
 
 		ctx, stop := context.WithCancel(t.Context())
 		var stuck sync.WaitGroup

@@ -107,8 +107,8 @@ func (r retry) restamping() Restamping {
 	return r.Restamping
 }
 
-// answerRetries answers those of one commit. The lane goes on meanwhile.
-func (w *Writer) answerRetries(running context.Context, retries []retry, id lane.ID, head lane.Position) {
+// answerRetries answers those of one block.
+func (w *Writer) answerRetries(running context.Context, retries []retry, id lane.ID) {
 	ctx, cancel := context.WithTimeout(running, w.cfg.Timeout)
 	defer cancel()
 
@@ -132,11 +132,9 @@ func (w *Writer) answerRetries(running context.Context, retries []retry, id lane
 	}
 	_ = comparisons.Wait() // they return nil
 
-	delayed := w.delayAcks(w.cfg.Topics.Current(), id)
 	for _, r := range retries {
-		delayed.finishOrAdd(r.Batch, r.Offset, r.Err)
+		r.finish(r.Offset, r.Err)
 	}
-	w.ackLater(running, delayed, id, head)
 }
 
 // traceOriginals looks in the lane's entries for the originals that it no longer remembers.

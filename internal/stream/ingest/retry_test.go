@@ -137,13 +137,13 @@ func (expired) Fetch(_ context.Context, wants []read.PartitionFetch, _ read.Limi
 	wants[0].Err = read.ErrOutOfRange
 }
 
-func withoutEvents(c *ingest.Config, _ *read.Config) { c.Stream = expired{} }
+func withoutEvents(c *settings) { c.Stream = expired{} }
 
 // The second broker has the older fingerprints from a checkpoint, and the others from entries.
 func TestARetryOfExpiredEventsIsKnownByItsFingerprintOnAnyBroker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		first := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 3 })
+		first := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 3 })
 		orders := first.create("orders", 1)
 		sent := func(sequence int32, timestamp int64) ingest.Batch {
 			b := batchOf(orders, sequence, said(value(1, sequence), timestamp))
@@ -506,7 +506,7 @@ func (c *cut) Fetch(ctx context.Context, wants []read.PartitionFetch, limits rea
 func TestAnOldRetryThatWasDeletedGetsItsOwnOffsetAndNotItsTwins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stream := &cut{start: 1}
-		b := newRig(t).start(1, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		b := newRig(t).start(1, func(c *settings) { c.Stream = stream })
 		stream.Stream = b.reader
 		pings := b.create("pings", 1)
 		deleted, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))

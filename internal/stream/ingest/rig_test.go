@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/ingest"
+	"github.com/tarnhq/tarn/internal/stream/ingest/ingesttest"
 	"github.com/tarnhq/tarn/internal/stream/read"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
 func must[T any](v T, err error) T {
@@ -30,9 +33,20 @@ type rig struct {
 	t       *testing.T
 	catalog *catalog.Memory
 	store   *objstore.Memory
+	network ingesttest.Network
+	brokers atomic.Int32
 }
 
-func newRig(t *testing.T) *rig { return &rig{t, catalog.NewMemory(), objstore.NewMemory()} }
+func newRig(t *testing.T) *rig {
+	return &rig{t: t, catalog: catalog.NewMemory(), store: objstore.NewMemory()}
+}
+
+// settings are those of one broker.
+type settings struct {
+	ingest.Config
+	sequencing sequence.Config
+	reading    read.Config
+}
 
 // A broker has its own unreliable way to the catalog and the store.
 type broker struct {
@@ -40,28 +54,32 @@ type broker struct {
 	store   *objstore.Faulty
 	cluster *cluster.Cluster
 	topics  *topic.Registry
-	writer  *ingest.Writer
+	writer  *ingesttest.Node
 	reader  *read.Reader
 	stop    func()
 }
 
-func (r *rig) start(seed uint64, edit func(*ingest.Config, *read.Config)) *broker {
+func (r *rig) start(seed uint64, edit func(*settings)) *broker {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	log := slog.New(slog.DiscardHandler)
 	b := &broker{catalog: catalog.NewFaulty(r.catalog, seed, catalog.Faults{}), store: objstore.NewFaulty(r.store, seed)}
 	b.cluster = must(cluster.Join(ctx, b.catalog, b.store))
 	b.topics = must(topic.Open(ctx, b.catalog, b.cluster, log))
-	reading := read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: log}
-	writing := ingest.Config{Catalog: b.catalog, Store: b.store, Cluster: b.cluster, Topics: b.topics, Now: time.Now, Logger: log, Codec: segment.MinLZ}
+	c := settings{
+		Config: ingest.Config{
+			Broker: r.brokers.Add(1), Catalog: b.catalog, Store: b.store, Cluster: b.cluster, Topics: b.topics, Now: time.Now, Logger: log, Codec: segment.MinLZ,
+		},
+		reading: read.Config{Catalog: b.catalog, Store: b.store, Topics: b.topics, Logger: log},
+	}
 	if edit != nil {
-		edit(&writing, &reading)
+		edit(&c)
 	}
-	b.reader = read.New(reading)
-	writing.Tail = b.reader
-	if writing.Stream == nil {
-		writing.Stream = b.reader
+	b.reader = read.New(c.reading)
+	c.Tail = b.reader
+	if c.Stream == nil {
+		c.Stream = b.reader
 	}
-	b.writer = ingest.New(writing)
+	b.writer = r.network.Add(c.Config, c.sequencing)
 
 	// The topics are not followed, so a broker learns only what it must.
 	var parts sync.WaitGroup

@@ -24,7 +24,7 @@ func anns(orders *topic.Topic, sequence int32) ingest.Batch {
 
 // trimAnnsFirstBatches sends so many that the entries of the first have left the catalog.
 func trimAnnsFirstBatches(r *rig) (*topic.Topic, *lane.Checkpoint) {
-	b := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 })
+	b := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 4 })
 	orders := b.create("orders", 1)
 	for sequence := range int32(sentByAnn) {
 		expect(r.t, b.produce(anns(orders, sequence)), record.Offset(sequence), nil)
@@ -58,7 +58,7 @@ func TestAnOldRetryIsNotRefusedWhileItsEntriesCannotBeRead(t *testing.T) {
 }
 
 func TestARetryGetsItsOffsetThoughItsUsersRightsHaveChanged(t *testing.T) {
-	for _, edit := range []func(*ingest.Config, *read.Config){nil, withoutEvents} {
+	for _, edit := range []func(*settings){nil, withoutEvents} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newRig(t).start(1, edit)
 			orders := b.create("orders", 1)
@@ -103,7 +103,7 @@ func (s *startsLater) ListOffsets(ctx context.Context, seeks []read.Seek) {
 func TestASearchGivesNoOffsetIfATwinCouldBeTheOriginal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		first := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 })
+		first := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 4 })
 		pings := first.create("pings", 1)
 		sent, anothers := batchOf(pings, 0, said("ping", 1)), batchOf(pings, 0, said("ping", 1))
 		anothers.Producer = 2
@@ -118,7 +118,7 @@ func TestASearchGivesNoOffsetIfATwinCouldBeTheOriginal(t *testing.T) {
 
 		expect(t, r.start(2, nil).produce(sent), -1, ingest.ErrUnknown)
 		stream := new(startsLater)
-		b := r.start(3, func(c *ingest.Config, _ *read.Config) { c.Stream = stream })
+		b := r.start(3, func(c *settings) { c.Stream = stream })
 		stream.Stream = b.reader
 		expect(t, b.produce(sent), -1, ingest.ErrUnknown)
 	})
@@ -128,7 +128,7 @@ func TestASearchGivesNoOffsetIfATwinCouldBeTheOriginal(t *testing.T) {
 // others. It loses their entries, and returns the answer to a retry of the last small one.
 func searchAmongBallast(t *testing.T, small ...int32) ingest.Batch {
 	r := newRig(t)
-	first := r.start(1, func(c *ingest.Config, _ *read.Config) { c.CheckpointEntries = 4 })
+	first := r.start(1, func(c *settings) { c.sequencing.CheckpointEntries = 4 })
 	replay := first.create("replay", 1)
 	ballast, retried := said(strings.Repeat("x", 1<<20-100), 5), slices.Max(small)
 	for sequence := range retried + sentByAnn {

@@ -1,17 +1,15 @@
-// Package ingest is the write path: it gathers producers' batches, uploads them
-// as segments, and commits them to their lanes.
+// Package ingest is the writer's side of the write path: it gathers producers' batches, has
+// them sequenced, and uploads them as segments. Package sequence is the other side.
 //
-//	Submit ─► flush ─► upload ─► laneWriter ─► committer ─► Done
-//	          (one)    (each      (each lane,   (many lanes in
-//	                   segment)   in order)     one transaction)
+//	Submit ─► flush ─► encode ─► claims ─► PUT ─► report ─► result ─► Done
+//	          (one)    └──────── each segment ──────────┘   (each band)
 //
-// With a Transcript, Done also waits until the bucket has the entry (transcript.go).
 // path.go has all that its callers need to know.
 //
-// Uploads overlap and finish in any order. Each lane commits its blocks in the
-// order of their flushes, which is the order of Submit. Nothing is answered,
-// not even a duplicate, until the catalog has confirmed the state that the
-// answer came from, so any number of brokers can write one lane.
+// Uploads overlap and finish in any order. Each band's blocks are offered, and so committed, in the
+// order of their flushes, which is the order of Submit. A claim goes into its segment before it goes
+// into the catalog, so whatever is answered is already in the bucket. Nothing is answered, not even a
+// duplicate, until the claim that the answer came with is committed. A Writer never commits by itself.
 package ingest
 
 import (
@@ -19,14 +17,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
+	"github.com/tarnhq/tarn/internal/base/backoff"
 	"github.com/tarnhq/tarn/internal/format/segment"
 	"github.com/tarnhq/tarn/internal/state/cluster"
 	"github.com/tarnhq/tarn/internal/state/fair"
@@ -35,12 +33,10 @@ import (
 	"github.com/tarnhq/tarn/internal/storage/catalog"
 	"github.com/tarnhq/tarn/internal/storage/objstore"
 	"github.com/tarnhq/tarn/internal/stream/intake"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
 )
 
-var (
-	errStopping = fmt.Errorf("%w: the broker is stopping", ErrRefused)
-	errBehind   = fmt.Errorf("%w: the topic's table is too far behind; check the compactors", ErrRefused)
-)
+var errStopping = fmt.Errorf("%w: the broker is stopping", ErrRefused)
 
 // Config is what a Writer needs. Settings left at zero take their defaults.
 type Config struct {
@@ -50,13 +46,15 @@ type Config struct {
 	Topics     *topic.Registry
 	Tail       Tail
 	Stream     Stream           // to compare retries with
-	Transcript Transcript       // without it, no acknowledgement waits
-	Now        func() time.Time // for entries; while it is zero, commits wait
+	Now        func() time.Time // zero while the time of day is not known
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
-	// Damaged, if set, is told of a lane whose stored producers are missing or wrong. It must not wait.
-	Damaged func(lane.ID)
+	// Broker is this one's id, at which Sequencers reaches its own.
+	Broker     int32
+	Sequencers sequence.Dialer
+	// Hint says which broker should sequence a band. Without it, this one is asked first.
+	Hint func(lane.Band) int32
 	// Intake, if set, is told how long commits take.
 	Intake *intake.Limiter
 	// Writers says how many brokers write now. Without it, this one is alone.
@@ -69,13 +67,6 @@ type Config struct {
 	Codec                     segment.Codec
 	// Timeout is how long a batch may wait for the store and the catalog.
 	Timeout time.Duration
-	// CheckpointEntries is the most entries between two checkpoints of a lane.
-	CheckpointEntries int
-	// MaxBacklog is how many checkpoints a table may be behind before its
-	// topic's producers are refused.
-	MaxBacklog int
-	// ProducerBytes is the memory for the lanes' producers, beyond which new ones are slowed.
-	ProducerBytes int
 }
 
 // A Tail is told what the Writer writes, so that consumers need not fetch it
@@ -83,10 +74,8 @@ type Config struct {
 type Tail interface {
 	// Staged offers a block that may be committed soon. It never changes.
 	Staged(segment.Ref, *segment.Block)
-	// Committed reports consecutive entries that the catalog holds.
-	Committed([]*lane.Entry)
-	// EntriesAfter returns consecutive entries that the catalog holds after a position. It may know of none.
-	EntriesAfter(lane.ID, lane.Position) []*lane.Entry
+	// Committed reports an entry that the catalog holds.
+	Committed(*lane.BandEntry)
 }
 
 // A Writer is one broker's write path.
@@ -96,19 +85,15 @@ type Writer struct {
 	cfg           Config
 	log           lane.Log
 	metrics       *metrics
-	committer     *committer
-	loads         chan struct{}               // bounds the lanes that load or checkpoint at once
+	bucket        Bucket
+	sequencers    *sequencers
 	traces        *fair.Slots                 // bounds the old retries that are looked for at once
 	secret        atomic.Pointer[lane.Secret] // nil until a batch has had an author
 	secretChecked atomic.Pointer[time.Time]   // set before secret
 	tasks         sync.WaitGroup
-	producers     atomic.Int64        // in the memory of all lanes
-	arriving      atomic.Int64        // the producers of lanes that are being loaded, by estimate
-	warned        atomic.Int64        // when the last warning was logged
-	kick          chan struct{}       // the gathered bytes went above zero, or above a segment
-	holding       chan struct{}       // a request is held
-	trickle       *rate.Limiter       // of new producers, once they have far outgrown their memory
-	visitors      *semaphore.Weighted // the producers of lanes that were loaded after that
+	warned        atomic.Int64  // when the last warning was logged
+	kick          chan struct{} // the gathered bytes went above zero, or above a segment
+	holding       chan struct{} // a request is held
 
 	mu       sync.Mutex
 	lanes    map[lane.ID]*laneWriter
@@ -123,7 +108,18 @@ type Writer struct {
 	held          []heldRequest
 }
 
-const maxParallelLoads = 128
+// A laneWriter is what a Writer keeps for one lane.
+type laneWriter struct {
+	id    lane.ID
+	order laneOrder
+
+	// Guarded by Writer.mu.
+	gathered      []*Batch
+	gatheredBytes int
+	work          int          // for Traffic
+	behind        lane.SlotSet // their tables are, so they are refused for now
+	behindUntil   time.Time
+}
 
 // New returns a Writer, which does nothing until it is Run.
 func New(cfg Config) *Writer {
@@ -136,25 +132,23 @@ func New(cfg Config) *Writer {
 	}
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 6<<20)
 	cfg.Timeout = cmp.Or(cfg.Timeout, 8*time.Second)
-	cfg.CheckpointEntries = cmp.Or(cfg.CheckpointEntries, 256)
-	cfg.MaxBacklog = cmp.Or(cfg.MaxBacklog, 240)
-	cfg.ProducerBytes = cmp.Or(cfg.ProducerBytes, 320<<20)
-	w := &Writer{
-		cfg:      cfg,
-		began:    cfg.Cluster.Seen(),
-		log:      lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
-		metrics:  newMetrics(cfg.Registerer),
-		loads:    make(chan struct{}, maxParallelLoads),
-		traces:   fair.NewSlots(maxTraces, maxWaitingTraces),
-		kick:     make(chan struct{}, 1),
-		holding:  make(chan struct{}, 1),
-		pace:     newPace(&cfg),
-		window:   objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
-		lanes:    map[lane.ID]*laneWriter{},
-		trickle:  newTrickle(cfg.ProducerBytes),
-		visitors: semaphore.NewWeighted(cfg.visitorRoom()),
+	if cfg.Hint == nil {
+		cfg.Hint = func(lane.Band) int32 { return cfg.Broker }
 	}
-	w.committer = newCommitter(w)
+	w := &Writer{
+		cfg:     cfg,
+		began:   cfg.Cluster.Seen(),
+		log:     lane.Log{Catalog: cfg.Catalog, Store: cfg.Store},
+		metrics: newMetrics(cfg.Registerer),
+		bucket:  Bucket{Cluster: cfg.Cluster, Store: cfg.Store},
+		traces:  fair.NewSlots(maxTraces, maxWaitingTraces),
+		kick:    make(chan struct{}, 1),
+		holding: make(chan struct{}, 1),
+		pace:    newPace(&cfg),
+		window:  objstore.NewWindow(minUploads, maxUploads, cfg.Timeout/2),
+		lanes:   map[lane.ID]*laneWriter{},
+	}
+	w.sequencers = newSequencers(&w.cfg, w.metrics)
 	w.reportQueues()
 	return w
 }
@@ -169,7 +163,6 @@ func (w *Writer) Append(r *Request) { w.Submit(r) }
 // caller bounds the bytes that wait for an answer.
 func (w *Writer) Submit(r *Request) {
 	// Submit counts as one more batch, so that Done cannot be called before it has let go of r.
-	r.unwritten.Store(int32(len(r.Batches)) + 1)
 	r.waiting.Store(int32(len(r.Batches)) + 1)
 
 	w.mu.Lock()
@@ -222,10 +215,10 @@ func (w *Writer) gather(b *Batch) error {
 	id, b.slot = b.Topic.Place(b.Partition)
 	l := w.lanes[id]
 	if l == nil {
-		l = newLaneWriter(w, id)
+		l = &laneWriter{id: id, order: laneOrder{began: w.began}}
 		w.lanes[id] = l
 	}
-	if l.behind.Has(b.slot) {
+	if l.behind.Has(b.slot) && time.Now().Before(l.behindUntil) {
 		w.metrics.refused.WithLabelValues("backlog").Inc()
 		return errBehind
 	}
@@ -261,9 +254,10 @@ func (w *Writer) Traffic() map[lane.ID]int {
 // Run writes until ctx ends, and then fails what is left. To stop without
 // failing anything, stop submitting and wait for the answers first.
 func (w *Writer) Run(ctx context.Context) {
+	defer w.sequencers.close()
 	defer w.tasks.Wait()
-	w.tasks.Go(func() { w.committer.run(ctx) })
-	w.tasks.Go(func() { w.followRemakes(ctx) })
+	w.tasks.Go(func() { w.sequencers.run(ctx) })
+	w.tasks.Go(func() { w.forgetDeadLanes(ctx) })
 	w.tasks.Go(func() { w.refuseOverdue(ctx) })
 
 	for w.awaitFlush(ctx) {
@@ -277,6 +271,16 @@ func (w *Writer) Run(ctx context.Context) {
 	w.admitHeld()
 	w.callTurn()
 	w.flush(ctx, time.Now())
+}
+
+// forgetDeadLanes drops those whose topics are all deleted, now and then, until ctx ends.
+func (w *Writer) forgetDeadLanes(ctx context.Context) {
+	for backoff.Sleep(ctx, idleLife) == nil {
+		topics := w.cfg.Topics.Current()
+		w.mu.Lock()
+		maps.DeleteFunc(w.lanes, func(id lane.ID, l *laneWriter) bool { return len(l.gathered) == 0 && topics.Dead(id) })
+		w.mu.Unlock()
+	}
 }
 
 // awaitFlush returns true when the next flush is due, and false if ctx ends.

@@ -33,7 +33,7 @@ func writeInZones(t *testing.T, gets objstore.Hook) (conflicts float64) {
 	var registries []*prometheus.Registry
 	for zone := range zones {
 		registry := prometheus.NewRegistry()
-		brokers = append(brokers, r.start(uint64(zone), func(w *ingest.Config, _ *read.Config) { w.Registerer = registry }))
+		brokers = append(brokers, r.start(uint64(zone), func(w *settings) { w.Registerer = registry }))
 		registries = append(registries, registry)
 	}
 	events := brokers[0].create("events", zonedPartitions)

@@ -143,22 +143,12 @@ func (w *world) send(to ingest.Appender, batches ...ingest.Batch) (await func() 
 		r.Batches = append(r.Batches, b)
 	}
 	done, began := make(chan struct{}), time.Now()
-	written := false
-	r.Written = func() {
-		if written {
-			w.Error("Written was called twice, or after Done")
-		}
-		written = true
-		for i := range r.Batches {
-			clear(r.Batches[i].Records)
-		}
-	}
 	r.Done = func() {
-		written = true
 		if took := time.Since(began); took > answerLimit {
 			w.Errorf("a request was answered after %v", took)
 		}
 		for _, b := range r.Batches {
+			clear(b.Records)
 			if (b.Err == nil) != (b.Offset >= 0) {
 				w.Errorf("a batch got the offset %d and the error %v", b.Offset, b.Err)
 			}

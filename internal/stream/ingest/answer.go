@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/intake"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
+)
+
+// behindFor is how long a slot whose table is too far behind is refused without asking its sequencer.
+const behindFor = time.Second
+
+var (
+	errBehind      = fmt.Errorf("%w: %w", ErrRefused, sequence.ErrBehind)
+	errCrowded     = fmt.Errorf("%w: %w", ErrRefused, lane.ErrCrowded)
+	errHeld        = fmt.Errorf("%w: %w", ErrRefused, lane.ErrHeld)
+	errUnavailable = fmt.Errorf("%w: %w", ErrRefused, sequence.ErrUnavailable)
+)
+
+// noteSettled tells the intake and the pace how o has fared. uploaded is the time from its flush until it was stored.
+func (w *Writer) noteSettled(o *offer, uploaded time.Duration) {
+	u := o.upload
+	commit := intake.Commit{Bytes: o.bytes, Submitted: u.submitted, Took: time.Since(u.flushed), Failed: o.err != nil}
+	if commit.Failed {
+		w.cfg.Intake.Committed(commit)
+		return
+	}
+	w.metrics.ackSeconds.Observe(commit.Took.Seconds())
+	commit.Took = uploaded + o.result.Took
+	w.cfg.Intake.Committed(commit)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pace.answered = time.Now()
+	// A segment's offers mostly share a transaction, which must count once.
+	if o == u.offers[0] && o.result.Took > 0 {
+		w.pace.catalog.committed(time.Now(), o.result.Took)
+	}
+}
+
+// answer gives the batches of a settled offer their results.
+func (w *Writer) answer(running context.Context, o *offer) {
+	if o.err != nil {
+		w.reportFailure(o)
+		for _, block := range o.blocks {
+			for _, b := range block.batches {
+				b.finish(-1, o.err)
+			}
+		}
+		return
+	}
+	w.showConsumers(o)
+	outcomes := o.committed.Outcomes
+	for i, block := range o.blocks {
+		var vacated lane.SlotSet
+		if i < len(o.result.Vacated) {
+			vacated = o.result.Vacated[i]
+		}
+		retries := w.answerBlock(o, block, outcomes, vacated)
+		outcomes = outcomes[len(block.batches):]
+		// Their originals must be read, which must not hold up the other lanes.
+		if len(retries) > 0 {
+			w.tasks.Go(func() { w.answerRetries(running, retries, block.lane.id) })
+		}
+	}
+}
+
+// showConsumers tells the Tail of o's entry before any producer hears of it. A watch would bring it a little later.
+func (w *Writer) showConsumers(o *offer) {
+	claim, err := lane.DecodeBandEntry(o.committed.Encoded)
+	if err == nil {
+		w.cfg.Tail.Committed(claim.WithCopy(o.result.Copy))
+	}
+}
+
+// answerBlock answers all of a block's batches but the retries, which it returns.
+func (w *Writer) answerBlock(o *offer, block *block, outcomes []lane.Outcome, vacated lane.SlotSet) (retries []retry) {
+	var batches, records int
+	for i, b := range block.batches {
+		outcome := &outcomes[i]
+		var err error
+		if outcome.Err == nil {
+			batches++
+			records += int(block.Batches[i].Count)
+		} else {
+			err = w.refusal(o, block.lane, b.slot, outcome.Err)
+		}
+
+		switch {
+		case vacated.Has(b.slot):
+			// Events for a deleted topic went into a slot that nobody reads, and are not confirmed.
+			b.finish(-1, topic.ErrNotFound)
+		case outcome.Repeats || outcome.Err == lane.ErrUsed:
+			retries = append(retries, newRetry(b, *outcome))
+		default:
+			b.finish(outcome.Offset, err)
+		}
+	}
+	w.metrics.batches.Add(float64(batches))
+	w.metrics.records.Add(float64(records))
+	return retries
+}
+
+// refusal takes note of a batch that its sequencer has refused, and returns what its producer is told.
+func (w *Writer) refusal(o *offer, l *laneWriter, slot lane.Slot, err error) error {
+	reason, told := "sequence", err
+	switch err {
+	case topic.ErrNotFound:
+		return err
+	case lane.ErrWithdrawn:
+		reason, told = "moved", o.withdrawal
+	case lane.ErrHeld:
+		reason, told = "held", errHeld
+	case lane.ErrCrowded:
+		reason, told = "crowded", errCrowded
+	case sequence.ErrUnavailable:
+		reason, told = "refused", errUnavailable
+	case sequence.ErrBehind:
+		reason, told = "backlog", errBehind
+		w.noteBehind(l, slot)
+	}
+	w.metrics.refused.WithLabelValues(reason).Inc()
+	return told
+}
+
+func (w *Writer) noteBehind(l *laneWriter, slot lane.Slot) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Now().After(l.behindUntil) {
+		l.behind = 0
+		l.behindUntil = time.Now().Add(behindFor)
+	}
+	l.behind |= 1 << slot
+}

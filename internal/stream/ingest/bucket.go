@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/storage/objstore"
+)
+
+// A Bucket stores segments so that any restore will find them.
+type Bucket struct {
+	Cluster *cluster.Cluster
+	Store   objstore.Store
+}
+
+func (b Bucket) newName() string { return segment.Name(b.Cluster.NewName()) }
+
+// put stores a segment within the lease, and returns which of its copies has it.
+func (b Bucket) put(ctx context.Context, name string, data []byte, twinned bool) (uint8, error) {
+	ctx = objstore.Foreground(ctx)
+	if twinned {
+		ctx = objstore.Urgent(ctx)
+	}
+	var stored int
+	err := b.Cluster.Leased(ctx, func(ctx context.Context) (err error) {
+		stored, err = objstore.PutAny(ctx, b.Store, segment.CopyNames(name), data)
+		return err
+	})
+	return uint8(stored), err
+}
+
+// PutClaims stores a segment that holds only claims, for a sequencer, and returns its name.
+func (b Bucket) PutClaims(ctx context.Context, claims [][]byte) (string, error) {
+	name := b.newName()
+	stored, err := b.put(ctx, name, segment.AppendTrailer(nil, claims), true)
+	return segment.CopyName(name, stored), err
+}
+
+// EmptySegment makes one without events, with which a broker can learn whether it may
+// write segments. Nothing names it, so it is swept like that of a commit which failed.
+func (b Bucket) EmptySegment() (name string, data []byte) {
+	// It fills many packets, since a path may lose the large ones alone.
+	const probeBytes = 16 << 10
+	for len(data) < probeBytes {
+		data = segment.Append(data, &segment.Block{Ends: make([]int, lane.Slots)}, segment.Plain)
+	}
+	return b.newName(), segment.AppendTrailer(data, nil)
+}

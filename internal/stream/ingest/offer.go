@@ -1,0 +1,312 @@
+package ingest
+
+// An offer's way from its flush to its result. sequence/protocol.go has the rules.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/state/topic"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
+)
+
+var (
+	errNoResult = errors.New("the catalog or the band's sequencer did not answer in time")
+	errNoClaim  = fmt.Errorf("%w: it is committed, but its offsets were lost on the way", ErrUnknown)
+)
+
+// An offer is one band's blocks in one segment.
+type offer struct {
+	band           lane.Band
+	upload         *upload
+	blocks         []*block
+	batches, bytes int
+
+	// The rest is guarded by sequencers.mu, and does not change once done is closed.
+	done chan struct{}
+
+	encoded bool
+	request *sequence.Offer // as it was first sent, or nil
+	resent  bool
+	claims  []*sequence.Claim // one for each term, by term
+	report  sequence.Report
+	// deferred says that the PUT should not wait for a claim.
+	deferred bool
+	guards   []guard
+	// withdrawal is why its withdrawn batches are refused.
+	withdrawal error
+
+	// Either err is set, or the claim that the catalog holds, and the result that says so.
+	err       error
+	committed *sequence.Claim
+	result    *sequence.Result
+}
+
+func (o *offer) settled() bool { return o.err != nil || o.committed != nil }
+
+func (o *offer) claimOf(term lane.Position) *sequence.Claim {
+	for _, c := range o.claims {
+		if c.Term == term {
+			return c
+		}
+	}
+	return nil
+}
+
+// storable returns the newest claim, unless it may not go into a segment.
+func (o *offer) storable() *sequence.Claim {
+	if len(o.claims) == 0 || o.settled() {
+		return nil
+	}
+	c := o.claims[len(o.claims)-1]
+	unapproved := c.Contested != nil && o.report.Approved != c.Term
+	if unapproved || !o.hasWithdrawals(c) {
+		return nil
+	}
+	return c
+}
+
+// enqueue gives the offers of a flush their places in their bands' orders.
+func (s *sequencers) enqueue(uploads []*upload) {
+	s.mu.Lock()
+	defer s.unlock()
+	for _, u := range uploads {
+		for _, o := range u.offers {
+			b := s.band(o.band)
+			if len(b.offers) == 0 && time.Since(b.heard) > welcomeLife {
+				b.link = nil
+			}
+			b.offers = append(b.offers, o)
+			s.seek(b)
+		}
+	}
+	nudge(s.busy)
+}
+
+// offer asks for the claims of a segment that has been encoded.
+func (s *sequencers) offer(u *upload) {
+	s.mu.Lock()
+	defer s.unlock()
+	for _, o := range u.offers {
+		o.encoded = true
+		s.sendNew(s.bands[o.band])
+	}
+}
+
+// sendNew sends the offers that have never been sent. Segments are encoded side by
+// side, so one may have to wait for an earlier one.
+func (s *sequencers) sendNew(b *band) {
+	if b.link == nil {
+		return
+	}
+	for _, o := range b.offers {
+		if !o.encoded {
+			return
+		}
+		if o.request != nil {
+			continue
+		}
+		o.request = &sequence.Offer{
+			Band: o.band, Segment: o.upload.name, Era: o.upload.era, Blocks: o.guardBlocks(), Term: b.term, After: b.head,
+		}
+		s.post(b.link, o.request)
+		if o.report.Sealed {
+			s.sendReport(o)
+		}
+	}
+}
+
+// sendAll is for a band that has a new sequencer.
+func (s *sequencers) sendAll(b *band) {
+	for _, o := range b.offers {
+		if o.request == nil {
+			break
+		}
+		again := *o.request
+		again.Term = b.term
+		again.Resent = true
+		o.resent = true
+		s.post(b.link, &again)
+		s.sendReport(o)
+		s.metrics.resent.Inc()
+	}
+	s.sendNew(b)
+}
+
+// sendReport does nothing for an offer that the sequencer lacks. The report goes with it later.
+func (s *sequencers) sendReport(o *offer) {
+	to := s.bands[o.band].link
+	if to == nil || o.request == nil {
+		return
+	}
+	report := o.report
+	report.Withdrawn = slices.Clone(report.Withdrawn)
+	report.Band = o.band
+	report.Segment = o.upload.name
+	s.post(to, &report)
+}
+
+// seal returns the claims for u's trailer. It does not wait long for them: a claim that
+// comes later is stored by its sequencer, and meanwhile the other bands need not wait.
+func (s *sequencers) seal(ctx context.Context, u *upload) (claims [][]byte) {
+	ctx, cancel := context.WithTimeout(ctx, u.patience)
+	defer cancel()
+	for ctx.Err() == nil && s.expectsClaims(u) {
+		select {
+		case <-u.news:
+		case <-ctx.Done():
+		}
+	}
+
+	s.mu.Lock()
+	defer s.unlock()
+	for _, o := range u.offers {
+		if o.settled() {
+			continue
+		}
+		o.report.Sealed = true
+		if c := o.storable(); c != nil {
+			o.report.Carries = c.Term
+			claims = append(claims, c.Encoded)
+		} else {
+			s.sendReport(o)
+		}
+	}
+	return claims
+}
+
+func (s *sequencers) expectsClaims(u *upload) bool {
+	s.mu.Lock()
+	defer s.unlock()
+	return slices.ContainsFunc(u.offers, func(o *offer) bool { return !o.settled() && !o.deferred && o.storable() == nil })
+}
+
+// stored reports that a copy of u's segment is in the bucket.
+func (s *sequencers) stored(u *upload, which uint8) {
+	s.mu.Lock()
+	defer s.unlock()
+	for _, o := range u.offers {
+		if !o.settled() {
+			o.report.Stored = true
+			o.report.Copy = which
+			s.sendReport(o)
+		}
+	}
+}
+
+// awaitResult returns once o is settled. If ctx ends first, it gives o up.
+func (s *sequencers) awaitResult(ctx context.Context, o *offer) {
+	select {
+	case <-o.done:
+	case <-ctx.Done():
+		s.abandon(errNoResult, o)
+	}
+}
+
+// abandon gives up those of the offers that are not settled.
+func (s *sequencers) abandon(reason error, offers ...*offer) {
+	s.mu.Lock()
+	defer s.unlock()
+	for _, o := range offers {
+		if o.settled() {
+			continue
+		}
+		o.report.Abandoned = true
+		s.sendReport(o)
+		o.err = failure(reason, o.request != nil)
+		s.settle(o)
+	}
+}
+
+// failure returns what producers are told of an offer that is not known to be committed. One that
+// may have had a claim is never "not written", since a restore adopts claims that never committed.
+func failure(reason error, mayBeClaimed bool) error {
+	switch {
+	case mayBeClaimed:
+		return fmt.Errorf("%w: %v", ErrUnknown, reason)
+	case errors.Is(reason, ErrRefused):
+		return reason
+	}
+	return fmt.Errorf("%w: %v", ErrRefused, reason)
+}
+
+// settle takes an offer that has its fate out of its band's order.
+func (s *sequencers) settle(o *offer) {
+	b := s.bands[o.band]
+	b.offers = slices.DeleteFunc(b.offers, func(other *offer) bool { return other == o })
+	close(o.done)
+	nudge(o.upload.news)
+	s.sendNew(b)
+}
+
+// find returns the unsettled offer that a reply names, or nil.
+func (s *sequencers) find(id lane.Band, segment string) *offer {
+	for _, o := range s.band(id).offers {
+		if o.request != nil && o.request.Segment == segment {
+			return o
+		}
+	}
+	return nil
+}
+
+func (s *sequencers) takeClaim(c *sequence.Claim) {
+	o := s.find(c.Band, c.Segment)
+	if o == nil || o.claimOf(c.Term) != nil || !o.fits(c) {
+		return
+	}
+	at := 0
+	for at < len(o.claims) && o.claims[at].Term < c.Term {
+		at++
+	}
+	o.claims = slices.Insert(o.claims, at, c)
+	if o.report.Sealed {
+		s.sendReport(o) // the sequencer must store this one
+	}
+	if c.Contested != nil {
+		s.reviews.Go(func() { s.review(o, c) })
+	}
+	nudge(o.upload.news)
+}
+
+// fits reports whether a claim has the offer's shape.
+func (o *offer) fits(c *sequence.Claim) bool {
+	return len(c.Outcomes) == o.batches && (c.Contested == nil || len(c.Contested) == len(o.blocks))
+}
+
+func (s *sequencers) takeDeferral(d *sequence.Deferred) {
+	if o := s.find(d.Band, d.Segment); o != nil {
+		o.deferred = true
+		nudge(o.upload.news)
+	}
+}
+
+func (s *sequencers) takeResult(r *sequence.Result) {
+	o := s.find(r.Band, r.Segment)
+	if o == nil {
+		return
+	}
+	if r.Err == nil {
+		s.bands[r.Band].noteHead(r.Position)
+	}
+	switch claim := o.claimOf(r.Term); {
+	case errors.Is(r.Err, topic.ErrNotFound):
+		o.err = r.Err
+	case r.Err != nil:
+		o.err = failure(r.Err, o.resent || !r.Unclaimed)
+	case claim == nil:
+		o.err = errNoClaim
+	default:
+		o.committed = claim
+		o.result = r
+	}
+	// The result may be from an earlier sequencer. The present one must not wait for this offer.
+	if o.resent && r.Err != nil {
+		o.report.Abandoned = true
+		s.sendReport(o)
+	}
+	s.settle(o)
+}

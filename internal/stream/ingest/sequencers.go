@@ -1,0 +1,272 @@
+package ingest
+
+// Finding each band's sequencer, and having a silent one replaced. sequence/protocol.go has the rules.
+//
+// None of this bears on safety. An offer may be sent anywhere, any number of times.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/state/lane"
+	"github.com/tarnhq/tarn/internal/stream/sequence"
+)
+
+const (
+	// silenceCheckEvery is how often the links of unsettled offers are looked at.
+	silenceCheckEvery = 50 * time.Millisecond
+	// joinEvery is how often a Join without an answer is repeated.
+	joinEvery = 100 * time.Millisecond
+	// maxHops is how many redirects and closed links are followed at once, in each joinEvery.
+	maxHops = 4
+	// welcomeLife is how old a band's head may be when a quiet writer next offers.
+	welcomeLife = time.Second
+	// idleLife is how long an unused band or link is kept, at least.
+	idleLife = time.Minute
+)
+
+// sequencers is a Writer's side of its talk with all of them. No method waits while it holds mu.
+type sequencers struct {
+	cfg     *Config
+	name    string // of this process
+	metrics *metrics
+	busy    chan struct{} // there may be unsettled offers
+	reviews sync.WaitGroup
+
+	mu     sync.Mutex
+	bands  map[lane.Band]*band
+	links  map[int32]*link
+	posted []*link // those with requests that unlock will send
+}
+
+// A band is what a Writer knows of one.
+type band struct {
+	id     lane.Band
+	offers []*offer // that are unsettled, in the order of their flushes
+
+	link  *link // of the Welcome in force, or nil
+	term  lane.Position
+	head  lane.Position
+	heard time.Time // when head was last told
+
+	// Without a link, Joins go to the broker next, or to the hinted one if that is Nobody.
+	next, replace int32
+	joined        time.Time
+	hops          int // since joined
+}
+
+func (b *band) noteHead(head lane.Position) {
+	b.head = max(b.head, head)
+	b.heard = time.Now()
+}
+
+// A link is the connection to one broker's sequencer, and its sequence.Receiver.
+type link struct {
+	sequence.Link
+	s      *sequencers
+	broker int32
+	used   time.Time
+	outbox []sequence.Request
+}
+
+func newSequencers(cfg *Config, m *metrics) *sequencers {
+	return &sequencers{
+		cfg: cfg, name: cfg.Cluster.NewName(), metrics: m, busy: make(chan struct{}, 1),
+		bands: map[lane.Band]*band{}, links: map[int32]*link{},
+	}
+}
+
+// post has a request sent when mu is released, so that all of a segment's go in one call.
+func (s *sequencers) post(to *link, r sequence.Request) {
+	if len(to.outbox) == 0 {
+		s.posted = append(s.posted, to)
+	}
+	to.outbox = append(to.outbox, r)
+}
+
+// unlock sends what was posted, and releases mu.
+func (s *sequencers) unlock() {
+	for _, l := range s.posted {
+		l.Send(l.outbox...)
+		l.outbox = nil
+		l.used = time.Now()
+	}
+	s.posted = s.posted[:0]
+	s.mu.Unlock()
+}
+
+func (s *sequencers) band(id lane.Band) *band {
+	if s.bands[id] == nil {
+		s.bands[id] = &band{id: id, next: sequence.Nobody, replace: sequence.Nobody}
+	}
+	return s.bands[id]
+}
+
+func (s *sequencers) linkTo(broker int32) *link {
+	if s.links[broker] == nil {
+		l := &link{s: s, broker: broker}
+		l.Link = s.cfg.Sequencers.Dial(broker, l)
+		s.links[broker] = l
+	}
+	return s.links[broker]
+}
+
+// run looks after the links until ctx ends.
+func (s *sequencers) run(ctx context.Context) {
+	for {
+		wait, busy := idleLife, s.busy
+		if s.seekAll() {
+			wait = silenceCheckEvery
+			busy = nil
+		}
+		select {
+		case <-time.After(wait):
+		case <-busy:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// close ends all links, once every offer is settled.
+func (s *sequencers) close() {
+	s.mu.Lock()
+	for _, l := range s.links {
+		s.drop(l)
+	}
+	s.unlock()
+	s.reviews.Wait()
+}
+
+// seekAll also forgets what is idle. It reports whether any offer is unsettled.
+func (s *sequencers) seekAll() (unsettled bool) {
+	s.mu.Lock()
+	defer s.unlock()
+	for id, b := range s.bands {
+		if len(b.offers) > 0 {
+			unsettled = true
+			s.seek(b)
+		} else if time.Since(b.heard) > idleLife {
+			delete(s.bands, id)
+		}
+	}
+	for _, l := range s.links {
+		if len(l.outbox) == 0 && time.Since(l.used) > idleLife {
+			s.drop(l)
+		}
+	}
+	return unsettled
+}
+
+// seek asks for a sequencer, if b has none that answers. b has unsettled offers.
+func (s *sequencers) seek(b *band) {
+	if b.link != nil && !b.link.Silent() || time.Since(b.joined) < joinEvery {
+		return
+	}
+	b.joined = time.Now()
+	b.hops = 0
+	if b.next == sequence.Nobody {
+		b.next = s.cfg.Hint(b.id)
+	}
+	if asked := s.linkTo(b.next); asked.Silent() {
+		s.join(b, s.cfg.Broker, asked.broker)
+	} else {
+		s.join(b, b.next, b.replace)
+	}
+}
+
+func (s *sequencers) join(b *band, broker, replace int32) {
+	s.post(s.linkTo(broker), &sequence.Join{Band: b.id, Writer: s.name, Replace: replace})
+}
+
+// turnTo makes a broker the next to be asked, and asks it now if offers wait.
+func (s *sequencers) turnTo(b *band, broker, replace int32) {
+	b.next = broker
+	b.replace = replace
+	// Brokers that disagree for a moment may point at each other.
+	if len(b.offers) > 0 && b.hops < maxHops {
+		b.hops++
+		s.join(b, broker, replace)
+	}
+}
+
+// Receive implements sequence.Receiver.
+func (l *link) Receive(reply sequence.Reply) {
+	s := l.s
+	s.mu.Lock()
+	defer s.unlock()
+	if s.links[l.broker] != l {
+		return
+	}
+	switch m := reply.(type) {
+	case *sequence.Welcome:
+		s.takeWelcome(l, m)
+	case *sequence.Redirect:
+		s.takeRedirect(l, m)
+	case *sequence.Stalled:
+		if b := s.band(m.Band); len(b.offers) > 0 && l.broker != s.cfg.Broker {
+			s.join(b, s.cfg.Broker, l.broker)
+		}
+	case *sequence.Claim:
+		s.takeClaim(m)
+	case *sequence.Deferred:
+		s.takeDeferral(m)
+	case *sequence.Result:
+		s.takeResult(m)
+	}
+}
+
+func (s *sequencers) takeWelcome(from *link, w *sequence.Welcome) {
+	b := s.band(w.Band)
+	// Without a link even an old term will do. Its sequencer learns better at its first commit, and says so.
+	if b.link != nil && w.Term <= b.term {
+		return
+	}
+	b.link = from
+	b.term = w.Term
+	b.noteHead(w.Head)
+	b.next = from.broker
+	b.replace = sequence.Nobody
+	b.hops = 0
+	s.sendAll(b)
+}
+
+func (s *sequencers) takeRedirect(from *link, r *sequence.Redirect) {
+	b := s.band(r.Band)
+	if b.link == from {
+		b.link = nil
+	}
+	// With a link, this answers a request to replace that one. It is news if a third broker has done so.
+	if b.link == nil || r.To != b.link.broker {
+		s.turnTo(b, r.To, r.Replace)
+	}
+}
+
+// Closed implements sequence.Receiver.
+func (l *link) Closed() {
+	l.s.mu.Lock()
+	defer l.s.unlock()
+	if l.s.links[l.broker] == l {
+		l.s.drop(l)
+	}
+}
+
+// drop ends a link, and has this broker take over the bands that were waiting for it.
+func (s *sequencers) drop(l *link) {
+	delete(s.links, l.broker)
+	l.Close()
+	for _, b := range s.bands {
+		if b.link != l && b.next != l.broker {
+			continue
+		}
+		if b.link == l {
+			b.link = nil
+		}
+		if len(b.offers) > 0 {
+			s.turnTo(b, s.cfg.Broker, l.broker)
+		} else {
+			s.turnTo(b, sequence.Nobody, sequence.Nobody)
+		}
+	}
+}

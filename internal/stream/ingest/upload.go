@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"time"
+
+	"github.com/tarnhq/tarn/internal/format/segment"
+	"github.com/tarnhq/tarn/internal/state/cluster"
+)
+
+// An upload is one segment, from its flush until its batches are answered.
+type upload struct {
+	submitted time.Time // none of its batches was earlier
+	flushed   time.Time
+	patience  time.Duration // with its claims
+	twinned   bool
+
+	offers         []*offer
+	blocks         []*block // of all offers
+	batches, bytes int
+
+	// These are set before it is offered.
+	name string // of copy 0
+	era  cluster.Era
+
+	// news says that one of its offers may no longer be worth waiting for.
+	news chan struct{}
+}
+
+func newUpload(submitted time.Time, patience time.Duration) *upload {
+	return &upload{submitted: submitted, flushed: time.Now(), patience: patience, news: make(chan struct{}, 1)}
+}
+
+// write takes u through all its steps, and returns when every batch has its result.
+func (w *Writer) write(running context.Context, u *upload) {
+	ctx, cancel := context.WithDeadline(running, u.flushed.Add(w.cfg.Timeout))
+	defer cancel()
+
+	err := w.store(ctx, u)
+	took := time.Since(u.flushed)
+	if err != nil {
+		w.sequencers.abandon(err, u.offers...)
+	}
+
+	// Each band is answered by itself, since one may wait for a new sequencer.
+	var answers sync.WaitGroup
+	for _, o := range u.offers {
+		answers.Go(func() {
+			w.sequencers.awaitResult(ctx, o)
+			w.noteSettled(o, took)
+			w.answer(running, o)
+		})
+	}
+	answers.Wait()
+}
+
+// store encodes u, gets its claims, PUTs it, and tells its sequencers.
+// A segment that fails is named by nothing, and is swept.
+func (w *Writer) store(ctx context.Context, u *upload) error {
+	encoded, err := w.prepare(ctx, u)
+	if err != nil {
+		w.endUpload(time.Now(), err)
+		return err
+	}
+	offered := time.Now()
+	w.sequencers.offer(u)
+
+	// This much is done while the claims are on their way.
+	for i, b := range u.blocks {
+		w.cfg.Tail.Staged(b.Block, encoded.readBack[i])
+	}
+	blocks, checksum := encoded.join(u.trailerRoom())
+	encoded.release()
+
+	claims := w.sequencers.seal(ctx, u)
+	w.metrics.claimSeconds.Observe(time.Since(offered).Seconds())
+	w.metrics.lateClaims.Add(float64(len(u.offers) - len(claims)))
+	data := segment.AppendTrailer(blocks, claims)
+
+	began := time.Now()
+	stored, err := w.bucket.put(ctx, u.name, data, u.twinned)
+	w.endUpload(began, err)
+	if err != nil {
+		return fmt.Errorf("the object store failed: %w", err)
+	}
+	// The store has checked that it got data. This shows that data is what was read back.
+	if crc32.Checksum(data[:len(blocks)], castagnoli) != checksum {
+		return w.mismatch(errors.New(u.name + " changed in memory before it was uploaded"))
+	}
+	w.sequencers.stored(u, stored)
+
+	w.metrics.segments.Inc()
+	w.metrics.segmentBytes.Add(float64(len(data)))
+	w.metrics.uploadSeconds.Observe(time.Since(u.flushed).Seconds())
+	return nil
+}
+
+// prepare does all that must come before u is offered.
+func (w *Writer) prepare(ctx context.Context, u *upload) (*encoding, error) {
+	if ctx.Err() != nil {
+		return nil, errStopping
+	}
+	era, err := w.cfg.Cluster.Era(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the catalog is not ready for events: %w", err)
+	}
+	if err := w.loadSecret(ctx, u); err != nil {
+		return nil, err
+	}
+	u.era = era
+	u.name = w.bucket.newName()
+	encoded, err := w.encode(u)
+	if err != nil {
+		return nil, w.mismatch(err)
+	}
+	return encoded, nil
+}
+
+// trailerRoom is enough for nearly all trailers. A larger one costs a copy of the segment.
+func (u *upload) trailerRoom() int {
+	const blockBytes, batchBytes = 512, 16
+	return len(u.blocks)*blockBytes + u.batches*batchBytes
+}
+
+// endUpload gives an upload's place in the window to held requests.
+func (w *Writer) endUpload(began time.Time, err error) {
+	w.mu.Lock()
+	w.window.End(began, err == nil)
+	if err == nil {
+		w.pace.uploaded(time.Since(began))
+	}
+	w.mu.Unlock()
+	w.admitHeld()
+}
